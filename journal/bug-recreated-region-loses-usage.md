@@ -14,12 +14,12 @@ At first a restored group was spared that, until a tester deleted and created on
 
 **Ruled out.** Always taking the backup's serial would detach a long-lived group from its usage when another region's backup is restored. The configuration cannot tell the two cases apart. It would also lose the bytes between the creation and the restore, with no gap.
 
-**Cost.** A new machine among the first servers of such a region is a gap for the time before. A replica that restarts before such a server's first statement no longer marks it.
+**Cost.** A new machine among the first servers of such a region is a gap for the time before.
 Every group shows the gap, also those whose bytes are whole.
 
 **Review.** An independent tester found two twins.
 
 | what happened | cause | now |
 | --- | --- | --- |
-| A server was drained shortly before the loss. Its 1,000,000 bytes were missing, with no gap | No node that was left knew of it | Servers state each departure from the roster. A new region makes such a server a gap up to then (`LostRunTest.SoIsAServerThatWasDrained*`). That needs one server that saw it leave |
+| A server was drained shortly before the loss. Its 1,000,000 bytes were missing, with no gap | No node that was left knew of it | Servers state each departure from the roster. A new region makes such a server a gap up to then (`LostRunTest.SoIsAServerThatWasDrained*`). Both the roster and the region's founding are stored, as a tester then restarted the peers and the replicas (`LostRunTest.ThatHolds*`) |
 | After `--trust-disk`, a restore did not give back a serial that the recovery had given up, if the name existed | A serial that the state did not know was taken for another region's | The state keeps the region's first serial, and only lower ones can be another's (`Identity.ARestoreGivesBack*`) |

@@ -182,6 +182,30 @@ TEST_F(LostRunTest, SoIsAServerThatWasDrainedBeforeTheRegionWasLost) {
   }
 }
 
+TEST_F(LostRunTest, ThatHoldsThoughItsPeersWereDownThenAndTheNewReplicasRestart) {
+  const std::array peers = {server_id(0), server_id(2), server_id(3)};
+  region.run(100s);
+  for (const NodeId peer : peers) region.stop(peer);
+  region.drain(kS1);
+  region.run(3s);
+  region.remove_server(kS1);
+  region.stop(kS1);
+  for (const NodeId peer : peers) region.start(peer);
+  region.run(20s);
+  for (const NodeId peer : peers) region.stop(peer);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.wipe(replica);
+  for (int start = 0; start < 2; ++start) {
+    for (const NodeId replica : {kA0, kA1, kA2}) region.kill(replica);
+    for (const NodeId replica : {kA0, kA1, kA2}) region.start(replica);
+    region.run(5s);
+  }
+  region.name({1, "acme"});
+  for (const NodeId peer : peers) region.start(peer);
+  region.run(40s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(100)))) << "a" << replica;
+}
+
 // To a group with the serial of acme, once s1 has moved there with its disk.
 std::uint64_t billed_in_another_region(FakeRegion& region) {
   region.kill(kS1);

@@ -20,7 +20,6 @@ class Herald {
   Herald(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {}
 
   void set_region(const Region& region);
-  [[nodiscard]] const std::vector<NodeId>& peers() const { return peers_; }
   void tell_peers(Second running_since);
 
   // For as long as the disk has no mark of the run. Tells the replicas too, and returns when to call it

@@ -75,7 +75,8 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       log_(database),
       statements_(log_),
       herald_(self, outbox),
-      random_(seed) {
+      random_(seed),
+      roster_(log_.roster()) {
   may_have_moved_ = log_.is_marked_settled();
   clock_.set_recorded_until(statements_.until());
   save(/*durably=*/true);
@@ -85,6 +86,11 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
 void Recorder::save(bool durably) {
   survive(complain_, [&] {
     statements_.save();
+    // Until its departures are stated, the next process must find them too.
+    if (!roster_is_saved_ && !statements_.has_sightings()) {
+      log_.store_roster(roster_);
+      roster_is_saved_ = true;
+    }
     if (durably) database_.flush();
   });
 }
@@ -99,9 +105,13 @@ void Recorder::set_region(const Region& region) {
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
-  for (const NodeId peer : herald_.peers()) {
-    if (!region.servers.empty() && std::ranges::count(region.servers, peer, &RosterEntry::id) == 0)
-      statements_.note_departure(peer.index);
+  std::set<std::uint16_t> roster;
+  for (const RosterEntry& server : region.servers) roster.insert(server.id.index);
+  if (!roster.empty() && roster != roster_) {
+    for (const std::uint16_t server : std::exchange(roster_, roster)) {
+      if (server != self_.index && !roster.contains(server)) statements_.note_departure(server);
+    }
+    roster_is_saved_ = false;
   }
   herald_.set_region(region);
 }

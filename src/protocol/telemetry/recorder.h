@@ -67,6 +67,8 @@ class Recorder {
   StatementWriter statements_;
   Herald herald_;
   std::minstd_rand random_;
+  std::set<std::uint16_t> roster_;
+  bool roster_is_saved_ = true;
   std::uint64_t roster_version_ = 0;
   Serial newest_serial_ = 0;  // Of the groups that have had traffic.
   std::vector<std::string> replica_addresses_;

@@ -59,6 +59,7 @@ ServerLog::ServerLog(Database& database) : database_(database) {
     CREATE TABLE IF NOT EXISTS talkers (second INTEGER, last_key INTEGER, page BLOB, PRIMARY KEY (second, last_key));
     CREATE TABLE IF NOT EXISTS ceilings (second INTEGER, last_key INTEGER, lines BLOB, PRIMARY KEY (second, last_key));
     CREATE TABLE IF NOT EXISTS statements (until INTEGER PRIMARY KEY, statement BLOB);
+    CREATE TABLE IF NOT EXISTS roster (server INTEGER PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS settled_with (replica TEXT, until INTEGER, PRIMARY KEY (replica, until));
   )");
@@ -117,6 +118,20 @@ void ServerLog::forget_from(Second second) {
   database_.run("DELETE FROM pages WHERE second >= ?", second);
   database_.run("DELETE FROM talkers WHERE second >= ?", second);
   database_.run("DELETE FROM ceilings WHERE second >= ?", second);
+  transaction.commit();
+}
+
+std::set<std::uint16_t> ServerLog::roster() {
+  std::set<std::uint16_t> servers;
+  for (Rows rows = database_.query("SELECT server FROM roster"); rows.next();)
+    servers.insert(rows.integer(0));
+  return servers;
+}
+
+void ServerLog::store_roster(const std::set<std::uint16_t>& servers) {
+  auto transaction = database_.begin();
+  database_.run("DELETE FROM roster");
+  for (const std::uint16_t server : servers) database_.run("INSERT INTO roster VALUES (?)", server);
   transaction.commit();
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -56,6 +57,10 @@ class ServerLog {
 
   // Drops that part if these replicas are another region's, which would bill it to its own groups.
   void drop_if_settled_elsewhere(std::span<const std::string> replicas);
+
+  // The roster as of the last call, by this process or an earlier one.
+  [[nodiscard]] std::set<std::uint16_t> roster();
+  void store_roster(const std::set<std::uint16_t>& servers);
 
   // Drops what is too old, and the oldest detail while the file is too large.
   void prune(Second now);

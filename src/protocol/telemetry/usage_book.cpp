@@ -37,12 +37,17 @@ UsageBook::UsageBook(Database& database) : database_(database), known_roster_(da
       start INTEGER, page INTEGER, checksum INTEGER, PRIMARY KEY (start, page)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS tenures (
       server INTEGER PRIMARY KEY, removed INTEGER, heard_until INTEGER, heard_stopped INTEGER, checksum INTEGER);
+    CREATE TABLE IF NOT EXISTS founding (second INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS founders (server INTEGER, departed INTEGER, PRIMARY KEY (server, departed));
     CREATE TABLE IF NOT EXISTS sightings (server INTEGER, second INTEGER, PRIMARY KEY (server, second)) WITHOUT ROWID;
   )");
   whole_ = database_.integer("SELECT count(*) FROM marks WHERE name = 'whole'") > 0;
   has_unsealed_ = database_.integer("SELECT count(*) FROM marks WHERE name = 'sealed'") == 0;
   for (Rows rows = database_.query("SELECT * FROM sightings WHERE second > 0"); rows.next();)
     sightings_.emplace(rows.integer(0), rows.integer(1));
+  founded_ = database_.integer("SELECT min(second) FROM founding");
+  for (Rows rows = database_.query("SELECT * FROM founders"); rows.next();)
+    (rows.integer(1) != 0 ? departed_ : founders_).insert(rows.integer(0));
   open_names();
   open_accounts();
   for (const auto& [server, account] : accounts_) compared_at_ = std::max(compared_at_, account.until);
@@ -88,6 +93,16 @@ void UsageBook::mark_whole() {
 void UsageBook::note_founding(const wire::Roster& founders, Second second) {
   founders_ = {founders.servers().begin(), founders.servers().end()};
   founded_ = second;
+  auto transaction = database_.begin();
+  database_.run("INSERT OR IGNORE INTO founding VALUES (?)", second);
+  store_founders();
+  transaction.commit();
+}
+
+void UsageBook::store_founders() {
+  database_.run("DELETE FROM founders");
+  for (const std::uint16_t server : founders_) database_.run("INSERT INTO founders VALUES (?, 0)", server);
+  for (const std::uint16_t server : departed_) database_.run("INSERT INTO founders VALUES (?, 1)", server);
 }
 
 void UsageBook::backdate_founders(Accounts& accounts) {
@@ -191,7 +206,8 @@ bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
   const bool is_new = admit(accounts[server], coverage_of(start));
   note_sightings(server, statement, coverage_of(start), sightings);
   settle_sightings(sightings, accounts, coverage_of);
-  if (statement.from() < founded_ && founders_.erase(server) > 0) accounts[server].began = statement.from();
+  const bool brings_records = statement.from() < founded_ && founders_.erase(server) > 0;
+  if (brings_records) accounts[server].began = statement.from();
   for (const std::uint32_t leaver : statement.departed()) {
     if (statement.from() >= founded_ || leaver >= kMaxNodeIndex) continue;
     departed_.insert(leaver);
@@ -200,6 +216,7 @@ bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
   if (!founders_.empty() || !departed_.empty()) backdate_founders(accounts);
 
   auto transaction = database_.begin();
+  if (brings_records || (statement.from() < founded_ && !statement.departed().empty())) store_founders();
   if (is_new && !statement.idle()) {
     Tallies more;
     add_to(more, statement.tallies());

@@ -117,6 +117,7 @@ class UsageBook {
   [[nodiscard]] Second first_booked(std::uint16_t server);
   bool book(std::uint16_t server, const wire::Statement& statement,
             const std::function<bool(Account&, Coverage&)>& admit);
+  void store_founders();
   void backdate_founders(Accounts& accounts);
   void readmit(std::uint16_t server);
   void open_names();
