@@ -25,3 +25,4 @@ So the leader now gives it its vote only once no server would lose its majority 
 A doubt now lasts 5 s unless every server would have its majority (`Joining.ALeaderThatWakes*`), so beside a dead server a second allocator waits that long.
 Regions of one to five allocators also went through 54 random changes under writes and kills. None hung, and none of 6,774 acknowledged writes was lost.
 An independent tester found the same, and that a restart of the missed servers gave the vote too. A server that the newcomer was seen to miss is now waited for until it is reached or leaves the roster (`Joining.AServerThatItWasSeenToMiss*`). A leader that restarts meanwhile has only the 5 s.
+If the awaited server dies, the join waits until it is back or removed, and `status` says so.

@@ -116,6 +116,8 @@ TEST_F(Slips, ANewcomerWaitsForItsVoteWhileItMissesAServerThatWouldNeedIt) {
               HasSubstr("reach the servers"));
   EXPECT_TRUE(
       eventually([&] { return testing::Value(status().body, HasSubstr("out of touch with a1: s1")); }));
+  EXPECT_TRUE(
+      eventually([&] { return testing::Value(status().body, HasSubstr("or they are removed: s1")); }));
   EXPECT_EQ(status().json["allocators"][1]["state"], "joining");
   EXPECT_TRUE(eventually(is_leased));
   fault("heal");

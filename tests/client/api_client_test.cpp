@@ -74,7 +74,9 @@ TEST(ApiClient, ARefusalThatComesBeforeTheKeyDoesNotDenyAnEarlierAttempt) {
   FakeReplica unsure(http::error_response(absl::DeadlineExceededError("it may be saved")));
   for (const http::Response& answer : {http::error_response(absl::PermissionDeniedError("it may only read")),
                                        {.status = 404, .body = "<html>"},
-                                       {.body = "<html>"}}) {
+                                       {.body = "<html>"},
+                                       {.status = 404, .body = R"({"error": {"code": 404}})"},
+                                       {.body = R"({"status": "ok"})"}}) {
     FakeReplica other(answer);
     ApiClient client =
         ApiClient::create({.endpoints = {unsure.url(), other.url()}, .patience = 500ms}).value();

@@ -120,6 +120,11 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
       return std::ranges::count(replica.missed, parse_node_id(node["id"].get<std::string>())) > 0;
     });
   }
+  name_those(servers, "the joining allocator gets no vote until it reaches these, or they are removed",
+             [&](const Json& node) {
+               return std::ranges::count(overview.fleet.awaited,
+                                         parse_node_id(node["id"].get<std::string>())) > 0;
+             });
   // A replica that is out of touch cannot tell a silent server from its own deafness.
   const auto is_unknown = [&](const Json& node) {
     return !overview.fleet.owner && node["lease"] == "silent";

@@ -50,17 +50,21 @@ absl::StatusOr<std::uint64_t> version_in(const absl::StatusOr<http::Response>& r
                                     [](const Json& json) { return json.at("version").get<std::uint64_t>(); });
 }
 
+bool is_own_error(const Json& body) {
+  const auto code = "/error/code"_json_pointer;
+  return body.contains(code) && body.at(code).is_string();
+}
+
 // Such as a proxy's 504, which says nothing of what the replica behind it did.
 bool is_proxys_failure(const http::Response& response) {
-  return response.status >= 500 &&
-         !Json::parse(response.body, nullptr, false).contains("/error/code"_json_pointer);
+  return response.status >= 500 && !is_own_error(Json::parse(response.body, nullptr, false));
 }
 
 // Whether a replica has looked at the idempotency key, so that the answer covers earlier attempts too.
 bool speaks_for_the_key(const absl::StatusOr<http::Response>& response) {
   if (!response.ok() || response->status == 403 || response->status == 408) return false;
   const Json body = Json::parse(response->body, nullptr, false);
-  return response->status < 300 ? body.is_object() : body.contains("/error/code"_json_pointer);
+  return response->status < 300 ? body.contains("version") : is_own_error(body);
 }
 
 // Why an attempt is worth making again elsewhere. Nothing if it has its result.

@@ -34,6 +34,8 @@ class Reach {
   // waited for.
   [[nodiscard]] bool allows_newcomer(Instant now, NodeId self, const Region& region);
 
+  [[nodiscard]] const absl::btree_set<NodeId>& awaited() const { return awaited_; }
+
   // Only those for which it has lasted. None for a replica that has fallen silent.
   [[nodiscard]] std::vector<NodeId> missed_by(Instant now, NodeId replica) const;
 

@@ -412,6 +412,7 @@ FleetStatus AllocatorNode::status(Instant now) const {
                               parts.lease.reach().missed_by(now, replica),
                               peer.trusts_disk && peer.is_serving(now)});
   }
+  fleet.awaited.assign(reach().awaited().begin(), reach().awaited().end());
   return fleet;
 }
 

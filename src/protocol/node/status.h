@@ -71,6 +71,7 @@ struct FleetStatus {
   std::uint64_t version = 0;     // Of the configuration that this replica has applied.
   std::vector<FleetServer> servers;
   std::vector<FleetReplica> replicas;
+  std::vector<NodeId> awaited;  // A joining replica gets no vote until it reaches these servers.
 };
 
 }  // namespace tidegate
