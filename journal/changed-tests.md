@@ -67,6 +67,7 @@ Another model that wrote none of the changes did the same for the changes since 
 | `WorkersBacklog.IsNamed*` runs empty batches | A gap between batches is now a stall, which `WorkersGaps.*` checks |
 | `NewRegionTest.*` gives the new group a later stretch's serial | So does a new region. The gap must be as long, and on every replica |
 | `WakingServerTest.*` tells the recorder of the pause | The daemon does too, but **no test covers that call**. An independent tester's case on real processes billed exactly in 3 runs of 3 |
+| `LostRunTest.SoIsAServerThatWasDrained*` wipes the server that returns, and `AbsenceTest.ADrainedServerKeeps*` reverses a check | Such a server now keeps its history for its own region, so an exact bill replaces the gap: `LostRunTest.OneThatCameBack*`. Another region still gets none of it |
 | `BurstTest.NorAreBurstsInEverySecond` has smaller bursts | Its first scene is an expected failure with a row |
 
 ### As strict, or stricter

@@ -182,6 +182,23 @@ TEST_F(LostRunTest, SoIsAServerThatWasDrainedBeforeTheRegionWasLost) {
   }
 }
 
+TEST_F(LostRunTest, OneThatCameBackWithItsDiskIsBilledInFull) {
+  region.run(100s);
+  region.drain(kS1);
+  region.run(3s);
+  region.remove_server(kS1);
+  region.stop(kS1);
+  region.run(2s);
+  region.add_server(kS1);
+  run_into_next_interval(20);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.wipe(replica);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.start(replica);
+  region.name({1, "acme"});
+  region.run(40s);
+  ASSERT_GE(region.forwarded(kAcme), 100'000);
+  expect_exact_everywhere();
+}
+
 // To a group with the serial of acme, once s1 has moved there with its disk.
 std::uint64_t billed_in_another_region(FakeRegion& region) {
   region.kill(kS1);
