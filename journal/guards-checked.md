@@ -61,4 +61,4 @@ Two rows were not reached, and both need a token. Two cores drove only 65,000 ca
 At 18345ab, the C++ test programs ran under the same sanitizers: all but `sim`, `lab` and `rehearsal`, and without the Python tests. They found no fault in the product.
 `Crowd.TheOldestGivesWay*` depended on the order in which a compiler evaluates two operands, and was mended. `Embedding.TheInstalledExample*` failed to link, as above.
 
-At 10e01c5, nine fuzz targets ran for 60 s each from the earlier corpus, and none failed. `live_messages` was stopped after over 500 inputs of its corpus, with no failure.
+At 10e01c5, each fuzz target ran for 60 s from the earlier corpus, and none failed. `live_messages` took 290 s for 914 inputs, so it did little more than replay its corpus.
