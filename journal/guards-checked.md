@@ -60,3 +60,5 @@ Two rows were not reached, and both need a token. Two cores drove only 65,000 ca
 
 At 18345ab, the C++ test programs ran under the same sanitizers: all but `sim`, `lab` and `rehearsal`, and without the Python tests. They found no fault in the product.
 `Crowd.TheOldestGivesWay*` depended on the order in which a compiler evaluates two operands, and was mended. `Embedding.TheInstalledExample*` failed to link, as above.
+
+At 10e01c5, each fuzz target ran for 60 s from the earlier corpus, and none failed. `live_messages` took 290 s for 914 inputs, so it did little more than replay its corpus.
