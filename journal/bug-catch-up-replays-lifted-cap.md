@@ -24,4 +24,4 @@ After a repair of only 0.15 s, the servers stayed at the raised cap until the ne
 Traffic still stops for a few milliseconds in a short backlog that may undo itself, and for longer if a long one comes from a peer, or follows the snapshot.
 
 **What is left.** Servers on even shares go by the newest version that any node in their reach has. If that is a raise whose undoing none of them has seen, they all enforce it until a repair: 400% of the cap in the tester's steps, with one peer or one lagging replica as the source.
-To them it looks the same as a raise that stands. They could refuse a lone replica's version, but not a peer's: without its pledge nobody has an even share, and its version may hold a cut. A server that loads its first table takes any replica's.
+`UndoneRaise.KnownIssue*` shows it. To them it looks the same as a raise that stands. They could refuse a lone replica's version, but not a peer's: without its pledge nobody has an even share, and its version may hold a cut. A server that loads its first table takes any replica's.

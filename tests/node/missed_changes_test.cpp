@@ -3,6 +3,7 @@
 
 #include "node/small_region.h"
 #include "node/worker.h"
+#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -116,6 +117,27 @@ TEST_F(UndoneRaise, IsNotTakenFromAnAnswerThatWaited) {
   filter = nullptr;
   EXPECT_EQ(run_and_count_leaks(1s), 0);
   expect_lease_and_newest_version();
+}
+
+// Only s1 has seen the raise, and no server its undoing. The others need the pledge of s1.
+TEST_F(UndoneRaise, KnownIssueIsTakenFromAPeerThatKnowsNoBetter) {
+  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+    const auto is_apart = [](NodeId node) { return node == server_id(0) || node == server_id(2); };
+    return is_apart(from) == is_apart(to);
+  };
+  run(2s);
+  set_cap(kRaised);
+  run(100ms);
+  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+    return from.role == Role::kAllocator && to.role == Role::kAllocator;
+  };
+  run(2s);
+  set_cap(kCap);
+  run(3s);
+  let_through(0);
+  const int leaks = run_and_count_leaks(2s);
+  ASSERT_EQ(s(0).server->status(now).lease_state, LeaseState::kHeadless);
+  known_issue::fails("catch-up-replays-lifted-cap", [&] { EXPECT_EQ(leaks, 0); });
 }
 
 TEST_F(UndoneRaise, ChangesThatUndoNothingCostNoPacket) {
