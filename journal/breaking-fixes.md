@@ -127,3 +127,33 @@ All on real processes, on two or three cores of a busy host, with the builds in 
 | A crowded worker | 300 full groups; 200 on a control thread that is stopped for 27 ms in 30 | The first loses nothing in either build. In the second, flows under their caps lose 17 to 43% (before: 25 to 55%), and both builds recover |
 | Stalling owners | The find's script; all three replicas stall, apart and together; a stalling owner beside far spares | The script gives 99% (before: 86%). The rest give 89 to 90% (before: 81 to 90%), and the office does not flap |
 | TCP | `bench-tcp` with CUBIC, 4 servers and 100 Mbps | Downloads get 92 to 96 Mbps (before: 93 to 96). Beside a flood on another server, 51, **17** and 49% of the cap (before: 19, 20 and 20%). On the same server, 61, **34 and 31%** (before: 50, 33 and 24%) |
+
+### Missed changes, wakes and holds, at `57c2af1`
+
+**Catching up.** The find's script passes at 100.2% in 14 rounds (raise, shadow, member; cut, TCP, pause, a brief repair, one huge write), as does its random seed. So do deleted groups, removed ceilings, moved members, imports, large packets, two threads, the library and a replica on an old disk.
+A source that is itself behind still gets an undone raise enforced: restarted replicas (141 to 190%), a lagging replica, an old answer in a paused server's socket, or one peer (400% until a repair).
+New harm: a server drops all traffic while it applies a backlog, for 0.9 s after 1,000 writes with five servers on three cores. Under steady heavy writes, both builds had holes of 1.7 s or more on a saturated host.
+
+**A woken server that one peer reaches.** With 16 or 40 servers, stops of 0.15 to 1 s and one or two threads: 100.2% in 7 of 7. The build before gave 102.5 to 105.1% in 3 of 3 with 40 servers.
+
+**Reminders at a start.** A peer restarted during a stop of 0.2 or 1 s, or on an empty disk during one of 0.5 or 1 s: 100.2% in 4 of 4 (before: 105.7% at 0.2 s). A stop of 0.15 s gave 108.3%, probably within the documented 0.1 s after the start; that was not timed.
+A peer that restarts again and again beside a server paused for 90 ms cost no lease and no uncapped packet.
+
+**Stalls and doubt.** With one server's workers stopped for 200 ms in every 300, the longest hold fell from 338, 534 and 437 ms to 232, 216 and 314 ms there, and from up to 407 to 230 ms on the others. With stalls of 30 ms and small packets it rose from 152 to 276 ms (one run).
+Under the longer stalls the poorest second was 75 to 88% (before: 66 to 88%). Five wall-clock steps a second cost nothing on loopback; a slow path was not tried. An idle server with 16 threads now uses 9.6% of a core, up from 3.8%.
+
+### The answers to those finds, at `5b8e6be`
+
+One run each, unless a count is given.
+
+- **No reminders for a server that is awake.** A server was paused with all its clocks for 60 to 800 ms, beside one-way cuts, paused or restarted replicas and an outage's end, on paths of 0 to 55 ms each way. The fullest second was 100.4% in 156 trials with smooth traffic, and 100.5% in 160 with trains.
+  Cut off from everybody, the known leak shows with the smooth traffic (123 to 130%, 4 of 4), and not with the trains.
+- **A second snapshot on a bad disk.** A replica on a stuck or a full disk took two snapshots and kept leases going after another's death. No write was acknowledged on one disk, and a sample of the writes read back after a kill and a wiped peer (6 runs, 2 with both snapshots). A disk that fills gradually now catches up too.
+- **The hop watch and HTTP places.** Strays cost nothing on one or two threads, and a dead hop is still found in about 2 s. Five floods from 9 to 200 hosts closed none of a caller's 440 connections.
+- **The newcomer's vote.** It holds through pauses, 7 s cuts and 7 s absences of servers. It is still given if the leader restarts while the missed server is down (2 of 2). New harm: if that server dies, the join waits until it is drained, and `status` does not say why (2 of 2).
+- **Exit codes.** A proxy's HTML after a lost answer gives 3 (7 of 7). Its JSON with `error.code`, or any object under 200, still gives 1 for a write that was made (6 of 6).
+- **Bills.** They are exact after `--trust-disk` and a plain move. In a region that is created anew, a drained or re-added server is a gap. The drained one is not if the new allocators restart first (2 of 2; 1 of 3 if only one does), or if its peers were restarting during the drain (2 of 2).
+  A group that was deleted and created again after the backup is still billed 0 with no gap; its bytes are under `#SERIAL`.
+- **The pool.** Ten cases of 10 and 400 Mbps, with stalling or restarting allocators, moves every 150 to 400 ms and paths of up to 20 ms each way: at most 100.2%. The poorest second was 85% under stalls, and 57% with an allocator killed every 1.5 s.
+- **A data plane's clock.** Epochs near both ends of 64 bits, and one that crosses zero: at most 100.1%, and exact bills. With faults, at 9 × 10^18: 100.1%, and gaps marked.
+- **A server on trial.** A cordoned or drained one was never ready, also with 1.5 million members or with only peers to lend the table. With no node in reach it is ready after 3.04 s, as documented.
