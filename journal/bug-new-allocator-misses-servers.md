@@ -26,3 +26,6 @@ A doubt now lasts 5 s unless every server would have its majority (`Joining.ALea
 Regions of one to five allocators also went through 54 random changes under writes and kills. None hung, and none of 6,774 acknowledged writes was lost.
 An independent tester found the same, and that a restart of the missed servers gave the vote too. A server that the newcomer was seen to miss is now waited for until it is reached or leaves the roster (`Joining.AServerThatItWasSeenToMiss*`). A leader that restarts meanwhile has only the 5 s.
 If the awaited server dies, the join waits until it is back or removed, and `status` says so.
+
+**What is left.** A server that is down all through a join, or while the leader restarts in it, is not checked, and may come back without a majority (`Joining.KnownIssue*`; 2 of 2 on real processes).
+Such a server looks like a dead one, and to wait for those would keep a region with a dead server from gaining an allocator.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
+
 namespace tidegate::lease {
 namespace {
 
@@ -73,6 +75,20 @@ TEST_F(Joining, AServerThatItWasSeenToMissIsWaitedForWhileItIsDown) {
   }
   region.servers.pop_back();
   EXPECT_TRUE(may_vote());
+}
+
+TEST_F(Joining, KnownIssueALeaderThatRestartsForgetsAMissedServerThatIsDown) {
+  begin(1);
+  says(0, {});
+  says(1, {server_id(1)});
+  ASSERT_FALSE(may_vote());
+  reach = {};
+  bool voted = false;
+  for (int second = 0; second < 9; ++second, now += 1s) {
+    for (const std::uint16_t replica : {0, 1}) says(replica, {server_id(1)});
+    voted = voted || may_vote();
+  }
+  known_issue::fails("new-allocator-misses-servers", [&] { EXPECT_FALSE(voted); });
 }
 
 TEST_F(Joining, ALeaderThatHasJustStartedWaitsToKnowWhatItReaches) {
