@@ -53,6 +53,7 @@ That seed now gets 92.6%. [The figures](floor-costs.md#the-third-round) have new
 
 **Cost.** A real flood on a slice waits 140 ms for its lane. A thin one waits 30 ms more for its part of a full cap.
 
-**Tried.** Giving up the time after one round trip cost two full caps on long paths 0.15 points. Bounding what the guard keeps for a queue by the slice's buffer gained them 0.1, but let a queue grow behind the guard, and `ceilings` 500015 got 89%. Neither was kept.
+**Tried.** Giving up the time after one round trip cost two full caps on long paths 0.15 points. Bounding what the guard keeps for a queue by the slice's buffer gained them only 0.1. Neither was kept.
+At first a packet that had its token, and waited for the slice itself, gave up its time too. The slice then took in everything, and its excess never asked the pool: `storms` 2979 got 83% (`Floor.HoldsThoughPacketsWithTokensWaitAtASlice`).
 
 **Still open.** An independent check found 1 of 490 new patterns at 88.6%, with pulses of 3 ms in every 32 on seven servers: `FloorKnownIssue.RarePatternsOfPulses`. It was not traced.

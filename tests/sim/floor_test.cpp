@@ -37,6 +37,17 @@ TEST(Floor, HoldsForEvenlyPacedTrafficOnALongPath) {
   }
 }
 
+void expect_no_miss_in_storm(std::uint64_t seed) {
+  for (const Violation& violation : simulate(random_plan(seed, Family::kStorms), {}).violations)
+    ADD_FAILURE() << seed << ": " << violation.detail;
+}
+
+// The slice must go on counting them, or its excess never asks the pool.
+TEST(Floor, HoldsThoughPacketsWithTokensWaitAtASlice) { expect_no_miss_in_storm(2979); }
+
+// It must not turn thin again while the pool still pays for the slice that it was planned.
+TEST(Floor, HoldsForAFloodThatIsOnlyJustDense) { expect_no_miss_in_storm(2516); }
+
 // Each address's demand, in % of the cap.
 class FloorOfSeveralAddresses : public testing::TestWithParam<std::vector<std::uint64_t>> {};
 

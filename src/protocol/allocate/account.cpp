@@ -336,6 +336,7 @@ void Account::carry_out(Instant now, const Plan& plan) {
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     const ServerIndex server = holders_[i].server;
     if (claims_[i].reach != Reach::kSilent && plan.slices[i].share < claims_[i].slice) propose(i);
+    claims_[i].awaits_slice = claims_[i].slice == 0 && plan.slices[i].share > 0;
     if (plan.fairness.full && plan.slices[i].share > to_share(tuning::kWatchedSlice))
       fleet_.servers[server].watched_until = now + 2 * tuning::kLongestPlanGap;
     const Share planned = claims_[i].reach == Reach::kSilent ? ledger_.charged(server) : plan.slices[i].share;

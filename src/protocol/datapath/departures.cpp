@@ -183,7 +183,9 @@ void Policer::serve(Instant now, Queue& queue) {
 // Packets that a pool holds up may never leave. They must not keep others out of a slice meanwhile.
 void Policer::postpone_overdue(Instant now, Queue& queue) {
   const HeldPacket& first = queues_[queue.first];
-  if (first.unplaced == 0 ||
+  // One that has its token is waiting for a slice, which must go on counting it.
+  const TokenClient::OpenAsk* const ask = tokens_.ask_of(first);
+  if (first.unplaced == 0 || (ask != nullptr && ask->answered) ||
       now <= first.arrived + tuning::kOverdueAnswers * answer_time_ + tuning::kPoolQueue)
     return;
   for (std::size_t i = 0; i < queue.path.size; ++i) {

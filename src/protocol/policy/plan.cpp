@@ -31,7 +31,7 @@ namespace {
   // What passes of a flood may be thin too.
   const double bar =
       std::max(tuning::kFewestDenseArrivals / claim.passing, tuning::kDenseArrivals * cheapness) *
-      (has_large_slice(claim) ? tuning::kStillDense : 1);
+      (has_large_slice(claim) || claim.awaits_slice ? tuning::kStillDense : 1);
   return claim.reach == Reach::kNear && claim.demand.arrivals() >= bar;
 }
 

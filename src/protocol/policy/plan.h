@@ -22,9 +22,10 @@ struct Claim {
   Share slice = 0;
   bool has_own_slice = false;  // Rather than the default one.
   Reach reach = Reach::kNear;
-  bool surges = false;   // Its demand has only just leapt, and may be a pulse.
-  bool flaps = false;    // The server keeps falling silent.
-  bool may_hop = false;  // It is young and has no slice, on a cap whose flows keep moving on.
+  bool surges = false;        // Its demand has only just leapt, and may be a pulse.
+  bool flaps = false;         // The server keeps falling silent.
+  bool may_hop = false;       // It is young and has no slice, on a cap whose flows keep moving on.
+  bool awaits_slice = false;  // The last plan gave it one, which the pool may still be paying for.
   Duration round_trip{};
   double passing = 1;  // The part of its demand that the cap has lately had room for.
 
