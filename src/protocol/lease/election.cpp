@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "lease/timing.h"
 
@@ -28,6 +29,8 @@ constexpr Duration kLongestChallengeGap = 32s;
 void Election::tick(Instant now, const Fitness& fitness) {
   fitness_ = fitness;
   deadline_ = kNever;
+  // Support against one owner is none against the next.
+  if (std::exchange(ballot_, watch_.ballot()) != watch_.ballot()) supported_at_.clear();
   cause_ = find_cause(now);
   if (cause_ == Cause::kNone) return supported_at_.clear();
   if (now >= next_canvass_) {

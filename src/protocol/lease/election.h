@@ -72,6 +72,7 @@ class Election {
   Instant deadline_ = kNever;
   Instant next_canvass_ = kLongAgo;
   absl::btree_map<NodeId, Instant> supported_at_;
+  Ballot ballot_ = 0;  // The one that that support is against.
   Ballot highest_ = 0;
   absl::btree_map<NodeId, Instant> leads_;  // Since when each has outdone the owner, if it does.
 

@@ -30,6 +30,7 @@ class OwnerWatch {
   void on_roll_call(Instant now, const wire::RollCall& call);
   void on_presence(Instant now, const wire::Presence& presence);
 
+  [[nodiscard]] Ballot ballot() const { return ballot_; }
   [[nodiscard]] std::optional<NodeId> owner() const;
   [[nodiscard]] bool is_leaving() const { return leaving_since_ != kNever; }
   [[nodiscard]] bool is_outdone_by(Placement placement) const;
