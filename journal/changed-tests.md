@@ -80,4 +80,4 @@ Another model that wrote none of the changes did the same for the changes since 
 | A replica's own disk excuses no late start; the consensus tests' disk checks its snapshot; the library's test clock has a far epoch | Stricter |
 | Simulated workers wait while the clock is in doubt | As strict: the daemon's do |
 | `FloorKnownIssue.MixedSizesOnEvenShares` searches more seeds; `HolesAfterAFault.*`, `HttpPlaces.KnownIssue*`, `UsageTest.ReplicasThatGo*` and the network tests' helpers | The same checks |
-| Four safety rules have another edit, and 13 are new | `scripts/remove-rules` catches each |
+| Four safety rules have another edit, and 14 are new | `scripts/remove-rules` caught 17. Nothing noticed the removal of `no-packet-goes-by-a-provisional-table` once a snapshot took the place of its tests' changes, so it has `UndoneRaise.AdmitsNoPacket*` |

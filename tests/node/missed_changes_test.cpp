@@ -148,6 +148,19 @@ TEST_F(UndoneRaise, ChangesThatUndoNothingCostNoPacket) {
   expect_lease_and_newest_version();
 }
 
+// The changes between are too many for one step, and too few for a snapshot to take their place.
+TEST_F(UndoneRaise, AdmitsNoPacketWhileItIsAppliedInSteps) {
+  cut_servers_off();
+  set_cap(kRaised);
+  for (std::size_t i = 0; i < 4; ++i)
+    ASSERT_TRUE(save(put_scattered(fmt::format("other{}", i), 500, i + 1)).ok());
+  set_cap(kCap);
+  run(3s);
+  filter = nullptr;
+  EXPECT_EQ(run_and_count_leaks(1s), 0);
+  expect_lease_and_newest_version();
+}
+
 // The parameter is the size of the changes between a raise and its undoing.
 class MissedChanges : public UndoneRaise, public testing::WithParamInterface<std::size_t> {
  protected:
