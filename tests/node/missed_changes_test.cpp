@@ -140,6 +140,18 @@ TEST_F(UndoneRaise, KnownIssueIsTakenFromAPeerThatKnowsNoBetter) {
   known_issue::fails("catch-up-replays-lifted-cap", [&] { EXPECT_EQ(leaks, 0); });
 }
 
+// It takes more than one turn to apply them, and too few for a snapshot.
+TEST_F(UndoneRaise, PassesNoPacketWhileAShortBacklogIsApplied) {
+  cut_servers_off();
+  set_cap(kRaised);
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(save(put_scattered(fmt::format("other{}", i), 600, i + 1)).ok());
+  set_cap(kCap);
+  run(3s);
+  filter = [](NodeId, NodeId, const wire::Envelope& message) { return !message.feed().has_chunk(); };
+  EXPECT_EQ(run_and_count_leaks(1s), 0);
+  expect_lease_and_newest_version();
+}
+
 TEST_F(UndoneRaise, ChangesThatUndoNothingCostNoPacket) {
   cut_servers_off();
   write_others(1000);
