@@ -219,12 +219,18 @@ TEST(StoppedClockAmongMany, AServerFindsTheOnePeerThatItCanReach) {
   for (const std::uint16_t peer : {5, 35, 65, 95}) {
     Fleet fleet({.servers = 96});
     fleet.run(2s);
-    for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
-    for (std::uint16_t other = 1; other < 96; ++other) {
-      if (other != peer) fleet.cut(kS0, server_id(other));
-    }
-    fleet.pause_machine(kS0, 300ms);
-    fleet.run(300ms);
+    const auto leave_only = [&](std::uint16_t reachable) {
+      fleet.heal();
+      for (const NodeId replica : kReplicas) fleet.cut(kS0, replica);
+      for (std::uint16_t other = 1; other < 96; ++other) {
+        if (other != reachable) fleet.cut(kS0, server_id(other));
+      }
+    };
+    fleet.pause_machine(kS0, 500ms);
+    leave_only(0);  // So the reminders that go through every peer are lost.
+    fleet.run(450ms);
+    leave_only(peer);
+    fleet.run(50ms);
     EXPECT_LT(fleet.run_until([&] { return fleet.lease_state(0) == LeaseState::kAlone; }), 180ms) << peer;
   }
 }
