@@ -48,6 +48,20 @@ TEST(Floor, HoldsThoughPacketsWithTokensWaitAtASlice) { expect_no_miss_in_storm(
 // It must not turn thin again while the pool still pays for the slice that it was planned.
 TEST(Floor, HoldsForAFloodThatIsOnlyJustDense) { expect_no_miss_in_storm(2516); }
 
+// Two replicas challenge the owner at once, and one must not go on to unseat the other.
+TEST(Floor, HoldsThoughTwoReplicasChallengeTheOwner) { expect_no_miss_in_storm(3389); }
+
+// Faults leave the pool in debt, and the owner is removed seconds later.
+TEST(Floor, HoldsWhenAnOwnerHandsOverLongAfterAFault) {
+  Plan plan = random_plan(1641, Family::kStorms);
+  for (plan.scenario.seed = 1; plan.scenario.seed <= 24; ++plan.scenario.seed) {
+    const Outcome outcome = simulate(plan, {});
+    std::cout << outcome.report.floor.value().value << " ";
+  }
+  std::cout << std::endl;
+  expect_no_miss_in_storm(1641);
+}
+
 // Each address's demand, in % of the cap.
 class FloorOfSeveralAddresses : public testing::TestWithParam<std::vector<std::uint64_t>> {};
 

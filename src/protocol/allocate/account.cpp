@@ -360,7 +360,7 @@ void Account::carry_out(Instant now, const Plan& plan) {
     wants_share_ |=
         ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
   }
-  shaper_.follow(now, ledger_.pool(), rate_);
+  shaper_.follow(now, ledger_.pool(), rate_, bridge_.has_old_debt(now, ledger_.pool()));
   Limits limits = plan.pool;
   // A backlog is no demand, so its cap may only seem to have room. Its burst would return as a hole.
   if (!plan.fairness.full && !has_huge_trains(now) && now < backlog_at_ + tuning::kLongestHold &&

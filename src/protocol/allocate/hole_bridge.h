@@ -17,6 +17,14 @@ class HoleBridge {
     return hole_ >= tuning::kBridgedHole * tuning::kHarmlessHole && now < measured_at_ + tuning::kFullMemory;
   }
 
+  // Whether the pool owes much more than its last second explains. At its full rate it would do so for good,
+  // and the next owner would have to wait all of that out.
+  [[nodiscard]] bool has_old_debt(Instant now, const Meter& pool) const {
+    return pool.share() >= kWholeCap / 2 && now < measured_at_ + tuning::kLongestPlanGap * 2 &&
+           pool.debt(now) - pool.reserved_time() >
+               from_seconds(hole_ / to_fraction(pool.share())) + tuning::kLongestBurst;
+  }
+
  private:
   double hole_ = 0;  // Seconds for which the guard will close the pool, or lately did.
   Instant measured_at_ = kLongAgo;

@@ -11,8 +11,8 @@ namespace {
 
 }  // namespace
 
-void Shaper::follow(Instant now, const Meter& meter, Rate cap) {
-  const double rate = bytes_per_second(meter.share(), cap);
+void Shaper::follow(Instant now, const Meter& meter, Rate cap, bool repays) {
+  const double rate = bytes_per_second(meter.share(), cap) * (repays ? 1 - tuning::kRepayment : 1);
   drained_ = drained(now);
   drained_at_ = now;
   // As in the meter, what is cut takes its part of the debt along.

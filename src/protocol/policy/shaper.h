@@ -36,8 +36,9 @@ class Shaper {
  public:
   using Place = double;  // The bytes that have joined before.
 
-  // Call it after any change of the share or the cap.
-  void follow(Instant now, const Meter& meter, Rate cap);
+  // Call it after any change of the share or the cap. While it `repays`, it leaves a little of the share
+  // unused.
+  void follow(Instant now, const Meter& meter, Rate cap, bool repays = false);
   void set_limits(const Limits& limits) { limits_ = limits; }
 
   [[nodiscard]] const Limits& limits() const { return limits_; }
