@@ -54,11 +54,8 @@ TEST(Floor, HoldsThoughTwoReplicasChallengeTheOwner) { expect_no_miss_in_storm(3
 // Faults leave the pool in debt, and the owner is removed seconds later.
 TEST(Floor, HoldsWhenAnOwnerHandsOverLongAfterAFault) {
   Plan plan = random_plan(1641, Family::kStorms);
-  for (plan.scenario.seed = 1; plan.scenario.seed <= 24; ++plan.scenario.seed) {
-    const Outcome outcome = simulate(plan, {});
-    std::cout << outcome.report.floor.value().value << " ";
-  }
-  std::cout << std::endl;
+  for (plan.scenario.seed = 1; plan.scenario.seed <= 3; ++plan.scenario.seed)
+    EXPECT_GT(simulate(plan, {}).report.floor.value().value, 0.925) << plan.scenario.seed;
   expect_no_miss_in_storm(1641);
 }
 

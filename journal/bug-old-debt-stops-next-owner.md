@@ -1,0 +1,15 @@
+# A pool's old debt stopped its traffic at the next change of owner
+
+**Found by** the simulator: `storms` 1641.
+
+**How it showed.** An owner handed over in order, 2 s after the last repair. A thin full cap passed nothing for 85 ms, and that second held 89.6%.
+
+**Cause.** Faults had left the pool's meter 85 to 90 ms in debt. A full pool spends at its whole rate, so the debt never fell, although its last second was only 7 ms ahead. A new owner must wait out the debt of the last.
+
+**Fix.** A full pool whose debt is over 50 ms more than its last second explains runs 2% slower until it is not.
+
+**Test.** `Floor.HoldsWhenAnOwnerHandsOverLongAfterAFault`, which fails without the fix. On 24 redraws of that schedule the emptiest second rose from 89.8% to 93.4%.
+
+**Cost.** Two points of a cap, for about 2 s after such faults.
+
+**Not tried.** Telling the next owner only what the last second explains would cost nothing. But the strict cap's proof rests on that figure, and working it out walks the meter's log for every token.
