@@ -140,6 +140,12 @@ TEST(FloorKnownIssue, ABriefOutageOnThinEvenShares) {
   expect_known_miss("thin-even-shares", random_plan(9'004'999, Family::kStorms), {"headless floor"});
 }
 
+// The cap is 139 packets a second, and one second is a packet short. scripts/check-seeds leaves that to this
+// test.
+TEST(FloorKnownIssue, RandomJumboPacketsOnASmallCap) {
+  expect_known_miss("jumbo-packets-on-a-pool", random_plan(3571, Family::kStorms), {"floor"});
+}
+
 // Each train is 2.4% of a second's cap, and 58% of a second's even share.
 TEST(FloorKnownIssue, TrainsOnEvenShares) {
   Sharers region(24, 12s);
