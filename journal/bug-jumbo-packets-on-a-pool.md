@@ -2,8 +2,11 @@
 
 **Found by** the simulator: `storms` 3571, 5 s after the last fault.
 
-**How it showed.** A cap of 10 Mbps was offered twice that in packets of 9,000 bytes, at random on two servers. One second held 124 packets of 139, or 89.3%.
+**How it showed.** A cap of 10 Mbps was offered twice that in packets of 9,000 bytes, at random on two servers. One second held 124 packets of 139, or 89.3%. Of 40 redraws of that schedule, 5 missed the floor, down to 87.1%, and most got 91 or 92%.
 
-**Cause.** Such a pool catches up by 50 ms after a pause in the asks, and the guard answers each burst with a hole a second later. That second begins just after a burst, and ends in a hole.
+**Cause.** The guard answers each burst with a hole a second later, and a pool of large packets catches up after a hole, by 50 ms or more. In this run the lead grew from 20 to 73 ms within 4 s, while the queue was almost never empty.
+The poor second begins just after a burst, and ends in a hole. Why the lead grows was not proved. Probably the guard allows a little less than the shaper's rate, as it counts whole packets and their round trips, and the shaper makes up for that too.
+
+**Tried,** on the same 40 redraws. Catching up by one packet less: 8 missed. Running 2% slower whenever the debt is over 50 ms, or over 30 ms: 4 missed each time. None was kept.
 
 **Test.** `FloorKnownIssue.RandomJumboPacketsOnASmallCap`. The seed is one that `scripts/check-seeds` plays, so that script now passes over this one miss, by its exact words.
