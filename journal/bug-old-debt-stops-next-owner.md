@@ -6,7 +6,7 @@
 
 **Cause.** Faults had left the pool's meter 85 to 90 ms in debt. A full pool spends at its whole rate, so the debt never fell, although its last second was only 7 ms ahead. A new owner must wait out the debt of the last.
 
-**Fix.** A full pool whose debt is over 50 ms more than its last second explains runs 2% slower until it is not.
+**Fix.** A full pool with at least half the cap, whose debt is over 50 ms more than its last second explains, runs 2% slower until it is not.
 
 **Test.** `Floor.HoldsWhenAnOwnerHandsOverLongAfterAFault`, which fails without the fix. On 24 redraws of that schedule the emptiest second rose from 89.8% to 93.4%.
 

@@ -10,4 +10,6 @@
 
 **Test.** `Floor.HoldsThoughTwoReplicasChallengeTheOwner` plays that seed, which missed the floor before.
 
-**Cost.** None was measured. A candidate that learns of a new ballot must canvass once more, within 10 ms.
+**Cost.** None was measured. A candidate that learns of a new ballot must canvass once more, which takes up to 10 ms and a round trip.
+
+**Review,** by reading. Support that is still on its way when the ballot changes is counted, so the same race is left with a third replica's late answer. It was not reproduced. Ignoring answers to canvasses from before the change would close it.

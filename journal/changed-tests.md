@@ -81,3 +81,11 @@ Another model that wrote none of the changes did the same for the changes since 
 | Simulated workers wait while the clock is in doubt | As strict: the daemon's do |
 | `FloorKnownIssue.MixedSizesOnEvenShares` searches more seeds; `HolesAfterAFault.*`, `HttpPlaces.KnownIssue*`, `UsageTest.ReplicasThatGo*` and the network tests' helpers | The same checks |
 | Four safety rules have another edit, and 14 are new | `scripts/remove-rules` caught 17. Nothing noticed the removal of `no-packet-goes-by-a-provisional-table` once a snapshot took the place of its tests' changes, so it has `UndoneRaise.AdmitsNoPacket*` |
+
+Another review read the changes that came after that one:
+
+| test | change | verdict |
+| --- | --- | --- |
+| `scripts/check-seeds` | Passes over one exact miss of `storms` 3571, which is [an expected failure](bug-jumbo-packets-on-a-pool.md) | Its limits, workloads and seeds are unchanged, and any other reported miss fails it. The expected failure was looser than the script, and now bounds the miss too |
+| `UsageTest.ReplicasThatGoAsSoonAsTheyMay*` | Its made-up history copies the checksums with the sums | As strict |
+| `StoppedClockAmongMany.AServerFindsTheOnePeer*` | A pause of 500 ms in place of 300, with the peer cut off at first | The same limit, and a harder scene |

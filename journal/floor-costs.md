@@ -171,3 +171,24 @@ Seeds 1 to 3, alternately, on four cores of a host so busy that the central shap
 
 The first row was lower in each pair, so it was run twelve more times with all changes: 90.2 to 96.6 before, with a mean of 94.8, and 92.4 to 96.6 after, with 95.4.
 Its median added delay was 17 ms before and 22 after. Nothing was mended for a lone flow, or for one beside a flood.
+
+### On real processes
+
+The three commands of the second round, on seeds 93001 to 93003, which nobody had played, alternately on an idle machine of 32 cores. In the first run of `f6ad286` the machine's own host kept its cores waiting for 183 s in all, against 5 to 13 s in the others.
+
+| figure | `f27e446` | `f6ad286` |
+| --- | --- | --- |
+| peak and move: verdicts | all held | all held |
+| the emptiest second at peak, % | 96.7, 95.7, 95.3 | 93.0, 95.7, 96.1 |
+| shortfall, % | 0.164, 0.171, 0.211 | 0.307, 0.163, 0.188 |
+| loss under the cap, % | 0.002, 0.002, 0.006 | 0.020, 0.002, 0.005 |
+| delay of smooth caps, p99, ms | 14, 30, 92 | 107, 13, 28 |
+| control traffic, MB/s | 7.5, 7.5, 8.9 | 6.8, 7.5, 8.8 |
+| the servers' CPU, s | 295, 276, 303 | 244, 293, 310 |
+| the largest server, MB | 64, 64, 63 | 70, 64, 64 |
+| the move's worst recovery, ms | 19, 2,726, 20 | 3,000, 20, 2,549 |
+| the largest `PUT`, or its replacement: a bystander's emptiest second, % | 94.5, 96.2, 98.0 | **79.0**, 93.5, 96.0 |
+| 24 of them at once: the same | 93.6, 95.1, **86.5** | 90.5, 91.1, 91.6 |
+| leases lost in those writes | 0, 0, 0 | **2**, 0, 0 |
+
+In the two quiet pairs no cost stands out, unless it is 2 to 6% of the servers' CPU. The seconds under 90% were not traced.

@@ -72,7 +72,7 @@ class StatementWriter {
   Tallies tallies_;
   Sightings sightings_;
   std::set<std::uint16_t> departed_;
-  bool crashed_;          // The last process did.
+  bool crashed_;  // The last process did.
   bool first_ = true;
   bool partial_ = false;
   bool stopped_ = false;
