@@ -11,4 +11,4 @@ The poor second begins just after a burst, and ends in a hole. Why the lead grow
 
 **Test.** `FloorKnownIssue.RandomJumboPacketsOnASmallCap`. The seed is one that `scripts/check-seeds` plays, so that script now passes over this one miss, by its exact words. The audit names only a cap's emptiest second, so its other seconds between 89.3% and 90% go unseen there.
 
-The seed passed at `95c1f65`, and has failed since `0f98636`, which mended two other seeds. Whether that commit made the miss likelier or only redrew the run was not measured.
+The seed passed at `70f5195`, and has failed since `0f98636`, which mended two other seeds. Whether that commit made the miss likelier or only redrew the run was not measured.
