@@ -851,3 +851,17 @@ The outside checker's 45 runs sent 99.8 million packets and had 222,270 writes a
 
 The long run was repeated on `f27e446`, with seed 6002, on two cores of its own: 88 minutes without a fault, then the same twelve faults. No promise broke, in 30 million packets and 66,223 acknowledged writes.
 The fullest strict second held 100.2%, the emptiest 94.3%, and the longest hold was 290 ms. No bill was too high.
+
+### After the third round of fixes
+
+The check was repeated on the program of `f6ad286`, after which only a comment's spacing changed in the product: 41 plans on seeds 9300 to 9340, nine at a time on three cores each. 33 broke nothing, among them both upgrades from 0f7d257 and 96 servers.
+No change was lost, no read was stale, and no bill was too high, or too low without a gap. The API's model agreed, and the judge named every falsified record.
+
+| promise | what broke |
+| --- | --- |
+| P1, P3 | [A server that woke out of everyone's reach](bug-cut-off-wake-leaks.md): 101.04% of a cap in `waking`, and 101.2% in `clocks`, with 113.3% of cap ÷ N |
+| P5 | 89.4% on paths of 48 ms (`mixed`), and a mean of 80% under [workers that keep stalling](bug-stalls-cost-the-floor.md) (`threads`). 89.9% in `storm` and 85.8% in `thin`, while a server waited 0.6 s for a core |
+| P5, P13, P27 | [The quorums' limits](bug-quorum-limits.md), in `few`, `ghosts` and `thin` |
+| P21 | Holds of 305 to 434 ms in `storm`, `thin` and `clocks`, while servers waited 0.15 to 0.5 s for a core |
+
+`tests/promises --whole --seed 9340` ran beside the 96 servers, starved, and **said that promises broke**, as it did before: [even shares](bug-thin-even-shares.md) of 82% in trains and 89.9% without, outages with a mean of 82 to 85% in trains, and one floor of 89.9%.
