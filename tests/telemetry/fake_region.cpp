@@ -158,9 +158,19 @@ void FakeRegion::fill_disk(NodeId id, bool full) {
   nodes_.at(id).disk->define(full ? "PRAGMA query_only = 1" : "PRAGMA query_only = 0");
 }
 
-void FakeRegion::add_server(NodeId server) {
+void FakeRegion::set_id(consensus::RegionId id) {
+  id_ = id;
+  spread_region();
+}
+
+void FakeRegion::list_server(NodeId server) {
   region_.servers.insert(std::ranges::lower_bound(region_.servers, server, {}, &RosterEntry::id), {server});
   ++region_.roster_version;
+  spread_region();
+}
+
+void FakeRegion::add_server(NodeId server) {
+  list_server(server);
   start(server);
 }
 
@@ -173,6 +183,11 @@ void FakeRegion::remove_server(NodeId server) {
 void FakeRegion::add_replica(NodeId replica) {
   region_.replicas.push_back({replica});
   start(replica);
+}
+
+void FakeRegion::move_replica(NodeId replica) {
+  std::ranges::find(region_.replicas, replica, &ReplicaEntry::id)->address += "0";
+  spread_region();
 }
 
 void FakeRegion::remove_replica(NodeId replica) {
@@ -189,7 +204,7 @@ void FakeRegion::freeze_region(NodeId id, bool frozen) {
 void FakeRegion::spread_region() {
   for (auto& [id, node] : nodes_) {
     if (node.hub) node.hub->set_region(node.frozen_region.value_or(region_));
-    if (node.recorder) node.recorder->set_region(node.frozen_region.value_or(region_));
+    if (node.recorder) node.recorder->set_region(node.frozen_region.value_or(region_), id_);
   }
 }
 

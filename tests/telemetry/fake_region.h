@@ -41,9 +41,12 @@ class FakeRegion {
   void fill_disk(NodeId id, bool full);
   void step_wall_clock(NodeId id, Duration step) { nodes_.at(id).wall_error += step; }
   void step_monotonic_clock(NodeId id, Duration step) { nodes_.at(id).origin += step; }
-  void add_server(NodeId server);
+  void set_id(consensus::RegionId id);
+  void list_server(NodeId server);  // In the roster.
+  void add_server(NodeId server);   // And starts it.
   void remove_server(NodeId server);
   void add_replica(NodeId replica);
+  void move_replica(NodeId replica);  // To another address.
   void remove_replica(NodeId replica);
   void freeze_region(NodeId id, bool frozen);  // It learns of no change meanwhile, through restarts too.
   void watch_sends(std::function<void(NodeId from)> watch) { watch_ = std::move(watch); }
@@ -120,6 +123,7 @@ class FakeRegion {
   std::mt19937_64 random_;
   Instant now_{};
   Region region_;
+  consensus::RegionId id_ = consensus::new_region_id(0);
   std::map<NodeId, Node> nodes_;
   std::set<std::pair<NodeId, NodeId>> cut_links_;
   std::multimap<Instant, Delivery> in_flight_;

@@ -223,35 +223,6 @@ TEST_F(LostRunTest, OneThatCameBackWithItsDiskIsBilledInFull) {
   expect_exact_everywhere();
 }
 
-// To a group with the serial of acme, once s1 has moved there with its disk.
-std::uint64_t billed_in_another_region(FakeRegion& region) {
-  region.kill(kS1);
-  region.remove_server(kS1);
-  FakeRegion other(1, 3, /*seed=*/99);  // With other addresses.
-  other.name({1, "globex"});
-  other.run(200s);
-  other.add_server(kS1);
-  other.kill(kS1);
-  other.take_disk(kS1, region);
-  other.start(kS1);
-  other.run(40s);
-  return other.usage(0, {.name = "globex"}).value().report.groups.at(0).directions[0].total_bytes;
-}
-
-TEST_F(LostRunTest, ADrainedServerBringsNoBytesToAnotherRegion) {
-  region.run(100s);
-  region.drain(kS1);
-  region.run(1s + 100ms);
-  EXPECT_EQ(billed_in_another_region(region), 0);
-  expect_exact_everywhere();
-}
-
-TEST_F(LostRunTest, KnownIssueAServerThatWasNotDrainedBringsNoneEither) {
-  region.run(100s);
-  const std::uint64_t billed = billed_in_another_region(region);
-  known_issue::fails("moved-server-bills-stranger", [&] { EXPECT_EQ(billed, 0); });
-}
-
 class NewRegionTest : public LostRunTest {
  protected:
   NewRegionTest() {

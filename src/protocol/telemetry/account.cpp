@@ -19,7 +19,9 @@ bool Account::admit(std::uint16_t server, const wire::Statement& statement, Cove
   const bool ran_on = overlaps || (statement.from() == until && !stopped);
   const bool belied = statement.idle() && ran_on;
   // Nor is it known when the run on the lost disk ended.
-  const bool ran_before = last().until != 0 && began < statement.from() && !last().drained;
+  // A name that has come back owes the time since its addition, in whose first 2 s it could forward nothing.
+  const bool has_returned = until != 0 && hearsay.until > until;
+  const bool ran_before = last().until != 0 && began < statement.from() && !last().drained && !has_returned;
   const Coverage::Entry entry{
       .span = {std::max(statement.from(), until), statement.until()},
       .idle = statement.idle(),

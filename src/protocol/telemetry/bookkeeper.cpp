@@ -31,7 +31,7 @@ void Bookkeeper::tick(Instant now, Second second) {
 void Bookkeeper::receive(Instant now, NodeId server, const wire::Answer& answer) {
   const wire::Answer::Statements& list = answer.statements();
   // Otherwise the list was meant for an earlier disk of this replica, and taking it would skip statements.
-  if (list.after() <= booked_until(server)) {
+  if (list.after() <= booked_until(server) && !awaits_addition(server, list)) {
     for (const wire::Statement& statement : list.statements()) book_.add(server.index, statement);
     if (answer.whole()) book_.note_drained(server.index);
   }
@@ -46,6 +46,17 @@ void Bookkeeper::ask(NodeId server) {
   wire::Envelope envelope;
   envelope.mutable_telemetry()->mutable_question()->mutable_statements()->set_after(booked_until(server));
   outbox_.send(server, envelope);
+}
+
+// A machine may start under a removed server's name before it is added. Booking its empty seconds would
+// stretch the old tenure up to now, and all the time between would be a gap.
+bool Bookkeeper::awaits_addition(NodeId server, const wire::Answer::Statements& list) const {
+  const auto account = book_.accounts().find(server.index);
+  if (account == book_.accounts().end() || account->second.removed == 0 || list.statements().empty())
+    return false;
+  return std::ranges::all_of(list.statements(), [&](const wire::Statement& statement) {
+    return statement.tallies().bytes().empty() && statement.from() > account->second.served_until();
+  });
 }
 
 Second Bookkeeper::booked_until(NodeId server) const {

@@ -22,6 +22,7 @@ class Bookkeeper {
 
  private:
   void ask(NodeId server);
+  [[nodiscard]] bool awaits_addition(NodeId server, const wire::Answer::Statements& list) const;
   [[nodiscard]] Second booked_until(NodeId server) const;
 
   UsageBook& book_;

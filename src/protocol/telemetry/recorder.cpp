@@ -74,10 +74,10 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       clock_(self, gatherer_),
       log_(database),
       statements_(log_),
+      origin_(self, database, /*has_records=*/statements_.until() != 0),
       herald_(self, outbox),
       random_(seed),
       roster_(log_.roster()) {
-  may_have_moved_ = log_.is_marked_settled();
   clock_.set_recorded_until(statements_.until());
   save(/*durably=*/true);
 }
@@ -91,17 +91,18 @@ void Recorder::save(bool durably) {
       log_.store_roster(roster_);
       roster_is_saved_ = true;
     }
+    origin_.note_booked(booked_by_majority(), statements_.has_left() && booked_by_majority() >= owed_until_);
     if (durably) database_.flush();
   });
 }
 
-void Recorder::set_region(const Region& region) {
+void Recorder::set_region(const Region& region, consensus::RegionId id) {
   clock_.set_region(region);
   roster_version_ = region.roster_version;
   const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
   statements_.set_leaving(own == region.servers.end() ? !region.servers.empty()
                                                       : own->state == ServerState::kLeaving);
-  vet_history(region, own != region.servers.end() && own->state != ServerState::kLeaving);
+  origin_.set_region(region, id);
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
@@ -114,17 +115,6 @@ void Recorder::set_region(const Region& region) {
     roster_is_saved_ = false;
   }
   herald_.set_region(region);
-}
-
-void Recorder::vet_history(const Region& region, bool serves) {
-  replica_addresses_.clear();
-  for (const ReplicaEntry& replica : region.replicas) replica_addresses_.push_back(replica.address);
-  if (replica_addresses_.empty()) return;
-  survive(complain_, [&] {
-    if (may_have_moved_) log_.drop_if_settled_elsewhere(replica_addresses_);
-    may_have_moved_ = false;
-    if (serves) log_.unmark_settled();
-  });
 }
 
 void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
@@ -154,7 +144,7 @@ void Recorder::tick(Instant now) {
     record(now, *std::exchange(carried_, std::nullopt));
   if (now < next_urging_) return;
   const bool ignored =
-      urging_gap_ > Duration{} && !majority_has_booked(std::min(owed_until_, running_since_ + 1));
+      urging_gap_ > Duration{} && booked_by_majority() < std::min(owed_until_, running_since_ + 1);
   if (ignored) herald_.tell_peers(running_since_);
   urge_replicas(now, false);
 }
@@ -175,12 +165,24 @@ Instant Recorder::interval_end(Instant now) const {
 }
 
 bool Recorder::may_exit() const {
-  return booked_until_.empty() || (resumed_ && majority_has_booked(owed_until_));
+  return booked_until_.empty() || (resumed_ && booked_by_majority() >= owed_until_);
 }
 
-bool Recorder::majority_has_booked(Second until) const {
-  const auto has_booked = [until](const auto& replica) { return replica.second >= until; };
-  return std::ranges::count_if(booked_until_, has_booked) > std::ssize(booked_until_) / 2;
+Second Recorder::booked_by_majority() const {
+  std::vector<Second> ends;
+  for (const auto& [replica, until] : booked_until_) ends.push_back(until);
+  std::ranges::sort(ends, std::greater());
+  return ends.empty() ? 0 : ends[ends.size() / 2];
+}
+
+void Recorder::note_booked(NodeId replica, Second until) {
+  booked_until_[replica] = until;
+  const bool has_moved = origin_.is_belied_by(replica, until);
+  if (has_moved) {
+    complain_(StorageError("its earlier records are of another region, and are dropped"));
+    statements_.disown_earlier();
+  }
+  if (has_moved || statements_.has_left()) save(/*durably=*/false);
 }
 
 void Recorder::note_sighting(Instant now, NodeId peer, Second second) {
@@ -306,7 +308,7 @@ void Recorder::urge_replicas(Instant now, bool with_statements) {
     wire::Question::Statements question;
     question.set_after(until);
     wire::Answer answer;
-    if (with_statements && !may_have_moved_)
+    if (with_statements && !origin_.is_in_doubt())
       survive(complain_, [&] { answer = statements_.answer(question); });
     answer.mutable_statements()->set_urgent(true);
     send_answer(outbox_, replica, 0, std::move(answer));
@@ -324,12 +326,10 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
       booked_at_start_ = std::max<Second>(booked_at_start_.value_or(0), question.statements().after());
     return {};
   }
-  if (may_have_moved_) return {};
+  if (!question.statements().preview()) note_booked(from, question.statements().after());
+  if (origin_.is_in_doubt()) return {};
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;
-  booked_until_[from] = question.statements().after();
-  if (statements_.has_left() && majority_has_booked(owed_until_))
-    survive(complain_, [&] { log_.mark_settled(owed_until_, replica_addresses_); });
   // A stop on another disk has taken the present second, and no book would take it again.
   if (!stopped_.has_value() && booked_until_[from] == statements_.until() + 1) {
     running_since_ = booked_until_[from];

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "telemetry/herald.h"
+#include "telemetry/origin.h"
 #include "telemetry/region_clock.h"
 #include "telemetry/statement_writer.h"
 #include "telemetry/unfiled.h"
@@ -17,7 +18,7 @@ class Recorder {
   // Throws StorageError. No other call does.
   Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain);
 
-  void set_region(const Region& region);
+  void set_region(const Region& region, consensus::RegionId id = consensus::kUnknownRegion);
   [[nodiscard]] RegionClock& clock() { return clock_; }
 
   void receive(Instant now, NodeId from, const wire::TelemetryMessage& message);
@@ -45,12 +46,12 @@ class Recorder {
  private:
   [[nodiscard]] Instant resumes_at() const;
   void resume(Instant now);
-  void vet_history(const Region& region, bool serves);
   void file(Instant taken, Sample held);
   void carry_over(Sample sample);
   void save(bool durably);
   void record_second(Sample sample);
-  [[nodiscard]] bool majority_has_booked(Second until) const;
+  [[nodiscard]] Second booked_by_majority() const;
+  void note_booked(NodeId replica, Second until);
   void note_sighting(Instant now, NodeId peer, Second second);
   void urge_replicas(Instant now, bool with_statements);
   [[nodiscard]] wire::Answer answer(Instant now, NodeId from, const wire::Question& question);
@@ -65,14 +66,13 @@ class Recorder {
   RegionClock clock_;
   ServerLog log_;
   StatementWriter statements_;
+  Origin origin_;
   Herald herald_;
   std::minstd_rand random_;
   std::set<std::uint16_t> roster_;
   bool roster_is_saved_ = true;
   std::uint64_t roster_version_ = 0;
   Serial newest_serial_ = 0;  // Of the groups that have had traffic.
-  std::vector<std::string> replica_addresses_;
-  bool may_have_moved_ = false;  // It was drained, and has yet to see which region it serves now.
   bool resumed_ = false;
   std::optional<Second> booked_at_start_;  // The furthest of the books that asked before it resumed.
   std::optional<bool> stopped_;            // As of the last sample.

@@ -61,29 +61,7 @@ ServerLog::ServerLog(Database& database) : database_(database) {
     CREATE TABLE IF NOT EXISTS statements (until INTEGER PRIMARY KEY, statement BLOB);
     CREATE TABLE IF NOT EXISTS roster (server INTEGER PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY);
-    CREATE TABLE IF NOT EXISTS settled_with (replica TEXT, until INTEGER, PRIMARY KEY (replica, until));
   )");
-}
-
-void ServerLog::mark_settled(Second until, std::span<const std::string> replicas) {
-  for (const std::string& replica : replicas)
-    database_.run("INSERT OR IGNORE INTO settled_with VALUES (?, ?)", replica, until);
-}
-
-void ServerLog::unmark_settled() { database_.run("DELETE FROM settled_with WHERE until > 0"); }
-
-bool ServerLog::is_marked_settled() { return database_.integer("SELECT count(*) FROM settled_with") > 0; }
-
-// Ids cannot tell: the regions of 0.2.0 share one, and one that is created anew has another.
-void ServerLog::drop_if_settled_elsewhere(std::span<const std::string> replicas) {
-  const auto is_known = [this](const std::string& replica) {
-    return database_.integer("SELECT count(*) FROM settled_with WHERE replica = ?", replica) > 0;
-  };
-  const Second until = database_.integer("SELECT max(until) FROM settled_with");
-  if (until == 0 || std::ranges::any_of(replicas, is_known)) return;
-  prune_detail(until);
-  database_.run("DELETE FROM statements WHERE until <= ?", until);
-  unmark_settled();
 }
 
 void ServerLog::append(Second second, const Condition& condition, std::span<const Line> lines,
@@ -119,6 +97,11 @@ void ServerLog::forget_from(Second second) {
   database_.run("DELETE FROM talkers WHERE second >= ?", second);
   database_.run("DELETE FROM ceilings WHERE second >= ?", second);
   transaction.commit();
+}
+
+void ServerLog::forget_until(Second second) {
+  database_.run("DELETE FROM statements WHERE until <= ?", second);
+  prune_detail(second);
 }
 
 std::set<std::uint16_t> ServerLog::roster() {

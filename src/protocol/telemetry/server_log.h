@@ -50,13 +50,8 @@ class ServerLog {
   // Drops all that reaches past the start of this second.
   void forget_from(Second second);
 
-  // The server has left its region, whose replicas, at these addresses, have booked all up to this second.
-  void mark_settled(Second until, std::span<const std::string> replicas);
-  void unmark_settled();
-  [[nodiscard]] bool is_marked_settled();
-
-  // Drops that part if these replicas are another region's, which would bill it to its own groups.
-  void drop_if_settled_elsewhere(std::span<const std::string> replicas);
+  // Drops all that ends by the start of this second.
+  void forget_until(Second second);
 
   // The roster as of the last call, by this process or an earlier one.
   [[nodiscard]] std::set<std::uint16_t> roster();

@@ -29,6 +29,7 @@ StatementWriter::StatementWriter(ServerLog& log) : log_(log), crashed_(log.is_ma
     while (until() < spell.until()) add(log_.lines(until()));
   }
   close(false);
+  inherited_until_ = until();
 }
 
 void StatementWriter::resume(Second second) {
@@ -48,6 +49,7 @@ void StatementWriter::forget_from(Second second) {
   log_.forget_from(second);
   std::erase_if(unsaved_, [second](const wire::Statement& statement) { return statement.until() > second; });
   open_ = {second, second};
+  inherited_until_ = second;
   first_ = unsaved_.empty() && !log_.last_statement();
   crashed_ = true;
 }
@@ -95,6 +97,8 @@ void StatementWriter::save() {
   }
   for (; !unsaved_.empty(); unsaved_.pop_front()) log_.append(unsaved_.front());
   log_.mark_running(!stopped_);
+  if (disowned_until_ != 0) log_.forget_until(disowned_until_);
+  disowned_until_ = 0;
 }
 
 wire::Answer StatementWriter::answer(const wire::Question::Statements& question) {
@@ -107,7 +111,7 @@ wire::Answer StatementWriter::answer(const wire::Question::Statements& question)
   bool more = true;
   const auto take = [&](wire::Statement statement) {
     more = more && bytes < kMaxAnswerBytes && (!question.preview() || statement.from() < question.until());
-    if (!more || statement.until() <= question.after()) return more;
+    if (!more || statement.until() <= std::max(question.after(), disowned_until_)) return more;
     // It is from an old disk, and no book would take it. A large one would hold up those that follow.
     if (statement.from() < question.after() && !statement.idle()) return true;
     if (question.preview()) {

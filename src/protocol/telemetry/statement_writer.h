@@ -25,6 +25,9 @@ class StatementWriter {
   // Before resume(): gives up the record from `second` on.
   void forget_from(Second second);
 
+  // After resume(): gives up what earlier processes recorded. It is stated no more, and save() drops it.
+  void disown_earlier() { disowned_until_ = inherited_until_; }
+
   // Leaves the time up to `second` unstated.
   void skip_to(Second second);
 
@@ -72,6 +75,8 @@ class StatementWriter {
   Tallies tallies_;
   Sightings sightings_;
   std::set<std::uint16_t> departed_;
+  Second inherited_until_ = 0;
+  Second disowned_until_ = 0;
   bool crashed_;  // The last process did.
   bool first_ = true;
   bool partial_ = false;

@@ -38,9 +38,11 @@ class Keeper {
   [[nodiscard]] std::uint64_t openings() const { return openings_; }
   [[nodiscard]] bool is_opening() const { return opening_; }
 
-  void set_region(Region region) {
-    region_ = std::move(region);
-    if (running_) core()->set_region(region_);
+  // Takes what the core's does.
+  template <typename... Arguments>
+  void set_region(Arguments... arguments) {
+    tell_region_ = [... held = std::move(arguments)](Core& told) { told.set_region(held...); };
+    if (running_) tell_region_(*core());
   }
 
   // Returns when to call it again.
@@ -136,7 +138,7 @@ class Keeper {
     if (!opened.running) return false;
     running_ = std::move(opened.running);
     ++openings_;
-    core()->set_region(region_);
+    tell_region_(*core());
     return true;
   }
 
@@ -154,7 +156,7 @@ class Keeper {
   std::filesystem::path path_;
   Outbox& outbox_;
   Offload offload_;
-  Region region_;
+  std::function<void(Core&)> tell_region_ = [](Core& told) { told.set_region({}); };
   std::unique_ptr<Running> running_;
   bool opening_ = false;
   bool on_file_ = false;

@@ -32,9 +32,16 @@ struct Look {
   ServerStatus status;
   NodeCounters counters;
   std::optional<Region> region;  // At least if it changed.
+  consensus::RegionId region_id = consensus::kUnknownRegion;
   std::uint64_t region_changes = 0;
   std::optional<Harvest> harvest;
 };
+
+consensus::RegionId region_id_of(const ServerNode& node) {
+  wire::Envelope message;
+  node.stamp(message);
+  return message.region();
+}
 
 Harvest harvest_of(Instant now, ServerNode& node) {
   Harvest harvest;
@@ -200,6 +207,7 @@ class ServerMonitor final : public Monitor {
     Look seen{.at = now,
               .status = node.status(now),
               .counters = worker_.host().counters(),
+              .region_id = region_id_of(node),
               .region_changes = node.region_changes()};
     if (!collect) return seen;
     seen.harvest = harvest_of(now, node);
@@ -225,7 +233,7 @@ class ServerMonitor final : public Monitor {
     const bool changed = std::exchange(region_changes_, seen.region_changes) != seen.region_changes;
     if (!changed || !seen.region) return;
     if (vigil_) vigil_->set_region(*seen.region);
-    keeper_.set_region(*std::move(seen.region));
+    keeper_.set_region(*std::move(seen.region), seen.region_id);
   }
 
   void record(const Look& seen, bool exiting = false) {

@@ -1,0 +1,54 @@
+#include "telemetry/origin.h"
+
+#include <algorithm>
+
+namespace tidegate::telemetry {
+
+Origin::Origin(NodeId self, Database& database, bool has_records)
+    : self_(self), database_(database), in_doubt_(has_records) {
+  database_.define(
+      "CREATE TABLE IF NOT EXISTS origin (replica TEXT PRIMARY KEY, booked_until INTEGER, has_left INTEGER)");
+  for (Rows rows = database_.query("SELECT * FROM origin"); rows.next();) {
+    stored_.replicas.insert(rows.bytes(0));
+    stored_.booked_until = rows.integer(1);
+    stored_.has_left = rows.integer(2) != 0;
+  }
+  present_ = {.booked_until = stored_.booked_until, .has_left = stored_.has_left};
+}
+
+void Origin::set_region(const Region& region, consensus::RegionId id) {
+  if (region.replicas.empty()) return;
+  present_.replicas.clear();
+  for (const ReplicaEntry& replica : region.replicas) present_.replicas.insert(replica.address);
+  const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
+  if (own != region.servers.end() && own->state != ServerState::kLeaving) present_.has_left = false;
+
+  const auto is_known = [this](const std::string& replica) { return stored_.replicas.contains(replica); };
+  const bool may_be_created_anew = id != consensus::kEarlyRegion && !stored_.has_left;
+  if (may_be_created_anew || std::ranges::any_of(present_.replicas, is_known)) in_doubt_ = false;
+}
+
+bool Origin::is_belied_by(NodeId replica, Second booked_until) {
+  if (booked_until >= std::max<Second>(stored_.booked_until, 1)) in_doubt_ = false;
+  if (!in_doubt_ || present_.replicas.empty()) return false;
+  strangers_.insert(replica);
+  if (strangers_.size() <= present_.replicas.size() / 2) return false;
+  in_doubt_ = false;
+  present_.booked_until = 0;
+  return true;
+}
+
+void Origin::note_booked(Second until, bool is_all) {
+  if (in_doubt_ || present_.replicas.empty()) return;
+  present_.booked_until = std::max(present_.booked_until, until);
+  present_.has_left = present_.has_left || is_all;
+  if (present_ == stored_) return;
+  auto transaction = database_.begin();
+  database_.run("DELETE FROM origin");
+  for (const std::string& replica : present_.replicas)
+    database_.run("INSERT INTO origin VALUES (?, ?, ?)", replica, present_.booked_until, present_.has_left);
+  transaction.commit();
+  stored_ = present_;
+}
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/region.h"
+#include "consensus/history.h"
+#include "telemetry/database.h"
+#include "telemetry/lines.h"
+
+namespace tidegate::telemetry {
+
+// Whether the records on a server's disk are of the region that it serves. Another would bill them to its own
+// groups. Ids cannot tell: the regions of 0.2.0 share one, and one that is created anew has another and needs
+// the records. So the disk notes where the replicas were, and how far they had booked. Throws StorageError.
+class Origin {
+ public:
+  Origin(NodeId self, Database& database, bool has_records);
+
+  void set_region(const Region& region, consensus::RegionId id);
+
+  // Nothing may be stated then. It lasts until a replica knows the records, or a majority does not.
+  [[nodiscard]] bool is_in_doubt() const { return in_doubt_; }
+
+  // Call it with each book's question. Returns whether the records are now known to be another region's.
+  [[nodiscard]] bool is_belied_by(NodeId replica, Second booked_until);
+
+  // Stores how far a majority of this region has booked. `is_all`: the server has stopped for good by then.
+  void note_booked(Second until, bool is_all);
+
+ private:
+  struct Note {
+    std::set<std::string> replicas;  // Their addresses. Earlier releases stored none.
+    Second booked_until = 0;
+    bool has_left = false;
+
+    bool operator==(const Note&) const = default;
+  };
+
+  NodeId self_;
+  Database& database_;
+  Note stored_;
+  Note present_;
+  std::set<NodeId> strangers_;
+  bool in_doubt_;
+};
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,160 @@
+// What a server does with its records when it starts among replicas that it does not know.
+#include "support/known_issue.h"
+#include "telemetry/usage_fixture.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+using consensus::kEarlyRegion;
+using testing::IsEmpty;
+
+// s1 takes its disk to another region, where globex has the serial of acme.
+class MovedServerTest : public UsageTest {
+ protected:
+  MovedServerTest() {
+    other.name({1, "globex"});
+    region.run(100s);
+  }
+
+  void move() {
+    region.kill(kS1);
+    region.remove_server(kS1);
+    other.run(200s);
+    other.add_server(kS1);
+    other.kill(kS1);
+    other.take_disk(kS1, region);
+    other.start(kS1);
+  }
+
+  std::uint64_t billed(std::uint16_t replica = 0) {
+    return ingress(other.usage(replica, {.name = "globex"}).value().report).total_bytes;
+  }
+
+  void expect_only_new_bytes() {
+    other.offer(kS1, passing(kAcme, 7));
+    other.run(40s);
+    other.stop_traffic();
+    other.run(3s);
+    ASSERT_GT(other.forwarded(kAcme), 0);
+    for (std::uint16_t replica = 0; replica < 3; ++replica)
+      EXPECT_EQ(billed(replica), other.forwarded(kAcme)) << "a" << replica;
+  }
+
+  FakeRegion other{1, 3, /*seed=*/99};  // With other addresses.
+};
+
+TEST_F(MovedServerTest, OneThatWasDrainedBringsNoBytesToAnyRegion) {
+  region.drain(kS1);
+  region.run(1s + 100ms);
+  move();
+  expect_only_new_bytes();
+  expect_exact_everywhere();
+}
+
+TEST_F(MovedServerTest, NorDoesOneThatRestartedAfterItsDrain) {
+  region.drain(kS1);
+  region.run(3s);
+  region.stop(kS1);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.kill(replica);
+  region.start(kS1);
+  region.run(5s);
+  move();
+  expect_only_new_bytes();
+}
+
+TEST_F(MovedServerTest, OneThatCrashedBringsNoneToARegionOfAnEarlierRelease) {
+  other.set_id(kEarlyRegion);
+  move();
+  expect_only_new_bytes();
+}
+
+TEST_F(MovedServerTest, NorDoesOneThatAnEarlierReleaseRanLast) {
+  other.set_id(kEarlyRegion);
+  region.disk(kS1).define("DROP TABLE origin");
+  move();
+  expect_only_new_bytes();
+}
+
+TEST_F(MovedServerTest, NorOneWhoseNameTheRegionHasHad) {
+  other.set_id(kEarlyRegion);
+  other.add_server(kS1);
+  other.run(20s);
+  other.wipe(kS1);
+  other.remove_server(kS1);
+  move();
+  expect_only_new_bytes();
+}
+
+TEST_F(MovedServerTest, NorOneWhoseDiskIsFull) {
+  other.set_id(kEarlyRegion);
+  move();
+  other.fill_disk(kS1, true);
+  expect_only_new_bytes();
+}
+
+TEST_F(MovedServerTest, AReplicaThatWasAwayGetsNoneAfterARestartEither) {
+  other.set_id(kEarlyRegion);
+  other.kill(kA0);
+  move();
+  other.run(5s);
+  other.stop(kS1);
+  other.start(kS1);
+  other.start(kA0);
+  expect_only_new_bytes();
+}
+
+// To the server this is a region that was created anew, whose groups have their serials from a backup.
+TEST_F(MovedServerTest, KnownIssueOneThatCrashedBringsNoneToANewRegionWithTheSameSerials) {
+  move();
+  other.run(40s);
+  const std::uint64_t bytes = billed();
+  known_issue::fails("moved-server-bills-stranger", [&] { EXPECT_EQ(bytes, 0); });
+}
+
+// s1 holds 100 s that no replica has booked, and every replica gets another address while it is off.
+class StayingServerTest : public UsageTest {
+ protected:
+  StayingServerTest() {
+    region.set_id(kEarlyRegion);
+    region.run(20s);
+    region.kill(kA0);
+    region.run(100s);
+    region.cut_off(kS1, true);
+    region.run(100s);
+    region.stop(kS1);
+    region.cut_off(kS1, false);
+    for (const NodeId replica : {kA0, kA1, kA2}) region.move_replica(replica);
+  }
+
+  void expect_nothing_lost() {
+    start_the_rest();
+    region.name({1, "acme"});
+    region.run(70s);
+    expect_exact_everywhere();
+    EXPECT_THAT(gaps(report()), IsEmpty());
+  }
+};
+
+TEST_F(StayingServerTest, ItsOwnRegionKnowsItsRecordsThoughTheFirstReplicaToAskLags) {
+  region.start(kA0);
+  for (const NodeId replica : {kA1, kA2}) region.cut_link(kS1, replica, true);
+  region.start(kS1);
+  region.run(5s);
+  for (const NodeId replica : {kA1, kA2}) region.cut_link(kS1, replica, false);
+  expect_nothing_lost();
+}
+
+TEST_F(StayingServerTest, SoItDoesAfterAnUpgrade) {
+  region.disk(kS1).define("DROP TABLE origin");
+  expect_nothing_lost();
+}
+
+TEST_F(StayingServerTest, ARegionThatIsCreatedAnewGetsThem) {
+  for (const std::uint16_t server : {0, 2, 3}) region.stop(server_id(server));
+  for (const NodeId replica : {kA0, kA1, kA2}) region.wipe(replica);
+  region.set_id(consensus::new_region_id(0));
+  expect_nothing_lost();
+}
+
+}  // namespace
+}  // namespace tidegate::telemetry
