@@ -6,10 +6,11 @@
 
 **Cause.** The winner had supported its rival against the old owner. Support lasts 40 ms, and was not tied to an owner. A lost roll call made the rival take the office for vacant, and it stood on that support.
 
-**Fix.** A replica forgets its supporters when it learns of a new ballot.
+**Fix.** A replica forgets its supporters when it learns of a new ballot, and ignores answers to its earlier canvasses.
 
-**Test.** `Floor.HoldsThoughTwoReplicasChallengeTheOwner` plays that seed, which missed the floor before.
+**Test.** `Floor.HoldsThoughTwoReplicasChallengeTheOwner` plays that seed, which missed the floor before. `Election.CountsNoSupportThatWasAskedForAgainstTheLastOwner` has the late answer.
 
 **Cost.** None was measured. A candidate that learns of a new ballot must canvass once more, which takes up to 10 ms and a round trip.
 
-**Review,** by reading. Support that is still on its way when the ballot changes is counted, so the same race is left with a third replica's late answer. It was not reproduced. Ignoring answers to canvasses from before the change would close it.
+**Review.** The first fix still counted support that was on its way when the ballot changed. The second test shows that. It is rare: 3,000 takeovers of the lease protocol alone, with jitter and loss, went the same way with and without the second fix.
+A rival that has not yet heard of the winner can still replace it, as when the two are cut from each other. It has no way to know.

@@ -1,3 +1,5 @@
+#include "lease/election.h"
+
 #include <gmock/gmock.h>
 
 #include "lease/fleet.h"
@@ -277,6 +279,35 @@ TEST_F(Succession, LossAndDelayThatEveryPathSharesUnseatNobody) {
   fleet.network = {.delay = 10ms, .jitter = 10ms, .loss = 0.05, .replay = 0.02};
   fleet.run(600s);
   EXPECT_EQ(ballot(), first);
+}
+
+// The ballots are known by hearsay alone, so the office seems vacant throughout.
+TEST(Election, CountsNoSupportThatWasAskedForAgainstTheLastOwner) {
+  struct : Outbox {
+    void send(NodeId /*to*/, const wire::Envelope& message) override {
+      support.set_echo(message.lease().canvass().stamp());
+    }
+    wire::Support support;  // For the latest canvass.
+  } voters;
+  Instant now{1'000'000'500ns};  // Stamps round it down.
+  const Quorum quorum(Fleet({}).region());
+  const Stamper stamper(now, 1);
+  OwnerWatch watch(now);
+  Election election(kA2, quorum, watch, stamper, voters);
+  const auto canvass_against = [&](NodeId owner) {
+    now += kRollCallGap;
+    watch.set_ballot(now, kMaxNodeIndex + owner.index, true);
+    election.tick(now, {.eligible = true});
+    return voters.support;
+  };
+
+  const wire::Support late = canvass_against(kA0);
+  const wire::Support fresh = canvass_against(kA1);
+  election.on_support(now, kA2, fresh);
+  election.on_support(now, kA0, late);
+  ASSERT_FALSE(election.take_win(now));
+  election.on_support(now, kA0, fresh);
+  EXPECT_TRUE(election.take_win(now));
 }
 
 class SuccessionOfFive : public Succession {

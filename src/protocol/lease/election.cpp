@@ -30,7 +30,10 @@ void Election::tick(Instant now, const Fitness& fitness) {
   fitness_ = fitness;
   deadline_ = kNever;
   // Support against one owner is none against the next.
-  if (std::exchange(ballot_, watch_.ballot()) != watch_.ballot()) supported_at_.clear();
+  if (std::exchange(ballot_, watch_.ballot()) != watch_.ballot()) {
+    supported_at_.clear();
+    ballot_since_ = instant_at_micros(to_micros(now));  // Rounded as a stamp is.
+  }
   cause_ = find_cause(now);
   if (cause_ == Cause::kNone) return supported_at_.clear();
   if (now >= next_canvass_) {
@@ -95,7 +98,7 @@ void Election::on_canvass(Instant now, NodeId from, const wire::Canvass& canvass
 
 void Election::on_support(Instant now, NodeId from, const wire::Support& support) {
   const auto asked = stamper_.read(now, support.echo());
-  if (!asked || now - *asked >= kOwnerLeaseLength) return;
+  if (!asked || *asked < ballot_since_ || now - *asked >= kOwnerLeaseLength) return;
   supported_at_[from] = now;
   highest_ = std::max(highest_, support.promised());
 }

@@ -73,6 +73,7 @@ class Election {
   Instant next_canvass_ = kLongAgo;
   absl::btree_map<NodeId, Instant> supported_at_;
   Ballot ballot_ = 0;  // The one that that support is against.
+  Instant ballot_since_ = kLongAgo;
   Ballot highest_ = 0;
   absl::btree_map<NodeId, Instant> leads_;  // Since when each has outdone the owner, if it does.
 
