@@ -6,11 +6,17 @@
 
 **Fix.** When a name returns, the leader books the time in which it saw the roster without it as idle, and the other books learn that within 30 s. A replica that was away cannot tell when the server came back, and books nothing.
 
-**Tests.** `ReusedNameTest.*` in `telemetry_test`.
+**Second fix.** Two false gaps were left.
 
-**Cost.** One write for each interval of the absence. The seconds from the addition to the end of the new machine's first second stay a gap, as it may have lost a disk in them.
+- A machine that started a second or more before its addition made the whole absence a gap again: 21 s on real processes, and a month if the name had been free for a month. It urged the replicas to book its start, which stretched the old tenure up to then. A book now leaves a removed server's later statements until the name is back, unless they hold bytes.
+- The new machine's first second was doubted, as that of any empty disk. That is needless after a drain. A lost run lies in the time from the addition to this start, which is a gap anyway, and that time includes 2 s in which the server had no lease.
 
-**Open.** That gap is false when no disk was lost. A first start on an empty disk looks the same as a second one within that second, and [trusting it hid real losses](bug-gap-counts-too-few.md). `ReusedNameTest.KnownIssue*` is the expected failure.
+**Tests.** `ReusedNameTest.*` in `telemetry_test`. The tester's script ends with no gap, also when the machine starts 10 s early.
 
-**Ruled out.** A book could trust the first statement after the addition, as it does a new name's. But a replica that was away for an earlier run on a lost disk would then book that run as idle, the others would learn that, and idle seconds cannot be taken back.
-That trades a false gap for a hidden loss.
+**Cost.** One write for each interval of the absence.
+
+**Open.** If the machine starts after its addition, the time between is a gap, which is false when no disk was lost. `ReusedNameTest.KnownIssue*` is the expected failure.
+
+**Tried and failed.** A book trusted the first statement after the addition, and booked the time before it as idle. The expected failure then passed, and `ReusedNameTest.AFirstRunThatOnlyOtherReplicasHeard*` failed: a replica that was away for an earlier run on a lost disk billed too little with no gap.
+That replica gets the same messages in both cases, so no rule can give it a gap in only one.
+The change would trade a false gap for a hidden loss, and was undone.

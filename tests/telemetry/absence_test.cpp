@@ -326,9 +326,10 @@ TEST_F(ReusedNameTest, KnownIssueOneThatStartsLaterLeavesNoGapEither) {
 }
 
 // To a0 this is the same as the late start above.
-TEST_F(ReusedNameTest, AFirstRunThatOnlyOthersHeardAndThatIsLostIsAGap) {
+TEST_F(ReusedNameTest, AFirstRunThatOnlyOtherReplicasHeardAndThatIsLostIsAGap) {
   drain_and_add_again();
   region.kill(kA0);
+  for (const std::uint16_t peer : {0, 2, 3}) region.cut_link(kS1, server_id(peer), true);
   region.start(kS1);
   region.offer(kS1, passing(kAcme, 1000));
   region.run(8s);

@@ -122,6 +122,7 @@ class StayingServerTest : public UsageTest {
     region.cut_off(kS1, true);
     region.run(100s);
     region.stop(kS1);
+    region.run(1s);
     region.cut_off(kS1, false);
     for (const NodeId replica : {kA0, kA1, kA2}) region.move_replica(replica);
   }

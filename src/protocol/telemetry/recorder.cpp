@@ -170,6 +170,7 @@ bool Recorder::may_exit() const {
 
 Second Recorder::booked_by_majority() const {
   std::vector<Second> ends;
+  ends.reserve(booked_until_.size());
   for (const auto& [replica, until] : booked_until_) ends.push_back(until);
   std::ranges::sort(ends, std::greater());
   return ends.empty() ? 0 : ends[ends.size() / 2];
