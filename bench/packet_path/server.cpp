@@ -49,7 +49,7 @@ void Server::serve(Instant now) {
   next_collection_ = now + 1s;
   usage_.clear();
   talks_.clear();
-  coordinator_.collect_usage(usage_);
+  coordinator_.collect_usage(now, usage_);
   coordinator_.collect_talks(talks_);
 }
 

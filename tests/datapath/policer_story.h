@@ -118,7 +118,7 @@ class PolicerStory : public testing::Test {
   }
 
   Usage usage_of(CapId cap) {
-    gates.collect_usage(usage_);
+    gates.collect_usage(now, usage_);
     const auto found = std::ranges::find(usage_, cap, &Usage::cap);
     return found == usage_.end() ? Usage{} : *found;
   }

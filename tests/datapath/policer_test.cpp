@@ -26,6 +26,26 @@ TEST_F(PolicerStory, EnforcesASliceThatEarnsLessThanAByteBetweenPackets) {
   EXPECT_NEAR(offer_evenly({.destination = 1, .length = 64}, 51.2e6, 5s) / 512e3, 0.998, 0.002);
 }
 
+TEST_F(PolicerStory, TellsWhenInAWholeSecondAFullCapsBytesCame) {
+  add_group(1, Rate{10'000'000'000});
+  grant(in(1), 1);
+  const auto profile_of_burst = [&](Duration until_collection) {
+    std::vector<Usage> usage;
+    gates.collect_usage(now, usage);
+    const Instant start = now;
+    pass(2 * Profile::kPart);
+    offer_evenly({.destination = 1, .length = 1250}, 80e6, 3 * Profile::kPart / 2);
+    run_until(start + until_collection);
+    usage.clear();
+    gates.collect_usage(now, usage);
+    return usage.at(0).profile;
+  };
+  EXPECT_EQ(profile_of_burst(1s), 0);
+  gates.advise(now, {.cap = in(1), .version = 1, .fairness = {.full = true}});
+  EXPECT_EQ(profile_of_burst(1s), 0x8f00);
+  EXPECT_EQ(profile_of_burst(2s), 0);
+}
+
 TEST_F(PolicerStory, DropsAFloodWithHardlyAQueueAndCountsEveryByte) {
   add_group(1, Rate{1'000'000'000});
   grant(in(1), 1);

@@ -14,7 +14,7 @@ constexpr Rate kCap{10'000'000'000};
 // The ingress of the group with this serial, since the last call.
 Usage ingress_of(WorkerRig& rig, std::uint64_t serial = 1) {
   std::vector<Usage> usage;
-  rig.coordinator.collect_usage(usage);
+  rig.coordinator.collect_usage(rig.now, usage);
   Usage sum;
   for (const Usage& entry : usage) {
     if (entry.limits.serial != serial || direction_of(entry.cap) != Direction::kIngress) continue;
@@ -122,7 +122,7 @@ TEST(Bills, ShowThatLossOnceBehindACeilingOnTheOtherDirection) {
   rig.coordinator.bulletin().uncapped_until.set(rig.now);
   EXPECT_EQ(rig.batch(0, {{kOutside, kFirst, 1000}}), 0);
   std::vector<Usage> usage;
-  rig.coordinator.collect_usage(usage);
+  rig.coordinator.collect_usage(rig.now, usage);
   ASSERT_EQ(usage.size(), 1);
   EXPECT_EQ(usage[0].dropped_bytes[static_cast<std::size_t>(DropCause::kNoLease)], 1000);
 }

@@ -28,7 +28,7 @@ struct Books {
 
 Books books_of(WorkerRig& rig) {
   std::vector<Usage> usage;
-  rig.coordinator.collect_usage(usage);
+  rig.coordinator.collect_usage(rig.now, usage);
   Books books;
   for (const Usage& entry : usage) {
     (entry.limits.shadow ? books.would_drop : books.dropped) +=

@@ -59,7 +59,7 @@ class Server {
 
   Usage usage_of(CapId cap) {
     std::vector<Usage> usage;
-    coordinator.collect_usage(usage);
+    coordinator.collect_usage(now, usage);
     const auto found = std::ranges::find(usage, cap, &Usage::cap);
     return found == usage.end() ? Usage{} : *found;
   }

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "support/known_issue.h"
 #include "telemetry/ceilings.h"
 #include "telemetry/fake_region.h"
 
@@ -16,6 +15,7 @@ class BurstTest : public testing::Test {
   struct Percent {
     std::uint64_t forwarded = 0;
     std::uint64_t dropped = 0;
+    Profile::Packed profile = 0;
   };
 
   BurstTest() { region.run(500ms); }
@@ -24,6 +24,7 @@ class BurstTest : public testing::Test {
     Line line = passing(kAcme, second.forwarded * kPercent);
     line.dropped[static_cast<std::size_t>(DropCause::kOverCap)] = second.dropped * kPercent;
     line.offered += line.all_dropped();
+    line.profile = second.profile;
     return line;
   }
 
@@ -82,10 +83,32 @@ TEST_F(BurstTest, RepeatedFloodsThatTwoSecondsShareAreOverTheCap) {
   EXPECT_EQ(percent(play(std::vector<Percent>(6, {40, 40})), Cause::kOverCap), 240);
 }
 
+// A profile's last digit is the start of its second.
+TEST_F(BurstTest, TheirProfilesDoNotExcuseThem) {
+  constexpr Percent kStart{40, 40, 0xffff'ff00'0000'0000};
+  constexpr Percent kEnd{40, 40, 0x0000'0000'00ff'ffff};
+  EXPECT_EQ(percent(play({kStart, kEnd, kStart, kEnd, kStart, kEnd}), Cause::kOverCap), 240);
+}
+
 // Their seconds have the same sums as those floods'.
-TEST_F(BurstTest, KnownIssueBurstsOfOverHalfTheCapInEverySecondAreNotOverIt) {
-  const std::uint64_t blamed = percent(play(std::vector<Percent>(6, {40, 40})), Cause::kOverCap);
-  known_issue::fails("short-burst-called-over-cap", [&] { EXPECT_EQ(blamed, 0); });
+TEST_F(BurstTest, BurstsOfOverHalfTheCapInEverySecondAreNotOverIt) {
+  for (const Profile::Packed profile : {0x0000'0000'0ff0'0000UL, 0xf000'0000'0000'000fUL}) {
+    EXPECT_EQ(percent(play(std::vector<Percent>(6, {40, 40, profile})), Cause::kBurst), 240);
+    EXPECT_EQ(percent(play(std::vector<Percent>(6, {40, 40, profile}), /*ceiling=*/2), Cause::kBurst), 240);
+  }
+}
+
+TEST_F(BurstTest, NorWithALittleJitter) {
+  EXPECT_EQ(percent(play({{40, 40, 0xf000}, {40, 40, 0x0f00}, {40, 40, 0xf000}}), Cause::kBurst), 120);
+}
+
+TEST_F(BurstTest, TwoSuchBurstsWithinASecondAreOverTheCap) {
+  EXPECT_EQ(percent(play({{40, 40, 0xf000}, {40, 40, 0x00f0}}), Cause::kOverCap), 80);
+}
+
+TEST_F(BurstTest, SoAreTheyOnTopOfAnotherServersSteadyLoad) {
+  region.offer(server_id(1), passing(kAcme, 30 * kPercent));
+  EXPECT_EQ(percent(play(std::vector<Percent>(6, {40, 40, 0xff00})), Cause::kBurst), 0);
 }
 
 TEST_F(BurstTest, TheFirstAndLastSecondsOfAFloodAreOverTheCapInAWindowOfTheirOwn) {
@@ -102,6 +125,7 @@ TEST_F(BurstTest, AFloodThatTwoSecondsShareIsOverTheCap) {
 
 TEST_F(BurstTest, SoIsASenderThatKeepsTheCapFullAndBacksOff) {
   EXPECT_EQ(percent(play({{95, 2}, {85, 2}, {95, 2}, {95, 2}}), Cause::kOverCap), 8);
+  EXPECT_EQ(percent(play(std::vector<Percent>(4, {85, 2, 0xfedc'ba98'fedc'ba98})), Cause::kOverCap), 8);
 }
 
 TEST_F(BurstTest, TheLabelStandsIfAServerThatMayHaveHadTheRestIsMissing) {

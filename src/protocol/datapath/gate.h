@@ -65,6 +65,7 @@ struct Gate {
   std::array<std::uint64_t, kDropCauses> dropped_bytes{};
   double waited_byte_seconds = 0;
   Duration longest_wait{};
+  Profile offered;
 };
 
 // The caps that a packet pays, all or none: its source's, and then its destination's.

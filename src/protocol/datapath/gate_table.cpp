@@ -215,6 +215,7 @@ Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
 }
 
 void GateTable::count_demand(Instant now, Gate& gate, double bytes, MemberKey key, Instant arrived) {
+  gate.offered.add(arrived - collected_at_, bytes);
   if (!gate.demand.add(arrived, bytes, key)) return;
   filter_pulse(now, gate);
   retune(now, gate);
@@ -239,10 +240,16 @@ double GateTable::usable_fraction(Instant now, CapId cap) const {
       ladder_.state(now), gate == nullptr ? default_slice_ : gate->allowance.slice(), rate_of(cap)));
 }
 
-void GateTable::collect_usage(std::vector<Usage>& usage) {
+void GateTable::collect_usage(Instant now, std::vector<Usage>& usage) {
   usage.insert(usage.end(), parked_.begin(), parked_.end());
   parked_.clear();
-  for (const auto& gate : gates_) take_usage(*gate, usage);
+  const Instant since = std::exchange(collected_at_, now);
+  const bool is_a_second = std::chrono::abs(now - since - 1s) < Profile::kPart;
+  for (const auto& gate : gates_) {
+    const bool was_short = gate->fairness.full || gate->full_at >= since ||
+                           std::ranges::any_of(gate->dropped_bytes, std::identity{});
+    take_usage(*gate, usage, is_a_second && was_short);
+  }
 }
 
 Gate& GateTable::create(Instant now, CapId cap) {
@@ -323,10 +330,11 @@ void GateTable::close_some(Instant now) {
   }
 }
 
-void GateTable::take_usage(Gate& gate, std::vector<Usage>& usage) const {
+void GateTable::take_usage(Gate& gate, std::vector<Usage>& usage, bool with_profile) const {
   if (lanes_ != nullptr) lanes_->gather(gate);
   const std::uint64_t offered =
       std::accumulate(gate.dropped_bytes.begin(), gate.dropped_bytes.end(), gate.forwarded_bytes);
+  const Profile profile = std::exchange(gate.offered, {});
   if (offered == 0) return;
   const GroupLimits& group = limits(group_of(gate.cap));
   const std::uint64_t forwarded = std::exchange(gate.forwarded_bytes, 0);
@@ -338,7 +346,8 @@ void GateTable::take_usage(Gate& gate, std::vector<Usage>& usage) const {
                    .slice = to_fraction(gate.allowance.meter().share()),
                    .marked_bytes = std::exchange(gate.marked_bytes, 0),
                    .waited_byte_seconds = std::exchange(gate.waited_byte_seconds, 0),
-                   .longest_wait = std::exchange(gate.longest_wait, {})});
+                   .longest_wait = std::exchange(gate.longest_wait, {}),
+                   .profile = with_profile ? profile.pack() : 0});
 }
 
 }  // namespace tidegate

@@ -97,7 +97,7 @@ class GateTable {
   [[nodiscard]] double usable_fraction(Instant now, CapId cap) const;
 
   // Appends the caps that had traffic since the last call, and resets their counts.
-  void collect_usage(std::vector<Usage>& usage);
+  void collect_usage(Instant now, std::vector<Usage>& usage);
 
  private:
   Gate& create(Instant now, CapId cap);
@@ -106,7 +106,7 @@ class GateTable {
   Report tell(Instant now, Gate& gate, bool has_demand);
   void queue_report(Gate& gate);
   void close_some(Instant now);
-  void take_usage(Gate& gate, std::vector<Usage>& usage) const;
+  void take_usage(Gate& gate, std::vector<Usage>& usage, bool with_profile = false) const;
 
   std::vector<GroupLimits> limits_{1};  // By GroupId.
   std::vector<Gate*> by_cap_;
@@ -114,6 +114,7 @@ class GateTable {
   std::size_t next_to_close_ = 0;
   Instant closed_at_ = kLongAgo;
   std::vector<Usage> parked_;  // Of gates that have closed, or changed hands.
+  Instant collected_at_{};
 
   Ladder ladder_;
   LeaseState state_ = LeaseState::kAlone;

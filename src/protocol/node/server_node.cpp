@@ -345,8 +345,8 @@ const AddressTable& ServerNode::addresses() const { return parts_->feed.addresse
 
 const Policer& ServerNode::policer() const { return parts_->policer; }
 
-void ServerNode::collect_usage(Instant /*now*/, std::vector<Usage>& usage) {
-  parts_->coordinator.collect_usage(usage);
+void ServerNode::collect_usage(Instant now, std::vector<Usage>& usage) {
+  parts_->coordinator.collect_usage(now, usage);
 }
 
 void ServerNode::collect_talks(std::vector<Talk>& talks) { parts_->coordinator.collect_talks(talks); }

@@ -28,12 +28,12 @@ void UsageTally::follow_limits(GroupId slot) {
   before = limits;
 }
 
-void UsageTally::collect(std::vector<Usage>& usage) {
+void UsageTally::collect(Instant now, std::vector<Usage>& usage) {
   usage.insert(usage.end(), parked_.begin(), parked_.end());
   parked_.clear();
   for (GroupId slot = 1; slot < limits_.size(); ++slot) gather(slot);
   const std::size_t first = usage.size();
-  gates_.collect_usage(usage);
+  gates_.collect_usage(now, usage);
   for (Usage& entry : std::span(usage).subspan(first)) {
     entry.forwarded_bytes = 0;
     entry.offered_bytes =

@@ -24,7 +24,7 @@ class UsageTally {
   void follow_limits(GroupId slot);
 
   // Appends each cap's traffic since the last call.
-  void collect(std::vector<Usage>& usage);
+  void collect(Instant now, std::vector<Usage>& usage);
 
  private:
   struct Bytes {

@@ -220,8 +220,8 @@ void WorkerCoordinator::follow_table(Instant now) {
   for (const Ticket ticket : held_.regrouped(addresses_)) policer_.evict(now, ticket);
 }
 
-void WorkerCoordinator::collect_usage(std::vector<Usage>& usage) {
-  usage_.collect(usage);
+void WorkerCoordinator::collect_usage(Instant now, std::vector<Usage>& usage) {
+  usage_.collect(now, usage);
   addresses_.quiescence().reclaim();
 }
 

@@ -55,7 +55,7 @@ class WorkerCoordinator {
   void follow_table(Instant now);
   void outdate_charges();
 
-  void collect_usage(std::vector<Usage>& usage);
+  void collect_usage(Instant now, std::vector<Usage>& usage);
   void collect_talks(std::vector<Talk>& talks);
   void add_counters(ServerCounters& counters) const;
   [[nodiscard]] Instant last_packet() const;

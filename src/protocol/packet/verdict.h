@@ -5,6 +5,7 @@
 
 #include "base/group.h"
 #include "base/time.h"
+#include "packet/profile.h"
 
 namespace tidegate {
 
@@ -64,6 +65,8 @@ struct Usage {
   // Not among the offered bytes: a cap at the packets' other end dropped them, and has counted them.
   std::uint64_t refused_elsewhere_bytes = 0;
   std::uint64_t other_group = 0;  // The serial of the group that refused the last of them.
+
+  Profile::Packed profile = 0;  // Of the offered bytes. Only of a whole second with a full cap or drops.
 };
 
 }  // namespace tidegate

@@ -14,8 +14,19 @@ inline constexpr Second kSecondsAround = 2;  // On either side.
   return {span.from - kSecondsAround, span.until + kSecondsAround};
 }
 
-// All servers' sums for one cap or ceiling, with the second to be judged in the middle.
-using Surroundings = std::array<Line, 2 * kSecondsAround + 1>;
+// All servers' lines for one cap or ceiling in one second.
+struct Pooled {
+  Line sum;
+  Profile profile;
+
+  void merge(const Line& line) {
+    sum.merge(line);
+    profile.spread(line.offered, line.profile);
+  }
+};
+
+// With the second to be judged in the middle.
+using Surroundings = std::array<Pooled, 2 * kSecondsAround + 1>;
 
 // Whether no sliding second that overlaps the middle one seems to have reached the cap.
 [[nodiscard]] bool stayed_under_cap(const Surroundings& seconds);

@@ -18,11 +18,10 @@ constexpr double kSamplingError = 0.03;
 constexpr std::size_t kOtherGroupsShown = 10;
 
 // What the servers and the owner said of one cap in one second.
-struct Evidence {
-  Line sum;
+struct Evidence : Pooled {
   std::uint64_t socket_bytes = 0;
   std::vector<std::uint16_t> stranded_on;
-  std::map<Serial, Line> ceilings;
+  std::map<Serial, Pooled> ceilings;
   bool has_all_servers = true;
   bool has_all_ceilings = true;
   std::map<Serial, std::uint64_t> refusals;  // By the other group.
@@ -123,7 +122,7 @@ void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direct
                   .socket_dropped_packets = socket_dropped_packets};
   for (const Line& line : lines) {
     Evidence& evidence = timeline[second_of(line) - span.from];
-    evidence.sum.merge(line);
+    evidence.merge(line);
     if (line.other_group != 0) evidence.refusals[line.other_group] += line.refused_elsewhere;
     carrier.sum.add(line);
     carrier.peak_offered = std::max(carrier.peak_offered, line.offered + line.refused_elsewhere);
@@ -166,20 +165,21 @@ std::map<Serial, std::uint64_t> excuse_bursts(const Timeline& around, Timeline& 
     if (!evidence.stranded_on.empty() || !std::ranges::all_of(seconds, &Evidence::has_all_servers)) continue;
     Surroundings lines;
     std::ranges::transform(seconds, lines.begin(), [](const Evidence& each) {
-      Line line = each.sum;
-      line.offered += each.socket_bytes;
-      return line;
+      Pooled second{each.sum, each.profile};
+      second.sum.offered += each.socket_bytes;
+      second.profile.spread(each.socket_bytes, 0);
+      return second;
     });
     if (stayed_under_cap(lines))
       evidence.sum.dropped[kBurst] += std::exchange(evidence.sum.dropped[kOverCap], 0);
 
     if (!std::ranges::all_of(seconds, &Evidence::has_all_ceilings)) continue;
-    for (auto& [ceiling, line] : evidence.ceilings) {
+    for (const auto& [ceiling, pooled] : evidence.ceilings) {
       std::ranges::transform(seconds, lines.begin(), [ceiling](const Evidence& each) {
-        return each.ceilings.contains(ceiling) ? each.ceilings.at(ceiling) : Line{};
+        return each.ceilings.contains(ceiling) ? each.ceilings.at(ceiling) : Pooled{};
       });
       if (!stayed_under_cap(lines)) continue;
-      const std::uint64_t bytes = std::min(line.dropped[kOverCap], evidence.sum.over_ceiling);
+      const std::uint64_t bytes = std::min(pooled.sum.dropped[kOverCap], evidence.sum.over_ceiling);
       evidence.sum.over_ceiling -= bytes;
       evidence.sum.dropped[kBurst] += bytes;
       excused[ceiling] += bytes;
@@ -193,9 +193,9 @@ void judge_ceilings(Timeline& timeline, Direction direction, std::map<Serial, st
                     std::vector<Talker>& talkers) {
   std::map<Serial, std::uint64_t> blamed;
   for (Evidence& evidence : timeline) {
-    for (const auto& [ceiling, line] : evidence.ceilings) {
-      blamed[ceiling] += blame_ceiling(line, evidence.sum);
-      if (!evidence.stranded_on.empty()) excused[ceiling] += excuse_ceiling(line, evidence.sum);
+    for (const auto& [ceiling, pooled] : evidence.ceilings) {
+      blamed[ceiling] += blame_ceiling(pooled.sum, evidence.sum);
+      if (!evidence.stranded_on.empty()) excused[ceiling] += excuse_ceiling(pooled.sum, evidence.sum);
     }
   }
   const auto is_ceiling = [](const Talker& talker) { return talker.ceiling != 0; };

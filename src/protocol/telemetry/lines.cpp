@@ -10,7 +10,7 @@ namespace {
 
 // Columns that most pages leave out, and that those of earlier releases lack.
 struct SparseColumn {
-  std::uint64_t Line::* field;
+  std::uint64_t Line::*field;
   google::protobuf::RepeatedField<std::uint64_t>* (wire::Lines::*column)();
 };
 constexpr std::array kSparseColumns = {
@@ -22,7 +22,8 @@ constexpr std::array kSparseColumns = {
     SparseColumn{&Line::longest_wait_micros, &wire::Lines::mutable_longest_wait_micros},
     SparseColumn{&Line::refused_elsewhere, &wire::Lines::mutable_refused_elsewhere},
     SparseColumn{&Line::other_group, &wire::Lines::mutable_other_group},
-    SparseColumn{&Line::ceiling, &wire::Lines::mutable_ceiling}};
+    SparseColumn{&Line::ceiling, &wire::Lines::mutable_ceiling},
+    SparseColumn{&Line::profile, &wire::Lines::mutable_profile}};
 
 bool is_rectangular(const wire::Lines& columns) {
   const int rows = columns.key_steps_size();
@@ -53,6 +54,7 @@ void Line::add(const Line& other) {
   marked += other.marked;
   waited_byte_millis += other.waited_byte_millis;
   longest_wait_micros = std::max(longest_wait_micros, other.longest_wait_micros);
+  if (profile == 0) profile = other.profile;
   slice_ppm += other.slice_ppm;
   cap = std::max(cap, other.cap);
   shadow = shadow || other.shadow;

@@ -79,6 +79,8 @@ struct Line {
 
   Serial ceiling = 0;  // Unless 0, the line is of this ceiling inside the key's cap.
 
+  Profile::Packed profile = 0;  // Of the offered bytes. It means nothing in a sum over servers or seconds.
+
   bool operator==(const Line&) const = default;
   [[nodiscard]] std::uint64_t all_dropped() const;
   [[nodiscard]] std::uint64_t passed() const;  // What enforcing lets through, in shadow mode too.

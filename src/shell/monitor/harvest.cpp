@@ -26,6 +26,7 @@ Line line_of(const Usage& usage) {
   line.marked = usage.marked_bytes;
   line.waited_byte_millis = std::llround(usage.waited_byte_seconds * 1e3);
   line.longest_wait_micros = usage.longest_wait / 1us;
+  line.profile = usage.profile;
   return line;
 }
 
@@ -46,7 +47,8 @@ Line line_of_ceiling(const Usage& usage, telemetry::Key key) {
           .dropped = usage.dropped_bytes,
           .cap = usage.limits.cap(direction_of(usage.cap)),
           .shadow = usage.limits.shadow,
-          .ceiling = usage.limits.serial};
+          .ceiling = usage.limits.serial,
+          .profile = usage.profile};
 }
 
 void add_ceilings(const Harvest& harvest, telemetry::Sample& sample) {
