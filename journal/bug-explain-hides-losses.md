@@ -8,6 +8,9 @@
 | A shadow group lost 5 MB on a server without a lease, "because s0 could not send them to the next hop" | A shadow group's real losses share one column | The summary says that the server had no lease | `HarvestTest.WhatAShadowGroupLoses*` |
 | A shadow group lost 17 MB at a full socket, and "enforcing the cap would have dropped" them | That cause was not listed among those that shadow mode suffers | It is, over the cap too. Where a summary mixes real losses with would-be ones, it says how much was forwarded | `AttributeTest.AShadowGroupReallyLoses*` |
 
-The tester's first and third cases pass. **The second still exits with 1**, as it wants the cause `no_lease`, and gets `not_sent` with the right sentence. For a shadow group `no_lease` means bytes that were forwarded all the same, so real losses cannot go there. The manual lists this meaning of `not_sent`.
+The tester's first and third cases pass. The second wanted the cause `no_lease`, and gets `not_sent`. For a shadow group `no_lease` means bytes that were forwarded all the same, so real losses cannot go there, and the manual lists this meaning of `not_sent`.
+
+**Review.** The manual was taken as right, and the second case was changed: it now wants `not_sent` to equal the lost bytes exactly, and a summary that names the lease and not the next hop. It passes with one thread and with two.
+The runbook for `not_sent` lacked this meaning. And if one server had no lease while another could not send, the summary said that both had none; `HarvestTest.WhatAShadowGroupLoses*` covers that now.
 
 **Cost.** An answer that covers a server's start or stop under traffic is no longer `complete`.

@@ -54,6 +54,9 @@ TEST(HarvestTest, WhatAShadowGroupLosesWithoutALeaseIsNotBlamedOnTheNextHop) {
   EXPECT_THAT(summarise(direction, true, {}), testing::HasSubstr("s0 could not send them"));
   direction.carriers[0].seconds_without_lease = 1;
   EXPECT_THAT(summarise(direction, true, {}), testing::HasSubstr("s0 had no lease"));
+  direction.carriers.push_back({.server = 1, .sum = line});
+  EXPECT_THAT(summarise(direction, true, {}),
+              testing::ContainsRegex("because s0 had no lease.*, and s1 could not send them"));
 }
 
 TEST(HarvestTest, AShadowGroupIsBilledOnceForWhatItsCeilingWouldHaveDropped) {
@@ -64,6 +67,14 @@ TEST(HarvestTest, AShadowGroupIsBilledOnceForWhatItsCeilingWouldHaveDropped) {
   EXPECT_EQ(line.forwarded, 4500);
   EXPECT_EQ(line.offered, 4500);
   EXPECT_EQ(line.over_ceiling, 3000);
+}
+
+TEST(HarvestTest, AGroupAndItsCeilingKeepTheirOwnProfiles) {
+  Harvest harvest = harvest_with_a_ceiling();
+  harvest.usage[0].profile = 0xf0;
+  harvest.usage[1].profile = 0xff;
+  EXPECT_EQ(sample_of(harvest).ceilings.at(0).profile, 0xf0);
+  EXPECT_EQ(sample_of(harvest).lines.at(0).profile, 0xff);
 }
 
 TEST(HarvestTest, APacketThatIsTooBigCountsOnce) {

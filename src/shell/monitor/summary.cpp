@@ -45,13 +45,18 @@ std::string other_caps_reason(const std::vector<telemetry::NamedGroup>& groups) 
 
 // What a shadow group loses for want of a lease is counted with what was not sent.
 std::string not_sent_reason(const telemetry::ExplainedDirection& direction) {
-  const bool lacked_lease = std::ranges::any_of(direction.carriers, [](const Carrier& carrier) {
-    return carrier.sum.shadow && carrier.sum.unsent > 0 && carrier.seconds_without_lease > 0;
-  });
-  return fmt::format("{} {}",
-                     name_carriers(direction, [](const Carrier& carrier) { return carrier.sum.unsent > 0; }),
-                     lacked_lease ? "had no lease, and could not tell whether shadow mode was still on"
-                                  : "could not send them to the next hop");
+  std::vector<std::uint16_t> unleased;
+  std::vector<std::uint16_t> others;
+  for (const Carrier& carrier : direction.carriers) {
+    if (carrier.sum.unsent > 0)
+      (carrier.sum.shadow && carrier.seconds_without_lease > 0 ? unleased : others).push_back(carrier.server);
+  }
+  std::string text;
+  if (!unleased.empty())
+    text = name_servers(unleased) + " had no lease, and could not tell whether shadow mode was still on";
+  if (!others.empty())
+    text += (text.empty() ? "" : ", and ") + name_servers(others) + " could not send them to the next hop";
+  return text;
 }
 
 std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
