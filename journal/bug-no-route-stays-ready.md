@@ -36,6 +36,10 @@ the kernel asked for the gateway in the name of that address, which the router n
 The watch now asks no table and has no thread. Every 200 ms it looks whether the outlets hold datagrams, and if so traces them. If none reaches a device, each outlet sends an empty datagram, so that every path is tried, and one more goes from the link's own address.
 `test_a_dead_gateway_is_noticed_*`, `test_a_server_is_not_ready_where_*` and `test_a_server_comes_back_*` failed before. The tester's cases pass, and so does a route whose paths are all dead.
 A real network card always holds some datagrams, so a busy server traces its traffic for 0.2 s in every 2.2; that was not timed, and only veth devices were tried.
-If rules send the empty datagrams to a gateway that is dead for good, and the traffic's gateway also fails for 2 s, the server stays unready until the first answers or it is restarted.
 
 **Review.** Another tester stopped a sound server on a busy link by sending three stray datagrams to each outlet. They filled the receive buffer, which the stamps need too. The outlets now drop all input, and where the kernel cannot do that or stamp, the watch gives no verdict. `DataSocket.StrayDatagrams*` failed before.
+
+**Review.** If rules sent the empty datagrams to a gateway that was dead for good, and the traffic's gateway failed for 2 s, the server never came back. While the verdict stands, it now also sends a bare VXLAN header with the outlet, DSCP and network identifier of a datagram that was stuck.
+`test_a_server_comes_back_with_its_traffics_gateway_*` failed before. A rule that goes by a datagram's length or inner packet can still tell the two apart. Letting the verdict lapse was rejected: a server behind a dead gateway would draw traffic and bill it again and again.
+
+One run of `test_a_server_comes_back_though_*` failed on a loaded machine, as its packet was not counted as `not_sent`. By reading, forwarding threads heard the verdict up to 200 ms after the server had turned unready. They now read it for each packet: `DataWriter.HeedsADeadGateway*`.

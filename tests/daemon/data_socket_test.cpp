@@ -49,6 +49,21 @@ TEST(DataSocket, StrayDatagramsLeaveAnOutletRoomForItsStamps) {
   EXPECT_TRUE(hop.has_passed());
 }
 
+TEST(DataSocket, AnIcmpErrorIsNoStampAndStopsNoKnock) {
+  const Fd far = bind_udp(Endpoint::loopback(0)).value();
+  const Endpoint address = Endpoint::of_socket(far.get());
+  ASSERT_EQ(connect(far.get(), address.data(), address.size()), 0);  // Its port is closed to others now.
+  const std::vector<DataSocket> sockets = open("127.0.0.1:0", address.to_string()).value();
+  const NextHop& hop = sockets[0].next_hops->front();
+  ASSERT_TRUE(hop.knock());
+  EXPECT_FALSE(hop.has_passed());
+  ASSERT_TRUE(hop.knock());
+  const Endpoint outlet = Endpoint::loopback(Endpoint::of_socket(hop.outlet(0).get()).port());
+  ASSERT_EQ(connect(far.get(), outlet.data(), outlet.size()), 0);
+  EXPECT_TRUE(hop.knock());
+  EXPECT_EQ(recv(far.get(), nullptr, 0, 0), 0);
+}
+
 TEST(DataSocket, ThreadsShareAPortThatASecondServerCannotJoin) {
   RegionFile::Server entry{.data = "127.0.0.1:0", .next_hop = "127.0.0.1:9", .threads = 3};
   const std::vector<DataSocket> sockets = open_data_sockets(entry, PortUse::kExclusive).value();

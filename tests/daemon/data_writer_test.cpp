@@ -42,6 +42,19 @@ TEST(DataWriter, KeepsAnInnerFlowInOrderThroughAnyOutlets) {
   }
 }
 
+TEST(DataWriter, HeedsADeadGatewayAsSoonAsTheServerIsNotReady) {
+  const Fd sink = bind_udp(Endpoint::loopback(0)).value();
+  std::vector<NextHop> hops;
+  hops.push_back(NextHop::open(Endpoint::loopback(0), Endpoint::of_socket(sink.get()), 1 << 20).value());
+  DataWriter writer(hops);
+  const Instant now = local_now();
+  for (const bool unanswered : {false, true, false}) {
+    hops[0].signs().unanswered = unanswered;
+    writer.follow_mtu(now);
+    EXPECT_EQ(writer.has_route(0), !unanswered);
+  }
+}
+
 TEST(DataWriter, SendsOfALateBatchOnlyWhatHasTimeOfItsOwn) {
   constexpr std::size_t kNumberAt = vxlan_payload_offset(Family::kIpv4);
   const Fd sink = bind_udp(Endpoint::loopback(0)).value();

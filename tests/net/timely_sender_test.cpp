@@ -13,6 +13,7 @@
 #include "net/clock.h"
 #include "net/datagram_batch.h"
 #include "net/socket.h"
+#include "support/own_network.h"
 
 namespace tidegate {
 namespace {
@@ -69,6 +70,36 @@ TEST_F(TimelySenderTest, SkipsADatagramThatTheKernelRefuses) {
   const std::string too_long(70'000, 'x');
   EXPECT_EQ(TimelySender().send({source, address}, {{"before", too_long, "after"}}, local_now() + 1h), 2);
   EXPECT_EQ(arrivals(), (std::vector<std::string>{"before", "after"}));
+}
+
+TEST_F(TimelySenderTest, AnIcmpErrorForOneDatagramCostsNoOther) {
+  ASSERT_TRUE(report_send_errors(source, AF_INET));
+  ASSERT_EQ(connect(sink.get(), address.data(), address.size()), 0);  // Its port is closed to others now.
+  TimelySender sender;
+  EXPECT_EQ(sender.send({source, address}, {{"a", "bb", "ccc", "ccc"}}, local_now() + 1h), 4);
+  const Endpoint from = Endpoint::of_socket(source.get());
+  ASSERT_EQ(connect(sink.get(), from.data(), from.size()), 0);
+  EXPECT_EQ(sender.send({source, address}, {{"one", "two"}}, local_now() + 1h), 2);
+  EXPECT_EQ(arrivals(), (std::vector<std::string>{"one", "two"}));
+}
+
+TEST_F(TimelySenderTest, ARunThatADeviceRefusesIsNotSentAgain) {
+  const OwnNetwork network;
+  if (!network) GTEST_SKIP() << OwnNetwork::kNeeds;
+  ASSERT_TRUE(network.ip("link set lo up"));
+  ASSERT_EQ(std::system("tc qdisc add dev lo root bfifo limit 1000"), 0);
+  sink = bind_udp(Endpoint::loopback(0)).value();
+  source = bind_udp(Endpoint::loopback(0)).value();
+  ASSERT_TRUE(report_send_errors(source, AF_INET));
+  const std::string part(600, 'x');
+  const std::string longer(601, 'y');
+  TimelySender sender;
+  EXPECT_EQ(sender.send({source, Endpoint::of_socket(sink.get())}, {{"first", part, part, longer}},
+                        local_now() + 1h),
+            2);
+  EXPECT_TRUE(std::ranges::equal(sender.refused(), std::array{1U, 2U}));
+  EXPECT_EQ(arrivals(), (std::vector<std::string>{"first", longer}));
+  EXPECT_EQ(std::system("nstat -asz IpOutDiscards | grep -q 'Discards  *1 '"), 0);
 }
 
 TEST_F(TimelySenderTest, AsksBeforeEachSystemCallWhetherTheDeadlineStands) {

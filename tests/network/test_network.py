@@ -230,15 +230,39 @@ class StockTunnels(unittest.TestCase):
         self.check_that_s1_withdraws(6, [f"ip route add {route}"],
                                      ("ip address add 10.0.11.75/24 dev s1", None))
 
-    def test_known_issue_what_a_servers_own_queue_drops_is_billed(self):
+    def test_what_a_servers_own_queue_refuses_is_not_billed(self):
         network.tidegate("group set queued --cap 1Gbps --members 100.64.9.7 --wait")
         run("tc qdisc add dev eth0 root tbf rate 1gbit burst 1200 limit 100000", "s1")  # Drops longer ones.
         self.addCleanup(run, "tc qdisc del dev eth0 root", "s1")
-        send_through_s1(7, size=1400)
-        eventually(lambda: egress_of("queued")["offered"]["bytes"] == 1400)
-        self.assertNotIn("dropped 0,", run("tc -s qdisc show dev eth0", "s1"))
-        billed = egress_of("queued")["forwarded"]["bytes"]
-        self.assertEqual(billed, 1400, "Make this an ordinary test, and drop it from the README.")
+        for size in (1400, 100):
+            send_through_s1(7, size)
+        eventually(lambda: egress_of("queued")["offered"]["bytes"] == 1500)
+        self.assertEqual(egress_of("queued")["forwarded"]["bytes"], 100)
+        self.assertEqual(egress_of("queued")["dropped_bytes_by_cause"]["not_sent"], 1400)
+
+    def test_a_server_whose_device_refuses_a_next_hop_is_not_ready(self):
+        chain = "chain netdev wall out { type filter hook egress device eth0 priority 0 ; }"
+        self.check_that_s1_withdraws(8, ["nft add table netdev wall", f"nft add {chain}",
+                                         f"nft add rule netdev wall out ip daddr {outer('border')} drop"],
+                                     ("nft delete table netdev wall", "s1"))
+
+    def test_known_issue_what_a_queue_drops_after_taking_it_is_billed(self):
+        network.tidegate("group set pushed-out --cap 1Gbps --members 100.64.9.9 --wait")
+        self.addCleanup(run, "tc qdisc del dev eth0 root", "s1")
+        self.addCleanup(run, "nft delete table ip slow", "s1")
+        for command in ["tc qdisc add dev eth0 root handle 1: htb",
+                        "tc class add dev eth0 parent 1: classid 1:1 htb rate 8kbit burst 1 cburst 1",
+                        "tc qdisc add dev eth0 parent 1:1 pfifo_head_drop limit 1", "nft add table ip slow",
+                        "nft add chain ip slow out { type filter hook output priority 0 ; }",
+                        "nft add rule ip slow out udp dport 4789 meta priority set 1:1"]:
+            run(command, "s1")
+        for _ in range(10):
+            send_through_s1(9, size=1400)
+            time.sleep(0.02)
+        eventually(lambda: egress_of("pushed-out")["offered"]["bytes"] == 14000)
+        self.assertNotIn("dropped 0,", run("tc -s class show dev eth0", "s1"))
+        billed = egress_of("pushed-out")["forwarded"]["bytes"]
+        self.assertEqual(billed, 14000, "Make this an ordinary test, and drop it from the README.")
         print("Known issue own-queue-drops-are-billed shows: a dropped packet counts as forwarded")
 
     def mark_tunnels(self, mark, match=""):
@@ -292,6 +316,16 @@ class StockTunnels(unittest.TestCase):
         with Flows() as flows:
             self.check_that_s1_stays_ready()
         self.assertEqual(sorted(set(range(flows.sent)) - set(flows.arrived)), [])
+
+    def test_a_server_comes_back_with_its_traffics_gateway_though_empty_datagrams_take_a_dead_one(self):
+        self.mark_tunnels(6, match="@th,96,24 1")
+        self.addCleanup(run, "ip address del 10.0.11.73/24 dev s1")
+        steps = ["route {} default via 10.0.11.73 table 102", f"route {{}} {outer('border')} via 10.0.11.74",
+                 f"rule {{}} to {outer('border')} fwmark 6 table 102"]
+        for step in steps:
+            self.addCleanup(run, "ip " + step.format("del"), "s1")
+        self.check_that_s1_withdraws(10, ["ip " + step.format("add") for step in steps],
+                                     ("ip address add 10.0.11.73/24 dev s1", None))
 
     def test_a_rolling_restart_loses_no_packet(self):
         run(f"ping -c 1 -w 30 {INNER['border'][0]}", "customer")

@@ -14,6 +14,8 @@ constexpr unsigned kTcp = 6;
 constexpr unsigned kUdp = 17;
 constexpr std::size_t kLongestOnEthernet = 1472;
 
+std::string length_field(std::size_t length) { return big_endian(length > 0xffff ? 0 : length, 2); }
+
 struct Packet {
   bool ipv4 = true;
   unsigned protocol = kTcp;
@@ -33,7 +35,7 @@ struct Packet {
                                 : "port" + big_endian(sequence, 4) + "ack." + big_endian(0x8000 | flags, 2) +
                                       "wn" + big_endian(0, 4) + "timestamps..";
     transport += payload;
-    const std::string pseudo = addresses + big_endian(protocol, 2) + big_endian(transport.size(), 2);
+    const std::string pseudo = addresses + big_endian(protocol, 2) + big_endian(transport.size(), 4);
     unsigned checksum = finished ? 0xffff - slow_sum(pseudo + transport) : slow_sum(pseudo);
     if (checksum == 0 && protocol == kUdp) checksum = 0xffff;
     transport.replace(protocol == kUdp ? 6 : 16, 2, big_endian(checksum, 2));
@@ -45,10 +47,10 @@ struct Packet {
     std::string extra(8 * options, '\0');
     if (!ipv4) {
       if (options > 0) extra.replace(0, 2, big_endian(protocol << 8U | (options - 1), 2));
-      return big_endian(0x60000000, 4) + big_endian(extra.size() + rest, 2) +
+      return big_endian(0x60000000, 4) + length_field(extra.size() + rest) +
              big_endian((options > 0 ? 60 : protocol) << 8U | 64U, 2) + addresses + extra;
     }
-    std::string ip = big_endian(0x4500 + 0x200 * options, 2) + big_endian(20 + extra.size() + rest, 2) +
+    std::string ip = big_endian(0x4500 + 0x200 * options, 2) + length_field(20 + extra.size() + rest) +
                      big_endian(id, 2) + big_endian(0x400040, 3) + big_endian(protocol << 16U, 3) +
                      addresses + extra;
     return ip.replace(10, 2, big_endian(~slow_sum(ip), 2));
@@ -114,6 +116,17 @@ TEST_F(Unfinished, GetsItsChecksumAndAFinishedPacketIsLeftAlone) {
     const std::vector<std::string> right = {packet.datagram(true)};
     ASSERT_EQ(finish(packet.datagram(false), kLongestOnEthernet, 1450), right);
     ASSERT_EQ(finish(right[0]), right);
+  }
+}
+
+TEST_F(Unfinished, BigTcpIsCutThoughItsHeaderGivesNoLength) {
+  for (const bool ipv4 : {true, false}) {
+    for (const std::size_t size : {65'510, 185'000, 524'000}) {
+      const Packet packet{.ipv4 = ipv4, .payload = noise(size)};
+      EXPECT_TRUE(finish(packet.datagram(false)) == cut_to(packet, kSafeInnerMtu)) << ipv4 << " " << size;
+    }
+    EXPECT_TRUE(
+        finish(Packet{.ipv4 = ipv4, .payload = noise(70'000)}.datagram(false).substr(0, 9000)).empty());
   }
 }
 

@@ -46,10 +46,15 @@ PacketFault check_length(Bytes ip, std::size_t length) {
   return ip.size() > padded ? PacketFault::kTrailingData : PacketFault::kNone;
 }
 
+// Linux's BIG TCP leaves 0 in a length field that is too small.
+bool is_big_tcp(Bytes ip, unsigned length_field, unsigned protocol) {
+  return length_field == 0 && protocol == kTcp && ip.size() > UINT16_MAX;
+}
+
 PacketFault parse_ipv4(Bytes ip, PacketHeader& header) {
   if (ip.size() < kIpv4HeaderBytes) return PacketFault::kTruncated;
   const std::size_t header_bytes = ipv4_header_bytes(ip);
-  header.length = read16(ip, 2);
+  header.length = is_big_tcp(ip, read16(ip, 2), read8(ip, 9)) ? ip.size() : read16(ip, 2);
   if (read8(ip, 0) >> 4U != 4 || header_bytes < kIpv4HeaderBytes || header.length < header_bytes) {
     return PacketFault::kBadIpHeader;
   }
@@ -62,7 +67,7 @@ PacketFault parse_ipv4(Bytes ip, PacketHeader& header) {
 PacketFault parse_ipv6(Bytes ip, PacketHeader& header) {
   if (ip.size() < kIpv6HeaderBytes) return PacketFault::kTruncated;
   if (std::to_integer<unsigned>(ip[0]) >> 4U != 6) return PacketFault::kBadIpHeader;
-  header.length = kIpv6HeaderBytes + read16(ip, 4);
+  header.length = is_big_tcp(ip, read16(ip, 4), read8(ip, 6)) ? ip.size() : kIpv6HeaderBytes + read16(ip, 4);
   header.source = load_address(Family::kIpv6, &ip[8]);
   header.destination = load_address(Family::kIpv6, &ip[24]);
   header.markable = (ip[1] & kIpv6Ecn) != std::byte{0};
@@ -122,6 +127,12 @@ std::size_t inner_offset(Bytes datagram) {
   std::size_t type = kEtherTypeOffset;
   while (is_vlan_tag(read16(datagram, type))) type += kVlanTagBytes;
   return type + 2;
+}
+
+NetworkId network_of(Bytes datagram) { return {datagram[4], datagram[5], datagram[6]}; }
+
+std::array<std::byte, 8> vxlan_header(NetworkId network) {
+  return {kValidIdentifierFlag, {}, {}, {}, network[0], network[1], network[2], {}};
 }
 
 std::uint64_t source_mac(Bytes datagram) {

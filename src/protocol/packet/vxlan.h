@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -26,6 +27,12 @@ enum class PacketFault : std::uint8_t {
 
 // Where the IP packet starts in a datagram that parse_vxlan() has accepted.
 [[nodiscard]] std::size_t inner_offset(std::span<const std::byte> datagram);
+
+using NetworkId = std::array<std::byte, 3>;
+
+// Of such a datagram.
+[[nodiscard]] NetworkId network_of(std::span<const std::byte> datagram);
+[[nodiscard]] std::array<std::byte, 8> vxlan_header(NetworkId network);
 
 // The source address of such a datagram's Ethernet frame.
 [[nodiscard]] std::uint64_t source_mac(std::span<const std::byte> datagram);

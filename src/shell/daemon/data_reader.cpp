@@ -20,12 +20,12 @@ constexpr std::size_t kChunkSize = 64;
 constexpr std::size_t kEnoughPackets = 512;
 constexpr std::size_t kEnoughBytes = std::size_t{2} << 20;
 
+// Linux hands over this much BIG TCP at once, inside a tunnel too.
+constexpr std::size_t kLongestDatagram = std::size_t{512} << 10;
+
 // Only the last chunk can take a read beyond kEnoughBytes.
 constexpr std::size_t kSegmentBytes =
-    (kEnoughBytes + kChunkSize * std::size_t{UINT16_MAX}) * UnfinishedPacket::kMostGrowth;
-
-// More than UDP carries, and no power of two, so that the buffers' first lines do not compete in the cache.
-constexpr std::size_t kLongestDatagram = 65'536 + 192;
+    (kEnoughBytes + kChunkSize * kLongestDatagram) * UnfinishedPacket::kMostGrowth;
 
 // Linux's default socket buffer holds more than this, so a smaller batch rules out an overflow.
 constexpr std::size_t kCrowdedPackets = 12;

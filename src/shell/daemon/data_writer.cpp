@@ -18,6 +18,12 @@ void set_flag(std::atomic<bool>& flag) {
   if (!flag.load(std::memory_order_relaxed)) flag.store(true, std::memory_order_relaxed);
 }
 
+void note_taken(NextHop::Signs& signs, const Datagram& datagram) {
+  if (signs.taken.load(std::memory_order_relaxed)) return;
+  signs.looks = {datagram.onward.outlet, datagram.onward.traffic_class, network_of(datagram.bytes)};
+  set_flag(signs.taken);
+}
+
 }  // namespace
 
 DataWriter::DataWriter(const std::vector<NextHop>& hops)
@@ -28,7 +34,7 @@ void DataWriter::follow_mtu(Instant now) {
   next_mtu_check_ = now + NextHop::kRouteCheckGap;
   for (std::size_t hop = 0; hop < hops_.size(); ++hop) {
     const std::optional<std::size_t> longest = hops_[hop].longest_datagram();
-    routed_[hop] = longest && !hops_[hop].signs().unanswered;
+    routed_[hop] = longest.has_value();
     longest_[hop] = longest.value_or(UINT16_MAX);
   }
 }
@@ -76,9 +82,9 @@ std::size_t DataWriter::send_in_order(std::span<const Datagram> queue, Instant d
     const TimelySender::Path path{hop.outlet(onward.outlet), hop.address(), onward.traffic_class};
     const std::size_t sent = sender_.send(path, run_, deadline, revoked);
     taken += sent;
-    if (sent > 0) set_flag(hop.signs().taken);
     if (!sender_.refused().empty()) set_flag(hop.signs().refused);
     const std::span run = std::span(queue.begin(), next).last(run_.size());
+    if (sent > 0) note_taken(hop.signs(), run.front());
     for (const std::size_t place : sender_.refused()) unsent_.push_back(run[place]);
     for (const Datagram& late : run.last(sender_.late())) {
       const Instant own = own_deadline(late);

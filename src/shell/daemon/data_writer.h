@@ -19,7 +19,9 @@ class DataWriter {
 
   // Keeps the next three in step with the routes. Call it for each batch.
   void follow_mtu(Instant now);
-  [[nodiscard]] bool has_route(std::size_t hop) const { return routed_[hop]; }
+  [[nodiscard]] bool has_route(std::size_t hop) const {
+    return routed_[hop] && !hops_[hop].signs().unanswered;
+  }
   [[nodiscard]] std::size_t longest_datagram(std::size_t hop) const { return longest_[hop]; }
   [[nodiscard]] std::size_t longest_datagram() const { return std::ranges::min(longest_); }
 

@@ -38,7 +38,7 @@ bool HopWatch::can_send(Instant now) {
       problem =
           "nobody answers ARP or neighbour discovery on the way to the next hop " + hop.address().to_string();
     } else if (is_forbidden(now, watched)) {
-      problem = "a firewall or routing rule of this machine forbids sending to the next hop " +
+      problem = "a firewall, routing rule or device of this machine refuses all that is for the next hop " +
                 hop.address().to_string();
     }
   }
@@ -62,11 +62,14 @@ bool HopWatch::is_forbidden(Instant now, Watched& watched) {
 bool HopWatch::is_stuck(Instant now, Watched& watched) {
   const NextHop& hop = watched.hop;
   if (now < watched.trusted_until) return false;
+  const bool had_passed =
+      watched.knocking && hop.has_passed();  // Errors leave no room for stamps until read.
   if (watched.knocking) hop.knock_on_every_path();
+  if (hop.signs().unanswered) hop.knock_like_traffic();
   const bool traced = watched.stuck_since != kNever;
   // In this order, one that only waits for its device has left a stamp.
   const bool holds = hop.holds_datagrams();
-  const bool passed = holds && hop.has_passed() && traced;
+  const bool passed = holds && (hop.has_passed() || had_passed) && traced;
   const bool stuck = holds && !passed;
   if (stuck != traced && !hop.trace(stuck) && stuck) return false;
   if (passed) watched.trusted_until = now + kTrustedFor;

@@ -1,17 +1,22 @@
 #include "daemon/next_hop.h"
 
+#include <linux/errqueue.h>
 #include <linux/filter.h>
 #include <linux/net_tstamp.h>
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstdint>
+#include <cstring>
 #include <tuple>
 
 #include "base/status.h"
+#include "net/control_message.h"
 #include "net/socket.h"
+#include "packet/vxlan.h"
 
 namespace tidegate {
 namespace {
@@ -34,6 +39,20 @@ bool holds_a_datagram(const Fd& socket) {
   return ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
 }
 
+// Takes one entry from the error queue, if it has any. Those that are no stamps tell of errors.
+std::optional<bool> next_report_is_a_stamp(const Fd& socket) {
+  alignas(cmsghdr) std::array<char, 256> control{};
+  msghdr report{.msg_control = control.data(), .msg_controllen = control.size()};
+  if (recvmsg(socket.get(), &report, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return std::nullopt;
+  for (cmsghdr* part = CMSG_FIRSTHDR(&report); part != nullptr; part = CMSG_NXTHDR(&report, part)) {
+    if (part->cmsg_type != (part->cmsg_level == SOL_IP ? IP_RECVERR : IPV6_RECVERR)) continue;
+    sock_extended_err error{};
+    std::memcpy(&error, CMSG_DATA(part), sizeof error);
+    return error.ee_origin == SO_EE_ORIGIN_TIMESTAMPING;
+  }
+  return false;
+}
+
 }  // namespace
 
 absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& address, int buffer_bytes) {
@@ -46,6 +65,7 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
   while (hop.outlets_.size() < kOutlets) {
     const Fd& outlet = hop.outlets_.emplace_back(open_udp_sender(hop.source_));
     if (!outlet || !set_option(outlet, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) ||
+        !report_send_errors(outlet, address.family()) ||
         (address.family() == AF_INET6 &&
          !(set_option(outlet, SOL_IPV6, IPV6_DONTFRAG, 1) &&
            set_option(outlet, SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO)))) {
@@ -60,9 +80,14 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
   return hop;
 }
 
-bool NextHop::knock_from(const Fd& socket) const {
-  return sendto(socket.get(), "", 0, 0, address_.data(), address_.size()) == 0 ||
-         (errno != EPERM && !means_no_route(errno));
+bool NextHop::knock_from(const Fd& socket, msghdr message) const {
+  message.msg_name = const_cast<sockaddr*>(address_.data());
+  message.msg_namelen = address_.size();
+  for (int tries = 1; sendmsg(socket.get(), &message, 0) < 0; ++tries) {
+    if (tries == kMostSendTries || !may_be_about_an_earlier_datagram(errno))
+      return errno != EPERM && errno != ENOBUFS && !means_no_route(errno);
+  }
+  return true;
 }
 
 bool NextHop::knock() const { return knock_from(outlets_.front()); }
@@ -76,15 +101,27 @@ void NextHop::knock_on_every_path() const {
   if (!source_.is_wildcard()) std::ignore = knock_from(unbound_);
 }
 
+void NextHop::knock_like_traffic() const {
+  const Looks looks = signs_->looks;
+  std::array header = vxlan_header(looks.network);
+  iovec part{header.data(), header.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data()};
+  append_traffic_class(message, address_, looks.traffic_class);
+  std::ignore = knock_from(outlets_[looks.outlet], message);
+}
+
 bool NextHop::holds_datagrams() const { return std::ranges::any_of(outlets_, holds_a_datagram); }
 
 bool NextHop::has_passed() const {
-  constexpr int kMostStamps = 8;  // More than a socket has room for. Traffic may add them without end.
+  constexpr int kMostReports = 8;  // More than a socket has room for. Traffic may add them without end.
   bool passed = false;
   for (const Fd& outlet : outlets_) {
-    msghdr stamp{};
-    for (int i = 0; i < kMostStamps && recvmsg(outlet.get(), &stamp, MSG_ERRQUEUE | MSG_DONTWAIT) >= 0; ++i)
-      passed = true;
+    for (int i = 0; i < kMostReports; ++i) {
+      const std::optional<bool> is_stamp = next_report_is_a_stamp(outlet);
+      if (!is_stamp) break;
+      passed |= *is_stamp;
+    }
   }
   return passed;
 }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -10,15 +11,24 @@
 #include "base/time.h"
 #include "net/endpoint.h"
 #include "net/fd.h"
+#include "packet/vxlan.h"
 
 namespace tidegate {
 
 // Where datagrams go on to, and the sockets that they leave from. Threads may share it.
 class NextHop {
  public:
+  // What a rule is likely to route a datagram by.
+  struct alignas(std::uint64_t) Looks {
+    std::uint8_t outlet = 0;
+    std::uint8_t traffic_class = 0;
+    NetworkId network{};
+  };
+
   // What forwarding threads and the HopWatch tell each other.
   struct Signs {
     std::atomic<bool> taken = false;  // A datagram, since the watch last looked.
+    std::atomic<Looks> looks;         // Of that one.
     std::atomic<bool> refused = false;
     std::atomic<bool> unanswered = false;  // The kernel would take datagrams, and send none.
   };
@@ -40,11 +50,14 @@ class NextHop {
   // one, as RFC 7348 forbids fragments. None if there is no route.
   [[nodiscard]] std::optional<std::size_t> longest_datagram() const;
 
-  // Sends an empty datagram, which no tunnel accepts. Returns false if a rule of this machine forbids it.
+  // Sends an empty datagram, which no tunnel accepts. Returns false if this machine refuses it.
   [[nodiscard]] bool knock() const;
 
   // Sends one from each outlet that holds none, as each may have a path of its own.
   void knock_on_every_path() const;
+
+  // Sends a bare VXLAN header, which no tunnel accepts either, the way that traffic last went.
+  void knock_like_traffic() const;
 
   // Whether the kernel still holds a datagram of any outlet.
   [[nodiscard]] bool holds_datagrams() const;
@@ -55,7 +68,7 @@ class NextHop {
   [[nodiscard]] bool trace(bool traced) const;  // False if the kernel cannot.
 
  private:
-  [[nodiscard]] bool knock_from(const Fd& socket) const;
+  [[nodiscard]] bool knock_from(const Fd& socket, msghdr message = {}) const;
 
   Endpoint source_;
   Endpoint address_;

@@ -9,16 +9,25 @@
 #include "net/socket.h"
 
 namespace tidegate {
+namespace {
+
+// More than UDP carries, and no power of two, so that the buffers' first lines do not compete in the cache.
+constexpr std::size_t kLongestBuffer = 65'536 + 192;
+
+}  // namespace
 
 DatagramBatch::DatagramBatch(std::size_t capacity, std::size_t longest, Headers headers)
-    : storage_(std::make_unique_for_overwrite<char[]>(capacity * longest)),
+    : storage_(std::make_unique_for_overwrite<char[]>(capacity * std::min(longest, kLongestBuffer))),
+      rooms_(longest > kLongestBuffer ? std::make_unique_for_overwrite<char[]>(capacity * longest) : nullptr),
       buffers_(capacity),
       headers_(capacity),
       origins_(headers == Headers::kKept ? capacity : 0),
       datagrams_(capacity) {
+  const std::size_t size = std::min(longest, kLongestBuffer);
   for (std::size_t i = 0; i < capacity; ++i) {
-    buffers_[i] = {.iov_base = &storage_[i * longest], .iov_len = longest};
-    headers_[i].msg_hdr = {.msg_iov = &buffers_[i], .msg_iovlen = 1};
+    buffers_[i][0] = {.iov_base = &storage_[i * size], .iov_len = size};
+    if (rooms_) buffers_[i][1] = {.iov_base = &rooms_[i * longest + size], .iov_len = longest - size};
+    headers_[i].msg_hdr = {.msg_iov = buffers_[i].data(), .msg_iovlen = rooms_ ? 2U : 1U};
   }
   expect_origins(origins_.size());
 }
@@ -39,7 +48,12 @@ std::span<const std::string_view> DatagramBatch::read(const Fd& socket) {
   filled_ = std::max(recvmmsg(socket.get(), headers_.data(), headers_.size(), MSG_DONTWAIT, nullptr), 0);
   for (std::size_t i = 0; i < filled_; ++i) {
     const bool whole = (headers_[i].msg_hdr.msg_flags & MSG_TRUNC) == 0;
-    datagrams_[i] = {static_cast<const char*>(buffers_[i].iov_base), whole ? headers_[i].msg_len : 0};
+    const std::size_t size = whole ? headers_[i].msg_len : 0;
+    const auto& [buffer, room] = buffers_[i];
+    void* start = buffer.iov_base;
+    if (size > buffer.iov_len)
+      start = std::memcpy(static_cast<char*>(room.iov_base) - buffer.iov_len, start, buffer.iov_len);
+    datagrams_[i] = {static_cast<const char*>(start), size};
   }
   return {datagrams_.data(), filled_};
 }

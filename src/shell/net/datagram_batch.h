@@ -29,7 +29,8 @@ class DatagramBatch {
 
   // A datagram of the last read, to change in place.
   [[nodiscard]] std::span<std::byte> writable(std::size_t index) {
-    return {static_cast<std::byte*>(buffers_[index].iov_base), datagrams_[index].size()};
+    return {reinterpret_cast<std::byte*>(const_cast<char*>(datagrams_[index].data())),
+            datagrams_[index].size()};
   }
 
   // These need Headers::kKept. The traffic class is DSCP and ECN, and is zero without report_traffic_class().
@@ -44,8 +45,11 @@ class DatagramBatch {
 
   void expect_origins(std::size_t count);
 
-  std::unique_ptr<char[]> storage_;  // Uninitialised, so only the pages that datagrams reach take memory.
-  std::vector<iovec> buffers_;
+  // Uninitialised, so only the pages that datagrams reach take memory. Those may be huge, so the buffers lie
+  // close together, and what BIG TCP brings beyond them runs over into rooms that are otherwise untouched.
+  std::unique_ptr<char[]> storage_;
+  std::unique_ptr<char[]> rooms_;
+  std::vector<std::array<iovec, 2>> buffers_;
   std::vector<mmsghdr> headers_;
   std::vector<Origin> origins_;  // Empty if headers are ignored.
   std::vector<std::string_view> datagrams_;

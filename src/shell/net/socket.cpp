@@ -1,5 +1,7 @@
 #include "net/socket.h"
 
+#include <cerrno>
+
 #include "base/status.h"
 
 namespace tidegate {
@@ -59,6 +61,17 @@ Fd open_udp_sender(const Endpoint& local) {
   set_option(socket, SOL_IP, IP_BIND_ADDRESS_NO_PORT, 1);
   if (!socket || bind(socket.get(), host.data(), host.size()) != 0) return {};
   return socket;
+}
+
+bool report_send_errors(const Fd& socket, int family) {
+  return set_option(socket, SOL_IP, IP_RECVERR, 1) &&
+         (family != AF_INET6 || set_option(socket, SOL_IPV6, IPV6_RECVERR, 1));
+}
+
+// No ICMP error becomes one of these.
+bool may_be_about_an_earlier_datagram(int error) {
+  return error != ENOBUFS && error != ENETDOWN && error != ENOMEM && error != EAGAIN && error != EPERM &&
+         error != EINVAL && error != EIO;
 }
 
 bool set_option(const Fd& socket, int level, int name, int value) {

@@ -24,6 +24,12 @@ enum class PortUse : std::uint8_t { kExclusive, kReserved };
 // A UDP socket that sends from the host of `local`. The kernel picks its port when it first does.
 [[nodiscard]] Fd open_udp_sender(const Endpoint& local);
 
+// Otherwise Linux calls a datagram sent that a device or its queue has refused. But an ICMP error then fails
+// the socket's next send, before any of that has left. So a send with such an error is tried again.
+[[nodiscard]] bool report_send_errors(const Fd& socket, int family);
+[[nodiscard]] bool may_be_about_an_earlier_datagram(int error);
+inline constexpr int kMostSendTries = 4;
+
 bool set_option(const Fd& socket, int level, int name, int value);
 
 // Asks for `bytes` each way, and returns the receive buffer that the kernel granted.

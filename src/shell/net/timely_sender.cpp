@@ -7,10 +7,11 @@
 #include <algorithm>
 #include <cerrno>
 #include <climits>
-#include <cstring>
 #include <system_error>
 
 #include "net/clock.h"
+#include "net/control_message.h"
+#include "net/socket.h"
 
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
 // The sanitizer reads a send's arguments only after the call, when cancel() may have spoilt them.
@@ -35,20 +36,11 @@ std::size_t run_length(std::span<const std::string_view> datagrams, std::size_t 
   return run + (tail ? 1 : 0);
 }
 
-template <typename Value>
-void append_control(msghdr& header, int level, int type, Value value) {
-  auto* const control =
-      reinterpret_cast<cmsghdr*>(static_cast<char*>(header.msg_control) + header.msg_controllen);
-  *control = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
-  std::memcpy(CMSG_DATA(control), &value, sizeof value);
-  header.msg_controllen += CMSG_SPACE(sizeof value);
-}
-
 }  // namespace
 
 TimelySender::TimelySender() {
   std::ignore = local_now();  // Its first call is not safe in a signal handler.
-  struct sigaction action{};
+  struct sigaction action {};
   action.sa_sigaction = on_signal;
   action.sa_flags = SA_SIGINFO | SA_RESTART;
   sigaction(SIGRTMIN, &action, nullptr);
@@ -74,11 +66,14 @@ std::size_t TimelySender::send(const Path& path, std::span<const std::string_vie
   }
   const std::size_t count = datagrams.size();
   std::size_t taken = 0;
+  int failures = 0;  // Of the first message that is left.
   refused_.clear();
   while (!datagrams.empty()) {
     const std::size_t messages = prepare(path, datagrams.first(std::min(kBatchSize, datagrams.size())));
     const int sent = send_prepared(path.socket, messages, deadline, revoked);
     if (sent < 0 && (cancelled_ || errno == EAGAIN)) break;
+    if (sent < 0 && may_be_about_an_earlier_datagram(errno) && ++failures < kMostSendTries) continue;
+    failures = 0;
     if (sent < 0 && run_lengths_[0] > 1 && (errno == EMSGSIZE || errno == EINVAL || errno == EIO)) {
       // The path's MTU is too small for such segments, or its device cannot segment at all.
       longest_segment_ = datagrams.front().size() - 1;
@@ -88,8 +83,10 @@ std::size_t TimelySender::send(const Path& path, std::span<const std::string_vie
     std::size_t passed = 0;
     for (int i = 0; i < sent; ++i) passed += run_lengths_[i];
     taken += passed;
-    if (passed == 0) refused_.push_back(count - datagrams.size());
-    datagrams = datagrams.subspan(std::max<std::size_t>(passed, 1));
+    std::size_t failed = 0;
+    if (passed == 0) failed = errno == ENOBUFS || errno == ENETDOWN ? run_lengths_[0] : 1;
+    for (std::size_t i = 0; i < failed; ++i) refused_.push_back(count - datagrams.size() + i);
+    datagrams = datagrams.subspan(passed + failed);
   }
   late_ = cancelled_ ? datagrams.size() : 0;
   for (std::size_t i = count - datagrams.size(); i < count - late_; ++i) refused_.push_back(i);
@@ -97,6 +94,8 @@ std::size_t TimelySender::send(const Path& path, std::span<const std::string_vie
 }
 
 // A run of datagrams of one size becomes one message, which the kernel or the device cuts up again (UDP GSO).
+// Only a call's first message may be one. The error of any other is lost, so that is sent again, and some
+// devices report a run as dropped when part of it has left.
 std::size_t TimelySender::prepare(const Path& path, std::span<const std::string_view> datagrams) {
   for (std::size_t i = 0; i < datagrams.size(); ++i) {
     parts_[i] = {.iov_base = const_cast<char*>(datagrams[i].data()), .iov_len = datagrams[i].size()};
@@ -104,16 +103,14 @@ std::size_t TimelySender::prepare(const Path& path, std::span<const std::string_
   std::size_t messages = 0;
   for (std::size_t first = 0; first < datagrams.size(); first += run_lengths_[messages++]) {
     const std::size_t run = run_lengths_[messages] = run_length(datagrams.subspan(first), longest_segment_);
+    if (run > 1 && messages > 0) break;
     msghdr& header = headers_[messages].msg_hdr;
     header = {.msg_name = const_cast<sockaddr*>(path.to.data()),
               .msg_namelen = path.to.size(),
               .msg_iov = &parts_[first],
               .msg_iovlen = run,
               .msg_control = controls_[messages].bytes.data()};
-    if (path.traffic_class != 0) {
-      const bool ipv4 = path.to.host().family == Family::kIpv4;
-      append_control<int>(header, ipv4 ? SOL_IP : SOL_IPV6, ipv4 ? IP_TOS : IPV6_TCLASS, path.traffic_class);
-    }
+    append_traffic_class(header, path.to, path.traffic_class);
     if (run > 1) append_control<std::uint16_t>(header, SOL_UDP, UDP_SEGMENT, datagrams[first].size());
   }
   return messages;
