@@ -96,6 +96,24 @@ TEST(ApiClient, TakesAProxysFailureForAChangeThatMayBeSaved) {
   }
 }
 
+TEST(ApiClient, SoItDoesAnyOtherAnswerOfAGateway) {
+  const auto error = [](int status, const std::string& code) {
+    return http::Response{.status = status,
+                          .body = R"({"error": {"message": "no", "code": ")" + code + "\"}}"};
+  };
+  for (const http::Response& answer : {error(500, "InternalServerError"),
+                                       error(404, "ResourceNotFound"),
+                                       error(503, "unavailable"),
+                                       {.status = 302},
+                                       {.body = "<html>"}}) {
+    FakeReplica gateway(answer);
+    ApiClient client = ApiClient::create({.endpoints = {gateway.url()}, .patience = 100ms}).value();
+    const absl::Status result = client.delete_group("acme").status();
+    EXPECT_TRUE(absl::IsUnavailable(result)) << result;
+    EXPECT_THAT(result.message(), HasSubstr("the change may or may not be saved")) << answer.status;
+  }
+}
+
 // Its export takes as long as `probes` checks of its health. With none, it freezes as the export begins.
 class ExportingReplica {
  public:
@@ -160,7 +178,8 @@ TEST(ApiClient, AsksEachReplicaOnceAboutATokenThatOneDoesNotKnow) {
 
 TEST(ApiClient, DoesNotTakeAStrangersAnswerForSuccess) {
   FakeReplica stranger({.body = "<html>"});
-  EXPECT_FALSE(ApiClient::create({.endpoints = {stranger.url()}})->delete_group("acme").ok());
+  EXPECT_FALSE(
+      ApiClient::create({.endpoints = {stranger.url()}, .patience = 100ms})->delete_group("acme").ok());
   EXPECT_THAT(ApiClient::create({.endpoints = {"a0:7000"}}).status().ToString(),
               HasSubstr("https://HOST:PORT"));
 }

@@ -50,29 +50,27 @@ absl::StatusOr<std::uint64_t> version_in(const absl::StatusOr<http::Response>& r
                                     [](const Json& json) { return json.at("version").get<std::uint64_t>(); });
 }
 
-bool is_own_error(const Json& body) {
-  const auto code = "/error/code"_json_pointer;
-  return body.contains(code) && body.at(code).is_string();
+// Such as a gateway's 504, or the page that it shows instead. It says nothing of what the replica behind it
+// did, so a write may be saved whatever its status.
+bool is_proxys_failure(const http::Response& response, bool write) {
+  if (response.status / 100 == 2)
+    return write && !Json::parse(response.body, nullptr, false).contains("version");
+  return (write || response.status >= 500) && !http::is_own_error(response);
 }
 
-// Such as a proxy's 504, which says nothing of what the replica behind it did.
-bool is_proxys_failure(const http::Response& response) {
-  return response.status >= 500 && !is_own_error(Json::parse(response.body, nullptr, false));
-}
-
-// Whether a replica has looked at the idempotency key, so that the answer covers earlier attempts too.
+// Whether a replica has looked at the idempotency key, so that its answer covers earlier attempts too.
 bool speaks_for_the_key(const absl::StatusOr<http::Response>& response) {
-  if (!response.ok() || response->status == 403 || response->status == 408) return false;
-  const Json body = Json::parse(response->body, nullptr, false);
-  return response->status < 300 ? body.contains("version") : is_own_error(body);
+  return response.ok() && response->status != 403 && response->status != 408;
 }
 
 // Why an attempt is worth making again elsewhere. Nothing if it has its result.
-std::optional<absl::Status> setback_in(const absl::StatusOr<http::Response>& response) {
+std::optional<absl::Status> setback_in(const absl::StatusOr<http::Response>& response, bool write) {
   if (!response.ok()) {
     return absl::IsInvalidArgument(response.status()) ? std::nullopt : std::optional(response.status());
   }
-  if (is_proxys_failure(*response)) return absl::DeadlineExceededError(http::status_of(*response).message());
+  if (is_proxys_failure(*response, write))
+    return absl::DeadlineExceededError(
+        fmt::format("HTTP {}, which is not tidegate's answer", response->status));
   const bool passing = response->status == 401 || response->status == 429 || response->status >= 502;
   return passing ? std::optional(http::status_of(*response)) : std::nullopt;
 }
@@ -188,16 +186,17 @@ absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
   if (!request.body.empty()) request.headers.try_emplace("content-type", "application/json");
 
   auto deadline = Clock::now() + options_.patience;
-  Failures failures(request.method != "GET");
+  const bool write = request.method != "GET";
+  Failures failures(write);
   for (std::size_t tries = 1;; ++tries) {
     if (attempt) prefer_ready();
     auto response = attempt ? send_while_alive(request, *attempt)
                             : connections_[current_]->send(request, options_.attempt);
-    std::optional<absl::Status> setback = setback_in(response);
+    std::optional<absl::Status> setback = setback_in(response, write);
     if (!setback && failures.may_be_saved() && !speaks_for_the_key(response))
       setback = absl::UnavailableError("");
     if (!setback) return response;
-    failures.add(*setback, response.ok() && !is_proxys_failure(*response));
+    failures.add(*setback, response.ok() && !is_proxys_failure(*response, write));
     // Waiting for one replica must not use up the time of those that have not been tried.
     if (request.abandoned.stop_requested() && tries < connections_.size())
       deadline = Clock::now() + options_.patience;

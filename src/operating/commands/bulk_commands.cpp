@@ -9,6 +9,7 @@
 #include "commands/families.h"
 #include "commands/output.h"
 #include "commands/text_table.h"
+#include "consensus/backup.h"
 #include "net/fd.h"
 
 namespace tidegate::commands {
@@ -154,10 +155,19 @@ void add_restore(CLI::App& app) {
   });
 }
 
-// A file is replaced only by a whole answer.
-void download(const Target& target, const std::string& path, const std::string& file) {
+absl::Status check_export(std::string_view bytes) {
+  return bytes.starts_with("name,mode,") ? absl::OkStatus() : absl::DataLossError("it is no table of groups");
+}
+
+absl::Status check_backup(std::string_view bytes) { return consensus::open_backup(bytes).status(); }
+
+// A file is replaced only by a whole answer, and not by a page that a gateway shows instead.
+void download(const Target& target, const std::string& path, absl::Status (*check)(std::string_view),
+              const std::string& file) {
   ApiClient client = connect(target);
   const std::string bytes = or_fail(client.call({.method = "GET", .path = path}, kBulkAttempt)).body;
+  if (const absl::Status sound = check(bytes); !sound.ok())
+    fail(absl::UnavailableError(fmt::format("the answer was not saved: {}", std::string(sound.message()))));
   if (file == "-") {
     print(bytes);
     return;
@@ -172,7 +182,7 @@ void add_export(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("export", "Write every group as CSV");
   const auto* file = command.add_option("file", "Where to; by default standard output")->default_str("-");
   command.callback([file, target = add_target_options(command)] {
-    download(*target, "/v1/export", file->as<std::string>());
+    download(*target, "/v1/export", check_export, file->as<std::string>());
   });
 }
 
@@ -180,7 +190,7 @@ void add_backup(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("backup", "Write a checksummed backup of a running region");
   const auto* file = command.add_option("file", "Where to, or - for standard output")->required();
   command.callback([file, target = add_target_options(command)] {
-    download(*target, "/v1/backup", file->as<std::string>());
+    download(*target, "/v1/backup", check_backup, file->as<std::string>());
   });
 }
 

@@ -44,6 +44,17 @@ const ErrorKind& kind_of(const absl::Status& error) {
   return kErrorKinds.front();
 }
 
+std::optional<absl::Status> error_in(const Response& response) {
+  const nlohmann::json flat = nlohmann::json::parse(response.body, nullptr, false).flatten();
+  if (flat.contains("/error/code") && flat.contains("/error/message") && flat["/error/message"].is_string()) {
+    for (const ErrorKind& kind : kErrorKinds) {
+      if (flat["/error/code"] == kind.name)
+        return absl::Status(kind.code, flat["/error/message"].get<std::string>());
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::string> find(const Fields& fields, std::string_view name) {
@@ -76,14 +87,14 @@ Response error_response(int status, const absl::Status& error) {
 
 absl::Status status_of(const Response& response) {
   if (response.status / 100 == 2) return absl::OkStatus();
-  const nlohmann::json flat = nlohmann::json::parse(response.body, nullptr, false).flatten();
-  if (flat.contains("/error/code") && flat.contains("/error/message") && flat["/error/message"].is_string()) {
-    for (const ErrorKind& kind : kErrorKinds) {
-      if (flat["/error/code"] == kind.name) return {kind.code, flat["/error/message"].get<std::string>()};
-    }
-  }
+  if (auto error = error_in(response)) return *std::move(error);
   return {response.status >= 502 ? absl::StatusCode::kUnavailable : absl::StatusCode::kUnknown,
           fmt::format("the server answered HTTP {}", response.status)};
+}
+
+bool is_own_error(const Response& response) {
+  return response.status >= 400 && error_in(response) &&
+         (response.status != 503 || response.headers.contains("retry-after"));
 }
 
 std::string percent_encode(std::string_view text) {

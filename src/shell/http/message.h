@@ -52,6 +52,9 @@ struct Response {
 // The reverse: OK for a 2xx answer, and otherwise the error that it describes.
 [[nodiscard]] absl::Status status_of(const Response& response);
 
+// Whether error_response() made it, rather than a gateway on the way.
+[[nodiscard]] bool is_own_error(const Response& response);
+
 [[nodiscard]] std::string percent_encode(std::string_view text);
 
 // The request line's target: the path and the encoded query.
