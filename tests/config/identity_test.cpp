@@ -43,6 +43,25 @@ TEST_F(Identity, ARestoreBringsBackTheGroupsOfTheBackup) {
   EXPECT_EQ(serials(), before);
 }
 
+TEST_F(Identity, AGroupThatIsDeletedWhileAnImportIsStagedComesBackAsANewOne) {
+  for (const bool restore : {false, true}) {
+    load(many_rows(2, 1, 1));
+    const auto before = serials();
+    Import import = import_of(restore ? backup() : many_rows(2, 1, 1), ImportMode::kReplace);
+    if (restore) import.as_restore();
+    while (!import.next_command().stage().commit()) import.on_result(machine->execute(import.next_command()));
+    machine->restore(*machine->decode(machine->capture()->serialize()).value());
+    must(erase("g0"));
+    must(erase("g1"));
+    must(put("g1", "0.0.0.2"));
+    const std::uint64_t created = serials().at("g1");
+    EXPECT_NE(created, before.at("g1"));
+    ASSERT_EQ(finish(import, *machine), absl::OkStatus());
+    EXPECT_EQ(serials().at("g0") == before.at("g0"), restore);
+    EXPECT_EQ(serials().at("g1"), restore ? before.at("g1") : created);
+  }
+}
+
 TEST_F(Identity, AnImportBringsBackWhatAnImportDeleted) {
   for (const std::uint32_t groups : {5, 2500}) {
     load(many_rows(groups, 1, 1));

@@ -78,6 +78,25 @@ TEST_F(Importing, AConflictingChangeWinsAndFailsTheImport) {
   EXPECT_EQ(machine->view().staged.extent(), 0);
 }
 
+TEST_F(Importing, CountsAndGuardsTheGroupsThatAreCreatedWhileItIsStaged) {
+  std::vector<ImportRow> rows = many_rows(20, 1, kFirst);
+  ASSERT_TRUE(finish({rows, ImportMode::kMerge, {}}, *machine).ok());
+  rows[0].spec.set_shadow(true);
+  for (const bool allowed : {false, true}) {
+    Import import(rows, ImportMode::kReplace, {});
+    import.count_at_switch(allowed);
+    stage(import);
+    for (int i = 0; i < 11; ++i)
+      ASSERT_EQ(machine->execute(batch({put("new" + std::to_string(i), "")})).code(), 0);
+    const wire::CommandResult result = machine->execute(import.next_command());
+    EXPECT_EQ(machine->group_count(), allowed ? 20 : 31);
+    EXPECT_EQ(machine->view().staged.extent(), 0);
+    EXPECT_EQ(result.counts().deleted(), allowed ? 11 : 0);
+    EXPECT_EQ(result.counts().unchanged(), allowed ? 19 : 0);
+    EXPECT_EQ(result.message().starts_with("this would delete 11 of the 31 groups"), !allowed);
+  }
+}
+
 TEST_F(Importing, AnAbandonedStageIsDiscarded) {
   Import import(many_rows(1000, 2, kFirst), ImportMode::kMerge, {});
   stage(import);

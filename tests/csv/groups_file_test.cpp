@@ -89,6 +89,15 @@ TEST(GroupsFile, NamesEveryBadLineAndItsColumn) {
                           StartsWith("line 11: members: '10.3.0.256'")));
 }
 
+TEST(GroupsFile, RefusesGroupsAboveTheHeader) {
+  EXPECT_THAT(problems_in("Customers,Q3,exported by,Ann,2027\n"
+                          "a,strict,10Mbps,,10.0.0.1\n"
+                          "b,tight,10Mbps,unlimited,\"10.0.0.2\n10.0.0.3\"\n" +
+                          kHeader + "z,strict,10Mbps,10Mbps,\n"),
+              ElementsAre(StartsWith("line 2: this row is above the header, on line 5"),
+                          StartsWith("line 3: this row is above")));
+}
+
 TEST(GroupsFile, RefusesARowThatEndsBeforeItsMembers) {
   for (const char* end : {"", "\n", "\r\nb,strict,10Mbps,10Mbps,\n"}) {
     EXPECT_THAT(problems_in(kHeader + "a,strict,10Mbps,10Mbps" + end),

@@ -82,16 +82,11 @@ wire::CommandResult refusal_of(const std::vector<csv::Problem>& problems, std::s
   return refusal;
 }
 
-// A file that was cut short looks like one that means to delete the rest.
 absl::Status check_deletions(const Load& load, const ImportPreview& preview) {
   const std::size_t deleted = preview.deleted.size();
-  const std::size_t groups = deleted + preview.changed.size() + preview.unchanged;
-  if (load.allow_mass_delete || deleted <= kFewDeletions || 100 * deleted <= kFewDeletions * groups)
-    return absl::OkStatus();
-  return absl::AbortedError(fmt::format(
-      "this would delete {} of the {} groups. Check that the file is whole; to delete more than a "
-      "tenth, give --allow-mass-delete (in the API, allow_mass_delete=true)",
-      deleted, groups));
+  const auto refusal =
+      tidegate::check_deletions(deleted, deleted + preview.changed.size() + preview.unchanged);
+  return refusal && !load.allow_mass_delete ? to_status(to_result(*refusal)) : absl::OkStatus();
 }
 
 Json describe(const Load& load, const ImportPreview& preview, bool dry_run) {
@@ -129,6 +124,13 @@ http::Response response_to(const wire::CommandResult& result) {
   }
   // Earlier releases kept no counts.
   Json answer = result.answer().empty() ? describe({}, {}, /*dry_run=*/false) : Json::parse(result.answer());
+  if (result.has_counts()) {
+    const wire::ImportCounts& counts = result.counts();
+    answer.update({{"created", counts.created()},
+                   {"changed", counts.changed()},
+                   {"deleted", counts.deleted()},
+                   {"unchanged", counts.unchanged()}});
+  }
   answer["version"] = result.version();
   answer["replayed"] = result.replayed();
   return json_response(answer);
@@ -200,6 +202,8 @@ class Loader {
     }
     if (stamp.idempotency_key().empty()) stamp.set_idempotency_key(random_key());
     Import import(std::move(load.rows), load.mode, std::move(stamp), preview.plan, view.last_serial);
+    if (load.backup_version) import.as_restore();
+    import.count_at_switch(load.allow_mass_delete);
     TIDEGATE_ASSIGN(const wire::CommandResult first,
                     run_import(link, std::move(import), progress_, request.abandoned));
     return response_to(first);

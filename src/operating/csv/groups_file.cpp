@@ -88,6 +88,13 @@ std::string write_ceilings(std::span<const Ceiling> ceilings) {
   return text;
 }
 
+// Even with a mistake in it.
+bool is_meant_as_a_group(const Row& row) {
+  const auto is_cap = [&](Cell cell) { return parse_cap_cell(row.cells[cell], row.separator).ok(); };
+  return (!row.cells[kMode].empty() && parse_mode(row.cells[kMode]).ok()) ||
+         (is_cap(kIngressCap) && is_cap(kEgressCap));
+}
+
 absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
   GroupDefinition group{.name = row.cells[kName]};
   absl::Status status;
@@ -173,7 +180,7 @@ absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text) {
 std::vector<Problem> for_each_group(std::string_view bytes, const GroupReader& read_group) {
   absl::flat_hash_map<std::string, std::size_t> line_of;
   std::size_t members = 0;
-  return read_table(bytes, kColumns, [&](const Row& row) -> absl::Status {
+  const auto read_row = [&](const Row& row) -> absl::Status {
     if (line_of.size() >= kMaxGroupCount || members > kMaxRegionMembers) {
       return absl::InvalidArgumentError(
           fmt::format("a region holds at most {} groups and {} members", kMaxGroupCount, kMaxRegionMembers));
@@ -186,7 +193,8 @@ std::vector<Problem> for_each_group(std::string_view bytes, const GroupReader& r
     members += group.members.size();
     read_group(row.line, std::move(group));
     return absl::OkStatus();
-  });
+  };
+  return read_table(bytes, kColumns, read_row, is_meant_as_a_group);
 }
 
 GroupsFile read_groups(std::string_view bytes) {

@@ -168,11 +168,15 @@ class RowArranger {
           fmt::format("{} cells under a header of {}; put quotes round a cell that holds '{}'", cells.size(),
                       header_.names.size(), header_.separator));
     }
+    return read_row(arrange(line, std::move(cells)));
+  }
+
+  [[nodiscard]] Row arrange(std::size_t line, std::vector<std::string> cells) const {
     Row row{.line = line, .separator = header_.separator};
     for (const std::size_t position : positions_) {
       row.cells.push_back(position < cells.size() ? std::move(cells[position]) : "");
     }
-    return read_row(row);
+    return row;
   }
 
  private:
@@ -182,15 +186,31 @@ class RowArranger {
   std::string_view last_needed_;  // The column that sets it.
 };
 
+std::vector<Problem> rows_above(const Header& header, Lines lines, const RowArranger& arranger,
+                                const RowTest& is_row) {
+  std::vector<Problem> problems;
+  while (is_row && lines.number + 1 < header.line) {
+    Splitter splitter(header.separator, 0);
+    if (!splitter.feed_line(lines.take().substr(0, kMaxCells * 4))) continue;
+    auto cells = splitter.take_row();
+    if (!cells && splitter.feed_line("\"")) cells = splitter.take_row();  // A quoted cell ran on.
+    if (cells && is_row(arranger.arrange(lines.number, *std::move(cells))))
+      problems.push_back(
+          {lines.number,
+           fmt::format("this row is above the header, on line {}; put the header first", header.line)});
+  }
+  return problems;
+}
+
 std::vector<Problem> read_text(std::string_view text, std::span<const Column> columns,
-                               const RowReader& read_row) {
+                               const RowReader& read_row, const RowTest& is_row) {
   Lines lines{text};
   const Header header = find_header(lines, columns);
   if (auto problem = check_header(header, columns)) return {*std::move(problem)};
 
   const RowArranger arranger(header, columns);
   Splitter splitter(header.separator, CSV_STRICT | CSV_REPALL_NL);
-  std::vector<Problem> problems;
+  std::vector<Problem> problems = rows_above(header, {text}, arranger, is_row);
   std::size_t row_line = lines.number + 1;
   const char* row_start = lines.rest.data();
   while (!lines.rest.empty() && problems.size() < kMaxProblems) {
@@ -218,16 +238,16 @@ std::string to_string(const Problem& problem) {
 }
 
 std::vector<Problem> read_table(std::string_view bytes, std::span<const Column> columns,
-                                const RowReader& read_row) {
+                                const RowReader& read_row, const RowTest& is_row) {
   if (bytes.starts_with("PK\x03\x04"))
     return {{0, "this is a workbook or a zip file; save the sheet as CSV"}};
   if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) {
     const auto text = from_utf16(bytes);
     if (!text) return {{0, "the file starts as UTF-16 but is cut short or damaged"}};
-    return read_text(*text, columns, read_row);
+    return read_text(*text, columns, read_row, is_row);
   }
   if (bytes.starts_with("\xEF\xBB\xBF")) bytes.remove_prefix(3);
-  return read_text(bytes, columns, read_row);
+  return read_text(bytes, columns, read_row, is_row);
 }
 
 void append_row(std::string& text, std::span<const std::string_view> cells) {

@@ -37,12 +37,15 @@ struct Row {
 // An error from it becomes a problem of the row's line.
 using RowReader = std::function<absl::Status(const Row&)>;
 
+// Whether a line above the header is a row that is out of place, rather than a title.
+using RowTest = std::function<bool(const Row&)>;
+
 inline constexpr std::size_t kMaxProblems = 100;
 
 // Reads UTF-8, or UTF-16 with a byte-order mark, separated by commas, semicolons or tabs. Skips blank rows
-// and whatever stands above the header. Stops after kMaxProblems.
+// and titles above the header. Stops after kMaxProblems.
 [[nodiscard]] std::vector<Problem> read_table(std::string_view bytes, std::span<const Column> columns,
-                                              const RowReader& read_row);
+                                              const RowReader& read_row, const RowTest& is_row = nullptr);
 
 // Appends a line of RFC 4180. A cell that a spreadsheet would run as a formula gets a leading apostrophe,
 // which read_table() takes off again.

@@ -91,8 +91,10 @@ std::optional<Refusal> Customers::begin(const wire::StageStep::Begin& begin, Eff
     return out_of_order("a group was created while the backup was read; try again");
   numbering_.serial = std::max(numbering_.serial, begin.reserve_through());
   if (stage_) discard_stage(stage_->id, effects);
-  stage_ =
-      Stage{.id = effects.version, .replace = begin.replace(), .last_step_unix_ms = time_of_step(effects)};
+  stage_ = Stage{.id = effects.version,
+                 .replace = begin.replace(),
+                 .last_step_unix_ms = time_of_step(effects),
+                 .source = begin.source()};
   if (begin.has_shape()) *effects.delta.mutable_next_stage() = begin.shape();
   return std::nullopt;
 }
@@ -116,6 +118,7 @@ void Customers::advance(const wire::StageStep& step, Plan plan, Effects& effects
 
 void Customers::commit(const Plan& plan, Effects& effects) {
   for (const GroupId id : plan.switched) effects.update.mark_switched(id);
+  if (plan.counts) *effects.result.mutable_counts() = *plan.counts;
   effects.delta.set_stage_end(wire::Delta::COMMIT);
   retire(std::exchange(live_, std::move(stage_->catalog)), effects);
   stage_.reset();
@@ -151,6 +154,7 @@ wire::CustomersImage Customers::save() const {
   if (!stage_) return image;
   image.set_stage(stage_->id);
   image.set_replace(stage_->replace);
+  image.set_source(stage_->source);
   image.set_last_step_unix_ms(stage_->last_step_unix_ms);
   image.set_carried_below(stage_->carried_below);
   image.set_departed_below(stage_->departed_below);
@@ -170,7 +174,7 @@ std::optional<Refusal> Customers::load(const wire::CustomersImage& image, Catalo
     stage_ = Stage{
         image.stage(),         image.replace(),        image.last_step_unix_ms(),
         image.carried_below(), image.departed_below(), {image.imported().begin(), image.imported().end()},
-        std::move(staged)};
+        std::move(staged),     image.source()};
   } else if (staged.group_count() > 0) {
     return Refusal{.message = "groups are staged, but there is no stage"};
   }

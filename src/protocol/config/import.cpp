@@ -140,6 +140,7 @@ wire::Command Import::next_command() const {
   if (phase_ == Phase::kAdd) add_chunk(*step.mutable_add());
   if (phase_ == Phase::kCarry) step.set_carry(true);
   if (phase_ == Phase::kCommit) step.set_commit(true);
+  if (phase_ == Phase::kCommit && allow_mass_delete_) step.set_allow_mass_delete(*allow_mass_delete_);
   return command;
 }
 
@@ -187,6 +188,7 @@ std::size_t Import::chunk_end() const {
 
 void Import::begin(wire::StageStep::Begin& step) const {
   step.set_replace(mode_ == ImportMode::kReplace);
+  step.set_source(source_);
   *step.mutable_shape() = to_shape(plan_);
   const auto highest = std::ranges::max_element(rows_, {}, &ImportRow::serial);
   if (highest == rows_.end() || highest->serial <= last_serial_) return;

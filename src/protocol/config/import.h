@@ -3,6 +3,7 @@
 #include <absl/status/status.h>
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -61,6 +62,12 @@ class Import {
   Import(std::vector<ImportRow> rows, ImportMode mode, wire::Command stamp, TablePlan plan = {},
          std::uint64_t last_serial = UINT64_MAX);
 
+  // The rows are a backup's, and keep their serials whatever happens to the live groups meanwhile.
+  void as_restore() { source_ = wire::BACKUP_SOURCE; }
+
+  // Other changes may make the preview wrong. So the switch checks the deletions again, and gives the counts.
+  void count_at_switch(bool allow_mass_delete) { allow_mass_delete_ = allow_mass_delete; }
+
   [[nodiscard]] wire::Command next_command() const;
   void on_result(const wire::CommandResult& result);
 
@@ -85,6 +92,8 @@ class Import {
   wire::Command stamp_;
   TablePlan plan_;
   std::uint64_t last_serial_;
+  std::optional<bool> allow_mass_delete_;
+  wire::ImportSource source_ = wire::TABLE_SOURCE;
   Phase phase_ = Phase::kBegin;
   std::size_t next_row_ = 0;
   ConfigVersion stage_ = 0;

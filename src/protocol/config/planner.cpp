@@ -57,8 +57,9 @@ Differences compare(const Catalog& live, const Catalog& next, std::vector<GroupI
   return differences;
 }
 
-void note_import(std::string_view kind, const Catalog& live, const Catalog& next, Plan& plan) {
-  const auto [created, changed, deleted, slots] = compare(live, next, plan.switched);
+void note_import(std::string_view kind, const Catalog& live, const Catalog& next,
+                 const Differences& differences, Plan& plan) {
+  const auto& [created, changed, deleted, slots] = differences;
   std::size_t members = 0;
   for (const GroupId id : slots) members += members_in(live.find(id)) + members_in(next.find(id));
   const bool itemized = slots.size() <= kMostGroupsNoted && members <= kMostMembersCompared;
@@ -175,9 +176,11 @@ void Planner::number(Group& group) {
   if (!group.ceilings.empty()) number_ceilings(group);
   if (group.id != kNoGroup) return;
   GroupPtr namesake = live_.find(group.name);
+  // A staged group may have the serial of one that has been deleted, and so its usage.
+  const bool inherits = namesake || (stage_ != nullptr && stage_->source == wire::UNSTATED_SOURCE);
   if (!namesake && stage_ != nullptr) namesake = stage_->catalog.find(group.name);
   if (group.limits.serial == 0)
-    group.limits.serial = namesake ? namesake->limits.serial : ++plan_.numbering.serial;
+    group.limits.serial = namesake && inherits ? namesake->limits.serial : ++plan_.numbering.serial;
   group.id = namesake ? namesake->id : free_slot();
 }
 
@@ -193,7 +196,7 @@ GroupId Planner::free_slot() {
   return slot;
 }
 
-std::vector<Revision> Planner::mirror(std::span<const Revision> revisions) const {
+std::vector<Revision> Planner::mirror(std::span<const Revision> revisions) {
   std::vector<Revision> mirrored;
   for (const Revision& revision : revisions) {
     const GroupId id = revision.either().id;
@@ -202,6 +205,10 @@ std::vector<Revision> Planner::mirror(std::span<const Revision> revisions) const
       // The import takes effect later, so it wins, and its version must be the higher.
       auto renumbered = std::make_shared<Group>(*staged);
       renumbered->version = version_ + 1;
+      if (stage_->source == wire::TABLE_SOURCE)
+        renumbered->limits.serial = revision.after ? revision.after->limits.serial : ++plan_.numbering.serial;
+      if (stage_->source == wire::BACKUP_SOURCE && !revision.before)
+        plan_.departures.push_back({staged->name, revision.after->limits.serial});
       mirrored.emplace_back(staged, std::move(renumbered));
     } else if (id < stage_->carried_below) {
       mirrored.push_back(revision);
@@ -213,7 +220,7 @@ std::vector<Revision> Planner::mirror(std::span<const Revision> revisions) const
 std::optional<Refusal> Planner::advance(const wire::StageStep& step) {
   if (step.has_add()) return stage_groups(step.add());
   if (step.carry()) return carry();
-  if (step.commit()) return commit();
+  if (step.commit()) return commit(step);
   return Refusal{.message = "the step says nothing to do"};
 }
 
@@ -260,11 +267,23 @@ std::optional<Refusal> Planner::carry() {
   return amend(stage_->catalog, std::move(revisions));
 }
 
-std::optional<Refusal> Planner::commit() {
+std::optional<Refusal> Planner::commit(const wire::StageStep& step) {
   if (!stage_->replace && stage_->carried_below != kMaxGroups) {
     return out_of_order("the other groups have not all been carried over");
   }
-  note_import(stage_->replace ? "replaced all groups" : "import", live_, stage_->catalog, plan_);
+  const Differences differences = compare(live_, stage_->catalog, plan_.switched);
+  if (step.has_allow_mass_delete()) {
+    if (auto refusal = check_deletions(differences.deleted, live_.group_count());
+        refusal && !step.allow_mass_delete())
+      return refusal;
+    wire::ImportCounts& counts = plan_.counts.emplace();
+    counts.set_created(differences.created);
+    counts.set_changed(differences.changed);
+    counts.set_deleted(differences.deleted);
+    counts.set_unchanged(std::ranges::count(stage_->imported, true) - differences.created -
+                         differences.changed);
+  }
+  note_import(stage_->replace ? "replaced all groups" : "import", live_, stage_->catalog, differences, plan_);
   return std::nullopt;
 }
 

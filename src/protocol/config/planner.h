@@ -37,6 +37,7 @@ struct Plan {
   std::vector<Effects::Note> notes;
   GroupId walked_below = 0;       // After a step that carries.
   std::vector<GroupId> switched;  // The slots whose limits a commit changes.
+  std::optional<wire::ImportCounts> counts;
 };
 
 // Works out a Plan, which is all of a command's work that grows with the members. It only reads, so it can
@@ -64,8 +65,8 @@ class Planner {
   [[nodiscard]] std::optional<Refusal> advance(const wire::StageStep& step);
   [[nodiscard]] std::optional<Refusal> stage_groups(const wire::GroupChanges& changes);
   [[nodiscard]] std::optional<Refusal> carry();
-  [[nodiscard]] std::optional<Refusal> commit();
-  [[nodiscard]] std::vector<Revision> mirror(std::span<const Revision> revisions) const;
+  [[nodiscard]] std::optional<Refusal> commit(const wire::StageStep& step);
+  [[nodiscard]] std::vector<Revision> mirror(std::span<const Revision> revisions);
 
   // The next few live groups that are not imported, and the slot at which to go on.
   [[nodiscard]] std::pair<std::vector<GroupPtr>, GroupId> walk() const;

@@ -2,6 +2,8 @@
 
 #include <absl/status/status.h>
 
+#include <cstddef>
+#include <optional>
 #include <string>
 
 #include "wire/config.pb.h"
@@ -25,6 +27,9 @@ struct Refusal {
 [[nodiscard]] inline Refusal out_of_order(const char* cause) {
   return {.code = absl::StatusCode::kAborted, .message = cause};
 }
+
+// Of an import, which finds `groups`. A file that was cut short looks like one that means to delete the rest.
+[[nodiscard]] std::optional<Refusal> check_deletions(std::size_t deleted, std::size_t groups);
 
 [[nodiscard]] wire::CommandResult to_result(const Refusal& refusal);
 

@@ -21,6 +21,7 @@ struct Stage {
   GroupId departed_below = 0;
   std::vector<bool> imported;  // By GroupId.
   Catalog catalog;
+  wire::ImportSource source = wire::UNSTATED_SOURCE;
   ConfigVersion last_step = 0;  // Only for a StageWatch, so a snapshot lacks it.
 
   [[nodiscard]] bool is_imported(GroupId slot) const { return slot < imported.size() && imported[slot]; }
