@@ -112,6 +112,15 @@ TEST_F(HttpServer, AnswersForAHandlerThatIsLateOrThrows) {
   kept.get_future().get()({});  // Harmless, even now.
 }
 
+TEST_F(HttpServer, LeavesNoSocketToAChildProcess) {
+  const auto sockets_of_a_child = [] { return std::system("exit $(ls -l /proc/$$/fd | grep -c socket:)"); };
+  const int before = sockets_of_a_child();
+  start();
+  const RawClient client(*server);
+  ASSERT_THAT(send_raw("GET /open HTTP/1.0\r\n\r\n"), HasSubstr("200"));  // So the first has been accepted.
+  EXPECT_EQ(sockets_of_a_child(), before);
+}
+
 TEST_F(HttpServer, RefusesPlainHttpBeyondLoopback) {
   options.listen = "0.0.0.0:0";
   EXPECT_THAT(Server::start(options, router).status().ToString(), HasSubstr("TLS certificate"));

@@ -12,6 +12,7 @@
 #include <thread>
 #include <vector>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/check.h"
 #include "base/status.h"
 #include "http/session.h"
@@ -72,8 +73,13 @@ class BeastServer final : public Server {
 
   absl::Status listen(const Endpoint& endpoint, std::string_view scheme) {
     try {
-      acceptor_ = tcp::acceptor(lanes_.front().io, for_asio(endpoint), /*reuse_addr=*/true);
+      protocol_ = for_asio(endpoint).protocol();
+      if (const auto error = adopt(acceptor_, ::socket(endpoint.family(), SOCK_STREAM | SOCK_CLOEXEC, 0)))
+        throw boost::system::system_error(error);
       acceptor_.non_blocking(true);
+      acceptor_.set_option(tcp::acceptor::reuse_address(true));
+      acceptor_.bind(for_asio(endpoint));
+      acceptor_.listen();
     } catch (const boost::system::system_error& error) {
       return absl::UnavailableError(
           fmt::format("cannot listen on {}: {}", endpoint.to_string(), error.code().message()));
@@ -113,13 +119,24 @@ class BeastServer final : public Server {
       if (taken > 0 && !has_newcomer()) break;
       if (shared_.places.many_are_leaving()) return pause(kPauseForClosing, turn);
       tcp::socket socket(lanes_[next_lane_++ % lanes_.size()].io);
-      std::ignore = acceptor_.accept(socket, error);
+      error = adopt(socket, ::accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC));
       if (!error) start_session(shared_, make_channel_(std::move(socket)));
     }
     if (!error || error == asio::error::would_block || error == asio::error::connection_aborted)
       return await_connection(turn);
     const bool closing = error == asio::error::no_descriptors && shared_.places.make_room();
     pause(closing ? kPauseForClosing : kPauseAfterFailure, turn);
+  }
+
+  // Sockets that Asio opens would pass to the children of a program that embeds the library.
+  boost::system::error_code adopt(auto& socket, int descriptor) const {
+    if (descriptor < 0) return {errno, boost::system::system_category()};
+    const absl::Cleanup close_unless_taken = [&] {
+      if (!socket.is_open()) ::close(descriptor);
+    };
+    boost::system::error_code error;
+    std::ignore = socket.assign(protocol_, descriptor, error);
+    return error;
   }
 
   bool has_newcomer() {
@@ -136,6 +153,7 @@ class BeastServer final : public Server {
   Shared shared_;
   Budget accepting_{1};  // Each step hands it to the next. If one throws, it is free for run() to start anew.
   MakeChannel make_channel_;
+  tcp protocol_ = tcp::v4();
   std::string url_;
   std::deque<Lane> lanes_;
   std::size_t next_lane_ = 0;
