@@ -247,6 +247,7 @@ TEST_F(Commands, ChangeTheRoster) {
 
   fault("kill", "s1");
   EXPECT_THAT(refuse("tidegate fleet drain s1 --wait-timeout 2", 4), HasSubstr("--powered-off"));
+  EXPECT_THAT(refuse("tidegate status --check", 1), ContainsRegex("silent while joining or draining.*: s1"));
   EXPECT_THAT(succeed("tidegate fleet remove s1 --powered-off"), HasSubstr("s1 is removed"));
 }
 

@@ -87,6 +87,8 @@ TEST_F(Slips, NoChangeOfAllocatorsCutsAServerOffFromItsMajority) {
   fault("partition", "s1", "a2");
   ASSERT_TRUE(eventually(
       [&] { return testing::Value(call("GET", "/v1/status").body, HasSubstr("out of touch with a2: s1")); }));
+  const std::string via_a2 = " --dir cluster --endpoint " + cluster->manifest().allocators[2].admin;
+  EXPECT_THAT(exit_with(1, "tidegate fleet remove s1 --powered-off" + via_a2), HasSubstr("s1 is running"));
   EXPECT_THAT(exit_with(1, "tidegate fleet remove a1"), HasSubstr("s1 would not reach a majority"));
   exit_with(0, "tidegate fleet remove a2");
   EXPECT_TRUE(eventually([&] { return call("GET", "/v1/status").json["healthy"] == true; }));
@@ -171,6 +173,20 @@ TEST_F(Slips, AReplacementWhoseFirstStepIsNotCompleteSaysHowToFinish) {
   EXPECT_THAT(exit_with(4, "tidegate fleet replace a2 a3 --wait-timeout 0 " +
                                Endpoint::of_socket(unanswered.get()).to_string()),
               AllOf(HasSubstr("a3 is not active yet"), HasSubstr("finish with `tidegate fleet remove a2`")));
+}
+
+TEST_F(Slips, AGatewaysPageReplacesNoBackupOrExport) {
+  http::Router router;
+  for (const char* path : {"/readyz", "/v1/backup", "/v1/export"}) {
+    router.add({"GET", path, http::Access::kPublic,
+                [](const http::Request&, const http::Reply& reply) { reply({.body = "<html>Back soon"}); }});
+  }
+  const auto gateway = http::Server::start({}, std::move(router)).value();
+  for (const char* command : {"backup", "export"}) {
+    exit_with(0, fmt::format("tidegate {} saved && cp saved copy", command));
+    exit_with(3, fmt::format("tidegate {} saved --dir cluster --endpoint {}", command, gateway->url()));
+    exit_with(0, "cmp saved copy");
+  }
 }
 
 // Answers the calls that replace a0 with a3, one at a time.

@@ -82,11 +82,18 @@ TEST(RegionFile, FoundsNoRegionThatCannotWork) {
   EXPECT_EQ(refusal(file), "");
 }
 
+TEST(RegionFile, OnlyAFoundersMustListMoreServersThanMayBeDead) {
+  json file = region_with(2);
+  file["tolerated_dead"] = 2;
+  EXPECT_THAT(message_of(founding_region(parsed(file)).status()),
+              testing::HasSubstr("more servers than the 2"));
+}
+
 TEST(RegionFile, NamesTheFieldAndTheCause) {
   const std::vector<std::tuple<std::string, json, std::string>> mistakes = {
       {"/nexthop", "x", "nexthop: there is no such setting"},
       {"/min_cap", "1kbps", "min_cap: it must be"},
-      {"/tolerated_dead", 2, "tolerated_dead: it must be 0 to 1"},
+      {"/tolerated_dead", 5000, "tolerated_dead: it must be 0 to "},
       {"/max_servers", -1, "max_servers: it must be a whole number"},
       {"/servers/0/threads", 0U, "servers[0]: threads: it must be 1 to 64"},
       {"/tls_key_file", "key.pem", "tls_certificate_file: it is missing"},

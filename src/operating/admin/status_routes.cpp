@@ -102,17 +102,23 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   };
   if (has_state("cordoned") && !has_state("active"))
     problems.emplace_back("every server is cordoned, so routers have none to send traffic to");
-  const auto name_those = [&problems](const Json& nodes, std::string_view what, const auto& is_wrong) {
+  const auto name_any = [&problems](const Json& nodes, std::string_view what, const auto& is_wrong) {
     std::vector<std::string> names;
     for (const Json& node : nodes) {
-      const bool serves = node["state"] == "active" || node["state"] == "cordoned";
-      if (serves && is_wrong(node)) names.push_back(node["id"]);
+      if (is_wrong(node)) names.push_back(node["id"]);
     }
     if (!names.empty()) problems.push_back(fmt::format("{}: {}", what, fmt::join(names, " ")));
+  };
+  const auto name_those = [&](const Json& nodes, std::string_view what, const auto& is_wrong) {
+    name_any(nodes, what, [&](const Json& node) {
+      return (node["state"] == "active" || node["state"] == "cordoned") && is_wrong(node);
+    });
   };
   if (overview.fleet.leader) {
     name_those(allocators, "out of touch with the leader, behind it, or unable to write",
                [](const Json& node) { return node["healthy"] == false; });
+    name_any(allocators, "joining, but out of touch with the leader or behind it",
+             [](const Json& node) { return node["state"] == "joining" && node["healthy"] == false; });
   }
   for (const FleetReplica& replica : overview.fleet.replicas) {
     if (replica.trusts_disk) problems.push_back(to_string(replica.id) + " still runs with --trust-disk");
@@ -132,6 +138,11 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   name_those(servers, "not heard by " + self, is_unknown);
   name_those(servers, "without a lease",
              [&](const Json& node) { return node["lease"] != "leased" && !is_unknown(node); });
+  name_any(servers, "silent while joining or draining; start them, or remove them with --powered-off",
+           [&](const Json& node) {
+             return (node["state"] == "joining" || node["state"] == "draining") &&
+                    node["lease"] == "silent" && !is_unknown(node);
+           });
   name_those(servers, "leased but not ready", [](const Json& node) {
     return node["state"] == "active" && node["lease"] == "leased" && node["ready"] == false;
   });
@@ -205,7 +216,7 @@ absl::Status get_rollout(const NodeLink& link, const Request& request, const Rep
   };
   link.peek([link, reply, version, answer](Instant now, AllocatorNode& node) {
     // Nor need one that has fallen behind know the roster of a later version.
-    version && *version <= node.applied_version() ? answer(now, node) : link.read(reply, answer);
+    version&&* version <= node.applied_version() ? answer(now, node) : link.read(reply, answer);
   });
   return absl::OkStatus();
 }

@@ -108,7 +108,9 @@ void read_limits(const Fields& top, RegionFile& file) {
   const std::size_t servers = file.servers.size();
   file.max_servers =
       top.number("max_servers", std::max<std::size_t>(Region{}.max_servers, servers), servers, kMaxNodeIndex);
-  file.tolerated_dead = top.number("tolerated_dead", default_tolerated_dead(servers), 0, servers - 1);
+  // The file of a node that joins need not list every server. A founder's is checked against its roster.
+  file.tolerated_dead =
+      top.number("tolerated_dead", default_tolerated_dead(servers), 0, file.max_servers - 1);
 }
 
 std::map<std::string, std::string> fixed_limits(const auto& region) {
