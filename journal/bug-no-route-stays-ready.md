@@ -41,5 +41,6 @@ A real network card always holds some datagrams, so a busy server traces its tra
 
 **Review.** If rules sent the empty datagrams to a gateway that was dead for good, and the traffic's gateway failed for 2 s, the server never came back. While the verdict stands, it now also sends a bare VXLAN header with the outlet, DSCP and network identifier of a datagram that was stuck.
 `test_a_server_comes_back_with_its_traffics_gateway_*` failed before. A rule that goes by a datagram's length or inner packet can still tell the two apart. Letting the verdict lapse was rejected: a server behind a dead gateway would draw traffic and bill it again and again.
+At first the header went last, and the kernel asked for the gateway in the anycast address's name again, which `test_a_server_comes_back_though_*` caught.
 
-One run of `test_a_server_comes_back_though_*` failed on a loaded machine, as its packet was not counted as `not_sent`. By reading, forwarding threads heard the verdict up to 200 ms after the server had turned unready. They now read it for each packet: `DataWriter.HeedsADeadGateway*`.
+Another run of `test_a_server_comes_back_though_*` failed on a loaded machine, as its packet was not counted as `not_sent`. By reading, forwarding threads heard the verdict up to 200 ms after the server had turned unready. They now read it for each packet: `DataWriter.HeedsADeadGateway*`.

@@ -216,7 +216,7 @@ absl::Status get_rollout(const NodeLink& link, const Request& request, const Rep
   };
   link.peek([link, reply, version, answer](Instant now, AllocatorNode& node) {
     // Nor need one that has fallen behind know the roster of a later version.
-    version&&* version <= node.applied_version() ? answer(now, node) : link.read(reply, answer);
+    version && *version <= node.applied_version() ? answer(now, node) : link.read(reply, answer);
   });
   return absl::OkStatus();
 }

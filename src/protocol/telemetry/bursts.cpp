@@ -24,14 +24,14 @@ double steady_load(const Line& line) {
 bool came_in_lesser_bursts(const Pooled& one, const Pooled& other) {
   constexpr int kWindow = Profile::kParts - 1;
   std::array<double, std::size_t{2} * Profile::kParts> rates{};  // In caps.
-  auto next = rates.begin();
+  std::size_t next = 0;
   for (const Pooled* const second : {&one, &other}) {
     if (load(second->sum) > 1) return false;
     const double scale = load(second->sum) * Profile::kParts / std::max(second->profile.sum(), 1.0);
-    for (const float bytes : second->profile.parts) *next++ = bytes * scale;
+    for (const float bytes : second->profile.parts) rates[next++] = bytes * scale;
   }
-  for (auto from = rates.begin(); rates.end() - from >= kWindow; ++from) {
-    if (std::reduce(from, from + kWindow) > kWindow) return false;
+  for (std::size_t from = 0; from + kWindow <= rates.size(); ++from) {
+    if (std::reduce(rates.begin() + from, rates.begin() + from + kWindow) > kWindow) return false;
   }
   return std::ranges::max(rates) > kSteep;
 }

@@ -10,7 +10,7 @@ namespace {
 
 // Columns that most pages leave out, and that those of earlier releases lack.
 struct SparseColumn {
-  std::uint64_t Line::*field;
+  std::uint64_t Line::* field;
   google::protobuf::RepeatedField<std::uint64_t>* (wire::Lines::*column)();
 };
 constexpr std::array kSparseColumns = {

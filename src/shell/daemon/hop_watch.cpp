@@ -64,8 +64,8 @@ bool HopWatch::is_stuck(Instant now, Watched& watched) {
   if (now < watched.trusted_until) return false;
   const bool had_passed =
       watched.knocking && hop.has_passed();  // Errors leave no room for stamps until read.
-  if (watched.knocking) hop.knock_on_every_path();
   if (hop.signs().unanswered) hop.knock_like_traffic();
+  if (watched.knocking) hop.knock_on_every_path();  // Last, so that the kernel asks in the link's name.
   const bool traced = watched.stuck_since != kNever;
   // In this order, one that only waits for its device has left a stamp.
   const bool holds = hop.holds_datagrams();

@@ -40,7 +40,7 @@ std::size_t run_length(std::span<const std::string_view> datagrams, std::size_t 
 
 TimelySender::TimelySender() {
   std::ignore = local_now();  // Its first call is not safe in a signal handler.
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_sigaction = on_signal;
   action.sa_flags = SA_SIGINFO | SA_RESTART;
   sigaction(SIGRTMIN, &action, nullptr);
