@@ -145,7 +145,8 @@ TEST_F(LostRunTest, InARegionThatIsCreatedAnewAServerWithoutRecordsIsAGapBesideT
   region.name({1, "acme"});
   region.run(40s);
   for (std::uint16_t replica = 0; replica < 3; ++replica)
-    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(90)))) << "a" << replica;
+    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(0, 1), Pair(1, Ge(90)), Pair(2, 1), Pair(3, 1)))
+        << "a" << replica;
 }
 
 TEST_F(LostRunTest, ThatGapIsWholeWhileTheOthersStillHoldTheirFirstStatements) {

@@ -38,6 +38,7 @@ class MovedServerTest : public UsageTest {
     ASSERT_GT(other.forwarded(kAcme), 0);
     for (std::uint16_t replica = 0; replica < 3; ++replica)
       EXPECT_EQ(billed(replica), other.forwarded(kAcme)) << "a" << replica;
+    EXPECT_THAT(gaps(other.usage(0, {}).value().report), testing::Each(testing::Key(1)));
   }
 
   FakeRegion other{1, 3, /*seed=*/99};  // With other addresses.

@@ -38,7 +38,7 @@ wire::Answer::Tenure Account::tenure(std::uint16_t server) const {
   wire::Answer::Tenure tenure;
   tenure.set_server(server);
   tenure.set_began(began);
-  tenure.set_removed(removed == 0 ? 0 : std::max(removed, last().until));
+  tenure.set_removed(removed);
   tenure.set_until(last().until);
   tenure.set_stopped(last().drained);
   return tenure;
@@ -56,8 +56,8 @@ void Account::learn(const wire::Answer::Tenure& theirs) {
   if ((removed != 0 || last().until == 0) && ending > last()) hearsay = ending;
   // The replica that noticed a removal first knows best when it was. One from before the server's last
   // statement is of an earlier time in the roster.
-  if (theirs.removed() != 0 && theirs.removed() >= last().until)
-    removed = std::min(removed, theirs.removed());
+  if (removed == 0 || theirs.removed() == 0 || theirs.removed() < last().until) return;
+  removed = removed < last().until ? theirs.removed() : std::min(removed, theirs.removed());
 }
 
 }  // namespace tidegate::telemetry

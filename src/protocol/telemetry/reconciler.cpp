@@ -122,7 +122,7 @@ void Reconciler::end_round(Instant now, Second second) {
   const bool has_majority = copied_.size() >= (peers_.size() + 1) / 2;
   if (has_majority && (vouched_ || has_all)) {
     book_.note_compared(second);
-    if (!book_.is_whole() && !vouched_) book_.note_founding(roster_, first_second_ - kFoundingTime);
+    if (!book_.is_whole() && !vouched_) found();
     if (!book_.is_whole()) book_.mark_whole();
   } else if (has_majority && !book_.is_whole()) {
     ask_whether_region_is_new(now);
@@ -134,6 +134,11 @@ void Reconciler::end_round(Instant now, Second second) {
   if (has_all && has_accounts && !roster_of_round_.servers().empty())
     book_.known_roster().raise(roster_of_round_);
   drop_shared_spares();
+}
+
+void Reconciler::found() {
+  book_.note_founding({first_second_ - kFoundingTime, {roster_.servers().begin(), roster_.servers().end()}});
+  book_.mark_whole();
 }
 
 void Reconciler::drop_shared_spares() {
@@ -153,7 +158,7 @@ void Reconciler::ask_whether_region_is_new(Instant now) {
       const wire::Answer::Time& time = entry.second.answer.time();
       return time.recorded_until() == 0 || time.first_timed() >= first_second_ - 1;
     };
-    if (!answers.empty() && std::ranges::all_of(answers, is_new)) book_.mark_whole();
+    if (!answers.empty() && std::ranges::all_of(answers, is_new) && !book_.is_whole()) found();
   });
 }
 

@@ -54,6 +54,7 @@ class Reconciler {
   void end_visit(Instant now, const Visit& visit);
   [[nodiscard]] bool lacks_for_good(Second start, const Coverage& theirs);
   void end_round(Instant now, Second second);
+  void found();  // No book was whole before this one.
   void drop_shared_spares();
   void discard_damage(Instant now);
   void ask_whether_region_is_new(Instant now);

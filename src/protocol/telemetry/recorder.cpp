@@ -106,15 +106,23 @@ void Recorder::set_region(const Region& region, consensus::RegionId id) {
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
-  std::set<std::uint16_t> roster;
-  for (const RosterEntry& server : region.servers) roster.insert(server.id.index);
-  if (!roster.empty() && roster != roster_) {
-    for (const std::uint16_t server : std::exchange(roster_, roster)) {
-      if (server != self_.index && !roster.contains(server)) statements_.note_departure(server);
-    }
-    roster_is_saved_ = false;
-  }
+  next_roster_ = region.servers;
+  follow_roster();
   herald_.set_region(region);
+}
+
+// The servers of another region have not left this one.
+void Recorder::follow_roster() {
+  if (next_roster_.empty() || !resumed_ || origin_.is_in_doubt()) return;
+  Peers roster;
+  for (const RosterEntry& server : std::exchange(next_roster_, {})) {
+    const auto known = roster_.find(server.id.index);
+    roster[server.id.index] = known != roster_.end() ? known->second : statements_.until();
+  }
+  roster_is_saved_ = roster_is_saved_ && roster == roster_;
+  for (const auto& [server, since] : std::exchange(roster_, roster)) {
+    if (server != self_.index && !roster.contains(server)) statements_.note_departure(server, since);
+  }
 }
 
 void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
@@ -182,6 +190,7 @@ void Recorder::note_booked(NodeId replica, Second until) {
   if (has_moved) {
     complain_(StorageError("its earlier records are of another region, and are dropped"));
     statements_.disown_earlier();
+    roster_.clear();
   }
   if (has_moved || statements_.has_left()) save(/*durably=*/false);
 }
@@ -246,6 +255,7 @@ void Recorder::note_pause(Instant now, Sample before) {
 void Recorder::record(Instant taken, Sample sample) {
   if (carried_) sample.add_earlier(*std::exchange(carried_, std::nullopt));
   if (!resumed_) return unfiled_ ? unfiled_->hold(taken, std::move(sample)) : note_lost_samples();
+  follow_roster();
   const Second now = clock_.second_at(taken);
   const Second interval = interval_of(statements_.until());
   const bool sighted = statements_.has_sightings();

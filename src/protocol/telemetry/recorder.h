@@ -46,6 +46,7 @@ class Recorder {
  private:
   [[nodiscard]] Instant resumes_at() const;
   void resume(Instant now);
+  void follow_roster();
   void file(Instant taken, Sample held);
   void carry_over(Sample sample);
   void save(bool durably);
@@ -69,7 +70,8 @@ class Recorder {
   Origin origin_;
   Herald herald_;
   std::minstd_rand random_;
-  std::set<std::uint16_t> roster_;
+  Peers roster_;
+  std::vector<RosterEntry> next_roster_;  // Empty once it has been followed.
   bool roster_is_saved_ = true;
   std::uint64_t roster_version_ = 0;
   Serial newest_serial_ = 0;  // Of the groups that have had traffic.

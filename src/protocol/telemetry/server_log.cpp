@@ -59,7 +59,7 @@ ServerLog::ServerLog(Database& database) : database_(database) {
     CREATE TABLE IF NOT EXISTS talkers (second INTEGER, last_key INTEGER, page BLOB, PRIMARY KEY (second, last_key));
     CREATE TABLE IF NOT EXISTS ceilings (second INTEGER, last_key INTEGER, lines BLOB, PRIMARY KEY (second, last_key));
     CREATE TABLE IF NOT EXISTS statements (until INTEGER PRIMARY KEY, statement BLOB);
-    CREATE TABLE IF NOT EXISTS roster (server INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS peers (server INTEGER PRIMARY KEY, since INTEGER);
     CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY);
   )");
 }
@@ -104,17 +104,17 @@ void ServerLog::forget_until(Second second) {
   prune_detail(second);
 }
 
-std::set<std::uint16_t> ServerLog::roster() {
-  std::set<std::uint16_t> servers;
-  for (Rows rows = database_.query("SELECT server FROM roster"); rows.next();)
-    servers.insert(rows.integer(0));
+Peers ServerLog::roster() {
+  Peers servers;
+  for (Rows rows = database_.query("SELECT * FROM peers"); rows.next();)
+    servers.emplace(rows.integer(0), rows.integer(1));
   return servers;
 }
 
-void ServerLog::store_roster(const std::set<std::uint16_t>& servers) {
+void ServerLog::store_roster(const Peers& servers) {
   auto transaction = database_.begin();
-  database_.run("DELETE FROM roster");
-  for (const std::uint16_t server : servers) database_.run("INSERT INTO roster VALUES (?)", server);
+  database_.run("DELETE FROM peers");
+  for (const auto& [server, since] : servers) database_.run("INSERT INTO peers VALUES (?, ?)", server, since);
   transaction.commit();
 }
 

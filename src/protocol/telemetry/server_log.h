@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -33,6 +33,9 @@ struct Condition {
 // Such a server drops what it reads without asking whose it is.
 [[nodiscard]] bool is_out_of_service(const wire::Spell& spell);
 
+// The servers of a roster, and the second in which each was first seen there.
+using Peers = std::map<std::uint16_t, Second>;
+
 // What a server keeps on its own disk: each second's traffic, and its statements. Throws StorageError.
 class ServerLog {
  public:
@@ -54,8 +57,8 @@ class ServerLog {
   void forget_until(Second second);
 
   // The roster as of the last call, by this process or an earlier one.
-  [[nodiscard]] std::set<std::uint16_t> roster();
-  void store_roster(const std::set<std::uint16_t>& servers);
+  [[nodiscard]] Peers roster();
+  void store_roster(const Peers& servers);
 
   // Drops what is too old, and the oldest detail while the file is too large.
   void prune(Second now);

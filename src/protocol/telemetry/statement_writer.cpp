@@ -142,7 +142,10 @@ wire::Statement StatementWriter::open_statement(KeyRange keys) const {
     sighting.set_server(server);
     sighting.set_second(second);
   }
-  statement.mutable_departed()->Add(departed_.begin(), departed_.end());
+  for (const auto& [server, since] : departed_) {
+    statement.add_departed(server);
+    statement.add_departed_since(since);
+  }
   return statement;
 }
 

@@ -39,7 +39,8 @@ class StatementWriter {
 
   // Another server has started in this second. The next statement says so, and is due at once.
   void note_sighting(std::uint16_t server, Second second) { sightings_.emplace(server, second); }
-  void note_departure(std::uint16_t server) { departed_.insert(server); }  // From the roster. Likewise.
+  // It has left the roster, in which it was first seen in that second. Likewise.
+  void note_departure(std::uint16_t server, Second since) { departed_.emplace(server, since); }
   [[nodiscard]] bool has_sightings() const { return !sightings_.empty() || !departed_.empty(); }
 
   // The end of the last statement that is closed.
@@ -74,7 +75,7 @@ class StatementWriter {
   Span open_;
   Tallies tallies_;
   Sightings sightings_;
-  std::set<std::uint16_t> departed_;
+  Peers departed_;
   Second inherited_until_ = 0;
   Second disowned_until_ = 0;
   bool crashed_;  // The last process did.

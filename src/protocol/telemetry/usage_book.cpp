@@ -45,9 +45,9 @@ UsageBook::UsageBook(Database& database) : database_(database), known_roster_(da
   has_unsealed_ = database_.integer("SELECT count(*) FROM marks WHERE name = 'sealed'") == 0;
   for (Rows rows = database_.query("SELECT * FROM sightings WHERE second > 0"); rows.next();)
     sightings_.emplace(rows.integer(0), rows.integer(1));
-  founded_ = database_.integer("SELECT min(second) FROM founding");
-  for (Rows rows = database_.query("SELECT * FROM founders"); rows.next();)
-    (rows.integer(1) != 0 ? departed_ : founders_).insert(rows.integer(0));
+  founding_.second = database_.integer("SELECT min(second) FROM founding");
+  for (Rows rows = database_.query("SELECT server FROM founders"); rows.next();)
+    founding_.servers.insert(rows.integer(0));
   open_names();
   open_accounts();
   for (const auto& [server, account] : accounts_) compared_at_ = std::max(compared_at_, account.until);
@@ -90,30 +90,15 @@ void UsageBook::mark_whole() {
   whole_ = true;
 }
 
-void UsageBook::note_founding(const wire::Roster& founders, Second second) {
-  founders_ = {founders.servers().begin(), founders.servers().end()};
-  founded_ = second;
+void UsageBook::note_founding(Founding founding) {
+  if (founding.second <= 0 || (founding_.second != 0 && founding_.second <= founding.second)) return;
   auto transaction = database_.begin();
-  database_.run("INSERT OR IGNORE INTO founding VALUES (?)", second);
-  store_founders();
+  database_.run("INSERT OR IGNORE INTO founding VALUES (?)", founding.second);
+  for (const std::uint16_t server : founding.servers)
+    database_.run("INSERT OR IGNORE INTO founders VALUES (?, 0)", server);
   transaction.commit();
-}
-
-void UsageBook::store_founders() {
-  database_.run("DELETE FROM founders");
-  for (const std::uint16_t server : founders_) database_.run("INSERT INTO founders VALUES (?, 0)", server);
-  for (const std::uint16_t server : departed_) database_.run("INSERT INTO founders VALUES (?, 1)", server);
-}
-
-void UsageBook::backdate_founders(Accounts& accounts) {
-  Second earliest = founded_;
-  for (const auto& [server, account] : accounts) {
-    if (account.until != 0) earliest = std::min(earliest, account.began);
-  }
-  if (earliest == founded_) return;
-  for (auto& [server, account] : accounts) {
-    if (founders_.contains(server) || departed_.contains(server)) account.began = earliest;
-  }
+  founding.servers.merge(founding_.servers);
+  founding_ = std::move(founding);
 }
 
 void UsageBook::set_roster(const wire::Roster& roster, Second now) {
@@ -160,6 +145,8 @@ void UsageBook::readmit(std::uint16_t server) {
     store(interval_of(from), covered);
   }
   if (account.last().drained) account.hearsay = {account.last().until + 1};  // It may forward again.
+  // So that its last removal passes for that of no later tenure.
+  if (absent.until > account.last().until) account.hearsay = {absent.until};
   account.removed = 0;
   store(server, account);
   transaction.commit();
@@ -175,6 +162,7 @@ void UsageBook::adopt_tenures(const wire::Answer::Inventory& theirs) {
     if (account != held) update(tenure.server(), account);
   }
   if (theirs.has_known_roster()) known_roster_.raise(theirs.known_roster());
+  note_founding({theirs.founded(), {theirs.founders().begin(), theirs.founders().end()}});
 }
 
 void UsageBook::add(std::uint16_t server, const wire::Statement& statement) {
@@ -203,20 +191,13 @@ bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
   Accounts accounts = accounts_;
   Sightings sightings = sightings_;
   const Second start = interval_of(statement.from());
+  const Account before = accounts[server];
   const bool is_new = admit(accounts[server], coverage_of(start));
   note_sightings(server, statement, coverage_of(start), sightings);
   settle_sightings(sightings, accounts, coverage_of);
-  const bool brings_records = statement.from() < founded_ && founders_.erase(server) > 0;
-  if (brings_records) accounts[server].began = statement.from();
-  for (const std::uint32_t leaver : statement.departed()) {
-    if (statement.from() >= founded_ || leaver >= kMaxNodeIndex) continue;
-    departed_.insert(leaver);
-    accounts.try_emplace(leaver, Account{.began = statement.from(), .removed = statement.until()});
-  }
-  if (!founders_.empty() || !departed_.empty()) backdate_founders(accounts);
+  recall_lost_servers(founding_, server, before, statement, accounts);
 
   auto transaction = database_.begin();
-  if (brings_records || (statement.from() < founded_ && !statement.departed().empty())) store_founders();
   if (is_new && !statement.idle()) {
     Tallies more;
     add_to(more, statement.tallies());
@@ -367,6 +348,8 @@ wire::Answer::Inventory UsageBook::inventory(Second from) {
   }
   for (const auto& [server, account] : accounts_) *inventory.add_tenures() = account.tenure(server);
   if (known_roster_.get()) *inventory.mutable_known_roster() = *known_roster_.get();
+  inventory.set_founded(founding_.second);
+  inventory.mutable_founders()->Add(founding_.servers.begin(), founding_.servers.end());
   inventory.set_names(name_count());
   inventory.set_more(inventory.starts_size() == kInventoryLength);
   return inventory;

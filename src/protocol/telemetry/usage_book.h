@@ -12,6 +12,7 @@
 #include "telemetry/account.h"
 #include "telemetry/database.h"
 #include "telemetry/known_roster.h"
+#include "telemetry/lost_servers.h"
 #include "telemetry/sightings.h"
 #include "telemetry/spares.h"
 
@@ -37,9 +38,9 @@ class UsageBook {
   [[nodiscard]] bool is_whole() const { return whole_; }
   void mark_whole();
 
-  // No book was whole before this one. If servers bring records from before `second`, those are of a lost
-  // region, in which the founders that bring none may have forwarded too, and so may servers that left it.
-  void note_founding(const wire::Roster& founders, Second second);
+  // Keeps the earliest that it is told of.
+  void note_founding(Founding founding);
+  [[nodiscard]] const Founding& founding() const { return founding_; }
 
   [[nodiscard]] const Accounts& accounts() const { return accounts_; }
   [[nodiscard]] const Sightings& sightings() const { return sightings_; }
@@ -117,8 +118,6 @@ class UsageBook {
   [[nodiscard]] Second first_booked(std::uint16_t server);
   bool book(std::uint16_t server, const wire::Statement& statement,
             const std::function<bool(Account&, Coverage&)>& admit);
-  void store_founders();
-  void backdate_founders(Accounts& accounts);
   void readmit(std::uint16_t server);
   void open_names();
   [[nodiscard]] std::vector<NamedGroup> unchecked_names();
@@ -149,9 +148,7 @@ class UsageBook {
   Second current_until_ = 0;
   Second compared_at_ = 0;
   std::uint64_t stand_ins_made_ = 0;
-  std::set<std::uint16_t> founders_;  // That have brought no record from before `founded_`.
-  std::set<std::uint16_t> departed_;  // That left the lost region, and took their records along.
-  Second founded_ = 0;
+  Founding founding_;
   Second sealed_until_ = 0;
   bool has_unsealed_ = false;
   bool names_refused_ = false;

@@ -27,8 +27,10 @@ std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews
   for (const auto& [server, heard] : previews) {
     for (const wire::Statement& statement : heard.answer.statements().statements()) {
       const Second start = interval_of(statement.from());
+      const Account before = accounts[server.index];
       if (accounts[server.index].admit(server.index, statement, coverage_of(start)))
         add_to(intervals[start].unbooked, statement.tallies());
+      recall_lost_servers(book.founding(), server.index, before, statement, accounts);
       note_sightings(server.index, statement, coverage_of(start), sightings);
     }
   }

@@ -1,0 +1,166 @@
+// The gaps that books show for servers which they have forgotten, with their own disks.
+#include "telemetry/usage_fixture.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Ge;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr NodeId kS4 = server_id(4);
+constexpr std::array kReplicas = {kA0, kA1, kA2};
+constexpr std::array kOthers = {server_id(0), server_id(2), server_id(3)};
+
+class LostServersTest : public UsageTest {
+ protected:
+  void drain(NodeId server) {
+    region.drain(server);
+    region.run(3s);
+    region.remove_server(server);
+    region.stop(server);
+    region.run(3s);
+  }
+
+  // Or the others' statements would tell of its first run.
+  void add_s4_unseen() {
+    for (std::uint16_t peer = 0; peer < 4; ++peer) region.cut_link(kS4, server_id(peer), true);
+    region.add_server(kS4);
+  }
+
+  void lose_the_books() {
+    for (const NodeId replica : kReplicas) region.wipe(replica);
+    region.run(10s);
+  }
+
+  template <typename Nodes = std::initializer_list<NodeId>>
+  void start(const Nodes& nodes) {
+    for (const NodeId node : nodes) region.start(node);
+    region.name({1, "acme"});
+    region.run(40s);
+  }
+
+  template <typename Matcher>
+  void expect_gaps(const Matcher& matcher) {
+    for (std::uint16_t replica = 0; replica < 3; ++replica)
+      EXPECT_THAT(gaps(report(replica)), matcher) << "a" << replica;
+  }
+};
+
+TEST_F(LostServersTest, TheIntervalThatHasPartlyExpiredIsAGap) {
+  region.run(100s);
+  stop_everything();
+  for (std::uint16_t server = 0; server < 4; ++server)
+    region.disk(server_id(server)).run("DELETE FROM statements WHERE until < ?", FakeRegion::kStart + 50);
+  lose_the_books();
+  start(kReplicas);
+  start(kOthers);
+  start({kS1});
+  expect_gaps(testing::AllOf(testing::SizeIs(4), testing::Each(Pair(testing::_, Ge(40)))));
+}
+
+TEST_F(LostServersTest, SoIsADiskThatWasLostEarlierWhicheverServerComesFirst) {
+  region.run(100s);
+  region.wipe(kS1);
+  region.start(kS1);
+  region.run(20s);
+  for (const bool comes_first : {false, true}) {
+    stop_everything();
+    lose_the_books();
+    start(kReplicas);
+    if (comes_first) start({kS1});
+    start(kOthers);
+    if (!comes_first) start({kS1});
+    expect_gaps(ElementsAre(Pair(1, Ge(100))));
+  }
+}
+
+TEST_F(LostServersTest, AlsoIfTheOthersHadNoTrafficAndCrashed) {
+  region.stop_traffic();
+  add_s4_unseen();
+  region.run(100s);
+  for (std::uint16_t server = 0; server < 4; ++server) region.kill(server_id(server));
+  region.wipe(kS4);
+  lose_the_books();
+  start(kReplicas);
+  start(kOthers);
+  start({kS4});
+  expect_gaps(Contains(Pair(4, Ge(100))));
+}
+
+TEST_F(LostServersTest, AServerThatLeftTwiceIsAGapUntilTheSecondTime) {
+  region.run(100s);
+  drain(kS1);
+  region.add_server(kS1);
+  run_into_next_interval(20);
+  drain(kS1);
+  lose_the_books();
+  start(kReplicas);
+  expect_gaps(ElementsAre(Pair(1, Ge(kInterval + 20))));
+}
+
+TEST_F(LostServersTest, OneThatTheNewRegionLeavesOutIsAGapThoughTheOthersCrashed) {
+  region.run(100s);
+  for (const NodeId server : kOthers) region.kill(server);
+  region.wipe(kS1);
+  lose_the_books();
+  region.remove_server(kS1);
+  start(kReplicas);
+  start(kOthers);
+  expect_gaps(Contains(Pair(1, Ge(100))));
+}
+
+TEST_F(LostServersTest, TheFoundingOutlivesTheBooksThatSawIt) {
+  add_s4_unseen();
+  region.run(100s);
+  stop_everything();
+  region.wipe(kS4);
+  lose_the_books();
+  start(kReplicas);
+  for (const NodeId replica : kReplicas) {
+    region.wipe(replica);
+    start({replica});
+  }
+  start(kOthers);
+  start({kS1, kS4});
+  expect_gaps(ElementsAre(Pair(4, Ge(100))));
+}
+
+TEST_F(LostServersTest, AServerThatCameAndWentSinceEveryBooksImageIsAGapFromItsComing) {
+  run_into_next_interval(20);
+  for (const NodeId replica : kReplicas) region.save_disk(replica);
+  region.add_server(kS4);
+  region.run(100s);
+  drain(kS4);
+  for (const NodeId replica : kReplicas) region.rewind(replica);
+  start(kReplicas);
+  expect_gaps(ElementsAre(Pair(4, Ge(100))));
+  EXPECT_THAT(report().intervals.at(0).gaps, IsEmpty());
+}
+
+TEST_F(LostServersTest, OneThatIsAddedToTheNewRegionOwesNothingOfTheOld) {
+  region.run(100s);
+  stop_everything();
+  lose_the_books();
+  start(kReplicas);
+  start(kOthers);
+  region.add_server(kS4);
+  region.run(10s);
+  start({kS1});
+  expect_gaps(IsEmpty());
+}
+
+TEST_F(LostServersTest, ServersThatStartOneByOneBeforeANewRegionsAllocatorsLeaveNoGap) {
+  region.stop_traffic();
+  for (std::uint16_t server = 0; server < 4; ++server) region.wipe(server_id(server));
+  lose_the_books();
+  for (const NodeId server : kOthers) start({server});
+  start(kReplicas);
+  start({kS1});
+  expect_gaps(IsEmpty());
+}
+
+}  // namespace
+}  // namespace tidegate::telemetry
