@@ -17,3 +17,6 @@
 **Cost.** After the upgrade a replica rewrites its history once, which takes about an hour for 100 days. A bit that flipped before then cannot be noticed. Names that are out of order cost the whole file, which is set aside and copied from the other replicas.
 
 **What failed.** The first fix missed a serial that flips to 0, which no listing reaches. The test found it. SQLite's check of the whole file would read gigabytes at each start, so it was not used.
+
+**Review.** The mark `sealed` is never taken back, which raised the doubt that it could refuse sound usage for good. It cannot: it only ends the background pass, and no read consults it. Every build that seals a sum stores its checksum in the same transaction.
+A region was run by 0.2.0, this release, 0.2.0 and this release again. 0.2.0 rewrote a sealed sum without a seal, and all three replicas then billed the 1,600,000 bytes exactly (one run). Such a sum is taken on trust until it is next written, and the changelog forbids that downgrade.

@@ -8,7 +8,7 @@
 
 **Tests.** `UsageTest.NoFlippedBitOfASumOrItsCoverageChangesABill`, `ASumThatIsMissingOrMisplacedIsCopiedAgain` and `AStatementWithAFlippedBitIsNotBooked` in `telemetry_test`.
 
-**Cost.** Five bytes a row, as a field that earlier releases skip, and a small row for each page. Rows that they wrote have no checksum, and are taken on trust until they expire.
+**Cost.** Five bytes a row, as a field that earlier releases skip, and a small row for each page. Rows that they wrote have no checksum, until [the upgrade seals them](bug-damaged-book-spreads.md).
 
 **Ruled out.** Setting the whole file aside, as for grosser damage: a bit flipped on each replica would then lose everything.
 

@@ -24,3 +24,5 @@ A server in the second history has no table of groups, so it forwards nothing un
 
 **Review.** The proof holds. The order for `forward-all` is given to the server directly and is not stored, so it tells the two histories apart no better.
 A server on trial could refuse to call any downtime idle. That was left out, as every planned restart of a trial would then be a lasting gap.
+
+A second review looked for something outside the file that could tell them apart. The machine's boot id changes at every reboot in both histories, and the file's inode and times come back with an image of the disk.

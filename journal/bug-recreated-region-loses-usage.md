@@ -23,3 +23,5 @@ Every group shows the gap, also those whose bytes are whole.
 | --- | --- | --- |
 | A server was drained shortly before the loss. Its 1,000,000 bytes were missing, with no gap | No node that was left knew of it | Servers state each departure from the roster. A new region makes such a server a gap up to then (`LostRunTest.SoIsAServerThatWasDrained*`). Both the roster and the region's founding are stored, as a tester then restarted the peers and the replicas (`LostRunTest.ThatHolds*`) |
 | After `--trust-disk`, a restore did not give back a serial that the recovery had given up, if the name existed | A serial that the state did not know was taken for another region's | The state keeps the region's first serial, and only lower ones can be another's (`Identity.ARestoreGivesBack*`) |
+
+Testers then found [six more cases](bug-lost-books-forget-servers.md), and that file has the present rules.
