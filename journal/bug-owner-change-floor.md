@@ -30,3 +30,15 @@ The 800 ms cover an earlier owner's tokens: 300 ms of its mandate, and 400 ms of
 
 A second review read the charge against each way that a cap's account is opened, and found no gap. In 600 more stories the owner died, paused or stopped as the paths of up to a third of 3 to 12 servers failed, with trains on those servers, and half with the random planner.
 No second held over 100.2%, and the ledger's check never failed.
+
+## A challenge on a long path (open)
+
+**Found by** the simulator: `storms` 14000274 on `e1862f2`.
+
+**How it showed.** Every replica's paths grew by 6 ms each way and lost 1%, and the owner's grew by 8 ms more. A nearer replica took over 1.5 s later. A cap of 10 Mbps that lived on its pool had a second of 89.6%.
+
+**Cause.** On such a path tokens already cost a pooled cap some points. The change of owner, which stops the pool for about 70 ms, falls into the first second in which the floor is owed again.
+
+**How often.** In 60 stories of that traffic and those faults, 44 missed the floor, down to 84%, and all in that second. Without the loss, 23 did, down to 89%. With only the owner's 8 ms, none had under 95%.
+
+**Test.** `FloorKnownIssue.AChallengeOnALongPath`. No fix was tried. An earlier challenge would follow noisy grades, and a later one would leave its pause in a later second.

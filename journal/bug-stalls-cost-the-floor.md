@@ -7,7 +7,7 @@ The [independent check](independent-check.md#after-the-second-round-of-fixes) le
 | `mixed`, on paths of 48 ms | 89.7% | 90.4% there, and 85% with 4.5% loss | Tokens and stalls, below |
 | `walls`, on paths of 40 ms | 83.9% | 81.3% | [The step of the wall clock](bug-wall-step-costs-a-lease.md). Only the seconds of a step miss |
 | `threads` | means of 74 to 81% | 75 and 80% | Workers that stall, below |
-| `churn_threads`, an import on a path of 40 ms | 85% | No miss there in two replays. 32 more such episodes had 92% or more | Not found. A server waited 230 ms for a core in that second. One replay had 89.9% with no import, beside a wait of 334 ms |
+| `churn_threads`, an import on a path of 40 ms | 85% | No miss there in two replays. 32 more such episodes had 92% or more | One long stall, below. The import had no part in it |
 
 ## Tokens and stalls
 
@@ -29,6 +29,19 @@ A token counts against its pool from when it is lent until the owner can be sure
 **Cost.** After a late timer, up to 20 ms of tokens leave together, as far as the pool's burst allows.
 
 **Still open.** With stalls of up to 40 ms once a second, such a cap still has seconds under 90%: `FloorKnownIssue.BriefStallsOnALongPath`. One replay of `mixed` with the fix had 85%, while an allocator waited 278 ms of that second for a core.
+
+## One long stall
+
+In `churn_threads`, two servers were each offered twice a cap, and one of them was on a path of 40 ms. In the poor second the other waited 230 ms for a core. One replay had 89.9% with no import, beside a wait of 334 ms.
+
+The same traffic was simulated with one pause of the near server, four times for each length:
+
+| pause, ms | none | 100 | 150 | 230 |
+| --- | --- | --- | --- | --- |
+| the emptiest second, % | 99 | 90 to 95 | 88 to 92 | 85 to 87 |
+
+So that wait alone explains the 85%. The share of a server that stands still lies idle until its lease is proved over, and a strict cap cannot make that up. A pause that the auditor is told of excuses the floor for 2 s, but it is told of no wait for a core.
+Nothing was tried: `FloorKnownIssue.OneLongStallBesideAFarServer`.
 
 ## Workers that stall
 

@@ -738,7 +738,7 @@ No change was lost, no read was stale, and no bill was too high, or too low with
 | promise | what broke |
 | --- | --- |
 | P1, P3 | [A server that woke with its clocks behind](bug-cut-off-wake-leaks.md): 101.6% of a cap in `waking`, and 113.6% in `clocks`, with 107.5% of cap ÷ N |
-| P5 | Two caps at 85% as an import met a path of 40 ms (`churn_threads`), 89.7% on paths of 48 ms (`mixed`), and 83.9% for jumbo packets on paths of 40 ms as wall clocks stepped (`walls`). They were [traced later](bug-stalls-cost-the-floor.md), but for the first |
+| P5 | Two caps at 85% as an import met a path of 40 ms (`churn_threads`), 89.7% on paths of 48 ms (`mixed`), and 83.9% for jumbo packets on paths of 40 ms as wall clocks stepped (`walls`). They were [traced later](bug-stalls-cost-the-floor.md) |
 | P5 | Seconds of 86 to 89% in `storm`, and means of 74 to 81% under repeated stalls in `threads`. Servers waited 0.6 to 1.4 s for a core |
 | P5, P13, P27 | [The quorums' limits](bug-quorum-limits.md), in `few`, `ghosts`, `thin` and `storm` |
 | P21 | Holds of up to 478 ms in `storm`, `threads` and `thin`, most of them on a starved host |

@@ -67,6 +67,16 @@ TEST_F(PlanStory, AThinFlowGetsNoSliceWhileThePoolIsSwampedHoweverLowTheReports)
   EXPECT_EQ(slice(0), 0);
 }
 
+TEST_F(PlanStory, ThinSlicesOfACapThatWasJustFullLeaveThePoolWhatItIsAskedFor) {
+  for (int server = 0; server < 5; ++server) offer(0.05).demand.lump = 0.001 * cap();
+  situation.was_full_lately = true;
+  situation.pooled = {.rate = 0.1 * cap()};
+  situation.asked = {.rate = 0.6 * cap()};
+  EXPECT_FALSE(settle().fairness.full);
+  EXPECT_GT(all_slices(), 0);
+  EXPECT_LT(all_slices(), 0.4);
+}
+
 TEST_F(PlanStory, AFullCapLosesTheSamePartOnEveryServer) {
   for (const double load : {0.3, 0.9, 1.8}) offer(load);
   EXPECT_TRUE(settle().fairness.full);

@@ -50,6 +50,42 @@ TEST(FloorKnownIssue, WorkersThatKeepStalling) {
   known_issue::fails("stalls-cost-the-floor", [&] { EXPECT_GE(floor, 0.9); });
 }
 
+// Either of two servers could fill the cap. A pause excuses the floor, but the auditor is told of no wait
+// for a core, so here every second is owed.
+void expect_miss_of_two_servers(std::string_view bug, const std::function<void(Sharers&)>& disturb) {
+  Sharers region(4, 8s);
+  region.offer(region.script.add_group("acme", mbps(20)), mbps(80), 1500, {0, 1});
+  region.last_row().pacing = Pacing::kEven;
+  region.plan.owed.push_back(
+      {.destination = Prefix::single(region.last_row().destination), .bytes = 0.9 * 20e6 / 8, .from = 4s});
+  disturb(region);
+  const std::vector<Violation> violations = simulate(region.plan, {}).violations;
+  for (const Violation& violation : violations) EXPECT_EQ(violation.check, "owed") << violation.detail;
+  known_issue::fails(bug, [&] {
+    for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
+  });
+}
+
+TEST(FloorKnownIssue, OneLongStallBesideAFarServer) {
+  expect_miss_of_two_servers("stalls-cost-the-floor", [](Sharers& region) {
+    region.plan.conditions.workers.count = 3;
+    region.script.fault(0s, "degrade", "s0", "delay_ms=20");
+    region.script.fault(5050ms, "pause", "s1");
+    region.script.fault(5280ms, "resume", "s1");
+  });
+}
+
+// As when they share their cores with many servers that all apply the largest change.
+TEST(FloorKnownIssue, ServersThatKeepWaitingForACore) {
+  expect_miss_of_two_servers("large-write-starves-shared-cores", [](Sharers& region) {
+    for (int turn = 0; turn < 28; ++turn) {
+      const char* const server = turn % 2 == 0 ? "s0" : "s1";
+      region.script.fault(5s + turn * 22ms, "pause", server);
+      region.script.fault(5040ms + turn * 22ms, "resume", server);
+    }
+  });
+}
+
 // Its packets wait a round trip for the clock to be explained, and then another for their tokens.
 TEST(FloorKnownIssue, AWallStepUnderAPooledCapOnALongPath) {
   Sharers region(6, 9s);

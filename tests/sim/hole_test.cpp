@@ -66,5 +66,22 @@ TEST(FloorKnownIssue, ThinSlicesOfACapThatIsOnlyJustFull) {
   known_issue::fails("long-path-floor", [&] { EXPECT_GE(least, 0.9); });
 }
 
+// The owner's paths grow to about 30 ms, and it makes way for a nearer replica 1.5 s later.
+TEST(FloorKnownIssue, AChallengeOnALongPath) {
+  double least = 1;
+  for (std::uint64_t seed = 1; seed <= 20 && least >= 0.9; ++seed) {
+    Sharers region(18, 7s, seed);
+    const std::uint32_t group = region.script.add_group("acme", mbps(10));
+    region.offer_trains(group, mbps(5), 4000, 2, server_range(0, 18));
+    region.offer_trains(group, mbps(12), 4000, 2, {2, 10});
+    region.script.fault(3s, "degrade", "owner", "delay_ms=8 jitter_ms=1.4");
+    region.script.fault(3s, "degrade", "a0-2", "delay_ms=6 jitter_ms=3 loss=0.01");
+    const Outcome outcome = simulate(region.plan, {});
+    for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
+    least = outcome.report.floor.value().value;
+  }
+  known_issue::fails("owner-change-floor", [&] { EXPECT_GE(least, 0.9); });
+}
+
 }  // namespace
 }  // namespace tidegate::sim

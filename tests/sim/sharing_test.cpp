@@ -173,6 +173,25 @@ TEST(Sharing, TokensOutlastLateTimers) {
   EXPECT_LT(region.play().shortfall.by_second.back().shortfall(), 0.02);
 }
 
+// The pool's estimate falls in the lull, soon after the cap was full, and few servers have reported yet.
+TEST(Sharing, ThinSlicesDoNotKeepSwampingThePoolAfterALull) {
+  using Lull = std::tuple<std::uint64_t, std::uint64_t, Duration, Duration>;
+  for (const auto& [seed, kbps, from, to] :
+       {Lull{412, 16'000, 2732ms, 2831ms}, Lull{535, 16'200, 2223ms, 2301ms},
+        Lull{613, 17'200, 1470ms, 1544ms}}) {
+    Sharers region(17, 6s, seed);
+    const std::uint32_t group = region.script.add_group("h", mbps(20));
+    region.offer(group, mbps(40), 1500, {0});
+    region.last_row().end = 500ms;
+    region.offer(group, Rate{1000 * kbps}, 9000, server_range(0, 17));
+    region.last_row().start = 500ms;
+    region.last_row().end = from;
+    region.offer(group, Rate{1000 * kbps}, 9000, server_range(0, 17));
+    region.last_row().start = to;
+    EXPECT_LT(region.play().shortfall.by_second.back().shortfall(), 0.01) << seed;
+  }
+}
+
 // Recalled default slices leave debts, and a loose group gets an overdraft for those.
 TEST(Sharing, ALooseGroupThatWakesIsNoSlowerThanAStrictOne) {
   const auto first_second = [](Mode mode) {

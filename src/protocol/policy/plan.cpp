@@ -230,6 +230,10 @@ class Division {
     spare -= headroom_ * dense_;
     // The pool needs it all on a full cap, or for the next huge train, however low the estimates have sunk.
     if (plan_.fairness.full || situation_.asked.train > tuning::kHugeLump * cap_) spare = 0;
+    // A flow that gets a slice is then taken off the pool's estimate. If that is too low, slices would swamp
+    // the pool, be cut and come back, and lower it each time.
+    if (situation_.was_full_lately)
+      spare -= tuning::kPoolReserve * std::max(0.0, situation_.asked.rate - thin_);
 
     find_stretch();
 
