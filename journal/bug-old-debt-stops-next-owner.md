@@ -12,4 +12,7 @@
 
 **Cost.** Two points of a cap, for about 2 s after such faults.
 
+**Review.** A pool with under half the cap never repays. That matters less, as the slices go on while a new owner waits out its debt. In 241 simulated runs, 30 to 46% of a full cap's demand was thin, one to three faults came, and then each replica stopped in turn.
+No pool's debt stayed over 35 ms for 1.5 s, which is under two points of the cap, and the emptiest second held 92.5%. So nothing was changed.
+
 **Not tried.** Telling the next owner only what the last second explains would cost nothing. But the strict cap's proof rests on that figure, and working it out walks the meter's log for every token.

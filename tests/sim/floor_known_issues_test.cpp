@@ -140,20 +140,6 @@ TEST(FloorKnownIssue, ABriefOutageOnThinEvenShares) {
   expect_known_miss("thin-even-shares", random_plan(9'004'999, Family::kStorms), {"headless floor"});
 }
 
-// The cap is 139 packets a second, and one second is a packet short. scripts/check-seeds leaves that to this
-// test.
-TEST(FloorKnownIssue, RandomJumboPacketsOnASmallCap) {
-  const Outcome outcome = simulate(random_plan(3571, Family::kStorms), {});
-  EXPECT_LE(outcome.violations.size(), 1);
-  for (const Violation& violation : outcome.violations) {
-    EXPECT_EQ(violation.check, "floor");
-    EXPECT_TRUE(violation.detail.starts_with("gamma in:")) << violation.detail;
-  }
-  const double least = outcome.report.floor.value().value;
-  EXPECT_GE(least, 0.89);
-  known_issue::fails("jumbo-packets-on-a-pool", [&] { EXPECT_GE(least, 0.9); });
-}
-
 // Each train is 2.4% of a second's cap, and 58% of a second's even share.
 TEST(FloorKnownIssue, TrainsOnEvenShares) {
   Sharers region(24, 12s);

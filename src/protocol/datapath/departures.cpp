@@ -41,6 +41,13 @@ constexpr Duration kHoleWidth = 3ms + kBurstMargin;
          now + gate.shaper.limits().queue + more;
 }
 
+// A packet that waits at such a slice with a full pool's token in hand loses the token, and holds up those
+// behind it. So the slice books it on arrival, and then leaves its pace to that pool. Its own cap loses
+// nothing by that: what the slice turns away meanwhile goes to a pool with room.
+[[nodiscard]] bool is_slow_with_room(const Gate& gate, const Packet& packet) {
+  return !gate.fairness.full && packet.length > gate.shaper.rate() * to_seconds(tuning::kSliceBurst);
+}
+
 // A pool that takes an excess packet has room that its advice does not know of. So a server asks for ever
 // more until it is refused, and stale advice costs no bandwidth.
 void follow_answer(Gate& gate, const Packet& packet, Fit fit) {
@@ -129,7 +136,10 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet, To
   for (std::size_t i = 0; i < path.size; ++i) {
     allowances[i] = &path[i].allowance;
     if (has(packet.unplaced, i)) continue;
-    turn = std::max(turn, path[i].shaper.turn(now, allowances[i]->meter(), packet.places[i], packet.length));
+    const Meter& meter = allowances[i]->meter();
+    const bool is_paced = token != nullptr && meets_full(path) && is_slow_with_room(path[i], packet);
+    turn = std::max(turn, is_paced ? meter.guard_opens(now, allowances[i]->price().of(packet.length))
+                                   : path[i].shaper.turn(now, meter, packet.places[i], packet.length));
   }
   if (turn > now) return turn;
   // A shadow cap must not make real packets miss a deadline.
@@ -193,8 +203,10 @@ void Policer::postpone_overdue(Instant now, Queue& queue) {
     for (Ticket ticket = queue.last; ticket != kNoTicket; ticket = queues_[ticket].previous) {
       HeldPacket& packet = queues_[ticket];
       if (has(packet.postponed, i)) break;
+      const bool has_place = !has(packet.unplaced, i);
+      if (has_place && is_slow_with_room(queue.path[i], packet)) continue;
       packet.postponed |= 1U << i;
-      if (!has(packet.unplaced, i)) queue.path[i].shaper.postpone(packet.length);
+      if (has_place) queue.path[i].shaper.postpone(packet.length);
     }
   }
 }

@@ -1,0 +1,47 @@
+// A flow pays a full cap by tokens, and a cap with room partly by a slice that is slow for its packets.
+#include "sim/random_plan.h"
+#include "sim/sharing_story.h"
+
+namespace tidegate::sim {
+namespace {
+
+// Seed 3571 is the schedule's own.
+class RandomJumboPacketsOnASmallCap : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(RandomJumboPacketsOnASmallCap, KeepTheFloor) {
+  Plan plan = random_plan(3571, Family::kStorms);
+  plan.scenario.seed = GetParam();
+  const Outcome outcome = simulate(plan, {});
+  for (const Violation& violation : outcome.violations) ADD_FAILURE() << violation.detail;
+  EXPECT_GT(outcome.report.floor.value().value, 0.92);
+}
+
+INSTANTIATE_TEST_SUITE_P(Redrawn, RandomJumboPacketsOnASmallCap,
+                         testing::Values(3571, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
+
+// The sender's cap has too much room to recall its default slices, and too little to enlarge one.
+void expect_floor_through_one_of(std::uint16_t servers, std::uint32_t train, Duration delay) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(servers, 8s, seed);
+    const std::uint32_t receiver = region.script.add_group("receiver", mbps(20));
+    region.offer(receiver, mbps(23), 9000, {0});
+    if (train > 1) {
+      region.last_row().pacing = Pacing::kBurst;
+      region.last_row().burst = train;
+    }
+    region.send_last_row_from(region.script.add_group("sender", mbps(92)));
+    region.plan.conditions.delay = delay;
+    region.expect_floor_above(0.93);
+  }
+}
+
+TEST(SlowSliceWithRoom, IsNotOverbookedWhilePacketsWaitForAFullPool) {
+  expect_floor_through_one_of(19, 2, 6ms);
+}
+
+// The pool's queue comes and goes, so packets leave it closer together than they were booked.
+TEST(SlowSliceWithRoom, KeepsUpWithAFullPoolsTokens) { expect_floor_through_one_of(8, 1, 1500us); }
+
+}  // namespace
+}  // namespace tidegate::sim
