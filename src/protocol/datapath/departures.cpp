@@ -44,8 +44,10 @@ constexpr Duration kHoleWidth = 3ms + kBurstMargin;
 // A packet that waits at such a slice with a full pool's token in hand loses the token, and holds up those
 // behind it. So the slice books it on arrival, and then leaves its pace to that pool. Its own cap loses
 // nothing by that: what the slice turns away meanwhile goes to a pool with room.
-[[nodiscard]] bool is_slow_with_room(const Gate& gate, const Packet& packet) {
-  return !gate.fairness.full && packet.length > gate.shaper.rate() * to_seconds(tuning::kSliceBurst);
+[[nodiscard]] bool is_slow_beside_full(const Path& path, std::size_t place, const Packet& packet) {
+  const Gate& gate = path[place];
+  return !gate.fairness.full && meets_full(path) &&
+         packet.length > gate.shaper.rate() * to_seconds(tuning::kSliceBurst);
 }
 
 // A pool that takes an excess packet has room that its advice does not know of. So a server asks for ever
@@ -137,7 +139,7 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet, To
     allowances[i] = &path[i].allowance;
     if (has(packet.unplaced, i)) continue;
     const Meter& meter = allowances[i]->meter();
-    const bool is_paced = token != nullptr && meets_full(path) && is_slow_with_room(path[i], packet);
+    const bool is_paced = token != nullptr && is_slow_beside_full(path, i, packet);
     turn = std::max(turn, is_paced ? meter.guard_opens(now, allowances[i]->price().of(packet.length))
                                    : path[i].shaper.turn(now, meter, packet.places[i], packet.length));
   }
@@ -204,7 +206,7 @@ void Policer::postpone_overdue(Instant now, Queue& queue) {
       HeldPacket& packet = queues_[ticket];
       if (has(packet.postponed, i)) break;
       const bool has_place = !has(packet.unplaced, i);
-      if (has_place && is_slow_with_room(queue.path[i], packet)) continue;
+      if (has_place && is_slow_beside_full(queue.path, i, packet)) continue;
       packet.postponed |= 1U << i;
       if (has_place) queue.path[i].shaper.postpone(packet.length);
     }
