@@ -85,6 +85,17 @@ TEST(StallingOwner, IsReplacedThoughItStallsOnlyOnceASecond) {
   }
 }
 
+// Each replica pauses twice, so the last owner takes office with a low placement. Then six servers turn slow,
+// and a successor would wait 0.8 s for them.
+TEST(StallingOwner, IsNotReplacedForOlderStallsWhileServersAreHardToReach) {
+  Plan plan = random_plan(59, Family::kCeilings);
+  for (const std::uint64_t seed : {59, 9, 10, 13, 18}) {
+    plan.scenario.seed = seed;
+    for (const Violation& violation : simulate(plan, {}).violations)
+      ADD_FAILURE() << seed << ": " << violation.detail;
+  }
+}
+
 // The stalls come with the office, so no takeover ends them.
 TEST(FloorKnownIssue, AnOwnerThatStallsOnceASecond) {
   Sharers region(8, 10s);

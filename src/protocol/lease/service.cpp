@@ -145,10 +145,13 @@ void LeaseService::settle(Instant now) {
   stalls_.note(now);
   if (now >= next_placement_) {
     next_placement_ = now + lease::kRollCallGap;
-    placement_ = being_removed_ || lag_.is_behind(now, version_)
-                     ? 0
-                     : stalls_.discount(now, grantor_.sum_of_grades(now));
     has_stragglers_ = grantor_.has_stragglers(now);
+    placement_ = being_removed_ || lag_.is_behind(now, version_) ? 0 : grantor_.sum_of_grades(now);
+    // A successor would keep the pools still until the stragglers' grace was over. Stalls from before this
+    // replica took office are not worth that.
+    const bool is_spared =
+        has_stragglers_ && proposer_.ballot() != 0 && !stalls_.has_stalled_since(stood_at_);
+    if (!is_spared) placement_ = stalls_.discount(now, placement_);
   }
   proposer_.set_profile({version_, placement_, being_removed_ || leave_by_ != kNever});
   review_ballot(now);
@@ -158,6 +161,7 @@ void LeaseService::settle(Instant now) {
   deliver_own();
   if (std::optional<lease::Election::Win> win = election_.take_win(now)) {
     proposer_.stand(now, std::max(win->highest, grantor_.promised()));
+    stood_at_ = now;
     stood_because_ = std::move(win->reason);
     if (win->is_challenge) stalls_.note_challenge(now);
   }

@@ -128,6 +128,7 @@ class LeaseService {
   bool has_stragglers_ = false;
   Instant next_placement_;
   Instant leave_by_ = kNever;
+  Instant stood_at_ = kLongAgo;
   std::string stood_because_;  // Empty once the owner lease has been won, and told of.
   News news_;
 };

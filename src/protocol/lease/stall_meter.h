@@ -35,6 +35,7 @@ class StallMeter {
   void note_challenge(Instant now) { blameless_until_ = now + kBlamelessFor; }
 
   [[nodiscard]] Instant next_deadline() const { return due_; }
+  [[nodiscard]] bool has_stalled_since(Instant time) const { return stalled_at_ > time; }
 
   // It falls by a quarter at 5.8% of the time, and by half at 7.1%. It stands until the next stall is
   // overdue.
