@@ -38,4 +38,4 @@ On real processes, 450 Mbps moved four times a second under a cap of 300, on 40 
 It stopped for 0.6 s when the majority died, against 18 ms: `EvenShortPaths.GiveAFlowThatHasJustMovedItsSlice`.
 
 **Still open.** On 48 ms paths a flow of 50,000 packets a second gets 89% with its first hops counted, and one of 125,000 gets 55% (`FloorKnownIssue.DenserDemandThatHopsOnALongPath`).
-Of 150 new random cases of thinner flows, 16 have a second of 80 to 90%, where it was 22. Moves every 0.1 s on a long path show it (`FloorKnownIssue.ThinDemandThatHopsEveryTenthOfASecond`).
+Of 150 new random cases of thinner flows, 16 have a second of 80 to 90%, where it was 22. Moves every 0.1 s on a long path showed it, until [thin slices stopped swamping the pool](bug-thin-slices-swamp-the-pool.md) (`EvenLongPaths.CarryThinDemandThatHopsEveryTenthOfASecond`). The 150 cases were not played again.

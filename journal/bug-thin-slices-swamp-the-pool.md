@@ -12,6 +12,8 @@ On a cap that was lately full, a flow that gets a slice is taken off the estimat
 
 **Tests.** `PlanStory.ThinSlicesOfACapThatWasJustFull*`, and `Sharing.ThinSlicesDoNotKeepSwampingThePoolAfterALull`, whose three stories got 74 to 84% before. Of 800 such stories with a lull of 30 to 130 ms, 4 missed the floor before and none after. The first seed passes on `a0eaa02` with the fix.
 
+It also mended an expected failure, now `EvenLongPaths.CarryThinDemandThatHopsEveryTenthOfASecond`: 100 of 100 seeds missed the floor before, and none after.
+
 **Cost.** For 400 ms after a cap was full, thin flows may use tokens where they had slices. Both builds played the same seeds from 24100000, on which nothing was tuned:
 
 | family | runs | that differ | mean of the emptiest seconds, % | mean shortfall, % | missed a floor |
