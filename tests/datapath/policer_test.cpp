@@ -46,6 +46,21 @@ TEST_F(PolicerStory, TellsWhenInAWholeSecondAFullCapsBytesCame) {
   EXPECT_EQ(profile_of_burst(2s), 0);
 }
 
+TEST_F(PolicerStory, APacketThatIsHeldAsASecondEndsIsInTheProfileOfTheNext) {
+  add_group(1);
+  grant(in(1), 1);
+  std::vector<Usage> usage;
+  gates.collect_usage(now, usage);
+  pass(999ms);
+  for (int i = 0; i < 100; ++i) offer({.destination = 1, .length = 1250});
+  ASSERT_GT(held.size(), 50);
+  gates.advise(now, {.cap = in(1), .version = 1, .fairness = {.full = true}});
+  gates.collect_usage(now, usage);
+  pass(1s);
+  gates.collect_usage(now, usage);
+  EXPECT_EQ(usage.back().profile, 0xf);
+}
+
 TEST_F(PolicerStory, DropsAFloodWithHardlyAQueueAndCountsEveryByte) {
   add_group(1, Rate{1'000'000'000});
   grant(in(1), 1);

@@ -63,6 +63,19 @@ void filter_pulse(Instant now, Gate& gate) {
          });
 }
 
+// A packet counts as offered when its fate is known. So the last to come, which are still held, open the next
+// second's profile.
+Profile take_profile(Gate& gate) {
+  Profile profile = std::exchange(gate.offered, {});
+  float& carried = gate.offered.parts.front();
+  for (auto part = profile.parts.rbegin(); part != profile.parts.rend(); ++part) {
+    const float bytes = std::clamp(static_cast<float>(gate.held_bytes) - carried, 0.0F, *part);
+    *part -= bytes;
+    carried += bytes;
+  }
+  return profile;
+}
+
 }  // namespace
 
 void GateTable::set_limits(Instant now, GroupId group, const GroupLimits& limits) {
@@ -334,7 +347,7 @@ void GateTable::take_usage(Gate& gate, std::vector<Usage>& usage, bool with_prof
   if (lanes_ != nullptr) lanes_->gather(gate);
   const std::uint64_t offered =
       std::accumulate(gate.dropped_bytes.begin(), gate.dropped_bytes.end(), gate.forwarded_bytes);
-  const Profile profile = std::exchange(gate.offered, {});
+  const Profile profile = take_profile(gate);
   if (offered == 0) return;
   const GroupLimits& group = limits(group_of(gate.cap));
   const std::uint64_t forwarded = std::exchange(gate.forwarded_bytes, 0);
