@@ -23,5 +23,43 @@ After a repair of only 0.15 s, the servers stayed at the raised cap until the ne
 **Cost.** Such a server holds all that it has missed in memory, and a replica keeps 16 MiB of that. It applies them up to a heartbeat later, or a second later if it reaches no majority. A snapshot takes about a second at full size, which was not measured here.
 Traffic still stops for a few milliseconds in a short backlog that may undo itself, and for longer if a long one comes from a peer, or follows the snapshot.
 
-**What is left.** Servers on even shares go by the newest version that any node in their reach has. If that is a raise whose undoing none of them has seen, they all enforce it until a repair: 400% of the cap in the tester's steps, with one peer or one lagging replica as the source.
-`UndoneRaise.KnownIssue*` shows it. To them it looks the same as a raise that stands. They could refuse a lone replica's version, but not a peer's: without its pledge nobody has an even share, and its version may hold a cut. A server that loads its first table takes any replica's.
+**Review.** A server whose snapshot's chunks were all dropped stayed without a lease for the 8 s that it was watched. That is right, as it lacks the caps. It goes on asking, and has its lease within a second once chunks pass:
+`MissedChanges.ALeaseWaitsForASnapshot*`, also for a first table and for a download that had begun.
+
+## A source that knows no better
+
+Servers on even shares take the newest version that any node in their reach has, since it may hold a cut, and a peer's pledge counts only with it. If that was a raise whose undoing none of them had seen, they all enforced it.
+
+**Fix.** `node/withheld_raises`. A cap rises only on a server that is known to lack no change: by a lease, by the word of a majority or the owner, or by an attestation. Any other applies the version, and keeps the lower cap in force until it has such word.
+It keeps no cut that the same backlog undoes.
+
+| the tester's steps, on five servers with four times the cap offered; two rounds each | fullest second before | after |
+| --- | --- | --- |
+| one lagging replica has the raise | 424% | 99.2% |
+| one server had the raise in force | 424% | 161%, all of the excess on that server |
+
+**Tests.** `PeerThatKnowsNoBetter.*`. The simulator's new check `stale raise` fails if a cap rises on a server that lacks a change acknowledged 2 s ago.
+
+**Cost.** A raise that stands is withheld too. A server that missed it for over a second keeps the even share of the old cap until it has such word, or restarts. That happened in 26 of about 1,900 storms.
+The brief owes a change only to reachable servers, and no storm missed the floor of its even shares by it. The check `stale cap` had asked for the table's cap on every server, which is this bug. It now lets one without a lease keep a lower cap.
+
+## Open: a server that had the raise in force
+
+`PeerThatKnowsNoBetter.KnownIssue*` keeps this. Take two histories in which a raise is acknowledged, and server s applies it:
+
+1. Every replica then dies. The servers reach each other.
+2. The replicas are cut off from every server at that instant, and acknowledge the undoing.
+
+Each server has the same messages in both. In 1 the raise stands, may never be rolled back, and s is to fall back to its safe share of it. So s forwards that much in 2 as well, and with a raise to over N times the cap, s alone passes the cap.
+Only a server that stops for every outage would not. Refusing the undoing while no server is in reach would change the answer to the operator, and none of the traffic.
+This is the case of [any cut that a server cannot hear of](../docs/promises.md#what-a-customer-gets), and the brief binds only reachable servers to a change.
+
+Two things still spread from such a source, be it a peer or a lagging replica:
+
+| what | why it is not withheld |
+| --- | --- |
+| A removal or a move of members, a deleted group or ceiling, or a switch to shadow | A server has one table of addresses, and a move loosens one cap as it tightens another. A group's shadow setting must agree with that of its ceilings, new ones too |
+| A raise, to a server that restarts | It has no older cap to keep |
+
+The server could refuse such a version whole. Behind more than K peers it would then have no even share for any group, after as little as one missed removal of an address. Behind a lone replica it would forgo the cuts that came with it.
+Neither keeps the cap where one server had the change in force, since all of an address's traffic may come to that one.

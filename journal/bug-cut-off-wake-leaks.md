@@ -95,3 +95,9 @@ Crashes are far commoner than this, so it was not built.
 
 **Review.** A third reading found no gap. In history 3 the server may send less than in 1 only if it sees some difference, and it has none: its packets come at the same readings of its clock, as what arrived during the stop may have been lost.
 The floor cannot give way to the doubt either, since 2 owes it for ever. To meet even the bound for one stop, the owner would have to keep a tenth of the cap back for good after a death, which is all the margin that the floor has.
+
+**Review.** A fourth reading found the conclusion sound, and three points to sharpen:
+
+- s need carry only 90% of the cap, so T may be 122 ms. As bytes it is 11% of a second's cap either way.
+- Peers could stream messages to s, so a short T needs no short round trip. But the floor is owed on a path that delivers nothing for 40 ms and then all at once, so s must be able to send about 4% of a second's cap after one such bunch. Three or four servers that stop just then pass the 11%.
+- It assumes that the next hop forwards whatever it gets. It shows that some excess must remain, and not that 43% is the least.

@@ -28,5 +28,5 @@ The same tester paused a server in an outage. It stayed behind, and billed new t
 | A server that was paused in an interval's last seconds billed to it with no gap in the next | Its own clock crosses the end before it learns of the leap | The gap counts from the last time that others confirmed its clock (`StallTest.WhatAServerFilesEarly*`) |
 
 **A server that wakes with every clock behind** billed up to 5 s to the earlier interval, until it next asked for the time. Its lease finds out within a round trip, so the lease now tells the recorder.
-The traffic so far is sampled there and then, and alone goes to the time before the pause. The server asks replicas and peers at once, and moves when two are ahead, without waiting for the dead (`WakingServerTest.*`).
+The traffic so far is sampled there and then, and alone goes to the time before the pause. The server asks replicas and peers at once, and moves when two are ahead, without waiting for the dead (`WakingServerTest.*`, and `WakingMachine.*` for the daemon's part).
 What it forwards before its lease finds out still goes to the earlier interval, as [nothing tells it of the pause](bug-cut-off-wake-leaks.md). So the later one keeps its gap.

@@ -24,4 +24,6 @@ An independent tester then found three more faults:
 | A wall clock 0.45 s off moved that much traffic across an interval's end, with no gap | Held samples followed the wall clock | It asks for the region's time meanwhile (`telemetry/vigil`, `VigilTest.*`). If no node has that, the bytes still move, and both seconds are a gap |
 | A drain left a false gap of 2 s | It told of its run in seconds that it later stated as idle | It is silent while it is drained |
 
+`HeraldTest.*` and `VigilTest.*` each fail with their fix taken out: the silent start, the short gap while there is no roster, the region's seconds and the silence after a stop. Each is a safety rule.
+
 **Ruled out.** Running the recorder in memory meanwhile, as for a file that fails to open, would lose its unbooked seconds and the stated downtime at every start on a slow disk.

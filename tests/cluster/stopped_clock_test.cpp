@@ -2,6 +2,7 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "cluster/flooded_cluster.h"
 #include "support/known_issue.h"
@@ -129,6 +130,40 @@ TEST_P(PausedMachine, GetsItsGroupBack) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Threads, PausedMachine, testing::Values(1, 4));
+
+using WakingMachine = PausedMachine;
+
+// Only its lease can tell its recorder of the pause. That would next ask the time 5 s after its start.
+TEST_P(WakingMachine, FilesNewTrafficUnderTheSecondsAfterThePause) {
+  const auto memory = attach_memory({scratch_.path()}).value();
+  const NodeProcess& process = memory->process(server_id(0));
+  const auto lost = [&] { return cluster_->report(server_id(0)).gauges.counters.leases_lost; };
+  const std::uint64_t before = lost();
+  process.signal(SIGSTOP);
+  ASSERT_TRUE(wait_until(kPatience, [&] { return process.frozen.load(); }));
+  const Instant paused_at = local_now();
+  std::this_thread::sleep_for(5s);
+  leave_out(process.pid, local_now() - paused_at);
+  process.signal(SIGCONT);
+  const Instant woke_at = local_now();
+  ASSERT_TRUE(wait_until(kPatience, [&] { return lost() > before; }));
+  std::this_thread::sleep_for(700ms);
+  flood({0}, 300ms);
+  collect_the_rest();
+  ASSERT_FALSE(arrivals_.empty());
+
+  const auto filed_since_the_wake = [&] {
+    const std::string window = std::to_string((local_now() - woke_at) / 1s + 1) + "s";
+    const auto answer =
+        run_tidegate({"explain", "acme", "--dir", scratch_.path(), "--window", window, "--json"});
+    return answer.exit_code != 0
+               ? 0
+               : nlohmann::json::parse(answer.output)["ingress"]["forwarded"].value("bytes", 0UL);
+  };
+  EXPECT_TRUE(wait_until(kPatience, [&] { return filed_since_the_wake() >= arrivals_.size() * kLength; }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Threads, WakingMachine, testing::Values(1));
 
 using MachinePausedInABatch = PausedMachine;
 

@@ -1,6 +1,7 @@
 // Servers on even shares that fetch the changes which they have missed, and which later ones have undone.
 #include <fmt/format.h>
 
+#include "datapath/policer.h"
 #include "node/small_region.h"
 #include "node/worker.h"
 #include "support/known_issue.h"
@@ -119,27 +120,6 @@ TEST_F(UndoneRaise, IsNotTakenFromAnAnswerThatWaited) {
   expect_lease_and_newest_version();
 }
 
-// Only s1 has seen the raise, and no server its undoing. The others need the pledge of s1.
-TEST_F(UndoneRaise, KnownIssueIsTakenFromAPeerThatKnowsNoBetter) {
-  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
-    const auto is_apart = [](NodeId node) { return node == server_id(0) || node == server_id(2); };
-    return is_apart(from) == is_apart(to);
-  };
-  run(2s);
-  set_cap(kRaised);
-  run(100ms);
-  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
-    return from.role == Role::kAllocator && to.role == Role::kAllocator;
-  };
-  run(2s);
-  set_cap(kCap);
-  run(3s);
-  let_through(0);
-  const int leaks = run_and_count_leaks(2s);
-  ASSERT_EQ(s(0).server->status(now).lease_state, LeaseState::kHeadless);
-  known_issue::fails("catch-up-replays-lifted-cap", [&] { EXPECT_EQ(leaks, 0); });
-}
-
 // It takes more than one turn to apply them, and too few for a snapshot.
 TEST_F(UndoneRaise, PassesNoPacketWhileAShortBacklogIsApplied) {
   cut_servers_off();
@@ -171,6 +151,114 @@ TEST_F(UndoneRaise, AdmitsNoPacketWhileItIsAppliedInSteps) {
   filter = nullptr;
   EXPECT_EQ(run_and_count_leaks(1s), 0);
   expect_lease_and_newest_version();
+}
+
+// Only s1 hears of some changes, and no server of the later ones. The others need the pledge of s1.
+class PeerThatKnowsNoBetter : public UndoneRaise {
+ protected:
+  void play(const std::function<void()>& heard, const std::function<void()>& unheard) {
+    filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+      const auto is_apart = [](NodeId node) { return node == server_id(0) || node == server_id(2); };
+      return is_apart(from) == is_apart(to);
+    };
+    run(2s);
+    heard();
+    run(100ms);
+    filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+      return from.role == Role::kAllocator && to.role == Role::kAllocator;
+    };
+    run(2s);
+    unheard();
+    run(3s);
+    let_through(0);
+    run(2s);
+    for (int server = 0; server < 3; ++server) {
+      ASSERT_EQ(s(server).server->status(now).lease_state, LeaseState::kHeadless);
+      ASSERT_EQ(version_of(server), version_of(1));
+    }
+  }
+
+  // The bits that pass in a second of twice kCap to one server.
+  std::uint64_t flood(int server) {
+    constexpr std::uint32_t kBits = 2 * kCap / (1s / kStep);
+    const PacketHeader packet{Address::ipv4(0xc0000201), Address::ipv4(0x0a000001), kBits / 8};
+    ServerNode& node = *s(server).server;
+    std::uint64_t bits = 0;
+    for (const Instant end = now + 1s; now < end; run(kStep)) {
+      std::vector<Decision> decisions(1);
+      node.admit(now, {&packet, 1}, decisions);
+      node.release(now, decisions);
+      node.sent(now);
+      for (const Decision& decision : decisions) bits += passes(decision.verdict) ? kBits : 0;
+    }
+    return bits;
+  }
+
+  void expect_even_share_of(std::uint64_t cap, int server) {
+    const std::uint64_t bits = flood(server);
+    EXPECT_LE(bits, cap / 3);
+    EXPECT_GE(bits, cap / 3 * 8 / 10);
+  }
+};
+
+TEST_F(PeerThatKnowsNoBetter, PassesNoRaiseOn) {
+  play([&] { set_cap(kRaised); }, [&] { set_cap(kCap); });
+  expect_even_share_of(kCap, 0);
+  expect_even_share_of(kCap, 2);
+}
+
+TEST_F(PeerThatKnowsNoBetter, LiftsNoCap) {
+  wire::GroupChange lift = put("acme", "10.0.0.1", kUnlimited.bits_per_second);
+  lift.mutable_put()->set_may_be_unlimited(true);
+  play([&] { ASSERT_TRUE(save(lift).ok()); }, [&] { set_cap(kCap); });
+  expect_even_share_of(kCap, 0);
+}
+
+TEST_F(PeerThatKnowsNoBetter, PassesACutOn) {
+  play([&] { set_cap(kCap / 2); }, [] {});
+  expect_even_share_of(kCap / 2, 0);
+}
+
+TEST_F(PeerThatKnowsNoBetter, PassesNoCutOnThatItKnowsToBeUndone) {
+  const auto cut_and_undo = [&] {
+    set_cap(kCap / 2);
+    set_cap(kCap);
+  };
+  play(cut_and_undo, [] {});
+  expect_even_share_of(kCap, 0);
+}
+
+// No delta comes then, as the server has the newest version already.
+TEST_F(PeerThatKnowsNoBetter, ARaiseThatStandsComesIntoForceBeforeTheNextLease) {
+  play([&] { set_cap(kRaised); }, [] {});
+  filter = nullptr;
+  const ServerNode& server = *s(0).server;
+  for (const Instant end = now + 1s; now < end && now >= server.terms().lease_until;) run(kStep);
+  expect_lease_and_newest_version();
+  EXPECT_EQ(server.policer().gates().limits(1), server.limits(1));
+}
+
+// One replica can show that, with the servers as its witnesses.
+TEST_F(PeerThatKnowsNoBetter, ARaiseThatStandsComesIntoForceOnAnAttestation) {
+  play([&] { set_cap(kRaised); }, [] {});
+  kill({allocators[1], allocators[2]});
+  filter = nullptr;
+  run(2s);
+  ASSERT_EQ(s(0).server->status(now).lease_state, LeaseState::kHeadless);
+  EXPECT_GT(flood(0), kCap);
+}
+
+// To s1 this is an outage in which the raise stands.
+TEST_F(PeerThatKnowsNoBetter, KnownIssueKeepsARaiseThatWasUndone) {
+  play([&] { set_cap(kRaised); }, [&] { set_cap(kCap); });
+  const std::uint64_t bits = flood(1);
+  known_issue::fails("catch-up-replays-lifted-cap", [&] { EXPECT_LE(bits, kCap); });
+}
+
+TEST_F(PeerThatKnowsNoBetter, KnownIssuePassesOnARemovalThatWasUndone) {
+  play([&] { ASSERT_TRUE(save(put("acme", "10.0.0.2", kCap)).ok()); }, [&] { set_cap(kCap); });
+  const std::uint64_t bits = flood(0);
+  known_issue::fails("catch-up-replays-lifted-cap", [&] { EXPECT_LE(bits, kCap); });
 }
 
 // The parameter is the size of the changes between a raise and its undoing.
@@ -211,6 +299,22 @@ TEST_P(MissedChanges, ARepairThatDoesNotLastLeavesTheEvenSharesAsTheyWere) {
   filter = nullptr;
   EXPECT_EQ(run_and_count_leaks(1s), 0);
   EXPECT_EQ(s(0).server->status(now).lease_state, LeaseState::kLeased);
+}
+
+// s0 loads it in place of the changes, and s1 as its first table. s2 gets its first chunk only.
+TEST_P(MissedChanges, ALeaseWaitsForASnapshotThatDoesNotComeAndFollowsOnceItDoes) {
+  start({server_id(1)});
+  filter = [](NodeId, NodeId to, const wire::Envelope& message) {
+    return !message.feed().has_chunk() || (to == server_id(2) && message.feed().chunk().index() == 0);
+  };
+  EXPECT_EQ(run_and_count_leaks(8s), 0);
+  for (const NodeId id : servers)
+    EXPECT_NE(hosts.at(id).server->status(now).lease_state, LeaseState::kLeased);
+  filter = nullptr;
+  EXPECT_EQ(run_and_count_leaks(1s), 0);
+  for (const NodeId id : servers)
+    EXPECT_EQ(hosts.at(id).server->status(now).lease_state, LeaseState::kLeased);
+  expect_lease_and_newest_version();
 }
 
 TEST_P(MissedChanges, PeersGetThemFromTheOneServerThatIsBack) {

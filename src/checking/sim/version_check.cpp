@@ -58,7 +58,10 @@ void VersionCheck::check_caps(AllocatorProcess& replica) {
   for (const std::string& name : changed_groups_) {
     const GroupPtr group = replica.node()->config().find(name);
     if (!group) continue;
-    for (const Direction direction : audit::kDirections) check_cap(replica, *group, direction);
+    for (const Direction direction : audit::kDirections) {
+      check_cap(replica, *group, direction);
+      check_raises(*group, direction);
+    }
   }
 }
 
@@ -67,8 +70,8 @@ void VersionCheck::check_cap(AllocatorProcess& replica, const Group& group, Dire
   const std::uint64_t version = replica.node()->config().version();
   const Rate due = group.limits.cap(direction);
   const CapId cap = cap_id(group.id, direction);
-  const auto compare = [&](const Process& process, Rate used) {
-    if (used == due) return;
+  const auto compare = [&](const Process& process, Rate used, Rate owed) {
+    if (used == owed) return;
     world_.report(
         {"stale cap",
          fmt::format("{} holds {} to {} bit/s at version {}, which says {}", process.identity().address,
@@ -76,13 +79,37 @@ void VersionCheck::check_cap(AllocatorProcess& replica, const Group& group, Dire
          world_.now()});
   };
   if (const Account* const account = replica.node()->slices().account(cap))
-    compare(replica, account->rate() == Rate{} ? kUnlimited : account->rate());
+    compare(replica, account->rate() == Rate{} ? kUnlimited : account->rate(), due);
   for (std::size_t seat = 0; seat < fleet_.servers().size(); ++seat) {
     if (samples_[0].applied[seat] != version) continue;
     const ServerProcess& server = *fleet_.servers()[seat];
     const GateTable& gates = server.node()->policer().gates();
-    compare(server, gates.rate_of(cap));
-    if (const Gate* const gate = gates.find(cap)) compare(server, gate->allowance.cap());
+    const bool is_leased = server.now() < server.node()->terms().lease_until;
+    const Rate in_force = gates.rate_of(cap);
+    const Rate owed = is_leased || in_force == Rate{} ? due : std::min(due, in_force);
+    compare(server, in_force, owed);
+    if (const Gate* const gate = gates.find(cap)) compare(server, gate->allowance.cap(), owed);
+  }
+}
+
+void VersionCheck::check_raises(const Group& group, Direction direction) {
+  const CapId cap = cap_id(group.id, direction);
+  const auto [rates, is_new] = samples_[0].in_force.try_emplace(cap, fleet_.servers().size());
+  if (!is_new) return;
+  for (std::size_t seat = 0; seat < fleet_.servers().size(); ++seat) {
+    const std::uint64_t version = samples_[0].applied[seat];
+    if (version == 0) continue;
+    const ServerProcess& server = *fleet_.servers()[seat];
+    const Rate rate = rates->second[seat] = server.node()->policer().gates().rate_of(cap);
+    if (samples_.size() <= kLeasedLag || !samples_[1].in_force.contains(cap)) continue;
+    const Rate before = samples_[1].in_force[cap][seat];
+    const std::uint64_t due = samples_[kLeasedLag].acknowledged;
+    if (before == Rate{} || rate <= before || version >= due) continue;
+    world_.report(
+        {"stale raise",
+         fmt::format("{} raised {} to {} bit/s at version {}, but version {} was acknowledged 2 s ago",
+                     server.identity().address, group.name, rate.bits_per_second, version, due),
+         world_.now()});
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,6 +23,8 @@ namespace tidegate::sim {
 // ago.
 //
 // A node that has applied a change goes by its caps: a server in its meters, and the owner in its accounts.
+// But no cap rises on a server that lacks a change acknowledged two seconds ago, which may have undone the
+// raise. So one that has no lease may keep a lower cap.
 class VersionCheck final : private Sleeper {
  public:
   VersionCheck(World& world, const Fleet& fleet, const Admin& admin, const scenario::Scenario& scenario);
@@ -34,6 +37,7 @@ class VersionCheck final : private Sleeper {
     std::uint64_t spread = 0;  // The newest version that K + 1 servers have ever held together.
     std::vector<std::uint64_t>
         applied;  // By seat. Zero for a server that has not been ready since its start.
+    std::map<CapId, std::vector<Rate>> in_force;  // By seat, for the groups that change.
   };
 
   void wake(std::uint32_t tag) override;
@@ -41,6 +45,7 @@ class VersionCheck final : private Sleeper {
   void check(const ServerProcess& server);
   void check_caps(AllocatorProcess& replica);
   void check_cap(AllocatorProcess& replica, const Group& group, Direction direction);
+  void check_raises(const Group& group, Direction direction);
 
   World& world_;
   const Fleet& fleet_;

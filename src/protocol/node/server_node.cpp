@@ -6,6 +6,7 @@
 #include "consensus/witness.h"
 #include "lease/client.h"
 #include "node/region_filter.h"
+#include "node/withheld_raises.h"
 #include "node/worker_coordinator.h"
 #include "session/agent.h"
 
@@ -46,14 +47,30 @@ class ServerNode::Parts {
     const ConfigUpdate update = feed.take_update();
     region_changed |= update.region_changed;
     update.apply(feed, [&](GroupId group, const GroupLimits& limits) {
-      policer.gates().set_limits(now, group, limits);
+      raises.set_limits(now, group, limits, table_at(now));
     });
+  }
+
+  [[nodiscard]] Instant current_until() const {
+    return std::max(lease.current_until(), lease.terms().lease_until);
+  }
+
+  // A first table has no older caps to keep.
+  [[nodiscard]] WithheldRaises::Table table_at(Instant now) const {
+    using enum WithheldRaises::Table;
+    if (now < current_until() || applied_version == 0) return kCurrent;
+    return feed.is_provisional() ? kProvisional : kInDoubt;
+  }
+
+  void release_raises(Instant now) {
+    if (now < current_until()) raises.review(now, feed, WithheldRaises::Table::kCurrent);
   }
 
   // The version goes last, because the lease client tells others that it is in force.
   void apply_config(Instant now) {
     apply_limits(now);
     if (feed.version() == applied_version || feed.is_provisional()) return;
+    raises.review(now, feed, table_at(now));
     coordinator.follow_table(now);
     if (std::exchange(region_changed, false) || applied_version == 0) {
       ++region_changes;
@@ -63,10 +80,11 @@ class ServerNode::Parts {
     }
     applied_version = feed.version();
     lease.set_version(now, applied_version);
+    release_raises(now);
   }
 
   void brief_feed(Instant now) {
-    feed.set_standing({.current_until = std::max(lease.current_until(), lease.terms().lease_until),
+    feed.set_standing({.current_until = current_until(),
                        .has_served = lease.lease_state(now) != LeaseState::kStarting,
                        .headless_until = lease.terms().headless_until});
     const lease::VersionBound newest = lease.newest_version();
@@ -146,6 +164,7 @@ class ServerNode::Parts {
   ServerFilter filter{witness.region()};
   LeaseClient lease;
   Policer policer;
+  WithheldRaises raises{policer.gates()};
   WorkerCoordinator coordinator;
   Agent slices;
   bool threaded;
@@ -197,6 +216,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
       if (const auto version = parts.lease.version_in(message.lease()); version != 0)
         parts.feed.heard_of(now, from, version);
       if (message.lease().has_answer()) parts.brief_feed(now);
+      parts.release_raises(now);
       break;
     case wire::Envelope::kSlice:
       if (from.role == Role::kAllocator) parts.slices.receive(now, message.slice());
