@@ -133,12 +133,14 @@ INSTANTIATE_TEST_SUITE_P(Threads, PausedMachine, testing::Values(1, 4));
 
 using WakingMachine = PausedMachine;
 
-// Only its lease can tell its recorder of the pause. That would next ask the time 5 s after its start.
+// Until the next sample, only the lease can tell the recorder of the pause. So that begins early in a second.
 TEST_P(WakingMachine, FilesNewTrafficUnderTheSecondsAfterThePause) {
   const auto memory = attach_memory({scratch_.path()}).value();
   const NodeProcess& process = memory->process(server_id(0));
   const auto lost = [&] { return cluster_->report(server_id(0)).gauges.counters.leases_lost; };
   const std::uint64_t before = lost();
+  std::this_thread::sleep_until(std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now()) +
+                                100ms);
   process.signal(SIGSTOP);
   ASSERT_TRUE(wait_until(kPatience, [&] { return process.frozen.load(); }));
   const Instant paused_at = local_now();
@@ -147,10 +149,12 @@ TEST_P(WakingMachine, FilesNewTrafficUnderTheSecondsAfterThePause) {
   process.signal(SIGCONT);
   const Instant woke_at = local_now();
   ASSERT_TRUE(wait_until(kPatience, [&] { return lost() > before; }));
-  std::this_thread::sleep_for(700ms);
-  flood({0}, 300ms);
+  std::this_thread::sleep_for(200ms);
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    flood({0}, 200ms);
+    return !arrivals_.empty();
+  }));
   collect_the_rest();
-  ASSERT_FALSE(arrivals_.empty());
 
   const auto filed_since_the_wake = [&] {
     const std::string window = std::to_string((local_now() - woke_at) / 1s + 1) + "s";
