@@ -144,6 +144,7 @@ class Feed : public testing::Test {
   Duration latency = 1ms;
   bool faulty = false;
   bool pledging = false;
+  bool out_of_date = false;  // Servers are on even shares, and trust only a majority's newest version.
   std::size_t sent = 0;
   std::size_t bytes_sent = 0;
   std::size_t longest_message = 0;
@@ -202,6 +203,11 @@ class Feed : public testing::Test {
       };
       for (const Replica& replica : replicas) tell(replica.port.self, replica.machine->version());
       for (const Server& peer : servers) tell(peer.port.self, pledging ? peer.client.version() : 0);
+      if (!out_of_date) continue;
+      server.client.set_standing({.current_until = kLongAgo, .has_served = true, .headless_until = kNever});
+      const auto is_cut_off = [&](const Replica& replica) { return cut_off.contains(replica.port.self); };
+      if (!cut_off.contains(server.port.self) && std::ranges::count_if(replicas, is_cut_off) < 2)
+        server.client.confirm(now, replicas[0].machine->version(), now);
     }
   }
 

@@ -120,6 +120,36 @@ TEST_F(Feed, AServerTooFarBehindKeepsItsTableUntilTheNextIsWhole) {
   expect_current(servers[0]);
 }
 
+// Replicas that restart have no deltas left, so servers keep loading snapshots that changes overtake.
+TEST_F(Feed, SnapshotsTakeInEveryKindOfChangeThatComesMeanwhile) {
+  import(many_rows(12, 10'000, 0x64400000));
+  run(1s);
+  out_of_date = true;
+  for (int round = 0; round < 40; ++round) {
+    SCOPED_TRACE(round);
+    pledging = round % 2 == 0;
+    cut_off = {server_id(0), server_id(1), server_id(2)};
+    commit(random.command());
+    commit(batch({put("round", "", (10 + round) * kMbps)}));
+    for (Replica& replica : replicas) restart(replica);
+    run(600ms);
+    cut_off.clear();
+    faulty = round % 4 < 2;
+    latency = 1ms * (1 + random.below(30));
+    Import import(many_rows(20, 6000, 0x64400000 + random.below(9)), ImportMode::kReplace, {});
+    for (int i = 0; i < 60; ++i) {
+      commit(random.command());
+      if (i % 3 == 0 && !import.done()) import.on_result(commit(import.next_command()));
+      if (random.below(60) == 0) restart(replicas[random.below(3)]);
+      run(20ms);
+    }
+    faulty = false;
+    if (round % 5 == 4) cut_off = {allocator_id(1), allocator_id(2)};
+    run(4s);
+    expect_all_current();
+  }
+}
+
 TEST_F(Feed, AServerThatStartsDuringAnImportGetsTheStage) {
   Import import(many_rows(1000, 2, 0x64400000), ImportMode::kMerge, {});
   for (int i = 0; i < 2; ++i) import.on_result(commit(import.next_command()));

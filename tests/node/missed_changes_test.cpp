@@ -301,6 +301,60 @@ TEST_P(MissedChanges, ARepairThatDoesNotLastLeavesTheEvenSharesAsTheyWere) {
   EXPECT_EQ(s(0).server->status(now).lease_state, LeaseState::kLeased);
 }
 
+// The last chunk comes seconds after the undoing of what it holds, which no lower cap could make up for.
+class SlowSnapshot : public MissedChanges {
+ protected:
+  void SetUp() override {
+    MissedChanges::SetUp();
+    ASSERT_TRUE(save(put("acme", "10.0.0.2", kCap)).ok());
+    filter = [this](NodeId, NodeId, const wire::Envelope& message) {
+      const bool is_last = message.feed().has_chunk() && message.feed().chunk().next() == 0;
+      begun |= is_last;
+      return !is_last;
+    };
+    run(1s);
+    ASSERT_TRUE(begun);
+    set_cap(kCap);
+    run(3s);
+  }
+
+  // Returns in how many steps s0 took a packet of the group's address for one without a cap, or dropped one.
+  int run_and_count_errors(Duration span) {
+    int errors = 0;
+    for (const Instant end = now + span; now < end;) {
+      errors += s(0).server->addresses().find(Address::ipv4(0x0a000001)) == kNoGroup ? 1 : 0;
+      errors += run_and_count_losses(kStep);
+    }
+    return errors;
+  }
+
+  bool begun = false;
+};
+
+TEST_P(SlowSnapshot, GoesIntoForceOnlyWithTheChangesSince) {
+  filter = nullptr;
+  EXPECT_EQ(run_and_count_errors(2s), 0);
+  expect_lease_and_newest_version();
+}
+
+TEST_P(SlowSnapshot, StopsNoTrafficForALongBacklogBehindIt) {
+  for (std::size_t i = 0; i < 20; ++i) ASSERT_TRUE(save(put_scattered("late", 1000, 100 + i)).ok());
+  run(1s);
+  filter = nullptr;
+  EXPECT_EQ(run_and_count_losses(2s), 0);
+  expect_lease_and_newest_version();
+}
+
+TEST_P(SlowSnapshot, StaysOutOfForceIfTheChangesSinceDoNotCome) {
+  filter = [](NodeId, NodeId, const wire::Envelope& message) { return !message.feed().has_deltas(); };
+  EXPECT_EQ(run_and_count_errors(1s), 0);
+  let_through(0);
+  EXPECT_EQ(run_and_count_errors(3s), 0);
+  EXPECT_EQ(version_of(0), before);
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, SlowSnapshot, testing::Values(1'000));
+
 // s0 loads it in place of the changes, and s1 as its first table. s2 gets its first chunk only.
 TEST_P(MissedChanges, ALeaseWaitsForASnapshotThatDoesNotComeAndFollowsOnceItDoes) {
   start({server_id(1)});

@@ -49,9 +49,11 @@ void DeltaQueue::confirm(ConfigVersion version, Instant as_of) {
   goal_as_of_ = as_of;
 }
 
+bool DeltaQueue::is_confirmed(Instant now) const { return now < confirmed_as_of_ + kConfirmationLasts; }
+
 bool DeltaQueue::review(Instant now, ConfigVersion applied) {
   if (gathered() == 0) return false;
-  const bool reaches_goal = now < confirmed_as_of_ + kConfirmationLasts && applied + gathered() >= goal_;
+  const bool reaches_goal = is_confirmed(now) && applied + gathered() >= goal_;
   if (run_.need == Need::kNone || reaches_goal) {
     run_.due = true;
   } else if (now >= next_review()) {
@@ -98,11 +100,19 @@ void DeltaQueue::look_ahead() {
   run_.is_heavy = undoes && weight > kMostProvisionalWeight;
 }
 
+bool DeltaQueue::is_parsed() const {
+  return std::ranges::all_of(run_.deltas, [](const auto& incoming) { return incoming->parsed.load(); });
+}
+
+std::deque<std::shared_ptr<DeltaQueue::Incoming>> DeltaQueue::take_all() {
+  if (!run_.due || !is_parsed()) return {};
+  return std::exchange(run_, {}).deltas;
+}
+
 DeltaQueue::Incoming* DeltaQueue::next() {
   if (!run_.due || !run_.deltas.front()->parsed) return nullptr;
   if (run_.need != Need::kNone) {
-    const auto is_parsed = [](const auto& incoming) { return incoming->parsed.load(); };
-    if (!std::ranges::all_of(run_.deltas, is_parsed)) return nullptr;
+    if (!is_parsed()) return nullptr;
     run_.need = Need::kNone;
     look_ahead();
   }

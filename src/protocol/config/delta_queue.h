@@ -39,6 +39,10 @@ class DeltaQueue {
   // No change that was acknowledged before `as_of` has a higher version.
   void confirm(ConfigVersion version, Instant as_of);
 
+  // Whether a majority or the owner has lately named the newest version.
+  [[nodiscard]] bool is_confirmed(Instant now) const;
+  [[nodiscard]] ConfigVersion goal() const { return goal_; }  // One that they have named.
+
   // Makes the deltas after `applied` due if they have become so, and returns whether they just have.
   [[nodiscard]] bool review(Instant now, ConfigVersion applied);
   [[nodiscard]] Instant next_review() const;
@@ -53,6 +57,9 @@ class DeltaQueue {
   [[nodiscard]] Incoming* next();
   void pop(ConfigVersion version);  // Its own.
   void clear() { run_ = {}; }
+
+  // In place of those two, for a table that packets cannot see. None until all that are due are parsed.
+  [[nodiscard]] std::deque<std::shared_ptr<Incoming>> take_all();
 
   // From when next() returns the first delta that changes the live table until the last such is popped.
   [[nodiscard]] bool is_provisional() const { return run_.provisional; }
@@ -75,6 +82,7 @@ class DeltaQueue {
     ConfigVersion last_live = 0;
   };
 
+  [[nodiscard]] bool is_parsed() const;
   void look_ahead();
 
   Run run_;

@@ -91,7 +91,6 @@ bool FeedClient::start_over() {
   if (resume_from_ || tables_.changing()) return false;
   log_.reset(0);
   leap_to_ = 0;
-  assembly_ = {};
   ahead_.clear();
   download_.reset();
   start_download(0);
@@ -110,6 +109,7 @@ void FeedClient::look_for_lender() {
 // Before its first table a server has no lease to keep and no packet to forward, so it builds that itself.
 void FeedClient::start_download(ConfigVersion version, std::uint64_t edition) {
   unapplied_.clear();
+  assembly_ = {};
   download_ = Download{.version = version,
                        .edition = edition,
                        .lender = download_ ? download_->lender : std::nullopt,
@@ -121,6 +121,8 @@ void FeedClient::resume_if_built(Instant now) {
   tables_.close_some(update_);
   if (!unapplied_.is_due()) tables_.grow_some();
   if (!resume_from_) return;
+  if (is_snapshot_queued()) top_up();
+  if (is_snapshot_queued()) return;
   if (unapplied_.is_due()) {
     if (leap(now)) return;
     apply_some(now);
@@ -131,14 +133,14 @@ void FeedClient::resume_if_built(Instant now) {
 }
 
 void FeedClient::apply_or_gather(Instant now, NodeId source, ConfigVersion newest) {
-  download_.reset();
+  give_up_chunks();
   resume_from_.reset();
   // A replica may be behind, and its answer old. A peer's version it needs in any case, to count its pledge.
   using enum DeltaQueue::Need;
   const bool doubts_source = standing_.has_served && source.role == Role::kAllocator;
   const bool is_current = now < standing_.current_until;
   unapplied_.offer(now, fetched() >= newest, is_current ? kNone : doubts_source ? kMajority : kSource);
-  if (!unapplied_.review(now, version())) return advanced(now, source);
+  if (!unapplied_.review(now, before_queue())) return advanced(now, source);
   resume_from_ = source;
   resume_if_built(now);
 }
@@ -150,7 +152,7 @@ void FeedClient::confirm(Instant now, ConfigVersion version, Instant as_of) {
 }
 
 void FeedClient::review_gathered(Instant now) {
-  if (!unapplied_.review(now, version())) return;
+  if (!unapplied_.review(now, before_queue())) return;
   resume_from_ = source_;
   check_built_at_ = now;
 }
@@ -163,7 +165,6 @@ bool FeedClient::leap(Instant now) {
       !unapplied_.would_stop_for_long())
     return false;
   leap_to_ = unapplied_.last_version();
-  assembly_ = {};
   unanswered_ = 0;
   start_download(0);
   ask(now, *std::exchange(resume_from_, std::nullopt));
@@ -187,9 +188,30 @@ void FeedClient::apply_some(Instant now) {
   }
 }
 
+void FeedClient::top_up() {
+  const auto due = unapplied_.take_all();
+  if (due.empty()) return;
+  download_->turn = Download::Turn::kTaken;
+  assembly_ = {};
+  for (std::size_t i = 1; i < due.size() && due[i]->delta.version() == download_->version + 1; ++i) {
+    download_->tables.add(std::move(due[i]->delta), update_);
+    ++download_->version;
+  }
+}
+
 void FeedClient::resume(Instant now, NodeId source) {
   unanswered_ = 0;
   if (!download_->has_last) return ask(now, source);
+  // A peer lends only the version that it goes by.
+  if (download_->turn == Download::Turn::kToCome && loaded() && now >= standing_.current_until &&
+      source.role == Role::kAllocator) {
+    download_->turn = Download::Turn::kQueued;
+    const auto place = std::make_shared<Incoming>();
+    place->parsed = true;
+    unapplied_.add(place);
+    const ConfigVersion heard = ahead_.contains(source) ? ahead_[source] : 0;
+    return apply_or_gather(now, source, std::max(heard, unapplied_.goal()));
+  }
   tables_.replace_with(std::move(download_->tables), update_);
   log_.reset(download_->version);
   advanced(now, source);
@@ -199,8 +221,10 @@ void FeedClient::heard_of(Instant now, NodeId holder, ConfigVersion version) {
   if (version <= this->version()) return;
   ahead_[holder] = version;
   const bool peer = holder.role == Role::kServer;
-  if (peer && version <= fetched()) {
-    unapplied_.settle_for(version - this->version());
+  // A peer that is behind the snapshot does not bear it out, but without a majority it is the only way on.
+  const bool settles = version > before_queue() || !unapplied_.is_confirmed(now);
+  if (peer && unapplied_.gathered() > 0 && version <= fetched() && settles) {
+    unapplied_.settle_for(std::max(version, before_queue() + 1) - before_queue());
     resume_from_ = holder;
     check_built_at_ = now;
   } else if (ask_again_ == kNever) {
@@ -233,7 +257,7 @@ void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& bat
 void FeedClient::on_piece(Instant now, NodeId from, const wire::DeltaPiece& piece) {
   if (!loaded() || piece.after() != fetched() || unapplied_.is_due() || !assembly_.add(piece)) return;
   ahead_[from] = piece.newest();
-  download_.reset();
+  give_up_chunks();
   resume_from_.reset();
   unanswered_ = 0;
   ask_again_ = now + kChunkPatience;
@@ -252,10 +276,10 @@ void FeedClient::on_deltas_gone(Instant now, NodeId from) {
   if (download_) {
     // A peer's tables are for when the download has stalled, and no other peer has just been asked.
     const bool under_way = download_->next_index > 0 && unanswered_ <= kChunkRetries;
-    if (!peer || under_way || resume_from_ || (download_->lender && source_ == download_->lender)) return;
-  } else {
-    start_download(0);
+    const bool keeps = under_way || resume_from_ || (download_->lender && source_ == download_->lender);
+    if (peer ? keeps : !is_snapshot_queued()) return;
   }
+  if (!download_ || is_snapshot_queued()) start_download(0);
   if (peer) {
     download_->lender = from;
     chunk_asked_at_ = now;  // The time spent on silent replicas says nothing of this path.
@@ -294,8 +318,12 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
   resume_if_built(now);
 }
 
+void FeedClient::give_up_chunks() {
+  if (!is_snapshot_queued()) download_.reset();
+}
+
 void FeedClient::advanced(Instant now, NodeId source) {
-  download_.reset();
+  give_up_chunks();
   assembly_ = {};
   resume_from_.reset();
   chunk_asked_at_ = kNever;
@@ -335,7 +363,7 @@ void FeedClient::ask(Instant now, NodeId source) {
 }
 
 bool FeedClient::sends_chunks(NodeId node) const {
-  return download_ && (node.role == Role::kAllocator || node == download_->lender);
+  return download_ && !is_snapshot_queued() && (node.role == Role::kAllocator || node == download_->lender);
 }
 
 // After a cold start every server begins with whichever replica is ready first. So now and then it asks its

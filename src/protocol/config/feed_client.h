@@ -85,6 +85,9 @@ class FeedClient {
     std::optional<NodeId> lender;  // The one peer that may send chunks.
     std::uint32_t next_index = 0;
     bool has_last = false;
+    // A snapshot may be of any age when it is whole. So it then waits in `unapplied_`, as an empty first
+    // delta, and takes in those after it before it goes into force.
+    enum class Turn : std::uint8_t { kToCome, kQueued, kTaken } turn = Turn::kToCome;
     SnapshotLoad tables;
   };
 
@@ -100,11 +103,19 @@ class FeedClient {
   void review_gathered(Instant now);
   [[nodiscard]] bool leap(Instant now);
   void apply_some(Instant now);
+  void top_up();
   void resume(Instant now, NodeId source);
   void ask(Instant now, NodeId source);
   void try_own_replica(NodeId source, wire::Envelope& request);
   void advanced(Instant now, NodeId source);
-  [[nodiscard]] ConfigVersion fetched() const { return version() + unapplied_.gathered(); }
+  void give_up_chunks();
+  [[nodiscard]] bool is_snapshot_queued() const {
+    return download_ && download_->turn == Download::Turn::kQueued;
+  }
+  [[nodiscard]] ConfigVersion before_queue() const {
+    return is_snapshot_queued() ? download_->version - 1 : version();
+  }
+  [[nodiscard]] ConfigVersion fetched() const { return before_queue() + unapplied_.gathered(); }
   [[nodiscard]] bool sends_chunks(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> replicas() const;
   [[nodiscard]] NodeId next_source() const;

@@ -8,15 +8,32 @@
 #include "config/table_room.h"
 
 namespace tidegate {
+namespace {
+
+// A stage that the delta commits must have been taken out first.
+void follow_stage(wire::Delta& delta, std::unique_ptr<TableBuilder>& staged, const Offload& offload,
+                  ConfigUpdate& update) {
+  if (delta.stage_end() != wire::Delta::COMMIT && delta.has_staged())
+    staged->add(delta.version(), std::move(*delta.mutable_staged()), update);
+  if (delta.stage_end() != wire::Delta::NONE) staged = std::make_unique<TableBuilder>(offload);
+  if (!delta.has_next_stage()) return;
+  wire::TableEdit first;
+  *first.mutable_shape() = delta.next_stage();
+  staged->add(delta.version(), std::move(first), update);
+}
+
+}  // namespace
 
 SnapshotLoad::SnapshotLoad(Offload live, Offload staged)
-    : live_(std::make_unique<TableBuilder>(std::move(live))),
+    : staged_offload_(staged),
+      live_(std::make_unique<TableBuilder>(std::move(live))),
       staged_(std::make_unique<TableBuilder>(std::move(staged))) {}
 
-void SnapshotLoad::add(wire::Delta chunk, ConfigUpdate& update) {
-  if (chunk.has_region()) region_ = to_region(chunk.region());
-  if (chunk.has_live()) live_->add(chunk.version(), std::move(*chunk.mutable_live()), update);
-  if (chunk.has_staged()) staged_->add(chunk.version(), std::move(*chunk.mutable_staged()), update);
+void SnapshotLoad::add(wire::Delta delta, ConfigUpdate& update) {
+  if (delta.has_region()) region_ = to_region(delta.region());
+  if (delta.has_live()) live_->add(delta.version(), std::move(*delta.mutable_live()), update);
+  if (delta.stage_end() == wire::Delta::COMMIT) std::swap(live_, staged_);
+  follow_stage(delta, staged_, staged_offload_, update);
 }
 
 ServerTables::ServerTables(Offload offload, Offload urgent)
@@ -82,16 +99,9 @@ void ServerTables::apply(wire::Delta delta, ConfigUpdate& update) {
   if (delta.stage_end() == wire::Delta::COMMIT) {
     // The old table goes with the builder, so it too is freed on the other thread.
     switch_.finish(*live_, staged_->table(), update);
-  } else if (delta.has_staged()) {
-    staged_->add(delta.version(), std::move(*delta.mutable_staged()), update);
   }
-  if (delta.stage_end() != wire::Delta::NONE) staged_ = std::make_unique<TableBuilder>(offload_);
+  follow_stage(delta, staged_, offload_, update);
   if (delta.has_room()) growth_ = {growing_since().value_or(delta.version()), to_room(delta.room())};
-  if (delta.has_next_stage()) {
-    wire::TableEdit first;
-    *first.mutable_shape() = delta.next_stage();
-    staged_->add(delta.version(), std::move(first), update);
-  }
 }
 
 void ServerTables::replace_with(SnapshotLoad next, ConfigUpdate& update) {

@@ -10,18 +10,19 @@
 
 namespace tidegate {
 
-// The chunks of a snapshot, as far as they have come.
+// The chunks of a snapshot, as far as they have come, and then the deltas that follow it.
 class SnapshotLoad {
  public:
   // Where its live table is built, and where that of an import under way is.
   SnapshotLoad(Offload live, Offload staged);
 
-  void add(wire::Delta chunk, ConfigUpdate& update);
+  void add(wire::Delta delta, ConfigUpdate& update);
   [[nodiscard]] bool busy() const { return live_->backlog() || staged_->backlog(); }
 
  private:
   friend class ServerTables;
 
+  Offload staged_offload_;
   Region region_;
   std::unique_ptr<TableBuilder> live_;
   std::unique_ptr<TableBuilder> staged_;
