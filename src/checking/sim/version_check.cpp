@@ -18,7 +18,7 @@ constexpr std::size_t kUncappedLag = 1s / kSampleGap;
 
 VersionCheck::VersionCheck(World& world, const Fleet& fleet, const Admin& admin,
                            const scenario::Scenario& scenario)
-    : world_(world), fleet_(fleet), admin_(admin) {
+    : world_(world), fleet_(fleet), admin_(admin), scenario_(scenario) {
   for (const scenario::Event& event : scenario.events) {
     if (const auto* const change = std::get_if<scenario::Change>(&event.what))
       changed_groups_.insert(scenario.groups[change->group].name);
@@ -84,12 +84,34 @@ void VersionCheck::check_cap(AllocatorProcess& replica, const Group& group, Dire
     if (samples_[0].applied[seat] != version) continue;
     const ServerProcess& server = *fleet_.servers()[seat];
     const GateTable& gates = server.node()->policer().gates();
-    const bool is_leased = server.now() < server.node()->terms().lease_until;
     const Rate in_force = gates.rate_of(cap);
-    const Rate owed = is_leased || in_force == Rate{} ? due : std::min(due, in_force);
+    const Rate owed = in_force < due && may_keep(seat, group, direction) ? in_force : due;
     compare(server, in_force, owed);
     if (const Gate* const gate = gates.find(cap)) compare(server, gate->allowance.cap(), owed);
   }
+}
+
+// Whether a server may be below its table's cap.
+bool VersionCheck::may_keep(std::size_t seat, const Group& group, Direction direction) const {
+  const ServerProcess& server = *fleet_.servers()[seat];
+  const ServerNode& node = *server.node();
+  if (server.now() < std::max(node.terms().lease_until, node.current_until())) return false;
+  const CapId cap = cap_id(group.id, direction);
+  const Rate rate = node.policer().gates().rate_of(cap);
+  if (const Sample* const last = samples_.size() > 1 ? &samples_[1] : nullptr;
+      last != nullptr && last->in_force.contains(cap) && last->applied[seat] == samples_[0].applied[seat])
+    return rate == last->in_force.at(cap)[seat];
+
+  // It has applied changes since, so any cap that the group has had will do.
+  const auto spec =
+      std::ranges::find_if(scenario_.groups, [&](const auto& one) { return one.name == group.name; });
+  const auto has_set_it = [&](const scenario::Event& event) {
+    const auto* const change = std::get_if<scenario::Change>(&event.what);
+    return change != nullptr && event.at <= world_.now() &&
+           change->group == spec - scenario_.groups.begin() &&
+           change->caps[static_cast<std::size_t>(direction)] == rate;
+  };
+  return spec->limits.cap(direction) == rate || std::ranges::any_of(scenario_.events, has_set_it);
 }
 
 void VersionCheck::check_raises(const Group& group, Direction direction) {

@@ -24,7 +24,7 @@ namespace tidegate::sim {
 //
 // A node that has applied a change goes by its caps: a server in its meters, and the owner in its accounts.
 // But no cap rises on a server that lacks a change acknowledged two seconds ago, which may have undone the
-// raise. So one that has no lease may keep a lower cap.
+// raise. So one that is out of date keeps the cap that it had, or a cut since.
 class VersionCheck final : private Sleeper {
  public:
   VersionCheck(World& world, const Fleet& fleet, const Admin& admin, const scenario::Scenario& scenario);
@@ -45,11 +45,13 @@ class VersionCheck final : private Sleeper {
   void check(const ServerProcess& server);
   void check_caps(AllocatorProcess& replica);
   void check_cap(AllocatorProcess& replica, const Group& group, Direction direction);
+  [[nodiscard]] bool may_keep(std::size_t seat, const Group& group, Direction direction) const;
   void check_raises(const Group& group, Direction direction);
 
   World& world_;
   const Fleet& fleet_;
   const Admin& admin_;
+  const scenario::Scenario& scenario_;
   std::set<std::string> changed_groups_;
   std::deque<Sample> samples_;  // Of the last two seconds, newest first.
 };

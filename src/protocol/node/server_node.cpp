@@ -361,6 +361,8 @@ ServerStatus ServerNode::status(Instant now) const {
 
 const LeaseTerms& ServerNode::terms() const { return parts_->lease.terms(); }
 
+Instant ServerNode::current_until() const { return parts_->current_until(); }
+
 const AddressTable& ServerNode::addresses() const { return parts_->feed.addresses(); }
 
 const Policer& ServerNode::policer() const { return parts_->policer; }

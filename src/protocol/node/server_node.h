@@ -103,6 +103,7 @@ class ServerNode {
 
   [[nodiscard]] ServerStatus status(Instant now) const;
   [[nodiscard]] const LeaseTerms& terms() const;
+  [[nodiscard]] Instant current_until() const;  // From then on it is out of date, and withholds raises.
   [[nodiscard]] const AddressTable& addresses() const;
   [[nodiscard]] const Policer& policer() const;
 
