@@ -21,10 +21,22 @@ After a repair of only 0.15 s, the servers stayed at the raised cap until the ne
 - It took any one source's word for the newest version. Replicas that had just restarted, one that lagged, or an answer that had lain in a paused server's socket still gave 105 to 339%. Those steps now gave 100.2% in 8 rounds of 8.
 
 **Cost.** Such a server holds all that it has missed in memory, and a replica keeps 16 MiB of that. It applies them up to a heartbeat later, or a second later if it reaches no majority. A snapshot takes about a second at full size, which was not measured here.
-Traffic still stops for a few milliseconds in a short backlog that may undo itself, and for longer if a long one comes from a peer, or follows the snapshot.
+Traffic still stops for a few milliseconds in a short backlog that may undo itself, and for longer if a long one comes from a peer, or was written in the second before a snapshot went into force.
 
 **Review.** A server whose snapshot's chunks were all dropped stayed without a lease for the 8 s that it was watched. That is right, as it lacks the caps. It goes on asking, and has its lease within a second once chunks pass:
 `MissedChanges.ALeaseWaitsForASnapshot*`, also for a first table and for a download that had begun.
+
+## A snapshot that is old when it is whole
+
+An independent tester slowed the snapshot, and undid the raise meanwhile. With every replica in reach, a second held up to 323% of the cap, and 176% for a switch to shadow. The backlog behind the snapshot then stopped all traffic for up to 1 s.
+
+**Cause.** The first fix brought in that snapshot, and put it in force with its last chunk. Only deltas waited for a majority's version.
+
+**Fix.** On a server that is out of date, a replica's snapshot now waits in the same queue, by the same rules. The deltas after it are written into its own tables, which packets cannot see yet.
+
+**Tests.** `SlowSnapshot.*`, and `Feed.SnapshotsTakeInEveryKindOfChange*` for imports, loss and restarts. The tester's steps gave at most 100.2% in 6 rounds, four of them with shadow, and no gap over 32 ms on one core.
+
+**Cost.** The old table stays in force for a round trip more, or a second if no majority answers. A server's first table is put in force as before.
 
 ## A source that knows no better
 
@@ -41,7 +53,7 @@ It keeps no cut that the same backlog undoes.
 **Tests.** `PeerThatKnowsNoBetter.*`. The simulator's new check `stale raise` fails if a cap rises on a server that lacks a change acknowledged 2 s ago.
 
 **Cost.** A raise that stands is withheld too. A server that missed it for over a second keeps the even share of the old cap until it has such word, or restarts. That happened in 26 of about 1,900 storms.
-The brief owes a change only to reachable servers, and no storm missed the floor of its even shares by it. The check `stale cap` had asked for the table's cap on every server, which is this bug. It now lets one without a lease keep a lower cap.
+The brief owes a change only to reachable servers, and no storm missed the floor of its even shares by it. The check `stale cap` had asked for the table's cap on every server, which is this bug. It now lets one that is out of date keep a lower cap that the group has had.
 
 ## Open: a server that had the raise in force
 
