@@ -34,7 +34,7 @@ An independent tester slowed the snapshot, and undid the raise meanwhile. With e
 
 **Fix.** On a server that is out of date, a replica's snapshot now waits in the same queue, by the same rules. The deltas after it are written into its own tables, which packets cannot see yet.
 
-**Tests.** `SlowSnapshot.*`, and `Feed.SnapshotsTakeInEveryKindOfChange*` for imports, loss and restarts. The tester's steps gave at most 100.2% in 6 rounds, four of them with shadow, and no gap over 32 ms on one core.
+**Tests.** `SlowSnapshot.*`, and `Feed.*Snapshot*In*` for imports, loss and restarts. The tester's steps gave at most 100.2% in 6 rounds, four of them with shadow, and no gap over 32 ms on one core.
 
 **Cost.** The old table stays in force for a round trip more, or a second if no majority answers. A server's first table is put in force as before.
 

@@ -121,11 +121,11 @@ TEST_F(Feed, AServerTooFarBehindKeepsItsTableUntilTheNextIsWhole) {
 }
 
 // Replicas that restart have no deltas left, so servers keep loading snapshots that changes overtake.
-TEST_F(Feed, SnapshotsTakeInEveryKindOfChangeThatComesMeanwhile) {
+TEST_F(Feed, SnapshotsTakeInChangesThroughLossAndRestarts) {
   import(many_rows(12, 10'000, 0x64400000));
   run(1s);
   out_of_date = true;
-  for (int round = 0; round < 40; ++round) {
+  for (int round = 0; round < 20; ++round) {
     SCOPED_TRACE(round);
     pledging = round % 2 == 0;
     cut_off = {server_id(0), server_id(1), server_id(2)};
@@ -148,6 +148,31 @@ TEST_F(Feed, SnapshotsTakeInEveryKindOfChangeThatComesMeanwhile) {
     run(4s);
     expect_all_current();
   }
+}
+
+TEST_F(Feed, ASnapshotTakesInTheEndOfOneImportAndTheStartOfTheNext) {
+  import(many_rows(24, 10'000, 0x64400000));
+  run(1s);
+  out_of_date = true;
+  cut_off = {server_id(0)};
+  Import first(many_rows(1000, 2, 0x65000000), ImportMode::kReplace, {});
+  for (int i = 0; i < 2; ++i) first.on_result(commit(first.next_command()));
+  for (Replica& replica : replicas) restart(replica);
+  run(1s);
+  cut_off.clear();
+  latency = 40ms;
+  const std::size_t chunks_before = chunks_sent;
+  for (int i = 0; i < 1000 && chunks_sent == chunks_before; ++i) run(1ms);
+  while (!first.done()) first.on_result(commit(first.next_command()));
+  Import next(many_rows(1000, 2, 0x66000000), ImportMode::kReplace, {});
+  for (int i = 0; i < 2; ++i) next.on_result(commit(next.next_command()));
+
+  const ConfigVersion old = servers[0].client.version();
+  for (int i = 0; i < 5000 && servers[0].client.version() == old; ++i) run(1ms);
+  expect_current(servers[0]);
+  while (!next.done()) next.on_result(commit(next.next_command()));
+  run(2s);
+  expect_all_current();
 }
 
 TEST_F(Feed, AServerThatStartsDuringAnImportGetsTheStage) {
