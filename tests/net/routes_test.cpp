@@ -10,10 +10,11 @@ class RoutesTest : public testing::Test {
   RoutesTest() { routes.state(node, in_file); }
 
   [[nodiscard]] std::vector<Endpoint> targets() const {
-    const Routes::Route route = routes.find(node).value_or(Routes::Route{});
+    const Routes::Route route = routes.find(now, node).value_or(Routes::Route{});
     return route.perhaps ? std::vector{route.address, *route.perhaps} : std::vector{route.address};
   }
 
+  Instant now{1h};
   NodeId node = allocator_id(1);
   Endpoint in_file = Endpoint::loopback(1);
   Endpoint in_roster = Endpoint::loopback(2);
@@ -24,10 +25,10 @@ class RoutesTest : public testing::Test {
 TEST_F(RoutesTest, FollowANodeThatSpeaksFromTheFilesAddress) {
   EXPECT_EQ(targets(), std::vector{in_file});
   routes.list(node, in_roster);
-  EXPECT_FALSE(routes.hear(node, third));
+  EXPECT_FALSE(routes.hear(now, node, third));
   EXPECT_EQ(targets(), (std::vector{in_roster, in_file}));
-  EXPECT_TRUE(routes.hear(node, in_file));
-  EXPECT_FALSE(routes.hear(node, in_file));
+  EXPECT_TRUE(routes.hear(now, node, in_file));
+  EXPECT_FALSE(routes.hear(now, node, in_file));
   routes.list(node, in_roster);
   EXPECT_EQ(targets(), std::vector{in_file});
 
@@ -37,16 +38,41 @@ TEST_F(RoutesTest, FollowANodeThatSpeaksFromTheFilesAddress) {
 
 TEST_F(RoutesTest, NeverReturnToTheFileOnceTheNodeHasSpokenFromTheRostersAddress) {
   routes.list(node, in_roster);
-  routes.hear(node, in_file);
-  routes.hear(node, in_roster);
-  EXPECT_FALSE(routes.hear(node, in_file));
+  routes.hear(now, node, in_file);
+  routes.hear(now, node, in_roster);
+  now += 1min;
+  EXPECT_FALSE(routes.hear(now, node, in_file));
+  EXPECT_EQ(targets(), std::vector{in_roster});
+}
+
+// As when every file is changed, and this node restarts before the one that moves.
+TEST_F(RoutesTest, FollowANodeThatMovesOnlyLater) {
+  routes.list(node, in_roster);
+  routes.hear(now, node, in_roster);
+  EXPECT_EQ(targets(), std::vector{in_roster});
+  now += 1s;
+  EXPECT_EQ(targets(), (std::vector{in_roster, in_file}));
+  EXPECT_TRUE(routes.hear(now, node, in_file));
+  EXPECT_EQ(targets(), std::vector{in_file});
+}
+
+// The file is out of date, and the process that was replaced still runs.
+TEST_F(RoutesTest, NeverTurnToAProcessThatSpeaksBesideTheRostersOwn) {
+  routes.list(node, in_roster);
+  routes.hear(now, node, in_roster);
+  now += 200ms;
+  EXPECT_FALSE(routes.hear(now, node, in_file));
+  EXPECT_EQ(targets(), std::vector{in_roster});
+  routes.hear(now, node, in_roster);
+  now += 1min;
+  EXPECT_FALSE(routes.hear(now, node, in_file));
   EXPECT_EQ(targets(), std::vector{in_roster});
 }
 
 TEST_F(RoutesTest, NeverReturnToAnAddressThatTheRosterHasLeft) {
   routes.list(node, in_file);
   routes.list(node, in_roster);
-  EXPECT_FALSE(routes.hear(node, in_file));
+  EXPECT_FALSE(routes.hear(now, node, in_file));
   EXPECT_EQ(targets(), std::vector{in_roster});
 }
 

@@ -3,13 +3,17 @@
 #include <utility>
 
 namespace tidegate {
+namespace {
+
+constexpr Duration kSilence = 1s;  // Several heartbeats.
+
+}  // namespace
 
 void Routes::list(NodeId node, const Endpoint& address) {
   Candidates& known = nodes_[node];
   if (known.listed == address) return;
   if (known.stated == address) known.stated.reset();
-  known.listed = address;
-  known.moved = false;
+  known = {.listed = address, .stated = known.stated};
 }
 
 void Routes::state(NodeId node, const Endpoint& address) {
@@ -17,20 +21,26 @@ void Routes::state(NodeId node, const Endpoint& address) {
   if (known.listed != address) known.stated = address;
 }
 
-bool Routes::hear(NodeId node, const Endpoint& source) {
+bool Routes::hear(Instant now, NodeId node, const Endpoint& source) {
   const auto found = nodes_.find(node);
   if (found == nodes_.end() || !found->second.stated || !found->second.listed) return false;
   Candidates& known = found->second;
-  if (known.listed == source) known.stated.reset();
-  return known.stated == source && !std::exchange(known.moved, true);
+  if (known.listed == source) {
+    known.silent_from = now + kSilence;
+    if (known.stated_has_spoken) known.stated.reset();
+  }
+  if (known.stated != source) return false;
+  known.stated_has_spoken = true;
+  return now >= known.silent_from && !std::exchange(known.moved, true);
 }
 
-std::optional<Routes::Route> Routes::find(NodeId node) const {
+std::optional<Routes::Route> Routes::find(Instant now, NodeId node) const {
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return std::nullopt;
-  const auto& [listed, stated, moved] = found->second;
-  if (stated && (moved || !listed)) return Route{*stated};
-  return listed ? std::optional(Route{*listed, stated}) : std::nullopt;
+  const Candidates& known = found->second;
+  if (known.stated && (known.moved || !known.listed)) return Route{*known.stated};
+  if (!known.listed) return std::nullopt;
+  return Route{*known.listed, now >= known.silent_from ? known.stated : std::nullopt};
 }
 
 }  // namespace tidegate

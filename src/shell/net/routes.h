@@ -4,33 +4,37 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "base/node_id.h"
+#include "base/time.h"
 #include "net/endpoint.h"
 
 namespace tidegate {
 
 // Where each node is. The roster *lists* an address, and this node's file may *state* another, and either can
 // be out of date: a node may have moved, or been replaced under its name. So the stated address is used once
-// the node has spoken from it, and never again once it has spoken from the listed one, or the roster has
-// moved on from it. No other address is ever used, wherever a message came from.
+// the node speaks from it while the listed one is silent. It is never used again once the listed one has
+// spoken after it, or the roster has moved on from it. No other address is ever used, wherever a message came
+// from.
 class Routes {
  public:
   struct Route {
     Endpoint address;
-    std::optional<Endpoint> perhaps;  // It gets datagrams too, until it is known where the node is.
+    std::optional<Endpoint> perhaps;  // It gets datagrams too, while the other is silent.
   };
 
   void list(NodeId node, const Endpoint& address);
   void state(NodeId node, const Endpoint& address);
 
   // Takes the source of an authentic datagram. True if that shows the node to have moved.
-  bool hear(NodeId node, const Endpoint& source);
+  bool hear(Instant now, NodeId node, const Endpoint& source);
 
-  [[nodiscard]] std::optional<Route> find(NodeId node) const;
+  [[nodiscard]] std::optional<Route> find(Instant now, NodeId node) const;
 
  private:
   struct Candidates {
     std::optional<Endpoint> listed;
     std::optional<Endpoint> stated;  // Never the same.
+    Instant silent_from = kLongAgo;  // The listed one counts as silent from then on.
+    bool stated_has_spoken = false;
     bool moved = false;
   };
 

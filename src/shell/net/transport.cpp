@@ -98,7 +98,7 @@ void Transport::send(NodeId to, const wire::Envelope& message) {
 void Transport::transmit(NodeId to, const wire::Envelope& message) {
   // Cuts are checked at both ends, so that nothing sent during one waits in a socket for the heal.
   if (is_cut(options_.self, to)) return;
-  const std::optional<Routes::Route> route = routes_.find(to);
+  const std::optional<Routes::Route> route = routes_.find(local_now(), to);
   if (!route) {
     ++counters_.messages_shed;
     return;
@@ -159,7 +159,8 @@ void Transport::read_datagrams(const Fd& socket, DatagramBatch& batch) {
     const Instant now = local_now();
     for (std::size_t i = 0; i < datagrams.size(); ++i) {
       const std::optional<NodeId> sender = take_frame(datagrams[i], now);
-      if (sender && routes_.hear(*sender, batch.sender(i))) moves_.emplace_back(*sender, batch.sender(i));
+      if (sender && routes_.hear(now, *sender, batch.sender(i)))
+        moves_.emplace_back(*sender, batch.sender(i));
     }
     if (!batch.was_full()) break;
   }
