@@ -4,7 +4,7 @@
 
 **Cause.** The roster holds addresses as they resolved when each node was added, and they replaced those that the node had just resolved from its file. Moved servers stayed out in the same way.
 
-**Fix.** `net/routes` keeps both when they differ, and sends datagrams to both until the node speaks from one. The file's is dropped for good once the node speaks from the roster's, or the roster moves on from it.
+**Fix.** `net/routes` keeps both when they differ, and sends datagrams to both until the node speaks from one. The file's is dropped for good once the node speaks from the roster's after it, or the roster moves on from it.
 Nodes now look up every server of their file, those that are not seeds on another thread.
 
 **Tests.** `RoutesTest.*` and `NewPlace.NodesAreFoundWhereTheFileNowHasThem`.
@@ -14,4 +14,8 @@ A node that moves to the other address family is not followed. Whoever can repla
 
 **Rejected.** Letting the file always win: a file that is out of date would cut a node off from one that was replaced under its name, which works today. Storing names: the regions that exist have none.
 
-**Review.** The first reproduction passes, and `RoutesTest.*` fails without the fix. Nothing was found.
+**Review.** The first reproduction passes, and `RoutesTest.*` fails without the fix.
+
+**Review.** An independent tester changed every file, and restarted the nodes one at a time, those that move last. The others had heard them at the old address, and dropped the file's for good: a moved server passed nothing, and moved allocators left every server without a lease.
+The file's address now waits until the roster's has been silent for a second: `RoutesTest.FollowANodeThatMovesOnlyLater`. A replaced process that speaks beside its successor is still never followed.
+One that speaks only while its successor is silent, at the address that the file still gives, looks like a move, as it did after any restart. The tester's three orders passed, one run each.
