@@ -55,6 +55,27 @@ TEST_F(LibraryHost, GetsTheLinesInItsOwnLogger) {
   EXPECT_THAT(lines.str(), testing::ContainsRegex("started: .*stopping: "));
 }
 
+TEST_F(LibraryHost, MayChangeItsDirectoryAfterOpeningARelativePath) {
+  const auto serve_elsewhere = [&] {
+    std::ostringstream lines;
+    spdlog::set_default_logger(
+        std::make_shared<spdlog::logger>("host", std::make_shared<spdlog::sinks::ostream_sink_mt>(lines)));
+    const std::filesystem::path file = config;
+    std::filesystem::current_path(file.parent_path());
+    {
+      const EmbeddedServer server(file.filename(), {});
+      if (server.get() == nullptr) _exit(1);
+      std::filesystem::current_path("/proc");
+      const auto end = std::chrono::steady_clock::now() + 2s;  // It reads the key file again by then.
+      while (std::chrono::steady_clock::now() < end) server.serve();
+    }
+    std::fputs(lines.str().c_str(), stderr);
+    _exit(0);
+  };
+  EXPECT_EXIT(serve_elsewhere(), testing::ExitedWithCode(0),
+              testing::Not(testing::HasSubstr("No such file")));
+}
+
 TEST_F(LibraryHost, GetsAnErrorWheneverDescriptorsRunOut) {
   run_a_server();  // So that the sanitizers, which need descriptors to check a new type, have seen most.
   for (int spare = 0;; ++spare) {

@@ -48,6 +48,19 @@ TEST_F(StatusPage, AFrozenReplicaStopsBeingHealthyBeforeItsCallFails) {
   EXPECT_TRUE(reads("#verdict", "^Waiting for a0"));
 }
 
+TEST_F(StatusPage, AGatewaysOwnJsonIsAnOutageThatPasses) {
+  sign_in("#group=acme");
+  ASSERT_TRUE(reads("#verdict", "^Healthy"));
+  browser.evaluate(R"(
+    window.realFetch = fetch;
+    window.fetch = async () => new Response('{"status": "maintenance"}'))");
+  ASSERT_TRUE(reads("#verdict", "^a0 does not answer"));
+  EXPECT_TRUE(reads("#missing", "does not answer"));
+  browser.evaluate("window.fetch = realFetch");
+  EXPECT_TRUE(reads("#verdict", "^Healthy"));
+  EXPECT_TRUE(reads("#group-name", "^acme"));
+}
+
 // A look at an hour is otherwise repeated only after minutes.
 TEST_F(StatusPage, AServerThatReturnsIsAskedAgain) {
   sign_in();

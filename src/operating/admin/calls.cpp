@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "admin/limits.h"
 #include "base/excerpt.h"
@@ -39,9 +40,17 @@ http::Handler handler(const NodeLink& link, Action action,
   return [link, action = std::move(action), known = std::vector(parameters)](const http::Request& request,
                                                                              const http::Reply& reply) {
     absl::Status status = http::check_parameters(request, known);
+    if (status.ok() && request.method == "DELETE") status = check_no_body(request);
     if (status.ok()) status = action(link, request, reply);
     if (!status.ok()) reply(http::error_response(status));
   };
+}
+
+absl::Status check_no_body(const http::Request& request) {
+  std::string text = request.body;
+  std::erase_if(text, absl::ascii_isspace);
+  if (text.empty() || text == "{}" || text == "null") return absl::OkStatus();
+  return absl::InvalidArgumentError("body: this call takes none");
 }
 
 absl::StatusOr<std::uint64_t> parse_number(std::string_view field, const std::string& text) {

@@ -18,9 +18,12 @@ namespace tidegate::admin {
 // Either answers through the Reply, now or later, or returns the error to answer with.
 using Action = std::function<absl::Status(const NodeLink&, const http::Request&, const http::Reply&)>;
 
-// Refuses any query parameter but `parameters`.
+// Refuses any query parameter but `parameters`, and the body of a DELETE.
 [[nodiscard]] http::Handler handler(const NodeLink& link, Action action,
                                     std::initializer_list<std::string_view> parameters = {});
+
+// It allows `{}` and `null`, which some clients send for want of a body.
+[[nodiscard]] absl::Status check_no_body(const http::Request& request);
 
 [[nodiscard]] absl::StatusOr<std::uint64_t> parse_number(std::string_view field, const std::string& text);
 [[nodiscard]] absl::StatusOr<bool> query_flag(const http::Request& request, std::string_view name);

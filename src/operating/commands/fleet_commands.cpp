@@ -110,8 +110,8 @@ class FleetChange {
       see_through(alive ? new_id : old_id, or_fail(std::move(saved)), alive ? kActive : kRemoved);
     } catch (const CLI::RuntimeError&) {
       if (saved_version_ != 0)
-        fmt::print(stderr, "tidegate: once that is complete, finish with `tidegate fleet {}`.\n",
-                   left_to_do_);
+        remark(
+            fmt::format("tidegate: once that is complete, finish with `tidegate fleet {}`.\n", left_to_do_));
       throw;
     }
     saved_step_ = alive ? to_string(new_id) + " was added" : to_string(old_id) + " was removed";
@@ -164,8 +164,8 @@ class FleetChange {
     const std::string state = follow(id, version, goal);
     if (json) print_saved(to_text({{"id", to_string(id)}, {"version", version}, {"state", state}}));
     if (state == goal) return;
-    fmt::print(stderr, "tidegate: {} is not {} yet, and the change goes on. {}\n", to_string(id), goal,
-               advice(id, goal));
+    remark(fmt::format("tidegate: {} is not {} yet, and the change goes on. {}\n", to_string(id), goal,
+                       advice(id, goal)));
     still_pending();
   }
 
@@ -183,8 +183,8 @@ class FleetChange {
         std::this_thread::sleep_until(std::min(deadline, std::chrono::steady_clock::now() + gap));
         continue;
       }
-      fmt::print(stderr, "tidegate: {}, but the next step failed: {}. Finish with `tidegate fleet {}`.\n",
-                 saved_step_, printable(message_of(error)), left_to_do_);
+      remark(fmt::format("tidegate: {}, but the next step failed: {}. Finish with `tidegate fleet {}`.\n",
+                         saved_step_, printable(message_of(error)), left_to_do_));
       still_pending();
     }
   }
@@ -199,10 +199,10 @@ class FleetChange {
       return idle;
     });
     if (!idle) {
-      fmt::print(stderr,
-                 "tidegate: {} still gets packets, or is silent. It stays cordoned. Check that the routers "
-                 "probe its /readyz.\n",
-                 to_string(id));
+      remark(fmt::format(
+          "tidegate: {} still gets packets, or is silent. It stays cordoned. Check that the routers "
+          "probe its /readyz.\n",
+          to_string(id)));
       still_pending();
     }
     if (!arguments_.target->json)
@@ -221,14 +221,14 @@ class FleetChange {
       return;
     }
     if (entry.is_object() && entry.at("last_heard_ms").is_null()) {
-      fmt::print(stderr,
-                 "tidegate: {0} has not been heard from, and counts as dead until it is. If it runs, it may "
-                 "still be loading its table. Otherwise start it, or take it out with "
-                 "`tidegate fleet remove {0} --powered-off`.\n",
-                 to_string(id));
+      remark(fmt::format(
+          "tidegate: {0} has not been heard from, and counts as dead until it is. If it runs, it may "
+          "still be loading its table. Otherwise start it, or take it out with "
+          "`tidegate fleet remove {0} --powered-off`.\n",
+          to_string(id)));
     } else {
-      fmt::print(stderr, "tidegate: {} is not ready for traffic yet. {}\n", to_string(id),
-                 advice(id, kActive));
+      remark(
+          fmt::format("tidegate: {} is not ready for traffic yet. {}\n", to_string(id), advice(id, kActive)));
     }
     still_pending();
   }

@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 #include <array>
+#include <csignal>
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
@@ -98,11 +99,14 @@ void print(const std::string& text) {
 }
 
 void print_saved(const std::string& text) {
+  std::signal(SIGPIPE, SIG_IGN);  // The exit code must say that it is saved, even if nobody reads on.
   const absl::Status written = write_out(text);
   if (written.ok()) return;
-  fmt::print(stderr, "tidegate: the change is saved, but {}\n", message_of(written));
+  remark(fmt::format("tidegate: the change is saved, but {}\n", message_of(written)));
   still_pending();
 }
+
+void remark(const std::string& text) { std::fputs(text.c_str(), stderr); }
 
 std::string cell(const Json& value) {
   if (value.is_null()) return "-";

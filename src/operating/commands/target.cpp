@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
 #include "client/token_file.h"
 #include "commands/text_table.h"
@@ -83,6 +84,7 @@ ApiClient connect(const Target& given) {
   const Target target = with_environment(given);
   ClientOptions options = target.dir.empty() ? ClientOptions{.token = from_environment("TIDEGATE_TOKEN")}
                                              : or_fail(local_cluster_options(target.dir));
+  absl::StripAsciiWhitespace(&options.token);
   if (!target.endpoints.empty()) options.endpoints = target.endpoints;
   if (!target.token_file.empty()) options.token = first_token_in(target.token_file);
   if (options.endpoints.empty()) {

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <cstdio>
+#include <filesystem>
 
 #include "base/check.h"
 #include "base/status.h"
@@ -21,7 +22,8 @@ absl::StatusOr<std::unique_ptr<tidegate_server>> open_server(const char* region_
   if (options.workers > TIDEGATE_MAX_WORKERS)
     return absl::InvalidArgumentError(
         absl::StrCat("a server has at most ", TIDEGATE_MAX_WORKERS, " workers"));
-  TIDEGATE_ASSIGN(const RegionFile file, load_region_file(region_file));
+  // The program may change its directory later.
+  TIDEGATE_ASSIGN(const RegionFile file, load_region_file(std::filesystem::absolute(region_file)));
   if (!choose_clock_source(options.clock_ns))
     return absl::InvalidArgumentError("all servers of a process must have the same clock");
   auto server =

@@ -44,6 +44,11 @@ class BeastConnection final : public Connection {
       : origin_(std::move(origin)), tls_(std::move(tls)), allow_plain_http_(allow_plain_http) {}
 
   absl::StatusOr<Response> send(const Request& request, std::chrono::milliseconds timeout) override {
+    // Beast writes a value as it is, so a line end would cut off the headers after it.
+    for (const auto& [name, value] : request.headers) {
+      if (value.find_first_of("\r\n") != std::string::npos)
+        return absl::InvalidArgumentError(fmt::format("{}: the value must not hold a line end", name));
+    }
     absl::StatusOr<Response> result;
     sent_ = false;
     asio::co_spawn(io_, exchange(request, std::chrono::steady_clock::now() + timeout),

@@ -16,7 +16,8 @@ class Refusal extends Error {
   }
 }
 
-async function call(path) {
+// Only a replica's answer has the field `mark`. A gateway may send JSON of its own, with any status.
+async function call(path, mark) {
   // No token has other characters, and fetch() fails on some as if the network had.
   if (!/^[ -~]+$/.test(sessionStorage.token)) throw new Refusal(401, WRONG_TOKEN);
   const response = await fetch(path, {
@@ -25,6 +26,7 @@ async function call(path) {
   });
   const body = await response.json();
   if (!response.ok) throw new Refusal(response.status, body.error.message);
+  if (!(mark in body)) throw new Error("not a replica's answer");
   return body;
 }
 
@@ -71,7 +73,7 @@ const statesIn = (overview) => overview && [...overview.allocators, ...overview.
 
 function askAboutRegion() {
   const slow = setTimeout(() => region && !isDown() && showSlowness(region), SLOW_MS);
-  return Promise.all([call("v1/overview"), call("v1/status")]).finally(() => clearTimeout(slow));
+  return Promise.all([call("v1/overview", "busiest"), call("v1/status", "problems")]).finally(() => clearTimeout(slow));
 }
 
 const pollRegion = poller(askAboutRegion, (answer) => {
@@ -94,7 +96,8 @@ const pollRegion = poller(askAboutRegion, (answer) => {
 async function askAboutGroup() {
   const { group, by, at, window } = choice();
   if (!group || !region) return null;
-  return call(`v1/explain/${encodeURIComponent(group)}?${new URLSearchParams({ ...(by && { by }), ...(at && { at }), window })}`);
+  const query = new URLSearchParams({ ...(by && { by }), ...(at && { at }), window });
+  return call(`v1/explain/${encodeURIComponent(group)}?${query}`, "also_in");
 }
 
 const pollGroup = poller(askAboutGroup, (answer) => {
