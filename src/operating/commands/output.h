@@ -36,6 +36,9 @@ void report_rollout(ApiClient& client, const Target& target, const WaitOptions& 
 void print(const std::string& text);
 void print_saved(const std::string& text);  // After a change, so its error is code 4.
 
+// To standard error. Unlike fmt::print() it does not throw if that fails, which would change the exit code.
+void remark(const std::string& text);
+
 // A string as it is, `-` for null, and anything else as JSON.
 [[nodiscard]] std::string cell(const Json& value);
 
