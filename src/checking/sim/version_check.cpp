@@ -18,7 +18,7 @@ constexpr std::size_t kUncappedLag = 1s / kSampleGap;
 
 VersionCheck::VersionCheck(World& world, const Fleet& fleet, const Admin& admin,
                            const scenario::Scenario& scenario)
-    : world_(world), fleet_(fleet), admin_(admin) {
+    : world_(world), fleet_(fleet), admin_(admin), scenario_(scenario) {
   for (const scenario::Event& event : scenario.events) {
     if (const auto* const change = std::get_if<scenario::Change>(&event.what))
       changed_groups_.insert(scenario.groups[change->group].name);
@@ -58,7 +58,10 @@ void VersionCheck::check_caps(AllocatorProcess& replica) {
   for (const std::string& name : changed_groups_) {
     const GroupPtr group = replica.node()->config().find(name);
     if (!group) continue;
-    for (const Direction direction : audit::kDirections) check_cap(replica, *group, direction);
+    for (const Direction direction : audit::kDirections) {
+      check_cap(replica, *group, direction);
+      check_raises(*group, direction);
+    }
   }
 }
 
@@ -67,8 +70,8 @@ void VersionCheck::check_cap(AllocatorProcess& replica, const Group& group, Dire
   const std::uint64_t version = replica.node()->config().version();
   const Rate due = group.limits.cap(direction);
   const CapId cap = cap_id(group.id, direction);
-  const auto compare = [&](const Process& process, Rate used) {
-    if (used == due) return;
+  const auto compare = [&](const Process& process, Rate used, Rate owed) {
+    if (used == owed) return;
     world_.report(
         {"stale cap",
          fmt::format("{} holds {} to {} bit/s at version {}, which says {}", process.identity().address,
@@ -76,13 +79,59 @@ void VersionCheck::check_cap(AllocatorProcess& replica, const Group& group, Dire
          world_.now()});
   };
   if (const Account* const account = replica.node()->slices().account(cap))
-    compare(replica, account->rate() == Rate{} ? kUnlimited : account->rate());
+    compare(replica, account->rate() == Rate{} ? kUnlimited : account->rate(), due);
   for (std::size_t seat = 0; seat < fleet_.servers().size(); ++seat) {
     if (samples_[0].applied[seat] != version) continue;
     const ServerProcess& server = *fleet_.servers()[seat];
     const GateTable& gates = server.node()->policer().gates();
-    compare(server, gates.rate_of(cap));
-    if (const Gate* const gate = gates.find(cap)) compare(server, gate->allowance.cap());
+    const Rate in_force = gates.rate_of(cap);
+    const Rate owed = in_force < due && may_keep(seat, group, direction) ? in_force : due;
+    compare(server, in_force, owed);
+    if (const Gate* const gate = gates.find(cap)) compare(server, gate->allowance.cap(), owed);
+  }
+}
+
+// Whether a server may be below its table's cap.
+bool VersionCheck::may_keep(std::size_t seat, const Group& group, Direction direction) const {
+  const ServerProcess& server = *fleet_.servers()[seat];
+  const ServerNode& node = *server.node();
+  if (server.now() < std::max(node.terms().lease_until, node.current_until())) return false;
+  const CapId cap = cap_id(group.id, direction);
+  const Rate rate = node.policer().gates().rate_of(cap);
+  if (const Sample* const last = samples_.size() > 1 ? &samples_[1] : nullptr;
+      last != nullptr && last->in_force.contains(cap) && last->applied[seat] == samples_[0].applied[seat])
+    return rate == last->in_force.at(cap)[seat];
+
+  // It has applied changes since, so any cap that the group has had will do.
+  const auto spec =
+      std::ranges::find_if(scenario_.groups, [&](const auto& one) { return one.name == group.name; });
+  const auto has_set_it = [&](const scenario::Event& event) {
+    const auto* const change = std::get_if<scenario::Change>(&event.what);
+    return change != nullptr && event.at <= world_.now() &&
+           change->group == spec - scenario_.groups.begin() &&
+           change->caps[static_cast<std::size_t>(direction)] == rate;
+  };
+  return spec->limits.cap(direction) == rate || std::ranges::any_of(scenario_.events, has_set_it);
+}
+
+void VersionCheck::check_raises(const Group& group, Direction direction) {
+  const CapId cap = cap_id(group.id, direction);
+  const auto [rates, is_new] = samples_[0].in_force.try_emplace(cap, fleet_.servers().size());
+  if (!is_new) return;
+  for (std::size_t seat = 0; seat < fleet_.servers().size(); ++seat) {
+    const std::uint64_t version = samples_[0].applied[seat];
+    if (version == 0) continue;
+    const ServerProcess& server = *fleet_.servers()[seat];
+    const Rate rate = rates->second[seat] = server.node()->policer().gates().rate_of(cap);
+    if (samples_.size() <= kLeasedLag || !samples_[1].in_force.contains(cap)) continue;
+    const Rate before = samples_[1].in_force[cap][seat];
+    const std::uint64_t due = samples_[kLeasedLag].acknowledged;
+    if (before == Rate{} || rate <= before || version >= due) continue;
+    world_.report(
+        {"stale raise",
+         fmt::format("{} raised {} to {} bit/s at version {}, but version {} was acknowledged 2 s ago",
+                     server.identity().address, group.name, rate.bits_per_second, version, due),
+         world_.now()});
   }
 }
 

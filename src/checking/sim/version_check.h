@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,6 +23,8 @@ namespace tidegate::sim {
 // ago.
 //
 // A node that has applied a change goes by its caps: a server in its meters, and the owner in its accounts.
+// But no cap rises on a server that lacks a change acknowledged two seconds ago, which may have undone the
+// raise. So one that is out of date keeps the cap that it had, or a cut since.
 class VersionCheck final : private Sleeper {
  public:
   VersionCheck(World& world, const Fleet& fleet, const Admin& admin, const scenario::Scenario& scenario);
@@ -34,6 +37,7 @@ class VersionCheck final : private Sleeper {
     std::uint64_t spread = 0;  // The newest version that K + 1 servers have ever held together.
     std::vector<std::uint64_t>
         applied;  // By seat. Zero for a server that has not been ready since its start.
+    std::map<CapId, std::vector<Rate>> in_force;  // By seat, for the groups that change.
   };
 
   void wake(std::uint32_t tag) override;
@@ -41,10 +45,13 @@ class VersionCheck final : private Sleeper {
   void check(const ServerProcess& server);
   void check_caps(AllocatorProcess& replica);
   void check_cap(AllocatorProcess& replica, const Group& group, Direction direction);
+  [[nodiscard]] bool may_keep(std::size_t seat, const Group& group, Direction direction) const;
+  void check_raises(const Group& group, Direction direction);
 
   World& world_;
   const Fleet& fleet_;
   const Admin& admin_;
+  const scenario::Scenario& scenario_;
   std::set<std::string> changed_groups_;
   std::deque<Sample> samples_;  // Of the last two seconds, newest first.
 };
