@@ -22,7 +22,7 @@ Runs alternate between 0f7d257 and the fix, with the allocators on the same thre
 | Leases, 9 servers | 16, 3, 0 | 0, 0, 0 |
 | Leases, 12 servers | 24, 21 | 5, 0 |
 
-It was not run again with 96 servers. Most of what is left is decoding the lists and finding the members that move.
+It was [run with 96 servers](bug-large-write-starves-shared-cores.md) only later. Most of what is left is decoding the lists and finding the members that move.
 
 ## Tests
 

@@ -115,7 +115,7 @@ Seeds 92001 to 92003, which nobody had played, alternately on an idle machine of
 | 24 of them at once: the same | 96.2, 95.6, 95.2 | 94.1, **83.5**, 95.5 |
 | leases lost in all of these | 0 | 0 |
 
-So the round cost about 0.02 points of shortfall, 4 to 6% more control traffic, and probably some delay at peak. In the second of 83.5%, 96 servers on 32 cores were following three such writes at once. It was not traced.
+So the round cost about 0.02 points of shortfall, 4 to 6% more control traffic, and probably some delay at peak. In the second of 83.5%, 96 servers on 32 cores were following three such writes at once. It was [traced later](bug-large-write-starves-shared-cores.md).
 
 ### TCP
 
@@ -191,4 +191,4 @@ The three commands of the second round, on seeds 93001 to 93003, which nobody ha
 | 24 of them at once: the same | 93.6, 95.1, **86.5** | 90.5, 91.1, 91.6 |
 | leases lost in those writes | 0, 0, 0 | **2**, 0, 0 |
 
-In the two quiet pairs no cost stands out, unless it is 2 to 6% of the servers' CPU. The seconds under 90% were not traced.
+In the two quiet pairs no cost stands out, unless it is 2 to 6% of the servers' CPU. The seconds under 90% come from [servers that wait for a core](bug-large-write-starves-shared-cores.md).
