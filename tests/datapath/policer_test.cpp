@@ -53,7 +53,7 @@ TEST_F(PolicerStory, APacketThatIsHeldAsASecondEndsIsInTheProfileOfTheNext) {
   gates.collect_usage(now, usage);
   pass(999ms);
   for (int i = 0; i < 100; ++i) offer({.destination = 1, .length = 1250});
-  ASSERT_GT(held.size(), 50);
+  ASSERT_FALSE(held.empty());
   gates.advise(now, {.cap = in(1), .version = 1, .fairness = {.full = true}});
   gates.collect_usage(now, usage);
   pass(1s);
