@@ -10,6 +10,9 @@ A server's heartbeat says whether its disk fails: a write of its usage has faile
 
 **Tests.** `BadDisk.StatusNamesAServerWhoseDiskIsStuck`, `Prometheus.FiresEachAlertOnItsFault` and `alerts_test.yml`. In the tester's three runs the alert now fires, and in the control none does.
 
+**Review.** Three tests had never been seen to fail, and now have. `alerts_test.yml` fails with the earlier rules, at `TidegateRegionUnhealthy`. Without the gauge of problems, `Prometheus.FiresEachAlertOnItsFault` fails at that gauge and at that alert.
+`MetricsTest.WhatIsTooBig*` fails without its series.
+
 **Cost.** A fault that has an alert of its own raises this one too after a minute. Each scrape of an allocator builds its status.
 
 **Twins.** Another tester lost all traffic with no alert in two ways. Servers that were leased but had no route now raise the new alert. Packets that were too big for the next hop were missing from `server_dropped_bytes_total`,
