@@ -355,6 +355,31 @@ TEST_P(SlowSnapshot, StaysOutOfForceIfTheChangesSinceDoNotCome) {
 
 INSTANTIATE_TEST_SUITE_P(Members, SlowSnapshot, testing::Values(1'000));
 
+// Its peers are still on even shares, and would give it one at once.
+TEST_P(MissedChanges, ARestartedServerTakesNoEvenShareByASlowSnapshotUntilItHasTheChangesSince) {
+  set_cap(kRaised);
+  s(0).recalled = before;  // So its outage record counts.
+  start({server_id(0)});
+  bool is_slow = true;
+  filter = [&](NodeId from, NodeId to, const wire::Envelope& message) {
+    if (!message.has_feed() || to.role == Role::kAllocator) return true;
+    const wire::FeedMessage& feed = message.feed();
+    return to == server_id(0) && from == allocator_id(0) && feed.has_chunk() &&
+           (!is_slow || feed.chunk().next() != 0);
+  };
+  run(1s);
+  set_cap(kCap);
+  run(3s);
+  is_slow = false;
+  EXPECT_EQ(run_and_count_leaks(2s), 0);
+  ASSERT_EQ(version_of(0) + 1, a(0).allocator->applied_version());
+
+  // With no replica left, that is the newest version in reach.
+  kill(allocators);
+  run(1s);
+  EXPECT_EQ(s(0).server->status(now).lease_state, LeaseState::kHeadless);
+}
+
 // s0 loads it in place of the changes, and s1 as its first table. s2 gets its first chunk only.
 TEST_P(MissedChanges, ALeaseWaitsForASnapshotThatDoesNotComeAndFollowsOnceItDoes) {
   start({server_id(1)});

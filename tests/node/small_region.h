@@ -57,6 +57,7 @@ class SmallRegion : public testing::Test {
     void offload(std::function<absl::Status()> job, Done done) override {
       later([=, this] { done(test.now, job()); });
     }
+    std::uint64_t recall() override { return recalled; }
     std::string read(const std::string& name) override { return records[name]; }
     void write(const std::string& name, std::string bytes, Done done) override {
       records[name] = std::move(bytes);
@@ -67,6 +68,7 @@ class SmallRegion : public testing::Test {
     NodeId self;
     consensus::DiskContents log;
     std::map<std::string, std::string> records;
+    std::uint64_t recalled = 0;  // As after a reboot, unless a test sets it.
     bool frozen = false;
     std::vector<std::function<void()>> due;
     std::optional<AllocatorNode> allocator;

@@ -31,6 +31,9 @@ constexpr int kTriesBeforePeers = 3;
 
 constexpr Duration kBuiltCheckGap = 1ms;
 
+// A snapshot may be a second old as it begins, and a change must bind within two.
+constexpr Duration kSlowLoad = 500ms;
+
 }  // namespace
 
 FeedClient::FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint64_t random, Outbox& outbox,
@@ -212,6 +215,7 @@ void FeedClient::resume(Instant now, NodeId source) {
     const ConfigVersion heard = ahead_.contains(source) ? ahead_[source] : 0;
     return apply_or_gather(now, source, std::max(heard, unapplied_.goal()));
   }
+  was_load_slow_ = source.role == Role::kAllocator && now >= download_->first_came + kSlowLoad;
   tables_.replace_with(std::move(download_->tables), update_);
   log_.reset(download_->version);
   advanced(now, source);
@@ -310,6 +314,7 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
   if (chunk.index() == 0 && !belongs() && starts_over) start_download(chunk_version, chunk.edition());
   if (!belongs() || download_->has_last || chunk.index() != download_->next_index) return;
 
+  download_->first_came = std::min(download_->first_came, now);
   download_->tables.add(std::move(delta), update_);
   download_->next_index = std::max(chunk.next(), chunk.index() + 1);
   chunk_time_ = std::clamp<Duration>(now - std::exchange(chunk_asked_at_, kNever), 0s, kLongestChunkTime);

@@ -61,6 +61,9 @@ class FeedClient {
   [[nodiscard]] ConfigVersion version() const { return log_.newest(); }
   [[nodiscard]] bool loaded() const { return version() > 0; }
 
+  // Whether its last snapshot was a replica's, and took so long that much may have changed meanwhile.
+  [[nodiscard]] bool was_load_slow() const { return was_load_slow_; }
+
   // Like version(), but an import's steps count only once they are in the staged table, and an
   // announcement only once the live one has room.
   [[nodiscard]] ConfigVersion prepared_version() const {
@@ -84,6 +87,7 @@ class FeedClient {
     std::uint64_t edition = 0;
     std::optional<NodeId> lender;  // The one peer that may send chunks.
     std::uint32_t next_index = 0;
+    Instant first_came = kNever;
     bool has_last = false;
     // A snapshot may be of any age when it is whole. So it then waits in `unapplied_`, as an empty first
     // delta, and takes in those after it before it goes into force.
@@ -140,6 +144,7 @@ class FeedClient {
   DeltaAssembly assembly_;       // Of the one after fetched().
   std::size_t asked_below_ = 0;  // Of its pieces.
   std::optional<Download> download_;
+  bool was_load_slow_ = false;
   std::optional<NodeId> source_;                  // Whom it asked last.
   absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.
   Instant ask_again_ = kLongAgo;

@@ -158,8 +158,10 @@ void LeaseClient::deliver_own(Instant now) {
 Instant LeaseClient::seeks_from() const {
   const LeaseTerms& terms = context_.terms;
   if (!context_.roster.contains(context_.self)) return kNever;
-  if (terms.lease == 0) return recovery_.seeks_from();
-  return holder_.vouches_until();
+  if (terms.lease != 0) return holder_.vouches_until();
+  if (table_doubted_at_ == kLongAgo || has_had_even_share_) return recovery_.seeks_from();
+  const Instant answered_by = table_doubted_at_ + lease::kHeartbeatGap + lease::kMaxRoundTrip;
+  return std::max({recovery_.seeks_from(), answered_by, holder_.behind_until()});
 }
 
 // Early enough for an attestation to take over from the owner's word without a gap.

@@ -85,6 +85,15 @@ VersionBound Holder::newest_version() const {
   return owners_bound_.as_of > newest.as_of ? owners_bound_ : newest;
 }
 
+Instant Holder::behind_until() const {
+  Instant until = kLongAgo;
+  for (const Link& link : links_) {
+    if (link.named.version != 0 && link.current.passed() == kLongAgo)
+      until = std::max(until, link.heard + kLeaseLength);
+  }
+  return until;
+}
+
 void Holder::follow_majority() {
   const Instant answered = quorum_.latest([&](std::size_t seat) { return links_[seat].answered; });
   const Instant heard = quorum_.latest([&](std::size_t seat) { return links_[seat].heard; });

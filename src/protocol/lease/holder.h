@@ -71,6 +71,9 @@ class Holder {
   // By the latest word of a majority, or of the owner.
   [[nodiscard]] VersionBound newest_version() const;
 
+  // Until then it hears a replica that has been ahead of it ever since they met.
+  [[nodiscard]] Instant behind_until() const;
+
   // Whether or not they count its heartbeats.
   [[nodiscard]] bool hears_majority(Instant now) const;
 

@@ -78,6 +78,7 @@ class ServerNode::Parts {
       lease.set_region(feed.region());
       follow_roster(now);
     }
+    if (applied_version == 0 && feed.was_load_slow()) lease.doubt_table(now);
     applied_version = feed.version();
     lease.set_version(now, applied_version);
     release_raises(now);
