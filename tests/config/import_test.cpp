@@ -56,6 +56,28 @@ TEST_F(Importing, ShowsNothingBeforeOneSmallLastChange) {
   EXPECT_EQ(machine->history({})[0].summary(), "import: 0 groups created, 1500 changed, 0 deleted");
 }
 
+// A server that has applied a group's version must enforce what the group says.
+TEST_F(Importing, GivesWhatItChangesTheVersionOfTheSwitch) {
+  ASSERT_TRUE(finish({many_rows(1000, 2, kFirst), ImportMode::kMerge, {}}, *machine).ok());
+  const ConfigVersion first = machine->version();
+  std::vector<ImportRow> rows = many_rows(1001, 2, kFirst);
+  rows[5].spec.set_shadow(true);
+  rows.erase(rows.begin());
+  Import import(rows, ImportMode::kMerge, {});
+  stage(import);
+  ASSERT_EQ(machine->execute(batch({put("g7", "")})).code(), 0);
+  ASSERT_EQ(machine->execute(batch({put("acme", "")})).code(), 0);
+  const ConfigVersion meanwhile = machine->version();
+  ASSERT_EQ(machine->execute(batch({put("globex", "")})).code(), 0);
+  ASSERT_TRUE(finish(import, *machine).ok());
+  for (const char* name : {"g5", "g7", "g1000"}) EXPECT_EQ(machine->find(name)->version, machine->version());
+  for (const char* name : {"g0", "g6"}) EXPECT_EQ(machine->find(name)->version, first);
+  EXPECT_EQ(machine->find("acme")->version, meanwhile);
+
+  ASSERT_TRUE(finish({rows, ImportMode::kMerge, {}}, *machine).ok());
+  EXPECT_EQ(machine->history({})[0].summary(), "import: 0 groups created, 0 changed, 0 deleted");
+}
+
 TEST_F(Importing, ShowsInTheRecordOfEachGroupThatItMayHaveChanged) {
   std::vector<ImportRow> rows = many_rows(3000, 2, kFirst);
   ASSERT_TRUE(finish({rows, ImportMode::kMerge, {}}, *machine).ok());

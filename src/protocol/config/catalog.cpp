@@ -104,6 +104,28 @@ std::size_t Catalog::settle(std::size_t most_members) {
   return done;
 }
 
+Catalog::Stamped Catalog::stamp(const Catalog& live, ConfigVersion version) const {
+  Stamped stamped;
+  for (GroupId id = 1; id < extent(); ++id) {
+    if (!is_taken(id)) continue;
+    Outline next = outline(id);
+    GroupPtr group = slots_[id];
+    if (group && next.version != live.outline(id).version) {
+      auto copy = std::make_shared<Group>(*group);
+      next.version = copy->version = version;
+      group = std::move(copy);
+    }
+    stamped.outlines.set(id, next);
+    if (group) stamped.slots.set(id, std::move(group));
+  }
+  return stamped;
+}
+
+void Catalog::swap(Stamped& stamped) {
+  std::swap(slots_, stamped.slots);
+  std::swap(outlines_, stamped.outlines);
+}
+
 void Catalog::put(GroupId id, GroupPtr group) {
   const GroupPtr& before = slots_[id];
   if (!before) names_.emplace(group->name, id);

@@ -28,6 +28,17 @@ class Catalog {
     ConfigVersion version = 0;  // Zero unless the slot is a group's.
   };
 
+  // All that a catalog keeps by slot.
+  struct Stamped {
+    GroupSlots slots;
+    PagedArray<Outline> outlines;
+  };
+
+  // The same groups, but with `version` for each that differs from its slot's in `live`. It copies those, and
+  // only reads here, so it can run on another thread.
+  [[nodiscard]] Stamped stamp(const Catalog& live, ConfigVersion version) const;
+  void swap(Stamped& stamped);  // Only with what stamp() made of this catalog as it stands.
+
   [[nodiscard]] Outline outline(GroupId id) const { return outlines_[id]; }
 
   // Null if there is none, as in a ceiling's slot.

@@ -12,10 +12,13 @@ std::int64_t time_of_step(const Effects& effects) {
   return effects.rules == wire::FIRST_RULES ? effects.unix_ms : kUntimed;
 }
 
-void retire(Catalog catalog, Effects& effects) {
+bool is_slow_to_free(const Catalog& catalog) {
   constexpr std::size_t kMostFreedAtOnce = 1'000;
-  if (catalog.group_count() + catalog.member_count() > kMostFreedAtOnce)
-    effects.update.spent.push_back(std::make_shared<Catalog>(std::move(catalog)));
+  return catalog.group_count() + catalog.member_count() > kMostFreedAtOnce;
+}
+
+void retire(Catalog catalog, Effects& effects) {
+  if (is_slow_to_free(catalog)) effects.update.spent.push_back(std::make_shared<Catalog>(std::move(catalog)));
 }
 
 }  // namespace
@@ -116,10 +119,15 @@ void Customers::advance(const wire::StageStep& step, Plan plan, Effects& effects
   revise_stage(std::move(plan.staged), effects);
 }
 
-void Customers::commit(const Plan& plan, Effects& effects) {
+void Customers::commit(Plan& plan, Effects& effects) {
   for (const GroupId id : plan.switched) effects.update.mark_switched(id);
   if (plan.counts) *effects.result.mutable_counts() = *plan.counts;
   effects.delta.set_stage_end(wire::Delta::COMMIT);
+  if (plan.stamped) {
+    stage_->catalog.swap(*plan.stamped);
+    if (is_slow_to_free(stage_->catalog))
+      effects.update.spent.push_back(std::make_shared<Catalog::Stamped>(*std::move(plan.stamped)));
+  }
   retire(std::exchange(live_, std::move(stage_->catalog)), effects);
   stage_.reset();
 }

@@ -53,7 +53,7 @@ class Customers {
  private:
   [[nodiscard]] std::optional<Refusal> begin(const wire::StageStep::Begin& begin, Effects& effects);
   void advance(const wire::StageStep& step, Plan plan, Effects& effects);
-  void commit(const Plan& plan, Effects& effects);
+  void commit(Plan& plan, Effects& effects);
   void revise_stage(Plan::Amendment amendment, Effects& effects);
   void take_records(Plan& plan, Effects& effects);
 

@@ -283,6 +283,8 @@ std::optional<Refusal> Planner::commit(const wire::StageStep& step) {
     counts.set_unchanged(std::ranges::count(stage_->imported, true) - differences.created -
                          differences.changed);
   }
+  // Earlier logs leave a group with the version at which it was staged.
+  if (stage_->source != wire::UNSTATED_SOURCE) plan_.stamped = stage_->catalog.stamp(live_, version_);
   note_import(stage_->replace ? "replaced all groups" : "import", live_, stage_->catalog, differences, plan_);
   return std::nullopt;
 }

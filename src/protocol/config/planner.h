@@ -38,6 +38,7 @@ struct Plan {
   GroupId walked_below = 0;       // After a step that carries.
   std::vector<GroupId> switched;  // The slots whose limits a commit changes.
   std::optional<wire::ImportCounts> counts;
+  std::optional<Catalog::Stamped> stamped;  // The staged groups as a commit makes them live.
 };
 
 // Works out a Plan, which is all of a command's work that grows with the members. It only reads, so it can
