@@ -110,6 +110,16 @@ class Unfinished : public testing::Test {
   std::mt19937 random{1};
 };
 
+TEST_F(Unfinished, TheFarEndIsNoLongerAskedForAChecksumThatIsFinished) {
+  for (const auto& [protocol, size] : {std::pair{kUdp, 100}, {kTcp, 100}, {kTcp, 5000}}) {
+    const Packet packet{.protocol = protocol, .payload = noise(size)};
+    std::string asking = packet.datagram(false);
+    asking[1] = '\x20';
+    asking[7] = protocol == kUdp ? '\x91' : '\x11';
+    EXPECT_EQ(finish(asking), finish(packet.datagram(false)));
+  }
+}
+
 TEST_F(Unfinished, GetsItsChecksumAndAFinishedPacketIsLeftAlone) {
   for (int i = 0; i < 2000; ++i) {
     const Packet packet = any_packet(i % 2 == 0 ? kTcp : kUdp, random() % 1300);

@@ -23,6 +23,15 @@ constexpr int kMostLayers = 4;
 // This and kLeastInnerMtu bound what repeating the headers adds, and so kMostGrowth.
 constexpr std::size_t kMostHeaderBytes = 256;
 
+// Linux's remote checksum offload: a flag in the VXLAN header, and the checksum's place in its last byte, ask
+// the far end to finish the checksum. Doing that to a finished one spoils it.
+void cancel_remote_checksum(Writable datagram) {
+  constexpr std::byte kAsked{0x20};
+  if ((datagram[1] & kAsked) == std::byte{0}) return;
+  datagram[1] &= ~kAsked;
+  datagram[7] = std::byte{0};
+}
+
 // The layer has one that covers what it carries.
 bool has_checksum(Bytes datagram, const Layer& tunnel) {
   return tunnel.protocol == kUdp ? read16(datagram, tunnel.transport + 6) != 0
@@ -121,6 +130,7 @@ bool UnfinishedPacket::may_be_finished() const {
 void UnfinishedPacket::finish() const { set_checksum(datagram_); }
 
 void UnfinishedPacket::set_checksum(Writable datagram) const {
+  cancel_remote_checksum(datagram);
   write16(datagram, checksum_offset(), 0);
   const Bytes transport = datagram.subspan(layer_.transport);
   const unsigned checksum =
