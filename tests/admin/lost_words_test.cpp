@@ -19,6 +19,7 @@ class LostWords : public LiveRegion {
 TEST_F(LostWords, AWriteThatTakesNoBodyRefusesOne) {
   create();
   for (const auto& [method, path] : {std::pair{"DELETE", "/v1/groups/acme"},
+                                     {"PUT", "/v1/servers/s1/cordon"},
                                      {"DELETE", "/v1/servers/s1/cordon"},
                                      {"DELETE", "/v1/servers/s2"},
                                      {"DELETE", "/v1/allocators/a2"}}) {

@@ -7,6 +7,7 @@ import http.server
 import json
 import pathlib
 import random
+import select
 import socket
 import socketserver
 import subprocess
@@ -196,6 +197,46 @@ class StockTunnels(unittest.TestCase):
         route = f"unreachable {outer('border')}"
         self.check_that_s1_withdraws(1, [f"ip route add {route}"], (f"ip route del {route}", "s1"),
                                      unprompted=True)
+
+    def test_a_server_that_has_lost_its_data_address_is_not_ready(self):
+        run("ip address del 10.9.9.9/32 dev lo", "s1")
+        try:
+            eventually(lambda: network.routed == ["s0", "s2"], patience_s=20)
+        finally:
+            run("ip address add 10.9.9.9/32 dev lo", "s1")
+        eventually(lambda: network.routed == list(SERVERS), patience_s=20)
+
+    def test_a_link_local_next_hop_returns_with_an_interface_of_its_name(self):
+        def lay_link():
+            for step in ["link add near type veth peer name far", "link set near up", "link set far up",
+                         "address add fe80::2/64 dev near nodad", "address add fe80::1/64 dev far nodad"]:
+                run(f"ip {step}", "s1")
+
+        def restart_with(text):
+            file.write_text(text)
+            network.restart("s1")
+            eventually(lambda: health("s1", "/readyz") is not None)
+
+        file = network.folder / "region.json"
+        region = json.loads(file.read_text())
+        self.addCleanup(eventually, lambda: network.routed == list(SERVERS))
+        self.addCleanup(restart_with, file.read_text())
+        lay_link()
+        self.addCleanup(run, "ip link del near", "s1")
+        region["servers"][1]["next_hop"] = "[fe80::1%near]:4790"
+        restart_with(json.dumps(region))
+        run("ip link del near", "s1")
+        eventually(lambda: health("s1", "/readyz") is None, patience_s=20)
+        lay_link()
+        eventually(lambda: health("s1", "/readyz") is not None, patience_s=20)
+        with made_on("s1", lambda: socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)) as sink:
+            sink.bind(("::", 4790))
+
+            def arrives():
+                send_through_s1(100)
+                return select.select([sink], [], [], 0.2)[0] and len(sink.recv(100)) == 50
+
+            eventually(arrives, patience_s=20)
 
     def test_a_server_whose_gateway_is_dead_is_not_ready_and_bills_no_more(self):
         route = f"{outer('border')} via 10.0.11.77"

@@ -59,6 +59,7 @@ absl::Status drain_server(const NodeLink& link, const Request& request, const Re
 }
 
 absl::Status cordon_server(const NodeLink& link, const Request& request, const Reply& reply) {
+  TIDEGATE_TRY(check_no_body(request));
   return step_server(link, request, wire::ServerChange::CORDON, "", reply);
 }
 

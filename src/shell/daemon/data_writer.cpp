@@ -79,7 +79,8 @@ std::size_t DataWriter::send_in_order(std::span<const Datagram> queue, Instant d
     for (run_.clear(); next != queue.end() && next->onward.traffic_class == onward.traffic_class; ++next)
       run_.push_back(view_of(*next));
     const NextHop& hop = hops_[onward.hop];
-    const TimelySender::Path path{hop.outlet(onward.outlet), hop.address(), onward.traffic_class};
+    const Endpoint to = hop.address();
+    const TimelySender::Path path{hop.outlet(onward.outlet), to, onward.traffic_class};
     const std::size_t sent = sender_.send(path, run_, deadline, revoked);
     taken += sent;
     if (!sender_.refused().empty()) set_flag(hop.signs().refused);

@@ -31,9 +31,11 @@ bool HopWatch::can_send(Instant now) {
   std::string problem;
   for (Watched& watched : hops_) {
     const NextHop& hop = watched.hop;
+    hop.follow_interface();
     hop.signs().unanswered = !hop.address().is_loopback() && is_stuck(now, watched);
     if (!hop.longest_datagram()) {
-      problem = "there is no route to the next hop " + hop.address().to_string();
+      problem =
+          "there is no route to the next hop " + hop.address().to_string() + ", or the data address is gone";
     } else if (hop.signs().unanswered) {
       problem =
           "nobody answers ARP or neighbour discovery on the way to the next hop " + hop.address().to_string();

@@ -4,6 +4,7 @@
 #include <linux/filter.h>
 #include <linux/net_tstamp.h>
 #include <linux/sockios.h>
+#include <net/if.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -58,6 +59,9 @@ std::optional<bool> next_report_is_a_stamp(const Fd& socket) {
 absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& address, int buffer_bytes) {
   NextHop hop;
   hop.address_ = address;
+  hop.signs_->scope = address.scope();
+  if (std::array<char, IF_NAMESIZE> name{}; if_indextoname(address.scope(), name.data()) != nullptr)
+    hop.interface_ = name.data();
   TIDEGATE_ASSIGN(const Endpoint any, Endpoint::parse(address.family() == AF_INET ? "0.0.0.0:0" : "[::]:0"));
   const bool reaches =
       listen.family() == address.family() && (!listen.is_loopback() || address.is_loopback());
@@ -80,9 +84,21 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
   return hop;
 }
 
+Endpoint NextHop::address() const {
+  Endpoint present = address_;
+  present.set_scope(signs_->scope.load(std::memory_order_relaxed));
+  return present;
+}
+
+void NextHop::follow_interface() const {
+  if (interface_.empty()) return;
+  if (const unsigned index = if_nametoindex(interface_.c_str()); index != 0) signs_->scope = index;
+}
+
 bool NextHop::knock_from(const Fd& socket, msghdr message) const {
-  message.msg_name = const_cast<sockaddr*>(address_.data());
-  message.msg_namelen = address_.size();
+  Endpoint to = address();
+  message.msg_name = to.data();
+  message.msg_namelen = to.size();
   for (int tries = 1; sendmsg(socket.get(), &message, 0) < 0; ++tries) {
     if (tries == kMostSendTries || !may_be_about_an_earlier_datagram(errno))
       return errno != EPERM && errno != ENOBUFS && !means_no_route(errno);
@@ -135,8 +151,10 @@ bool NextHop::trace(bool traced) const {
 
 // Connecting sends nothing. A probe that fails for want of descriptors or memory says nothing of the route.
 std::optional<std::size_t> NextHop::longest_datagram() const {
+  const Endpoint to = address();
   const Fd probe = open_udp_sender(source_);
-  if (connect(probe.get(), address_.data(), address_.size()) != 0) {
+  if (!probe && errno == EADDRNOTAVAIL) return std::nullopt;
+  if (connect(probe.get(), to.data(), to.size()) != 0) {
     if (means_no_route(errno)) return std::nullopt;
     return UINT16_MAX;
   }

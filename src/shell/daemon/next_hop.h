@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -31,6 +32,7 @@ class NextHop {
     std::atomic<Looks> looks;         // Of that one.
     std::atomic<bool> refused = false;
     std::atomic<bool> unanswered = false;  // The kernel would take datagrams, and send none.
+    std::atomic<std::uint32_t> scope = 0;  // Of the address, as follow_interface() last found it.
   };
 
   // Each has a source port of its own, by which the next hop spreads flows over its links and cores.
@@ -43,11 +45,14 @@ class NextHop {
                                                     int buffer_bytes);
 
   [[nodiscard]] Signs& signs() const { return *signs_; }
-  [[nodiscard]] const Endpoint& address() const { return address_; }
+  [[nodiscard]] Endpoint address() const;
   [[nodiscard]] const Fd& outlet(std::size_t index) const { return outlets_[index]; }
 
+  // A link-local address holds its interface's index, which changes if that is created again.
+  void follow_interface() const;
+
   // Asks the kernel for the longest UDP payload that reaches the next hop whole. No outlet sends a longer
-  // one, as RFC 7348 forbids fragments. None if there is no route.
+  // one, as RFC 7348 forbids fragments. None if there is no route, or the address to send from is gone.
   [[nodiscard]] std::optional<std::size_t> longest_datagram() const;
 
   // Sends an empty datagram, which no tunnel accepts. Returns false if this machine refuses it.
@@ -71,7 +76,8 @@ class NextHop {
   [[nodiscard]] bool knock_from(const Fd& socket, msghdr message = {}) const;
 
   Endpoint source_;
-  Endpoint address_;
+  Endpoint address_;       // With its first scope.
+  std::string interface_;  // That scope's name, if it has one.
   std::vector<Fd> outlets_;
   bool can_trace_ = true;
   Fd unbound_;  // It sends from the address of the link.

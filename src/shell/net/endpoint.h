@@ -36,6 +36,9 @@ class Endpoint {
   [[nodiscard]] socklen_t size() const { return family() == AF_INET ? sizeof(sockaddr_in) : sizeof address_; }
   [[nodiscard]] Address host() const;  // IPv4 even if a socket of both families spelled it as IPv6.
   [[nodiscard]] Endpoint with_port(std::uint16_t port) const;
+  // The index of a link-local address's interface, and otherwise 0.
+  [[nodiscard]] std::uint32_t scope() const { return address_.sin6_scope_id; }
+  void set_scope(std::uint32_t scope) { address_.sin6_scope_id = scope; }
   [[nodiscard]] bool is_loopback() const;
   [[nodiscard]] bool is_wildcard() const;
   [[nodiscard]] bool has_host_of(const Endpoint& other) const;
