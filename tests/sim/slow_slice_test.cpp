@@ -43,5 +43,17 @@ TEST(SlowSliceWithRoom, IsNotOverbookedWhilePacketsWaitForAFullPool) {
 // The pool's queue comes and goes, so packets leave it closer together than they were booked.
 TEST(SlowSliceWithRoom, KeepsUpWithAFullPoolsTokens) { expect_floor_through_one_of(8, 1, 1500us); }
 
+// The slice is quick for one packet, but not for a train.
+TEST(SlowSliceWithRoom, IsNotOverbookedByTrains) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(3, 8s, seed);
+    region.offer_trains(region.script.add_group("receiver", mbps(52)), mbps(17), 1500, 20, {0});
+    region.send_last_row_from(region.script.add_group("sender", mbps(13)));
+    region.plan.conditions.delay = 3ms;
+    region.expect_floor_above(0.93);
+  }
+}
+
 }  // namespace
 }  // namespace tidegate::sim

@@ -44,10 +44,11 @@ constexpr Duration kHoleWidth = 3ms + kBurstMargin;
 // A packet that waits at such a slice with a full pool's token in hand loses the token, and holds up those
 // behind it. So the slice books it on arrival, and then leaves its pace to that pool. Its own cap loses
 // nothing by that: what the slice turns away meanwhile goes to a pool with room.
-[[nodiscard]] bool is_slow_beside_full(const Path& path, std::size_t place, const Packet& packet) {
+[[nodiscard]] bool is_slow_beside_full(const Path& path, std::size_t place, std::uint32_t length) {
   const Gate& gate = path[place];
+  const double arrival = std::max<double>(length, gate.demand.lump());
   return !gate.fairness.full && meets_full(path) &&
-         packet.length > gate.shaper.rate() * to_seconds(tuning::kSliceBurst);
+         arrival > gate.shaper.rate() * to_seconds(tuning::kSliceBurst);
 }
 
 // A pool that takes an excess packet has room that its advice does not know of. So a server asks for ever
@@ -139,7 +140,7 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet, To
     allowances[i] = &path[i].allowance;
     if (has(packet.unplaced, i)) continue;
     const Meter& meter = allowances[i]->meter();
-    const bool is_paced = token != nullptr && is_slow_beside_full(path, i, packet);
+    const bool is_paced = token != nullptr && is_slow_beside_full(path, i, packet.length);
     turn = std::max(turn, is_paced ? meter.guard_opens(now, allowances[i]->price().of(packet.length))
                                    : path[i].shaper.turn(now, meter, packet.places[i], packet.length));
   }
@@ -201,12 +202,13 @@ void Policer::postpone_overdue(Instant now, Queue& queue) {
       now <= first.arrived + tuning::kOverdueAnswers * answer_time_ + tuning::kPoolQueue)
     return;
   for (std::size_t i = 0; i < queue.path.size; ++i) {
-    if (has(first.unplaced, i)) continue;
+    // A slice that is slow for trains keeps all its packets, which may be too many to walk past each time.
+    if (has(first.unplaced, i) || is_slow_beside_full(queue.path, i, 0)) continue;
     for (Ticket ticket = queue.last; ticket != kNoTicket; ticket = queues_[ticket].previous) {
       HeldPacket& packet = queues_[ticket];
       if (has(packet.postponed, i)) break;
       const bool has_place = !has(packet.unplaced, i);
-      if (has_place && is_slow_beside_full(queue.path, i, packet)) continue;
+      if (has_place && is_slow_beside_full(queue.path, i, packet.length)) continue;
       packet.postponed |= 1U << i;
       if (has_place) queue.path[i].shaper.postpone(packet.length);
     }
