@@ -24,3 +24,5 @@ It also mended an expected failure, now `EvenLongPaths.CarryThinDemandThatHopsEv
 | `shapes` | 91 | 0 | 98.60; 98.60 | 1.38; 1.38 | 1; 1 |
 
 The storms' shortfall was lower in 100 runs and higher in 88. The largest rise, of 8 points, came where a fault struck another leader, and so the majority.
+
+The simulated peak workload, on seeds 101 and 102, fell short by 0.112 and 0.109% before, and by 0.111 and 0.106% after. The delay of smooth caps was the same. Recovery at p99 was the same on the first seed, and rose from 94 to 148 ms on the second. TCP was not measured.
