@@ -366,7 +366,7 @@ TEST_F(ReusedNameTest, TheEarlierDrainDoesNotSpeakForALaterRun) {
 // before.
 class ReturningReplicaTest : public UsageTest {
  protected:
-  void drain_and_add_again() {
+  void drain_and_add_again(bool leader_sees_it = true) {
     region.run(20s);
     region.drain(kS1);
     region.run(3s);
@@ -376,7 +376,7 @@ class ReturningReplicaTest : public UsageTest {
     region.run(10s);
     region.kill(kA2);
     region.freeze_region(kA2, true);
-    region.hub(0).note_current(region.time_at(kA0));
+    if (leader_sees_it) region.hub(0).note_current(region.time_at(kA0));
     region.add_server(kS1);
     region.offer(kS1, passing(kAcme, 1000));
   }
@@ -415,12 +415,32 @@ TEST_F(ReturningReplicaTest, NorIfNoBookHasHeardTheServerSince) {
   expect_the_gap_to_stay();
 }
 
+TEST_F(ReturningReplicaTest, NorIfNoLeaderSawItsAdditionEither) {
+  drain_and_add_again(/*leader_sees_it=*/false);
+  expect_the_gap_to_stay();
+}
+
 TEST_F(ReturningReplicaTest, NorDoesTheBookOfAnEarlierRelease) {
   region.run(20s);
   region.kill(kA2);
   region.disk(kA2).run("DELETE FROM tenures");
   region.run(30s);
   expect_the_gap_to_stay();
+}
+
+TEST_F(AbsenceTest, AServerThatFirstStartsAfterAnUpgradeIsNoGapBeforeThat) {
+  region.add_server(kS4);
+  region.wipe(kS4);
+  region.run(100s);
+  for (const NodeId replica : {kA0, kA1, kA2}) {
+    region.kill(replica);
+    region.disk(replica).run("DELETE FROM tenures");
+  }
+  start_the_rest();
+  region.run(10s);
+  region.start(kS4);
+  region.run(40s);
+  EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
 // Only a1 and a2 have seen acme deleted and created again, as serial 2.

@@ -1,4 +1,5 @@
 // The gaps that books show for servers which they have forgotten, with their own disks.
+#include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
@@ -138,6 +139,23 @@ TEST_F(LostServersTest, AServerThatCameAndWentSinceEveryBooksImageIsAGapFromItsC
   start(kReplicas);
   expect_gaps(ElementsAre(Pair(4, Ge(100))));
   EXPECT_THAT(report().intervals.at(0).gaps, IsEmpty());
+}
+
+TEST_F(LostServersTest, KnownIssueSoIsOneThatTheImagesHaveAsDrained) {
+  region.run(20s);
+  drain(kS1);
+  for (const NodeId replica : kReplicas) region.save_disk(replica);
+  region.add_server(kS1);
+  region.offer(kS1, passing(kAcme, 1000));
+  region.run(100s);
+  drain(kS1);
+  for (const NodeId replica : kReplicas) region.rewind(replica);
+  start(kReplicas);
+  settle();
+  const UsageReport usage = report();
+  ASSERT_GE(region.forwarded(kAcme), ingress(usage).total_bytes + 99'000);
+  known_issue::fails("lost-books-forget-servers",
+                     [&] { EXPECT_THAT(gaps(usage), Contains(Pair(1, Ge(99)))); });
 }
 
 TEST_F(LostServersTest, OneThatIsAddedToTheNewRegionOwesNothingOfTheOld) {

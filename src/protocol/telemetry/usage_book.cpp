@@ -144,9 +144,10 @@ void UsageBook::readmit(std::uint16_t server) {
     covered.excuse(server, {from, std::min(absent.until, interval_of(from) + kInterval)});
     store(interval_of(from), covered);
   }
-  if (account.last().drained) account.hearsay = {account.last().until + 1};  // It may forward again.
-  // So that its last removal passes for that of no later tenure.
-  if (absent.until > account.last().until) account.hearsay = {absent.until};
+  // It may forward again, and its last removal must pass for that of no later tenure. One that an earlier
+  // release never heard has not been removed, and is still a newcomer.
+  if (account.removed >= account.began)
+    account.hearsay = {std::max({account.last().until, account.removed, absent.until - 1}) + 1};
   account.removed = 0;
   store(server, account);
   transaction.commit();
