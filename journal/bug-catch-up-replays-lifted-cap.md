@@ -36,7 +36,11 @@ An independent tester slowed the snapshot, and undid the raise meanwhile. With e
 
 **Tests.** `SlowSnapshot.*`, and `Feed.*Snapshot*In*` for imports, loss and restarts. The tester's steps gave at most 100.2% in 6 rounds, four of them with shadow, and no gap over 32 ms on one core.
 
-**Cost.** The old table stays in force for a round trip more, or a second if no majority answers. A server's first table is put in force as before.
+**Cost.** The old table stays in force for a round trip more, or a second if no majority answers.
+
+**Review.** A first table had the same fault. With one server restarted in those steps, its peers gave it an even share of the undone raise: 151 to 160% in 4 of 5 rounds with 60 writes behind the undoing, and in none of 4 with 30 on a slower link.
+It cannot wait in the queue, since a server hears the replicas' versions only once it has a table. So after a load of over 500 ms from a replica, it neither pledges nor takes an even share while it hears a replica that it has yet to catch up with.
+`MissedChanges.ARestartedServerTakesNoEvenShare*` tests that, and six rounds held at most 100.2%. Such a server counts as down for that much longer: in three of those rounds a peer that was still loading forwarded nothing for 0.4 to 1.3 s.
 
 ## A source that knows no better
 
