@@ -86,6 +86,6 @@ Another review read the changes that came after that one:
 
 | test | change | verdict |
 | --- | --- | --- |
-| `scripts/check-seeds` | Passes over one exact miss of `storms` 3571, which is [an expected failure](bug-jumbo-packets-on-a-pool.md) | Its limits, workloads and seeds are unchanged, and any other reported miss fails it. The expected failure was looser than the script, and now bounds the miss too |
+| `scripts/check-seeds` | Passed over one exact miss of `storms` 3571, an expected failure until [it was mended](bug-jumbo-packets-on-a-pool.md). The script is again as it was before | Its limits, workloads and seeds are unchanged, and any other reported miss fails it. The expected failure was looser than the script, and now bounds the miss too |
 | `UsageTest.ReplicasThatGoAsSoonAsTheyMay*` | Its made-up history copies the checksums with the sums | As strict |
 | `StoppedClockAmongMany.AServerFindsTheOnePeer*` | A pause of 500 ms in place of 300, with the peer cut off at first | The same limit, and a harder scene |
