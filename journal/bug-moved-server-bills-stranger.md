@@ -6,18 +6,20 @@
 
 **Cause.** A server keeps two days of statements, and a book takes all that a newcomer brings, as a region that is created anew must.
 
-**Fix.** A server notes where its replicas are, and how far a majority has booked (`telemetry/origin`). If its next process knows none of the replicas' addresses, and the region cannot be its own created anew, it states nothing until the books have asked.
-One that has booked as far shows that the region is its own. A majority that has not shows that it is another, and the server drops what earlier processes recorded.
-A region cannot be its own created anew if it has the id of 0.2.0's regions, or if the server was drained. A disk of 0.2.0 has no note, so there any booked second counts.
+**Fix.** A server notes the address of every replica that its region has had, and how far a majority has booked (`telemetry/origin`). If its next process knows none of the replicas' addresses, and the region cannot be its own created anew, it states nothing until the books have asked.
+One that has booked as far shows that the region is its own. A majority that has not shows that it is another, and the server drops its record up to this start.
+A region cannot be its own created anew if it has the id of 0.2.0's regions, or if the server was drained.
 
-**Tests.** `MovedServerTest.*`, `StayingServerTest.*` and `AbsenceTest.ADrainedServerKeepsItsHistory*` in `telemetry_test`. On real processes, a server that was only stopped, and one that came straight from 0.2.0, each brought 1,600,000 bytes before and none after.
+**Tests.** `MovedServerTest.*`, `StayingServerTest.*`, `OriginTest.*` and `AbsenceTest.ADrainedServerKeepsItsHistory*` in `telemetry_test`. On real processes, a server that was only stopped brought 1,600,000 bytes before and none after.
 
 **Cost.** One small write, not synced, for each statement that a majority books. It was not timed. A server states nothing after a start until it has its table, or a replica that is up to date asks.
-A region of 0.2.0 does not get a server's two days if all its books are lost while that server is off, and meanwhile the server is upgraded or every allocator gets a new address.
-A move that took under a second left a false gap of 1 s.
+A region of 0.2.0 does not get a server's two days if its books have lost them and every allocator has an address that the server never knew.
+If a server that moved starts after its addition, the time between is a gap.
 
 **What failed.** The first fix dropped a drained server's records in any region. An independent tester showed that one which was added again lost its seconds for `explain`, and its bytes after the loss of every allocator's disk.
 The second went by addresses alone, and only after a drain by this release.
+The third also judged a disk of 0.2.0, which has no note, by whether any book knew its name. An independent tester showed that a server then deleted the only copy of its usage when a recovery came with the upgrade, so such a disk is now kept.
+It also knew only the latest replicas, and kept the idle time since the server's stop, which put a day of gaps into a younger region's bills.
 
 **Open.**
 
@@ -25,7 +27,7 @@ The second went by addresses alone, and only after a drain by this release.
 | --- | --- |
 | It was not drained, and this release created the new region. That bills a stranger only if a restore gave groups there the same serials, or the regions were created in the same second | It sees a new id, new addresses and books that have never heard of it, just as when its own region is created anew and restored. `MovedServerTest.KnownIssue*` is the expected failure |
 | An allocator has the address of one that it knew | So it is when its own region has lost every book |
-| 0.2.0 ran it last, and the new region has had a server of its name | So it is after an upgrade |
+| 0.2.0 ran it last | It sees books that have never heard of it, just as when its own are lost across the upgrade |
 
 **Ruled out.** Regions from 0.2.0 share one id, and a region that is created anew has another id and must take the statements.
 A book could refuse what a newcomer states for the time before it saw it in the roster. But replicas that all saw it late would then drop true bytes, and one that was away would take the false ones and spread them.

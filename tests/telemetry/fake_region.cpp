@@ -185,8 +185,9 @@ void FakeRegion::add_replica(NodeId replica) {
   start(replica);
 }
 
-void FakeRegion::move_replica(NodeId replica) {
-  std::ranges::find(region_.replicas, replica, &ReplicaEntry::id)->address += "0";
+void FakeRegion::move_replica(NodeId replica, const std::string& host) {
+  std::ranges::find(region_.replicas, replica, &ReplicaEntry::id)->address =
+      host + ":" + std::to_string(replica.index);
   spread_region();
 }
 

@@ -46,7 +46,7 @@ class FakeRegion {
   void add_server(NodeId server);   // And starts it.
   void remove_server(NodeId server);
   void add_replica(NodeId replica);
-  void move_replica(NodeId replica);  // To another address.
+  void move_replica(NodeId replica, const std::string& host);  // At first that is the seed.
   void remove_replica(NodeId replica);
   void freeze_region(NodeId id, bool frozen);  // It learns of no change meanwhile, through restarts too.
   void watch_sends(std::function<void(NodeId from)> watch) { watch_ = std::move(watch); }

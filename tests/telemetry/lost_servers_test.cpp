@@ -141,6 +141,41 @@ TEST_F(LostServersTest, AServerThatCameAndWentSinceEveryBooksImageIsAGapFromItsC
   EXPECT_THAT(report().intervals.at(0).gaps, IsEmpty());
 }
 
+TEST_F(LostServersTest, SoIsOneThatCameSinceAndThenLostItsDisk) {
+  region.run(20s);
+  for (const NodeId replica : kReplicas) region.save_disk(replica);
+  add_s4_unseen();
+  region.run(100s);
+  region.wipe(kS4);
+  for (const NodeId replica : kReplicas) region.rewind(replica);
+  region.remove_server(kS4);
+  start(kReplicas);
+  region.start(kS4);
+  region.offer(kS4, passing(kAcme, 1000));
+  region.run(40s);
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(4, Ge(140))));
+  region.list_server(kS4);
+  region.run(10s);
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(4, Ge(140))));
+}
+
+TEST_F(LostServersTest, AlsoIfItsNewDiskIsHeardBeforeTheOthers) {
+  region.run(20s);
+  for (const NodeId replica : kReplicas) region.save_disk(replica);
+  add_s4_unseen();
+  region.run(100s);
+  stop_everything();
+  region.wipe(kS4);
+  for (const NodeId replica : kReplicas) region.rewind(replica);
+  region.remove_server(kS4);
+  start(kReplicas);
+  start({kS4});
+  start(kOthers);
+  region.list_server(kS4);
+  region.run(10s);
+  EXPECT_THAT(gaps(report()), Contains(Pair(4, Ge(100))));
+}
+
 TEST_F(LostServersTest, KnownIssueSoIsOneThatTheImagesHaveAsDrained) {
   region.run(20s);
   drain(kS1);

@@ -69,13 +69,6 @@ TEST_F(MovedServerTest, OneThatCrashedBringsNoneToARegionOfAnEarlierRelease) {
   expect_only_new_bytes();
 }
 
-TEST_F(MovedServerTest, NorDoesOneThatAnEarlierReleaseRanLast) {
-  other.set_id(kEarlyRegion);
-  region.disk(kS1).define("DROP TABLE origin");
-  move();
-  expect_only_new_bytes();
-}
-
 TEST_F(MovedServerTest, NorOneWhoseNameTheRegionHasHad) {
   other.set_id(kEarlyRegion);
   other.add_server(kS1);
@@ -104,6 +97,29 @@ TEST_F(MovedServerTest, AReplicaThatWasAwayGetsNoneAfterARestartEither) {
   expect_only_new_bytes();
 }
 
+TEST_F(MovedServerTest, ItsTimeOffIsNoPartOfAYoungerRegionsBills) {
+  region.drain(kS1);
+  region.run(3s);
+  region.stop(kS1);
+  other.run(1000s);
+  for (const NodeId node : {kA0, kA1, kA2, server_id(0)}) other.wipe(node);
+  for (const NodeId node : {kA0, kA1, kA2, server_id(0)}) other.start(node);
+  other.name({1, "globex"});
+  move();
+  expect_only_new_bytes();
+  EXPECT_LE(other.usage(0, {}).value().report.intervals.size(), 2);
+}
+
+// To the server this is its own region, which has lost its books across the upgrade.
+TEST_F(MovedServerTest, KnownIssueOneThatAnEarlierReleaseRanLastBringsNone) {
+  other.set_id(kEarlyRegion);
+  region.disk(kS1).define("DROP TABLE origin");
+  move();
+  other.run(40s);
+  const std::uint64_t bytes = billed();
+  known_issue::fails("moved-server-bills-stranger", [&] { EXPECT_EQ(bytes, 0); });
+}
+
 // To the server this is a region that was created anew, whose groups have their serials from a backup.
 TEST_F(MovedServerTest, KnownIssueOneThatCrashedBringsNoneToANewRegionWithTheSameSerials) {
   move();
@@ -125,7 +141,7 @@ class StayingServerTest : public UsageTest {
     region.stop(kS1);
     region.run(1s);
     region.cut_off(kS1, false);
-    for (const NodeId replica : {kA0, kA1, kA2}) region.move_replica(replica);
+    for (const NodeId replica : {kA0, kA1, kA2}) region.move_replica(replica, "elsewhere");
   }
 
   void expect_nothing_lost() {
@@ -146,8 +162,9 @@ TEST_F(StayingServerTest, ItsOwnRegionKnowsItsRecordsThoughTheFirstReplicaToAskL
   expect_nothing_lost();
 }
 
-TEST_F(StayingServerTest, SoItDoesAfterAnUpgrade) {
+TEST_F(StayingServerTest, AfterAnUpgradeItGetsThemThoughItHasLostEveryBook) {
   region.disk(kS1).define("DROP TABLE origin");
+  for (const NodeId replica : {kA0, kA1, kA2}) region.wipe(replica);
   expect_nothing_lost();
 }
 
@@ -156,6 +173,22 @@ TEST_F(StayingServerTest, ARegionThatIsCreatedAnewGetsThem) {
   for (const NodeId replica : {kA0, kA1, kA2}) region.wipe(replica);
   region.set_id(consensus::new_region_id(0));
   expect_nothing_lost();
+}
+
+using OriginTest = UsageTest;
+
+TEST_F(OriginTest, ReplicasThatItKnewBeforeTheirSuccessorsGetItsRecords) {
+  region.set_id(kEarlyRegion);
+  region.run(20s);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.save_disk(replica);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.move_replica(replica, "elsewhere");
+  region.run(100s);
+  stop_everything();
+  for (const NodeId replica : {kA0, kA1, kA2}) region.move_replica(replica, "1");
+  for (const NodeId replica : {kA0, kA1, kA2}) region.rewind(replica);
+  start_the_rest();
+  region.run(40s);
+  expect_exact_everywhere();
 }
 
 }  // namespace

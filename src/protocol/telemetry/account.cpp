@@ -27,7 +27,7 @@ bool Account::admit(std::uint16_t server, const wire::Statement& statement, Cove
       .idle = statement.idle(),
       .doubted = statement.partial() || belied || (statement.first() && (ran_on || ran_before)),
       .stopped = statement.stopped() && !belied};
-  const bool newcomer = last().until == 0 && statement.first();
+  const bool newcomer = last().until == 0 && removed == 0 && statement.first();
   began = newcomer || began == 0 ? statement.from() : std::min(began, statement.from());
   until = statement.until();
   stopped = entry.stopped;

@@ -48,15 +48,18 @@ void Bookkeeper::ask(NodeId server) {
   outbox_.send(server, envelope);
 }
 
-// A machine may start under a removed server's name before it is added. Booking its empty seconds would
-// stretch the old tenure up to now, and all the time between would be a gap.
+// The empty seconds of a server outside the roster can wait. Under a removed server's name they would stretch
+// the old tenure up to now. Under one that the book has lost, they would pass for that server's beginning.
 bool Bookkeeper::awaits_addition(NodeId server, const wire::Answer::Statements& list) const {
   const auto account = book_.accounts().find(server.index);
-  if (account == book_.accounts().end() || account->second.removed == 0 || list.statements().empty())
+  const bool is_known = account != book_.accounts().end();
+  if (is_known ? account->second.removed == 0 : std::ranges::binary_search(roster_.servers(), server.index))
     return false;
-  return std::ranges::all_of(list.statements(), [&](const wire::Statement& statement) {
-    return statement.tallies().bytes().empty() && statement.from() > account->second.served_until();
-  });
+  const Second left = is_known ? account->second.served_until() : 0;
+  return !list.statements().empty() &&
+         std::ranges::all_of(list.statements(), [&](const wire::Statement& statement) {
+           return statement.tallies().bytes().empty() && statement.from() > left;
+         });
 }
 
 Second Bookkeeper::booked_until(NodeId server) const {

@@ -4,8 +4,7 @@
 
 namespace tidegate::telemetry {
 
-Origin::Origin(NodeId self, Database& database, bool has_records)
-    : self_(self), database_(database), in_doubt_(has_records) {
+Origin::Origin(NodeId self, Database& database) : self_(self), database_(database) {
   database_.define(
       "CREATE TABLE IF NOT EXISTS origin (replica TEXT PRIMARY KEY, booked_until INTEGER, has_left INTEGER)");
   for (Rows rows = database_.query("SELECT * FROM origin"); rows.next();) {
@@ -13,33 +12,35 @@ Origin::Origin(NodeId self, Database& database, bool has_records)
     stored_.booked_until = rows.integer(1);
     stored_.has_left = rows.integer(2) != 0;
   }
-  present_ = {.booked_until = stored_.booked_until, .has_left = stored_.has_left};
+  present_ = stored_;
+  in_doubt_ = !stored_.replicas.empty();  // An earlier release left nothing to go by.
 }
 
 void Origin::set_region(const Region& region, consensus::RegionId id) {
   if (region.replicas.empty()) return;
-  present_.replicas.clear();
-  for (const ReplicaEntry& replica : region.replicas) present_.replicas.insert(replica.address);
+  replicas_.clear();
+  for (const ReplicaEntry& replica : region.replicas) replicas_.insert(replica.address);
   const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
   if (own != region.servers.end() && own->state != ServerState::kLeaving) present_.has_left = false;
 
   const auto is_known = [this](const std::string& replica) { return stored_.replicas.contains(replica); };
   const bool may_be_created_anew = id != consensus::kEarlyRegion && !stored_.has_left;
-  if (may_be_created_anew || std::ranges::any_of(present_.replicas, is_known)) in_doubt_ = false;
+  if (may_be_created_anew || std::ranges::any_of(replicas_, is_known)) in_doubt_ = false;
 }
 
 bool Origin::is_belied_by(NodeId replica, Second booked_until) {
   if (booked_until >= std::max<Second>(stored_.booked_until, 1)) in_doubt_ = false;
-  if (!in_doubt_ || present_.replicas.empty()) return false;
+  if (!in_doubt_ || replicas_.empty()) return false;
   strangers_.insert(replica);
-  if (strangers_.size() <= present_.replicas.size() / 2) return false;
+  if (strangers_.size() <= replicas_.size() / 2) return false;
   in_doubt_ = false;
-  present_.booked_until = 0;
+  present_ = {};
   return true;
 }
 
 void Origin::note_booked(Second until, bool is_all) {
-  if (in_doubt_ || present_.replicas.empty()) return;
+  if (in_doubt_ || replicas_.empty()) return;
+  present_.replicas.insert(replicas_.begin(), replicas_.end());
   present_.booked_until = std::max(present_.booked_until, until);
   present_.has_left = present_.has_left || is_all;
   if (present_ == stored_) return;

@@ -16,7 +16,7 @@ namespace tidegate::telemetry {
 // the records. So the disk notes where the replicas were, and how far they had booked. Throws StorageError.
 class Origin {
  public:
-  Origin(NodeId self, Database& database, bool has_records);
+  Origin(NodeId self, Database& database);
 
   void set_region(const Region& region, consensus::RegionId id);
 
@@ -31,7 +31,7 @@ class Origin {
 
  private:
   struct Note {
-    std::set<std::string> replicas;  // Their addresses. Earlier releases stored none.
+    std::set<std::string> replicas;  // The address of each that the region has had.
     Second booked_until = 0;
     bool has_left = false;
 
@@ -42,8 +42,9 @@ class Origin {
   Database& database_;
   Note stored_;
   Note present_;
+  std::set<std::string> replicas_;  // Those that it has now.
   std::set<NodeId> strangers_;
-  bool in_doubt_;
+  bool in_doubt_ = false;
 };
 
 }  // namespace tidegate::telemetry

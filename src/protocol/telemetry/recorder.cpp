@@ -74,7 +74,7 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       clock_(self, gatherer_),
       log_(database),
       statements_(log_),
-      origin_(self, database, /*has_records=*/statements_.until() != 0),
+      origin_(self, database),
       herald_(self, outbox),
       random_(seed),
       roster_(log_.roster()) {
@@ -189,7 +189,7 @@ void Recorder::note_booked(NodeId replica, Second until) {
   const bool has_moved = origin_.is_belied_by(replica, until);
   if (has_moved) {
     complain_(StorageError("its earlier records are of another region, and are dropped"));
-    statements_.disown_earlier();
+    statements_.disown_until(running_since_);
     roster_.clear();
   }
   if (has_moved || statements_.has_left()) save(/*durably=*/false);

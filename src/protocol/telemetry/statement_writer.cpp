@@ -29,7 +29,6 @@ StatementWriter::StatementWriter(ServerLog& log) : log_(log), crashed_(log.is_ma
     while (until() < spell.until()) add(log_.lines(until()));
   }
   close(false);
-  inherited_until_ = until();
 }
 
 void StatementWriter::resume(Second second) {
@@ -49,7 +48,6 @@ void StatementWriter::forget_from(Second second) {
   log_.forget_from(second);
   std::erase_if(unsaved_, [second](const wire::Statement& statement) { return statement.until() > second; });
   open_ = {second, second};
-  inherited_until_ = second;
   first_ = unsaved_.empty() && !log_.last_statement();
   crashed_ = true;
 }

@@ -25,8 +25,8 @@ class StatementWriter {
   // Before resume(): gives up the record from `second` on.
   void forget_from(Second second);
 
-  // After resume(): gives up what earlier processes recorded. It is stated no more, and save() drops it.
-  void disown_earlier() { disowned_until_ = inherited_until_; }
+  // After resume(): gives up the record before this second. It is stated no more, and save() drops it.
+  void disown_until(Second second) { disowned_until_ = second; }
 
   // Leaves the time up to `second` unstated.
   void skip_to(Second second);
@@ -76,7 +76,6 @@ class StatementWriter {
   Tallies tallies_;
   Sightings sightings_;
   Peers departed_;
-  Second inherited_until_ = 0;
   Second disowned_until_ = 0;
   bool crashed_;  // The last process did.
   bool first_ = true;
