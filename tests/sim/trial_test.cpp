@@ -47,6 +47,24 @@ TEST(Trial, ARaiseBindsUnderARandomPlanner) {
   }
 }
 
+// Only s1 hears of the raise. The others take it from s1 in an outage, and must withhold it until that ends.
+TEST(Trial, ARaiseThatWasWithheldBindsOnceAReplicaCanVouchForIt) {
+  for (const bool majority_returns : {true, false}) {
+    SCOPED_TRACE(majority_returns);
+    Story story(13s);
+    story.flood({0});
+    story.script.fault(0s, "partition", "s0 s2 s3", "s1 a0-2");
+    story.script.change(2s, {.group = story.group, .caps = {scenario::mbps(72), scenario::mbps(72)}});
+    story.script.fault(2500ms, "partition", "s1", "a0-2");
+    story.script.fault(5s, "heal");
+    story.script.fault(5s, "partition", "s0-3", "a0-2");
+    if (!majority_returns) story.script.fault(6s, "kill", "a1 a2");
+    story.script.fault(8s, "heal");
+    story.plan.owed = {{story.script.member(story.group, 0), 0.9 * 72e6 / 8 / 4, 10s}};
+    std::ignore = story.play();
+  }
+}
+
 TEST(Trial, TracingChangesNothing) { EXPECT_TRUE(trace_of(4).ends_with(encode(run_trial(random_plan(4))))); }
 
 // In these, the second step of a replacement is sent to a replica that has not yet seen the first.

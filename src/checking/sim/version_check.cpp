@@ -30,6 +30,7 @@ void VersionCheck::wake(std::uint32_t /*tag*/) {
   for (const ServerProcess* server : fleet_.servers()) {
     sample.applied.push_back(server->has_been_ready() ? server->node()->status(server->now()).applied_version
                                                       : 0);
+    sample.in_touch.push_back(is_in_touch(*server, sample.applied.back()));
   }
   note_spread();
   for (AllocatorProcess* replica : fleet_.allocators()) check_caps(*replica);
@@ -40,6 +41,23 @@ void VersionCheck::wake(std::uint32_t /*tag*/) {
     samples_.pop_back();
   }
   world_.events.wake_at(world_.now() + kSampleGap, *this);
+}
+
+// Whether a majority of replicas could tell it now that it lacks no change. The server is not asked.
+bool VersionCheck::is_in_touch(const ServerProcess& server, std::uint64_t version) const {
+  const auto runs = [](const Process& process) {
+    return process.state() == Process::State::kRunning && !process.stopping();
+  };
+  const auto is_listed = [&](const RosterEntry& entry) {
+    return entry.address == server.identity().address && entry.state == ServerState::kActive;
+  };
+  const auto could_tell = [&](AllocatorProcess* replica) {
+    return runs(*replica) && replica->serving() && replica->node()->config().version() == version &&
+           fleet_.network().is_prompt(server.identity().seat, replica->identity().seat) &&
+           std::ranges::any_of(replica->node()->region().servers, is_listed);
+  };
+  return runs(server) &&
+         2 * std::ranges::count_if(fleet_.allocators(), could_tell) > std::ssize(fleet_.allocators());
 }
 
 // A version counts once K + 1 servers have held it from one sample to the next, which is time to sync a disk.
@@ -91,18 +109,20 @@ void VersionCheck::check_cap(AllocatorProcess& replica, const Group& group, Dire
   }
 }
 
-// Whether a server may be below its table's cap.
+// Whether a server may be below its table's cap. Its own word can only take that right from it.
 bool VersionCheck::may_keep(std::size_t seat, const Group& group, Direction direction) const {
   const ServerProcess& server = *fleet_.servers()[seat];
   const ServerNode& node = *server.node();
+  if (std::ranges::all_of(samples_, [&](const Sample& sample) { return sample.in_touch[seat]; }))
+    return false;
   if (server.now() < std::max(node.terms().lease_until, node.current_until())) return false;
   const CapId cap = cap_id(group.id, direction);
   const Rate rate = node.policer().gates().rate_of(cap);
   if (const Sample* const last = samples_.size() > 1 ? &samples_[1] : nullptr;
-      last != nullptr && last->in_force.contains(cap) && last->applied[seat] == samples_[0].applied[seat])
+      last != nullptr && last->in_force.contains(cap) && last->applied[seat] >= group.version)
     return rate == last->in_force.at(cap)[seat];
 
-  // It has applied changes since, so any cap that the group has had will do.
+  // It has applied changes to the group since, so any cap that the group has had will do.
   const auto spec =
       std::ranges::find_if(scenario_.groups, [&](const auto& one) { return one.name == group.name; });
   const auto has_set_it = [&](const scenario::Event& event) {

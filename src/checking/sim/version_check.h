@@ -24,7 +24,8 @@ namespace tidegate::sim {
 //
 // A node that has applied a change goes by its caps: a server in its meters, and the owner in its accounts.
 // But no cap rises on a server that lacks a change acknowledged two seconds ago, which may have undone the
-// raise. So one that is out of date keeps the cap that it had, or a cut since.
+// raise. So one that is out of date keeps the cap that it had, or a cut since, though never after two
+// seconds in touch with a majority.
 class VersionCheck final : private Sleeper {
  public:
   VersionCheck(World& world, const Fleet& fleet, const Admin& admin, const scenario::Scenario& scenario);
@@ -36,11 +37,13 @@ class VersionCheck final : private Sleeper {
     std::uint64_t acknowledged = 0;
     std::uint64_t spread = 0;  // The newest version that K + 1 servers have ever held together.
     std::vector<std::uint64_t>
-        applied;  // By seat. Zero for a server that has not been ready since its start.
+        applied;                 // By seat. Zero for a server that has not been ready since its start.
+    std::vector<bool> in_touch;  // By seat.
     std::map<CapId, std::vector<Rate>> in_force;  // By seat, for the groups that change.
   };
 
   void wake(std::uint32_t tag) override;
+  [[nodiscard]] bool is_in_touch(const ServerProcess& server, std::uint64_t version) const;
   void note_spread();
   void check(const ServerProcess& server);
   void check_caps(AllocatorProcess& replica);
