@@ -21,4 +21,4 @@ The nodes that start have the same disks in both. Service in the first is servic
 The replica names the servers that it waits for, and `--trust-disk` starts the region without them.
 
 **Review.** `PowerCut.TheLastServerMayHaveWitnessedAChangeThatTheOthersLack` plays the second history. The change is acknowledged, the same nodes start, and they wait as in the first, until the replica that holds it is back.
-So the argument holds. It rests on two promises that the brief does not make: that a change survives an old disk, and that changes go on with one replica and most servers down. Giving up either would mend this case.
+So the argument holds. It rests on two guarantees beyond the five promises: that a change survives an old disk, and that changes go on with one replica and most servers down. Giving up either would mend this case.

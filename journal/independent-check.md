@@ -30,7 +30,7 @@ the checks *alone*, *majority* and *outage floor* (356c993), which changed the t
 | A server on its own falls to next to nothing within 800 ms | yes |
 | Without a majority, no write is acknowledged and no read answered | yes |
 | A region can be upgraded from 0.1.0, and rolled back, one node at a time | on one machine, with faults while the versions are mixed |
-| A dead server's share is reused after 400 and 800 ms; thin traffic waits about 150 ms for a new owner | no: only the brief's 2 s |
+| A dead server's share is reused after 400 and 800 ms; thin traffic waits about 150 ms for a new owner | no: only the floor's 2 s |
 | Five replicas, changes of replica, removal of a dead server, imports, backups, shadow mode, full and corrupt disks, two processes with one identity, hostile bytes, a majority lost for ten minutes | no |
 
 `test_doctored.py` shows each check failing on a spoilt record, and passing on a sound one. Four faults planted in real records were each named too:
@@ -631,7 +631,7 @@ The first reproductions were then run again, within a time limit that left one o
 ## The check of 0.3.0 on new seeds
 
 A model that wrote none of the product ran the unchanged program of `4214c7f`, with every node as its own process, on eight cores of a shared machine. The program's SHA-256 begins with `7bc3032860aa`.
-An outside checker recorded packets, admin calls, `/readyz`, usage and `explain`, and judged them against 53 numbered promises. P1 to P5 are the brief's five, judged without the manual's exceptions. A miss that the manual states still counts as broken.
+An outside checker recorded packets, admin calls, `/readyz`, usage and `explain`, and judged them against 53 numbered promises. P1 to P5 are the manual's five, judged without the manual's exceptions. A miss that the manual states still counts as broken.
 
 The checker's 43 runs sent 100 million packets and had 213,081 writes acknowledged. None lost a change or gave a stale read. Only a server that woke unreminded with all its clocks behind passed a strict cap.
 
