@@ -8,4 +8,7 @@
 
 **Tests.** `ApiClient.SoItDoesAnyOtherAnswerOfAGateway` and `Slips.AGatewaysPage*`.
 
-**Cost.** A write that a gateway refuses outright, as for its size, takes the whole `--timeout` and exits with 3. A gateway that copies a replica's error exactly is still believed. A header of tidegate's own was not chosen, as the commands must work with 0.2.0 during an upgrade.
+**Review.** An independent tester found that a gateway's JSON still ended a command with 1 after a saved write: in an import's progress, in a fleet command's polls, or with a `version` that was no number. And the fix had made a plain 413 a repeated, uncertain write.
+Those answers are now passed over, a gateway's 401, 403 and 413 deny only their own attempt, and a dry run is never said to be saved. `ApiClient.DoesNotRepeatAWriteThatAGateway*` and `Slips.AGatewaysAnswerToALater*`; the import's case has only the tester's run.
+
+**Cost.** A write that a gateway refuses in another way takes the whole `--timeout` and exits with 3. A gateway that copies a replica's error exactly is still believed. A header of tidegate's own was not chosen, as the commands must work with 0.2.0 during an upgrade.

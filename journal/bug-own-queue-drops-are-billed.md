@@ -24,6 +24,8 @@ In the tester's run, 10.803 MB arrived and 10.822 MB were billed; the rest is `t
 
 **Tests.** `test_what_a_servers_own_queue_refuses_*`, `test_a_server_whose_device_refuses_*`, `TimelySenderTest.AnIcmpError*`, `TimelySenderTest.ARunThatADevice*` and `DataSocket.AnIcmpError*`.
 
+**Review.** An independent tester filled a link with one next hop's traffic. The other's few packets were all refused for a second, and the server turned unready. A device's refusal now counts only while no next hop's datagrams are taken: `test_a_server_stays_ready_while_*`. So a filter that refuses one of two busy next hops leaves the server ready, though it bills nothing for it.
+
 **Cost.** More system calls where sizes are mixed. Sending batches of 64 over loopback on a busy machine, three times each in turn, a datagram of mixed sizes took 2.2 to 2.6 µs before and 2.4 to 2.6 µs after. With equal sizes it took 0.71 to 0.78 µs and 0.62 to 0.69 µs.
 
 **Open.** The last three rows of the table. `test_known_issue_what_a_queue_drops_after_taking_it_is_billed` shows the first, and the manual says how to avoid each. With `ignore_routes_with_linkdown`, the tester's run without carrier was billed exactly.

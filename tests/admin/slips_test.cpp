@@ -209,6 +209,7 @@ class ScriptedReplica {
     server_ = http::Server::start({}, std::move(router)).value();
   }
 
+  [[nodiscard]] std::string url() const { return server_->url(); }
   [[nodiscard]] std::string replace_command() const {
     return "tidegate fleet replace a0 a3 127.0.0.1:1 --dir cluster --timeout 0 --endpoint " + server_->url();
   }
@@ -225,6 +226,12 @@ http::Response status_with(std::optional<bool> old_health, bool has_leader = tru
   json allocators = json::array({{{"id", "a3"}, {"state", "active"}, {"healthy", has_leader}}});
   if (old_health) allocators.push_back({{"id", "a0"}, {"state", "active"}, {"healthy", *old_health}});
   return {.body = json{{"version", 1}, {"allocators", allocators}}.dump()};
+}
+
+TEST_F(Slips, AGatewaysAnswerToALaterQuestionDoesNotDenyASavedStep) {
+  const ScriptedReplica gateway([](const auto&) { return http::Response{.body = R"({"status": "away"})"}; },
+                                [](const auto&) { return saved(); }, [](const auto&) { return saved(); });
+  exit_with(4, "tidegate fleet remove a0 --wait-timeout 0 --dir cluster --endpoint " + gateway.url());
 }
 
 // The leader dies once a3 has joined. The first removal is refused, and the second is saved but not answered.

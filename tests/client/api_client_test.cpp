@@ -105,12 +105,22 @@ TEST(ApiClient, SoItDoesAnyOtherAnswerOfAGateway) {
                                        error(404, "ResourceNotFound"),
                                        error(503, "unavailable"),
                                        {.status = 302},
-                                       {.body = "<html>"}}) {
+                                       {.body = "<html>"},
+                                       {.body = R"({"version": "1.2"})"}}) {
     FakeReplica gateway(answer);
     ApiClient client = ApiClient::create({.endpoints = {gateway.url()}, .patience = 100ms}).value();
     const absl::Status result = client.delete_group("acme").status();
     EXPECT_TRUE(absl::IsUnavailable(result)) << result;
     EXPECT_THAT(result.message(), HasSubstr("the change may or may not be saved")) << answer.status;
+  }
+}
+
+TEST(ApiClient, DoesNotRepeatAWriteThatAGatewayRefusesToPassOn) {
+  for (const int status : {403, 413}) {
+    FakeReplica gateway({.status = status, .body = "<html>"});
+    ApiClient client = ApiClient::create({.endpoints = {gateway.url()}, .patience = 100ms}).value();
+    EXPECT_FALSE(absl::IsUnavailable(client.delete_group("acme").status()));
+    EXPECT_THAT(gateway.keys(), SizeIs(1));
   }
 }
 

@@ -39,11 +39,12 @@ def egress_of(group):
     return json.loads(network.tidegate(f"explain {group} --json"))["egress"]
 
 
-def send_through_s1(last_byte, size=28):
-    """One packet from 100.64.9.LAST_BYTE."""
+def send_through_s1(last_byte, size=28, to=254):
+    """One packet from 100.64.9.LAST_BYTE to 100.64.0.TO."""
     with made_on("s1", lambda: socket.socket(type=socket.SOCK_DGRAM)) as tunnel:
         datagram = bytes.fromhex(f"0800000000000100 ffffffffffff 020000000001 0800 4500{size:04x} 00000000"
-                                 f"4011{0xa86f - size - last_byte:04x} 644009{last_byte:02x} 644000fe"
+                                 f"4011{0xa96d - size - last_byte - to:04x} 644009{last_byte:02x}"
+                                 f"644000{to:02x}"
                                  f"00090009 {size - 20:04x}0000") + bytes(size - 28)
         tunnel.sendto(datagram, ("10.9.9.9", 4789))
 
@@ -287,16 +288,30 @@ class StockTunnels(unittest.TestCase):
                                          f"nft add rule netdev wall out ip daddr {outer('border')} drop"],
                                      ("nft delete table netdev wall", "s1"))
 
-    def test_known_issue_what_a_queue_drops_after_taking_it_is_billed(self):
-        network.tidegate("group set pushed-out --cap 1Gbps --members 100.64.9.9 --wait")
+    def queue_tunnels(self, rate, queue):
+        """Control traffic goes round it."""
         self.addCleanup(run, "tc qdisc del dev eth0 root", "s1")
         self.addCleanup(run, "nft delete table ip slow", "s1")
         for command in ["tc qdisc add dev eth0 root handle 1: htb",
-                        "tc class add dev eth0 parent 1: classid 1:1 htb rate 8kbit burst 1 cburst 1",
-                        "tc qdisc add dev eth0 parent 1:1 pfifo_head_drop limit 1", "nft add table ip slow",
+                        f"tc class add dev eth0 parent 1: classid 1:1 htb rate {rate} burst 1 cburst 1",
+                        f"tc qdisc add dev eth0 parent 1:1 {queue}", "nft add table ip slow",
                         "nft add chain ip slow out { type filter hook output priority 0 ; }",
                         "nft add rule ip slow out udp dport 4789 meta priority set 1:1"]:
             run(command, "s1")
+
+    def test_a_server_stays_ready_while_one_next_hop_fills_the_link_to_both(self):
+        self.queue_tunnels("100kbit", "pfifo limit 2")
+        for _ in range(40):
+            for _ in range(20):
+                send_through_s1(100, size=1400, to=1)
+                time.sleep(0.002)
+            send_through_s1(100, size=1400, to=1)
+            send_through_s1(100)
+            self.assertIsNotNone(health("s1", "/readyz"))
+
+    def test_known_issue_what_a_queue_drops_after_taking_it_is_billed(self):
+        network.tidegate("group set pushed-out --cap 1Gbps --members 100.64.9.9 --wait")
+        self.queue_tunnels("8kbit", "pfifo_head_drop limit 1")
         for _ in range(10):
             send_through_s1(9, size=1400)
             time.sleep(0.02)

@@ -51,16 +51,20 @@ absl::StatusOr<std::uint64_t> version_in(const absl::StatusOr<http::Response>& r
 }
 
 // Such as a gateway's 504, or the page that it shows instead. It says nothing of what the replica behind it
-// did, so a write may be saved whatever its status.
+// did, so a write may be saved, unless the gateway has plainly refused to pass it on.
 bool is_proxys_failure(const http::Response& response, bool write) {
-  if (response.status / 100 == 2)
-    return write && !Json::parse(response.body, nullptr, false).contains("version");
-  return (write || response.status >= 500) && !http::is_own_error(response);
+  if (response.status / 100 == 2) {
+    const Json body = Json::parse(response.body, nullptr, false);
+    return write && !(body.contains("version") && body["version"].is_number_unsigned());
+  }
+  const bool refused = response.status == 401 || response.status == 403 || response.status == 413;
+  return (response.status >= 500 || (write && !refused)) && !http::is_own_error(response);
 }
 
 // Whether a replica has looked at the idempotency key, so that its answer covers earlier attempts too.
 bool speaks_for_the_key(const absl::StatusOr<http::Response>& response) {
-  return response.ok() && response->status != 403 && response->status != 408;
+  if (!response.ok() || response->status == 403 || response->status == 408) return false;
+  return response->status < 300 || http::is_own_error(*response);
 }
 
 // Why an attempt is worth making again elsewhere. Nothing if it has its result.
@@ -186,7 +190,7 @@ absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
   if (!request.body.empty()) request.headers.try_emplace("content-type", "application/json");
 
   auto deadline = Clock::now() + options_.patience;
-  const bool write = request.method != "GET";
+  const bool write = request.method != "GET" && http::find(request.query, "dry_run") != "true";
   Failures failures(write);
   for (std::size_t tries = 1;; ++tries) {
     if (attempt) prefer_ready();

@@ -40,7 +40,7 @@ std::shared_ptr<Load> add_load_options(CLI::App& command, const std::string& abo
 std::string progress_of(std::vector<ApiClient>& replicas) {
   for (ApiClient& replica : replicas) {
     const Json progress = Json::parse(replica.get("/v1/import").value_or(""), nullptr, false);
-    if (!progress.is_object() || progress.at("phase") == "idle") continue;
+    if (!progress.contains("staged") || progress.at("phase") == "idle") continue;
     if (progress.at("phase") == "checking") return "Checking the file";
     return fmt::format("Staged {} of {} groups", cell(progress.at("staged")), cell(progress.at("groups")));
   }

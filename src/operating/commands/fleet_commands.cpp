@@ -253,7 +253,8 @@ class FleetChange {
     const auto deadline = std::chrono::steady_clock::now() + time.value_or(from_seconds(arguments_.wait_s));
     for (;; std::this_thread::sleep_for(50ms)) {
       const Json status = Json::parse(client_.get("/v1/status").value_or(""), nullptr, false);
-      if ((status.is_object() && enough(status)) || std::chrono::steady_clock::now() >= deadline) return;
+      if ((status.contains("allocators") && enough(status)) || std::chrono::steady_clock::now() >= deadline)
+        return;
       client_.prefer_next();  // A replica that has been removed hears no more news.
     }
   }

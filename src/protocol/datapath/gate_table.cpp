@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/slots.h"
@@ -68,9 +69,9 @@ void filter_pulse(Instant now, Gate& gate) {
 Profile take_profile(Gate& gate) {
   Profile profile = std::exchange(gate.offered, {});
   float& carried = gate.offered.parts.front();
-  for (auto part = profile.parts.rbegin(); part != profile.parts.rend(); ++part) {
-    const float bytes = std::clamp(static_cast<float>(gate.held_bytes) - carried, 0.0F, *part);
-    *part -= bytes;
+  for (float& part : std::views::reverse(profile.parts)) {
+    const float bytes = std::clamp(static_cast<float>(gate.held_bytes) - carried, 0.0F, part);
+    part -= bytes;
     carried += bytes;
   }
   return profile;

@@ -52,9 +52,12 @@ bool HopWatch::can_send(Instant now) {
 bool HopWatch::is_forbidden(Instant now, Watched& watched) {
   const bool refused = watched.hop.signs().refused.exchange(false);
   const bool taken = watched.hop.signs().taken.exchange(false);
+  if (taken) taken_at_ = now;
   watched.refused_since = refused && !taken ? std::min(watched.refused_since, now) : kNever;
   if (now - kForbiddenAfter >= watched.refused_since) watched.forbidden_until = now + kForbiddenFor;
-  if (now < watched.forbidden_until && (taken || watched.hop.knock())) watched.forbidden_until = kLongAgo;
+  if (now < watched.forbidden_until &&
+      (taken || watched.hop.knock(/*may_be_full=*/now < taken_at_ + kForbiddenAfter)))
+    watched.forbidden_until = kLongAgo;
   return now < watched.forbidden_until;
 }
 

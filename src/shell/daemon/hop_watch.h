@@ -27,10 +27,11 @@ class HopWatch {
     Instant trusted_until = kLongAgo;
   };
 
-  [[nodiscard]] static bool is_forbidden(Instant now, Watched& watched);
+  [[nodiscard]] bool is_forbidden(Instant now, Watched& watched);
   [[nodiscard]] static bool is_stuck(Instant now, Watched& watched);
 
   std::vector<Watched> hops_;
+  Instant taken_at_ = kLongAgo;  // For any next hop, which may fill a link that it shares with another.
   Instant next_check_ = kLongAgo;
   std::string problem_;
 };

@@ -106,7 +106,9 @@ bool NextHop::knock_from(const Fd& socket, msghdr message) const {
   return true;
 }
 
-bool NextHop::knock() const { return knock_from(outlets_.front()); }
+bool NextHop::knock(bool may_be_full) const {
+  return knock_from(outlets_.front()) || (may_be_full && errno == ENOBUFS);
+}
 
 // The kernel asks for a neighbour in the name of the last datagram's source. A router may ignore an anycast
 // address to which it has no route.

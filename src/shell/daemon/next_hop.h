@@ -55,8 +55,9 @@ class NextHop {
   // one, as RFC 7348 forbids fragments. None if there is no route, or the address to send from is gone.
   [[nodiscard]] std::optional<std::size_t> longest_datagram() const;
 
-  // Sends an empty datagram, which no tunnel accepts. Returns false if this machine refuses it.
-  [[nodiscard]] bool knock() const;
+  // Sends an empty datagram, which no tunnel accepts. Returns false if this machine refuses it, unless a
+  // device does that may only be full.
+  [[nodiscard]] bool knock(bool may_be_full = false) const;
 
   // Sends one from each outlet that holds none, as each may have a path of its own.
   void knock_on_every_path() const;
