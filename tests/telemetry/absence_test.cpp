@@ -274,7 +274,7 @@ TEST_F(ReusedNameTest, TheTimeSinceADrainIsNoGap) {
   region.run(3s);
   stay_out_and_return();
   for (std::uint16_t replica = 0; replica < 3; ++replica)
-    EXPECT_THAT(gaps(report(replica)), testing::Each(Pair(1, Le(1)))) << "a" << replica;
+    EXPECT_THAT(gaps(report(replica)), IsEmpty()) << "a" << replica;
 }
 
 TEST_F(ReusedNameTest, ANewMachineThatRunsByItsAdditionLeavesNoGap) {
@@ -322,6 +322,7 @@ TEST_F(ReusedNameTest, KnownIssueOneThatStartsLaterLeavesNoGapEither) {
   region.start(kS1);
   region.run(70s);
   const std::map<int, Second> seconds = gaps(report());
+  EXPECT_THAT(seconds, testing::Each(Pair(1, Le(31))));  // From its addition, not from the drain.
   known_issue::fails("reused-name-makes-gaps", [&] { EXPECT_THAT(seconds, IsEmpty()); });
 }
 
