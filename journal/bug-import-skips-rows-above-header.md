@@ -4,8 +4,10 @@
 
 **Cause.** Whatever stood above the header was taken for a spreadsheet's title.
 
-**Fix.** A line there that has a mode, or both caps, in their columns is an error that names the header's line. Titles are skipped as before.
+**Fix.** A line there that has a mode or members in their columns is an error that names the header's line, unless it begins with `#`. Titles are skipped as before.
 
 **Test.** `GroupsFile.RefusesGroupsAboveTheHeader`.
+
+**Review.** At first two caps made a line a group, and an independent tester's row of totals was refused: `GroupsFile.SkipsTotals*`.
 
 **Not changed.** The tables of a scenario still skip all that is above their headers.

@@ -30,6 +30,8 @@ In the tester's run, 10.803 MB arrived and 10.822 MB were billed; the rest is `t
 
 **Open.** The last three rows of the table. `test_known_issue_what_a_queue_drops_after_taking_it_is_billed` shows the first, and the manual says how to avoid each. With `ignore_routes_with_linkdown`, the tester's run without carrier was billed exactly.
 
+An independent tester found a fourth: through a Linux bridge whose port had a full queue, 100 MB were billed and 29.8 MB arrived. From the port itself, or a macvlan, the bill was exact.
+
 | not chosen | because |
 | --- | --- |
 | A packet socket with `PACKET_QDISC_BYPASS` | It needs `CAP_NET_RAW`, would do the routing and ARP itself, and would go round the operator's shaper and firewall |

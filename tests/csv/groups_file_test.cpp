@@ -98,6 +98,12 @@ TEST(GroupsFile, RefusesGroupsAboveTheHeader) {
                           StartsWith("line 3: this row is above")));
 }
 
+TEST(GroupsFile, SkipsTotalsAndAnExampleAboveTheHeader) {
+  EXPECT_THAT(
+      problems_in("Total,,120Gbps,80Gbps,\n1,2,3,4,5\n# e.g. a,strict,1Gbps,1Gbps,10.0.0.1\n" + kHeader),
+      IsEmpty());
+}
+
 TEST(GroupsFile, RefusesARowThatEndsBeforeItsMembers) {
   for (const char* end : {"", "\n", "\r\nb,strict,10Mbps,10Mbps,\n"}) {
     EXPECT_THAT(problems_in(kHeader + "a,strict,10Mbps,10Mbps" + end),

@@ -88,11 +88,11 @@ std::string write_ceilings(std::span<const Ceiling> ceilings) {
   return text;
 }
 
-// Even with a mistake in it.
+// Even with a mistake in it. Totals have neither a mode nor members.
 bool is_meant_as_a_group(const Row& row) {
-  const auto is_cap = [&](Cell cell) { return parse_cap_cell(row.cells[cell], row.separator).ok(); };
-  return (!row.cells[kMode].empty() && parse_mode(row.cells[kMode]).ok()) ||
-         (is_cap(kIngressCap) && is_cap(kEgressCap));
+  const auto members = parse_members(row.cells[kMembers]);
+  return !row.cells[kName].starts_with('#') &&
+         (parse_mode(row.cells[kMode]).ok() || (members.ok() && !members->empty()));
 }
 
 absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
