@@ -89,3 +89,47 @@ Another review read the changes that came after that one:
 | `scripts/check-seeds` | Passed over one exact miss of `storms` 3571, an expected failure until [it was mended](bug-jumbo-packets-on-a-pool.md). The script is again as it was before | Its limits, workloads and seeds are unchanged, and any other reported miss fails it. The expected failure was looser than the script, and now bounds the miss too |
 | `UsageTest.ReplicasThatGoAsSoonAsTheyMay*` | Its made-up history copies the checksums with the sums | As strict |
 | `StoppedClockAmongMany.AServerFindsTheOnePeer*` | A pause of 500 ms in place of 300, with the peer cut off at first | The same limit, and a harder scene |
+
+## The fourth round
+
+A review that wrote none of them read every edit to a test, a script or a judge since e1862f2.
+
+### Looser, and tightened
+
+| test | what was lost | now |
+| --- | --- | --- |
+| The simulator's `stale cap` | It excused a lower cap on any server that took itself for out of date, and any of the group's earlier caps after a change to any group | No server is excused after 2 s on prompt paths to a majority that has its version. The cap that it keeps may change only with that group |
+| `ReusedNameTest.KnownIssue*` | Its old scene was left to a test that allowed a gap of 1 s, and its new one set no bound | The old scene may have no gap. The new one may have only the 31 s since the addition |
+
+The old `stale cap` was wrong. It asked for the cap of a server's version even when [a later change had undone it](bug-catch-up-replays-lifted-cap.md), so it asked for a breach of the strict promise.
+The new one still takes a server's word for whether a lone replica has attested. `Trial.ARaiseThatWasWithheld*` covers that by the bytes that arrive.
+
+| mutant of the server | caught by |
+| --- | --- |
+| Never releases a withheld raise | `stale cap`, in 24 of the 26 storms that had failed the old check, and in 21 with the server's word ignored |
+| Takes no raise at all, or keeps 90% of its old cap | `stale cap` |
+| Releases a raise only with a lease | `stale cap` |
+| The same, and calls itself out of date | Not by `stale cap`. `Trial.ARaiseThatWasWithheld*` and `PeerThatKnowsNoBetter.*OnAnAttestation` fail |
+| Withholds nothing | `stale raise` in storm 1316, and `PeerThatKnowsNoBetter.PassesNoRaiseOn` |
+
+Without a mutant those 26 storms pass, also with two workers and with a random planner.
+
+### Rightly replaced
+
+| test | why |
+| --- | --- |
+| `LostRunTest.InARegionThatIsCreatedAnew*` expects a gap of 1 s on three more servers | It deletes their records of that second, so no book can vouch for it. The gaps must be exactly that long |
+| `BurstTest.KnownIssue*` is a plain test with profiles | It had the same input as the floods' test, so both could not pass. That test stands |
+| `RegionFile.NamesTheFieldAndTheCause` refuses a larger `tolerated_dead` | A joining node's file need not list every server. `RegionFile.OnlyAFounders*` refuses the old value for a founder |
+| `PolicerStory.APacketThatIsHeldAsASecondEnds*` asks for any held packet, not over 50 | That only sets the scene. The check is the same, and fails without its fix |
+| `WakingMachine.*` sends its traffic sooner | The same check, which fails without its fix |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| Jumbo packets on a small cap, and thin demand that hops, are plain tests | The first asks for 92% on 16 seeds, in place of 90% on one. The second has the same seeds and limit. `scripts/check-seeds` lost its exception |
+| The moved server's tests are `MovedServerTest.*` | The same scenes, and the new region's own bytes must be exact too |
+| A packet that a server's own queue refuses is a plain test | It checks the cause too. A queue that drops later has a new expected failure |
+| `RoutesTest.NeverReturnToTheFile*` waits a minute, and `ApiClient.DoesNotTakeAStrangers*` retries for 100 ms | The same checks |
+| Three safety rules have another edit | Each was applied, and its test failed |
