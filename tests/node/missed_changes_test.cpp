@@ -301,12 +301,12 @@ TEST_P(MissedChanges, ARepairThatDoesNotLastLeavesTheEvenSharesAsTheyWere) {
   EXPECT_EQ(s(0).server->status(now).lease_state, LeaseState::kLeased);
 }
 
-// The last chunk comes seconds after the undoing of what it holds, which no lower cap could make up for.
+// The snapshot holds a cut and a removal, and its last chunk comes seconds after their undoing.
 class SlowSnapshot : public MissedChanges {
  protected:
   void SetUp() override {
     MissedChanges::SetUp();
-    ASSERT_TRUE(save(put("acme", "10.0.0.2", kCap)).ok());
+    ASSERT_TRUE(save(put("acme", "10.0.0.2", kCap / 2)).ok());
     filter = [this](NodeId, NodeId, const wire::Envelope& message) {
       const bool is_last = message.feed().has_chunk() && message.feed().chunk().next() == 0;
       begun |= is_last;
@@ -351,6 +351,27 @@ TEST_P(SlowSnapshot, StaysOutOfForceIfTheChangesSinceDoNotCome) {
   let_through(0);
   EXPECT_EQ(run_and_count_errors(3s), 0);
   EXPECT_EQ(version_of(0), before);
+}
+
+TEST_P(SlowSnapshot, ItsCutsDoNotWaitForTheChangesSince) {
+  filter = [](NodeId, NodeId, const wire::Envelope& message) { return !message.feed().has_deltas(); };
+  run(1s);
+  const GateTable& gates = s(0).server->policer().gates();
+  EXPECT_EQ(gates.limits(1).cap(Direction::kIngress), Rate{kCap / 2});
+  filter = nullptr;
+  run(6s);
+  expect_lease_and_newest_version();
+  EXPECT_EQ(gates.limits(1).cap(Direction::kIngress), Rate{kCap});
+}
+
+TEST_P(SlowSnapshot, TheChangesSinceAreGivenAsLongAsItsChunks) {
+  int requests = 0;
+  filter = [&](NodeId from, NodeId, const wire::Envelope& message) {
+    requests += from == server_id(0) && message.feed().has_delta_request() ? 1 : 0;
+    return !message.feed().has_deltas();
+  };
+  run(2s);
+  EXPECT_EQ(requests, 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, SlowSnapshot, testing::Values(1'000));

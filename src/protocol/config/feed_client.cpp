@@ -149,7 +149,10 @@ void FeedClient::apply_or_gather(Instant now, NodeId source, ConfigVersion newes
 }
 
 void FeedClient::confirm(Instant now, ConfigVersion version, Instant as_of) {
-  if (now < standing_.current_until) leap_to_ = 0;
+  if (now < standing_.current_until) {
+    leap_to_ = 0;
+    was_load_slow_ = false;
+  }
   unapplied_.confirm(version, as_of);
   review_gathered(now);
 }
@@ -205,17 +208,20 @@ void FeedClient::top_up() {
 void FeedClient::resume(Instant now, NodeId source) {
   unanswered_ = 0;
   if (!download_->has_last) return ask(now, source);
+  if (download_->turn == Download::Turn::kToCome)
+    was_load_slow_ = source.role == Role::kAllocator && now >= download_->first_came + kSlowLoad;
   // A peer lends only the version that it goes by.
   if (download_->turn == Download::Turn::kToCome && loaded() && now >= standing_.current_until &&
       source.role == Role::kAllocator) {
     download_->turn = Download::Turn::kQueued;
+    // The changes since may then take long too.
+    if (was_load_slow_) tables_.find_cuts(download_->tables, update_);
     const auto place = std::make_shared<Incoming>();
     place->parsed = true;
     unapplied_.add(place);
     const ConfigVersion heard = ahead_.contains(source) ? ahead_[source] : 0;
     return apply_or_gather(now, source, std::max(heard, unapplied_.goal()));
   }
-  was_load_slow_ = source.role == Role::kAllocator && now >= download_->first_came + kSlowLoad;
   tables_.replace_with(std::move(download_->tables), update_);
   log_.reset(download_->version);
   advanced(now, source);
@@ -358,8 +364,10 @@ void FeedClient::ask(Instant now, NodeId source) {
     request.set_piece(assembly_.first_missing());
     asked_below_ = end_of_window(request.piece());
     const bool behind = !ahead_.empty() || download_ || assembly_.begun();
-    const Duration patience = assembly_.begun() ? kChunkPatience : kDeltaPatience;
-    ask_again_ = behind ? now + patience * (1 << std::min(unanswered_, kMaxDoublings)) : kNever;
+    // Deltas queue as the chunks did, and each repeated request would bring another copy.
+    const Duration patience = assembly_.begun() || was_load_slow_ ? kChunkPatience : kDeltaPatience;
+    const Duration queue = was_load_slow_ ? 2 * chunk_time_ : 0s;
+    ask_again_ = behind ? now + queue + patience * (1 << std::min(unanswered_, kMaxDoublings)) : kNever;
   }
   // A holder that does not deliver is forgotten until it is heard from again.
   if (unanswered_ > 0) ahead_.erase(source);

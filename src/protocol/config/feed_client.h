@@ -61,7 +61,8 @@ class FeedClient {
   [[nodiscard]] ConfigVersion version() const { return log_.newest(); }
   [[nodiscard]] bool loaded() const { return version() > 0; }
 
-  // Whether its last snapshot was a replica's, and took so long that much may have changed meanwhile.
+  // Whether its last snapshot was a replica's, and took so long that much may have changed meanwhile. That
+  // is forgotten once the server is current.
   [[nodiscard]] bool was_load_slow() const { return was_load_slow_; }
 
   // Like version(), but an import's steps count only once they are in the staged table, and an

@@ -104,6 +104,16 @@ void ServerTables::apply(wire::Delta delta, ConfigUpdate& update) {
   if (delta.has_room()) growth_ = {growing_since().value_or(delta.version()), to_room(delta.room())};
 }
 
+void ServerTables::find_cuts(const SnapshotLoad& next, ConfigUpdate& update) const {
+  const GroupTable& coming = next.live_->table();
+  for (GroupId id = 1; id < live_->slots(); ++id) {
+    const GroupLimits before = limits(id);
+    const GroupLimits after = coming.limits(id);
+    if (after.serial == before.serial && (after.caps[0] < before.caps[0] || after.caps[1] < before.caps[1]))
+      update.coming_cuts.emplace_back(id, after);
+  }
+}
+
 void ServerTables::replace_with(SnapshotLoad next, ConfigUpdate& update) {
   check(!changing(), "a table is not replaced while another thread writes to it");
   set_region(std::move(next.region_), update);

@@ -50,6 +50,9 @@ class ServerTables {
   }
   void apply(wire::Delta delta, ConfigUpdate& update);
 
+  // `next` must not be busy.
+  void find_cuts(const SnapshotLoad& next, ConfigUpdate& update) const;
+
   // `next` must not be busy, nor this changing().
   void replace_with(SnapshotLoad next, ConfigUpdate& update);
 

@@ -19,6 +19,9 @@ class ConfigUpdate {
   // What is no longer needed, and would take an event loop too long to free.
   std::vector<std::shared_ptr<const void>> spent;
 
+  // The limits, in a snapshot that is not in force yet, of the groups whose caps it lowers.
+  std::vector<std::pair<GroupId, GroupLimits>> coming_cuts;
+
   // A deleted group has caps of zero.
   void set_limits(GroupId id, const GroupLimits& limits) { limits_.emplace_back(id, limits); }
 

@@ -46,6 +46,7 @@ class ServerNode::Parts {
     if (feed.version() != applied_version || feed.is_writing()) coordinator.outdate_charges();
     const ConfigUpdate update = feed.take_update();
     region_changed |= update.region_changed;
+    for (const auto& [group, limits] : update.coming_cuts) raises.cut_early(now, group, limits);
     update.apply(feed, [&](GroupId group, const GroupLimits& limits) {
       raises.set_limits(now, group, limits, table_at(now));
     });

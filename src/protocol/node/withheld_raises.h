@@ -36,6 +36,14 @@ class WithheldRaises {
     gates_.set_limits(now, slot, next);
   }
 
+  // Lowers the caps to those of a later version than the table's.
+  void cut_early(Instant now, GroupId slot, const GroupLimits& coming) {
+    GroupLimits limits = gates_.limits(slot);
+    limits.caps = coming.caps;
+    set_limits(now, slot, limits, Table::kInDoubt);
+    slots_.insert(slot);
+  }
+
   // Call it before a version is shown, and once the table is current. `source.limits(slot)` gives the
   // table's.
   void review(Instant now, const auto& source, Table table) {
