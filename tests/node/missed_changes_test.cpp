@@ -401,6 +401,28 @@ TEST_P(MissedChanges, ARestartedServerTakesNoEvenShareByASlowSnapshotUntilItHasT
   EXPECT_EQ(s(0).server->status(now).lease_state, LeaseState::kHeadless);
 }
 
+// Each answer comes twice, as its request was repeated, and the last never does.
+TEST_F(UndoneRaise, OnASlowPathACutDoesNotWaitForTheRestAndRequestsSlowDown) {
+  cut_servers_off();
+  set_cap(kCap / 2);
+  write_others(1000);
+  int answers = 0;
+  int requests = 0;
+  filter = [&](NodeId from, NodeId to, const wire::Envelope& message) {
+    requests += from == server_id(0) && message.feed().has_delta_request() ? 1 : 0;
+    if (!message.feed().has_deltas()) return true;
+    if (to != server_id(0) || ++answers > 4) return false;
+    s(0).server->receive(now, from, message);
+    return true;
+  };
+  run(500ms);
+  ASSERT_EQ(version_of(0), before);
+  EXPECT_EQ(s(0).server->policer().gates().limits(1).cap(Direction::kIngress), Rate{kCap / 2});
+  requests = 0;
+  run(2s);
+  EXPECT_LE(requests, 3);
+}
+
 // s0 loads it in place of the changes, and s1 as its first table. s2 gets its first chunk only.
 TEST_P(MissedChanges, ALeaseWaitsForASnapshotThatDoesNotComeAndFollowsOnceItDoes) {
   start({server_id(1)});

@@ -100,6 +100,15 @@ void DeltaQueue::look_ahead() {
   run_.is_heavy = undoes && weight > kMostProvisionalWeight;
 }
 
+std::map<GroupId, GroupLimits> DeltaQueue::take_new_limits() {
+  std::map<GroupId, GroupLimits> limits;
+  for (; run_.looked_at < gathered() && run_.deltas[run_.looked_at]->parsed; ++run_.looked_at) {
+    for (const wire::GroupEdit& group : run_.deltas[run_.looked_at]->delta.live().groups())
+      limits[group.id()] = limits_of(group, group.serial());
+  }
+  return limits;
+}
+
 bool DeltaQueue::is_parsed() const {
   return std::ranges::all_of(run_.deltas, [](const auto& incoming) { return incoming->parsed.load(); });
 }

@@ -4,8 +4,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 
+#include "base/group.h"
 #include "base/time.h"
 #include "config/delta_log.h"
 
@@ -51,6 +53,10 @@ class DeltaQueue {
   void settle_for(std::size_t count);
 
   [[nodiscard]] std::size_t gathered() const { return run_.due ? 0 : run_.deltas.size(); }
+
+  // The newest limits of each slot that the deltas have set since the last call.
+  [[nodiscard]] std::map<GroupId, GroupLimits> take_new_limits();
+
   [[nodiscard]] bool is_due() const { return run_.due; }
 
   // The first that is due, or null if there is none or it must wait to be parsed.
@@ -73,7 +79,8 @@ class DeltaQueue {
   struct Run {
     std::deque<std::shared_ptr<Incoming>> deltas;
     Need need = Need::kNone;
-    std::size_t whole = 0;  // So many were all that a source had, first at `whole_at`.
+    std::size_t looked_at = 0;  // By take_new_limits().
+    std::size_t whole = 0;      // So many were all that a source had, first at `whole_at`.
     Instant whole_at = kNever;
     bool due = false;
     bool provisional = false;

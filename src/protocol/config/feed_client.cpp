@@ -34,6 +34,10 @@ constexpr Duration kBuiltCheckGap = 1ms;
 // A snapshot may be a second old as it begins, and a change must bind within two.
 constexpr Duration kSlowLoad = 500ms;
 
+// Deltas that come twice show that requests were repeated too soon. So many bytes earn one more
+// kChunkPatience.
+constexpr std::size_t kRepeatedBytesPerStep = std::size_t{64} << 10U;
+
 }  // namespace
 
 FeedClient::FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint64_t random, Outbox& outbox,
@@ -143,7 +147,12 @@ void FeedClient::apply_or_gather(Instant now, NodeId source, ConfigVersion newes
   const bool doubts_source = standing_.has_served && source.role == Role::kAllocator;
   const bool is_current = now < standing_.current_until;
   unapplied_.offer(now, fetched() >= newest, is_current ? kNone : doubts_source ? kMajority : kSource);
-  if (!unapplied_.review(now, before_queue())) return advanced(now, source);
+  if (!unapplied_.review(now, before_queue())) {
+    // On a slow path the rest may take long.
+    if (queue_time() > 0s)
+      std::ranges::copy(unapplied_.take_new_limits(), std::back_inserter(update_.coming_cuts));
+    return advanced(now, source);
+  }
   resume_from_ = source;
   resume_if_built(now);
 }
@@ -152,6 +161,7 @@ void FeedClient::confirm(Instant now, ConfigVersion version, Instant as_of) {
   if (now < standing_.current_until) {
     leap_to_ = 0;
     was_load_slow_ = false;
+    repeated_bytes_ = 0;
   }
   unapplied_.confirm(version, as_of);
   review_gathered(now);
@@ -253,6 +263,7 @@ void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& bat
     return;
   }
   if (!loaded()) return;
+  if (batch.after() < before && now >= standing_.current_until) repeated_bytes_ += batch.ByteSizeLong();
   for (auto i = before - batch.after(); i < static_cast<std::size_t>(batch.deltas_size()); ++i) {
     const auto incoming = std::make_shared<Incoming>(DeltaPieces{batch.deltas(static_cast<int>(i))});
     incoming->parse();
@@ -364,15 +375,21 @@ void FeedClient::ask(Instant now, NodeId source) {
     request.set_piece(assembly_.first_missing());
     asked_below_ = end_of_window(request.piece());
     const bool behind = !ahead_.empty() || download_ || assembly_.begun();
-    // Deltas queue as the chunks did, and each repeated request would bring another copy.
-    const Duration patience = assembly_.begun() || was_load_slow_ ? kChunkPatience : kDeltaPatience;
-    const Duration queue = was_load_slow_ ? 2 * chunk_time_ : 0s;
-    ask_again_ = behind ? now + queue + patience * (1 << std::min(unanswered_, kMaxDoublings)) : kNever;
+    const Duration patience = assembly_.begun() ? kChunkPatience : kDeltaPatience;
+    ask_again_ =
+        behind ? now + queue_time() + patience * (1 << std::min(unanswered_, kMaxDoublings)) : kNever;
   }
   // A holder that does not deliver is forgotten until it is heard from again.
   if (unanswered_ > 0) ahead_.erase(source);
   outbox_.send(source, envelope);
   if (sends_chunks(source) && download_->edition == 0) try_own_replica(source, envelope);
+}
+
+// What a slow path adds to the wait for deltas. Each repeated request would put another copy on it.
+Duration FeedClient::queue_time() const {
+  const auto steps = static_cast<std::int64_t>(repeated_bytes_ / kRepeatedBytesPerStep);
+  const Duration shown = std::min<Duration>(steps * kChunkPatience, kLongestChunkTime);
+  return std::max<Duration>(shown, was_load_slow_ ? 2 * chunk_time_ : 0s);
 }
 
 bool FeedClient::sends_chunks(NodeId node) const {

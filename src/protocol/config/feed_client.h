@@ -114,6 +114,7 @@ class FeedClient {
   void try_own_replica(NodeId source, wire::Envelope& request);
   void advanced(Instant now, NodeId source);
   void give_up_chunks();
+  [[nodiscard]] Duration queue_time() const;
   [[nodiscard]] bool is_snapshot_queued() const {
     return download_ && download_->turn == Download::Turn::kQueued;
   }
@@ -146,6 +147,7 @@ class FeedClient {
   std::size_t asked_below_ = 0;  // Of its pieces.
   std::optional<Download> download_;
   bool was_load_slow_ = false;
+  std::size_t repeated_bytes_ = 0;                // Of deltas that came twice since it was last current.
   std::optional<NodeId> source_;                  // Whom it asked last.
   absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.
   Instant ask_again_ = kLongAgo;

@@ -19,7 +19,7 @@ class ConfigUpdate {
   // What is no longer needed, and would take an event loop too long to free.
   std::vector<std::shared_ptr<const void>> spent;
 
-  // The limits, in a snapshot that is not in force yet, of the groups whose caps it lowers.
+  // Limits in changes that have been fetched and are not in force yet. A lower cap need not wait.
   std::vector<std::pair<GroupId, GroupLimits>> coming_cuts;
 
   // A deleted group has caps of zero.
