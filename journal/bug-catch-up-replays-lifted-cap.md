@@ -41,6 +41,7 @@ An independent tester slowed the snapshot, and undid the raise meanwhile. With e
 **Review.** Another independent tester found that this wait held back cuts too. On a slow link with five writes a second, a cut had not bound after 60 s, where it had taken 11 s before. Servers that were still gathering deltas had lost their way out as well, which was a peer that had gone ahead.
 Each repeated request for deltas put another copy on the link, so it never drained. Now a slow snapshot, or deltas that come twice, make requests wait longer, and lower caps go into force as they are fetched.
 The cut then bound after 8 s, and after 10 s with 20 writes a second, in one run each: `SlowSnapshot.ItsCuts*`, `*TheChangesSinceAreGiven*` and `UndoneRaise.OnASlowPath*`.
+With 150 missed writes and none since, it bound after 13 s, where the repeats had made that 85 s. A source that is silent for 500 ms is not waited for: at first it was, which failed `Feed.SnapshotsTakeInChanges*`.
 Such a cut stays until the server is current, even if it was undone. Added members, and an import's cuts, still wait for the rest.
 
 **Review.** A first table had the same fault. With one server restarted in those steps, its peers gave it an even share of the undone raise: 151 to 160% in 4 of 5 rounds with 60 writes behind the undoing, and in none of 4 with 30 on a slower link.

@@ -19,3 +19,6 @@ A node that moves to the other address family is not followed. Whoever can repla
 **Review.** An independent tester changed every file, and restarted the nodes one at a time, those that move last. The others had heard them at the old address, and dropped the file's for good: a moved server passed nothing, and moved allocators left every server without a lease.
 The file's address now waits until the roster's has been silent for a second: `RoutesTest.FollowANodeThatMovesOnlyLater`. A replaced process that speaks beside its successor is still never followed.
 One that speaks only while its successor is silent, at the address that the file still gives, looks like a move, as it did after any restart. The tester's three orders passed, one run each.
+
+**Review.** Another tester had such a process boot while its successor was cut off. It got a lease until the successor spoke, and the cap held.
+A second move of the allocators, restarted last, stopped all traffic for 8 s: a node that has moved before is at neither of the two addresses that a restarted peer knows. Restarted first, they left no second under 56% of the cap, so the manual now says that. The code is as it was.

@@ -240,6 +240,10 @@ void FeedClient::resume(Instant now, NodeId source) {
 void FeedClient::heard_of(Instant now, NodeId holder, ConfigVersion version) {
   if (version <= this->version()) return;
   ahead_[holder] = version;
+  if (holder == source_) source_heard_ = now;
+  // A source that has fallen silent is not merely slow.
+  if (queue_time() > 0s && source_ && !sends_chunks(*source_) && now >= source_heard_ + kSlowLoad)
+    ask_again_ = std::min(ask_again_, now);
   const bool peer = holder.role == Role::kServer;
   // A peer that is behind the snapshot does not bear it out, but without a majority it is the only way on.
   const bool settles = version > before_queue() || !unapplied_.is_confirmed(now);
@@ -358,6 +362,7 @@ void FeedClient::advanced(Instant now, NodeId source) {
 
 void FeedClient::ask(Instant now, NodeId source) {
   source_ = source;
+  source_heard_ = now;
   wire::Envelope envelope;
   if (sends_chunks(source)) {
     wire::ChunkRequest& request = *envelope.mutable_feed()->mutable_chunk_request();

@@ -151,6 +151,7 @@ class FeedClient {
   std::optional<NodeId> source_;                  // Whom it asked last.
   absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.
   Instant ask_again_ = kLongAgo;
+  Instant source_heard_ = kLongAgo;  // Or asked.
   int unanswered_ = 0;
   Instant chunk_asked_at_ = kNever;  // When the chunk that it lacks was first asked for.
   Duration chunk_time_{};
