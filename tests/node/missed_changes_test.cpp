@@ -301,12 +301,12 @@ TEST_P(MissedChanges, ARepairThatDoesNotLastLeavesTheEvenSharesAsTheyWere) {
   EXPECT_EQ(s(0).server->status(now).lease_state, LeaseState::kLeased);
 }
 
-// The last chunk comes seconds after the undoing of what it holds, which no lower cap could make up for.
+// The snapshot holds a cut and a removal, and its last chunk comes seconds after their undoing.
 class SlowSnapshot : public MissedChanges {
  protected:
   void SetUp() override {
     MissedChanges::SetUp();
-    ASSERT_TRUE(save(put("acme", "10.0.0.2", kCap)).ok());
+    ASSERT_TRUE(save(put("acme", "10.0.0.2", kCap / 2)).ok());
     filter = [this](NodeId, NodeId, const wire::Envelope& message) {
       const bool is_last = message.feed().has_chunk() && message.feed().chunk().next() == 0;
       begun |= is_last;
@@ -353,6 +353,27 @@ TEST_P(SlowSnapshot, StaysOutOfForceIfTheChangesSinceDoNotCome) {
   EXPECT_EQ(version_of(0), before);
 }
 
+TEST_P(SlowSnapshot, ItsCutsDoNotWaitForTheChangesSince) {
+  filter = [](NodeId, NodeId, const wire::Envelope& message) { return !message.feed().has_deltas(); };
+  run(1s);
+  const GateTable& gates = s(0).server->policer().gates();
+  EXPECT_EQ(gates.limits(1).cap(Direction::kIngress), Rate{kCap / 2});
+  filter = nullptr;
+  run(6s);
+  expect_lease_and_newest_version();
+  EXPECT_EQ(gates.limits(1).cap(Direction::kIngress), Rate{kCap});
+}
+
+TEST_P(SlowSnapshot, TheChangesSinceAreGivenAsLongAsItsChunks) {
+  int requests = 0;
+  filter = [&](NodeId from, NodeId, const wire::Envelope& message) {
+    requests += from == server_id(0) && message.feed().has_delta_request() ? 1 : 0;
+    return !message.feed().has_deltas();
+  };
+  run(2s);
+  EXPECT_EQ(requests, 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Members, SlowSnapshot, testing::Values(1'000));
 
 // Its peers are still on even shares, and would give it one at once.
@@ -378,6 +399,28 @@ TEST_P(MissedChanges, ARestartedServerTakesNoEvenShareByASlowSnapshotUntilItHasT
   kill(allocators);
   run(1s);
   EXPECT_EQ(s(0).server->status(now).lease_state, LeaseState::kHeadless);
+}
+
+// Each answer comes twice, as its request was repeated, and the last never does.
+TEST_F(UndoneRaise, OnASlowPathACutDoesNotWaitForTheRestAndRequestsSlowDown) {
+  cut_servers_off();
+  set_cap(kCap / 2);
+  write_others(1000);
+  int answers = 0;
+  int requests = 0;
+  filter = [&](NodeId from, NodeId to, const wire::Envelope& message) {
+    requests += from == server_id(0) && message.feed().has_delta_request() ? 1 : 0;
+    if (!message.feed().has_deltas()) return true;
+    if (to != server_id(0) || ++answers > 4) return false;
+    s(0).server->receive(now, from, message);
+    return true;
+  };
+  run(500ms);
+  ASSERT_EQ(version_of(0), before);
+  EXPECT_EQ(s(0).server->policer().gates().limits(1).cap(Direction::kIngress), Rate{kCap / 2});
+  requests = 0;
+  run(2s);
+  EXPECT_LE(requests, 3);
 }
 
 // s0 loads it in place of the changes, and s1 as its first table. s2 gets its first chunk only.

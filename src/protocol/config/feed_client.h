@@ -61,7 +61,8 @@ class FeedClient {
   [[nodiscard]] ConfigVersion version() const { return log_.newest(); }
   [[nodiscard]] bool loaded() const { return version() > 0; }
 
-  // Whether its last snapshot was a replica's, and took so long that much may have changed meanwhile.
+  // Whether its last snapshot was a replica's, and took so long that much may have changed meanwhile. That
+  // is forgotten once the server is current.
   [[nodiscard]] bool was_load_slow() const { return was_load_slow_; }
 
   // Like version(), but an import's steps count only once they are in the staged table, and an
@@ -113,6 +114,7 @@ class FeedClient {
   void try_own_replica(NodeId source, wire::Envelope& request);
   void advanced(Instant now, NodeId source);
   void give_up_chunks();
+  [[nodiscard]] Duration queue_time() const;
   [[nodiscard]] bool is_snapshot_queued() const {
     return download_ && download_->turn == Download::Turn::kQueued;
   }
@@ -145,9 +147,11 @@ class FeedClient {
   std::size_t asked_below_ = 0;  // Of its pieces.
   std::optional<Download> download_;
   bool was_load_slow_ = false;
+  std::size_t repeated_bytes_ = 0;                // Of deltas that came twice since it was last current.
   std::optional<NodeId> source_;                  // Whom it asked last.
   absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.
   Instant ask_again_ = kLongAgo;
+  Instant source_heard_ = kLongAgo;  // Or asked.
   int unanswered_ = 0;
   Instant chunk_asked_at_ = kNever;  // When the chunk that it lacks was first asked for.
   Duration chunk_time_{};
