@@ -97,6 +97,12 @@ TEST_F(MovedServerTest, AReplicaThatWasAwayGetsNoneAfterARestartEither) {
   expect_only_new_bytes();
 }
 
+TEST_F(MovedServerTest, ItsOldPeersAreNoGapThoughItKeepsItsRecords) {
+  move();
+  other.run(40s);
+  EXPECT_THAT(gaps(other.usage(0, {}).value().report), testing::Each(testing::Key(testing::Le(1))));
+}
+
 TEST_F(MovedServerTest, ItsTimeOffIsNoPartOfAYoungerRegionsBills) {
   region.drain(kS1);
   region.run(3s);
@@ -176,6 +182,21 @@ TEST_F(StayingServerTest, ARegionThatIsCreatedAnewGetsThem) {
 }
 
 using OriginTest = UsageTest;
+
+TEST_F(OriginTest, APeerThatARegionCreatedAnewElsewhereLeavesOutIsAGap) {
+  region.run(100s);
+  stop_everything();
+  FakeRegion anew(3, 3, /*seed=*/99);
+  anew.run(200s);
+  for (std::uint16_t index = 0; index < 3; ++index) {
+    anew.wipe(allocator_id(index));
+    anew.kill(server_id(index));
+    anew.take_disk(server_id(index), region);
+  }
+  for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1, server_id(2)}) anew.start(node);
+  anew.run(40s);
+  EXPECT_THAT(gaps(anew.usage(0, {}).value().report), testing::Contains(testing::Pair(3, testing::Ge(100))));
+}
 
 TEST_F(OriginTest, ReplicasThatItKnewBeforeTheirSuccessorsGetItsRecords) {
   region.set_id(kEarlyRegion);

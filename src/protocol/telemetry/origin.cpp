@@ -23,9 +23,13 @@ void Origin::set_region(const Region& region, consensus::RegionId id) {
   const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
   if (own != region.servers.end() && own->state != ServerState::kLeaving) present_.has_left = false;
 
-  const auto is_known = [this](const std::string& replica) { return stored_.replicas.contains(replica); };
   const bool may_be_created_anew = id != consensus::kEarlyRegion && !stored_.has_left;
-  if (may_be_created_anew || std::ranges::any_of(replicas_, is_known)) in_doubt_ = false;
+  if (may_be_created_anew || !is_among_strangers()) in_doubt_ = false;
+}
+
+bool Origin::is_among_strangers() const {
+  return std::ranges::none_of(replicas_,
+                              [this](const std::string& one) { return stored_.replicas.contains(one); });
 }
 
 bool Origin::is_belied_by(NodeId replica, Second booked_until) {

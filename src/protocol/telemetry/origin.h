@@ -20,6 +20,9 @@ class Origin {
 
   void set_region(const Region& region, consensus::RegionId id);
 
+  // Whether the disk has none of the present replicas' addresses.
+  [[nodiscard]] bool is_among_strangers() const;
+
   // Nothing may be stated then. It lasts until a replica knows the records, or a majority does not.
   [[nodiscard]] bool is_in_doubt() const { return in_doubt_; }
 

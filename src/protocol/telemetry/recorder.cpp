@@ -103,6 +103,8 @@ void Recorder::set_region(const Region& region, consensus::RegionId id) {
   statements_.set_leaving(own == region.servers.end() ? !region.servers.empty()
                                                       : own->state == ServerState::kLeaving);
   origin_.set_region(region, id);
+  // Its old peers can have been here only if this is their region, created anew with this roster.
+  if (region.roster_version != 0 && origin_.is_among_strangers()) roster_.clear();
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
