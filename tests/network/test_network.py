@@ -199,20 +199,7 @@ class StockTunnels(unittest.TestCase):
         self.check_that_s1_withdraws(1, [f"ip route add {route}"], (f"ip route del {route}", "s1"),
                                      unprompted=True)
 
-    def test_a_server_that_has_lost_its_data_address_is_not_ready(self):
-        run("ip address del 10.9.9.9/32 dev lo", "s1")
-        try:
-            eventually(lambda: network.routed == ["s0", "s2"], patience_s=20)
-        finally:
-            run("ip address add 10.9.9.9/32 dev lo", "s1")
-        eventually(lambda: network.routed == list(SERVERS), patience_s=20)
-
-    def test_a_link_local_next_hop_returns_with_an_interface_of_its_name(self):
-        def lay_link():
-            for step in ["link add near type veth peer name far", "link set near up", "link set far up",
-                         "address add fe80::2/64 dev near nodad", "address add fe80::1/64 dev far nodad"]:
-                run(f"ip {step}", "s1")
-
+    def restart_s1_with(self, **settings):
         def restart_with(text):
             file.write_text(text)
             network.restart("s1")
@@ -222,10 +209,54 @@ class StockTunnels(unittest.TestCase):
         region = json.loads(file.read_text())
         self.addCleanup(eventually, lambda: network.routed == list(SERVERS))
         self.addCleanup(restart_with, file.read_text())
+        region["servers"][1].update(settings)
+        restart_with(json.dumps(region))
+
+    def test_a_server_that_has_lost_its_data_address_is_not_ready(self):
+        run("ip address del 10.9.9.9/32 dev lo", "s1")
+        try:
+            eventually(lambda: network.routed == ["s0", "s2"], patience_s=20)
+        finally:
+            run("ip address add 10.9.9.9/32 dev lo", "s1")
+        eventually(lambda: network.routed == list(SERVERS), patience_s=20)
+
+    def test_a_lost_data_address_counts_if_the_next_hops_are_of_the_other_family(self):
+        run("ip address add fd09::9/128 dev lo nodad", "s1")
+        self.restart_s1_with(data="[fd09::9]:4789")
+        run("ip address del fd09::9/128 dev lo", "s1")
+        eventually(lambda: health("s1", "/readyz") is None, patience_s=20)
+
+    def test_a_link_local_data_address_is_lost_with_its_interface(self):
+        for step in ["link add gone type veth", "link set gone up", "address add fe80::9/64 dev gone nodad"]:
+            run(f"ip {step}", "s1")
+        self.restart_s1_with(data="[fe80::9%gone]:4789")
+        run("ip link del gone", "s1")
+        eventually(lambda: health("s1", "/readyz") is None, patience_s=20)
+
+    def test_known_issue_a_lost_data_address_that_can_still_be_bound_is_not_noticed(self):
+        def allow_any(allowed):
+            setting = pathlib.Path("/proc/sys/net/ipv6/ip_nonlocal_bind")
+            with made_on("s1", lambda: setting.open("w")) as file:
+                file.write(allowed)
+
+        self.addCleanup(allow_any, "0")
+        allow_any("1")
+        run("ip address add fd09::9/128 dev lo nodad", "s1")
+        self.restart_s1_with(data="[fd09::9]:4789")
+        run("ip address del fd09::9/128 dev lo", "s1")
+        time.sleep(1)
+        eventually(lambda: health("s1", "/readyz") is not None, patience_s=20)
+        print("Known issue lost-address-stays-ready shows: a server without its data address is ready")
+
+    def test_a_link_local_next_hop_returns_with_an_interface_of_its_name(self):
+        def lay_link():
+            for step in ["link add near type veth peer name far", "link set near up", "link set far up",
+                         "address add fe80::2/64 dev near nodad", "address add fe80::1/64 dev far nodad"]:
+                run(f"ip {step}", "s1")
+
         lay_link()
         self.addCleanup(run, "ip link del near", "s1")
-        region["servers"][1]["next_hop"] = "[fe80::1%near]:4790"
-        restart_with(json.dumps(region))
+        self.restart_s1_with(next_hop="[fe80::1%near]:4790")
         run("ip link del near", "s1")
         eventually(lambda: health("s1", "/readyz") is None, patience_s=20)
         lay_link()

@@ -58,6 +58,7 @@ std::optional<bool> next_report_is_a_stamp(const Fd& socket) {
 
 absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& address, int buffer_bytes) {
   NextHop hop;
+  hop.listen_ = listen;
   hop.address_ = address;
   hop.signs_->scope = address.scope();
   if (std::array<char, IF_NAMESIZE> name{}; if_indextoname(address.scope(), name.data()) != nullptr)
@@ -153,9 +154,9 @@ bool NextHop::trace(bool traced) const {
 
 // Connecting sends nothing. A probe that fails for want of descriptors or memory says nothing of the route.
 std::optional<std::size_t> NextHop::longest_datagram() const {
+  if (!open_udp_sender(listen_) && (errno == EADDRNOTAVAIL || errno == ENODEV)) return std::nullopt;
   const Endpoint to = address();
   const Fd probe = open_udp_sender(source_);
-  if (!probe && errno == EADDRNOTAVAIL) return std::nullopt;
   if (connect(probe.get(), to.data(), to.size()) != 0) {
     if (means_no_route(errno)) return std::nullopt;
     return UINT16_MAX;

@@ -52,7 +52,7 @@ class NextHop {
   void follow_interface() const;
 
   // Asks the kernel for the longest UDP payload that reaches the next hop whole. No outlet sends a longer
-  // one, as RFC 7348 forbids fragments. None if there is no route, or the address to send from is gone.
+  // one, as RFC 7348 forbids fragments. None if there is no route, or the address to listen on is gone.
   [[nodiscard]] std::optional<std::size_t> longest_datagram() const;
 
   // Sends an empty datagram, which no tunnel accepts. Returns false if this machine refuses it, unless a
@@ -76,6 +76,7 @@ class NextHop {
  private:
   [[nodiscard]] bool knock_from(const Fd& socket, msghdr message = {}) const;
 
+  Endpoint listen_;
   Endpoint source_;
   Endpoint address_;       // With its first scope.
   std::string interface_;  // That scope's name, if it has one.
