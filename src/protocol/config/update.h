@@ -19,6 +19,9 @@ class ConfigUpdate {
   // What is no longer needed, and would take an event loop too long to free.
   std::vector<std::shared_ptr<const void>> spent;
 
+  // Limits in changes that have been fetched and are not in force yet. A lower cap need not wait.
+  std::vector<std::pair<GroupId, GroupLimits>> coming_cuts;
+
   // A deleted group has caps of zero.
   void set_limits(GroupId id, const GroupLimits& limits) { limits_.emplace_back(id, limits); }
 
