@@ -171,7 +171,10 @@ class PeerThatKnowsNoBetter : public UndoneRaise {
     unheard();
     run(3s);
     let_through(0);
-    run(2s);
+    for (const Instant end = now + 2s; now < end; run(kStep)) {
+      for (const int server : {0, 2})
+        ASSERT_LE(s(server).server->policer().gates().limits(1).cap(Direction::kIngress), Rate{kCap});
+    }
     for (int server = 0; server < 3; ++server) {
       ASSERT_EQ(s(server).server->status(now).lease_state, LeaseState::kHeadless);
       ASSERT_EQ(version_of(server), version_of(1));
@@ -197,7 +200,7 @@ class PeerThatKnowsNoBetter : public UndoneRaise {
   void expect_even_share_of(std::uint64_t cap, int server) {
     const std::uint64_t bits = flood(server);
     EXPECT_LE(bits, cap / 3);
-    EXPECT_GE(bits, cap / 3 * 8 / 10);
+    EXPECT_GE(bits, cap / 3 * 9 / 10);
   }
 };
 
