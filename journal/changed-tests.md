@@ -99,6 +99,7 @@ A review that wrote none of them read every edit to a test, a script or a judge 
 | test | what was lost | now |
 | --- | --- | --- |
 | The simulator's `stale cap` | It excused a lower cap on any server that took itself for out of date, and any of the group's earlier caps after a change to any group | No server is excused after 2 s on prompt paths to a majority that has its version. The cap that it keeps may change only with that group |
+| `UndoneRaise.KnownIssue*`, now `PeerThatKnowsNoBetter.*` | Nothing watched the 2 s in which the peers take the version, and 80% of an even share passed | Their caps are checked at every step, and 90% is owed |
 | `ReusedNameTest.KnownIssue*` | Its old scene was left to a test that allowed a gap of 1 s, and its new one set no bound | The old scene may have no gap. The new one may have only the 31 s since the addition |
 
 The old `stale cap` was wrong. It asked for the cap of a server's version even when [a later change had undone it](bug-catch-up-replays-lifted-cap.md), so it asked for a breach of the strict promise.
@@ -132,4 +133,5 @@ Without a mutant those 26 storms pass, also with two workers and with a random p
 | The moved server's tests are `MovedServerTest.*` | The same scenes, and the new region's own bytes must be exact too |
 | A packet that a server's own queue refuses is a plain test | It checks the cause too. A queue that drops later has a new expected failure |
 | `RoutesTest.NeverReturnToTheFile*` waits a minute, and `ApiClient.DoesNotTakeAStrangers*` retries for 100 ms | The same checks |
+| `SlowSnapshot.*` has a cut in its snapshot too | Its two safety rules are still caught |
 | Three safety rules have another edit | Each was applied, and its test failed |
