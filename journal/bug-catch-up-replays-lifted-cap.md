@@ -63,7 +63,7 @@ It keeps no cut that the same backlog undoes.
 **Tests.** `PeerThatKnowsNoBetter.*`. The simulator's new check `stale raise` fails if a cap rises on a server that lacks a change acknowledged 2 s ago.
 
 **Cost.** A raise that stands is withheld too. A server that missed it for over a second keeps the even share of the old cap until it has such word, or restarts. That happened in 26 of about 1,900 storms.
-The brief owes a change only to reachable servers, and no storm missed the floor of its even shares by it. The check `stale cap` had asked for the table's cap on every server, which is this bug. It now lets one that is out of date keep a lower cap that the group has had.
+A change is owed only to reachable servers, and no storm missed the floor of its even shares by it. The check `stale cap` had asked for the table's cap on every server, which is this bug. It now lets one that is out of date keep a lower cap that the group has had.
 
 ## Open: a server that had the raise in force
 
@@ -74,7 +74,7 @@ The brief owes a change only to reachable servers, and no storm missed the floor
 
 Each server has the same messages in both. In 1 the raise stands, may never be rolled back, and s is to fall back to its safe share of it. So s forwards that much in 2 as well, and with a raise to over N times the cap, s alone passes the cap.
 Only a server that stops for every outage would not. Refusing the undoing while no server is in reach would change the answer to the operator, and none of the traffic.
-This is the case of [any cut that a server cannot hear of](../docs/promises.md#what-a-customer-gets), and the brief binds only reachable servers to a change.
+This is the case of [any cut that a server cannot hear of](../docs/promises.md#what-a-customer-gets), and a change binds only reachable servers.
 
 Two things still spread from such a source, be it a peer or a lagging replica:
 
