@@ -193,6 +193,50 @@ TEST_F(LostServersTest, KnownIssueSoIsOneThatTheImagesHaveAsDrained) {
                      [&] { EXPECT_THAT(gaps(usage), Contains(Pair(1, Ge(99)))); });
 }
 
+TEST_F(LostServersTest, KnownIssueSoIsOneWhoseNewDiskIsAddedBeforeTheOthersStart) {
+  region.run(20s);
+  for (const NodeId replica : kReplicas) region.save_disk(replica);
+  add_s4_unseen();
+  region.offer(kS4, passing(kAcme, 1000));
+  region.run(100s);
+  for (const NodeId server : kOthers) region.stop(server);
+  region.stop(kS1);
+  region.wipe(kS4);
+  region.start(kS4);
+  region.offer(kS4, passing(kAcme, 1000));
+  region.run(10s);
+  for (const NodeId replica : kReplicas) region.rewind(replica);
+  region.remove_server(kS4);
+  start(kReplicas);
+  region.list_server(kS4);
+  start(kOthers);
+  start({kS1});
+  settle();
+  const UsageReport usage = report();
+  ASSERT_GE(region.forwarded(kAcme), ingress(usage).total_bytes + 99'000);
+  known_issue::fails("lost-books-forget-servers",
+                     [&] { EXPECT_THAT(gaps(usage), Contains(Pair(4, Ge(99)))); });
+}
+
+TEST_F(LostServersTest, KnownIssueSoIsOneThatCameAndWentWhileTheOthersWereOff) {
+  region.run(20s);
+  for (std::uint16_t server = 0; server < 4; ++server) region.stop(server_id(server));
+  for (const NodeId replica : kReplicas) region.save_disk(replica);
+  region.add_server(kS4);
+  region.offer(kS4, passing(kAcme, 1000));
+  region.run(110s);
+  drain(kS4);
+  for (const NodeId replica : kReplicas) region.rewind(replica);
+  start(kReplicas);
+  start(kOthers);
+  start({kS1});
+  settle();
+  const UsageReport usage = report();
+  ASSERT_GE(region.forwarded(kAcme), ingress(usage).total_bytes + 99'000);
+  known_issue::fails("lost-books-forget-servers",
+                     [&] { EXPECT_THAT(gaps(usage), Contains(Pair(4, Ge(99)))); });
+}
+
 TEST_F(LostServersTest, OneThatIsAddedToTheNewRegionOwesNothingOfTheOld) {
   region.run(100s);
   stop_everything();

@@ -1,4 +1,6 @@
 // What a server does with its records when it starts among replicas that it does not know.
+#include <functional>
+
 #include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
@@ -181,21 +183,35 @@ TEST_F(StayingServerTest, ARegionThatIsCreatedAnewGetsThem) {
   expect_nothing_lost();
 }
 
-using OriginTest = UsageTest;
+class OriginTest : public UsageTest {
+ protected:
+  // The region is created anew at other addresses, with the disks of all its servers but s3.
+  auto gaps_elsewhere(const std::function<void(FakeRegion&)>& before_servers_start) {
+    region.run(100s);
+    stop_everything();
+    FakeRegion anew(3, 3, /*seed=*/99);
+    anew.run(200s);
+    for (std::uint16_t index = 0; index < 3; ++index) {
+      anew.wipe(allocator_id(index));
+      anew.kill(server_id(index));
+      anew.take_disk(server_id(index), region);
+    }
+    before_servers_start(anew);
+    for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1, server_id(2)}) anew.start(node);
+    anew.run(40s);
+    return gaps(anew.usage(0, {}).value().report);
+  }
+};
 
 TEST_F(OriginTest, APeerThatARegionCreatedAnewElsewhereLeavesOutIsAGap) {
-  region.run(100s);
-  stop_everything();
-  FakeRegion anew(3, 3, /*seed=*/99);
-  anew.run(200s);
-  for (std::uint16_t index = 0; index < 3; ++index) {
-    anew.wipe(allocator_id(index));
-    anew.kill(server_id(index));
-    anew.take_disk(server_id(index), region);
-  }
-  for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1, server_id(2)}) anew.start(node);
-  anew.run(40s);
-  EXPECT_THAT(gaps(anew.usage(0, {}).value().report), testing::Contains(testing::Pair(3, testing::Ge(100))));
+  EXPECT_THAT(gaps_elsewhere([](FakeRegion&) {}), testing::Contains(testing::Pair(3, testing::Ge(100))));
+}
+
+// To the servers this is a region that they have been moved to.
+TEST_F(OriginTest, KnownIssueAlsoIfItsRosterChangesBeforeAnyServerStarts) {
+  const auto found = gaps_elsewhere([](FakeRegion& anew) { anew.add_server(server_id(4)); });
+  known_issue::fails("lost-books-forget-servers",
+                     [&] { EXPECT_THAT(found, testing::Contains(testing::Pair(3, testing::Ge(100)))); });
 }
 
 TEST_F(OriginTest, ReplicasThatItKnewBeforeTheirSuccessorsGetItsRecords) {
