@@ -123,6 +123,7 @@ Without a mutant those 26 storms pass, also with two workers and with a random p
 | `BurstTest.KnownIssue*` is a plain test with profiles | It had the same input as the floods' test, so both could not pass. That test stands |
 | `RegionFile.NamesTheFieldAndTheCause` refuses a larger `tolerated_dead` | A joining node's file need not list every server. `RegionFile.OnlyAFounders*` refuses the old value for a founder |
 | `PolicerStory.APacketThatIsHeldAsASecondEnds*` asks for any held packet, not over 50 | That only sets the scene. The check is the same, and fails without its fix |
+| `MovedServerTest.NorDoesOneThatAnEarlierReleaseRanLast` is an expected failure with a row | Its fix was undone, as it [deleted a server's only copy of its usage](bug-moved-server-bills-stranger.md). `StayingServerTest.AfterAnUpgrade*` now loses every book too, which is harder |
 | `WakingMachine.*` sends its traffic sooner | The same check, which fails without its fix |
 
 ### As strict, or stricter
