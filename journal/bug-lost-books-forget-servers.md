@@ -25,7 +25,7 @@
 **Review.** An independent tester added a server after the images and wiped it. Its new disk passed for its beginning, with no gap in 2 of 4 runs. A book now leaves the empty statements of a server that it does not know until a departure has opened its account, and takes no removed server for a newcomer.
 If the new disk has bytes and is heard before any other server, that can still happen.
 The tester also showed harm from the rule for departures. A server that came from another region stated its old peers as departed, which made a day of gaps in every bill.
-A server among unknown replicas now forgets its peers, unless the roster is still the one that the region was created with (`MovedServerTest.ItsOldPeers*`, `OriginTest.APeer*`). So a region that is created anew at new addresses has no gap for a server that it leaves out, if its roster changes before any server starts (`OriginTest.KnownIssue*`).
+A server among unknown replicas now forgets its peers, unless the roster is still the one that the region was created with (`MovedServerTest.ItsOldPeers*`, `OriginTest.APeer*`). A second tester showed that this erased a true gap, so a server now also knows its region by most of its peers' addresses (`OriginTest.AlsoIf*`). A region that is created anew with new addresses for those too still has no gap for a server that it leaves out, if its roster changes before any server starts (`OriginTest.KnownIssue*`).
 That case is new with this guard, which was kept: it is far narrower than the false gaps were. A server cannot tell it from a move, as it does not learn when its region was created.
 
 **Open.** After a return to images, a server that they have as drained leaves no gap if it came back and left again since. `LostServersTest.KnownIssue*` has that, the new disk above, and the case below.

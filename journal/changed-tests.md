@@ -136,3 +136,6 @@ Without a mutant those 26 storms pass, also with two workers and with a random p
 | `RoutesTest.NeverReturnToTheFile*` waits a minute, and `ApiClient.DoesNotTakeAStrangers*` retries for 100 ms | The same checks |
 | `SlowSnapshot.*` has a cut in its snapshot too | Its two safety rules are still caught |
 | Three safety rules have another edit | Each was applied, and its test failed |
+
+`StatusPage.AClickShowsTheGroupOfThatName*` failed once on a busy machine: its click did nothing. By reading, the page was redrawn between the harness's aim and its press, which was not reproduced.
+`Browser::click` now has the page keep still before it aims. `StayingServerTest.*` and `OriginTest.ReplicasThatItKnew*` now move the servers with the replicas, since known peers would settle their question early.

@@ -7,10 +7,11 @@
 namespace tidegate::telemetry {
 
 FakeRegion::FakeRegion(std::uint16_t servers, std::uint16_t replicas, std::uint64_t seed, bool on_files)
-    : on_files_(on_files), random_(seed) {
+    : on_files_(on_files), random_(seed), servers_host_(std::to_string(seed)) {
   for (std::uint16_t index = 0; index < replicas; ++index)
     region_.replicas.push_back({allocator_id(index), std::to_string(seed) + ":" + std::to_string(index)});
-  for (std::uint16_t index = 0; index < servers; ++index) region_.servers.push_back({server_id(index)});
+  for (std::uint16_t index = 0; index < servers; ++index)
+    region_.servers.push_back(entry_of(server_id(index)));
   for (const ReplicaEntry& replica : region_.replicas) start(replica.id);
   for (const RosterEntry& server : region_.servers) start(server.id);
   run(3s);
@@ -164,7 +165,8 @@ void FakeRegion::set_id(consensus::RegionId id) {
 }
 
 void FakeRegion::list_server(NodeId server) {
-  region_.servers.insert(std::ranges::lower_bound(region_.servers, server, {}, &RosterEntry::id), {server});
+  region_.servers.insert(std::ranges::lower_bound(region_.servers, server, {}, &RosterEntry::id),
+                         entry_of(server));
   ++region_.roster_version;
   spread_region();
 }
@@ -189,6 +191,16 @@ void FakeRegion::move_replica(NodeId replica, const std::string& host) {
   std::ranges::find(region_.replicas, replica, &ReplicaEntry::id)->address =
       host + ":" + std::to_string(replica.index);
   spread_region();
+}
+
+void FakeRegion::move_servers(const std::string& host) {
+  servers_host_ = host;
+  for (RosterEntry& server : region_.servers) server.address = entry_of(server.id).address;
+  spread_region();
+}
+
+RosterEntry FakeRegion::entry_of(NodeId server) const {
+  return {server, servers_host_ + ":" + to_string(server)};
 }
 
 void FakeRegion::remove_replica(NodeId replica) {

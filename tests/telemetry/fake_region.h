@@ -47,6 +47,7 @@ class FakeRegion {
   void remove_server(NodeId server);
   void add_replica(NodeId replica);
   void move_replica(NodeId replica, const std::string& host);  // At first that is the seed.
+  void move_servers(const std::string& host);                  // The same.
   void remove_replica(NodeId replica);
   void freeze_region(NodeId id, bool frozen);  // It learns of no change meanwhile, through restarts too.
   void watch_sends(std::function<void(NodeId from)> watch) { watch_ = std::move(watch); }
@@ -112,6 +113,7 @@ class FakeRegion {
   void deliver(const Delivery& delivery);
   [[nodiscard]] Sample take_sample(Node& node, bool stopping);
   void sample(Node& node, bool stopping);
+  [[nodiscard]] RosterEntry entry_of(NodeId server) const;
   void spread_region();
   void open_file(Node& node, std::optional<std::filesystem::path> original);
 
@@ -121,6 +123,7 @@ class FakeRegion {
   bool on_files_;
   ScratchDir images_;
   std::mt19937_64 random_;
+  std::string servers_host_;
   Instant now_{};
   Region region_;
   consensus::RegionId id_ = consensus::new_region_id(0);

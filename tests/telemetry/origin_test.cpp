@@ -54,6 +54,14 @@ TEST_F(MovedServerTest, OneThatWasDrainedBringsNoBytesToAnyRegion) {
   expect_exact_everywhere();
 }
 
+TEST_F(MovedServerTest, NorIfTheServersThereHaveTheAddressesOfItsPeers) {
+  other.move_servers("1");
+  region.drain(kS1);
+  region.run(3s);
+  move();
+  expect_only_new_bytes();
+}
+
 TEST_F(MovedServerTest, NorDoesOneThatRestartedAfterItsDrain) {
   region.drain(kS1);
   region.run(3s);
@@ -136,7 +144,7 @@ TEST_F(MovedServerTest, KnownIssueOneThatCrashedBringsNoneToANewRegionWithTheSam
   known_issue::fails("moved-server-bills-stranger", [&] { EXPECT_EQ(bytes, 0); });
 }
 
-// s1 holds 100 s that no replica has booked, and every replica gets another address while it is off.
+// s1 holds 100 s that no replica has booked, and every node gets another address while it is off.
 class StayingServerTest : public UsageTest {
  protected:
   StayingServerTest() {
@@ -150,6 +158,7 @@ class StayingServerTest : public UsageTest {
     region.run(1s);
     region.cut_off(kS1, false);
     for (const NodeId replica : {kA0, kA1, kA2}) region.move_replica(replica, "elsewhere");
+    region.move_servers("elsewhere");
   }
 
   void expect_nothing_lost() {
@@ -207,11 +216,32 @@ TEST_F(OriginTest, APeerThatARegionCreatedAnewElsewhereLeavesOutIsAGap) {
   EXPECT_THAT(gaps_elsewhere([](FakeRegion&) {}), testing::Contains(testing::Pair(3, testing::Ge(100))));
 }
 
+TEST_F(OriginTest, AlsoIfItsRosterChangesBeforeTheServersStartWhereTheyWere) {
+  const auto found = gaps_elsewhere([](FakeRegion& anew) {
+    anew.move_servers("1");
+    anew.add_server(server_id(4));
+  });
+  EXPECT_THAT(found, testing::Contains(testing::Pair(3, testing::Ge(100))));
+}
+
 // To the servers this is a region that they have been moved to.
-TEST_F(OriginTest, KnownIssueAlsoIfItsRosterChangesBeforeAnyServerStarts) {
+TEST_F(OriginTest, KnownIssueAlsoIfItsRosterChangesBeforeTheyStartAtNewAddresses) {
   const auto found = gaps_elsewhere([](FakeRegion& anew) { anew.add_server(server_id(4)); });
   known_issue::fails("lost-books-forget-servers",
                      [&] { EXPECT_THAT(found, testing::Contains(testing::Pair(3, testing::Ge(100)))); });
+}
+
+TEST_F(OriginTest, ReplicasThatItNeverKnewGetItsRecordsAmongItsOldPeers) {
+  region.set_id(kEarlyRegion);
+  region.run(20s);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.save_disk(replica);
+  region.run(100s);
+  stop_everything();
+  for (const NodeId replica : {kA0, kA1, kA2}) region.move_replica(replica, "elsewhere");
+  for (const NodeId replica : {kA0, kA1, kA2}) region.rewind(replica);
+  start_the_rest();
+  region.run(40s);
+  expect_exact_everywhere();
 }
 
 TEST_F(OriginTest, ReplicasThatItKnewBeforeTheirSuccessorsGetItsRecords) {
@@ -219,9 +249,11 @@ TEST_F(OriginTest, ReplicasThatItKnewBeforeTheirSuccessorsGetItsRecords) {
   region.run(20s);
   for (const NodeId replica : {kA0, kA1, kA2}) region.save_disk(replica);
   for (const NodeId replica : {kA0, kA1, kA2}) region.move_replica(replica, "elsewhere");
+  region.move_servers("elsewhere");
   region.run(100s);
   stop_everything();
   for (const NodeId replica : {kA0, kA1, kA2}) region.move_replica(replica, "1");
+  region.move_servers("1");
   for (const NodeId replica : {kA0, kA1, kA2}) region.rewind(replica);
   start_the_rest();
   region.run(40s);

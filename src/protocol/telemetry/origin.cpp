@@ -12,6 +12,9 @@ Origin::Origin(NodeId self, Database& database) : self_(self), database_(databas
     stored_.booked_until = rows.integer(1);
     stored_.has_left = rows.integer(2) != 0;
   }
+  database_.define("CREATE TABLE IF NOT EXISTS origin_peers (address TEXT PRIMARY KEY)");
+  for (Rows rows = database_.query("SELECT * FROM origin_peers"); rows.next();)
+    stored_peers_.insert(rows.bytes(0));
   present_ = stored_;
   in_doubt_ = !stored_.replicas.empty();  // An earlier release left nothing to go by.
 }
@@ -20,6 +23,10 @@ void Origin::set_region(const Region& region, consensus::RegionId id) {
   if (region.replicas.empty()) return;
   replicas_.clear();
   for (const ReplicaEntry& replica : region.replicas) replicas_.insert(replica.address);
+  peers_.clear();
+  for (const RosterEntry& server : region.servers) {
+    if (server.id != self_) peers_.insert(server.address);
+  }
   const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
   if (own != region.servers.end() && own->state != ServerState::kLeaving) present_.has_left = false;
 
@@ -28,6 +35,9 @@ void Origin::set_region(const Region& region, consensus::RegionId id) {
 }
 
 bool Origin::is_among_strangers() const {
+  const std::ptrdiff_t known =
+      std::ranges::count_if(peers_, [this](const std::string& one) { return stored_peers_.contains(one); });
+  if (!stored_.has_left && 2 * known > std::ssize(peers_)) return false;
   return std::ranges::none_of(replicas_,
                               [this](const std::string& one) { return stored_.replicas.contains(one); });
 }
@@ -44,6 +54,7 @@ bool Origin::is_belied_by(NodeId replica, Second booked_until) {
 
 void Origin::note_booked(Second until, bool is_all) {
   if (in_doubt_ || replicas_.empty()) return;
+  store_peers();
   present_.replicas.insert(replicas_.begin(), replicas_.end());
   present_.booked_until = std::max(present_.booked_until, until);
   present_.has_left = present_.has_left || is_all;
@@ -54,6 +65,15 @@ void Origin::note_booked(Second until, bool is_all) {
     database_.run("INSERT INTO origin VALUES (?, ?, ?)", replica, present_.booked_until, present_.has_left);
   transaction.commit();
   stored_ = present_;
+}
+
+void Origin::store_peers() {
+  if (peers_ == stored_peers_) return;
+  auto transaction = database_.begin();
+  database_.run("DELETE FROM origin_peers");
+  for (const std::string& peer : peers_) database_.run("INSERT INTO origin_peers VALUES (?)", peer);
+  transaction.commit();
+  stored_peers_ = peers_;
 }
 
 }  // namespace tidegate::telemetry

@@ -13,14 +13,16 @@ namespace tidegate::telemetry {
 
 // Whether the records on a server's disk are of the region that it serves. Another would bill them to its own
 // groups. Ids cannot tell: the regions of 0.2.0 share one, and one that is created anew has another and needs
-// the records. So the disk notes where the replicas were, and how far they had booked. Throws StorageError.
+// the records. So the disk notes where the other nodes were, and how far the replicas had booked.
+// Throws StorageError.
 class Origin {
  public:
   Origin(NodeId self, Database& database);
 
   void set_region(const Region& region, consensus::RegionId id);
 
-  // Whether the disk has none of the present replicas' addresses.
+  // Whether the disk has none of the present replicas' addresses, and no more than half of the other
+  // servers'. Those vouch for no server that was drained, as they may have moved with it.
   [[nodiscard]] bool is_among_strangers() const;
 
   // Nothing may be stated then. It lasts until a replica knows the records, or a majority does not.
@@ -41,11 +43,15 @@ class Origin {
     bool operator==(const Note&) const = default;
   };
 
+  void store_peers();
+
   NodeId self_;
   Database& database_;
   Note stored_;
   Note present_;
-  std::set<std::string> replicas_;  // Those that it has now.
+  std::set<std::string> replicas_;      // Those that it has now.
+  std::set<std::string> stored_peers_;  // The other servers' addresses.
+  std::set<std::string> peers_;
   std::set<NodeId> strangers_;
   bool in_doubt_ = false;
 };
