@@ -62,6 +62,25 @@ TEST_F(LostRunTest, AnOldDiskLeavesTheSecondOfTheCrashInTheGap) {
   expect_gap_everywhere(3);
 }
 
+// The books take its first second for the stop's, which they have.
+TEST_F(LostRunTest, OneThatStartsAsTheSecondOfAStopEndsIsAGap) {
+  region.run(20s + 200ms);
+  region.stop(kS1);
+  region.save_disk(kS1);
+  region.run(750ms);
+  region.wipe(kS1);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.pause(replica, true);
+  region.start(kS1);
+  region.run(60ms);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.pause(replica, false);
+  region.run(5s);
+  region.rewind(kS1);
+  region.start(kS1);
+  settle();
+  ASSERT_GT(region.forwarded(kAcme), ingress(report()).total_bytes);
+  EXPECT_THAT(gaps(report()), testing::Contains(testing::Key(1)));
+}
+
 TEST_F(LostRunTest, AnEmptyDiskThatStartsInTheSecondOfAStopLosesNothing) {
   region.run(20s + 200ms);
   region.stop(kS1);

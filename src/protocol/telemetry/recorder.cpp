@@ -343,10 +343,13 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if (origin_.is_in_doubt()) return {};
   wire::Answer list = statements_.answer(question.statements());
   if (question.statements().preview()) return list;
-  // A stop on another disk has taken the present second, and no book would take it again.
-  if (!stopped_.has_value() && booked_until_[from] == statements_.until() + 1) {
+  // A stop on another disk has taken this run's first second, and no book would take it again. So the run
+  // starts with the next, even if the first has ended.
+  const bool is_first_answer = answered_.insert(from).second;
+  if ((is_first_answer || !stopped_.has_value()) && booked_until_[from] == running_since_ + 1) {
     running_since_ = booked_until_[from];
-    statements_.skip_to(running_since_);
+    if (statements_.until() < running_since_) statements_.skip_to(running_since_);
+    if (stopped_ == false) stopped_.reset();
   }
   list.mutable_statements()->set_urgent(booked_until_[from] < owed_until_ &&
                                         !list.statements().statements().empty());

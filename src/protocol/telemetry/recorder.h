@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "telemetry/herald.h"
@@ -92,6 +93,7 @@ class Recorder {
 
   // See telemetry/sightings.h.
   Second running_since_ = 0;
+  std::set<NodeId> answered_;         // The books that have been offered this run's statements.
   std::map<NodeId, Second> sighted_;  // The last start that each peer has told of.
 };
 

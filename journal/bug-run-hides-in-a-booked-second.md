@@ -1,0 +1,13 @@
+# A run that began as the second of a stop ended could leave no gap
+
+**Found by** the test command on two cores: `BadDisk.AServerThatCannotOpenItsFileIsBilled*` failed once, and passed 24 times afterwards. Its log did not show the cause. A story of the likeliest one fails every time.
+
+**How it showed.** A server stopped, and started on an empty disk within the same second. It forwarded for under 10 s, was killed, and came back on its old disk. The bill lacked that run, with no gap.
+
+**Cause.** A run has its first second booked at once, so that the books know of it. The stop had taken that second already. The server noticed that only if a replica asked before the second ended. Otherwise it took the stop's booking for its own.
+
+**Fix.** If a replica has that second when it first asks, the run starts again with the next.
+
+**Test.** `LostRunTest.OneThatStartsAsTheSecondOfAStopEndsIsAGap`.
+
+**Cost.** One more statement at such a start.
