@@ -192,3 +192,46 @@ The three commands of the second round, on seeds 93001 to 93003, which nobody ha
 | leases lost in those writes | 0, 0, 0 | **2**, 0, 0 |
 
 In the two quiet pairs no cost stands out, unless it is 2 to 6% of the servers' CPU. The seconds under 90% come from [servers that wait for a core](bug-large-write-starves-shared-cores.md).
+
+## The fourth round
+
+    scripts/bench peak --seconds 20 --seed SEED
+    scripts/bench targets --only move --seed SEED
+    scripts/bench-tcp --seconds 3 --flows 1 64 --seed SEED
+
+Seeds 94101 to 94103, which nobody had played, alternately on a machine of 32 cores that ran nothing else. Each commit judged its own runs. The machine's own host was busy: "stolen" is how long it kept the cores waiting, in all.
+
+| figure | `0f7d257` | `c1d4a0c` |
+| --- | --- | --- |
+| peak: stolen, s | 6, 20, 48 | 76, 25, 177 |
+| verdict | held, held, held | held, held, **invalid** |
+| the emptiest second, % | 95.5, 96.8, 93.2 | 94.6, 95.4, **5.6** |
+| shortfall, % | 0.114, 0.141, 0.233 | 0.145, 0.162, 4.242 |
+| of the worst busy group, % | 1.7, 2.2, 1.5 | 2.2, 2.1, 16.8 |
+| loss under the cap, % | 0.004, 0.006, 0.036 | 0.004, 0.010, 3.118 |
+| delay of smooth caps, p99, ms | 11, 32, 48 | 43, 42, 221 |
+| recovery, p99, s | 2.3, 3.9, 5.4 | 6.5, 6.2, 8.7 |
+| control traffic, MB/s | 7.3, 8.2, 7.3 | 7.4, 8.7, 5.3 |
+| the servers' CPU, s | 279, 268, 256 | 250, 278, 248 |
+| the largest server, MB | 52, 51, 52 | 66, 63, 75 |
+| leases lost | 0, 0, 0 | 0, 0, 1 |
+| move: stolen, s | 4, 12, 284 | 16, 4, 55 |
+| verdict | held, held, **invalid** | held, **broke** ([a floor of 87.5%](bug-jumbo-packets-under-the-cap.md)), **invalid** |
+| the emptiest second of a full cap, % | 94.7, 94.2, **0.1** | 94.3, 94.0, **0.0** |
+| recovery, the median move, ms | 15, 12, 2,894 | 2,059, 2,311, 1,968 |
+| the worst move, ms | 15, 1,905, 3,000 | 2,525, 2,523, 2,041 |
+| 1 CUBIC flow, Mbps | 95.1, 95.6, 95.6 | 76.3, 95.0, 95.4 |
+| 64 CUBIC flows, Mbps | 96.4, 96.4, 96.3 | 96.3, 95.7, 95.8 |
+| 1 BBR flow, Mbps | 96.4, 96.5, 96.3 | 96.4, 96.4, 95.6 |
+| 64 BBR flows, Mbps | 96.6, 96.5, 96.5 | 96.1, 96.1, 96.4 |
+| 1 CUBIC flow, round trip of 20 ms, Mbps | 93.0, 70.1, 82.8 | 92.9, 84.1, 89.9 |
+| 64 CUBIC flows, round trip of 20 ms, Mbps | 96.3, 96.4, 96.5 | 96.3, 96.4, 96.5 |
+| 1 BBR flow, round trip of 20 ms, Mbps | 90.9, 93.7, 96.4 | 95.8, 92.6, 93.9 |
+| 64 BBR flows, round trip of 20 ms, Mbps | 96.2, 97.0, 96.4 | 96.4, 96.1, 96.4 |
+| TCP beside a flood on the same server, % of the cap | 26.3, 27.0, 24.1 | 32.3, 42.7, 31.6 |
+| on another server | 0.2, 0.1, 35.3 | 51.5, 13.9, 15.3 |
+| on all servers | 43.5, 63.6, 47.6 | 51.8, 51.8, 51.8 |
+
+Only the second pair had a like host. In it the fixes cost 0.02 points of shortfall, 10 ms of delay at p99, 5% of control traffic and 12 MB a server.
+Recovery was slower in each valid pair, at peak and for the median move. One late dip under 90% makes a recovery seconds long, and whether the fixes or the host made more of those was not traced.
+The host was quiet during TCP, but for 28 s in the last run of `0f7d257`. A lone CUBIC flow had one poor run on each commit.
