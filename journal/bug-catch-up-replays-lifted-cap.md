@@ -45,8 +45,26 @@ With 150 missed writes and none since, it bound after 13 s, where the repeats ha
 Such a cut stays until the server is current, even if it was undone. Added members, and an import's cuts, still wait for the rest.
 
 **Review.** A first table had the same fault. With one server restarted in those steps, its peers gave it an even share of the undone raise: 151 to 160% in 4 of 5 rounds with 60 writes behind the undoing, and in none of 4 with 30 on a slower link.
-It cannot wait in the queue, since a server hears the replicas' versions only once it has a table. So after a load of over 500 ms from a replica, it neither pledges nor takes an even share while it hears a replica that it has yet to catch up with.
-`MissedChanges.ARestartedServerTakesNoEvenShare*` tests that, and six rounds held at most 100.2%. Such a server counts as down for that much longer: in three of those rounds a peer that was still loading forwarded nothing for 0.4 to 1.3 s.
+It cannot wait in the queue, since a server hears the replicas' versions only once it has a table. So after a load of over 500 ms from a replica, it takes no even share while it hears a replica that it has yet to catch up with.
+`MissedChanges.ARestartedServerTakesNoEvenShare*` tests that, and six rounds held at most 100.2%.
+
+**Review.** A further independent tester found that both of those fixes did harm.
+
+At first such a server did not pledge either, for as long as any replica that was ahead answered heartbeats. With two of five restarted, the whole region forwarded nothing for all of 10 to 30 s.
+Now its wait ends once no replica has fed it for 2 s, and meanwhile it pledges unless a collector's reminders show a proof without it. It does not always pledge, because peers take the version of a pledge, and a switch to shadow in it is not withheld.
+Behind a replica that delivers nothing, traffic was then back in full after 4 s. With 20 writes a second the three peers had their even shares back after 5 s. `DoubtedTable.*` tests this.
+
+An early cut also enforced a cap that came with `shadow`, and no longer does: `UndoneRaise.OnASlowPathAShadowCapIsNotEnforced`.
+
+**Cost.** These are left:
+
+| what | measured | expected failure |
+| --- | --- | --- |
+| An early cut binds the old table's members, and stays if it was undone, until the catch-up ends | 10 of 20 Mbps for 11 s, under a cap of 100 | `UndoneRaise.KnownIssue*` |
+| A restarted server has no even share while changes keep coming and it never reaches the newest | all of 20 s at 20 writes a second, and for one server of two at 14 | `DoubtedTable.KnownIssue*` |
+| Steady writes can keep a catch-up from ending, as they could before these fixes | at 10 writes a second on a shared 20 Mbps, not all were leased in 60 s. At 20, with two servers restarted and every replica in reach, nothing was forwarded for 37 s, before the last change to pledges | none |
+
+A doubted table goes into force after those 2 s, and reaches peers that need its pledge, with whatever in it was undone. That is the [open case](#open-a-server-that-had-the-raise-in-force) of a source that knows no better.
 
 ## A source that knows no better
 

@@ -80,7 +80,23 @@ class UndoneRaise : public SmallRegion {
     return leaks;
   }
 
+  // Each answer to s0 comes twice, as its request was repeated, and the last never does.
+  void catch_up_in_part() {
+    filter = [this, answers = 0](NodeId from, NodeId to, const wire::Envelope& message) mutable {
+      requests += from == server_id(0) && message.feed().has_delta_request() ? 1 : 0;
+      if (!message.feed().has_deltas()) return true;
+      if (to != server_id(0) || ++answers > 4) return false;
+      s(0).server->receive(now, from, message);
+      return true;
+    };
+    run(500ms);
+    ASSERT_EQ(version_of(0), before);
+  }
+
+  Rate cap_in_force() { return s(0).server->policer().gates().limits(1).cap(Direction::kIngress); }
+
   std::uint64_t before = 0;
+  int requests = 0;
 };
 
 TEST_F(UndoneRaise, IsNotTakenFromReplicasThatRestartBeforeTheyKnowOfItsUndoing) {
@@ -368,7 +384,6 @@ TEST_P(SlowSnapshot, ItsCutsDoNotWaitForTheChangesSince) {
 }
 
 TEST_P(SlowSnapshot, TheChangesSinceAreGivenAsLongAsItsChunks) {
-  int requests = 0;
   filter = [&](NodeId from, NodeId, const wire::Envelope& message) {
     requests += from == server_id(0) && message.feed().has_delta_request() ? 1 : 0;
     return !message.feed().has_deltas();
@@ -404,26 +419,34 @@ TEST_P(MissedChanges, ARestartedServerTakesNoEvenShareByASlowSnapshotUntilItHasT
   EXPECT_EQ(s(0).server->status(now).lease_state, LeaseState::kHeadless);
 }
 
-// Each answer comes twice, as its request was repeated, and the last never does.
 TEST_F(UndoneRaise, OnASlowPathACutDoesNotWaitForTheRestAndRequestsSlowDown) {
   cut_servers_off();
   set_cap(kCap / 2);
   write_others(1000);
-  int answers = 0;
-  int requests = 0;
-  filter = [&](NodeId from, NodeId to, const wire::Envelope& message) {
-    requests += from == server_id(0) && message.feed().has_delta_request() ? 1 : 0;
-    if (!message.feed().has_deltas()) return true;
-    if (to != server_id(0) || ++answers > 4) return false;
-    s(0).server->receive(now, from, message);
-    return true;
-  };
-  run(500ms);
-  ASSERT_EQ(version_of(0), before);
-  EXPECT_EQ(s(0).server->policer().gates().limits(1).cap(Direction::kIngress), Rate{kCap / 2});
+  catch_up_in_part();
+  EXPECT_EQ(cap_in_force(), Rate{kCap / 2});
   requests = 0;
   run(2s);
   EXPECT_LE(requests, 3);
+}
+
+TEST_F(UndoneRaise, OnASlowPathAShadowCapIsNotEnforced) {
+  cut_servers_off();
+  auto trial = put("acme", "10.0.0.1", kCap / 2);
+  trial.mutable_put()->set_shadow(true);
+  ASSERT_TRUE(save(trial).ok());
+  write_others(1000);
+  catch_up_in_part();
+  EXPECT_EQ(cap_in_force(), Rate{kCap});
+}
+
+TEST_F(UndoneRaise, KnownIssueOnASlowPathACutThatWasUndoneIsEnforced) {
+  cut_servers_off();
+  set_cap(kCap / 2);
+  write_others(1000);
+  set_cap(kCap);
+  catch_up_in_part();
+  known_issue::fails("catch-up-replays-lifted-cap", [&] { EXPECT_EQ(cap_in_force(), Rate{kCap}); });
 }
 
 // s0 loads it in place of the changes, and s1 as its first table. s2 gets its first chunk only.

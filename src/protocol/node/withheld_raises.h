@@ -39,8 +39,8 @@ class WithheldRaises {
   // Lowers the caps to those of a later version than the table's.
   void cut_early(Instant now, GroupId slot, const GroupLimits& coming) {
     GroupLimits limits = gates_.limits(slot);
-    if (limits.serial == 0 || limits.serial != coming.serial || coming.caps[0] == Rate{} || limits.shadow)
-      return;
+    if (limits.serial == 0 || limits.serial != coming.serial || coming.caps[0] == Rate{}) return;
+    if (limits.shadow || coming.shadow) return;
     limits.caps = coming.caps;
     set_limits(now, slot, limits, Table::kInDoubt);
     slots_.insert(slot);
