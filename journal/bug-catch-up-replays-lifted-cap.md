@@ -52,7 +52,7 @@ It cannot wait in the queue, since a server hears the replicas' versions only on
 
 At first such a server did not pledge either, for as long as any replica that was ahead answered heartbeats. With two of five restarted, the whole region forwarded nothing for all of 10 to 30 s.
 Now its wait ends once no replica has fed it for 2 s, and meanwhile it pledges unless a collector's reminders show a proof without it. It does not always pledge, because peers take the version of a pledge, and a switch to shadow in it is not withheld.
-Behind a replica that delivers nothing, traffic was then back in full after 4 s. With 20 writes a second the three peers had their even shares back after 5 s. `DoubtedTable.*` tests this.
+Behind a replica that delivers nothing, traffic was then back in full after 4 s. With 20 writes a second the three peers had their even shares back after 5 s. `DoubtedTable.*` tests this. The steps of the undone raise or switch to shadow, with one server restarted, held at most 100.2%.
 
 An early cut also enforced a cap that came with `shadow`, and no longer does: `UndoneRaise.OnASlowPathAShadowCapIsNotEnforced`.
 
@@ -61,7 +61,7 @@ An early cut also enforced a cap that came with `shadow`, and no longer does: `U
 | what | measured | expected failure |
 | --- | --- | --- |
 | An early cut binds the old table's members, and stays if it was undone, until the catch-up ends | 10 of 20 Mbps for 11 s, under a cap of 100 | `UndoneRaise.KnownIssue*` |
-| A restarted server has no even share while changes keep coming and it never reaches the newest | all of 20 s at 20 writes a second, and for one server of two at 14 | `DoubtedTable.KnownIssue*` |
+| A restarted server has no even share while changes keep coming and it never reaches the newest | one or both of two, for all of 20 s, at 14 to 20 writes a second on a shared 20 Mbps | `DoubtedTable.KnownIssue*` |
 | Steady writes can keep a catch-up from ending, as they could before these fixes | at 10 writes a second on a shared 20 Mbps, not all were leased in 60 s. At 20, with two servers restarted and every replica in reach, nothing was forwarded for 37 s, before the last change to pledges | none |
 
 A doubted table goes into force after those 2 s, and reaches peers that need its pledge, with whatever in it was undone. That is the [open case](#open-a-server-that-had-the-raise-in-force) of a source that knows no better.
