@@ -62,7 +62,7 @@ An early cut also enforced a cap that came with `shadow`, and no longer does: `U
 | --- | --- | --- |
 | An early cut binds the old table's members, and stays if it was undone, until the catch-up ends | 10 of 20 Mbps for 11 s, under a cap of 100 | `UndoneRaise.KnownIssue*` |
 | A restarted server has no even share while changes keep coming and it never reaches the newest | one or both of two, for all of 20 s, at 14 to 20 writes a second on a shared 20 Mbps | `DoubtedTable.KnownIssue*` |
-| Steady writes can keep a catch-up from ending, as they could before these fixes | at 10 writes a second on a shared 20 Mbps, not all were leased in 60 s. At 20, with two servers restarted and every replica in reach, nothing was forwarded for 37 s, before the last change to pledges | none |
+| Steady writes can keep a catch-up from ending, as they could before these fixes | at 10 writes a second on a shared 20 Mbps, not all were leased in 60 s. At 20, one of two restarted servers forwarded nothing for all of 40 s, with every replica in reach | none |
 
 A doubted table goes into force after those 2 s, and reaches peers that need its pledge, with whatever in it was undone. That is the [open case](#open-a-server-that-had-the-raise-in-force) of a source that knows no better.
 
