@@ -157,3 +157,80 @@ One run each, unless a count is given.
 - **The pool.** Ten cases of 10 and 400 Mbps, with stalling or restarting allocators, moves every 150 to 400 ms and paths of up to 20 ms each way: at most 100.2%. The poorest second was 85% under stalls, and 57% with an allocator killed every 1.5 s.
 - **A data plane's clock.** Epochs near both ends of 64 bits, and one that crosses zero: at most 100.1%, and exact bills. With faults, at 9 × 10^18: 100.1%, and gaps marked.
 - **A server on trial.** A cordoned or drained one was never ready, also with 1.5 million members or with only peers to lend the table. With no node in reach it is ready after 3.04 s, as documented.
+
+## The fourth fixes
+
+Each tester was a model that had written none of the product, and ran it as separate processes. [The independent check](independent-check.md#the-check-of-e1862f2) has what the first three found.
+
+### Raises, snapshots, moves and the floor, at `971ecf9`
+
+**Withheld raises.** A server missed raises of a group, a ceiling, to `unlimited` and in reused slots, under eight kinds of partition and outage, and also with two threads, `even-shares` and on trial.
+All were in force 2.5 s after the region was healthy (10 of 10), and `--wait` never named a server that withheld one.
+
+**Snapshots.** The undone raise and shadow switch stay out of force (3 of 3, at most 100.2%). Tables were right after 10 rounds of moves, deletions, imports and restores during a slow snapshot, and 3 of random faults.
+New harm: on a 20 Mbps link with 5 or more writes of 900 members a second, a cut in the snapshot waited for over 60 s, against 11 to 15 s before. Repeated delta requests flood the link, in both builds.
+
+**Moves.** The three orders that stranded servers now end healthy, as do a swap of addresses and a move of every node. A second move of the allocators in the manual's order stops all traffic until two have moved (4 of 4), as does a move of every node, servers first.
+With out-of-date files, a replaced server's old machine can now hold its lease while the successor is silent. The cap held.
+
+**The floor.** 12 random flows between a full cap and another, 8 sets of thin flows after a flood, and 6 kills, pauses and stalls of the owner gave about the same figures on both builds, with no second over 100.2% where that was judged.
+All ran on loopback with no added delay, and none showed the misses that the fixes answer.
+
+### Packets, imports and clients, at `971ecf9`
+
+**Full transmit queue.** With `pfifo`, `tbf`, macvlan and an egress rate limit, the bill equalled what arrived. With ICMP errors for half the packets, IPv6 and three threads, nothing was repeated and the server stayed ready. A few packets were reordered behind a queue on a veth, in the build before too.
+New: with two next hops behind one full link, `/readyz` flaps (3 of 3). Behind a bridge, refused packets are still billed. Dead gateway, firewall, MTU and link events passed.
+
+**Forwarding speed.** Three runs of each build with fixed and mixed sizes differed by up to 30% either way on shared cores, so they show nothing.
+
+**BIG TCP.** Inner IPv6 with `gso_max_size` 524,280 arrived whole, with one and three threads and under a 20 Mbps cap. Inner IPv4 BIG TCP was not tried: this `ip` lacks `gso_ipv4_max_size`.
+
+**Imports.** The three finds' scripts pass. In 12 imports and restores under random deletions and creations, the nine that finished had the counts of `changes`, no created group took an old serial, and replicas agreed. A refusal at the switch repeats under its key and leaves serials alone.
+Logs and a snapshot that 0f7d257 stored in mid-import open with the same serials (3 of 3). New: a row of totals above the header is refused.
+
+**Client and gateways.** `gateway.py` passes. Of 26 commands against 0f7d257's replicas, only `rollout` without a version fails (exit 2, "'newest' is not a whole number"; 1 run).
+After a gateway's 200 with JSON, a saved `import` or `fleet cordon` still exits with 1. New: a gateway's 413 is repeated for 5 s and called "may or may not be saved".
+
+**Health port, status page, draining server, small answers.** `child.py`, `page.py json200`, `draining_healthy.py` and `small.py` pass, once each. The lost `data` address and the link-local next hop still show.
+
+**`explain`.** Of 17 patterns of pulses, on one to three servers, none under the cap was called `over_cap`, and each one over it had bytes under `over_cap`. Bulk TCP (cubic, BBR) on a full cap is mostly `over_cap`. A full queue is `not_sent`, and names the server.
+
+### Bills, at `c1d4a0c`
+
+- **Recoveries that billed low.** The earlier scripts pass (14 runs). Still low with no gap: `--trust-disk` when a server that is newer than the images has had a new disk (8 of 8; not new).
+- **A returning replica's erased gap.** Fixed in all four variants. Ten random runs of fleet changes over 6 to 9 intervals, five of them across an upgrade from 0.2.0, found no wrong bill or needless gap.
+- **A new region's false gaps.** Fixed. A server that is also restarted before the allocators start leaves a gap of 1 s (1 run).
+- **A server from another region.** New harm: a server deletes its own region's records if 0.2.0 ran it last and the books lack its name, or if a region of 0.2.0 goes back to images of allocators that have all been replaced (6 of 6).
+  Also new: one that is not found to have moved makes gaps for its old peers (4 of 4). Not new: dropped records still backdate a young region.
+- **A reused name.** No gap if the machine starts before its addition, also after a restart or a crash, or with a replica away. If it loses its disk again before the addition, 8 to 9 s stay a gap (2 of 2).
+- **Upgrade.** 0.2.0's usage stayed exact, with no gap, through an addition, drains, a re-addition, a wiped replica and a restore (2 runs), and in a region that was created anew (3 runs).
+- **A lost data address.** Noticed over IPv4, IPv6 and with threads. Not noticed if the next hop is of the other family, or over IPv6 with `ip_nonlocal_bind`.
+- **An import's versions.** Right on every replica, with writes meanwhile, a replica down, restarts and a restore.
+- **A link-local next hop.** It returns with its interface, also with threads.
+- **Remote checksum offload.** TCP and UDP arrived intact in six layouts, among them IPv6, jumbo frames with GRO, and a customer's own tunnel with and without the option.
+
+### Early cuts and doubted tables, at `1305079`
+
+**Early cuts.** On a 20 Mbps link under 5 to 20 writes a second, a missed cut binds in 6 to 9 s, where it had waited for over 60 s. No early cut outlasted a healthy region or hit a reused slot, and no server crashed, also with two threads.
+New harm (3 of 3): until the catch-up ends, or through a second partition, it enforces a cap that was set together with `shadow`, the cut of a group that the address had left, and a cut that was undone.
+
+**Requests for deltas.** 150 missed writes take 14 s and 33 MB at 20 Mbps, against 85 s and 258 MB. With a replica killed, paused, restarted or without TCP meanwhile, all were leased in 3 s at 100 Mbps, against 3 to 4 s (one run each).
+Under 10 or more writes of 900 members a second, the link still fills, and the servers were not all leased in 60 s, on either build.
+
+**A doubted first table.** Cold starts with 160,000 and 1.4 million members, and restarts beside a lone replica, were no slower (one run each).
+New harm: a restarted server that hears a replica which is ahead, and cannot fetch from it, neither forwards nor pledges for as long as that lasts. With two such servers of five, the region forwarded nothing in 9 of 10 runs, and in 2 of 2 on a link busy with writes.
+
+### The answers to those finds, at `ab919a8`
+
+**A server drops its own records.** `trust old`, `anew books` and `migrated` are now exact (2 of 2 each). So are an upgrade, a move of the allocators' addresses, a server that is off while all are replaced, and a drained server that is added again (1 each).
+It still drops them, with gaps, when 0.2.0's region goes back to images of allocators that this release never showed it, and when a drained server joins its region created anew on other addresses (2 of 2 each).
+
+**Ghost gaps.** `ghosts` and `ghosts undrained` leave one gap of 2 to 3 s (2 of 2 each), and `move` none (1 of 1).
+New harm: if a region is created anew on other addresses and its roster changes before the old servers start, they forget a lost peer. Half the bytes were billed, with no gap for that peer (3 of 3).
+
+**A full link.** No 503 in 6 runs of 237 to 567 probes, with one or two next hops. The build at `971ecf9` had 37 in 358 on the same script.
+
+**Gateways and imports.** Both scripts pass. No saved write exited with 1 in 28 cases of a 401, 403 or 413 after a 502, a 504 or the write's own answer.
+One does if the gateway passes it on and answers 403 in its place (4 commands, 2 of 2, and on the build before). Totals and `#` lines above the header are skipped.
+
+**A lost address.** Mixed families give 503, a sound server stays ready, and a link-local next hop follows its recreated interface (1 each). IPv6 with `ip_nonlocal_bind` stays ready, as the README says.

@@ -17,3 +17,5 @@ Two rows are enough, on 96 servers, and lose 10 to 13% in all:
 Each of those servers then gets 1.4 packets a second, which is about its default slice. Without the first row nothing is lost, nor if that is a thinner flow of full packets at random.
 
 **Cause.** Not traced, and no fix was tried.
+
+**Test.** `FloorKnownIssue.SparseJumboPacketsUnderTheCap`, which loses 13%.

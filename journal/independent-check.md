@@ -865,3 +865,26 @@ No change was lost, no read was stale, and no bill was too high, or too low with
 | P21 | Holds of 305 to 434 ms in `storm`, `thin` and `clocks`, while servers waited 0.15 to 0.5 s for a core |
 
 `tests/promises --whole --seed 9340` ran beside the 96 servers, starved, and **said that promises broke**, as it did before: [even shares](bug-thin-even-shares.md) of 82% in trains and 89.9% without, outages with a mean of 82 to 85% in trains, and one floor of 89.9%.
+
+## The check of `e1862f2`
+
+Three models that had written none of the product tested it for up to an hour, each node its own process: the core, the clients, and the operator's tools. None lost an acknowledged change.
+
+| promise | what broke |
+| --- | --- |
+| P1, P3, P4c | [An old snapshot brought back a raise that was undone](bug-catch-up-replays-lifted-cap.md): up to 323% of a strict cap |
+| P4b, P5a, P11 | [Moving nodes one restart at a time](bug-moved-allocators-stay-dead.md) stranded servers, which then missed a cut |
+| P48 | Bills too low with no gap, [after the loss of every book](bug-lost-books-forget-servers.md) and [after a replica's return](bug-returning-replica-erases-gap.md). [A group that was created again during an import](bug-recreated-group-inherits-bill.md) was billed too much |
+| P35, P36, P47 | Imports [deleted past their guard](bug-replace-deletes-unguarded.md) and [skipped rows](bug-import-skips-rows-above-header.md). [A gateway's page](bug-gateway-answers-taken-as-own.md) replaced a backup |
+| P26, P27, P30, P37, P50, P51 | [Remote checksum offload](bug-remote-checksum-finished-twice.md), [BIG TCP](bug-big-tcp-is-malformed.md), [a dead server that drains](bug-draining-dead-server-is-healthy.md), [the status page](bug-page-freezes-on-healthy.md), [a child process](bug-child-keeps-health-port.md) and [small answers](bug-small-wrong-answers-to-clients.md) |
+
+The outside checker played 30 runs, with 67.9 million packets and 147,146 acknowledged writes. None lost a change or gave a stale read, and the fullest strict second was 100.2%.
+Five missed P5a or P21 on three cores, down to 13% and up to 522 ms, mostly while starved. Three of those held on six cores, and two, with holds of 315 and 341 ms, were not rerun.
+Of 43 reproductions for the core, 41 passed. `fence-chosen-twice` found no leader for its scene, and the other passed once it also forged its rows' checksums.
+
+### 92 minutes
+
+| commit | seed | packets | acknowledged writes | fullest strict second | emptiest | longest hold | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `57c2af1` | 6003 | | 63,199 | 100.2% | 92.9% | 290 ms | nothing broke |
+| `e1862f2` | 6004 | 30 million | 64,045 | 100.2% | 92.2% | 288 ms | nothing broke |

@@ -45,6 +45,14 @@ TEST(FloorKnownIssue, RareTwoFullCapsOnAShortPath) {
   expect_rare_miss("two-full-caps", {92'402'797, 92'406'589}, "floor");
 }
 
+TEST(FloorKnownIssue, RareSchedulesThatAreNotTraced) {
+  expect_rare_miss("rare-schedules-miss-floors", {15'300'743, 15'301'859, 15'304'830}, "floor");
+  expect_rare_miss("rare-schedules-miss-floors", {15'300'927}, "owed");
+  expect_known_miss("rare-schedules-miss-floors", random_plan(15'103'964, Family::kLoads), {"floor"});
+  expect_known_miss("rare-schedules-miss-floors", random_plan(15'103'601, Family::kLoads),
+                    {"headless floor"});
+}
+
 TEST(FloorKnownIssue, JumboPacketsBetweenTwoFullCapsOnALongPath) {
   double least = 1;
   for (const std::uint64_t seed : {8'400'409, 8'400'589, 8'403'289}) {

@@ -244,6 +244,24 @@ TEST_F(OriginTest, ReplicasThatItNeverKnewGetItsRecordsAmongItsOldPeers) {
   expect_exact_everywhere();
 }
 
+// To the server this is a region that it has been moved to.
+TEST_F(OriginTest, KnownIssueADrainedServerKeepsItsRecordsForReplicasThatItNeverKnew) {
+  region.run(100s);
+  region.drain(kS1);
+  region.run(3s);
+  stop_everything();
+  for (const NodeId replica : {kA0, kA1, kA2}) region.move_replica(replica, "elsewhere");
+  for (const NodeId replica : {kA0, kA1, kA2}) region.wipe(replica);
+  start_the_rest();
+  region.name({1, "acme"});
+  region.run(40s);
+  settle();
+  const UsageReport usage = report();
+  EXPECT_THAT(gaps(usage), testing::Contains(testing::Pair(1, testing::Ge(100))));
+  known_issue::fails("moved-server-bills-stranger",
+                     [&] { EXPECT_EQ(ingress(usage).total_bytes, region.forwarded(kAcme)); });
+}
+
 TEST_F(OriginTest, ReplicasThatItKnewBeforeTheirSuccessorsGetItsRecords) {
   region.set_id(kEarlyRegion);
   region.run(20s);
