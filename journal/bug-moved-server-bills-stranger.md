@@ -22,6 +22,7 @@ The third also judged a disk of 0.2.0, which has no note, by whether any book kn
 It also knew only the latest replicas, and kept the idle time since the server's stop, which put a day of gaps into a younger region's bills.
 The fourth went by the replicas' addresses alone. Another tester took a region of 0.2.0 back to images of allocators that had been replaced, and its servers deleted the only copy of 600,000 bytes.
 A server that was not drained now also knows its region by most of its peers' addresses (`OriginTest.ReplicasThatItNeverKnew*`). The tests of the other rules now give the servers new addresses too, so that they still reach those rules.
+That has a price, as a third tester showed: servers that move together into a smaller region, undrained, vouch for each other. Their old peers are then false gaps in its bills, and between regions of 0.2.0 their bytes are billed, as before this fix.
 
 **Open.**
 

@@ -8,6 +8,8 @@
 
 **Fix.** If a replica has that second when it first asks, the run starts again with the next.
 
-**Test.** `LostRunTest.OneThatStartsAsTheSecondOfAStopEndsIsAGap`.
+**Review.** An independent tester showed that a server on trial, which forwards at once, still lost that second's bytes with no gap, in 9 of 16 such starts. If it had any, the next second is now a gap, when the first book to ask shows the loss. Going by any book made false gaps in two seeds of `FleetChangesTest`.
+
+**Tests.** `LostRunTest.OneThatStartsAsTheSecondOfAStopEndsIsAGap` and `LostRunTest.SoIsWhatItForwardedInThatSecond`.
 
 **Cost.** One more statement at such a start.

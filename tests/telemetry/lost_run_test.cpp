@@ -62,20 +62,36 @@ TEST_F(LostRunTest, AnOldDiskLeavesTheSecondOfTheCrashInTheGap) {
   expect_gap_everywhere(3);
 }
 
-// The books take its first second for the stop's, which they have.
-TEST_F(LostRunTest, OneThatStartsAsTheSecondOfAStopEndsIsAGap) {
+// s1 starts on another disk within the second of a stop. The books ask once that second is over.
+void restart_as_the_second_ends(FakeRegion& region, const std::function<void()>& change_disk) {
   region.run(20s + 200ms);
   region.stop(kS1);
-  region.save_disk(kS1);
   region.run(750ms);
-  region.wipe(kS1);
+  change_disk();
   for (const NodeId replica : {kA0, kA1, kA2}) region.pause(replica, true);
   region.start(kS1);
   region.run(60ms);
   for (const NodeId replica : {kA0, kA1, kA2}) region.pause(replica, false);
+}
+
+TEST_F(LostRunTest, OneThatStartsAsTheSecondOfAStopEndsIsAGap) {
+  restart_as_the_second_ends(region, [this] {
+    region.save_disk(kS1);
+    region.wipe(kS1);
+    region.stop_traffic(kS1);
+  });
+  region.offer(kS1, passing(kAcme, 1000));
   region.run(5s);
   region.rewind(kS1);
   region.start(kS1);
+  settle();
+  ASSERT_GT(region.forwarded(kAcme), ingress(report()).total_bytes);
+  EXPECT_THAT(gaps(report()), testing::Contains(testing::Key(1)));
+}
+
+TEST_F(LostRunTest, SoIsWhatItForwardedInThatSecond) {
+  restart_as_the_second_ends(region, [this] { region.wipe(kS1); });
+  region.run(5s);
   settle();
   ASSERT_GT(region.forwarded(kAcme), ingress(report()).total_bytes);
   EXPECT_THAT(gaps(report()), testing::Contains(testing::Key(1)));

@@ -303,6 +303,7 @@ void Recorder::record(Instant taken, Sample sample) {
 void Recorder::record_second(Sample sample) {
   const Second second = statements_.until();
   const bool partial = statements_.next_is_partial();
+  if (second == running_since_) began_with_bytes_ = std::ranges::any_of(sample.lines, &Line::forwarded);
   statements_.add(sample.lines);
   if (partial) return;  // The log lists only whole seconds.
   thin_ceilings(sample.ceilings, kMostCeilingLines, sample.lines);
@@ -349,6 +350,8 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if ((is_first_answer || !stopped_.has_value()) && booked_until_[from] == running_since_ + 1) {
     running_since_ = booked_until_[from];
     if (statements_.until() < running_since_) statements_.skip_to(running_since_);
+    // A book that asks after another may have copied this run's own second.
+    if (began_with_bytes_ && answered_.size() == 1) statements_.doubt_next();
     if (stopped_ == false) stopped_.reset();
   }
   list.mutable_statements()->set_urgent(booked_until_[from] < owed_until_ &&

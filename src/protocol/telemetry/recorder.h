@@ -93,6 +93,7 @@ class Recorder {
 
   // See telemetry/sightings.h.
   Second running_since_ = 0;
+  bool began_with_bytes_ = false;     // In that second.
   std::set<NodeId> answered_;         // The books that have been offered this run's statements.
   std::map<NodeId, Second> sighted_;  // The last start that each peer has told of.
 };
