@@ -8,7 +8,7 @@
 
 **Fix.** If a replica has that second when it first asks, the run starts again with the next.
 
-**Review.** An independent tester showed that a server on trial, which forwards at once, still lost that second's bytes with no gap, in 9 of 16 such starts. If it had any, the next second is now a gap, when the first book to ask shows the loss. Going by any book made false gaps in two seeds of `FleetChangesTest`.
+**Review.** An independent tester showed that a server on trial, which forwards at once, still lost that second's bytes with no gap, in 9 of 16 such starts. If it had any, the next second is now a gap, when the first book to ask shows the loss. Going by any book made false gaps in two seeds of `FleetChangesTest`. The tester's script then showed a gap in 8 of 8 starts.
 
 **Tests.** `LostRunTest.OneThatStartsAsTheSecondOfAStopEndsIsAGap` and `LostRunTest.SoIsWhatItForwardedInThatSecond`.
 

@@ -198,6 +198,7 @@ void Fleet::transmit(NodeId from, NodeId to, const wire::LeaseMessage& message) 
   ++messages;
   reminders += message.has_reminder() ? 1 : 0;
   largest_message = std::max(largest_message, message.ByteSizeLong());
+  if (network.loses_reminders && message.has_reminder()) return;
   if (!nodes_.contains(to) || muted_.contains({from, to}) || chance(network.loss)) return;
   if (const double loss = std::max(node(from).loss, node(to).loss); loss > 0 && chance(loss)) return;
   events_.emplace(now_ + network.delay + node(from).delay + node(to).delay + up_to(network.jitter),

@@ -25,6 +25,7 @@ struct Network {
   Duration delay = 100us;  // Each way.
   Duration jitter = 0s;
   double loss = 0;
+  bool loses_reminders = false;
   double replay = 0;  // The share of messages that arrive again, up to two seconds later.
 };
 

@@ -109,6 +109,16 @@ TEST_F(StoppedClock, ReplicasWhoseOwnClocksStoodStillJustBeforeTellItToo) {
   EXPECT_LE(until_s0_lets_go(), 1us);
 }
 
+TEST_F(StoppedClock, SuchReplicasTellItWithNoPeerAndNoBacklog) {
+  for (const std::uint16_t peer : {1, 2, 3}) fleet.cut(kS0, server_id(peer));
+  fleet.run(1s);
+  for (const NodeId replica : kReplicas) fleet.pause_machine(replica, 500ms);
+  fleet.run(450ms);
+  fleet.pause_machine(kS0, 300ms);
+  fleet.run(300ms - 1us);
+  EXPECT_LE(until_s0_lets_go(), 1us);
+}
+
 TEST_F(StoppedClock, AServerInItsGraceLearnsFromTheBacklogOfAReplicaThatRestarted) {
   fleet.run(1s);
   for (const NodeId replica : kReplicas) fleet.kill(replica);
@@ -263,6 +273,11 @@ class StoppedClockWithLostAnswers : public StoppedClock {
 };
 
 TEST_F(StoppedClockWithLostAnswers, TheNextAnswerShowsIt) {
+  wake_and_lose_the_first_answers([] {}, [&] { EXPECT_LT(until_s0_lets_go(), 2 * kHeartbeatGap + 1ms); });
+}
+
+TEST_F(StoppedClockWithLostAnswers, TheNextAnswerShowsItWithNoReminder) {
+  fleet.network.loses_reminders = true;
   wake_and_lose_the_first_answers([] {}, [&] { EXPECT_LT(until_s0_lets_go(), 2 * kHeartbeatGap + 1ms); });
 }
 
