@@ -139,3 +139,6 @@ Without a mutant those 26 storms pass, also with two workers and with a random p
 
 `StatusPage.AClickShowsTheGroupOfThatName*` failed once on a busy machine: its click did nothing. By reading, the page was redrawn between the harness's aim and its press, which was not reproduced.
 `Browser::click` now has the page keep still before it aims. `StayingServerTest.*` and `OriginTest.ReplicasThatItKnew*` now move the servers with the replicas, since known peers would settle their question early.
+An independent tester judged those as strict as before, but for the held click, which now gets no such help.
+
+`DoubtedTable.IsPledgedForIf*` asked for a pledge that [passed a cap](bug-catch-up-replays-lifted-cap.md). Its successor forbids that pledge, and asks for the peer's even share a second later. The wait that is left is an expected failure.

@@ -74,7 +74,8 @@ void Browser::resize(int width, int height) {
 
 void Browser::click(const std::string& selector, std::chrono::milliseconds held) {
   // The page keeps still while a button is down. Its rows must not move between the aim and the press either.
-  evaluate("dispatchEvent(new Event('pointerdown'))");
+  // A held click tests that very rule, and so gets no help.
+  if (held.count() == 0) evaluate("dispatchEvent(new Event('pointerdown'))");
   json event =
       evaluate("{ const target = document.querySelector(" + json(selector).dump() +
                "); target.scrollIntoView({block: 'center'}); const box = target.getBoundingClientRect();"

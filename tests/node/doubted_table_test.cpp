@@ -49,11 +49,17 @@ class DoubtedTable : public SmallRegion {
   int pledges = 0;
 };
 
-TEST_F(DoubtedTable, IsPledgedForIfThePeersHaveNoEvenShareWithout) {
+// They would lift any cap whose switch to shadow it holds, though the replica may have the undoing.
+TEST_F(DoubtedTable, IsPledgedForOnlyOnceTheReplicaFallsSilentThoughThePeersNeedIt) {
   restart_slowly({server_id(0), server_id(1)});
   run(1500ms);
   EXPECT_EQ(state_of(0), LeaseState::kStarting);
+  EXPECT_EQ(pledges, 0);
+  run(1s);
+  EXPECT_EQ(state_of(0), LeaseState::kHeadless);
   EXPECT_EQ(state_of(2), LeaseState::kHeadless);
+  run(1s);  // Its table came later.
+  EXPECT_EQ(state_of(1), LeaseState::kHeadless);
 }
 
 // They would have to take its version, which may hold a switch to shadow that was undone.
@@ -81,6 +87,17 @@ TEST_F(DoubtedTable, KnownIssueGivesNoEvenShareWhileChangesComeAndTheNewestNever
   }
   ASSERT_EQ(state_of(2), LeaseState::kHeadless);
   known_issue::fails("catch-up-replays-lifted-cap", [&] { EXPECT_EQ(state_of(0), LeaseState::kHeadless); });
+}
+
+TEST_F(DoubtedTable, KnownIssueNorThenHaveThePeersThatNeedItsPledge) {
+  restart_slowly({server_id(0), server_id(1)});
+  wire::Envelope repeat;
+  repeat.mutable_feed()->mutable_deltas()->add_deltas();
+  for (int i = 0; i < 10; ++i) {
+    for (const int server : {0, 1}) s(server).server->receive(now, allocator_id(0), repeat);
+    run(1s);
+  }
+  known_issue::fails("catch-up-replays-lifted-cap", [&] { EXPECT_EQ(state_of(2), LeaseState::kHeadless); });
 }
 
 }  // namespace

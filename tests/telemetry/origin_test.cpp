@@ -62,6 +62,14 @@ TEST_F(MovedServerTest, NorIfTheServersThereHaveTheAddressesOfItsPeers) {
   expect_only_new_bytes();
 }
 
+TEST_F(MovedServerTest, NorOneThatCrashedAndKnowsOnlyHalfOfThoseAddresses) {
+  other.set_id(kEarlyRegion);
+  other.move_servers("1");
+  other.add_server(server_id(7));
+  move();
+  expect_only_new_bytes();
+}
+
 TEST_F(MovedServerTest, NorDoesOneThatRestartedAfterItsDrain) {
   region.drain(kS1);
   region.run(3s);

@@ -114,12 +114,12 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
   if (message.has_errands() && from.role == Role::kAllocator) run_errands(now, message.errands());
   follow_revocation();
   recovery_.on_request(message.has_pledge_request() ? message.pledge_request() : message.proof_request());
-  if (message.reminder().headless()) spared_until_ = now + lease::kPledgeLength;
   if (!context_.roster.contains(from)) return;
   if (message.has_reminder() || message.has_roll_call()) watch_.answer(now, from, holder_.majority());
   if (message.has_roll_call_reply()) watch_.on_reply(now, from, message.roll_call_reply());
   if (message.has_pledge_request()) {
-    may_pledge(now) ? pledge(now, from, message.pledge_request()) : decline(from, message.pledge_request());
+    now >= std::max(seeks_from(), recovery_.pledges_from()) ? pledge(now, from, message.pledge_request())
+                                                            : decline(from, message.pledge_request());
   }
   if (now < seeks_from()) return;
   if (message.has_pledge()) collector_.on_pledge(now, from, message.pledge());
@@ -161,24 +161,14 @@ void LeaseClient::deliver_own(Instant now) {
 }
 
 // Every vouch that this process or an earlier one has given ends by then.
-Instant LeaseClient::vouches_end() const {
+Instant LeaseClient::seeks_from() const {
+  const LeaseTerms& terms = context_.terms;
   if (!context_.roster.contains(context_.self)) return kNever;
-  return context_.terms.lease != 0 ? holder_.vouches_until() : recovery_.seeks_from();
-}
-
-Instant LeaseClient::doubts_table_until() const {
-  if (table_doubted_at_ == kLongAgo || context_.terms.lease != 0 || has_had_even_share_) return kLongAgo;
+  if (terms.lease != 0) return holder_.vouches_until();
+  if (table_doubted_at_ == kLongAgo || has_had_even_share_) return recovery_.seeks_from();
   const Instant answered_by = table_doubted_at_ + lease::kHeartbeatGap + lease::kMaxRoundTrip;
-  return std::max(answered_by, std::min(holder_.behind_until(), fed_at_ + kFeedPatience));
-}
-
-Instant LeaseClient::seeks_from() const { return std::max(vouches_end(), doubts_table_until()); }
-
-// Peers take the version of a pledge, so a doubted table is kept from them while they do without. Once it has
-// been shown there is nothing to gain by that, and servers that left it to each other would all stop.
-bool LeaseClient::may_pledge(Instant now) const {
-  if (now < std::max(vouches_end(), recovery_.pledges_from())) return false;
-  return now >= doubts_table_until() || now >= spared_until_ || context_.terms.pledged_until != kLongAgo;
+  return std::max(
+      {recovery_.seeks_from(), answered_by, std::min(holder_.behind_until(), fed_at_ + kFeedPatience)});
 }
 
 // Early enough for an attestation to take over from the owner's word without a gap.

@@ -31,8 +31,8 @@ class LeaseClient {
   void set_region(const Region& region);
   void set_version(Instant now, std::uint64_t version);
 
-  // Its first table may hold a change that was undone long ago. So it takes no even share, and pledges only
-  // if its peers have none without, until it has caught up with the replicas that it hears, or none feeds it.
+  // Its first table may hold a change that was undone long ago. So it neither pledges nor takes its first
+  // even share until it has caught up with the replicas that it hears, or none feeds it.
   void doubt_table(Instant now) { table_doubted_at_ = now; }
   void note_fed(Instant now) { fed_at_ = now; }
 
@@ -101,10 +101,7 @@ class LeaseClient {
   void decline(NodeId collector, const wire::PledgeRequest& request);
   void settle(Instant now);
   [[nodiscard]] bool is_leaving() const;
-  [[nodiscard]] Instant vouches_end() const;
-  [[nodiscard]] Instant doubts_table_until() const;
   [[nodiscard]] Instant seeks_from() const;
-  [[nodiscard]] bool may_pledge(Instant now) const;
   [[nodiscard]] Instant attests_from() const;
 
   lease::Loopback outbox_;
@@ -121,7 +118,6 @@ class LeaseClient {
   bool greeted_ = false;
   Instant table_doubted_at_ = kLongAgo;
   Instant fed_at_ = kLongAgo;
-  Instant spared_until_ = kLongAgo;  // A collector has a proof without this server's pledge.
   bool has_had_even_share_ = false;
   OverrideMode override_mode_ = OverrideMode::kNone;
   Instant override_until_ = kLongAgo;
