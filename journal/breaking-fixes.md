@@ -252,3 +252,5 @@ New harm: when two such servers pledge, their peers take a switch to shadow that
 **Early cuts, at `732c7ff`.** A cap that comes with `shadow` is no longer enforced (1 of 1). An undone cut and a moved address still bind until the catch-up ends, as the README says.
 
 The first second's bytes are now a gap, the pledge in doubt was undone, and both tests were tightened.
+
+A further tester, at `79514a8`, found the undone switch held (99%, 2 of 2) and the first second a gap (16 of 16), with no new harm. A feed that stalled for 3 s still lifted the cap, so the doubt's limit of 2 s was undone too. A lost second that is an interval's last is a known issue.

@@ -50,11 +50,15 @@ It cannot wait in the queue, since a server hears the replicas' versions only on
 
 **Review.** A further independent tester found that both of those fixes did harm.
 
-At first such a server did not pledge either, for as long as any replica that was ahead answered heartbeats. With two of five restarted, the whole region forwarded nothing for all of 10 to 30 s.
-Now its wait ends once no replica has fed it for 2 s: `DoubtedTable.*`.
+Such a server does not pledge either, for as long as any replica that is ahead answers heartbeats. With two of five restarted, the whole region forwarded nothing for all of 10 to 30 s.
+Two ways to end that wait were built, and both were undone, since each passed a cap:
 
-It was then also made to pledge in doubt, if its peers had no proof without it. That was undone. Peers take the version of a pledge, and the next tester had them take a switch to shadow that was undone: 250% of a strict cap for 1 to 8 s, in 4 of 4 runs.
-The region now forwards no capped traffic for those seconds: 12 s in one rerun, and 1 s in another, both at most 99% of the cap. Behind a replica that delivers nothing, traffic was back in full after 5 s.
+| way | what the next tester did | fullest second |
+| --- | --- | --- |
+| Pledge in doubt, if the peers have no proof without it | Peers take the version of a pledge, here with a switch to shadow that was undone | 250%, for 1 to 8 s, in 4 of 4 runs |
+| End the doubt once no replica has fed it for 2 s | Stalled a living replica's TCP for 3 s during the catch-up | 324 to 411%, in 4 of 4 runs |
+
+So the wait stays, as the cost of the cap: `e1862f2` passed 404% in the first scene. It ends when the server has caught up, or hears no replica that is ahead. `DoubtedTable.*` tests this.
 
 An early cut also enforced a cap that came with `shadow`, and no longer does: `UndoneRaise.OnASlowPathAShadowCapIsNotEnforced`.
 
@@ -63,12 +67,12 @@ An early cut also enforced a cap that came with `shadow`, and no longer does: `U
 | what | measured | expected failure |
 | --- | --- | --- |
 | An early cut binds the old table's members, and stays if it was undone, until the catch-up ends | 10 of 20 Mbps for 11 s, under a cap of 100 | `UndoneRaise.KnownIssue*` |
-| A restarted server has no even share while changes keep coming and it never reaches the newest. If more than K wait, no server has one | nothing was forwarded for 20 to 30 s, at 14 to 20 writes a second on a shared 20 Mbps. `e1862f2` was back in full after 11 s | `DoubtedTable.KnownIssue*` |
+| A restarted server has no even share while changes keep coming and it never reaches the newest, or a replica that it hears cannot deliver them. If more than K wait, no server has one | nothing was forwarded for 20 to 30 s, at 14 to 20 writes a second on a shared 20 Mbps. The same behind a replica whose TCP was blocked. `e1862f2` was back in full after 11 s and 2 s | `DoubtedTable.KnownIssue*` |
 | Steady writes can keep a catch-up from ending, as they could before these fixes | at 10 writes a second on a shared 20 Mbps, not all were leased in 60 s. At 20, one of two restarted servers forwarded nothing for all of 40 s, with every replica in reach | none |
 
 On a link that full, the undoing of a switch to shadow also bound only after about 40 s, as it did before these fixes.
 
-A doubted table goes into force after those 2 s, with whatever in it was undone. That is the [open case](#open-a-server-that-had-the-raise-in-force) of a source that knows no better.
+Once that replica is gone, the table goes into force with whatever in it was undone. That is the [open case](#open-a-server-that-had-the-raise-in-force) of a source that knows no better.
 
 ## A source that knows no better
 

@@ -13,3 +13,5 @@
 **Tests.** `LostRunTest.OneThatStartsAsTheSecondOfAStopEndsIsAGap` and `LostRunTest.SoIsWhatItForwardedInThatSecond`.
 
 **Cost.** One more statement at such a start.
+
+**Open.** If that second is an interval's last, the gap is in the next interval, as a further tester showed in 8 of 8 starts: `LostRunTest.KnownIssueThatGap*`. No fix was tried.

@@ -142,3 +142,5 @@ Without a mutant those 26 storms pass, also with two workers and with a random p
 An independent tester judged those as strict as before, but for the held click, which now gets no such help.
 
 `DoubtedTable.IsPledgedForIf*` asked for a pledge that [passed a cap](bug-catch-up-replays-lifted-cap.md). Its successor forbids that pledge, and asks for the peer's even share a second later. The wait that is left is an expected failure.
+An independent tester judged the old test wrong and its successor as strict, and the same of the reshaped `LostRunTest.OneThatStartsAsTheSecond*`, both by reading.
+The tester noted that the successor, like `DoubtedTable.GivesAnEvenShareOnce*`, still asked for the end of a doubt that passed a cap. It now forbids a pledge for 10 s, until the replica is gone, and the other is an expected failure with its assertion unchanged. Nobody else checked this last change.

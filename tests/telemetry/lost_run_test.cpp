@@ -97,6 +97,17 @@ TEST_F(LostRunTest, SoIsWhatItForwardedInThatSecond) {
   EXPECT_THAT(gaps(report()), testing::Contains(testing::Key(1)));
 }
 
+TEST_F(LostRunTest, KnownIssueThatGapIsInItsOwnIntervalIfTheSecondIsTheLast) {
+  run_into_next_interval(kInterval - 21);
+  restart_as_the_second_ends(region, [this] { region.wipe(kS1); });
+  region.run(5s);
+  settle();
+  const UsageReport usage = report();
+  ASSERT_GT(region.forwarded(kAcme), ingress(usage).total_bytes);
+  ASSERT_EQ(usage.intervals.size(), 3);
+  known_issue::fails("run-hides-in-a-booked-second", [&] { EXPECT_FALSE(usage.intervals[1].gaps.empty()); });
+}
+
 TEST_F(LostRunTest, AnEmptyDiskThatStartsInTheSecondOfAStopLosesNothing) {
   region.run(20s + 200ms);
   region.stop(kS1);

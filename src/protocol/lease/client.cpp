@@ -5,12 +5,6 @@
 #include "lease/timing.h"
 
 namespace tidegate {
-namespace {
-
-// A replica may answer heartbeats, and be unable to deliver what it has.
-constexpr Duration kFeedPatience = 2s;
-
-}  // namespace
 
 LeaseClient::LeaseClient(Instant now, NodeId self, std::uint64_t seed, ServerDisk& disk, Outbox& outbox)
     : outbox_(self, outbox),
@@ -167,8 +161,7 @@ Instant LeaseClient::seeks_from() const {
   if (terms.lease != 0) return holder_.vouches_until();
   if (table_doubted_at_ == kLongAgo || has_had_even_share_) return recovery_.seeks_from();
   const Instant answered_by = table_doubted_at_ + lease::kHeartbeatGap + lease::kMaxRoundTrip;
-  return std::max(
-      {recovery_.seeks_from(), answered_by, std::min(holder_.behind_until(), fed_at_ + kFeedPatience)});
+  return std::max({recovery_.seeks_from(), answered_by, holder_.behind_until()});
 }
 
 // Early enough for an attestation to take over from the owner's word without a gap.

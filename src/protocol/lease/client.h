@@ -32,9 +32,8 @@ class LeaseClient {
   void set_version(Instant now, std::uint64_t version);
 
   // Its first table may hold a change that was undone long ago. So it neither pledges nor takes its first
-  // even share until it has caught up with the replicas that it hears, or none feeds it.
+  // even share until it has caught up with the replicas that it hears.
   void doubt_table(Instant now) { table_doubted_at_ = now; }
-  void note_fed(Instant now) { fed_at_ = now; }
 
   // Gives up the configuration, which was a lost region's, and revokes all that rested on it.
   void start_over(Instant now);
@@ -117,7 +116,6 @@ class LeaseClient {
   std::uint64_t revocations_ = 0;
   bool greeted_ = false;
   Instant table_doubted_at_ = kLongAgo;
-  Instant fed_at_ = kLongAgo;
   bool has_had_even_share_ = false;
   OverrideMode override_mode_ = OverrideMode::kNone;
   Instant override_until_ = kLongAgo;

@@ -225,7 +225,6 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
       break;
     case wire::Envelope::kFeed:
       parts.brief_feed(now);
-      if (from.role == Role::kAllocator) parts.lease.note_fed(now);
       parts.feed.receive(now, from, message.feed());
       parts.apply_config(now);
       break;
