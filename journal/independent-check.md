@@ -888,3 +888,4 @@ Of 43 reproductions for the core, 41 passed. `fence-chosen-twice` found no leade
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `57c2af1` | 6003 | | 63,199 | 100.2% | 92.9% | 290 ms | nothing broke |
 | `e1862f2` | 6004 | 30 million | 64,045 | 100.2% | 92.2% | 288 ms | nothing broke |
+| `724fc50` | 6005 | 30 million | 65,125 | 100.2% | 94.7% | 293 ms | nothing broke |

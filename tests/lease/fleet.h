@@ -25,8 +25,8 @@ struct Network {
   Duration delay = 100us;  // Each way.
   Duration jitter = 0s;
   double loss = 0;
-  bool loses_reminders = false;
   double replay = 0;  // The share of messages that arrive again, up to two seconds later.
+  bool loses_reminders = false;
 };
 
 // The lease protocol alone, for a whole region, on clocks that drift and start again with each process. After
