@@ -14,11 +14,11 @@
 #include <random>
 
 #include "base/check.h"
-#include "config/import.h"
-#include "config/machine.h"
-#include "config/members.h"
-#include "config/server_tables.h"
-#include "config/table_snapshot.h"
+#include "config/feed/table_snapshot.h"
+#include "config/import/import.h"
+#include "config/state/machine.h"
+#include "config/state/members.h"
+#include "config/tables/server_tables.h"
 
 namespace tidegate {
 namespace {

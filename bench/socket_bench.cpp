@@ -15,8 +15,8 @@
 
 #include "client/api_client.h"
 #include "cluster/cluster.h"
-#include "daemon/data_reader.h"
-#include "daemon/data_writer.h"
+#include "daemon/relay/data_reader.h"
+#include "daemon/relay/data_writer.h"
 #include "net/clock.h"
 #include "net/datagram_batch.h"
 #include "net/socket.h"

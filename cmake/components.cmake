@@ -17,7 +17,7 @@ if(BUILD_TESTING AND NOT TIDEGATE_SANITIZE)
   set(TIDEGATE_TESTS_RACES ${TIDEGATE_THREAD_SANITIZER_RUNS})
 endif()
 
-# Each layer is an include root, so a header is known by its component: "lease/holder.h".
+# Each layer is an include root, so a header is known by its component: "lease/server/renewer.h".
 set(TIDEGATE_LAYERS protocol shell operating checking)
 list(TRANSFORM TIDEGATE_LAYERS PREPEND ${PROJECT_SOURCE_DIR}/src/)
 

@@ -1,5 +1,5 @@
 # Compiler and linker settings shared by every target.
-# Sanitizers find faults that tests pass over, such as journal/bug-roster-outgrows-records.md. Off, as they
+# Sanitizers find faults that tests pass over, such as journal/bugs/roster-outgrows-records.md. Off, as they
 # slow the code so that timed tests miss the floor; by how much was not measured. Turn them on in a second
 # build folder, after a change to parsing, memory or threads.
 set(TIDEGATE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")

@@ -7,7 +7,7 @@ Where a scene or a check had been replaced, it ran the old one on the new code.
 
 | test | what had changed | the old form, or other seeds | now |
 | --- | --- | --- | --- |
-| `EvenLongPaths.CarryDemandThatHops` | It became a plain test, and its issue left the README | At 400 Mbps the flow still gets [55%](bug-hopping-demand.md) | `FloorKnownIssue.DenseDemandThatHops*`, and a row |
+| `EvenLongPaths.CarryDemandThatHops` | It became a plain test, and its issue left the README | At 400 Mbps the flow still gets [55%](bugs/hopping-demand.md) | `FloorKnownIssue.DenseDemandThatHops*`, and a row |
 | `ScriptedThinShares.CarryMixedSizesInEverySecond` | It became a plain test on one seed | 10 of 20 other seeds have a second of 89.7% | `FloorKnownIssue.MixedSizesOnEvenShares` |
 | The seeds of pulses, and of two full caps | They became plain tests, and their issues left the README | 6 and 2 of 1,000 new seeds miss the floor | `FloorKnownIssue.Rare*`, and two rows |
 | The wake with one cut-off peer | Another fleet, path and stop | Passes, as do 96 pairs of a seed and a length of stop | `ScriptedWakeOnAShortPath.*` |
@@ -25,8 +25,8 @@ These old forms fail, because each asserts a step that a fix has made needless. 
 
 | test | the old form asserts | its scene now shows |
 | --- | --- | --- |
-| `PartingTest.TheNextProcessSavesNothing*` | A wait of five minutes though every witness answers, which was [the bug](bug-cold-start-waits-for-sponsor.md) | No copy of the disk is believed afterwards: `PartingTest.ACopy*Revoked` and `PartingTest.NorByTheSponsorAlone*` |
-| `PartingTest.ACopyOfTheDiskIsNotBelievedOnceAProcessHasRun` | A process uses its sponsor's word though the zone is back | It is current within the same 1 s, and no copy is believed: `PartingTest.NorOnceOneHasRun*` |
+| `OrderlyStopTest.TheNextProcessSavesNothing*` | A wait of five minutes though every witness answers, which was [the bug](bugs/cold-start-waits-for-sponsor.md) | No copy of the disk is believed afterwards: `OrderlyStopTest.ACopy*Revoked` and `OrderlyStopTest.NorByTheSponsorAlone*` |
+| `OrderlyStopTest.ACopyOfTheDiskIsNotBelievedOnceAProcessHasRun` | A process uses its sponsor's word though the zone is back | It is current within the same 1 s, and no copy is believed: `OrderlyStopTest.NorOnceOneHasRun*` |
 | `LoneHearerTest.AReplicaStays*` | A replica may not go, though the others now take its spares | It goes, and the bill is exact: `LoneHearerTest.OneWhoseSpares*` |
 
 ## As strict, or stricter
@@ -86,7 +86,7 @@ Another review read the changes that came after that one:
 
 | test | change | verdict |
 | --- | --- | --- |
-| `scripts/check-seeds` | Passed over one exact miss of `storms` 3571, an expected failure until [it was mended](bug-jumbo-packets-on-a-pool.md). The script is again as it was before | Its limits, workloads and seeds are unchanged, and any other reported miss fails it. The expected failure was looser than the script, and now bounds the miss too |
+| `scripts/check-seeds` | Passed over one exact miss of `storms` 3571, an expected failure until [it was mended](bugs/jumbo-packets-on-a-pool.md). The script is again as it was before | Its limits, workloads and seeds are unchanged, and any other reported miss fails it. The expected failure was looser than the script, and now bounds the miss too |
 | `UsageTest.ReplicasThatGoAsSoonAsTheyMay*` | Its made-up history copies the checksums with the sums | As strict |
 | `StoppedClockAmongMany.AServerFindsTheOnePeer*` | A pause of 500 ms in place of 300, with the peer cut off at first | The same limit, and a harder scene |
 
@@ -102,7 +102,7 @@ A review that wrote none of them read every edit to a test, a script or a judge 
 | `UndoneRaise.KnownIssue*`, now `PeerThatKnowsNoBetter.*` | Nothing watched the 2 s in which the peers take the version, and 80% of an even share passed | Their caps are checked at every step, and 90% is owed |
 | `ReusedNameTest.KnownIssue*` | Its old scene was left to a test that allowed a gap of 1 s, and its new one set no bound | The old scene may have no gap. The new one may have only the 31 s since the addition |
 
-The old `stale cap` was wrong. It asked for the cap of a server's version even when [a later change had undone it](bug-catch-up-replays-lifted-cap.md), so it asked for a breach of the strict promise.
+The old `stale cap` was wrong. It asked for the cap of a server's version even when [a later change had undone it](bugs/catch-up-replays-lifted-cap.md), so it asked for a breach of the strict promise.
 The new one still takes a server's word for whether a lone replica has attested. `Trial.ARaiseThatWasWithheld*` covers that by the bytes that arrive.
 
 | mutant of the server | caught by |
@@ -123,7 +123,7 @@ Without a mutant those 26 storms pass, also with two workers and with a random p
 | `BurstTest.KnownIssue*` is a plain test with profiles | It had the same input as the floods' test, so both could not pass. That test stands |
 | `RegionFile.NamesTheFieldAndTheCause` refuses a larger `tolerated_dead` | A joining node's file need not list every server. `RegionFile.OnlyAFounders*` refuses the old value for a founder |
 | `PolicerStory.APacketThatIsHeldAsASecondEnds*` asks for any held packet, not over 50 | That only sets the scene. The check is the same, and fails without its fix |
-| `MovedServerTest.NorDoesOneThatAnEarlierReleaseRanLast` is an expected failure with a row | Its fix was undone, as it [deleted a server's only copy of its usage](bug-moved-server-bills-stranger.md). `StayingServerTest.AfterAnUpgrade*` now loses every book too, which is harder |
+| `MovedServerTest.NorDoesOneThatAnEarlierReleaseRanLast` is an expected failure with a row | Its fix was undone, as it [deleted a server's only copy of its usage](bugs/moved-server-bills-stranger.md). `StayingServerTest.AfterAnUpgrade*` now loses every book too, which is harder |
 | `WakingMachine.*` sends its traffic sooner | The same check, which fails without its fix |
 
 ### As strict, or stricter
@@ -141,6 +141,6 @@ Without a mutant those 26 storms pass, also with two workers and with a random p
 `Browser::click` now has the page keep still before it aims. `StayingServerTest.*` and `OriginTest.ReplicasThatItKnew*` now move the servers with the replicas, since known peers would settle their question early.
 An independent tester judged those as strict as before, but for the held click, which now gets no such help.
 
-`DoubtedTable.IsPledgedForIf*` asked for a pledge that [passed a cap](bug-catch-up-replays-lifted-cap.md). Its successor forbids that pledge, and asks for the peer's even share a second later. The wait that is left is an expected failure.
+`DoubtedTable.IsPledgedForIf*` asked for a pledge that [passed a cap](bugs/catch-up-replays-lifted-cap.md). Its successor forbids that pledge, and asks for the peer's even share a second later. The wait that is left is an expected failure.
 An independent tester judged the old test wrong and its successor as strict, and the same of the reshaped `LostRunTest.OneThatStartsAsTheSecond*`, both by reading.
 The tester noted that the successor, like `DoubtedTable.GivesAnEvenShareOnce*`, still asked for the end of a doubt that passed a cap. It now forbids a pledge for 10 s, until the replica is gone, and the other is an expected failure with its assertion unchanged. Nobody else checked this last change.

@@ -6,7 +6,7 @@ At 5a666d1 `.ci/run` took about 25 minutes on 32 cores, of which ctest took 534 
 
 clang-tidy 19 matches every check against the system's headers, and then throws the findings away. Parsing is an eighth of its time.
 
-| CPU seconds | `policy/fairness.cpp` | `cluster/fault_test.cpp` | `daemon/data_port.cpp` |
+| CPU seconds | `policy/fairness.cpp` | `cluster/fault_test.cpp` | `daemon/relay/data_port.cpp` |
 | --- | --- | --- | --- |
 | 19, with its profiler on | 28.5 | 25.4 | 36.6 |
 | 19, with one trivial check | 3.3 | 3.1 | 4.2 |

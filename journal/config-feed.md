@@ -127,6 +127,6 @@ One command with 1.5 million members would hold each replica for 0.6 s, which is
 | The allocators are out of reach | A pledge shows that a peer is ahead, and the server fetches deltas from it. Each keeps the last 1 MiB |
 | Those deltas are gone too, or the server has just started | It copies the tables of a peer, in chunks of 8,192 members. A peer serves one server at a time, a chunk every 2 ms at most. A change, or another peer, starts the copy over |
 | One replica is ready before the others | A server also asks its own replica for every 16th chunk, and goes on with the one that answers first |
-| A replica starts with `--trust-disk` | The version [leaps](bug-other-history-believed.md), so servers that knew of lost changes load a snapshot |
+| A replica starts with `--trust-disk` | The version [leaps](bugs/other-history-believed.md), so servers that knew of lost changes load a snapshot |
 
 Members travel as the gaps between sorted addresses.

@@ -31,7 +31,7 @@ No harm stands out from the noise, which is large for a lone flow and beside a f
 - A lone CUBIC flow with a round trip of 20 ms got 74 and 68 Mbps once each after the fixes, and never under 84 before.
 - A lone flow whose segments come in trains lives on the pool, and fills its queue of 240 ms. That happened on each commit while the host was busiest, in 2 of 3 runs of the last. In 32 alternate downloads on a quieter host it happened to neither.
 
-[The lone flow's poor seconds](bug-burst-returns-as-a-hole.md) remain.
+[The lone flow's poor seconds](bugs/burst-returns-as-a-hole.md) remain.
 
 ## The peak workload, simulated
 
@@ -58,7 +58,7 @@ Seeds 88201 to 88203, alternately, on an idle machine of 32 cores, and all judge
 
 | figure | `0f7d257` | `8c13863` |
 | --- | --- | --- |
-| verdict | held, held, held | **broke, broke**, held: [drops under the cap](bug-quiet-cap-drops-at-peak.md) |
+| verdict | held, held, held | **broke, broke**, held: [drops under the cap](bugs/quiet-cap-drops-at-peak.md) |
 | the emptiest second of a full cap, % | 95.1, 95.6, 96.9 | 95.3, 93.8, 97.0 |
 | shortfall, % | 0.182, 0.149, 0.145 | 0.178, 0.171, 0.140 |
 | loss under the cap, % | 0.011, 0.006, 0.013 | 0.013, 0.004, 0.008 |
@@ -77,7 +77,7 @@ Seeds 88201 to 88203, alternately, on an idle machine of 32 cores, and all judge
 | Two full caps on a short path | 150 | 0 | 0 | 97.7; 97.9 |
 | One flow on a path that turns long and lossy | 100 | 2, down to 75% | 2, down to 84% | 94.7; 96.0 |
 | Smooth traffic beside trains | 150 | 1, at 77% | 0 | |
-| Pulses, after [the last change](bug-pulsed-flood.md) | 300 | 1, and 4 held a packet too long | 0 | |
+| Pulses, after [the last change](bugs/pulsed-flood.md) | 300 | 1, and 4 held a packet too long | 0 | |
 | `shapes`, from 95000004 | 600 | 9 | 5 | 98.5; 98.6 |
 | `ceilings`, from 92000000 | 200 | 0 | 0 | 97.9; 98.0 |
 | `loads`, from 93000000 | 160 | 0 | 0 | 97.6; 97.6 |
@@ -115,7 +115,7 @@ Seeds 92001 to 92003, which nobody had played, alternately on an idle machine of
 | 24 of them at once: the same | 96.2, 95.6, 95.2 | 94.1, **83.5**, 95.5 |
 | leases lost in all of these | 0 | 0 |
 
-So the round cost about 0.02 points of shortfall, 4 to 6% more control traffic, and probably some delay at peak. In the second of 83.5%, 96 servers on 32 cores were following three such writes at once. It was [traced later](bug-large-write-starves-shared-cores.md).
+So the round cost about 0.02 points of shortfall, 4 to 6% more control traffic, and probably some delay at peak. In the second of 83.5%, 96 servers on 32 cores were following three such writes at once. It was [traced later](bugs/large-write-starves-shared-cores.md).
 
 ### TCP
 
@@ -141,7 +141,7 @@ Both builds mostly miss the target of 40%, and why a run falls on one side was n
 ## The third round
 
 "Before" is `f27e446`. Both builds played the same seeds, on which nothing was tuned. The figure is the emptiest second of each simulated run.
-All but the last two rows, and the TCP runs, were measured before [one change to hops](bug-hopping-demand.md#short-paths-and-dense-flows) was undone.
+All but the last two rows, and the TCP runs, were measured before [one change to hops](bugs/hopping-demand.md#short-paths-and-dense-flows) was undone.
 
 | schedules | runs | under 90% before | after | mean, % |
 | --- | --- | --- | --- | --- |
@@ -191,7 +191,7 @@ The three commands of the second round, on seeds 93001 to 93003, which nobody ha
 | 24 of them at once: the same | 93.6, 95.1, **86.5** | 90.5, 91.1, 91.6 |
 | leases lost in those writes | 0, 0, 0 | **2**, 0, 0 |
 
-In the two quiet pairs no cost stands out, unless it is 2 to 6% of the servers' CPU. The seconds under 90% come from [servers that wait for a core](bug-large-write-starves-shared-cores.md).
+In the two quiet pairs no cost stands out, unless it is 2 to 6% of the servers' CPU. The seconds under 90% come from [servers that wait for a core](bugs/large-write-starves-shared-cores.md).
 
 ## The fourth round
 
@@ -216,7 +216,7 @@ Seeds 94101 to 94103, which nobody had played, alternately on a machine of 32 co
 | the largest server, MB | 52, 51, 52 | 66, 63, 75 |
 | leases lost | 0, 0, 0 | 0, 0, 1 |
 | move: stolen, s | 4, 12, 284 | 16, 4, 55 |
-| verdict | held, held, **invalid** | held, **broke** ([a floor of 87.5%](bug-jumbo-packets-under-the-cap.md)), **invalid** |
+| verdict | held, held, **invalid** | held, **broke** ([a floor of 87.5%](bugs/jumbo-packets-under-the-cap.md)), **invalid** |
 | the emptiest second of a full cap, % | 94.7, 94.2, **0.1** | 94.3, 94.0, **0.0** |
 | recovery, the median move, ms | 15, 12, 2,894 | 2,059, 2,311, 1,968 |
 | the worst move, ms | 15, 1,905, 3,000 | 2,525, 2,523, 2,041 |

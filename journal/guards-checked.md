@@ -26,8 +26,8 @@ The whole suite ran once at 442152f, built by clang 19 with `-DTIDEGATE_SANITIZE
 | what failed | why | afterwards |
 | --- | --- | --- |
 | `ShortStart.OfThreadsOrTimersInAServer` | A real abort, in any build, when a monitor got only one of its two threads | Fixed in 5469e6c. Passes at e39baf15 |
-| `StatusPage.FitsAPhone`, and two more reports in runs that were cut short | The [false alarm about `sendmmsg`](bug-roster-outgrows-records.md) was turned off only for GCC | Off for both. The entry passes |
-| `Trial.AnOwnerOnASlowPathStarvesNobody` | [Peers passed on too much](bug-cut-off-server-never-returns.md), in any build | Passes at e39baf15 |
+| `StatusPage.FitsAPhone`, and two more reports in runs that were cut short | The [false alarm about `sendmmsg`](bugs/roster-outgrows-records.md) was turned off only for GCC | Off for both. The entry passes |
+| `Trial.AnOwnerOnASlowPathStarvesNobody` | [Peers passed on too much](bugs/cut-off-server-never-returns.md), in any build | Passes at e39baf15 |
 | Two of `FloorKnownIssue.*` | Their bugs did not show | One has since gone from the suite. `JumboPacketsBetweenTwoFullCapsOnALongPath` shows in the ordinary build and not in this one, which was not traced |
 | `Embedding.TheInstalledExample*` | It links with `cc`, whose sanitizer is another | Passes with clang as `cc` |
 | `Rehearsal.PlaysEveryActOnOneMachine` | An invalid run: two cores are too few for a sanitized build | Not run again |

@@ -357,18 +357,18 @@ No run lost an acknowledged change, gave a stale read, or billed too much on the
 
 | | promise | what | seen at | state |
 | --- | --- | --- | --- | --- |
-| 22 | P48, P49 | **A power cut of every node erased usage, with no gap:** a closed interval, and 84% of the bytes in all. Nothing in `telemetry.db` had been synced | 5b657d1 | [Fixed](bug-power-cut-erases-usage.md). The interval survived at 127c0de |
+| 22 | P48, P49 | **A power cut of every node erased usage, with no gap:** a closed interval, and 84% of the bytes in all. Nothing in `telemetry.db` had been synced | 5b657d1 | [Fixed](bugs/power-cut-erases-usage.md). The interval survived at 127c0de |
 | 23 | P48 | A gap counted too few seconds: 2 s for each server, where 2.5 s of traffic was missing | 127c0de | That case held at b9e6439. **Open** there: when every server lost its disk and two replicas were killed, 3.1 s were missing, and five of the six servers' gaps said 1 s (`ghosts:204`, two runs of two) |
 | 24 | P21 | Holds of 518 ms after a cap was cut from 400 to 10 Mbps, and of 379 ms during a restore, with no trains | 5b657d1 | Fixed in c30f9d3. The same three seeds held at 392b582 |
 | 25 | P42, P49 | `explain` gave a past cap of 0 for a group that was deleted before the upgrade, and today's cap for an idle direction just after a change | 5b657d1, 890bda7 | Fixed. Both held at b9e6439 |
 | 26 | P46, P47 | A node whose name its file lacks exited with 1, so its unit would restart for ever. A dry run that would be refused exited with 0 | 5b657d1 | Fixed at f759007 |
-| 27 | P17, P5, P13, P27 | On paths of 40 ms, **a wall clock's step of 1 s cost each server its lease:** seconds of 58% | 5b657d1 | The lease is kept from 392b582 on. [Known](bug-wall-step-costs-a-lease.md): seconds of 89% with one thread and 76 to 80% with two, one packet without a cap lost, and stray 503s from headless servers |
-| 28 | P21 | While one server's forwarding threads stalled again and again, a healthy one held smooth traffic of a cap that they shared for **762 ms**. Its packets in no group took 2 ms. A cap on the stalling servers stayed at 82% for 4 s | 392b582; 360 ms at 5b657d1 | [Known](bug-long-holds.md). At b9e6439 the same seed held no packet for over 295 ms, and the 82% lasted 3 s |
-| 29 | P5 | With every server on an even path of 48 ms, **the owner moved ten times in 20 s** to replicas whose paths were graded twice as good. Ten caps had seconds of 74 to 76% | 392b582; one move and 69% at 5b657d1 | [Fixed](bug-even-paths-move-the-owner.md) in ae1bda7. Seen in two of five runs with this traffic, and not in the one at b9e6439 |
-| 30 | P5 | Demand that moves between servers every 0.25 s gets 54% on a path of 48 ms, and 87% with 20 ms and 2% loss | 5b657d1; 54% and 84% at b9e6439 | [Known](bug-hopping-demand.md), and as at 0f7d257 |
-| 31 | P1, P3 | A server that wakes unreminded with all its clocks behind: up to 114.5% of a strict cap, and 114% of cap ÷ N. With a wall clock that saw the stop, nothing leaked | 5b657d1 on | [Known](bug-cut-off-wake-leaks.md) |
-| 32 | P5, P13, P27 | 12% with one server of eight left, and 0% with over K servers and the majority gone, or in a cold start that lacks a replica and three servers | 5b657d1 on | [Known](bug-quorum-limits.md) |
-| 33 | P11 | Single seconds of 63 to 89% of cap ÷ N, for trains without a majority | 127c0de | [Known](bug-thin-even-shares.md) |
+| 27 | P17, P5, P13, P27 | On paths of 40 ms, **a wall clock's step of 1 s cost each server its lease:** seconds of 58% | 5b657d1 | The lease is kept from 392b582 on. [Known](bugs/wall-step-costs-a-lease.md): seconds of 89% with one thread and 76 to 80% with two, one packet without a cap lost, and stray 503s from headless servers |
+| 28 | P21 | While one server's forwarding threads stalled again and again, a healthy one held smooth traffic of a cap that they shared for **762 ms**. Its packets in no group took 2 ms. A cap on the stalling servers stayed at 82% for 4 s | 392b582; 360 ms at 5b657d1 | [Known](bugs/long-holds.md). At b9e6439 the same seed held no packet for over 295 ms, and the 82% lasted 3 s |
+| 29 | P5 | With every server on an even path of 48 ms, **the owner moved ten times in 20 s** to replicas whose paths were graded twice as good. Ten caps had seconds of 74 to 76% | 392b582; one move and 69% at 5b657d1 | [Fixed](bugs/even-paths-move-the-owner.md) in ae1bda7. Seen in two of five runs with this traffic, and not in the one at b9e6439 |
+| 30 | P5 | Demand that moves between servers every 0.25 s gets 54% on a path of 48 ms, and 87% with 20 ms and 2% loss | 5b657d1; 54% and 84% at b9e6439 | [Known](bugs/hopping-demand.md), and as at 0f7d257 |
+| 31 | P1, P3 | A server that wakes unreminded with all its clocks behind: up to 114.5% of a strict cap, and 114% of cap ÷ N. With a wall clock that saw the stop, nothing leaked | 5b657d1 on | [Known](bugs/cut-off-wake-leaks.md) |
+| 32 | P5, P13, P27 | 12% with one server of eight left, and 0% with over K servers and the majority gone, or in a cold start that lacks a replica and three servers | 5b657d1 on | [Known](bugs/quorum-limits.md) |
+| 33 | P11 | Single seconds of 63 to 89% of cap ÷ N, for trains without a majority | 127c0de | [Known](bugs/thin-even-shares.md) |
 | 34 | P5 | Single seconds of 89.0% and 89.1% on small caps, with a round trip of 40 to 48 ms and 4.5% loss. Packets in no group took 2 ms at most | b9e6439, two runs of two | **Open.** The same plans gave 91% on those paths at 5b657d1 |
 | 35 | P49 | `explain` counted 1.4% too many offered bytes after stalls of forwarding threads, and did not say that it had averaged any. Forwarded bytes were exact | b9e6439 | Not traced. It may be the estimate for a full socket |
 
@@ -574,7 +574,7 @@ No change was lost, no read was stale and no bill was too high. A strict cap was
 
 | promise | what broke |
 | --- | --- |
-| P5 | Findings 27, 30, 32 and 34 again. With the first owner cut off for 0.12 s in every 0.62, a small cap stayed at [81%](bug-owner-after-owner.md). On even paths of 48 ms one cap had seconds of 88.3% |
+| P5 | Findings 27, 30, 32 and 34 again. With the first owner cut off for 0.12 s in every 0.62, a small cap stayed at [81%](bugs/owner-after-owner.md). On even paths of 48 ms one cap had seconds of 88.3% |
 | P21 | 168 packets were held for up to 356 ms after every node had been frozen. Not traced |
 | P27 | Two 503s from a headless server, when every wall clock stepped 200 days (finding 27) |
 | P48 | Finding 23 again |
@@ -737,15 +737,15 @@ No change was lost, no read was stale, and no bill was too high, or too low with
 
 | promise | what broke |
 | --- | --- |
-| P1, P3 | [A server that woke with its clocks behind](bug-cut-off-wake-leaks.md): 101.6% of a cap in `waking`, and 113.6% in `clocks`, with 107.5% of cap ÷ N |
-| P5 | Two caps at 85% as an import met a path of 40 ms (`churn_threads`), 89.7% on paths of 48 ms (`mixed`), and 83.9% for jumbo packets on paths of 40 ms as wall clocks stepped (`walls`). They were [traced later](bug-stalls-cost-the-floor.md) |
+| P1, P3 | [A server that woke with its clocks behind](bugs/cut-off-wake-leaks.md): 101.6% of a cap in `waking`, and 113.6% in `clocks`, with 107.5% of cap ÷ N |
+| P5 | Two caps at 85% as an import met a path of 40 ms (`churn_threads`), 89.7% on paths of 48 ms (`mixed`), and 83.9% for jumbo packets on paths of 40 ms as wall clocks stepped (`walls`). They were [traced later](bugs/stalls-cost-the-floor.md) |
 | P5 | Seconds of 86 to 89% in `storm`, and means of 74 to 81% under repeated stalls in `threads`. Servers waited 0.6 to 1.4 s for a core |
-| P5, P13, P27 | [The quorums' limits](bug-quorum-limits.md), in `few`, `ghosts`, `thin` and `storm` |
+| P5, P13, P27 | [The quorums' limits](bugs/quorum-limits.md), in `few`, `ghosts`, `thin` and `storm` |
 | P21 | Holds of up to 478 ms in `storm`, `threads` and `thin`, most of them on a starved host |
 
-- `tests/promises --whole --seed 9140` ran beside the 96 servers, starved, and **exited with 1**: even shares down to 78% in trains and 88% without, the mean of an outage down to 82% in trains, and one second of 88% of a demand under its cap. The run before these fixes had no miss of that mean, but [it is no cost of them](bug-thin-even-shares.md#the-mean-of-an-outage-in-trains): stalls take both commits that low.
+- `tests/promises --whole --seed 9140` ran beside the 96 servers, starved, and **exited with 1**: even shares down to 78% in trains and 88% without, the mean of an outage down to 82% in trains, and one second of 88% of a demand under its cap. The run before these fixes had no miss of that mean, but [it is no cost of them](bugs/thin-even-shares.md#the-mean-of-an-outage-in-trains): stalls take both commits that low.
 - The first record for the falsified copies starved on two cores, with holds of 343 ms, and **failed**. On eight cores and a new seed the judge named every planted breach.
-- Of eight scripts for the first tester's finds, six passed, one showed [the gap of 1 s](bug-reused-name-makes-gaps.md), and one was cut off by a time limit.
+- Of eight scripts for the first tester's finds, six passed, one showed [the gap of 1 s](bugs/reused-name-makes-gaps.md), and one was cut off by a time limit.
 - `scripts/bench peak --seconds 20` on 32 idle cores kept every promise on seeds 88201 and 88202, which broke before, and on 91003. Shortfall was 0.14 to 0.19%, control traffic 7.5 to 8.1 MB/s, and the largest server 63 MB. Smooth traffic's delay, 15 to 16 ms at p99, misses its target of 10.
 
 ## The check of `f27e446`
@@ -757,12 +757,12 @@ The outside checker's 45 runs sent 99.8 million packets and had 222,270 writes a
 
 | | promise | what | runs |
 | --- | --- | --- | --- |
-| [A](bug-catch-up-replays-lifted-cap.md) | P1, P3, P4 | Servers on even shares enforce each old change as they catch up after a partition or pause. A cap that was lifted and put back meanwhile is passed: 103 to 312%, and 400% until the real repair if the link only blinks | 21 of 21; 18 control rounds held. Also at 0f7d257 |
-| [B](bug-start-on-stuck-disk-hides-run.md) | P48 | A server that starts on a slow or stuck disk forwards before it records. Bytes go to the next interval, or after a crash vanish, with no gap | 9 of 9. Also at 0f7d257 |
-| [C](bug-foreign-telemetry-bills-twice.md) | P48, P33 | A server on another server's directory bills that traffic twice | 2 of 2. Also at 0f7d257 |
-| [D](bug-rotten-snapshot-blocks-catch-up.md) | P33, P32, P5 | A flipped bit in a running leader's snapshot keeps a lagging replica out. One more death then stops writes and leaves cap ÷ N | 2 of 2 |
-| [E](bug-alerts-miss-failing-region.md) | P50 | No alert for two full replicas (all writes refused), a cut-off replica, or a server's stuck disk | 2 of 2 each |
-| [F](bug-full-servers-stop-changes.md) | P32, P33, P5 | With all servers' disks full, `status` is healthy, and one dead replica stops writes. A restart of another leaves cap ÷ N | 2 of 2 |
+| [A](bugs/catch-up-replays-lifted-cap.md) | P1, P3, P4 | Servers on even shares enforce each old change as they catch up after a partition or pause. A cap that was lifted and put back meanwhile is passed: 103 to 312%, and 400% until the real repair if the link only blinks | 21 of 21; 18 control rounds held. Also at 0f7d257 |
+| [B](bugs/start-on-stuck-disk-hides-run.md) | P48 | A server that starts on a slow or stuck disk forwards before it records. Bytes go to the next interval, or after a crash vanish, with no gap | 9 of 9. Also at 0f7d257 |
+| [C](bugs/foreign-telemetry-bills-twice.md) | P48, P33 | A server on another server's directory bills that traffic twice | 2 of 2. Also at 0f7d257 |
+| [D](bugs/rotten-snapshot-blocks-catch-up.md) | P33, P32, P5 | A flipped bit in a running leader's snapshot keeps a lagging replica out. One more death then stops writes and leaves cap ÷ N | 2 of 2 |
+| [E](bugs/alerts-miss-failing-region.md) | P50 | No alert for two full replicas (all writes refused), a cut-off replica, or a server's stuck disk | 2 of 2 each |
+| [F](bugs/full-servers-stop-changes.md) | P32, P33, P5 | With all servers' disks full, `status` is healthy, and one dead replica stops writes. A restart of another leaves cap ÷ N | 2 of 2 |
 
 ### Each promise
 
@@ -859,12 +859,12 @@ No change was lost, no read was stale, and no bill was too high, or too low with
 
 | promise | what broke |
 | --- | --- |
-| P1, P3 | [A server that woke out of everyone's reach](bug-cut-off-wake-leaks.md): 101.04% of a cap in `waking`, and 101.2% in `clocks`, with 113.3% of cap ÷ N |
-| P5 | 89.4% on paths of 48 ms (`mixed`), and a mean of 80% under [workers that keep stalling](bug-stalls-cost-the-floor.md) (`threads`). 89.9% in `storm` and 85.8% in `thin`, while a server waited 0.6 s for a core |
-| P5, P13, P27 | [The quorums' limits](bug-quorum-limits.md), in `few`, `ghosts` and `thin` |
+| P1, P3 | [A server that woke out of everyone's reach](bugs/cut-off-wake-leaks.md): 101.04% of a cap in `waking`, and 101.2% in `clocks`, with 113.3% of cap ÷ N |
+| P5 | 89.4% on paths of 48 ms (`mixed`), and a mean of 80% under [workers that keep stalling](bugs/stalls-cost-the-floor.md) (`threads`). 89.9% in `storm` and 85.8% in `thin`, while a server waited 0.6 s for a core |
+| P5, P13, P27 | [The quorums' limits](bugs/quorum-limits.md), in `few`, `ghosts` and `thin` |
 | P21 | Holds of 305 to 434 ms in `storm`, `thin` and `clocks`, while servers waited 0.15 to 0.5 s for a core |
 
-`tests/promises --whole --seed 9340` ran beside the 96 servers, starved, and **said that promises broke**, as it did before: [even shares](bug-thin-even-shares.md) of 82% in trains and 89.9% without, outages with a mean of 82 to 85% in trains, and one floor of 89.9%.
+`tests/promises --whole --seed 9340` ran beside the 96 servers, starved, and **said that promises broke**, as it did before: [even shares](bugs/thin-even-shares.md) of 82% in trains and 89.9% without, outages with a mean of 82 to 85% in trains, and one floor of 89.9%.
 
 ## The check of `e1862f2`
 
@@ -872,11 +872,11 @@ Three models that had written none of the product tested it for up to an hour, e
 
 | promise | what broke |
 | --- | --- |
-| P1, P3, P4c | [An old snapshot brought back a raise that was undone](bug-catch-up-replays-lifted-cap.md): up to 323% of a strict cap |
-| P4b, P5a, P11 | [Moving nodes one restart at a time](bug-moved-allocators-stay-dead.md) stranded servers, which then missed a cut |
-| P48 | Bills too low with no gap, [after the loss of every book](bug-lost-books-forget-servers.md) and [after a replica's return](bug-returning-replica-erases-gap.md). [A group that was created again during an import](bug-recreated-group-inherits-bill.md) was billed too much |
-| P35, P36, P47 | Imports [deleted past their guard](bug-replace-deletes-unguarded.md) and [skipped rows](bug-import-skips-rows-above-header.md). [A gateway's page](bug-gateway-answers-taken-as-own.md) replaced a backup |
-| P26, P27, P30, P37, P50, P51 | [Remote checksum offload](bug-remote-checksum-finished-twice.md), [BIG TCP](bug-big-tcp-is-malformed.md), [a dead server that drains](bug-draining-dead-server-is-healthy.md), [the status page](bug-page-freezes-on-healthy.md), [a child process](bug-child-keeps-health-port.md) and [small answers](bug-small-wrong-answers-to-clients.md) |
+| P1, P3, P4c | [An old snapshot brought back a raise that was undone](bugs/catch-up-replays-lifted-cap.md): up to 323% of a strict cap |
+| P4b, P5a, P11 | [Moving nodes one restart at a time](bugs/moved-allocators-stay-dead.md) stranded servers, which then missed a cut |
+| P48 | Bills too low with no gap, [after the loss of every book](bugs/lost-books-forget-servers.md) and [after a replica's return](bugs/returning-replica-erases-gap.md). [A group that was created again during an import](bugs/recreated-group-inherits-bill.md) was billed too much |
+| P35, P36, P47 | Imports [deleted past their guard](bugs/replace-deletes-unguarded.md) and [skipped rows](bugs/import-skips-rows-above-header.md). [A gateway's page](bugs/gateway-answers-taken-as-own.md) replaced a backup |
+| P26, P27, P30, P37, P50, P51 | [Remote checksum offload](bugs/remote-checksum-finished-twice.md), [BIG TCP](bugs/big-tcp-is-malformed.md), [a dead server that drains](bugs/draining-dead-server-is-healthy.md), [the status page](bugs/page-freezes-on-healthy.md), [a child process](bugs/child-keeps-health-port.md) and [small answers](bugs/small-wrong-answers-to-clients.md) |
 
 The outside checker played 30 runs, with 67.9 million packets and 147,146 acknowledged writes. None lost a change or gave a stale read, and the fullest strict second was 100.2%.
 Five missed P5a or P21 on three cores, down to 13% and up to 522 ms, mostly while starved. Three of those held on six cores, and two, with holds of 315 and 341 ms, were not rerun.

@@ -128,7 +128,7 @@ At ef1af98, 3 of 80 misses in about 11,300 seeds from 7,062,000 were still near 
 off, the lead changed over a second later, and lossy servers took 160 to 215 ms to greet. Those are open.
 
 Opening at the lease's end, and charging each silent server the even share through its grace, was not built. By arithmetic it would not have saved 1670, where half of the
-servers were silent. The wait also covers the debts of tokens that a deposed owner gave to such a server, which no greeting reports, so most of it would have had to stay. [It was built later](bug-owner-change-floor.md), for leases that outlast that.
+servers were silent. The wait also covers the debts of tokens that a deposed owner gave to such a server, which no greeting reports, so most of it would have had to stay. [It was built later](bugs/owner-change-floor.md), for leases that outlast that.
 
 ## Can the test fail?
 

@@ -52,7 +52,7 @@ forgotten nothing.
   would have refused it. X then votes for no log behind that position, which is all that holding the entry would do.
 
 The fence assumes fewer than 10,000 elections that no answering replica or witness has seen, and
-[no election follows a fence that they may have missed](bug-fence-chosen-twice.md). This is an argument, not a
+[no election follows a fence that they may have missed](bugs/fence-chosen-twice.md). This is an argument, not a
 machine-checked proof.
 
 ## Evidence

@@ -16,7 +16,7 @@ fleet would take even shares of the old cap. Any one of these shows that:
 | N − K pledges from others | no replica and no disk | up to K restarts or wipes at a time |
 | Its outage record, and a peer's word that the same outage still lasts | no replica; one peer that has held an even share and still has its table | any number of restarts during the outage, but no reboot |
 
-A server writes `outage.record` in its data directory when it first takes the even share, and clears it with its next lease. It is believed only if [the machine's memory agrees](bug-cut-undone-by-outage-record.md), so a disk that is empty, old or full proves nothing.
+A server writes `outage.record` in its data directory when it first takes the even share, and clears it with its next lease. It is believed only if [the machine's memory agrees](bugs/cut-undone-by-outage-record.md), so a disk that is empty, old or full proves nothing.
 
 ## Traffic without a cap
 

@@ -21,7 +21,7 @@ A restarted server that pledged with a table from a stale peer would undo that, 
 No rule covers everything. Suppose K + 1 servers alone hear of a cut, the allocators die, and those servers return on disks from before the cut. To everyone, that is the same as K + 1
 servers and all allocators losing power together with no cut at all. One must be safe, so the other gets nothing, and is left to the operator's override.
 
-The outage record narrows the trust in disks to one history: a copy made during an outage, restored after the allocators came back for a few servers only, while the rest stayed in that outage. That history has [since been closed](bug-cut-undone-by-outage-record.md).
+The outage record narrows the trust in disks to one history: a copy made during an outage, restored after the allocators came back for a few servers only, while the rest stayed in that outage. That history has [since been closed](bugs/cut-undone-by-outage-record.md).
 That too looks the same as a plain restart during one long outage, which is the case that had to work. A copy from normal service holds no record. One from an earlier outage finds no peer to bear it out.
 
 **A wrong guess.** At first the peer's word came with the collectors' proofs (faff4e9), and a recovered server did not pass it on until it had a proof itself. By argument, a roll of one server a second then

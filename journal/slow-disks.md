@@ -63,5 +63,5 @@ The traces also showed a replica that had just voted setting a fence, which undi
 ## What still needs a disk
 
 - Two replicas that have both restarted must pass the gate by a fence: up to three writes in a row. Slower disks than these would take over 2 s.
-- A replica whose disk lacks an acknowledged change waited for a leader, until it could [fetch that from a peer](bug-lagging-replica-waits.md).
+- A replica whose disk lacks an acknowledged change waited for a leader, until it could [fetch that from a peer](bugs/lagging-replica-waits.md).
 - Witnesses that have restarted cannot show an entry to be stable, so a power cut of the whole region during a write needs an election.

@@ -68,8 +68,8 @@ These were weighed on paper:
 
 ## What is left
 
-A server that wakes cut off, and [cannot know](bug-cut-off-wake-leaks.md), keeps its slices for a lease and its grace. In the simulator's random schedules, a server's clock therefore stops only if a reminder
+A server that wakes cut off, and [cannot know](bugs/cut-off-wake-leaks.md), keeps its slices for a lease and its grace. In the simulator's random schedules, a server's clock therefore stops only if a reminder
 has reached its socket; scripted histories cover shorter stops and the cut-off bound.
 
-A pause between the last look and the end of the system call sends that call's packets late. [Nothing leaves while a reminder is unread](bug-paused-workers-leak.md).
+A pause between the last look and the end of the system call sends that call's packets late. [Nothing leaves while a reminder is unread](bugs/paused-workers-leak.md).
 All stops here were emulated: a real hypervisor may run the guest a moment before it hands over the packets that it has kept, and that was not measured.

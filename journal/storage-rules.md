@@ -69,8 +69,8 @@ chunks. Allow three times the size of a backup for these files, and 50 MB more.
 | Format | Version | Defined in |
 | --- | --- | --- |
 | `log.sqlite` | 1 | `src/shell/store/log_file.cpp` |
-| `snapshot`, and backups | 1 | `src/protocol/consensus/snapshot_format.cpp`; the configuration inside, `src/protocol/config/state.cpp` |
-| Each node's `telemetry.db` | 1 | `src/protocol/telemetry/database.cpp` |
+| `snapshot`, and backups | 1 | `src/protocol/consensus/snapshots/snapshot_format.cpp`; the configuration inside, `src/protocol/config/state/state.cpp` |
+| Each node's `telemetry.db` | 1 | `src/protocol/telemetry/storage/database.cpp` |
 | The lab's `records/` and `report.json` | 1 | `src/checking/lab/evidence_file.cpp`, `src/checking/audit/json.cpp` |
 
 ## Tests

@@ -129,7 +129,7 @@ typedef struct tidegate_options {
   /* No packet gets TIDEGATE_HOLD, so you need no tickets, and no buffers for held packets. Off, as a thin or
    * lumpy flow may then get less than its cap, and a full cap gets 98.4% at most. Turn it on only if your
    * data plane cannot hold a packet. The gain was not measured. See journal/workers.md, and
-   * journal/bug-idle-credit-shuts-a-lane.md for its tests. */
+   * journal/bugs/idle-credit-shuts-a-lane.md for its tests. */
   bool never_hold;
 
   /* The data plane's clock, in nanoseconds, in place of the system's. Any thread may call it. It must agree

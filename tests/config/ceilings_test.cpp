@@ -1,4 +1,4 @@
-#include "config/ceilings.h"
+#include "config/state/ceilings.h"
 
 #include <gmock/gmock.h>
 

@@ -11,9 +11,9 @@
 #include <string>
 #include <vector>
 
-#include "config/import.h"
-#include "config/machine.h"
-#include "config/members.h"
+#include "config/import/import.h"
+#include "config/state/machine.h"
+#include "config/state/members.h"
 
 // Short ways to write commands.
 namespace tidegate::test {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "config/feed.h"
-#include "config/identity.h"
+#include "config/state/identity.h"
 #include "config/wide_changes.h"
 
 // Random histories of wide changes, imports and restores, through snapshots, restarts and tables lent by

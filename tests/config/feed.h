@@ -7,8 +7,8 @@
 #include <set>
 
 #include "config/commands.h"
-#include "config/feed_client.h"
-#include "config/feed_service.h"
+#include "config/feed/feed_client.h"
+#include "config/feed/feed_service.h"
 
 namespace tidegate::test {
 

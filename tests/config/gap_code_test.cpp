@@ -1,9 +1,9 @@
-#include "config/gap_code.h"
+#include "config/feed/gap_code.h"
 
 #include <gtest/gtest.h>
 
 #include "config/commands.h"
-#include "config/table_snapshot.h"
+#include "config/feed/table_snapshot.h"
 
 namespace tidegate::test {
 namespace {

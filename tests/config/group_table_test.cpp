@@ -1,12 +1,12 @@
-#include "config/group_table.h"
+#include "config/tables/group_table.h"
 
 #include <gtest/gtest.h>
 
 #include <atomic>
 #include <thread>
 
-#include "config/gap_code.h"
-#include "config/members.h"
+#include "config/feed/gap_code.h"
+#include "config/state/members.h"
 
 namespace tidegate {
 namespace {

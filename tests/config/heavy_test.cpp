@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "config/commands.h"
-#include "config/heavy_lane.h"
+#include "config/state/heavy_lane.h"
 
 namespace tidegate::test {
 namespace {

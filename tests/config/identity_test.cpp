@@ -1,9 +1,9 @@
-#include "config/identity.h"
+#include "config/state/identity.h"
 
 #include <gtest/gtest.h>
 
 #include "config/commands.h"
-#include "consensus/history.h"
+#include "consensus/old_disks/history.h"
 
 namespace tidegate::test {
 namespace {

@@ -1,4 +1,4 @@
-#include "config/import.h"
+#include "config/import/import.h"
 
 #include <gmock/gmock.h>
 

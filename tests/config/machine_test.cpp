@@ -1,4 +1,4 @@
-#include "config/machine.h"
+#include "config/state/machine.h"
 
 #include <gmock/gmock.h>
 

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "config/commands.h"
-#include "config/server_tables.h"
+#include "config/tables/server_tables.h"
 
 // Random commands against a model in which a group is a plain set of addresses.
 namespace tidegate::test {

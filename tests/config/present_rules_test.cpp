@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "config/commands.h"
-#include "config/uploads.h"
+#include "config/state/uploads.h"
 
 // Commands as the API stamps them.
 namespace tidegate::test {

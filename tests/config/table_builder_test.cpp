@@ -1,12 +1,12 @@
-#include "config/table_builder.h"
+#include "config/tables/table_builder.h"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 
 #include "config/commands.h"
-#include "config/gap_code.h"
-#include "config/revision.h"
+#include "config/feed/gap_code.h"
+#include "config/state/revision.h"
 
 namespace tidegate::test {
 namespace {

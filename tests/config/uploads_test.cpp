@@ -1,4 +1,4 @@
-#include "config/uploads.h"
+#include "config/state/uploads.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "consensus/detours.h"
+#include "consensus/routing/detours.h"
 
 #include "consensus/fixture.h"
 

@@ -7,7 +7,7 @@ namespace {
 
 using Message = wire::ConsensusMessage;
 
-class PartingTest : public WorldTest {
+class OrderlyStopTest : public WorldTest {
  protected:
   // The second follower and five servers of eight are cut off from the rest.
   World& begin_without_a_zone() {
@@ -52,7 +52,7 @@ class PartingTest : public WorldTest {
     World& world = begin_without_a_zone();
     std::vector<Message> words;
     world.filter = [&](NodeId from, NodeId, const Message& message) {
-      if (from == a(first) && message.has_parting()) words.push_back(message);
+      if (from == a(first) && message.has_orderly_stop()) words.push_back(message);
       return true;
     };
     stop(first);
@@ -72,7 +72,7 @@ class PartingTest : public WorldTest {
   }
 };
 
-TEST_F(PartingTest, EachReplicaInTurnContinuesItsLastProcessAndStaysOutOfRaft) {
+TEST_F(OrderlyStopTest, EachReplicaInTurnContinuesItsLastProcessAndStaysOutOfRaft) {
   World& world = begin_without_a_zone();
   for (const int replica : {first, leader, first}) {
     stop(replica);
@@ -85,7 +85,7 @@ TEST_F(PartingTest, EachReplicaInTurnContinuesItsLastProcessAndStaysOutOfRaft) {
   EXPECT_TRUE(writes(first));
 }
 
-TEST_F(PartingTest, NotAfterACrashNorOnAnotherDiskNorMuchLater) {
+TEST_F(OrderlyStopTest, NotAfterACrashNorOnAnotherDiskNorMuchLater) {
   begin_without_a_zone().kill(a(first));
   EXPECT_FALSE(continues(first));
 
@@ -100,7 +100,7 @@ TEST_F(PartingTest, NotAfterACrashNorOnAnotherDiskNorMuchLater) {
   EXPECT_FALSE(continues(first));
 }
 
-TEST_F(PartingTest, ACopyOfTheDiskIsNotBelievedOnceAProcessHasRun) {
+TEST_F(OrderlyStopTest, ACopyOfTheDiskIsNotBelievedOnceAProcessHasRun) {
   expect_no_copy_believed_after([&] {
     ASSERT_TRUE(continues(first));
     subject->heal();
@@ -108,7 +108,7 @@ TEST_F(PartingTest, ACopyOfTheDiskIsNotBelievedOnceAProcessHasRun) {
 }
 
 // With the zone back, that process needs no word.
-TEST_F(PartingTest, NorOnceOneHasRunThatStartedAfterTheZoneCameBack) {
+TEST_F(OrderlyStopTest, NorOnceOneHasRunThatStartedAfterTheZoneCameBack) {
   expect_no_copy_believed_after([&] {
     subject->heal();
     subject->start(a(first));
@@ -117,7 +117,7 @@ TEST_F(PartingTest, NorOnceOneHasRunThatStartedAfterTheZoneCameBack) {
 }
 
 // Else a copy of its disk could go back to the sponsor and that witness, which have heard of none of that.
-TEST_F(PartingTest, TheNextProcessSavesNothingBehindItsSponsorsBackWhileTheWordLasts) {
+TEST_F(OrderlyStopTest, TheNextProcessSavesNothingBehindItsSponsorsBackWhileTheWordLasts) {
   World& world = begin_without_a_zone();
   stop(first);
   world.heal();
@@ -130,19 +130,19 @@ TEST_F(PartingTest, TheNextProcessSavesNothingBehindItsSponsorsBackWhileTheWordL
   EXPECT_TRUE(writes(first));
 }
 
-TEST_F(PartingTest, AColdStartWithEveryServerDoesNotWaitForTheSponsor) {
+TEST_F(OrderlyStopTest, AColdStartWithEveryServerDoesNotWaitForTheSponsor) {
   start_cold_without_the_sponsor(/*servers=*/8);
   EXPECT_TRUE(becomes_current(first, 2s));
   EXPECT_TRUE(writes(first));
 }
 
-TEST_F(PartingTest, KnownIssueAColdStartThatLacksTheSponsorAndOneServerWaits) {
+TEST_F(OrderlyStopTest, KnownIssueAColdStartThatLacksTheSponsorAndOneServerWaits) {
   start_cold_without_the_sponsor(/*servers=*/7);
   known_issue::fails("cold-start-waits-for-sponsor", [&] { EXPECT_TRUE(becomes_current(first, 2s)); });
   EXPECT_TRUE(becomes_current(first, 320s));
 }
 
-TEST_F(PartingTest, ACopyOfTheDiskIsNotBelievedOnceTheWordIsRevoked) {
+TEST_F(OrderlyStopTest, ACopyOfTheDiskIsNotBelievedOnceTheWordIsRevoked) {
   World& world = begin_without_a_zone();
   stop(first);
   const DiskContents copy = world.disk(first);
@@ -159,7 +159,7 @@ TEST_F(PartingTest, ACopyOfTheDiskIsNotBelievedOnceTheWordIsRevoked) {
 }
 
 // The sponsor has heard nothing, so all depends on a witness that remembers the fence.
-TEST_F(PartingTest, NorByTheSponsorAloneOrWithWitnessesThatHaveRestarted) {
+TEST_F(OrderlyStopTest, NorByTheSponsorAloneOrWithWitnessesThatHaveRestarted) {
   for (const bool restarted : {false, true}) {
     World& world = begin_without_a_zone();
     stop(first);
@@ -180,7 +180,7 @@ TEST_F(PartingTest, NorByTheSponsorAloneOrWithWitnessesThatHaveRestarted) {
   }
 }
 
-TEST_F(PartingTest, LeavesNoWordIfTheWitnessesWillDoOrNoServerRuns) {
+TEST_F(OrderlyStopTest, LeavesNoWordIfTheWitnessesWillDoOrNoServerRuns) {
   for (const std::set<std::uint32_t>& servers : {std::set<std::uint32_t>{}, {3, 4, 5, 6, 7}}) {
     World& world = begin_without_a_zone();
     stop(first, servers);

@@ -1,5 +1,5 @@
 // One test for each fault of libraft that the adapter works around.
-#include "consensus/raft_adapter.h"
+#include "consensus/raft/raft_adapter.h"
 
 #include <gtest/gtest.h>
 
@@ -66,7 +66,7 @@ class RaftAdapterTest : public testing::Test, Outbox, Disk {
   void begin(std::vector<Entry> entries, Position min_log = {}) {
     log = std::make_unique<Log>(DiskContents{.state = {.term = kTerm}, .entries = std::move(entries)},
                                 wire::SnapshotHeader{}, static_cast<Disk&>(*this));
-    raft = std::make_unique<RaftAdapter>(1, *log, link);
+    raft = std::make_unique<RaftAdapter>(1, *log, messenger);
     raft->join(now, min_log);
     sync();
   }
@@ -101,7 +101,7 @@ class RaftAdapterTest : public testing::Test, Outbox, Disk {
   }
 
   Instant now{1h};
-  Link link{allocator_id(0), *this};
+  Messenger messenger{allocator_id(0), *this};
   std::unique_ptr<Log> log;
   std::unique_ptr<RaftAdapter> raft;
   std::deque<Message> sent;

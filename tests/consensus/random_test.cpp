@@ -4,8 +4,8 @@
 
 #include <map>
 
+#include "consensus/old_disks/witness_quorum.h"
 #include "consensus/seeds.h"
-#include "consensus/witness_quorum.h"
 #include "consensus/world.h"
 
 namespace tidegate::consensus {

@@ -1,7 +1,7 @@
 #include <algorithm>
 
-#include "consensus/backup.h"
 #include "consensus/fixture.h"
+#include "consensus/snapshots/backup.h"
 
 namespace tidegate::consensus {
 namespace {

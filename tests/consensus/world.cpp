@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "consensus/snapshot_format.h"
+#include "consensus/snapshots/snapshot_format.h"
 
 namespace tidegate::consensus {
 

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "consensus/list_machine.h"
+#include "consensus/old_disks/witness.h"
 #include "consensus/replica.h"
-#include "consensus/witness.h"
 #include "wire/streams.h"
 
 namespace tidegate::consensus {

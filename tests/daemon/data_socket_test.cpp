@@ -1,4 +1,4 @@
-#include "daemon/data_socket.h"
+#include "daemon/relay/data_socket.h"
 
 #include <gtest/gtest.h>
 #include <netinet/udp.h>

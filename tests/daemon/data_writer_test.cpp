@@ -1,4 +1,4 @@
-#include "daemon/data_writer.h"
+#include "daemon/relay/data_writer.h"
 
 #include <gtest/gtest.h>
 

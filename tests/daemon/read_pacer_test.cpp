@@ -1,4 +1,4 @@
-#include "daemon/read_pacer.h"
+#include "daemon/relay/read_pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "enforce/flight.h"
-#include "enforce/purse.h"
+#include "enforce/worker_credit.h"
 #include "support/area_record.h"
 #include "support/dice.h"
 
@@ -18,7 +18,7 @@ constexpr Share kEven = kWholeCap / 4;
 
 // One way to pay, and the batch that it has in hand.
 struct Sender {
-  std::optional<Purse> purse;  // Or else it is the control thread.
+  std::optional<WorkerCredit> worker_credit;  // Or else it is the control thread.
   Flight flight;
   bool in_batch = false;
   bool may_draw = false;
@@ -29,7 +29,7 @@ struct Sender {
 class Server {
  public:
   explicit Server(std::size_t workers) : senders(workers + 1) {
-    for (std::size_t i = 1; i <= workers; ++i) senders[i].purse.emplace(buckets);
+    for (std::size_t i = 1; i <= workers; ++i) senders[i].worker_credit.emplace(buckets);
     renew();
   }
 
@@ -71,14 +71,16 @@ class Server {
   }
 
   bool admit(Sender& sender, std::uint32_t bytes, std::uint32_t draw = 0) {
-    if (!std::exchange(sender.in_batch, true) && sender.purse) sender.may_draw = sender.purse->begin(now);
-    if (!sender.purse) {
+    if (!std::exchange(sender.in_batch, true) && sender.worker_credit)
+      sender.may_draw = sender.worker_credit->begin(now);
+    if (!sender.worker_credit) {
       if (!sender.flight.try_spend(now, ladder, std::array{&allowance}, nullptr, bytes)) return false;
     } else {
-      Purse& purse = *sender.purse;
-      if (!sender.may_draw || !(purse.has(kId, bytes) || purse.try_draw(now, kId, bytes, draw, 1s, false)))
+      WorkerCredit& worker_credit = *sender.worker_credit;
+      if (!sender.may_draw ||
+          !(worker_credit.has(kId, bytes) || worker_credit.try_draw(now, kId, bytes, draw, 1s, false)))
         return false;
-      purse.spend(kId, bytes);
+      worker_credit.spend(kId, bytes);
     }
     sender.batch.push_back(bytes);
     return true;
@@ -88,12 +90,12 @@ class Server {
   std::uint64_t send(Sender& sender) {
     if (!std::exchange(sender.in_batch, false)) return 0;
     std::uint64_t bytes = 0;
-    if (now < (sender.purse ? sender.purse->deadline() : sender.flight.deadline())) {
+    if (now < (sender.worker_credit ? sender.worker_credit->deadline() : sender.flight.deadline())) {
       for (const std::uint32_t length : sender.batch) bytes += length;
     }
     if (bytes > 0) spent.push_back({now, Price(kCap).of(bytes)});
     sender.batch.clear();
-    sender.purse ? sender.purse->land(now) : sender.flight.land(now);
+    sender.worker_credit ? sender.worker_credit->land(now) : sender.flight.land(now);
     return bytes;
   }
 
@@ -145,7 +147,7 @@ TEST(Bucket, NoWindowPassesTheAreaOwned) {
         const std::uint32_t draw = dice.pick({0U, 3 * bytes});
         for (int packets = dice.pick({1, 40, 200}); packets > 0 && server.admit(sender, bytes, draw);
              --packets)
-          by_workers += sender.purse ? 1 : 0;
+          by_workers += sender.worker_credit ? 1 : 0;
         if (dice.one_in(3)) server.control();
         if (dice.one_in(60)) {
           sender.stalled_until = server.now + dice.between(0s, dice.pick({20ms, 600ms}));
@@ -241,8 +243,8 @@ TEST(Bucket, ACutIsConfirmedOnlyOnceTheBatchInHandHasLeft) {
   server.control();
   EXPECT_GE(server.freed_from, server.now);
   EXPECT_LE(server.freed_from, server.now + 1ms);
-  ASSERT_TRUE(server.senders[1].purse->begin(server.now));
-  EXPECT_FALSE(server.senders[1].purse->has(kId, 1)) << "credit at the old price is void";
+  ASSERT_TRUE(server.senders[1].worker_credit->begin(server.now));
+  EXPECT_FALSE(server.senders[1].worker_credit->has(kId, 1)) << "credit at the old price is void";
 }
 
 TEST(Bucket, AWorkerThatNeverReturnsDelaysACutOnlyUntilItsDeadline) {
@@ -250,7 +252,7 @@ TEST(Bucket, AWorkerThatNeverReturnsDelaysACutOnlyUntilItsDeadline) {
   server.grant(kWholeCap, kStart - 2s);
   ASSERT_TRUE(server.lend(6ms));
   ASSERT_TRUE(server.admit(server.senders[1], 1000));
-  const Instant deadline = server.senders[1].purse->deadline();
+  const Instant deadline = server.senders[1].worker_credit->deadline();
   server.grant(0, server.now);
   for (; server.now < deadline; server.now += 1ms) {
     server.renew();
@@ -294,10 +296,10 @@ TEST(Bucket, OnlyAnEarlyStepDownTheLadderCancelsTheBatchInHand) {
     for (std::size_t to = 0; to < kUpwards.size(); ++to) {
       Server server(1);
       put_in(server, kUpwards[from]);
-      Purse& purse = *server.senders[1].purse;
-      ASSERT_TRUE(purse.begin(server.now));
+      WorkerCredit& worker_credit = *server.senders[1].worker_credit;
+      ASSERT_TRUE(worker_credit.begin(server.now));
       put_in(server, kUpwards[to]);
-      EXPECT_EQ(purse.deadline() <= server.now, to < from) << "from " << from << " to " << to;
+      EXPECT_EQ(worker_credit.deadline() <= server.now, to < from) << "from " << from << " to " << to;
     }
   }
 }
@@ -320,7 +322,7 @@ TEST(Bucket, OnlyCreditOfALargeShareEndsWithTheShortLease) {
     server.grant(share, kStart - 2s);
     ASSERT_TRUE(server.lend(6ms));
     ASSERT_TRUE(server.admit(server.senders[1], 1000, 100'000));
-    EXPECT_LE(server.senders[1].purse->deadline(), server.ladder.short_lease_until - 6ms);
+    EXPECT_LE(server.senders[1].worker_credit->deadline(), server.ladder.short_lease_until - 6ms);
     server.send(server.senders[1]);
     server.now += 95ms;
     EXPECT_EQ(server.admit(server.senders[1], 1000), share == kEven);

@@ -1,7 +1,7 @@
 // Commands, packed members, snapshots and backups.
 #include "base/check.h"
-#include "config/machine.h"
-#include "consensus/backup.h"
+#include "config/state/machine.h"
+#include "consensus/snapshots/backup.h"
 #include "input.h"
 
 // The input is tried as a backup, as a snapshot, and as a series of commands, each after its length.

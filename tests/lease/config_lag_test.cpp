@@ -1,4 +1,4 @@
-#include "lease/config_lag.h"
+#include "lease/voter/config_lag.h"
 
 #include <gtest/gtest.h>
 

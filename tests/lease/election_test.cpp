@@ -1,4 +1,4 @@
-#include "lease/election.h"
+#include "lease/election/election.h"
 
 #include <gmock/gmock.h>
 
@@ -251,7 +251,7 @@ TEST_F(Succession, StallsThatEveryReplicaSharesUnseatNobody) {
   EXPECT_EQ(ballot(), first);
 }
 
-// a1 takes the office to be vacant, and canvasses without pause. Now and then the grades favour it.
+// a1 takes the office to be vacant, and asks for pre-votes without pause. Now and then the grades favour it.
 TEST_F(Succession, AReplicaThatIsCutFromTheOwnerGainsNothingFromAMomentsLead) {
   fleet.cut(kA0, kA1);
   fleet.cut(kA0, server_id(0));
@@ -285,24 +285,24 @@ TEST_F(Succession, LossAndDelayThatEveryPathSharesUnseatNobody) {
 TEST(Election, CountsNoSupportThatWasAskedForAgainstTheLastOwner) {
   struct : Outbox {
     void send(NodeId /*to*/, const wire::Envelope& message) override {
-      support.set_echo(message.lease().canvass().stamp());
+      support.set_echo(message.lease().pre_vote().stamp());
     }
-    wire::Support support;  // For the latest canvass.
+    wire::Support support;  // For the latest pre-vote.
   } voters;
   Instant now{1'000'000'500ns};  // Stamps round it down.
   const Quorum quorum(Fleet({}).region());
   const Stamper stamper(now, 1);
   OwnerWatch watch(now);
   Election election(kA2, quorum, watch, stamper, voters);
-  const auto canvass_against = [&](NodeId owner) {
+  const auto pre_vote_against = [&](NodeId owner) {
     now += kRollCallGap;
     watch.set_ballot(now, kMaxNodeIndex + owner.index, true);
     election.tick(now, {.eligible = true});
     return voters.support;
   };
 
-  const wire::Support late = canvass_against(kA0);
-  const wire::Support fresh = canvass_against(kA1);
+  const wire::Support late = pre_vote_against(kA0);
+  const wire::Support fresh = pre_vote_against(kA1);
   election.on_support(now, kA2, fresh);
   election.on_support(now, kA0, late);
   ASSERT_FALSE(election.take_win(now));

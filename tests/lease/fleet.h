@@ -9,8 +9,8 @@
 #include <set>
 #include <vector>
 
-#include "lease/client.h"
-#include "lease/service.h"
+#include "lease/server/client.h"
+#include "lease/voter/service.h"
 
 namespace tidegate::lease {
 

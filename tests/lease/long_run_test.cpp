@@ -4,7 +4,7 @@
 
 #include "lease/fleet.h"
 #include "lease/timing.h"
-#include "lease/version_bound.h"
+#include "lease/voter/version_bound.h"
 
 namespace tidegate::lease {
 namespace {
@@ -59,7 +59,7 @@ TEST(LongRun, AReplicaWhoseClockStoodStillForOverAnHourRenewsLeases) {
   expect_renewals_by_a_replica_that_slept(61min, false);
 }
 
-// One that took the roll calls for replays would canvass without end.
+// One that took the roll calls for replays would ask for pre-votes without end.
 TEST(LongRun, AReplicaFollowsAnOwnerThatItHasNotHeardForOverAnHour) {
   Fleet fleet({.servers = 1});
   const auto messages_in_ten_seconds = [&] {

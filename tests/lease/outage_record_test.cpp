@@ -1,8 +1,8 @@
-#include "lease/outage_record.h"
+#include "lease/outage/outage_record.h"
 
 #include <gtest/gtest.h>
 
-#include "lease/recovery.h"
+#include "lease/outage/pledge_gate.h"
 
 namespace tidegate::lease {
 namespace {
@@ -50,7 +50,7 @@ TEST_F(OutageRecordTest, LetsAServerPledgeOnlyOnceAPeerSaysThatTheSameOutageLast
     void send(NodeId /*to*/, const wire::Envelope& /*message*/) override {}
   } outbox;
   ServerContext context{.self = server_id(0), .stamper = {kNow, 1}, .outbox = outbox, .version = 7};
-  Recovery recovery(kNow, context, machine);
+  PledgeGate recovery(kNow, context, machine);
   const auto pledges_after_hearing_of = [&](std::uint64_t outage) {
     wire::PledgeRequest request;
     request.set_outage_version(outage);

@@ -4,14 +4,14 @@
 #include <array>
 #include <random>
 
-#include "lease/attestation_seeker.h"
-#include "lease/introductions.h"
-#include "lease/peer_watch.h"
+#include "lease/clock_stop/peer_watch.h"
+#include "lease/election/silence_prover.h"
+#include "lease/outage/attestation_seeker.h"
 #include "lease/quorum.h"
-#include "lease/silence_prover.h"
+#include "lease/server/version_gate.h"
 #include "lease/stamper.h"
 #include "lease/tally.h"
-#include "lease/version_gate.h"
+#include "lease/voter/introductions.h"
 
 namespace tidegate::lease {
 namespace {

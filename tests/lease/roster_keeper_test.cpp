@@ -1,4 +1,4 @@
-#include "lease/roster_keeper.h"
+#include "lease/voter/roster_keeper.h"
 
 #include <gtest/gtest.h>
 

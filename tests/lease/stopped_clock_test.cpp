@@ -224,7 +224,7 @@ TEST_F(StoppedClock, AReplicasOwnStopCostsNoServerItsLease) {
 
 // The stop outlasts a short lease, but not the echo. So the replicas take the first heartbeat after it, and
 // only their answers to that one would say that it was late.
-// The replicas' errands come to each peer only in its turn.
+// The replicas' relayed reminders come to each peer only in its turn.
 TEST(StoppedClockAmongMany, AServerFindsTheOnePeerThatItCanReach) {
   for (const std::uint16_t peer : {5, 35, 65, 95}) {
     Fleet fleet({.servers = 96});

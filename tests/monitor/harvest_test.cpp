@@ -1,4 +1,4 @@
-#include "monitor/harvest.h"
+#include "monitor/collected_traffic.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -15,7 +15,7 @@ constexpr GroupLimits kGroup{.caps = {Rate{80'000}, kUnlimited}, .serial = 5};
 constexpr GroupLimits kCeiling{.caps = {Rate{8'000}, kUnlimited}, .serial = 6, .parent = 1};
 constexpr telemetry::Key kKey = telemetry::key_of(5, Direction::kIngress);
 
-Harvest harvest_with_a_ceiling() {
+CollectedTraffic collected_with_a_ceiling() {
   return {.usage = {{.cap = cap_id(2, Direction::kIngress),
                      .limits = kCeiling,
                      .offered_bytes = 4000,
@@ -29,8 +29,8 @@ Harvest harvest_with_a_ceiling() {
           .groups = {{1, kGroup}, {2, kGroup}}};
 }
 
-TEST(HarvestTest, ACeilingIsNeitherBilledNorListedButItsDropsAreItsGroups) {
-  const telemetry::Sample sample = sample_of(harvest_with_a_ceiling());
+TEST(CollectedTrafficTest, ACeilingIsNeitherBilledNorListedButItsDropsAreItsGroups) {
+  const telemetry::Sample sample = sample_of(collected_with_a_ceiling());
   ASSERT_EQ(sample.lines.size(), 1);
   EXPECT_EQ(sample.lines[0].key, kKey);
   EXPECT_EQ(sample.lines[0].forwarded, 1400);
@@ -48,7 +48,7 @@ TEST(HarvestTest, ACeilingIsNeitherBilledNorListedButItsDropsAreItsGroups) {
               testing::HasSubstr("0.0.0.9 was offered more than its ceiling"));
 }
 
-TEST(HarvestTest, WhatAShadowGroupLosesWithoutALeaseIsNotBlamedOnTheNextHop) {
+TEST(CollectedTrafficTest, WhatAShadowGroupLosesWithoutALeaseIsNotBlamedOnTheNextHop) {
   const telemetry::Line line{.offered = 1000, .shadow = true, .unsent = 1000};
   telemetry::ExplainedDirection direction{.total = attribute(line, 0, false), .carriers = {{.sum = line}}};
   EXPECT_THAT(summarise(direction, true, {}), testing::HasSubstr("s0 could not send them"));
@@ -59,34 +59,34 @@ TEST(HarvestTest, WhatAShadowGroupLosesWithoutALeaseIsNotBlamedOnTheNextHop) {
               testing::ContainsRegex("because s0 had no lease.*, and s1 could not send them"));
 }
 
-TEST(HarvestTest, AShadowGroupIsBilledOnceForWhatItsCeilingWouldHaveDropped) {
-  Harvest harvest = harvest_with_a_ceiling();
-  harvest.groups[1].shadow = harvest.usage[0].limits.shadow = harvest.usage[1].limits.shadow = true;
-  harvest.usage[1].offered_bytes = harvest.usage[1].forwarded_bytes = 4500;  // All that left.
-  const telemetry::Line line = sample_of(harvest).lines.at(0);
+TEST(CollectedTrafficTest, AShadowGroupIsBilledOnceForWhatItsCeilingWouldHaveDropped) {
+  CollectedTraffic collected = collected_with_a_ceiling();
+  collected.groups[1].shadow = collected.usage[0].limits.shadow = collected.usage[1].limits.shadow = true;
+  collected.usage[1].offered_bytes = collected.usage[1].forwarded_bytes = 4500;  // All that left.
+  const telemetry::Line line = sample_of(collected).lines.at(0);
   EXPECT_EQ(line.forwarded, 4500);
   EXPECT_EQ(line.offered, 4500);
   EXPECT_EQ(line.over_ceiling, 3000);
 }
 
-TEST(HarvestTest, AGroupAndItsCeilingKeepTheirOwnProfiles) {
-  Harvest harvest = harvest_with_a_ceiling();
-  harvest.usage[0].profile = 0xf0;
-  harvest.usage[1].profile = 0xff;
-  EXPECT_EQ(sample_of(harvest).ceilings.at(0).profile, 0xf0);
-  EXPECT_EQ(sample_of(harvest).lines.at(0).profile, 0xff);
+TEST(CollectedTrafficTest, AGroupAndItsCeilingKeepTheirOwnProfiles) {
+  CollectedTraffic collected = collected_with_a_ceiling();
+  collected.usage[0].profile = 0xf0;
+  collected.usage[1].profile = 0xff;
+  EXPECT_EQ(sample_of(collected).ceilings.at(0).profile, 0xf0);
+  EXPECT_EQ(sample_of(collected).lines.at(0).profile, 0xff);
 }
 
-TEST(HarvestTest, APacketThatIsTooBigCountsOnce) {
-  Harvest harvest = harvest_with_a_ceiling();
-  for (Usage& usage : harvest.usage) usage.too_big_bytes = 9000;
-  EXPECT_EQ(sample_of(harvest).lines.at(0).too_big, 9000);
+TEST(CollectedTrafficTest, APacketThatIsTooBigCountsOnce) {
+  CollectedTraffic collected = collected_with_a_ceiling();
+  for (Usage& usage : collected.usage) usage.too_big_bytes = 9000;
+  EXPECT_EQ(sample_of(collected).lines.at(0).too_big, 9000);
 }
 
-TEST(HarvestTest, AGroupWhoseCeilingDroppedEverythingStillHasALine) {
-  Harvest harvest = harvest_with_a_ceiling();
-  harvest.usage.pop_back();
-  const telemetry::Sample sample = sample_of(harvest);
+TEST(CollectedTrafficTest, AGroupWhoseCeilingDroppedEverythingStillHasALine) {
+  CollectedTraffic collected = collected_with_a_ceiling();
+  collected.usage.pop_back();
+  const telemetry::Sample sample = sample_of(collected);
   ASSERT_EQ(sample.lines.size(), 1);
   EXPECT_EQ(sample.lines[0].offered, 3100);
   EXPECT_EQ(sample.lines[0].cap, kGroup.caps[0]);

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "monitor/harvest.h"
+#include "monitor/collected_traffic.h"
 #include "monitor/rollout_watch.h"
 
 namespace tidegate::monitor {
@@ -39,10 +39,10 @@ TEST(MetricsTest, WhatIsTooBigForTheNextHopIsDroppedBelowItsCap) {
 
 TEST(MetricsTest, TheLongestWaitOutlastsAScrapeInterval) {
   ServerMetrics metrics;
-  const Harvest harvest{
+  const CollectedTraffic collected{
       .usage = {
           {.forwarded_bytes = 1000, .marked_bytes = 9, .waited_byte_seconds = 2.5, .longest_wait = 125ms}}};
-  metrics.bytes.add_second(sample_of(harvest).lines);
+  metrics.bytes.add_second(sample_of(collected).lines);
   for (int second = 0; second < 14; ++second) metrics.bytes.add_second({});
   EXPECT_THAT(render_metrics(metrics).body,
               testing::AllOf(HasSubstr("server_waited_byte_seconds_total{direction=\"ingress\"} 2.5\n"),

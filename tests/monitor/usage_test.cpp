@@ -1,7 +1,7 @@
 #include <fstream>
 
 #include "monitor/watched_cluster.h"
-#include "telemetry/usage_book.h"
+#include "telemetry/billing/usage_book.h"
 
 namespace tidegate::monitor {
 namespace {

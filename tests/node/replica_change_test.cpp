@@ -1,4 +1,4 @@
-#include "config/fleet.h"
+#include "config/state/fleet.h"
 #include "lease/timing.h"
 #include "node/small_region.h"
 

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "config/commands.h"
-#include "config/fleet.h"
+#include "config/state/fleet.h"
 
 namespace tidegate::test {
 namespace {

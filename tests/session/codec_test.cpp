@@ -16,12 +16,12 @@ constexpr Instant kNow{100s};
 // Two ends of a session, whose clocks are an hour apart.
 class Codec : public testing::Test {
  protected:
-  void deliver(Link::Deliver take) {
+  void deliver(OrderedStream::Deliver take) {
     sender.flush(kNow, [&](wire::SliceFrame& frame) { receiver.receive(kNow + 1h, frame, take); });
   }
 
-  Link sender{1ms};
-  Link receiver{1ms};
+  OrderedStream sender{1ms};
+  OrderedStream receiver{1ms};
   TokenCodec writer;
   TokenCodec reader;
 };

@@ -66,7 +66,7 @@ TEST_P(ScriptedWake, AServerThatOnlyAPeerCanReachLeaksNothing) {
   expect_no_leak();
 }
 
-// No peer can know that it is the one, and the replicas' errands come to it only in its turn.
+// No peer can know that it is the one, and the replicas' relayed reminders come to it only in its turn.
 TEST_P(ScriptedWake, AServerThatOnlyOnePeerOfManyCanReachLeaksNothing) {
   story.plan.scenario.duration = 5s;
   story.plan.scenario.servers = 64;

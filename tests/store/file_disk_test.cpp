@@ -5,7 +5,7 @@
 #include <random>
 
 #include "absl/strings/str_cat.h"
-#include "consensus/snapshot_format.h"
+#include "consensus/snapshots/snapshot_format.h"
 #include "store/test_disk.h"
 #include "support/scratch_dir.h"
 

@@ -5,10 +5,10 @@
 #include <gtest/gtest.h>
 
 #include "base/units.h"
-#include "config/machine.h"
-#include "config/members.h"
-#include "consensus/backup.h"
+#include "config/state/machine.h"
+#include "config/state/members.h"
 #include "consensus/replica.h"
+#include "consensus/snapshots/backup.h"
 #include "store/test_disk.h"
 #include "support/scratch_dir.h"
 

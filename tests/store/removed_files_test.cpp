@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "consensus/snapshot_format.h"
+#include "consensus/snapshots/snapshot_format.h"
 #include "store/test_disk.h"
 #include "support/scratch_dir.h"
 

@@ -538,7 +538,7 @@ TEST(AdoptionTest, AnIntervalOutranksAGuessAtAServersBeginning) {
   Database database(":memory:");
   UsageBook book(database);
   wire::Answer::Inventory guess;
-  *guess.add_tenures() = Account{.began = FakeRegion::kStart - 900}.tenure(4);
+  *guess.add_tenures() = ServerAccount{.began = FakeRegion::kStart - 900}.tenure(4);
   book.adopt_tenures(guess);
   Coverage coverage;
   ASSERT_TRUE(coverage.admit(4, {.span = {FakeRegion::kStart + 250, FakeRegion::kStart + kInterval}}));

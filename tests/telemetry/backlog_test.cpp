@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "telemetry/explanation.h"
-#include "telemetry/server_log.h"
+#include "telemetry/explain/explanation.h"
+#include "telemetry/explain/server_log.h"
 
 namespace tidegate::telemetry {
 namespace {

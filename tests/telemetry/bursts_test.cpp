@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "telemetry/ceilings.h"
+#include "telemetry/explain/ceilings.h"
 #include "telemetry/fake_region.h"
 
 namespace tidegate::telemetry {

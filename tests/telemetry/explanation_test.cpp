@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "config/members.h"
-#include "telemetry/ceilings.h"
+#include "config/state/members.h"
+#include "telemetry/explain/ceilings.h"
 #include "telemetry/fake_region.h"
 
 namespace tidegate::telemetry {

@@ -2,9 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "support/scratch_dir.h"
-#include "telemetry/membership_log.h"
-#include "telemetry/statement_writer.h"
-#include "telemetry/usage_book.h"
+#include "telemetry/billing/statement_writer.h"
+#include "telemetry/billing/usage_book.h"
+#include "telemetry/explain/membership_log.h"
 
 namespace tidegate::telemetry {
 namespace {

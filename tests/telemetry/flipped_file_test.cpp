@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "support/scratch_dir.h"
-#include "telemetry/usage_book.h"
+#include "telemetry/billing/usage_book.h"
 
 namespace tidegate::telemetry {
 namespace {

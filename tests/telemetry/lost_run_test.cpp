@@ -1,5 +1,5 @@
 // The gap that a server leaves when it loses the record of a run.
-#include "consensus/history.h"
+#include "consensus/old_disks/history.h"
 #include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 

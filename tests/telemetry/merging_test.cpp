@@ -110,7 +110,7 @@ wire::Spare spare_of(std::uint16_t server, Span span) {
 
 TEST(SparesTest, TheOldestGoWhenThereAreTooMany) {
   Database database(":memory:");
-  Spares spares(database);
+  SpareStatements spares(database);
   for (const Second start : {kStart, kStart + kInterval, kStart + 2 * kInterval})
     spares.keep(0, spare_of(0, {start, start + 10}).statement());
   spares.trim(database.integer("SELECT sum(length(spare)) FROM spares") - 1);

@@ -2,11 +2,11 @@
 
 #include <gmock/gmock.h>
 
-#include "config/members.h"
+#include "config/state/members.h"
 #include "support/scratch_dir.h"
-#include "telemetry/membership_log.h"
-#include "telemetry/statement_writer.h"
-#include "telemetry/usage_book.h"
+#include "telemetry/billing/statement_writer.h"
+#include "telemetry/billing/usage_book.h"
+#include "telemetry/explain/membership_log.h"
 
 namespace tidegate::telemetry {
 namespace {

@@ -162,8 +162,8 @@ TEST(RemovalTest, NeedsTheRecordsElsewhereOrTheOperatorsWord) {
   const auto allowed = [](const Holdings& holdings, bool for_good = false) {
     return check_removal(holdings, kA0, {kA1, kA2}, for_good).ok();
   };
-  const Holding all{true, {kA0}};
-  const Holding silent{.silent = true};
+  const BookExtent all{true, {kA0}};
+  const BookExtent silent{.silent = true};
   EXPECT_TRUE(allowed({{kA0, all}, {kA1, all}, {kA2, all}}));
   EXPECT_FALSE(allowed({{kA0, all}, {kA1, all}, {kA2, silent}}));
   EXPECT_FALSE(allowed({{kA0, all}, {kA1, all}, {kA2, {}}}, true));
@@ -176,9 +176,9 @@ TEST(RemovalTest, NeedsTheRecordsElsewhereOrTheOperatorsWord) {
 }
 
 TEST(RemovalTest, AReplicaThatRunsIsNotDeadForAnsweringLate) {
-  const Holding all{true, {kA0}};
-  const Holding late{.silent = true, .runs = true};
-  const auto allowed = [&](const Holding& third, bool for_good = false) {
+  const BookExtent all{true, {kA0}};
+  const BookExtent late{.silent = true, .runs = true};
+  const auto allowed = [&](const BookExtent& third, bool for_good = false) {
     return check_removal({{kA0, late}, {kA1, all}, {kA2, third}}, kA0, {kA1, kA2}, for_good).ok();
   };
   EXPECT_TRUE(allowed(all));

@@ -89,7 +89,7 @@ TEST_F(UsageTest, ANewServersCrashBeforeItsFirstSampleIsAGap) {
 TEST(AccountTest, AnEmptyDiskThatFollowsACrashAtOnceIsAGap) {
   wire::Statement statement;
   statement.set_first(true);
-  Account account;
+  ServerAccount account;
   Coverage coverage;
   for (const Second from : {FakeRegion::kStart, FakeRegion::kStart + 1}) {
     statement.set_from(from);

@@ -17,8 +17,8 @@ struct HostsOptions {
   std::string lab;                           // The IP:PORT for `lab run --taps`.
   std::string min_cap = "10Mbps";
   std::uint16_t first_port = 20'000;
-  // Spares a test region its certificates. Off, as its token would cross the network in the clear. Turn it on
-  // for hosts on a private network. The gain was not measured, and no journal entry covers it.
+  // SpareStatements a test region its certificates. Off, as its token would cross the network in the clear.
+  // Turn it on for hosts on a private network. The gain was not measured, and no journal entry covers it.
   bool allow_plain_http = false;
 };
 

@@ -4,8 +4,8 @@
 #include <functional>
 #include <memory>
 
-#include "config/import.h"
-#include "config/machine.h"
+#include "config/import/import.h"
+#include "config/state/machine.h"
 #include "sim/fleet.h"
 #include "wire/config.pb.h"
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "config/members.h"
+#include "config/state/members.h"
 
 namespace tidegate::sim {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "config/members.h"
+#include "config/state/members.h"
 #include "scenario/tables.h"
 
 namespace tidegate::sim {

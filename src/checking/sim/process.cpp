@@ -115,7 +115,7 @@ void Process::resume() {
   const bool is_told = std::ranges::any_of(reminders_, [this](const Reminder& waiting) {
     const wire::Reminder& reminder = waiting.message.lease().reminder();
     return reminder.echo() != 0 || reminder.headless() || waiting.from.role == Role::kAllocator ||
-           world_.errand_spells.contains(reminder.spell());
+           world_.relayed_spells.contains(reminder.spell());
   });
   catching_up_ = stopped_at && (is_told || identity_.name.role == Role::kAllocator ||
                                 world_.conditions.clocks_stop_out_of_reach);
@@ -181,8 +181,8 @@ void Process::send(NodeId to, const wire::Envelope& message) {
   if (booted_) learn_routes();
   Station* const station = route(to);
   if (station == nullptr) return;
-  for (const wire::Reminder& errand : message.lease().errands().reminders())
-    world_.errand_spells.insert(errand.spell());
+  for (const wire::Reminder& relayed : message.lease().relayed_reminders().reminders())
+    world_.relayed_spells.insert(relayed.spell());
   message.SerializeToString(&outgoing_);
   const auto kind = static_cast<std::size_t>(message.body_case()) - 1;
   if (processor_) processor_->count_message(message.has_slice() ? outgoing_.size() : 0);

@@ -58,7 +58,7 @@ struct Conditions {
   // A server that wakes on a stopped clock and hears of it from nobody may break the strict promise. Unless
   // this is set, the clock of such a server has run through the pause after all.
   // Off, so that this known issue hides no other breach. Turn it on to study such wakes, which no other
-  // schedule plays. The gain was not measured. See journal/bug-cut-off-wake-leaks.md.
+  // schedule plays. The gain was not measured. See journal/bugs/cut-off-wake-leaks.md.
   bool clocks_stop_out_of_reach = false;
 
   // May alter each message sent after the start of traffic, as a faulty node that holds the key would.
@@ -137,7 +137,7 @@ class World {
   SliceTraffic slice_traffic;
 
   // Only its spell shows that a reminder which a peer passes on is a replica's.
-  std::set<std::uint64_t> errand_spells;
+  std::set<std::uint64_t> relayed_spells;
 
  private:
   TraceOptions trace_;

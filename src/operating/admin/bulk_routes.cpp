@@ -12,8 +12,8 @@
 #include "admin/routes.h"
 #include "base/status.h"
 #include "client/api_client.h"
-#include "config/identity.h"
-#include "consensus/backup.h"
+#include "config/state/identity.h"
+#include "consensus/snapshots/backup.h"
 #include "csv/groups_file.h"
 #include "node/allocator_node.h"
 

@@ -13,7 +13,7 @@
 #include "base/excerpt.h"
 #include "base/status.h"
 #include "config/group.h"
-#include "config/refusal.h"
+#include "config/state/refusal.h"
 
 namespace tidegate::admin {
 namespace {

@@ -7,8 +7,8 @@
 #include "admin/routes.h"
 #include "base/excerpt.h"
 #include "base/status.h"
-#include "config/machine.h"
-#include "lease/reach.h"
+#include "config/state/machine.h"
+#include "lease/voter/reachability.h"
 #include "net/endpoint.h"
 #include "node/allocator_node.h"
 

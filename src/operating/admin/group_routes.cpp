@@ -10,9 +10,9 @@
 #include "admin/routes.h"
 #include "base/excerpt.h"
 #include "base/status.h"
-#include "config/ceilings.h"
-#include "config/machine.h"
-#include "config/members.h"
+#include "config/state/ceilings.h"
+#include "config/state/machine.h"
+#include "config/state/members.h"
 #include "node/allocator_node.h"
 
 namespace tidegate::admin {

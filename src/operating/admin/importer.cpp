@@ -6,7 +6,7 @@
 
 #include "admin/step_submitter.h"
 #include "base/status.h"
-#include "config/machine.h"
+#include "config/state/machine.h"
 #include "node/allocator_node.h"
 
 namespace tidegate::admin {

@@ -8,7 +8,7 @@
 
 #include "absl/status/statusor.h"
 #include "admin/node_link.h"
-#include "config/import.h"
+#include "config/import/import.h"
 
 namespace tidegate::admin {
 

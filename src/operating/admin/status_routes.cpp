@@ -7,7 +7,7 @@
 #include "admin/calls.h"
 #include "admin/routes.h"
 #include "base/status.h"
-#include "config/machine.h"
+#include "config/state/machine.h"
 #include "consensus/replica.h"
 #include "node/allocator_node.h"
 

@@ -9,7 +9,7 @@
 #include "commands/families.h"
 #include "commands/output.h"
 #include "commands/text_table.h"
-#include "consensus/backup.h"
+#include "consensus/snapshots/backup.h"
 #include "net/fd.h"
 
 namespace tidegate::commands {
@@ -125,7 +125,7 @@ void add_import(CLI::App& app) {
       command.add_flag("--replace")->description("Also delete every group that the file does not name");
   // Lets a large clear-out through. Off, as a file that was cut short looks the same. Use it once a dry run
   // shows only the deletions that you mean. The gain was not measured. The review in
-  // journal/bug-dry-run-ignores-limits.md covers that dry run.
+  // journal/bugs/dry-run-ignores-limits.md covers that dry run.
   const auto* allow = command.add_flag("--allow-mass-delete")
                           ->description("Let --replace delete more than a tenth of the groups");
   command.callback([replace, allow,

@@ -292,7 +292,7 @@ void add_common_options(CLI::App& command, Arguments& arguments) {
 
 // Removes a node that can no longer confirm its stop. Off, as a server that is only cut off may still
 // forward, past the cap. Use it once the node's power or traffic is cut. The gain was not measured. See
-// journal/bug-unheard-run-leaves-no-gap.md for what it does to bills.
+// journal/bugs/unheard-run-leaves-no-gap.md for what it does to bills.
 void add_powered_off(CLI::App& command, Arguments& arguments) {
   command.add_flag("--powered-off", arguments.powered_off,
                    "Vouch that a silent node is off and will not return");

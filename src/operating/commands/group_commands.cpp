@@ -8,7 +8,7 @@
 #include "commands/families.h"
 #include "commands/output.h"
 #include "commands/text_table.h"
-#include "config/members.h"
+#include "config/state/members.h"
 #include "csv/groups_file.h"
 
 namespace tidegate::commands {

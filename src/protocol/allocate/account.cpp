@@ -18,14 +18,14 @@ void Account::set_limits(const GroupLimits& limits) {
 void Account::report(Instant now, ServerIndex server, const Report& report) {
   const std::size_t place = claim(server);
   const double before = std::exchange(claims_[place].demand, report.demand).rate;
-  Holder& holder = holders_[place];
-  if (holder.history.follow(now, {.before = before,
-                                  .after = report.demand.rate,
-                                  .cap = bytes_per_second(kWholeCap, rate_),
-                                  .is_full = fairness_.full,
-                                  .round_trip = fleet_.servers[server].usual_round_trip}))
+  Claimant& claimant = claimants_[place];
+  if (claimant.history.follow(now, {.before = before,
+                                    .after = report.demand.rate,
+                                    .cap = bytes_per_second(kWholeCap, rate_),
+                                    .is_full = fairness_.full,
+                                    .round_trip = fleet_.servers[server].usual_round_trip}))
     surges_until_ = now + tuning::kSurgeProof;
-  if (report.fairness == kStaleFairness) holder.told_version = kStaleFairness;
+  if (report.fairness == kStaleFairness) claimant.told_version = kStaleFairness;
   touch();
 }
 
@@ -37,7 +37,7 @@ void Account::confirm(Instant now, ServerIndex server, Instant free_from) {
 void Account::forget(Instant now, ServerIndex server) {
   if (ledger_.is_listed(server)) ledger_.adopt(now, server, 0);
   report(now, server, {.fairness = kStaleFairness});
-  holders_[claim(server)].slice_is_all = false;
+  claimants_[claim(server)].slice_is_all = false;
 }
 
 void Account::adopt(Instant now, ServerIndex server, const Holding& holding) {
@@ -144,22 +144,22 @@ Instant Account::next_plan(Instant now) const {
 }
 
 bool Account::at_rest(Instant now) const {
-  return holders_.empty() && !shaper_.has_queue() && now > asked_.last_arrival() + kWindow &&
+  return claimants_.empty() && !shaper_.has_queue() && now > asked_.last_arrival() + kWindow &&
          ledger_.at_rest(now);
 }
 
 std::ptrdiff_t Account::place_of(ServerIndex server) const {
   // A busy cap has a claim of every server, and each ask comes here twice.
-  if (server < holders_.size() && holders_[server].server == server) return server;
-  const auto holder = std::ranges::lower_bound(holders_, server, {}, &Holder::server);
-  return holder != holders_.end() && holder->server == server ? holder - holders_.begin() : -1;
+  if (server < claimants_.size() && claimants_[server].server == server) return server;
+  const auto claimant = std::ranges::lower_bound(claimants_, server, {}, &Claimant::server);
+  return claimant != claimants_.end() && claimant->server == server ? claimant - claimants_.begin() : -1;
 }
 
 std::size_t Account::claim(ServerIndex server) {
-  const auto holder = std::ranges::lower_bound(holders_, server, {}, &Holder::server);
-  const std::ptrdiff_t place = holder - holders_.begin();
-  if (holder == holders_.end() || holder->server != server) {
-    holders_.insert(holder, {server});
+  const auto claimant = std::ranges::lower_bound(claimants_, server, {}, &Claimant::server);
+  const std::ptrdiff_t place = claimant - claimants_.begin();
+  if (claimant == claimants_.end() || claimant->server != server) {
+    claimants_.insert(claimant, {server});
     claims_.emplace(claims_.begin() + place);
     fleet_.servers[server].claims.insert(cap_);
   }
@@ -167,8 +167,8 @@ std::size_t Account::claim(ServerIndex server) {
 }
 
 void Account::erase(std::size_t place) {
-  fleet_.servers[holders_[place].server].claims.erase(cap_);
-  holders_.erase(holders_.begin() + static_cast<std::ptrdiff_t>(place));
+  fleet_.servers[claimants_[place].server].claims.erase(cap_);
+  claimants_.erase(claimants_.begin() + static_cast<std::ptrdiff_t>(place));
   claims_.erase(claims_.begin() + static_cast<std::ptrdiff_t>(place));
 }
 
@@ -181,7 +181,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
   const std::optional<double> steady_load = judge_steadiness(now);
   judge_moves(now);
   for (std::size_t i = 0; i < claims_.size(); ++i) {
-    const ServerIndex server = holders_[i].server;
+    const ServerIndex server = claimants_[i].server;
     Claim& claim = claims_[i];
     claim.slice = ledger_.granted(server);
     claim.has_own_slice = ledger_.is_listed(server);
@@ -192,7 +192,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     const double load = claim.is_steady() ? steady_load.value_or(offered_) : offered_;
     if (claim.demand.rate > 0)
       claim.passing = std::max(fairness_.passing(claim.demand) / claim.demand.rate, 1 / std::max(1.0, load));
-    follow_source(now, holders_[i], claim);
+    follow_source(now, claimants_[i], claim);
     if (!claim.has_own_slice) unclaimed -= terms.default_slice;
     if (claim.reach != Reach::kSilent) continue;
     stranded_ += ledger_.charged(server);
@@ -226,9 +226,9 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
                       .was_full = fairness_.full,
                       .may_be_full = was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof});
   for (std::size_t i = 0; i < claims_.size() && recoverable > 0 && plan.load > tuning::kFullLoad; ++i) {
-    const Share held = ledger_.charged(holders_[i].server);
+    const Share held = ledger_.charged(claimants_[i].server);
     if (claims_[i].reach == Reach::kSilent && held > terms.alone)
-      stranded.push_back({cap_, holders_[i].server, to_fraction(held)});
+      stranded.push_back({cap_, claimants_[i].server, to_fraction(held)});
   }
   recoverable_ = recoverable;
   return bounded(plan, claims_.size());
@@ -240,8 +240,8 @@ std::optional<double> Account::judge_steadiness(Instant now) {
   double unsteady = 0;
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     Claim& claim = claims_[i];
-    claim.surges = holders_[i].history.surges(now);
-    claim.flaps = now < fleet_.servers[holders_[i].server].flaps_until;
+    claim.surges = claimants_[i].history.surges(now);
+    claim.flaps = now < fleet_.servers[claimants_[i].server].flaps_until;
     (claim.is_steady() ? steady : unsteady) += claim.demand.rate;
   }
   // With room, or nobody to protect, asks are the better measure of a server that flaps.
@@ -259,11 +259,11 @@ void Account::judge_moves(Instant now) {
   double trips = 0;
   Duration stay{};
   for (std::size_t i = 0; i < claims_.size(); ++i) {
-    const FlowHistory::Hop hop = holders_[i].history.hop(now);
+    const FlowHistory::Hop hop = claimants_[i].history.hop(now);
     hopped += hop.rate;
     stay = std::max(stay, hop.stay);
     staying += claims_[i].demand.rate;
-    trips += claims_[i].demand.rate * to_seconds(fleet_.servers[holders_[i].server].usual_round_trip);
+    trips += claims_[i].demand.rate * to_seconds(fleet_.servers[claimants_[i].server].usual_round_trip);
   }
   churn_.follow(now, fairness_.full && offered_ > tuning::kFullLoad, was_full_lately(now),
                 from_seconds(trips / std::max(1.0, staying)));
@@ -271,7 +271,7 @@ void Account::judge_moves(Instant now) {
                     hopped > tuning::kHoppingPart * std::max(staying, bytes_per_second(kWholeCap, rate_));
   for (std::size_t i = 0; i < claims_.size(); ++i)
     claims_[i].may_hop =
-        hops && now < holders_[i].history.began_at() + stay && ledger_.granted(holders_[i].server) == 0;
+        hops && now < claimants_[i].history.began_at() + stay && ledger_.granted(claimants_[i].server) == 0;
 }
 
 // A flood looks like huge trains too, when its server reads a backlog. But only long pauses need a long
@@ -295,10 +295,10 @@ bool Account::judge_pool(Instant now) {
 
 // A flow is measured either by its reports or by its asks. It takes its demand along when that changes, or a
 // full cap would count it twice, or not at all, until the pool's estimate has followed.
-void Account::follow_source(Instant now, Holder& holder, const Claim& claim) {
-  const bool speaks = claim.speaks_for_itself(bytes_per_second(kWholeCap, rate_));
-  const bool spoke = std::exchange(holder.speaks_for_itself, speaks);
-  const double pooled = std::exchange(holder.pooled_rate, speaks ? 0 : claim.demand.rate);
+void Account::follow_source(Instant now, Claimant& claimant, const Claim& claim) {
+  const bool speaks = claim.demand_is_reported(bytes_per_second(kWholeCap, rate_));
+  const bool spoke = std::exchange(claimant.demand_is_reported, speaks);
+  const double pooled = std::exchange(claimant.pooled_rate, speaks ? 0 : claim.demand.rate);
   // A hand-over must not keep up the demand of a flow that has ended meanwhile.
   if (!speaks && !spoke) handed_over_ -= std::max(0.0, pooled - claim.demand.rate);
   if (speaks == spoke || !was_full_lately(now)) return;
@@ -306,7 +306,7 @@ void Account::follow_source(Instant now, Holder& holder, const Claim& claim) {
     pooled_.subtract(pooled);
     handed_over_ -= pooled;
   } else if (!speaks && claim.reach != Reach::kSilent && claim.demand.rate > 0 &&
-             !holder.history.surges(now - tuning::kHandOver)) {  // A pulse's report can outlast it.
+             !claimant.history.surges(now - tuning::kHandOver)) {  // A pulse's report can outlast it.
     handed_over_ = pooled_demand(now).rate + claim.demand.rate;
     handed_over_until_ = now + tuning::kHandOver;
   }
@@ -329,12 +329,12 @@ void Account::recall_defaults(Instant now) {
 // Cuts go first, and then the pool, which serves everyone. Slices are raised with what is left.
 void Account::carry_out(Instant now, const Plan& plan) {
   const auto propose = [&](std::size_t i) {
-    const std::optional<Grant> grant = ledger_.propose(now, holders_[i].server, plan.slices[i].share);
+    const std::optional<Grant> grant = ledger_.propose(now, claimants_[i].server, plan.slices[i].share);
     if (grant) fleet_.send(now, cap_, *grant);
   };
   std::int64_t rest = kLedgerLimit - ledger_.unlisted();
   for (std::size_t i = 0; i < claims_.size(); ++i) {
-    const ServerIndex server = holders_[i].server;
+    const ServerIndex server = claimants_[i].server;
     if (claims_[i].reach != Reach::kSilent && plan.slices[i].share < claims_[i].slice) propose(i);
     claims_[i].awaits_slice = claims_[i].slice == 0 && plan.slices[i].share > 0;
     if (plan.fairness.full && plan.slices[i].share > to_share(tuning::kWatchedSlice))
@@ -356,7 +356,7 @@ void Account::carry_out(Instant now, const Plan& plan) {
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     if (claims_[i].reach == Reach::kSilent || plan.slices[i].share <= claims_[i].slice) continue;
     propose(i);
-    const ServerIndex server = holders_[i].server;
+    const ServerIndex server = claimants_[i].server;
     wants_share_ |=
         ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
   }
@@ -384,17 +384,18 @@ void Account::advise(Instant now, const Plan& plan) {
     version_ = fairness_ == Fairness{} ? kNoFairness : last_version_;
   }
   for (std::size_t i = 0; i < claims_.size(); ++i) {
-    Holder& holder = holders_[i];
-    const Share slice = ledger_.granted(holder.server);
-    if (slice == 0) holder.slice_is_all = false;
+    Claimant& claimant = claimants_[i];
+    const Share slice = ledger_.granted(claimant.server);
+    if (slice == 0) claimant.slice_is_all = false;
     if (claims_[i].reach == Reach::kSilent || slice == 0 || claims_[i].demand.rate == 0) continue;
     // While a raise waits for other slices' cuts, the pool has nothing to give either.
-    const bool is_all = plan.slices[i].is_all &&
-                        (holder.slice_is_all || slice >= plan.slices[i].share * (1 - tuning::kFinestChange));
-    if (holder.told_version == version_ && holder.slice_is_all == is_all) continue;
-    holder.told_version = version_;
-    holder.slice_is_all = is_all;
-    advise(now, holder.server, is_all);
+    const bool is_all =
+        plan.slices[i].is_all &&
+        (claimant.slice_is_all || slice >= plan.slices[i].share * (1 - tuning::kFinestChange));
+    if (claimant.told_version == version_ && claimant.slice_is_all == is_all) continue;
+    claimant.told_version = version_;
+    claimant.slice_is_all = is_all;
+    advise(now, claimant.server, is_all);
   }
 }
 
@@ -404,7 +405,7 @@ void Account::advise(Instant now, ServerIndex server, bool slice_is_all) {
 
 void Account::retire_idle(Instant now) {
   for (std::size_t i = claims_.size(); i-- > 0;) {
-    const ServerIndex server = holders_[i].server;
+    const ServerIndex server = claimants_[i].server;
     const ServerView& view = fleet_.servers[server];
     if (claims_[i].demand.rate > 0 || (view.reach == Reach::kSilent && !view.gone)) continue;
     // A server that is gone will be welcomed back with the default slice.

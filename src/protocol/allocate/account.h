@@ -88,11 +88,11 @@ class Account {
   Instant wake_at = kNever;
 
  private:
-  struct Holder {
+  struct Claimant {
     ServerIndex server = 0;
     FairnessVersion told_version = kNoFairness;
     bool slice_is_all = false;
-    bool speaks_for_itself = false;
+    bool demand_is_reported = false;
     double pooled_rate = 0;  // What it last reported while it did not.
     FlowHistory history;
   };
@@ -107,7 +107,7 @@ class Account {
   [[nodiscard]] std::optional<double> judge_steadiness(Instant now);
   void judge_moves(Instant now);
   void recall_defaults(Instant now);
-  void follow_source(Instant now, Holder& holder, const Claim& claim);
+  void follow_source(Instant now, Claimant& claimant, const Claim& claim);
   [[nodiscard]] double weight_of(Instant now, const Ask& ask);
   [[nodiscard]] Demand pooled_demand(Instant now) const;
   [[nodiscard]] bool was_full_lately(Instant now) const {
@@ -128,11 +128,11 @@ class Account {
   Mode mode_ = Mode::kStrict;
 
   Ledger ledger_;
-  std::vector<Holder> holders_;  // Sorted by server. At least those that the ledger lists.
-  std::vector<Claim> claims_;    // In the same order.
-  double offered_ = 0;           // Times the cap, at the last plan.
-  Share stranded_ = 0;           // On servers that are silent or gone.
-  Share recoverable_ = 0;        // On the silent ones.
+  std::vector<Claimant> claimants_;  // Sorted by server. At least those that the ledger lists.
+  std::vector<Claim> claims_;        // In the same order.
+  double offered_ = 0;               // Times the cap, at the last plan.
+  Share stranded_ = 0;               // On servers that are silent or gone.
+  Share recoverable_ = 0;            // On the silent ones.
 
   Shaper shaper_;
   HoleBridge bridge_;

@@ -27,9 +27,10 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
       part.demand > 0 && ask.due != kLongAgo && ask.due > due - tuning::kOverdue / 2 - round_trip_;
   if (counts) asked_.add(due, ask.bytes, 0, arrives);
   const std::ptrdiff_t place = place_of(server);
-  if (place < 0 || !holders_[place].speaks_for_itself || (ask.age == 0s && part.demand < ask.bytes))
+  if (place < 0 || !claimants_[place].demand_is_reported || (ask.age == 0s && part.demand < ask.bytes))
     unreported_at_ = now;
-  if (counts && (place < 0 || (!holders_[place].speaks_for_itself && !holders_[place].history.surges(now)))) {
+  if (counts &&
+      (place < 0 || (!claimants_[place].demand_is_reported && !claimants_[place].history.surges(now)))) {
     const std::uint32_t restarts = pooled_.restarts();
     pooled_.add(due, weight_of(now, ask) * part.demand, part.key, arrives);
     if (pooled_.restarts() != restarts || now > planned_at_ + tuning::kLongestPlanGap) touch();
@@ -38,7 +39,7 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
   if (part.fairness == version_ || (server == last_advised_ && now == advised_at_)) return;
   last_advised_ = server;
   advised_at_ = now;
-  advise(now, server, place >= 0 && holders_[place].slice_is_all);
+  advise(now, server, place >= 0 && claimants_[place].slice_is_all);
 }
 
 // An ask that another group's full pool must grant too counts for less, while such asks leave this pool idle.
@@ -77,12 +78,12 @@ Fit Account::fit(Instant now, ServerIndex server, const Ask& ask) {
   if (shaky && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
   // What such slices leave in the pool is for light addresses first. One packet of a flood fills a small
   // pool.
-  if (place >= 0 && holders_[place].slice_is_all && ask.precedence.priority != Priority::kLight &&
+  if (place >= 0 && claimants_[place].slice_is_all && ask.precedence.priority != Priority::kLight &&
       has_light(now) && (planned_pool_ < to_share(tuning::kSmallPool) || !shaper_.is_slack(now)))
     return Fit::kNoRoom;
   // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
   // But it must be able to fill their pauses.
-  const bool has_slice = place >= 0 && holders_[place].speaks_for_itself && claims_[place].slice > 0;
+  const bool has_slice = place >= 0 && claimants_[place].demand_is_reported && claims_[place].slice > 0;
   const bool goes_first = ask.holds_slice && ask.precedence.priority == Priority::kLight;
   if (has_slice && !goes_first) queue = std::min(queue, tuning::kPoolQueue + tuning::kPoolBurst);
   // A light packet's longer queue is no use at a modest pool, unless its guard has room too.

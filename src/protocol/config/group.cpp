@@ -7,8 +7,8 @@
 
 #include "base/excerpt.h"
 #include "base/units.h"
-#include "config/ceilings.h"
-#include "config/members.h"
+#include "config/state/ceilings.h"
+#include "config/state/members.h"
 
 namespace tidegate {
 

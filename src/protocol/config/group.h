@@ -12,8 +12,8 @@
 #include "base/address.h"
 #include "base/ceiling.h"
 #include "base/group.h"
-#include "config/paged_vector.h"
-#include "config/refusal.h"
+#include "config/state/paged_vector.h"
+#include "config/state/refusal.h"
 #include "wire/config.pb.h"
 
 namespace tidegate {

@@ -5,7 +5,7 @@
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "base/status.h"
-#include "consensus/snapshot_format.h"
+#include "consensus/snapshots/snapshot_format.h"
 
 namespace tidegate::consensus {
 namespace {

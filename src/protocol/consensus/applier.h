@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "consensus/calls.h"
-#include "consensus/log.h"
-#include "consensus/raft_adapter.h"
+#include "consensus/raft/log.h"
+#include "consensus/raft/raft_adapter.h"
 #include "consensus/replica.h"
 #include "consensus/state_machine.h"
 

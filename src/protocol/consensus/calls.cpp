@@ -17,8 +17,9 @@ constexpr Duration kResendPerByte = 200ns;
 
 }  // namespace
 
-Calls::Calls(std::uint64_t session, Duration timeout, Link& link, std::function<std::string()> explain)
-    : session_(session), timeout_(timeout), link_(link), explain_(std::move(explain)) {}
+Calls::Calls(std::uint64_t session, Duration timeout, Messenger& messenger,
+             std::function<std::string()> explain)
+    : session_(session), timeout_(timeout), messenger_(messenger), explain_(std::move(explain)) {}
 
 void Calls::submit(Instant now, std::string command, Replica::Result done) {
   if (command.size() > kMaxCommandBytes) {
@@ -155,7 +156,7 @@ void Calls::forward(Instant now, Leader leader) {
   const auto send = [&] {
     message.mutable_forward()->set_term(leader.term);
     message.mutable_forward()->set_oldest_waiting(commands_.begin()->first);
-    link_.to_replica(leader.replica, std::exchange(message, {}));
+    messenger_.to_replica(leader.replica, std::exchange(message, {}));
     bytes = 0;
   };
   for (auto it = commands_.upper_bound(rescan ? 0 : forwarded_through_); it != commands_.end(); ++it) {
@@ -184,7 +185,7 @@ void Calls::ask_for_reads(Instant now, Leader leader) {
   Message message;
   message.mutable_read_ask()->set_session(session_);
   message.mutable_read_ask()->set_sequence(sequence_);
-  link_.to_replica(leader.replica, std::move(message));
+  messenger_.to_replica(leader.replica, std::move(message));
 }
 
 }  // namespace tidegate::consensus

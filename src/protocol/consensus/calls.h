@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "consensus/link.h"
 #include "consensus/replica.h"
+#include "consensus/routing/messenger.h"
 
 namespace tidegate::consensus {
 
@@ -29,7 +29,7 @@ class Calls {
   };
 
   // `explain` says why calls are not getting through.
-  Calls(std::uint64_t session, Duration timeout, Link& link, std::function<std::string()> explain);
+  Calls(std::uint64_t session, Duration timeout, Messenger& messenger, std::function<std::string()> explain);
 
   void submit(Instant now, std::string command, Replica::Result done);
   void read(Instant now, Replica::Done done);
@@ -82,7 +82,7 @@ class Calls {
 
   std::uint64_t session_;
   Duration timeout_;
-  Link& link_;
+  Messenger& messenger_;
   std::function<std::string()> explain_;
 
   std::uint64_t sequence_ = 0;

@@ -43,8 +43,9 @@ struct Entry {
 struct HardState {
   Term term = 0;
   std::uint64_t voted_for = 0;
-  Index stable = 0;                      // Entries up to here may be applied at the next start. It may lag.
-  std::optional<std::uint32_t> sponsor;  // The replica from which the last process parted. See parting.h.
+  Index stable = 0;  // Entries up to here may be applied at the next start. It may lag.
+  std::optional<std::uint32_t>
+      sponsor;  // The replica that confirmed the last orderly stop. See orderly_stop.h.
 
   bool operator==(const HardState&) const = default;
 };

@@ -2,7 +2,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "consensus/replica_core.h"
-#include "consensus/snapshot_format.h"
+#include "consensus/snapshots/snapshot_format.h"
 
 namespace tidegate::consensus {
 namespace {

@@ -15,7 +15,7 @@
 #include "base/region.h"
 #include "base/time.h"
 #include "consensus/disk.h"
-#include "consensus/history.h"
+#include "consensus/old_disks/history.h"
 #include "consensus/state_machine.h"
 #include "wire/outbox.h"
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
-#include "consensus/membership.h"
-#include "consensus/witness_quorum.h"
+#include "consensus/old_disks/witness_quorum.h"
+#include "consensus/raft/membership.h"
 
 namespace tidegate::consensus {
 namespace {
@@ -31,19 +31,19 @@ Replica::Core::Core(Instant now, ReplicaOptions options, const Recovered& recove
       detours_(
           now, options_.self.index,
           [this](NodeIndex replica) { return addresses_.address_of(replica, machine_.region()); }, outbox),
-      link_(options_.self, detours_),
+      messenger_(options_.self, detours_),
       log_(recovered.contents, recovered.header, disk),
-      raft_(options_.seed, log_, link_),
-      parting_(now, options_.seed, log_, link_),
-      gate_(now, options_, log_, raft_, parting_, link_),
-      catch_up_(log_, raft_, link_),
-      poll_(now, options_.seed, log_, link_),
-      calls_(options_.seed, options_.call_timeout, link_, [this] { return explain_delay(); }),
+      raft_(options_.seed, log_, messenger_),
+      orderly_stop_(now, options_.seed, log_, messenger_),
+      gate_(now, options_, log_, raft_, orderly_stop_, messenger_),
+      catch_up_(log_, raft_, messenger_),
+      poll_(now, options_.seed, log_, messenger_),
+      calls_(options_.seed, options_.call_timeout, messenger_, [this] { return explain_delay(); }),
       applier_(recovered.contents.snapshot, options_.snapshot_after_bytes, log_, raft_, calls_, machine,
                disk),
-      sender_(options_.snapshot_chunk_bytes, disk, link_),
-      receiver_(disk, link_),
-      addresses_(log_, link_),
+      sender_(options_.snapshot_chunk_bytes, disk, messenger_),
+      receiver_(disk, messenger_),
+      addresses_(log_, messenger_),
       now_(now),
       ticked_at_(now - kYield) {
   // The first term of a stretch would be taken for a fence.
@@ -63,7 +63,7 @@ void Replica::Core::receive(Instant now, NodeId from, const Message& message) {
 }
 
 void Replica::Core::dispatch(Instant now, NodeId from, const Message& message) {
-  if (parting_.is_silent() && !message.has_parting()) return;
+  if (orderly_stop_.is_silent() && !message.has_orderly_stop()) return;
   has_news_ = true;
   follow_leadership();
   if (message.has_witness_rests() && from.role == Role::kServer) {
@@ -88,8 +88,8 @@ void Replica::Core::tick(Instant now) {
   note_failure();
   if (!failure_.ok()) return;
   detours_.advance(now, leader().has_value());
-  parting_.tick(now);
-  if (parting_.is_silent()) return log_.flush(now);
+  orderly_stop_.tick(now);
+  if (orderly_stop_.is_silent()) return log_.flush(now);
   gate_.tick(now);
   raft_.tick(now);
   follow_leadership();
@@ -107,14 +107,15 @@ void Replica::Core::tick(Instant now) {
 
 Instant Replica::Core::next_deadline() const {
   if (!failure_.ok()) return kNever;
-  if (parting_.is_silent()) {
+  if (orderly_stop_.is_silent()) {
     const Instant stop_at = now_ < stop_by_ ? stop_by_ : kNever;
-    return std::max(std::min({parting_.next_deadline(), log_.next_deadline(), stop_at}), ticked_at_ + kYield);
+    return std::max(std::min({orderly_stop_.next_deadline(), log_.next_deadline(), stop_at}),
+                    ticked_at_ + kYield);
   }
-  const bool due = has_news_ || link_.has_own_messages() || applier_.applied() != served_through_ ||
+  const bool due = has_news_ || messenger_.has_own_messages() || applier_.applied() != served_through_ ||
                    !applier_.failure().ok();
   const Instant deadline =
-      std::min({due ? kLongAgo : kNever, parting_.next_deadline(), gate_.next_deadline(),
+      std::min({due ? kLongAgo : kNever, orderly_stop_.next_deadline(), gate_.next_deadline(),
                 raft_.next_deadline(), log_.next_deadline(), calls_.next_deadline(), applier_.next_deadline(),
                 sender_.next_deadline(), receiver_.next_deadline(), addresses_.next_deadline(),
                 leadership_ ? leadership_->next_deadline() : kNever, now_ < stop_by_ ? stop_by_ : kNever});
@@ -122,7 +123,7 @@ Instant Replica::Core::next_deadline() const {
 }
 
 void Replica::Core::submit(Instant now, std::string command, Result done) {
-  if (!log_.disk_status().ok() && raft_.leader(now).value_or(link_.self()) == link_.self()) {
+  if (!log_.disk_status().ok() && raft_.leader(now).value_or(messenger_.self()) == messenger_.self()) {
     calls_.refuse(absl::UnavailableError(absl::StrCat("the change was not made: ", problem())),
                   std::move(done));
   } else {
@@ -144,7 +145,9 @@ Horizon Replica::Core::poll_witnesses(Instant now) {
   if (!failure_.ok()) return {};
   poll_.ask(now);
   log_.advance_stable(poll_.shown_stable());
-  const auto is_voter = [&](Index up_to) { return contains(log_.members(up_to).voters(), link_.self()); };
+  const auto is_voter = [&](Index up_to) {
+    return contains(log_.members(up_to).voters(), messenger_.self());
+  };
   if (!is_voter(log_.stable()) || !is_voter(log_.last_index())) return {};
   if (!current_ && !gate_.has_longest_log()) return {};
   Horizon horizon = poll_.horizon(applier_.applied(), own_term_, current_);
@@ -160,7 +163,7 @@ void Replica::Core::note_applied_elsewhere(Instant now) {
 
 void Replica::Core::retire(Instant now) {
   raft_.stop_campaigning();
-  parting_.retire();
+  orderly_stop_.retire();
   stop_by_ = std::min(stop_by_, now + kRetireWithin);
   has_news_ = true;
 }
@@ -169,19 +172,19 @@ void Replica::Core::part(Instant now, const std::set<NodeIndex>& servers) {
   const auto in_touch = [&](NodeIndex server) { return servers.contains(server); };
   const wire::WitnessSet witnesses = witness_set_of(log_.witnesses_entry(log_.last_index()));
   // Without servers there is no lease to renew, and a cold start should not wait for a sponsor.
-  if (!servers.empty() && !most_of(witnesses, in_touch, in_touch)) parting_.begin(now);
+  if (!servers.empty() && !most_of(witnesses, in_touch, in_touch)) orderly_stop_.begin(now);
 }
 
 bool Replica::Core::continues_last_process() const {
-  const std::optional<Index> stable = parting_.inherited();
+  const std::optional<Index> stable = orderly_stop_.inherited();
   return stable && applier_.applied() >= *stable;
 }
 
 // A leader that has just stepped down stays for its vote, which its successor may need.
 bool Replica::Core::can_stop() const {
   if (stop_by_ == kNever) return false;
-  if (parting_.is_under_way()) return now_ >= stop_by_;
-  if (parting_.is_silent()) return true;
+  if (orderly_stop_.is_under_way()) return now_ >= stop_by_;
+  if (orderly_stop_.is_silent()) return true;
   const bool nobody_could_follow = leadership_ && leadership_->healthy(now_).empty();
   return now_ >= stop_by_ || nobody_could_follow || !raft_.joined() || (!leadership_ && leader());
 }
@@ -249,8 +252,8 @@ void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Mess
           applier_.can_install())
         receiver_.on_offer(now, from);
       break;
-    case Message::kParting:
-      parting_.receive(now, from, message.parting());
+    case Message::kOrderlyStop:
+      orderly_stop_.receive(now, from, message.orderly_stop());
       break;
     default:
       break;
@@ -274,7 +277,7 @@ void Replica::Core::on_heartbeat(Instant now, NodeIndex from, const wire::RaftHe
   ack.set_lost_entries(!log_.holds(position_of(heartbeat.acknowledged())));
   ack.set_can_lead(current_ && raft_.can_lead());
   ack.set_well_placed(well_placed_ && raft_.can_lead() && applier_.applied() >= log_.stable());
-  link_.to_replica(from, std::move(message));
+  messenger_.to_replica(from, std::move(message));
 }
 
 void Replica::Core::on_snapshot_offer(Instant now, NodeIndex from, const wire::SnapshotOffer& offer) {
@@ -292,7 +295,7 @@ void Replica::Core::follow_leadership() {
     leadership_.reset();
   }
   if (!leadership_ && raft_.is_leader()) {
-    leadership_.emplace(now_, options_.trust_disk, log_, raft_, link_, detours_, resting_);
+    leadership_.emplace(now_, options_.trust_disk, log_, raft_, messenger_, detours_, resting_);
     news_.add(absl::StrCat("leads in term ", log_.term(), ": ", why_it_leads()));
   }
   if (leadership_) own_term_ = leadership_->term();
@@ -325,7 +328,7 @@ void Replica::Core::lead(Instant now) {
   }
   if (!raft_.is_leader()) return;
   leadership_->tick(now, region, current_, may_promote_);
-  calls_.on_settled(leadership_->settled_for(link_.self()));
+  calls_.on_settled(leadership_->settled_for(messenger_.self()));
   if (current_ && !region.next_replicas.empty() && !finishing_replica_change_ &&
       leadership_->has_voters_of(region)) {
     finishing_replica_change_ = true;
@@ -344,7 +347,7 @@ void Replica::Core::serve_calls(Instant now) {
   // A change that it has forgotten may become stable after that read.
   current_ |= has_read_ && raft_.has_min_log();
   has_news_ = false;
-  for (const Message& message : link_.take_own_messages()) receive(now, options_.self, message);
+  for (const Message& message : messenger_.take_own_messages()) receive(now, options_.self, message);
 }
 
 void Replica::Core::become_current(Instant now) {

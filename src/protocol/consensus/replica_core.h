@@ -4,16 +4,16 @@
 #include <set>
 #include <string>
 
-#include "consensus/address_book.h"
 #include "consensus/applier.h"
 #include "consensus/calls.h"
-#include "consensus/catch_up.h"
-#include "consensus/detours.h"
-#include "consensus/leadership.h"
+#include "consensus/old_disks/catch_up.h"
+#include "consensus/old_disks/restart_gate.h"
+#include "consensus/old_disks/witness_poll.h"
+#include "consensus/raft/leadership.h"
 #include "consensus/replica.h"
-#include "consensus/restart_gate.h"
-#include "consensus/snapshot_transfer.h"
-#include "consensus/witness_poll.h"
+#include "consensus/routing/address_book.h"
+#include "consensus/routing/detours.h"
+#include "consensus/snapshots/snapshot_transfer.h"
 
 namespace tidegate::consensus {
 
@@ -83,10 +83,10 @@ class Replica::Core {
   StateMachine& machine_;
   absl::Status failure_;
   Detours detours_;
-  Link link_;
+  Messenger messenger_;
   Log log_;
   RaftAdapter raft_;
-  Parting parting_;
+  OrderlyStop orderly_stop_;
   RestartGate gate_;
   CatchUp catch_up_;
   WitnessPoll poll_;

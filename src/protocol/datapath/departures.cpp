@@ -147,13 +147,13 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet, To
   if (turn > now) return turn;
   // A shadow cap must not make real packets miss a deadline.
   const auto is_shadow = [&](const Gate* gate) { return gates_.limits(group_of(gate->cap)).shadow; };
-  Flight& flight = std::ranges::all_of(path, is_shadow) ? ghosts_ : flight_;
+  Flight& flight = std::ranges::all_of(path, is_shadow) ? shadow_flight_ : flight_;
   if (!flight.try_spend(now, gates_.ladder(), std::span(allowances).first(path.size), token, packet.length)) {
     // A shaper does not see what workers draw from a lent share.
     const bool lent = std::ranges::any_of(path, [](const Gate* gate) { return gate->allowance.is_lent(); });
     return lent ? now + kTimerGrain : kNever;
   }
-  ghosts_.land(now);
+  shadow_flight_.land(now);
   const Duration waited = now - packet.arrived;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
@@ -349,7 +349,7 @@ void Policer::drop(Ticket ticket, std::size_t refuser, bool for_room) {
 
 void Policer::finish(Ticket ticket, Verdict verdict) {
   HeldPacket& packet = queues_[ticket];
-  if (!packet.queue->key.ghosts) released_.push_back({verdict, ticket});
+  if (!packet.queue->key.is_shadow) released_.push_back({verdict, ticket});
   tokens_.detach(packet);
   queues_.remove(ticket);
 }
@@ -363,13 +363,13 @@ void Policer::count_drop(QueueKey key, const Path& path, const Packet& packet, G
   Gate* const strictest = *std::ranges::min_element(path, {}, chance);
   const bool is_excess = packet.precedence.priority == Priority::kExcess && gates_.has_pool();
   Gate& blamed = is_excess && chance(strictest) < chance(&refuser) ? *strictest : refuser;
-  // A cap that has been enforced or deleted since would count a ghost as a packet.
-  if (key.ghosts && !gates_.limits(group_of(blamed.cap)).shadow) return;
+  // A cap that has been enforced or deleted since would count a shadow packet as a real one.
+  if (key.is_shadow && !gates_.limits(group_of(blamed.cap)).shadow) return;
   blamed.dropped_bytes[static_cast<std::size_t>(gates_.drop_cause(blamed, for_room))] += packet.length;
   const CapId other_end = direction_of(blamed.cap) == Direction::kIngress
                               ? cap_id(key.source, Direction::kEgress)
                               : cap_id(key.destination, Direction::kIngress);
-  if (group_of(other_end) != kNoGroup) bystanders_.count(other_end, blamed.cap, packet.length);
+  if (group_of(other_end) != kNoGroup) other_end_drops_.count(other_end, blamed.cap, packet.length);
 }
 
 }  // namespace tidegate

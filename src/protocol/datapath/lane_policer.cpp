@@ -14,7 +14,7 @@ constexpr std::size_t kArrivalsKept = 16'384;  // Beyond that, demand is reporte
 }  // namespace
 
 LanePolicer::LanePolicer(Lanes& lanes, std::uint64_t seed)
-    : lanes_(lanes), purse_(lanes.buckets()), random_(seed), arrivals_(kArrivalsKept) {
+    : lanes_(lanes), worker_credit_(lanes.buckets()), random_(seed), arrivals_(kArrivalsKept) {
   lanes.add(*this);
 }
 
@@ -39,17 +39,17 @@ inline std::uint32_t LanePolicer::roll() {
 }
 
 void LanePolicer::begin(Instant now, bool current) {
-  may_draw_ = purse_.begin(now);
-  if (std::exchange(current_, current) && !current) purse_.void_credit();
+  may_draw_ = worker_credit_.begin(now);
+  if (std::exchange(current_, current) && !current) worker_credit_.void_credit();
   report_slot_ = now.time_since_epoch() / tuning::kLaneReport;
   for (const Direction direction : {Direction::kIngress, Direction::kEgress})
-    purse_.waive(cap_id(kNoGroup, direction), false);
+    worker_credit_.waive(cap_id(kNoGroup, direction), false);
 }
 
 void LanePolicer::prefetch(CapId cap) const {
   __builtin_prefetch(&lanes_.terms(cap));
   __builtin_prefetch(&notes_[cap], 1);
-  purse_.prefetch_draw(cap);
+  worker_credit_.prefetch_draw(cap);
 }
 
 inline Priority LanePolicer::classify(const PacketHeader& header, auto& route) {
@@ -69,11 +69,11 @@ inline Fit LanePolicer::fit(Instant now, const Stop& stop, std::uint32_t length,
   const bool set_aside =
       stop.is(LaneTerms::kFull | LaneTerms::kShadow) || stop.terms->parent.get() != kNoGroup;
   if (stop.is(LaneTerms::kUncapped)) {
-    purse_.waive(stop.cap, set_aside || !current_);
+    worker_credit_.waive(stop.cap, set_aside || !current_);
     return Fit::kRoom;
   }
   if (!may_draw_) return Fit::kNoRoom;
-  const bool in_hand = purse_.has(stop.cap, length);
+  const bool in_hand = worker_credit_.has(stop.cap, length);
   if (in_hand && !stop.is(LaneTerms::kFull)) return Fit::kRoom;
 
   const Bucket& bucket = lanes_.buckets()[stop.cap];
@@ -95,7 +95,8 @@ inline Fit LanePolicer::fit(Instant now, const Stop& stop, std::uint32_t length,
     // Credit serves all priorities, so a draw for any may go beyond the limit by its own size.
     limit += eighth;
   }
-  const bool drawn = purse_.try_draw(now, stop.cap, length, stop.terms->draw_bytes.get(), limit, set_aside);
+  const bool drawn =
+      worker_credit_.try_draw(now, stop.cap, length, stop.terms->draw_bytes.get(), limit, set_aside);
   notes.drained_at = now + bucket.backlog(now);
   return drawn ? fit : Fit::kNoRoom;
 }
@@ -154,13 +155,13 @@ inline void LanePolicer::book(Instant now, auto& route, std::uint32_t length, Ve
     Notes& notes = notes_[stop.cap];
     const bool pays = passes(verdict) && !stop.refuses;
     const bool shadow = stop.is(LaneTerms::kShadow);
-    if (pays) purse_.spend(stop.cap, length);
+    if (pays) worker_credit_.spend(stop.cap, length);
     if (pays && verdict == Verdict::kMark) notes.counts.marked_bytes.add(length);
     if (stop.refuses && (shadow ? passes(verdict) : !std::exchange(counted, true))) {
       notes.counts.dropped_bytes.add(length);
       const auto other_end = std::ranges::find_if(
           route, [&](const Stop& other) { return direction_of(other.cap) != direction_of(stop.cap); });
-      if (!shadow && other_end != route.end()) bystanders_.count(other_end->cap, stop.cap, length);
+      if (!shadow && other_end != route.end()) other_end_drops_.count(other_end->cap, stop.cap, length);
     }
 
     std::uint32_t chance = LaneTerms::kCertain;
@@ -176,7 +177,7 @@ inline void LanePolicer::report(Instant now, const Stop& stop, std::uint32_t len
   Notes& notes = notes_[stop.cap];
   // On one grid for all workers and caps, so that the control thread sees one even flow.
   if (report_slot_ == notes.reported_slot) return;
-  const std::uint64_t spent = purse_.spent(stop.cap);
+  const std::uint64_t spent = worker_credit_.spent(stop.cap);
   const std::int64_t bytes = static_cast<std::int64_t>(spent - notes.reported_spent) + notes.other_demand;
   if (stop.is(LaneTerms::kWatched) || stop.refuses || lanes_.buckets()[stop.cap].debt(now) > 0ns) {
     if (bytes <= 0 || bytes < stop.terms->report_bytes.get()) return;
@@ -250,7 +251,7 @@ void LanePolicer::refuse(Instant now, const PacketHeader& header, const Charge& 
 }
 
 void LanePolicer::populate(CapId cap) {
-  purse_.populate(cap);
+  worker_credit_.populate(cap);
   notes_.populate(cap);
 }
 

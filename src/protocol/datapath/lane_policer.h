@@ -3,9 +3,9 @@
 #include <boost/lockfree/spsc_queue.hpp>
 #include <span>
 
-#include "datapath/bystanders.h"
 #include "datapath/lane_terms.h"
-#include "enforce/purse.h"
+#include "datapath/other_end_drops.h"
+#include "enforce/worker_credit.h"
 #include "packet/header.h"
 #include "packet/verdict.h"
 #include "policy/messages.h"
@@ -18,7 +18,7 @@ class Lanes;
 // nothing.
 class LanePolicer {
  public:
-  // Totals of one cap, beside the forwarded bytes that the purse counts.
+  // Totals of one cap, beside the forwarded bytes that the worker's credit counts.
   struct Counts {
     Published<std::uint64_t> dropped_bytes;
     Published<std::uint64_t> marked_bytes;
@@ -34,8 +34,8 @@ class LanePolicer {
   // On the control thread, before any batch.
   LanePolicer(Lanes& lanes, std::uint64_t seed);
 
-  [[nodiscard]] Purse& purse() { return purse_; }
-  [[nodiscard]] const Purse& purse() const { return purse_; }
+  [[nodiscard]] WorkerCredit& worker_credit() { return worker_credit_; }
+  [[nodiscard]] const WorkerCredit& worker_credit() const { return worker_credit_; }
 
   // Unless the server's configuration is `current`, no credit in hand passes a packet that no cap is enforced
   // on.
@@ -69,13 +69,13 @@ class LanePolicer {
 
   [[nodiscard]] const Counts& counts(CapId cap) const { return notes_[cap].counts; }
   [[nodiscard]] boost::lockfree::spsc_queue<Arrival>& arrivals() { return arrivals_; }
-  [[nodiscard]] const Bystanders& bystanders() const { return bystanders_; }
+  [[nodiscard]] const OtherEndDrops& other_end_drops() const { return other_end_drops_; }
   void populate(CapId cap);
 
  private:
   struct alignas(64) Notes {
     Counts counts;
-    std::uint64_t reported_spent;  // What the purse had spent at the last report.
+    std::uint64_t reported_spent;  // Credit spent at the last report.
     std::int64_t other_demand;     // Since then, beside what it has spent.
     std::int64_t reported_slot;
     Instant drained_at;  // When the bucket would be empty, as last seen.
@@ -108,9 +108,9 @@ class LanePolicer {
   void book(Instant now, auto& route, std::uint32_t length, Verdict verdict);
   void report(Instant now, const Stop& stop, std::uint32_t length);
 
-  Bystanders bystanders_;
+  OtherEndDrops other_end_drops_;
   const Lanes& lanes_;
-  Purse purse_;
+  WorkerCredit worker_credit_;
   CapArray<Notes> notes_;
   bool may_draw_ = false;
   bool current_ = false;

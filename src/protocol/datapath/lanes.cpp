@@ -312,7 +312,7 @@ void Lanes::publish(const Gate& gate) {
 Lanes::Totals Lanes::count(CapId cap) const {
   Totals totals{};
   for (const LanePolicer* const worker : workers_) {
-    totals.forwarded_bytes += worker->purse().spent(cap);
+    totals.forwarded_bytes += worker->worker_credit().spent(cap);
     totals.dropped_bytes += worker->counts(cap).dropped_bytes.get();
     totals.marked_bytes += worker->counts(cap).marked_bytes.get();
   }

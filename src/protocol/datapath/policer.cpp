@@ -38,26 +38,26 @@ void Policer::keep_up(Instant now) {
 Decision Policer::admit(Instant now, const PacketHeader& header, const Charge& charge) {
   const QueueKey key{charge.source, charge.destination};
   const Decision decision = offer(now, key, path_of(now, key), header);
-  if (decision.verdict != Verdict::kDrop) offer_ghosts(now, header, charge);
+  if (decision.verdict != Verdict::kDrop) offer_to_shadow_caps(now, header, charge);
   return decision;
 }
 
 void Policer::measure(Instant now, const PacketHeader& header, const Charge& charge) {
   admit(now, {}, {}, {});  // Catches up.
-  offer_ghosts(now, header, charge);
+  offer_to_shadow_caps(now, header, charge);
 }
 
-void Policer::offer_ghosts(Instant now, const PacketHeader& header, const Charge& charge) {
-  for (const QueueKey ghosts :
+void Policer::offer_to_shadow_caps(Instant now, const PacketHeader& header, const Charge& charge) {
+  for (const QueueKey shadow_key :
        {QueueKey{charge.source, kNoGroup, true}, {kNoGroup, charge.destination, true}})
-    std::ignore = offer(now, ghosts, path_of(now, ghosts), header);
+    std::ignore = offer(now, shadow_key, path_of(now, shadow_key), header);
 }
 
 Path Policer::path_of(Instant now, QueueKey key) {
   Path path;
   for (const Direction direction : {Direction::kEgress, Direction::kIngress}) {
     GroupId slot = direction == Direction::kEgress ? key.source : key.destination;
-    if (gates_.limits(slot).shadow != key.ghosts) continue;
+    if (gates_.limits(slot).shadow != key.is_shadow) continue;
     for (std::size_t depth = 0; slot != kNoGroup && depth < kMostCaps / 2;
          ++depth, slot = gates_.limits(slot).parent) {
       const CapId cap = cap_id(slot, direction);
@@ -80,7 +80,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
   Packet packet{.arrived = now,
                 .unread = std::max(waited_, stalls_.time_unread(now)),
                 .length = header.length,
-                .precedence = {.markable = header.markable && !key.ghosts},
+                .precedence = {.markable = header.markable && !key.is_shadow},
                 .after_stall = now < std::max(stalls_.backlog_until(), workers_backlog_until_),
                 .keys = {key_of(header.destination), key_of(header.source)}};
   for (const Gate* const gate : path) {

@@ -3,8 +3,8 @@
 #include <span>
 #include <vector>
 
-#include "datapath/bystanders.h"
 #include "datapath/gate_table.h"
+#include "datapath/other_end_drops.h"
 #include "datapath/stall_memory.h"
 #include "datapath/token_client.h"
 #include "packet/header.h"
@@ -71,7 +71,7 @@ class Policer {
   [[nodiscard]] const GateTable& gates() const { return gates_; }
   [[nodiscard]] TokenClient& tokens() { return tokens_; }
   [[nodiscard]] const TokenClient& tokens() const { return tokens_; }
-  [[nodiscard]] const Bystanders& bystanders() const { return bystanders_; }
+  [[nodiscard]] const OtherEndDrops& other_end_drops() const { return other_end_drops_; }
 
   // Whether no other thread can be sending on tokens, or on a share that was given up. Holdings are known
   // only then.
@@ -89,7 +89,7 @@ class Policer {
  private:
   // ---- Arrivals (policer.cpp)
   [[nodiscard]] Decision admit(Instant now, const PacketHeader& header, const Charge& charge);
-  void offer_ghosts(Instant now, const PacketHeader& header, const Charge& charge);
+  void offer_to_shadow_caps(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] Path path_of(Instant now, QueueKey key);
   void keep_up(Instant now);
   void drop_diverted(Instant now);
@@ -110,12 +110,12 @@ class Policer {
   void finish(Ticket ticket, Verdict verdict);
   void count_drop(QueueKey key, const Path& path, const Packet& packet, Gate& refuser, bool for_room);
 
-  Bystanders bystanders_;
+  OtherEndDrops other_end_drops_;
   GateTable gates_;
   Queues queues_;
   TokenClient tokens_{queues_};
   Flight flight_;
-  Flight ghosts_;  // Lands at once.
+  Flight shadow_flight_;  // Lands at once.
   Timers<QueueKey> timers_;
   std::vector<Decision> released_;
   Duration answer_time_{};

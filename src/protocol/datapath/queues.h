@@ -42,12 +42,12 @@ inline void count_unasked(const Path& path, const Packet& packet) {
   }
 }
 
-// Names the packets between two slots, which stay in order. A shadow cap has a queue of its own, of ghosts:
-// they stand for packets that have been forwarded already.
+// Names the packets between two slots, which stay in order. A shadow cap has a queue of its own, of shadow
+// packets: they stand for packets that have been forwarded already.
 struct QueueKey {
   GroupId source = kNoGroup;
   GroupId destination = kNoGroup;
-  bool ghosts = false;
+  bool is_shadow = false;
 
   auto operator<=>(const QueueKey&) const = default;
 };

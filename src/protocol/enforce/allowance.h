@@ -7,7 +7,7 @@
 namespace tidegate {
 
 // What one server may send of one cap without tokens: its slice, as the ladder limits it. Only a Flight can
-// spend it, or a Purse while it is lent.
+// spend it, or a WorkerCredit while it is lent.
 class Allowance {
  public:
   // A cap that has lain idle on `slice`, which has been usable in this state from `since` on.

@@ -1,7 +1,7 @@
 #include "enforce/buckets.h"
 
 #include "enforce/allowance.h"
-#include "enforce/purse.h"
+#include "enforce/worker_credit.h"
 
 namespace tidegate {
 
@@ -28,9 +28,9 @@ void Buckets::recall(CapId cap) {
 void Buckets::conclude(Instant now) {
   while (!pending_.empty()) {
     Instant left_by = now;
-    for (const Purse* const purse : purses_) {
-      if (!purse->has_heard(now, pending_.front().recalls)) return;
-      left_by = std::max(left_by, purse->landed_at());
+    for (const WorkerCredit* const worker_credit : worker_credits_) {
+      if (!worker_credit->has_heard(now, pending_.front().recalls)) return;
+      left_by = std::max(left_by, worker_credit->landed_at());
     }
     const Pending recall = pending_.front();
     pending_.pop_front();

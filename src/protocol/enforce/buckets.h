@@ -14,7 +14,7 @@
 namespace tidegate {
 
 class Allowance;
-class Purse;
+class WorkerCredit;
 
 // A server's buckets, one for each cap, and the way in which its control thread takes credit back from the
 // workers. It publishes a *recall*, which each worker reads before its next batch. The recall is complete
@@ -42,7 +42,7 @@ class Buckets {
 
  private:
   friend class Allowance;
-  friend class Purse;
+  friend class WorkerCredit;
 
   static constexpr std::size_t kRecallsKept = 4096;
 
@@ -63,7 +63,7 @@ class Buckets {
 
   LeaseState state_ = LeaseState::kAlone;
   Instant state_until_ = kLongAgo;
-  std::vector<const Purse*> purses_;
+  std::vector<const WorkerCredit*> worker_credits_;
   std::deque<Pending> pending_;
 };
 

@@ -28,7 +28,7 @@ inline constexpr Duration kEchoLife = kLeaseLength * 3 / 4;
 // How long after its last word a peer still passes for reachable. It decides routes, never safety.
 inline constexpr Duration kLately = 3 * kHeartbeatGap + kHurriedGap;
 
-// What a server asks of its paths to a majority before it renews; see Holder::judge_path().
+// What a server asks of its paths to a majority before it renews; see LeaseRenewer::judge_path().
 inline constexpr Duration kMaxRoundTrip = kLeaseLength * 3 / 8;
 inline constexpr Duration kBriefLease = 5 * kLeaseLength;
 

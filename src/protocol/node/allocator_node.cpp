@@ -5,11 +5,11 @@
 #include <utility>
 
 #include "base/check.h"
-#include "config/feed_service.h"
-#include "config/machine.h"
-#include "lease/roster_keeper.h"
-#include "lease/service.h"
+#include "config/feed/feed_service.h"
+#include "config/state/machine.h"
 #include "lease/timing.h"
+#include "lease/voter/roster_keeper.h"
+#include "lease/voter/service.h"
 #include "node/attester.h"
 #include "node/heavy_calls.h"
 #include "node/loss_guard.h"
@@ -418,7 +418,7 @@ FleetStatus AllocatorNode::status(Instant now) const {
 
 const consensus::Replica& AllocatorNode::replica() const { return parts_->replica; }
 
-const lease::Reach& AllocatorNode::reach() const { return parts_->lease.reach(); }
+const lease::Reachability& AllocatorNode::reach() const { return parts_->lease.reach(); }
 
 const OwnerLease& AllocatorNode::owner_lease() const { return parts_->lease.owner_lease(); }
 

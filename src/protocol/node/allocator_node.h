@@ -18,7 +18,7 @@
 namespace tidegate {
 
 namespace lease {
-class Reach;
+class Reachability;
 }
 
 class ConfigMachine;
@@ -88,7 +88,7 @@ class AllocatorNode {
   [[nodiscard]] std::uint64_t applied_version() const;
   [[nodiscard]] FleetStatus status(Instant now) const;
   [[nodiscard]] const consensus::Replica& replica() const;
-  [[nodiscard]] const lease::Reach& reach() const;
+  [[nodiscard]] const lease::Reachability& reach() const;
   [[nodiscard]] const OwnerLease& owner_lease() const;
 
   // For the log: each time since the last call that it has become, or ceased to be, the leader or the owner,

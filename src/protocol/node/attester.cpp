@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lease/attestation_seeker.h"
+#include "lease/outage/attestation_seeker.h"
 
 namespace tidegate {
 namespace {

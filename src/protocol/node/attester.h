@@ -2,10 +2,10 @@
 
 #include <optional>
 
-#include "config/machine.h"
+#include "config/state/machine.h"
 #include "consensus/replica.h"
 #include "lease/sender.h"
-#include "lease/service.h"
+#include "lease/voter/service.h"
 
 namespace tidegate {
 

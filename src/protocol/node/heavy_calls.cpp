@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "config/uploads.h"
+#include "config/state/uploads.h"
 
 namespace tidegate {
 namespace {

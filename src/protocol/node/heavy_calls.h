@@ -6,10 +6,10 @@
 #include <utility>
 #include <vector>
 
-#include "config/heavy_lane.h"
-#include "config/machine.h"
+#include "config/state/heavy_lane.h"
+#include "config/state/machine.h"
 #include "consensus/disk.h"
-#include "lease/service.h"
+#include "lease/voter/service.h"
 
 namespace tidegate {
 

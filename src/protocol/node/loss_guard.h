@@ -5,7 +5,7 @@
 #include <set>
 
 #include "absl/status/status.h"
-#include "config/machine.h"
+#include "config/state/machine.h"
 #include "consensus/replica.h"
 #include "wire/outbox.h"
 

@@ -33,7 +33,7 @@ std::vector<std::string> Strangers::problems(Instant now) const {
   return {"of another region's history, and refused:" + names};
 }
 
-bool Rival::persists(Instant now) {
+bool ForeignLeader::persists(Instant now) {
   if (now >= std::exchange(heard_, now) + kRivalLasts) since_ = now;
   return now >= since_ + kRivalLasts;
 }

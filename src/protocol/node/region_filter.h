@@ -7,7 +7,7 @@
 #include "absl/status/status.h"
 #include "base/node_id.h"
 #include "base/time.h"
-#include "consensus/history.h"
+#include "consensus/old_disks/history.h"
 #include "wire/envelope.pb.h"
 
 // A region that is created anew may have the names, addresses and key of a lost one, some of whose nodes
@@ -29,7 +29,7 @@ class Strangers {
 };
 
 // Allocators of another region that say that they have a leader.
-class Rival {
+class ForeignLeader {
  public:
   // Call it with each such message. Returns whether they have come for longer than a stale leader lasts.
   [[nodiscard]] bool persists(Instant now);
@@ -61,7 +61,7 @@ class ServerFilter {
   bool has_table_ = false;
   bool has_been_led_ = false;
   bool is_table_lost_ = false;
-  Rival rival_;
+  ForeignLeader rival_;
   Strangers strangers_;
 };
 
@@ -85,7 +85,7 @@ class AllocatorFilter {
   [[nodiscard]] consensus::RegionId region(Standing own) const;
 
   consensus::RegionId heard_ = consensus::kUnknownRegion;
-  Rival rival_;
+  ForeignLeader rival_;
   absl::Status failure_;
   Strangers strangers_;
 };

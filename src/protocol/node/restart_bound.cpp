@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "lease/attestation_seeker.h"
-#include "lease/version_bound.h"
+#include "lease/outage/attestation_seeker.h"
+#include "lease/voter/version_bound.h"
 
 namespace tidegate {
 namespace {

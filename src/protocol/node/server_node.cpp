@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "config/feed_client.h"
-#include "consensus/witness.h"
-#include "lease/client.h"
+#include "config/feed/feed_client.h"
+#include "consensus/old_disks/witness.h"
+#include "lease/server/client.h"
 #include "node/region_filter.h"
 #include "node/withheld_raises.h"
 #include "node/worker_coordinator.h"

@@ -7,7 +7,7 @@
 #include "base/lease_state.h"
 #include "base/region.h"
 #include "base/time.h"
-#include "lease/override.h"
+#include "lease/outage/override.h"
 
 namespace tidegate {
 

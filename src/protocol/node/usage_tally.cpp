@@ -52,12 +52,12 @@ void UsageTally::gather(GroupId slot) {
 
 void UsageTally::gather(CapId cap, GroupId parent) {
   Bytes total{};
-  for (const Fates* const worker : workers_) {
-    const Fates::Losses<std::uint64_t> lost = worker->losses(cap);
+  for (const PacketOutcomes* const worker : workers_) {
+    const PacketOutcomes::Losses<std::uint64_t> lost = worker->losses(cap);
     total = {total.forwarded + worker->forwarded(cap), total.too_big + lost.too_big,
              total.unsent + lost.unsent, total.unknown + lost.unknown};
   }
-  for (const Bystanders* const counts : bystanders_) total.refused_elsewhere += counts->bytes(cap);
+  for (const OtherEndDrops* const counts : other_end_drops_) total.refused_elsewhere += counts->bytes(cap);
   if (total == gathered_[cap]) return;
   const Bytes before = std::exchange(gathered_[cap], total);
   const auto add_news = [&](Bytes& pending) {
@@ -78,7 +78,7 @@ void UsageTally::gather(CapId cap, GroupId parent) {
 // A group, as its ceilings have no names. Asks only the threads that have counted more since the last call.
 GroupId UsageTally::last_refuser(CapId cap) {
   GroupId slot = kNoGroup;
-  for (const Bystanders* const counts : bystanders_) {
+  for (const OtherEndDrops* const counts : other_end_drops_) {
     const std::uint64_t bytes = counts->bytes(cap);
     if (bytes > 0 && std::exchange(refusals_[{counts, cap}], bytes) != bytes) slot = counts->blamed(cap);
   }

@@ -5,20 +5,21 @@
 
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
-#include "datapath/bystanders.h"
 #include "datapath/gate_table.h"
-#include "node/fates.h"
+#include "datapath/other_end_drops.h"
+#include "node/packet_outcomes.h"
 
 namespace tidegate {
 
-// Makes a server's usage of its workers' Fates, and of the drops and delays that its gates have counted. What
-// the gates let through is not what is billed: that may yet be dropped, and some traffic meets no gate.
+// Makes a server's usage of its workers' PacketOutcomes, and of the drops and delays that its gates have
+// counted. What the gates let through is not what is billed: that may yet be dropped, and some traffic meets
+// no gate.
 class UsageTally {
  public:
   explicit UsageTally(GateTable& gates) : gates_(gates) {}
 
-  void add(const Fates& worker) { workers_.push_back(&worker); }
-  void add(const Bystanders& bystanders) { bystanders_.push_back(&bystanders); }
+  void add(const PacketOutcomes& worker) { workers_.push_back(&worker); }
+  void add(const OtherEndDrops& other_end_drops) { other_end_drops_.push_back(&other_end_drops); }
 
   // Call it whenever the gates have been given a slot's limits.
   void follow_limits(GroupId slot);
@@ -46,8 +47,8 @@ class UsageTally {
   void hand_in(GroupId slot, std::vector<Usage>& usage);
 
   GateTable& gates_;
-  std::vector<const Fates*> workers_;
-  std::vector<const Bystanders*> bystanders_;
+  std::vector<const PacketOutcomes*> workers_;
+  std::vector<const OtherEndDrops*> other_end_drops_;
 
   // By slot. A deleted group's stay until the slot is used again, for the packets that were just leaving.
   std::vector<GroupLimits> limits_{1};
@@ -57,7 +58,7 @@ class UsageTally {
   CapArray<Bytes> pending_;    // Not handed in yet. A group's include its ceilings'.
   std::vector<Usage> parked_;  // Of slots whose limits have changed.
 
-  absl::flat_hash_map<std::pair<const Bystanders*, CapId>, std::uint64_t> refusals_;  // As last read.
+  absl::flat_hash_map<std::pair<const OtherEndDrops*, CapId>, std::uint64_t> refusals_;  // As last read.
 };
 
 }  // namespace tidegate

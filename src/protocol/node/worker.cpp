@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::size_t kRun = 64;  // Packets whose waits for memory overlap.
 
-constexpr std::size_t kMostGhosts = kMaxHeldPackets / 2;
+constexpr std::size_t kMostShadowPackets = kMaxHeldPackets / 2;
 
 // A release with little room still passes so many waiters on to the control thread.
 constexpr std::size_t kFewestWaitersServed = 256;
@@ -43,7 +43,7 @@ Worker::Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const B
       talkers_(sample_talkers ? std::make_unique<TalkerSampler>(now, seed) : nullptr),
       requests_(kMaxHeldPackets),
       replies_(kMaxHeldPackets),
-      ghosts_(kMostGhosts) {}
+      shadow_packets_(kMostShadowPackets) {}
 
 void Worker::begin(Instant now) {
   if (std::exchange(in_batch_, true)) return;
@@ -91,7 +91,7 @@ void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span
     counters_.out_of_service_packets.add(packets.size());
     return;
   }
-  fates_.pass(charges, decisions);
+  outcomes_.pass(charges, decisions);
   if (talkers_) talkers_->admit(now, packets, charges, decisions);
 }
 
@@ -99,9 +99,9 @@ void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span
 // be guessed wrong every other time.
 template <std::size_t kEnds>
 std::uint64_t Worker::spend_credit(std::span<const Charge> charges) {
-  Purse& purse = policer_.purse();
+  WorkerCredit& worker_credit = policer_.worker_credit();
   for (const Charge& charge : charges) {
-    for (const CapId cap : caps_of<kEnds>(charge)) purse.prefetch(cap);
+    for (const CapId cap : caps_of<kEnds>(charge)) worker_credit.prefetch(cap);
   }
   const bool holds = held_.size() > 0;
   std::uint64_t left = 0;
@@ -109,7 +109,8 @@ std::uint64_t Worker::spend_credit(std::span<const Charge> charges) {
   for (const Charge& charge : charges) {
     bool allowed = (charge.source | charge.destination) != kNoGroup;
     if (holds) allowed &= !held_.may_have_line(charge);
-    left |= bit & (std::uint64_t{purse.try_spend(caps_of<kEnds>(charge), charge.length, allowed)} - 1);
+    left |=
+        bit & (std::uint64_t{worker_credit.try_spend(caps_of<kEnds>(charge), charge.length, allowed)} - 1);
     bit <<= 1U;
   }
   return left;
@@ -159,7 +160,7 @@ inline LanePolicer::Ruling Worker::rule(Instant now, const PacketHeader& header,
   used_credit_ |= passes(ruling.verdict) && policer_.may_draw();
   if (ruling.verdict != Verdict::kHold || !policer_.is_current() || policer_.is_enforced(charge))
     return ruling;
-  if (!ghosts_.push({header, charge, ruling.overflowed}))
+  if (!shadow_packets_.push({header, charge, ruling.overflowed}))
     policer_.refuse(now, header, charge, Verdict::kForward);
   return {Verdict::kForward};
 }
@@ -172,7 +173,7 @@ inline std::optional<Verdict> Worker::decide_unknown(const Charge& charge) {
     return std::nullopt;
   (current ? counters_.unknown_passed_packets : counters_.unknown_dropped_packets).add(1);
   (current ? counters_.unknown_passed_bytes : counters_.unknown_dropped_bytes).add(charge.length);
-  if (!current) fates_.lose(charge, Fates::kUnknown);
+  if (!current) outcomes_.lose(charge, PacketOutcomes::kUnknown);
   return current ? Verdict::kForward : Verdict::kDrop;
 }
 
@@ -253,7 +254,7 @@ std::size_t Worker::release(Instant now, std::span<Decision> released) {
 bool Worker::drop_if_regrouped(const PacketHeader& header, const Charge& charge) {
   const Charge present = charge_of(header);
   if (present.source == charge.source && present.destination == charge.destination) return false;
-  fates_.lose(charge, Fates::kUnsent);
+  outcomes_.lose(charge, PacketOutcomes::kUnsent);
   return true;
 }
 
@@ -263,10 +264,10 @@ Decision Worker::take_reply(const Reply& reply, bool is_prompt) {
   const Charge charge{packet.line->source, packet.line->destination, packet.header.length};
   --packet.line->deferred;
   held_.remove(reply.decision.ticket);
-  if (reply.is_unjudged) fates_.lose(charge, Fates::kUnsent);
+  if (reply.is_unjudged) outcomes_.lose(charge, PacketOutcomes::kUnsent);
   if (!passes(reply.decision.verdict)) return reply.decision;
   if (!is_prompt && drop_if_regrouped(packet.header, charge)) return {Verdict::kDrop, reply.decision.ticket};
-  fates_.pass(charge);
+  outcomes_.pass(charge);
   if (deadline_ == kNever) revocations_ = reply.revocations;
   deadline_ = std::min(deadline_, reply.deadline);
   return reply.decision;
@@ -300,7 +301,7 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
       defer(now, ticket, ruling.overflowed);
       continue;
     }
-    if (passes(ruling.verdict)) fates_.pass(charge);
+    if (passes(ruling.verdict)) outcomes_.pass(charge);
     held_.remove(ticket);
     released[count++] = {ruling.verdict, ticket};
   }
@@ -322,7 +323,7 @@ Instant Worker::send_deadline(Heed heed) const {
 
 Instant Worker::paid_until() const {
   if (deadline_ != kNever && revocations_ != lanes_.buckets().revocations()) return kLongAgo;
-  return std::min({deadline_, used_credit_ ? policer_.purse().deadline() : kNever, table_deadline()});
+  return std::min({deadline_, used_credit_ ? policer_.worker_credit().deadline() : kNever, table_deadline()});
 }
 
 // A later word that the table is current says nothing of the table that this batch went by.
@@ -342,19 +343,19 @@ void Worker::sent(Instant now) {
   look_for_stall(now);
   if (!always_polls_ && (held_.size() == 0 || !lanes_.is_threaded())) seen_at_ = kNever;
   if (!std::exchange(in_batch_, false)) return;
-  policer_.purse().land(now);
-  fates_.land();
+  policer_.worker_credit().land(now);
+  outcomes_.land();
   replies_sent_.store(replies_taken_, std::memory_order_release);
   used_credit_ = false;
   table_version_ = table_version();
   deadline_ = trusts_table_until_ = kNever;
 }
 
-void Worker::count_unsent(const PacketHeader& header) { fates_.withdraw(charge_of(header)); }
+void Worker::count_unsent(const PacketHeader& header) { outcomes_.withdraw(charge_of(header)); }
 
-void Worker::count_lost(Instant now, const PacketHeader& header, Fates::Loss loss) {
+void Worker::count_lost(Instant now, const PacketHeader& header, PacketOutcomes::Loss loss) {
   counters_.last_packet.set(now);
-  fates_.lose(charge_of(header), loss);
+  outcomes_.lose(charge_of(header), loss);
 }
 
 Charge Worker::charge_of(const PacketHeader& header) {

@@ -9,9 +9,9 @@
 
 #include "datapath/lanes.h"
 #include "datapath/stall_memory.h"
-#include "node/fates.h"
 #include "node/held_lines.h"
 #include "node/hold_quota.h"
+#include "node/packet_outcomes.h"
 #include "node/talker_sampler.h"
 #include "packet/address_table.h"
 
@@ -83,10 +83,10 @@ class Worker {
 
   // These book packets that have passed in this batch, but will not leave. They are not billed.
   void count_unsent(const PacketHeader& header);
-  void count_all_unsent() { fates_.withdraw_all(); }
+  void count_all_unsent() { outcomes_.withdraw_all(); }
 
   // Books a packet that the caller drops in place of admit(), because it cannot reach the next hop.
-  void count_lost(Instant now, const PacketHeader& header, Fates::Loss loss);
+  void count_lost(Instant now, const PacketHeader& header, PacketOutcomes::Loss loss);
 
   // Call it between batches before sleeping, or old address tables are not freed.
   void rest() { reader_.offline(); }
@@ -110,7 +110,7 @@ class Worker {
     Instant at;                       // When it may have come to the socket.
   };
   // A shadow packet that has left, and that its lanes could not judge.
-  struct Ghost {
+  struct ShadowPacket {
     PacketHeader header;
     Charge charge;
     Overflows overflowed{};
@@ -166,7 +166,7 @@ class Worker {
   HeldLines held_;
   HoldQuota quota_;
   std::unique_ptr<TalkerSampler> talkers_;
-  Fates fates_;
+  PacketOutcomes outcomes_;
 
   StallMemory stalls_;
   bool always_polls_ = false;
@@ -187,7 +187,7 @@ class Worker {
   alignas(64) std::atomic<std::uint64_t> replies_sent_ = 0;  // Their packets have left, or been dropped.
   boost::lockfree::spsc_queue<Request> requests_;
   boost::lockfree::spsc_queue<Reply> replies_;
-  boost::lockfree::spsc_queue<Ghost> ghosts_;
+  boost::lockfree::spsc_queue<ShadowPacket> shadow_packets_;
 };
 
 }  // namespace tidegate

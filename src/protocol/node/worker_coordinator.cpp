@@ -36,10 +36,10 @@ WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const Addres
   for (std::size_t i = 0; i < options.workers; ++i) {
     workers_.push_back(std::make_unique<Worker>(now, lanes_, addresses, bulletin_, options.seed + i,
                                                 options.sample_talkers));
-    usage_.add(workers_.back()->fates_);
-    usage_.add(workers_.back()->policer_.bystanders());
+    usage_.add(workers_.back()->outcomes_);
+    usage_.add(workers_.back()->policer_.other_end_drops());
   }
-  usage_.add(policer.bystanders());
+  usage_.add(policer.other_end_drops());
   if (threaded_) policer.set_send_time(kHandOverTime);
 }
 
@@ -53,7 +53,7 @@ void WorkerCoordinator::take_requests(Instant now, OnHold on_hold) {
   behind_ = false;
   std::size_t backlog = 0;
   for (const auto& worker : workers_)
-    backlog += worker->requests_.read_available() + worker->ghosts_.read_available();
+    backlog += worker->requests_.read_available() + worker->shadow_packets_.read_available();
   many_requests_ = backlog >= kManyRequests;
   for (std::uint32_t i = 0; i < workers_.size(); ++i) take_requests(now, i, on_hold);
   if (backlog > kPressingRequests && threaded_) lanes_.press(now);
@@ -89,16 +89,16 @@ void WorkerCoordinator::take_requests(Instant now, std::uint32_t index, OnHold o
     on_hold(charge);
   }
   behind_ |= waiting.read_available() > most / 2;
-  take_ghosts(now, *workers_[index], most);
+  take_shadow_packets(now, *workers_[index], most);
 }
 
-void WorkerCoordinator::take_ghosts(Instant now, Worker& worker, std::size_t most) {
-  Worker::Ghost ghost;
-  for (std::size_t left = most; left > 0 && worker.ghosts_.pop(ghost); --left) {
-    note_overflows(now, ghost.overflowed);
-    policer_.measure(now, ghost.header, ghost.charge);
+void WorkerCoordinator::take_shadow_packets(Instant now, Worker& worker, std::size_t most) {
+  Worker::ShadowPacket shadow_packet;
+  for (std::size_t left = most; left > 0 && worker.shadow_packets_.pop(shadow_packet); --left) {
+    note_overflows(now, shadow_packet.overflowed);
+    policer_.measure(now, shadow_packet.header, shadow_packet.charge);
   }
-  behind_ |= worker.ghosts_.read_available() > most / 2;
+  behind_ |= worker.shadow_packets_.read_available() > most / 2;
 }
 
 void WorkerCoordinator::note_overflows(Instant now, const Worker::Overflows& overflowed) {
@@ -126,7 +126,7 @@ void WorkerCoordinator::admit_here(Instant now, std::span<const PacketHeader> pa
     const bool may_overtake = worker.replies_.read_available() + worker.requests_.read_available() > 0;
     const std::size_t held = worker.held();
     worker.admit(now, packets.subspan(first, run.size()), run);
-    if (worker.held() == held && worker.ghosts_.read_available() == 0) continue;
+    if (worker.held() == held && worker.shadow_packets_.read_available() == 0) continue;
     take_requests(now, on_hold);
     if (!may_overtake) worker.take_prompt_replies(run);
   }
@@ -182,7 +182,7 @@ void WorkerCoordinator::land(Instant now) {
     for (std::size_t i = 0; i < workers_.size() && landed; ++i) {
       if (flight.replies[i] == 0) continue;
       landed = workers_[i]->replies_sent_.load(std::memory_order_acquire) >= flight.replies[i];
-      left_by = std::max(left_by, workers_[i]->policer_.purse().landed_at());
+      left_by = std::max(left_by, workers_[i]->policer_.worker_credit().landed_at());
     }
     if (landed || now > flight.deadline) {
       policer_.land(flight.departure, left_by);
@@ -208,7 +208,7 @@ bool WorkerCoordinator::serves(Instant now) const {
 void WorkerCoordinator::follow_limits(GroupId slot) {
   usage_.follow_limits(slot);
   if (!lanes_.prepares(slot)) return;
-  for (const auto& worker : workers_) worker->fates_.populate(cap_id(slot, Direction::kEgress));
+  for (const auto& worker : workers_) worker->outcomes_.populate(cap_id(slot, Direction::kEgress));
 }
 
 void WorkerCoordinator::outdate_charges() {

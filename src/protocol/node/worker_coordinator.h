@@ -61,12 +61,12 @@ class WorkerCoordinator {
   [[nodiscard]] Instant last_packet() const;
 
  private:
-  struct Holder {
+  struct WorkerTicket {
     std::uint32_t worker = 0;
     Ticket ticket = 0;
   };
   struct Answer {
-    Holder holder;
+    WorkerTicket holder;
     Verdict verdict = Verdict::kDrop;
     bool is_unjudged = false;
   };
@@ -77,7 +77,7 @@ class WorkerCoordinator {
   };
 
   void take_requests(Instant now, std::uint32_t index, OnHold on_hold);
-  void take_ghosts(Instant now, Worker& worker, std::size_t most);
+  void take_shadow_packets(Instant now, Worker& worker, std::size_t most);
   void note_overflows(Instant now, const Worker::Overflows& overflowed);
   void reply();
   [[nodiscard]] bool serves(Instant now) const;
@@ -91,7 +91,7 @@ class WorkerCoordinator {
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::uint64_t> replies_;  // By worker: how many it has been given.
 
-  std::vector<Holder> holders_;  // By the Policer's ticket.
+  std::vector<WorkerTicket> holders_;  // By the Policer's ticket.
   HeldAddresses held_;
   std::vector<Answer> answers_;
   std::vector<Decision> released_;

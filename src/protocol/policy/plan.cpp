@@ -115,7 +115,7 @@ class Division {
     double wanted = std::max(
         0.0, tuning::kTakenPart * situation_.pooled.rate - plan_.fairness.passing(situation_.pooled));
     for (const Claim& claim : situation_.claims) {
-      if (claim.reach != Reach::kNear || !claim.speaks_for_itself(cap_)) continue;
+      if (claim.reach != Reach::kNear || !claim.demand_is_reported(cap_)) continue;
       const double gap = lack(claim);
       (gap < 0 ? blocked : wanted) += std::abs(gap);
     }
@@ -204,7 +204,7 @@ class Division {
         continue;
       }
       if (!is_dense(claim, cap_)) thin_reports += claim.demand.rate;
-      if (!claim.speaks_for_itself(cap_)) continue;
+      if (!claim.demand_is_reported(cap_)) continue;
       demands_.push_back(claim.demand);
       total_ += claim.demand.rate;
       (is_dense(claim, cap_) ? dense_ : thin_) += claim.demand.rate;
@@ -396,7 +396,7 @@ class Division {
 
 }  // namespace
 
-bool Claim::speaks_for_itself(double cap) const {
+bool Claim::demand_is_reported(double cap) const {
   return !is_steady() || is_dense(*this, cap) || has_large_slice(*this);
 }
 

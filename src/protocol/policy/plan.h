@@ -32,7 +32,7 @@ struct Claim {
   [[nodiscard]] bool is_steady() const { return !surges && !flaps; }
 
   // Whether its reports count as the cap's demand. Otherwise its asks do.
-  [[nodiscard]] bool speaks_for_itself(double cap) const;  // In bytes a second.
+  [[nodiscard]] bool demand_is_reported(double cap) const;  // In bytes a second.
 };
 
 // All that a plan depends on.

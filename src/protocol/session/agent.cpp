@@ -29,9 +29,9 @@ void Agent::set_region(Instant now, const Region& region) {
 void Agent::set_lease_terms(Instant now, const LeaseTerms& terms) {
   if (terms.lease != terms_.lease || terms.ballot != terms_.ballot) end_session(now);
   // The owner answers along the route that it last heard from.
-  if (session_ && terms.via != terms_.via) session_->link.batch(0);
+  if (session_ && terms.via != terms_.via) session_->stream.batch(0);
   if (session_ && terms.short_lease != terms_.short_lease)
-    session_->link.batch(kEntryBytes).set_short_lease(terms.short_lease);
+    session_->stream.batch(kEntryBytes).set_short_lease(terms.short_lease);
   terms_ = terms;
   update_ladder(now);
 }
@@ -42,11 +42,11 @@ void Agent::receive(Instant now, const wire::SliceMessage& message) {
   if (!session_ || !message.has_frame() || message.channel() != channel_of(terms_.ballot, session_->number))
     return;
   if (message.frame().acknowledged() >= session_->greeting) session_->greeting = 0;
-  session_->link.receive(now, message.frame(),
-                         [&](const wire::SliceBatch& batch, Instant) { apply(now, batch); });
+  session_->stream.receive(now, message.frame(),
+                           [&](const wire::SliceBatch& batch, Instant) { apply(now, batch); });
   session_->brake.set_terms(servers_, terms_.round_trip);
-  session_->brake.acknowledge(now, session_->link.acknowledged());
-  session_->link.set_backlog(session_->brake.backlog());
+  session_->brake.acknowledge(now, session_->stream.acknowledged());
+  session_->stream.set_backlog(session_->brake.backlog());
   session_->braked = session_->brake.room(now) == 0;
 }
 
@@ -69,7 +69,7 @@ void Agent::tick(Instant now) {
 }
 
 Instant Agent::next_deadline() const {
-  return session_ ? std::min({news_due(), session_->confirm_at, session_->link.next_deadline()})
+  return session_ ? std::min({news_due(), session_->confirm_at, session_->stream.next_deadline()})
                   : next_knock_;
 }
 
@@ -97,7 +97,7 @@ void Agent::rejoin(Instant now) {
 }
 
 bool Agent::has_left() const {
-  return leaving_ && (!session_ || (!session_->farewell_due && session_->link.drained()));
+  return leaving_ && (!session_ || (!session_->farewell_due && session_->stream.drained()));
 }
 
 void Agent::update_ladder(Instant now) {
@@ -134,23 +134,23 @@ void Agent::accept(Instant now, const wire::Invite& invite) {
   if (!policer_.is_settled()) return;  // The next knock brings another invitation.
   policer_.gates().set_pool_far(never_holds_);
   session_.emplace(invite.session(),
-                   Link{std::clamp<Duration>(now - first_knock_, 0s, tuning::kOverdue), frame_gap_});
+                   OrderedStream{std::clamp<Duration>(now - first_knock_, 0s, tuning::kOverdue), frame_gap_});
   next_knock_ = kNever;
   greet(now);
 }
 
 void Agent::greet(Instant now) {
   for (const Holding& holding : policer_.gates().holdings(now)) {
-    write(now, holding, *session_->link.batch(kEntryBytes).add_holdings());
+    write(now, holding, *session_->stream.batch(kEntryBytes).add_holdings());
     ++stats_.demand_entries;
   }
-  wire::SliceBatch& batch = session_->link.batch(kEntryBytes);
+  wire::SliceBatch& batch = session_->stream.batch(kEntryBytes);
   batch.set_short_lease(terms_.short_lease);
   wire::Greeting& greeting = *batch.mutable_greeting();
   greeting.set_default_slice(policer_.gates().default_slice());
   greeting.set_farewell(leaving_);
   greeting.set_takes_no_tokens(never_holds_);
-  session_->greeting = session_->link.last_sequence();
+  session_->greeting = session_->stream.last_sequence();
 }
 
 void Agent::apply(Instant now, const wire::SliceBatch& batch) {
@@ -198,7 +198,7 @@ void Agent::confirm(Instant now) {
   });
   if (session_->farewell_due && policer_.is_settled()) {
     session_->farewell_due = false;
-    session_->link.close_batch();
+    session_->stream.close_batch();
     greet(now);
   }
   const bool waits = session_->farewell_due || !session_->unconfirmed_cuts.empty();
@@ -207,7 +207,7 @@ void Agent::confirm(Instant now) {
 
 // Before the welcome brings the default slice, every cap with traffic looks short.
 Instant Agent::news_due() const {
-  if (!session_->welcomed || session_->link.congested()) return kNever;
+  if (!session_->welcomed || session_->stream.congested()) return kNever;
   const TokenClient& tokens = policer_.tokens();
   Instant due = kNever;
   // Until its receipt comes, a token keeps its pool from being cut. Most find a frame of asks to ride on.
@@ -215,7 +215,7 @@ Instant Agent::news_due() const {
   if (!session_->braked && (tokens.has_asks() || policer_.gates().has_reports()))
     due = std::min(due, next_news_);
   // News rides on any frame that is leaving.
-  return due == kNever ? kNever : std::min(due, session_->link.next_departure());
+  return due == kNever ? kNever : std::min(due, session_->stream.next_departure());
 }
 
 Duration Agent::frame_gap() const {
@@ -223,17 +223,17 @@ Duration Agent::frame_gap() const {
 }
 
 void Agent::add_news(Instant now) {
-  Link& link = session_->link;
+  OrderedStream& stream = session_->stream;
   TokenClient& tokens = policer_.tokens();
   GateTable& gates = policer_.gates();
-  const Duration gap = std::max(frame_gap(), link.round_trip() / tuning::kFramesPerRoundTrip);
+  const Duration gap = std::max(frame_gap(), stream.round_trip() / tuning::kFramesPerRoundTrip);
   const Instant used_by = std::max(tokens.last_use(), now - kWindow);
-  tokens.take_receipts([&](const Receipt& receipt) { session_->tokens.write(receipt, used_by, link); });
+  tokens.take_receipts([&](const Receipt& receipt) { session_->tokens.write(receipt, used_by, stream); });
   const std::size_t room = session_->brake.room(now);
   std::size_t asks = 0;
   std::size_t reports = 0;
   const auto work = [&] { return asks + tuning::kAsksForReport * reports; };
-  while (!link.congested() && work() < room && (gates.has_reports() || tokens.has_asks())) {
+  while (!stream.congested() && work() < room && (gates.has_reports() || tokens.has_asks())) {
     if (gates.has_reports()) {
       if (const std::optional<Report> report = gates.next_report(now)) {
         add(*report);
@@ -242,29 +242,29 @@ void Agent::add_news(Instant now) {
     }
     if (!tokens.has_asks()) continue;
     const std::vector<Ticket> late = tokens.ask(now, gap, room, [&](const Ask& ask) {
-      TokenCodec::write(ask, link);
+      TokenCodec::write(ask, stream);
       ++asks;
     });
     for (const Ticket ticket : late) policer_.evict(now, ticket);
   }
   stats_.token_requests += asks;
-  session_->brake.count(now, link.last_sequence(), work());
+  session_->brake.count(now, stream.last_sequence(), work());
   session_->braked = work() >= room;
 
-  if (link.next_departure() <= now) next_news_ = now + gap;
-  policer_.set_answer_time(link.slow_round_trip() + gap);
+  if (stream.next_departure() <= now) next_news_ = now + gap;
+  policer_.set_answer_time(stream.slow_round_trip() + gap);
 }
 
 wire::SliceReport& Agent::add(const Report& report) {
-  wire::SliceReport& entry = *session_->link.batch(kEntryBytes).add_reports();
+  wire::SliceReport& entry = *session_->stream.batch(kEntryBytes).add_reports();
   write(report, entry);
   ++stats_.demand_entries;
   return entry;
 }
 
 void Agent::flush(Instant now) {
-  session_->link.set_path(terms_.round_trip);
-  session_->link.flush(now, [&](wire::SliceFrame& frame) {
+  session_->stream.set_path(terms_.round_trip);
+  session_->stream.flush(now, [&](wire::SliceFrame& frame) {
     wire::SliceMessage& message = *outgoing_.mutable_slice();
     message.set_channel(channel_of(terms_.ballot, session_->number));
     greeted() ? frame.clear_session() : frame.set_session(session_->number);

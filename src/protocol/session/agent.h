@@ -54,7 +54,7 @@ class Agent {
  private:
   struct Session {
     std::int64_t number = 0;
-    Link link;
+    OrderedStream stream;
     TokenCodec tokens;
     AskBrake brake;
     bool braked = false;         // No ask or report may be made before the next acknowledgement.

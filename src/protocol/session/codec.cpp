@@ -159,8 +159,8 @@ Advice read(const wire::SliceAdvice& in) {
   return advice;
 }
 
-void TokenCodec::write(const Ask& ask, Link& link) {
-  Words& words = *link.batch(kWordBytes * (3 + 4 * ask.parts.size())).mutable_asks();
+void TokenCodec::write(const Ask& ask, OrderedStream& stream) {
+  Words& words = *stream.batch(kWordBytes * (3 + 4 * ask.parts.size())).mutable_asks();
   words.Add(static_cast<std::uint32_t>(ask.precedence.priority) | (ask.precedence.markable ? 4U : 0U) |
             (ask.in_train ? 8U : 0U) | (ask.age > 0s ? 64U : 0U) | (ask.holds_slice ? 128U : 0U) |
             (ask.after_stall ? 256U : 0U) | static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
@@ -176,20 +176,20 @@ void TokenCodec::write(const Ask& ask, Link& link) {
   }
 }
 
-void TokenCodec::write(const Receipt& receipt, Instant used_by, Link& link) {
-  wire::SliceBatch& batch = link.batch(kWordBytes);
+void TokenCodec::write(const Receipt& receipt, Instant used_by, OrderedStream& stream) {
+  wire::SliceBatch& batch = stream.batch(kWordBytes);
   if (!batch.has_receipts_used_by() || instant_of(batch.receipts_used_by(), used_by) < used_by)
     batch.set_receipts_used_by(stamp_of(used_by));
   batch.add_receipts(step(last_receipt_, receipt.ask) << 1U | (receipt.used ? 1U : 0U));
 }
 
 // A batch's tokens all end with its first.
-void TokenCodec::write(const Answer& answer, Link& link, Instant due) {
-  wire::SliceBatch& batch = link.batch(2 * kWordBytes, due);
+void TokenCodec::write(const Answer& answer, OrderedStream& stream, Instant due) {
+  wire::SliceBatch& batch = stream.batch(2 * kWordBytes, due);
   batch.add_answers(step(last_answer_, answer.ask) << 2U | static_cast<std::uint32_t>(answer.fit));
   if (answer.fit == Fit::kNoRoom) return batch.add_answers(answer.refuser);
   batch.add_answers(std::chrono::ceil<std::chrono::milliseconds>(at_least(answer.debt)).count());
-  const Stamp until = link.other_clock(answer.until);
+  const Stamp until = stream.other_clock(answer.until);
   if (!batch.has_tokens_until() || static_cast<std::int32_t>(until - batch.tokens_until()) < 0)
     batch.set_tokens_until(until);
 }

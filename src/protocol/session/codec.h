@@ -6,10 +6,10 @@
 
 #include "lease/terms.h"
 #include "policy/messages.h"
-#include "session/link.h"
+#include "session/ordered_stream.h"
 
-// The structs of policy/messages.h, as a Link carries them. Whatever is read is within its range, or is left
-// out: in doubt a share is taken to be smaller by the server that gets it, and larger by the owner.
+// The structs of policy/messages.h, as a OrderedStream carries them. Whatever is read is within its range, or
+// is left out: in doubt a share is taken to be smaller by the server that gets it, and larger by the owner.
 namespace tidegate {
 
 // No entry but an ask, an answer or a receipt is larger.
@@ -41,9 +41,9 @@ void write(const Advice& advice, wire::SliceAdvice& out);
 // One end's place in the numbering of a session's asks, answers and receipts.
 class TokenCodec {
  public:
-  static void write(const Ask& ask, Link& link);
-  void write(const Receipt& receipt, Instant used_by, Link& link);
-  void write(const Answer& answer, Link& link, Instant due);
+  static void write(const Ask& ask, OrderedStream& stream);
+  void write(const Receipt& receipt, Instant used_by, OrderedStream& stream);
+  void write(const Answer& answer, OrderedStream& stream, Instant due);
 
   void read_asks(const wire::SliceBatch& batch, absl::FunctionRef<void(AskId, const Ask&)> take);
   void read_receipts(const wire::SliceBatch& batch, absl::FunctionRef<void(const Receipt&)> take);

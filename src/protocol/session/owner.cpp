@@ -116,10 +116,10 @@ void Owner::take_silence(Instant now, const Silence& silence) {
   Peer& peer = peers_[silence.server];
   // A session offered after the proof belongs to a newer lease.
   if (silence.proved_at <= peer.void_through ||
-      (peer.link && instant_at_micros(peer.session) > silence.proved_at))
+      (peer.stream && instant_at_micros(peer.session) > silence.proved_at))
     return;
   peer.void_through = silence.proved_at;
-  peer.link.reset();
+  peer.stream.reset();
   peer.greeting.clear();
   if (servers[silence.server].gone) return;
   if (peer.live) {
@@ -157,7 +157,7 @@ void Owner::take_greeting(Instant now, ServerIndex server, const wire::Greeting&
   peer.default_slice = held_share(greeting.default_slice());
   if (greeting.farewell()) {
     // It holds nothing, so it needs no grace. Its link stays, to acknowledge this.
-    peer.link->acknowledge_by(now);
+    peer.stream->acknowledge_by(now);
     return set_gone(now, server, now - at_least(kGraceLength));
   }
   is_open() ? welcome(now, server) : plan_opening(now);
@@ -220,7 +220,7 @@ void Owner::welcome(Instant now, ServerIndex server) {
   welcome.set_default_slice(terms.default_slice);
   welcome.set_age_us(micros_since(now, terms.known_since));
   // A server applies a batch's grants before its welcome, so later grants must go in a later batch.
-  peers_[server].link->close_batch();
+  peers_[server].stream->close_batch();
   judge_reach(now, server);
 }
 

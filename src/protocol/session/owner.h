@@ -48,7 +48,7 @@ class Owner final : private FleetView {
     Share default_slice = 0;
 
     std::int64_t session = 0;
-    std::optional<Link> link;
+    std::optional<OrderedStream> stream;
     TokenCodec tokens;
     std::vector<Holding> greeting;
     bool has_greeted = false;            // In any session.
@@ -65,8 +65,8 @@ class Owner final : private FleetView {
 
     // Also notes by how much.
     bool is_overdue(Instant now) {
-      if (now < link->overdue_at()) return false;
-      late_by = std::max(late_by, now - link->overdue_at());
+      if (now < stream->overdue_at()) return false;
+      late_by = std::max(late_by, now - stream->overdue_at());
       return true;
     }
   };

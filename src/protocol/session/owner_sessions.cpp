@@ -15,17 +15,17 @@ void Owner::receive(Instant now, NodeId from, const wire::SliceMessage& message)
   Peer& peer = peers_[server];
   const std::int64_t session = frame.has_session() ? frame.session() : peer.session;
   if (message.channel() != channel_of(ballot_, session)) return;
-  if ((!peer.link || session != peer.session) && !start_session(now, server, session)) return;
+  if ((!peer.stream || session != peer.session) && !start_session(now, server, session)) return;
   peer.route = from;
   peer.heard_at = now;
   const bool is_prompt = !peer.is_overdue(now);
-  const std::uint64_t acknowledged = peer.link->acknowledged();
-  peer.link->receive(
+  const std::uint64_t acknowledged = peer.stream->acknowledged();
+  peer.stream->receive(
       now, frame, [&](const wire::SliceBatch& batch, Instant due) { take_batch(now, server, batch, due); });
-  peer.was_prompt |= is_prompt && peer.link->acknowledged() > acknowledged;
-  backlog_gauge_.count(now, peer.link->delay());
+  peer.was_prompt |= is_prompt && peer.stream->acknowledged() > acknowledged;
+  backlog_gauge_.count(now, peer.stream->delay());
   judge_reach(now, server);
-  timers_.wake(server, peer, peer.link->next_deadline());
+  timers_.wake(server, peer, peer.stream->next_deadline());
 }
 
 // An invitation changes nothing here. Only a server that holds the named lease now takes it up, so an old or
@@ -45,11 +45,11 @@ void Owner::invite(Instant now, NodeId from, const wire::SliceMessage& knock) {
 bool Owner::start_session(Instant now, ServerIndex server, std::int64_t session) {
   Peer& peer = peers_[server];
   if (session > to_micros(now) || session <= to_micros(peer.void_through) ||
-      (peer.link && session < peer.session))
+      (peer.stream && session < peer.session))
     return false;
   peer.live = peer.too_far = false;
   peer.session = session;
-  peer.link.emplace(std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue), frame_gap);
+  peer.stream.emplace(std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue), frame_gap);
   peer.tokens = {};
   peer.greeting.clear();
   peer.was_overdue = false;
@@ -79,7 +79,8 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
       if (entry.has_released_in_us()) account.confirm(now, server, now + micros(entry.released_in_us()));
     });
   }
-  const Instant used_by = batch.has_receipts_used_by() ? peer.link->passed_by(batch.receipts_used_by()) : now;
+  const Instant used_by =
+      batch.has_receipts_used_by() ? peer.stream->passed_by(batch.receipts_used_by()) : now;
   peer.tokens.read_receipts(batch,
                             [&](const Receipt& receipt) { tokens_.take(now, server, receipt, used_by); });
   peer.tokens.read_asks(batch, [&](AskId id, Ask ask) {
@@ -87,7 +88,7 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
     take_ask(now, server, id, ask);
   });
   // The answers leave at once, with whatever else is waiting.
-  if (!batch.asks().empty()) peer.link->acknowledge_by(now);
+  if (!batch.asks().empty()) peer.stream->acknowledge_by(now);
 }
 
 void Owner::take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask) {
@@ -104,24 +105,25 @@ void Owner::take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask) 
 
 void Owner::judge_reach(Instant now, ServerIndex server) {
   Peer& peer = peers_[server];
-  Link& link = *peer.link;
+  OrderedStream& stream = *peer.stream;
   backlog = backlog_gauge_.peak(now);
-  link.set_backlog(backlog);
+  stream.set_backlog(backlog);
   const bool overdue = peer.is_overdue(now);
-  if (peer.late_by > tuning::kLongSilence || link.is_failing()) peer.shaky_until = now + tuning::kShakyTime;
+  if (peer.late_by > tuning::kLongSilence || stream.is_failing()) peer.shaky_until = now + tuning::kShakyTime;
   if (!overdue && peer.was_overdue) {
     servers[server].answered_again_at = now;
     // A path that has grown longer makes every answer late until the link has learnt it. That is one silence
     // at most, and no longer than any one frame has waited, less the round trip that a lost one costs.
     if (std::exchange(peer.was_prompt, false))
-      count_silence(now, server, std::max<Duration>(0s, peer.late_by + tuning::kOverdue - link.round_trip()));
+      count_silence(now, server,
+                    std::max<Duration>(0s, peer.late_by + tuning::kOverdue - stream.round_trip()));
   }
   peer.was_overdue = overdue;
   if (!overdue) peer.late_by = {};
 
   const bool serving = peer.live && is_open();
-  if (link.round_trip() > tuning::kFarRoundTrip + backlog ||
-      link.slow_round_trip() > tuning::kFarSlowRoundTrip + 2 * backlog)
+  if (stream.round_trip() > tuning::kFarRoundTrip + backlog ||
+      stream.slow_round_trip() > tuning::kFarSlowRoundTrip + 2 * backlog)
     peer.far_until = now + tuning::kFarTime;
   const bool too_far = peer.takes_no_tokens || now < peer.far_until;
   if (serving && std::exchange(peer.too_far, too_far) != too_far) batch(server, now).set_too_far(too_far);
@@ -129,8 +131,8 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   Reach reach = now < peer.shaky_until ? Reach::kShaky : Reach::kNear;
   if (too_far) reach = Reach::kFar;
   if (overdue || !serving) reach = Reach::kSilent;
-  servers[server].usual_round_trip = link.round_trip();
-  servers[server].round_trip = link.slow_round_trip();
+  servers[server].usual_round_trip = stream.round_trip();
+  servers[server].round_trip = stream.slow_round_trip();
   if (std::exchange(servers[server].reach, reach) != reach)
     accounts_.for_each_claimed_by(now, server, [](Account& account) { account.touch(); });
 }
@@ -148,15 +150,15 @@ void Owner::count_silence(Instant now, ServerIndex server, Duration length) {
 
 void Owner::attend(Instant now, ServerIndex server) {
   Peer& peer = peers_[server];
-  if (!peer.link) return;
+  if (!peer.stream) return;
   judge_reach(now, server);
   // Only traffic shows that a slow path has recovered.
-  if (peer.too_far && peer.link->drained()) peer.link->batch(0, now + tuning::kLongestPlanGap);
+  if (peer.too_far && peer.stream->drained()) peer.stream->batch(0, now + tuning::kLongestPlanGap);
   // A server that needs nothing could keep pausing unseen, each time within its lease.
   const Instant probe_at =
       peer.live && now < servers[server].watched_until ? peer.heard_at + tuning::kWatchGap : kNever;
-  if (now >= probe_at && peer.link->drained()) peer.link->batch(0);
-  peer.link->flush(now, [&](wire::SliceFrame& frame) {
+  if (now >= probe_at && peer.stream->drained()) peer.stream->batch(0);
+  peer.stream->flush(now, [&](wire::SliceFrame& frame) {
     wire::SliceMessage& message = *outgoing_.mutable_slice();
     message.set_channel(channel_of(ballot_, peer.session));
     message.set_server(server);
@@ -164,8 +166,8 @@ void Owner::attend(Instant now, ServerIndex server) {
     outbox_.send(peer.route, outgoing_);
     message.mutable_frame()->Swap(&frame);
   });
-  Instant next = std::min(peer.link->next_deadline(), now < peer.shaky_until ? peer.shaky_until : kNever);
-  if (now < peer.link->overdue_at()) next = std::min(next, peer.link->overdue_at());
+  Instant next = std::min(peer.stream->next_deadline(), now < peer.shaky_until ? peer.shaky_until : kNever);
+  if (now < peer.stream->overdue_at()) next = std::min(next, peer.stream->overdue_at());
   if (probe_at != kNever) next = std::min(next, now < probe_at ? probe_at : now + tuning::kWatchGap);
   if (peer.too_far) next = std::min(next, now + tuning::kLongestPlanGap);
   timers_.wake(server, peer, next);
@@ -174,7 +176,7 @@ void Owner::attend(Instant now, ServerIndex server) {
 wire::SliceBatch& Owner::batch(ServerIndex server, Instant due) {
   Peer& peer = peers_[server];
   timers_.wake(server, peer, due);
-  return peer.link->batch(kEntryBytes, due);
+  return peer.stream->batch(kEntryBytes, due);
 }
 
 void Owner::send(Instant now, CapId cap, const Grant& grant) {
@@ -198,7 +200,7 @@ void Owner::send(Instant now, ServerIndex server, const Answer& answer) {
   Peer& peer = peers_[server];
   const Instant due = now + frame_gap / 2;
   timers_.wake(server, peer, due);
-  peer.tokens.write(answer, *peer.link, due);
+  peer.tokens.write(answer, *peer.stream, due);
   ++stats_.token_entries;
 }
 

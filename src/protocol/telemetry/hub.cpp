@@ -7,7 +7,7 @@
 
 #include "base/excerpt.h"
 #include "lease/terms.h"
-#include "telemetry/roster_check.h"
+#include "telemetry/billing/recovery/roster_check.h"
 
 namespace tidegate::telemetry {
 namespace {

@@ -7,15 +7,15 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "telemetry/bookkeeper.h"
-#include "telemetry/busiest.h"
-#include "telemetry/explanation.h"
-#include "telemetry/holdings.h"
-#include "telemetry/membership_log.h"
-#include "telemetry/reconciler.h"
-#include "telemetry/region_clock.h"
-#include "telemetry/stranding_log.h"
-#include "telemetry/usage_report.h"
+#include "telemetry/billing/book_extent.h"
+#include "telemetry/billing/bookkeeper.h"
+#include "telemetry/billing/recovery/reconciler.h"
+#include "telemetry/billing/usage_report.h"
+#include "telemetry/clock/region_clock.h"
+#include "telemetry/explain/busiest.h"
+#include "telemetry/explain/explanation.h"
+#include "telemetry/explain/membership_log.h"
+#include "telemetry/explain/stranding_log.h"
 
 namespace tidegate::telemetry {
 
@@ -105,7 +105,7 @@ class Hub {
   UsageBook book_;
   Bookkeeper bookkeeper_;
   Reconciler reconciler_;
-  HoldingsWatch holdings_;
+  BookExtentWatch holdings_;
   StrandingLog strandings_;
   MembershipLog members_;
   std::minstd_rand random_;

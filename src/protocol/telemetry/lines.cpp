@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "telemetry/compression.h"
+#include "telemetry/storage/compression.h"
 
 namespace tidegate::telemetry {
 namespace {

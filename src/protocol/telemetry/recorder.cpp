@@ -5,11 +5,11 @@
 #include <tuple>
 #include <utility>
 
-#include "telemetry/backlog.h"
-#include "telemetry/bursts.h"
-#include "telemetry/busiest.h"
-#include "telemetry/ceilings.h"
-#include "telemetry/roster_check.h"
+#include "telemetry/billing/recovery/roster_check.h"
+#include "telemetry/explain/backlog.h"
+#include "telemetry/explain/bursts.h"
+#include "telemetry/explain/busiest.h"
+#include "telemetry/explain/ceilings.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -75,7 +75,7 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       log_(database),
       statements_(log_),
       origin_(self, database),
-      herald_(self, outbox),
+      announcer_(self, outbox),
       random_(seed),
       roster_(log_.roster()) {
   clock_.set_recorded_until(statements_.until());
@@ -110,7 +110,7 @@ void Recorder::set_region(const Region& region, consensus::RegionId id) {
   booked_until_ = std::move(known);
   next_roster_ = region.servers;
   follow_roster();
-  herald_.set_region(region);
+  announcer_.set_region(region);
 }
 
 // The servers of another region have not left this one.
@@ -145,7 +145,7 @@ void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& m
 }
 
 void Recorder::tick(Instant now) {
-  if (!unfiled_) unfiled_.emplace(now, clock_.wall_time(now));
+  if (!pending_samples_) pending_samples_.emplace(now, clock_.wall_time(now));
   clock_.tick(now);
   gatherer_.tick(now);
   if (clock_.is_set()) timed_at_ = std::min(timed_at_, now);
@@ -155,18 +155,18 @@ void Recorder::tick(Instant now) {
   if (now < next_urging_) return;
   const bool ignored =
       urging_gap_ > Duration{} && booked_by_majority() < std::min(owed_until_, running_since_ + 1);
-  if (ignored) herald_.tell_peers(running_since_);
+  if (ignored) announcer_.tell_peers(running_since_);
   urge_replicas(now, false);
 }
 
 Instant Recorder::next_deadline() const {
-  if (!unfiled_ || (timed_at_ == kNever && clock_.is_set())) return kLongAgo;
+  if (!pending_samples_ || (timed_at_ == kNever && clock_.is_set())) return kLongAgo;
   return std::min({clock_.next_deadline(), gatherer_.next_deadline(), next_urging_, resumes_at()});
 }
 
 Instant Recorder::next_sample() const {
   if (resumed_) return clock_.start_of(statements_.until() + 1);
-  return unfiled_ ? unfiled_->next_sample() : kNever;
+  return pending_samples_ ? pending_samples_->next_sample() : kNever;
 }
 
 Instant Recorder::interval_end(Instant now) const {
@@ -215,8 +215,8 @@ Instant Recorder::resumes_at() const {
 void Recorder::resume(Instant now) {
   resumed_ = true;
   std::ignore = clock_.take_leap();  // Nothing has been filed yet.
-  if (unfiled_->has_lost_some()) note_lost_samples();
-  const Second from = clock_.second_at(std::min(unfiled_->from(), now));
+  if (pending_samples_->has_lost_some()) note_lost_samples();
+  const Second from = clock_.second_at(std::min(pending_samples_->from(), now));
   // It could file nothing until the clock got there.
   if (statements_.until() > clock_.second_at(now) + kMostRecordedAhead) {
     complain_(StorageError("its records lie ahead of the region's clock, and that part is dropped"));
@@ -226,7 +226,7 @@ void Recorder::resume(Instant now) {
   statements_.resume(std::max(from, statements_.until()));
   running_since_ = statements_.until();
   save(/*durably=*/false);
-  for (Unfiled::Held& held : unfiled_->take()) file(held.taken, std::move(held.sample));
+  for (PendingSamples::Held& held : pending_samples_->take()) file(held.taken, std::move(held.sample));
   owed_until_ =
       std::max<Second>(statements_.closed_until(), 1);  // An empty disk too wants to be asked at once.
   urging_gap_ = {};
@@ -256,7 +256,8 @@ void Recorder::note_pause(Instant now, Sample before) {
 
 void Recorder::record(Instant taken, Sample sample) {
   if (carried_) sample.add_earlier(*std::exchange(carried_, std::nullopt));
-  if (!resumed_) return unfiled_ ? unfiled_->hold(taken, std::move(sample)) : note_lost_samples();
+  if (!resumed_)
+    return pending_samples_ ? pending_samples_->hold(taken, std::move(sample)) : note_lost_samples();
   follow_roster();
   const Second now = clock_.second_at(taken);
   const Second interval = interval_of(statements_.until());

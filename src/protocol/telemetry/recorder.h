@@ -5,11 +5,11 @@
 #include <set>
 #include <vector>
 
-#include "telemetry/herald.h"
-#include "telemetry/origin.h"
-#include "telemetry/region_clock.h"
-#include "telemetry/statement_writer.h"
-#include "telemetry/unfiled.h"
+#include "telemetry/billing/recovery/origin.h"
+#include "telemetry/billing/recovery/run_announcer.h"
+#include "telemetry/billing/statement_writer.h"
+#include "telemetry/clock/region_clock.h"
+#include "telemetry/pending_samples.h"
 
 namespace tidegate::telemetry {
 
@@ -38,7 +38,7 @@ class Recorder {
   [[nodiscard]] Instant interval_end(Instant now) const;
 
   // Call one of these before the first sample, if this process has run for a while without this recorder.
-  void take_over(Unfiled samples) { unfiled_ = std::move(samples); }
+  void take_over(PendingSamples samples) { pending_samples_ = std::move(samples); }
   void note_lost_samples() { statements_.note_loss(); }
 
   // Whether there is no point in waiting after a planned stop: a majority has booked it, or it knows of none.
@@ -69,7 +69,7 @@ class Recorder {
   ServerLog log_;
   StatementWriter statements_;
   Origin origin_;
-  Herald herald_;
+  RunAnnouncer announcer_;
   std::minstd_rand random_;
   Peers roster_;
   std::vector<RosterEntry> next_roster_;  // Empty once it has been followed.
@@ -80,7 +80,7 @@ class Recorder {
   std::optional<Second> booked_at_start_;  // The furthest of the books that asked before it resumed.
   std::optional<bool> stopped_;            // As of the last sample.
   Instant timed_at_ = kNever;              // When it got the region's time.
-  std::optional<Unfiled> unfiled_;
+  std::optional<PendingSamples> pending_samples_;
   std::optional<Sample> carried_;  // Goes with the next sample, or alone if the clock leaps first.
 
   // The replicas' next question may come too late for a server that is about to exit or leave the roster, and
@@ -91,7 +91,7 @@ class Recorder {
   std::map<NodeId, std::pair<std::uint64_t, wire::Answer>> last_answers_;  // To each replica, with the call.
   std::map<NodeId, Second> booked_until_;  // By each replica, as of its last question.
 
-  // See telemetry/sightings.h.
+  // See telemetry/billing/recovery/sightings.h.
   Second running_since_ = 0;
   bool began_with_bytes_ = false;     // In that second.
   std::set<NodeId> answered_;         // The books that have been offered this run's statements.

@@ -9,7 +9,7 @@
 
 #include "base/status.h"
 #include "base/units.h"
-#include "config/fleet.h"
+#include "config/state/fleet.h"
 #include "net/endpoint.h"
 #include "net/fd.h"
 

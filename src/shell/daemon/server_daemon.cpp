@@ -5,10 +5,10 @@
 
 #include "base/status.h"
 #include "daemon/daemons.h"
-#include "daemon/data_port.h"
-#include "daemon/data_threads.h"
-#include "daemon/hop_watch.h"
 #include "daemon/process.h"
+#include "daemon/relay/data_port.h"
+#include "daemon/relay/data_threads.h"
+#include "daemon/relay/hop_watch.h"
 #include "daemon/server_host.h"
 #include "net/clock.h"
 

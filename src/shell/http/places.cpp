@@ -19,8 +19,8 @@ Places::Place::~Place() {
 
 bool Places::Place::become(Standing standing) {
   const std::lock_guard lock(places_.mutex_);
-  if (places_.holders(Standing::kLeaving).contains(serial_)) return false;
-  places_.holders(standing).insert(places_.extract(serial_));
+  if (places_.occupants(Standing::kLeaving).contains(serial_)) return false;
+  places_.occupants(standing).insert(places_.extract(serial_));
   return true;
 }
 
@@ -28,11 +28,11 @@ std::unique_ptr<Places::Place> Places::take(const Address& host, std::function<v
   std::unique_ptr<Place> place;  // If it must be destroyed, then after the lock.
   const std::lock_guard lock(mutex_);
   std::size_t held = 0;
-  for (const Holders& each : holders_) held += each.size();
-  if (held - holders(Standing::kLeaving).size() >= count_ && !displace()) return nullptr;
+  for (const Occupants& each : occupants_) held += each.size();
+  if (held - occupants(Standing::kLeaving).size() >= count_ && !displace()) return nullptr;
   const std::uint64_t serial = next_serial_++;
   place = std::make_unique<Place>(*this, serial);
-  holders(Standing::kStranger).emplace(serial, Holder{host, std::move(close)});
+  occupants(Standing::kStranger).emplace(serial, Occupant{host, std::move(close)});
   return place;
 }
 
@@ -43,24 +43,24 @@ bool Places::make_room() {
 
 bool Places::many_are_leaving() {
   const std::lock_guard lock(mutex_);
-  return holders(Standing::kLeaving).size() >= kMostLeaving;
+  return occupants(Standing::kLeaving).size() >= kMostLeaving;
 }
 
-Places::Holders::node_type Places::extract(std::uint64_t serial) {
-  for (Holders& each : holders_) {
-    if (Holders::node_type node = each.extract(serial)) return node;
+Places::Occupants::node_type Places::extract(std::uint64_t serial) {
+  for (Occupants& each : occupants_) {
+    if (Occupants::node_type node = each.extract(serial)) return node;
   }
   return {};
 }
 
 bool Places::displace() {
-  Holders& most =
-      holders(std::ranges::max({Standing::kStranger, Standing::kStrangerCall, Standing::kIdle}, {},
-                               [this](Standing standing) { return holders(standing).size(); }));
+  Occupants& most =
+      occupants(std::ranges::max({Standing::kStranger, Standing::kStrangerCall, Standing::kIdle}, {},
+                                 [this](Standing standing) { return occupants(standing).size(); }));
   if (most.empty()) return false;
-  const auto leaver = next_to_give_way(most, [](const auto& holder) { return holder.second.host; });
+  const auto leaver = next_to_give_way(most, [](const auto& occupant) { return occupant.second.host; });
   leaver->second.close();
-  holders(Standing::kLeaving).insert(most.extract(leaver));
+  occupants(Standing::kLeaving).insert(most.extract(leaver));
   return true;
 }
 

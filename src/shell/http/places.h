@@ -53,20 +53,22 @@ class Places {
   [[nodiscard]] bool many_are_leaving();
 
  private:
-  struct Holder {
+  struct Occupant {
     Address host;
     std::function<void()> close;
   };
-  using Holders = std::map<std::uint64_t, Holder>;  // Oldest first.
+  using Occupants = std::map<std::uint64_t, Occupant>;  // Oldest first.
 
-  [[nodiscard]] Holders& holders(Standing standing) { return holders_[static_cast<std::size_t>(standing)]; }
-  [[nodiscard]] Holders::node_type extract(std::uint64_t serial);
+  [[nodiscard]] Occupants& occupants(Standing standing) {
+    return occupants_[static_cast<std::size_t>(standing)];
+  }
+  [[nodiscard]] Occupants::node_type extract(std::uint64_t serial);
   [[nodiscard]] bool displace();
 
   std::size_t count_;
   std::mutex mutex_;
   std::uint64_t next_serial_ = 0;
-  std::array<Holders, 5> holders_;
+  std::array<Occupants, 5> occupants_;
 };
 
 }  // namespace tidegate::http

@@ -8,17 +8,17 @@
 #include "absl/strings/numbers.h"
 #include "base/excerpt.h"
 #include "base/status.h"
-#include "config/machine.h"
+#include "config/state/machine.h"
 #include "monitor/answers.h"
 #include "monitor/group_watch.h"
 #include "monitor/keeper.h"
 #include "monitor/metrics.h"
 #include "monitor/monitor.h"
+#include "monitor/monitor_thread.h"
 #include "monitor/rollout_watch.h"
 #include "monitor/status_page.h"
 #include "monitor/subject.h"
 #include "monitor/words.h"
-#include "monitor/worker.h"
 #include "node/allocator_node.h"
 #include "session/service.h"
 #include "telemetry/hub.h"
@@ -87,13 +87,13 @@ telemetry::Hub::Done<Result> reply_with(http::Reply reply, std::function<std::st
 class AllocatorMonitor final : public Monitor {
  public:
   explicit AllocatorMonitor(MonitorHost<AllocatorNode> host)
-      : worker_(std::move(host)), keeper_(worker_.host().self, worker_.host().directory, worker_) {
-    worker_.start([this](Instant now) { return turn(now); });
+      : thread_(std::move(host)), keeper_(thread_.host().self, thread_.host().directory, thread_) {
+    thread_.start([this](Instant now) { return turn(now); });
   }
-  ~AllocatorMonitor() override { worker_.stop(); }
+  ~AllocatorMonitor() override { thread_.stop(); }
 
   void receive(NodeId from, const wire::TelemetryMessage& message) override {
-    worker_.offer([this, from, message](Instant now) {
+    thread_.offer([this, from, message](Instant now) {
       if (telemetry::Hub* hub = keeper_.core()) hub->receive(now, from, message);
     });
   }
@@ -132,7 +132,7 @@ class AllocatorMonitor final : public Monitor {
       if (const absl::Status known = http::check_parameters(request, parameters); !known.ok()) {
         return reply(http::error_response(known));
       }
-      const bool taken = worker_.offer([this, call, request, reply](Instant now) {
+      const bool taken = thread_.offer([this, call, request, reply](Instant now) {
         if (const absl::Status status = (this->*call)(now, request, reply); !status.ok()) {
           reply(http::error_response(status));
         }
@@ -163,8 +163,8 @@ class AllocatorMonitor final : public Monitor {
 
   absl::Status metrics(Instant now, const http::Request& /*request*/, const http::Reply& reply) {
     TIDEGATE_TRY(check_node_is_running(now));
-    worker_.visit_node(
-        [this](Instant at, AllocatorNode&) { return worker_.host().look_for_problems(at); },
+    thread_.visit_node(
+        [this](Instant at, AllocatorNode&) { return thread_.host().look_for_problems(at); },
         [this, reply](Instant later, const std::function<std::size_t()>& count) {
           with_busiest(later, [this, reply, problems = count()](const telemetry::Busiest& busiest) {
             reply(render_metrics(AllocatorMetrics{seen_.fleet, seen_.counters, seen_.groups, seen_.members,
@@ -178,7 +178,7 @@ class AllocatorMonitor final : public Monitor {
   absl::Status overview(Instant now, const http::Request& /*request*/, const http::Reply& reply) {
     TIDEGATE_TRY(check_node_is_running(now));
     with_busiest(now, [this, reply](const telemetry::Busiest& busiest) {
-      reply({.body = overview_json(seen_.fleet, seen_.groups, busiest, worker_.host().api_urls)});
+      reply({.body = overview_json(seen_.fleet, seen_.groups, busiest, thread_.host().api_urls)});
     });
     return absl::OkStatus();
   }
@@ -196,7 +196,7 @@ class AllocatorMonitor final : public Monitor {
 
   void explain_subject(const Subject& subject, std::optional<Second> moment, telemetry::Span span,
                        const http::Reply& reply) {
-    worker_.visit_node(
+    thread_.visit_node(
         [=](Instant, AllocatorNode& node) {
           return subject.question(node.config(), moment.value_or(std::numeric_limits<Second>::max()), span);
         },
@@ -213,7 +213,7 @@ class AllocatorMonitor final : public Monitor {
 
   void explain_holder(const Subject& subject, const wire::Answer::Holder& holder,
                       std::optional<Second> moment, telemetry::Span span, const http::Reply& reply) {
-    worker_.visit_node(
+    thread_.visit_node(
         [=](Instant, AllocatorNode& node) { return subject.find(node.config(), holder, span); },
         [this, moment, span, reply, watched = holder.watched()](Instant later,
                                                                 absl::StatusOr<ExplainedGroup> group) {
@@ -221,7 +221,7 @@ class AllocatorMonitor final : public Monitor {
           if (!status.ok()) return reply(http::error_response(status));
           // A period that would reach into the future ends now, and only its own middle names it for good.
           if (moment) group->at = std::min(*moment, span.until - (span.length() + 1) / 2);
-          if (moment && !watched) group->unsure = worker_.host().self;
+          if (moment && !watched) group->unsure = thread_.host().self;
           keeper_.core()->explain(
               later, group->limits.serial, span,
               reply_with<telemetry::Explanation>(reply, std::bind_front(explanation_json, *group)));
@@ -257,11 +257,11 @@ class AllocatorMonitor final : public Monitor {
   }
 
   void look(std::function<void(Instant)> then) {
-    worker_.visit_node(
+    thread_.visit_node(
         [this, known = groups_.version()](Instant now, AllocatorNode& node) {
           Look seen{.at = now,
                     .fleet = node.status(now),
-                    .counters = worker_.host().counters(),
+                    .counters = thread_.host().counters(),
                     .serving = node.serving(now),
                     .groups = node.config().group_count(),
                     .members = node.config().member_count(),
@@ -316,7 +316,7 @@ class AllocatorMonitor final : public Monitor {
     }
   }
 
-  Worker<AllocatorNode> worker_;
+  MonitorThread<AllocatorNode> thread_;
   Keeper<telemetry::Hub> keeper_;
   RolloutWatch rollouts_;
   Look seen_{.at = kLongAgo};

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "config/members.h"
+#include "config/state/members.h"
 
 namespace tidegate::monitor {
 namespace {

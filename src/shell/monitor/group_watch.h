@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "config/machine.h"
+#include "config/state/machine.h"
 #include "monitor/answers.h"
 #include "telemetry/hub.h"
 

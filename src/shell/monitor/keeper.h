@@ -15,8 +15,8 @@
 #include "monitor/metrics.h"
 #include "net/clock.h"
 #include "net/secrets.h"
-#include "telemetry/database.h"
 #include "telemetry/recorder.h"
+#include "telemetry/storage/database.h"
 #include "wire/outbox.h"
 
 namespace tidegate::monitor {

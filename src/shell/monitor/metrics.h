@@ -10,7 +10,7 @@
 #include "http/message.h"
 #include "node/status.h"
 #include "packet/verdict.h"
-#include "telemetry/busiest.h"
+#include "telemetry/explain/busiest.h"
 
 // Prometheus metrics. A server's name no group, and an allocator's name only the busiest few, so the number
 // of series does not depend on the number of groups.

@@ -3,14 +3,14 @@
 #include <optional>
 
 #include "absl/cleanup/cleanup.h"
-#include "monitor/harvest.h"
+#include "monitor/collected_traffic.h"
 #include "monitor/keeper.h"
 #include "monitor/metrics.h"
 #include "monitor/monitor.h"
-#include "monitor/worker.h"
+#include "monitor/monitor_thread.h"
 #include "node/server_node.h"
 #include "telemetry/recorder.h"
-#include "telemetry/vigil.h"
+#include "telemetry/startup_recorder.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -34,7 +34,7 @@ struct Look {
   std::optional<Region> region;  // At least if it changed.
   consensus::RegionId region_id = consensus::kUnknownRegion;
   std::uint64_t region_changes = 0;
-  std::optional<Harvest> harvest;
+  std::optional<CollectedTraffic> collected;
 };
 
 consensus::RegionId region_id_of(const ServerNode& node) {
@@ -43,44 +43,44 @@ consensus::RegionId region_id_of(const ServerNode& node) {
   return message.region();
 }
 
-Harvest harvest_of(Instant now, ServerNode& node) {
-  Harvest harvest;
-  node.collect_usage(now, harvest.usage);
-  node.collect_talks(harvest.talks);
+CollectedTraffic collected_of(Instant now, ServerNode& node) {
+  CollectedTraffic collected;
+  node.collect_usage(now, collected.usage);
+  node.collect_talks(collected.talks);
   const auto look_up = [&](GroupId slot) {
-    const auto [entry, fresh] = harvest.groups.try_emplace(slot);
+    const auto [entry, fresh] = collected.groups.try_emplace(slot);
     if (fresh) entry->second = node.limits(slot);
     if (entry->second.parent != kNoGroup) entry->second = node.limits(entry->second.parent);
   };
-  for (const Talk& talk : harvest.talks) look_up(group_of(talk.cap));
-  for (const Usage& usage : harvest.usage) {
+  for (const Talk& talk : collected.talks) look_up(group_of(talk.cap));
+  for (const Usage& usage : collected.usage) {
     if (usage.limits.parent != kNoGroup) look_up(usage.limits.parent);
   }
-  return harvest;
+  return collected;
 }
 
 class ServerMonitor final : public Monitor {
  public:
   explicit ServerMonitor(MonitorHost<ServerNode> host)
-      : worker_(std::move(host)),
-        alarm_(worker_.host()),
-        keeper_(worker_.host().self, worker_.host().directory, worker_,
+      : thread_(std::move(host)),
+        alarm_(thread_.host()),
+        keeper_(thread_.host().self, thread_.host().directory, thread_,
                 std::bind_front(&ServerMonitor::offload, this)),
-        vigil_(std::in_place, local_now(), std::chrono::system_clock::now().time_since_epoch(),
-               worker_.host().self, worker_, random_seed()) {
-    worker_.start([this](Instant now) { return turn(now); });
-    absl::Cleanup undo = [this] { worker_.stop(); };  // No destructor runs if the second thread cannot start.
+        startup_recorder_(std::in_place, local_now(), std::chrono::system_clock::now().time_since_epoch(),
+                          thread_.host().self, thread_, random_seed()) {
+    thread_.start([this](Instant now) { return turn(now); });
+    absl::Cleanup undo = [this] { thread_.stop(); };  // No destructor runs if the second thread cannot start.
     alarm_.start([this](Instant now) { return sample_at_interval_end(now); }, "alarm");
     std::move(undo).Cancel();
   }
   ~ServerMonitor() override {
     alarm_.stop();
-    worker_.stop();
+    thread_.stop();
   }
 
   void receive(NodeId from, const wire::TelemetryMessage& message) override {
-    worker_.offer([this, from, message](Instant now) {
-      if (vigil_) vigil_->receive(now, from, message);
+    thread_.offer([this, from, message](Instant now) {
+      if (startup_recorder_) startup_recorder_->receive(now, from, message);
       if (telemetry::Recorder* recorder = keeper_.core()) recorder->receive(now, from, message);
     });
   }
@@ -89,7 +89,7 @@ class ServerMonitor final : public Monitor {
     // Public, like the health checks beside it: it names no customer.
     router.add(
         {"GET", "/metrics", http::Access::kPublic, [this](const http::Request&, const http::Reply& reply) {
-           const bool taken = worker_.offer([this, reply](Instant) {
+           const bool taken = thread_.offer([this, reply](Instant) {
              look(Collect::kNothing, [this, reply](const Look& seen) {
                reply(render_metrics(ServerMetrics{seen.status, seen.counters, totals_, keeper_.health()}));
              });
@@ -101,23 +101,23 @@ class ServerMonitor final : public Monitor {
   [[nodiscard]] bool can_store(Instant now) const override { return now < can_store_until_.load(); }
 
   void note_pause() override {
-    worker_.visit_node(
-        [this](Instant now, ServerNode& node) { return look_at(now, node, harvested_at_ != kNever); },
+    thread_.visit_node(
+        [this](Instant now, ServerNode& node) { return look_at(now, node, collected_at_ != kNever); },
         [this](Instant, const Look& seen) {
-          if (!seen.harvest) return;
+          if (!seen.collected) return;
           telemetry::Sample sample = take_sample(seen, /*exiting=*/false);
-          if (vigil_) return vigil_->hold(seen.at, std::move(sample));
+          if (startup_recorder_) return startup_recorder_->hold(seen.at, std::move(sample));
           if (keeper_.core() != nullptr) keeper_.core()->note_pause(seen.at, std::move(sample));
         });
   }
 
   // The last sample does not wait for the monitor's thread, which may be on a stuck disk.
   void finish(std::function<void()> done) override {
-    worker_.visit_node(
+    thread_.visit_node(
         [this](Instant now, ServerNode& node) {
           Look seen = look_at(now, node, /*collect=*/true);
           seen.region = node.region();
-          harvested_at_ = kNever;
+          collected_at_ = kNever;
           return seen;
         },
         [this, done = std::move(done)](Instant, Look seen) {
@@ -135,7 +135,7 @@ class ServerMonitor final : public Monitor {
   void offload(std::function<void()> work, std::function<void()> then) {
     alarm_.post([this, work = std::move(work), then = std::move(then)](Instant) {
       work();
-      worker_.post([then](Instant) { then(); });
+      thread_.post([then](Instant) { then(); });
     });
   }
 
@@ -144,8 +144,8 @@ class ServerMonitor final : public Monitor {
     telemetry::Recorder* recorder = keeper_.core();
     if (std::exchange(openings_, keeper_.openings()) != keeper_.openings() && recorder != nullptr) {
       // What an earlier recorder of this process held is lost.
-      vigil_ ? recorder->take_over(vigil_->hand_over()) : recorder->note_lost_samples();
-      vigil_.reset();
+      startup_recorder_ ? recorder->take_over(startup_recorder_->hand_over()) : recorder->note_lost_samples();
+      startup_recorder_.reset();
     }
     const Instant end = recorder != nullptr ? recorder->interval_end(now) : kNever;
     if (interval_end_.exchange(end) > end) alarm_.post([](Instant) {});
@@ -155,14 +155,14 @@ class ServerMonitor final : public Monitor {
     follow_recorder(now);
     Instant deadline = keeper_.tick(now);
     follow_recorder(now);
-    if (vigil_) deadline = std::min(deadline, vigil_->tick(now));
-    if (!vigil_) can_store_until_ = keeper_.can_write(now) ? local_now() + kStuckAfter : kLongAgo;
+    if (startup_recorder_) deadline = std::min(deadline, startup_recorder_->tick(now));
+    if (!startup_recorder_) can_store_until_ = keeper_.can_write(now) ? local_now() + kStuckAfter : kLongAgo;
     if (exit_) return std::min(deadline, exit_once_booked(now));
     if (looking_ || finished_) return deadline;
 
     // Without a recorder the totals must still be counted for /metrics.
     telemetry::Recorder* recorder = keeper_.core();
-    Instant next_sample = vigil_ ? vigil_->next_sample() : last_sampled_.at + 1s;
+    Instant next_sample = startup_recorder_ ? startup_recorder_->next_sample() : last_sampled_.at + 1s;
     if (recorder != nullptr) next_sample = recorder->next_sample();
     const bool starting = recorder == nullptr || !recorder->clock().is_set();
     const Instant due = starting ? std::min(next_sample, last_look_ + kStartingLookInterval) : next_sample;
@@ -172,16 +172,16 @@ class ServerMonitor final : public Monitor {
     last_look_ = now;
     look(now >= next_sample ? Collect::kUnlessOneIsOnItsWay : Collect::kNothing, [this](const Look& seen) {
       looking_ = false;
-      if (seen.harvest) record(seen);
+      if (seen.collected) record(seen);
     });
     return deadline;
   }
 
   Instant exit_once_booked(Instant now) {
-    if (vigil_ && keeper_.is_opening()) return kNever;
+    if (startup_recorder_ && keeper_.is_opening()) return kNever;
     if (exit_by_ == kNever) exit_by_ = local_now() + kBookingPatience;
     if (now < exit_by_ && keeper_.core() != nullptr && !keeper_.core()->may_exit()) return exit_by_;
-    worker_.host().post([done = std::exchange(exit_, nullptr)](Instant, ServerNode&) { done(); });
+    thread_.host().post([done = std::exchange(exit_, nullptr)](Instant, ServerNode&) { done(); });
     return kNever;
   }
 
@@ -192,12 +192,12 @@ class ServerMonitor final : public Monitor {
     while (end != kNever && end <= alarm_rang_) end += telemetry::kInterval * 1s;
     if (end > now - kAlarmDelay) return std::min(end, now + 1s) + kAlarmDelay;
     alarm_rang_ = now;
-    worker_.visit_node(
+    thread_.visit_node(
         [this, end](Instant at, ServerNode& node) {
-          return look_at(at, node, harvested_at_ < end - kAlarmDelay);
+          return look_at(at, node, collected_at_ < end - kAlarmDelay);
         },
         [this](Instant, const Look& seen) {
-          if (seen.harvest) record(seen);
+          if (seen.collected) record(seen);
         });
     return now;
   }
@@ -206,20 +206,20 @@ class ServerMonitor final : public Monitor {
   Look look_at(Instant now, ServerNode& node, bool collect) {
     Look seen{.at = now,
               .status = node.status(now),
-              .counters = worker_.host().counters(),
+              .counters = thread_.host().counters(),
               .region_id = region_id_of(node),
               .region_changes = node.region_changes()};
     if (!collect) return seen;
-    seen.harvest = harvest_of(now, node);
-    harvested_at_ = now;
-    ++harvests_;
+    seen.collected = collected_of(now, node);
+    collected_at_ = now;
+    ++collections_;
     return seen;
   }
 
   void look(Collect collect, std::function<void(const Look&)> use) {
-    worker_.visit_node(
+    thread_.visit_node(
         [this, collect, known = region_changes_, recorded = recorded_](Instant now, ServerNode& node) {
-          Look seen = look_at(now, node, collect != Collect::kNothing && harvests_ == recorded);
+          Look seen = look_at(now, node, collect != Collect::kNothing && collections_ == recorded);
           if (seen.region_changes != known) seen.region = node.region();
           return seen;
         },
@@ -232,19 +232,19 @@ class ServerMonitor final : public Monitor {
   void follow_region(Look& seen) {
     const bool changed = std::exchange(region_changes_, seen.region_changes) != seen.region_changes;
     if (!changed || !seen.region) return;
-    if (vigil_) vigil_->set_region(*seen.region);
+    if (startup_recorder_) startup_recorder_->set_region(*seen.region);
     keeper_.set_region(*std::move(seen.region), seen.region_id);
   }
 
   void record(const Look& seen, bool exiting = false) {
     telemetry::Sample sample = take_sample(seen, exiting);
-    if (vigil_) return vigil_->hold(seen.at, std::move(sample));
+    if (startup_recorder_) return startup_recorder_->hold(seen.at, std::move(sample));
     if (telemetry::Recorder* recorder = keeper_.core()) recorder->record(seen.at, std::move(sample));
   }
 
   telemetry::Sample take_sample(const Look& seen, bool exiting) {
     ++recorded_;
-    telemetry::Sample sample = sample_of(*seen.harvest);
+    telemetry::Sample sample = sample_of(*seen.collected);
     sample.condition = condition_since_last_sample(seen);
     // A drained server may be out of the roster before the replicas next ask for its statements.
     sample.stopping = exiting || seen.status.lease_state == LeaseState::kStopped;
@@ -271,10 +271,10 @@ class ServerMonitor final : public Monitor {
                 seen.counters.packets_overflowed - last_sampled_.counters.packets_overflowed};
   }
 
-  Worker<ServerNode> worker_;
-  Worker<ServerNode> alarm_;
+  MonitorThread<ServerNode> thread_;
+  MonitorThread<ServerNode> alarm_;
   Keeper<telemetry::Recorder> keeper_;
-  std::optional<telemetry::Vigil> vigil_;
+  std::optional<telemetry::StartupRecorder> startup_recorder_;
   ByteTotals totals_;
   Look last_sampled_{.at = kLongAgo};
   Instant last_look_ = kLongAgo;
@@ -291,8 +291,8 @@ class ServerMonitor final : public Monitor {
   Instant alarm_rang_ = kLongAgo;  // On the alarm's thread.
 
   // On the node's thread.
-  Instant harvested_at_ = kLongAgo;
-  std::uint64_t harvests_ = 0;
+  Instant collected_at_ = kLongAgo;
+  std::uint64_t collections_ = 0;
 };
 
 }  // namespace

@@ -8,7 +8,7 @@
 #include "base/excerpt.h"
 #include "base/status.h"
 #include "config/group.h"
-#include "config/members.h"
+#include "config/state/members.h"
 #include "monitor/words.h"
 
 namespace tidegate::monitor {

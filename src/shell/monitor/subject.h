@@ -4,7 +4,7 @@
 #include <string>
 
 #include "absl/status/statusor.h"
-#include "config/machine.h"
+#include "config/state/machine.h"
 #include "monitor/answers.h"
 
 namespace tidegate::monitor {

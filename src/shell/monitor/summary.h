@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "telemetry/explanation.h"
+#include "telemetry/explain/explanation.h"
 
 namespace tidegate::monitor {
 

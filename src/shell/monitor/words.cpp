@@ -12,7 +12,7 @@
 #include "absl/time/time.h"
 #include "base/excerpt.h"
 #include "base/status.h"
-#include "telemetry/server_log.h"
+#include "telemetry/explain/server_log.h"
 
 namespace tidegate::monitor {
 namespace {

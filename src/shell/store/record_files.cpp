@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/status.h"
-#include "consensus/snapshot_format.h"
+#include "consensus/snapshots/snapshot_format.h"
 #include "net/fd.h"
 #include "store/snapshot_file.h"
 

@@ -10,7 +10,7 @@
 #include <fstream>
 
 #include "base/status.h"
-#include "consensus/snapshot_format.h"
+#include "consensus/snapshots/snapshot_format.h"
 #include "net/fd.h"
 #include "store/damage.h"
 

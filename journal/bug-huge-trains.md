@@ -1,22 +1,0 @@
-# huge-trains: trains of over 2.5% of a second miss the floor (open)
-
-**How it shows.** Random trains of 47% of a second's cap, at 1.1 times the cap, get 57% in their emptiest second: `FloorKnownIssue.HugeTrains`.
-
-**What no design can fill.** About 2.3 such trains come each second, at random, so one pause in ten lasts over a second. A limiter can fill a pause only with packets that it holds, none for over 1 s, and the strict cap forbids making up for it afterwards.
-After a pause of 2 s, one second is empty whatever it does. [One central shaper](thin-slices.md#trains-that-nothing-carries) misses too.
-
-That argument does not cover the seconds that the auditor scores, which were each offered more than the cap. A central limiter could fill those, if it sent whatever the last second had room for at once, and held the rest for a full second.
-This design cannot: a burst must be paid for while its share is sure to be held, which is 400 ms at most.
-
-**Review.** That is no proof about all leased designs. One could pay for a burst from the idle second before it, if the share's next holder waited out a whole second.
-That would fit the floor's 2 s, but a lost holder's share would be out of use for over a second rather than 200 ms. It was not tried.
-
-**What was mended.** Misses that came from the owner's verdict flapping, and most of those of smooth traffic beside such trains: see [trains-starve-smooth-traffic](bug-trains-starve-smooth-traffic.md).
-
-**Tried.** Trains of 14, 29 and 47% of a second, at 1.15 to 3 times the cap, in 192 simulated runs of 12 s:
-
-| a full pool's burst | runs that miss | mean of the emptiest seconds |
-| --- | --- | --- |
-| 50 ms, as now | 34, nearly all with the two larger sizes at 1.5 times the cap or less | 90.0% |
-| By the trains' size, as before | 32 | 90.5% |
-| 380 ms, not spread | 151 | 79.4% |

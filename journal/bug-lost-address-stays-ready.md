@@ -1,14 +1,0 @@
-# A server that had lost its `data` address stayed ready in three more layouts
-
-**Found by** an independent tester, who tried to break [the first fix](bug-small-wrong-answers-to-clients.md). The third layout came from reading.
-
-**How it showed.** The address was removed. Nothing was forwarded, and `/readyz` stayed at 200: with a next hop of the other family, with `net.ipv6.ip_nonlocal_bind=1`, and with a link-local address whose interface was gone.
-
-**Cause.** The watch bound the address that datagrams leave from, which is a wildcard when the families differ. A missing interface gives `ENODEV`, which it took for a lack of resources.
-
-**Fix.** It binds the `data` address itself, and counts both errors. That costs one more socket at each check of the route.
-
-**Tests.** `test_a_lost_data_address_counts_*` and `test_a_link_local_data_address_*`.
-
-**Open.** With `ip_nonlocal_bind`, every IPv6 address can be bound: `test_known_issue_a_lost_data_address_*`. Two other ways to ask were weighed, and neither was built.
-The interfaces' lists lack an address that a `local` route gives, and a lookup by netlink does not know a socket's VRF. Either would withdraw sound servers.

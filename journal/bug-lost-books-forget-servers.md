@@ -1,33 +1,0 @@
-# Books that were lost forgot servers, and billed too little with no gap
-
-**Found by** two independent testers, after [the first fixes](bug-recreated-region-loses-usage.md).
-
-**How it showed.** Every allocator's disk was lost, or went back to an image, and the manual was followed. A quarter to 58% of an interval's bytes were billed, with no gap.
-
-| case | cause | now |
-| --- | --- | --- |
-| The region was two days old, so its oldest interval had partly expired | A server owed nothing before its oldest statement | If that is not its disk's first, it owes the whole interval |
-| A server had lost its disk earlier, and ran on | The same | Every founder owes all the time that any server brings |
-| A server had been drained twice | Only its first departure counted | A departure says since when the server was seen, and a later tenure counts too |
-| A server was left out of the new region and the others had crashed, or it came and went after the images | A departure counted only if it was stated before a founding | It opens an account whenever the book has none, from when the server was first seen |
-| The one book that had noted the founding was lost | Books did not copy it | They do. A book that is whole on the servers' word notes one too |
-| In a fresh region, a server started 10 s before the allocators. The others got a false gap from then | Any statement from before the founding passed for a lost region's | It takes bytes, a stop, a crash or expired statements |
-
-**Fix.** `telemetry/lost_servers` holds these rules, and a report applies them to previews too. They replace the book's lists of leavers and of founders without records.
-
-**Tests.** `LostServersTest.*` in `telemetry_test`. Each rule was taken out in turn, and a test failed. The testers' scripts pass, one run for each case.
-`LostRunTest.InARegionThatIsCreatedAnew*` deletes each server's first second, and expected no gap for it. It now expects one.
-
-**Cost.** After such a loss, a server that joined in the last two days is a gap for the time before, as its records look like those of a new disk. Three fields in control messages.
-
-**What failed.** Three of the tests at first passed without their rules, since peers also tell of a server's first run. Those now use a server that no peer hears.
-
-**Review.** An independent tester added a server after the images and wiped it. Its new disk passed for its beginning, with no gap in 2 of 4 runs. A book now leaves the empty statements of a server that it does not know until a departure has opened its account, and takes no removed server for a newcomer.
-If the new disk has bytes and is heard before any other server, that can still happen.
-The tester also showed harm from the rule for departures. A server that came from another region stated its old peers as departed, which made a day of gaps in every bill.
-A server among unknown replicas now forgets its peers, unless the roster is still the one that the region was created with (`MovedServerTest.ItsOldPeers*`, `OriginTest.APeer*`). A second tester showed that this erased a true gap, so a server now also knows its region by most of its peers' addresses (`OriginTest.AlsoIf*`). A region that is created anew with new addresses for those too still has no gap for a server that it leaves out, if its roster changes before any server starts (`OriginTest.KnownIssue*`).
-That case is new with this guard, which was kept: it is far narrower than the false gaps were. A server cannot tell it from a move, as it does not learn when its region was created.
-
-**Open.** After a return to images, a server that they have as drained leaves no gap if it came back and left again since. `LostServersTest.KnownIssue*` has that, the new disk above, and the case below.
-Widening the rule for a second tenure made that test pass. It is kept to servers that no book has heard, since a peer that learns late of a first tenure states the same, and would put a lasting false gap after an ordinary drain.
-A server that came and went while every surviving server was off leaves no gap either: no disk that is left has heard of it.

@@ -1,39 +1,0 @@
-# What a server's own transmit queue drops is billed
-
-**How it shows.** An independent tester sent 8 Mbps into a server whose link was shaped to 4: 10.8 MB arrived, 16.1 MB were billed, and `explain` said that nothing was dropped.
-A filter at the device's egress hook does the same, and so does a link without carrier whose gateway has a permanent neighbour entry. 0.2.0 did too.
-
-**Cause.** Usage counts what the kernel has taken, and Linux reports a queue's drop of a UDP datagram as success.
-
-**What a sender can learn.** By Linux 6.1's source:
-
-| loss | what the sender is told | where |
-| --- | --- | --- |
-| A queue refuses a newcomer, an egress hook drops it, or a device without a queue does | `ENOBUFS`, but only with `IP_RECVERR` | `udp_send_skb` |
-| A queue drops a packet that it holds | Nothing. Even `NET_XMIT_CN` becomes success | `fq_codel_enqueue`, `net_xmit_errno` |
-| The link has no carrier | Nothing: its queue is `noop`, which answers `NET_XMIT_CN` | `noop_enqueue` |
-| `tbf` cuts up a message and takes only part | Success | `tbf_segment` |
-
-**Fix.** The outlets set `IP_RECVERR`, and what is refused is `not_sent`. A server whose device refuses everything for a second is not ready. The option has three side effects:
-
-- An ICMP error fails the socket's next send, before any of it is built (`sock_alloc_send_pskb`). Such a send is tried up to four times.
-- `sendmmsg` hides the error of any message but the first, which is then sent again to learn it. Some kernels may call a segmented message dropped when part has left (later ones guard against that in `__dev_queue_xmit`). So such a message is always first in its call, and is never repeated after `ENOBUFS`.
-- Errors share a queue with the stamps of [the watch on the next hop](bug-no-route-stays-ready.md), which now tells them apart.
-
-In the tester's run, 10.803 MB arrived and 10.822 MB were billed; the rest is `tbf`'s partial drops, or went when the run changed the queue. With the egress filter the bill is exact.
-
-**Tests.** `test_what_a_servers_own_queue_refuses_*`, `test_a_server_whose_device_refuses_*`, `TimelySenderTest.AnIcmpError*`, `TimelySenderTest.ARunThatADevice*` and `DataSocket.AnIcmpError*`.
-
-**Review.** An independent tester filled a link with one next hop's traffic. The other's few packets were all refused for a second, and the server turned unready. A device's refusal now counts only while no next hop's datagrams are taken: `test_a_server_stays_ready_while_*`. So a filter that refuses one of two busy next hops leaves the server ready, though it bills nothing for it.
-
-**Cost.** More system calls where sizes are mixed. Sending batches of 64 over loopback on a busy machine, three times each in turn, a datagram of mixed sizes took 2.2 to 2.6 µs before and 2.4 to 2.6 µs after. With equal sizes it took 0.71 to 0.78 µs and 0.62 to 0.69 µs.
-
-**Open.** The last three rows of the table. `test_known_issue_what_a_queue_drops_after_taking_it_is_billed` shows the first, and the manual says how to avoid each. With `ignore_routes_with_linkdown`, the tester's run without carrier was billed exactly.
-
-An independent tester found a fourth: through a Linux bridge whose port had a full queue, 100 MB were billed and 29.8 MB arrived. From the port itself, or a macvlan, the bill was exact.
-
-| not chosen | because |
-| --- | --- |
-| A packet socket with `PACKET_QDISC_BYPASS` | It needs `CAP_NET_RAW`, would do the routing and ARP itself, and would go round the operator's shaper and firewall |
-| A stamp from the driver for each message (`SOF_TIMESTAMPING_TX_SOFTWARE`) | A loss shows only as a stamp that never comes, as it also does when a driver gives none. The bill would be too low with no gap |
-| The queue's own counters | They do not say whose bytes were dropped, and usage is never estimated |

@@ -1,0 +1,31 @@
+# explain-blames-wrongly
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| 8 Mbps under a cap of 10, with its server paused for 3 s: "offered more than its cap", with a peak of 19 to 32 Mbps | The socket's backlog is read, and mostly dropped, in the second after the stall | `telemetry/explain/backlog` moves those drops back to the seconds of the stall, up to the mean rate, as dropped without a lease. A stall is known by its averaged seconds, or by a lease that ran out |
+| 20 Mbps from a 40 Mbps group to a 10 Mbps one: the sender has "Nothing was dropped" | Only the cap that refuses a packet counted it | Where a drop is put down to a cap, `datapath/other_end_drops` counts it for the other end, with the group that refused it. The cause is `other_cap` |
+| The same traffic: the region forwards 19.9 of 30 Mbps | The total added both ends of a packet | Workers count the bytes between two groups, and each server takes them out of its total once |
+| 20 Mbps at a ceiling of 10 without a majority: 17.5 Mbps "below the cap", where 7.5 are | A ceiling's drops were folded into its group's line, and judged by the group's room | Servers keep a line for each busy ceiling and second. `telemetry/explain/ceilings` judges its drops by the sum of all servers' lines |
+
+Two more showed on the way. A member that sent 9 Mbps under a ceiling of 10 "was offered more than its ceiling" while part of that was stranded on a dead server; the ceilings' lines now show the room.
+And unlimited traffic that was stopped for want of a lease counted twice if its address had a ceiling in the other direction.
+
+**Tests.** `Backlog.*` and `CeilingRoomTest.*` in `telemetry_test`, `*NamesTheSenderWhoseCapDroppedTheRest*` and `Bills.ShowThatLossOnceBehindACeilingOnTheOtherDirection` in `node_test`, and with real packets `Blame.*` in `monitor_test`.
+
+**Cost.** An addition for each forwarded packet, and two stores for each dropped one between two groups. Up to 64 more lines a second for a cap with ceilings. Further ceilings are judged by each server alone, which is exact only if one server carries them.
+The other group's name is a sample: one for each server and second.
+
+Servers' metrics still label a ceiling's drops as each server saw them.
+
+**Ruled out.** One column for the sum of a group's ceilings is wrong when servers carry different ones. The difference between all of a group's drops and its own would need no counter, but two threads count those at different moments, so it invents losses.
+
+**Review.** The code was read for shadow groups, unlimited ends, ceilings at either end and sums that could wrap. One fault showed: asked to keep no ceilings, `thin_ceilings` kept some once there were two caps.
+A server that did not know the time held those beyond its limit on memory. `ThinCeilings.*` shows it. A drop that is the provider's fault at one end still reads `other_cap` at the other, and only the named group's explanation says so.
+
+**Found later.**
+
+| how it showed | cause | fix and test |
+| --- | --- | --- |
+| The page's tiles counted a stall's backlog as over the cap | They show one second, and only `explain` moved the backlog | Servers take it out of that second first. `ExplainTest.TheRegionsDropsOverTheCapLeaveOut*` |
+| 1.4% too many offered bytes after stalls of forwarding threads, in an answer that called itself complete ([finding 35](../independent-check.md)) | The estimate for a full socket. In a rerun with 0.7% too many, the bytes that the servers had read matched the sender's. A server shares the losses of all its sockets among all its groups, and where the cap had no room they read as `over_cap` | The kernel does not say whose packets it lost, so the figure stays an estimate. The answer now says so, with the reason `estimated`. `ExplainTest.SaysWhoseFullSocket*` |
+| An independent tester switched shadow mode under a flood: "the cap had room for 1.25 MB" | That second's two lines were added, and the real drops then read as forwarded | Such a second keeps only its real drops. `ExplainTest.RealDropsInTheSecond*` |

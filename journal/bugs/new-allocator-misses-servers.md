@@ -1,0 +1,31 @@
+# Replacing allocators cut servers off, while `status` said healthy
+
+**How it showed.** An independent tester moved the servers to other addresses, and later replaced two allocators with ones whose files did not list them. After the first, `status` was healthy. After the second, two servers of three had no lease.
+
+**Cause.** The roster keeps a moved server's first address, so a newcomer answered to that one. Nothing showed that a replica was out of touch with a server while the others made a majority. A firewall has the same effect.
+
+**Fix.** Each replica's `Presence` lists the servers that have not answered it for a second. `lease/voter/reachability` keeps those that another replica does reach. After one more second `status` names them, on every replica,
+and a change of allocators is refused if it would take such a server's majority. A newcomer counts as not reaching it. The manual says that a later node's file must list the servers that have moved.
+
+**Test.** `Slips.NoChangeOfAllocatorsCutsAServerOffFromItsMajority`. In the tester's steps the second `fleet replace` is now refused.
+
+**Cost.** A bit for each server in a `Presence`, only while one is silent.
+
+**Rejected.** Answering wherever a server speaks from: a second process under its name would get answers. Writing a move into the roster by itself: a stale file and a replaced server's old process would change the roster for good.
+So the newcomer still needs the right file.
+
+**Review.** Another tester replaced a region's only allocator with exit 0, and cut two servers off: the removal came before the newcomer's misses had lasted, and those servers had no majority left to take.
+The check now goes by each replica's last word, with 503 until a miss has lasted, and also refuses to remove a replica that such a server still reaches (`Slips.TheOnlyAllocatorThatAServerReachesStays`).
+
+**The addition.** With one allocator the newcomer is needed for every lease, and the check could not know beforehand what it reaches. But a joining replica already gets every server's heartbeats, and reports its misses.
+So the leader now gives it its vote only once no server would lose its majority by that, and additions are no longer checked beforehand. `fleet replace` of an allocator that misses servers therefore works too.
+`Slips.ANewcomerWaitsForItsVote*` failed before, and `Joining.*` has the cases. A second allocator gets its vote up to 0.5 s later. A server that is down at that time cannot be checked.
+
+**Review.** With the newcomer held back, the lone allocator was restarted six times and paused three. After a pause of 1.7 s it had heard no server for a second, took them all for dead, and gave the vote.
+A doubt now lasts 5 s unless every server would have its majority (`Joining.ALeaderThatWakes*`), so beside a dead server a second allocator waits that long.
+Regions of one to five allocators also went through 54 random changes under writes and kills. None hung, and none of 6,774 acknowledged writes was lost.
+An independent tester found the same, and that a restart of the missed servers gave the vote too. A server that the newcomer was seen to miss is now waited for until it is reached or leaves the roster (`Joining.AServerThatItWasSeenToMiss*`). A leader that restarts meanwhile has only the 5 s.
+If the awaited server dies, the join waits until it is back or removed, and `status` says so.
+
+**What is left.** A server that is down all through a join, or while the leader restarts in it, is not checked, and may come back without a majority (`Joining.KnownIssue*`; 2 of 2 on real processes).
+Such a server looks like a dead one, and to wait for those would keep a region with a dead server from gaining an allocator.

@@ -1,0 +1,164 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/node_id.h"
+#include "base/time.h"
+#include "config/feed/delta_log.h"
+#include "config/feed/delta_queue.h"
+#include "config/feed/table_lender.h"
+#include "config/tables/server_tables.h"
+#include "wire/outbox.h"
+
+namespace tidegate {
+
+// A server's half of the feed. It loads a snapshot, then always has a request for the next deltas waiting at
+// one replica. It has no timer while nothing changes: heard_of() tells it when that request has been lost.
+class FeedClient {
+ public:
+  // `seeds` are whom to ask until there is a Region: at least one replica, and peers for when none answers.
+  // The first tick() starts the load. Tables that packets cannot see yet are built through `offload`,
+  // or through `urgent` if changes wait for them.
+  // `random` must differ at each start. `put_in_force` must take_update() and set its limits.
+  FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint64_t random, Outbox& outbox,
+             Offload offload, Offload urgent, std::function<void(Instant)> put_in_force);
+
+  // Also answers peers that ask for deltas or for the tables.
+  void receive(Instant now, NodeId from, const wire::FeedMessage& message);
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+  // Call it with every version that a replica or a peer server says that it has.
+  void heard_of(Instant now, NodeId holder, ConfigVersion version);
+
+  // How the server stands, which says what it may go by while it catches up. See DeltaQueue.
+  struct Standing {
+    Instant current_until = kNever;  // From then on its table may have lacked a change for long.
+    bool has_served = false;         // It has had a lease or an even share.
+    Instant headless_until = kLongAgo;
+  };
+  void set_standing(const Standing& standing) { standing_ = standing; }
+
+  // No change that was acknowledged before `as_of` has a higher version.
+  void confirm(Instant now, ConfigVersion version, Instant as_of);
+
+  // While it is, no packet may go by the table, and version() must not be shown. `put_in_force` is called as
+  // that begins.
+  [[nodiscard]] bool is_provisional() const { return unapplied_.is_provisional(); }
+
+  // Loads a snapshot of any version, as at the start. Returns false, and does nothing, while a change is
+  // being applied.
+  [[nodiscard]] bool start_over();
+
+  // Zero until the first snapshot is complete. Only start_over() takes it back.
+  [[nodiscard]] ConfigVersion version() const { return log_.newest(); }
+  [[nodiscard]] bool loaded() const { return version() > 0; }
+
+  // Whether its last snapshot was a replica's, and took so long that much may have changed meanwhile. That
+  // is forgotten once the server is current.
+  [[nodiscard]] bool was_load_slow() const { return was_load_slow_; }
+
+  // Like version(), but an import's steps count only once they are in the staged table, and an
+  // announcement only once the live one has room.
+  [[nodiscard]] ConfigVersion prepared_version() const {
+    return std::min(tables_.backlog().value_or(version() + 1),
+                    tables_.growing_since().value_or(version() + 1)) -
+           1;
+  }
+
+  [[nodiscard]] const Region& region() const { return tables_.region(); }
+  [[nodiscard]] const AddressTable& addresses() const { return tables_.addresses(); }
+  [[nodiscard]] bool is_writing() const { return tables_.is_writing(); }
+  [[nodiscard]] GroupLimits limits(GroupId id) const { return tables_.limits(id); }
+
+  // Call it after each receive() and tick(), and put it in force before the next packet and before showing
+  // version().
+  [[nodiscard]] ConfigUpdate take_update() { return std::exchange(update_, {}); }
+
+ private:
+  struct Download {
+    ConfigVersion version = 0;
+    std::uint64_t edition = 0;
+    std::optional<NodeId> lender;  // The one peer that may send chunks.
+    std::uint32_t next_index = 0;
+    Instant first_came = kNever;
+    bool has_last = false;
+    // A snapshot may be of any age when it is whole. So it then waits in `unapplied_`, as an empty first
+    // delta, and takes in those after it before it goes into force.
+    enum class Turn : std::uint8_t { kToCome, kQueued, kTaken } turn = Turn::kToCome;
+    SnapshotLoad tables;
+  };
+
+  void on_piece(Instant now, NodeId from, const wire::DeltaPiece& piece);
+  void on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch);
+  void on_chunk(Instant now, NodeId from, const wire::TableChunk& chunk);
+  void on_deltas_gone(Instant now, NodeId from);
+  void on_delta_request(Instant now, NodeId from, const wire::DeltaRequest& request);
+  void look_for_lender();
+  void start_download(ConfigVersion version, std::uint64_t edition = 0);
+  void resume_if_built(Instant now);
+  void apply_or_gather(Instant now, NodeId source, ConfigVersion newest);
+  void review_gathered(Instant now);
+  [[nodiscard]] bool leap(Instant now);
+  void apply_some(Instant now);
+  void top_up();
+  void resume(Instant now, NodeId source);
+  void ask(Instant now, NodeId source);
+  void try_own_replica(NodeId source, wire::Envelope& request);
+  void advanced(Instant now, NodeId source);
+  void give_up_chunks();
+  [[nodiscard]] Duration queue_time() const;
+  [[nodiscard]] bool is_snapshot_queued() const {
+    return download_ && download_->turn == Download::Turn::kQueued;
+  }
+  [[nodiscard]] ConfigVersion before_queue() const {
+    return is_snapshot_queued() ? download_->version - 1 : version();
+  }
+  [[nodiscard]] ConfigVersion fetched() const { return before_queue() + unapplied_.gathered(); }
+  [[nodiscard]] bool sends_chunks(NodeId node) const;
+  [[nodiscard]] std::vector<NodeId> replicas() const;
+  [[nodiscard]] NodeId next_source() const;
+
+  NodeId self_;
+  std::vector<NodeId> seeds_;
+  std::vector<NodeId> peers_;
+  std::size_t next_peer_;
+  Outbox& outbox_;
+  Offload offload_;
+  Offload urgent_;
+  std::function<void(Instant)> put_in_force_;
+  ServerTables tables_;
+  TableLender lender_;
+  DeltaLog log_;
+  ConfigUpdate update_;
+
+  DeltaQueue unapplied_;
+  Standing standing_;
+  ConfigVersion leap_to_ =
+      0;  // The version that a snapshot is to bring in place of deltas, until it is current.
+  DeltaAssembly assembly_;       // Of the one after fetched().
+  std::size_t asked_below_ = 0;  // Of its pieces.
+  std::optional<Download> download_;
+  bool was_load_slow_ = false;
+  std::size_t repeated_bytes_ = 0;                // Of deltas that came twice since it was last current.
+  std::optional<NodeId> source_;                  // Whom it asked last.
+  absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.
+  Instant ask_again_ = kLongAgo;
+  Instant source_heard_ = kLongAgo;  // Or asked.
+  int unanswered_ = 0;
+  Instant chunk_asked_at_ = kNever;  // When the chunk that it lacks was first asked for.
+  Duration chunk_time_{};
+
+  // Nothing is asked for until the tables have caught up with what has come, and then of this node.
+  std::optional<NodeId> resume_from_;
+  Instant check_built_at_ = kNever;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,129 @@
+#include "config/feed/feed_service.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidegate {
+namespace {
+
+// A change after a quiet spell leaves at once; a stream of them leaves in rounds this far apart.
+constexpr Duration kRoundGap = 20ms;
+
+// A round of an import to hundreds of servers is sent in parts of a millisecond or two.
+constexpr std::size_t kBytesPerTurn = std::size_t{1} << 20U;
+constexpr Duration kPauseInRound = 500us;
+
+// A snapshot pins the groups that have changed since, so few are kept, and not for long.
+constexpr Duration kSnapshotIdleLifetime = 5s;
+constexpr Duration kSnapshotSharedFor = 1s;
+constexpr std::size_t kMaxSnapshots = 32;
+
+// Of chunks, in all. Past it they are built for each server that asks.
+constexpr std::size_t kMostKeptBytes = std::size_t{128} << 20U;
+
+}  // namespace
+
+void FeedService::receive(Instant now, NodeId from, const wire::FeedMessage& message) {
+  if (machine_.version() == 0) return;
+  if (message.has_chunk_request()) {
+    waiting_.erase(from);
+    send_chunk(now, from, message.chunk_request());
+  } else if (message.has_delta_request()) {
+    const wire::DeltaRequest& request = message.delta_request();
+    waiting_[from] = request;
+    // One that has missed only what the coming round holds can wait for it.
+    if (request.after() < std::min(answered_version_, machine_.version()) && go_on_at_ == kNever)
+      go_on_at_ = now;
+  }
+}
+
+void FeedService::tick(Instant now) {
+  if (answered_version_ != machine_.version() && now >= next_round_ && !in_round_) {
+    in_round_ = true;
+    answered_version_ = machine_.version();
+    next_round_ = now + kRoundGap;
+    go_on_at_ = now;
+  }
+  if (now >= go_on_at_) {
+    const bool more = answer_some();
+    go_on_at_ = more ? now + kPauseInRound : kNever;
+    in_round_ &= more;
+    next_round_ = std::max(next_round_, now + kPauseInRound);
+  }
+  if (!seeking_.empty() && now >= seek_at_) {
+    const auto first = seeking_.extract(seeking_.begin());
+    send_chunk(now, first.key(), first.mapped());
+    seek_at_ = now + kPauseInRound;
+  }
+  std::erase_if(offered_,
+                [&](const Offered& offered) { return now >= offered.last_used + kSnapshotIdleLifetime; });
+}
+
+Instant FeedService::next_deadline() const {
+  Instant deadline = go_on_at_ == kNever && answered_version_ != machine_.version() ? next_round_ : go_on_at_;
+  if (!seeking_.empty()) deadline = std::min(deadline, seek_at_);
+  for (const Offered& offered : offered_)
+    deadline = std::min(deadline, offered.last_used + kSnapshotIdleLifetime);
+  return deadline;
+}
+
+// Says whether the round has more to send.
+bool FeedService::answer_some() {
+  std::size_t bytes = 0;
+  absl::btree_map<std::pair<ConfigVersion, std::uint32_t>, std::vector<wire::Envelope>> answers;
+  for (auto entry = waiting_.begin(); entry != waiting_.end();) {
+    const auto& [server, request] = *entry;
+    if (request.after() >= std::min(answered_version_, machine_.version())) {
+      ++entry;
+      continue;
+    }
+    if (bytes >= kBytesPerTurn) return true;
+    std::vector<wire::Envelope>& answer = answers[{request.after(), request.piece()}];
+    if (answer.empty()) answer = machine_.deltas().answer(request);
+    for (const wire::Envelope& message : answer) {
+      outbox_.send(server, message);
+      bytes += message.ByteSizeLong();
+    }
+    entry = waiting_.erase(entry);
+  }
+  return false;
+}
+
+void FeedService::send_chunk(Instant now, NodeId to, const wire::ChunkRequest& request) {
+  if (machine_.version() < request.at_least()) return;
+  const auto resumed = std::ranges::find(offered_, request.version(),
+                                         [](const Offered& offered) { return offered.snapshot.version(); });
+  if (request.or_nothing() && resumed == offered_.end() && machine_.version() != request.version()) return;
+  Offered& offered = resumed == offered_.end()
+                         ? recent_snapshot(now, request.or_nothing() ? request.version() : request.at_least())
+                         : *resumed;
+  offered.last_used = now;
+  const bool resumes = offered.snapshot.version() == request.version() && request.edition() == 0;
+  const std::size_t index = resumes ? request.index() : 0;
+  if (!offered.snapshot.seek(index)) {
+    seeking_[to] = request;
+    return;
+  }
+  const auto chunk = offered.snapshot.chunk(index, kept_bytes() < kMostKeptBytes);
+  if (chunk) outbox_.send(to, *chunk);
+}
+
+std::size_t FeedService::kept_bytes() const {
+  std::size_t bytes = 0;
+  for (const Offered& offered : offered_) bytes += offered.snapshot.kept_bytes();
+  return bytes;
+}
+
+FeedService::Offered& FeedService::recent_snapshot(Instant now, ConfigVersion at_least) {
+  if (!offered_.empty()) {
+    Offered& newest = offered_.back();
+    const ConfigVersion version = newest.snapshot.version();
+    if (version == machine_.version() || (version >= at_least && now < newest.taken + kSnapshotSharedFor))
+      return newest;
+  }
+  if (offered_.size() == kMaxSnapshots)
+    offered_.erase(std::ranges::min_element(offered_, {}, &Offered::last_used));
+  return offered_.emplace_back(Offered{TableSnapshot(machine_), now, now});
+}
+
+}  // namespace tidegate

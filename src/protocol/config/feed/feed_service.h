@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "base/node_id.h"
+#include "base/time.h"
+#include "config/feed/table_snapshot.h"
+#include "config/state/machine.h"
+#include "wire/outbox.h"
+
+namespace tidegate {
+
+// A replica's half of the feed. Each server has one request outstanding, so a slow server is sent no more
+// than it can take and holds up nobody.
+class FeedService {
+ public:
+  FeedService(const ConfigMachine& machine, Outbox& outbox) : machine_(machine), outbox_(outbox) {}
+
+  void receive(Instant now, NodeId from, const wire::FeedMessage& message);
+  void tick(Instant now);
+
+  // It moves when the machine applies a command, and may then lie in the past.
+  [[nodiscard]] Instant next_deadline() const;
+
+ private:
+  struct Offered {
+    TableSnapshot snapshot;
+    Instant taken;
+    Instant last_used;
+  };
+
+  [[nodiscard]] bool answer_some();
+  void send_chunk(Instant now, NodeId to, const wire::ChunkRequest& request);
+  [[nodiscard]] std::size_t kept_bytes() const;
+  Offered& recent_snapshot(Instant now, ConfigVersion at_least);
+
+  const ConfigMachine& machine_;
+  Outbox& outbox_;
+  absl::btree_map<NodeId, wire::DeltaRequest> waiting_;
+  absl::btree_map<NodeId, wire::ChunkRequest> seeking_;  // For chunks whose place is still being found.
+  Instant seek_at_ = kLongAgo;
+  ConfigVersion answered_version_ = 0;
+  bool in_round_ = false;
+  Instant next_round_ = kLongAgo;
+  Instant go_on_at_ = kNever;     // With a round that is partly sent, or with requests that came late.
+  std::vector<Offered> offered_;  // Oldest first.
+};
+
+}  // namespace tidegate

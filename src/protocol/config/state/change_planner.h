@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <optional>
+#include <vector>
+
+#include "config/import/stage.h"
+#include "config/state/departures.h"
+#include "config/state/effects.h"
+#include "wire/config.pb.h"
+
+namespace tidegate {
+
+// The slot and the serial that were given out last.
+struct Numbering {
+  GroupId slot = kNoGroup;
+  std::uint64_t serial = 0;
+};
+
+// What a command will do to the groups.
+struct ChangePlan {
+  struct Amendment {
+    std::vector<Revision> revisions;  // They have passed Catalog::check().
+    DeltaPieces edit;
+    std::size_t weight = 0;
+    GroupId highest_slot = kNoGroup;
+  };
+
+  std::optional<Refusal> refusal;
+  Numbering numbering;  // It holds even after a refusal.
+  Amendment live;
+  std::optional<wire::TableRoom> room;  // What `live` needs announced.
+  Amendment staged;
+  std::optional<Refusal> stage_conflict;  // Why a live change ends the stage.
+  std::vector<Departure> departures;
+  std::vector<Effects::Note> notes;
+  GroupId walked_below = 0;       // After a step that carries.
+  std::vector<GroupId> switched;  // The slots whose limits a commit changes.
+  std::optional<wire::ImportCounts> counts;
+  std::optional<Catalog::Stamped> stamped;  // The staged groups as a commit makes them live.
+};
+
+// Works out a ChangePlan, which is all of a command's work that grows with the members. It only reads, so it
+// can run on another thread while the groups are not changed.
+class ChangePlanner {
+ public:
+  // `stage` may be null. `version` is the one that the command will get.
+  ChangePlanner(const Catalog& live, const Stage* stage, Numbering numbering, Rate min_cap,
+                ConfigVersion version)
+      : live_(live), stage_(stage), min_cap_(min_cap), version_(version), plan_{.numbering = numbering} {}
+
+  // A quick estimate of the plan's work and of the servers', to compare with kLightWeight. Unlike plan(), it
+  // may be asked before the last command has settled, and then errs low.
+  [[nodiscard]] std::size_t weigh(const wire::Command& command) const;
+
+  [[nodiscard]] ChangePlan plan(const wire::Command& command) &&;
+
+ private:
+  [[nodiscard]] bool is_staging(const wire::Command& command) const;
+  [[nodiscard]] std::size_t weigh(const wire::GroupChanges& changes) const;
+  [[nodiscard]] std::size_t weigh_holders(std::string_view moved) const;
+  [[nodiscard]] std::size_t weight_of_group(std::string_view name) const;
+
+  [[nodiscard]] std::optional<Refusal> amend(const Catalog& catalog, std::vector<Revision> revisions);
+  [[nodiscard]] std::optional<Refusal> change(const wire::GroupChanges& changes);
+  [[nodiscard]] std::optional<Refusal> advance(const wire::StageStep& step);
+  [[nodiscard]] std::optional<Refusal> stage_groups(const wire::GroupChanges& changes);
+  [[nodiscard]] std::optional<Refusal> carry();
+  [[nodiscard]] std::optional<Refusal> commit(const wire::StageStep& step);
+  [[nodiscard]] std::vector<Revision> mirror(std::span<const Revision> revisions);
+
+  // The next few live groups that are not imported, and the slot at which to go on.
+  [[nodiscard]] std::pair<std::vector<GroupPtr>, GroupId> walk() const;
+
+  void number(Group& group);
+  void number_ceilings(Group& group);
+  [[nodiscard]] GroupId free_slot();
+
+  const Catalog& live_;
+  const Stage* stage_;
+  Rate min_cap_;
+  ConfigVersion version_;
+  ChangePlan plan_;
+  wire::Rules rules_ = kPresentRules;
+  absl::flat_hash_set<GroupId> given_;  // Slots that this command has handed out.
+};
+
+}  // namespace tidegate

@@ -1,0 +1,258 @@
+#include "config/state/fleet.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/excerpt.h"
+#include "base/units.h"
+
+namespace tidegate {
+namespace {
+
+using NodeSpecs = google::protobuf::RepeatedPtrField<wire::NodeSpec>;
+
+constexpr std::size_t kMaxAddressBytes = 255;
+constexpr std::size_t kMaxReplicas = 9;
+
+// The largest fleet that is known to work. Four times as many overload the allocators with no traffic at all.
+constexpr std::size_t kMaxRoster = 1024;
+
+// An index out of range stays out of range, for check_region() to refuse.
+NodeId node_id(Role role, std::uint32_t index) {
+  return {role, static_cast<std::uint16_t>(std::min<std::uint32_t>(index, kMaxNodeIndex))};
+}
+
+template <typename Entry>
+wire::NodeSpec& add_node(const Entry& entry, NodeSpecs& specs) {
+  wire::NodeSpec& spec = *specs.Add();
+  spec.set_index(entry.id.index);
+  spec.set_address(entry.address);
+  return spec;
+}
+
+std::vector<ReplicaEntry> to_replicas(const NodeSpecs& specs) {
+  std::vector<ReplicaEntry> replicas;
+  for (const auto& spec : specs)
+    replicas.push_back({node_id(Role::kAllocator, spec.index()), spec.address()});
+  return replicas;
+}
+
+std::string names_of(const std::vector<ReplicaEntry>& replicas) {
+  return absl::StrJoin(replicas, " ",
+                       [](std::string* out, const auto& entry) { *out += to_string(entry.id); });
+}
+
+// Checks one list of nodes, and that no address in it belongs to another node of `owners`.
+template <typename Entry>
+std::optional<Refusal> check_nodes(const std::vector<Entry>& nodes,
+                                   absl::btree_map<std::string, NodeId>& owners) {
+  std::vector<NodeId> ids;
+  for (const Entry& node : nodes) {
+    if (node.id.index >= kMaxNodeIndex) {
+      return Refusal{.field = "id",
+                     .message = fmt::format("a node's number must be below {}", kMaxNodeIndex)};
+    }
+    if (node.address.empty() || node.address.size() > kMaxAddressBytes) {
+      return Refusal{.field = "address", .message = to_string(node.id) + " needs an address, as HOST:PORT"};
+    }
+    if (const NodeId owner = owners.try_emplace(node.address, node.id).first->second; owner != node.id) {
+      return Refusal{absl::StatusCode::kAlreadyExists, "address",
+                     fmt::format("{} and {} cannot both be at {}", to_string(owner), to_string(node.id),
+                                 excerpt(node.address))};
+    }
+    ids.push_back(node.id);
+  }
+  std::ranges::sort(ids);
+  if (const auto twice = std::ranges::adjacent_find(ids); twice != ids.end()) {
+    return Refusal{absl::StatusCode::kAlreadyExists, "id", to_string(*twice) + " is already in the region"};
+  }
+  return std::nullopt;
+}
+
+template <typename Change>
+std::optional<Refusal> check_version(const Change& change, ConfigVersion version) {
+  if (!change.has_if_region_version() || change.if_region_version() == version) return std::nullopt;
+  return Refusal{absl::StatusCode::kFailedPrecondition, "version",
+                 fmt::format("the fleet is at version {}, not {}", version, change.if_region_version())};
+}
+
+std::optional<Refusal> take_step(const wire::ServerChange& change, Region& region) {
+  const NodeId id = node_id(Role::kServer, change.index());
+  const auto server = std::ranges::lower_bound(region.servers, id, {}, &RosterEntry::id);
+  const auto refuse = [&](absl::StatusCode code, const char* cause) {
+    return Refusal{.code = code, .message = fmt::format("{} {}", to_string(id), cause)};
+  };
+  if (change.step() == wire::ServerChange::ADD) {
+    region.servers.insert(server, {id, change.address(), ServerState::kJoining});
+    ++region.roster_version;
+    return std::nullopt;
+  }
+  if (server == region.servers.end() || server->id != id) {
+    return refuse(absl::StatusCode::kNotFound, "is not in the roster");
+  }
+  switch (change.step()) {
+    case wire::ServerChange::ADMIT:
+      if (server->state == ServerState::kLeaving) return refuse(absl::StatusCode::kAborted, "is leaving");
+      server->state = ServerState::kActive;
+      return std::nullopt;
+    case wire::ServerChange::MARK_STOPPED:
+      server->stopped = true;
+      [[fallthrough]];
+    case wire::ServerChange::DRAIN:
+      server->state = ServerState::kLeaving;
+      return std::nullopt;
+    case wire::ServerChange::CORDON:
+    case wire::ServerChange::UNCORDON:
+      server->cordoned = change.step() == wire::ServerChange::CORDON;
+      return std::nullopt;
+    case wire::ServerChange::REMOVE:
+      if (!server->stopped) return refuse(absl::StatusCode::kAborted, "may still be forwarding");
+      region.servers.erase(server);
+      ++region.roster_version;
+      return std::nullopt;
+    default:
+      return Refusal{.field = "step", .message = "this version does not know the step"};
+  }
+}
+
+// A server that has begun to leave cannot come back, and stays in the roster until check_region() lets it go.
+std::optional<Refusal> check_enough_stay(const Region& before, const Region& after) {
+  const auto staying = [](const Region& region) -> std::size_t {
+    return std::ranges::count_if(
+        region.servers, [](const RosterEntry& server) { return server.state != ServerState::kLeaving; });
+  };
+  if (staying(after) >= staying(before) || staying(after) > after.tolerated_dead) return std::nullopt;
+  return Refusal{
+      .code = absl::StatusCode::kAborted,
+      .message = fmt::format(
+          "a region keeps at least one server more than the {} that may be dead; add another first",
+          after.tolerated_dead)};
+}
+
+const char* step_name(wire::ServerChange::Step step) {
+  constexpr std::array kNames = {"added",   "admitted", "draining",  "stopped",
+                                 "removed", "cordoned", "uncordoned"};
+  return kNames.at(step);
+}
+
+std::optional<Refusal> adopt(Region next, std::string summary, Fleet& fleet, Effects& effects) {
+  if (auto refusal = check_region(next)) return refusal;
+  if (next == fleet.region) return std::nullopt;
+  fleet = {std::move(next), effects.version};
+  *effects.delta.mutable_region() = to_spec(fleet.region);
+  effects.update.region_changed = true;
+  effects.notes.push_back({"", std::move(summary)});
+  return std::nullopt;
+}
+
+}  // namespace
+
+wire::RegionSpec to_spec(const Region& region) {
+  wire::RegionSpec spec;
+  spec.set_min_cap(region.min_cap.bits_per_second);
+  spec.set_max_servers(region.max_servers);
+  spec.set_tolerated_dead(region.tolerated_dead);
+  spec.set_roster_version(region.roster_version);
+  for (const RosterEntry& server : region.servers) {
+    wire::NodeSpec& node = add_node(server, *spec.mutable_servers());
+    node.set_state(static_cast<std::uint32_t>(server.state));
+    node.set_stopped(server.stopped);
+    node.set_cordoned(server.cordoned);
+  }
+  for (const ReplicaEntry& replica : region.replicas) add_node(replica, *spec.mutable_replicas());
+  for (const ReplicaEntry& replica : region.next_replicas) add_node(replica, *spec.mutable_next_replicas());
+  return spec;
+}
+
+Region to_region(const wire::RegionSpec& spec) {
+  Region region{.min_cap = {spec.min_cap()},
+                .max_servers = spec.max_servers(),
+                .tolerated_dead = spec.tolerated_dead(),
+                .roster_version = spec.roster_version(),
+                .replicas = to_replicas(spec.replicas()),
+                .next_replicas = to_replicas(spec.next_replicas())};
+  for (const wire::NodeSpec& node : spec.servers()) {
+    const std::uint32_t state = std::min(node.state(), static_cast<std::uint32_t>(ServerState::kLeaving));
+    region.servers.push_back({node_id(Role::kServer, node.index()), node.address(),
+                              static_cast<ServerState>(state), node.stopped(), node.cordoned()});
+  }
+  std::ranges::sort(region.servers, {}, &RosterEntry::id);
+  return region;
+}
+
+std::optional<Refusal> check_region(const Region& region) {
+  if (region.min_cap < kLowestCap || region.min_cap > kHighestCap) {
+    return Refusal{
+        .field = "min_cap",
+        .message = fmt::format("must be from {} to {}", to_string(kLowestCap), to_string(kHighestCap))};
+  }
+  if (region.max_servers == 0 || region.max_servers > kMaxNodeIndex) {
+    return Refusal{.field = "max_servers", .message = fmt::format("must be from 1 to {}", kMaxNodeIndex)};
+  }
+  absl::btree_map<std::string, NodeId> owners;
+  if (auto refusal = check_nodes(region.replicas, owners)) return refusal;
+  if (auto refusal = check_nodes(region.next_replicas, owners)) return refusal;
+  if (auto refusal = check_nodes(region.servers, owners)) return refusal;
+  if (region.servers.size() > region.max_servers) {
+    return Refusal{absl::StatusCode::kResourceExhausted, "servers",
+                   fmt::format("this region was created for at most {} servers", region.max_servers)};
+  }
+  if (region.tolerated_dead > 0 && region.servers.size() <= region.tolerated_dead) {
+    return Refusal{
+        absl::StatusCode::kAborted, "servers",
+        fmt::format("the roster must keep more servers than the {} that may be dead", region.tolerated_dead)};
+  }
+  if (region.replicas.empty() ||
+      std::max(region.replicas.size(), region.next_replicas.size()) > kMaxReplicas) {
+    return Refusal{.field = "replicas",
+                   .message = fmt::format("a region has 1 to {} allocators", kMaxReplicas)};
+  }
+  return std::nullopt;
+}
+
+std::optional<Refusal> check_new_region(const Region& region) {
+  if (region.servers.size() <= kMaxRoster) return check_region(region);
+  return Refusal{absl::StatusCode::kResourceExhausted, "servers",
+                 fmt::format("a region has at most {} servers, as more overload its allocators", kMaxRoster)};
+}
+
+std::optional<Refusal> Fleet::create(const wire::RegionSpec& spec, Effects& effects) {
+  if (version != 0) return Refusal{.code = absl::StatusCode::kAlreadyExists, .message = "the region exists"};
+  return adopt(to_region(spec),
+               fmt::format("region created with {} servers and {} allocators", spec.servers_size(),
+                           spec.replicas_size()),
+               *this, effects);
+}
+
+std::optional<Refusal> Fleet::change(const wire::ServerChange& change, Effects& effects) {
+  if (auto refusal = check_version(change, version)) return refusal;
+  Region next = region;
+  if (auto refusal = take_step(change, next)) return refusal;
+  if (effects.rules != wire::FIRST_RULES) {
+    if (auto refusal = check_enough_stay(region, next)) return refusal;
+    if (auto refusal = change.step() == wire::ServerChange::ADD ? check_new_region(next) : std::nullopt)
+      return refusal;
+  }
+  return adopt(std::move(next), fmt::format("server s{} {}", change.index(), step_name(change.step())), *this,
+               effects);
+}
+
+std::optional<Refusal> Fleet::change(const wire::ReplicaChange& change, Effects& effects) {
+  if (auto refusal = check_version(change, version)) return refusal;
+  Region next = region;
+  next.replicas = to_replicas(change.replicas());
+  next.next_replicas = to_replicas(change.next_replicas());
+  // A proposal made from a stale read must not undo a change that has finished since.
+  const bool finishes = next.next_replicas.empty() && next.replicas == region.next_replicas;
+  if (!finishes && next.replicas != region.replicas) {
+    return Refusal{absl::StatusCode::kAborted, "replicas", "the allocators have changed in the meantime"};
+  }
+  std::string summary = "allocators " + names_of(next.replicas);
+  if (!next.next_replicas.empty()) summary += " changing to " + names_of(next.next_replicas);
+  return adopt(std::move(next), std::move(summary), *this, effects);
+}
+
+}  // namespace tidegate

@@ -1,0 +1,45 @@
+#include "config/state/identity.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <string_view>
+
+namespace tidegate {
+namespace {
+
+constexpr std::uint64_t kHighestSerial = std::uint64_t{1} << 48U;  // Leaves room for telemetry's keys.
+
+}  // namespace
+
+void keep_identities(const ConfigView& current, std::vector<ImportRow>& rows) {
+  absl::flat_hash_map<std::uint64_t, std::string_view> name_of;
+  absl::flat_hash_map<std::string_view, std::uint64_t> lost;
+  absl::flat_hash_set<std::string_view> live;
+  for (std::size_t i = current.departures.oldest(); i < current.departures.count; ++i) {
+    const Departure& departure = *current.departures[i];
+    name_of[departure.serial] = departure.name;
+    lost[departure.name] = departure.by_import ? departure.serial : 0;
+  }
+  for (std::size_t id = 0; id < current.groups.extent(); ++id) {
+    if (const GroupPtr& group = current.groups[id]) {
+      name_of[group->limits.serial] = group->name;
+      live.insert(group->name);
+    }
+  }
+  for (ImportRow& row : rows) {
+    const bool exists = live.contains(row.name);
+    // A serial that this region has never given is another region's, and none of the group's usage is under
+    // it. One between its first and its last may have been given up in a recovery.
+    const bool never_given = row.serial > current.last_serial ||
+                             (row.serial < current.first_serial && current.departures.oldest() == 0 &&
+                              !name_of.contains(row.serial));
+    const bool foreign = exists ? never_given : row.serial > kHighestSerial;
+    if (row.serial != 0 && (foreign || name_of.try_emplace(row.serial, row.name).first->second != row.name))
+      row.serial = 0;
+    if (const auto found = lost.find(row.name); row.serial == 0 && !exists && found != lost.end())
+      row.serial = found->second;
+  }
+}
+
+}  // namespace tidegate

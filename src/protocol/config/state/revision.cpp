@@ -1,0 +1,143 @@
+#include "config/state/revision.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/units.h"
+#include "config/feed/gap_code.h"
+#include "config/state/ceilings.h"
+#include "config/state/members.h"
+
+namespace tidegate {
+namespace {
+
+std::vector<Prefix> cover_of_group(const GroupPtr& group) {
+  return group ? group->cover() : std::vector<Prefix>();
+}
+
+GroupLimits limits_in(const GroupPtr& group) { return group ? group->limits : GroupLimits{}; }
+
+std::string name_a_few(const std::vector<Prefix>& members) {
+  constexpr std::size_t kNamed = 3;
+  std::string text;
+  for (std::size_t i = 0; i < std::min(members.size(), kNamed); ++i) {
+    text += (i == 0 ? "" : " ") + to_string(Prefix{members[i].base, members[i].length});
+  }
+  return members.size() > kNamed ? fmt::format("{} and {} more", text, members.size() - kNamed) : text;
+}
+
+std::string describe(const Group& group) {
+  return fmt::format(
+      "{}{}, ingress_cap {}, egress_cap {}, {} member{}{}", to_string(group.limits.mode),
+      group.limits.shadow ? ", shadow" : "", to_string(group.limits.cap(Direction::kIngress)),
+      to_string(group.limits.cap(Direction::kEgress)), group.member_count, group.member_count == 1 ? "" : "s",
+      group.ceilings.empty()
+          ? ""
+          : fmt::format(", {} ceiling{}", group.ceilings.size(), group.ceilings.size() == 1 ? "" : "s"));
+}
+
+// It goes by their addresses, as those of a dry run have no slots.
+void describe_ceilings(const Group& before, const Group& after, std::vector<std::string>& parts) {
+  const auto lacking = [](const Group& from, const Group& in, bool with_caps) {
+    std::vector<Prefix> members;
+    for (const Ceiling& ceiling : from.ceilings) {
+      const Ceiling* const twin = in.ceiling_over(ceiling.member);
+      if (twin == nullptr || twin->member != ceiling.member || (with_caps && twin->caps != ceiling.caps))
+        members.push_back(ceiling.member);
+    }
+    return members;
+  };
+  if (const auto gone = lacking(before, after, false); !gone.empty())
+    parts.push_back("removed the ceiling of " + name_a_few(gone));
+  const std::vector<Prefix> set = lacking(after, before, true);
+  if (set.empty()) return;
+  parts.push_back("set the ceiling of " + name_a_few(set));
+  if (set.size() > 1) return;
+  const auto& caps = after.ceiling_over(set.front())->caps;
+  parts.back() += fmt::format(" to ingress {}, egress {}", to_string(caps[0]), to_string(caps[1]));
+}
+
+void append_ceilings(const Group* before, const Group* after, wire::TableEdit& edit) {
+  compare_ceilings(before, after, [&](const PlacedCeiling* was, const PlacedCeiling* is) {
+    if (is == nullptr) {
+      append_member(*edit.mutable_removed_ceilings(), was->member);
+      append_limits(was->id, {}, edit);
+    } else if (was == nullptr) {
+      append_new_ceiling(*after, *is, edit);
+    } else {
+      append_limits(is->id, after->limits_of(*is), edit);
+    }
+  });
+}
+
+}  // namespace
+
+Revision::Revision(GroupPtr before_change, GroupPtr after_change, std::vector<Prefix> cover)
+    : before(std::move(before_change)), after(std::move(after_change)) {
+  if (before && after && before->disjoint() == after->disjoint()) return;
+  if (cover.empty()) cover = cover_of_group(after);
+  const std::vector<Prefix> old_cover = cover_of_group(before);
+  std::ranges::set_difference(old_cover, cover, std::back_inserter(removed));
+  std::ranges::set_difference(cover, old_cover, std::back_inserter(added));
+}
+
+std::string summarize(const Revision& revision) {
+  if (!revision.before) return "created: " + describe(*revision.after);
+  if (!revision.after) return "deleted: " + describe(*revision.before);
+  const GroupLimits& was = revision.before->limits;
+  const GroupLimits& is = revision.after->limits;
+  std::vector<std::string> parts;
+  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+    if (was.cap(direction) == is.cap(direction)) continue;
+    parts.push_back(fmt::format("{} {} -> {}", cap_field(direction), to_string(was.cap(direction)),
+                                to_string(is.cap(direction))));
+  }
+  if (was.mode != is.mode)
+    parts.push_back(fmt::format("mode {} -> {}", to_string(was.mode), to_string(is.mode)));
+  if (was.serial != is.serial) parts.push_back(fmt::format("serial {} -> {}", was.serial, is.serial));
+  if (was.shadow != is.shadow) parts.emplace_back(is.shadow ? "shadow on" : "shadow off");
+  if (!revision.removed.empty()) parts.push_back("removed " + name_a_few(revision.removed));
+  if (!revision.added.empty()) parts.push_back("added " + name_a_few(revision.added));
+  describe_ceilings(*revision.before, *revision.after, parts);
+  if (!parts.empty()) return absl::StrJoin(parts, "; ");
+  return revision.before->packed_members == revision.after->packed_members
+             ? "no change"
+             : "the same addresses, listed anew";
+}
+
+void note_limits(const GroupPtr& before, const GroupPtr& after, ConfigUpdate& update) {
+  if (limits_in(before) != limits_in(after))
+    update.set_limits((after ? after : before)->id, limits_in(after));
+  compare_ceilings(before.get(), after.get(), [&](const PlacedCeiling* was, const PlacedCeiling* is) {
+    is != nullptr ? update.set_limits(is->id, after->limits_of(*is)) : update.set_limits(was->id, {});
+  });
+}
+
+wire::GroupEdit& append_limits(GroupId id, const GroupLimits& limits, wire::TableEdit& edit) {
+  wire::GroupEdit& group = *edit.add_groups();
+  group.set_id(id);
+  group.set_serial(limits.serial);
+  group.set_parent(limits.parent);
+  write_limits(limits, group);
+  return group;
+}
+
+void append_edit(const Revision& revision, wire::TableEdit& edit) {
+  edit.set_weight(edit.weight() + weight_of(revision.removed) + weight_of(revision.added));
+  if (!revision.removed.empty()) edit.add_removed(to_gaps(pack_members(revision.removed)));
+  append_limits(revision.either().id, limits_in(revision.after), edit)
+      .set_added_gaps(to_gaps(pack_members(revision.added)));
+  const int slots = edit.groups_size();
+  append_ceilings(revision.before.get(), revision.after.get(), edit);
+  edit.set_weight(edit.weight() + kSlotWeight * (edit.groups_size() - slots));
+}
+
+void append_new_ceiling(const Group& group, const PlacedCeiling& ceiling, wire::TableEdit& edit) {
+  append_limits(ceiling.id, group.limits_of(ceiling), edit)
+      .set_added_gaps(to_gaps(pack_members({&ceiling.member, 1})));
+}
+
+}  // namespace tidegate

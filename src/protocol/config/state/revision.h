@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "config/group.h"
+#include "config/tables/update.h"
+#include "wire/feed.pb.h"
+
+namespace tidegate {
+
+// One group, before and after a change.
+struct Revision {
+  // `cover` is that of `after`, if the caller has it at hand.
+  Revision(GroupPtr before, GroupPtr after, std::vector<Prefix> cover = {});
+
+  GroupPtr before;  // Null for a new group.
+  GroupPtr after;   // Null for a deleted one.
+
+  // The difference between their covers.
+  std::vector<Prefix> removed;
+  std::vector<Prefix> added;
+
+  [[nodiscard]] const Group& either() const { return after ? *after : *before; }
+};
+
+// For people: `egress_cap 200Mbps -> 100Mbps; added 100.64.0.9`.
+[[nodiscard]] std::string summarize(const Revision& revision);
+
+// For this replica's slices. Either group may be null.
+void note_limits(const GroupPtr& before, const GroupPtr& after, ConfigUpdate& update);
+
+// For servers.
+void append_edit(const Revision& revision, wire::TableEdit& edit);
+void append_new_ceiling(const Group& group, const PlacedCeiling& ceiling, wire::TableEdit& edit);
+wire::GroupEdit& append_limits(GroupId id, const GroupLimits& limits, wire::TableEdit& edit);
+
+}  // namespace tidegate

@@ -1,0 +1,49 @@
+#include "config/tables/table_switch.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidegate {
+namespace {
+
+// A call takes a server about a millisecond.
+constexpr std::size_t kChangesPerCall = 4'096;
+constexpr std::size_t kComparisonsPerChange = 8;
+
+}  // namespace
+
+bool TableSwitch::approach(GroupTable& live, const GroupTable& next, ConfigUpdate& update) {
+  const std::size_t end = std::max(live.slots(), next.slots());
+  next_slot_ = std::max<GroupId>(next_slot_, 1);
+  for (std::size_t cost = 0; next_slot_ < end; ++next_slot_, ++cost) {
+    if (cost >= kChangesPerCall * kComparisonsPerChange) return false;
+    const GroupLimits before = live.limits(next_slot_);
+    const GroupLimits after = next.limits(next_slot_);
+    if (before == after) continue;
+    if (after == GroupLimits{}) {
+      deleted_.push_back(next_slot_);
+    } else if (before != GroupLimits{} && before.serial != after.serial) {
+      reused_.push_back(next_slot_);
+    } else {
+      live.set_limits(next_slot_, after, &update);
+      cost += kComparisonsPerChange;
+    }
+  }
+  return true;
+}
+
+void TableSwitch::finish(GroupTable& live, GroupTable& next, ConfigUpdate& update) {
+  while (!approach(live, next, update)) {
+  }
+  next_slot_ = kNoGroup;
+  live.replace_with(next);
+  for (const GroupId slot : std::exchange(reused_, {})) update.set_limits(slot, live.limits(slot));
+  close_some(update);
+}
+
+void TableSwitch::close_some(ConfigUpdate& update) {
+  for (std::size_t count = 0; closing() && count < kChangesPerCall; ++count, deleted_.pop_back())
+    update.set_limits(deleted_.back(), {});
+}
+
+}  // namespace tidegate

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "config/tables/group_table.h"
+
+namespace tidegate {
+
+// Puts an import's table in force. Its addresses switch at once, but the limits of all groups would hold the
+// loop for too long. So new limits are set ahead of the switch and deleted groups are closed after it, a few
+// thousand at each call. Put `update` in force between calls.
+class TableSwitch {
+ public:
+  // True once finish() has little left to do.
+  [[nodiscard]] bool approach(GroupTable& live, const GroupTable& next, ConfigUpdate& update);
+
+  // Leaves the old table in `next`.
+  void finish(GroupTable& live, GroupTable& next, ConfigUpdate& update);
+
+  void close_some(ConfigUpdate& update);
+
+  [[nodiscard]] bool approaching() const { return next_slot_ != kNoGroup; }
+  [[nodiscard]] bool closing() const { return !approaching() && !deleted_.empty(); }
+
+ private:
+  GroupId next_slot_ = kNoGroup;
+  std::vector<GroupId> reused_;  // By another group, so their limits must change with the addresses.
+  std::vector<GroupId> deleted_;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,138 @@
+#include "enforce/worker_credit.h"
+
+#include <utility>
+
+namespace tidegate {
+namespace {
+
+// More would make a batch long. All credit is then void, and is given back as each cap's packets come.
+constexpr std::uint64_t kMostRecallsRead = 256;
+
+constexpr Duration kShortestBatch = 5ms;
+constexpr Duration kLongestBatch = 400ms;  // No recall waits longer for a worker that has stalled.
+
+constexpr std::uint32_t kWaivedBytes = 1U << 31U;
+
+// What `left` of a loan's `bytes` keep open. Never nothing: a bucket that closes with nothing open recalls
+// nothing, and the loan would go on naming it.
+[[nodiscard]] Duration part_of(Duration cost, std::uint64_t left, std::uint64_t bytes) {
+  if (left == 0) return {};
+  return std::max(Duration{static_cast<std::uint64_t>(cost.count()) * left / bytes}, Duration{1});
+}
+
+}  // namespace
+
+WorkerCredit::WorkerCredit(Buckets& buckets) : buckets_(buckets) { buckets.worker_credits_.push_back(this); }
+
+// The control thread publishes a recall before any later deadline, and before it looks at `busy_until_`. So
+// either this batch reads the recall, or the recall waits for this batch.
+bool WorkerCredit::begin(Instant now) {
+  revocations_ = buckets_.revocations_.load();
+  until_ = std::min(buckets_.until_.load(), now + kLongestBatch);
+  const Instant large_until = buckets_.large_until_.load();
+  // One large share must not leave the others' packets too little time.
+  const bool large = now + kShortestBatch < large_until || large_until >= until_;
+  if (std::exchange(may_draw_large_, large) && !large) void_credit();
+  if (large) until_ = std::min(until_, large_until);
+  busy_until_.store(until_);
+  read_recalls();
+  return now < until_;
+}
+
+void WorkerCredit::read_recalls() {
+  const std::uint64_t first = heard_.load(std::memory_order_relaxed);
+  const std::uint64_t end = buckets_.recalls_.load();
+  if (first == end) return;
+  const bool few = end - first <= kMostRecallsRead;
+  for (std::uint64_t i = first; few && i < end; ++i)
+    credits_[buckets_.recalled_[i % Buckets::kRecallsKept].load(std::memory_order_acquire)].tag = 0;
+  const bool overwritten = buckets_.recalls_.load() - first >= Buckets::kRecallsKept;
+  if (!few || overwritten) void_credit();
+  heard_.store(end, std::memory_order_release);
+}
+
+void WorkerCredit::land(Instant time) {
+  while (to_settle_ != kEndOfList) {
+    const CapId cap = std::exchange(to_settle_, loans_[to_settle_].next);
+    loans_[cap].listed = false;
+    settle(cap, time);
+    trim(cap);
+  }
+  landed_at_.store(time, std::memory_order_release);
+  busy_until_.store(kLongAgo, std::memory_order_release);
+}
+
+bool WorkerCredit::try_draw(Instant now, CapId cap, std::uint32_t length, std::uint32_t bytes, Duration limit,
+                            bool set_aside) {
+  Credit& credit = credits_[cap];
+  Loan& loan = loans_[cap];
+  Bucket& bucket = buckets_[cap];
+  if (!is_current(credit)) give_back(now, cap);
+  if (loan.bytes == 0) {
+    credit.left = 0;
+    loan.generation = bucket.generation();
+  }
+  if (!std::exchange(loan.listed, true)) loan.next = std::exchange(to_settle_, cap);
+  loan.most_kept = bytes;
+  bytes = std::max(bytes, length);
+  const Bucket::Tariff tariff = bucket.tariff();
+  if (tariff.is_large() && !may_draw_large_) return false;
+  const Duration cost = tariff.cost_of(bytes);
+  if (!bucket.try_draw(loan.generation, now, cost, limit)) return false;
+  loan.bytes += bytes;
+  loan.cost += cost;
+  credit.left += bytes;
+  credit.tag = epoch_ | (set_aside ? kSetAside : 0);
+  return true;
+}
+
+void WorkerCredit::waive(CapId cap, bool set_aside) {
+  // What it still owes of a loan was covered when the bucket closed.
+  loans_[cap].bytes = 0;
+  loans_[cap].cost = {};
+  credits_[cap].left = kWaivedBytes;
+  credits_[cap].tag = epoch_ | (set_aside ? kSetAside : 0);
+}
+
+// Settles the part of the loan that has been spent.
+void WorkerCredit::settle(CapId cap, Instant left_by) {
+  Loan& loan = loans_[cap];
+  const std::uint32_t left = credits_[cap].left;
+  if (loan.bytes <= left) return;
+  const Duration kept = part_of(loan.cost, left, loan.bytes);
+  buckets_[cap].settle(loan.generation, loan.cost - kept, left_by);
+  loan.bytes = left;
+  loan.cost = kept;
+}
+
+// Credit takes room in its bucket until this worker next sees the cap, which may be never. So it gives back
+// what it drew for a packet that did not pass, and all workers together keep no more than half the bucket.
+void WorkerCredit::trim(CapId cap) {
+  Loan& loan = loans_[cap];
+  if (loan.bytes == 0) return;
+  Bucket& bucket = buckets_[cap];
+  std::uint64_t left = std::min<std::uint64_t>(loan.bytes, loan.most_kept);
+  if (const Duration all = 2 * std::ssize(buckets_.worker_credits_) * loan.cost; all > bucket.depth())
+    left = std::min(left, loan.bytes * bucket.depth().count() / all.count());
+  if (left == loan.bytes) return;
+  const Duration kept = part_of(loan.cost, left, loan.bytes);
+  bucket.cancel(loan.generation, loan.cost - kept);
+  loan.bytes = credits_[cap].left = left;
+  loan.cost = kept;
+}
+
+// Credit goes out of date only between batches, so what was spent of it has left.
+void WorkerCredit::give_back(Instant now, CapId cap) {
+  Loan& loan = loans_[cap];
+  if (loan.bytes == 0) return;
+  settle(cap, now);
+  buckets_[cap].cancel(loan.generation, std::exchange(loan.cost, {}));
+  loan.bytes = 0;
+}
+
+void WorkerCredit::populate(CapId cap) {
+  credits_.populate(cap);
+  loans_.populate(cap);
+}
+
+}  // namespace tidegate

@@ -1,0 +1,137 @@
+#include "lease/clock_stop/peer_watch.h"
+
+#include <utility>
+
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+// Rounds slow down once the leases and graces on this side are over, but for those of sleepers.
+constexpr Duration kQuickFor = kLeaseLength + kGraceLength;
+constexpr Duration kSlowGap = 2 * kReminderGap;
+
+// Until an answer can have come, only so many are reminded, or an outage would begin with a message from
+// every server to every other. Each round after that reaches four times as far.
+constexpr std::size_t kFirstReach = 8;
+constexpr std::int64_t kMostWidenings = 8;
+
+// A second of any cap has room for a stop of this length.
+constexpr Duration kHarmlessLag = 8ms;
+
+// On its first start a process is seldom a sleeper's only peer, and may be one of a whole fleet that has no
+// table yet. So it first gives the replicas time to send one.
+constexpr Duration kTimeForFirstTable = 300ms;
+
+// A peer that is awake has usually lent a table by then, and one that is not has a backlog of reminders.
+constexpr Duration kSeedsRemindedFor = 1s;
+
+// FNV-1a, which is the same in every process.
+std::uint32_t digest_of(const ReplicaEntry& replica) {
+  std::uint32_t digest = 2'166'136'261;
+  for (const unsigned char byte : to_string(replica.id) + ' ' + replica.address)
+    digest = (digest ^ byte) * 16'777'619;
+  return std::max(digest, 1U);
+}
+
+}  // namespace
+
+void PeerWatch::set_replicas(const Region& region) {
+  next_seeds_round_ = kNever;  // It has a table.
+  replicas_.clear();
+  for (const auto* list : {&region.replicas, &region.next_replicas}) {
+    for (const ReplicaEntry& replica : *list) replicas_[replica.id] = digest_of(replica);
+  }
+}
+
+bool PeerWatch::has_unknown_owner(const wire::RollCallReply& reply) const {
+  const auto is_owner = [&](const auto& replica) { return replica.second == reply.promised(); };
+  return reply.promised() != 0 && std::ranges::none_of(replicas_, is_owner);
+}
+
+void PeerWatch::answer(Instant now, NodeId peer, const Majority& majority) {
+  wire::RollCallReply& reply = *replies_.message().mutable_roll_call_reply();
+  reply.set_stamp(context_.stamper.stamp(now));
+  reply.set_echo(now < majority.overdue_at ? majority.newest.stamp : 0);
+  // Every replica that the peer knows may have been replaced, even under the same name.
+  const auto owner = replicas_.find(owner_of(context_.terms.ballot));
+  reply.set_promised(context_.terms.ballot != 0 && owner != replicas_.end() ? owner->second : 0);
+  reply.set_version(context_.version);
+  replies_.send(peer);
+}
+
+void PeerWatch::on_reply(Instant now, NodeId peer, const wire::RollCallReply& reply) {
+  if (peer.index >= peers_.size()) return;
+  if (reply.echo() != 0 && reply.echo() != passed_on_.stamp) passed_on_ = {reply.echo(), now};
+  const Sighting last = std::exchange(peers_[peer.index], {reply.stamp(), now});
+  // A stop may have begun and ended between two rounds.
+  if (Stamper::follows(reply.stamp(), last.stamp) &&
+      at_most(now - last.at) > Stamper::between(last.stamp, reply.stamp()) + kHarmlessLag)
+    remind(now, peer, last);
+}
+
+void PeerWatch::set_seeds(Instant now, const std::vector<NodeId>& seeds, bool has_run_before) {
+  seeds_ = seeds;
+  std::erase_if(seeds_, [&](NodeId seed) { return seed.role != Role::kServer || seed == context_.self; });
+  started_ = now;
+  next_seeds_round_ = now + (has_run_before ? kReminderGap : kTimeForFirstTable);
+}
+
+void PeerWatch::remind_seeds(Instant now) {
+  next_seeds_round_ = kNever;
+  if (now >= started_ + kSeedsRemindedFor) return;
+  next_seeds_round_ = now + kReminderGap;
+  spell_ = context_.stamper.stamp(started_);
+  for (const NodeId peer : seeds_) remind(now, peer, {.at = started_});
+}
+
+void PeerWatch::tick(Instant now, const Majority& majority) {
+  if (now >= next_seeds_round_) remind_seeds(now);
+  if (now < majority.overdue_at) {
+    began_ = kNever;
+    unheard_ = 0;
+    found_at_ = 0;
+  }
+  if (now < std::max(next_round_, majority.overdue_at)) return;
+  if (began_ == kNever) {
+    began_ = now;
+    spell_ = context_.stamper.stamp(now);
+  }
+  const Duration gap = now < std::max(began_, passed_on_.at) + kQuickFor ? kReminderGap : kSlowGap;
+  next_round_ = now + gap;
+  const std::vector<NodeId>& servers = context_.roster.servers();
+  const auto own = static_cast<std::size_t>(std::ranges::find(servers, context_.self) - servers.begin());
+  if (own == servers.size()) return;
+  peers_.resize(context_.roster.index_limit());
+
+  const std::int64_t widenings = unheard_++ - std::min(majority.round_trip, kQuickRoundTrip) / gap;
+  const std::size_t reach =
+      found_at_ + (kFirstReach << (2 * std::clamp<std::int64_t>(widenings, 0, kMostWidenings)));
+  for (std::size_t step = 1; step < servers.size() && step <= reach; ++step) {
+    const NodeId peer = servers[(own + step) % servers.size()];
+    const Sighting& seen = peers_[peer.index];
+    if (now < seen.at + gap * 3 / 2) {
+      calls_.message().mutable_roll_call();
+      calls_.send(peer);
+    } else {
+      remind(now, peer, std::ranges::max({seen, majority.newest, passed_on_}, {}, &Sighting::at));
+    }
+    // One lost message says nothing of the peers beyond.
+    if (now < seen.at + gap * 5 / 2) {
+      unheard_ = 0;
+      found_at_ = step;
+      return;
+    }
+  }
+}
+
+void PeerWatch::remind(Instant now, NodeId peer, const Sighting& newest) {
+  wire::Reminder& reminder = *reminders_.message().mutable_reminder();
+  reminder.set_stamp(context_.stamper.stamp(now));
+  reminder.set_spell(spell_);
+  reminder.set_echo(newest.stamp);
+  reminder.set_held_us(newest.at == kLongAgo ? 0 : to_wire(now - newest.at));
+  reminders_.send(peer);
+}
+
+}  // namespace tidegate::lease

@@ -1,0 +1,160 @@
+#include "lease/election/proposer.h"
+
+#include <algorithm>
+
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+// A ballot is a counter, random bits and its owner's index. Nothing is kept on disk, so after every replica
+// has restarted, the random bits are what keeps a ballot from being used twice.
+constexpr Ballot kRandomValues = Ballot{1} << 24;
+constexpr Ballot kCounterStep = kRandomValues * kMaxNodeIndex;
+
+// When a rack dies, its servers' leases end at as many different moments.
+constexpr Duration kMinRollCallGap = 2ms;
+
+}  // namespace
+
+void Proposer::set_quorum(const Quorum& quorum) {
+  voter_states_ = quorum.reseat(quorum_, voter_states_);
+  quorum_ = quorum;
+  prover_.reset(quorum_);
+  short_prover_.reset(quorum_);
+}
+
+void Proposer::stand(Instant now, Ballot highest) {
+  resign();
+  const Ballot counter = std::max(highest, highest_) / kCounterStep + 1;
+  ballot_ = counter * kCounterStep + random_() % kRandomValues * kMaxNodeIndex + self_.index;
+  highest_ = ballot_;
+  seconded_ = quorum_.is_sole_voter(self_);
+  stood_at_ = now;
+  call_soon(now);
+}
+
+void Proposer::call_soon(Instant now) {
+  if (ballot_ != 0) next_call_ = std::min(next_call_, std::max(now, last_call_ + kMinRollCallGap));
+}
+
+void Proposer::take_leave(Instant now) {
+  if (owner_lease_.ballot == 0) return;
+  profile_.leaving = true;
+  for (std::size_t seat = 0; seat < voter_states_.size(); ++seat) call(now, seat);
+}
+
+void Proposer::resign() {
+  if (ballot_ == 0) return;
+  changed_ |= owner_lease_.ballot != 0;
+  ballot_ = 0;
+  owner_lease_ = {};
+  std::ranges::fill(voter_states_, VoterState{});
+  prover_.reset(quorum_);
+  short_prover_.reset(quorum_);
+  next_call_ = kNever;
+}
+
+bool Proposer::has_lapsed(Instant now) const {
+  return now >= (owner_lease_.ballot == 0 ? stood_at_ + kOwnerLeaseLength : owner_lease_.until);
+}
+
+void Proposer::tick(Instant now) {
+  if (now < next_call_) return;
+  last_call_ = now;
+  next_call_ = now + kRollCallGap;
+  for (std::size_t seat = 0; seat < voter_states_.size(); ++seat) {
+    // Its own promise would reach the servers, and through them unseat a sound owner. So a replica that has
+    // lost its support since its pre-vote keeps its ballot to itself.
+    if (seconded_ || quorum_.members()[seat] != self_) call(now, seat);
+  }
+}
+
+void Proposer::call(Instant now, std::size_t seat) {
+  wire::RollCall& call = *calls_.message().mutable_roll_call();
+  call.set_stamp(stamper_.stamp(now));
+  call.set_ballot(ballot_);
+  call.set_in_touch(now < owner_lease_.until && now - voter_states_[seat].heard < kLately);
+  call.set_echo(voter_states_[seat].echo);
+  call.set_held_us(to_wire(now - voter_states_[seat].heard));
+  call.set_version(profile_.version);
+  call.set_roster_version(roster_.version());
+  call.set_placement(profile_.placement);
+  call.set_leaving(profile_.leaving);
+  bound_.write(now, *call.mutable_bound());
+  calls_.send(quorum_.members()[seat]);
+}
+
+void Proposer::on_reply(Instant now, NodeId from, const wire::RollCallReply& reply) {
+  const auto seat = quorum_.seat_of(from);
+  const auto asked = stamper_.read(now, reply.echo());
+  if (!seat || !asked) return;
+  highest_ = std::max(highest_, reply.promised());
+  if (!reply.confirmed() || reply.promised() != ballot_ || highest_ > ballot_ || has_lapsed(now)) return;
+
+  VoterState& voter_state = voter_states_[*seat];
+  if (*asked >= voter_state.confirmed) voter_state.echo = reply.stamp();
+  voter_state.confirmed = std::max(voter_state.confirmed, *asked);
+  voter_state.heard = now;
+  // An acknowledged change is known to a majority, and so to one replica of any other majority.
+  bound_ = {std::max(bound_.version, reply.version()), confirmed_by_majority()};
+  if (const auto own_seat = quorum_.seat_of(self_); own_seat && !std::exchange(seconded_, true)) {
+    call(now, *own_seat);
+  }
+  owner_lease_.vouched_until = std::max(owner_lease_.vouched_until, holds_until(*asked, reply.vouched_us()));
+  hear_silences(now, *seat, *asked, reply);
+  extend_owner_lease(now);
+}
+
+Instant Proposer::confirmed_by_majority() const {
+  return quorum_.latest([&](std::size_t seat) { return voter_states_[seat].confirmed; });
+}
+
+void Proposer::extend_owner_lease(Instant now) {
+  const Instant until = confirmed_by_majority() + at_most(kOwnerLeaseLength);
+  if (until <= std::max(now, owner_lease_.until)) return;
+  owner_lease_.until = until;
+  changed_ = true;
+  if (std::exchange(owner_lease_.ballot, ballot_) == ballot_) return;
+
+  // Each replica passes the news on to the servers.
+  for (std::size_t seat = 0; seat < voter_states_.size(); ++seat) call(now, seat);
+}
+
+void Proposer::hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply) {
+  for (int i = 0;
+       i < std::min({reply.silent_servers_size(), reply.silent_us_size(), reply.short_lease_ms_size()});
+       ++i) {
+    if (reply.silent_servers(i) >= roster_.index_limit()) continue;
+    const auto server = static_cast<std::uint16_t>(reply.silent_servers(i));
+    // The replica spoke at some moment between `asked` and `now`, and may have counted a heartbeat within the
+    // same tick of the clock, so only this much is certain.
+    const Duration silence = micros(reply.silent_us(i));
+    const Quiet quiet{now - at_most(silence), asked - 1us};
+    prover_.add(seat, server, quiet, at_least(silence));
+    if (const auto proof = prover_.proof(server)) record(*proof, owner_lease_.silences);
+
+    const Duration reach = at_least(reply.short_lease_ms(i) * 1ms);
+    short_prover_.add(seat, server, {quiet.from + reach, quiet.to}, at_least(silence) - reach);
+    if (const auto proof = short_prover_.proof(server)) record(*proof, owner_lease_.short_silences);
+
+    const Instant due = prover_.due(server, now - kLately) + 2us;  // A stamp also rounds down.
+    if (due > last_call_) next_call_ = std::min(next_call_, std::max(due, last_call_ + kMinRollCallGap));
+  }
+}
+
+void Proposer::record(const Silence& silence, std::vector<Silence>& silences) {
+  const auto place = std::ranges::lower_bound(silences, silence.server, {}, &Silence::server);
+  const bool is_first = place == silences.end() || place->server != silence.server;
+  if (is_first || silence.lease_ended_by > place->proved_at) lapsed_.push_back(silence.server);
+  if (is_first) {
+    silences.insert(place, silence);
+  } else if (silence.proved_at > place->proved_at) {
+    *place = silence;
+  } else {
+    return;
+  }
+  changed_ |= owner_lease_.ballot != 0;
+}
+
+}  // namespace tidegate::lease

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <vector>
+
+#include "base/region.h"
+#include "lease/sender.h"
+#include "lease/server/server_context.h"
+
+namespace tidegate::lease {
+
+// A change is saved once every voter or half of the witnesses have it. So only a replica that is sure to be
+// a voter for the next change can attest, and one on its way out of the list is not.
+[[nodiscard]] std::vector<NodeId> attesters_of(const Region& region);
+
+// Finds out that a server lacks no saved change, when no owner can say so. It takes one replica's
+// attestation, which rests on that replica's log and on most of the witnesses.
+class AttestationSeeker {
+ public:
+  explicit AttestationSeeker(ServerContext& context) : context_(context), sender_(context.outbox) {}
+
+  void set_region(const Region& region);
+  void version_changed();
+
+  void on_answer(const wire::HeartbeatAnswer& answer);
+  void on_attestation(Instant now, NodeId from, const wire::Attestation& attestation);
+  void forget() { as_of_ = none_enforces_as_of_ = kLongAgo; }
+  void start_over() { held_ = heard_ = {}; }
+
+  // Call it only while the server has no other proof.
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const { return attesters_.empty() ? kNever : next_request_; }
+
+  // The server has every change that was saved before then.
+  [[nodiscard]] Instant as_of() const { return as_of_; }
+
+  // No server in an attester's reach could then do better than this one.
+  [[nodiscard]] Instant none_enforces_as_of() const { return none_enforces_as_of_; }
+
+ private:
+  // A version, and an entry of the log up to which it has every change.
+  struct Mark {
+    std::uint64_t version = 0;
+    std::uint64_t index = 0;
+
+    auto operator<=>(const Mark&) const = default;
+  };
+
+  ServerContext& context_;
+  Sender sender_;
+  std::vector<NodeId> attesters_;
+  Mark held_;
+  Mark heard_;  // The newest, which the server may still lack.
+  Instant as_of_ = kLongAgo;
+  Instant none_enforces_as_of_ = kLongAgo;
+  Instant next_request_ = kLongAgo;
+};
+
+}  // namespace tidegate::lease

@@ -1,0 +1,101 @@
+#include "lease/outage/proof_seeker.h"
+
+#include <algorithm>
+
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+constexpr std::size_t kWindow = 3;
+constexpr std::size_t kMinCandidates = 9;
+
+// Leaves time to wake another collector, and for it to poll, before the proof runs out.
+constexpr Duration kLowProof = kPledgeLength / 2;
+
+// A pledge loses up to a poll's gap at the collector, and a round trip on each of its two ways. What is left
+// must cover a debt for a part of each gap between proofs.
+constexpr Duration kAging = kPledgeGap * 3 / 2;
+
+// Where nearly every pledge is needed, nearly every poll loses one.
+constexpr Duration kLostPoll = kPledgeGap;
+
+}  // namespace
+
+// There are more candidates than servers that may be dead. Those of one window lie far apart in the roster,
+// because neighbours tend to fail together.
+void ProofSeeker::roster_changed() {
+  const std::vector<NodeId>& servers = context_.roster.servers();
+  const std::size_t count =
+      std::min(servers.size(), std::max(kMinCandidates, context_.roster.vouches_needed() + kWindow));
+  const std::size_t windows = (count + kWindow - 1) / kWindow;
+  candidates_.clear();
+  for (std::size_t window = 0; window < windows; ++window) {
+    for (std::size_t i = window; i < count; i += windows)
+      candidates_.push_back(servers[i * servers.size() / count]);
+  }
+  proof_ = {};
+  favourite_.reset();
+}
+
+void ProofSeeker::version_changed() {
+  proof_.advance(context_.version);
+  publish();
+}
+
+void ProofSeeker::want_to_owe(Instant now, Duration debt) {
+  if (debt + kAging <= kLongestPledge) debt_.note(now, debt);
+}
+
+void ProofSeeker::on_proof(Instant now, NodeId from, const wire::Pledges& proof) {
+  const auto asked = context_.stamper.read(now, proof.echo());
+  if (!asked || proof.roster_version() != context_.roster.version()) return;
+  last_answer_ = now;
+  round_trip_.note(now, std::min(now - *asked, kQuickRoundTrip));
+  const Instant until = holds_until(*asked, proof.hold_us());
+  if (until <= proof_.passed()) return;
+  // The even share takes over a debt from the alone rate only if it is held long enough to pay it.
+  const bool alone = now >= std::max(proof_.passed(), context_.terms.lease_until + kGraceLength);
+  if (alone && until < now + kPledgeGap) return;
+  if (proof_.passed() - now < kLowProof) favourite_ = from;
+  proof_.offer(proof.version(), until, context_.version);
+  publish();
+}
+
+void ProofSeeker::publish() {
+  context_.proved_headless_until = std::max(context_.proved_headless_until, proof_.passed());
+  context_.terms.headless_until = std::max(context_.terms.headless_until, proof_.passed());
+}
+
+void ProofSeeker::tick(Instant now) {
+  if (now < next_request_) return;
+  const Duration left = proof_.passed() - now;
+  const bool running_out = left > 0s && left < kLowProof;
+  next_request_ = now + (running_out ? kPledgeGap / 2 : kPledgeGap);
+  wire::PledgeRequest& request = *sender_.message().mutable_proof_request();
+  request.set_stamp(context_.stamper.stamp(now));
+  request.set_outage_version(context_.outage_version);
+  const Duration wanted = debt_.at(now) + kAging + kLostPoll + 2 * round_trip_.at(now);
+  // Where no proof is to be had, longer pledges would only delay the vouches.
+  request.set_wanted_us(left > 0s && wanted > kPledgeLength ? to_wire(wanted) : 0);
+  if (left <= 0s) favourite_.reset();
+  if (favourite_) sender_.send(*favourite_);
+  if (left < kLowProof) search(now);
+}
+
+void ProofSeeker::search(Instant now) {
+  const bool fresh_search = now - last_search_ > 2 * kPledgeGap;
+  const bool unanswered = now - std::max(window_opened_, last_answer_) >= 2 * kPledgeGap;
+  const bool fruitless = now - window_opened_ >= kPledgeLength;
+  if (fresh_search || unanswered || fruitless) {
+    window_ = fresh_search ? 0 : window_ + kWindow;
+    window_opened_ = now;
+  }
+  last_search_ = now;
+  for (std::size_t i = 0; i < std::min(kWindow, candidates_.size()); ++i) {
+    const NodeId candidate = candidates_[(window_ + i) % candidates_.size()];
+    if (candidate != favourite_) sender_.send(candidate);
+  }
+}
+
+}  // namespace tidegate::lease

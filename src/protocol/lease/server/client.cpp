@@ -1,0 +1,247 @@
+#include "lease/server/client.h"
+
+#include <algorithm>
+
+#include "lease/timing.h"
+
+namespace tidegate {
+
+LeaseClient::LeaseClient(Instant now, NodeId self, std::uint64_t seed, ServerDisk& disk, Outbox& outbox)
+    : outbox_(self, outbox),
+      context_{.self = self, .stamper = {now, lease::scramble(seed)}, .outbox = outbox_},
+      renewer_(now, context_, lease::scramble(~seed)),
+      watch_(context_),
+      collector_(context_),
+      seeker_(context_),
+      attestations_(context_),
+      pledge_gate_(now, context_, disk),
+      pledges_(outbox_) {}
+
+void LeaseClient::set_region(const Region& region) {
+  const bool same_roster = context_.roster.version() == region.roster_version && context_.version != 0;
+  context_.roster = lease::Roster(region);
+  renewer_.set_region(region);
+  watch_.set_replicas(region);
+  attestations_.set_region(region);
+  if (!same_roster) forget_pledges();
+}
+
+void LeaseClient::forget_pledges() {
+  collector_.roster_changed();
+  seeker_.roster_changed();
+}
+
+void LeaseClient::set_version(Instant now, std::uint64_t version) {
+  context_.version = version;
+  renewer_.version_changed();
+  collector_.version_changed(now);
+  seeker_.version_changed();
+  attestations_.version_changed();
+  deliver_own(now);
+  settle(now);
+}
+
+void LeaseClient::start_over(Instant now) {
+  renewer_.revoke(now);
+  follow_revocation();
+  context_.version = context_.terms.ballot = 0;
+  set_region({});
+  attestations_.start_over();
+  pledge_gate_.start_over();
+  has_had_even_share_ = false;
+  settle(now);
+}
+
+void LeaseClient::set_greeted(Instant now, bool greeted) {
+  greeted_ = greeted;
+  renewer_.set_greeted(now, greeted);
+}
+
+void LeaseClient::set_override(Instant now, const Override& override) {
+  if (override_mode_ == OverrideMode::kTrial) return;
+  override_mode_ = override.mode;
+  override_until_ = override.mode == OverrideMode::kTrial ? kNever : now + override.left;
+  settle(now);
+}
+
+Override LeaseClient::override(Instant now) const {
+  if (now >= override_until_ || override_mode_ == OverrideMode::kNone) return {};
+  return {override_mode_, override_until_ == kNever ? 0s : override_until_ - now};
+}
+
+// Brings the rest of the LeaseTerms in line with whatever has just changed.
+void LeaseClient::settle(Instant now) {
+  LeaseTerms& terms = context_.terms;
+  pledge_gate_.update(now, current_until() - at_most(lease::kMaxConfigLag), now < seeker_.proved_until());
+  context_.override = override(now);
+  const OverrideMode mode = context_.override.mode;
+
+  // A little at a time, so that it ends soon after a lease or the operator's next word.
+  if (mode == OverrideMode::kEvenShares && now >= terms.lease_until && now >= pledge_gate_.seeks_from()) {
+    terms.headless_until =
+        std::max(terms.headless_until, std::min(override_until_, now + lease::kLongestPledge));
+  }
+  has_had_even_share_ |= now < terms.headless_until;
+  terms.uncapped_until =
+      is_active() ? std::max({terms.lease_until + kGraceLength, terms.headless_until, current_until()})
+                  : kLongAgo;
+
+  // Full service begins only once the owner knows of the lease.
+  if (greeted_ || now < terms.open_from) terms.open_from = std::min(terms.lease_until, terms.vouched_until);
+  const bool opens = mode == OverrideMode::kForwardAll || mode == OverrideMode::kTrial;
+  terms.open_until = opens && !is_leaving() ? override_until_ : kLongAgo;
+}
+
+void LeaseClient::receive(Instant now, NodeId from, const wire::LeaseMessage& message) {
+  dispatch(now, from, message);
+  deliver_own(now);
+  settle(now);
+}
+
+void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& message) {
+  if (message.has_answer()) renewer_.on_answer(now, from, message.answer());
+  if (message.has_takeover()) renewer_.on_takeover(now, from, message.takeover());
+  if (message.has_reminder()) renewer_.on_reminder(now, from, message.reminder());
+  if (message.has_roll_call_reply()) renewer_.on_passed_stamp(now, message.roll_call_reply().echo(), 0);
+  if (message.has_answer() && from.role == Role::kAllocator) attestations_.on_answer(message.answer());
+  if (message.has_attestation()) attestations_.on_attestation(now, from, message.attestation());
+  if (message.has_relayed_reminders() && from.role == Role::kAllocator)
+    relay_reminders(now, message.relayed_reminders());
+  follow_revocation();
+  pledge_gate_.on_request(message.has_pledge_request() ? message.pledge_request() : message.proof_request());
+  if (!context_.roster.contains(from)) return;
+  if (message.has_reminder() || message.has_roll_call()) watch_.answer(now, from, renewer_.majority());
+  if (message.has_roll_call_reply()) watch_.on_reply(now, from, message.roll_call_reply());
+  if (message.has_pledge_request()) {
+    now >= std::max(seeks_from(), pledge_gate_.pledges_from()) ? pledge(now, from, message.pledge_request())
+                                                               : decline(from, message.pledge_request());
+  }
+  if (now < seeks_from()) return;
+  if (message.has_pledge()) collector_.on_pledge(now, from, message.pledge());
+  if (message.has_proof_request()) collector_.on_request(now, from, message.proof_request());
+  if (message.has_proof()) seeker_.on_proof(now, from, message.proof());
+}
+
+void LeaseClient::relay_reminders(Instant now, const wire::RelayedReminders& relayed_reminders) {
+  // What waited here through a pause would raise a false alarm.
+  const auto beat = context_.stamper.read(now, relayed_reminders.echo());
+  if (!beat || now - *beat > lease::kRemindAfter + lease::kReminderMargin) return;
+  lease::Sender sender(outbox_);
+  for (int i = 0; i < std::min(relayed_reminders.servers_size(), relayed_reminders.reminders_size()); ++i) {
+    if (relayed_reminders.servers(i) >= context_.roster.index_limit()) continue;
+    wire::Reminder& reminder = *sender.message().mutable_reminder() = relayed_reminders.reminders(i);
+    if (reminder.echo() == 0) reminder.clear_held_us();  // The replica's age would pass for this server's.
+    sender.send(server_id(static_cast<std::uint16_t>(relayed_reminders.servers(i))));
+  }
+}
+
+bool LeaseClient::judge_clock(Instant now, bool wall_clock_jumped) {
+  if (wall_clock_jumped && now < context_.proved_headless_until) proves_anew_by_ = now + lease::kMaxRoundTrip;
+  const bool in_doubt = renewer_.judge_clock(now, wall_clock_jumped);
+  follow_revocation();
+  settle(now);
+  return in_doubt || (now < proves_anew_by_ && now >= context_.proved_headless_until);
+}
+
+void LeaseClient::follow_revocation() {
+  if (!renewer_.take_revocation()) return;
+  ++revocations_;
+  forget_pledges();
+  seeker_.ask_at_once();
+  attestations_.forget();
+}
+
+void LeaseClient::deliver_own(Instant now) {
+  outbox_.deliver([&](const wire::LeaseMessage& message) { dispatch(now, context_.self, message); });
+}
+
+// Every vouch that this process or an earlier one has given ends by then.
+Instant LeaseClient::seeks_from() const {
+  const LeaseTerms& terms = context_.terms;
+  if (!context_.roster.contains(context_.self)) return kNever;
+  if (terms.lease != 0) return renewer_.vouches_until();
+  if (table_doubted_at_ == kLongAgo || has_had_even_share_) return pledge_gate_.seeks_from();
+  const Instant answered_by = table_doubted_at_ + lease::kHeartbeatGap + lease::kMaxRoundTrip;
+  return std::max({pledge_gate_.seeks_from(), answered_by, renewer_.behind_until()});
+}
+
+// Early enough for an attestation to take over from the owner's word without a gap.
+Instant LeaseClient::attests_from() const {
+  return std::max(context_.terms.lease_until, renewer_.current_until() - lease::kMaxConfigLag / 2);
+}
+
+Instant LeaseClient::current_until() const {
+  return std::max(renewer_.current_until(), attestations_.as_of() + at_most(lease::kMaxConfigLag));
+}
+
+void LeaseClient::pledge(Instant now, NodeId collector, const wire::PledgeRequest& request) {
+  // Replicas answer before they can lease, so a long pledge runs down while they elect an owner.
+  const Duration wanted = renewer_.hears_majority(now) ? 0s : micros(request.wanted_us());
+  const Duration length = std::clamp(wanted, lease::kPledgeLength, lease::kLongestPledge);
+  context_.terms.pledged_until = std::max(context_.terms.pledged_until, now + length);
+  wire::Pledges& pledge = *pledges_.message().mutable_pledge();
+  pledge.set_echo(request.stamp());
+  pledge.set_hold_us(lease::to_wire(length));
+  pledge.set_roster_version(context_.roster.version());
+  pledge.set_version(context_.version);
+  pledges_.send(collector);
+}
+
+// So that the collector does not take this server to be asleep, and remind it.
+void LeaseClient::decline(NodeId collector, const wire::PledgeRequest& request) {
+  pledges_.message().mutable_pledge()->Clear();
+  pledges_.message().mutable_pledge()->set_echo(request.stamp());
+  pledges_.send(collector);
+}
+
+void LeaseClient::tick(Instant now, bool ready) {
+  settle(now);
+  renewer_.tick(now, lease_state(now), ready);
+  watch_.tick(now, renewer_.majority());
+  if (now >= attests_from()) attestations_.tick(now);
+  if (now < seeks_from()) return;
+  seeker_.tick(now);
+  deliver_own(now);
+  collector_.tick(now);
+  deliver_own(now);
+  settle(now);
+}
+
+Instant LeaseClient::next_deadline() const {
+  const Instant pledging = std::min(seeker_.next_deadline(), collector_.next_deadline());
+  return std::min({renewer_.next_deadline(), watch_.next_deadline(renewer_.majority()),
+                   std::max(seeks_from(), pledging),
+                   std::max(attests_from(), attestations_.next_deadline())});
+}
+
+LeaseState LeaseClient::lease_state(Instant now) const {
+  const LeaseTerms& terms = context_.terms;
+  if (now < terms.lease_until) return LeaseState::kLeased;
+  if (is_leaving()) return LeaseState::kStopped;
+  if ((terms.lease == 0 && !has_had_even_share_) || !is_active()) return LeaseState::kStarting;
+  if (now < terms.headless_until) return LeaseState::kHeadless;
+  return now < terms.lease_until + kGraceLength ? LeaseState::kGrace : LeaseState::kAlone;
+}
+
+bool LeaseClient::is_leaving() const {
+  return context_.version != 0 &&
+         context_.roster.state_of(context_.self).value_or(ServerState::kLeaving) == ServerState::kLeaving;
+}
+
+// One that has just started first gets its chance of a lease or an even share.
+bool LeaseClient::is_last_resort(Instant now) const {
+  return is_active() && now < attestations_.none_enforces_as_of() + at_most(lease::kMaxConfigLag) &&
+         (context_.terms.lease != 0 ||
+          now - lease::kPledgeLength >= std::max(pledge_gate_.seeks_from(), pledge_gate_.pledges_from()));
+}
+
+std::uint64_t LeaseClient::version_in(const wire::LeaseMessage& message) const {
+  if (message.has_answer()) return message.answer().version();
+  if (message.has_pledge()) return message.pledge().version();
+  if (message.has_proof()) return message.proof().version();
+  // A leased peer is spared, unless its owner shows that the replicas are not those of this server's table.
+  if (watch_.has_unknown_owner(message.roll_call_reply())) return message.roll_call_reply().version();
+  return message.attestation().bound().version();
+}
+
+}  // namespace tidegate

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/lease_state.h"
+#include "lease/clock_stop/peer_watch.h"
+#include "lease/loopback.h"
+#include "lease/outage/attestation_seeker.h"
+#include "lease/outage/collector.h"
+#include "lease/outage/override.h"
+#include "lease/outage/pledge_gate.h"
+#include "lease/outage/proof_seeker.h"
+#include "lease/server/renewer.h"
+
+namespace tidegate {
+
+// A server's half of the lease protocol. Any call that is not const may change terms().
+class LeaseClient {
+ public:
+  // `seed` must differ at each start.
+  LeaseClient(Instant now, NodeId self, std::uint64_t seed, ServerDisk& disk, Outbox& outbox);
+  LeaseClient(const LeaseClient&) = delete;
+  LeaseClient& operator=(const LeaseClient&) = delete;
+
+  // The nodes that it knows of before it has a configuration.
+  void set_seeds(Instant now, const std::vector<NodeId>& seeds, bool has_run_before) {
+    watch_.set_seeds(now, seeds, has_run_before);
+  }
+
+  // The configuration that the server enforces. Set a version's region before the version.
+  void set_region(const Region& region);
+  void set_version(Instant now, std::uint64_t version);
+
+  // Its first table may hold a change that was undone long ago. So it neither pledges nor takes its first
+  // even share until it has caught up with the replicas that it hears.
+  void doubt_table(Instant now) { table_doubted_at_ = now; }
+
+  // Gives up the configuration, which was a lost region's, and revokes all that rested on it.
+  void start_over(Instant now);
+
+  // Only passed on, to pace imports.
+  void set_prepared_version(std::uint64_t version) {
+    context_.unprepared = static_cast<std::uint32_t>(context_.version - version);
+  }
+
+  // Only passed on, for operators: how long a cordoned server has had no packet.
+  void set_disk_fails(bool fails) { context_.disk_fails = fails; }
+  void set_idle(Duration idle) { context_.idle = idle; }
+
+  // For a planned stop: the lease runs out within L.
+  void stop_renewing() { renewer_.stop_renewing(); }
+
+  // Whether the owner under the LeaseTerms' ballot has heard what this server holds.
+  void set_greeted(Instant now, bool greeted);
+
+  // Replaces the operator's last word. kTrial stays for good, whatever is set later.
+  void set_override(Instant now, const Override& override);
+  [[nodiscard]] Override override(Instant now) const;
+
+  // A packet is waiting that the even share takes this long to pay for.
+  void want_to_owe(Instant now, Duration debt) { seeker_.want_to_owe(now, debt); }
+
+  void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
+
+  // A wall clock that jumps ahead has been set, or has seen a pause that this clock has missed. So the server
+  // asks the replicas for reminders, and revokes its terms unless a majority's soon show no pause. In an
+  // outage it revokes them at once, and proves its even share anew. Returns whether either is still open.
+  // While it is, send no packet, and call this again and again.
+  [[nodiscard]] bool judge_clock(Instant now, bool wall_clock_jumped);
+
+  // Whether a peer's reminders have hinted at a pause since the last call. Judge that as such a jump.
+  [[nodiscard]] bool take_suspicion() { return renewer_.take_suspicion(); }
+
+  // `ready` is only passed on, for operators.
+  void tick(Instant now, bool ready);
+  [[nodiscard]] Instant next_deadline() const;
+
+  [[nodiscard]] const LeaseTerms& terms() const { return context_.terms; }
+  [[nodiscard]] LeaseState lease_state(Instant now) const;
+  [[nodiscard]] Instant current_until() const;
+  [[nodiscard]] lease::VersionBound newest_version() const { return renewer_.newest_version(); }
+  [[nodiscard]] bool has_current_config(Instant now) const { return now < current_until(); }
+
+  // It can forward only what has no cap, and no server that it knows of can do better.
+  [[nodiscard]] bool is_last_resort(Instant now) const;
+  [[nodiscard]] bool is_active() const { return context_.roster.is_active(context_.self); }
+  [[nodiscard]] std::uint64_t leases_won() const { return renewer_.leases_won(); }
+  [[nodiscard]] std::uint64_t revocations() const { return revocations_; }
+
+  // The configuration version that the sender of `message` holds, or 0 if it is not one to fetch from.
+  [[nodiscard]] std::uint64_t version_in(const wire::LeaseMessage& message) const;
+
+ private:
+  void dispatch(Instant now, NodeId from, const wire::LeaseMessage& message);
+  void relay_reminders(Instant now, const wire::RelayedReminders& relayed_reminders);
+  void follow_revocation();
+  void forget_pledges();
+  void deliver_own(Instant now);
+  void pledge(Instant now, NodeId collector, const wire::PledgeRequest& request);
+  void decline(NodeId collector, const wire::PledgeRequest& request);
+  void settle(Instant now);
+  [[nodiscard]] bool is_leaving() const;
+  [[nodiscard]] Instant seeks_from() const;
+  [[nodiscard]] Instant attests_from() const;
+
+  lease::Loopback outbox_;
+  lease::ServerContext context_;
+  lease::LeaseRenewer renewer_;
+  lease::PeerWatch watch_;
+  lease::Collector collector_;
+  lease::ProofSeeker seeker_;
+  lease::AttestationSeeker attestations_;
+  lease::PledgeGate pledge_gate_;
+  lease::Sender pledges_;
+
+  std::uint64_t revocations_ = 0;
+  bool greeted_ = false;
+  Instant table_doubted_at_ = kLongAgo;
+  bool has_had_even_share_ = false;
+  OverrideMode override_mode_ = OverrideMode::kNone;
+  Instant override_until_ = kLongAgo;
+  Instant proves_anew_by_ = kLongAgo;
+};
+
+}  // namespace tidegate

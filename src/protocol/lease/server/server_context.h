@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/node_id.h"
+#include "lease/outage/override.h"
+#include "lease/roster.h"
+#include "lease/stamper.h"
+#include "lease/terms.h"
+#include "wire/outbox.h"
+
+namespace tidegate::lease {
+
+// What the parts of a server's lease client share.
+struct ServerContext {
+  NodeId self;
+  Stamper stamper;
+  Outbox& outbox;
+  Roster roster;
+  std::uint64_t version = 0;         // Of the configuration in force.
+  std::uint32_t unprepared = 0;      // See wire::Heartbeat.
+  Duration idle{};                   // Likewise.
+  bool outage_on_disk = false;       // Likewise.
+  bool disk_fails = false;           // Likewise.
+  Override override;                 // Likewise.
+  std::uint64_t outage_version = 0;  // See wire::PledgeRequest.
+  LeaseTerms terms;
+
+  // As much of the terms' `headless_until` as pledges prove. An override adds to that without proof.
+  Instant proved_headless_until = kLongAgo;
+};
+
+}  // namespace tidegate::lease

@@ -1,0 +1,314 @@
+#include "lease/voter/grantor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "lease/timing.h"
+
+namespace tidegate::lease {
+namespace {
+
+// Early enough for the owner to time a roll call for the moment when the silence reaches L.
+constexpr Duration kReportedSilence = kLeaseLength / 2;
+
+// Keeps a reply within one datagram, so that an owner lease never waits behind a bulk transfer.
+constexpr int kSilencesPerReply = 128;
+
+// A new owner waits for the last server, so one lost notice would hold up the region for a heartbeat.
+constexpr int kNotices = 3;
+
+// No lease that can still be renewed reaches further back.
+constexpr Duration kLongestCount = 2 * kLeaseLength;
+
+// Keeps a list of relayed reminders within one datagram.
+constexpr int kMostRelayedReminders = 24;
+
+// Bounds the lists that go to every server to 10,000 a second, however many servers lapse.
+constexpr Duration kPausePerRelay = 100us;
+
+Duration lateness(Instant now, const ServerRecord& record, std::uint64_t stamp) {
+  const Duration sent_after = Stamper::between(record.stamp, stamp);
+  return sent_after == 0s ? 0s : at_most(now - record.heard) - sent_after;
+}
+
+}  // namespace
+
+void Grantor::roster_changed() {
+  records_.resize(std::max(records_.size(), roster_.index_limit()));
+  vouches_ = Tally(roster_.vouches_needed());
+}
+
+void Grantor::clock_stopped() {
+  roster_changed();
+  bound_ = {};
+  in_touch_until_ = kLongAgo;
+}
+
+void Grantor::tick(Instant now) {
+  if (now >= next_broadcast()) broadcast(now);
+  if (now >= next_reminder_) remind(now);
+}
+
+const wire::Reminder& Grantor::reminder_for(Instant now, const ServerRecord& record) {
+  wire::Reminder& reminder = *reminders_.message().mutable_reminder();
+  reminder.set_stamp(stamper_.stamp(now));
+  reminder.set_vouched(vouches_.until() > now + kReminderMargin);
+  reminder.set_spell(spell_);
+  reminder.set_echo(record.best_stamp);
+  reminder.set_held_us(to_wire(now - std::max(start_, record.best_stamp_heard)));
+  return reminder;
+}
+
+bool Grantor::add_relayed_reminder(NodeId server, const wire::Reminder& reminder) {
+  wire::RelayedReminders& relayed_reminders = *relayed_reminders_.message().mutable_relayed_reminders();
+  relayed_reminders.add_servers(server.index);
+  *relayed_reminders.add_reminders() = reminder;
+  return relayed_reminders.servers_size() == kMostRelayedReminders;
+}
+
+void Grantor::remind(Instant now) {
+  next_reminder_ = now + kReminderGap;
+  const bool reminds_all = ++reminder_rounds_ % kRoundsPerLateReminder == 0;
+  for (const NodeId server : roster_.servers()) {
+    const ServerRecord& record = records_[server.index];
+    const Duration silence = now - std::max(start_, record.heard);
+    const bool is_awake = silence < kRemindAfter || now - record.awake < kRemindAfter;
+    if (is_awake || (silence > kLeaseLength && !reminds_all)) continue;
+    if (add_relayed_reminder(server, reminder_for(now, record))) send_relayed_reminders(now, 1);
+    reminders_.send(server);
+  }
+  send_relayed_reminders(now, 1);
+}
+
+void Grantor::remind_through_all(Instant now, std::uint16_t server) {
+  if (std::ranges::count(lapsed_, server_id(server)) == 0) lapsed_.push_back(server_id(server));
+  broadcast_at_ = std::max(broadcast_at_, now);
+}
+
+void Grantor::broadcast(Instant now) {
+  for (bool full = false; !full && !lapsed_.empty(); lapsed_.pop_front()) {
+    const ServerRecord known = record(lapsed_.front());
+    if (now - known.heard < kRemindAfter) continue;
+    full = add_relayed_reminder(lapsed_.front(), reminder_for(now, known));
+    broadcast_at_ = now + kPausePerRelay * std::ssize(roster_.servers());
+  }
+  send_relayed_reminders(now, roster_.servers().size());
+}
+
+void Grantor::on_reminder_request(Instant now, NodeId from, const wire::ReminderRequest& request) {
+  if (!roster_.contains(from) || records_[from.index].heard == kLongAgo) return;
+  Sender sender(outbox_);
+  wire::Reminder& reminder = *sender.message().mutable_reminder();
+  reminder.set_echo(records_[from.index].stamp);
+  reminder.set_held_us(to_wire(now - records_[from.index].heard));
+  reminder.set_stamp(stamper_.stamp(now));
+  reminder.set_spell(spell_);
+  reminder.set_request(request.stamp());
+  sender.send(from);
+}
+
+// To each server in turn that it hears, as a silent one may be in reach of only a few.
+void Grantor::send_relayed_reminders(Instant now, std::size_t messengers) {
+  wire::RelayedReminders& relayed_reminders = *relayed_reminders_.message().mutable_relayed_reminders();
+  if (relayed_reminders.servers().empty()) return;
+  const std::vector<NodeId>& servers = roster_.servers();
+  for (std::size_t tried = 0; tried < servers.size() && messengers > 0; ++tried) {
+    const NodeId server = servers[++messenger_ % servers.size()];
+    if (now - records_[server.index].heard >= kRemindAfter) continue;
+    relayed_reminders.set_echo(records_[server.index].stamp);
+    relayed_reminders_.send(server);
+    --messengers;
+  }
+  relayed_reminders.Clear();
+}
+
+// Others may be given a headless server's share from now on, so it is told at once.
+void Grantor::add_vouch(Instant now, std::uint16_t server, Instant until) {
+  const bool was_vouched = now < vouches_.until();
+  vouches_.add(server, until);
+  if (was_vouched || now >= vouches_.until()) return;
+  spell_ = stamper_.stamp(now);
+  next_reminder_ = now;
+  reminder_rounds_ = kRoundsPerLateReminder - 1;
+}
+
+void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat) {
+  // A server asks for renewal only while its own roster has it active, so a replica that is behind takes its
+  // word.
+  const bool behind = version_ < heartbeat.version() && !is_current(now);
+  if (!behind && !roster_.contains(from)) return;
+  learn(heartbeat.ballot());
+  records_.resize(std::max<std::size_t>(records_.size(), from.index + 1));
+  ServerRecord& record = records_[from.index];
+  const auto echoed = stamper_.read(now, heartbeat.echo());
+  const bool fresh = echoed && now - *echoed < kEchoLife;
+  const bool eligible = (open_ || now >= start_ + kLongestStartWait) && (behind || roster_.is_active(from));
+  const bool counts = fresh && eligible && heartbeat.renew();
+  const Duration late = lateness(now, record, heartbeat.stamp());
+  if (fresh) note(now, *echoed, record, heartbeat);
+  // After this replica's pause or restart, a sound server needs one more heartbeat to be heard.
+  if (echoed) record.awake = std::max(record.awake, std::min(now, holds_until(*echoed, heartbeat.held_us())));
+  if (!echoed && heartbeat.echo() != 0 && record.awake == kLongAgo) record.awake = now;
+  // Whatever time this replica's own clock has lost would hide as much of the server's.
+  if ((fresh && record.stamp == heartbeat.stamp()) ||
+      Stamper::between(record.best_stamp, heartbeat.stamp()) > now - record.best_stamp_heard) {
+    record.best_stamp = heartbeat.stamp();
+    record.best_stamp_heard = now;
+  }
+  if (fresh && open_ && roster_.is_active(from))
+    add_vouch(now, from.index, holds_until(*echoed, heartbeat.vouch_us()));
+  counts ? count(now, record, heartbeat) : uncount(now, record, heartbeat);
+
+  wire::HeartbeatAnswer& answer = *answers_.message().mutable_answer();
+  answer.set_echo(heartbeat.stamp());
+  answer.set_stamp(stamper_.stamp(now));
+  answer.set_ballot(promised_);
+  answer.set_version(open_ ? version_ : 0);
+  answer.set_index(index_);
+  answer.set_counted(counts);
+  answer.set_relays(owner(now).has_value());
+  answer.set_vouched_us(to_wire(vouches_.until() - now));
+  answer.set_counts_early(!open_ && eligible);
+  answer.set_counted_for_us(
+      to_wire(std::min(Stamper::between(record.first_counted, heartbeat.stamp()), kLongestCount)));
+  answer.set_short_lease_ms(heartbeat.short_lease_ms());
+  answer.set_late_us(to_wire(late));
+  answer.set_up_us(record.heard == kLongAgo ? to_wire(now - start_) : 0);
+  bound_.write(now, *answer.mutable_bound());
+  answers_.send(from);
+}
+
+void Grantor::count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
+  // A clock that has stood still shows no silence, though the server has restarted or hours have passed.
+  if (now - record.counted >= at_most(kLeaseLength) ||
+      !Stamper::are_related(record.first_counted, heartbeat.stamp()))
+    record.first_counted = heartbeat.stamp();
+  if (Stamper::between(record.first_counted, heartbeat.stamp()) > kLongestCount)
+    record.first_counted = heartbeat.stamp() - to_micros(kLongestCount);
+  record.counted = now;
+  record.short_until = std::max(record.short_until, now + heartbeat.short_lease_ms() * 1ms);
+  if (!Stamper::follows(record.newest_counted, heartbeat.stamp())) record.newest_counted = heartbeat.stamp();
+}
+
+// A server that has lost its majority goes on asking for most of a lease's length, in vain. Its word for that
+// frees its shares so much sooner. The word says nothing of the heartbeats that it has sent since.
+void Grantor::uncount(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
+  if (!Stamper::follows(heartbeat.stamp(), record.newest_counted)) return;
+  record.counted = std::min(record.counted, now - at_most(micros(heartbeat.waived_us())));
+}
+
+void Grantor::note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat) {
+  if (echoed < record.echoed) return;
+  record.heard = now;
+  record.stamp = heartbeat.stamp();
+  if (!heartbeat.distant()) record.near = echoed;
+  record.echoed = echoed;
+  record.grade = std::min(kJudgedBeats, heartbeat.grade());
+  record.version = heartbeat.version();
+  record.prepared_version = record.version - std::min<std::uint64_t>(record.version, heartbeat.unprepared());
+  const bool known = heartbeat.lease_state() <= static_cast<std::uint32_t>(LeaseState::kStopped);
+  record.lease_state = known ? static_cast<LeaseState>(heartbeat.lease_state()) : LeaseState::kStarting;
+  record.idle = heartbeat.idle_ms() * 1ms;
+  record.disk_fails = heartbeat.disk_fails();
+  record.ready = heartbeat.ready();
+  record.vouched = heartbeat.vouched();
+  record.outage_on_disk = heartbeat.outage_on_disk();
+  const std::size_t mode = heartbeat.override_mode();
+  record.override = {kOverrideModes.at(mode < kOverrideModes.size() ? mode : 0), 1s * heartbeat.override_s()};
+}
+
+void Grantor::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, Ballot own) {
+  if (!open_) return;
+  if (const auto echoed = stamper_.read(now, call.echo())) {
+    const VersionBound bound = VersionBound::read(*echoed, call.bound());
+    if (bound.as_of > bound_.as_of) bound_ = bound;
+  }
+  const bool informed = call.ballot() == confirmed_ || is_newest_roster(call.roster_version());
+  const bool confirmed = informed && call.ballot() >= std::max(promised_, own);
+  if (confirmed) promised_ = confirmed_ = call.ballot();
+  if (confirmed && call.version() > owners_version_) {
+    owners_version_ = call.version();
+    owners_roster_version_ = call.roster_version();
+  }
+  if (confirmed && call.in_touch()) {
+    if (std::exchange(in_touch_with_, call.ballot()) != call.ballot()) notices_left_ = kNotices;
+    in_touch_until_ = now + kLately;
+    if (notices_left_ > 0) notify_servers();
+  }
+
+  wire::RollCallReply& reply = *replies_.message().mutable_roll_call_reply();
+  reply.Clear();
+  reply.set_echo(call.stamp());
+  reply.set_stamp(stamper_.stamp(now));
+  reply.set_version(version_);
+  reply.set_promised(promised_);
+  reply.set_confirmed(confirmed);
+  reply.set_vouched_us(to_wire(vouches_.until() - now));
+  if (confirmed) send_silences(now, from, reply);
+  replies_.send(from);
+}
+
+bool Grantor::is_newest_roster(std::uint64_t roster_version) const {
+  return roster_version >= (version_ >= owners_version_ ? roster_.version() : owners_roster_version_);
+}
+
+// Not only the owner does this, since some servers may reach it only through this replica.
+void Grantor::notify_servers() {
+  --notices_left_;
+  notices_.message().mutable_takeover()->set_ballot(in_touch_with_);
+  for (const NodeId server : roster_.servers()) notices_.send(server);
+}
+
+// Leaves the last of them in `reply`.
+void Grantor::send_silences(Instant now, NodeId to, wire::RollCallReply& reply) {
+  for (const NodeId server : roster_.servers()) {
+    const Duration silence = now - std::max(start_, records_[server.index].counted);
+    // Its earlier process may have counted a heartbeat that asked for the longest.
+    const Instant short_until = std::max(start_ + kLeaseLength, records_[server.index].short_until);
+    if (silence < kReportedSilence && now < short_until) continue;
+    if (reply.silent_servers_size() == kSilencesPerReply) {
+      replies_.send(to);
+      reply.clear_silent_servers();
+      reply.clear_silent_us();
+      reply.clear_short_lease_ms();
+    }
+    reply.add_silent_servers(server.index);
+    reply.add_silent_us(to_wire(silence));
+    const Duration reach = std::min(short_until - (now - silence), kLeaseLength);
+    reply.add_short_lease_ms(std::chrono::ceil<std::chrono::milliseconds>(reach).count());
+  }
+}
+
+bool Grantor::is_current(Instant now) const {
+  return version_ >= bound_.version && now < bound_.as_of + kLeaseLength;
+}
+
+bool Grantor::is_near_most_servers(Instant now) const {
+  const auto is_near = [&](NodeId server) { return now - records_[server.index].near < kEchoLife; };
+  return 2 * std::ranges::count_if(roster_.servers(), is_near) > std::ssize(roster_.servers());
+}
+
+std::uint32_t Grantor::sum_of_grades(Instant now) const {
+  std::uint32_t sum = 0;
+  for (const NodeId server : roster_.servers()) {
+    const ServerRecord& record = records_[server.index];
+    // A server without a lease gains nothing from an owner that it can reach, and a takeover costs the rest.
+    if (now - record.echoed < kEchoLife && record.is_leased(now)) sum += record.grade;
+  }
+  return sum;
+}
+
+bool Grantor::has_stragglers(Instant now) const {
+  return std::ranges::any_of(roster_.servers(), [&](NodeId server) {
+    const ServerRecord& record = records_[server.index];
+    return now - record.counted < kLeaseLength + kGraceLength &&
+           (now - record.counted > kLately || record.grade < kJudgedBeats / 2);
+  });
+}
+
+std::optional<NodeId> Grantor::owner(Instant now) const {
+  if (in_touch_with_ != promised_ || now >= in_touch_until_) return std::nullopt;
+  return owner_of(promised_);
+}
+
+}  // namespace tidegate::lease

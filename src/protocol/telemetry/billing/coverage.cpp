@@ -1,0 +1,169 @@
+#include "telemetry/billing/coverage.h"
+
+#include <algorithm>
+
+#include "base/node_id.h"
+#include "telemetry/storage/seal.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+using Seconds = Coverage::Seconds;
+using Edges = google::protobuf::RepeatedField<std::uint32_t>;
+
+Seconds before(Second end) { return ~(Seconds().set() << static_cast<std::size_t>(end)); }
+
+Seconds from_edges(const Edges& edges) {
+  Seconds seconds;
+  for (const std::uint32_t edge : edges) seconds ^= before(edge);
+  return seconds;
+}
+
+void add_edges(const Seconds& seconds, Edges& edges) {
+  for (std::uint32_t second = 0; second <= kInterval; ++second) {
+    if ((second < kInterval && seconds[second]) != (edges.size() % 2 == 1)) edges.Add(second);
+  }
+}
+
+Second count(const Seconds& seconds) { return static_cast<Second>(seconds.count()); }
+
+Seconds seconds_in(Span span) {
+  const Second start = interval_of(span.from);
+  return before(span.until - start) & ~before(span.from - start);
+}
+
+// Of a part that is stored as a count.
+Second vagueness_of(const Coverage::Part& part) {
+  return count(part.recorded) < part.reached ? part.reached : 0;
+}
+
+}  // namespace
+
+bool is_well_formed(const wire::Statement& statement) {
+  return 0 < statement.from() && statement.from() < statement.until() &&
+         interval_of(statement.from()) == interval_of(statement.until() - 1);
+}
+
+Coverage::Coverage(const wire::Coverage& columns) {
+  const int rows = std::min(
+      {columns.servers_size(), columns.reached_size(), columns.covered_size(), columns.stopped_size()});
+  for (int row = 0; row < rows; ++row) {
+    if (columns.servers(row) >= kMaxNodeIndex) continue;
+    Part part{.reached = std::min<Second>(columns.reached(row), kInterval),
+              .stopped = columns.stopped(row),
+              .recorded = before(columns.covered(row))};
+    part.vague_until = vagueness_of(part);
+    parts_.emplace_hint(parts_.end(), columns.servers(row), part);
+  }
+  for (const wire::Coverage::Seconds& seconds : columns.seconds()) {
+    const auto part = parts_.find(seconds.server());
+    if (part == parts_.end()) continue;
+    part->second.recorded = from_edges(seconds.recorded());
+    part->second.idle = from_edges(seconds.idle());
+    part->second.doubted = from_edges(seconds.doubted());
+    part->second.vague_until = seconds.vague_until();
+  }
+}
+
+wire::Coverage Coverage::to_wire() const {
+  wire::Coverage columns;
+  for (const auto& [server, part] : parts_) {
+    columns.add_servers(server);
+    columns.add_reached(part.reached);
+    columns.add_covered(count(part.covered()));
+    columns.add_stopped(part.stopped);
+    const bool plain =
+        part.recorded == before(count(part.recorded)) && part.idle.none() && part.doubted.none();
+    if (plain && part.vague_until == vagueness_of(part)) continue;
+    wire::Coverage::Seconds& seconds = *columns.add_seconds();
+    seconds.set_server(server);
+    add_edges(part.recorded, *seconds.mutable_recorded());
+    add_edges(part.idle, *seconds.mutable_idle());
+    add_edges(part.doubted, *seconds.mutable_doubted());
+    seconds.set_vague_until(part.vague_until);
+  }
+  return columns;
+}
+
+bool Coverage::admit(std::uint16_t server, const Entry& entry) {
+  const Second start = interval_of(entry.span.from);
+  const Second from = entry.span.from - start;
+  const Second until = entry.span.until - start;
+  const Seconds seconds = seconds_in(entry.span);
+  Part& part = parts_[server];
+  if (entry.doubted) part.doubted |= seconds & ~part.recorded;
+  if (entry.idle ? from < part.reached : !can_take(server, entry.span)) return false;
+  if (until > part.reached) {
+    part.reached = until;
+    part.stopped = entry.stopped;
+  }
+  (entry.idle ? part.idle : part.recorded) |= seconds;
+  return true;
+}
+
+void Coverage::excuse(std::uint16_t server, Span span) { parts_[server].idle |= seconds_in(span); }
+
+bool Coverage::can_take(std::uint16_t server, Span span) const {
+  const Part part = this->part(server);
+  return span.from % kInterval >= part.vague_until && (part.recorded & seconds_in(span)).none();
+}
+
+Second Coverage::Part::first_second() const {
+  const Seconds known = recorded | idle | doubted;
+  Second second = 0;
+  while (second < reached && !known[second]) ++second;
+  return second;
+}
+
+Coverage::Part Coverage::part(std::uint16_t server) const {
+  const auto found = parts_.find(server);
+  return found == parts_.end() ? Part{} : found->second;
+}
+
+Second Coverage::missing_seconds(std::uint16_t server, Span owed) const {
+  const Part part = this->part(server);
+  return count(before(std::max(part.reached, owed.until)) & ~before(owed.from) & ~part.covered());
+}
+
+bool Coverage::has_more_than(const Coverage& other) const {
+  return std::ranges::any_of(parts_, [&](const auto& entry) {
+    return (entry.second.recorded & ~other.part(entry.first).recorded).any();
+  });
+}
+
+bool Coverage::exceeds(const Coverage& other) const {
+  const auto reaches_further = [&](const auto& entry) {
+    return entry.second.reached > other.part(entry.first).reached;
+  };
+  return !other.has_more_than(*this) &&
+         (has_more_than(other) || std::ranges::any_of(parts_, reaches_further));
+}
+
+void Coverage::succeed(const Coverage& replaced) {
+  learn(replaced);
+  for (const auto& [server, earlier] : replaced.parts_) {
+    Part& part = parts_[server];
+    if (earlier.reached <= part.reached) continue;
+    part.reached = earlier.reached;
+    part.stopped = earlier.stopped;
+  }
+}
+
+void Coverage::learn(const Coverage& other) {
+  for (const auto& [server, theirs] : other.parts_) {
+    if (theirs.idle.none() && theirs.doubted.none()) continue;
+    parts_[server].idle |= theirs.idle;
+    parts_[server].doubted |= theirs.doubted;
+  }
+}
+
+// Earlier releases stored only the count of covered seconds, which two different books can have in common.
+std::int64_t Coverage::digest() const {
+  Second recorded = 0;
+  for (const auto& [server, part] : parts_) recorded += count(part.recorded);
+  wire::Coverage columns = to_wire();
+  columns.clear_stopped();  // Books do not exchange it.
+  return recorded + std::int64_t{checksum_of(columns.SerializeAsString())} * (std::int64_t{1} << 24U);
+}
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "base/region.h"
+#include "telemetry/lines.h"
+#include "wire/outbox.h"
+
+namespace tidegate::telemetry {
+
+// In place of a second that the sender does not know. The hearer takes its own.
+inline constexpr Second kThisSecond = 0;
+
+// How long a server waits before it repeats word of its run. It starts from no gap.
+[[nodiscard]] Duration next_urging_gap(Duration last);
+
+// Tells other nodes of a run that this server's disk may forget. See telemetry/billing/recovery/sightings.h.
+class RunAnnouncer {
+ public:
+  RunAnnouncer(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {}
+
+  void set_region(const Region& region);
+  void tell_peers(Second running_since);
+
+  // For as long as the disk has no mark of the run. Tells the replicas too, and returns when to call it
+  // again.
+  Instant keep_telling(Instant now);
+
+ private:
+  NodeId self_;
+  Outbox& outbox_;
+  std::vector<NodeId> peers_;
+  std::vector<NodeId> replicas_;
+  std::size_t peers_told_ = 0;
+  Instant next_telling_ = kNever;
+  Duration gap_{};
+};
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,156 @@
+#include "telemetry/billing/statement_writer.h"
+
+#include <algorithm>
+
+#include "telemetry/billing/coverage.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+// A lost disk takes the open statement with it, so statements are as short as the network allows. A key costs
+// about four bytes, which makes this 100 bytes a second to each replica.
+constexpr std::int64_t kKeysPerSecond = 25;
+constexpr Second kShortestStatement = 10;
+
+constexpr std::size_t kMaxUnsavedBytes = std::size_t{2} << 20;
+constexpr std::size_t kMaxAnswerBytes = std::size_t{128} << 10;
+
+}  // namespace
+
+StatementWriter::StatementWriter(ServerLog& log) : log_(log), crashed_(log.is_marked_running()) {
+  if (const std::optional<wire::Statement> last = log_.last_statement()) {
+    open_ = {last->until(), last->until()};
+    first_ = false;
+    crashed_ = crashed_ || !last->stopped();
+  }
+  for (const wire::Spell& spell : log_.spells(log_.seconds_from(until()))) {
+    crashed_ = true;
+    skip_to(spell.from());
+    while (until() < spell.until()) add(log_.lines(until()));
+  }
+  close(false);
+}
+
+void StatementWriter::resume(Second second) {
+  if (!crashed_ && !first_) {
+    skip_to(std::max(until(), second - kStatementRetention));
+    while (until() < second) {
+      open_.until = std::min(interval_of(until()) + kInterval, second);
+      close(until() < second);
+      unsaved_.back().set_idle(true);
+    }
+  }
+  skip_to(second);
+  partial_ = crashed_;  // The last process may have run into this second.
+}
+
+void StatementWriter::forget_from(Second second) {
+  log_.forget_from(second);
+  std::erase_if(unsaved_, [second](const wire::Statement& statement) { return statement.until() > second; });
+  open_ = {second, second};
+  first_ = unsaved_.empty() && !log_.last_statement();
+  crashed_ = true;
+}
+
+void StatementWriter::doubt_next() {
+  close(false);
+  partial_ = true;
+}
+
+void StatementWriter::add(std::span<const Line> lines) {
+  if (partial_ || open_.until % kInterval == 0) close(false);
+  for (const Line& line : lines) {
+    if (line.forwarded > 0 && line.key != kBetweenGroupsKey) tallies_[line.key] += line.forwarded;
+  }
+  ++open_.until;
+}
+
+void StatementWriter::close_if_due() {
+  const bool worthwhile =
+      !tallies_.empty() &&
+      open_.length() >= std::max(kShortestStatement, std::ssize(tallies_) / kKeysPerSecond);
+  if (partial_ || worthwhile || has_sightings() || open_.until % kInterval == 0) close(false);
+}
+
+void StatementWriter::close(bool stopped) {
+  if (open_.length() == 0) return;
+  unsaved_.push_back(open_statement());
+  unsaved_.back().set_stopped(stopped);
+  // A drained server goes on stating its stop. Books can learn idle seconds from each other without the sums.
+  unsaved_.back().set_idle(stopped_ && stopped && tallies_.empty() && !partial_);
+  open_.from = open_.until;
+  tallies_.clear();
+  sightings_.clear();
+  departed_.clear();
+  first_ = false;
+  partial_ = false;
+  stopped_ = stopped;
+}
+
+void StatementWriter::save() {
+  std::size_t bytes = 0;
+  for (const wire::Statement& statement : unsaved_) bytes += statement.ByteSizeLong();
+  for (; bytes > kMaxUnsavedBytes && unsaved_.size() > 2; unsaved_.pop_front()) {
+    bytes -= unsaved_.front().ByteSizeLong();
+  }
+  for (; !unsaved_.empty(); unsaved_.pop_front()) log_.append(unsaved_.front());
+  log_.mark_running(!stopped_);
+  if (disowned_until_ != 0) log_.forget_until(disowned_until_);
+  disowned_until_ = 0;
+}
+
+wire::Answer StatementWriter::answer(const wire::Question::Statements& question) {
+  const KeyRange keys{question.first_key(), question.last_key()};
+  wire::Answer answer;
+  wire::Answer::Statements& list = *answer.mutable_statements();
+  list.set_after(question.after());
+
+  std::size_t bytes = 0;
+  bool more = true;
+  const auto take = [&](wire::Statement statement) {
+    more = more && bytes < kMaxAnswerBytes && (!question.preview() || statement.from() < question.until());
+    if (!more || statement.until() <= std::max(question.after(), disowned_until_)) return more;
+    // It is from an old disk, and no book would take it. A large one would hold up those that follow.
+    if (statement.from() < question.after() && !statement.idle()) return true;
+    if (question.preview()) {
+      Tallies wanted;
+      add_to(wanted, statement.tallies(), keys);
+      *statement.mutable_tallies() = to_wire(wanted);
+    }
+    bytes += statement.ByteSizeLong();
+    *list.add_statements() = std::move(statement);
+    return true;
+  };
+  log_.statements(question.after(), take);
+  for (const wire::Statement& statement : unsaved_) take(statement);
+  if (question.preview() && open_.length() > 0) take(open_statement(keys));
+  answer.set_whole(more && stopped_ && leaving_);
+  return answer;
+}
+
+wire::Statement StatementWriter::open_statement(KeyRange keys) const {
+  wire::Statement statement;
+  statement.set_from(open_.from);
+  statement.set_until(open_.until);
+  statement.set_first(first_);
+  statement.set_partial(partial_);
+  *statement.mutable_tallies() = to_wire(tallies_, keys);
+  for (const auto& [server, second] : sightings_) {
+    wire::Statement::Sighting& sighting = *statement.add_sightings();
+    sighting.set_server(server);
+    sighting.set_second(second);
+  }
+  for (const auto& [server, since] : departed_) {
+    statement.add_departed(server);
+    statement.add_departed_since(since);
+  }
+  return statement;
+}
+
+void StatementWriter::skip_to(Second second) {
+  if (second == until()) return;
+  close(false);
+  open_ = {second, second};
+}
+
+}  // namespace tidegate::telemetry

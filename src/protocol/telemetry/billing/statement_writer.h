@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "telemetry/billing/recovery/sightings.h"
+#include "telemetry/explain/server_log.h"
+
+namespace tidegate::telemetry {
+
+// Sums one server's seconds into statements, and serves them to the replicas. The open statement is never
+// stored: after a crash it is summed again from the log's seconds. Throws StorageError.
+class StatementWriter {
+ public:
+  // Closes whatever the last process left open.
+  explicit StatementWriter(ServerLog& log);
+
+  // The end of the last second added, by this process or an earlier one. 0 on an empty disk.
+  [[nodiscard]] Second until() const { return open_.until; }
+
+  // Starts this process's record at `second`, which is not before until(). The time since a planned stop is
+  // stated to be idle, and the time since a crash is left as a gap.
+  void resume(Second second);
+
+  // Before resume(): gives up the record from `second` on.
+  void forget_from(Second second);
+
+  // After resume(): gives up the record before this second. It is stated no more, and save() drops it.
+  void disown_until(Second second) { disowned_until_ = second; }
+
+  // Leaves the time up to `second` unstated.
+  void skip_to(Second second);
+
+  // Before resume(): this process has forwarded bytes that will not be added, so its start is a gap too.
+  void note_loss() { crashed_ = true; }
+
+  // The next second to be added lacks some of its bytes.
+  void doubt_next();
+
+  // Another server has started in this second. The next statement says so, and is due at once.
+  void note_sighting(std::uint16_t server, Second second) { sightings_.emplace(server, second); }
+  // It has left the roster, in which it was first seen in that second. Likewise.
+  void note_departure(std::uint16_t server, Second since) { departed_.emplace(server, since); }
+  [[nodiscard]] bool has_sightings() const { return !sightings_.empty() || !departed_.empty(); }
+
+  // The end of the last statement that is closed.
+  [[nodiscard]] Second closed_until() const { return open_.from; }
+
+  // Whether the next second to be added lacks bytes, as when the last process may have crashed in it. It is
+  // billed, in a statement of its own, and stays a gap.
+  [[nodiscard]] bool next_is_partial() const { return partial_ && open_.length() == 0; }
+
+  // Adds the second that starts at until().
+  void add(std::span<const Line> lines);
+
+  // Closes the open statement if it has lasted long enough to be worth its bytes on the wire.
+  void close_if_due();
+  void close(bool stopped);
+
+  // Moves closed statements to the log. Until that works they are served from memory. Call it before any
+  // traffic is forwarded too: it leaves the mark by which the next process knows of a crash.
+  void save();
+
+  // The server is leaving the roster, so once it has stopped it forwards nothing more.
+  void set_leaving(bool leaving) { leaving_ = leaving; }
+  [[nodiscard]] bool has_left() const { return leaving_ && stopped_; }
+
+  // The answer is `whole` if it reaches the end of all that the server will ever forward.
+  [[nodiscard]] wire::Answer answer(const wire::Question::Statements& question);
+
+ private:
+  [[nodiscard]] wire::Statement open_statement(KeyRange keys = {}) const;
+
+  ServerLog& log_;
+  Span open_;
+  Tallies tallies_;
+  Sightings sightings_;
+  Peers departed_;
+  Second disowned_until_ = 0;
+  bool crashed_;  // The last process did.
+  bool first_ = true;
+  bool partial_ = false;
+  bool stopped_ = false;
+  bool leaving_ = false;
+  std::deque<wire::Statement> unsaved_;
+};
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,158 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
+#include "telemetry/billing/recovery/known_roster.h"
+#include "telemetry/billing/recovery/lost_servers.h"
+#include "telemetry/billing/recovery/sightings.h"
+#include "telemetry/billing/server_account.h"
+#include "telemetry/billing/spare_statements.h"
+#include "telemetry/storage/database.h"
+
+namespace tidegate::telemetry {
+
+struct NamedGroup {
+  Serial serial = 0;
+  std::string name;
+
+  bool operator==(const NamedGroup&) const = default;
+};
+
+// What a group is called while its name is not known. No group can be given such a name.
+[[nodiscard]] std::string stand_in_for(Serial serial);
+
+// One replica's sums of all servers' statements, by interval. Each change is one transaction that covers the
+// sums, their coverage and the server's account. Throws StorageError, also for an interval that is damaged.
+class UsageBook {
+ public:
+  explicit UsageBook(Database& database);
+
+  // False from the book's creation until it has been compared with the other replicas'.
+  [[nodiscard]] bool is_whole() const { return whole_; }
+  void mark_whole();
+
+  // Keeps the earliest that it is told of.
+  void note_founding(Founding founding);
+  [[nodiscard]] const Founding& founding() const { return founding_; }
+
+  [[nodiscard]] const ServerAccounts& accounts() const { return accounts_; }
+  [[nodiscard]] const Sightings& sightings() const { return sightings_; }
+  [[nodiscard]] KnownRoster& known_roster() { return known_roster_; }
+  [[nodiscard]] SpareStatements& spares() { return spares_; }
+
+  // Opens an account for each newcomer, and notes when the others went.
+  void set_roster(const wire::Roster& roster, Second now);
+
+  // It has the tenures of a majority's books, as of now.
+  void note_compared(Second now) { compared_at_ = now; }
+
+  // A server that this roster lacks owes nothing up to now, should its name come back.
+  void note_current(const wire::Roster& roster, Second now);
+
+  // Learns when servers came and went.
+  void adopt_tenures(const wire::Answer::Inventory& theirs);
+
+  // Adds a server's next statement. One that was added before changes nothing.
+  void add(std::uint16_t server, const wire::Statement& statement);
+
+  // See telemetry/billing/recovery/sightings.h.
+  void note_running(std::uint16_t server, Second second);
+
+  // The server has said that it forwards nothing after the statements that have been added.
+  void note_drained(std::uint16_t server);
+
+  // Replaces an interval with another replica's, if that includes everything here and more, and no sum falls.
+  // Either way it learns what the other knows of idle and doubted seconds.
+  void adopt(Second start, const wire::Answer::Interval& theirs);
+
+  // Adds another replica's spare statement, and returns whether that was new.
+  bool merge(const wire::Spare& spare);
+
+  // Intervals and names that failed their checksums. Once discarded the intervals are gaps, and the groups
+  // are called #SERIAL, until they are adopted again.
+  [[nodiscard]] bool has_damage() const { return !damaged_.empty() || !damaged_names_.empty(); }
+  void discard_damage();
+
+  // An earlier release's intervals have no checksums, until seal_next() has come to each.
+  [[nodiscard]] bool has_unsealed() const { return has_unsealed_; }
+  void seal_next();
+
+  [[nodiscard]] Coverage coverage(Second start);
+  [[nodiscard]] Tallies tallies(Second start, KeyRange keys = {});
+  [[nodiscard]] static KeyRange page_of(Key key);  // Reading these costs no more than reading one.
+  [[nodiscard]] wire::Answer::Inventory inventory(Second from);
+  [[nodiscard]] std::int64_t digest(Second start);
+
+  // The part of a period that the book can say something about, which is no longer than its retention.
+  [[nodiscard]] Span held(Span span, const ServerAccounts& accounts, Second horizon);
+
+  // Names outlive their groups for as long as their usage does. Naming a group again says that it is back.
+  void name(std::span<const NamedGroup> groups);
+  void keep_only(const absl::flat_hash_set<Serial>& existing, Second now);
+  [[nodiscard]] wire::Answer::Names names_after(Serial after, std::size_t limit);
+  void adopt(const wire::Answer::Names& names, Second now);
+  [[nodiscard]] std::int64_t name_count();
+  // Whether it has failed to store names, or has usage of a group that is newer than all that it can name.
+  [[nodiscard]] bool has_missed_names();
+  // Each serial without a name, and a time by which its group was gone, or 0.
+  [[nodiscard]] std::map<Serial, Second> nameless();
+  [[nodiscard]] std::uint64_t stand_ins_made() const { return stand_ins_made_; }
+  [[nodiscard]] std::vector<NamedGroup> groups_after(Serial after, std::size_t limit);
+  [[nodiscard]] std::vector<Serial> serials_named(const std::string& name);
+  [[nodiscard]] std::optional<std::string> name_of(Serial serial);
+
+  // The time to expire things by: `now`, less whatever would take an interval from a book that is not full.
+  // So a clock that has leapt ahead erases nothing.
+  [[nodiscard]] Second expiry_clock(Second now);
+  void prune(Second now);
+
+ private:
+  void open_accounts();
+  [[nodiscard]] Second first_booked(std::uint16_t server);
+  bool book(std::uint16_t server, const wire::Statement& statement,
+            const std::function<bool(ServerAccount&, Coverage&)>& admit);
+  void readmit(std::uint16_t server);
+  void open_names();
+  [[nodiscard]] std::vector<NamedGroup> unchecked_names();
+  void list_unnamed(const Tallies& tallies);
+  void store_name(Serial serial, const std::string& name);
+  [[nodiscard]] std::string checked_name(Serial serial, std::string name);
+  [[nodiscard]] Serial bereft_of(const std::string& name);  // Whose checksum that has, and no name. Or 0.
+  [[noreturn]] void throw_name_damage(Serial serial);
+  void discard_name(Serial serial);
+  [[nodiscard]] bool has_seals(Second start);
+  void erase(Span starts);
+  [[noreturn]] void throw_damage(Second start);
+  [[nodiscard]] bool lowers_a_sum(Second start, const Tallies& tallies);
+  void update(std::uint16_t server, const ServerAccount& account);
+  void add_tallies(Second start, const Tallies& more);
+  void store(Second start, const Coverage& coverage);
+  void store(std::uint16_t server, const ServerAccount& account);
+
+  Database& database_;
+  KnownRoster known_roster_;
+  SpareStatements spares_;
+  ServerAccounts accounts_;  // As committed.
+  Sightings sightings_;      // Likewise.
+  std::set<Second> damaged_;
+  std::set<Serial> damaged_names_;
+  absl::flat_hash_set<Serial> listed_;  // Saves looking each group up again until the next pruning.
+  wire::Roster current_;                // The region had this roster until `current_until_`.
+  Second current_until_ = 0;
+  Second compared_at_ = 0;
+  std::uint64_t stand_ins_made_ = 0;
+  Founding founding_;
+  Second sealed_until_ = 0;
+  bool has_unsealed_ = false;
+  bool names_refused_ = false;
+  bool whole_ = false;
+};
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,164 @@
+#include "telemetry/billing/usage_report.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "consensus/old_disks/history.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+constexpr std::size_t kMostGapsListed = 8;
+
+struct Interval {
+  Coverage coverage;
+  Tallies unbooked;
+};
+
+// Does to copies what the book will do when it gets the same statements.
+std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews, ServerAccounts& accounts) {
+  std::map<Second, Interval> intervals;
+  const auto coverage_of = [&](Second start) -> Coverage& {
+    const auto [it, fresh] = intervals.try_emplace(start);
+    if (fresh) it->second.coverage = book.coverage(start);
+    return it->second.coverage;
+  };
+  Sightings sightings = book.sightings();
+  for (const auto& [server, heard] : previews) {
+    for (const wire::Statement& statement : heard.answer.statements().statements()) {
+      const Second start = interval_of(statement.from());
+      const ServerAccount before = accounts[server.index];
+      if (accounts[server.index].admit(server.index, statement, coverage_of(start)))
+        add_to(intervals[start].unbooked, statement.tallies());
+      recall_lost_servers(book.founding(), server.index, before, statement, accounts);
+      note_sightings(server.index, statement, coverage_of(start), sightings);
+    }
+  }
+  settle_sightings(sightings, accounts, coverage_of);
+  return intervals;
+}
+
+// The part of `elapsed` in which a server may have forwarded, counted from its start. One that is in the
+// roster may have started again since its planned stop. For one that left undrained, the interval counts to
+// its end.
+Span owed_part(const ServerAccount& account, bool in_roster, Span elapsed) {
+  const auto offset = [&](Second second) {
+    return std::clamp(second, elapsed.from, elapsed.until) - elapsed.from;
+  };
+  Second until = in_roster ? elapsed.until : account.served_until();
+  if (!account.last().drained && until >= elapsed.from) until = elapsed.until;
+  return {offset(account.began), offset(until)};
+}
+
+IntervalState state_of(Second start, const Coverage& coverage, const ServerAccounts& accounts,
+                       const UsageQuery& query) {
+  const Span elapsed{start, std::min(start + kInterval, query.horizon)};
+  IntervalState state{.start = start, .open = elapsed.length() < kInterval};
+  for (const auto& [server, account] : accounts) {
+    const Span owed = owed_part(account, query.roster.contains(server), elapsed);
+    if (const Second missing = coverage.missing_seconds(server, owed); missing > 0) {
+      if (++state.servers_with_gaps <= kMostGapsListed) state.gaps.push_back({server, missing});
+    }
+  }
+  return state;
+}
+
+// Bytes under serials of a history that was lost, which no backup has named. They may be any group's, as it
+// may have been created again since the backup, or since the loss.
+class Orphans {
+ public:
+  Orphans(UsageBook& book, Serial last_given) : book_(book) {
+    for (const auto& [serial, gone_by] : book.nameless()) {
+      if (serial / consensus::kSerialStretch == last_given / consensus::kSerialStretch) continue;
+      gone_by_[serial] = gone_by == 0 ? std::numeric_limits<Second>::max() : gone_by;
+    }
+  }
+
+  // Intervals must be asked for in order.
+  bool are_in(Second start) {
+    std::erase_if(gone_by_, [start](const auto& orphan) { return orphan.second < start; });
+    for (auto next = gone_by_.begin(); next != gone_by_.end();) {
+      const KeyRange page = UsageBook::page_of(key_of(next->first, Direction::kIngress));
+      for (const auto& [key, bytes] : book_.tallies(start, page)) {
+        if (gone_by_.contains(serial_of(key))) return true;
+      }
+      next = gone_by_.upper_bound(serial_of(page.last));
+    }
+    return false;
+  }
+
+ private:
+  UsageBook& book_;
+  std::map<Serial, Second> gone_by_;
+};
+
+// The book lists a group that this replica never saw only once it has booked some of its bytes.
+std::map<Serial, std::string> names_in(const UsageQuery& query, const std::map<Second, Interval>& previewed) {
+  std::map<Serial, std::string> names;
+  for (const NamedGroup& group : query.groups) names[group.serial] = group.name;
+  for (const auto& [start, interval] : previewed) {
+    for (const auto& [key, bytes] : interval.unbooked) {
+      if (!names.contains(serial_of(key))) names[serial_of(key)] = stand_in_for(serial_of(key));
+    }
+  }
+  return names;
+}
+
+void append_bytes(const Tallies& tallies, std::vector<GroupUsage>& groups) {
+  auto next = tallies.begin();
+  for (GroupUsage& usage : groups) {
+    for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+      const Key key = key_of(usage.group.serial, direction);
+      while (next != tallies.end() && next->first < key) ++next;
+      const bool present = next != tallies.end() && next->first == key;
+      usage.directions[static_cast<std::size_t>(direction)].bytes.push_back(present ? next->second : 0);
+    }
+  }
+}
+
+void summarise(DirectionUsage& usage, std::ptrdiff_t ended_intervals) {
+  usage.total_bytes = std::reduce(usage.bytes.begin(), usage.bytes.end());
+  if (ended_intervals == 0) return;
+  const std::uint64_t bytes = percentile_95({usage.bytes.begin(), usage.bytes.begin() + ended_intervals});
+  usage.p95_bits_per_second = static_cast<double>(bytes) * 8 / kInterval;
+}
+
+}  // namespace
+
+UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers& previews) {
+  ServerAccounts accounts = book.accounts();
+  const std::map<Second, Interval> previewed = add_previews(book, previews, accounts);
+  const KeyRange keys = query.keys();
+
+  const Span held = book.held(query.span, accounts, query.horizon);
+  Orphans orphans(book, query.last_given);
+
+  UsageReport report;
+  for (const auto& [serial, name] : names_in(query, previewed))
+    report.groups.push_back({.group = {serial, name}});
+  for (Second start = held.from; start < held.until; start += kInterval) {
+    Tallies tallies = book.tallies(start, keys);
+    const auto preview = previewed.find(start);
+    Coverage coverage = preview == previewed.end() ? book.coverage(start) : preview->second.coverage;
+    if (orphans.are_in(start)) coverage = {};
+    report.intervals.push_back(state_of(start, coverage, accounts, query));
+    if (preview != previewed.end()) {
+      for (const auto& [key, bytes] : preview->second.unbooked) tallies[key] += bytes;
+    }
+    append_bytes(tallies, report.groups);
+  }
+
+  const auto ended = std::ranges::count(report.intervals, false, &IntervalState::open);
+  for (GroupUsage& usage : report.groups) {
+    for (DirectionUsage& direction : usage.directions) summarise(direction, ended);
+  }
+  return report;
+}
+
+std::uint64_t percentile_95(std::vector<std::uint64_t> values) {
+  const auto rank = values.end() - 1 - std::ssize(values) / 20;
+  std::ranges::nth_element(values, rank);
+  return *rank;
+}
+
+}  // namespace tidegate::telemetry

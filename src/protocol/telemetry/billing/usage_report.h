@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "telemetry/billing/usage_book.h"
+#include "telemetry/gatherer.h"
+
+namespace tidegate::telemetry {
+
+// A server's seconds that an interval's sums lack.
+struct Gap {
+  std::uint16_t server = 0;
+  Second seconds = 0;
+
+  bool operator==(const Gap&) const = default;
+};
+
+struct IntervalState {
+  Second start = 0;
+  bool open = false;  // It has not ended yet.
+  std::size_t servers_with_gaps = 0;
+  std::vector<Gap> gaps;  // The first few, so that a long outage of a large fleet cannot swell a report.
+};
+
+struct DirectionUsage {
+  std::vector<std::uint64_t> bytes;  // By interval.
+  std::uint64_t total_bytes = 0;
+  std::optional<double> p95_bits_per_second;  // Over the intervals that have ended, if any has.
+};
+
+struct GroupUsage {
+  NamedGroup group;
+  std::array<DirectionUsage, 2> directions;
+};
+
+struct UsageReport {
+  std::vector<IntervalState> intervals;
+  std::vector<GroupUsage> groups;
+};
+
+struct UsageQuery {
+  std::vector<NamedGroup> groups;  // Sorted by serial, and not empty.
+  std::optional<KeyRange> listed;  // For a page of all groups: it also gets any others here that have bytes.
+  Span span;                       // Both ends are the starts of intervals.
+  Second horizon = 0;              // Every running server has recorded up to here.
+  std::set<std::uint16_t> roster;
+  Serial last_given = 0;
+
+  [[nodiscard]] KeyRange keys() const {
+    return listed.value_or(keys_of(groups.front().serial, groups.back().serial));
+  }
+};
+
+// The book's sums, and on top of them the servers' `previews` of statements that are not booked yet.
+// Intervals before the first server began, and after the horizon, are left out. Throws StorageError.
+[[nodiscard]] UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers& previews);
+
+// By nearest rank: the highest value that is left once the top 5% are thrown away.
+[[nodiscard]] std::uint64_t percentile_95(std::vector<std::uint64_t> values);
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/lease_state.h"
+#include "telemetry/explain/talkers.h"
+#include "telemetry/storage/database.h"
+
+namespace tidegate::telemetry {
+
+inline constexpr Second kDetailRetention = 6 * 3600;
+inline constexpr Second kMaxDetailSpan = 3600;  // In one question.
+inline constexpr Second kStatementRetention = 2 * 86400;
+inline constexpr std::int64_t kMaxLogBytes = std::int64_t{2} << 30;
+
+// A full socket's backlog shows in the lines within this long of its last overflow. One second is too few: a
+// packet counts only when it leaves the hold queue, and the second in which a stall ends may be all but over.
+inline constexpr Second kBacklogSeconds = 2;
+
+// A server's condition in one second.
+struct Condition {
+  LeaseState lease_state =
+      LeaseState::kLeased;  // kGrace if a lease ran out in it, even if a new one followed.
+  bool averaged = false;    // The server stalled, so this is an even part of several seconds.
+  std::uint64_t received_packets = 0;
+  std::uint64_t socket_dropped_packets = 0;
+};
+
+// Such a server drops what it reads without asking whose it is.
+[[nodiscard]] bool is_out_of_service(const wire::Spell& spell);
+
+// The servers of a roster, and the second in which each was first seen there.
+using Peers = std::map<std::uint16_t, Second>;
+
+// What a server keeps on its own disk: each second's traffic, and its statements. Throws StorageError.
+class ServerLog {
+ public:
+  explicit ServerLog(Database& database);
+
+  // The lists must be sorted by key.
+  void append(Second second, const Condition& condition, std::span<const Line> lines,
+              std::span<const Talker> talkers = {}, std::span<const Line> ceilings = {});
+  void append(const wire::Statement& statement);
+
+  // Set for as long as a process may forward bytes that are not recorded yet.
+  [[nodiscard]] bool is_marked_running();
+  void mark_running(bool running);
+
+  // Drops all that reaches past the start of this second.
+  void forget_from(Second second);
+
+  // Drops all that ends by the start of this second.
+  void forget_until(Second second);
+
+  // The roster as of the last call, by this process or an earlier one.
+  [[nodiscard]] Peers roster();
+  void store_roster(const Peers& servers);
+
+  // Drops what is too old, and the oldest detail while the file is too large.
+  void prune(Second now);
+
+  [[nodiscard]] std::vector<Line> lines(Second second, KeyRange keys = {});
+  [[nodiscard]] std::vector<Line> ceilings(Second second, KeyRange keys = {});
+  [[nodiscard]] std::vector<Talker> talkers(Second second, KeyRange keys);
+
+  // Runs on past the span as far as the backlog of a socket that overflowed in it.
+  [[nodiscard]] std::vector<wire::Spell> spells(Span span);
+
+  // From the first second that is held at or after `from`, to the end of the last. Empty if there are none.
+  [[nodiscard]] Span seconds_from(Second from);
+
+  // Visits the statements that end after `after`, in order, until `visit` returns false.
+  void statements(Second after, const std::function<bool(wire::Statement)>& visit);
+  [[nodiscard]] std::optional<wire::Statement> last_statement();
+
+ private:
+  void prune_detail(Second before);
+
+  Database& database_;
+};
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,207 @@
+#include "daemon/relay/data_port.h"
+
+#include "net/clock.h"
+#include "net/event_loop.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kMaxHeldBytes = std::size_t{48} << 20;
+
+// In one batch of a worker, beyond as many as the last batch may have added. So every line gets shorter.
+constexpr std::size_t kMostReleased = 512;
+
+// ARP and uncapped packets use no share, so they need not leave before one ends.
+constexpr Duration kUnpaidPatience = 1s;
+
+// For one that has been parsed before.
+[[nodiscard]] PacketHeader header_of(const Datagram& datagram) {
+  PacketHeader header;
+  std::ignore = parse_vxlan(datagram.bytes, header);
+  return header;
+}
+
+}  // namespace
+
+DataPort::DataPort(const DataSocket& socket, ServerHost& host, std::size_t worker)
+    : host_(host),
+      node_(host.has_workers() ? nullptr : &host.node()),
+      worker_(host.node().worker(worker)),
+      counters_(host.counters(worker)),
+      has_two_hops_(socket.next_hops->size() > 1),
+      reader_(socket),
+      writer_(*socket.next_hops) {}
+
+void DataPort::serve() {
+  if (host_.reminders().nap_if_in_doubt()) return;
+  Instant turn_end = kNever;
+  Instant now;
+  do {
+    // A batch of their own, so that new packets do not share the short deadline of their tokens.
+    now = send_released(read());
+    turn_end = std::min(turn_end, now + kTurnLength);
+    admit(now);
+    now = send(now);
+  } while (reader_.was_full() && now < turn_end);
+}
+
+Instant DataPort::send_released(Instant now) {
+  if (host_.reminders().nap_if_in_doubt()) return now;
+  release(now);
+  return send(now);
+}
+
+Instant DataPort::read() {
+  writer_.follow_mtu(local_now());
+  const std::size_t received = reader_.read(writer_.longest_datagram());
+  const Instant now = local_now();
+  pacer_.note_read(now, received);
+  return now;
+}
+
+void DataPort::admit(Instant now) {
+  reader_.hand_in(counters_);
+  pass_arp(now);
+  PacketBatch& batch = reader_.packets();
+  choose_hops(batch);
+  drop_undeliverable(now);
+  decisions_.resize(batch.headers.size());
+  node_ != nullptr ? node_->admit(now, batch.headers, decisions_)
+                   : worker_.admit(now, batch.headers, decisions_);
+  for (std::size_t i = 0; i < decisions_.size(); ++i) {
+    if (passes(decisions_[i].verdict)) pass(batch.datagrams[i], batch.headers[i], decisions_[i].verdict);
+    if (decisions_[i].verdict == Verdict::kHold)
+      hold(decisions_[i].ticket, batch.datagrams[i], batch.headers[i]);
+  }
+}
+
+void DataPort::choose_hops(PacketBatch& batch) {
+  if (!has_two_hops_) return;
+  groups_.resize(batch.headers.size());
+  worker_.classify(batch.headers, groups_);
+  for (std::size_t i = 0; i < groups_.size(); ++i) {
+    std::uint8_t& hop = batch.datagrams[i].onward.hop;
+    if (hop != Onward::kByDestination) continue;
+    if (const std::optional<Address> wanted = solicited_address(batch.datagrams[i].bytes))
+      worker_.classify(std::array{PacketHeader{.destination = *wanted}}, {&groups_[i], 1});
+    hop = groups_[i].destination == kNoGroup ? Onward::kMainHop : Onward::kIngressHop;
+  }
+}
+
+void DataPort::limit_arp(Instant now) {
+  PacketBatch& arp = reader_.arp();
+  groups_.resize(arp.headers.size());
+  worker_.classify(arp.headers, groups_);
+  std::size_t kept = 0;
+  for (std::size_t i = 0; i < groups_.size(); ++i) {
+    ArpSender sender = reader_.arp_senders()[i];
+    sender.customer =
+        worker_.customer_of(groups_[i].source != kNoGroup ? groups_[i].source : groups_[i].destination);
+    if (!arp_limiter_.admit(now, sender)) continue;
+    arp.datagrams[kept] = arp.datagrams[i];
+    arp.headers[kept++] = arp.headers[i];
+  }
+  counters_.arp_limited.add(groups_.size() - kept);
+  arp.resize(kept);
+}
+
+void DataPort::pass_arp(Instant now) {
+  PacketBatch& arp = reader_.arp();
+  if (arp.datagrams.empty()) return;
+  limit_arp(now);
+  choose_hops(arp);
+  const std::size_t taken = writer_.send(arp.datagrams, now + kUnpaidPatience);
+  counters_.arp_passed.add(taken);
+  counters_.forwarded.add(taken);
+  counters_.cancelled.add(arp.datagrams.size() - taken);
+}
+
+// Before policing, so that what can never arrive is neither charged nor billed.
+void DataPort::drop_undeliverable(Instant now) {
+  PacketBatch& batch = reader_.packets();
+  std::size_t kept = 0;
+  for (std::size_t i = 0; i < batch.datagrams.size(); ++i) {
+    const Datagram& datagram = batch.datagrams[i];
+    if (!writer_.has_route(datagram.onward.hop)) {
+      worker_.count_lost(now, batch.headers[i], PacketOutcomes::kUnsent);
+      counters_.no_route.add(1);
+    } else if (datagram.bytes.size() > writer_.longest_datagram(datagram.onward.hop)) {
+      worker_.count_lost(now, batch.headers[i], PacketOutcomes::kTooBig);
+      counters_.too_big.add(1);
+    } else if (kept++ != i) {
+      batch.datagrams[kept - 1] = datagram;
+      batch.headers[kept - 1] = batch.headers[i];
+    }
+  }
+  batch.resize(kept);
+}
+
+void DataPort::pass(Datagram datagram, const PacketHeader& header, Verdict verdict) {
+  if (verdict == Verdict::kMark) mark_congestion(datagram);
+  outgoing_.add(datagram, header);
+}
+
+void DataPort::hold(Ticket ticket, const Datagram& datagram, const PacketHeader& header) {
+  if (ticket >= held_.size()) held_.resize(ticket + 1);
+  held_[ticket] = {.onward = datagram.onward, .header = header};
+  if (held_bytes_ + datagram.bytes.size() > kMaxHeldBytes) return;
+  held_[ticket].bytes.assign(datagram.bytes.begin(), datagram.bytes.end());
+  held_bytes_ += datagram.bytes.size();
+}
+
+void DataPort::release(Instant now) {
+  released_.clear();
+  if (node_ != nullptr) {
+    node_->release(now, released_);
+  } else {
+    released_.resize(std::min(worker_.held(), decisions_.size() + kMostReleased));
+    released_.resize(worker_.release(now, released_));
+  }
+  for (const Decision& decision : released_) {
+    Copy copy = std::exchange(held_[decision.ticket], {});
+    held_bytes_ -= copy.bytes.size();
+    if (!passes(decision.verdict)) continue;
+    if (copy.bytes.empty()) {
+      worker_.count_unsent(copy.header);
+      counters_.cancelled.add(1);
+    } else {
+      pass({copy.bytes, copy.onward}, copy.header, decision.verdict);
+      leaving_.push_back(std::move(copy));  // Moving a vector leaves its bytes where they are.
+    }
+  }
+}
+
+// Returns how many the kernel took.
+std::size_t DataPort::send_in_one_call(std::span<const Datagram> datagrams) {
+  const auto wait = [&](Instant until) { return host_.reminders().sleep_until_read(until); };
+  const Instant deadline = worker_.send_deadline(wait);
+  const auto revoked = [&] { return worker_.send_deadline(wait) < deadline; };
+  const auto own_deadline = [&](const Datagram& late) {
+    const Instant time = local_now();
+    return worker_.may_leave_late(time, header_of(late), wait) ? time + kUnpaidPatience : kLongAgo;
+  };
+  const std::size_t taken = writer_.send(datagrams, deadline, own_deadline, revoked);
+  for (const Datagram& unsent : writer_.unsent()) worker_.count_unsent(header_of(unsent));
+  return taken;
+}
+
+Instant DataPort::send(Instant now) {
+  std::size_t taken = 0;
+  if (!outgoing_.datagrams.empty()) {
+    groups_.resize(outgoing_.headers.size());
+    worker_.classify(outgoing_.headers, groups_);
+    for (std::size_t first = 0, count = 0; first < groups_.size(); first += count) {
+      count = worker_.fit_in_one_call(std::span(groups_).subspan(first));
+      taken += send_in_one_call(std::span(outgoing_.datagrams).subspan(first, count));
+    }
+    now = local_now();
+  }
+  node_ != nullptr ? node_->sent(now) : worker_.sent(now);
+  counters_.forwarded.add(taken);
+  counters_.cancelled.add(outgoing_.datagrams.size() - taken);
+  outgoing_.resize(0);
+  leaving_.clear();
+  return now;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "daemon/relay/data_reader.h"
+#include "daemon/relay/data_writer.h"
+#include "daemon/relay/read_pacer.h"
+#include "daemon/server_host.h"
+#include "node/worker.h"
+
+namespace tidegate {
+
+// One thread's packet path: reads VXLAN datagrams, asks the node about each, and sends, keeps or drops them.
+// A packet is policed as of when it is read, however long ago it arrived. It belongs to the thread that
+// constructs it.
+class DataPort {
+ public:
+  DataPort(const DataSocket& socket, ServerHost& host, std::size_t worker);
+
+  // When to serve the socket again; kNever if that should wait until it is readable.
+  [[nodiscard]] Instant next_read() const { return reader_.was_full() ? kLongAgo : pacer_.next_read(); }
+  void note_oversleep(Duration by) { pacer_.note_oversleep(by); }
+
+  // Handles what is waiting in the socket, for kTurnLength at
+  // most.
+  void serve();
+
+  // Sends the held packets that the node has released. Returns the time afterwards.
+  Instant send_released(Instant now);
+
+  [[nodiscard]] Worker& worker() { return worker_; }
+
+ private:
+  struct Copy {
+    std::vector<std::byte> bytes;  // Empty if there was no room to keep the packet.
+    Onward onward;
+    PacketHeader header;
+  };
+
+  Instant read();  // Returns the time afterwards, as does send().
+  void admit(Instant now);
+  void choose_hops(PacketBatch& batch);
+  void limit_arp(Instant now);
+  void pass_arp(Instant now);
+  void drop_undeliverable(Instant now);
+  void pass(Datagram datagram, const PacketHeader& header, Verdict verdict);
+  void hold(Ticket ticket, const Datagram& datagram, const PacketHeader& header);
+  void release(Instant now);
+  Instant send(Instant now);
+  std::size_t send_in_one_call(std::span<const Datagram> datagrams);
+
+  ServerHost& host_;
+  ServerNode* node_;  // Null unless this is the node's own thread, which then does the worker's control work.
+  Worker& worker_;
+  PacketCounters& counters_;
+  std::vector<Copy> held_;  // By ticket.
+  std::size_t held_bytes_ = 0;
+  bool has_two_hops_;
+  ArpLimiter arp_limiter_;
+  DataReader reader_;
+  DataWriter writer_;
+  ReadPacer pacer_;
+
+  // The batch in hand.
+  std::vector<Charge> groups_;
+  std::vector<Decision> decisions_;
+  std::vector<Decision> released_;
+  std::vector<Copy> leaving_;  // Released packets, whose tickets may already be in use again.
+  PacketBatch outgoing_;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,145 @@
+#include "daemon/relay/data_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/hash/hash.h"
+#include "net/clock.h"
+#include "packet/unfinished.h"
+#include "packet/vxlan.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kChunkSize = 64;
+
+// Each outlet takes a system call and a trip through the stack of its own. So a backlog is read on until
+// there is a chunk for each outlet, or this much.
+constexpr std::size_t kEnoughPackets = 512;
+constexpr std::size_t kEnoughBytes = std::size_t{2} << 20;
+
+// Linux hands over this much BIG TCP at once, inside a tunnel too.
+constexpr std::size_t kLongestDatagram = std::size_t{512} << 10;
+
+// Only the last chunk can take a read beyond kEnoughBytes.
+constexpr std::size_t kSegmentBytes =
+    (kEnoughBytes + kChunkSize * kLongestDatagram) * UnfinishedPacket::kMostGrowth;
+
+// Linux's default socket buffer holds more than this, so a smaller batch rules out an overflow.
+constexpr std::size_t kCrowdedPackets = 12;
+constexpr std::size_t kCrowdedBytes = 50'000;
+
+}  // namespace
+
+DataReader::DataReader(const DataSocket& socket)
+    : socket_(socket), segments_(std::make_unique_for_overwrite<std::byte[]>(kSegmentBytes)) {}
+
+std::size_t DataReader::read(std::size_t longest_datagram) {
+  packets_.resize(0);
+  arp_.resize(0);
+  arp_senders_.clear();
+  segment_room_ = {segments_.get(), kSegmentBytes};
+  bytes_ = 0;
+  outlets_.reset();
+  std::size_t count = 0;
+  do {
+    const std::size_t chunk = count / kChunkSize;
+    if (chunk == chunks_.size())
+      chunks_.emplace_back(kChunkSize, kLongestDatagram, DatagramBatch::Headers::kKept);
+    count += take_chunk(chunks_[chunk], longest_datagram);
+  } while (was_full_ && count < std::min(kChunkSize * outlets_.count(), kEnoughPackets) &&
+           bytes_ < kEnoughBytes);
+
+  tally_.received += count;
+  if (count >= kCrowdedPackets || bytes_ >= kCrowdedBytes) {
+    const std::uint32_t before = std::exchange(overflowed_, datagrams_overflowed(socket_.inlet));
+    tally_.overflowed += overflowed_ - before;
+  }
+  return count;
+}
+
+std::size_t DataReader::take_chunk(DatagramBatch& chunk, std::size_t longest_datagram) {
+  const std::size_t count = chunk.read(socket_.inlet).size();
+  was_full_ = chunk.was_full();
+  Onward onward;
+  for (std::size_t i = 0; i < count; ++i) {
+    if (i == 0 || chunk.sender(i) != chunk.sender(i - 1) || chunk.traffic_class(i) != onward.traffic_class)
+      onward = onward_of(chunk.sender(i), chunk.traffic_class(i));
+    const Datagram datagram{chunk.writable(i), onward};
+    bytes_ += datagram.bytes.size();
+    outlets_.set(datagram.onward.outlet);
+    PacketHeader header;
+    const PacketFault fault = parse_vxlan(datagram.bytes, header);
+    if (fault == PacketFault::kNone) {
+      take_ip(datagram, header, longest_datagram);
+    } else if (fault == PacketFault::kArp) {
+      take_arp(datagram, header, chunk.sender(i));
+    } else {
+      ++tally_.malformed;
+    }
+  }
+  return count;
+}
+
+Onward DataReader::onward_of(const Endpoint& sender, std::uint8_t traffic_class) {
+  const Address host = sender.host();
+  const std::size_t flow = absl::Hash<std::pair<Address, std::uint16_t>>{}({host, sender.port()});
+  Onward onward{.outlet = static_cast<std::uint8_t>(flow % NextHop::kOutlets),
+                .traffic_class = traffic_class};
+  const std::vector<NextHop>& hops = *socket_.next_hops;
+  if (hops.size() == 1) return onward;
+
+  // What one next hop sends is for the other, whatever its addresses.
+  const bool from_main = host == hops[Onward::kMainHop].address().host();
+  const bool from_ingress = host == hops[Onward::kIngressHop].address().host();
+  if (!from_main && !from_ingress && !std::exchange(has_warned_, true)) {
+    spdlog::warn(
+        "{} is neither next hop, so what it sends to no member goes to next_hop; if it is a side's, give its "
+        "tunnel that side's address as `local`",
+        to_string(host));
+  }
+  if (from_main == from_ingress) {
+    onward.hop = Onward::kByDestination;
+  } else if (from_main) {
+    onward.hop = Onward::kIngressHop;
+  }
+  return onward;
+}
+
+void DataReader::take_ip(const Datagram& datagram, PacketHeader header, std::size_t longest_datagram) {
+  const auto unfinished = offloads_.find(datagram.bytes, header, longest_datagram, socket_.inner_mtu);
+  if (!unfinished) return packets_.add(datagram, header);
+  if (!unfinished->can_be_finished()) {
+    ++tally_.unfinishable;
+    return packets_.add(datagram, header);
+  }
+  ++tally_.finished;
+  const std::size_t segments = unfinished->segments();
+  if (segments == 1) {
+    unfinished->finish();
+    return packets_.add(datagram, header);
+  }
+  for (std::size_t i = 0; i < segments; ++i) {
+    const std::span<std::byte> segment = unfinished->write_segment(i, segment_room_, header);
+    segment_room_ = segment_room_.subspan(segment.size());
+    packets_.add({segment, datagram.onward}, header);
+  }
+}
+
+void DataReader::take_arp(const Datagram& datagram, const PacketHeader& header, const Endpoint& sender) {
+  arp_.add(datagram, header);
+  arp_senders_.push_back({sender.host(), sender.port(), source_mac(datagram.bytes), header.source});
+}
+
+void DataReader::hand_in(PacketCounters& counters) {
+  const Tally tally = std::exchange(tally_, {});
+  counters.received.add(tally.received);
+  counters.malformed.add(tally.malformed);
+  counters.finished.add(tally.finished);
+  counters.overflowed.add(tally.overflowed);
+  counters.unfinishable.add(tally.unfinishable);
+}
+
+}  // namespace tidegate

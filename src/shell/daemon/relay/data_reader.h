@@ -1,0 +1,64 @@
+#pragma once
+
+#include <bitset>
+#include <cstdint>
+#include <deque>
+#include <memory>
+
+#include "daemon/packet_counters.h"
+#include "daemon/relay/data_socket.h"
+#include "daemon/relay/packet_batch.h"
+#include "net/datagram_batch.h"
+#include "packet/arp_limiter.h"
+#include "packet/offload_memory.h"
+
+namespace tidegate {
+
+// Reads a data socket, and makes of each batch the packets that a wire would have carried. It needs no node.
+class DataReader {
+ public:
+  explicit DataReader(const DataSocket& socket);
+
+  // Returns how many datagrams were waiting. Unfinished TCP packets are cut to fit `longest_datagram`.
+  std::size_t read(std::size_t longest_datagram);
+  [[nodiscard]] bool was_full() const { return was_full_; }
+
+  // Valid until the next read.
+  [[nodiscard]] PacketBatch& packets() { return packets_; }
+  [[nodiscard]] PacketBatch& arp() { return arp_; }
+  [[nodiscard]] std::span<const ArpSender> arp_senders() const { return arp_senders_; }  // Without customers.
+
+  // Adds what it has counted since the last call.
+  void hand_in(PacketCounters& counters);
+
+ private:
+  struct Tally {
+    std::uint64_t received = 0;
+    std::uint64_t malformed = 0;
+    std::uint64_t finished = 0;
+    std::uint64_t unfinishable = 0;
+    std::uint32_t overflowed = 0;
+  };
+
+  std::size_t take_chunk(DatagramBatch& chunk, std::size_t longest_datagram);
+  [[nodiscard]] Onward onward_of(const Endpoint& sender, std::uint8_t traffic_class);
+  void take_ip(const Datagram& datagram, PacketHeader header, std::size_t longest_datagram);
+  void take_arp(const Datagram& datagram, const PacketHeader& header, const Endpoint& sender);
+
+  const DataSocket& socket_;
+  std::deque<DatagramBatch> chunks_;  // One for each system call of a read.
+  bool was_full_ = false;
+  bool has_warned_ = false;
+  std::size_t bytes_ = 0;                   // Of this read.
+  std::bitset<NextHop::kOutlets> outlets_;  // Likewise.
+  OffloadMemory offloads_;
+  PacketBatch packets_;
+  PacketBatch arp_;
+  std::vector<ArpSender> arp_senders_;
+  std::unique_ptr<std::byte[]> segments_;  // Uninitialised, so only the pages that are used take memory.
+  std::span<std::byte> segment_room_;      // The part that this batch has left.
+  Tally tally_;
+  std::uint32_t overflowed_ = 0;  // The kernel's count when it was last read.
+};
+
+}  // namespace tidegate

@@ -1,0 +1,45 @@
+#include "daemon/relay/read_pacer.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+constexpr Duration kReviewSpan = 10ms;
+constexpr std::int64_t kReviewPackets = 256;  // So that a flood does not wait for the span to end.
+
+// A read of more would save little. It grows with the gap.
+constexpr std::int64_t kPacketsWorthWaking = 16;
+
+constexpr Duration kTimerSlack = 50us;  // Linux lets any sleep run this long over.
+constexpr int kGapPerWait = 10;
+constexpr int kOversleepsAveraged = 16;
+
+}  // namespace
+
+void ReadPacer::note_read(Instant now, std::size_t packets) {
+  last_read_ = now;
+  packets_ += static_cast<std::int64_t>(packets);
+  ++reads_;
+  fruitful_reads_ += packets > 0 ? 1 : 0;
+  if (now < reviewed_at_ + kReviewSpan && packets_ < kReviewPackets) return;
+  if (reviewed_at_ != kLongAgo) review(now - reviewed_at_);
+  reviewed_at_ = now;
+  packets_ = reads_ = fruitful_reads_ = 0;
+}
+
+// One long stall says little about the next wake-up.
+void ReadPacer::note_oversleep(Duration by) {
+  oversleep_ += (std::min(by, kLongestGap) - oversleep_) / kOversleepsAveraged;
+}
+
+// Pacing begins once it would save wake-ups, and ends once most of its reads find nothing. Reads count rather
+// than packets, because a train wakes a server only once.
+void ReadPacer::review(Duration span) {
+  const Duration gap = std::clamp(kGapPerWait * (oversleep_ - kTimerSlack), kUsualGap, kLongestGap);
+  const bool busy = paced() ? 2 * fruitful_reads_ > reads_ : fruitful_reads_ * gap > span;
+  const std::int64_t worth_waking = kPacketsWorthWaking * gap / kUsualGap;
+  gap_ = busy ? std::min(gap, span * worth_waking / packets_) : 0s;
+}
+
+}  // namespace tidegate
