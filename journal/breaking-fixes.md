@@ -1,6 +1,6 @@
 # Testers' attempts to break the fixes
 
-Models that wrote none of the product read each batch of changes, and tried to break it on the unchanged programs. What they found has its own `bug-*.md`, which says whether it was then fixed. Script names are the testers' own, and are not in the repository.
+Models that wrote none of the product read each batch of changes, and tried to break it on the unchanged programs. What they found has its own file in `bugs`, which says whether it was then fixed. Script names are the testers' own, and are not in the repository.
 
 ## Replicas, the fleet, reminders and packets, at `2dae7c6`
 
