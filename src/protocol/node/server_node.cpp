@@ -204,6 +204,8 @@ bool ServerNode::admits(Instant now, NodeId from, const wire::Envelope& message)
 
 void ServerNode::stamp(wire::Envelope& message) const { parts_->filter.stamp(message); }
 
+consensus::RegionId ServerNode::expected_region() const { return parts_->filter.region(); }
+
 std::vector<std::string> ServerNode::problems(Instant now) const {
   return parts_->filter.strangers().problems(now);
 }

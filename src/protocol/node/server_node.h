@@ -10,6 +10,7 @@
 #include "base/region.h"
 #include "base/server_disk.h"
 #include "base/time.h"
+#include "consensus/old_disks/history.h"
 #include "lease/terms.h"
 #include "node/status.h"
 #include "node/talk.h"
@@ -49,6 +50,9 @@ class ServerNode {
   [[nodiscard]] bool admits(Instant now, NodeId from, const wire::Envelope& message);
   void stamp(wire::Envelope& message) const;
   [[nodiscard]] std::vector<std::string> problems(Instant now) const;
+
+  // The region of its table. Before it has heard any node, the one in which its disk last ran, if any.
+  [[nodiscard]] consensus::RegionId expected_region() const;
 
   void receive(Instant now, NodeId from, const wire::Envelope& message);
   void tick(Instant now);
