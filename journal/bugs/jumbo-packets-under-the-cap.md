@@ -1,21 +1,21 @@
-# Sparse jumbo packets are lost far under the cap (open)
+# Sparse jumbo packets are lost far under the cap (fixed)
 
 **Found by** a benchmark: `scripts/bench targets --only move --seed 94102` on `c1d4a0c`.
 
-**How it showed.** The bystander `g00327` sent 24% of its cap of 20 Mbps, and had a second in which 87.5% of that passed. The host was fairly quiet, and nothing had failed.
+**How it showed.** A group at a fifth of its cap of 20 Mbps lost 21.5% of its bytes, with no fault. Two rows on 96 servers repeat it in the simulator:
+3.85 Mbps of mixed sizes on 41 servers, and then 2.6 Mbps in packets of 9,000 bytes on 25 of them. Without the first row nothing is lost.
 
-**What is known.** That group's rows alone repeat it in the simulator. It loses 8 to 17% of each second for over 5 s, as long as those flows last, and its worst second has 82%.
-It is older than this release: the same rows lose 3.4% in all on `0f7d257`, whose auditor did not score them, and 3.8% on `e1862f2` and `c1d4a0c`.
+**Cause.** The first row earns each server a slice just above the even share. Such a slice is held only for the short lease, 170 ms, and its meter refuses a packet that it could not pay off by then.
+The shaper had a limit of its own, 250 ms. So it gave the packet a place at the slice, the packet never asked the pool, and the meter refused it until its hold ran out.
 
-Two rows are enough, on 96 servers, and lose 10 to 13% in all:
+**Options.**
 
-| time | evenly paced traffic | servers |
-| --- | --- | --- |
-| 0 to 4.859 s | 3,850,638 bps of mixed sizes | 0 to 40 |
-| 4.859 to 10.449 s | 2,602,567 bps in packets of 9,000 bytes | 0 to 24 |
+| option | result |
+| --- | --- |
+| A lower fixed limit in the shaper for slices above the even share | 60 ms ended the loss in an earlier experiment. But the short lease varies from 170 to 400 ms, so two limits could disagree again |
+| **Ask the meter itself,** on arrival and after a raise (`Meter::can_repay`) | 0.000% lost. The worst delay of that run falls from 81 to 4.5 ms, as packets that could only just be paid had waited for a renewal |
 
-Each of those servers then gets 1.4 packets a second, which is about its default slice. Without the first row nothing is lost, nor if that is a thinner flow of full packets at random.
+**Why the lab passed it.** The judge of caps with room skipped every second with under 50 packets, and this flow has 36. It now judges a sparse flow over as many seconds as hold 50 packets.
+On the old code it fails the two cases below with 76% and 78%.
 
-**Cause.** Not traced, and no fix was tried.
-
-**Test.** `FloorKnownIssue.SparseJumboPacketsUnderTheCap`, which loses 13%.
+**Tests.** `SlowSliceWithRoom.LeavesPacketsThatItCannotPayForInTimeToThePool` (11.6% and 12.7% lost before), `PlainBreaches.ASparseFlowUnderTheCapThatLosesAFifth`.

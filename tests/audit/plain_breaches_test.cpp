@@ -125,6 +125,19 @@ TEST(PlainBreaches, SteadyDemandUnderTheCapThatIsDropped) {
   EXPECT_THAT(broken(run.limit([](Duration at) { return at < 1s ? 0 : 55; })), testing::IsEmpty());
 }
 
+// No one second has enough of its packets to judge by.
+TEST(PlainBreaches, ASparseFlowUnderTheCapThatLosesAFifth) {
+  PlantedRun run;
+  run.script.offer(run.script.add_group("acme", mbps(20)),
+                   {.end = 12s, .rate = mbps(2), .bytes = 9000, .servers = {0}});
+  const auto losing_one_in = [&](int packets) {
+    int count = 0;
+    return run.forward([&](const TimedPacket&) { return ++count % packets != 0; });
+  };
+  expect_broken(losing_one_in(5), Promise::kFloor);
+  EXPECT_THAT(broken(losing_one_in(25)), testing::IsEmpty());
+}
+
 TEST(PlainBreaches, PacketsThatWaitForHalfASecond) {
   PlantedRun run;
   run.add_busy_group();

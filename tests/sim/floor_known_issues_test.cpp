@@ -132,20 +132,6 @@ TEST(FloorKnownIssue, ACeilingBesideHugeTrains) {
   known_issue::fails("trains-starve-smooth-traffic", [&] { EXPECT_GE(least, 0.9); });
 }
 
-// Each server then gets 1.4 packets a second, which is about its default slice.
-TEST(FloorKnownIssue, SparseJumboPacketsUnderTheCap) {
-  Sharers region(96, 11s);
-  const std::uint32_t group = region.script.add_group("acme", mbps(20));
-  region.script.offer(group, {.end = 4859ms, .rate = Rate{3'850'638}, .servers = server_range(0, 41)});
-  region.script.offer(group, {.start = 4859ms,
-                              .end = 10449ms,
-                              .rate = Rate{2'602'567},
-                              .bytes = 9000,
-                              .servers = server_range(0, 25)});
-  const double lost = region.play().shortfall.total.shortfall();
-  known_issue::fails("jumbo-packets-under-the-cap", [&] { EXPECT_LT(lost, 0.01); });
-}
-
 // A second of the even share has room for one packet.
 TEST(FloorKnownIssue, ThinEvenShares) {
   Sharers region(96, 12s);

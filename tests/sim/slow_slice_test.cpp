@@ -1,4 +1,4 @@
-// A flow pays a full cap by tokens, and a cap with room partly by a slice that is slow for its packets.
+// A flow pays a cap with room partly by a slice that is slow for its packets.
 #include "sim/random_plan.h"
 #include "sim/sharing_story.h"
 
@@ -52,6 +52,25 @@ TEST(SlowSliceWithRoom, IsNotOverbookedByTrains) {
     region.send_last_row_from(region.script.add_group("sender", mbps(13)));
     region.plan.conditions.delay = 3ms;
     region.expect_floor_above(0.93);
+  }
+}
+
+// The short packets earn each server a slice just above the even share. That slice is held only for the short
+// lease, which is too short to pay for one of the long packets that follow.
+TEST(SlowSliceWithRoom, LeavesPacketsThatItCannotPayForInTimeToThePool) {
+  for (const auto [servers, cap, bytes] :
+       {std::array<std::uint16_t, 3>{96, 20, 9000}, {60, 15, 9000}, {96, 10, 4000}}) {
+    SCOPED_TRACE(testing::Message() << servers << " servers, " << cap << " Mbps, " << bytes << " bytes");
+    Sharers region(servers, 9s);
+    const std::uint32_t group = region.script.add_group("acme", mbps(cap));
+    region.script.offer(
+        group, {.end = 3s, .rate = Rate{190'000UL * cap}, .servers = server_range(0, servers * 3 / 7)});
+    region.script.offer(group, {.start = 3s,
+                                .end = 9s,
+                                .rate = Rate{130'000UL * cap},
+                                .bytes = bytes,
+                                .servers = server_range(0, servers / 4)});
+    EXPECT_EQ(region.play().shortfall.total.shortfall(), 0);
   }
 }
 

@@ -10,7 +10,7 @@
 namespace tidegate::audit {
 namespace {
 
-constexpr double kRoomPackets = 50;  // In a second. Of fewer, a few losses are a tenth.
+constexpr double kRoomPackets = 50;  // The fewest to judge by: of fewer, a few chance losses are a tenth.
 constexpr Duration kRoomStep = 100ms;
 
 bool owes_floor(const Run& run, const Segment& segment) {
@@ -282,7 +282,11 @@ void check_room(const Run& run, const Account& account, Findings& findings) {
     // A packet that still waits may be lost to the next disturbance.
     const Span starts = floor_starts(segment);
     for (Duration start = starts.from; start + kLongestWait < starts.until; start += kRoomStep) {
-      const Span window{start, start + kWindow};
+      // A sparse flow is judged over as many seconds as it takes to send enough packets.
+      Span window{start, start + kWindow};
+      while (static_cast<double>(ideal.bytes(window)) < least_bytes &&
+             window.until + kLongestWait < starts.until)
+        window.until += kWindow;
       const auto owed = static_cast<double>(ideal.bytes(window));
       if (owed < least_bytes || account.hampered.overlaps(window) || account.huge.overlaps(window)) continue;
       // While a queue shrinks, more leaves than was let in. While it grows, less.
@@ -294,8 +298,7 @@ void check_room(const Run& run, const Account& account, Findings& findings) {
   if (lowest == kFloorShare) return;
   findings.breaches.push_back(
       {Promise::kFloor, account.place(run, lowest_at), lowest, kFloorShare,
-       fmt::format("steady demand under the cap got {:.1f}% of what the ideal policer passes in one second",
-                   100 * lowest),
+       fmt::format("steady demand under the cap got {:.1f}% of what the ideal policer passes", 100 * lowest),
        false, Proof::kShortfall});
 }
 

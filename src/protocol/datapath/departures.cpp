@@ -292,6 +292,7 @@ bool Policer::try_slices_instead(Instant now, HeldPacket& packet, bool overdue) 
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(packet.unplaced, i)) continue;
     const Gate& gate = path[i];
+    if (gates_.needs_pool(now, gate, packet.length)) return false;
     const bool blocks = overdue && !gate.fairness.full && gate.shaper.has_queue() &&
                         has_turn_soon(now, gate, 0, packet.length, answer_time_);
     const Duration queue = blocks ? time_left : gate.shaper.limits().queue;
@@ -318,9 +319,13 @@ void Policer::leave_slow_slices(Instant now, Queue& queue) {
   for (std::size_t i = 0; i < queue.path.size; ++i) {
     Gate& gate = queue.path[i];
     const bool was_cut = gate.cut_at >= first.arrived;
-    if (has(first.unplaced, i) || (!was_cut && meets_full(queue.path)) ||
-        has_turn_soon(now, gate, first.places[i], first.length, was_cut ? 0s : answer_time_))
-      continue;
+    if (has(first.unplaced, i)) continue;
+    // A raise past the even share shortens the time for which the slice is held.
+    const bool cannot_pay = gate.raised_at >= first.arrived && gates_.needs_pool(now, gate, first.length);
+    const bool is_slow =
+        (was_cut || !meets_full(queue.path)) &&
+        !has_turn_soon(now, gate, first.places[i], first.length, was_cut ? 0s : answer_time_);
+    if (!cannot_pay && !is_slow) continue;
     for (Ticket ticket = queue.first; ticket != kNoTicket; ticket = queues_[ticket].next) {
       HeldPacket& packet = queues_[ticket];
       if (has(packet.unplaced, i)) continue;

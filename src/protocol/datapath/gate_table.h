@@ -80,6 +80,11 @@ class GateTable {
   // Whether what overflows a slice can be asked for, now or once there is an owner again.
   [[nodiscard]] bool has_pool() const { return allows_tokens(state_) && !pool_far_; }
 
+  // Whether the slice may end before it has paid for such a packet, which the pool could pay for instead.
+  [[nodiscard]] bool needs_pool(Instant now, const Gate& gate, std::uint32_t length) const {
+    return has_pool() && !gate.allowance.lasts_to_pay(now, ladder_, length);
+  }
+
   [[nodiscard]] DropCause drop_cause(const Gate& gate, bool for_room) const;
 
   // ---- Inspection

@@ -97,8 +97,10 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     Gate& gate = path[i];
     // A slice that overflows is no sign of congestion while its cap has room.
     const Precedence precedence{packet.precedence.priority, packet.precedence.markable && gate.fairness.full};
-    const Fit fit = gate.shaper.fit(now, gate.allowance.meter(), packet.length, precedence,
-                                    gate.shaper.limits().queue, held_up);
+    const Fit fit = gates_.needs_pool(now, gate, packet.length)
+                        ? Fit::kNoRoom
+                        : gate.shaper.fit(now, gate.allowance.meter(), packet.length, precedence,
+                                          gate.shaper.limits().queue, held_up);
     packet.marked |= fit == Fit::kMarked;
     if (fit != Fit::kNoRoom) continue;
     packet.unplaced |= 1U << i;

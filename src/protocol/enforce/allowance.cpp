@@ -53,6 +53,10 @@ void Allowance::replace(Instant now, const Ladder& ladder, Share slice, Instant 
   cutting_unseen_ |= cutting_ && meter_.share() < before;
 }
 
+bool Allowance::lasts_to_pay(Instant now, const Ladder& ladder, std::uint32_t length) const {
+  return meter_.can_repay(price_.of(length), now, ladder.held_until(state_, meter_.share()));
+}
+
 Instant Allowance::resize(Instant now, const Ladder& ladder, Instant since) {
   const Share share = ladder.usable(state_, slice_, cap_);
   const Share was_small = std::exchange(small_share_, ladder.grace_share);

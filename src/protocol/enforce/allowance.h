@@ -30,6 +30,11 @@ class Allowance {
   // A change that the owner's books do not follow: of the default slice, or of the lease.
   void replace(Instant now, const Ladder& ladder, Share slice, Instant since);
 
+  // Whether the share is sure to be held for long enough to pay for such a packet, after its present debt.
+  // A slice above the even share is held only for the short lease, so it may fail where a smaller one would
+  // not.
+  [[nodiscard]] bool lasts_to_pay(Instant now, const Ladder& ladder, std::uint32_t length) const;
+
   // What was given up, and is paying a debt until owed_until().
   [[nodiscard]] Share owed(Instant now) const { return cutting_ || now < owed_until_ ? owed_ : 0; }
   [[nodiscard]] Instant owed_until() const { return owed_until_; }

@@ -97,11 +97,15 @@ std::optional<Meter::Reservation> Meter::try_reserve(Instant now, Area cost, Ins
   forget_before(now - kWindow);
   if (cost <= 0 || cost > unspent(now)) return std::nullopt;
   const Instant use = std::max({now, latest_use, reserved() > 0 ? latest_use_ : kLongAgo});
-  const Duration time_left = std::clamp(held_until - debt_start(use), Duration::zero(), kWindow);
-  if (reserved() + cost > area(share_, time_left)) return std::nullopt;
+  if (!can_repay(cost, use, held_until)) return std::nullopt;
   latest_use_ = use;
   reserved_ += cost;
   return Reservation{cost, cuts_};
+}
+
+bool Meter::can_repay(Area cost, Instant use, Instant held_until) const {
+  const Duration time_left = std::clamp(held_until - debt_start(use), Duration::zero(), kWindow);
+  return reserved() + cost <= area(share_, time_left);
 }
 
 void Meter::settle(Reservation reservation, Instant left_by, Duration margin) {

@@ -59,6 +59,9 @@ class Meter {
   [[nodiscard]] std::optional<Reservation> try_reserve(Instant now, Area cost, Instant latest_use,
                                                        Instant held_until);
 
+  // Whether `cost`, spent at `use`, would be paid off by `held_until`, with all that is owed or reserved.
+  [[nodiscard]] bool can_repay(Area cost, Instant use, Instant held_until) const;
+
   // The guard remembers a burst for `margin` longer than a window.
   void settle(Reservation reservation, Instant left_by, Duration margin = {});
   void cancel(Reservation reservation);
