@@ -33,7 +33,7 @@ endfunction()
 # tidegate_component(NAME [LINK libs...] [TEST_LINK libs...] [TEST_SHARDS count])
 #
 # Builds src/LAYER/NAME as the library tidegate_NAME, and tests/NAME as the program NAME_test.
-# Shards are for tests that spend their time waiting for real processes.
+# TEST_SHARDS is for tests that take long, or that spend their time waiting for real processes.
 function(tidegate_component name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "" "TEST_SHARDS" "LINK;TEST_LINK")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)

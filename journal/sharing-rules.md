@@ -71,3 +71,36 @@ Each server has one ordered, reliable stream with the owner, over UDP, which ano
 
 When round trips grow, servers send fewer frames and ask for fewer excess packets, and a later report replaces an earlier one. The owner reads leases and elections before slice messages, so its own
 delay does not make servers look dead.
+
+## Unsteady demand, overload and several caps, as of 0.3.0
+
+A share lies idle while it changes hands. So on a cap that is over half used, a share that is in use moves only as fast as costs 1.5% of the cap: at once on a short path, and over some seconds on one of 40 ms. An idle share always moves at once.
+So does any from 200 to 650 ms after a cap has turned full, or after its servers' round trip has doubled, since the floor is not owed yet.
+
+A slice pays for its move only if its flow stays for 40 round trips. Once half of a full cap's demand has moved on sooner, new flows use the pool for that long, unless they have over 100,000 full packets a second.
+
+Steady traffic keeps its slices against demand that may not last. Such demand gets what the steady traffic cannot fill, and at least 3% of the cap.
+
+| demand | counts as unsteady |
+| --- | --- |
+| A pulse: on one server it grows fourfold, to over half of a cap that is full already | for its first 30 ms. If it ends within 150 ms, so does all of that server's demand for the next 1.2 s |
+| A rise of a quarter in a flow that is 40 ms old, if it has more of a full cap's traffic than its slice, if any, can take, or pays two full groups | for 40 ms, in which the server does not report it. If a doubling ends within 250 ms, the server goes back to the estimate from before it |
+| Asks that leap by half of a cap which the slices could fill. A huge train does that, and so gets little beside such traffic | until they have lasted for 30 ms |
+| On a server that flaps, of a full cap: it has twice been silent for 60 ms within 3 s, or more often for less. A lost frame, or a path that has grown longer, is no such silence. The owner checks every 60 ms on a server with over a tenth of a full cap | until it has answered for 3 s |
+
+Each server bounds the asks and reports that it has on their way. The bound halves for every 4 ms by which an ask takes longer than a heartbeat, so the excess waits on the servers and the owner's backlog stays near 20 ms.
+
+| who | what happens |
+| --- | --- |
+| A group that asks little | It goes first. Groups take turns, and a group's ceilings share its turn |
+| A group that does not get through its asks | Each ask covers more packets, up to 0.25% of a second's cap. Packets that wait 80 ms for their turn are dropped, so this group may miss its floor |
+| The owner | It measures its own backlog, and does not take that for a server's silence or distance. It plans less often, and changes its advice less often |
+
+A server's control thread can fall behind its workers too. A group with over an eighth of a worker's held packets, its ceilings' included, then gets no place behind 16,384 unread ones, or behind 2,048 once that has lasted for 100 ms.
+If the queue still grows past 4,096, the groups that hold the most are cut back alike until it shrinks. The last tickets go to groups that have few, and the wait for the control thread counts as part of a hold.
+
+For a flow between two full groups, its server reports how much the other cap lets through. Its slice is cut to that, as far as the cap's other traffic can use the rest. At a pool that it leaves idle, it counts for less.
+
+A packet that pays several full caps waits no longer at any pool than the shortest of their queues allows, so trains in a group do not hold up a ceiling inside it.
+One that has waited four round trips and 2 ms for a token gives its time at slices to others, and is charged there only if it leaves.
+A slice that needs over 2 ms for the packet, or for its usual train, keeps it booked if its own cap has room and another is full, and does not pace it once it has its token.

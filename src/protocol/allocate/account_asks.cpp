@@ -20,7 +20,7 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
     huge_at_.back() = now;
   }
   // Asks that were held up come in a bunch, which would look like a flood. They count when they were due, or
-  // not at all if later ones have been counted since. A quiet link learns slowly that its path is long, and
+  // not at all if later ones have been counted since. A quiet stream learns slowly that its path is long, and
   // dates its asks too early by up to a round trip.
   const Instant due = std::clamp(ask.due, std::min(now, asked_.last_arrival()), now);
   const bool counts =

@@ -7,7 +7,7 @@
 namespace tidegate {
 namespace {
 
-// A server also looks silent until its link has learnt that the path has grown longer. A cap with room can
+// A server also looks silent until its stream has learnt that the path has grown longer. A cap with room can
 // afford the tokens that are lost if it really is.
 [[nodiscard]] bool may_have_tokens(const ServerView& server, const TokenServer::Pools& pools) {
   if (server.reach == Reach::kSilent) return std::ranges::none_of(pools, &Account::is_full);

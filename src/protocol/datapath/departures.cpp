@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "datapath/ask_rules.h"
 #include "datapath/policer.h"
 
 namespace tidegate {
@@ -49,19 +50,6 @@ constexpr Duration kHoleWidth = 3ms + kBurstMargin;
   const double arrival = std::max<double>(length, gate.demand.lump());
   return !gate.fairness.full && meets_full(path) &&
          arrival > gate.shaper.rate() * to_seconds(tuning::kSliceBurst);
-}
-
-// A pool that takes an excess packet has room that its advice does not know of. So a server asks for ever
-// more until it is refused, and stale advice costs no bandwidth.
-void follow_answer(Gate& gate, const Packet& packet, Fit fit) {
-  if (fit != Fit::kRoom) {
-    gate.ask_credit = 0;
-  } else if (packet.precedence.priority == Priority::kExcess) {
-    const double most =
-        std::max(tuning::kMostCreditPackets * packet.length,
-                 bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(tuning::kLongestCredit));
-    gate.ask_credit = std::min(gate.ask_credit + tuning::kCreditGain * packet.length, most);
-  }
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "datapath/ask_rules.h"
+
 namespace tidegate {
 namespace {
 
@@ -17,6 +19,12 @@ namespace {
 [[nodiscard]] bool has_old_advice(Instant now, const Gate& gate) {
   return gate.fairness.full && gate.allowance.slice() == 0 &&
          now > gate.demand.last_arrival() + tuning::kAdviceLife;
+}
+
+// Whether so much is held that even the whole cap would take long to send it.
+[[nodiscard]] bool holds_a_burst(const Gate& gate) {
+  return static_cast<double>(gate.held_bytes) >
+         bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(tuning::kLongestHold) / 2;
 }
 
 }  // namespace
@@ -94,39 +102,12 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
   Gate* refuser = waited_ > tuning::kLongestHold ? &path[0] : nullptr;
   int refusers = 0;
   for (std::size_t i = 0; i < path.size; ++i) {
-    Gate& gate = path[i];
-    // A slice that overflows is no sign of congestion while its cap has room.
-    const Precedence precedence{packet.precedence.priority, packet.precedence.markable && gate.fairness.full};
-    const Fit fit = gates_.needs_pool(now, gate, packet.length)
-                        ? Fit::kNoRoom
-                        : gate.shaper.fit(now, gate.allowance.meter(), packet.length, precedence,
-                                          gate.shaper.limits().queue, held_up);
-    packet.marked |= fit == Fit::kMarked;
-    if (fit != Fit::kNoRoom) continue;
+    if (fits_slice(now, path[i], packet, held_up)) continue;
     packet.unplaced |= 1U << i;
-    packet.in_burst |=
-        static_cast<double>(gate.held_bytes) >
-        bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(tuning::kLongestHold) / 2;
-    // Asks spare a stale figure from costing bandwidth, but a slice does that too, and a slow owner needs
-    // relief.
-    const bool sparing = (gate.has_own_slice && gate.shaper.rate() > 0) || answer_time_ > tuning::kOverdue;
-    // Huge trains leave their part of the pool idle for long, and a dense flow's excess can fill it.
-    const bool fills_pauses = gate.fairness.huge_trains && gate.has_own_slice && gate.shaper.rate() > 0;
-    const bool wanted = gate.slice_is_all
-                            ? precedence.priority == Priority::kLight
-                            : !meets_full(path) || fills_pauses ||
-                                  excess < (sparing ? tuning::kSparingTimesFair : tuning::kAskedTimesFair);
-    const bool on_credit = !wanted && gate.ask_credit > 0;
-    if (on_credit) gate.ask_credit -= packet.length;
-    const Duration probe_gap = !sparing ? tuning::kThinAskGap
-                               : gate.shaper.rate() > 0
-                                   ? std::max(tuning::kAskAnyway, tuning::kAnswersPerProbe * answer_time_)
-                                   : tuning::kAskAnyway;
-    // A slice that is all has next to no pool behind it, and could not catch up after a long wait for one.
-    const bool may_probe = !gate.slice_is_all || answer_time_ <= tuning::kLongestCatchUp / 2;
-    const bool asks = wanted || on_credit || (may_probe && now >= gate.asked_at + probe_gap);
-    if (asks && gates_.has_pool()) continue;
-    refuser = &gate;
+    packet.in_burst |= holds_a_burst(path[i]);
+    if (decide_to_ask(now, path[i], packet, {meets_full(path), excess, answer_time_}) && gates_.has_pool())
+      continue;
+    refuser = &path[i];
     ++refusers;
   }
   if (refuser != nullptr) {
@@ -147,6 +128,17 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
   if (queue == nullptr && packet.unplaced == 0 && try_pay(now, path, packet, nullptr) == now)
     return {packet.marked ? Verdict::kMark : Verdict::kForward};
   return hold(now, key, path, packet);
+}
+
+// Marks the packet if it only just fits. It is `held_up` for so long anyway, behind packets that need tokens.
+bool Policer::fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up) const {
+  if (gates_.needs_pool(now, gate, packet.length)) return false;
+  // A slice that overflows is no sign of congestion while its cap has room.
+  const Precedence precedence{packet.precedence.priority, packet.precedence.markable && gate.fairness.full};
+  const Fit fit = gate.shaper.fit(now, gate.allowance.meter(), packet.length, precedence,
+                                  gate.shaper.limits().queue, held_up);
+  packet.marked |= fit == Fit::kMarked;
+  return fit != Fit::kNoRoom;
 }
 
 // Gives the packet its priority, and counts it as demand at each cap as far as the others are likely to pass

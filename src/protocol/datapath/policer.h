@@ -94,6 +94,7 @@ class Policer {
   void keep_up(Instant now);
   void drop_diverted(Instant now);
   [[nodiscard]] Decision offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header);
+  [[nodiscard]] bool fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up) const;
   [[nodiscard]] double classify(Instant now, const Path& path, Packet& packet);
   [[nodiscard]] Decision hold(Instant now, QueueKey key, const Path& path, const Packet& packet);
 

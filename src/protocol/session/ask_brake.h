@@ -19,7 +19,7 @@ class AskBrake {
     path_ = path;
   }
 
-  // These asks, or reports worth as many, are in the link's frames up to `sequence`.
+  // These asks, or reports worth as many, are in the stream's frames up to `sequence`.
   void count(Instant now, std::uint64_t sequence, std::size_t asks);
   void acknowledge(Instant now, std::uint64_t sequence);
 

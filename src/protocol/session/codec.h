@@ -8,8 +8,9 @@
 #include "policy/messages.h"
 #include "session/ordered_stream.h"
 
-// The structs of policy/messages.h, as a OrderedStream carries them. Whatever is read is within its range, or
-// is left out: in doubt a share is taken to be smaller by the server that gets it, and larger by the owner.
+// The structs of policy/messages.h, as an OrderedStream carries them. Whatever is read is within its range,
+// or is left out: in doubt a share is taken to be smaller by the server that gets it, and larger by the
+// owner.
 namespace tidegate {
 
 // No entry but an ask, an answer or a receipt is larger.

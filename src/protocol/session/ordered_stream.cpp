@@ -136,7 +136,7 @@ void OrderedStream::transmit(Instant now, wire::SliceFrame& frame, Send send) {
     copies_ = helps ? copies_for(std::max(others_lost_, frame.lost()) / tuning::kLossDatagrams, *path_) : 1;
     frame.set_more_copies(copies_ - 1);
   }
-  // A new link knows nothing of its path, and a new owner's pools wait for the slowest greeting.
+  // A new stream knows nothing of its path, and a new owner's pools wait for the slowest greeting.
   const std::uint32_t copies = std::max(copies_, frame.sequence() == 1 ? 2U : 1U);
   for (std::uint32_t i = 0; i < copies; ++i) {
     frame.set_number(++datagrams_ % LossGauge::kNumbers);

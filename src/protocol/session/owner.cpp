@@ -156,7 +156,7 @@ void Owner::take_greeting(Instant now, ServerIndex server, const wire::Greeting&
   peer.takes_no_tokens = greeting.takes_no_tokens();
   peer.default_slice = held_share(greeting.default_slice());
   if (greeting.farewell()) {
-    // It holds nothing, so it needs no grace. Its link stays, to acknowledge this.
+    // It holds nothing, so it needs no grace. Its stream stays, to acknowledge this.
     peer.stream->acknowledge_by(now);
     return set_gone(now, server, now - at_least(kGraceLength));
   }

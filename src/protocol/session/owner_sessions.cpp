@@ -112,8 +112,9 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   if (peer.late_by > tuning::kLongSilence || stream.is_failing()) peer.shaky_until = now + tuning::kShakyTime;
   if (!overdue && peer.was_overdue) {
     servers[server].answered_again_at = now;
-    // A path that has grown longer makes every answer late until the link has learnt it. That is one silence
-    // at most, and no longer than any one frame has waited, less the round trip that a lost one costs.
+    // A path that has grown longer makes every answer late until the stream has learnt it. That is one
+    // silence at most, and no longer than any one frame has waited, less the round trip that a lost one
+    // costs.
     if (std::exchange(peer.was_prompt, false))
       count_silence(now, server,
                     std::max<Duration>(0s, peer.late_by + tuning::kOverdue - stream.round_trip()));

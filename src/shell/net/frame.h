@@ -19,7 +19,7 @@ namespace tidegate {
 //
 // The tag covers the receiver's name too. The version is that of the whole control format: raise it with any
 // change that a node of the last release could misread. Keep the layout, so that each can name the other.
-inline constexpr unsigned kControlVersion = 4;
+inline constexpr unsigned kControlVersion = 5;
 
 inline constexpr std::size_t kFrameOverhead = 2 + Keyring::kShortTagBytes;
 

@@ -1,0 +1,58 @@
+#include "datapath/ask_rules.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+[[nodiscard]] bool has_granted_slice(const Gate& gate) {
+  return gate.has_own_slice && gate.shaper.rate() > 0;
+}
+
+// A slice already keeps stale advice from costing much, and a slow owner needs relief.
+[[nodiscard]] bool asks_sparingly(const Gate& gate, const AskCase& ask) {
+  return has_granted_slice(gate) || ask.answer_time > tuning::kOverdue;
+}
+
+// Whether the owner's advice gives the packet a fair chance of a token.
+[[nodiscard]] bool is_likely_to_pass(const Gate& gate, const Packet& packet, const AskCase& ask) {
+  if (gate.slice_is_all) return packet.precedence.priority == Priority::kLight;
+  if (!ask.meets_full_cap) return true;
+  // Huge trains leave their part of the pool idle for long, and a dense flow's excess can fill it.
+  if (gate.fairness.huge_trains && has_granted_slice(gate)) return true;
+  return ask.excess < (asks_sparingly(gate, ask) ? tuning::kSparingTimesFair : tuning::kAskedTimesFair);
+}
+
+// Whether it is time to ask regardless, in case the advice is stale.
+[[nodiscard]] bool is_probe_due(Instant now, const Gate& gate, const AskCase& ask) {
+  // Such a slice has next to no pool behind it, and could not catch up after a long wait for an answer.
+  if (gate.slice_is_all && ask.answer_time > tuning::kLongestCatchUp / 2) return false;
+  Duration gap = tuning::kThinAskGap;
+  if (asks_sparingly(gate, ask)) {
+    gap = tuning::kAskAnyway;
+    if (gate.shaper.rate() > 0) gap = std::max(gap, tuning::kAnswersPerProbe * ask.answer_time);
+  }
+  return now >= gate.asked_at + gap;
+}
+
+}  // namespace
+
+bool decide_to_ask(Instant now, Gate& gate, const Packet& packet, const AskCase& ask) {
+  if (is_likely_to_pass(gate, packet, ask)) return true;
+  if (gate.ask_credit <= 0) return is_probe_due(now, gate, ask);
+  gate.ask_credit -= packet.length;
+  return true;
+}
+
+void follow_answer(Gate& gate, const Packet& packet, Fit fit) {
+  if (fit != Fit::kRoom) {
+    gate.ask_credit = 0;
+  } else if (packet.precedence.priority == Priority::kExcess) {
+    const double most =
+        std::max(tuning::kMostCreditPackets * packet.length,
+                 bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(tuning::kLongestCredit));
+    gate.ask_credit = std::min(gate.ask_credit + tuning::kCreditGain * packet.length, most);
+  }
+}
+
+}  // namespace tidegate
