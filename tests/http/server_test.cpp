@@ -26,6 +26,30 @@ TEST_F(HttpServer, DecodesParametersAndNamesTheCaller) {
   EXPECT_EQ(send(request)->body, "writer|a/b c|1&2=+|body");
 }
 
+TEST_F(HttpServer, TakesAWholeUrlAsTheTarget) {
+  router.add(
+      {"GET", "/", Access::kPublic, [](const Request&, const Reply& reply) { reply({.body = "root"}); }});
+  start();
+  const auto get = [&](const std::string& target) { return send_raw("GET " + target + " HTTP/1.0\r\n\r\n"); };
+  EXPECT_THAT(get("http://127.0.0.1:80/open?q=http://a/b"), HasSubstr("||http://a/b|"));
+  EXPECT_THAT(get("HTTPS://[::1]/open"), HasSubstr("|||"));
+  EXPECT_THAT(get("http://localhost"), HasSubstr("root"));
+  EXPECT_THAT(get("http://localhost?q=/open"), HasSubstr("root"));
+  EXPECT_THAT(send_raw("PUT http://localhost/things/a HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 401"));
+}
+
+TEST_F(HttpServer, SkipsEmptyLinesBeforeARequestUpToTheHeadersLimit) {
+  options.limits.header_bytes = 100;
+  start();
+  const std::string request = "\r\n\r\nGET /open HTTP/1.0\r\n\r\n";
+  const RawClient client(*server);
+  client.send_in_pieces(request, 1);
+  EXPECT_THAT(client.read_to_end(), StartsWith("HTTP/1.1 200"));
+  std::string lines;
+  while (lines.size() < 100) lines += "\r\n";
+  EXPECT_THAT(send_raw(lines + request), StartsWith("HTTP/1.1 431"));
+}
+
 TEST_F(HttpServer, RefusesByTokenPathAndMethod) {
   start();
   EXPECT_EQ(send(put("stranger"))->status, 401);

@@ -55,6 +55,15 @@ std::optional<absl::Status> error_in(const Response& response) {
   return std::nullopt;
 }
 
+// RFC 9112, section 3.2.2: a target may be a whole URL, as proxies send it.
+std::string_view without_scheme_and_host(std::string_view target) {
+  for (const std::string_view scheme : {"http://", "https://"}) {
+    if (absl::AsciiStrToLower(std::string(target.substr(0, scheme.size()))) == scheme)
+      return target.substr(std::min(target.find_first_of("/?", scheme.size()), target.size()));
+  }
+  return target;
+}
+
 }  // namespace
 
 std::optional<std::string> find(const Fields& fields, std::string_view name) {
@@ -137,8 +146,10 @@ std::string target_of(const Request& request) {
 }
 
 absl::Status parse_target(std::string_view target, Request& request) {
+  target = without_scheme_and_host(target);
   const std::size_t mark = target.find('?');
   request.path = target.substr(0, mark);
+  if (request.path.empty()) request.path = "/";
   if (mark == std::string_view::npos) return absl::OkStatus();
   const std::string query = absl::StrReplaceAll(std::string(target.substr(mark + 1)), {{"+", " "}});
   for (const auto field : absl::StrSplit(query, '&', absl::SkipEmpty())) {

@@ -1,6 +1,7 @@
 #include "http/request_reader.h"
 
 #include <limits>
+#include <string_view>
 
 namespace tidegate::http {
 
@@ -21,8 +22,24 @@ RequestReader::RequestReader(std::uint32_t header_bytes)
   parser_.on_chunk_header(on_chunk_);
 }
 
+// RFC 9112, section 2.2: some clients end a body with a line break. These count towards the header's limit.
+beast::error_code RequestReader::skip_empty_lines(beast::flat_buffer& input) {
+  constexpr std::string_view kEmptyLine = "\r\n";
+  while (header_bytes_ < limit_) {
+    const std::string_view text(static_cast<const char*>(input.cdata().data()), input.size());
+    if (text.empty() || text == "\r") return Error::need_more;
+    if (!text.starts_with(kEmptyLine)) return {};
+    input.consume(kEmptyLine.size());
+    header_bytes_ += kEmptyLine.size();
+  }
+  return Error::header_limit;
+}
+
 // The parser never sees more than is allowed. It consumes a chunk's first line, or the trailers, only whole.
 beast::error_code RequestReader::take(beast::flat_buffer& input) {
+  if (!parser_.got_some()) {
+    if (const beast::error_code error = skip_empty_lines(input)) return error;
+  }
   const bool in_header = !parser_.is_header_done();
   while (!(in_header ? parser_.is_header_done() : parser_.is_done())) {
     if (input.size() < (!in_header && parser_.chunked() ? kLastChunkBytes : 1)) return Error::need_more;

@@ -29,6 +29,8 @@ class RequestReader {
   [[nodiscard]] Parser& parser() { return parser_; }
 
  private:
+  [[nodiscard]] boost::beast::error_code skip_empty_lines(boost::beast::flat_buffer& input);
+
   std::size_t limit_;
   std::size_t header_bytes_ = 0;
   std::size_t extension_bytes_ = 0;
