@@ -59,6 +59,8 @@ class AllocatorDaemon {
  public:
   AllocatorDaemon(NodeId self, Supervisor* supervisor) : self_(self), process_(loop_, self, supervisor) {}
 
+  // Returns false if the allocator has been stopped meanwhile.
+  [[nodiscard]] bool wait_for_names(const RegionFile& file);
   absl::Status start(const RegionFile& file, bool trust_disk);
   absl::Status run();
 
@@ -87,6 +89,20 @@ class AllocatorDaemon {
   Instant next_review_ = kLongAgo;
   std::string condition_;  // As last logged.
 };
+
+// An allocator needs its own addresses to start. One that founds the region needs every node's, for the
+// roster.
+bool AllocatorDaemon::wait_for_names(const RegionFile& file) {
+  std::error_code unreadable;  // start() reports that.
+  const bool founds = std::filesystem::exists(founding_mark(file, self_), unreadable);
+  std::vector<std::string> names;
+  for (const RegionFile::Allocator& allocator : file.allocators) {
+    if (allocator.id == self_) names.push_back(allocator.admin);
+    if (allocator.id == self_ || founds) names.push_back(allocator.control);
+  }
+  if (founds) std::ranges::transform(file.servers, std::back_inserter(names), &RegionFile::Server::control);
+  return process_.wait_for_own_names(names);
+}
 
 absl::Status AllocatorDaemon::start(const RegionFile& file, bool trust_disk) {
   TIDEGATE_ASSIGN(const RegionFile::Allocator entry, file.allocator(self_));
@@ -219,6 +235,7 @@ void AllocatorDaemon::review(Instant now) {
 absl::Status run_allocator(const RegionFile& file, NodeId self, Supervisor* supervisor, bool trust_disk) {
   return_large_buffers();
   AllocatorDaemon daemon(self, supervisor);
+  if (!daemon.wait_for_names(file)) return absl::OkStatus();
   TIDEGATE_TRY(daemon.start(file, trust_disk));
   return daemon.run();
 }

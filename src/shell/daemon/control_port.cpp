@@ -44,34 +44,33 @@ absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile&
 
   ControlPort port(std::move(transport), std::move(key_file));
   port.stated_limits_ = file.stated_limits;
-  port.suggest_addresses(file, self);
+  port.look_up_nodes(file);
   return port;
 }
 
-void ControlPort::suggest_addresses(const RegionFile& file, NodeId self) {
-  // One seed whose name is gone must not keep a node from starting.
-  const std::vector<NodeId> seeds = file.seeds_of(self);
-  for (const NodeId seed : seeds) {
-    if (const absl::StatusOr<Endpoint> address = control_address(file, seed); address.ok()) {
-      transport_->suggest_address(seed, *address);
+void ControlPort::look_up_nodes(const RegionFile& file) {
+  std::vector<std::string> names;
+  const auto add = [&](const auto& node) {
+    looked_up_.push_back(node.id);
+    names.push_back(node.control);
+  };
+  std::ranges::for_each(file.allocators, add);
+  std::ranges::for_each(file.servers, add);
+  lookups_.emplace(names, /*urgent=*/file.allocators.size());
+  take_lookups();
+}
+
+void ControlPort::take_lookups() {
+  for (const auto& [index, address] : lookups_->take()) {
+    if (address.ok()) {
+      transport_->suggest_address(looked_up_[index], *address);
     } else {
-      spdlog::warn("{} cannot be reached: {}", to_string(seed), message_of(address.status()));
+      spdlog::warn("still looking for {}: {}", to_string(looked_up_[index]), message_of(address.status()));
     }
   }
-  NameLookups::Names names;
-  for (const RegionFile::Server& server : file.servers) {
-    if (server.id == self || std::ranges::count(seeds, server.id) > 0) continue;
-    if (const absl::StatusOr<Endpoint> address = Endpoint::parse(server.control); address.ok()) {
-      transport_->suggest_address(server.id, *address);
-    } else {
-      names.emplace_back(server.id, server.control);
-    }
-  }
-  lookups_ = NameLookups(std::move(names));
 }
 
 void ControlPort::follow_moves() {
-  for (const auto& [node, address] : lookups_.take()) transport_->suggest_address(node, address);
   for (const auto& [node, address] : transport_->take_moves()) {
     spdlog::warn("{} is at {}, as the configuration file says, and not at its address in the roster",
                  to_string(node), address.to_string());

@@ -46,6 +46,7 @@ class ControlPort {
   // the sockets, so that a node that was delayed does not act on the lack of what has in fact come.
   template <typename Node>
   void drive(Node& node, Duration longest_delivery = kTurnLength) {
+    take_lookups();
     transport_->deliver_waiting(longest_delivery);
     if (node.region_changes() != region_changes_) {
       region_changes_ = node.region_changes();
@@ -74,7 +75,8 @@ class ControlPort {
   ControlPort(std::unique_ptr<Transport> transport, http::WatchedFile key_file)
       : transport_(std::move(transport)), key_file_(std::move(key_file)) {}
 
-  void suggest_addresses(const RegionFile& file, NodeId self);
+  void look_up_nodes(const RegionFile& file);
+  void take_lookups();
   void follow_moves();
   void learn_addresses(const Region& region);
   void learn_addresses(const std::vector<ReplicaEntry>& replicas);
@@ -84,7 +86,8 @@ class ControlPort {
 
   std::unique_ptr<Transport> transport_;
   http::WatchedFile key_file_;
-  NameLookups lookups_;
+  std::optional<NameLookups> lookups_;
+  std::vector<NodeId> looked_up_;  // Whose address each of its names is.
   TurnMeter turns_;
   Instant next_key_check_ = kLongAgo;
   std::uint64_t region_changes_ = 0;

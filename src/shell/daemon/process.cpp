@@ -13,6 +13,8 @@
 #include <csignal>
 #include <span>
 
+#include "daemon/name_lookups.h"
+#include "net/clock.h"
 #include "net/signals.h"
 
 namespace tidegate {
@@ -55,7 +57,8 @@ int keep_in_memory(dl_phdr_info* object, std::size_t /*size*/, void* /*data*/) {
 }  // namespace
 
 Process::Process(EventLoop& loop, NodeId self, Supervisor* supervisor)
-    : signals_(open_signals({SIGTERM, SIGINT, SIGHUP})),
+    : loop_(loop),
+      signals_(open_signals({SIGTERM, SIGINT, SIGHUP})),
       supervisor_(supervisor),
       log_thread_(log_, to_standard_error()) {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(to_string(self), log_));
@@ -79,6 +82,14 @@ Process::~Process() {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(
       spdlog::default_logger()->name(), std::make_shared<spdlog::sinks::stderr_sink_mt>()));
   spdlog::set_pattern(kLogPattern);
+}
+
+bool Process::wait_for_own_names(const std::vector<std::string>& names) {
+  const auto wait = [this] {
+    loop_.run_once(local_now() + kResolverPoll);
+    return !stop_requested_;
+  };
+  return wait_for_resolver(names, wait).has_value();
 }
 
 void Process::publish(const Gauges& gauges) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "base/node_id.h"
 #include "daemon/gauges.h"
@@ -22,6 +24,10 @@ class Process {
   // Whether SIGTERM or SIGINT has come.
   [[nodiscard]] bool stop_requested() const { return stop_requested_; }
 
+  // Before the node starts: waits while the resolver is unavailable for any of these HOST:PORT names. Returns
+  // false if a stop is requested meanwhile.
+  [[nodiscard]] bool wait_for_own_names(const std::vector<std::string>& names);
+
   // Null outside a loopback cluster.
   [[nodiscard]] const Faults* faults() const {
     return supervisor_ == nullptr ? nullptr : &supervisor_->faults();
@@ -31,6 +37,7 @@ class Process {
   void publish(const Gauges& gauges);
 
  private:
+  EventLoop& loop_;
   Fd signals_;
   bool stop_requested_ = false;
   Supervisor* supervisor_;

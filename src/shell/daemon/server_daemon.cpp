@@ -54,15 +54,36 @@ void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, DataP
   }
 }
 
+// Replaces the next hops' names in `entry` by their addresses. Until the resolver answers, the server takes
+// part in the region but is not ready. Returns false if it has been stopped meanwhile.
+bool resolve_next_hops(Process& process, ServerHost& host, RegionFile::Server& entry) {
+  std::vector<std::string> names = {entry.next_hop};
+  if (!entry.ingress_next_hop.empty()) names.push_back(entry.ingress_next_hop);
+  const auto addresses = wait_for_resolver(names, [&] {
+    host.node().set_can_send(false);
+    host.serve(local_now() + kResolverPoll);
+    if (process.stop_requested()) host.leave();
+    host.flush();
+    process.publish(host.gauges());
+    return !host.has_left();
+  });
+  if (!addresses) return false;
+  entry.next_hop = addresses->front();
+  if (!entry.ingress_next_hop.empty()) entry.ingress_next_hop = addresses->back();
+  return true;
+}
+
 }  // namespace
 
 absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervisor) {
-  TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self));
+  TIDEGATE_ASSIGN(RegionFile::Server entry, file.server(self));
   // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
   std::optional<Process> outliving;
   ServerHost host(self, {.workers = entry.threads > 1 ? static_cast<std::size_t>(entry.threads) : 0});
   Process& process = outliving.emplace(host.loop(), self, supervisor);
+  if (!process.wait_for_own_names({entry.control, entry.health, entry.data})) return absl::OkStatus();
   TIDEGATE_TRY(host.start(file, process.faults()));
+  if (!resolve_next_hops(process, host, entry)) return absl::OkStatus();
   TIDEGATE_ASSIGN(const std::vector<DataSocket> sockets,
                   open_data_sockets(entry, port_use(process.faults())));
 
