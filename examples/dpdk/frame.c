@@ -4,7 +4,7 @@
 #include <rte_ip.h>
 #include <rte_udp.h>
 #include <rte_vxlan.h>
-#include <tidegate/tidegate.h>
+#include <string.h>
 
 #define HEADER_BYTES (RTE_ETHER_HDR_LEN + sizeof(struct rte_ipv4_hdr) + sizeof(struct rte_udp_hdr))
 
@@ -37,6 +37,12 @@ struct datagram frame_datagram(const struct rte_mbuf* frame) {
                      rte_be_to_cpu_16(ip->total_length) == sizeof *ip + length && frame->nb_segs == 1 &&
                      frame->data_len == RTE_ETHER_HDR_LEN + sizeof *ip + length;
   return (struct datagram){udp + 1, whole ? length - sizeof *udp : 0};
+}
+
+tidegate_tunnel frame_source(const struct rte_mbuf* frame) {
+  tidegate_tunnel source = {.port = udp_of(frame)->src_port};
+  memcpy(source.address, &ip_of(frame)->src_addr, sizeof(rte_be32_t));
+  return source;
 }
 
 void frame_mark(struct rte_mbuf* frame) {

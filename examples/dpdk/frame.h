@@ -4,6 +4,7 @@
 #include <rte_ether.h>
 #include <rte_mbuf.h>
 #include <stdbool.h>
+#include <tidegate/tidegate.h>
 
 /* NOLINTBEGIN(readability-identifier-naming): this is C. */
 struct addresses {
@@ -23,6 +24,9 @@ bool frame_is_vxlan(const struct rte_mbuf* frame, const struct addresses* addres
 
 /* The UDP payload of such a frame. It is empty if the frame is a fragment or its lengths are wrong. */
 struct datagram frame_datagram(const struct rte_mbuf* frame);
+
+/* The outer source of such a frame. */
+tidegate_tunnel frame_source(const struct rte_mbuf* frame);
 
 /* Sets "congestion experienced" in the inner header, and in the outer one if the tunnel carries ECN. */
 void frame_mark(struct rte_mbuf* frame);

@@ -11,19 +11,26 @@ enum { kBurst = 32 };
 enum { kPollsBeforeNap = 16 };
 enum { kNapUs = 50 };
 
-/* Fills in the VXLAN frames that have come and their packets, and disposes of all other frames. */
-static size_t receive(struct worker* worker, struct rte_mbuf** frames, tidegate_packet* packets) {
+/* Fills in the VXLAN frames that need policing and their packets, and disposes of all other frames. */
+static size_t receive(struct worker* worker, int64_t now, struct rte_mbuf** frames,
+                      tidegate_packet* packets) {
   const uint16_t received = rte_eth_rx_burst(kPort, worker->queue, frames, kBurst);
   size_t count = 0;
   for (uint16_t i = 0; i < received; ++i) {
     struct rte_mbuf* frame = frames[i];
     if (frame_is_vxlan(frame, &worker->addresses)) {
       const struct datagram datagram = frame_datagram(frame);
-      if (tidegate_parse_vxlan(datagram.bytes, datagram.size, &packets[count])) {
+      const tidegate_tunnel source = frame_source(frame);
+      if (tidegate_worker_passes_uncharged(worker->policer, now, datagram.bytes, datagram.size, &source)) {
+        frame_send_on(frame, &worker->addresses);
+        if (rte_eth_tx_burst(kPort, worker->queue, &frame, 1) == 1) continue;
+        ++worker->losses.unsent;
+      } else if (tidegate_parse_vxlan(datagram.bytes, datagram.size, &packets[count])) {
         frames[count++] = frame;
         continue;
+      } else {
+        ++worker->losses.malformed;
       }
-      ++worker->losses.malformed;
     } else if (frame_answer_arp(frame, &worker->addresses)) {
       if (rte_eth_tx_burst(kPort, worker->queue, &frame, 1) == 1) continue;
     }
@@ -105,7 +112,7 @@ static size_t run_batch(struct worker* worker) {
   struct rte_mbuf* frames[kBurst];
   tidegate_packet packets[kBurst];
   tidegate_decision decisions[kBurst];
-  const size_t count = receive(worker, frames, packets);
+  const size_t count = receive(worker, tidegate_now_ns(), frames, packets);
 
   const int64_t now = tidegate_now_ns();
   release(worker, now);

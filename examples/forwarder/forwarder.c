@@ -27,13 +27,16 @@ static struct sockaddr_in loopback(const char* port) {
       .sin_family = AF_INET, .sin_port = htons(atoi(port)), .sin_addr.s_addr = htonl(INADDR_LOOPBACK)};
 }
 
+static bool send_on(const void* datagram, size_t size) {
+  return sendto(data_socket, datagram, size, MSG_DONTWAIT, (const struct sockaddr*)&next_hop,
+                sizeof next_hop) >= 0;
+}
+
 static void forward(const void* datagram, size_t size) {
   tidegate_packet packet;
   if (!tidegate_parse_vxlan(datagram, size, &packet)) return;
   const bool may_leave = tidegate_may_send(server) || tidegate_may_send_late(server, &packet);
-  if (!may_leave || sendto(data_socket, datagram, size, MSG_DONTWAIT, (const struct sockaddr*)&next_hop,
-                           sizeof next_hop) < 0)
-    tidegate_unsent(server, &packet, 1);
+  if (!may_leave || !send_on(datagram, size)) tidegate_unsent(server, &packet, 1);
 }
 
 static void send_released_packets(void) {
@@ -46,11 +49,24 @@ static void send_released_packets(void) {
   }
 }
 
+static bool passes_uncharged(const void* datagram, size_t size, const struct sockaddr_in* sender) {
+  tidegate_tunnel from = {.port = sender->sin_port};
+  memcpy(from.address, &sender->sin_addr, sizeof sender->sin_addr);
+  return tidegate_passes_uncharged(server, datagram, size, &from);
+}
+
 static void police_one_packet(void) {
   char datagram[9216];
+  struct sockaddr_in sender = {0};
+  const ssize_t size = recvfrom(data_socket, datagram, sizeof datagram, MSG_DONTWAIT,
+                                (struct sockaddr*)&sender, &(socklen_t){sizeof sender});
+  if (size < 0) return;
+  if (passes_uncharged(datagram, size, &sender)) {
+    send_on(datagram, size);
+    return;
+  }
   tidegate_packet packet;
-  const ssize_t size = recv(data_socket, datagram, sizeof datagram, MSG_DONTWAIT);
-  if (size < 0 || !tidegate_parse_vxlan(datagram, size, &packet)) return;
+  if (!tidegate_parse_vxlan(datagram, size, &packet)) return;
 
   tidegate_decision decision;
   tidegate_admit(server, &packet, 1, &decision);

@@ -66,6 +66,19 @@ void tidegate_serve(tidegate_server* server);
 /* Nanoseconds until the cycle must next run. Ask after tidegate_sent(). */
 int64_t tidegate_timeout_ns(const tidegate_server* server);
 
+/* The outer source of a datagram. */
+typedef struct tidegate_tunnel {
+  uint8_t address[16]; /* As in tidegate_packet. */
+  uint16_t port;       /* In either byte order, but always the same. */
+  bool is_ipv6;
+} tidegate_tunnel;
+
+/* Whether a VXLAN datagram is ARP or IPv6 neighbour discovery, and within the small limits on those. If so,
+ * send it at once without admitting it: no cap pays for it, so a full cap cannot cut a member off from its
+ * neighbours. If not, treat it like any other datagram. Ask once for each, before tidegate_parse_vxlan(). */
+bool tidegate_passes_uncharged(tidegate_server* server, const void* datagram, size_t size,
+                               const tidegate_tunnel* from);
+
 /* Fills in `packet` from a VXLAN datagram. Returns false if the datagram must be dropped as malformed. */
 bool tidegate_parse_vxlan(const void* datagram, size_t size, tidegate_packet* packet);
 
@@ -149,6 +162,10 @@ int64_t tidegate_now_ns(void);
 
 /* NULL unless `index` is below `workers`. One thread at a time may use it, until tidegate_close(). */
 tidegate_worker* tidegate_worker_at(tidegate_server* server, uint32_t index);
+
+/* Like tidegate_passes_uncharged(). Call it within a batch. */
+bool tidegate_worker_passes_uncharged(tidegate_worker* worker, int64_t now_ns, const void* datagram,
+                                      size_t size, const tidegate_tunnel* from);
 
 /* Writes one decision for each packet. Each worker has tickets of its own. */
 void tidegate_worker_admit(tidegate_worker* worker, int64_t now_ns, const tidegate_packet* packets,

@@ -72,7 +72,9 @@ class Forwarding : public ByHand {
     ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
     allocator_.emplace(command("allocator", "a0"));
     server_.emplace(command("server", "s0"));
-    ASSERT_EQ(api(30s).put_group(group_with_cap(cap)).status(), absl::OkStatus());
+    GroupDefinition group = group_with_cap(cap);
+    group.members.push_back(parse_prefix("2001:db8::/64").value());
+    ASSERT_EQ(api(30s).put_group(group).status(), absl::OkStatus());
     const Program::Outcome rollout = run_tidegate(
         {"rollout", "--wait", "--endpoint", "http://" + ports[1], "--token-file", scratch.path() / "tokens"});
     ASSERT_EQ(rollout.exit_code, 0) << rollout.output;
@@ -182,6 +184,31 @@ TEST_F(Forwarding, SendsEachDirectionToItsOwnNextHop) {
     Tunnel& wrong = to == &hop ? inner : hop;
     EXPECT_EQ(std::ranges::count(wrong.arrivals(), datagram, &Tunnel::Arrival::bytes), 0);
   }
+}
+
+TEST_F(Forwarding, NeighbourDiscoveryPassesAFullCap) {
+  start({{"next_hop", hop.address()}}, Rate{10'000'000});
+  const Tunnel sender("127.0.0.1");
+  const std::string advertisement = advertisement_datagram(1);
+  const std::string flood =
+      packet(parse_address("2001:db8::1").value(), parse_address("2001:db8:1::1").value(), 500);
+  constexpr int kAdvertisements = 10;
+  for (int i = 0; i < 100 * kAdvertisements; ++i) {
+    for (int j = 0; j < 12; ++j) sender.send(data, flood);
+    if (i % 100 == 99) sender.send(data, advertisement);
+    hop.arrivals();
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    return std::ranges::count(hop.arrivals(), advertisement, &Tunnel::Arrival::bytes) == kAdvertisements;
+  }));
+}
+
+TEST_F(Forwarding, NeighbourDiscoveryBeyondItsLimitIsOrdinaryTraffic) {
+  start({{"next_hop", hop.address()}});
+  const Tunnel sender("127.0.0.1");
+  for (int i = 0; i < 200; ++i) sender.send(data, advertisement_datagram(1));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return hop.arrivals().size() == 200; }));
 }
 
 TEST_F(Forwarding, AFloodOfArpIsCutAndCrowdsOutNobody) {

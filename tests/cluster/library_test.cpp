@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cluster/embedded_server.h"
+#include "packet/frames.h"
 #include "support/known_issue.h"
 
 namespace {
@@ -65,6 +66,65 @@ TEST_F(Library, DropsAPacketOfALengthThatNoIpPacketHas) {
     tidegate_worker_sent(server.worker(), tidegate_now_ns());
     EXPECT_EQ(decision.verdict == TIDEGATE_DROP, length != 20) << length;
   }
+}
+
+class LibraryNeighbours : public Library {
+ protected:
+  void open(Rate cap, std::uint32_t workers = 2) {
+    GroupDefinition group = group_with_cap(cap);
+    group.members = {parse_prefix("2001:db8::/64").value()};
+    ASSERT_TRUE(api(30s).put_group(group).ok());
+    server_.emplace(config, tidegate_options{.workers = workers});
+    ASSERT_TRUE(server_->serve_until_ready());
+    server_->serve();
+    now_ns_ = tidegate_now_ns();
+  }
+
+  // Offers the datagram to the first worker, `gap` after the last.
+  bool passes(const std::string& datagram, Duration gap, std::uint8_t endpoint = 1) {
+    const tidegate_tunnel from{.address = {127, 0, 0, endpoint}};
+    now_ns_ += gap.count();
+    return tidegate_worker_passes_uncharged(server_->worker(), now_ns_, datagram.data(), datagram.size(),
+                                            &from);
+  }
+
+ private:
+  std::optional<EmbeddedServer> server_;
+  std::int64_t now_ns_ = 0;
+};
+
+TEST_F(LibraryNeighbours, OnlyArpAndBareNeighbourDiscoveryPassUncharged) {
+  ASSERT_NO_FATAL_FAILURE(open(Rate{10'000'000}));
+  const auto with = [](std::size_t offset_in_ip, int value) {
+    std::string datagram = advertisement_datagram(1);
+    datagram[22 + offset_in_ip] = static_cast<char>(value);
+    return datagram;
+  };
+  EXPECT_TRUE(passes(arp_datagram(1, kMember, kOutsider), 1s));
+  EXPECT_TRUE(passes(advertisement_datagram(1), 1s));
+  EXPECT_TRUE(passes(with(40, 135), 1s)) << "a solicitation";
+  EXPECT_TRUE(passes(with(5, 24).substr(0, 22 + 64), 1s)) << "no option";
+  EXPECT_FALSE(passes(with(5, 40) + "payload.", 1s));
+  EXPECT_FALSE(passes(with(6, 17), 1s)) << "UDP";
+  EXPECT_FALSE(passes(with(7, 254), 1s)) << "routed";
+  EXPECT_FALSE(passes(with(40, 128), 1s)) << "an echo request";
+  EXPECT_FALSE(passes(with(64, 99), 1s)) << "another option";
+}
+
+TEST_F(LibraryNeighbours, AFloodFromManySendersStaysWithinTheCapsSlack) {
+  ASSERT_NO_FATAL_FAILURE(open(Rate{100'000'000}));
+  int bytes = 0;
+  for (std::uint32_t i = 0; i < 10'000; ++i)
+    bytes += passes(advertisement_datagram(i), 100us, i % 200) ? 72 : 0;
+  constexpr int kPartOfEachWorker = 100'000'000 / 8 / 500 / 2;
+  EXPECT_LE(bytes, kPartOfEachWorker);
+  EXPECT_GE(bytes, kPartOfEachWorker * 9 / 10);
+}
+
+TEST_F(LibraryNeighbours, KnownIssueATinyShareHasNoSlackForOnePacket) {
+  ASSERT_NO_FATAL_FAILURE(open(Rate{10'000'000}, 40));
+  const bool passed = passes(advertisement_datagram(1), 1s);
+  known_issue::fails("neighbour-discovery-is-policed", [&] { EXPECT_TRUE(passed); });
 }
 
 TEST_F(Library, TakesAnyByteButZeroInAFlagAsTrue) {

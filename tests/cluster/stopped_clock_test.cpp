@@ -191,7 +191,7 @@ INSTANTIATE_TEST_SUITE_P(Threads, MachinePausedInABatch, testing::Values(1, 4));
 
 using FrozenSend = PausedMachine;
 
-// On two servers, eight packets are more than one's part of the 0.75% that may leave late.
+// On two servers, eight packets are more than one's part of the 0.55% that may leave late.
 TEST_P(FrozenSend, FindsNoCallThatCouldPassTheCap) {
   const auto memory = attach_memory({scratch_.path()}).value();
   const NodeProcess& process = memory->process(server_id(0));

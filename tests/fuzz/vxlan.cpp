@@ -22,6 +22,8 @@ void tidegate::fuzz(std::string_view input) {
   if (header.markable) mark_congestion(datagram);
   check(inner_flow_hash(datagram) == flow, "a marked packet stays in its flow");
   std::ignore = solicited_address(datagram);
+  check(!is_neighbour_discovery(datagram, header) || header.length <= kLongestNeighbourDiscovery,
+        "no long packet passes for neighbour discovery");
   const auto unfinished = UnfinishedPacket::find(datagram, header, 1472);
   if (!unfinished || !unfinished->can_be_finished()) return;
   if (unfinished->segments() == 1) return unfinished->finish();

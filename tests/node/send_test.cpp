@@ -6,21 +6,21 @@
 namespace tidegate {
 namespace {
 
-// 0.75% of a second of 10 Mbps, shared by two threads on each of four servers, are 1,171 bytes.
+// 0.55% of a second of 10 Mbps, shared by two threads on each of four servers, are 859 bytes.
 TEST(OneCall, TakesOfEachCapOnlyItsPartOfTheSlackOrOnePacket) {
   WorkerRig rig(2, /*never_holds=*/false, Rate{10'000'000});
   const auto fit = [&](const std::vector<Charge>& charges) {
     return rig.coordinator.worker(0).fit_in_one_call(charges);
   };
   EXPECT_EQ(fit(std::vector(64, Charge{kNoGroup, 1, 1500})), 1);
-  EXPECT_EQ(fit(std::vector(64, Charge{kNoGroup, 1, 100})), 11);
+  EXPECT_EQ(fit(std::vector(64, Charge{kNoGroup, 1, 100})), 8);
   EXPECT_EQ(fit({{kNoGroup, 1, 1500}, {kNoGroup, 2, 1500}, {1, kNoGroup, 1500}, {2, 1, 64}}), 3);
   EXPECT_EQ(fit(std::vector(64, Charge{kNoGroup, kNoGroup, 1500})), 64);
 
   rig.set_limits(1, {.caps = {Rate{10'000'000'000}, kUnlimited}, .serial = 1});
   EXPECT_EQ(fit(std::vector(64, Charge{kNoGroup, 1, 9000})), 64);
   rig.set_limits(1, {.caps = {kUnlimited, kUnlimited}, .serial = 3, .parent = 2});
-  EXPECT_EQ(fit(std::vector(64, Charge{kNoGroup, 1, 100})), 11) << "the ceiling's group has a cap";
+  EXPECT_EQ(fit(std::vector(64, Charge{kNoGroup, 1, 100})), 8) << "the ceiling's group has a cap";
 }
 
 TEST(SendDeadline, IsPastWhileAReminderIsUnread) {

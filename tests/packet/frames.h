@@ -33,4 +33,14 @@ inline std::string arp_datagram(std::uint64_t mac, const Address& sender, const 
          big_endian(0, 6) + big_endian(target.low, 4);
 }
 
+// A neighbour advertisement from 2001:db8::HOST to 2001:db8:1::1, with the sender's link-layer address.
+inline std::string advertisement_datagram(std::uint32_t host) {
+  const std::string sender = absl::HexStringToBytes("20010db800000000") + big_endian(host, 8);
+  return absl::HexStringToBytes("0800000000000100020000000002") + big_endian(host, 6) +
+         absl::HexStringToBytes("86dd6000000000203aff") + sender +
+         absl::HexStringToBytes("20010db8000100000000000000000001") +
+         absl::HexStringToBytes("8800000060000000") + sender + absl::HexStringToBytes("0201") +
+         big_endian(host, 6);
+}
+
 }  // namespace tidegate

@@ -12,7 +12,7 @@ constexpr std::size_t kMostOpenedAtOnce = 1024;
 
 // No deadline stops a thread that freezes inside a system call. This much of a cap's second is left for all
 // such calls of a region, of the 1% by which a strict cap may be passed.
-constexpr double kCallSlack = 0.0075;
+constexpr double kCallSlack = 0.0055;
 
 // Each costs a gate. In a larger region, the other groups get theirs with their first packet.
 constexpr GroupId kMostGroupsOpenedAhead = 131'072;
@@ -66,8 +66,9 @@ bool Lanes::prepares(GroupId slot) const { return options_.threaded && slot < kM
 void Lanes::poll(Instant now) {
   polled_at_ = now;
   gates_.keep_up(now);
-  call_part_.update(static_cast<float>(kCallSlack * to_fraction(gates_.ladder().even) /
-                                       static_cast<double>(workers_.size())));
+  const double even_part = to_fraction(gates_.ladder().even) / static_cast<double>(workers_.size());
+  even_part_.update(static_cast<float>(even_part));
+  call_part_.update(static_cast<float>(kCallSlack * even_part));
   buckets_.conclude(now);
   read_arrivals(now);
   open_ahead(now);

@@ -32,6 +32,9 @@ class Lanes {
   [[nodiscard]] const LaneTerms& terms(CapId cap) const { return terms_[cap]; }
   [[nodiscard]] bool never_holds() const { return options_.never_holds; }
 
+  // One worker's part of a cap, if all servers and all their workers shared it evenly.
+  [[nodiscard]] float even_part() const { return even_part_.get(); }
+
   // The part of a cap's second that one worker may have inside one system call.
   [[nodiscard]] float call_part() const { return call_part_.get(); }
 
@@ -88,6 +91,7 @@ class Lanes {
   GateTable& gates_;
   Options options_;
   OnLimits on_limits_;
+  Published<float> even_part_;
   Published<float> call_part_;
   Buckets buckets_;
   CapArray<LaneTerms> terms_;

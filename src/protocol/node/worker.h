@@ -57,6 +57,14 @@ class Worker {
     return parent == kNoGroup ? slot : parent;
   }
 
+  // This worker's bytes a second, if all workers of the region shared the cap evenly. None if it is
+  // unlimited.
+  [[nodiscard]] std::optional<double> even_bytes_of(CapId cap) const {
+    const LaneTerms& terms = lanes_.terms(cap);
+    if ((terms.flags.get() & LaneTerms::kUncapped) != 0) return std::nullopt;
+    return terms.cap_bytes.get() * lanes_.even_part();
+  }
+
   // Writes the held packets whose fate is now decided, as far as there is room, and returns how many.
   [[nodiscard]] std::size_t release(Instant now, std::span<Decision> released);
   [[nodiscard]] std::size_t held() const { return held_.size(); }

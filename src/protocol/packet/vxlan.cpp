@@ -28,7 +28,12 @@ constexpr std::size_t kFrameChecksumBytes = 4;  // RFC 7348 leaves it out; some 
 constexpr std::size_t kArpBytes = 28;
 constexpr unsigned kIcmpv6 = 58;
 constexpr unsigned kNeighbourSolicitation = 135;
-constexpr std::size_t kSolicitationBytes = 24;
+constexpr unsigned kNeighbourAdvertisement = 136;
+constexpr std::size_t kSolicitationBytes = 24;  // Without options. An advertisement has as many.
+constexpr unsigned kSourceLinkAddressOption = 1;
+constexpr unsigned kTargetLinkAddressOption = 2;
+constexpr unsigned kNonceOption = 14;
+constexpr unsigned kUnroutedHopLimit = 255;
 constexpr unsigned kHopLimit = 64;
 constexpr unsigned kDiscardPort = 9;
 
@@ -147,6 +152,20 @@ std::optional<Address> solicited_address(Bytes datagram) {
     return std::nullopt;
   }
   return load_address(Family::kIpv6, &ip[kIpv6HeaderBytes + 8]);
+}
+
+bool is_neighbour_discovery(Bytes datagram, const PacketHeader& header) {
+  constexpr std::size_t kWithoutOption = kIpv6HeaderBytes + kSolicitationBytes;
+  if (header.source.family != Family::kIpv6) return false;
+  if (header.length != kWithoutOption && header.length != kLongestNeighbourDiscovery) return false;
+  const Bytes ip = datagram.subspan(inner_offset(datagram));
+  if (read8(ip, 6) != kIcmpv6 || read8(ip, 7) != kUnroutedHopLimit) return false;
+  const unsigned type = read8(ip, kIpv6HeaderBytes);
+  const unsigned code = read8(ip, kIpv6HeaderBytes + 1);
+  if ((type != kNeighbourSolicitation && type != kNeighbourAdvertisement) || code != 0) return false;
+  if (header.length == kWithoutOption) return true;
+  const unsigned option = read8(ip, kWithoutOption);
+  return option == kSourceLinkAddressOption || option == kTargetLinkAddressOption || option == kNonceOption;
 }
 
 std::size_t inner_flow_hash(Bytes datagram) {

@@ -41,6 +41,13 @@ using NetworkId = std::array<std::byte, 3>;
 // multicast address.
 [[nodiscard]] std::optional<Address> solicited_address(std::span<const std::byte> datagram);
 
+// The IP length of a neighbour solicitation or advertisement with one option of 8 bytes.
+inline constexpr std::size_t kLongestNeighbourDiscovery = 72;
+
+// Whether such a datagram is an IPv6 neighbour solicitation or advertisement that no router has forwarded,
+// and that has no room for a payload: its only option, if any, is a link-layer address or a nonce (RFC 7527).
+[[nodiscard]] bool is_neighbour_discovery(std::span<const std::byte> datagram, const PacketHeader& header);
+
 // A hash of such a datagram's inner addresses and, for whole TCP and UDP packets, ports. It is 0 for ARP.
 [[nodiscard]] std::size_t inner_flow_hash(std::span<const std::byte> datagram);
 

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "daemon/server_host.h"
 #include "embed/library_log.h"
+#include "node/neighbour_gate.h"
 #include "node/worker.h"
 
 #pragma GCC visibility push(default)
@@ -25,6 +27,7 @@ struct alignas(64) tidegate_worker {  // NOLINT(readability-identifier-naming): 
   tidegate::PacketCounters& counters;
   tidegate::Reminders& reminders;
   tidegate::Instant origin;  // Of the caller's readings of the clock.
+  std::unique_ptr<tidegate::NeighbourGate> neighbours = std::make_unique<tidegate::NeighbourGate>(worker);
   mutable std::uint64_t waited_for = 0;
 
   // In this batch.

@@ -90,6 +90,11 @@ bool tidegate_parse_vxlan(const void* datagram, size_t size, tidegate_packet* pa
   return true;
 }
 
+bool tidegate_passes_uncharged(tidegate_server* server, const void* datagram, size_t size,
+                               const tidegate_tunnel* from) {
+  return tidegate_worker_passes_uncharged(&own_worker(server), tidegate_now_ns(), datagram, size, from);
+}
+
 void tidegate_admit(tidegate_server* server, const tidegate_packet* packets, size_t count,
                     tidegate_decision* decisions) {
   const Instant now = local_now();

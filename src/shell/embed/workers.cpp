@@ -1,6 +1,7 @@
 // The C interface of a worker.
 #include "embed/batch.h"
 #include "net/clock.h"
+#include "packet/vxlan.h"
 
 using namespace tidegate;  // NOLINT(google-build-using-namespace): C's functions must stand outside it.
 
@@ -69,6 +70,25 @@ void tidegate_worker_admit_known(tidegate_worker* worker, int64_t now_ns, const 
                          run);
   };
   embed::admit_runs({packets, count}, true, decisions, worker->counters, admit);
+}
+
+bool tidegate_worker_passes_uncharged(tidegate_worker* worker, int64_t now_ns, const void* datagram,
+                                      size_t size, const tidegate_tunnel* from) {
+  constexpr std::size_t kLongestDatagram = 128;  // More than any such packet with its headers and padding.
+  if (size > kLongestDatagram) return false;
+  const std::span bytes(static_cast<const std::byte*>(datagram), size);
+  PacketHeader header;
+  const PacketFault fault = parse_vxlan(bytes, header);
+  const bool is_discovery = fault == PacketFault::kNone && is_neighbour_discovery(bytes, header);
+  if (fault != PacketFault::kArp && !is_discovery) return false;
+
+  const Family family = embed::is_set(from->is_ipv6) ? Family::kIpv6 : Family::kIpv4;
+  const TunnelSource source{load_address(family, from->address), from->port};
+  if (!worker->neighbours->admit(worker->origin + Duration{now_ns}, bytes, header, source)) return false;
+  worker->counters.received.add(1);
+  worker->counters.arp_passed.add(1);
+  worker->counters.forwarded.add(1);
+  return true;
 }
 
 size_t tidegate_worker_release(tidegate_worker* worker, int64_t now_ns, tidegate_decision* released,

@@ -61,7 +61,7 @@ Instant DataPort::read() {
 
 void DataPort::admit(Instant now) {
   reader_.hand_in(counters_);
-  pass_arp(now);
+  pass_discovery(now);
   PacketBatch& batch = reader_.packets();
   choose_hops(batch);
   drop_undeliverable(now);
@@ -88,32 +88,33 @@ void DataPort::choose_hops(PacketBatch& batch) {
   }
 }
 
-void DataPort::limit_arp(Instant now) {
-  PacketBatch& arp = reader_.arp();
-  groups_.resize(arp.headers.size());
-  worker_.classify(arp.headers, groups_);
+// Keeps in the batch what passes uncharged. Other neighbour discovery joins the packets that are policed.
+void DataPort::limit_discovery(Instant now) {
+  if (!neighbours_) neighbours_.emplace(worker_);
+  PacketBatch& batch = reader_.discovery();
   std::size_t kept = 0;
-  for (std::size_t i = 0; i < groups_.size(); ++i) {
-    ArpSender sender = reader_.arp_senders()[i];
-    sender.customer =
-        worker_.customer_of(groups_[i].source != kNoGroup ? groups_[i].source : groups_[i].destination);
-    if (!arp_limiter_.admit(now, sender)) continue;
-    arp.datagrams[kept] = arp.datagrams[i];
-    arp.headers[kept++] = arp.headers[i];
+  for (std::size_t i = 0; i < batch.headers.size(); ++i) {
+    if (neighbours_->admit(now, batch.datagrams[i].bytes, batch.headers[i], reader_.discovery_sources()[i])) {
+      batch.datagrams[kept] = batch.datagrams[i];
+      batch.headers[kept++] = batch.headers[i];
+    } else if (batch.headers[i].source.family == Family::kIpv6) {
+      reader_.packets().add(batch.datagrams[i], batch.headers[i]);
+    } else {
+      counters_.arp_limited.add(1);
+    }
   }
-  counters_.arp_limited.add(groups_.size() - kept);
-  arp.resize(kept);
+  batch.resize(kept);
 }
 
-void DataPort::pass_arp(Instant now) {
-  PacketBatch& arp = reader_.arp();
-  if (arp.datagrams.empty()) return;
-  limit_arp(now);
-  choose_hops(arp);
-  const std::size_t taken = writer_.send(arp.datagrams, now + kUnpaidPatience);
+void DataPort::pass_discovery(Instant now) {
+  PacketBatch& batch = reader_.discovery();
+  if (batch.datagrams.empty()) return;
+  limit_discovery(now);
+  choose_hops(batch);
+  const std::size_t taken = writer_.send(batch.datagrams, now + kUnpaidPatience);
   counters_.arp_passed.add(taken);
   counters_.forwarded.add(taken);
-  counters_.cancelled.add(arp.datagrams.size() - taken);
+  counters_.cancelled.add(batch.datagrams.size() - taken);
 }
 
 // Before policing, so that what can never arrive is neither charged nor billed.

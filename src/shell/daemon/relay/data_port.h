@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "daemon/relay/data_reader.h"
@@ -41,8 +42,8 @@ class DataPort {
   Instant read();  // Returns the time afterwards, as does send().
   void admit(Instant now);
   void choose_hops(PacketBatch& batch);
-  void limit_arp(Instant now);
-  void pass_arp(Instant now);
+  void limit_discovery(Instant now);
+  void pass_discovery(Instant now);
   void drop_undeliverable(Instant now);
   void pass(Datagram datagram, const PacketHeader& header, Verdict verdict);
   void hold(Ticket ticket, const Datagram& datagram, const PacketHeader& header);
@@ -57,7 +58,7 @@ class DataPort {
   std::vector<Copy> held_;  // By ticket.
   std::size_t held_bytes_ = 0;
   bool has_two_hops_;
-  ArpLimiter arp_limiter_;
+  std::optional<NeighbourGate> neighbours_;  // Made when first needed, as it takes 2.5 MB.
   DataReader reader_;
   DataWriter writer_;
   ReadPacer pacer_;

@@ -38,8 +38,8 @@ DataReader::DataReader(const DataSocket& socket)
 
 std::size_t DataReader::read(std::size_t longest_datagram) {
   packets_.resize(0);
-  arp_.resize(0);
-  arp_senders_.clear();
+  discovery_.resize(0);
+  discovery_sources_.clear();
   segment_room_ = {segments_.get(), kSegmentBytes};
   bytes_ = 0;
   outlets_.reset();
@@ -72,10 +72,10 @@ std::size_t DataReader::take_chunk(DatagramBatch& chunk, std::size_t longest_dat
     outlets_.set(datagram.onward.outlet);
     PacketHeader header;
     const PacketFault fault = parse_vxlan(datagram.bytes, header);
-    if (fault == PacketFault::kNone) {
+    if (fault == PacketFault::kNone && !is_neighbour_discovery(datagram.bytes, header)) {
       take_ip(datagram, header, longest_datagram);
-    } else if (fault == PacketFault::kArp) {
-      take_arp(datagram, header, chunk.sender(i));
+    } else if (fault == PacketFault::kNone || fault == PacketFault::kArp) {
+      take_discovery(datagram, header, chunk.sender(i));
     } else {
       ++tally_.malformed;
     }
@@ -128,9 +128,10 @@ void DataReader::take_ip(const Datagram& datagram, PacketHeader header, std::siz
   }
 }
 
-void DataReader::take_arp(const Datagram& datagram, const PacketHeader& header, const Endpoint& sender) {
-  arp_.add(datagram, header);
-  arp_senders_.push_back({sender.host(), sender.port(), source_mac(datagram.bytes), header.source});
+void DataReader::take_discovery(const Datagram& datagram, const PacketHeader& header,
+                                const Endpoint& sender) {
+  discovery_.add(datagram, header);
+  discovery_sources_.push_back({sender.host(), sender.port()});
 }
 
 void DataReader::hand_in(PacketCounters& counters) {

@@ -9,7 +9,7 @@
 #include "daemon/relay/data_socket.h"
 #include "daemon/relay/packet_batch.h"
 #include "net/datagram_batch.h"
-#include "packet/arp_limiter.h"
+#include "node/neighbour_gate.h"
 #include "packet/offload_memory.h"
 
 namespace tidegate {
@@ -25,8 +25,8 @@ class DataReader {
 
   // Valid until the next read.
   [[nodiscard]] PacketBatch& packets() { return packets_; }
-  [[nodiscard]] PacketBatch& arp() { return arp_; }
-  [[nodiscard]] std::span<const ArpSender> arp_senders() const { return arp_senders_; }  // Without customers.
+  [[nodiscard]] PacketBatch& discovery() { return discovery_; }  // ARP and IPv6 neighbour discovery.
+  [[nodiscard]] std::span<const TunnelSource> discovery_sources() const { return discovery_sources_; }
 
   // Adds what it has counted since the last call.
   void hand_in(PacketCounters& counters);
@@ -43,7 +43,7 @@ class DataReader {
   std::size_t take_chunk(DatagramBatch& chunk, std::size_t longest_datagram);
   [[nodiscard]] Onward onward_of(const Endpoint& sender, std::uint8_t traffic_class);
   void take_ip(const Datagram& datagram, PacketHeader header, std::size_t longest_datagram);
-  void take_arp(const Datagram& datagram, const PacketHeader& header, const Endpoint& sender);
+  void take_discovery(const Datagram& datagram, const PacketHeader& header, const Endpoint& sender);
 
   const DataSocket& socket_;
   std::deque<DatagramBatch> chunks_;  // One for each system call of a read.
@@ -53,8 +53,8 @@ class DataReader {
   std::bitset<NextHop::kOutlets> outlets_;  // Likewise.
   OffloadMemory offloads_;
   PacketBatch packets_;
-  PacketBatch arp_;
-  std::vector<ArpSender> arp_senders_;
+  PacketBatch discovery_;
+  std::vector<TunnelSource> discovery_sources_;
   std::unique_ptr<std::byte[]> segments_;  // Uninitialised, so only the pages that are used take memory.
   std::span<std::byte> segment_room_;      // The part that this batch has left.
   Tally tally_;

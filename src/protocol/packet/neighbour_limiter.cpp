@@ -1,4 +1,4 @@
-#include "packet/arp_limiter.h"
+#include "packet/neighbour_limiter.h"
 
 #include <algorithm>
 #include <array>
@@ -28,21 +28,20 @@ std::uint64_t mix(std::uint64_t hash, const Address& address) {
 
 }  // namespace
 
-double ArpLimiter::Use::left_at(Instant now) const {
+double NeighbourLimiter::Use::left_at(Instant now) const {
   return packets == 0 ? 0 : packets * std::exp(std::chrono::duration<double>(at - now) / kBurst);
 }
 
-bool ArpLimiter::admit(Instant now, const ArpSender& sender) {
-  if (full_at_.empty()) {
-    full_at_.assign(kKinds * kBucketsPerKind, kLongAgo);
-    uses_.resize(2 * kKinds * kBucketsPerKind);
-  }
+NeighbourLimiter::NeighbourLimiter(std::uint64_t key)
+    : key_(key), full_at_(kKinds * kBucketsPerKind, kLongAgo), uses_(2 * kKinds * kBucketsPerKind) {}
+
+bool NeighbourLimiter::admit(Instant now, const NeighbourSender& sender) {
   struct Limit {
     Instant& full_at;
     std::array<Use*, 2> uses;
     Duration each;
   };
-  const std::uint64_t tunnel = mix(key_, sender.tunnel);
+  const std::uint64_t tunnel = mix(sender.address.family == Family::kIpv4 ? key_ : ~key_, sender.tunnel);
   const auto limit = [&](std::size_t kind, const auto& name, int rate) {
     const std::size_t first = kind * kBucketsPerKind;
     const std::size_t hash = mix(tunnel, name);

@@ -1,4 +1,4 @@
-#include "packet/arp_limiter.h"
+#include "packet/neighbour_limiter.h"
 
 #include <gmock/gmock.h>
 
@@ -10,17 +10,18 @@ namespace tidegate {
 namespace {
 
 constexpr std::uint64_t kKey = 1;
-constexpr ArpSender kFlooder{Address::ipv4(0x0a000001), 50'000, 0x020000000001, Address::ipv4(0x64400001)};
+constexpr NeighbourSender kFlooder{Address::ipv4(0x0a000001), 50'000, 0x020000000001,
+                                   Address::ipv4(0x64400001)};
 
 // Floods for ten seconds, while ten others ask twice a second through `tunnel`. Returns the flood's rate
 // after its first burst, which stays the same when it then goes on alone.
-int flood_rate(const std::function<void(ArpSender&, std::uint32_t)>& disguise, const Address& tunnel) {
-  ArpLimiter limiter(kKey);
+int flood_rate(const std::function<void(NeighbourSender&, std::uint32_t)>& disguise, const Address& tunnel) {
+  NeighbourLimiter limiter(kKey);
   std::array<int, 4> passed{};  // In each five seconds.
   std::array<int, 10> others_passed{};
   for (std::uint32_t i = 0; i < 200'000; ++i) {
     const Instant now = Instant{} + i * 100us;
-    ArpSender sender = kFlooder;
+    NeighbourSender sender = kFlooder;
     disguise(sender, i);
     passed[i / 50'000] += limiter.admit(now, sender) ? 1 : 0;
     if (i % 500 != 0 || now >= Instant{10s}) continue;
@@ -32,49 +33,51 @@ int flood_rate(const std::function<void(ArpSender&, std::uint32_t)>& disguise, c
   return passed[1] / 5;
 }
 
-TEST(ArpLimiter, AFloodUnderAnyOneFixedNameLeavesRoomForItsNeighbours) {
+TEST(NeighbourLimiter, AFloodUnderAnyOneFixedNameLeavesRoomForItsNeighbours) {
   const auto vary = [](bool mac, bool address, bool port) {
-    return [=](ArpSender& sender, std::uint32_t i) {
+    return [=](NeighbourSender& sender, std::uint32_t i) {
       if (mac) sender.mac += i;
       if (address) sender.address.low += i;
       if (port) sender.port += i % 10'000;
     };
   };
-  EXPECT_EQ(flood_rate(vary(false, false, false), kFlooder.tunnel), ArpLimiter::kPerHost);
-  EXPECT_EQ(flood_rate(vary(false, true, true), kFlooder.tunnel), ArpLimiter::kPerHost);
-  EXPECT_EQ(flood_rate(vary(true, false, true), kFlooder.tunnel), ArpLimiter::kPerHost);
-  EXPECT_EQ(flood_rate(vary(true, true, false), kFlooder.tunnel), ArpLimiter::kPerPort);
+  EXPECT_EQ(flood_rate(vary(false, false, false), kFlooder.tunnel), NeighbourLimiter::kPerHost);
+  EXPECT_EQ(flood_rate(vary(false, true, true), kFlooder.tunnel), NeighbourLimiter::kPerHost);
+  EXPECT_EQ(flood_rate(vary(true, false, true), kFlooder.tunnel), NeighbourLimiter::kPerHost);
+  EXPECT_EQ(flood_rate(vary(true, true, false), kFlooder.tunnel), NeighbourLimiter::kPerPort);
 }
 
-TEST(ArpLimiter, AFloodUnderEverNewNamesStaysWithinItsTunnelsRoom) {
-  const auto disguise = [](ArpSender& sender, std::uint32_t i) {
+TEST(NeighbourLimiter, AFloodUnderEverNewNamesStaysWithinItsTunnelsRoom) {
+  const auto disguise = [](NeighbourSender& sender, std::uint32_t i) {
     sender = {sender.tunnel, static_cast<std::uint16_t>(i), i, Address::ipv4(i)};
   };
-  EXPECT_EQ(flood_rate(disguise, Address::ipv4(0x0a000002)), ArpLimiter::kPerTunnel);
+  EXPECT_EQ(flood_rate(disguise, Address::ipv4(0x0a000002)), NeighbourLimiter::kPerTunnel);
 }
 
 // For ten seconds `floods` customers send all they can, and another asks twice a second. Returns how many of
 // each one's packets passed in the second half, the quiet one's first.
-std::vector<int> shares(std::uint32_t floods, const std::function<ArpSender(std::uint32_t host)>& sender_of) {
-  ArpLimiter limiter(kKey);
+std::vector<int> shares(std::uint32_t floods,
+                        const std::function<NeighbourSender(std::uint32_t host)>& sender_of) {
+  NeighbourLimiter limiter(kKey);
   std::vector<int> passed(1 + floods);
   for (std::uint32_t i = 0; i < 100'000; ++i) {
     const Instant now = Instant{} + i * 100us;
     const std::uint32_t customer = i % 5000 == 4999 ? 0 : 1 + i % floods;
-    ArpSender sender = sender_of(customer == 0 ? 0 : 1 + i % 97);
+    NeighbourSender sender = sender_of(customer == 0 ? 0 : 1 + i % 97);
     sender.customer = GroupId{customer + 1};
     passed[customer] += limiter.admit(now, sender) && now >= Instant{5s} ? 1 : 0;
   }
   return passed;
 }
 
-TEST(ArpLimiter, CustomersWhoShareANameUseUpOnlyTheirOwnParts) {
-  const std::vector<std::pair<int, std::function<ArpSender(std::uint32_t)>>> layouts = {
-      {ArpLimiter::kPerHost, [](std::uint32_t) { return kFlooder; }},  // A gateway that answers them all.
-      {ArpLimiter::kPerPort,
-       [](std::uint32_t host) { return ArpSender{kFlooder.tunnel, 1, host, Address::ipv4(host)}; }},
-      {ArpLimiter::kPerTunnel, [](std::uint32_t host) {
-         return ArpSender{kFlooder.tunnel, static_cast<std::uint16_t>(host), host, Address::ipv4(host)};
+TEST(NeighbourLimiter, CustomersWhoShareANameUseUpOnlyTheirOwnParts) {
+  const std::vector<std::pair<int, std::function<NeighbourSender(std::uint32_t)>>> layouts = {
+      {NeighbourLimiter::kPerHost,
+       [](std::uint32_t) { return kFlooder; }},  // A gateway that answers them all.
+      {NeighbourLimiter::kPerPort,
+       [](std::uint32_t host) { return NeighbourSender{kFlooder.tunnel, 1, host, Address::ipv4(host)}; }},
+      {NeighbourLimiter::kPerTunnel, [](std::uint32_t host) {
+         return NeighbourSender{kFlooder.tunnel, static_cast<std::uint16_t>(host), host, Address::ipv4(host)};
        }}};
   for (const auto& [rate, sender_of] : layouts) {
     for (const int floods : {1, 2, 8}) {
@@ -87,9 +90,9 @@ TEST(ArpLimiter, CustomersWhoShareANameUseUpOnlyTheirOwnParts) {
 }
 
 // A region has more groups than the limiter has counts, so each shares its counts with a few others.
-TEST(ArpLimiter, AFloodSilencesNoneOfThirtyThousandCustomers) {
-  ArpLimiter limiter(kKey);
-  ArpSender sender = kFlooder;
+TEST(NeighbourLimiter, AFloodSilencesNoneOfThirtyThousandCustomers) {
+  NeighbourLimiter limiter(kKey);
+  NeighbourSender sender = kFlooder;
   Instant now;
   std::vector<GroupId> silenced;
   for (GroupId customer = 2; customer <= 30'000; ++customer) {

@@ -10,7 +10,7 @@
 
 namespace tidegate {
 
-struct ArpSender {
+struct NeighbourSender {
   Address tunnel;  // The outer source address and port.
   std::uint16_t port = 0;
   std::uint64_t mac = 0;  // What the frame claims.
@@ -18,15 +18,15 @@ struct ArpSender {
   GroupId customer = kNoGroup;  // The group of that address, or else of the one that it asks for or answers.
 };
 
-// ARP is charged to no group, so that a full cap cannot cut its own neighbours off. Instead each sender may
-// pass too little of it to matter. A packet needs room under every name that its sender goes by, and one that
-// is refused takes none. So a flood uses only a part of its tunnel endpoint's room unless it changes all of
-// its names, and none of another endpoint's.
+// Limits how much ARP and IPv6 neighbour discovery a sender may pass uncharged. The two are counted apart. A
+// sender has four names: its MAC address, its IP address, its tunnel's port and its tunnel's endpoint. A
+// packet needs room under each, and one that is refused takes none. So a flood uses only a part of its
+// endpoint's room unless it changes all of its names, and none of another endpoint's.
 //
 // Customers share names: an endpoint sends all ARP from one port, and a gateway answers them all. So each
 // must leave as much of a name's room as it has lately used there. Floods then share the rate evenly, and a
 // customer that uses less than they do always finds room.
-class ArpLimiter {
+class NeighbourLimiter {
  public:
   // Packets a second, and one customer's burst. An endpoint's are under 1% of 10 Mbps.
   static constexpr int kPerHost = 50;  // Of one MAC address, and of one IP address.
@@ -34,9 +34,9 @@ class ArpLimiter {
   static constexpr int kPerTunnel = 200;
 
   // Which names share a bucket depends on `key`. By default it differs in each process, so no sender can aim.
-  explicit ArpLimiter(std::uint64_t key = absl::HashOf(0)) : key_(key) {}
+  explicit NeighbourLimiter(std::uint64_t key = absl::HashOf(0));
 
-  [[nodiscard]] bool admit(Instant now, const ArpSender& sender);
+  [[nodiscard]] bool admit(Instant now, const NeighbourSender& sender);
 
  private:
   // A count of packets that fades.
@@ -49,7 +49,7 @@ class ArpLimiter {
 
   std::uint64_t key_;
 
-  // When each bucket is full again. Names that hash alike share one. Empty until ARP comes.
+  // When each bucket is full again. Names that hash alike share one.
   std::vector<Instant> full_at_;
 
   // By name and customer, likewise. Each is counted in two places, of which the lower is believed, and no two

@@ -1,0 +1,24 @@
+# A full cap dropped IPv6 neighbour discovery
+
+**Fixed, except for a cap of under 288 kbps for each forwarding thread of the region.**
+
+**How it showed.** A member sent 50 Mbps over IPv6 under a cap of 10. Only 16 of its 27 neighbour advertisements reached the border. Three lost in a row make the border forget the member, and its inbound IPv6 stops though that cap has room. After the fix, 30 of 30 arrived.
+
+**Cause.** ARP was charged to no cap, but neighbour discovery is IP, and was policed like any packet.
+
+**Options.** Only the last was built.
+
+| option | verdict |
+| --- | --- |
+| Exempt it under ARP's limits alone | A way round a cap. Those limits are for each sender on each thread, and a router carries an IP packet further. By arithmetic, one sender on 96 servers would pass 2.8 Mbps, and each further endpoint as much again |
+| Drop what exceeds the limit, as for ARP | A gateway with over 200 such packets a second would lose some, even under caps with room |
+| Charge it, and let it go first | Exact for any cap. But a server with no slice must ask the owner, so the priority would have to reach lanes, queues, asks and pools |
+| Exempt it within a fixed part of each cap, and police the rest | Chosen. No packet fares worse than before, and the strict promise holds |
+
+**Fix.** `node/neighbour_gate` decides for ARP and neighbour discovery, in the server and in the library. Only an unrouted solicitation or advertisement of at most 72 bytes qualifies. It needs room under its sender's limits, and under the worker's even part of 0.2% of each cap that it would pay.
+
+**A wrong guess.** We took 0.8% of a cap to be spare, as the ledger hands out 100.2%. But 0.75% was set aside for threads that freeze inside a system call. That is now 0.55%, so one call carries about a quarter fewer bytes of a small cap. What that costs in CPU was not measured.
+
+**Tests.** `Forwarding.NeighbourDiscovery*` and `LibraryNeighbours.*`.
+
+**Open.** If a worker's part of the 0.2% is under 72 bytes, it exempts nothing: `LibraryNeighbours.KnownIssue*`. One packet a second on every thread could pass such a cap by over 1%. Also, a member that floods neighbour discovery uses up its own group's part.

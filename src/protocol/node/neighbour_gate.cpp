@@ -1,0 +1,56 @@
+#include "node/neighbour_gate.h"
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <utility>
+
+#include "packet/vxlan.h"
+
+namespace tidegate {
+namespace {
+
+// Takes one packet from a bucket that passes at most `bytes` in any second, and returns when the bucket is
+// full again; nothing if it has no room. Half of the bytes are its depth, and the other half its rate.
+std::optional<Instant> take_one(Instant now, Instant full_at, double bytes) {
+  const auto packets = static_cast<std::int64_t>(bytes / kLongestNeighbourDiscovery);
+  if (packets == 0) return std::nullopt;
+  const Instant after = std::max(now, full_at) + Duration{2s} / packets;
+  if (full_at > now && after > now + 1s) return std::nullopt;
+  return after;
+}
+
+}  // namespace
+
+bool NeighbourGate::admit(Instant now, std::span<const std::byte> datagram, const PacketHeader& header,
+                          const TunnelSource& from) {
+  Charge groups;
+  worker_.classify({&header, 1}, {&groups, 1});
+  const GroupId customer =
+      worker_.customer_of(groups.source != kNoGroup ? groups.source : groups.destination);
+  const NeighbourSender sender{from.host, from.port, source_mac(datagram), header.source, customer};
+  const bool is_arp = header.source.family == Family::kIpv4;
+  return is_arp ? senders_.admit(now, sender) : admit_discovery(now, groups, sender);
+}
+
+bool NeighbourGate::admit_discovery(Instant now, const Charge& groups, const NeighbourSender& sender) {
+  boost::container::static_vector<std::pair<CapId, Instant>, 4> taken;
+  for (const Direction direction : {Direction::kEgress, Direction::kIngress}) {
+    const GroupId member = direction == Direction::kEgress ? groups.source : groups.destination;
+    if (member == kNoGroup) continue;
+    // Without a ceiling the two slots are the same, and its bucket is set to the same time twice.
+    for (const GroupId slot : {member, worker_.customer_of(member)}) {
+      const CapId cap = cap_id(slot, direction);
+      const std::optional<double> even_bytes = worker_.even_bytes_of(cap);
+      if (!even_bytes) continue;
+      const std::optional<Instant> full_at = take_one(now, full_at_[cap], kUnchargedPart * *even_bytes);
+      if (!full_at) return false;
+      taken.emplace_back(cap, *full_at);
+    }
+  }
+  // A packet that meets no cap needs no exemption, and so leaves its sender's room to those that do.
+  if (taken.empty() || !senders_.admit(now, sender)) return false;
+  for (const auto& [cap, full_at] : taken) full_at_[cap] = full_at;
+  return true;
+}
+
+}  // namespace tidegate
