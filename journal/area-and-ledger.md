@@ -1,5 +1,7 @@
 # Paying for traffic in area
 
+> **Partly superseded** by [the core](core.md), where it speaks of tokens. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+
 ## The problem
 
 The strict promise is about every sliding second, and a share changes hands many times a second. The usual meter, a token bucket with a

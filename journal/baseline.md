@@ -1,5 +1,7 @@
 # The baseline, and the comparison with it
 
+> **Superseded** by [the current figures](../docs/performance.md).
+
 The baseline is commit `9ece5ab`.
 
 ## Against `149946c`

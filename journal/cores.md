@@ -1,5 +1,7 @@
 # A faster packet path, and several threads
 
+> **Partly superseded:** [workers](workers.md) replaced the threads that share a lock.
+
 All figures are from a 32-core virtual machine that other work kept at a load of 5 to 40. Runs differ by about a tenth.
 
 ## One core

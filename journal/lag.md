@@ -1,5 +1,7 @@
 # The length of a full cap's queues
 
+> **Superseded** by [the core](core.md). This page describes the design of release 0.1.0. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+
 ## The problem
 
 At f351fb6 nine tenths of the simulated peak's shortfall was on caps over their limit, although those forwarded 100% of the cap nearly all the time.

@@ -1,5 +1,7 @@
 # An overloaded owner
 
+> **Superseded** by [the core](core.md). This page describes the design of release 0.1.0. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+
 ## The problem
 
 `scripts/bench faults --only random-faults --seed 41 --seconds 120` cuts 90 of 96 servers off from the allocators for 500 ms, at 45.7 s.

@@ -1,5 +1,7 @@
 # Figures of release 0.1.0 and the commits round it
 
+> **Superseded** by [the current figures](../docs/performance.md). The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+
 The manual carried these until the core was replaced. They describe the old core, or older code round it, and are kept for comparison with
 [today's](../docs/performance.md). Targets and explanations are those of the time. The plots, and `scripts/plot-performance` which drew them, are in `39e22d0`.
 

@@ -1,5 +1,7 @@
 # When to move a share
 
+> **Superseded** by [the core](core.md). This page describes the design of release 0.1.0. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+
 ## The problem
 
 The first whole version had 0.34% shortfall on the simulated peak workload, at 120,000 entries and 16 MB of control traffic a second. On real processes the owner needed 0.9 cores, and whenever it got less, shortfall

@@ -1,5 +1,7 @@
 # One owner, many threads
 
+> **Superseded** by [the core](core.md), which removed the threads that this page ships. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+
 ## The problem
 
 Release 0.1.0 kept all accounts on the leader's one thread. With caps of 10 to 400 Mbps, the floor fell to 0% on 500 and 1,000 servers, and

@@ -1,5 +1,7 @@
 # Auditing a region on separate hosts
 
+> **Partly superseded** by [the core](core.md), where it speaks of tokens. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+
 ## The problem
 
 The lab's first way with an operator's region was one host that sends every packet and is every server's next hop, so that one

@@ -1,5 +1,7 @@
 # Thin slices
 
+> **Superseded** by [the core](core.md). This page describes the design of release 0.1.0. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+
 ## The problem
 
 A 10 Mbps cap over 96 servers is 8.7 full packets a second on each, or 1.45 of 9,000 bytes. A guard on whole packets rounds that down, and trains arrive less than twice a second. Either

@@ -1,5 +1,7 @@
 # Tokens that were wasted
 
+> **Superseded** by [the core](core.md). This page describes the design of release 0.1.0. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+
 ## The problem
 
 Caps with no fault had seconds of 72 to 92%, and nearly full caps lost packets. We had put such seconds down to chance. Tracing each one, by counting what the desk booked against what left the

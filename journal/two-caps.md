@@ -1,5 +1,7 @@
 # Packets between two full caps
 
+> **Superseded** by [the core](core.md). This page describes the design of release 0.1.0. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+
 ## The problem
 
 A packet from one group to another needs both caps at the same moment. At ae73a8f about one simulated schedule in twenty missed the floor, and 107 of 154 such

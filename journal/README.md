@@ -1,0 +1,82 @@
+# Journal
+
+Why tidegate is built as it is. Each page gives a problem, the options that were tried with their figures, and the choice. Pages describe the code of their time, and
+[the manual](../README.md#manual) describes today's. [`bugs`](bugs) has a page for each bug; the [known issues](../docs/known-issues.md) link to those that are open.
+
+## Sharing a cap
+
+- [core](core.md): Busy flows get slices of a cap, and all others draw on one pool.
+- [sharing-rules](sharing-rules.md): The detailed rules of slices and pools, each with its reason.
+- [area-and-ledger](area-and-ledger.md): A meter on each server and a ledger on the owner keep every sliding second within the cap. **Partly superseded** by [core](core.md).
+- [pools](pools.md): Pools run on the owner, not on servers.
+- [short-lease](short-lease.md): What a slice has above the even share is leased for less time, so that a dead server's comes back sooner.
+- [lossy-paths](lossy-paths.md): Keeping a cap full when control messages are lost or late.
+- [thin-slices](thin-slices.md): A server with too little traffic for a slice asks for tokens. **Superseded** by [core](core.md).
+- [tokens](tokens.md): Why tokens were wasted, and what stopped that. **Superseded** by [core](core.md).
+- [two-caps](two-caps.md): How a packet pays two full caps at once. **Superseded** by [core](core.md).
+- [lag](lag.md): How long a full cap's queues are. **Superseded** by [core](core.md).
+- [rebalancing](rebalancing.md): When a share is worth moving. **Superseded** by [core](core.md).
+- [mass-rejoin](mass-rejoin.md): How an overloaded owner recovers when many servers return. **Superseded** by [core](core.md).
+- [sharding](sharding.md): The owner's accounts, split over threads. **Superseded** by [core](core.md).
+
+## Leases and outages
+
+- [leases](leases.md): A majority of allocators renews one short lease for each server. **Partly superseded** by [core](core.md).
+- [lease-rules](lease-rules.md): The detailed rules of leases, each with its reason.
+- [owner](owner.md): The owner is elected apart from the Raft leader, and without a disk.
+- [safe-share](safe-share.md): A server without a lease takes cap ÷ N only on proof from its peers.
+- [outages](outages.md): Restarts and uncapped traffic while allocators have no majority.
+- [outage-proofs](outage-proofs.md): What a server must prove during such an outage.
+- [slow-disks](slow-disks.md): How a restarted replica takes part in leases when disks are slow.
+- [pauses](pauses.md): An admitted packet has a deadline, in case the process is paused before it is sent.
+- [stopped-clocks](stopped-clocks.md): Reminders tell a paused virtual machine that its clock has stood still.
+
+## Configuration and storage
+
+- [consensus](consensus.md): The replicated log is libraft, driven without IO.
+- [old-disks](old-disks.md): Servers act as witnesses, so that a replica's old disk loses no change.
+- [storage-rules](storage-rules.md): The detailed rules of witnesses, elections and files.
+- [config-feed](config-feed.md): How servers are sent the configuration, and the options that lost.
+- [spreading-changes](spreading-changes.md): The steps by which one change reaches the servers.
+- [heavy-changes](heavy-changes.md): Large changes are prepared off the event loops.
+- [ceilings](ceilings.md): How caps on single members, mapped addresses and serials are kept.
+- [admin-api](admin-api.md): The API and the operator's commands.
+- [transport](transport.md): Which control messages are datagrams and which use TCP; the loopback cluster.
+
+## The packet path
+
+- [packet-path](packet-path.md): Each step of the packet path, and its speed.
+- [address-table](address-table.md): The table that finds an address's group.
+- [workers](workers.md): Packets are policed on many cores without a lock.
+- [cores](cores.md): A faster packet path, and the first use of several threads. **Partly superseded** by [workers](workers.md).
+- [wake-ups](wake-ups.md): Fewer wake-ups for a server with little traffic.
+- [ordinary-network](ordinary-network.md): ARP, offloads and MTU with stock Linux tunnels.
+
+## Billing and explanations
+
+- [telemetry](telemetry.md): Where usage is kept, and how bills stay exact through faults.
+- [top-talkers](top-talkers.md): The busiest addresses are found by sampling, at a rate for each cap.
+
+## Tools that check the promises
+
+- [checking-tools](checking-tools.md): The checking tools are a program apart from the product.
+- [simulator](simulator.md): Whole regions run from a seed, with faults. **Partly superseded** by [core](core.md).
+- [load-schedules](load-schedules.md): A second family of simulated schedules, for hard traffic.
+- [lab](lab.md): Real processes are judged by their packets alone.
+- [taps](taps.md): How the lab judges a region on separate hosts. **Partly superseded** by [core](core.md).
+- [rehearsal](rehearsal.md): How a region is judged at 600 million packets a second.
+- [figures](figures.md): What the lab measures beside lost bytes.
+- [testing-the-core](testing-the-core.md): The meter and the ledger are tested against a record of who owns what.
+- [independent-check](independent-check.md): A second checker, which shares no code with the first, and its runs.
+- [ci](ci.md): A shorter CI that checks as much.
+
+## Records of runs and reviews
+
+- [peak-runs](peak-runs.md): The old core and the new one at peak load.
+- [separate-machines](separate-machines.md): The new core on separate machines.
+- [floor-costs](floor-costs.md): What the fixes to the floor cost elsewhere.
+- [breaking-fixes](breaking-fixes.md): Attempts to break each batch of fixes.
+- [changed-tests](changed-tests.md): A review of every test that was changed.
+- [guards-checked](guards-checked.md): Fuzzers, sanitizers and limits before 0.3.0.
+- [baseline](baseline.md): Early commits against the first working version. **Superseded** by [the current figures](../docs/performance.md).
+- [past-figures](past-figures.md): The figures of release 0.1.0. **Superseded** by [the current figures](../docs/performance.md).
