@@ -22,8 +22,18 @@ install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
 install(FILES ${made}/tidegate.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${made}/tidegate.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME tidegate)
 install(FILES packaging/tidegate-server@.service packaging/tidegate-allocator@.service DESTINATION lib/systemd/system)
-install(DIRECTORY docs TYPE DOC)
+
+# The manual, and all that it links to, laid out as in the source tree. scripts/check-links finds what is missing.
+install(DIRECTORY docs journal TYPE DOC)
 install(FILES README.md CHANGELOG.md TYPE DOC)
+foreach(linked IN ITEMS
+    bench/README.md examples/dpdk/README.md examples/forwarder/forwarder.c include/tidegate/tidegate.h
+    monitoring/alerts.yml monitoring/dashboard.json monitoring/prometheus.yml
+    src/README.md src/checking/audit/README.md src/checking/sim/README.md src/operating/admin/openapi.json
+    tests/promises/README.md)
+  cmake_path(GET linked PARENT_PATH folder)
+  install(FILES ${linked} DESTINATION ${CMAKE_INSTALL_DOCDIR}/${folder})
+endforeach()
 
 install(TARGETS tidegate_library EXPORT tidegate)
 install(DIRECTORY include/ TYPE INCLUDE)

@@ -10,7 +10,7 @@ build_packages=(
 )
 test_packages=(chromium curl iperf3 iproute2 iputils-ping libdpdk-dev nftables openssl procps prometheus python3)
 # Before release 22, clang-tidy spends most of its time on the system's headers.
-lint_packages=(clang-format-19 clang-tidy-22 flake8 git shellcheck)
+lint_packages=(clang-format-19 clang-tidy-22 cmark-gfm flake8 git shellcheck)
 
 # This release and no other: src/protocol/consensus/CMakeLists.txt says why.
 libraft_version=0.22.1
