@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-// Expected failures, for the README's known issues. Such a test has KnownIssue in its name, which is how
+// Expected failures, for docs/known-issues.md. Such a test has KnownIssue in its name, which is how
 // scripts/known-issues finds it. It sets its scene with ordinary assertions, and passes only the check that
 // the bug breaks as `check`, so that a test that cannot run still fails.
 namespace tidegate::known_issue {
@@ -39,7 +39,7 @@ bool shows(std::string_view bug, const Check& check) {
 template <typename Check>
 void fails(std::string_view bug, const Check& check) {
   const bool shown = shows(bug, check);
-  EXPECT_TRUE(shown) << "Make this an ordinary test, and take " << bug << " off the README's known issues.";
+  EXPECT_TRUE(shown) << "Make this an ordinary test, and take " << bug << " off docs/known-issues.md.";
 }
 
 // For a bug that depends on timing.
