@@ -132,7 +132,8 @@ void add_packets(Exposition& out, const NodeCounters& counters, const ServerCoun
   out.counter("server_unpoliced_packets_total",
               "Packets passed whatever their caps, by an override or on trial.")
       .add(server.unpoliced_packets);
-  out.counter("server_arp_packets_total", "ARP packets passed.").add(counters.arp_passed);
+  out.counter("server_arp_packets_total", "ARP and IPv6 neighbour discovery packets passed uncharged.")
+      .add(counters.arp_passed);
   out.counter("server_finished_packets_total",
               "Packets whose checksum or segmentation the sender had left undone.")
       .add(counters.packets_finished);
