@@ -37,7 +37,7 @@ ExplainedDirection explain_seconds(const std::vector<Recorded>& seconds) {
 }
 
 constexpr Condition kStalled{.lease_state = LeaseState::kGrace, .averaged = true};
-constexpr Condition kLapsed{.lease_state = LeaseState::kGrace};
+constexpr Condition kBrieflyStalled{.lease_state = LeaseState::kGrace, .stalled = true};
 
 TEST(Backlog, OfAStallUnderTheCapIsTheProvidersLoss) {
   const ExplainedDirection ingress =
@@ -48,7 +48,8 @@ TEST(Backlog, OfAStallUnderTheCapIsTheProvidersLoss) {
 }
 
 TEST(Backlog, OfAStallShorterThanASecondIsToo) {
-  const ExplainedDirection ingress = explain_seconds({{{}, 800}, {{}, 200}, {kLapsed, 1000, 400}, {{}, 800}});
+  const ExplainedDirection ingress =
+      explain_seconds({{{}, 800}, {kBrieflyStalled, 200}, {{}, 1000, 400}, {{}, 800}});
   EXPECT_EQ(ingress.total.dropped_below_cap(), 400);
 }
 

@@ -62,6 +62,17 @@ TEST(AttributeTest, AShadowGroupReallyLosesAFullSocketsBytesEvenOverItsCap) {
   EXPECT_TRUE(hits_shadow(Cause::kFullSocket));
 }
 
+TEST(AttributeTest, UnsentAndOversizedBytesAreBelowTheCapOnlyAsFarAsItHadRoom) {
+  for (const auto loss : {&Line::unsent, &Line::too_big}) {
+    Line line = passing(kAcme, kCapBytes - 100);
+    line.*loss = 5000;
+    line.offered += 5000;
+    const Traffic traffic = attribute(line, 0, false);
+    EXPECT_EQ(traffic.dropped_below_cap(), 100);
+    EXPECT_EQ(traffic.all_dropped(), 5000);
+  }
+}
+
 TEST(LinesTest, SurviveBeingPackedAndRefuseDamage) {
   std::mt19937_64 random(1);
   std::vector<Line> lines;
@@ -342,8 +353,10 @@ TEST_F(ExplainTest, TheRegionsDropsOverTheCapLeaveOutAStallsBacklog) {
   region.stop_traffic();
   region.pause(server_id(2), true);
   region.run(3s);
+  region.set_condition(server_id(2), {.lease_state = LeaseState::kAlone, .stalled = true});
   region.pause(server_id(2), false);
   region.run(1ms);
+  region.set_condition(server_id(2), {});
   region.offer(server_id(2), dropping(kCapBytes / 2, DropCause::kOverCap, kCapBytes * 3 / 2));
   region.run(1s);
   const Busiest busiest = region.busiest(0);

@@ -39,7 +39,10 @@ std::uint64_t Line::all_dropped() const {
 }
 
 std::uint64_t Line::passed() const {
-  return forwarded - std::min(forwarded, shadow ? all_dropped() - too_big - unsent : 0);
+  if (!shadow) return forwarded;
+  // Once a backlog has been moved to the seconds that it came in, a line may have forwarded more than came.
+  const std::uint64_t judged = std::min(forwarded, offered - std::min(offered, too_big + unsent));
+  return judged - std::min(judged, all_dropped() - too_big - unsent);
 }
 
 void Line::add(const Line& other) {

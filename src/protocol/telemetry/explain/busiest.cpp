@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "telemetry/explain/backlog.h"
 #include "telemetry/explain/ceilings.h"
 #include "telemetry/explain/thinning.h"
 
@@ -80,11 +81,13 @@ void name_suspects(const std::vector<Line>& lines, double phase, wire::Answer::B
 void describe_socket(Second second, const std::vector<wire::Spell>& spells, wire::Answer::Busiest& answer) {
   for (const wire::Spell& spell : spells) {
     if (spell.from() > second) break;
+    if (spell.until() <= second + 1 - kOverflowMemory) continue;
     answer.set_socket_dropped_packets(answer.socket_dropped_packets() + spell.socket_dropped_packets());
     if (spell.until() <= second) continue;
     answer.set_recorded(true);
     if (spell.received_packets() == 0) continue;
-    answer.set_socket_loss(static_cast<double>(spell.socket_dropped_packets()) / spell.received_packets());
+    answer.set_socket_loss(static_cast<double>(socket_drops_without_backlog(second, spells)) /
+                           spell.received_packets());
   }
 }
 
@@ -124,7 +127,9 @@ double part_below_cap(const Sums& sums, const std::vector<Suspect>& suspects) {
     if (sum == sums.end()) continue;
     const std::uint64_t labelled = suspect_bytes(sum->second.line.enforced(), sum->second.socket_bytes);
     if (labelled == 0) continue;
-    const Line line = with_ceilings_judged(sum->second).enforced();
+    Line line = with_ceilings_judged(sum->second).enforced();
+    if (sum->second.line.shadow)
+      line.cap = kUnlimited;  // A cap that is not enforced has room for everything.
     examined += suspect.bytes;
     below += suspect.bytes * attribute(line, sum->second.socket_bytes, false).dropped_below_cap() / labelled;
   }

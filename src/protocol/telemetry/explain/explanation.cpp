@@ -1,7 +1,7 @@
 #include "telemetry/explain/explanation.h"
 
 #include <algorithm>
-#include <numeric>
+#include <ranges>
 #include <span>
 
 #include "telemetry/explain/backlog.h"
@@ -22,20 +22,18 @@ struct Evidence : Pooled {
   std::uint64_t socket_bytes = 0;
   std::vector<std::uint16_t> stranded_on;
   std::map<Serial, Pooled> ceilings;
+  std::map<Serial, std::uint64_t> stalled_at_ceilings;  // Drops of a backlog that were blamed on each.
   bool has_all_servers = true;
   bool has_all_ceilings = true;
   std::map<Serial, std::uint64_t> refusals;  // By the other group.
 };
 using Timeline = std::vector<Evidence>;
 
-std::uint64_t minus(std::uint64_t from, std::uint64_t amount) { return from - std::min(from, amount); }
-std::uint64_t cap_bytes(const Line& line) { return line.cap.bits_per_second / 8; }
-
 Second second_of(const Line& line) { return static_cast<Second>(line.key / 2); }
 
-std::span<const Line> lines_in(const std::vector<Line>& lines, Span span) {
-  const auto first = std::ranges::lower_bound(lines, span.from, {}, second_of);
-  return {first, std::ranges::lower_bound(first, lines.end(), span.until, {}, second_of)};
+auto seconds_in(const ServerHistory& history, Span span) {
+  return std::ranges::subrange(history.seconds.lower_bound(span.from),
+                               history.seconds.lower_bound(span.until));
 }
 
 const wire::Spell* spell_at(const wire::Answer::Detail& detail, Second second) {
@@ -50,9 +48,9 @@ LeaseState lease_state_in(const wire::Spell& spell) {
 
 // The kernel does not say whose packets it dropped, so a cap is taken to have had the same part in them as in
 // the packets that were read. Those come from a whole run of overflowing seconds and its backlog, since a
-// server that stalled reads nothing until then. Returns the packets of the runs that the cap had a part in.
-std::uint64_t add_socket_drops(const wire::Answer::Detail& detail, const std::vector<Line>& lines, Span span,
-                               Timeline& timeline) {
+// server that stalled reads nothing until then. Returns the packets that were lost within `span` in the runs
+// that the cap had a part in.
+std::uint64_t add_socket_drops(const wire::Answer::Detail& detail, Span span, ServerHistory& history) {
   const auto overflowed = [](const wire::Spell& spell) { return spell.socket_dropped_packets() > 0; };
   const auto end = detail.spells().end();
   std::uint64_t packets = 0;
@@ -64,15 +62,16 @@ std::uint64_t add_socket_drops(const wire::Answer::Detail& detail, const std::ve
       received += spell->received_packets();
     }
     Line read;
-    for (const Line& line : lines_in(lines, reading)) read.add(line);
+    const auto seconds = seconds_in(history, reading);
+    for (const auto& [at, second] : seconds) read.add(second.line);
     read.offered += read.refused_elsewhere;
     for (; first != after; ++first) {
-      if (read.offered == 0 || received == 0 || !span.contains(first->from())) continue;
-      Evidence& evidence = timeline[first->from() - span.from];
-      evidence.sum.add({.cap = read.cap});
-      evidence.socket_bytes +=
+      if (read.offered == 0 || received == 0) continue;
+      const Key key = key_of(first->from(), direction_in(seconds.front().second.line.key));
+      const ServerSecond empty{{.key = key, .cap = read.cap, .shadow = read.shadow}};
+      history.seconds.try_emplace(first->from(), empty).first->second.socket_bytes =
           first->socket_dropped_packets() * (static_cast<double>(read.offered) / received);
-      packets += first->socket_dropped_packets();
+      if (span.contains(first->from())) packets += first->socket_dropped_packets();
     }
   }
   return packets;
@@ -87,49 +86,86 @@ std::vector<Line> recorded_lines(const wire::Answer::Detail& detail, const std::
   return lines;
 }
 
-void add_ceilings(const wire::Answer::Detail& detail, Direction direction, std::size_t most_lines, Span span,
-                  Timeline& timeline) {
-  std::map<Serial, std::vector<Line>> histories;
+// One history for each server that carried a ceiling.
+using CeilingHistories = std::map<Serial, std::vector<ServerHistory>>;
+
+void gather_ceilings(const wire::Answer::Detail& detail, Direction direction, std::size_t most_lines,
+                     Span span, Timeline& timeline, CeilingHistories& ceilings) {
+  std::map<Serial, std::map<Second, ServerSecond>> histories;
   std::map<Second, std::size_t> lines;
   for (const Line& line : recorded_lines(detail, detail.ceilings(), direction)) {
-    histories[line.ceiling].push_back(line);
+    histories[line.ceiling][second_of(line)] = {line};
     if (++lines[second_of(line)] == most_lines && span.contains(second_of(line)))
       timeline[second_of(line) - span.from].has_all_ceilings = false;
   }
-  for (auto& [ceiling, history] : histories) {
-    history = spread_backlogs(detail, std::move(history));
-    for (const Line& line : lines_in(history, span))
-      timeline[second_of(line) - span.from].ceilings[ceiling].merge(line);
+  const std::vector<Stall> stalls = find_stalls(detail);
+  for (auto& [ceiling, seconds] : histories) ceilings[ceiling].push_back({stalls, std::move(seconds)});
+}
+
+void add_ceiling(Serial ceiling, std::vector<ServerHistory>& servers, Span span, Timeline& timeline) {
+  const auto for_each_line = [&](const auto& visit) {
+    for (const ServerHistory& server : servers) {
+      for (const auto& [at, second] : seconds_in(server, span)) visit(timeline[at - span.from], second.line);
+    }
+  };
+  constexpr auto kOverCap = static_cast<std::size_t>(DropCause::kOverCap);
+  if (std::ranges::any_of(servers, [](const ServerHistory& server) { return !server.stalls.empty(); })) {
+    for_each_line([&](Evidence& evidence, const Line& line) {
+      evidence.stalled_at_ceilings[ceiling] += line.dropped[kOverCap];
+    });
+    spread_backlogs(servers);
+    for_each_line([&](Evidence& evidence, const Line& line) {
+      evidence.stalled_at_ceilings[ceiling] -= line.dropped[kOverCap];
+    });
+  }
+  for_each_line([&](Evidence& evidence, const Line& line) { evidence.ceilings[ceiling].merge(line); });
+}
+
+// Fills in the `carrier`. Its history must have a second within the span.
+void add_server(const wire::Answer::Detail& detail, const ServerHistory& history, Span span,
+                Timeline& timeline, Carrier& carrier) {
+  const auto seconds = seconds_in(history, span);
+  auto last = std::prev(seconds.end());
+  // By the end of the second that traffic left in, the slice has followed it.
+  if (last != seconds.begin() && last->first + 1 < span.until) --last;
+  carrier.last_second = last->first;
+  carrier.last = last->second.line;
+  const auto beyond = std::ranges::lower_bound(detail.spells(), span.until, {}, &wire::Spell::from);
+  carrier.lease_state = lease_state_in(*std::prev(beyond));
+  for (const auto& [at, second] : seconds) {
+    const Line& line = second.line;
+    Evidence& evidence = timeline[at - span.from];
+    evidence.merge(line);
+    evidence.socket_bytes += second.socket_bytes;
+    if (line.other_group != 0) evidence.refusals[line.other_group] += line.refused_elsewhere;
+    carrier.sum.add(line);
+    carrier.shadow_dropped += line.all_dropped() - line.enforced().all_dropped();
+    carrier.peak_offered = std::max(carrier.peak_offered, line.offered + line.refused_elsewhere);
+    carrier.seconds_without_lease += lease_state_in(*spell_at(detail, at)) == LeaseState::kLeased ? 0 : 1;
   }
 }
 
-void add_server(std::uint16_t server, const wire::Answer::Detail& detail, Direction direction, Span span,
-                Timeline& timeline, std::vector<Carrier>& carriers) {
-  std::vector<Line> all = recorded_lines(detail, detail.lines(), direction);
-  const std::uint64_t socket_dropped_packets = add_socket_drops(detail, all, span, timeline);
-  all = spread_backlogs(detail, std::move(all));
-  const std::span<const Line> lines = lines_in(all, span);
-  if (lines.empty() && socket_dropped_packets == 0) return;
-
-  // By the end of the second that traffic left in, the slice has followed it.
-  const bool left = lines.size() > 1 && second_of(lines.back()) + 1 < span.until;
-  const Line& last = lines.empty() ? all.front() : lines[lines.size() - (left ? 2 : 1)];
-  const auto beyond = std::ranges::lower_bound(detail.spells(), span.until, {}, &wire::Spell::from);
-  Carrier carrier{.server = server,
-                  .last_second = second_of(last),
-                  .last = last,
-                  .lease_state = lease_state_in(*std::prev(beyond)),
-                  .socket_dropped_packets = socket_dropped_packets};
-  for (const Line& line : lines) {
-    Evidence& evidence = timeline[second_of(line) - span.from];
-    evidence.merge(line);
-    if (line.other_group != 0) evidence.refusals[line.other_group] += line.refused_elsewhere;
-    carrier.sum.add(line);
-    carrier.peak_offered = std::max(carrier.peak_offered, line.offered + line.refused_elsewhere);
-    carrier.seconds_without_lease +=
-        lease_state_in(*spell_at(detail, second_of(line))) == LeaseState::kLeased ? 0 : 1;
+std::vector<Carrier> add_servers(const Answers& answers, Direction direction, Span span, Timeline& timeline) {
+  std::vector<Carrier> servers;
+  std::vector<ServerHistory> histories;
+  for (const auto& [node, heard] : answers) {
+    if (node.role != Role::kServer) continue;
+    const wire::Answer::Detail& detail = heard.answer.detail();
+    ServerHistory& history = histories.emplace_back(ServerHistory{find_stalls(detail)});
+    for (const Line& line : recorded_lines(detail, detail.lines(), direction))
+      history.seconds[second_of(line)] = {line};
+    servers.push_back(
+        {.server = node.index, .socket_dropped_packets = add_socket_drops(detail, span, history)});
   }
-  carriers.push_back(carrier);
+  spread_backlogs(histories);
+
+  std::vector<Carrier> carriers;
+  for (std::size_t i = 0; i < servers.size(); ++i) {
+    if (seconds_in(histories[i], span).empty()) continue;
+    add_server(answers.at(server_id(servers[i].server)).answer.detail(), histories[i], span, timeline,
+               carriers.emplace_back(servers[i]));
+  }
+  return carriers;
 }
 
 void add_strandings(const wire::Answer::Detail& detail, Direction direction, Span span, Timeline& timeline) {
@@ -193,6 +229,7 @@ void judge_ceilings(Timeline& timeline, Direction direction, std::map<Serial, st
                     std::vector<Talker>& talkers) {
   std::map<Serial, std::uint64_t> blamed;
   for (Evidence& evidence : timeline) {
+    for (const auto& [ceiling, bytes] : evidence.stalled_at_ceilings) excused[ceiling] += bytes;
     for (const auto& [ceiling, pooled] : evidence.ceilings) {
       blamed[ceiling] += blame_ceiling(pooled.sum, evidence.sum);
       if (!evidence.stranded_on.empty()) excused[ceiling] += excuse_ceiling(pooled.sum, evidence.sum);
@@ -337,25 +374,20 @@ std::vector<Talker> talkers_in(const Answers& answers, Direction direction) {
 Timeline timeline_of(Span span, const Answers& answers, Direction direction, std::size_t most_ceilings,
                      std::vector<Carrier>& carriers) {
   Timeline timeline(span.length());
+  carriers = add_servers(answers, direction, span, timeline);
+  CeilingHistories ceilings;
   for (const auto& [node, heard] : answers) {
     if (node.role == Role::kServer) {
-      add_server(node.index, heard.answer.detail(), direction, span, timeline, carriers);
-      add_ceilings(heard.answer.detail(), direction, most_ceilings, span, timeline);
+      gather_ceilings(heard.answer.detail(), direction, most_ceilings, span, timeline, ceilings);
     } else {
       add_strandings(heard.answer.detail(), direction, span, timeline);
     }
   }
+  for (auto& [ceiling, servers] : ceilings) add_ceiling(ceiling, servers, span, timeline);
   return timeline;
 }
 
 }  // namespace
-
-std::string_view to_string(Cause cause) {
-  constexpr std::array<std::string_view, kCauses.size()> kNames = {
-      "over_cap", "over_ceiling", "other_cap",   "slice_lag", "stranded_share",
-      "no_lease", "burst",        "full_socket", "too_big",   "not_sent"};
-  return kNames[static_cast<std::size_t>(cause)];
-}
 
 std::string_view to_string(Blank::Kind kind) {
   constexpr std::array<std::string_view, 5> kNames = {"no_answer", "not_recorded", "removed", "averaged",
@@ -363,74 +395,15 @@ std::string_view to_string(Blank::Kind kind) {
   return kNames[static_cast<std::size_t>(kind)];
 }
 
-Cause cause_of(DropCause cause) {
-  switch (cause) {
-    case DropCause::kOverCap:
-      return Cause::kOverCap;
-    case DropCause::kSliceLag:
-      return Cause::kSliceLag;
-    case DropCause::kBurst:
-      return Cause::kBurst;
-    case DropCause::kNoLease:
-      break;
+Traffic ExplainedSecond::real_drops() const {
+  Traffic real = traffic;
+  for (const Cause cause : kCauses) {
+    if (shadow && !hits_shadow(cause)) real.dropped_by(cause) = 0;
   }
-  return Cause::kNoLease;
+  return real;
 }
 
-std::uint64_t Traffic::all_dropped() const { return std::reduce(dropped.begin(), dropped.end()); }
-
-Traffic Traffic::below_cap() const {
-  Traffic below = *this;
-  for (const Cause cause : kCauses) below.dropped_by(cause) = is_below_cap(cause) ? dropped_by(cause) : 0;
-  return below;
-}
-
-std::optional<Cause> Traffic::main_cause() const {
-  if (all_dropped() == 0) return std::nullopt;
-  return kCauses[std::ranges::max_element(dropped) - dropped.begin()];
-}
-
-void Traffic::add(const Traffic& other) {
-  offered += other.offered;
-  forwarded += other.forwarded;
-  for (const Cause cause : kCauses) dropped_by(cause) += other.dropped_by(cause);
-  marked += other.marked;
-  waited_byte_millis += other.waited_byte_millis;
-  longest_wait_micros = std::max(longest_wait_micros, other.longest_wait_micros);
-}
-
-Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
-  Traffic labelled;
-  for (std::size_t cause = 0; cause < kDropCauses; ++cause) {
-    labelled.dropped_by(cause_of(static_cast<DropCause>(cause))) = sum.dropped[cause];
-  }
-  labelled.dropped_by(Cause::kFullSocket) = socket_bytes;
-  if (stranded) {
-    labelled.dropped_by(Cause::kStrandedShare) = std::exchange(labelled.dropped_by(Cause::kSliceLag), 0) +
-                                                 std::exchange(labelled.dropped_by(Cause::kOverCap), 0);
-  }
-
-  std::uint64_t room = minus(cap_bytes(sum), sum.passed());
-  Traffic traffic{.offered = sum.offered + sum.refused_elsewhere + socket_bytes,
-                  .forwarded = sum.forwarded,
-                  .marked = sum.marked,
-                  .waited_byte_millis = sum.waited_byte_millis,
-                  .longest_wait_micros = sum.longest_wait_micros};
-  for (const Cause cause :
-       {Cause::kNoLease, Cause::kFullSocket, Cause::kStrandedShare, Cause::kSliceLag, Cause::kBurst}) {
-    // No cap would have refused what a shadow group really lost.
-    const bool escapes_cap = sum.shadow && hits_shadow(cause);
-    traffic.dropped_by(cause) =
-        std::min(escapes_cap ? labelled.all_dropped() : room, labelled.dropped_by(cause));
-    room = minus(room, traffic.dropped_by(cause));
-  }
-  traffic.dropped_by(Cause::kOverCap) = labelled.all_dropped() - traffic.all_dropped();
-  traffic.dropped_by(Cause::kOverCeiling) = sum.over_ceiling;
-  traffic.dropped_by(Cause::kOtherCap) = sum.refused_elsewhere;
-  traffic.dropped_by(Cause::kNotSent) = sum.unsent;
-  traffic.dropped_by(Cause::kTooBig) = sum.too_big;  // No cap would have let these through.
-  return traffic;
-}
+Traffic ExplainedSecond::shadow_drops() const { return traffic.without_drops_of(real_drops()); }
 
 Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& answers,
                     const ServerAccounts& accounts) {

@@ -10,12 +10,17 @@ namespace {
 // A question about one group reads one page for each second, however many groups there are.
 constexpr std::size_t kLinesPerPage = 128;
 
+// The bits of the column `averaged`.
+constexpr unsigned kAveraged = 1;
+constexpr unsigned kStalled = 2;
+
 bool continues(const wire::Spell& spell, const wire::Spell& next) {
   const auto counts = [](const wire::Spell& one) {
     return one.received_packets() + one.socket_dropped_packets() > 0;
   };
   return spell.until() == next.from() && spell.lease_state() == next.lease_state() &&
-         spell.averaged() == next.averaged() && !counts(spell) && !counts(next);
+         spell.averaged() == next.averaged() && spell.stalled() == next.stalled() && !counts(spell) &&
+         !counts(next);
 }
 
 wire::Statement statement_in(const Rows& rows) {
@@ -68,7 +73,8 @@ void ServerLog::append(Second second, const Condition& condition, std::span<cons
                        std::span<const Talker> talkers, std::span<const Line> ceilings) {
   auto transaction = database_.begin();
   database_.run("INSERT INTO seconds VALUES (?, ?, ?, ?, ?)", second, condition.lease_state,
-                condition.averaged, condition.received_packets, condition.socket_dropped_packets);
+                (condition.averaged ? kAveraged : 0) | (condition.stalled ? kStalled : 0),
+                condition.received_packets, condition.socket_dropped_packets);
   write_pages(database_, "INSERT INTO pages VALUES (?, ?, ?)", second, lines);
   write_pages(database_, "INSERT INTO talkers VALUES (?, ?, ?)", second, talkers);
   write_pages(database_, "INSERT INTO ceilings VALUES (?, ?, ?)", second, ceilings);
@@ -158,6 +164,21 @@ bool is_out_of_service(const wire::Spell& spell) {
   return state == LeaseState::kStarting || state == LeaseState::kStopped;
 }
 
+Span ServerLog::with_whole_stalls(Span span) {
+  const auto is_late = [&](Second second) {
+    return database_.integer("SELECT count(*) FROM seconds WHERE second = ? AND averaged != 0", second) > 0;
+  };
+  Span whole = span;
+  for (Second second = span.from - 1; second >= span.from - kBacklogSeconds; --second) {
+    if (is_late(second)) whole.from = second;
+  }
+  while (is_late(whole.from - 1)) --whole.from;
+  for (Second second = span.until - kBacklogSeconds; second < span.until || is_late(second); ++second) {
+    if (is_late(second)) whole.until = second + 1 + kBacklogSeconds;
+  }
+  return whole;
+}
+
 std::vector<wire::Spell> ServerLog::spells(Span span) {
   std::vector<wire::Spell> spells;
   Rows rows = database_.query("SELECT * FROM seconds WHERE second >= ? ORDER BY second", span.from);
@@ -167,7 +188,9 @@ std::vector<wire::Spell> ServerLog::spells(Span span) {
     spell.set_from(rows.integer(0));
     spell.set_until(spell.from() + 1);
     spell.set_lease_state(rows.integer(1));
-    spell.set_averaged(rows.integer(2) != 0);
+    const auto flags = static_cast<unsigned>(rows.integer(2));
+    spell.set_averaged((flags & kAveraged) != 0);
+    spell.set_stalled((flags & kStalled) != 0);
     spell.set_socket_dropped_packets(rows.integer(4));
     if (spell.socket_dropped_packets() > 0 && (span.contains(spell.from()) || spell.averaged())) {
       backlog_until = spell.until() + kBacklogSeconds;

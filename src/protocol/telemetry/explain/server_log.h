@@ -25,9 +25,10 @@ inline constexpr Second kBacklogSeconds = 2;
 struct Condition {
   LeaseState lease_state =
       LeaseState::kLeased;  // kGrace if a lease ran out in it, even if a new one followed.
-  bool averaged = false;    // The server stalled, so this is an even part of several seconds.
+  bool averaged = false;    // The sample came late, so this is an even part of several seconds.
   std::uint64_t received_packets = 0;
   std::uint64_t socket_dropped_packets = 0;
+  bool stalled = false;  // The server stood still as this second ended, and read its packets later.
 };
 
 // Such a server drops what it reads without asking whose it is.
@@ -66,6 +67,9 @@ class ServerLog {
   [[nodiscard]] std::vector<Line> lines(Second second, KeyRange keys = {});
   [[nodiscard]] std::vector<Line> ceilings(Second second, KeyRange keys = {});
   [[nodiscard]] std::vector<Talker> talkers(Second second, KeyRange keys);
+
+  // Widens a span that begins or ends within a stall or its backlog, to take in all of both.
+  [[nodiscard]] Span with_whole_stalls(Span span);
 
   // Runs on past the span as far as the backlog of a socket that overflowed in it.
   [[nodiscard]] std::vector<wire::Spell> spells(Span span);
