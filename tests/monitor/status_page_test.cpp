@@ -77,7 +77,7 @@ TEST_F(StatusPage, WithoutAMajorityOnlyWhatTheCapHadRoomForIsBelowIt) {
   const auto traffic = flow(0, 40);
   sign_in();
   fault({"kill", "a1 a2"});
-  EXPECT_TRUE(reads("#problems", "not serving: a1 a2"));
+  EXPECT_TRUE(reads("#problems", "unknown, as they are not heard by a0: a1 a2"));
   // A third of the cap passes, and the cap has room for two thirds more.
   EXPECT_TRUE(
       holds("/^[67](\\.\\d+)? Mbps and (29|30)(\\.\\d)? Mbps over caps/.test("

@@ -10,6 +10,7 @@
 #include "config/state/machine.h"
 #include "consensus/replica.h"
 #include "node/allocator_node.h"
+#include "node/fleet_health.h"
 
 namespace tidegate::admin {
 namespace {
@@ -58,6 +59,19 @@ bool is_silent(const FleetServer& server) {
   return !server.leased && server.last_heard.value_or(1s) >= 400ms;
 }
 
+std::string_view lease_name(const FleetStatus& fleet, const FleetServer& server) {
+  if (!is_silent(server)) return to_string(server.lease_state);
+  return may_be_well_unheard(fleet, server.id) ? "unknown" : "silent";
+}
+
+std::string even_shares_problem(const Overview& overview) {
+  return fmt::format(
+      "every cap is held to even shares, so each server forwards at most 1/{} of it; that ends when {} "
+      "servers have a lease (now {})",
+      overview.region.servers.size(), overview.region.tolerated_dead + 1,
+      std::ranges::count_if(overview.fleet.servers, &FleetServer::leased));
+}
+
 Json describe_servers(const Overview& overview) {
   Json servers = Json::array();
   for (const RosterEntry& entry : overview.region.servers) {
@@ -65,7 +79,7 @@ Json describe_servers(const Overview& overview) {
     servers.push_back({{"id", to_string(entry.id)},
                        {"address", entry.address},
                        {"state", state_name(entry)},
-                       {"lease", is_silent(server) ? "silent" : to_string(server.lease_state)},
+                       {"lease", lease_name(overview.fleet, server)},
                        {"ready", server.ready && !is_silent(server)},
                        {"idle_ms", server.idle / 1ms},
                        {"override", to_string(server.override.mode)},
@@ -89,6 +103,8 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   } else if (!overview.fleet.owner) {
     problems.emplace_back("no allocator is rebalancing slices");
   }
+  if (is_held_to_even_shares(overview.fleet, overview.region))
+    problems.push_back(even_shares_problem(overview));
   const std::size_t staying = std::ranges::count_if(overview.region.servers, [](const RosterEntry& server) {
     return server.state != ServerState::kLeaving;
   });
@@ -131,17 +147,13 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
                return std::ranges::count(overview.fleet.awaited,
                                          parse_node_id(node["id"].get<std::string>())) > 0;
              });
-  // A replica that is out of touch cannot tell a silent server from its own deafness.
-  const auto is_unknown = [&](const Json& node) {
-    return !overview.fleet.owner && node["lease"] == "silent";
-  };
-  name_those(servers, "not heard by " + self, is_unknown);
+  const auto is_unknown = [](const Json& node) { return node["lease"] == "unknown"; };
+  name_those(servers, "unknown, as they are not heard by " + self, is_unknown);
   name_those(servers, "without a lease",
              [&](const Json& node) { return node["lease"] != "leased" && !is_unknown(node); });
   name_any(servers, "silent while joining or draining; start them, or remove them with --powered-off",
            [&](const Json& node) {
-             return (node["state"] == "joining" || node["state"] == "draining") &&
-                    node["lease"] == "silent" && !is_unknown(node);
+             return (node["state"] == "joining" || node["state"] == "draining") && node["lease"] == "silent";
            });
   name_those(servers, "leased but not ready", [](const Json& node) {
     return node["state"] == "active" && node["lease"] == "leased" && node["ready"] == false;
@@ -157,8 +169,9 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
 }
 
 Json describe(const Overview& overview) {
-  const Json allocators =
-      describe_allocators(overview.region, overview.consensus.members, overview.introduced);
+  Json allocators = describe_allocators(overview.region, overview.consensus.members, overview.introduced);
+  // Only a leader says which replicas are healthy.
+  for (Json& allocator : allocators) allocator["health_known"] = overview.fleet.leader.has_value();
   const Json servers = describe_servers(overview);
   const std::vector<std::string> problems = problems_of(overview, allocators, servers);
   return {{"healthy", problems.empty()},
@@ -172,6 +185,7 @@ Json describe(const Overview& overview) {
           {"min_cap", overview.region.min_cap.bits_per_second},
           {"max_servers", overview.region.max_servers},
           {"tolerated_dead", overview.region.tolerated_dead},
+          {"even_shares", is_held_to_even_shares(overview.fleet, overview.region)},
           {"allocators", allocators},
           {"servers", servers}};
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "client/cap_words.h"
 #include "commands/families.h"
 #include "commands/printing.h"
 
@@ -16,12 +17,17 @@ struct ExplainOptions {
   bool all_servers = false;
 };
 
-std::string cause_in_words(std::string name) {
+// The cause `no_lease` also covers leased servers that were held to even shares.
+std::string cause_in_words(std::string name, const Json& direction) {
+  const auto any_has = [&](const char* seconds) {
+    return std::ranges::any_of(direction.at("servers"),
+                               [&](const Json& server) { return server.value(seconds, 0) != 0; });
+  };
+  if (name == "no_lease" && any_has("seconds_on_even_share"))
+    return any_has("seconds_without_lease") ? "no lease, or even shares" : "even shares";
   std::ranges::replace(name, '_', ' ');
   return printable(std::move(name));
 }
-
-std::string cap_in_words(const Json& cap) { return cap.is_string() ? text(cap) : rate(cap); }
 
 std::string millis(const Json& json) { return fmt::format("{:.1f} ms", json.get<double>()); }
 
@@ -45,7 +51,7 @@ void print_rates(const Json& direction) {
   }
   for (const auto& [cause, amount] : direction.at("dropped_bytes_by_cause").items()) {
     if (cause != "over_cap" && cause != "over_ceiling" && cause != "other_cap" && amount != 0)
-      rows.push_back({"  " + cause_in_words(cause), "", "", bytes(amount)});
+      rows.push_back({"  " + cause_in_words(cause, direction), "", "", bytes(amount)});
   }
   if (direction.at("marked").at("bytes") != 0)
     rows.push_back(measure_row("marked with ECN", direction.at("marked")));
@@ -62,27 +68,31 @@ void print_talkers(const Json& direction) {
   }
   if (rows.size() > 1) print_table(std::move(rows));
 
-  rows = {{"CEILING", direction.at("shadow") ? "WOULD DROP" : "DROPPED", "TOTAL"}};
+  rows = {{"CEILING", direction.at("shadow") ? "WOULD DROP" : "DROPPED", "TOTAL", "CAP"}};
   for (const Json& ceiling : direction.at("ceilings")) {
     rows.push_back({ceiling.at("member").is_null() ? "(since removed)" : text(ceiling.at("member")),
-                    rate(ceiling.at("dropped_bps")), bytes(ceiling.at("dropped_bytes"))});
+                    rate(ceiling.at("dropped_bps")), bytes(ceiling.at("dropped_bytes")),
+                    printable(caps_in_words(ceiling.at("caps")))});
   }
   if (rows.size() > 1) print_table(std::move(rows));
 }
 
-void print_episodes(const Json& episodes) {
+void print_episodes(const Json& direction) {
+  const Json& episodes = direction.at("episodes");
   if (episodes.empty()) return;
   TextTable rows = {{"DROPS FROM", "FOR", "MAIN CAUSE", "TOTAL"}};
   for (const Json& episode : episodes) {
     rows.push_back({plain_time(episode.at("from")), episode.at("seconds").dump() + " s",
-                    cause_in_words(episode.at("cause")), bytes(episode.at("dropped_bytes"))});
+                    cause_in_words(episode.at("cause"), direction), bytes(episode.at("dropped_bytes"))});
   }
   print_table(std::move(rows));
 }
 
 std::string lease_in_words(const Json& server) {
   const Json& without = server.at("seconds_without_lease");
-  return text(server.at("lease")) + (without == 0 ? "" : fmt::format(" ({} s without)", without.dump()));
+  const int held = server.value("seconds_on_even_share", 0);
+  return text(server.at("lease")) + (without == 0 ? "" : fmt::format(" ({} s without)", without.dump())) +
+         (held == 0 ? "" : fmt::format(" ({} s on an even share)", held));
 }
 
 void print_servers(std::vector<Json> servers, bool all) {
@@ -105,16 +115,17 @@ void print_servers(std::vector<Json> servers, bool all) {
   if (shown < servers.size()) say("  and {} more, which --all-servers lists\n", servers.size() - shown);
 }
 
-void print_direction(const char* name, const Json& direction, bool all_servers) {
+void print_direction(const std::string& name, const Json& direction, bool all_servers) {
   const std::string now =
       direction.at("cap") == direction.at("current_cap") || direction.at("current_cap") == 0
           ? ""
-          : fmt::format(" (now {})", cap_in_words(direction.at("current_cap")));
-  say("\n{}, cap {}{}\n  {}\n", name, cap_in_words(direction.at("cap")), now, text(direction.at("summary")));
+          : fmt::format(" (now {})", printable(cap_in_words(direction.at("current_cap"))));
+  say("\n{}, cap {}{}\n  {}\n", name, printable(caps_in_words(direction.at("caps"))), now,
+      text(direction.at("summary")));
   if (direction.at("servers").empty()) return;
   print_rates(direction);
   print_talkers(direction);
-  print_episodes(direction.at("episodes"));
+  print_episodes(direction);
   print_servers(direction.at("servers"), all_servers);
 }
 
@@ -137,24 +148,50 @@ void print_missing(const Json& missing) {
   }
 }
 
+void print_changes(const Json& answer) {
+  if (answer.at("changes").empty()) return;
+  TextTable rows = {{"AT", "CHANGE"}};
+  if (const Json& left_out = answer.at("changes_left_out"); left_out != 0)
+    rows.push_back({"earlier", left_out.dump() + " more; see `tidegate changes`"});
+  for (const Json& change : answer.at("changes"))
+    rows.push_back({plain_time(change.at("at")), text(change.at("summary"))});
+  print_table(std::move(rows));
+}
+
+// The group, its settings and the period.
+std::string heading(const Json& answer) {
+  return fmt::format("{} ({}{}{}), {} s from {} UTC", text(answer.at("group")), text(answer.at("mode")),
+                     answer.at("shadow") ? ", SHADOW: the cap is not enforced" : "",
+                     answer.at("deleted") ? ", since deleted" : "", answer.at("seconds").dump(),
+                     plain_time(answer.at("from")));
+}
+
+// Another group that had the subject for part of the period.
+void print_stay(const Json& stay, bool all_servers) {
+  say("\nFor part of the time {} {}\n",
+      stay.at("address").is_null() ? "the name was that of another" : "it was in", heading(stay));
+  print_changes(stay);
+  for (const char* name : kDirectionNames) {
+    if (!stay.at(name).at("servers").empty())
+      print_direction(fmt::format("{} of {}", name, text(stay.at("group"))), stay.at(name), all_servers);
+  }
+}
+
 void print_explanation(const Json& answer, bool all_servers) {
   const std::string member = answer.at("address").is_null()
                                  ? ""
                                  : text(answer.at("address")) + (answer.at("moved") ? " was then " : " is ") +
                                        (answer.value("partly", false) ? "partly in " : "in ");
-  say("{}{} ({}{}{}), {} s from {} UTC\n", member, text(answer.at("group")), text(answer.at("mode")),
-      answer.at("shadow") ? ", SHADOW: the cap is not enforced" : "",
-      answer.at("deleted") ? ", since deleted" : "", answer.at("seconds").dump(),
-      plain_time(answer.at("from")));
-  for (const Json& other : answer.value("also_in", Json::array())) {
-    if (member.empty()) {
-      say("For part of the time another group had this name, and its traffic is left out.\n");
-    } else {
-      say("For part of the time it was in {}, whose traffic is left out.\n", text(other));
-    }
-  }
+  say("{}{}\n", member, heading(answer));
   print_missing(answer.at("missing"));
+  print_changes(answer);
   for (const char* name : kDirectionNames) print_direction(name, answer.at(name), all_servers);
+  const Json& stays = answer.at("elsewhere");
+  for (const Json& stay : stays) print_stay(stay, all_servers);
+  for (const Json& other : answer.at("also_in")) {
+    if (std::ranges::none_of(stays, [&](const Json& stay) { return stay.at("group") == other; }))
+      say("\nIt has also been in {}, whose traffic is left out.\n", text(other));
+  }
 }
 
 }  // namespace

@@ -195,7 +195,8 @@ class FleetChange {
     watch_status([&](const Json& status) {
       const Json entry = entry_of(status, id);
       idle = entry.is_object() && entry.at("state") == kCordoned && entry.at("lease") != "silent" &&
-             entry.at("applied_version") >= saved_version_ && entry.at("idle_ms") >= 1000 * arguments_.idle_s;
+             entry.at("lease") != "unknown" && entry.at("applied_version") >= saved_version_ &&
+             entry.at("idle_ms") >= 1000 * arguments_.idle_s;
       return idle;
     });
     if (!idle) {

@@ -30,8 +30,9 @@ std::string describe_servers(const Json& servers, bool all) {
         server.at("state") == "active" && server.at("lease") == "leased" && server.at("ready") == true;
     if (well && !all && servers.size() > kServersAlwaysShown) continue;
     const Json& heard = server.at("last_heard_ms");
+    const std::string ready = server.at("ready") == true ? "yes" : "no";
     rows.push_back({cell(server.at("id")), cell(server.at("address")), cell(server.at("state")),
-                    cell(server.at("lease")), server.at("ready") == true ? "yes" : "no",
+                    cell(server.at("lease")), server.at("lease") == "unknown" ? "unknown" : ready,
                     cell(server.at("applied_version")), heard.is_null() ? "never" : cell(heard) + " ms ago"});
   }
   const std::size_t hidden = servers.size() + 1 - rows.size();

@@ -9,6 +9,7 @@
 #include "base/excerpt.h"
 #include "base/status.h"
 #include "config/state/machine.h"
+#include "consensus/replica.h"
 #include "monitor/answers.h"
 #include "monitor/group_watch.h"
 #include "monitor/keeper.h"
@@ -41,7 +42,16 @@ struct Look {
   std::optional<ConfigView> view;  // If it changed.
   Region region;
   std::vector<telemetry::Stranding> strandings;
+  std::set<NodeId> healthy_replicas;
 };
+
+std::set<NodeId> healthy_replicas(const AllocatorNode& node) {
+  std::set<NodeId> healthy;
+  for (const consensus::MemberStatus& member : node.replica().status().members) {
+    if (member.healthy) healthy.insert(member.id);
+  }
+  return healthy;
+}
 
 std::vector<telemetry::Stranding> collect_strandings(AllocatorNode& node) {
   std::vector<Stranded> shares;
@@ -178,7 +188,8 @@ class AllocatorMonitor final : public Monitor {
   absl::Status overview(Instant now, const http::Request& /*request*/, const http::Reply& reply) {
     TIDEGATE_TRY(check_node_is_running(now));
     with_busiest(now, [this, reply](const telemetry::Busiest& busiest) {
-      reply({.body = overview_json(seen_.fleet, seen_.groups, busiest, thread_.host().api_urls)});
+      const KnownFleet fleet{seen_.fleet, seen_.region, seen_.healthy_replicas, thread_.host().api_urls};
+      reply({.body = overview_json(fleet, seen_.groups, busiest)});
     });
     return absl::OkStatus();
   }
@@ -214,18 +225,46 @@ class AllocatorMonitor final : public Monitor {
   void explain_holder(const Subject& subject, const wire::Answer::Holder& holder,
                       std::optional<Second> moment, telemetry::Span span, const http::Reply& reply) {
     thread_.visit_node(
-        [=](Instant, AllocatorNode& node) { return subject.find(node.config(), holder, span); },
-        [this, moment, span, reply, watched = holder.watched()](Instant later,
-                                                                absl::StatusOr<ExplainedGroup> group) {
-          const absl::Status status = group.ok() ? horizon(later).status() : group.status();
+        [=](Instant, AllocatorNode& node) -> absl::StatusOr<std::vector<ExplainedStay>> {
+          TIDEGATE_ASSIGN(ExplainedGroup group, subject.find(node.config(), holder, span));
+          std::vector<ExplainedStay> stays =
+              subject.find_elsewhere(node.config(), holder, span, group.limits.serial);
+          stays.insert(stays.begin(), {std::move(group), {.span = span}});
+          return stays;
+        },
+        [this, moment, span, reply, watched = holder.watched()](
+            Instant later, absl::StatusOr<std::vector<ExplainedStay>> stays) {
+          const absl::Status status = stays.ok() ? horizon(later).status() : stays.status();
           if (!status.ok()) return reply(http::error_response(status));
+          ExplainedGroup& group = stays->front().group;
           // A period that would reach into the future ends now, and only its own middle names it for good.
-          if (moment) group->at = std::min(*moment, span.until - (span.length() + 1) / 2);
-          if (moment && !watched) group->unsure = thread_.host().self;
-          keeper_.core()->explain(
-              later, group->limits.serial, span,
-              reply_with<telemetry::Explanation>(reply, std::bind_front(explanation_json, *group)));
+          if (moment) group.at = std::min(*moment, span.until - (span.length() + 1) / 2);
+          if (moment && !watched) group.unsure = thread_.host().self;
+          explain_stays(later, *std::move(stays), reply);
         });
+  }
+
+  // Asks about all stays at once, and replies when the last is in. The first is the answer's own group.
+  void explain_stays(Instant now, std::vector<ExplainedStay> stays, const http::Reply& reply) {
+    struct Progress {
+      std::size_t awaited = 0;
+      std::vector<ExplainedStay> stays;
+      absl::Status status;
+    };
+    const auto progress = std::make_shared<Progress>(Progress{stays.size(), std::move(stays)});
+    const auto render = [progress] {
+      const std::span<const ExplainedStay> all = progress->stays;
+      return explanation_json(all.front().group, all.front().explanation, all.subspan(1));
+    };
+    for (ExplainedStay& stay : progress->stays) {
+      const auto take = [progress, &stay, reply, render](absl::StatusOr<telemetry::Explanation> explanation) {
+        progress->status.Update(explanation.status());
+        if (explanation.ok()) stay.explanation = *std::move(explanation);
+        if (--progress->awaited > 0) return;
+        progress->status.ok() ? reply({.render = render}) : reply(http::error_response(progress->status));
+      };
+      keeper_.core()->explain(now, stay.group.limits.serial, stay.explanation.span, take);
+    }
   }
 
   absl::Status usage(Instant now, const http::Request& request, const http::Reply& reply) {
@@ -266,7 +305,8 @@ class AllocatorMonitor final : public Monitor {
                     .groups = node.config().group_count(),
                     .members = node.config().member_count(),
                     .region = node.region(),
-                    .strandings = collect_strandings(node)};
+                    .strandings = collect_strandings(node),
+                    .healthy_replicas = healthy_replicas(node)};
           if (node.config().version() != known) seen.view = node.config().view();
           return seen;
         },

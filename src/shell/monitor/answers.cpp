@@ -8,7 +8,7 @@
 
 #include "client/group_json.h"
 #include "client/words.h"
-#include "monitor/rollout_watch.h"
+#include "monitor/changes.h"
 #include "monitor/summary.h"
 #include "monitor/words.h"
 
@@ -23,8 +23,6 @@ Json cause_json(const Traffic& traffic) {
   const std::optional<telemetry::Cause> cause = traffic.main_cause();
   return cause ? Json(to_string(*cause)) : Json();
 }
-
-Json cap_json(Rate cap) { return cap == kUnlimited ? Json("unlimited") : Json(cap.bits_per_second); }
 
 std::uint64_t mean_bps(std::uint64_t bytes, telemetry::Span span) {
   return bytes * 8 / static_cast<std::uint64_t>(std::max<telemetry::Second>(span.length(), 1));
@@ -45,13 +43,20 @@ Json delay_json(const ExplainedDirection& direction) {
   return json;
 }
 
-// A group can have thousands, so only those that dropped are put into words.
-CeilingNames names_of(const std::vector<telemetry::Talker>& dropping, const GroupPtr& group) {
+// A group can have thousands of ceilings, so only those that dropped are named, removed ones included.
+CeilingNames names_of(const std::vector<telemetry::Talker>& dropping, const ExplainedGroup& group) {
+  const auto dropped = [&](telemetry::Serial serial) {
+    return std::ranges::count(dropping, serial, &telemetry::Talker::ceiling) > 0;
+  };
   CeilingNames names;
-  if (!group) return names;
-  for (const PlacedCeiling& ceiling : group->ceilings) {
-    if (std::ranges::count(dropping, ceiling.serial, &telemetry::Talker::ceiling) > 0)
-      names[ceiling.serial] = to_string(ceiling.member);
+  for (const FormerSettings& former : group.former) {
+    for (const CeilingChange& ceiling : former.ceilings) {
+      if (dropped(ceiling.serial())) names[ceiling.serial()] = ceiling.member();
+    }
+  }
+  if (!group.present) return names;
+  for (const PlacedCeiling& ceiling : group.present->ceilings) {
+    if (dropped(ceiling.serial)) names[ceiling.serial] = to_string(ceiling.member);
   }
   return names;
 }
@@ -142,7 +147,7 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
       shadow_bytes += second.shadow && !hits_shadow(cause) ? second.traffic.dropped_by(cause) : 0;
   }
 
-  const CeilingNames ceilings = names_of(direction.talkers.ceilings, group.present);
+  const CeilingNames ceilings = names_of(direction.talkers.ceilings, group);
   std::string summary = summarise(direction, shadow, ceilings);
   if (shadow_bytes > 0 && shadow_bytes < direction.total.all_dropped()) {
     summary +=
@@ -187,6 +192,34 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
   return json;
 }
 
+// Adds the caps that were in force to a direction, to its summary and to each of its ceilings.
+void add_caps(Json& direction, const ExplainedGroup& group, std::size_t index, telemetry::Span span) {
+  const Json caps = caps_in_force(group, index, span, direction.at("each_second_cap"));
+  direction["caps"] = caps;
+  direction["cap"] = caps.back().at("cap");
+  if (!direction.at("cause").is_null())
+    direction.at("summary").get_ref<std::string&>() += summarise_caps(caps);
+  for (Json& ceiling : direction.at("ceilings")) {
+    const Json member = ceiling.at("member");
+    ceiling["caps"] = member.is_null() ? Json::array() : ceilings_in_force(group, member, index, span);
+  }
+}
+
+// Makes a direction's summary cover the subject's other groups too, if they had traffic.
+void summarise_elsewhere(Json& answer, const char* direction) {
+  const bool by_name = answer.at("address").is_null();
+  std::string others;
+  for (const Json& stay : answer.at("elsewhere")) {
+    if (stay.at(direction).at("offered").at("bytes") == 0) continue;
+    const std::string name = by_name ? "another group of this name" : stay.at("group").get<std::string>();
+    others += said_of_group(name, stay.at(direction).at("summary").get<std::string>()) + " ";
+  }
+  if (others.empty()) return;
+  Json& own = answer.at(direction);
+  const std::string name = by_name ? "this group" : answer.at("group").get<std::string>();
+  own["summary"] = others + said_of_group(name, own.at("summary").get<std::string>());
+}
+
 Json period_json(const std::vector<telemetry::IntervalState>& intervals) {
   const auto with_gaps =
       std::ranges::count_if(intervals, [](const auto& interval) { return !interval.gaps.empty(); });
@@ -212,47 +245,9 @@ Json totals_json(const telemetry::GroupUsage& usage, const Serials& in_shadow) {
   return json;
 }
 
-Json node_json(const std::optional<NodeId>& node) { return node ? Json(to_string(*node)) : Json(); }
-
-Json fleet_json(const FleetStatus& fleet, const telemetry::Busiest& busiest,
-                const std::map<NodeId, std::string>& api_urls) {
-  Json json = {{"replica", to_string(fleet.self)}, {"leader", node_json(fleet.leader)},
-               {"owner", node_json(fleet.owner)},  {"version", fleet.version},
-               {"allocators", Json::array()},      {"servers", Json::array()}};
-  for (const FleetReplica& replica : fleet.replicas) {
-    const bool heard = replica.id == fleet.self || is_heard(replica.last_heard);
-    json["allocators"].push_back(
-        {{"id", to_string(replica.id)},
-         {"url", api_urls.contains(replica.id) ? Json(api_urls.at(replica.id)) : Json()},
-         {"state", !heard            ? "silent"
-                   : replica.serving ? "serving"
-                                     : "starting"}});
-  }
-  for (const FleetServer& server : fleet.servers) {
-    const auto heard = busiest.servers.find(server.id.index);
-    const telemetry::HeardServer news =
-        heard == busiest.servers.end() ? telemetry::HeardServer{} : heard->second;
-    json["servers"].push_back(
-        {{"id", to_string(server.id)},
-         {"counted", news.counted},
-         {"socket_dropped_packets", news.socket_dropped_packets},
-         {"state", is_heard(server.last_heard) ? to_string(server.lease_state) : "silent"},
-         {"active", server.state == ServerState::kActive},
-         {"version", server.applied_version}});
-  }
-  return json;
-}
-
-}  // namespace
-
-const GroupLimits& ExplainedGroup::limits_in(telemetry::Second second) const {
-  const auto ended = former.upper_bound(second);
-  if (ended != former.end()) return ended->second;
-  return present || former.empty() ? limits : former.rbegin()->second;
-}
-
-std::string explanation_json(const ExplainedGroup& group, const telemetry::Explanation& explanation) {
-  const GroupLimits& then = group.limits_in(group.at.value_or(std::numeric_limits<telemetry::Second>::max()));
+Json group_json(const ExplainedGroup& group, const telemetry::Explanation& explanation,
+                telemetry::Second settings_at) {
+  const GroupLimits& then = group.limits_in(settings_at);
   Json json = {{"group", group.name},
                {"serial", group.limits.serial},
                {"address", group.address ? Json(*group.address) : Json()},
@@ -280,7 +275,22 @@ std::string explanation_json(const ExplainedGroup& group, const telemetry::Expla
   }
   for (std::size_t direction = 0; direction < 2; ++direction) {
     json[kDirectionNames[direction]] = direction_json(explanation, group, direction);
+    add_caps(json[kDirectionNames[direction]], group, direction, explanation.span);
   }
+  add_changes(json, group, explanation.span);
+  return json;
+}
+
+}  // namespace
+
+std::string explanation_json(const ExplainedGroup& group, const telemetry::Explanation& explanation,
+                             std::span<const ExplainedStay> elsewhere) {
+  Json json =
+      group_json(group, explanation, group.at.value_or(std::numeric_limits<telemetry::Second>::max()));
+  json["elsewhere"] = Json::array();
+  for (const ExplainedStay& stay : elsewhere)
+    json["elsewhere"].push_back(group_json(stay.group, stay.explanation, stay.explanation.span.until - 1));
+  for (const char* direction : kDirectionNames) summarise_elsewhere(json, direction);
   return to_text(json);
 }
 
@@ -315,9 +325,8 @@ std::string usage_list_json(const Serials& in_shadow, const telemetry::UsagePage
   return to_text(json);
 }
 
-std::string overview_json(const FleetStatus& fleet, std::size_t groups, const telemetry::Busiest& busiest,
-                          const std::map<NodeId, std::string>& api_urls) {
-  Json json = fleet_json(fleet, busiest, api_urls);
+std::string overview_json(const KnownFleet& fleet, std::size_t groups, const telemetry::Busiest& busiest) {
+  Json json = fleet_json(fleet, busiest);
   const std::uint64_t over_cap =
       busiest.total.all_dropped() + busiest.socket_bytes - busiest.dropped_below_cap;
   json.update({{"groups", groups},

@@ -1,6 +1,7 @@
 #include "monitor/group_watch.h"
 
 #include <algorithm>
+#include <map>
 
 #include "config/state/members.h"
 
@@ -26,18 +27,39 @@ bool is_same_group(const GroupPtr& before, const GroupPtr& after) {
   return before && after && before->limits.serial == after->limits.serial;
 }
 
+// A ceiling that is absent on one side counts as unlimited there.
+std::vector<CeilingChange> compare_ceilings(std::span<const PlacedCeiling> before,
+                                            std::span<const PlacedCeiling> after) {
+  std::map<Prefix, std::pair<PlacedCeiling, PlacedCeiling>> by_member;
+  for (const PlacedCeiling& ceiling : before) by_member[ceiling.member].first = ceiling;
+  for (const PlacedCeiling& ceiling : after) by_member[ceiling.member].second = ceiling;
+  std::vector<CeilingChange> changes;
+  for (const auto& [member, sides] : by_member) {
+    const auto& [old, next] = sides;
+    if (old.caps == next.caps && old.serial == next.serial) continue;
+    CeilingChange& change = changes.emplace_back();
+    change.set_serial(old.serial);
+    change.set_member(to_string(member));
+    for (const Rate cap : old.caps) change.add_before(cap.bits_per_second);
+    for (const Rate cap : next.caps) change.add_after(cap.bits_per_second);
+  }
+  return changes;
+}
+
 // Of one slot.
 void compare(const GroupPtr& before, const GroupPtr& after, std::vector<MemberChange>& changes) {
   if (!is_same_group(before, after)) {
     if (before) {
       changes.push_back(change_of(*before, false, std::string(before->disjoint()), ""));
       changes.back().former = before->limits;
+      changes.back().ceilings = compare_ceilings(before->ceilings, {});
     }
     if (after) changes.push_back(change_of(*after, true, "", std::string(after->disjoint())));
     return;
   }
   MemberChange change = change_of(*before, false, "", "");
-  if (before->limits != after->limits) change.former = before->limits;
+  change.ceilings = compare_ceilings(before->ceilings, after->ceilings);
+  if (before->limits != after->limits || !change.ceilings.empty()) change.former = before->limits;
   const bool members_differ = before->disjoint() != after->disjoint();
   if (members_differ) {
     const std::vector<Prefix> old_cover = before->cover();

@@ -9,10 +9,13 @@
 #include "base/status.h"
 #include "config/group.h"
 #include "config/state/members.h"
+#include "monitor/stays.h"
 #include "monitor/words.h"
 
 namespace tidegate::monitor {
 namespace {
+
+constexpr std::ptrdiff_t kMostStays = 8;  // Each costs a question to every server.
 
 // Takes `192.0.2.1:443` and `[2001:db8::1]:443` too, as logs and tickets give them.
 absl::StatusOr<Prefix> parse_place(std::string_view text) {
@@ -44,6 +47,22 @@ absl::Status no_such_group(const std::string& name) {
   return absl::NotFoundError(fmt::format("there is no group called {}", excerpt(name)));
 }
 
+std::vector<FormerSettings> former_settings(const wire::Answer::Holder& holder, telemetry::Serial serial) {
+  const auto is_whole = [](const CeilingChange& ceiling) {
+    return ceiling.before_size() == 2 && ceiling.after_size() == 2;
+  };
+  std::vector<FormerSettings> former;
+  for (const wire::Answer::Holder::Settings& settings : holder.settings()) {
+    if (settings.serial() != serial || settings.caps_size() != 2) continue;
+    former.push_back({.until = settings.until(),
+                      .limits = {.caps = {Rate{settings.caps(0)}, Rate{settings.caps(1)}},
+                                 .mode = settings.loose() ? Mode::kLoose : Mode::kStrict,
+                                 .shadow = settings.shadow()}});
+    std::ranges::copy_if(settings.ceilings(), std::back_inserter(former.back().ceilings), is_whole);
+  }
+  return former;
+}
+
 }  // namespace
 
 Subject::Subject(std::string text, bool by_name)
@@ -71,13 +90,28 @@ absl::StatusOr<ExplainedGroup> Subject::find(const ConfigMachine& config, const 
   for (const wire::Answer::Holder::Other& other : holder.others()) {
     if (other.serial() != group.limits.serial) group.also_in.push_back(other.name());
   }
-  for (const wire::Answer::Holder::Settings& settings : holder.settings()) {
-    if (settings.serial() != group.limits.serial || settings.caps_size() != 2) continue;
-    group.former[settings.until()] = {.caps = {Rate{settings.caps(0)}, Rate{settings.caps(1)}},
-                                      .mode = settings.loose() ? Mode::kLoose : Mode::kStrict,
-                                      .shadow = settings.shadow()};
-  }
+  group.former = former_settings(holder, group.limits.serial);
+  if (group.address) group.moves.assign(holder.moves().begin(), holder.moves().end());
   return group;
+}
+
+std::vector<ExplainedStay> Subject::find_elsewhere(const ConfigMachine& config,
+                                                   const wire::Answer::Holder& holder, telemetry::Span span,
+                                                   telemetry::Serial shown) const {
+  std::vector<Stay> stays = stays_in(holder, span);
+  if (!prefix_.ok()) {
+    // A group keeps its name for life, so all of its traffic was under that name.
+    for (const auto& other : holder.others())
+      stays.insert(stays.begin(), {other.serial(), other.name(), span});
+  }
+  std::erase_if(stays, [&](const Stay& stay) { return stay.serial == shown; });
+  stays.erase(stays.begin(), stays.end() - std::min(std::ssize(stays), kMostStays));
+  std::vector<ExplainedStay> elsewhere;
+  for (const Stay& stay : stays) {
+    elsewhere.push_back({as_it_was(config, stay.serial, stay.name, false), {.span = stay.span}});
+    elsewhere.back().group.former = former_settings(holder, stay.serial);
+  }
+  return elsewhere;
 }
 
 // A subject that had no group at that moment stands for the last that it had in the period.

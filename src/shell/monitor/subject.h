@@ -25,6 +25,13 @@ class Subject {
                                                     const wire::Answer::Holder& holder,
                                                     telemetry::Span span) const;
 
+  // The other groups that had the subject during `span`, with the time in each as its explanation's span.
+  // Only the latest few are given.
+  [[nodiscard]] std::vector<ExplainedStay> find_elsewhere(const ConfigMachine& config,
+                                                          const wire::Answer::Holder& holder,
+                                                          telemetry::Span span,
+                                                          telemetry::Serial shown) const;
+
  private:
   [[nodiscard]] absl::StatusOr<ExplainedGroup> choose(const ConfigMachine& config,
                                                       const wire::Answer::Holder& holder,

@@ -15,6 +15,7 @@ using telemetry::Cause;
 
 constexpr std::size_t kMostEpisodes = 8;
 constexpr std::size_t kMostServersNamed = 6;
+constexpr std::string_view kNoDrops = "Nothing was dropped.";
 
 std::string name_servers(const std::vector<std::uint16_t>& servers) {
   const auto named = std::span(servers).first(std::min(servers.size(), kMostServersNamed));
@@ -119,7 +120,7 @@ std::string summarise(const telemetry::ExplainedDirection& direction, bool shado
   const telemetry::Traffic& total = direction.total;
   if (total.offered == 0) return "No traffic was recorded.";
   const std::optional<Cause> cause = total.main_cause();
-  if (!cause) return shadow ? "Enforcing the cap would have dropped nothing." : "Nothing was dropped.";
+  if (!cause) return shadow ? "Enforcing the cap would have dropped nothing." : std::string(kNoDrops);
 
   const auto dropped = static_cast<double>(total.all_dropped());
   std::string text = fmt::format(
@@ -140,6 +141,12 @@ std::string summarise(const telemetry::ExplainedDirection& direction, bool shado
         fmt::format(" The cap had room for {} of that: {}.", below_cap, reason(*other, direction, ceilings));
   }
   return text;
+}
+
+std::string said_of_group(const std::string& group, const std::string& summary) {
+  if (summary.starts_with(kNoDrops))
+    return fmt::format("In {}: No drops.{}", group, summary.substr(kNoDrops.size()));
+  return fmt::format("In {}: {}", group, summary);
 }
 
 std::string summarise_delay(const telemetry::Traffic& traffic) {

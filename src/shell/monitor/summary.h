@@ -26,6 +26,9 @@ using CeilingNames = std::map<telemetry::Serial, std::string>;
 [[nodiscard]] std::string summarise(const telemetry::ExplainedDirection& direction, bool shadow,
                                     const CeilingNames& ceilings);
 
+// Rewords a summary so that it names its group, for use beside other groups' summaries.
+[[nodiscard]] std::string said_of_group(const std::string& group, const std::string& summary);
+
 // A sentence to append, or nothing if packets hardly waited.
 [[nodiscard]] std::string summarise_delay(const telemetry::Traffic& traffic);
 

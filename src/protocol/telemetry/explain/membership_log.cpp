@@ -1,10 +1,12 @@
 #include "telemetry/explain/membership_log.h"
 
 #include <algorithm>
+#include <deque>
 #include <set>
 #include <tuple>
 
 #include "config/state/members.h"
+#include "telemetry/explain/moves.h"
 #include "telemetry/explain/server_log.h"
 
 namespace tidegate::telemetry {
@@ -16,7 +18,18 @@ constexpr std::int64_t kBytesPerRow = 256;
 
 constexpr Serial kBeginning = 0;              // In place of a group's.
 constexpr std::int64_t kFoundingVersion = 1;  // It has no groups.
-constexpr int kMostOthers = 8;
+
+// These bound the size of an answer.
+constexpr int kMostOthers = 16;
+constexpr std::size_t kMostMoves = 100;
+constexpr int kMostCeilingChanges = 20'000;  // For each group.
+constexpr int kSettingsInFull = 1'000;       // Beyond this many for a group, one is sent for each second.
+
+// The period ends a second or two ago even in a question about the present. Such a question also covers the
+// changes since, so that an address can be looked up right after it has moved.
+Second end_of(const wire::Question::Holder& question) {
+  return std::max(question.until(), question.second());
+}
 
 bool overlaps(const std::string& packed, const Prefix& prefix) {
   std::string_view rest = packed;
@@ -26,7 +39,8 @@ bool overlaps(const std::string& packed, const Prefix& prefix) {
   return false;
 }
 
-std::string pack_settings(const std::optional<GroupLimits>& limits, Second until) {
+std::string pack_settings(const MemberChange& change, Second until) {
+  const std::optional<GroupLimits>& limits = change.former;
   if (!limits) return {};
   wire::Answer::Holder::Settings settings;
   settings.set_serial(limits->serial);
@@ -34,6 +48,7 @@ std::string pack_settings(const std::optional<GroupLimits>& limits, Second until
   for (const Rate cap : limits->caps) settings.add_caps(cap.bits_per_second);
   settings.set_loose(limits->mode == Mode::kLoose);
   settings.set_shadow(limits->shadow);
+  settings.mutable_ceilings()->Add(change.ceilings.begin(), change.ceilings.end());
   return settings.SerializeAsString();
 }
 
@@ -52,6 +67,22 @@ Mention mention_in(const Rows& row, const wire::Question::Holder& question) {
   }
   const bool held = overlaps(row.bytes(7), *prefix);
   return {held, held || overlaps(row.bytes(8), *prefix)};
+}
+
+// Adds what the row's group lost and gained of the subject, if anything.
+void add_transfer(const Rows& row, const Prefix& subject, std::vector<Transfer>& transfers) {
+  Transfer transfer = transfer_within(subject, row.bytes(7), row.bytes(8));
+  if (transfer.lost.empty() && transfer.gained.empty()) return;
+  transfer.group.set_serial(row.integer(3));
+  transfer.group.set_name(row.bytes(4));
+  transfers.push_back(std::move(transfer));
+}
+
+// Leaves out the ceilings whose members are among those `seen`, and adds the others' to them.
+void keep_first_changes(wire::Answer::Holder::Settings& settings, std::set<std::string>& seen) {
+  for (auto& ceiling : std::exchange(*settings.mutable_ceilings(), {})) {
+    if (seen.insert(ceiling.member()).second) *settings.add_ceilings() = std::move(ceiling);
+  }
 }
 
 }  // namespace
@@ -78,10 +109,11 @@ void MembershipLog::append(Second second, std::uint64_t version, std::span<const
   auto transaction = database_.begin();
   std::int64_t position = database_.integer("SELECT max(position) FROM member_changes");
   for (const MemberChange& change : changes) {
-    position += kBytesPerRow + std::ssize(change.departed) + std::ssize(change.arrived);
+    const std::string former = pack_settings(change, second);
+    position += kBytesPerRow + std::ssize(change.departed) + std::ssize(change.arrived) + std::ssize(former);
     database_.run("INSERT INTO member_changes VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", position, second,
                   version, change.serial, change.name, change.mode == Mode::kLoose, change.created,
-                  Blob{change.departed}, Blob{change.arrived}, Blob{pack_settings(change.former, second)});
+                  Blob{change.departed}, Blob{change.arrived}, Blob{former});
   }
   // The last row that is too old stays, to show that the log reaches back that far.
   const std::int64_t expired = database_.integer(
@@ -98,6 +130,7 @@ wire::Answer MembershipLog::answer(const wire::Question::Holder& question) {
   holder.set_watched(watched_since(std::min(question.second(), question.from())));
   find_holder(question, holder);
   find_others(question, holder);
+  find_moves(question, holder);
   std::set<Serial> serials = {holder.serial(), question.present_serial()};
   for (const wire::Answer::Holder::Other& other : holder.others()) serials.insert(other.serial());
   serials.erase(0);
@@ -143,7 +176,7 @@ void MembershipLog::find_others(const wire::Question::Holder& question, wire::An
   Rows rows = database_.query(
       "SELECT * FROM member_changes WHERE second >= ? AND second < ? AND serial != 0 ORDER BY second DESC, "
       "position DESC",
-      question.from(), question.until());
+      question.from(), end_of(question));
   while (holder.others_size() < kMostOthers && rows.next()) {
     const auto serial = static_cast<Serial>(rows.integer(3));
     if (std::ranges::count(holder.others(), serial, &wire::Answer::Holder::Other::serial) > 0 ||
@@ -156,15 +189,49 @@ void MembershipLog::find_others(const wire::Question::Holder& question, wire::An
   }
 }
 
-// Of several changes in one second, only the first ends settings that were in force for a second's end.
+void MembershipLog::find_moves(const wire::Question::Holder& question, wire::Answer::Holder& holder) {
+  std::string_view packed = question.prefix();
+  const std::optional<Prefix> subject = take_member(packed);
+  if (!subject) return;
+  Rows rows = database_.query(
+      "SELECT * FROM member_changes WHERE second >= ? AND serial != 0 ORDER BY second, position",
+      question.from());
+  std::deque<wire::Answer::Holder::Move> moves;
+  for (bool more = rows.next(); more && (moves.empty() || moves.back().second() < end_of(question));) {
+    const Second second = rows.integer(1);
+    std::vector<Transfer> transfers;
+    for (const std::int64_t version = rows.integer(2); more && rows.integer(2) == version;
+         more = rows.next()) {
+      if (transfers.size() < kMostMoves) add_transfer(rows, *subject, transfers);
+    }
+    for (wire::Answer::Holder::Move& move : moves_in(transfers)) {
+      moves.emplace_back(std::move(move)).set_second(second);
+      if (moves.size() > kMostMoves) moves.pop_front();
+    }
+  }
+  holder.mutable_moves()->Add(moves.begin(), moves.end());
+}
+
+// A row holds the settings from before its change, so the first row after the span tells how the span ended.
+// For each ceiling, so does the first later row that changes it.
 void MembershipLog::add_settings(Serial serial, Span span, wire::Answer::Holder& holder) {
   Rows rows = database_.query(
-      "SELECT second, former FROM member_changes WHERE second >= ? AND serial = ? AND length(former) > 0 "
+      "SELECT former FROM member_changes WHERE second >= ? AND serial = ? AND length(former) > 0 "
       "ORDER BY second, position",
       span.from, serial);
-  for (Second reached = span.from - 1; reached < span.until && rows.next(); reached = rows.integer(0)) {
-    if (rows.integer(0) > reached && !holder.add_settings()->ParseFromString(rows.bytes(1)))
-      throw_damaged("a stored record is damaged");
+  std::set<std::string> changed_later;
+  int ceilings = 0;
+  int count = 0;
+  for (Second reached = span.from - 1; rows.next();) {
+    wire::Answer::Holder::Settings settings;
+    if (!settings.ParseFromString(rows.bytes(0))) throw_damaged("a stored record is damaged");
+    if (settings.until() >= span.until) keep_first_changes(settings, changed_later);
+    if (ceilings >= kMostCeilingChanges) settings.clear_ceilings();
+    ceilings += settings.ceilings_size();
+    const bool tells_of_span =
+        reached < span.until && (++count <= kSettingsInFull || settings.until() > reached);
+    reached = settings.until();
+    if (tells_of_span || !settings.ceilings().empty()) *holder.add_settings() = std::move(settings);
   }
 }
 

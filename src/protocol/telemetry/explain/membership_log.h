@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "telemetry/lines.h"
 #include "telemetry/storage/database.h"
@@ -18,7 +19,8 @@ struct MemberChange {
   std::string
       departed;  // Packed members, as in config/state/members.h. A prefix that was split is among them.
   std::string arrived;
-  std::optional<GroupLimits> former;  // If its caps, mode or shadow setting changed, or it was deleted.
+  std::optional<GroupLimits> former;  // If its settings or ceilings changed, or it was deleted.
+  std::vector<wire::Answer::Holder::CeilingChange> ceilings;
 };
 
 // The changes of groups that a replica has seen, for as long as servers keep their detail. It tells which
@@ -36,6 +38,7 @@ class MembershipLog {
  private:
   void find_holder(const wire::Question::Holder& question, wire::Answer::Holder& holder);
   void find_others(const wire::Question::Holder& question, wire::Answer::Holder& holder);
+  void find_moves(const wire::Question::Holder& question, wire::Answer::Holder& holder);
   void add_settings(Serial serial, Span span, wire::Answer::Holder& holder);
   [[nodiscard]] std::int64_t version_at(Second second);
   [[nodiscard]] bool watched_since(Second second);

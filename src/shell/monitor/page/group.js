@@ -4,6 +4,7 @@ import { plotDelay, plotRates, plotSlices } from "./plots.js";
 import { formatMillis, formatRate, timeOfDay } from "./words.js";
 
 const DIRECTIONS = { ingress: "Ingress", egress: "Egress" };
+const CHANGES_SHOWN = 20;
 const REASONS = {
   no_answer: "did not answer", not_recorded: "recorded nothing", removed: "left the roster", averaged: "stalled",
   estimated: "full socket, so the loss is an estimate",
@@ -19,6 +20,17 @@ function table(name, headings, rows) {
 
 const caption = (title, legend) => element("div", "row", element("h4", "", title),
   element("ul", "legend", ...Object.entries(legend).map(([tone, text]) => element("li", tone, text))));
+
+// "10 Mbps, then unlimited". A long list is cut in the middle.
+function capsInWords(caps) {
+  const words = caps.map(({ cap }) => formatRate(cap));
+  if (words.length > 7) words.splice(3, words.length - 6, `${words.length - 6} others`);
+  return words.join(", then ");
+}
+
+function describeCeiling({ member, caps }) {
+  return (member ?? "(since removed)") + (caps?.length ? ` (${capsInWords(caps)})` : "");
+}
 
 function figures(direction, lacking) {
   const rate = (bitsPerSecond) => (lacking ? "≥ " : "") + formatRate(bitsPerSecond);
@@ -38,19 +50,40 @@ function figures(direction, lacking) {
   }
   if (direction.ceilings.length) {
     tables.push(table("ceilings", ["Ceiling", direction.shadow ? "Would drop" : "Dropped"], direction.ceilings.map(
-      (ceiling) => [ceiling.member ?? "(since removed)", formatRate(ceiling.dropped_bps)])));
+      (ceiling) => [describeCeiling(ceiling), formatRate(ceiling.dropped_bps)])));
   }
   return element("div", "figures", ...tables);
 }
 
-function describeCap({ cap, current_cap: current }, live, deleted) {
-  if (cap === current || deleted) return `cap ${formatRate(cap)}`;
-  return live ? `cap ${formatRate(current)}, was ${formatRate(cap)}` : `cap ${formatRate(cap)}, now ${formatRate(current)}`;
+function describeCap({ cap, caps, current_cap: current }, deleted) {
+  return `cap ${capsInWords(caps)}` + (cap === current || deleted ? "" : `, now ${formatRate(current)}`);
+}
+
+// One direction of another group that had the subject for part of the period.
+function stayDetails(name, stay) {
+  const direction = stay[name];
+  if (direction.offered.bytes === 0) return [];
+  const title = `${DIRECTIONS[name]} of ${stay.group}${stay.deleted ? " (since deleted)" : ""}, ` +
+    `${timeOfDay(stay.from)} to ${timeOfDay(stay.until)}, ${describeCap(direction, stay.deleted)}`;
+  return element("div", "stay", element("h3", "", title), figures(direction, stay.each_second_lacking.includes(true)));
+}
+
+// The changes to every group that is shown, in order of time.
+function changesTable(answer) {
+  const labelled = (group) => group.changes.map(({ at, setting, summary }) =>
+    ({ at, summary: answer.elsewhere.length && setting !== "group" ? `${group.group}: ${summary}` : summary }));
+  const groups = [answer, ...answer.elsewhere];
+  const rows = groups.flatMap(labelled).sort((one, other) => one.at.localeCompare(other.at))
+    .map(({ at, summary }) => [timeOfDay(at), summary]);
+  const leftOut = groups.reduce((sum, group) => sum + group.changes_left_out, rows.splice(0, rows.length - CHANGES_SHOWN).length);
+  if (leftOut) rows.unshift(["earlier", `${leftOut} more; choose a shorter period`]);
+  const row = (cells) => element("tr", "", ...cells.map((cell) => element("td", "", cell)));
+  return rows.length ? [element("table", "changes", element("tbody", "", ...rows.map(row)))] : [];
 }
 
 function details(name, answer, fleet, live) {
   const direction = answer[name];
-  const parts = [element("h3", "", `${DIRECTIONS[name]}, ${describeCap(direction, live, answer.deleted)}`)];
+  const parts = [element("h3", "", `${DIRECTIONS[name]}, ${describeCap(direction, answer.deleted)}`)];
   if (direction.offered.bytes === 0) return [...parts, element("p", "quiet", direction.summary)];
 
   const width = Math.max($("group").clientWidth, 240);
@@ -80,14 +113,17 @@ export function showGroup(answer, fleet, live) {
     ...(answer.deleted ? [element("span", "pill idle", "since deleted")] : []));
   const member = !answer.address ? "" :
     `${answer.address} ${answer.moved ? "was then" : "is"} ${answer.partly ? "partly " : ""}in ${answer.group}. `;
-  const others = answer.also_in.map((name) => element("p", "error", "For part of the time " +
-    (answer.address ? `it was in ${name}, whose` : "another group had this name, and its") + " traffic is left out."));
+  const others = answer.also_in.filter((name) => !answer.elsewhere.some((stay) => stay.group === name))
+    .map((name) => element("p", "error", `It has also been in ${name}, whose traffic is left out.`));
   patch($("summary"),
     element("p", "quiet", `${member}From ${answer.from.slice(0, 10)} ${timeOfDay(answer.from)} to ${timeOfDay(answer.until)} UTC:`),
     ...others,
-    ...Object.entries(DIRECTIONS).map(([name, title]) => element("p", "", element("b", "", `${title}: `), answer[name].summary)));
+    ...Object.entries(DIRECTIONS).map(([name, title]) => element("p", "", element("b", "", `${title}: `), answer[name].summary)),
+    ...changesTable(answer));
   patch($("missing"), describeMissing(answer.missing));
-  for (const name in DIRECTIONS) patch($(name), ...details(name, answer, fleet, live));
+  for (const name in DIRECTIONS) {
+    patch($(name), ...details(name, answer, fleet, live), ...answer.elsewhere.flatMap((stay) => stayDetails(name, stay)));
+  }
 }
 
 export function clearGroup(note, error = "") {

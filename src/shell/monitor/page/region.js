@@ -2,7 +2,7 @@
 import { $, element, lookUp, patch, shadowMark, withData } from "./dom.js";
 import { count, formatMillis, formatRate, names, timeOfDay } from "./words.js";
 
-const TONES = { leased: "good", serving: "good", silent: "bad", starting: "idle", stopped: "idle", unknown: "idle" };
+const TONES = { serving: "good", silent: "bad", starting: "idle", stopped: "idle", unknown: "idle" };
 const TRAFFIC_TILES = ["forwarded", "below", "delay"];
 const TILES = ["leased", "serving", ...TRAFFIC_TILES];
 
@@ -18,9 +18,17 @@ function showVerdict(text, tone, problems) {
   patch($("problems"), ...problems.map((parts) => element("li", "", ...[parts].flat())));
 }
 
-function showFleet(allocators, servers) {
-  const chip = (node) => Object.assign(element("li", TONES[node.state] ?? "warn", node.id), {
-    title: `${node.id}: ${node.state}` + (node.version === undefined ? "" : `, version ${node.version}`),
+// A cordon or a hold on even shares keeps a leased server from being green, but hides no fault.
+function toneOf(node, evenShares) {
+  if (node.state !== "leased") return TONES[node.state] ?? "warn";
+  return node.cordoned ? "cordoned" : evenShares ? "warn" : "good";
+}
+
+function showFleet(allocators, servers, evenShares = false) {
+  const chip = (node) => Object.assign(element("li", toneOf(node, evenShares), node.id + (node.cordoned ? " cordoned" : "")), {
+    title: [`${node.id}: ${node.state}`, node.cordoned && "cordoned",
+      evenShares && node.state === "leased" && "held to an even share",
+      node.version !== undefined && `version ${node.version}`].filter(Boolean).join(", "),
   });
   patch($("fleet"), ...allocators.map(chip), element("li", "break"), ...servers.map(chip));
 }
@@ -44,12 +52,13 @@ function busyRow(cap, chosen) {
 
 // `reported` are the problems that `tidegate status` lists.
 export function showRegion(region, reported, chosen) {
-  // A replica that is out of touch cannot tell a silent server from its own deafness.
-  const servers = region.servers.map((server) => !region.owner && server.state === "silent" ? { ...server, state: "unknown" } : server);
+  const { allocators, servers } = region;
   const active = servers.filter((server) => server.active);
   const unknown = active.filter((server) => server.state === "unknown");
-  const unleased = active.filter((server) => server.state !== "leased");
-  const down = region.allocators.filter((replica) => replica.state !== "serving");
+  const unleased = active.filter((server) => !["leased", "unknown"].includes(server.state));
+  const cordoned = active.filter((server) => server.cordoned);
+  const unheard = allocators.filter((replica) => replica.state === "unknown");
+  const down = allocators.filter((replica) => !["serving", "unknown"].includes(replica.state));
   const overflowing = region.servers.filter((server) => server.socket_dropped_packets > 0);
   const uncounted = region.servers.filter((server) => !server.counted);
   const losing = region.dropped_below_cap_bps > 0.01 * region.offered_bps;
@@ -57,10 +66,12 @@ export function showRegion(region, reported, chosen) {
   const unreported = down.filter(({ id }) => !reported.some((problem) => problem.split(/\W/).includes(id)));
 
   const problems = [...reported,
+    unheard.length && `unknown, as they are not heard by ${region.replica}: ${names(unheard)}`,
     unreported.length && `not serving: ${names(unreported)}`,
     lost && `lost ${count(lost, "packet")} to a full data socket in the last 10 s: ${names(overflowing)}`,
     losing && `${formatRate(region.dropped_below_cap_bps)} is dropped below caps`].filter(Boolean);
   if (!region.owner) showVerdict("This replica sees no majority", "bad", problems);
+  else if (region.even_shares) showVerdict("Every cap is held to even shares", "bad", problems);
   else if (unleased.length) showVerdict(`${count(unleased.length, "server")} without a lease`, "warn", problems);
   else if (down.length) showVerdict(`${count(down.length, "allocator")} not serving`, "warn", problems);
   else if (lost) showVerdict(`${count(overflowing.length, "server")} overloaded`, "warn", problems);
@@ -70,9 +81,10 @@ export function showRegion(region, reported, chosen) {
 
   patch($("source"), `As seen by ${region.replica}` + (region.at ? ` at ${timeOfDay(region.at)} UTC` : ""));
   showTile("leased", unknown.length ? "unknown" : `${active.length - unleased.length} of ${active.length}`,
-    `${count(region.groups, "group")}, version ${region.version}`, unleased.length ? "warn" : "");
-  showTile("serving", `${region.allocators.length - down.length} of ${region.allocators.length}`,
-    region.leader ? `${region.leader} leads` : "no leader", !region.owner ? "bad" : down.length ? "warn" : "");
+    `${cordoned.length ? `${cordoned.length} cordoned; ` : ""}${count(region.groups, "group")}, version ${region.version}`,
+    unleased.length + unknown.length ? "warn" : "");
+  showTile("serving", unheard.length ? "unknown" : `${allocators.length - down.length} of ${allocators.length}`,
+    region.leader ? `${region.leader} leads` : "no leader is known", !region.owner ? "bad" : down.length + unheard.length ? "warn" : "");
   showTile("forwarded", formatRate(region.forwarded_bps), `of ${formatRate(region.offered_bps)} offered` +
     (uncounted.length ? `; ${uncounted.length > 3 ? count(uncounted.length, "server") : names(uncounted)} not counted` : ""));
   showTile("below", formatRate(region.dropped_below_cap_bps),
@@ -80,7 +92,7 @@ export function showRegion(region, reported, chosen) {
   showTile("delay", formatMillis(region.mean_delay_ms), `on average; ${formatMillis(region.longest_delay_ms)} at most`);
   const blind = uncounted.length === servers.length;
   if (blind) for (const id of TRAFFIC_TILES) showTile(id, "unknown", "no server was counted");
-  showFleet(region.allocators, servers);
+  showFleet(allocators, servers, region.even_shares);
   patch($("busiest"), ...region.busiest.map((cap) => busyRow(cap, chosen)));
   $("no-traffic").hidden = region.busiest.length > 0;
   patch($("no-traffic"), blind ? "The traffic is unknown." :

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+
+#include "node/status.h"
+
+// What `tidegate status` and the status page both conclude from one replica's view of the fleet.
+namespace tidegate {
+
+// Whether a server that this replica does not hear may be well all the same: the replica reaches no majority,
+// so the fault may be its own, or another replica says that it hears the server.
+[[nodiscard]] inline bool may_be_well_unheard(const FleetStatus& fleet, NodeId server) {
+  const auto self = std::ranges::find(fleet.replicas, fleet.self, &FleetReplica::id);
+  return !fleet.owner || (self != fleet.replicas.end() && std::ranges::count(self->missed, server) > 0);
+}
+
+// A slice above the even share needs vouches from K + 1 leased servers. With fewer, those that are left keep
+// their leases, but each forwards at most cap / N.
+[[nodiscard]] inline bool is_held_to_even_shares(const FleetStatus& fleet, const Region& region) {
+  const std::size_t leased = std::ranges::count_if(fleet.servers, &FleetServer::leased);
+  return leased > 0 && leased <= region.tolerated_dead &&
+         std::ranges::none_of(fleet.servers, &FleetServer::vouched);
+}
+
+}  // namespace tidegate
