@@ -99,6 +99,7 @@ Json carrier_json(const telemetry::Carrier& carrier, telemetry::Span span) {
   return {{"id", to_string(server_id(carrier.server))},
           {"lease", to_string(carrier.lease_state)},
           {"seconds_without_lease", carrier.seconds_without_lease},
+          {"seconds_on_even_share", carrier.seconds_on_even_share},
           {"slice", slice},
           {"slice_bps", std::llround(slice * static_cast<double>(cap.bits_per_second))},
           {"last_traffic_at", format_time(carrier.last_second)},

@@ -60,6 +60,28 @@ std::string not_sent_reason(const telemetry::ExplainedDirection& direction) {
   return text;
 }
 
+// A server keeps to a safe share while it has no lease, and also while too few servers are leased to vouch
+// for it. Its state is sampled once a second, so a shorter lapse leaves no record of which it was.
+std::string safe_share_reason(const telemetry::ExplainedDirection& direction) {
+  std::vector<std::uint16_t> unleased;
+  std::vector<std::uint16_t> unvouched;
+  std::vector<std::uint16_t> brief;
+  for (const Carrier& carrier : direction.carriers) {
+    if (carrier.sum.dropped[static_cast<std::size_t>(DropCause::kNoLease)] == 0) continue;
+    if (carrier.seconds_without_lease > 0) unleased.push_back(carrier.server);
+    if (carrier.seconds_on_even_share > 0) unvouched.push_back(carrier.server);
+    if (carrier.seconds_without_lease + carrier.seconds_on_even_share == 0) brief.push_back(carrier.server);
+  }
+  std::vector<std::string> clauses;
+  if (!unleased.empty())
+    clauses.push_back(name_servers(unleased) + " had no lease, and kept to a safe share");
+  if (!unvouched.empty())
+    clauses.push_back("too few servers were known to be leased, so every cap was held to even shares on " +
+                      name_servers(unvouched));
+  if (!brief.empty()) clauses.push_back(name_servers(brief) + " briefly kept to a safe share");
+  return fmt::format("{}", fmt::join(clauses, ", and "));
+}
+
 std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
                    const CeilingNames& ceilings) {
   switch (cause) {
@@ -75,10 +97,7 @@ std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
       return fmt::format("part of the cap was stranded on {}, which had fallen silent",
                          name_servers({direction.stranded_on.begin(), direction.stranded_on.end()}));
     case Cause::kNoLease:
-      return fmt::format("{} had no lease, and kept to a safe share",
-                         name_carriers(direction, [](const Carrier& carrier) {
-                           return carrier.sum.dropped[static_cast<std::size_t>(DropCause::kNoLease)] > 0;
-                         }));
+      return safe_share_reason(direction);
     case Cause::kBurst:
       return "bursts were longer than a server holds";
     case Cause::kTooBig:

@@ -18,7 +18,7 @@ constexpr auto kOverCap = static_cast<std::size_t>(DropCause::kOverCap);
 std::vector<Stall> stalls_in(const auto& spells) {
   std::vector<Stall> stalls;
   for (const wire::Spell& spell : spells) {
-    const bool lost_lease = spell.lease_state() != static_cast<std::uint32_t>(LeaseState::kLeased);
+    const bool lost_lease = !is_leased(static_cast<LeaseState>(spell.lease_state()));
     // Records of earlier releases lack `stalled`.
     if (!spell.stalled() && !(spell.averaged() && lost_lease)) continue;
     if (stalls.empty() || stalls.back().seconds.until < spell.from()) stalls.push_back({{spell.from()}});

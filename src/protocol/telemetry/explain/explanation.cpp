@@ -43,7 +43,7 @@ const wire::Spell* spell_at(const wire::Answer::Detail& detail, Second second) {
 
 LeaseState lease_state_in(const wire::Spell& spell) {
   return static_cast<LeaseState>(
-      std::min(spell.lease_state(), static_cast<std::uint32_t>(LeaseState::kStopped)));
+      std::min(spell.lease_state(), static_cast<std::uint32_t>(LeaseState::kUnvouched)));
 }
 
 // The kernel does not say whose packets it dropped, so a cap is taken to have had the same part in them as in
@@ -141,7 +141,9 @@ void add_server(const wire::Answer::Detail& detail, const ServerHistory& history
     carrier.sum.add(line);
     carrier.shadow_dropped += line.all_dropped() - line.enforced().all_dropped();
     carrier.peak_offered = std::max(carrier.peak_offered, line.offered + line.refused_elsewhere);
-    carrier.seconds_without_lease += lease_state_in(*spell_at(detail, at)) == LeaseState::kLeased ? 0 : 1;
+    const LeaseState state = lease_state_in(*spell_at(detail, at));
+    carrier.seconds_without_lease += is_leased(state) ? 0 : 1;
+    carrier.seconds_on_even_share += state == LeaseState::kUnvouched ? 1 : 0;
   }
 }
 

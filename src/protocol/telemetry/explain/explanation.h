@@ -32,8 +32,9 @@ struct Carrier {
   Line last;
   LeaseState lease_state = LeaseState::kLeased;  // In its last recorded second.
   Second seconds_without_lease = 0;              // Of those with traffic.
-  std::uint64_t socket_dropped_packets = 0;      // Of all groups, in the seconds with this one's traffic.
-  std::uint64_t shadow_dropped = 0;              // Those of the drops in `sum` that shadow mode forwarded.
+  Second seconds_on_even_share = 0;  // Of the same: leased, but with K or fewer servers to vouch for it.
+  std::uint64_t socket_dropped_packets = 0;  // Of all groups, in the seconds with this one's traffic.
+  std::uint64_t shadow_dropped = 0;          // Those of the drops in `sum` that shadow mode forwarded.
 };
 
 struct ExplainedDirection {
