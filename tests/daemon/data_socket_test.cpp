@@ -32,7 +32,7 @@ TEST(DataSocket, ForbidsFragmentsOnAnyIpv6Route) {
   ASSERT_EQ(
       getsockopt(sockets[0].next_hops->front().outlet(0).get(), SOL_IPV6, IPV6_MTU_DISCOVER, &mode, &size),
       0);
-  EXPECT_EQ(mode, IPV6_PMTUDISC_DO);
+  EXPECT_EQ(mode, IPV6_PMTUDISC_PROBE);
 }
 
 // Or the watch would never see that a datagram has left, and would stop the traffic.

@@ -1,11 +1,30 @@
 #include "packet/vxlan.h"
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 #include "base/check.h"
 #include "input.h"
+#include "packet/too_big.h"
 #include "packet/unfinished.h"
+
+namespace tidegate {
+namespace {
+
+void check_too_big_reply(std::span<const std::byte> datagram, const PacketHeader& header) {
+  if (!may_reply_too_big(datagram)) return;
+  std::array<std::byte, kLongestTooBigReply> room{};
+  const std::span<const std::byte> reply = write_too_big_reply(datagram, datagram.size() - 1, room);
+  if (reply.empty()) return;
+  PacketHeader parsed;
+  check(parse_vxlan(reply, parsed) == PacketFault::kNone && parsed.destination == header.source,
+        "a reply is a packet for the sender");
+  check(!may_reply_too_big(reply), "a reply gets no reply");
+}
+
+}  // namespace
+}  // namespace tidegate
 
 void tidegate::fuzz(std::string_view input) {
   PacketHeader header;
@@ -24,6 +43,7 @@ void tidegate::fuzz(std::string_view input) {
   std::ignore = solicited_address(datagram);
   check(!is_neighbour_discovery(datagram, header) || header.length <= kLongestNeighbourDiscovery,
         "no long packet passes for neighbour discovery");
+  check_too_big_reply(datagram, header);
   const auto unfinished = UnfinishedPacket::find(datagram, header, 1472);
   if (!unfinished || !unfinished->can_be_finished()) return;
   if (unfinished->segments() == 1) return unfinished->finish();

@@ -122,6 +122,19 @@ std::size_t UnfinishedPacket::segments() const {
   return (datagram_.size() - payload_offset() + segment_payload_ - 1) / segment_payload_;
 }
 
+std::optional<TcpData> UnfinishedPacket::tcp_data() const {
+  if (!can_be_finished() || layer_.protocol != kTcp || layer_.ip != inner_offset(datagram_))
+    return std::nullopt;
+  return TcpData{.sequence = read32(datagram_, layer_.transport + 4),
+                 .length = static_cast<std::uint32_t>(datagram_.size() - payload_offset()),
+                 .is_cut = segment_payload_ != 0};
+}
+
+void UnfinishedPacket::limit_segment_size(std::size_t bytes) {
+  if (segment_payload_ == 0 || bytes < segment_payload_)
+    plan_segments(std::max(payload_offset() - layer_.ip + bytes, kLeastInnerMtu));
+}
+
 bool UnfinishedPacket::may_be_finished() const {
   const Bytes transport = datagram_.subspan(layer_.transport);
   return ones_sum(transport, layer_.pseudo_header_sum(datagram_, transport.size())) == 0xffff;

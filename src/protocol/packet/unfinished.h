@@ -6,6 +6,7 @@
 
 #include "packet/header.h"
 #include "packet/layer.h"
+#include "packet/segment_sizes.h"
 
 namespace tidegate {
 
@@ -38,6 +39,12 @@ class UnfinishedPacket {
 
   // How many datagrams it makes. If that is one, call finish(); otherwise write_segment() for each.
   [[nodiscard]] std::size_t segments() const;
+
+  // Nothing unless the packet that is policed is itself TCP.
+  [[nodiscard]] std::optional<TcpData> tcp_data() const;
+
+  // Has such a packet cut into pieces with at most this much data, but not to below kLeastInnerMtu.
+  void limit_segment_size(std::size_t bytes);
 
   // Whether its checksum is right as it stands, so that it may have come finished. It reads every byte.
   [[nodiscard]] bool may_be_finished() const;

@@ -30,7 +30,8 @@ DataPort::DataPort(const DataSocket& socket, ServerHost& host, std::size_t worke
       counters_(host.counters(worker)),
       has_two_hops_(socket.next_hops->size() > 1),
       reader_(socket),
-      writer_(*socket.next_hops) {}
+      writer_(*socket.next_hops),
+      too_big_replies_(socket) {}
 
 void DataPort::serve() {
   if (host_.reminders().nap_if_in_doubt()) return;
@@ -127,14 +128,26 @@ void DataPort::drop_undeliverable(Instant now) {
       worker_.count_lost(now, batch.headers[i], PacketOutcomes::kUnsent);
       counters_.no_route.add(1);
     } else if (datagram.bytes.size() > writer_.longest_datagram(datagram.onward.hop)) {
-      worker_.count_lost(now, batch.headers[i], PacketOutcomes::kTooBig);
-      counters_.too_big.add(1);
+      drop_too_big(now, datagram, batch.headers[i]);
     } else if (kept++ != i) {
       batch.datagrams[kept - 1] = datagram;
       batch.headers[kept - 1] = batch.headers[i];
     }
   }
   batch.resize(kept);
+}
+
+void DataPort::drop_too_big(Instant now, const Datagram& datagram, const PacketHeader& header) {
+  worker_.count_lost(now, header, PacketOutcomes::kTooBig);
+  counters_.too_big.add(1);
+  const Endpoint* const sender = reader_.sender_of_long(datagram);
+  if (sender == nullptr) return;
+  Charge groups;
+  worker_.classify({&header, 1}, {&groups, 1});
+  const GroupId customer =
+      worker_.customer_of(groups.source != kNoGroup ? groups.source : groups.destination);
+  too_big_replies_.reply(
+      now, {datagram, header, *sender, customer, writer_.longest_datagram(datagram.onward.hop)});
 }
 
 void DataPort::pass(Datagram datagram, const PacketHeader& header, Verdict verdict) {

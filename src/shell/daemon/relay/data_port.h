@@ -7,6 +7,7 @@
 #include "daemon/relay/data_reader.h"
 #include "daemon/relay/data_writer.h"
 #include "daemon/relay/read_pacer.h"
+#include "daemon/relay/too_big_replies.h"
 #include "daemon/server_host.h"
 #include "node/worker.h"
 
@@ -45,6 +46,7 @@ class DataPort {
   void limit_discovery(Instant now);
   void pass_discovery(Instant now);
   void drop_undeliverable(Instant now);
+  void drop_too_big(Instant now, const Datagram& datagram, const PacketHeader& header);
   void pass(Datagram datagram, const PacketHeader& header, Verdict verdict);
   void hold(Ticket ticket, const Datagram& datagram, const PacketHeader& header);
   void release(Instant now);
@@ -61,6 +63,7 @@ class DataPort {
   std::optional<NeighbourGate> neighbours_;  // Made when first needed, as it takes 2.5 MB.
   DataReader reader_;
   DataWriter writer_;
+  TooBigReplies too_big_replies_;
   ReadPacer pacer_;
 
   // The batch in hand.

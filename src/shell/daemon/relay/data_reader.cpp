@@ -40,6 +40,7 @@ std::size_t DataReader::read(std::size_t longest_datagram) {
   packets_.resize(0);
   discovery_.resize(0);
   discovery_sources_.clear();
+  long_senders_.clear();
   segment_room_ = {segments_.get(), kSegmentBytes};
   bytes_ = 0;
   outlets_.reset();
@@ -73,6 +74,7 @@ std::size_t DataReader::take_chunk(DatagramBatch& chunk, std::size_t longest_dat
     PacketHeader header;
     const PacketFault fault = parse_vxlan(datagram.bytes, header);
     if (fault == PacketFault::kNone && !is_neighbour_discovery(datagram.bytes, header)) {
+      if (datagram.bytes.size() > longest_datagram) long_senders_[datagram.bytes.data()] = chunk.sender(i);
       take_ip(datagram, header, longest_datagram);
     } else if (fault == PacketFault::kNone || fault == PacketFault::kArp) {
       take_discovery(datagram, header, chunk.sender(i));
@@ -132,6 +134,11 @@ void DataReader::take_discovery(const Datagram& datagram, const PacketHeader& he
                                 const Endpoint& sender) {
   discovery_.add(datagram, header);
   discovery_sources_.push_back({sender.host(), sender.port()});
+}
+
+const Endpoint* DataReader::sender_of_long(const Datagram& datagram) const {
+  const auto found = long_senders_.find(datagram.bytes.data());
+  return found == long_senders_.end() ? nullptr : &found->second;
 }
 
 void DataReader::hand_in(PacketCounters& counters) {

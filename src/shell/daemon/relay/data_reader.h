@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 
+#include "absl/container/flat_hash_map.h"
 #include "daemon/packet_counters.h"
 #include "daemon/relay/data_socket.h"
 #include "daemon/relay/packet_batch.h"
@@ -27,6 +28,10 @@ class DataReader {
   [[nodiscard]] PacketBatch& packets() { return packets_; }
   [[nodiscard]] PacketBatch& discovery() { return discovery_; }  // ARP and IPv6 neighbour discovery.
   [[nodiscard]] std::span<const TunnelSource> discovery_sources() const { return discovery_sources_; }
+
+  // The outer source of one of packets() that is longer than read() was told fits. Null for a piece that was
+  // cut.
+  [[nodiscard]] const Endpoint* sender_of_long(const Datagram& datagram) const;
 
   // Adds what it has counted since the last call.
   void hand_in(PacketCounters& counters);
@@ -55,6 +60,7 @@ class DataReader {
   PacketBatch packets_;
   PacketBatch discovery_;
   std::vector<TunnelSource> discovery_sources_;
+  absl::flat_hash_map<const std::byte*, Endpoint> long_senders_;  // By the start of the datagram.
   std::unique_ptr<std::byte[]> segments_;  // Uninitialised, so only the pages that are used take memory.
   std::span<std::byte> segment_room_;      // The part that this batch has left.
   Tally tally_;

@@ -19,14 +19,6 @@ bool is_this_machine(const Endpoint& address) {
          Endpoint::of_socket(probe.get()).has_host_of(address);
 }
 
-// A datagram goes on unchanged, so one that came back would circle for ever.
-bool comes_back(const Endpoint& listen, const Endpoint& next_hop) {
-  const bool hears_family = listen.family() == AF_INET6 || next_hop.host().family == Family::kIpv4;
-  return listen.port() == next_hop.port() &&
-         (listen.host() == next_hop.host() ||
-          (listen.is_wildcard() && hears_family && is_this_machine(next_hop)));
-}
-
 absl::StatusOr<std::vector<NextHop>> open_next_hops(const RegionFile::Server& entry, const Endpoint& listen) {
   std::vector<std::string> names = {entry.next_hop};
   if (!entry.ingress_next_hop.empty()) names.push_back(entry.ingress_next_hop);
@@ -34,6 +26,7 @@ absl::StatusOr<std::vector<NextHop>> open_next_hops(const RegionFile::Server& en
   for (const std::string& name : names) {
     const absl::StatusOr<Endpoint> address = Endpoint::resolve_destination(name);
     if (!address.ok()) return in_context("the next hop", address.status());
+    // A datagram goes on unchanged, so one that came back would circle for ever.
     if (comes_back(listen, *address))
       return absl::InvalidArgumentError("the next hop is this server's own data port");
     TIDEGATE_ASSIGN(NextHop hop, NextHop::open(listen, *address, kSocketBufferBytes));
@@ -43,6 +36,13 @@ absl::StatusOr<std::vector<NextHop>> open_next_hops(const RegionFile::Server& en
 }
 
 }  // namespace
+
+bool comes_back(const Endpoint& listen, const Endpoint& next_hop) {
+  const bool hears_family = listen.family() == AF_INET6 || next_hop.host().family == Family::kIpv4;
+  return listen.port() == next_hop.port() &&
+         (listen.host() == next_hop.host() ||
+          (listen.is_wildcard() && hears_family && is_this_machine(next_hop)));
+}
 
 absl::StatusOr<std::vector<DataSocket>> open_data_sockets(const RegionFile::Server& entry, PortUse use) {
   TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(entry.data));

@@ -21,6 +21,9 @@ struct DataSocket {
   std::size_t inner_mtu = kSafeInnerMtu;
 };
 
+// Whether a datagram for `next_hop` would arrive at this server's own data port, `listen`.
+[[nodiscard]] bool comes_back(const Endpoint& listen, const Endpoint& next_hop);
+
 // One for each of the server's threads. The kernel gives all datagrams from one address and port to the same
 // inlet, which keeps a flow in order.
 [[nodiscard]] absl::StatusOr<std::vector<DataSocket>> open_data_sockets(const RegionFile::Server& entry,

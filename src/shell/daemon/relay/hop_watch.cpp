@@ -26,6 +26,7 @@ HopWatch::HopWatch(const std::vector<NextHop>& hops) {
 }
 
 bool HopWatch::can_send(Instant now) {
+  for (Watched& watched : hops_) watched.probe.drive(now);
   if (now < next_check_) return problem_.empty();
   next_check_ = now + NextHop::kRouteCheckGap;
   std::string problem;

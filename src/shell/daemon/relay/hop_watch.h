@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "daemon/relay/next_hop.h"
+#include "daemon/relay/path_probe.h"
 
 namespace tidegate {
 
@@ -19,6 +20,7 @@ class HopWatch {
  private:
   struct Watched {
     const NextHop& hop;
+    PathProbe probe{hop};
     Instant refused_since = kNever;  // Nothing has been taken since.
     Instant forbidden_until = kLongAgo;
 

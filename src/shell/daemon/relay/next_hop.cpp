@@ -11,11 +11,11 @@
 #include <array>
 #include <cerrno>
 #include <cstdint>
-#include <cstring>
 #include <tuple>
 
 #include "base/status.h"
 #include "net/control_message.h"
+#include "net/route_mtu.h"
 #include "net/socket.h"
 #include "packet/vxlan.h"
 
@@ -40,20 +40,6 @@ bool holds_a_datagram(const Fd& socket) {
   return ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
 }
 
-// Takes one entry from the error queue, if it has any. Those that are no stamps tell of errors.
-std::optional<bool> next_report_is_a_stamp(const Fd& socket) {
-  alignas(cmsghdr) std::array<char, 256> control{};
-  msghdr report{.msg_control = control.data(), .msg_controllen = control.size()};
-  if (recvmsg(socket.get(), &report, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return std::nullopt;
-  for (cmsghdr* part = CMSG_FIRSTHDR(&report); part != nullptr; part = CMSG_NXTHDR(&report, part)) {
-    if (part->cmsg_type != (part->cmsg_level == SOL_IP ? IP_RECVERR : IPV6_RECVERR)) continue;
-    sock_extended_err error{};
-    std::memcpy(&error, CMSG_DATA(part), sizeof error);
-    return error.ee_origin == SO_EE_ORIGIN_TIMESTAMPING;
-  }
-  return false;
-}
-
 }  // namespace
 
 absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& address, int buffer_bytes) {
@@ -69,11 +55,8 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
   hop.source_ = reaches ? listen : any;
   while (hop.outlets_.size() < kOutlets) {
     const Fd& outlet = hop.outlets_.emplace_back(open_udp_sender(hop.source_));
-    if (!outlet || !set_option(outlet, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) ||
-        !report_send_errors(outlet, address.family()) ||
-        (address.family() == AF_INET6 &&
-         !(set_option(outlet, SOL_IPV6, IPV6_DONTFRAG, 1) &&
-           set_option(outlet, SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO)))) {
+    if (!outlet || !forbid_fragments(outlet, address.family()) ||
+        !report_send_errors(outlet, address.family())) {
       return errno_status("cannot open a socket for " + address.to_string());
     }
     enlarge_buffers(outlet, buffer_bytes);
@@ -137,9 +120,10 @@ bool NextHop::has_passed() const {
   bool passed = false;
   for (const Fd& outlet : outlets_) {
     for (int i = 0; i < kMostReports; ++i) {
-      const std::optional<bool> is_stamp = next_report_is_a_stamp(outlet);
-      if (!is_stamp) break;
-      passed |= *is_stamp;
+      const std::optional<sock_extended_err> report = take_queued_error(outlet);
+      if (!report) break;
+      passed |= report->ee_origin == SO_EE_ORIGIN_TIMESTAMPING;
+      if (const std::optional<std::size_t> mtu = reported_mtu(*report)) signs_->reported_mtu = *mtu;
     }
   }
   return passed;
@@ -153,20 +137,21 @@ bool NextHop::trace(bool traced) const {
 }
 
 // Connecting sends nothing. A probe that fails for want of descriptors or memory says nothing of the route.
-std::optional<std::size_t> NextHop::longest_datagram() const {
+std::optional<std::size_t> NextHop::route_mtu() const {
   if (!open_udp_sender(listen_) && (errno == EADDRNOTAVAIL || errno == ENODEV)) return std::nullopt;
   const Endpoint to = address();
   const Fd probe = open_udp_sender(source_);
   if (connect(probe.get(), to.data(), to.size()) != 0) {
     if (means_no_route(errno)) return std::nullopt;
-    return UINT16_MAX;
+    return kNoMtu;
   }
-  const bool ipv4 = address_.family() == AF_INET;
-  int mtu = 0;
-  socklen_t size = sizeof mtu;
-  if (getsockopt(probe.get(), ipv4 ? SOL_IP : SOL_IPV6, ipv4 ? IP_MTU : IPV6_MTU, &mtu, &size) != 0)
-    return UINT16_MAX;
-  return mtu - (address_.host().family == Family::kIpv4 ? 20 : 40) - 8;
+  return tidegate::route_mtu(probe, to).value_or(kNoMtu);
+}
+
+std::optional<std::size_t> NextHop::longest_datagram() const {
+  const std::optional<std::size_t> mtu = route_mtu();
+  if (!mtu) return std::nullopt;
+  return std::min(*mtu, signs_->path_mtu.load()) - udp_overhead(address_);
 }
 
 }  // namespace tidegate

@@ -26,6 +26,8 @@ class NextHop {
     NetworkId network{};
   };
 
+  static constexpr std::size_t kNoMtu = 65'536;  // Stands for no limit, or none that is known.
+
   // What forwarding threads and the HopWatch tell each other.
   struct Signs {
     std::atomic<bool> taken = false;  // A datagram, since the watch last looked.
@@ -33,6 +35,9 @@ class NextHop {
     std::atomic<bool> refused = false;
     std::atomic<bool> unanswered = false;  // The kernel would take datagrams, and send none.
     std::atomic<std::uint32_t> scope = 0;  // Of the address, as follow_interface() last found it.
+
+    std::atomic<std::size_t> path_mtu = kNoMtu;      // Of the narrowest link that the PathProbe knows of.
+    std::atomic<std::size_t> reported_mtu = kNoMtu;  // From an ICMP error about traffic, for the PathProbe.
   };
 
   // Each has a source port of its own, by which the next hop spreads flows over its links and cores.
@@ -51,8 +56,11 @@ class NextHop {
   // A link-local address holds its interface's index, which changes if that is created again.
   void follow_interface() const;
 
-  // Asks the kernel for the longest UDP payload that reaches the next hop whole. No outlet sends a longer
-  // one, as RFC 7348 forbids fragments. None if there is no route, or the address to listen on is gone.
+  // Asks the kernel. None if there is no route, or the address to listen on is gone.
+  [[nodiscard]] std::optional<std::size_t> route_mtu() const;
+
+  // Likewise, the longest UDP payload that fits both the route and the path beyond it. A longer one cannot be
+  // sent, as RFC 7348 forbids fragments.
   [[nodiscard]] std::optional<std::size_t> longest_datagram() const;
 
   // Sends an empty datagram, which no tunnel accepts. Returns false if this machine refuses it, unless a

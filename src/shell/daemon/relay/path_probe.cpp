@@ -1,0 +1,119 @@
+#include "daemon/relay/path_probe.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "net/route_mtu.h"
+#include "net/socket.h"
+
+namespace tidegate {
+namespace {
+
+// Traceroute's port: nothing listens there, so no tunnel sees a probe.
+constexpr std::uint16_t kProbePort = 33'434;
+
+constexpr Duration kBusyProbeGap = 200ms;
+constexpr Duration kIdleProbeGap = 1s;
+constexpr Duration kReadGap = 10ms;
+constexpr std::size_t kMostScouts = 5;  // So each waits at least a second for its answer.
+constexpr std::size_t kMostLinks = 8;
+
+// Routers limit their ICMP errors. So the more rarely a link has answered, the longer it is believed.
+constexpr int kGapsBelieved = 8;
+constexpr Duration kLeastBelief = 2s;
+constexpr Duration kMostBelief = 60s;
+constexpr Duration kRememberedFor = 2 * kMostBelief;
+
+}  // namespace
+
+void PathProbe::drive(Instant now) {
+  has_traffic_ |= hop_.signs().taken.load(std::memory_order_relaxed);
+  if (now < read_at_ + kReadGap || hop_.address().is_loopback()) return;
+  read_at_ = now;
+  const bool busy = has_traffic_ || hop_.signs().path_mtu != NextHop::kNoMtu;
+  if (now >= probed_at_ + (busy ? kBusyProbeGap : kIdleProbeGap)) {
+    probed_at_ = now;
+    has_traffic_ = false;
+    read_all_answers(now);
+    send_probes(now);
+  }
+  if (!scouts_.empty()) read_answers(now, scouts_.back());
+  publish(now);
+}
+
+void PathProbe::read_answers(Instant now, const Socket& socket) {
+  for (std::size_t i = 0; i < kMostLinks; ++i) {
+    const std::optional<sock_extended_err> error = take_queued_error(*socket);
+    if (!error) return;
+    if (const std::optional<std::size_t> mtu = reported_mtu(*error)) note_link(now, *mtu, socket);
+  }
+}
+
+void PathProbe::note_link(Instant now, std::size_t mtu, const Socket& socket) {
+  NarrowLink& link = links_[mtu];
+  if (socket) link.socket = socket;
+  if (link.heard_at == now) return;
+  const Duration gap = link.heard_at == kLongAgo ? Duration::zero() : now - link.heard_at;
+  link.heard_at = now;
+  link.believed_until = now + std::clamp(kGapsBelieved * gap, kLeastBelief, kMostBelief);
+}
+
+void PathProbe::read_all_answers(Instant now) {
+  std::vector<Socket> sockets(scouts_.begin(), scouts_.end());
+  for (const auto& [mtu, link] : links_) {
+    if (link.socket) sockets.push_back(link.socket);
+  }
+  for (const Socket& socket : sockets) read_answers(now, socket);
+  if (const std::size_t mtu = hop_.signs().reported_mtu.exchange(NextHop::kNoMtu); mtu != NextHop::kNoMtu)
+    note_link(now, mtu, nullptr);
+
+  std::erase_if(links_, [&](const auto& entry) { return now >= entry.second.heard_at + kRememberedFor; });
+  while (links_.size() > kMostLinks)
+    links_.erase(
+        std::ranges::min_element(links_, {}, [](const auto& entry) { return entry.second.heard_at; }));
+}
+
+// Each link gets the size that would be sent without it. So one that has widened only in part tells its new
+// MTU before the old one is forgotten.
+void PathProbe::send_probes(Instant now) {
+  std::size_t size = hop_.route_mtu().value_or(NextHop::kNoMtu);
+  if (size >= UINT16_MAX) return;  // There is no route, or the next hop is on this machine.
+  for (const auto& [mtu, link] : std::views::reverse(links_)) {
+    if (mtu >= size || now >= link.believed_until) continue;
+    if (link.socket) send_probe(*link.socket, size);
+    size = mtu;
+  }
+  const int family = hop_.address().family();
+  Fd scout = open_socket(family, SOCK_DGRAM);
+  if (!scout || !forbid_fragments(scout, family) || !report_send_errors(scout, family)) return;
+  send_probe(scout, size);
+  scouts_.push_back(std::make_shared<const Fd>(std::move(scout)));
+  if (scouts_.size() > kMostScouts) scouts_.pop_front();
+}
+
+void PathProbe::send_probe(const Fd& socket, std::size_t ip_bytes) const {
+  const Endpoint to = hop_.address().with_port(kProbePort);
+  const std::vector<std::byte> zeros(ip_bytes - std::min(ip_bytes, udp_overhead(to)));
+  std::ignore = sendto(socket.get(), zeros.data(), zeros.size(), 0, to.data(), to.size());
+}
+
+void PathProbe::publish(Instant now) const {
+  const auto narrowest =
+      std::ranges::find_if(links_, [&](const auto& entry) { return now < entry.second.believed_until; });
+  const std::size_t mtu = narrowest == links_.end() ? NextHop::kNoMtu : narrowest->first;
+  if (hop_.signs().path_mtu == mtu) return;
+  hop_.signs().path_mtu = mtu;
+  if (mtu == NextHop::kNoMtu) {
+    spdlog::info("the path to the next hop {} has the MTU of its route again", hop_.address().to_string());
+  } else {
+    spdlog::warn("a link on the way to the next hop {} has an MTU of only {}", hop_.address().to_string(),
+                 mtu);
+  }
+}
+
+}  // namespace tidegate

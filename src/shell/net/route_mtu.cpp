@@ -1,0 +1,138 @@
+#include "net/route_mtu.h"
+
+#include <linux/netlink.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+
+#include "net/socket.h"
+
+namespace tidegate {
+namespace {
+
+template <typename T>
+std::string bytes_of(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+// Missing bytes read as zeros.
+template <typename T>
+T value_of(std::string_view bytes) {
+  T value{};
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof value);
+  return value;
+}
+
+// The value's size must be a multiple of four.
+std::string attribute(std::uint16_t type, const std::string& value) {
+  return bytes_of(rtattr{static_cast<std::uint16_t>(sizeof(rtattr) + value.size()), type}) + value;
+}
+
+std::string attribute(std::uint16_t type, const Address& address) {
+  std::array<std::byte, 16> bytes{};
+  store_address(address, bytes.data());
+  return attribute(type, bytes_of(bytes).substr(0, address.family == Family::kIpv4 ? 4 : 16));
+}
+
+// Empty if there is none.
+std::string_view find_attribute(std::string_view attributes, std::uint16_t type) {
+  while (true) {
+    const auto header = value_of<rtattr>(attributes);
+    if (header.rta_len < sizeof header || header.rta_len > attributes.size()) return {};
+    if ((header.rta_type & NLA_TYPE_MASK) == type)
+      return attributes.substr(sizeof header, header.rta_len - sizeof header);
+    attributes.remove_prefix(std::min<std::size_t>(RTA_ALIGN(header.rta_len), attributes.size()));
+  }
+}
+
+// The attributes that `ip route get` shows, or none. It takes no privilege, and the kernel answers at once.
+std::string get_route(const Endpoint& from, const Endpoint& to, unsigned flags) {
+  const bool ipv4 = to.host().family == Family::kIpv4;
+  const std::uint8_t family = ipv4 ? AF_INET : AF_INET6;
+  const std::uint8_t bits = ipv4 ? 32 : 128;
+  const std::string body =
+      bytes_of(rtmsg{.rtm_family = family, .rtm_dst_len = bits, .rtm_src_len = bits, .rtm_flags = flags}) +
+      attribute(RTA_DST, to.host()) + attribute(RTA_SRC, from.host()) +
+      attribute(RTA_OIF, bytes_of(to.scope()));
+  const nlmsghdr header{.nlmsg_len = static_cast<std::uint32_t>(sizeof(nlmsghdr) + body.size()),
+                        .nlmsg_type = RTM_GETROUTE,
+                        .nlmsg_flags = NLM_F_REQUEST};
+  const std::string request = bytes_of(header) + body;
+  const Fd kernel = open_socket(AF_NETLINK, SOCK_DGRAM);  // Protocol 0 is NETLINK_ROUTE.
+  if (send(kernel.get(), request.data(), request.size(), 0) < 0) return {};
+
+  constexpr ssize_t kHeaders = sizeof(nlmsghdr) + sizeof(rtmsg);
+  std::string answer(8192, '\0');
+  const ssize_t size = recv(kernel.get(), answer.data(), answer.size(), 0);
+  if (size < kHeaders || value_of<nlmsghdr>(answer).nlmsg_type != RTM_NEWROUTE) return {};
+  return answer.substr(kHeaders, size - kHeaders);
+}
+
+std::optional<std::size_t> device_mtu(const Fd& socket, std::uint32_t index) {
+  ifreq device{};
+  if (if_indextoname(index, device.ifr_name) == nullptr || ioctl(socket.get(), SIOCGIFMTU, &device) != 0)
+    return std::nullopt;
+  return device.ifr_mtu;
+}
+
+// The MTU of the routing table's entry, or else of its device. Nothing unless the kernel has put a learned
+// MTU in its place, which shows as a time of expiry.
+std::optional<std::size_t> overridden_mtu(const Fd& socket, const Endpoint& to) {
+  const Endpoint from = Endpoint::of_socket(socket.get());
+  const std::string route = get_route(from, to, 0);
+  if (value_of<rta_cacheinfo>(find_attribute(route, RTA_CACHEINFO)).rta_expires == 0) return std::nullopt;
+  const std::string entry = get_route(from, to, RTM_F_FIB_MATCH);
+  const auto mtu = value_of<std::uint32_t>(find_attribute(find_attribute(entry, RTA_METRICS), RTAX_MTU));
+  const std::optional<std::size_t> device =
+      device_mtu(socket, value_of<std::uint32_t>(find_attribute(route, RTA_OIF)));
+  return mtu != 0 && mtu < device ? mtu : device;
+}
+
+}  // namespace
+
+std::optional<std::size_t> route_mtu(const Fd& socket, const Endpoint& to) {
+  const bool ipv4 = to.family() == AF_INET;
+  int mtu = 0;
+  socklen_t size = sizeof mtu;
+  if (getsockopt(socket.get(), ipv4 ? SOL_IP : SOL_IPV6, ipv4 ? IP_MTU : IPV6_MTU, &mtu, &size) != 0)
+    return std::nullopt;
+  return to.is_loopback() ? mtu : overridden_mtu(socket, to).value_or(mtu);
+}
+
+// An IPv6 socket goes by the IPv4 option when it sends to a mapped address.
+bool forbid_fragments(const Fd& socket, int family) {
+  return set_option(socket, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE) &&
+         (family != AF_INET6 || (set_option(socket, SOL_IPV6, IPV6_DONTFRAG, 1) &&
+                                 set_option(socket, SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE)));
+}
+
+std::optional<sock_extended_err> take_queued_error(const Fd& socket) {
+  alignas(cmsghdr) std::array<char, 256> control{};
+  msghdr report{.msg_control = control.data(), .msg_controllen = control.size()};
+  if (recvmsg(socket.get(), &report, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return std::nullopt;
+  sock_extended_err error{};
+  for (cmsghdr* part = CMSG_FIRSTHDR(&report); part != nullptr; part = CMSG_NXTHDR(&report, part)) {
+    if (part->cmsg_type == (part->cmsg_level == SOL_IP ? IP_RECVERR : IPV6_RECVERR))
+      std::memcpy(&error, CMSG_DATA(part), sizeof error);
+  }
+  return error;
+}
+
+std::optional<std::size_t> reported_mtu(const sock_extended_err& error) {
+  if (error.ee_errno != EMSGSIZE || error.ee_info >= UINT16_MAX) return std::nullopt;
+  // RFC 8201 has a host discard an error that reports less than IPv6's minimum.
+  if (error.ee_origin == SO_EE_ORIGIN_ICMP6 && error.ee_info >= 1280) return error.ee_info;
+  // Routers older than RFC 1191 report 0. Every IPv4 host takes 576 bytes.
+  if (error.ee_origin == SO_EE_ORIGIN_ICMP) return error.ee_info >= 68 ? error.ee_info : 576;
+  return std::nullopt;
+}
+
+}  // namespace tidegate
