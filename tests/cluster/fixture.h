@@ -15,8 +15,10 @@ namespace tidegate {
 class RunningCluster : public testing::Test {
  protected:
   void SetUp() override {
-    auto started =
-        Cluster::up({.dir = layout.dir, .next_hops = {sink.address()}, .program = TIDEGATE_PROGRAM});
+    auto started = Cluster::up({.dir = layout.dir,
+                                .next_hops = {sink.address()},
+                                .tolerated_dead = tolerated_dead,
+                                .program = TIDEGATE_PROGRAM});
     ASSERT_TRUE(started.ok()) << started.status();
     cluster = *std::move(started);
     api.emplace(ApiClient::create(local_cluster_options(layout.dir).value()).value());
@@ -56,6 +58,7 @@ class RunningCluster : public testing::Test {
   }
   [[nodiscard]] Gauges gauges(NodeId node) const { return cluster->report(node).gauges; }
 
+  std::optional<std::uint32_t> tolerated_dead;  // A fixture's constructor may set it.
   ScratchDir scratch;
   ClusterLayout layout{scratch.path()};
   Sink sink;
