@@ -1,6 +1,6 @@
 # A server that moved to another region billed its old customers' bytes there
 
-**Fixed, but for three cases in which the directory must still be emptied.**
+**Fixed.** [Records now carry their region's id](../foreign-usage.md), and the operator decides on those of another. What follows is the fix of 0.3.0, which guessed from addresses and has been removed with its tests.
 
 **How it showed.** An independent tester drained a server from one region and added it, with its directory, to another. A group there that had passed nothing was billed 1,600,000 bytes. Both regions were created by 0.2.0, and so count their serials from 1.
 
@@ -24,7 +24,7 @@ The fourth went by the replicas' addresses alone. Another tester took a region o
 A server that was not drained now also knows its region by most of its peers' addresses (`OriginTest.ReplicasThatItNeverKnew*`). The tests of the other rules now give the servers new addresses too, so that they still reach those rules.
 That has a price, as a third tester showed: servers that move together into a smaller region, undrained, vouch for each other. Their old peers are then false gaps in its bills, and between regions of 0.2.0 their bytes are billed, as before this fix.
 
-**Open.**
+**What it left open.**
 
 | case | why the server cannot tell |
 | --- | --- |

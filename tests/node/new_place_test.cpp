@@ -2,6 +2,9 @@
 #include <gmock/gmock.h>
 
 #include <filesystem>
+#include <nlohmann/json.hpp>
+#include <regex>
+#include <thread>
 
 #include "cluster/by_hand.h"
 
@@ -10,10 +13,14 @@ namespace {
 
 class NewPlace : public ByHand {
  protected:
-  void found() {
+  void found_empty() {
     std::filesystem::remove_all(scratch.path() / "disks" / "a0");
     ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
     allocator.emplace(command("allocator", "a0"));
+  }
+
+  void found() {
+    found_empty();
     ASSERT_TRUE(api(30s).put_group(group_with_cap(Rate{10'000'000})).ok());
   }
 
@@ -21,6 +28,23 @@ class NewPlace : public ByHand {
     words.insert(words.end(),
                  {"--endpoint", "http://" + ports[1], "--token-file", scratch.path() / "tokens"});
     return run_tidegate(words).output;
+  }
+
+  // Waits until `status` names one.
+  std::string region_kept_aside() {
+    const std::regex line("usage from region ([0-9]+) is kept aside.*: s0");
+    std::string status;
+    std::smatch found;
+    EXPECT_TRUE(wait_until(kPatience, [&] {
+      return std::regex_search(status = ask({"status"}), found, line);
+    })) << status;
+    return found[1];
+  }
+
+  // Or -1 without an answer.
+  std::int64_t billed() {
+    const auto usage = api(5s).get("/v1/usage/acme", {{"from", "1h"}});
+    return usage.ok() ? nlohmann::json::parse(*usage)["ingress"]["bytes"].get<std::int64_t>() : -1;
   }
 
   std::optional<Program> allocator;
@@ -39,6 +63,32 @@ TEST_F(NewPlace, StatusNamesAServerOfTheLostRegionUntilItIsRestarted) {
   EXPECT_THAT(ask({"rollout", "2"}), testing::HasSubstr("s0"));
 
   server.emplace(command("server", "s0"));
+  const std::string lost = region_kept_aside();
+  EXPECT_THAT(ask({"foreign-usage", "discard", lost}), testing::StartsWith("Discarded:"));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return ask({"status"}).starts_with("Healthy"); }));
+}
+
+TEST_F(NewPlace, ARestoredRegionBillsTheLostOnesUsageOnceItIsAdopted) {
+  found();
+  server.emplace(command("server", "s0"));
+  ASSERT_TRUE(sink.gets_packet_via(ports[3]));
+  std::this_thread::sleep_for(2500ms);
+  std::int64_t bytes = 0;
+  ASSERT_TRUE(wait_until(kPatience, [&] { return (bytes = billed()) > 0; }));
+  const std::string backup = scratch.path() / "backup";
+  ask({"backup", backup});
+  server.reset();
+  allocator.reset();
+
+  found_empty();
+  ask({"restore", backup, "--discard-later-changes", "--timeout", "30"});
+  server.emplace(command("server", "s0"));
+  const std::string lost = region_kept_aside();
+  EXPECT_EQ(billed(), 0);
+  EXPECT_THAT(ask({"foreign-usage", "list"}), testing::ContainsRegex(lost + " +s0 .* acme ingress"));
+  EXPECT_THAT(ask({"foreign-usage", "adopt", lost, "--server", "s0"}), testing::StartsWith("Adopted:"));
+  EXPECT_THAT(ask({"foreign-usage", "adopt", lost}), testing::StartsWith("Nothing of region"));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return billed() == bytes; }));
   EXPECT_TRUE(wait_until(kPatience, [&] { return ask({"status"}).starts_with("Healthy"); }));
 }
 

@@ -7,7 +7,10 @@
 namespace tidegate::telemetry {
 
 FakeRegion::FakeRegion(std::uint16_t servers, std::uint16_t replicas, std::uint64_t seed, bool on_files)
-    : on_files_(on_files), random_(seed), servers_host_(std::to_string(seed)) {
+    : on_files_(on_files),
+      random_(seed),
+      servers_host_(std::to_string(seed)),
+      id_(consensus::new_region_id(seed * 4)) {
   for (std::uint16_t index = 0; index < replicas; ++index)
     region_.replicas.push_back({allocator_id(index), std::to_string(seed) + ":" + std::to_string(index)});
   for (std::uint16_t index = 0; index < servers; ++index)
@@ -216,8 +219,8 @@ void FakeRegion::freeze_region(NodeId id, bool frozen) {
 
 void FakeRegion::spread_region() {
   for (auto& [id, node] : nodes_) {
-    if (node.hub) node.hub->set_region(node.frozen_region.value_or(region_));
-    if (node.recorder) node.recorder->set_region(node.frozen_region.value_or(region_), id_);
+    if (node.hub) node.hub->set_region(node.frozen_region.value_or(region_), id_);
+    if (node.recorder) node.recorder->set_region(node.frozen_region.value_or(region_), id_, node.witness);
   }
 }
 
@@ -244,13 +247,13 @@ void FakeRegion::name(const NamedGroup& group) {
 }
 
 template <typename Result, typename Call>
-absl::StatusOr<Result> FakeRegion::await(std::uint16_t replica, Call call) {
+absl::StatusOr<Result> FakeRegion::await(std::uint16_t replica, Call call, Duration patience) {
   std::optional<absl::StatusOr<Result>> result;
   const Instant now = local(nodes_.at(allocator_id(replica)));
   if (const auto horizon = hub(replica).horizon(now); !horizon.ok()) return horizon.status();
   call(now, [&](absl::StatusOr<Result> answer) { result = std::move(answer); });
-  for (const Instant deadline = now_ + 1s; !result && now_ < deadline;) run(10ms);
-  check(result.has_value(), "a call is answered within a second");
+  for (const Instant deadline = now_ + patience; !result && now_ < deadline;) run(10ms);
+  check(result.has_value(), "a call is answered in time");
   return *result;
 }
 
@@ -269,6 +272,28 @@ wire::Answer::Holder FakeRegion::holder(std::uint16_t replica, const wire::Quest
   return await<wire::Answer::Holder>(
              replica, [&](Instant now, auto done) { hub(replica).holder(now, question, done); })
       .value();
+}
+
+ForeignUsageReport FakeRegion::foreign_usage() {
+  return await<ForeignUsageReport>(0,
+                                   [&](Instant now, auto done) {
+                                     hub(0).list_foreign_usage(
+                                         now,
+                                         [done](Instant, const ForeignUsageReport& report) { done(report); });
+                                   })
+      .value();
+}
+
+ForeignUsageReport FakeRegion::decide(consensus::RegionId region, bool discard) {
+  wire::Question::Decision decision;
+  decision.set_region(region);
+  decision.set_discard(discard);
+  const auto call = [&](Instant now, auto done) {
+    const auto pass_on = [done](Instant, const ForeignUsageReport& report) { done(report); };
+    check(hub(0).decide_foreign_usage(now, decision, std::nullopt, pass_on).ok(),
+          "every server can be asked");
+  };
+  return await<ForeignUsageReport>(0, call, 2s).value();
 }
 
 Busiest FakeRegion::busiest(std::uint16_t replica) {

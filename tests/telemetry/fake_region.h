@@ -42,6 +42,8 @@ class FakeRegion {
   void step_wall_clock(NodeId id, Duration step) { nodes_.at(id).wall_error += step; }
   void step_monotonic_clock(NodeId id, Duration step) { nodes_.at(id).origin += step; }
   void set_id(consensus::RegionId id);
+  [[nodiscard]] consensus::RegionId id() const { return id_; }  // At first it follows from the seed.
+  void set_witness(NodeId server, consensus::RegionId id) { nodes_.at(server).witness = id; }
   void list_server(NodeId server);  // In the roster.
   void add_server(NodeId server);   // And starts it.
   void remove_server(NodeId server);
@@ -74,6 +76,9 @@ class FakeRegion {
                                                 Span span = {kStart - 86400, kStart + 7 * 86400});
   [[nodiscard]] Explanation explain(std::uint16_t replica, Serial serial, Span span);
   [[nodiscard]] wire::Answer::Holder holder(std::uint16_t replica, const wire::Question::Holder& question);
+  [[nodiscard]] ForeignUsageReport foreign_usage();
+  ForeignUsageReport adopt(consensus::RegionId region) { return decide(region, /*discard=*/false); }
+  ForeignUsageReport discard(consensus::RegionId region) { return decide(region, /*discard=*/true); }
   [[nodiscard]] Busiest busiest(std::uint16_t replica);
 
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
@@ -90,6 +95,7 @@ class FakeRegion {
     bool cut_off = false;
     bool incomplete = false;
     std::optional<Region> frozen_region;
+    consensus::RegionId witness = consensus::kUnknownRegion;  // In its witness record.
     std::map<Key, Line> traffic;
     std::vector<Talker> talkers;
     std::vector<Line> ceilings;
@@ -115,10 +121,11 @@ class FakeRegion {
   void sample(Node& node, bool stopping);
   [[nodiscard]] RosterEntry entry_of(NodeId server) const;
   void spread_region();
+  ForeignUsageReport decide(consensus::RegionId region, bool discard);
   void open_file(Node& node, std::optional<std::filesystem::path> original);
 
   template <typename Result, typename Call>
-  absl::StatusOr<Result> await(std::uint16_t replica, Call call);
+  absl::StatusOr<Result> await(std::uint16_t replica, Call call, Duration patience = 1s);
 
   bool on_files_;
   ScratchDir images_;
@@ -126,7 +133,7 @@ class FakeRegion {
   std::string servers_host_;
   Instant now_{};
   Region region_;
-  consensus::RegionId id_ = consensus::new_region_id(0);
+  consensus::RegionId id_;
   std::map<NodeId, Node> nodes_;
   std::set<std::pair<NodeId, NodeId>> cut_links_;
   std::multimap<Instant, Delivery> in_flight_;

@@ -55,7 +55,9 @@ absl::StatusOr<std::uint64_t> version_in(const absl::StatusOr<http::Response>& r
 bool is_proxys_failure(const http::Response& response, bool write) {
   if (response.status / 100 == 2) {
     const Json body = Json::parse(response.body, nullptr, false);
-    return write && !(body.contains("version") && body["version"].is_number_unsigned());
+    // A write is answered with the version that it saved, or with the foreign usage that it decided on.
+    const bool has_version = body.contains("version") && body["version"].is_number_unsigned();
+    return write && !has_version && !body.contains("decided");
   }
   const bool refused = response.status == 401 || response.status == 403 || response.status == 413;
   return (response.status >= 500 || (write && !refused)) && !http::is_own_error(response);

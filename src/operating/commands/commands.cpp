@@ -28,6 +28,7 @@ void add_operator_commands(CLI::App& app) {
   commands::add_token_commands(app);
   commands::add_explain_command(app);
   commands::add_usage_command(app);
+  commands::add_foreign_usage_commands(app);
   const std::vector<CLI::App*> all = app.get_subcommands({});
   for (CLI::App* command : std::span(all).subspan(others)) refuse_empty_values(*command);
 }

@@ -11,5 +11,6 @@ void add_fleet_commands(CLI::App& app);   // fleet
 void add_token_commands(CLI::App& app);   // token
 void add_explain_command(CLI::App& app);
 void add_usage_command(CLI::App& app);
+void add_foreign_usage_commands(CLI::App& app);
 
 }  // namespace tidegate::commands

@@ -44,7 +44,9 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
       gatherer_(outbox, seed),
       clock_(self, gatherer_),
       book_(database),
-      bookkeeper_(book_, outbox),
+      region_ids_(database, seed),
+      foreign_usage_(database, book_, gatherer_),
+      bookkeeper_(book_, region_ids_, outbox),
       reconciler_(book_, gatherer_),
       holdings_(self, reconciler_, gatherer_),
       strandings_(database),
@@ -55,7 +57,8 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
   clock_.set_recorded_until(until);
 }
 
-void Hub::set_region(const Region& region) {
+void Hub::set_region(const Region& region, consensus::RegionId id) {
+  region_ids_.set_region(id);
   servers_.clear();
   peers_.clear();
   for (const RosterEntry& server : region.servers) servers_.push_back(server.id);
@@ -113,9 +116,12 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
       send_answer(outbox_, from, message.call(), answer(now, message.question()));
     } else if (message.call() != 0) {
       gatherer_.receive(now, from, message);
+      region_ids_.learn(message.answer().inventory());
     } else if (from.role == Role::kServer && message.answer().has_running_since()) {
       if (clock_.is_set()) book_.note_running(from.index, clock_.second_at(now));
     } else if (from.role == Role::kServer && book_.is_whole()) {
+      const wire::Answer::Statements& list = message.answer().statements();
+      if (list.has_foreign_usage()) foreign_usage_.note(from, list.foreign_usage());
       bookkeeper_.receive(now, from, message.answer());
     }
   });
@@ -125,7 +131,9 @@ wire::Answer Hub::answer(Instant now, const wire::Question& question) {
   if (question.has_time()) return clock_.answer(now);
   if (question.has_detail()) return strandings_.answer(question.detail());
   if (question.has_holder()) return members_.answer(question.holder());
-  return reconciler_.answer(question);
+  wire::Answer answer = reconciler_.answer(question);
+  if (answer.has_inventory()) region_ids_.add_to(*answer.mutable_inventory());
+  return answer;
 }
 
 void Hub::tick(Instant now) {
@@ -211,7 +219,8 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
   }
   UsageQuery query{.span = {interval_of(span.from), interval_of(span.until + kInterval - 1)},
                    .horizon = horizon_at(now),
-                   .last_given = subject.last_given};
+                   .last_given = subject.last_given,
+                   .undecided = foreign_usage_.undecided()};
   for (const NodeId server : servers_) query.roster.insert(server.index);
   UsagePage page;
   absl::Status chosen = storage_failure();
@@ -342,8 +351,21 @@ Inquiry Hub::ask_for_previews(const UsageQuery& query) const {
     question.set_until(query.span.until);
     question.set_first_key(keys.first);
     question.set_last_key(keys.last);
+    region_ids_.add_to(question);
   }
   return inquiry;
+}
+
+void Hub::list_foreign_usage(Instant now, ForeignUsage::Done done) {
+  foreign_usage_.list(now, servers_, std::move(done));
+}
+
+absl::Status Hub::decide_foreign_usage(Instant now, const wire::Question::Decision& decision,
+                                       std::optional<NodeId> server, ForeignUsage::Done done) {
+  if (server && std::ranges::count(servers_, *server) == 0)
+    return absl::NotFoundError(fmt::format("server: {} is not in the roster", to_string(*server)));
+  foreign_usage_.decide(now, server ? std::vector{*server} : servers_, decision, std::move(done));
+  return absl::OkStatus();
 }
 
 void Hub::busiest(Instant now, Done<Busiest> done) {

@@ -9,6 +9,7 @@
 #include "absl/status/statusor.h"
 #include "telemetry/billing/book_extent.h"
 #include "telemetry/billing/bookkeeper.h"
+#include "telemetry/billing/recovery/foreign_usage.h"
 #include "telemetry/billing/recovery/reconciler.h"
 #include "telemetry/billing/usage_report.h"
 #include "telemetry/clock/region_clock.h"
@@ -46,7 +47,7 @@ class Hub {
   // Throws StorageError. No other call does.
   Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain);
 
-  void set_region(const Region& region);
+  void set_region(const Region& region, consensus::RegionId id = consensus::kUnknownRegion);
   void set_silent(std::set<NodeId> nodes) { silent_ = std::move(nodes); }
   // The region that was set last is known to be the newest.
   void note_current(Instant now);
@@ -84,6 +85,15 @@ class Hub {
   void usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done);
   void busiest(Instant now, Done<Busiest> done);
 
+  // Usage that the roster's servers keep aside: as they last said, as they say now, and after a decision that
+  // goes to one or all of them. `done` is not called if this replica's file fails.
+  [[nodiscard]] ForeignUsage::Holders foreign_usage_holders() const {
+    return foreign_usage_.holders(servers_);
+  }
+  void list_foreign_usage(Instant now, ForeignUsage::Done done);
+  [[nodiscard]] absl::Status decide_foreign_usage(Instant now, const wire::Question::Decision& decision,
+                                                  std::optional<NodeId> server, ForeignUsage::Done done);
+
  private:
   [[nodiscard]] wire::Answer answer(Instant now, const wire::Question& question);
   [[nodiscard]] Inquiry to_servers(const wire::Question& question) const;
@@ -103,6 +113,8 @@ class Hub {
   Gatherer gatherer_;
   RegionClock clock_;
   UsageBook book_;
+  RegionIds region_ids_;
+  ForeignUsage foreign_usage_;
   Bookkeeper bookkeeper_;
   Reconciler reconciler_;
   BookExtentWatch holdings_;

@@ -74,7 +74,7 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       clock_(self, gatherer_),
       log_(database),
       statements_(log_),
-      origin_(self, database),
+      origin_(database, log_, statements_),
       announcer_(self, outbox),
       random_(seed),
       roster_(log_.roster()) {
@@ -85,37 +85,44 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
 // A power cut must leave the mark that it was running, its beginning, and the intervals that have ended.
 void Recorder::save(bool durably) {
   survive(complain_, [&] {
-    statements_.save();
+    origin_.save();
     // Until its departures are stated, the next process must find them too.
     if (!roster_is_saved_ && !statements_.has_sightings()) {
       log_.store_roster(roster_);
       roster_is_saved_ = true;
     }
-    origin_.note_booked(booked_by_majority(), statements_.has_left() && booked_by_majority() >= owed_until_);
     if (durably) database_.flush();
   });
 }
 
-void Recorder::set_region(const Region& region, consensus::RegionId id) {
+void Recorder::set_region(const Region& region, consensus::RegionId of_table,
+                          consensus::RegionId of_witness) {
   clock_.set_region(region);
   roster_version_ = region.roster_version;
   const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
   statements_.set_leaving(own == region.servers.end() ? !region.servers.empty()
                                                       : own->state == ServerState::kLeaving);
-  origin_.set_region(region, id);
-  // Its old peers can have been here only if this is their region, created anew with this roster.
-  if (region.roster_version != 0 && origin_.is_among_strangers()) roster_.clear();
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
   next_roster_ = region.servers;
+  origin_.set_region(region, of_table, of_witness);
+  follow_origin();
   follow_roster();
   announcer_.set_region(region);
 }
 
+void Recorder::follow_origin() {
+  if (resumed_ && origin_.has_moved()) {
+    for (const RosterEntry& server : next_roster_) roster_.erase(server.id.index);
+    origin_.begin_new_log(running_since_, std::exchange(roster_, {}));
+  }
+  if (!origin_.is_saved()) save(/*durably=*/false);
+}
+
 // The servers of another region have not left this one.
 void Recorder::follow_roster() {
-  if (next_roster_.empty() || !resumed_ || origin_.is_in_doubt()) return;
+  if (next_roster_.empty() || !resumed_ || !origin_.is_at_home()) return;
   Peers roster;
   for (const RosterEntry& server : std::exchange(next_roster_, {})) {
     const auto known = roster_.find(server.id.index);
@@ -186,17 +193,6 @@ Second Recorder::booked_by_majority() const {
   return ends.empty() ? 0 : ends[ends.size() / 2];
 }
 
-void Recorder::note_booked(NodeId replica, Second until) {
-  booked_until_[replica] = until;
-  const bool has_moved = origin_.is_belied_by(replica, until);
-  if (has_moved) {
-    complain_(StorageError("its earlier records are of another region, and are dropped"));
-    statements_.disown_until(running_since_);
-    roster_.clear();
-  }
-  if (has_moved || statements_.has_left()) save(/*durably=*/false);
-}
-
 void Recorder::note_sighting(Instant now, NodeId peer, Second second) {
   if (second == kThisSecond && clock_.is_set()) second = clock_.second_at(now);
   if (peer.role == Role::kServer && second != kThisSecond && std::exchange(sighted_[peer], second) != second)
@@ -218,15 +214,29 @@ void Recorder::resume(Instant now) {
   if (pending_samples_->has_lost_some()) note_lost_samples();
   const Second from = clock_.second_at(std::min(pending_samples_->from(), now));
   // It could file nothing until the clock got there.
-  if (statements_.until() > clock_.second_at(now) + kMostRecordedAhead) {
-    complain_(StorageError("its records lie ahead of the region's clock, and that part is dropped"));
-    survive(complain_, [&] { statements_.forget_from(from); });
-    clock_.set_recorded_until(statements_.until());
-  }
+  if (statements_.until() > clock_.second_at(now) + kMostRecordedAhead) drop_records_from(from);
   statements_.resume(std::max(from, statements_.until()));
   running_since_ = statements_.until();
+  follow_origin();
   save(/*durably=*/false);
   for (PendingSamples::Held& held : pending_samples_->take()) file(held.taken, std::move(held.sample));
+  start_urging(now);
+}
+
+void Recorder::drop_records_from(Second second) {
+  if (origin_.has_moved()) {
+    origin_.begin_new_log(statements_.until(), std::exchange(roster_, {}));
+  } else {
+    complain_(StorageError("its records lie ahead of the region's clock, and that part is dropped"));
+  }
+  survive(complain_, [&] {
+    origin_.save();
+    statements_.forget_from(second);
+  });
+  clock_.set_recorded_until(statements_.until());
+}
+
+void Recorder::start_urging(Instant now) {
   owed_until_ =
       std::max<Second>(statements_.closed_until(), 1);  // An empty disk too wants to be asked at once.
   urging_gap_ = {};
@@ -309,7 +319,10 @@ void Recorder::record_second(Sample sample) {
   if (partial) return;  // The log lists only whole seconds.
   thin_ceilings(sample.ceilings, kMostCeilingLines, sample.lines);
   survive(complain_, [&] {
-    if (second % 60 == 0) log_.prune(second);
+    if (second % 60 == 0) {
+      if (origin_.may_expire_statements(second)) log_.expire_statements(second);
+      log_.prune(second);
+    }
     log_.append(second, sample.condition, sample.lines, sample.talkers, sample.ceilings);
   });
 }
@@ -323,8 +336,7 @@ void Recorder::urge_replicas(Instant now, bool with_statements) {
     wire::Question::Statements question;
     question.set_after(until);
     wire::Answer answer;
-    if (with_statements && !origin_.is_in_doubt())
-      survive(complain_, [&] { answer = statements_.answer(question); });
+    if (with_statements) survive(complain_, [&] { answer = statements_for(replica, question); });
     answer.mutable_statements()->set_urgent(true);
     send_answer(outbox_, replica, 0, std::move(answer));
   }
@@ -335,16 +347,18 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if (question.has_detail()) return detail(question.detail());
   if (question.has_busiest()) return busiest(question.busiest());
   if (question.has_inventory()) return server_inventory(roster_version_, newest_serial_);
+  if (question.has_decision()) return decide(now, from, question.decision());
   if (!question.has_statements()) return {};
+  origin_.note_question(from, question.statements());
+  follow_origin();
   if (!resumed_) {
     if (!question.statements().preview())
       booked_at_start_ = std::max<Second>(booked_at_start_.value_or(0), question.statements().after());
     return {};
   }
-  if (!question.statements().preview()) note_booked(from, question.statements().after());
-  if (origin_.is_in_doubt()) return {};
-  wire::Answer list = statements_.answer(question.statements());
-  if (question.statements().preview()) return list;
+  if (!question.statements().preview()) booked_until_[from] = question.statements().after();
+  wire::Answer list = statements_for(from, question.statements());
+  if (question.statements().preview() || !list.has_statements()) return list;
   // A stop on another disk has taken this run's first second, and no book would take it again. So the run
   // starts with the next, even if the first has ended.
   const bool is_first_answer = answered_.insert(from).second;
@@ -358,6 +372,31 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   list.mutable_statements()->set_urgent(booked_until_[from] < owed_until_ &&
                                         !list.statements().statements().empty());
   return list;
+}
+
+wire::Answer Recorder::statements_for(NodeId replica, const wire::Question::Statements& question) {
+  if (!origin_.may_state_to(replica)) return {};
+  wire::Answer list = statements_.answer(question);
+  *list.mutable_statements()->mutable_foreign_usage() = origin_.foreign_usage();
+  return list;
+}
+
+// The operator gets no answer unless the decision is on the disk.
+wire::Answer Recorder::decide(Instant now, NodeId replica, const wire::Question::Decision& decision) {
+  if (!resumed_ || !origin_.may_state_to(replica)) return {};
+  origin_.save();
+  if (decision.region() != consensus::kUnknownRegion) {
+    const Second adopted_at = origin_.foreign_usage().adopted_at();
+    origin_.decide(decision);
+    if (origin_.foreign_usage().adopted_at() != adopted_at) {
+      for (auto& [other, until] : booked_until_) until = 0;
+      start_urging(now);
+    }
+    database_.flush();
+  }
+  wire::Answer answer;
+  *answer.mutable_foreign_usage() = origin_.foreign_usage();
+  return answer;
 }
 
 wire::Answer Recorder::detail(const wire::Question::Detail& question) {

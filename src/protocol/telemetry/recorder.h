@@ -19,7 +19,9 @@ class Recorder {
   // Throws StorageError. No other call does.
   Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain);
 
-  void set_region(const Region& region, consensus::RegionId id = consensus::kUnknownRegion);
+  // See Origin for the ids.
+  void set_region(const Region& region, consensus::RegionId of_table = consensus::kUnknownRegion,
+                  consensus::RegionId of_witness = consensus::kUnknownRegion);
   [[nodiscard]] RegionClock& clock() { return clock_; }
 
   void receive(Instant now, NodeId from, const wire::TelemetryMessage& message);
@@ -47,16 +49,20 @@ class Recorder {
  private:
   [[nodiscard]] Instant resumes_at() const;
   void resume(Instant now);
+  void follow_origin();
+  void drop_records_from(Second second);
   void follow_roster();
   void file(Instant taken, Sample held);
   void carry_over(Sample sample);
   void save(bool durably);
   void record_second(Sample sample);
   [[nodiscard]] Second booked_by_majority() const;
-  void note_booked(NodeId replica, Second until);
   void note_sighting(Instant now, NodeId peer, Second second);
+  void start_urging(Instant now);
   void urge_replicas(Instant now, bool with_statements);
   [[nodiscard]] wire::Answer answer(Instant now, NodeId from, const wire::Question& question);
+  [[nodiscard]] wire::Answer statements_for(NodeId replica, const wire::Question::Statements& question);
+  [[nodiscard]] wire::Answer decide(Instant now, NodeId replica, const wire::Question::Decision& decision);
   [[nodiscard]] wire::Answer detail(const wire::Question::Detail& question);
   [[nodiscard]] wire::Answer busiest(const wire::Question::Busiest& question);
 

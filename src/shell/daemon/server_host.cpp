@@ -60,7 +60,8 @@ NodeVisitor ServerHost::visitor() {
 void ServerHost::start_monitor(const RegionFile& file) {
   monitor_ =
       Monitor::start(MonitorHost<ServerNode>{self_, file.directory_of(self_), visitor(),
-                                             &control_->transport(), [this] { return gauges().counters; }});
+                                             &control_->transport(), [this] { return gauges().counters; }},
+                     node_->expected_region());
 }
 
 absl::Status ServerHost::open_health_port(const std::string& address, const std::filesystem::path& key_file) {

@@ -11,6 +11,7 @@
 #include "config/state/machine.h"
 #include "consensus/replica.h"
 #include "monitor/answers.h"
+#include "monitor/foreign_usage_api.h"
 #include "monitor/group_watch.h"
 #include "monitor/keeper.h"
 #include "monitor/metrics.h"
@@ -41,6 +42,7 @@ struct Look {
   std::size_t members = 0;
   std::optional<ConfigView> view;  // If it changed.
   Region region;
+  consensus::RegionId region_id = consensus::kUnknownRegion;
   std::vector<telemetry::Stranding> strandings;
   std::set<NodeId> healthy_replicas;
 };
@@ -114,13 +116,18 @@ class AllocatorMonitor final : public Monitor {
     add_route(router, "/v1/explain/{subject}", &AllocatorMonitor::explain, {"at", "window", "by"});
     add_route(router, "/v1/usage", &AllocatorMonitor::usage, {"month", "from", "until", "after"});
     add_route(router, "/v1/usage/{name}", &AllocatorMonitor::usage, {"month", "from", "until", "serial"});
+    add_route(router, "/v1/foreign-usage", &AllocatorMonitor::list_foreign_usage, {});
+    for (const char* pattern : {"/v1/foreign-usage/{region}/adopt", "/v1/foreign-usage/{region}/discard"})
+      add_route(router, pattern, &AllocatorMonitor::decide_foreign_usage, {"server"}, http::Access::kWrite);
     add_status_page(router);
   }
 
   [[nodiscard]] std::vector<std::string> problems() const override {
     const std::scoped_lock lock(holdings_mutex_);
-    if (reported_copying_.empty()) return {};
-    return {fmt::format("copying usage: {}", fmt::join(reported_copying_, " "))};
+    std::vector<std::string> problems = foreign_usage_problems_;
+    if (!reported_copying_.empty())
+      problems.push_back(fmt::format("copying usage: {}", fmt::join(reported_copying_, " ")));
+    return problems;
   }
 
   [[nodiscard]] absl::Status check_removal(NodeId leaver, const std::vector<NodeId>& remaining,
@@ -136,7 +143,7 @@ class AllocatorMonitor final : public Monitor {
   using Call = absl::Status (AllocatorMonitor::*)(Instant, const http::Request&, const http::Reply&);
 
   void add_route(http::Router& router, const char* pattern, Call call,
-                 std::vector<std::string_view> parameters) {
+                 std::vector<std::string_view> parameters, http::Access access = http::Access::kRead) {
     auto handle = [this, call, parameters = std::move(parameters)](const http::Request& request,
                                                                    const http::Reply& reply) {
       if (const absl::Status known = http::check_parameters(request, parameters); !known.ok()) {
@@ -149,7 +156,7 @@ class AllocatorMonitor final : public Monitor {
       });
       if (!taken) reply(http::error_response(absl::UnavailableError("the monitor is behind")));
     };
-    router.add({"GET", pattern, http::Access::kRead, std::move(handle)});
+    router.add({access == http::Access::kWrite ? "POST" : "GET", pattern, access, std::move(handle)});
   }
 
   absl::StatusOr<Second> horizon(Instant now) {
@@ -287,6 +294,34 @@ class AllocatorMonitor final : public Monitor {
     return absl::OkStatus();
   }
 
+  absl::Status list_foreign_usage(Instant now, const http::Request& /*request*/, const http::Reply& reply) {
+    TIDEGATE_TRY(horizon(now).status());
+    keeper_.core()->list_foreign_usage(now, reply_with_foreign_usage(reply));
+    return absl::OkStatus();
+  }
+
+  absl::Status decide_foreign_usage(Instant now, const http::Request& request, const http::Reply& reply) {
+    TIDEGATE_ASSIGN(const DecisionRequest read, read_decision(request, request.path.ends_with("/discard")));
+    TIDEGATE_TRY(horizon(now).status());
+    spdlog::info("{} calls {} for {}", request.caller, request.path,
+                 read.server ? to_string(*read.server) : "every server");
+    return keeper_.core()->decide_foreign_usage(now, read.decision, read.server,
+                                                reply_with_foreign_usage(reply));
+  }
+
+  telemetry::ForeignUsage::Done reply_with_foreign_usage(const http::Reply& reply) {
+    return [this, reply](Instant, const telemetry::ForeignUsageReport& report) {
+      publish_foreign_usage();
+      reply({.body = foreign_usage_json(report)});
+    };
+  }
+
+  void publish_foreign_usage() {
+    if (keeper_.core() == nullptr) return;
+    const std::scoped_lock lock(holdings_mutex_);
+    foreign_usage_problems_ = foreign_usage_problems(keeper_.core()->foreign_usage_holders());
+  }
+
   Instant turn(Instant now) {
     const Instant deadline = keeper_.tick(now);
     if (now < next_look_) return std::min(deadline, next_look_);
@@ -305,6 +340,7 @@ class AllocatorMonitor final : public Monitor {
                     .groups = node.config().group_count(),
                     .members = node.config().member_count(),
                     .region = node.region(),
+                    .region_id = node.replica().region(),
                     .strandings = collect_strandings(node),
                     .healthy_replicas = healthy_replicas(node)};
           if (node.config().version() != known) seen.view = node.config().view();
@@ -319,7 +355,8 @@ class AllocatorMonitor final : public Monitor {
   void absorb(Look seen) {
     rollouts_.observe(seen.at, seen.fleet);
     if (std::exchange(openings_, keeper_.openings()) != keeper_.openings()) groups_ = {};
-    if (seen.region != seen_.region) keeper_.set_region(seen.region);
+    if (seen.region != seen_.region || seen.region_id != seen_.region_id)
+      keeper_.set_region(seen.region, seen.region_id);
     if (telemetry::Hub* hub = keeper_.core()) {
       // A replica that has just started has heard from nobody yet.
       if (seen.at - started_ > 3s) hub->set_silent(silent_nodes(seen.fleet));
@@ -330,6 +367,7 @@ class AllocatorMonitor final : public Monitor {
       groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub);
     }
     publish_holdings(seen.at, seen.fleet);
+    publish_foreign_usage();
     seen_ = std::move(seen);
   }
 
@@ -368,10 +406,11 @@ class AllocatorMonitor final : public Monitor {
 
   std::map<NodeId, Instant> copying_since_;
 
-  mutable std::mutex holdings_mutex_;  // For these three.
+  mutable std::mutex holdings_mutex_;  // For these four.
   telemetry::Holdings holdings_;
   std::vector<std::string> reported_copying_;
   bool has_long_copying_ = false;
+  std::vector<std::string> foreign_usage_problems_;
 };
 
 }  // namespace

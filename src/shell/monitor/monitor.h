@@ -11,6 +11,7 @@
 #include "base/counters.h"
 #include "base/node_id.h"
 #include "base/time.h"
+#include "consensus/old_disks/history.h"
 #include "http/router.h"
 #include "wire/outbox.h"
 
@@ -42,7 +43,9 @@ struct MonitorHost {
 // Nothing that goes wrong in it stops the node.
 class Monitor {
  public:
-  [[nodiscard]] static std::unique_ptr<Monitor> start(MonitorHost<ServerNode> host);
+  // `last_region` is the one in which the server's disk last ran.
+  [[nodiscard]] static std::unique_ptr<Monitor> start(
+      MonitorHost<ServerNode> host, consensus::RegionId last_region = consensus::kUnknownRegion);
   [[nodiscard]] static std::unique_ptr<Monitor> start(MonitorHost<AllocatorNode> host);
 
   // The HTTP server and the node's thread must have stopped.

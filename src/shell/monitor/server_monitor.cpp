@@ -61,13 +61,15 @@ CollectedTraffic collected_of(Instant now, ServerNode& node) {
 
 class ServerMonitor final : public Monitor {
  public:
-  explicit ServerMonitor(MonitorHost<ServerNode> host)
-      : thread_(std::move(host)),
+  ServerMonitor(MonitorHost<ServerNode> host, consensus::RegionId last_region)
+      : last_region_(last_region),
+        thread_(std::move(host)),
         alarm_(thread_.host()),
         keeper_(thread_.host().self, thread_.host().directory, thread_,
                 std::bind_front(&ServerMonitor::offload, this)),
         startup_recorder_(std::in_place, local_now(), std::chrono::system_clock::now().time_since_epoch(),
                           thread_.host().self, thread_, random_seed()) {
+    keeper_.set_region(Region{}, consensus::kUnknownRegion, last_region_);
     thread_.start([this](Instant now) { return turn(now); });
     absl::Cleanup undo = [this] { thread_.stop(); };  // No destructor runs if the second thread cannot start.
     alarm_.start([this](Instant now) { return sample_at_interval_end(now); }, "alarm");
@@ -218,9 +220,10 @@ class ServerMonitor final : public Monitor {
 
   void look(Collect collect, std::function<void(const Look&)> use) {
     thread_.visit_node(
-        [this, collect, known = region_changes_, recorded = recorded_](Instant now, ServerNode& node) {
+        [this, collect, known = region_changes_, id = region_id_, recorded = recorded_](Instant now,
+                                                                                        ServerNode& node) {
           Look seen = look_at(now, node, collect != Collect::kNothing && collections_ == recorded);
-          if (seen.region_changes != known) seen.region = node.region();
+          if (seen.region_changes != known || seen.region_id != id) seen.region = node.region();
           return seen;
         },
         [this, use = std::move(use)](Instant, Look seen) {
@@ -230,10 +233,12 @@ class ServerMonitor final : public Monitor {
   }
 
   void follow_region(Look& seen) {
-    const bool changed = std::exchange(region_changes_, seen.region_changes) != seen.region_changes;
+    const bool changed = seen.region_changes != region_changes_ || seen.region_id != region_id_;
     if (!changed || !seen.region) return;
+    region_changes_ = seen.region_changes;
+    region_id_ = seen.region_id;
     if (startup_recorder_) startup_recorder_->set_region(*seen.region);
-    keeper_.set_region(*std::move(seen.region), seen.region_id);
+    keeper_.set_region(*std::move(seen.region), seen.region_id, last_region_);
   }
 
   void record(const Look& seen, bool exiting = false) {
@@ -271,6 +276,7 @@ class ServerMonitor final : public Monitor {
                 seen.counters.packets_overflowed - last_sampled_.counters.packets_overflowed};
   }
 
+  consensus::RegionId last_region_;
   MonitorThread<ServerNode> thread_;
   MonitorThread<ServerNode> alarm_;
   Keeper<telemetry::Recorder> keeper_;
@@ -279,6 +285,7 @@ class ServerMonitor final : public Monitor {
   Look last_sampled_{.at = kLongAgo};
   Instant last_look_ = kLongAgo;
   std::uint64_t region_changes_ = 0;
+  consensus::RegionId region_id_ = consensus::kUnknownRegion;
   bool looking_ = false;
   bool finished_ = false;
   std::uint64_t openings_ = 0;
@@ -300,8 +307,8 @@ class ServerMonitor final : public Monitor {
 
 namespace tidegate {
 
-std::unique_ptr<Monitor> Monitor::start(MonitorHost<ServerNode> host) {
-  return std::make_unique<monitor::ServerMonitor>(std::move(host));
+std::unique_ptr<Monitor> Monitor::start(MonitorHost<ServerNode> host, consensus::RegionId last_region) {
+  return std::make_unique<monitor::ServerMonitor>(std::move(host), last_region);
 }
 
 }  // namespace tidegate

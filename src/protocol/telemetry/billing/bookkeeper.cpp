@@ -44,7 +44,10 @@ void Bookkeeper::receive(Instant now, NodeId server, const wire::Answer& answer)
 
 void Bookkeeper::ask(NodeId server) {
   wire::Envelope envelope;
-  envelope.mutable_telemetry()->mutable_question()->mutable_statements()->set_after(booked_until(server));
+  wire::Question::Statements& question =
+      *envelope.mutable_telemetry()->mutable_question()->mutable_statements();
+  question.set_after(booked_until(server));
+  region_ids_.add_to(question);
   outbox_.send(server, envelope);
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "telemetry/billing/recovery/region_ids.h"
 #include "telemetry/billing/usage_book.h"
 #include "telemetry/gatherer.h"
 
@@ -11,7 +12,8 @@ namespace tidegate::telemetry {
 // change of leader means nothing to it. Throws StorageError.
 class Bookkeeper {
  public:
-  Bookkeeper(UsageBook& book, Outbox& outbox) : book_(book), outbox_(outbox) {}
+  Bookkeeper(UsageBook& book, const RegionIds& region_ids, Outbox& outbox)
+      : book_(book), region_ids_(region_ids), outbox_(outbox) {}
 
   void set_roster(wire::Roster roster);
   void tick(Instant now, Second second);
@@ -26,6 +28,7 @@ class Bookkeeper {
   [[nodiscard]] Second booked_until(NodeId server) const;
 
   UsageBook& book_;
+  const RegionIds& region_ids_;
   Outbox& outbox_;
   wire::Roster roster_;
   struct Hurry {

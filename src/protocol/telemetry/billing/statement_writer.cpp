@@ -17,7 +17,15 @@ constexpr std::size_t kMaxAnswerBytes = std::size_t{128} << 10;
 
 }  // namespace
 
-StatementWriter::StatementWriter(ServerLog& log) : log_(log), crashed_(log.is_marked_running()) {
+void add_departures(wire::Statement& statement, const Peers& departed) {
+  for (const auto& [server, since] : departed) {
+    statement.add_departed(server);
+    statement.add_departed_since(since);
+  }
+}
+
+StatementWriter::StatementWriter(ServerLog& log)
+    : log_(log), open_{log.hidden_until(), log.hidden_until()}, crashed_(log.is_marked_running()) {
   if (const std::optional<wire::Statement> last = log_.last_statement()) {
     open_ = {last->until(), last->until()};
     first_ = false;
@@ -95,8 +103,14 @@ void StatementWriter::save() {
   }
   for (; !unsaved_.empty(); unsaved_.pop_front()) log_.append(unsaved_.front());
   log_.mark_running(!stopped_);
-  if (disowned_until_ != 0) log_.forget_until(disowned_until_);
-  disowned_until_ = 0;
+}
+
+void StatementWriter::visit_closed(Second after, const std::function<bool(wire::Statement)>& visit) {
+  after = std::max(after, log_.hidden_until());
+  log_.statements(after, visit);
+  for (const wire::Statement& statement : unsaved_) {
+    if (statement.until() > after) visit(statement);
+  }
 }
 
 wire::Answer StatementWriter::answer(const wire::Question::Statements& question) {
@@ -109,7 +123,9 @@ wire::Answer StatementWriter::answer(const wire::Question::Statements& question)
   bool more = true;
   const auto take = [&](wire::Statement statement) {
     more = more && bytes < kMaxAnswerBytes && (!question.preview() || statement.from() < question.until());
-    if (!more || statement.until() <= std::max(question.after(), disowned_until_)) return more;
+    if (!more) return false;
+    // To this region, the disk begins where the records of another end.
+    if (statement.from() == log_.hidden_until()) statement.set_first(true);
     // It is from an old disk, and no book would take it. A large one would hold up those that follow.
     if (statement.from() < question.after() && !statement.idle()) return true;
     if (question.preview()) {
@@ -121,8 +137,7 @@ wire::Answer StatementWriter::answer(const wire::Question::Statements& question)
     *list.add_statements() = std::move(statement);
     return true;
   };
-  log_.statements(question.after(), take);
-  for (const wire::Statement& statement : unsaved_) take(statement);
+  visit_closed(question.after(), take);
   if (question.preview() && open_.length() > 0) take(open_statement(keys));
   answer.set_whole(more && stopped_ && leaving_);
   return answer;
@@ -140,10 +155,7 @@ wire::Statement StatementWriter::open_statement(KeyRange keys) const {
     sighting.set_server(server);
     sighting.set_second(second);
   }
-  for (const auto& [server, since] : departed_) {
-    statement.add_departed(server);
-    statement.add_departed_since(since);
-  }
+  add_departures(statement, departed_);
   return statement;
 }
 

@@ -8,6 +8,8 @@
 
 namespace tidegate::telemetry {
 
+void add_departures(wire::Statement& statement, const Peers& departed);
+
 // Sums one server's seconds into statements, and serves them to the replicas. The open statement is never
 // stored: after a crash it is summed again from the log's seconds. Throws StorageError.
 class StatementWriter {
@@ -24,9 +26,6 @@ class StatementWriter {
 
   // Before resume(): gives up the record from `second` on.
   void forget_from(Second second);
-
-  // After resume(): gives up the record before this second. It is stated no more, and save() drops it.
-  void disown_until(Second second) { disowned_until_ = second; }
 
   // Leaves the time up to `second` unstated.
   void skip_to(Second second);
@@ -65,6 +64,10 @@ class StatementWriter {
   void set_leaving(bool leaving) { leaving_ = leaving; }
   [[nodiscard]] bool has_left() const { return leaving_ && stopped_; }
 
+  // Visits the closed statements that end after `after`, in order. It skips the rest of the log once `visit`
+  // returns false.
+  void visit_closed(Second after, const std::function<bool(wire::Statement)>& visit);
+
   // The answer is `whole` if it reaches the end of all that the server will ever forward.
   [[nodiscard]] wire::Answer answer(const wire::Question::Statements& question);
 
@@ -76,7 +79,6 @@ class StatementWriter {
   Tallies tallies_;
   Sightings sightings_;
   Peers departed_;
-  Second disowned_until_ = 0;
   bool crashed_;  // The last process did.
   bool first_ = true;
   bool partial_ = false;

@@ -169,8 +169,21 @@ void UsageBook::adopt_tenures(const wire::Answer::Inventory& theirs) {
 
 void UsageBook::add(std::uint16_t server, const wire::Statement& statement) {
   book(server, statement, [&](ServerAccount& account, Coverage& coverage) {
-    return account.admit(server, statement, coverage);
+    const bool is_new = account.admit(server, statement, coverage);
+    // A coverage takes no idle time from before the statements that it has, and adopted ones come late.
+    if (statement.adopted() && statement.idle())
+      coverage.excuse(server, {statement.from(), statement.until()});
+    return is_new;
   });
+}
+
+void UsageBook::rewind(std::uint16_t server) {
+  if (!accounts_.contains(server)) return;
+  ServerAccount account = accounts_.at(server);
+  account.hearsay = account.last();
+  account.until = 0;
+  account.stopped = false;
+  update(server, account);
 }
 
 // The account stays where it is, since the server may still give the statements before this one.

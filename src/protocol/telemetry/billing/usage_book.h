@@ -62,6 +62,10 @@ class UsageBook {
   // Adds a server's next statement. One that was added before changes nothing.
   void add(std::uint16_t server, const wire::Statement& statement);
 
+  // Lets add() take the server's statements again from its first. Seconds that the sums have are not added
+  // twice.
+  void rewind(std::uint16_t server);
+
   // See telemetry/billing/recovery/sightings.h.
   void note_running(std::uint16_t server, Second second);
 

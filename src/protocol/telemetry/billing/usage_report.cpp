@@ -50,13 +50,21 @@ Span owed_part(const ServerAccount& account, bool in_roster, Span elapsed) {
   return {offset(account.began), offset(until)};
 }
 
+Second undecided_seconds(const UsageQuery& query, std::uint16_t server, Span elapsed) {
+  if (!query.undecided.contains(server)) return 0;
+  const Span span = query.undecided.at(server);
+  return std::max<Second>(std::min(span.until, elapsed.until) - std::max(span.from, elapsed.from), 0);
+}
+
 IntervalState state_of(Second start, const Coverage& coverage, const ServerAccounts& accounts,
                        const UsageQuery& query) {
   const Span elapsed{start, std::min(start + kInterval, query.horizon)};
   IntervalState state{.start = start, .open = elapsed.length() < kInterval};
   for (const auto& [server, account] : accounts) {
     const Span owed = owed_part(account, query.roster.contains(server), elapsed);
-    if (const Second missing = coverage.missing_seconds(server, owed); missing > 0) {
+    const Second missing =
+        std::max(coverage.missing_seconds(server, owed), undecided_seconds(query, server, elapsed));
+    if (missing > 0) {
       if (++state.servers_with_gaps <= kMostGapsListed) state.gaps.push_back({server, missing});
     }
   }

@@ -48,6 +48,7 @@ struct UsageQuery {
   Second horizon = 0;              // Every running server has recorded up to here.
   std::set<std::uint16_t> roster;
   Serial last_given = 0;
+  std::map<std::uint16_t, Span> undecided;  // By server: time whose usage it keeps aside, which is a gap.
 
   [[nodiscard]] KeyRange keys() const {
     return listed.value_or(keys_of(groups.front().serial, groups.back().serial));

@@ -23,12 +23,6 @@ bool continues(const wire::Spell& spell, const wire::Spell& next) {
          !counts(next);
 }
 
-wire::Statement statement_in(const Rows& rows) {
-  std::optional<wire::Statement> statement = unseal<wire::Statement>(rows.bytes(0));
-  if (!statement) throw_damaged("a stored statement is damaged");
-  return *std::move(statement);
-}
-
 // A page ends only where the key changes.
 template <typename Row>
 void write_pages(Database& database, const char* insert, Second second, std::span<const Row> rows) {
@@ -56,6 +50,12 @@ std::vector<Row> read_pages(Database& database, const char* select, Second secon
 
 }  // namespace
 
+wire::Statement statement_in(const Rows& rows) {
+  std::optional<wire::Statement> statement = unseal<wire::Statement>(rows.bytes(0));
+  if (!statement) throw_damaged("a stored statement is damaged");
+  return *std::move(statement);
+}
+
 ServerLog::ServerLog(Database& database) : database_(database) {
   database_.define(R"(
     CREATE TABLE IF NOT EXISTS seconds (
@@ -66,7 +66,9 @@ ServerLog::ServerLog(Database& database) : database_(database) {
     CREATE TABLE IF NOT EXISTS statements (until INTEGER PRIMARY KEY, statement BLOB);
     CREATE TABLE IF NOT EXISTS peers (server INTEGER PRIMARY KEY, since INTEGER);
     CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS log_header (name TEXT PRIMARY KEY, value INTEGER) WITHOUT ROWID;
   )");
+  hidden_until_ = database_.integer("SELECT value FROM log_header WHERE name = 'hidden_until'");
 }
 
 void ServerLog::append(Second second, const Condition& condition, std::span<const Line> lines,
@@ -102,12 +104,34 @@ void ServerLog::forget_from(Second second) {
   database_.run("DELETE FROM pages WHERE second >= ?", second);
   database_.run("DELETE FROM talkers WHERE second >= ?", second);
   database_.run("DELETE FROM ceilings WHERE second >= ?", second);
+  store_hidden_until(std::min(hidden_until_, second));
   transaction.commit();
+  hidden_until_ = std::min(hidden_until_, second);
 }
 
-void ServerLog::forget_until(Second second) {
-  database_.run("DELETE FROM statements WHERE until <= ?", second);
-  prune_detail(second);
+consensus::RegionId ServerLog::region() {
+  return database_.integer("SELECT value FROM log_header WHERE name = 'region'");
+}
+
+void ServerLog::store_region(consensus::RegionId region) {
+  database_.run("INSERT OR REPLACE INTO log_header VALUES ('region', ?)", region);
+}
+
+void ServerLog::store_hidden_until(Second second) {
+  database_.run("INSERT OR REPLACE INTO log_header VALUES ('hidden_until', ?)", second);
+}
+
+void ServerLog::take_statements(Second until, const std::function<void(wire::Statement)>& take) {
+  for (Rows rows = database_.query("SELECT statement FROM statements WHERE until <= ? ORDER BY until", until);
+       rows.next();)
+    take(statement_in(rows));
+  database_.run("DELETE FROM statements WHERE until <= ?", until);
+}
+
+void ServerLog::store_revealed(Span span) {
+  database_.run("DELETE FROM seconds WHERE second < ? AND (second < ? OR second >= ?)", hidden_until_,
+                span.from, span.until);
+  store_hidden_until(0);
 }
 
 Peers ServerLog::roster() {
@@ -124,8 +148,12 @@ void ServerLog::store_roster(const Peers& servers) {
   transaction.commit();
 }
 
+void ServerLog::expire_statements(Second now) {
+  database_.run("DELETE FROM statements WHERE until > ? AND until < ?", hidden_until_,
+                now - kStatementRetention);
+}
+
 void ServerLog::prune(Second now) {
-  database_.run("DELETE FROM statements WHERE until < ?", now - kStatementRetention);
   prune_detail(now - kDetailRetention);
   while (database_.used_bytes() > kMaxLogBytes) {
     const Span held = seconds_from(0);
@@ -181,7 +209,8 @@ Span ServerLog::with_whole_stalls(Span span) {
 
 std::vector<wire::Spell> ServerLog::spells(Span span) {
   std::vector<wire::Spell> spells;
-  Rows rows = database_.query("SELECT * FROM seconds WHERE second >= ? ORDER BY second", span.from);
+  Rows rows = database_.query("SELECT * FROM seconds WHERE second >= ? ORDER BY second",
+                              std::max(span.from, hidden_until_));
   Second backlog_until = 0;
   while (rows.next() && rows.integer(0) < std::max(span.until, backlog_until)) {
     wire::Spell spell;
@@ -215,6 +244,16 @@ void ServerLog::statements(Second after, const std::function<bool(wire::Statemen
   Rows rows = database_.query("SELECT statement FROM statements WHERE until > ? ORDER BY until", after);
   while (rows.next() && visit(statement_in(rows))) {
   }
+}
+
+bool ServerLog::has_statement_in(Span span) {
+  Rows rows =
+      database_.query("SELECT statement FROM statements WHERE until > ? ORDER BY until LIMIT 1", span.from);
+  return rows.next() && statement_in(rows).from() < span.until;
+}
+
+bool ServerLog::has_statement_ending_at(Second second) {
+  return database_.integer("SELECT count(*) FROM statements WHERE until = ?", second) > 0;
 }
 
 std::optional<wire::Statement> ServerLog::last_statement() {

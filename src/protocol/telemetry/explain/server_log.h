@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/lease_state.h"
+#include "consensus/old_disks/history.h"
 #include "telemetry/explain/talkers.h"
 #include "telemetry/storage/database.h"
 
@@ -37,6 +38,9 @@ struct Condition {
 // The servers of a roster, and the second in which each was first seen there.
 using Peers = std::map<std::uint16_t, Second>;
 
+// Reads the sealed statement in a row's first column. Throws StorageError if it is damaged.
+[[nodiscard]] wire::Statement statement_in(const Rows& rows);
+
 // What a server keeps on its own disk: each second's traffic, and its statements. Throws StorageError.
 class ServerLog {
  public:
@@ -54,15 +58,28 @@ class ServerLog {
   // Drops all that reaches past the start of this second.
   void forget_from(Second second);
 
-  // Drops all that ends by the start of this second.
-  void forget_until(Second second);
+  // The region that the records are of. Unknown in the log of an earlier release.
+  [[nodiscard]] consensus::RegionId region();
+  void store_region(consensus::RegionId region);
+
+  // Whatever lies before this second is of another region, and is left out of every answer. Usually 0.
+  [[nodiscard]] Second hidden_until() const { return hidden_until_; }
+  void hide_until(Second second) { hidden_until_ = second; }  // For this process only.
+  void store_hidden_until(Second second);                     // For later processes only.
+
+  // Hands over and deletes the statements that end by this second.
+  void take_statements(Second until, const std::function<void(wire::Statement)>& take);
+
+  // Later processes hide nothing. Hidden seconds outside the span, which only `explain` reads, are deleted.
+  void store_revealed(Span span);
 
   // The roster as of the last call, by this process or an earlier one.
   [[nodiscard]] Peers roster();
   void store_roster(const Peers& servers);
 
-  // Drops what is too old, and the oldest detail while the file is too large.
+  // Drops the seconds that are too old, and the oldest others while the file is too large.
   void prune(Second now);
+  void expire_statements(Second now);
 
   [[nodiscard]] std::vector<Line> lines(Second second, KeyRange keys = {});
   [[nodiscard]] std::vector<Line> ceilings(Second second, KeyRange keys = {});
@@ -80,11 +97,14 @@ class ServerLog {
   // Visits the statements that end after `after`, in order, until `visit` returns false.
   void statements(Second after, const std::function<bool(wire::Statement)>& visit);
   [[nodiscard]] std::optional<wire::Statement> last_statement();
+  [[nodiscard]] bool has_statement_in(Span span);
+  [[nodiscard]] bool has_statement_ending_at(Second second);
 
  private:
   void prune_detail(Second before);
 
   Database& database_;
+  Second hidden_until_ = 0;
 };
 
 }  // namespace tidegate::telemetry

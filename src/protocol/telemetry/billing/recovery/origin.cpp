@@ -1,79 +1,136 @@
 #include "telemetry/billing/recovery/origin.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tidegate::telemetry {
+namespace {
 
-Origin::Origin(NodeId self, Database& database) : self_(self), database_(database) {
-  database_.define(
-      "CREATE TABLE IF NOT EXISTS origin (replica TEXT PRIMARY KEY, booked_until INTEGER, has_left INTEGER)");
-  for (Rows rows = database_.query("SELECT * FROM origin"); rows.next();) {
-    stored_.replicas.insert(rows.bytes(0));
-    stored_.booked_until = rows.integer(1);
-    stored_.has_left = rows.integer(2) != 0;
+using consensus::kEarlyRegion;
+using consensus::kUnknownRegion;
+using consensus::RegionId;
+
+bool names_one_region(RegionId id) { return id != kUnknownRegion && id != kEarlyRegion; }
+
+bool has_bytes(StatementWriter& statements) {
+  bool found = false;
+  statements.visit_closed(0, [&](const wire::Statement& statement) {
+    found = found || !statement.tallies().bytes().empty();
+    return !found;
+  });
+  return found;
+}
+
+}  // namespace
+
+Origin::Origin(Database& database, ServerLog& log, StatementWriter& statements)
+    : log_(log),
+      statements_(statements),
+      foreign_(database, log),
+      stored_region_(log.region()),
+      region_(stored_region_),
+      takes_present_id_(!names_one_region(region_) && !has_bytes(statements)) {
+  database.define("DROP TABLE IF EXISTS origin; DROP TABLE IF EXISTS origin_peers");  // Of 0.3.0.
+}
+
+void Origin::set_region(const Region& region, RegionId of_table, RegionId of_witness) {
+  if (region_ == kUnknownRegion) region_ = of_witness;
+  if (names_one_region(region_)) takes_present_id_ = false;
+  of_table_ = of_table;
+  std::map<NodeId, Asker> replicas;
+  for (const ReplicaEntry& replica : region.replicas) replicas[replica.id] = replicas_[replica.id];
+  replicas_ = std::move(replicas);
+  majority_ = region.replicas.empty() ? kNoMajority : std::ssize(replicas_) / 2 + 1;
+  settle();
+}
+
+void Origin::note_question(NodeId replica, const wire::Question::Statements& question) {
+  if (question.region_ids().empty()) return;
+  Asker& asker = replicas_[replica];
+  asker.region_ids = {question.region_ids().begin(), question.region_ids().end()};
+  if (!question.preview()) {
+    if (!names_one_region(region_) && has_been_read_by(asker, question.after())) takes_present_id_ = true;
+    asker.has_shown_book = true;
   }
-  database_.define("CREATE TABLE IF NOT EXISTS origin_peers (address TEXT PRIMARY KEY)");
-  for (Rows rows = database_.query("SELECT * FROM origin_peers"); rows.next();)
-    stored_peers_.insert(rows.bytes(0));
-  present_ = stored_;
-  in_doubt_ = !stored_.replicas.empty();  // An earlier release left nothing to go by.
+  settle();
 }
 
-void Origin::set_region(const Region& region, consensus::RegionId id) {
-  if (region.replicas.empty()) return;
-  replicas_.clear();
-  for (const ReplicaEntry& replica : region.replicas) replicas_.insert(replica.address);
-  peers_.clear();
-  for (const RosterEntry& server : region.servers) {
-    if (server.id != self_) peers_.insert(server.address);
+// A book that has been reading this log stands exactly at the end of one of its statements.
+bool Origin::has_been_read_by(const Asker& asker, Second booked_until) {
+  return (region_ == kUnknownRegion || asker.region_ids.contains(region_)) &&
+         log_.has_statement_ending_at(booked_until);
+}
+
+void Origin::settle() {
+  if (takes_present_id_ && present_region() != kUnknownRegion) {
+    region_ = present_region();
+    takes_present_id_ = false;
   }
-  const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
-  if (own != region.servers.end() && own->state != ServerState::kLeaving) present_.has_left = false;
-
-  const bool may_be_created_anew = id != consensus::kEarlyRegion && !stored_.has_left;
-  if (may_be_created_anew || !is_among_strangers()) in_doubt_ = false;
+  has_been_at_home_ = has_been_at_home_ || (names_one_region(region_) && is_at_home());
 }
 
-bool Origin::is_among_strangers() const {
-  const std::ptrdiff_t known =
-      std::ranges::count_if(peers_, [this](const std::string& one) { return stored_peers_.contains(one); });
-  if (!stored_.has_left && 2 * known > std::ssize(peers_)) return false;
-  return std::ranges::none_of(replicas_,
-                              [this](const std::string& one) { return stored_.replicas.contains(one); });
+// Of an early region's ids it takes one that a majority knows, so that every later majority includes a
+// replica that knows it.
+RegionId Origin::present_region() const {
+  if (names_one_region(of_table_)) return of_table_;
+  std::map<RegionId, std::ptrdiff_t> votes;
+  for (const auto& [replica, asker] : replicas_) {
+    for (const RegionId id : asker.region_ids | std::views::filter(names_one_region)) ++votes[id];
+  }
+  if (votes.contains(region_)) return region_;
+  const auto known =
+      std::ranges::find_if(votes, [this](const auto& vote) { return vote.second >= majority_; });
+  return known == votes.end() ? kUnknownRegion : known->first;
 }
 
-bool Origin::is_belied_by(NodeId replica, Second booked_until) {
-  if (booked_until >= std::max<Second>(stored_.booked_until, 1)) in_doubt_ = false;
-  if (!in_doubt_ || replicas_.empty()) return false;
-  strangers_.insert(replica);
-  if (strangers_.size() <= replicas_.size() / 2) return false;
-  in_doubt_ = false;
-  present_ = {};
-  return true;
+bool Origin::may_state_to(NodeId replica) const {
+  if (takes_present_id_) return true;
+  if (!is_at_home()) return false;
+  const auto asker = replicas_.find(replica);
+  if (asker == replicas_.end() || asker->second.region_ids.empty()) return of_table_ == region_;
+  return asker->second.region_ids.contains(region_);
 }
 
-void Origin::note_booked(Second until, bool is_all) {
-  if (in_doubt_ || replicas_.empty()) return;
-  store_peers();
-  present_.replicas.insert(replicas_.begin(), replicas_.end());
-  present_.booked_until = std::max(present_.booked_until, until);
-  present_.has_left = present_.has_left || is_all;
-  if (present_ == stored_) return;
-  auto transaction = database_.begin();
-  database_.run("DELETE FROM origin");
-  for (const std::string& replica : present_.replicas)
-    database_.run("INSERT INTO origin VALUES (?, ?, ?)", replica, present_.booked_until, present_.has_left);
-  transaction.commit();
-  stored_ = present_;
+bool Origin::is_at_home() const {
+  return takes_present_id_ || (names_one_region(region_) && present_region() == region_);
 }
 
-void Origin::store_peers() {
-  if (peers_ == stored_peers_) return;
-  auto transaction = database_.begin();
-  database_.run("DELETE FROM origin_peers");
-  for (const std::string& peer : peers_) database_.run("INSERT INTO origin_peers VALUES (?)", peer);
-  transaction.commit();
-  stored_peers_ = peers_;
+bool Origin::has_moved() const {
+  if (is_at_home() || present_region() == kUnknownRegion) return false;
+  return names_one_region(region_) ||
+         std::ranges::count_if(replicas_ | std::views::values, &Asker::has_shown_book) >= majority_;
+}
+
+void Origin::begin_new_log(Second running_since, Peers left_behind) {
+  if (has_been_at_home_) statements_.close(/*stopped=*/false);
+  unsaved_stays_.push_back({.region = consensus::stored_region_id(region_),
+                            .next_region = present_region(),
+                            .until = has_been_at_home_ ? statements_.until() : running_since});
+  left_behind_ = std::move(left_behind);
+  region_ = unsaved_stays_.back().next_region;
+  log_.hide_until(unsaved_stays_.back().until);
+  settle();
+}
+
+void Origin::save() {
+  for (; !unsaved_stays_.empty(); unsaved_stays_.pop_front()) foreign_.end_stay(unsaved_stays_.front());
+  if (region_ != stored_region_) log_.store_region(region_);
+  stored_region_ = region_;
+  statements_.save();
+  foreign_.set_aside(left_behind_);
+  // A server that is back in an earlier region needs nobody's word for what it wrote there.
+  if (names_one_region(region_) && taken_back_for_ != region_)
+    foreign_.adopt(region_, statements_.closed_until());
+  taken_back_for_ = region_;
+}
+
+void Origin::decide(const wire::Question::Decision& decision) {
+  if (decision.discard()) return foreign_.discard(decision.region());
+  foreign_.adopt(decision.region(), statements_.closed_until());
+}
+
+bool Origin::may_expire_statements(Second now) const {
+  return is_at_home() && is_saved() && now >= foreign_usage().adopted_at() + kStatementRetention;
 }
 
 }  // namespace tidegate::telemetry

@@ -1,59 +1,79 @@
 #pragma once
 
-#include <optional>
+#include <cstdint>
+#include <deque>
+#include <map>
 #include <set>
-#include <string>
 
 #include "base/region.h"
-#include "consensus/old_disks/history.h"
-#include "telemetry/lines.h"
-#include "telemetry/storage/database.h"
+#include "telemetry/billing/recovery/foreign_statements.h"
+#include "telemetry/billing/statement_writer.h"
 
 namespace tidegate::telemetry {
 
-// Whether the records on a server's disk are of the region that it serves. Another would bill them to its own
-// groups. Ids cannot tell: the regions of 0.2.0 share one, and one that is created anew has another and needs
-// the records. So the disk notes where the other nodes were, and how far the replicas had booked.
-// Throws StorageError.
+// Keeps a server's statements from reaching any region but the one that they were written in, as another
+// would bill them to its own groups with the same serials.
+//
+// The log carries its region's id, and each replica names its region when it asks (see region_ids.h). A
+// server that finds itself in another region sets the log aside and begins a new one. It cannot know whether
+// that region replaces the old one, so the operator decides.
+//
+// The log of an earlier release has no id. It takes the one in the server's witness record. If that is
+// missing too, or is the id that all early regions share, a book must show that it has been reading this log.
 class Origin {
  public:
-  Origin(NodeId self, Database& database);
+  // Throws StorageError, as do note_question(), save() and decide().
+  Origin(Database& database, ServerLog& log, StatementWriter& statements);
 
-  void set_region(const Region& region, consensus::RegionId id);
+  // `of_table` is unknown until the server has a table. `of_witness` is from the disk, as the process found
+  // it.
+  void set_region(const Region& region, consensus::RegionId of_table, consensus::RegionId of_witness);
+  void note_question(NodeId replica, const wire::Question::Statements& question);
 
-  // Whether the disk has none of the present replicas' addresses, and no more than half of the other
-  // servers'. Those vouch for no server that was drained, as they may have moved with it.
-  [[nodiscard]] bool is_among_strangers() const;
+  [[nodiscard]] bool may_state_to(NodeId replica) const;
 
-  // Nothing may be stated then. It lasts until a replica knows the records, or a majority does not.
-  [[nodiscard]] bool is_in_doubt() const { return in_doubt_; }
+  // Whether the log is known to be of the server's present region, or known to be of another.
+  [[nodiscard]] bool is_at_home() const;
+  [[nodiscard]] bool has_moved() const;
 
-  // Call it with each book's question. Returns whether the records are now known to be another region's.
-  [[nodiscard]] bool is_belied_by(NodeId replica, Second booked_until);
+  // Call it once has_moved(). The old statements are withheld at once, even if the disk is full.
+  void begin_new_log(Second running_since, Peers left_behind);
 
-  // Stores how far a majority of this region has booked. `is_all`: the server has stopped for good by then.
-  void note_booked(Second until, bool is_all);
+  // Saves the log's id, then the closed statements, and then moves those of other regions aside.
+  void save();
+  [[nodiscard]] bool is_saved() const { return region_ == stored_region_ && unsaved_stays_.empty(); }
+
+  void decide(const wire::Question::Decision& decision);
+  [[nodiscard]] const wire::ForeignUsage& foreign_usage() const { return foreign_.summary(); }
+
+  // Old statements stay while they may yet be set aside, and for the usual time after an adoption.
+  [[nodiscard]] bool may_expire_statements(Second now) const;
 
  private:
-  struct Note {
-    std::set<std::string> replicas;  // The address of each that the region has had.
-    Second booked_until = 0;
-    bool has_left = false;
+  static constexpr std::ptrdiff_t kNoMajority = PTRDIFF_MAX;  // Until the replicas are known.
 
-    bool operator==(const Note&) const = default;
+  struct Asker {
+    std::set<consensus::RegionId> region_ids;  // In its last question.
+    bool has_shown_book = false;               // It has said how far it has booked this server.
   };
 
-  void store_peers();
+  [[nodiscard]] consensus::RegionId present_region() const;  // Unknown, or an id that no other region has.
+  [[nodiscard]] bool has_been_read_by(const Asker& asker, Second booked_until);
+  void settle();
 
-  NodeId self_;
-  Database& database_;
-  Note stored_;
-  Note present_;
-  std::set<std::string> replicas_;      // Those that it has now.
-  std::set<std::string> stored_peers_;  // The other servers' addresses.
-  std::set<std::string> peers_;
-  std::set<NodeId> strangers_;
-  bool in_doubt_ = false;
+  ServerLog& log_;
+  StatementWriter& statements_;
+  ForeignStatements foreign_;
+  consensus::RegionId stored_region_;
+  consensus::RegionId region_;  // Of the log.
+  consensus::RegionId of_table_ = consensus::kUnknownRegion;
+  consensus::RegionId taken_back_for_ = consensus::kUnknownRegion;  // What it had aside of this one is back.
+  std::map<NodeId, Asker> replicas_;
+  std::ptrdiff_t majority_ = kNoMajority;
+  std::deque<ForeignStatements::Stay> unsaved_stays_;
+  Peers left_behind_;              // The servers of its last region that the present one lacks.
+  bool takes_present_id_ = false;  // The log has no id of its own, and it has no bytes or a book has read it.
+  bool has_been_at_home_ = false;  // So this process too may have forwarded for the log's region.
 };
 
 }  // namespace tidegate::telemetry
