@@ -43,6 +43,10 @@ consensus::RegionId region_id_of(const ServerNode& node) {
   return message.region();
 }
 
+bool is_unvouched(const ServerStatus& status) {
+  return status.lease_state == LeaseState::kLeased && !status.vouched;
+}
+
 CollectedTraffic collected_of(Instant now, ServerNode& node) {
   CollectedTraffic collected;
   node.collect_usage(now, collected.usage);
@@ -267,6 +271,8 @@ class ServerMonitor final : public Monitor {
     LeaseState state = seen.status.lease_state;
     if (state == LeaseState::kLeased && seen.status.counters.leases_lost != before.leases_lost)
       state = LeaseState::kGrace;
+    if (state == LeaseState::kLeased && (is_unvouched(seen.status) || is_unvouched(last_sampled_.status)))
+      state = LeaseState::kUnvouched;
     if (state != LeaseState::kStopped &&
         seen.status.counters.out_of_service_packets != before.out_of_service_packets)
       state = LeaseState::kStarting;
