@@ -91,7 +91,7 @@ def burst(size, count=64):
 
 class OverIpv4(unittest.TestCase):
     ANYCAST, BORDER, CUSTOMER = "10.9.9.9", "10.0.2.2", "10.0.4.2"
-    GATEWAY = "10.0.{}.1"
+    CORE, GATEWAY = "10.0.3.2", "10.0.{}.1"
     ENDPOINT = "{}:4789"
     OVERHEAD = 50
 
@@ -206,6 +206,37 @@ class OverIpv4(unittest.TestCase):
         eventually(lambda: burst(fits) == 64, 15)
         self.assertEqual(burst(fits + 1), 0)
 
+    def check_that_both_servers_refuse_full_packets(self):
+        def refused():
+            name = 'tidegate_server_lost_packets_total{cause="too_big"} '
+            return sum(int(health(server, "/metrics").split(name)[1].split()[0]) for server in SERVERS)
+
+        def refuse_a_burst():
+            before = refused()
+            burst(self.full)
+            return refused() - before == 64
+
+        eventually(refuse_a_burst, 15)
+        for _ in range(6):  # Longer than a link is believed without an answer.
+            self.assertTrue(refuse_a_burst())
+
+    def test_one_narrow_path_among_equal_ones_is_found_and_kept(self):
+        self.addCleanup(ip, None, f"route delete {self.CUSTOMER}", "link delete detour")
+        ip(None, "link add detour up mtu 1400 type veth peer name detour mtu 1400 netns core",
+           "address add 10.0.6.2/24 dev detour", "address add fd00:6::2/64 dev detour")
+        ip("core", "link set detour up", "address add 10.0.6.1/24 dev detour",
+           "address add fd00:6::1/64 dev detour")
+        ip(None, f"route add {self.CUSTOMER} nexthop via {self.CORE} nexthop via {self.GATEWAY.format(6)}")
+        self.check_that_both_servers_refuse_full_packets()
+
+    def test_servers_whose_routes_prefer_the_anycast_address_learn_too(self):
+        for server in SERVERS:
+            gateway = self.GATEWAY.format(UPLINKS[server][0])
+            ip(server, f"route add {self.CUSTOMER} via {gateway} src {self.ANYCAST}")
+            self.addCleanup(ip, server, f"route delete {self.CUSTOMER}")
+        set_mtu("customer", 1400)
+        self.check_that_both_servers_refuse_full_packets()
+
     def test_a_flood_gets_few_errors(self):
         set_mtu("customer", 1400)
         time.sleep(3)
@@ -218,7 +249,7 @@ class OverIpv4(unittest.TestCase):
 
 class OverIpv6(OverIpv4):
     ANYCAST, BORDER, CUSTOMER = "fd09::9", "fd00:2::2", "fd00:4::2"
-    GATEWAY = "fd00:{}::1"
+    CORE, GATEWAY = "fd00:3::2", "fd00:{}::1"
     ENDPOINT = "[{}]:4789"
     OVERHEAD = 70
 

@@ -88,8 +88,10 @@ void PathProbe::send_probes(Instant now) {
     if (link.socket) send_probe(*link.socket, size);
     size = mtu;
   }
-  const int family = hop_.address().family();
-  Fd scout = open_socket(family, SOCK_DGRAM);
+  const std::optional<Endpoint> source = sources_.next(now, hop_.address());
+  if (!source) return;
+  const int family = source->family();
+  Fd scout = open_udp_sender(*source);
   if (!scout || !forbid_fragments(scout, family) || !report_send_errors(scout, family)) return;
   send_probe(scout, size);
   scouts_.push_back(std::make_shared<const Fd>(std::move(scout)));

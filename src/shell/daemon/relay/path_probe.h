@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "daemon/relay/next_hop.h"
+#include "daemon/relay/probe_sources.h"
 
 namespace tidegate {
 
@@ -40,6 +41,7 @@ class PathProbe {
   void publish(Instant now) const;
 
   const NextHop& hop_;
+  ProbeSources sources_;
   std::map<std::size_t, NarrowLink> links_;  // By MTU.
   std::deque<Socket> scouts_;                // Each has sent one probe to find new links. The newest is last.
   Instant read_at_ = kLongAgo;
