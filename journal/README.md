@@ -51,6 +51,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [cores](cores.md): A faster packet path, and the first use of several threads. **Partly superseded** by [workers](workers.md).
 - [wake-ups](wake-ups.md): Fewer wake-ups for a server with little traffic.
 - [ordinary-network](ordinary-network.md): ARP, offloads and MTU with stock Linux tunnels.
+- [path-mtu](path-mtu.md): Probing the path to a next hop, and telling senders of its MTU.
 
 ## Billing and explanations
 
