@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <filesystem>
+#include <nlohmann/json.hpp>
 
 #include "cluster/by_hand.h"
 
@@ -21,6 +22,13 @@ TEST_F(ByHand, ARegionOfTheSecondReleaseResumesWithItsGroups) {
   EXPECT_TRUE(sink.gets_packet_via(ports[3]));
   EXPECT_EQ(api(30s).get("/v1/export", {}).value(), read_small_file(released / "groups.csv").value());
   EXPECT_TRUE(api(30s).put_group(group_with_cap(Rate{10'000'000})).ok());
+
+  // The server answers once it knows whose its records are.
+  std::string listed;
+  const nlohmann::json none = R"({"decided": [], "kept_aside": [], "silent": []})"_json;
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    return nlohmann::json::parse(listed = api(5s).get("/v1/foreign-usage").value_or("{}")) == none;
+  })) << listed;
 }
 
 }  // namespace
