@@ -29,6 +29,12 @@ TEST_F(StepSubmitterTest, NeverDeniesACommitThatMayStillBeMade) {
   EXPECT_EQ(submitter.submit(command).status(), undecided);
 }
 
+TEST_F(StepSubmitterTest, OutlastsBusyServers) {
+  tries.assign(10, absl::ResourceExhaustedError("busy"));
+  tries.emplace_back(wire::CommandResult());
+  EXPECT_TRUE(submitter.submit(command).ok());
+}
+
 // The batch was then found too large for one command, but a late copy may meet smaller groups.
 TEST_F(StepSubmitterTest, RemembersAnUndecidedBatchThroughLaterSteps) {
   command.mutable_groups();

@@ -90,14 +90,25 @@ TEST_F(Feed, ABatchOfLightChangesIsAppliedInParts) {
   expect_all_current();
 }
 
+TEST_F(Feed, ABacklogComesSeveralBatchesToARoundTrip) {
+  run(100ms);
+  latency = 50ms;
+  for (std::uint64_t i = 0; i < 300; ++i) commit(batch({put_scattered("acme", 400, i)}));  // 30 batches.
+  run(1200ms);
+  expect_all_current();
+}
+
 TEST_F(Feed, ALargeRoundIsSentInPartsAndReachesEveryone) {
   struct : Outbox {
-    void send(NodeId to, const wire::Envelope& /*message*/) override { answered.insert(to); }
+    void send(NodeId to, const wire::Envelope& message) override {
+      if (!message.feed().deltas().more()) answered.insert(to);
+    }
     std::multiset<NodeId> answered;
   } fleet;
   FeedService service(*replicas[0].machine, fleet);
   wire::FeedMessage request;
   request.mutable_delta_request()->set_after(replicas[0].machine->version());
+  request.mutable_delta_request()->set_batches(8);
   for (std::uint16_t i = 0; i < 300; ++i) service.receive(now, server_id(i), request);
   import(many_rows(100, 1000, 0x64400000));
   service.tick(now);

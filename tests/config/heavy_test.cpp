@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "config/commands.h"
-#include "config/state/heavy_lane.h"
 
 namespace tidegate::test {
 namespace {
@@ -96,60 +95,6 @@ TEST(HeavyChanges, AreAnnouncedIfTheyGrowTheTableByWhateverMeans) {
   EXPECT_TRUE(is_announced(patch("wide", {.remove = holes})));
   EXPECT_TRUE(is_announced(patch("other", {.move = moved})));
   EXPECT_FALSE(is_announced(put_many("new", 20'000, kFirst)));
-}
-
-class Lane : public testing::Test {
- protected:
-  void enter() {
-    lane.enter(now, [this](Instant, const absl::Status& status) { turns.push_back(status.code()); });
-  }
-  void run(Duration span) {
-    for (const Instant end = now + span; now < end; now += 1ms) {
-      if (now >= lane.next_deadline()) lane.tick(now, [this] { return servers; });
-    }
-  }
-
-  Instant now;
-  HeavyLane lane;
-  HeavyLane::Servers servers = HeavyLane::Servers::kReady;
-  std::vector<absl::StatusCode> turns;
-};
-
-TEST_F(Lane, WaitsForTheChangeAheadAndThenForTheServers) {
-  for (int i = 0; i < 3; ++i) enter();
-  run(100ms);
-  EXPECT_EQ(turns.size(), 1);
-  servers = HeavyLane::Servers::kLagging;
-  lane.leave(now);
-  run(500ms);
-  EXPECT_EQ(turns.size(), 1);
-  servers = HeavyLane::Servers::kReady;
-  run(2s);
-  using enum absl::StatusCode;
-  EXPECT_THAT(turns, testing::ElementsAre(kOk, kOk, kResourceExhausted));
-  EXPECT_EQ(lane.next_deadline(), kNever);
-}
-
-TEST_F(Lane, GivesAnOvertakenChangeAnotherTurn) {
-  enter();
-  run(10ms);
-  lane.go_back(now);
-  run(10ms);
-  EXPECT_THAT(turns, testing::ElementsAre(absl::StatusCode::kOk, absl::StatusCode::kOk));
-}
-
-TEST_F(Lane, IsNotClosedByAServerThatNeverFollows) {
-  servers = HeavyLane::Servers::kLagging;
-  enter();
-  run(1100ms);
-  EXPECT_THAT(turns, testing::ElementsAre(absl::StatusCode::kOk));
-}
-
-TEST_F(Lane, RefusesRatherThanOverrunServersThatMakeRoom) {
-  servers = HeavyLane::Servers::kMakingRoom;
-  enter();
-  run(3s);
-  EXPECT_THAT(turns, testing::ElementsAre(absl::StatusCode::kResourceExhausted));
 }
 
 }  // namespace

@@ -21,7 +21,17 @@ class UndoneRaise : public SmallRegion {
     before = version_of(0);
   }
 
-  void set_cap(std::uint64_t cap) { ASSERT_TRUE(save(put("acme", "10.0.0.1", cap)).ok()); }
+  // Waits only until it is saved. The acknowledgement would wait for servers that are heard and far behind.
+  void commit(const wire::GroupChange& change) {
+    AllocatorNode& replica = *a(0).allocator;
+    const std::uint64_t version = replica.applied_version();
+    replica.submit(now, batch({change}), [](Instant, const auto&) {});
+    for (const Instant end = now + 1s; now < end && replica.applied_version() == version;) run(kStep);
+    const GroupPtr group = replica.config().find(change.name());
+    ASSERT_TRUE(group && group->version > version);
+  }
+
+  void set_cap(std::uint64_t cap) { commit(put("acme", "10.0.0.1", cap)); }
 
   void cut_servers_off() {
     let_through(0);
@@ -357,7 +367,12 @@ TEST_P(SlowSnapshot, GoesIntoForceOnlyWithTheChangesSince) {
 }
 
 TEST_P(SlowSnapshot, StopsNoTrafficForALongBacklogBehindIt) {
-  for (std::size_t i = 0; i < 20; ++i) ASSERT_TRUE(save(put_scattered("late", 1000, 100 + i)).ok());
+  // Only a replica that does not hear the servers takes so much while they are behind.
+  filter = [passes = filter](NodeId from, NodeId to, const wire::Envelope& message) {
+    return passes(from, to, message) && (to != allocator_id(2) || !message.lease().has_heartbeat());
+  };
+  run(kLeaseLength);
+  for (std::size_t i = 0; i < 20; ++i) ASSERT_TRUE(save(put_scattered("late", 1000, 100 + i), 2).ok());
   run(1s);
   filter = nullptr;
   EXPECT_EQ(run_and_count_losses(2s), 0);

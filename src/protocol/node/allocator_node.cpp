@@ -15,6 +15,7 @@
 #include "node/loss_guard.h"
 #include "node/region_filter.h"
 #include "node/restart_bound.h"
+#include "node/write_gate.h"
 #include "session/service.h"
 
 namespace tidegate {
@@ -150,6 +151,22 @@ class AllocatorNode::Parts {
     save(now, command.SerializeAsString(), std::move(done));
   }
 
+  void submit_through_gate(Instant now, wire::Command command, Submitted done) {
+    const WriteGate::Ticket ticket = gate.ticket_for(now, command);
+    done = gate.hold_answer(std::move(done));
+    if (ticket.size == WriteGate::Size::kHeavy)
+      return heavy_calls.submit(now, ticket, std::move(command), std::move(done));
+    auto turn = [this, ticket, command = std::move(command), done = std::move(done)](
+                    Instant then, const absl::Status& status) {
+      if (!status.ok()) return done(then, status);
+      submit(then, command, [this, ticket, done](Instant saved_at, auto result) {
+        gate.leave(saved_at, ticket);
+        done(saved_at, std::move(result));
+      });
+    };
+    gate.enter(now, ticket, std::move(turn));
+  }
+
   [[nodiscard]] Instant roster_deadline() const {
     return roster_keeper.has_work() && !roster_step_in_flight ? next_roster_check : kNever;
   }
@@ -198,7 +215,8 @@ class AllocatorNode::Parts {
   consensus::Replica replica;
   FeedService feed;
   LeaseService lease;
-  HeavyCalls heavy_calls{id, config, lease, disk, std::bind_front(&Parts::save, this)};
+  WriteGate gate{config, lease};
+  HeavyCalls heavy_calls{id, config, lease, disk, gate, std::bind_front(&Parts::save, this)};
   Attester attester;
   RestartBound restart_bound;
   SliceService slices;
@@ -298,6 +316,8 @@ void AllocatorNode::tick(Instant now) {
     for (auto& [command, done] : std::exchange(parts.held_changes, {}))
       parts.submit(now, command, std::move(done));
   }
+  if (now >= parts.gate.next_deadline())
+    parts.gate.tick(now, [&] { return parts.heavy_calls.may_start_next(now); });
   parts.heavy_calls.tick(now);
   parts.share_placement(now);
   if (parts.servers_version > parts.config.version()) parts.replica.note_applied_elsewhere(now);
@@ -316,7 +336,7 @@ Instant AllocatorNode::next_deadline() const {
   if (parts.is_behind_consensus()) return kLongAgo;
   return std::min({parts.replica.next_deadline(), parts.lease.next_deadline(), parts.feed.next_deadline(),
                    parts.slices.next_deadline(), parts.roster_deadline(), parts.fork_deadline(),
-                   parts.upgrade_deadline(), parts.heavy_calls.next_deadline(),
+                   parts.upgrade_deadline(), parts.gate.next_deadline(), parts.heavy_calls.next_deadline(),
                    parts.restart_bound.next_deadline(), parts.stage_deadline(),
                    parts.held_changes.empty() ? kNever : parts.replicas_settle});
 }
@@ -331,10 +351,11 @@ void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
     done(now, absl::UnavailableError("this allocator has not yet seen the last change of the fleet"));
   } else if (command.has_replicas() && now < parts_->replicas_settle) {
     parts_->held_changes.emplace_back(command, std::move(done));
-  } else if (parts_->heavy_calls.takes(command)) {
-    parts_->heavy_calls.submit(now, std::move(command), std::move(done));
-  } else {
+  } else if (command.has_server() || command.has_replicas()) {
+    // These never wait for the servers, so that an operator can drain one that holds up the rest.
     parts_->submit(now, command, std::move(done));
+  } else {
+    parts_->submit_through_gate(now, std::move(command), std::move(done));
   }
 }
 

@@ -12,6 +12,9 @@ namespace {
 // Parts do not wait for each other to be saved, or a slow disk would be waited for dozens of times.
 constexpr Duration kPartGap = 1ms;
 
+// A replica that takes longer than this over one change has given up the slices anyway.
+constexpr Duration kPatienceWithReplicas = 1s;
+
 bool is_large(const wire::Command& command) { return command.ByteSizeLong() > kCommandPartBytes; }
 
 }  // namespace
@@ -19,6 +22,8 @@ bool is_large(const wire::Command& command) { return command.ByteSizeLong() > kC
 struct HeavyCalls::Call {
   wire::Command command;  // Or the joiner of its parts.
   Submitted done;
+  WriteGate::Ticket ticket;
+  Instant turn_began;
   bool changes_groups = command.has_groups();
   std::optional<ConfigVersion> announced_after;
   std::vector<std::string> parts;
@@ -38,12 +43,8 @@ struct HeavyCalls::Call {
   }
 };
 
-bool HeavyCalls::takes(const wire::Command& command) const {
-  return is_large(command) || config_.is_heavy(command);
-}
-
-void HeavyCalls::submit(Instant now, wire::Command command, Submitted done) {
-  const auto call = std::make_shared<Call>(Call{std::move(command), std::move(done)});
+void HeavyCalls::submit(Instant now, const WriteGate::Ticket& ticket, wire::Command command, Submitted done) {
+  const auto call = std::make_shared<Call>(Call{std::move(command), std::move(done), ticket});
   if (!is_large(call->command)) return enter(now, call);
   disk_.offload_urgently([call, self = self_] { return call->cut(self); },
                          [this, call](Instant then, const absl::Status& status) {
@@ -52,15 +53,15 @@ void HeavyCalls::submit(Instant now, wire::Command command, Submitted done) {
 }
 
 void HeavyCalls::enter(Instant now, const std::shared_ptr<Call>& call) {
-  lane_.enter(now, [this, call](Instant then, const absl::Status& status) {
+  gate_.enter(now, call->ticket, [this, call](Instant then, const absl::Status& status) {
     if (!status.ok()) return call->done(then, status);
     call_ = call;
+    call->turn_began = then;
     take_turn(then);
   });
 }
 
 void HeavyCalls::tick(Instant now) {
-  if (now >= lane_.next_deadline()) lane_.tick(now, [&] { return state_of_others(now); });
   if (now >= next_part_at_) send_part(now);
 }
 
@@ -90,38 +91,39 @@ void HeavyCalls::send_command(Instant now) {
   save_(now, call_->command.SerializeAsString(), [this](Instant then, auto result) {
     if (!result.ok() || !result->overtaken()) return finish(then, std::move(result));
     if (result->announced()) {
-      lane_.excuse_turn(then);
+      call_->ticket.since += then - call_->turn_began;  // A turn that was of use does not count as waiting.
       room_version_ = result->version();
       call_->announced_after = call_->command.after_heavy_version();
     }
     if (result->lacks_parts()) call_->parts_sent = call_->parts_saved = 0;
-    lane_.go_back(then);
+    gate_.leave(then, call_->ticket);
+    enter(then, std::exchange(call_, nullptr));
   });
 }
 
 void HeavyCalls::finish(Instant now, absl::StatusOr<wire::CommandResult> result) {
   next_part_at_ = kNever;
-  if (result.ok() && result->version() > last_version_)
+  if (result.ok() && result->version() > last_version_) {
     previous_version_ = std::exchange(last_version_, result->version());
-  lane_.leave(now);
+    last_saved_at_ = now;
+  }
+  gate_.leave(now, call_->ticket);
   std::exchange(call_, nullptr)->done(now, std::move(result));
 }
 
-HeavyLane::Servers HeavyCalls::state_of_others(Instant now) const {
-  auto state = HeavyLane::Servers::kReady;
-  for (const RosterEntry& entry : config_.region().servers) {
-    const lease::ServerRecord record = lease_.record(entry.id);
-    if (!record.is_leased(now)) continue;
-    if (record.prepared_version < room_version_) return HeavyLane::Servers::kMakingRoom;
-    if (record.version < config_.last_heavy_version()) state = HeavyLane::Servers::kLagging;
-  }
-  // A replica that falls a second behind gives up the slices. One that was waited for in vain is left behind.
-  for (const NodeId replica : lease_.replicas()) {
+bool HeavyCalls::may_start_next(Instant now) const {
+  const auto is_making_room = [&](const RosterEntry& server) {
+    const lease::ServerRecord record = lease_.record(server.id);
+    return record.is_leased(now) && record.prepared_version < room_version_;
+  };
+  // A replica that lacks the change before the last too was waited for in vain, and is left behind.
+  const auto is_following = [&](NodeId replica) {
     const PeerRecord peer = lease_.peer(replica);
-    if (peer.is_serving(now) && peer.version >= previous_version_ && peer.version < last_version_)
-      state = HeavyLane::Servers::kLagging;
-  }
-  return state;
+    return peer.is_serving(now) && peer.version >= previous_version_ && peer.version < last_version_;
+  };
+  if (call_ || std::ranges::any_of(config_.region().servers, is_making_room)) return false;
+  return now >= last_saved_at_ + kPatienceWithReplicas ||
+         std::ranges::none_of(lease_.replicas(), is_following);
 }
 
 }  // namespace tidegate

@@ -6,29 +6,36 @@
 #include <utility>
 #include <vector>
 
-#include "config/state/heavy_lane.h"
 #include "config/state/machine.h"
 #include "consensus/disk.h"
 #include "lease/voter/service.h"
+#include "node/write_gate.h"
 
 namespace tidegate {
 
-// Takes the heavy changes that were submitted to one replica through its HeavyLane and into the log: first
-// the parts of a large command, then the command, and that once more if servers had to make room.
+// Puts the heavy changes that were submitted to one replica into the log, one at a time, as its WriteGate
+// lets them in: first the parts of a large command, then the command, and that once more if servers had to
+// make room.
+//
+// Each replica does so on its own. So a change says which heavy change it follows, and one that another
+// replica's has overtaken goes back to the gate.
 class HeavyCalls {
  public:
-  using Submitted = std::function<void(Instant now, absl::StatusOr<wire::CommandResult> result)>;
+  using Submitted = WriteGate::Submitted;
   using Save = std::function<void(Instant now, std::string command, Submitted done)>;
 
   HeavyCalls(NodeId self, const ConfigMachine& config, const LeaseService& lease, consensus::Disk& disk,
-             Save save)
-      : self_(self), config_(config), lease_(lease), disk_(disk), save_(std::move(save)) {}
+             WriteGate& gate, Save save)
+      : self_(self), config_(config), lease_(lease), disk_(disk), gate_(gate), save_(std::move(save)) {}
 
-  [[nodiscard]] bool takes(const wire::Command& command) const;
-  void submit(Instant now, wire::Command command, Submitted done);
+  void submit(Instant now, const WriteGate::Ticket& ticket, wire::Command command, Submitted done);
+
+  // Whether the last one is saved, servers have made the room that it asked for, and replicas have followed
+  // it.
+  [[nodiscard]] bool may_start_next(Instant now) const;
 
   void tick(Instant now);
-  [[nodiscard]] Instant next_deadline() const { return std::min(lane_.next_deadline(), next_part_at_); }
+  [[nodiscard]] Instant next_deadline() const { return next_part_at_; }
 
  private:
   struct Call;
@@ -38,17 +45,17 @@ class HeavyCalls {
   void send_part(Instant now);
   void send_command(Instant now);
   void finish(Instant now, absl::StatusOr<wire::CommandResult> result);
-  [[nodiscard]] HeavyLane::Servers state_of_others(Instant now) const;
 
   NodeId self_;
   const ConfigMachine& config_;
   const LeaseService& lease_;
   consensus::Disk& disk_;
+  WriteGate& gate_;
   Save save_;
 
-  HeavyLane lane_;
   std::shared_ptr<Call> call_;  // Whose turn it is.
   Instant next_part_at_ = kNever;
+  Instant last_saved_at_ = kLongAgo;
   ConfigVersion room_version_ = 0;      // Of this replica's last announcement.
   ConfigVersion last_version_ = 0;      // Of its last heavy change,
   ConfigVersion previous_version_ = 0;  // and of the one before.

@@ -6,8 +6,10 @@
 namespace tidegate {
 namespace {
 
-// A batch takes a server a few milliseconds to apply.
-constexpr std::size_t kBatchBytes = std::size_t{128} << 10U;
+// Batches are short, so that a server on a slow link sees progress often, and a repeated one wastes little.
+constexpr std::size_t kBatchBytes = std::size_t{16} << 10U;
+
+constexpr std::size_t kPiecesPerAnswer = 8;
 
 std::size_t cost(const DeltaPieces& delta) {
   std::size_t bytes = sizeof(DeltaPieces);
@@ -18,44 +20,70 @@ std::size_t cost(const DeltaPieces& delta) {
 }  // namespace
 
 void DeltaLog::reset(ConfigVersion version) {
+  base_work_ = work_through(newest());
   deltas_.clear();
   bytes_ = 0;
   base_ = version;
 }
 
-void DeltaLog::append(DeltaPieces delta) {
+void DeltaLog::append(DeltaPieces delta, std::size_t weight) {
   bytes_ += cost(delta);
-  deltas_.push_back(std::move(delta));
+  std::uint64_t work = work_through(newest()) + weight;
+  for (const std::string& piece : delta) work += piece.size();
+  deltas_.push_back({std::move(delta), work});
   while (bytes_ > budget_bytes_ && deltas_.size() > 1) {
-    bytes_ -= cost(deltas_.front());
+    bytes_ -= cost(deltas_.front().pieces);
+    base_work_ = deltas_.front().work_through;
     deltas_.pop_front();
     ++base_;
   }
 }
 
+std::uint64_t DeltaLog::work_through(ConfigVersion version) const {
+  const ConfigVersion known = std::min(version, newest());
+  return known <= base_ ? base_work_ : deltas_[known - base_ - 1].work_through;
+}
+
+// How many pieces the delta after this version has, or zero if the log lacks it.
+std::size_t DeltaLog::pieces_after(ConfigVersion version) const {
+  return has_deltas_after(version) && version < newest() ? deltas_[version - base_].pieces.size() : 0;
+}
+
 std::vector<wire::Envelope> DeltaLog::answer(const wire::DeltaRequest& request) const {
-  const ConfigVersion after = request.after();
-  const std::size_t next = has_deltas_after(after) ? after - base_ : deltas_.size();
+  ConfigVersion after = request.after();
+  if (pieces_after(after) > 1) return answer_in_pieces(request);
   std::vector<wire::Envelope> answer;
-  if (next < deltas_.size() && deltas_[next].size() > 1) {
-    const DeltaPieces& pieces = deltas_[next];
-    for (std::size_t i = request.piece(); i < std::min(end_of_window(request.piece()), pieces.size()); ++i) {
-      wire::DeltaPiece& piece = *answer.emplace_back().mutable_feed()->mutable_piece();
-      piece.set_after(after);
-      piece.set_newest(newest());
-      piece.set_index(static_cast<std::uint32_t>(i));
-      piece.set_count(static_cast<std::uint32_t>(pieces.size()));
-      piece.set_data(pieces[i]);
+  const std::size_t most_bytes = std::min(request.batches(), kMostBatches) * kBatchBytes;
+  std::size_t bytes = 0;
+  for (bool more = true; more;) {
+    wire::DeltaBatch& batch = *answer.emplace_back().mutable_feed()->mutable_deltas();
+    batch.set_after(after);
+    batch.set_newest(newest());
+    for (const std::size_t end = bytes + kBatchBytes; pieces_after(after) == 1 && bytes < end; ++after) {
+      const DeltaPieces& delta = deltas_[after - base_].pieces;
+      batch.add_deltas(delta.front());
+      bytes += cost(delta);
     }
-    return answer;
+    more = pieces_after(after) == 1 && bytes < most_bytes;
+    batch.set_more(more);
   }
-  wire::DeltaBatch& batch = *answer.emplace_back().mutable_feed()->mutable_deltas();
-  batch.set_after(after);
-  batch.set_newest(newest());
-  for (std::size_t i = next, bytes = 0; i < deltas_.size() && deltas_[i].size() == 1 && bytes < kBatchBytes;
-       ++i) {
-    batch.add_deltas(deltas_[i].front());
-    bytes += cost(deltas_[i]);
+  return answer;
+}
+
+std::vector<wire::Envelope> DeltaLog::answer_in_pieces(const wire::DeltaRequest& request) const {
+  const DeltaPieces& pieces = deltas_[request.after() - base_].pieces;
+  std::vector<wire::Envelope> answer;
+  // A server may have asked several nodes for the first piece, or for one that it asks for again.
+  const bool goes_alone = request.piece() == 0 || request.batches() <= 1;
+  const std::size_t end = std::min(request.piece() + (goes_alone ? 1 : kPiecesPerAnswer), pieces.size());
+  for (std::size_t i = request.piece(); i < end; ++i) {
+    wire::DeltaPiece& piece = *answer.emplace_back().mutable_feed()->mutable_piece();
+    piece.set_after(request.after());
+    piece.set_newest(newest());
+    piece.set_index(static_cast<std::uint32_t>(i));
+    piece.set_count(static_cast<std::uint32_t>(pieces.size()));
+    piece.set_answer_end(static_cast<std::uint32_t>(end));
+    piece.set_data(pieces[i]);
   }
   return answer;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <vector>
 
@@ -10,6 +11,9 @@
 
 namespace tidegate {
 
+// The most batches that answer one request.
+inline constexpr std::uint32_t kMostBatches = 128;
+
 // The newest deltas, one for each version, within a budget of memory.
 class DeltaLog {
  public:
@@ -17,21 +21,36 @@ class DeltaLog {
 
   // Forgets everything. The next delta leads from `version`.
   void reset(ConfigVersion version);
-  void append(DeltaPieces delta);
+
+  // `weight` is the table_weight() of the members that it adds and removes.
+  void append(DeltaPieces delta, std::size_t weight = 0);
 
   [[nodiscard]] ConfigVersion newest() const { return base_ + deltas_.size(); }
 
-  // The answer to a request for what follows a version below newest(): a batch of whole deltas, or some
+  // The answer to a request for what follows a version below newest(): batches of whole deltas, or some
   // pieces of one.
   [[nodiscard]] std::vector<wire::Envelope> answer(const wire::DeltaRequest& request) const;
 
   [[nodiscard]] bool has_deltas_after(ConfigVersion version) const { return version >= base_; }
 
+  // A running total of the work that the deltas up to this version give a server: one unit for each byte to
+  // fetch, and one for each entry of its table to write. Forgotten deltas count as done.
+  [[nodiscard]] std::uint64_t work_through(ConfigVersion version) const;
+
  private:
+  struct Entry {
+    DeltaPieces pieces;
+    std::uint64_t work_through = 0;
+  };
+
+  [[nodiscard]] std::size_t pieces_after(ConfigVersion version) const;
+  [[nodiscard]] std::vector<wire::Envelope> answer_in_pieces(const wire::DeltaRequest& request) const;
+
   std::size_t budget_bytes_;
   std::size_t bytes_ = 0;
   ConfigVersion base_ = 0;
-  std::deque<DeltaPieces> deltas_;
+  std::uint64_t base_work_ = 0;
+  std::deque<Entry> deltas_;
 };
 
 }  // namespace tidegate

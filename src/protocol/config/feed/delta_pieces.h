@@ -19,10 +19,6 @@ inline constexpr std::size_t kDeltaPieceBytes = std::size_t{128} << 10U;
 void append_pieces(DeltaPieces more, DeltaPieces& pieces);
 [[nodiscard]] bool parse_delta(const DeltaPieces& pieces, wire::Delta& delta);
 
-// Where the answer ends to a request for the pieces from `first` on. The first piece goes alone, because a
-// server may ask several nodes for it.
-[[nodiscard]] constexpr std::size_t end_of_window(std::size_t first) { return first == 0 ? 1 : first + 8; }
-
 // The pieces of one delta, which may come in any order and from any node.
 class DeltaAssembly {
  public:

@@ -30,13 +30,21 @@ constexpr std::size_t kPeersPerTry = 8;
 constexpr int kTriesBeforePeers = 3;
 
 constexpr Duration kBuiltCheckGap = 1ms;
+constexpr Duration kBatchGap = 100us;
 
 // A snapshot may be a second old as it begins, and a change must bind within two.
 constexpr Duration kSlowLoad = 500ms;
 
 // Deltas that come twice show that requests were repeated too soon. So many bytes earn one more
 // kChunkPatience.
-constexpr std::size_t kRepeatedBytesPerStep = std::size_t{64} << 10U;
+constexpr std::size_t kRepeatedBytesPerStep = std::size_t{16} << 10U;
+
+// A server that is current must turn to another replica in time to keep its lease, so it earns only so many
+// steps. It forgets them once no delta has come twice for a while.
+constexpr std::size_t kMostStepsWhileCurrent = 3;
+constexpr Duration kRepeatsRememberedFor = 10s;
+
+constexpr std::uint32_t kBatchesGrowth = 8;
 
 }  // namespace
 
@@ -59,7 +67,8 @@ FeedClient::FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint6
 
 void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& message) {
   if (message.has_deltas()) {
-    on_deltas(now, from, message.deltas());
+    unread_batches_.emplace(message.deltas().after(), std::pair(from, message.deltas()));
+    if (unread_batches_.size() > kMostBatches) unread_batches_.erase(std::prev(unread_batches_.end()));
   } else if (message.has_piece()) {
     on_piece(now, from, message.piece());
   } else if (message.has_chunk()) {
@@ -69,6 +78,7 @@ void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& mess
   } else if (message.has_chunk_request()) {
     lender_.on_request(now, from, message.chunk_request());
   }
+  read_batches(now);
 }
 
 // A peer that hears that the deltas are gone asks for the tables, so it hears that only if it can have them.
@@ -82,7 +92,9 @@ void FeedClient::tick(Instant now) {
   lender_.tick(now, is_provisional() ? 0 : version());
   review_gathered(now);
   resume_if_built(now);
-  if (resume_from_ || now < ask_again_) return;
+  read_batches(now);
+  if (resume_from_ || can_read_batch() || now < ask_again_) return;
+  batches_ = 1;
   ++unanswered_;
   const bool worth_waiting = download_ && download_->next_index > 0 && unanswered_ <= kChunkRetries;
   ask(now, worth_waiting ? *source_ : next_source());
@@ -91,7 +103,7 @@ void FeedClient::tick(Instant now) {
 
 Instant FeedClient::next_deadline() const {
   return std::min({lender_.next_deadline(), unapplied_.next_review(), resume_from_ ? kNever : ask_again_,
-                   resume_from_ || tables_.changing() ? check_built_at_ : kNever});
+                   resume_from_ || tables_.changing() || can_read_batch() ? check_built_at_ : kNever});
 }
 
 bool FeedClient::start_over() {
@@ -99,6 +111,7 @@ bool FeedClient::start_over() {
   log_.reset(0);
   leap_to_ = 0;
   ahead_.clear();
+  unread_batches_.clear();
   download_.reset();
   start_download(0);
   unanswered_ = 0;
@@ -161,7 +174,7 @@ void FeedClient::confirm(Instant now, ConfigVersion version, Instant as_of) {
   if (now < standing_.current_until) {
     leap_to_ = 0;
     was_load_slow_ = false;
-    repeated_bytes_ = 0;
+    limit_patience(now);
   }
   unapplied_.confirm(version, as_of);
   review_gathered(now);
@@ -259,39 +272,74 @@ void FeedClient::heard_of(Instant now, NodeId holder, ConfigVersion version) {
   }
 }
 
+bool FeedClient::can_read_batch() const {
+  return !unread_batches_.empty() && !unapplied_.is_due() && unread_batches_.begin()->first <= fetched();
+}
+
+// Stops after one batch has been applied, to keep the turn short.
+void FeedClient::read_batches(Instant now) {
+  for (const ConfigVersion before = version(); can_read_batch() && version() == before;) {
+    const auto [from, batch] = std::move(unread_batches_.extract(unread_batches_.begin()).mapped());
+    on_deltas(now, from, batch);
+  }
+  if (can_read_batch()) check_built_at_ = now + kBatchGap;
+}
+
+void FeedClient::widen_requests() { batches_ = std::min(kBatchesGrowth * batches_, kMostBatches); }
+
+void FeedClient::note_repeat(Instant now, std::size_t bytes) {
+  repeated_bytes_ += bytes;
+  last_repeat_ = now;
+  if (now < standing_.current_until) limit_patience(now);
+  // The answer that it awaits may be queued behind this one.
+  ask_again_ = std::max(ask_again_, now + std::min(queue_time(), kChunkPatience));
+}
+
+void FeedClient::limit_patience(Instant now) {
+  const bool is_recent = now < last_repeat_ + kRepeatsRememberedFor;
+  repeated_bytes_ = is_recent ? std::min(repeated_bytes_, kMostStepsWhileCurrent * kRepeatedBytesPerStep) : 0;
+}
+
 void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch) {
   const ConfigVersion before = fetched();
-  if (batch.after() > before || unapplied_.is_due()) return;
+  // Even if a late copy holds some news, a later request has asked for that. To take it and ask again would
+  // keep two answers on their way from then on.
+  if (batch.after() < before) return note_repeat(now, batch.ByteSizeLong());
   if (batch.deltas().empty()) {
-    if (batch.after() == before && batch.newest() > before) on_deltas_gone(now, from);
+    if (batch.newest() > before) on_deltas_gone(now, from);
     return;
   }
   if (!loaded()) return;
-  if (batch.after() < before && now >= standing_.current_until) repeated_bytes_ += batch.ByteSizeLong();
-  for (auto i = before - batch.after(); i < static_cast<std::size_t>(batch.deltas_size()); ++i) {
-    const auto incoming = std::make_shared<Incoming>(DeltaPieces{batch.deltas(static_cast<int>(i))});
+  for (const std::string& delta : batch.deltas()) {
+    const auto incoming = std::make_shared<Incoming>(DeltaPieces{delta});
     incoming->parse();
     if (incoming->delta.version() != fetched() + 1) break;
     unapplied_.add(incoming);
   }
   if (fetched() == before) return;
   ahead_[from] = batch.newest();
+  more_is_coming_ = batch.more();
+  if (!batch.more()) widen_requests();
   apply_or_gather(now, from, batch.newest());
 }
 
 void FeedClient::on_piece(Instant now, NodeId from, const wire::DeltaPiece& piece) {
+  if (std::pair(piece.after(), piece.index()) < std::pair(fetched(), assembly_.first_missing()))
+    note_repeat(now, piece.data().size());
   if (!loaded() || piece.after() != fetched() || unapplied_.is_due() || !assembly_.add(piece)) return;
   ahead_[from] = piece.newest();
   give_up_chunks();
   resume_from_.reset();
   unanswered_ = 0;
-  ask_again_ = now + kChunkPatience;
+  ask_again_ = now + queue_time() + kChunkPatience;
   if (assembly_.whole()) {
     const auto incoming = std::make_shared<Incoming>(assembly_.take());
     unapplied_.add(incoming);
+    widen_requests();
     urgent_([incoming] { incoming->parse(); });
     apply_or_gather(now, from, piece.newest());
-  } else if (assembly_.first_missing() >= asked_below_) {
+  } else if (assembly_.first_missing() >= piece.answer_end()) {
+    widen_requests();
     ask(now, from);
   }
 }
@@ -355,6 +403,12 @@ void FeedClient::advanced(Instant now, NodeId source) {
   chunk_asked_at_ = kNever;
   unanswered_ = 0;
   absl::erase_if(ahead_, [&](const auto& entry) { return entry.second <= version(); });
+  if (std::exchange(more_is_coming_, false)) {
+    source_ = source;
+    source_heard_ = now;
+    ask_again_ = now + queue_time() + kChunkPatience;
+    return;
+  }
   // A peer keeps no requests, so once it has nothing more the next one waits at a replica.
   const bool useful = source.role == Role::kAllocator || ahead_.contains(source);
   ask(now, useful ? source : next_source());
@@ -363,6 +417,7 @@ void FeedClient::advanced(Instant now, NodeId source) {
 void FeedClient::ask(Instant now, NodeId source) {
   source_ = source;
   source_heard_ = now;
+  more_is_coming_ = false;
   wire::Envelope envelope;
   if (sends_chunks(source)) {
     wire::ChunkRequest& request = *envelope.mutable_feed()->mutable_chunk_request();
@@ -378,7 +433,7 @@ void FeedClient::ask(Instant now, NodeId source) {
     wire::DeltaRequest& request = *envelope.mutable_feed()->mutable_delta_request();
     request.set_after(fetched());
     request.set_piece(assembly_.first_missing());
-    asked_below_ = end_of_window(request.piece());
+    request.set_batches(batches_);
     const bool behind = !ahead_.empty() || download_ || assembly_.begun();
     const Duration patience = assembly_.begun() ? kChunkPatience : kDeltaPatience;
     ask_again_ =

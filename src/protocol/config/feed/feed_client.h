@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -114,6 +115,11 @@ class FeedClient {
   void try_own_replica(NodeId source, wire::Envelope& request);
   void advanced(Instant now, NodeId source);
   void give_up_chunks();
+  void widen_requests();
+  void note_repeat(Instant now, std::size_t bytes);
+  void limit_patience(Instant now);
+  [[nodiscard]] bool can_read_batch() const;
+  void read_batches(Instant now);
   [[nodiscard]] Duration queue_time() const;
   [[nodiscard]] bool is_snapshot_queued() const {
     return download_ && download_->turn == Download::Turn::kQueued;
@@ -143,11 +149,20 @@ class FeedClient {
   Standing standing_;
   ConfigVersion leap_to_ =
       0;  // The version that a snapshot is to bring in place of deltas, until it is current.
-  DeltaAssembly assembly_;       // Of the one after fetched().
-  std::size_t asked_below_ = 0;  // Of its pieces.
+  DeltaAssembly assembly_;  // Of the one after fetched().
   std::optional<Download> download_;
   bool was_load_slow_ = false;
-  std::size_t repeated_bytes_ = 0;                // Of deltas that came twice since it was last current.
+  std::size_t repeated_bytes_ = 0;  // Of deltas that have lately come twice.
+  Instant last_repeat_ = kLongAgo;
+
+  // How many batches it asks for at once. That grows with each whole answer, and is one again after a
+  // request has timed out, since the answer may then come twice.
+  std::uint32_t batches_ = 1;
+  bool more_is_coming_ = false;  // The last batch that it took was not the last of its answer.
+
+  // Batches wait here, by the version that they follow, until those before them have come and been applied.
+  std::multimap<ConfigVersion, std::pair<NodeId, wire::DeltaBatch>> unread_batches_;
+
   std::optional<NodeId> source_;                  // Whom it asked last.
   absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.
   Instant ask_again_ = kLongAgo;

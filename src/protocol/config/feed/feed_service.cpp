@@ -1,6 +1,7 @@
 #include "config/feed/feed_service.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace tidegate {
@@ -70,7 +71,8 @@ Instant FeedService::next_deadline() const {
 // Says whether the round has more to send.
 bool FeedService::answer_some() {
   std::size_t bytes = 0;
-  absl::btree_map<std::pair<ConfigVersion, std::uint32_t>, std::vector<wire::Envelope>> answers;
+  absl::btree_map<std::tuple<ConfigVersion, std::uint32_t, std::uint32_t>, std::vector<wire::Envelope>>
+      answers;
   for (auto entry = waiting_.begin(); entry != waiting_.end();) {
     const auto& [server, request] = *entry;
     if (request.after() >= std::min(answered_version_, machine_.version())) {
@@ -78,7 +80,7 @@ bool FeedService::answer_some() {
       continue;
     }
     if (bytes >= kBytesPerTurn) return true;
-    std::vector<wire::Envelope>& answer = answers[{request.after(), request.piece()}];
+    std::vector<wire::Envelope>& answer = answers[{request.after(), request.piece(), request.batches()}];
     if (answer.empty()) answer = machine_.deltas().answer(request);
     for (const wire::Envelope& message : answer) {
       outbox_.send(server, message);

@@ -218,7 +218,7 @@ wire::CommandResult ConfigMachine::enact(PlannedCommand& planned) {
     state_->last_heavy_version = effects.version;
   if (effects.version == deltas_.newest() + 1) {
     append_pieces(cut_delta(effects.delta), effects.edits);
-    deltas_.append(std::move(effects.edits));
+    deltas_.append(std::move(effects.edits), effects.live_weight);
   } else {
     deltas_.reset(effects.version);
   }

@@ -96,7 +96,7 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] StageProgress stage_progress() const;
 
   // Whether the command is likely to take the replicas or the servers long, and the last change that did take
-  // the servers long. See heavy_lane.h.
+  // the servers long. See node/heavy_calls.h.
   [[nodiscard]] bool is_heavy(const wire::Command& command) const;
   [[nodiscard]] ConfigVersion last_heavy_version() const;
 
