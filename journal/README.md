@@ -38,6 +38,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [storage-rules](storage-rules.md): The detailed rules of witnesses, elections and files.
 - [config-feed](config-feed.md): How servers are sent the configuration, and the options that lost.
 - [spreading-changes](spreading-changes.md): The steps by which one change reaches the servers.
+- [write-back-pressure](write-back-pressure.md): Writes keep to the pace at which servers apply them.
 - [heavy-changes](heavy-changes.md): Large changes are prepared off the event loops.
 - [ceilings](ceilings.md): How caps on single members, mapped addresses and serials are kept.
 - [admin-api](admin-api.md): The API and the operator's commands.

@@ -4,7 +4,7 @@ These are the steps behind [the manual's account](../docs/configuration.md#heavy
 
 ## The feed
 
-Servers ask, and replicas only answer. Each server has one request outstanding, so a slow server holds up nobody.
+Servers ask, and replicas only answer. Each server has one request outstanding, so a slow server holds up no other. [Writes keep to the servers' pace](write-back-pressure.md).
 
 | A server | Gets |
 | --- | --- |
@@ -21,7 +21,7 @@ table. An address takes one, and a prefix up to eight. A heavy change is as atom
 | Where | What happens |
 | --- | --- |
 | The API | Bodies over 64 KiB and long answers are parsed and written on two threads of their own |
-| The replica that was called | It puts one heavy change in the log at a time, once every leased server has followed the last, from whichever replica. After 2 s in line, a call gets 429 |
+| The replica that was called | It puts one heavy change in the log at a time, once the servers have room. After 2 s in line, a call gets 429 |
 | Every replica | It works the change out on another thread, shows it at once, and then updates its index of members 3 ms at a time. Later changes wait for that |
 | Every server | It sets the new limits, writes the members into its table on another thread while packets go on, and then reports the version |
 

@@ -70,6 +70,8 @@ An early cut also enforced a cap that came with `shadow`, and no longer does: `U
 | A restarted server has no even share while changes keep coming and it never reaches the newest, or a replica that it hears cannot deliver them. If more than K wait, no server has one | nothing was forwarded for 20 to 30 s, at 14 to 20 writes a second on a shared 20 Mbps. The same behind a replica whose TCP was blocked. `e1862f2` was back in full after 11 s and 2 s | `DoubtedTable.KnownIssue*` |
 | Steady writes can keep a catch-up from ending, as they could before these fixes | at 10 writes a second on a shared 20 Mbps, not all were leased in 60 s. At 20, one of two restarted servers forwarded nothing for all of 40 s, with every replica in reach | none |
 
+Writes have since been [made to wait for the servers](../write-back-pressure.md), so they no longer keep a catch-up from ending. The cases in which a replica cannot deliver remain.
+
 On a link that full, the undoing of a switch to shadow also bound only after about 40 s, as it did before these fixes.
 
 Once that replica is gone, the table goes into force with whatever in it was undone. That is the [open case](#open-a-server-that-had-the-raise-in-force) of a source that knows no better.
