@@ -40,24 +40,39 @@ std::vector<std::string> measure_row(const std::string& label, const Json& measu
   return {label, rate(measure.at("mean_bps")), rate(measure.at("peak_bps")), bytes(measure.at("bytes"))};
 }
 
-void print_rates(const Json& direction) {
-  const std::string dropped = direction.at("shadow") ? "would drop" : "dropped";
-  TextTable rows = {{"", "MEAN", "1-S PEAK", "TOTAL"}};
-  for (const auto& [label, field] : {std::pair<std::string, const char*>{"offered", "offered"},
-                                     {"forwarded", "forwarded"},
-                                     {dropped, "dropped"},
-                                     {dropped + " below the cap", "dropped_below_cap"}}) {
-    rows.push_back(measure_row(label, direction.at(field)));
-  }
-  for (const auto& [cause, amount] : direction.at("dropped_bytes_by_cause").items()) {
-    if (cause != "over_cap" && cause != "over_ceiling" && cause != "other_cap" && amount != 0)
+void add_drop_rows(TextTable& rows, const std::string& label, const Json& drops, const Json& direction) {
+  const Json& causes = drops.at("dropped_bytes_by_cause");
+  rows.push_back(measure_row(label, drops.at("dropped")));
+  // The only cause whose bytes can be partly below the cap and partly over it.
+  if (causes.at("too_big") != 0) rows.push_back({"  too big", "", "", bytes(causes.at("too_big"))});
+  rows.push_back(measure_row(label + " below the cap", drops.at("dropped_below_cap")));
+  for (const auto& [cause, amount] : causes.items()) {
+    if (cause != "over_cap" && cause != "over_ceiling" && cause != "other_cap" && cause != "too_big" &&
+        amount != 0)
       rows.push_back({"  " + cause_in_words(cause, direction), "", "", bytes(amount)});
   }
+}
+
+void print_rates(const Json& direction) {
+  TextTable rows = {{"", "MEAN", "1-S PEAK", "TOTAL"},
+                    measure_row("offered", direction.at("offered")),
+                    measure_row("forwarded", direction.at("forwarded"))};
+  add_drop_rows(rows, "dropped", direction.at("real_drops"), direction);
+  if (direction.at("shadow") == true || direction.at("shadow_dropped_bytes") != 0)
+    add_drop_rows(rows, "would drop", direction.at("shadow_drops"), direction);
   if (direction.at("marked").at("bytes") != 0)
     rows.push_back(measure_row("marked with ECN", direction.at("marked")));
   const Json& delay = direction.at("delay");
   rows.push_back({"added delay", millis(delay.at("mean_ms")), millis(delay.at("longest_ms"))});
   print_table(std::move(rows));
+}
+
+// A ceiling's drops are one sum over the whole period.
+const char* heading_of_ceiling_drops(const Json& direction) {
+  if (direction.at("shadow_drops").at("dropped_bytes_by_cause").at("over_ceiling") == 0) return "DROPPED";
+  return direction.at("real_drops").at("dropped_bytes_by_cause").at("over_ceiling") == 0
+             ? "WOULD DROP"
+             : "DID OR WOULD DROP";
 }
 
 void print_talkers(const Json& direction) {
@@ -68,7 +83,7 @@ void print_talkers(const Json& direction) {
   }
   if (rows.size() > 1) print_table(std::move(rows));
 
-  rows = {{"CEILING", direction.at("shadow") ? "WOULD DROP" : "DROPPED", "TOTAL", "CAP"}};
+  rows = {{"CEILING", heading_of_ceiling_drops(direction), "TOTAL", "CAP"}};
   for (const Json& ceiling : direction.at("ceilings")) {
     rows.push_back({ceiling.at("member").is_null() ? "(since removed)" : text(ceiling.at("member")),
                     rate(ceiling.at("dropped_bps")), bytes(ceiling.at("dropped_bytes")),
@@ -83,7 +98,8 @@ void print_episodes(const Json& direction) {
   TextTable rows = {{"DROPS FROM", "FOR", "MAIN CAUSE", "TOTAL"}};
   for (const Json& episode : episodes) {
     rows.push_back({plain_time(episode.at("from")), episode.at("seconds").dump() + " s",
-                    cause_in_words(episode.at("cause"), direction), bytes(episode.at("dropped_bytes"))});
+                    cause_in_words(episode.at("cause"), direction),
+                    bytes(episode.at("dropped_bytes")) + (episode.at("shadow") ? " (would drop)" : "")});
   }
   print_table(std::move(rows));
 }
@@ -93,6 +109,12 @@ std::string lease_in_words(const Json& server) {
   const int held = server.value("seconds_on_even_share", 0);
   return text(server.at("lease")) + (without == 0 ? "" : fmt::format(" ({} s without)", without.dump())) +
          (held == 0 ? "" : fmt::format(" ({} s on an even share)", held));
+}
+
+std::string drops_in_words(const Json& server) {
+  const std::uint64_t spared = server.at("shadow_dropped_bps");
+  const std::string real = rate(server.at("dropped_bps").get<std::uint64_t>() - spared);
+  return spared == 0 ? real : fmt::format("{} (would drop {})", real, rate(spared));
 }
 
 void print_servers(std::vector<Json> servers, bool all) {
@@ -108,8 +130,7 @@ void print_servers(std::vector<Json> servers, bool all) {
         {text(server.at("id")), lease_in_words(server),
          fmt::format("{} ({:.1f}%)", rate(server.at("slice_bps")), 100 * server.at("slice").get<double>()),
          rate(server.at("offered_bps")), rate(server.at("peak_offered_bps")),
-         rate(server.at("forwarded_bps")), rate(server.at("dropped_bps")),
-         millis(server.at("mean_delay_ms"))});
+         rate(server.at("forwarded_bps")), drops_in_words(server), millis(server.at("mean_delay_ms"))});
   }
   print_table(std::move(rows));
   if (shown < servers.size()) say("  and {} more, which --all-servers lists\n", servers.size() - shown);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <limits>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "client/group_json.h"
 #include "client/words.h"
@@ -79,38 +80,54 @@ void add_talkers(Json& json, const telemetry::Ranking& ranking, telemetry::Span 
 }
 
 // Adds one measure's total, mean and one-second peak, and its rate in each second.
-template <typename Measure>
-void add_measure(Json& json, const std::string& name, const ExplainedDirection& direction, Measure measure) {
+template <typename Measure, typename Part = decltype(&ExplainedSecond::traffic)>
+void add_measure(Json& json, const std::string& name, const ExplainedDirection& direction, Measure measure,
+                 Part part = &ExplainedSecond::traffic) {
   std::vector<std::uint64_t> rates;
   rates.reserve(direction.seconds.size());
   for (const ExplainedSecond& second : direction.seconds)
-    rates.push_back(std::invoke(measure, second.traffic) * 8);
-  const std::uint64_t bytes = std::invoke(measure, direction.total);
-  json[name] = {{"bytes", bytes},
-                {"mean_bps", rates.empty() ? 0 : bytes * 8 / rates.size()},
+    rates.push_back(std::invoke(measure, std::invoke(part, second)) * 8);
+  const std::uint64_t bits = std::reduce(rates.begin(), rates.end());
+  json[name] = {{"bytes", bits / 8},
+                {"mean_bps", rates.empty() ? 0 : bits / rates.size()},
                 {"peak_bps", rates.empty() ? 0 : std::ranges::max(rates)},
                 {"each_second_bps", rates}};
+}
+
+// The fields that describe drops. `part` picks which of each second's drops those are.
+template <typename Part>
+Json drops_json(const ExplainedDirection& direction, Part part) {
+  Traffic total;
+  for (const ExplainedSecond& second : direction.seconds) total.add(std::invoke(part, second));
+  Json json = {{"cause", cause_json(total)}};
+  for (const telemetry::Cause cause : telemetry::kCauses)
+    json["dropped_bytes_by_cause"][std::string(to_string(cause))] = total.dropped_by(cause);
+  add_measure(json, "dropped", direction, &Traffic::all_dropped, part);
+  add_measure(json, "dropped_below_cap", direction, &Traffic::dropped_below_cap, part);
+  return json;
 }
 
 Json carrier_json(const telemetry::Carrier& carrier, telemetry::Span span) {
   const auto mean = [&](std::uint64_t bytes) { return mean_bps(bytes, span); };
   const Rate cap = carrier.last.cap == kUnlimited ? Rate{} : carrier.last.cap;
   const double slice = carrier.last.slice_ppm / 1e6;
-  return {{"id", to_string(server_id(carrier.server))},
-          {"lease", to_string(carrier.lease_state)},
-          {"seconds_without_lease", carrier.seconds_without_lease},
-          {"seconds_on_even_share", carrier.seconds_on_even_share},
-          {"slice", slice},
-          {"slice_bps", std::llround(slice * static_cast<double>(cap.bits_per_second))},
-          {"last_traffic_at", format_time(carrier.last_second)},
-          {"last_offered_bps", (carrier.last.offered + carrier.last.refused_elsewhere) * 8},
-          {"offered_bps", mean(carrier.sum.offered + carrier.sum.refused_elsewhere)},
-          {"peak_offered_bps", carrier.peak_offered * 8},
-          {"forwarded_bps", mean(carrier.sum.forwarded)},
-          {"dropped_bps", mean(carrier.sum.all_dropped() + carrier.sum.refused_elsewhere)},
-          {"mean_delay_ms", mean_delay_ms(carrier.sum)},
-          {"longest_delay_ms", carrier.sum.longest_wait_micros / 1e3},
-          {"socket_dropped_packets", carrier.socket_dropped_packets}};
+  return {
+      {"id", to_string(server_id(carrier.server))},
+      {"lease", to_string(carrier.lease_state)},
+      {"seconds_without_lease", carrier.seconds_without_lease},
+      {"seconds_on_even_share", carrier.seconds_on_even_share},
+      {"slice", slice},
+      {"slice_bps", std::llround(slice * static_cast<double>(cap.bits_per_second))},
+      {"last_traffic_at", format_time(carrier.last_second)},
+      {"last_offered_bps", (carrier.last.offered + carrier.last.refused_elsewhere) * 8},
+      {"offered_bps", mean(carrier.sum.offered + carrier.sum.refused_elsewhere + carrier.socket_bytes)},
+      {"peak_offered_bps", carrier.peak_offered * 8},
+      {"forwarded_bps", mean(carrier.sum.forwarded)},
+      {"dropped_bps", mean(carrier.sum.all_dropped() + carrier.sum.refused_elsewhere + carrier.socket_bytes)},
+      {"shadow_dropped_bps", mean(carrier.shadow_dropped)},
+      {"mean_delay_ms", mean_delay_ms(carrier.sum)},
+      {"longest_delay_ms", carrier.sum.longest_wait_micros / 1e3},
+      {"socket_dropped_packets", carrier.socket_dropped_packets}};
 }
 
 // A second with traffic has the cap that the servers went by. The last such also stands for a deleted group
@@ -142,35 +159,25 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
   };
   const bool shadow = std::ranges::any_of(direction.seconds, &ExplainedSecond::shadow) && !dropping(false);
   const Json caps = caps_by_second(explanation, group, index);
-  std::uint64_t shadow_bytes = 0;
-  for (const ExplainedSecond& second : direction.seconds) {
-    for (const telemetry::Cause cause : telemetry::kCauses)
-      shadow_bytes += second.shadow && !hits_shadow(cause) ? second.traffic.dropped_by(cause) : 0;
-  }
+  const Json shadow_drops = drops_json(direction, &ExplainedSecond::shadow_drops);
 
   const CeilingNames ceilings = names_of(direction.talkers.ceilings, group);
   std::string summary = summarise(direction, shadow, ceilings);
-  if (shadow_bytes > 0 && shadow_bytes < direction.total.all_dropped()) {
-    summary +=
-        " Shadow mode forwarded " + format_bytes(static_cast<double>(shadow_bytes)) + " of it all the same.";
-  }
   summary += summarise_delay(direction.total);
   if (std::ranges::count(explanation.lacking, true) > 0)
     summary += " This leaves out servers whose data is missing.";
   Json json = {{"cap", caps.empty() ? cap_json(current_cap) : caps.back()},
                {"current_cap", cap_json(current_cap)},
                {"delay", delay_json(direction)},
-               {"cause", cause_json(direction.total)},
                {"summary", summary},
                {"shadow", shadow},
-               {"shadow_dropped_bytes", shadow_bytes},
+               {"shadow_dropped_bytes", shadow_drops.at("dropped").at("bytes")},
+               {"shadow_drops", shadow_drops},
+               {"real_drops", drops_json(direction, &ExplainedSecond::real_drops)},
                {"stranded_on", Json::array()},
                {"other_groups", Json::array()},
                {"episodes", Json::array()},
                {"servers", Json::array()}};
-  for (const telemetry::Cause cause : telemetry::kCauses) {
-    json["dropped_bytes_by_cause"][std::string(to_string(cause))] = direction.total.dropped_by(cause);
-  }
   for (const std::uint16_t server : direction.stranded_on)
     json["stranded_on"].push_back(to_string(server_id(server)));
   for (const telemetry::NamedGroup& other : direction.other_groups)
@@ -179,14 +186,14 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
     json["episodes"].push_back({{"from", format_time(episode.span.from)},
                                 {"seconds", episode.span.length()},
                                 {"cause", to_string(episode.cause)},
+                                {"shadow", episode.shadow},
                                 {"dropped_bytes", episode.dropped_bytes}});
   }
   for (const telemetry::Carrier& carrier : direction.carriers)
     json["servers"].push_back(carrier_json(carrier, span));
   add_measure(json, "offered", direction, &Traffic::offered);
   add_measure(json, "forwarded", direction, &Traffic::forwarded);
-  add_measure(json, "dropped", direction, &Traffic::all_dropped);
-  add_measure(json, "dropped_below_cap", direction, &Traffic::dropped_below_cap);
+  json.update(drops_json(direction, &ExplainedSecond::traffic));
   add_measure(json, "marked", direction, &Traffic::marked);
   add_talkers(json, direction.talkers, span, ceilings);
   json["each_second_cap"] = caps;
@@ -341,6 +348,7 @@ std::string overview_json(const KnownFleet& fleet, std::size_t groups, const tel
                {"longest_delay_ms", busiest.total.longest_wait_micros / 1e3},
                {"busiest", Json::array()}});
   for (const telemetry::BusyCap& cap : busiest.caps) {
+    const ExplainedSecond second{.traffic = cap.traffic, .shadow = cap.shadow};
     json["busiest"].push_back({{"group", cap.name},
                                {"direction", kDirectionNames[cap.key % 2]},
                                {"shadow", cap.shadow},
@@ -349,6 +357,7 @@ std::string overview_json(const KnownFleet& fleet, std::size_t groups, const tel
                                {"offered_bps", cap.traffic.offered * 8},
                                {"forwarded_bps", cap.traffic.forwarded * 8},
                                {"dropped_bps", cap.traffic.all_dropped() * 8},
+                               {"shadow_dropped_bps", second.shadow_drops().all_dropped() * 8},
                                {"mean_delay_ms", mean_delay_ms(cap.traffic)},
                                {"cause", cause_json(cap.traffic)}});
   }

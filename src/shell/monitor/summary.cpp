@@ -12,6 +12,8 @@ namespace {
 
 using telemetry::Carrier;
 using telemetry::Cause;
+using telemetry::ExplainedSecond;
+using telemetry::Traffic;
 
 constexpr std::size_t kMostEpisodes = 8;
 constexpr std::size_t kMostServersNamed = 6;
@@ -114,20 +116,56 @@ std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
                      }));
 }
 
-}  // namespace
+// Sentences on some drops, of which there must be any. The first starts with `verb`.
+std::string describe_drops(std::string_view verb, const Traffic& drops,
+                           const telemetry::ExplainedDirection& direction, const CeilingNames& ceilings) {
+  const Cause cause = drops.main_cause().value_or(Cause::kOverCap);
+  const auto dropped = static_cast<double>(drops.all_dropped());
+  std::string text = fmt::format("{} {} ({:.3g}% of the traffic), {}because {}.", verb, format_bytes(dropped),
+                                 100 * dropped / static_cast<double>(drops.offered),
+                                 drops.dropped_by(cause) == drops.all_dropped() ? "" : "mostly ",
+                                 reason(cause, direction, ceilings));
+  for (const Cause lesser : {Cause::kOverCeiling, Cause::kOtherCap}) {
+    if (lesser == cause || drops.dropped_by(lesser) == 0) continue;
+    text += fmt::format(" For {} of it, {}.", format_bytes(static_cast<double>(drops.dropped_by(lesser))),
+                        reason(lesser, direction, ceilings));
+  }
+  return text;
+}
 
-std::vector<Episode> episodes_of(const telemetry::ExplainedDirection& direction, telemetry::Second from) {
+// A sentence to append, or nothing if the cap had room for none of the drops.
+std::string describe_room(const Traffic& drops, const telemetry::ExplainedDirection& direction,
+                          const CeilingNames& ceilings) {
+  const std::optional<Cause> cause = drops.below_cap().main_cause();
+  if (!cause) return "";
+  return fmt::format(" The cap had room for {} of that{}.",
+                     format_bytes(static_cast<double>(drops.dropped_below_cap())),
+                     cause == drops.main_cause() ? "" : ": " + reason(*cause, direction, ceilings));
+}
+
+// Either of the real drops, or of those that shadow mode spared.
+std::vector<Episode> all_episodes(const telemetry::ExplainedDirection& direction, telemetry::Second from,
+                                  bool shadow) {
   std::vector<Episode> episodes;
-  for (telemetry::Second second = from; const telemetry::ExplainedSecond& explained : direction.seconds) {
-    if (const std::optional<Cause> cause = explained.traffic.main_cause()) {
+  for (telemetry::Second second = from; const ExplainedSecond& explained : direction.seconds) {
+    const Traffic drops = shadow ? explained.shadow_drops() : explained.real_drops();
+    if (const std::optional<Cause> cause = drops.main_cause()) {
       if (episodes.empty() || episodes.back().span.until != second || episodes.back().cause != *cause) {
-        episodes.push_back({{second, second}, *cause});
+        episodes.push_back({.span = {second, second}, .cause = *cause, .shadow = shadow});
       }
       ++episodes.back().span.until;
-      episodes.back().dropped_bytes += explained.traffic.all_dropped();
+      episodes.back().dropped_bytes += drops.all_dropped();
     }
     ++second;
   }
+  return episodes;
+}
+
+}  // namespace
+
+std::vector<Episode> episodes_of(const telemetry::ExplainedDirection& direction, telemetry::Second from) {
+  std::vector<Episode> episodes = all_episodes(direction, from, /*shadow=*/false);
+  std::ranges::copy(all_episodes(direction, from, /*shadow=*/true), std::back_inserter(episodes));
   std::ranges::stable_sort(episodes, std::greater{}, &Episode::dropped_bytes);
   episodes.resize(std::min(episodes.size(), kMostEpisodes));
   std::ranges::sort(episodes, {}, [](const Episode& episode) { return episode.span.from; });
@@ -136,30 +174,25 @@ std::vector<Episode> episodes_of(const telemetry::ExplainedDirection& direction,
 
 std::string summarise(const telemetry::ExplainedDirection& direction, bool shadow,
                       const CeilingNames& ceilings) {
-  const telemetry::Traffic& total = direction.total;
-  if (total.offered == 0) return "No traffic was recorded.";
-  const std::optional<Cause> cause = total.main_cause();
-  if (!cause) return shadow ? "Enforcing the cap would have dropped nothing." : std::string(kNoDrops);
+  if (direction.total.offered == 0) return "No traffic was recorded.";
+  Traffic spared;
+  for (const ExplainedSecond& second : direction.seconds) spared.add(second.shadow_drops());
+  const Traffic real = direction.total.without_drops_of(spared);
 
-  const auto dropped = static_cast<double>(total.all_dropped());
-  std::string text = fmt::format(
-      "{} {} ({:.3g}% of the traffic), {}because {}.",
-      shadow && !hits_shadow(*cause) ? "Enforcing the cap would have dropped" : "Dropped",
-      format_bytes(dropped), 100 * dropped / static_cast<double>(total.offered),
-      total.dropped_by(*cause) == total.all_dropped() ? "" : "mostly ", reason(*cause, direction, ceilings));
-  const std::string below_cap = format_bytes(static_cast<double>(total.dropped_below_cap()));
-  for (const Cause lesser : {Cause::kOverCeiling, Cause::kOtherCap}) {
-    if (lesser == *cause || total.dropped_by(lesser) == 0) continue;
-    text += fmt::format(" For {} of it, {}.", format_bytes(static_cast<double>(total.dropped_by(lesser))),
-                        reason(lesser, direction, ceilings));
+  std::vector<std::string> parts;
+  if (real.all_dropped() > 0) {
+    // A cap that is not enforced has room for everything, which is not worth saying.
+    parts.push_back(describe_drops("Dropped", real, direction, ceilings) +
+                    (shadow ? "" : describe_room(real, direction, ceilings)));
   }
-  if (is_below_cap(*cause)) return fmt::format("{} The cap had room for {} of that.", text, below_cap);
-
-  if (const std::optional<Cause> other = total.below_cap().main_cause()) {
-    text +=
-        fmt::format(" The cap had room for {} of that: {}.", below_cap, reason(*other, direction, ceilings));
+  if (spared.all_dropped() > 0) {
+    const char* const verb = parts.empty() ? "Enforcing the cap would have dropped"
+                                           : "Enforcing the cap would have dropped another";
+    parts.push_back(describe_drops(verb, spared, direction, ceilings) +
+                    describe_room(spared, direction, ceilings));
   }
-  return text;
+  if (parts.empty()) return shadow ? "Enforcing the cap would have dropped nothing." : std::string(kNoDrops);
+  return fmt::to_string(fmt::join(parts, " "));
 }
 
 std::string said_of_group(const std::string& group, const std::string& summary) {

@@ -14,6 +14,7 @@ struct Episode {
   telemetry::Span span;
   telemetry::Cause cause = telemetry::Cause::kOverCap;
   std::uint64_t dropped_bytes = 0;
+  bool shadow = false;  // Shadow mode forwarded these bytes.
 };
 
 // The largest few, in order of time. `from` is the direction's first second.
@@ -22,7 +23,7 @@ struct Episode {
 
 using CeilingNames = std::map<telemetry::Serial, std::string>;
 
-// A few sentences that say what was dropped and why.
+// A few sentences that say what was dropped and why, and then what shadow mode would have dropped.
 [[nodiscard]] std::string summarise(const telemetry::ExplainedDirection& direction, bool shadow,
                                     const CeilingNames& ceilings);
 

@@ -140,7 +140,8 @@ void add_server(const wire::Answer::Detail& detail, const ServerHistory& history
     if (line.other_group != 0) evidence.refusals[line.other_group] += line.refused_elsewhere;
     carrier.sum.add(line);
     carrier.shadow_dropped += line.all_dropped() - line.enforced().all_dropped();
-    carrier.peak_offered = std::max(carrier.peak_offered, line.offered + line.refused_elsewhere);
+    carrier.peak_offered = std::max(carrier.peak_offered, second.arrived());
+    carrier.socket_bytes += second.socket_bytes;
     const LeaseState state = lease_state_in(*spell_at(detail, at));
     carrier.seconds_without_lease += is_leased(state) ? 0 : 1;
     carrier.seconds_on_even_share += state == LeaseState::kUnvouched ? 1 : 0;

@@ -34,6 +34,7 @@ struct Carrier {
   Second seconds_without_lease = 0;              // Of those with traffic.
   Second seconds_on_even_share = 0;  // Of the same: leased, but with K or fewer servers to vouch for it.
   std::uint64_t socket_dropped_packets = 0;  // Of all groups, in the seconds with this one's traffic.
+  std::uint64_t socket_bytes = 0;            // The estimate of this cap's part in them. Not in `sum`.
   std::uint64_t shadow_dropped = 0;          // Those of the drops in `sum` that shadow mode forwarded.
 };
 

@@ -32,15 +32,21 @@ function describeCeiling({ member, caps }) {
   return (member ?? "(since removed)") + (caps?.length ? ` (${capsInWords(caps)})` : "");
 }
 
+// A ceiling's drops are one sum over the whole period.
+function headingOfCeilingDrops({ real_drops: real, shadow_drops: spared }) {
+  if (!spared.dropped_bytes_by_cause.over_ceiling) return "Dropped";
+  return real.dropped_bytes_by_cause.over_ceiling ? "Did or would drop" : "Would drop";
+}
+
 function figures(direction, lacking) {
   const rate = (bitsPerSecond) => (lacking ? "≥ " : "") + formatRate(bitsPerSecond);
   const row = (label, measure) => [label, rate(measure.mean_bps), rate(measure.peak_bps)];
-  const dropped = direction.shadow ? "would drop" : "dropped";
+  const dropRows = (label, drops) => [row(label, drops.dropped), row("… below the cap", drops.dropped_below_cap)];
   const tables = [table("rates", ["", "Mean", "Peak"], [
     row("offered", direction.offered),
     row("forwarded", direction.forwarded),
-    row(dropped, direction.dropped),
-    row("… below the cap", direction.dropped_below_cap),
+    ...dropRows("dropped", direction.real_drops),
+    ...(direction.shadow || direction.shadow_dropped_bytes ? dropRows("would drop", direction.shadow_drops) : []),
     ...(direction.marked.bytes ? [row("marked with ECN", direction.marked)] : []),
     ["added delay", formatMillis(direction.delay.mean_ms), formatMillis(direction.delay.longest_ms)],
   ])];
@@ -49,7 +55,7 @@ function figures(direction, lacking) {
       (talker) => [talker.address, formatRate(talker.offered_bps), formatRate(talker.forwarded_bps)])));
   }
   if (direction.ceilings.length) {
-    tables.push(table("ceilings", ["Ceiling", direction.shadow ? "Would drop" : "Dropped"], direction.ceilings.map(
+    tables.push(table("ceilings", ["Ceiling", headingOfCeilingDrops(direction)], direction.ceilings.map(
       (ceiling) => [describeCeiling(ceiling), formatRate(ceiling.dropped_bps)])));
   }
   return element("div", "figures", ...tables);
@@ -88,7 +94,8 @@ function details(name, answer, fleet, live) {
 
   const width = Math.max($("group").clientWidth, 240);
   parts.push(figures(direction, answer.each_second_lacking.includes(true)),
-    caption("Rate against the cap", { offered: "offered", forwarded: "forwarded", bad: "dropped below the cap" }),
+    caption("Rate against the cap", { offered: "offered", forwarded: "forwarded", bad: "dropped below the cap",
+      ...(direction.shadow_drops.dropped_below_cap.bytes ? { warn: "would drop below the cap" } : {}) }),
     plotRates(width, answer, direction, live ? direction.current_cap : direction.cap));
   if (direction.delay.longest_ms >= 1) {
     parts.push(caption("Added delay", { offered: "longest", forwarded: "mean" }), plotDelay(width, answer, direction));

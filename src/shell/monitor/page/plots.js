@@ -56,15 +56,17 @@ function timeFrame(answer, options) {
 
 // The dashed line is the cap in each second, and `cap` is the one to label.
 export function plotRates(width, answer, direction, cap) {
-  const [offered, forwarded, below] = ["offered", "forwarded", "dropped_below_cap"].map(
-    (name) => direction[name].each_second_bps);
+  const [offered, forwarded, below, reallyBelow] = [direction.offered, direction.forwarded, direction.dropped_below_cap,
+    direction.real_drops.dropped_below_cap].map((measure) => measure.each_second_bps);
   const caps = direction.each_second_cap;
   const highest = Math.max(1000, ...[cap, ...caps].filter(Number.isFinite), ...offered);
   const { svg, x, y, column, bar, points } = timeFrame(answer,
     { name: "rate-plot", title: "Rate against the cap", width, height: 220, highest });
   const end = x(caps.length - 1);
   draw(svg, "polygon", { class: "area forwarded", points: `${x(0)},${y(0)} ${points(forwarded)} ${end},${y(0)}` });
-  below.forEach((rate, second) => rate > 0 && bar(second, rate, "bad", 0.7));
+  // The real drops cover the foot of each bar, which leaves the would-be drops stacked on top.
+  below.forEach((rate, second) => rate > reallyBelow[second] && bar(second, rate, "warn", 0.7));
+  reallyBelow.forEach((rate, second) => rate > 0 && bar(second, rate, "bad", 0.7));
   draw(svg, "polyline", { class: "curve offered", points: points(offered) });
   draw(svg, "polyline", { class: "curve forwarded", points: points(forwarded) });
   const steps = caps.map((rate, second) => !Number.isFinite(rate) ? "" :

@@ -38,8 +38,10 @@ function busyRow(cap, chosen) {
     max: cap.cap, value: cap.forwarded_bps,
     title: `${formatRate(cap.forwarded_bps)} of ${formatRate(cap.cap)}, on ${count(cap.servers, "server")}`,
   });
-  const dropped = cap.dropped_bps === 0 ? "–" : cap.shadow ? `(${formatRate(cap.dropped_bps)})` : formatRate(cap.dropped_bps);
-  const blamed = cap.cause && !["over_cap", "over_ceiling", "other_cap"].includes(cap.cause) && !cap.shadow;
+  const real = cap.dropped_bps - cap.shadow_dropped_bps;
+  const dropped = [real && formatRate(real), cap.shadow_dropped_bps && `(would drop ${formatRate(cap.shadow_dropped_bps)})`]
+    .filter(Boolean).join(" ") || "–";
+  const blamed = cap.cause && !["over_cap", "over_ceiling", "other_cap"].includes(cap.cause) && real > 0;
   return withData(element("tr", cap.group === chosen ? "chosen" : "",
     element("td", "", lookUp(cap.group), ...shadowMark(cap.shadow)),
     element("td", "quiet", cap.direction),
