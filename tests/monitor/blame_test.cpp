@@ -39,6 +39,22 @@ TEST_F(Blame, ASenderIsToldOfItsLossAtAnotherGroupsCapAndTheRegionCountsEachPack
   EXPECT_EQ(region["offered_bps"], receiver["offered_bps"]);
 }
 
+TEST_F(Blame, APausedServersFullSocketIsTheProvidersLossAtTheRateThatWasSent) {
+  run({"group", "set", "acme", "--cap", "200Mbps", "--wait"});
+  {
+    const auto traffic = flow(0, 40);
+    sleep_for(2s);
+    fault({"pause", "s0"});
+    sleep_for(6s);
+    fault({"resume", "s0"});
+    sleep_for(3s);
+  }
+  json ingress = get("/v1/explain/acme")["ingress"];
+  EXPECT_GT(ingress["dropped_bytes_by_cause"]["full_socket"], 0) << ingress;
+  EXPECT_EQ(ingress["dropped_bytes_by_cause"]["over_cap"], 0) << ingress;
+  EXPECT_LT(ingress["offered"]["peak_bps"], 60'000'000) << ingress;
+}
+
 // Of three servers, one passes a third of the ceiling. So it has room for 6.7 of the 16.7 Mbps that are
 // dropped.
 TEST_F(Blame, WithoutAMajorityOnlyWhatACeilingHadRoomForIsBelowTheCap) {

@@ -9,6 +9,7 @@
 #include "daemon/relay/data_port.h"
 #include "daemon/relay/data_threads.h"
 #include "daemon/relay/hop_watch.h"
+#include "daemon/relay/overflow_watch.h"
 #include "daemon/server_host.h"
 #include "net/clock.h"
 
@@ -87,6 +88,7 @@ absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervi
   TIDEGATE_ASSIGN(const std::vector<DataSocket> sockets,
                   open_data_sockets(entry, port_use(process.faults())));
 
+  host.count_unread_with(std::bind_front(&OverflowWatch::hand_in, OverflowWatch(sockets)));
   HopWatch hops(*sockets[0].next_hops);
   if (host.has_workers()) {
     const DataThreads threads(sockets, host);

@@ -17,6 +17,11 @@ constexpr Duration kStuckAfter = 1s;
 // A node that is leaving has no deadline for the moment at which it has left.
 constexpr Duration kLeavingPoll = 1ms;
 
+// A loop that is this late has stalled, and the packets that waited would distort a second's rate.
+constexpr Duration kStalledAfter = 50ms;
+
+constexpr Duration kUnreadCountGap = 100ms;
+
 http::Response plain_answer(bool good, std::string_view text) {
   return {.status = good ? 200 : 503, .content_type = "text/plain", .body = std::string(text) + "\n"};
 }
@@ -58,10 +63,28 @@ NodeVisitor ServerHost::visitor() {
 }
 
 void ServerHost::start_monitor(const RegionFile& file) {
-  monitor_ =
-      Monitor::start(MonitorHost<ServerNode>{self_, file.directory_of(self_), visitor(),
-                                             &control_->transport(), [this] { return gauges().counters; }},
-                     node_->expected_region());
+  const auto counters = [this] {
+    count_unread(local_now());
+    return gauges().counters;
+  };
+  monitor_ = Monitor::start(
+      MonitorHost<ServerNode>{.self = self_,
+                              .directory = file.directory_of(self_),
+                              .post = visitor(),
+                              .outbox = &control_->transport(),
+                              .counters = counters,
+                              .last_stalled = std::bind_front(&ServerHost::last_stalled, this)},
+      node_->expected_region());
+}
+
+void ServerHost::count_unread(Instant now) {
+  next_unread_count_ = now + kUnreadCountGap;
+  if (count_unread_) count_unread_(unread_);
+}
+
+Instant ServerHost::last_stalled(Instant now) const {
+  const Instant due = std::max(deadline_, last_flush_.load(std::memory_order_relaxed));
+  return due != kLongAgo && now - kStalledAfter > due ? now : stall_ended_;
 }
 
 absl::Status ServerHost::open_health_port(const std::string& address, const std::filesystem::path& key_file) {
@@ -99,8 +122,11 @@ void ServerHost::serve(Instant latest) {
 }
 
 Instant ServerHost::flush() {
-  deadline_ = control_->flush(*node_);
+  const Instant next_deadline = control_->flush(*node_);
   const Instant now = local_now();
+  stall_ended_ = last_stalled(now);
+  deadline_ = next_deadline;
+  if (now >= next_unread_count_) count_unread(now);
   node_->set_can_store(monitor_->can_store(now));
   if (leaving_) deadline_ = std::min(deadline_, now + kLeavingPoll);
   if (leaving_ && node_->has_left(now) && !std::exchange(finishing_, true))
@@ -133,6 +159,7 @@ Gauges ServerHost::gauges() const {
                 .leased = status_.lease_state == LeaseState::kLeased,
                 .vouched = status_.vouched};
   for (const PacketCounters& counters : counters_) counters.add_to(gauges.counters);
+  unread_.add_to(gauges.counters);
   gauges.counters.leases_lost = status_.counters.leases_lost;
   gauges.counters.demand_entries = status_.counters.demand_entries;
   gauges.counters.token_requests = status_.counters.token_requests;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -60,7 +61,13 @@ class ServerHost {
   [[nodiscard]] bool has_workers() const { return options_.workers > 0; }
   [[nodiscard]] Gauges gauges() const;  // As of the last flush().
 
+  // For a data plane that can count the packets lost before it read them. `count` adds those since its last
+  // call. It runs on the control thread, before each sample of the traffic and a few times a second.
+  void count_unread_with(std::function<void(PacketCounters&)> count) { count_unread_ = std::move(count); }
+
  private:
+  void count_unread(Instant now);
+  [[nodiscard]] Instant last_stalled(Instant now) const;
   void start_monitor(const RegionFile& file);
   absl::Status open_health_port(const std::string& address, const std::filesystem::path& key_file);
   [[nodiscard]] NodeVisitor visitor();
@@ -69,6 +76,10 @@ class ServerHost {
   NodeId self_;
   Options options_;
   std::vector<PacketCounters> counters_;
+  PacketCounters unread_;
+  std::function<void(PacketCounters&)> count_unread_;
+  Instant next_unread_count_ = kLongAgo;
+  Instant stall_ended_ = kLongAgo;
   EventLoop loop_;
   std::optional<ControlPort> control_;
   std::optional<Reminders> reminders_;

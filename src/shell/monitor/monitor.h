@@ -37,6 +37,9 @@ struct MonitorHost {
 
   // On an allocator. It looks on the node's thread, and what it returns counts the problems of `status`.
   std::function<std::function<std::size_t()>(Instant now)> look_for_problems;
+
+  // On a server's node thread: the latest moment at which that thread was overdue, as after a pause.
+  std::function<Instant(Instant now)> last_stalled;
 };
 
 // Runs a node's telemetry on a thread of its own, so that neither its disk nor its queries can delay a lease.

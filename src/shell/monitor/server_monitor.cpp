@@ -27,8 +27,12 @@ constexpr Duration kAlarmDelay = 20ms;
 // Its thread takes a turn every second.
 constexpr Duration kStuckAfter = 10s;
 
+// After a stall, a server may take this long to read and judge the packets that waited.
+constexpr Duration kCatchUpTime = 50ms;
+
 struct Look {
   Instant at;
+  Instant last_stalled = kLongAgo;
   ServerStatus status;
   NodeCounters counters;
   std::optional<Region> region;  // At least if it changed.
@@ -211,6 +215,7 @@ class ServerMonitor final : public Monitor {
   // On the node's thread.
   Look look_at(Instant now, ServerNode& node, bool collect) {
     Look seen{.at = now,
+              .last_stalled = thread_.host().last_stalled(now),
               .status = node.status(now),
               .counters = thread_.host().counters(),
               .region_id = region_id_of(node),
@@ -276,10 +281,12 @@ class ServerMonitor final : public Monitor {
     if (state != LeaseState::kStopped &&
         seen.status.counters.out_of_service_packets != before.out_of_service_packets)
       state = LeaseState::kStarting;
+    const Instant second_ended = std::min(seen.at, last_sampled_.at + 1s);
     return {.lease_state = state,
             .received_packets = seen.counters.packets_received - last_sampled_.counters.packets_received,
             .socket_dropped_packets =
-                seen.counters.packets_overflowed - last_sampled_.counters.packets_overflowed};
+                seen.counters.packets_overflowed - last_sampled_.counters.packets_overflowed,
+            .stalled = seen.last_stalled > second_ended - kCatchUpTime};
   }
 
   consensus::RegionId last_region_;

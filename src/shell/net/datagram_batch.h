@@ -59,7 +59,7 @@ class DatagramBatch {
 // Has the kernel give the traffic class of each datagram at `socket`.
 void report_traffic_class(const Fd& socket);
 
-// How many datagrams the kernel has dropped at `socket`, nearly always for lack of room. Wraps at 2^32.
+// How many datagrams the kernel has dropped at `socket`, for lack of room or a wrong checksum. Wraps at 2^32.
 [[nodiscard]] std::uint32_t datagrams_overflowed(const Fd& socket);
 
 }  // namespace tidegate

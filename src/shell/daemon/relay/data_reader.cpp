@@ -27,10 +27,6 @@ constexpr std::size_t kLongestDatagram = std::size_t{512} << 10;
 constexpr std::size_t kSegmentBytes =
     (kEnoughBytes + kChunkSize * kLongestDatagram) * UnfinishedPacket::kMostGrowth;
 
-// Linux's default socket buffer holds more than this, so a smaller batch rules out an overflow.
-constexpr std::size_t kCrowdedPackets = 12;
-constexpr std::size_t kCrowdedBytes = 50'000;
-
 }  // namespace
 
 DataReader::DataReader(const DataSocket& socket)
@@ -54,10 +50,6 @@ std::size_t DataReader::read(std::size_t longest_datagram) {
            bytes_ < kEnoughBytes);
 
   tally_.received += count;
-  if (count >= kCrowdedPackets || bytes_ >= kCrowdedBytes) {
-    const std::uint32_t before = std::exchange(overflowed_, datagrams_overflowed(socket_.inlet));
-    tally_.overflowed += overflowed_ - before;
-  }
   return count;
 }
 
@@ -146,7 +138,6 @@ void DataReader::hand_in(PacketCounters& counters) {
   counters.received.add(tally.received);
   counters.malformed.add(tally.malformed);
   counters.finished.add(tally.finished);
-  counters.overflowed.add(tally.overflowed);
   counters.unfinishable.add(tally.unfinishable);
 }
 

@@ -42,7 +42,6 @@ class DataReader {
     std::uint64_t malformed = 0;
     std::uint64_t finished = 0;
     std::uint64_t unfinishable = 0;
-    std::uint32_t overflowed = 0;
   };
 
   std::size_t take_chunk(DatagramBatch& chunk, std::size_t longest_datagram);
@@ -64,7 +63,6 @@ class DataReader {
   std::unique_ptr<std::byte[]> segments_;  // Uninitialised, so only the pages that are used take memory.
   std::span<std::byte> segment_room_;      // The part that this batch has left.
   Tally tally_;
-  std::uint32_t overflowed_ = 0;  // The kernel's count when it was last read.
 };
 
 }  // namespace tidegate
