@@ -22,7 +22,8 @@ void Sample::add_earlier(const Sample& earlier) {
   ceilings.insert(ceilings.begin(), earlier.ceilings.begin(), earlier.ceilings.end());
   talkers.insert(talkers.begin(), earlier.talkers.begin(), earlier.talkers.end());
   incomplete = incomplete || earlier.incomplete;
-  if (condition.lease_state == LeaseState::kLeased) condition.lease_state = earlier.condition.lease_state;
+  if (is_leased(condition.lease_state) && earlier.condition.lease_state != LeaseState::kLeased)
+    condition.lease_state = earlier.condition.lease_state;
   condition.stalled = condition.stalled || earlier.condition.stalled;
   condition.received_packets += earlier.condition.received_packets;
   condition.socket_dropped_packets += earlier.condition.socket_dropped_packets;
