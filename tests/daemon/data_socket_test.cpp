@@ -29,9 +29,9 @@ TEST(DataSocket, ForbidsFragmentsOnAnyIpv6Route) {
   const std::vector<DataSocket> sockets = open("[::1]:0", "[::1]:9").value();
   int mode = 0;
   socklen_t size = sizeof mode;
-  ASSERT_EQ(
-      getsockopt(sockets[0].next_hops->front().outlet(0).get(), SOL_IPV6, IPV6_MTU_DISCOVER, &mode, &size),
-      0);
+  ASSERT_EQ(getsockopt(sockets[0].next_hops->front().outlet(0).socket().get(), SOL_IPV6, IPV6_MTU_DISCOVER,
+                       &mode, &size),
+            0);
   EXPECT_EQ(mode, IPV6_PMTUDISC_PROBE);
 }
 
@@ -42,7 +42,7 @@ TEST(DataSocket, StrayDatagramsLeaveAnOutletRoomForItsStamps) {
       open("127.0.0.1:0", Endpoint::of_socket(far.get()).to_string()).value();
   const NextHop& hop = sockets[0].next_hops->front();
   ASSERT_TRUE(hop.knock());
-  const Endpoint outlet = Endpoint::of_socket(hop.outlet(0).get());
+  const Endpoint outlet = Endpoint::of_socket(hop.outlet(0).socket().get());
   for (int i = 0; i < 10; ++i) ASSERT_EQ(sendto(far.get(), "x", 1, 0, outlet.data(), outlet.size()), 1);
   EXPECT_FALSE(hop.has_passed());
   ASSERT_TRUE(hop.trace(true) && hop.knock());
@@ -58,7 +58,7 @@ TEST(DataSocket, AnIcmpErrorIsNoStampAndStopsNoKnock) {
   ASSERT_TRUE(hop.knock());
   EXPECT_FALSE(hop.has_passed());
   ASSERT_TRUE(hop.knock());
-  const Endpoint outlet = Endpoint::loopback(Endpoint::of_socket(hop.outlet(0).get()).port());
+  const Endpoint outlet = Endpoint::loopback(Endpoint::of_socket(hop.outlet(0).socket().get()).port());
   ASSERT_EQ(connect(far.get(), outlet.data(), outlet.size()), 0);
   EXPECT_TRUE(hop.knock());
   EXPECT_EQ(recv(far.get(), nullptr, 0, 0), 0);

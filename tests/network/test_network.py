@@ -233,7 +233,7 @@ class StockTunnels(unittest.TestCase):
         run("ip link del gone", "s1")
         eventually(lambda: health("s1", "/readyz") is None, patience_s=20)
 
-    def test_known_issue_a_lost_data_address_that_can_still_be_bound_is_not_noticed(self):
+    def test_a_lost_data_address_that_can_still_be_bound_is_noticed(self):
         def allow_any(allowed):
             setting = pathlib.Path("/proc/sys/net/ipv6/ip_nonlocal_bind")
             with made_on("s1", lambda: setting.open("w")) as file:
@@ -244,9 +244,10 @@ class StockTunnels(unittest.TestCase):
         run("ip address add fd09::9/128 dev lo nodad", "s1")
         self.restart_s1_with(data="[fd09::9]:4789")
         run("ip address del fd09::9/128 dev lo", "s1")
-        time.sleep(1)
+        eventually(lambda: health("s1", "/readyz") is None, patience_s=20)
+        run("ip route add local fd09::/64 dev lo", "s1")  # This gives it back, though no interface lists it.
+        self.addCleanup(run, "ip route del local fd09::/64 dev lo", "s1")
         eventually(lambda: health("s1", "/readyz") is not None, patience_s=20)
-        print("Known issue lost-address-stays-ready shows: a server without its data address is ready")
 
     def test_a_link_local_next_hop_returns_with_an_interface_of_its_name(self):
         def lay_link():
@@ -340,16 +341,17 @@ class StockTunnels(unittest.TestCase):
             send_through_s1(100)
             self.assertIsNotNone(health("s1", "/readyz"))
 
-    def test_known_issue_what_a_queue_drops_after_taking_it_is_billed(self):
-        network.tidegate("group set pushed-out --cap 1Gbps --members 100.64.9.9 --wait")
-        self.queue_tunnels("8kbit", "pfifo_head_drop limit 1")
-        for _ in range(10):
-            send_through_s1(9, size=1400)
-            time.sleep(0.02)
-        eventually(lambda: egress_of("pushed-out")["offered"]["bytes"] == 14000)
-        self.assertNotIn("dropped 0,", run("tc -s class show dev eth0", "s1"))
-        billed = egress_of("pushed-out")["forwarded"]["bytes"]
-        self.assertEqual(billed, 14000, "Make this an ordinary test, and drop it from the README.")
+    def test_known_issue_a_link_that_has_never_stamped_a_packet_hides_its_losses(self):
+        network.tidegate("group set unstamped --cap 1Gbps --members 100.64.9.9 --wait")
+        self.addCleanup(run, "ip link del dark", "s1")
+        for step in ["link add dark up type veth", "address add 10.0.30.2/24 dev dark",  # It has no carrier.
+                     "neighbour add 10.0.30.1 lladdr 02:00:00:00:00:01 dev dark"]:
+            run(f"ip {step}", "s1")
+        self.restart_s1_with(next_hop="10.0.30.1:4789")
+        send_through_s1(9, size=1400)
+        eventually(lambda: egress_of("unstamped")["offered"]["bytes"] == 1400)
+        billed = egress_of("unstamped")["forwarded"]["bytes"]
+        self.assertEqual(billed, 1400, "Make this an ordinary test, and drop it from the known issues.")
         print("Known issue own-queue-drops-are-billed shows: a dropped packet counts as forwarded")
 
     def mark_tunnels(self, mark, match=""):

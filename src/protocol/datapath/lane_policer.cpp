@@ -229,6 +229,15 @@ std::size_t LanePolicer::fit_in_one_call(std::span<const Charge> charges) const 
   return charges.size();
 }
 
+BacklogDebt::Caps LanePolicer::enforced_caps(const Charge& charge) const {
+  BacklogDebt::Caps caps;
+  for (const Stop& stop : route_of(charge)) {
+    if (stop.is(LaneTerms::kShadow | LaneTerms::kUncapped)) continue;
+    caps.push_back({stop.cap, static_cast<std::int64_t>(lanes_.even_part() * stop.terms->cap_bytes.get())});
+  }
+  return caps;
+}
+
 void LanePolicer::start_waiting(Instant now, const PacketHeader& header, const Charge& charge) {
   for (Stop& stop : route_of(charge)) {
     if (stop.is(LaneTerms::kUncapped)) continue;

@@ -3,6 +3,7 @@
 #include <boost/lockfree/spsc_queue.hpp>
 #include <span>
 
+#include "datapath/backlog_debt.h"
 #include "datapath/lane_terms.h"
 #include "datapath/other_end_drops.h"
 #include "enforce/worker_credit.h"
@@ -54,6 +55,7 @@ class LanePolicer {
 
   // See Worker.
   [[nodiscard]] std::size_t fit_in_one_call(std::span<const Charge> charges) const;
+  [[nodiscard]] BacklogDebt::Caps enforced_caps(const Charge& charge) const;
 
   // Counts a packet as demand while it waits for police(), which stop_waiting() must precede.
   void start_waiting(Instant now, const PacketHeader& header, const Charge& charge);

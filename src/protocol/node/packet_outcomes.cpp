@@ -33,7 +33,7 @@ void PacketOutcomes::pass(const Charge& charge) {
 
 // Packets are mostly withdrawn in their order. One whose address has changed group meanwhile is known by its
 // length alone.
-void PacketOutcomes::withdraw(const Charge& charge) {
+Charge PacketOutcomes::postpone(const Charge& charge) {
   Charge* found = nullptr;
   for (std::size_t step = 0; step < size_; ++step) {
     Charge& passed = batch_[(last_withdrawn_ + step) % size_];
@@ -42,24 +42,35 @@ void PacketOutcomes::withdraw(const Charge& charge) {
     if (same || found == nullptr) found = &passed;
     if (same) break;
   }
-  if (found == nullptr) return;
+  if (found == nullptr) return {};
   last_withdrawn_ = found - batch_.get();
-  lose(std::exchange(*found, {}), kUnsent);
+  return std::exchange(*found, {});
 }
+
+void PacketOutcomes::settle(const Charge& charge, bool has_left) {
+  if (charge.length == 0) return;
+  has_left ? count_forwarded({&charge, 1}) : lose(charge, kUnsent);
+}
+
+void PacketOutcomes::withdraw(const Charge& charge) { settle(postpone(charge), /*has_left=*/false); }
 
 void PacketOutcomes::withdraw_all() {
   for (const Charge& charge : std::span(batch_.get(), std::exchange(size_, 0))) lose(charge, kUnsent);
 }
 
 void PacketOutcomes::land() {
+  count_forwarded({batch_.get(), std::exchange(size_, 0)});
+  last_withdrawn_ = 0;
+}
+
+void PacketOutcomes::count_forwarded(std::span<const Charge> charges) {
   std::uint64_t between = 0;
-  for (const Charge& charge : std::span(batch_.get(), std::exchange(size_, 0))) {
+  for (const Charge& charge : charges) {
     forwarded_[cap_id(charge.source, Direction::kEgress)].add(charge.length);
     forwarded_[cap_id(charge.destination, Direction::kIngress)].add(charge.length);
     between += is_between_groups(charge) ? charge.length : 0;
   }
   forwarded_between_.add(between);
-  last_withdrawn_ = 0;
 }
 
 void PacketOutcomes::lose(const Charge& charge, Loss loss) {

@@ -34,6 +34,11 @@ class PacketOutcomes {
   void withdraw(const Charge& charge);
   void withdraw_all();
 
+  // Takes a packet out of that batch until settle() says whether it has left. Returns the charge to pass
+  // there.
+  [[nodiscard]] Charge postpone(const Charge& charge);
+  void settle(const Charge& charge, bool has_left);
+
   // The rest of it has left.
   void land();
 
@@ -50,6 +55,8 @@ class PacketOutcomes {
   void populate(CapId cap) { forwarded_.populate(cap); }
 
  private:
+  void count_forwarded(std::span<const Charge> charges);
+
   // A longer batch lands in parts, and only the last can be withdrawn from.
   static constexpr std::size_t kLongestBatch = 2 * std::size_t{kMaxHeldPackets};
 

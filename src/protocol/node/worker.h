@@ -93,6 +93,17 @@ class Worker {
   void count_unsent(const PacketHeader& header);
   void count_all_unsent() { outcomes_.withdraw_all(); }
 
+  // Leaves a packet of this batch unbilled while it waits in a queue behind the server. Pass the result to
+  // settle() when it has left that queue, or has been dropped there.
+  [[nodiscard]] Charge postpone(const PacketHeader& header) { return outcomes_.postpone(charge_of(header)); }
+  void settle(const Charge& charge, bool has_left) { outcomes_.settle(charge, has_left); }
+  [[nodiscard]] BacklogDebt::Caps enforced_caps(const Charge& charge) const {
+    return policer_.enforced_caps(charge);
+  }
+
+  // Says that such a queue may have dropped packets which cannot be identified. This second becomes a gap.
+  void doubt_bill() { counters_.billing_doubts.add(1); }
+
   // Books a packet that the caller drops in place of admit(), because it cannot reach the next hop.
   void count_lost(Instant now, const PacketHeader& header, PacketOutcomes::Loss loss);
 
@@ -137,6 +148,7 @@ class Worker {
     Published<std::uint64_t> unknown_dropped_bytes;
     Published<std::uint64_t> out_of_service_packets;
     Published<std::uint64_t> unpoliced_packets;
+    Published<std::uint64_t> billing_doubts;
     Published<Instant> last_packet{kLongAgo};
     Published<Instant> backlog_until{kLongAgo};  // See StallMemory.
   };

@@ -240,6 +240,7 @@ void WorkerCoordinator::add_counters(ServerCounters& counters) const {
     counters.unknown_dropped_bytes += own.unknown_dropped_bytes.get();
     counters.out_of_service_packets += own.out_of_service_packets.get();
     counters.unpoliced_packets += own.unpoliced_packets.get();
+    counters.billing_doubts += own.billing_doubts.get();
   }
 }
 

@@ -53,15 +53,19 @@ std::string_view find_attribute(std::string_view attributes, std::uint16_t type)
   }
 }
 
-// The attributes that `ip route get` shows, or none. It takes no privilege, and the kernel answers at once.
-std::string get_route(const Endpoint& from, const Endpoint& to, unsigned flags) {
-  const bool ipv4 = to.host().family == Family::kIpv4;
+struct Route {
+  int type = RTN_UNSPEC;
+  std::string attributes;
+};
+
+// What `ip route get` shows. It takes no privilege, and the kernel answers at once.
+Route get_route(const Address& from, const Address& to, std::uint32_t device, unsigned flags) {
+  const bool ipv4 = to.family == Family::kIpv4;
   const std::uint8_t family = ipv4 ? AF_INET : AF_INET6;
   const std::uint8_t bits = ipv4 ? 32 : 128;
   const std::string body =
       bytes_of(rtmsg{.rtm_family = family, .rtm_dst_len = bits, .rtm_src_len = bits, .rtm_flags = flags}) +
-      attribute(RTA_DST, to.host()) + attribute(RTA_SRC, from.host()) +
-      attribute(RTA_OIF, bytes_of(to.scope()));
+      attribute(RTA_DST, to) + attribute(RTA_SRC, from) + attribute(RTA_OIF, bytes_of(device));
   const nlmsghdr header{.nlmsg_len = static_cast<std::uint32_t>(sizeof(nlmsghdr) + body.size()),
                         .nlmsg_type = RTM_GETROUTE,
                         .nlmsg_flags = NLM_F_REQUEST};
@@ -72,8 +76,11 @@ std::string get_route(const Endpoint& from, const Endpoint& to, unsigned flags) 
   constexpr ssize_t kHeaders = sizeof(nlmsghdr) + sizeof(rtmsg);
   std::string answer(8192, '\0');
   const ssize_t size = recv(kernel.get(), answer.data(), answer.size(), 0);
-  if (size < kHeaders || value_of<nlmsghdr>(answer).nlmsg_type != RTM_NEWROUTE) return {};
-  return answer.substr(kHeaders, size - kHeaders);
+  if (size < kHeaders) return {};
+  const std::string_view reply = std::string_view(answer).substr(sizeof(nlmsghdr));
+  if (value_of<nlmsghdr>(answer).nlmsg_type != RTM_NEWROUTE)
+    return {.type = means_no_route(-value_of<nlmsgerr>(reply).error) ? RTN_UNREACHABLE : RTN_UNSPEC};
+  return {value_of<rtmsg>(reply).rtm_type, answer.substr(kHeaders, size - kHeaders)};
 }
 
 std::optional<std::size_t> device_mtu(const Fd& socket, std::uint32_t index) {
@@ -87,9 +94,9 @@ std::optional<std::size_t> device_mtu(const Fd& socket, std::uint32_t index) {
 // MTU in its place, which shows as a time of expiry.
 std::optional<std::size_t> overridden_mtu(const Fd& socket, const Endpoint& to) {
   const Endpoint from = Endpoint::of_socket(socket.get());
-  const std::string route = get_route(from, to, 0);
+  const std::string route = get_route(from.host(), to.host(), to.scope(), 0).attributes;
   if (value_of<rta_cacheinfo>(find_attribute(route, RTA_CACHEINFO)).rta_expires == 0) return std::nullopt;
-  const std::string entry = get_route(from, to, RTM_F_FIB_MATCH);
+  const std::string entry = get_route(from.host(), to.host(), to.scope(), RTM_F_FIB_MATCH).attributes;
   const auto mtu = value_of<std::uint32_t>(find_attribute(find_attribute(entry, RTA_METRICS), RTAX_MTU));
   const std::optional<std::size_t> device =
       device_mtu(socket, value_of<std::uint32_t>(find_attribute(route, RTA_OIF)));
@@ -107,6 +114,12 @@ std::optional<std::size_t> route_mtu(const Fd& socket, const Endpoint& to) {
   return to.is_loopback() ? mtu : overridden_mtu(socket, to).value_or(mtu);
 }
 
+int route_type(const Address& to, std::uint32_t device) {
+  Address any{};
+  any.family = to.family;
+  return get_route(any, to, device, 0).type;
+}
+
 // An IPv6 socket goes by the IPv4 option when it sends to a mapped address.
 bool forbid_fragments(const Fd& socket, int family) {
   return set_option(socket, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE) &&
@@ -118,6 +131,10 @@ std::optional<sock_extended_err> take_queued_error(const Fd& socket) {
   alignas(cmsghdr) std::array<char, 256> control{};
   msghdr report{.msg_control = control.data(), .msg_controllen = control.size()};
   if (recvmsg(socket.get(), &report, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return std::nullopt;
+  return error_in(report);
+}
+
+sock_extended_err error_in(msghdr& report) {
   sock_extended_err error{};
   for (cmsghdr* part = CMSG_FIRSTHDR(&report); part != nullptr; part = CMSG_NXTHDR(&report, part)) {
     if (part->cmsg_type == (part->cmsg_level == SOL_IP ? IP_RECVERR : IPV6_RECVERR))

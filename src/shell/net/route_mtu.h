@@ -5,7 +5,9 @@
 #include <linux/errqueue.h>
 // clang-format on
 
+#include <cerrno>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 
 #include "net/endpoint.h"
@@ -17,12 +19,24 @@ namespace tidegate {
 // out what ICMP errors have taught the kernel, which believes those for ten minutes after a link is mended.
 [[nodiscard]] std::optional<std::size_t> route_mtu(const Fd& socket, const Endpoint& to);
 
+// Whether an error says that there is no route, or one of the types unreachable, prohibit and blackhole.
+[[nodiscard]] inline bool means_no_route(int error) {
+  return error == ENETUNREACH || error == EHOSTUNREACH || error == EACCES || error == EINVAL;
+}
+
+// The RTN_* type of the route to an address, through `device` unless that is 0. RTN_UNREACHABLE if there is
+// no route, and RTN_UNSPEC if the kernel cannot be asked.
+[[nodiscard]] int route_type(const Address& to, std::uint32_t device);
+
 // Has a UDP socket send whole datagrams, with Don't Fragment, up to the MTU of its device. What ICMP errors
 // have taught the kernel does not limit it.
 [[nodiscard]] bool forbid_fragments(const Fd& socket, int family);
 
 // Takes one entry from a socket's error queue, if it has any.
 [[nodiscard]] std::optional<sock_extended_err> take_queued_error(const Fd& socket);
+
+// The entry in a message that has been read from that queue.
+[[nodiscard]] sock_extended_err error_in(msghdr& report);
 
 // The MTU that such an entry gives, if it is a router's ICMP error about a datagram that was too big.
 [[nodiscard]] std::optional<std::size_t> reported_mtu(const sock_extended_err& error);

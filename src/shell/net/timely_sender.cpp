@@ -100,9 +100,10 @@ std::size_t TimelySender::prepare(const Path& path, std::span<const std::string_
   for (std::size_t i = 0; i < datagrams.size(); ++i) {
     parts_[i] = {.iov_base = const_cast<char*>(datagrams[i].data()), .iov_len = datagrams[i].size()};
   }
+  const std::size_t longest_segment = path.stamps == 0 ? longest_segment_ : 0;
   std::size_t messages = 0;
   for (std::size_t first = 0; first < datagrams.size(); first += run_lengths_[messages++]) {
-    const std::size_t run = run_lengths_[messages] = run_length(datagrams.subspan(first), longest_segment_);
+    const std::size_t run = run_lengths_[messages] = run_length(datagrams.subspan(first), longest_segment);
     if (run > 1 && messages > 0) break;
     msghdr& header = headers_[messages].msg_hdr;
     header = {.msg_name = const_cast<sockaddr*>(path.to.data()),
@@ -111,6 +112,7 @@ std::size_t TimelySender::prepare(const Path& path, std::span<const std::string_
               .msg_iovlen = run,
               .msg_control = controls_[messages].bytes.data()};
     append_traffic_class(header, path.to, path.traffic_class);
+    if (path.stamps != 0) append_control(header, SOL_SOCKET, SO_TIMESTAMPING, path.stamps);
     if (run > 1) append_control<std::uint16_t>(header, SOL_UDP, UDP_SEGMENT, datagrams[first].size());
   }
   return messages;

@@ -30,6 +30,9 @@ class TimelySender {
     const Fd& socket;
     const Endpoint& to;
     std::uint8_t traffic_class = 0;  // DSCP and ECN.
+
+    // The SOF_TIMESTAMPING_TX_* flags for each datagram. A message gets one stamp, so none is segmented.
+    std::uint32_t stamps = 0;
   };
 
   // How long datagrams go one by one after the kernel has refused to segment them. The route may change back.
@@ -59,7 +62,7 @@ class TimelySender {
   static constexpr std::size_t kBatchSize = 64;
 
   struct alignas(cmsghdr) Control {
-    std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(std::uint16_t))> bytes;
+    std::array<char, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(std::uint16_t))> bytes;
   };
 
   static void on_signal(int number, siginfo_t* info, void* context);

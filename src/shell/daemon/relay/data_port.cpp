@@ -14,13 +14,6 @@ constexpr std::size_t kMostReleased = 512;
 // ARP and uncapped packets use no share, so they need not leave before one ends.
 constexpr Duration kUnpaidPatience = 1s;
 
-// For one that has been parsed before.
-[[nodiscard]] PacketHeader header_of(const Datagram& datagram) {
-  PacketHeader header;
-  std::ignore = parse_vxlan(datagram.bytes, header);
-  return header;
-}
-
 }  // namespace
 
 DataPort::DataPort(const DataSocket& socket, ServerHost& host, std::size_t worker)
@@ -196,10 +189,13 @@ std::size_t DataPort::send_in_one_call(std::span<const Datagram> datagrams) {
   };
   const std::size_t taken = writer_.send(datagrams, deadline, own_deadline, revoked);
   for (const Datagram& unsent : writer_.unsent()) worker_.count_unsent(header_of(unsent));
+  backlog_.add_unconfirmed();
   return taken;
 }
 
 Instant DataPort::send(Instant now) {
+  backlog_.settle(now);
+  counters_.cancelled.add(backlog_.drop_excess(outgoing_));
   std::size_t taken = 0;
   if (!outgoing_.datagrams.empty()) {
     groups_.resize(outgoing_.headers.size());

@@ -6,6 +6,7 @@
 
 #include "daemon/relay/data_reader.h"
 #include "daemon/relay/data_writer.h"
+#include "daemon/relay/kernel_backlog.h"
 #include "daemon/relay/read_pacer.h"
 #include "daemon/relay/too_big_replies.h"
 #include "daemon/server_host.h"
@@ -63,6 +64,7 @@ class DataPort {
   std::optional<NeighbourGate> neighbours_;  // Made when first needed, as it takes 2.5 MB.
   DataReader reader_;
   DataWriter writer_;
+  KernelBacklog backlog_{writer_, worker_};
   TooBigReplies too_big_replies_;
   ReadPacer pacer_;
 

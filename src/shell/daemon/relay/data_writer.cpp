@@ -27,7 +27,11 @@ void note_taken(NextHop::Signs& signs, const Datagram& datagram) {
 }  // namespace
 
 DataWriter::DataWriter(const std::vector<NextHop>& hops)
-    : hops_(hops), longest_(hops.size()), routed_(hops.size()), queues_(hops.size() * NextHop::kOutlets) {}
+    : hops_(hops),
+      watches_(hops.begin(), hops.end()),
+      longest_(hops.size()),
+      routed_(hops.size()),
+      queues_(hops.size() * NextHop::kOutlets) {}
 
 void DataWriter::follow_mtu(Instant now) {
   if (now < next_mtu_check_) return;
@@ -43,6 +47,7 @@ std::size_t DataWriter::send(std::span<const Datagram> datagrams, Instant deadli
                              TimelySender::Revoked revoked) {
   static_assert(2 * NextHop::kOutlets <= kNoQueue);
   unsent_.clear();
+  unconfirmed_.clear();
   const auto differ = [](const Datagram& one, const Datagram& other) {
     return queue_of(one) != queue_of(other);
   };
@@ -74,29 +79,102 @@ std::size_t DataWriter::send(std::span<const Datagram> datagrams, Instant deadli
 std::size_t DataWriter::send_in_order(std::span<const Datagram> queue, Instant deadline,
                                       OwnDeadline own_deadline, TimelySender::Revoked revoked) {
   std::size_t taken = 0;
-  for (auto next = queue.begin(); next != queue.end();) {
-    const Onward onward = next->onward;
-    for (run_.clear(); next != queue.end() && next->onward.traffic_class == onward.traffic_class; ++next)
-      run_.push_back(view_of(*next));
-    const NextHop& hop = hops_[onward.hop];
-    const Endpoint to = hop.address();
-    const TimelySender::Path path{hop.outlet(onward.outlet), to, onward.traffic_class};
-    const std::size_t sent = sender_.send(path, run_, deadline, revoked);
-    taken += sent;
-    if (!sender_.refused().empty()) set_flag(hop.signs().refused);
-    const std::span run = std::span(queue.begin(), next).last(run_.size());
-    if (sent > 0) note_taken(hop.signs(), run.front());
-    for (const std::size_t place : sender_.refused()) unsent_.push_back(run[place]);
-    for (const Datagram& late : run.last(sender_.late())) {
+  while (!queue.empty()) {
+    const auto end = std::ranges::find_if(queue, [&](const Datagram& datagram) {
+      return datagram.onward.traffic_class != queue.front().onward.traffic_class;
+    });
+    taken += send_run({queue.begin(), end}, deadline, revoked);
+    for (const Datagram& late : std::exchange(late_, {})) {
       const Instant own = own_deadline(late);
-      if (own != kLongAgo && sender_.send(path, std::array{view_of(late)}, own) == 1) {
-        ++taken;
-      } else {
-        unsent_.push_back(late);
-      }
+      if (own != kLongAgo) taken += send_run({&late, 1}, own, TimelySender::never);
+      if (own == kLongAgo || !late_.empty()) unsent_.push_back(late);
+      late_.clear();
     }
+    queue = {end, queue.end()};
   }
   return taken;
+}
+
+// A run's datagrams have the same hop, outlet and traffic class. Those that are not taken go to `unsent_`, or
+// to `late_` if they missed the deadline.
+std::size_t DataWriter::send_run(std::span<const Datagram> run, Instant deadline,
+                                 TimelySender::Revoked revoked) {
+  const Onward onward = run.front().onward;
+  DepartureWatch& watch = watches_[onward.hop];
+  const std::size_t untraced = run.size() - watch.choose_traced(run.size());
+  std::size_t taken = untraced > 0 ? hand_over(run.first(untraced), 0, deadline, revoked) : 0;
+  const std::span rest = run.subspan(untraced);
+  const std::size_t traced = std::min(rest.size(), watch.room(onward.outlet));
+  if (traced > 0) taken += send_traced(local_now(), rest.first(traced), deadline, revoked);
+  for (const Datagram& surplus : rest.subspan(traced)) unsent_.push_back(surplus);
+  return taken;
+}
+
+std::size_t DataWriter::send_traced(Instant now, std::span<const Datagram> run, Instant deadline,
+                                    TimelySender::Revoked revoked) {
+  const Onward onward = run.front().onward;
+  const NextHop& hop = hops_[onward.hop];
+  Outlet& outlet = hop.outlet(onward.outlet);
+  outlet.update_traces();  // ICMP errors may have taken the room that the stamps need.
+  traces_.clear();
+  for (const Datagram& datagram : run)
+    traces_.push_back(outlet.trace(now, view_of(datagram), onward.traffic_class));
+
+  const std::size_t taken = hand_over(run, hop.stamps_to_ask_for(), deadline, revoked);
+  for (const std::size_t place : sender_.refused()) traces_[place]->fate = Trace::Fate::kRefused;
+  for (const auto& late : std::span(traces_).last(sender_.late())) late->fate = Trace::Fate::kRefused;
+  const Instant sent_at = local_now();
+  for (const auto& trace : traces_) trace->sent_at = sent_at;
+
+  outlet.update_traces();
+  for (std::size_t i = 0; i < run.size(); ++i) {
+    if (traces_[i]->fate == Trace::Fate::kRefused) continue;
+    if (auto* const payer = watches_[onward.hop].follow(onward.outlet, std::move(traces_[i])))
+      unconfirmed_.push_back({run[i], payer});
+  }
+  return taken;
+}
+
+std::size_t DataWriter::hand_over(std::span<const Datagram> run, std::uint32_t stamps, Instant deadline,
+                                  TimelySender::Revoked revoked) {
+  const Onward onward = run.front().onward;
+  const NextHop& hop = hops_[onward.hop];
+  const Endpoint to = hop.address();
+  run_.clear();
+  for (const Datagram& datagram : run) run_.push_back(view_of(datagram));
+  const std::size_t taken = sender_.send(
+      {hop.outlet(onward.outlet).socket(), to, onward.traffic_class, stamps}, run_, deadline, revoked);
+  if (taken > 0) note_taken(hop.signs(), run.front());
+  if (!sender_.refused().empty()) {
+    set_flag(hop.signs().refused);
+    watches_[onward.hop].note_refusal();
+  }
+  for (const std::size_t place : sender_.refused()) unsent_.push_back(run[place]);
+  for (const Datagram& late : run.last(sender_.late())) late_.push_back(late);
+  return taken;
+}
+
+std::span<const DepartureWatch::Outcome> DataWriter::poll_departures(Instant now) {
+  outcomes_.clear();
+  for (std::size_t hop = 0; hop < watches_.size(); ++hop) {
+    watches_[hop].poll(now, outcomes_);
+    if (watches_[hop].take_probe_turn()) probe_outlets(now, hop);
+  }
+  return outcomes_;
+}
+
+// A probe is routed as traffic last was, and is too short for any tunnel to accept. It ends in a marker, so
+// that a real packet's stamp is not taken for its own.
+void DataWriter::probe_outlets(Instant now, std::uint8_t hop) {
+  const NextHop::Looks looks = hops_[hop].signs().looks;
+  const std::array header = vxlan_header(looks.network);
+  std::vector<std::byte> probe(header.begin(), header.end());
+  for (const char letter : std::string_view("tidegate")) probe.push_back(static_cast<std::byte>(letter));
+  std::vector<Datagram> probes;
+  probes.reserve(NextHop::kOutlets);
+  for (std::size_t outlet = 0; outlet < NextHop::kOutlets; ++outlet)
+    probes.push_back({probe, {hop, static_cast<std::uint8_t>(outlet), looks.traffic_class}});
+  send(probes, now + 1s);
 }
 
 }  // namespace tidegate

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "daemon/relay/departure_watch.h"
 #include "daemon/relay/next_hop.h"
 #include "daemon/relay/packet_batch.h"
 #include "net/timely_sender.h"
@@ -37,20 +38,47 @@ class DataWriter {
   // The others of the last call.
   [[nodiscard]] std::span<const Datagram> unsent() const { return unsent_; }
 
+  // A traced datagram of the last call that the kernel took, and that is not yet known to have left.
+  struct Unconfirmed {
+    Datagram datagram;
+    DepartureWatch::Payer* payer = nullptr;  // For the caller to fill in. It comes back with the outcome.
+  };
+  [[nodiscard]] std::span<const Unconfirmed> unconfirmed() const { return unconfirmed_; }
+
+  // Returns the outcomes of such datagrams that have become known. Call it for each batch, and when idle.
+  [[nodiscard]] std::span<const DepartureWatch::Outcome> poll_departures(Instant now);
+
+  // See DepartureWatch.
+  [[nodiscard]] bool is_delayed() const { return std::ranges::any_of(watches_, &DepartureWatch::is_delayed); }
+  [[nodiscard]] bool is_stalled(Onward onward) const {
+    return watches_[onward.hop].is_stalled(onward.outlet);
+  }
+
  private:
   std::size_t send_in_order(std::span<const Datagram> queue, Instant deadline, OwnDeadline own_deadline,
                             TimelySender::Revoked revoked);
+  std::size_t send_run(std::span<const Datagram> run, Instant deadline, TimelySender::Revoked revoked);
+  std::size_t send_traced(Instant now, std::span<const Datagram> run, Instant deadline,
+                          TimelySender::Revoked revoked);
+  std::size_t hand_over(std::span<const Datagram> run, std::uint32_t stamps, Instant deadline,
+                        TimelySender::Revoked revoked);
+  void probe_outlets(Instant now, std::uint8_t hop);
 
   const std::vector<NextHop>& hops_;
+  std::vector<DepartureWatch> watches_;  // By hop.
   TimelySender sender_;
   std::vector<std::size_t> longest_;  // By hop.
   std::vector<bool> routed_;
   Instant next_mtu_check_ = kLongAgo;
   std::vector<Datagram> unsent_;
+  std::vector<Unconfirmed> unconfirmed_;
+  std::vector<DepartureWatch::Outcome> outcomes_;
 
   std::vector<std::vector<Datagram>> queues_;  // By hop and outlet. Empty between calls.
   std::vector<std::size_t> in_use_;
   std::vector<std::string_view> run_;
+  std::vector<Datagram> late_;
+  std::vector<std::shared_ptr<Trace>> traces_;
 
   // By a hash of the inner flow, the queue that has its unsent packets. All are kNoQueue between calls.
   static constexpr std::uint8_t kNoQueue = UINT8_MAX;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace tidegate {
@@ -67,6 +68,8 @@ bool HopWatch::is_forbidden(Instant now, Watched& watched) {
 // kernel asking, and find the end.
 bool HopWatch::is_stuck(Instant now, Watched& watched) {
   const NextHop& hop = watched.hop;
+  // This empties the error queues, so that an idle outlet keeps no stale ICMP errors.
+  if (watched.stuck_since == kNever) std::ignore = hop.has_passed();
   if (now < watched.trusted_until) return false;
   const bool had_passed =
       watched.knocking && hop.has_passed();  // Errors leave no room for stamps until read.

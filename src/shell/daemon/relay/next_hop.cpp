@@ -1,20 +1,19 @@
 #include "daemon/relay/next_hop.h"
 
-#include <linux/errqueue.h>
 #include <linux/filter.h>
 #include <linux/net_tstamp.h>
-#include <linux/sockios.h>
 #include <net/if.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstdint>
+#include <fstream>
 #include <tuple>
 
 #include "base/status.h"
 #include "net/control_message.h"
+#include "net/local_address.h"
 #include "net/route_mtu.h"
 #include "net/socket.h"
 #include "packet/vxlan.h"
@@ -22,23 +21,15 @@
 namespace tidegate {
 namespace {
 
-// There is none, or one of the types unreachable, prohibit and blackhole.
-bool means_no_route(int error) {
-  return error == ENETUNREACH || error == EHOSTUNREACH || error == EACCES || error == EINVAL;
-}
-
 // Nobody reads it, and stray datagrams would take the room of its stamps.
 bool refuse_input(const Fd& socket) {
   sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog program{1, &drop};
-  return set_option(socket, SOL_SOCKET, SO_RCVBUF, 0) &&
-         setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0;
+  return setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0;
 }
 
-bool holds_a_datagram(const Fd& socket) {
-  int bytes = 0;
-  return ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
-}
+// Where this setting is off, a process without privileges gets only stamps that carry no packet.
+bool stamps_may_carry_packets() { return std::ifstream("/proc/sys/net/core/tstamp_allow_data").get() != '0'; }
 
 }  // namespace
 
@@ -53,14 +44,18 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
   const bool reaches =
       listen.family() == address.family() && (!listen.is_loopback() || address.is_loopback());
   hop.source_ = reaches ? listen : any;
-  while (hop.outlets_.size() < kOutlets) {
-    const Fd& outlet = hop.outlets_.emplace_back(open_udp_sender(hop.source_));
+  const bool bare_stamps = !stamps_may_carry_packets();
+  while (hop.outlets_->size() < kOutlets) {
+    const Fd& outlet =
+        hop.outlets_->emplace_back(open_udp_sender(hop.source_), hop.signs_->reported_mtu).socket();
     if (!outlet || !forbid_fragments(outlet, address.family()) ||
         !report_send_errors(outlet, address.family())) {
       return errno_status("cannot open a socket for " + address.to_string());
     }
     enlarge_buffers(outlet, buffer_bytes);
     hop.can_trace_ &= refuse_input(outlet);
+    if (bare_stamps)
+      hop.can_trace_ &= set_option(outlet, SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_OPT_TSONLY);
   }
   hop.unbound_ = open_udp_sender(any);
   if (!hop.unbound_) return errno_status("cannot open a socket for " + address.to_string());
@@ -79,10 +74,18 @@ void NextHop::follow_interface() const {
   if (const unsigned index = if_nametoindex(interface_.c_str()); index != 0) signs_->scope = index;
 }
 
-bool NextHop::knock_from(const Fd& socket, msghdr message) const {
+bool NextHop::knock_from(const Fd& socket, std::span<std::byte> payload, std::uint8_t traffic_class) const {
   Endpoint to = address();
-  message.msg_name = to.data();
-  message.msg_namelen = to.size();
+  iovec part{payload.data(), payload.size()};
+  alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_name = to.data(),
+                 .msg_namelen = to.size(),
+                 .msg_iov = &part,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data()};
+  append_traffic_class(message, to, traffic_class);
+  if (signs_->traced)
+    append_control<std::uint32_t>(message, SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_TX_SCHED);
   for (int tries = 1; sendmsg(socket.get(), &message, 0) < 0; ++tries) {
     if (tries == kMostSendTries || !may_be_about_an_earlier_datagram(errno))
       return errno != EPERM && errno != ENOBUFS && !means_no_route(errno);
@@ -91,14 +94,14 @@ bool NextHop::knock_from(const Fd& socket, msghdr message) const {
 }
 
 bool NextHop::knock(bool may_be_full) const {
-  return knock_from(outlets_.front()) || (may_be_full && errno == ENOBUFS);
+  return knock_from(outlet(0).socket()) || (may_be_full && errno == ENOBUFS);
 }
 
 // The kernel asks for a neighbour in the name of the last datagram's source. A router may ignore an anycast
 // address to which it has no route.
 void NextHop::knock_on_every_path() const {
-  for (const Fd& outlet : outlets_) {
-    if (!holds_a_datagram(outlet)) std::ignore = knock_from(outlet);
+  for (const Outlet& outlet : *outlets_) {
+    if (!outlet.holds_a_datagram()) std::ignore = knock_from(outlet.socket());
   }
   if (!source_.is_wildcard()) std::ignore = knock_from(unbound_);
 }
@@ -106,39 +109,29 @@ void NextHop::knock_on_every_path() const {
 void NextHop::knock_like_traffic() const {
   const Looks looks = signs_->looks;
   std::array header = vxlan_header(looks.network);
-  iovec part{header.data(), header.size()};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  msghdr message{.msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data()};
-  append_traffic_class(message, address_, looks.traffic_class);
-  std::ignore = knock_from(outlets_[looks.outlet], message);
+  std::ignore = knock_from(outlet(looks.outlet).socket(), header, looks.traffic_class);
 }
 
-bool NextHop::holds_datagrams() const { return std::ranges::any_of(outlets_, holds_a_datagram); }
+bool NextHop::holds_datagrams() const { return std::ranges::any_of(*outlets_, &Outlet::holds_a_datagram); }
 
 bool NextHop::has_passed() const {
-  constexpr int kMostReports = 8;  // More than a socket has room for. Traffic may add them without end.
   bool passed = false;
-  for (const Fd& outlet : outlets_) {
-    for (int i = 0; i < kMostReports; ++i) {
-      const std::optional<sock_extended_err> report = take_queued_error(outlet);
-      if (!report) break;
-      passed |= report->ee_origin == SO_EE_ORIGIN_TIMESTAMPING;
-      if (const std::optional<std::size_t> mtu = reported_mtu(*report)) signs_->reported_mtu = *mtu;
-    }
-  }
+  for (Outlet& outlet : *outlets_) passed |= outlet.take_stamped();
   return passed;
 }
 
 bool NextHop::trace(bool traced) const {
-  const int flags = traced ? SOF_TIMESTAMPING_TX_SCHED | SOF_TIMESTAMPING_OPT_TSONLY : 0;
-  return can_trace_ && std::ranges::all_of(outlets_, [&](const Fd& outlet) {
-           return set_option(outlet, SOL_SOCKET, SO_TIMESTAMPING, flags);
-         });
+  signs_->traced = traced && can_trace_;
+  return can_trace_;
+}
+
+std::uint32_t NextHop::stamps_to_ask_for() const {
+  return SOF_TIMESTAMPING_TX_SOFTWARE | (signs_->traced ? SOF_TIMESTAMPING_TX_SCHED : 0);
 }
 
 // Connecting sends nothing. A probe that fails for want of descriptors or memory says nothing of the route.
 std::optional<std::size_t> NextHop::route_mtu() const {
-  if (!open_udp_sender(listen_) && (errno == EADDRNOTAVAIL || errno == ENODEV)) return std::nullopt;
+  if (has_lost_address(listen_)) return std::nullopt;
   const Endpoint to = address();
   const Fd probe = open_udp_sender(source_);
   if (connect(probe.get(), to.data(), to.size()) != 0) {

@@ -3,13 +3,16 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/time.h"
+#include "daemon/relay/outlet.h"
 #include "net/endpoint.h"
 #include "net/fd.h"
 #include "packet/vxlan.h"
@@ -33,6 +36,7 @@ class NextHop {
     std::atomic<bool> taken = false;  // A datagram, since the watch last looked.
     std::atomic<Looks> looks;         // Of that one.
     std::atomic<bool> refused = false;
+    std::atomic<bool> traced = false;      // See trace().
     std::atomic<bool> unanswered = false;  // The kernel would take datagrams, and send none.
     std::atomic<std::uint32_t> scope = 0;  // Of the address, as follow_interface() last found it.
 
@@ -51,7 +55,7 @@ class NextHop {
 
   [[nodiscard]] Signs& signs() const { return *signs_; }
   [[nodiscard]] Endpoint address() const;
-  [[nodiscard]] const Fd& outlet(std::size_t index) const { return outlets_[index]; }
+  [[nodiscard]] Outlet& outlet(std::size_t index) const { return (*outlets_)[index]; }
 
   // A link-local address holds its interface's index, which changes if that is created again.
   void follow_interface() const;
@@ -76,19 +80,23 @@ class NextHop {
   // Whether the kernel still holds a datagram of any outlet.
   [[nodiscard]] bool holds_datagrams() const;
 
-  // Whether one that was sent while traced has reached a device's queue since the last call, which it does
-  // only once its neighbour is known.
+  // Whether a knock or a sample of traffic, sent while traced, has reached a device's queue since the last
+  // call, which it does only once its neighbour is known.
   [[nodiscard]] bool has_passed() const;
   [[nodiscard]] bool trace(bool traced) const;  // False if the kernel cannot.
 
+  // The SOF_TIMESTAMPING_TX_* flags for a datagram that has a Trace.
+  [[nodiscard]] std::uint32_t stamps_to_ask_for() const;
+
  private:
-  [[nodiscard]] bool knock_from(const Fd& socket, msghdr message = {}) const;
+  [[nodiscard]] bool knock_from(const Fd& socket, std::span<std::byte> payload = {},
+                                std::uint8_t traffic_class = 0) const;
 
   Endpoint listen_;
   Endpoint source_;
   Endpoint address_;       // With its first scope.
   std::string interface_;  // That scope's name, if it has one.
-  std::vector<Fd> outlets_;
+  std::unique_ptr<std::deque<Outlet>> outlets_ = std::make_unique<std::deque<Outlet>>();
   bool can_trace_ = true;
   Fd unbound_;  // It sends from the address of the link.
   std::unique_ptr<Signs> signs_ = std::make_unique<Signs>();

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "packet/vxlan.h"
@@ -25,6 +26,13 @@ struct Datagram {
   std::span<std::byte> bytes;
   Onward onward;
 };
+
+// For a datagram that has been parsed before.
+[[nodiscard]] inline PacketHeader header_of(const Datagram& datagram) {
+  PacketHeader header;
+  std::ignore = parse_vxlan(datagram.bytes, header);
+  return header;
+}
 
 inline void mark_congestion(Datagram& datagram) {
   mark_congestion(datagram.bytes);

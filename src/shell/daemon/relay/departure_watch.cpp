@@ -1,0 +1,138 @@
+#include "daemon/relay/departure_watch.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidegate {
+namespace {
+
+// Samples are drawn from a token bucket, so light traffic is traced whole.
+constexpr Duration kSampleGap = 500us;
+constexpr int kSampleBurst = 256;
+
+constexpr Duration kTracesAllFor = 2s;       // After the last sign of trouble.
+constexpr std::size_t kMostFollowed = 1024;  // For each outlet.
+constexpr Duration kPollGap = 250us;
+
+constexpr Duration kDelayedAfter = 2ms;
+constexpr Duration kStalledAfter = 5ms;  // With no departure.
+constexpr Duration kLongestQueue = 100ms;
+constexpr Duration kDelayIsRememberedFor = 1s;
+constexpr Duration kProbedAfter = 50ms;
+constexpr Duration kProbeGap = 1s;
+
+// A queue that drops a datagram may have dropped those that were sent up to this long before it.
+constexpr Duration kLossReach = 200ms;
+
+// Datagrams that keep vanishing are lost on a dead link, or the route has changed to a device that gives no
+// stamps. After the first span the bill is in doubt, and after the second they are billed again.
+constexpr Duration kVanishingIsDoubtedAfter = 500ms;
+constexpr Duration kVanishingIsBilledAfter = 10s;
+
+}  // namespace
+
+Instant DepartureWatch::OutletState::oldest_held() const {
+  return followed.empty() ? kNever : followed.front().trace->sent_at.load();
+}
+
+std::size_t DepartureWatch::choose_traced(std::size_t count) {
+  if (now_ < traces_all_until_) return count;
+  samples_spent_until_ = std::max(samples_spent_until_, now_ - kSampleBurst * kSampleGap);
+  const auto samples = std::min((now_ - samples_spent_until_) / kSampleGap, static_cast<std::int64_t>(count));
+  samples_spent_until_ += samples * kSampleGap;
+  if (std::cmp_less(samples, count)) last_untraced_ = now_;
+  return samples;
+}
+
+std::size_t DepartureWatch::room(std::size_t outlet) const {
+  return kMostFollowed - outlets_[outlet].followed.size();
+}
+
+DepartureWatch::Payer* DepartureWatch::follow(std::size_t outlet, std::shared_ptr<Trace> trace) {
+  if (trace->fate == Trace::Fate::kLeft) {
+    note_departure(trace->sent_at, outlets_[outlet], *trace);
+    return nullptr;
+  }
+  ++followed_;
+  return &outlets_[outlet].followed.emplace_back(Followed{.trace = std::move(trace)}).payer;
+}
+
+void DepartureWatch::note_refusal() {
+  if (stamps_ != Stamps::kNotGiven) traces_all_until_ = now_ + kTracesAllFor;
+}
+
+void DepartureWatch::poll(Instant now, std::vector<Outcome>& outcomes) {
+  now_ = now;
+  if (followed_ == 0 || now < polled_at_ + kPollGap) return;
+  polled_at_ = now;
+  oldest_held_ = kNever;
+  for (std::size_t index = 0; index < outlets_.size(); ++index) {
+    OutletState& outlet = outlets_[index];
+    if (outlet.followed.empty()) continue;
+    hop_.outlet(index).update_traces();
+    while (!outlet.followed.empty() && outlet.followed.front().trace->fate != Trace::Fate::kHeld) {
+      auto& [trace, payer] = outlet.followed.front();
+      const bool has_left = trace->fate == Trace::Fate::kLeft;
+      if (has_left) note_departure(now, outlet, *trace);
+      outcomes.push_back(has_left ? Outcome{.has_left = true} : judge_unstamped(now, *trace));
+      outcomes.back().payer = std::move(payer);
+      outlet.followed.pop_front();
+      --followed_;
+    }
+    oldest_held_ = std::min(oldest_held_, outlet.oldest_held());
+  }
+  if (is_delayed()) traces_all_until_ = now + kTracesAllFor;
+}
+
+void DepartureWatch::note_departure(Instant now, OutletState& outlet, const Trace& trace) {
+  stamps_ = Stamps::kGiven;
+  last_departure_ = now;
+  vanishing_since_ = kNever;
+  outlet.newest_departed = std::max(outlet.newest_departed, trace.begun_at);
+  const Duration delay = std::min(now - trace.begun_at, kLongestQueue / 2);
+  if (delay < usual_delay_ && now < usual_delay_until_) return;
+  usual_delay_ = delay;
+  usual_delay_until_ = now + kDelayIsRememberedFor;
+}
+
+DepartureWatch::Outcome DepartureWatch::judge_unstamped(Instant now, const Trace& trace) {
+  Duration vanishing_for{};
+  if (trace.fate == Trace::Fate::kVanished) {
+    if (stamps_ != Stamps::kGiven) {
+      stamps_ = Stamps::kNotGiven;
+      return {.has_left = true};
+    }
+    vanishing_since_ = std::min(vanishing_since_, trace.begun_at);
+    vanishing_for = trace.begun_at - std::max(vanishing_since_, last_departure_);
+    if (vanishing_for > kVanishingIsBilledAfter) return {.has_left = true, .is_in_doubt = true};
+  }
+  traces_all_until_ = now + kTracesAllFor;
+  return {.is_in_doubt =
+              vanishing_for > kVanishingIsDoubtedAfter || last_untraced_ > trace.begun_at - kLossReach};
+}
+
+bool DepartureWatch::is_delayed() const {
+  return stamps_ != Stamps::kNotGiven && oldest_held_ != kNever && polled_at_ - oldest_held_ > kDelayedAfter;
+}
+
+// A queue that other traffic keeps long has pauses between this thread's datagrams, so one must be overdue
+// too.
+bool DepartureWatch::has_stood_for(Duration span) const {
+  return is_delayed() && polled_at_ - std::max(oldest_held_ + 2 * usual_delay_, last_departure_) > span;
+}
+
+bool DepartureWatch::is_stalled(std::size_t outlet) const {
+  if (!is_delayed()) return false;
+  const OutletState& state = outlets_[outlet];
+  const bool has_another_path = state.newest_departed > oldest_held_;
+  return state.oldest_held() < polled_at_ - kLongestQueue ||
+         (has_stood_for(kStalledAfter) && !has_another_path);
+}
+
+bool DepartureWatch::take_probe_turn() {
+  if (!has_stood_for(kProbedAfter) || polled_at_ < next_probe_) return false;
+  next_probe_ = polled_at_ + kProbeGap;
+  return true;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,119 @@
+#include "daemon/relay/outlet.h"
+
+#include <linux/errqueue.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <tuple>
+
+#include "net/clock.h"
+#include "net/route_mtu.h"
+
+namespace tidegate {
+namespace {
+
+// Enough for the inner packet's addresses and length, so datagrams that look alike are billed alike.
+constexpr std::size_t kHeadBytes = 96;
+
+// A device with several queues may reorder a socket's datagrams, but not by this much.
+constexpr Duration kLongestReordering = 20ms;
+
+constexpr int kReportsPerRead = 8;
+constexpr int kMostReads = 1024;  // ICMP errors can refill the queue without end.
+
+struct Report {
+  std::array<char, 384> packet;  // The outer headers, and then at least kHeadBytes.
+  alignas(cmsghdr) std::array<char, 256> control;
+  iovec part;
+};
+
+bool is_settled(const std::shared_ptr<Trace>& trace) { return trace->fate != Trace::Fate::kHeld; }
+
+}  // namespace
+
+bool Outlet::holds_a_datagram() const {
+  int bytes = 0;
+  return ioctl(socket_.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
+}
+
+std::shared_ptr<Trace> Outlet::trace(Instant now, std::string_view datagram, std::uint8_t traffic_class) {
+  auto trace = std::make_shared<Trace>();
+  trace->head = datagram.substr(0, kHeadBytes);
+  trace->traffic_class = traffic_class;
+  trace->begun_at = now;
+  const std::scoped_lock lock(mutex_);
+  return traces_.emplace_back(std::move(trace));
+}
+
+// A driver stamps a datagram before it frees it. So once the socket holds nothing, one more read finds every
+// stamp that the datagrams sent until then will ever get.
+void Outlet::update_traces() {
+  const std::scoped_lock lock(mutex_);
+  if (!read_reports()) return;
+  std::erase_if(traces_, is_settled);
+  if (traces_.empty()) return;
+
+  const Instant now = local_now();
+  const bool is_empty = !holds_a_datagram() && read_reports();
+  for (const std::shared_ptr<Trace>& trace : traces_) {
+    const Instant sent_at = trace->sent_at;
+    if (is_settled(trace) || sent_at >= now) continue;
+    if (trace->overtaken && (is_empty || now - sent_at > kLongestReordering)) {
+      trace->fate = Trace::Fate::kDropped;
+    } else if (is_empty) {
+      trace->fate = Trace::Fate::kVanished;
+    }
+  }
+}
+
+bool Outlet::take_stamped() {
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) std::ignore = read_reports();
+  return stamped_.exchange(false);
+}
+
+// Returns whether it reached the end of the queue.
+bool Outlet::read_reports() {
+  std::array<Report, kReportsPerRead> reports;
+  std::array<mmsghdr, kReportsPerRead> headers{};
+  for (int reads = 0; reads < kMostReads; ++reads) {
+    for (int i = 0; i < kReportsPerRead; ++i) {
+      Report& report = reports[i];
+      report.part = {report.packet.data(), report.packet.size()};
+      headers[i].msg_hdr = {.msg_iov = &report.part,
+                            .msg_iovlen = 1,
+                            .msg_control = report.control.data(),
+                            .msg_controllen = report.control.size()};
+    }
+    const int count =
+        recvmmsg(socket_.get(), headers.data(), kReportsPerRead, MSG_ERRQUEUE | MSG_DONTWAIT, nullptr);
+    for (int i = 0; i < count; ++i) {
+      const sock_extended_err error = error_in(headers[i].msg_hdr);
+      if (const std::optional<std::size_t> mtu = reported_mtu(error)) reported_mtu_ = *mtu;
+      if (error.ee_origin != SO_EE_ORIGIN_TIMESTAMPING) continue;
+      stamped_ = true;
+      if (error.ee_info == SCM_TSTAMP_SND) note_departure({reports[i].packet.data(), headers[i].msg_len});
+    }
+    if (count < kReportsPerRead) return true;
+  }
+  return false;
+}
+
+void Outlet::note_departure(std::string_view packet) {
+  const auto found = std::ranges::find_if(traces_, [&](const std::shared_ptr<Trace>& trace) {
+    return !is_settled(trace) && packet.find(trace->head) != std::string_view::npos;
+  });
+  if (found == traces_.end()) return;
+  Trace& left = **found;
+  left.fate = Trace::Fate::kLeft;
+  // A queue may serve one traffic class before another.
+  for (const std::shared_ptr<Trace>& earlier : std::span(traces_.begin(), found)) {
+    earlier->overtaken |=
+        earlier->traffic_class == left.traffic_class && earlier->sent_at.load() <= left.begun_at;
+  }
+}
+
+}  // namespace tidegate

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/time.h"
+#include "net/fd.h"
+
+namespace tidegate {
+
+// Follows one datagram through the kernel. Its sender asks for a transmit timestamp, which the driver puts in
+// the socket's error queue, with a copy of the packet, when it takes the datagram.
+struct Trace {
+  enum class Fate : std::uint8_t {
+    kHeld,      // The kernel may still have it.
+    kLeft,      // It was stamped.
+    kRefused,   // The system call did not take it.
+    kDropped,   // It was not stamped, and a later one was.
+    kVanished,  // The kernel freed it unstamped: it was dropped, or its device gives no stamps.
+  };
+
+  std::string head;  // The datagram's first bytes, by which its stamp is recognised.
+  std::uint8_t traffic_class = 0;
+  Instant begun_at;                       // Before the system call.
+  std::atomic<Instant> sent_at = kNever;  // After it. The sender sets this, or else kRefused.
+  std::atomic<Fate> fate = Fate::kHeld;
+  bool overtaken = false;  // Guarded by the outlet's mutex.
+};
+
+// A socket that datagrams leave from, and the only reader of its error queue. Threads share it, so any of
+// them may find out the fate of another's datagram.
+class Outlet {
+ public:
+  // The MTU of each ICMP error that it reads is stored in `reported_mtu`.
+  Outlet(Fd socket, std::atomic<std::size_t>& reported_mtu)
+      : socket_(std::move(socket)), reported_mtu_(reported_mtu) {}
+
+  [[nodiscard]] const Fd& socket() const { return socket_; }
+  [[nodiscard]] bool holds_a_datagram() const;
+
+  // Call it just before sending the datagram with a request for a stamp.
+  [[nodiscard]] std::shared_ptr<Trace> trace(Instant now, std::string_view datagram,
+                                             std::uint8_t traffic_class);
+
+  // Empties the error queue, and sets each fate that has become known.
+  void update_traces();
+
+  // Whether a stamp of any kind has come since the last call. It never waits for another thread.
+  [[nodiscard]] bool take_stamped();
+
+ private:
+  [[nodiscard]] bool read_reports();
+  void note_departure(std::string_view packet);
+
+  Fd socket_;
+  std::atomic<std::size_t>& reported_mtu_;
+  std::atomic<bool> stamped_ = false;
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<Trace>> traces_;  // Oldest first.
+};
+
+}  // namespace tidegate

@@ -1,0 +1,198 @@
+"""Caps and bills hold when a server's own kernel delays or drops what the server has sent.
+
+Usage: test_queues.py TIDEGATE_PROGRAM [TEST...]
+"""
+import bisect
+import json
+import pathlib
+import socket
+import struct
+import sys
+import tempfile
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from network import ANYCAST, Network, enter_own_namespaces, eventually, health, made_on, run
+
+SIZE = 1250  # So that 10 Mbps is 1,000 packets a second.
+SO_RCVBUFFORCE, SO_TIMESTAMPNS = 33, 35
+SINK_PORT = 4790
+
+
+def lay_data_link():
+    """Forwarded traffic leaves s1 by a link of its own, so that faults there spare its lease."""
+    run("ip link add far up type veth peer name out netns s1")
+    run("ip link set out up", "s1")
+    for host, device, last in (None, "far", 1), ("s1", "out", 2):
+        run(f"ip address add 10.0.20.{last}/24 dev {device}", host)
+        run(f"ip address add fd20::{last}/64 dev {device} nodad", host)
+
+
+def fullest_second(times):
+    return max(bisect.bisect_left(times, start + 1) - i for i, start in enumerate(times))
+
+
+class Queues(unittest.TestCase):
+    groups = 0
+
+    def start(self, cap, next_hop="10.0.20.1", threads=1):
+        file = network.folder / "region.json"
+        region = json.loads(file.read_text())
+        region["servers"][1].update(next_hop=f"{next_hop}:{SINK_PORT}", threads=threads)
+        file.write_text(json.dumps(region))
+        network.restart("s1")
+        eventually(lambda: health("s1", "/readyz") is not None)
+        Queues.groups += 1
+        self.group = f"g{self.groups}"
+        network.tidegate(f"group set {self.group} --cap {cap} --members 100.64.9.{self.groups} --wait")
+        self.sink = self.enterContext(socket.socket(socket.AF_INET6, socket.SOCK_DGRAM))
+        self.sink.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
+        self.sink.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        self.sink.bind(("::", SINK_PORT))
+        self.sink.settimeout(1)
+        self.sent = 0
+
+    def offer(self, per_second, seconds):
+        """Sends the group's packets to s1 from 64 ports, and returns a future for the end of that."""
+        datagram = bytes.fromhex(f"0800000000000100 ffffffffffff 020000000001 0800 4500{SIZE:04x} 00000000"
+                                 f"40fd0000 644009{self.groups:02x} 644000fe")
+        tunnels = made_on("s1", lambda: [self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+                                         for _ in range(64)])
+
+        def send():
+            start = time.monotonic()
+            for i in range(int(per_second * seconds)):
+                if (early := start + i / per_second - time.monotonic()) > 0:
+                    time.sleep(early)
+                tunnels[i % 64].sendto(datagram + self.sent.to_bytes(SIZE - 20, "little"), (ANYCAST, 4789))
+                self.sent += 1
+
+        return self.enterContext(ThreadPoolExecutor(1)).submit(send)
+
+    def arrivals(self):
+        times = []
+        try:
+            while True:
+                datagram, stamps, _, _ = self.sink.recvmsg(2000, 64)
+                if len(datagram) > SIZE:
+                    seconds, nanos = struct.unpack("qq", stamps[0][2])
+                    times.append(seconds + nanos / 1e9)
+        except TimeoutError:
+            return sorted(times)
+
+    def egress(self):
+        return json.loads(network.tidegate(f"explain {self.group} --json"))["egress"]
+
+    def check_bill(self, arrived):
+        eventually(lambda: self.egress()["offered"]["bytes"] == self.sent * SIZE, patience_s=10)
+        self.assertEqual(self.egress()["forwarded"]["bytes"], arrived * SIZE)
+
+    def shape(self, rate, queue):
+        self.addCleanup(run, "tc qdisc del dev out root", "s1")
+        run("tc qdisc add dev out root handle 1: htb", "s1")
+        self.set_rate(rate)
+        run(f"tc qdisc add dev out parent 1:1 {queue}", "s1")
+        run(f"tc filter add dev out parent 1: u32 match ip dport {SINK_PORT} 0xffff flowid 1:1", "s1")
+
+    def set_rate(self, rate):
+        run(f"tc class replace dev out parent 1: classid 1:1 htb rate {rate} quantum 1500", "s1")
+
+    def check_cap_through(self, spoil, mend, seconds):
+        sending = self.offer(2000, seconds + 4)
+        time.sleep(1.5)
+        spoil()
+        time.sleep(seconds)
+        mend()
+        sending.result()
+        times = self.arrivals()
+        self.assertLessEqual(fullest_second(times), 1010)
+        self.assertGreater(sum(at > times[-1] - 1 for at in times), 850)
+        self.check_bill(len(times))
+
+    def check_cap_through_a_silent_neighbour(self):
+        def silence():
+            run("ip link set far arp off")
+            run("ip address del fd20::1/64 dev far")
+            run("ip neighbour flush dev out", "s1")
+
+        def answer():
+            run("ip link set far arp on")
+            run("ip address add fd20::1/64 dev far nodad")
+
+        self.check_cap_through(silence, answer, 0.7)
+
+    def test_a_next_hop_that_briefly_answers_no_arp_passes_no_cap(self):
+        self.start("10Mbps")
+        self.check_cap_through_a_silent_neighbour()
+
+    def test_nor_does_a_silent_ipv6_gateway_with_three_threads(self):
+        run("ip address add fd21::1/128 dev lo")
+        run("ip route add fd21::1 via fd20::1", "s1")
+        self.start("10Mbps", next_hop="[fd21::1]", threads=3)
+        self.check_cap_through_a_silent_neighbour()
+
+    def test_nor_does_a_slow_queue_that_empties_at_once(self):
+        self.start("10Mbps")
+        self.shape("1gbit", "pfifo limit 1000")
+        self.check_cap_through(lambda: self.set_rate("8mbit"), lambda: self.set_rate("1gbit"), 1.5)
+
+    def test_a_queue_that_other_traffic_keeps_long_is_no_stall(self):
+        self.start("100Mbps")
+        self.shape("50mbit", "pfifo limit 1000")
+        sending = self.offer(500, 3)
+        with made_on("s1", lambda: socket.socket(type=socket.SOCK_DGRAM)) as bulk:
+            while not sending.done():
+                bulk.sendto(bytes(1200), ("10.0.20.1", SINK_PORT))
+        self.assertGreater(len(self.arrivals()), self.sent * 0.97)
+
+    def check_that_losses_are_not_billed(self):
+        self.offer(800, 2).result()
+        arrived = len(self.arrivals())
+        self.assertLess(arrived, self.sent * 0.8)
+        self.check_bill(arrived)
+        self.assertEqual(self.egress()["dropped_bytes_by_cause"]["not_sent"], (self.sent - arrived) * SIZE)
+
+    def test_what_a_queue_drops_after_taking_it_is_not_billed(self):
+        self.start("1Gbps", threads=2)
+        self.shape("4mbit", "pfifo_head_drop limit 5")
+        self.check_that_losses_are_not_billed()
+
+    def test_what_a_bridges_port_drops_is_not_billed(self):
+        self.addCleanup(run, "ip link del br0", "s1")
+        for step in ["link add br0 up type bridge", "link set out master br0",
+                     "address add 10.0.21.2/24 dev br0"]:
+            run(f"ip {step}", "s1")
+        run("ip address add 10.0.21.1/24 dev far")
+        self.start("unlimited", next_hop="10.0.21.1")
+        self.shape("4mbit", "pfifo limit 20")
+        self.check_that_losses_are_not_billed()
+
+    def test_what_goes_to_a_link_that_has_lost_its_carrier_is_not_billed(self):
+        self.start("1Gbps")
+        self.offer(100, 0.2).result()
+        run("ip neighbour change 10.0.20.1 dev out nud permanent", "s1")
+        self.addCleanup(run, "ip neighbour del 10.0.20.1 dev out", "s1")
+        self.addCleanup(run, "ip address add fd20::1/64 dev far nodad")
+        self.addCleanup(run, "ip link set far up")
+        run("ip link set far down")
+        self.check_that_losses_are_not_billed()
+
+    def test_a_dead_gateway_spares_the_flows_that_take_a_live_one(self):
+        run("ip address add 10.0.22.1/32 dev lo")
+        with made_on("s1", lambda: open("/proc/sys/net/ipv4/fib_multipath_hash_policy", "w")) as setting:
+            setting.write("1")
+        run("ip route add 10.0.22.1 nexthop via 10.0.20.1 weight 3 nexthop via 10.0.20.77", "s1")
+        self.start("10Mbps", next_hop="10.0.22.1")
+        self.offer(200, 4).result()
+        self.assertGreater(len(self.arrivals()), self.sent * 0.4)
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    with tempfile.TemporaryDirectory() as scratch:
+        network = Network(pathlib.Path(sys.argv.pop(1)).resolve(), pathlib.Path(scratch))
+        lay_data_link()
+        passed = unittest.main(exit=False, verbosity=2).result.wasSuccessful()
+        network.close()
+    sys.exit(0 if passed else 1)
