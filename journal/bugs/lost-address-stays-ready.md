@@ -10,5 +10,5 @@
 
 **Tests.** `test_a_lost_data_address_counts_*` and `test_a_link_local_data_address_*`.
 
-**Open.** With `ip_nonlocal_bind`, every IPv6 address can be bound: `test_known_issue_a_lost_data_address_*`. Two other ways to ask were weighed, and neither was built.
-The interfaces' lists lack an address that a `local` route gives, and a lookup by netlink does not know a socket's VRF. Either would withdraw sound servers.
+**With `ip_nonlocal_bind`** every address can be bound, so there the watch also asks the routing table whether the address is local (`net/local_address`). It passes the device that its socket is bound to, which covers a VRF; that case was not run.
+`test_a_lost_data_address_that_can_still_be_bound_*` was an expected failure before. The interfaces' lists were not used: they lack an address that a `local` route gives, and would withdraw sound servers.
