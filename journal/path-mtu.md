@@ -49,4 +49,6 @@ It waits until bytes come a third time, because a flow at its cap resends often,
 
 ## What remains
 
-What is sent between a link's narrowing and the next probe is lost and billed, like any loss beyond the server. Routers that ration their ICMP errors were not tried, as Linux does not ration these.
+What is sent between a link's narrowing and the next probe is lost and billed, like any loss beyond the server. In a second run of the first case that was 0.2 s of traffic: 9.79 MB arrived, and 10.13 MB were billed with the fragments' headers.
+
+Where probes are blocked, a server learns only from those ICMP errors about its traffic that reach it. Routers that ration their ICMP errors were not tried, as Linux does not ration these.

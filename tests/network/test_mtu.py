@@ -72,6 +72,11 @@ def counter(host, name):
     return int(run(f"nstat -asz {name}", host).split()[2])
 
 
+def refused():
+    name = 'tidegate_server_lost_packets_total{cause="too_big"} '
+    return sum(int(health(server, "/metrics").split(name)[1].split()[0]) for server in SERVERS)
+
+
 def burst(size, count=64):
     """How many IPv4 packets of this size reach the guest, each of its own flow. Their senders ignore ICMP."""
     with made_on("guest", lambda: socket.socket(type=socket.SOCK_DGRAM)) as sink:
@@ -206,11 +211,7 @@ class OverIpv4(unittest.TestCase):
         eventually(lambda: burst(fits) == 64, 15)
         self.assertEqual(burst(fits + 1), 0)
 
-    def check_that_both_servers_refuse_full_packets(self):
-        def refused():
-            name = 'tidegate_server_lost_packets_total{cause="too_big"} '
-            return sum(int(health(server, "/metrics").split(name)[1].split()[0]) for server in SERVERS)
-
+    def check_that_all_full_packets_are_refused(self):
         def refuse_a_burst():
             before = refused()
             burst(self.full)
@@ -227,7 +228,7 @@ class OverIpv4(unittest.TestCase):
         ip("core", "link set detour up", "address add 10.0.6.1/24 dev detour",
            "address add fd00:6::1/64 dev detour")
         ip(None, f"route add {self.CUSTOMER} nexthop via {self.CORE} nexthop via {self.GATEWAY.format(6)}")
-        self.check_that_both_servers_refuse_full_packets()
+        self.check_that_all_full_packets_are_refused()
 
     def test_servers_whose_routes_prefer_the_anycast_address_learn_too(self):
         for server in SERVERS:
@@ -235,7 +236,19 @@ class OverIpv4(unittest.TestCase):
             ip(server, f"route add {self.CUSTOMER} via {gateway} src {self.ANYCAST}")
             self.addCleanup(ip, server, f"route delete {self.CUSTOMER}")
         set_mtu("customer", 1400)
-        self.check_that_both_servers_refuse_full_packets()
+        self.check_that_all_full_packets_are_refused()
+
+    def test_a_lone_server_that_may_not_probe_learns_from_its_traffic(self):
+        rule = f"to {self.CUSTOMER} dport 33434 blackhole"
+        version = "-6" if ":" in self.CUSTOMER else "-4"
+        run(f"ip {version} rule add {rule}", "s0")
+        self.addCleanup(run, f"ip {version} rule delete {rule}", "s0")
+        hops = [f"nexthop via {self.GATEWAY.format(UPLINKS[server][0])[:-1]}2" for server in SERVERS]
+        ip(None, f"route replace {self.ANYCAST} {hops[0]}")
+        self.addCleanup(ip, None, f"route replace {self.ANYCAST} {' '.join(hops)}")
+        set_mtu("customer", 1390)
+        before = refused()
+        eventually(lambda: burst(self.full) == 0 and refused() >= before + 64, 15)
 
     def test_a_flood_gets_few_errors(self):
         set_mtu("customer", 1400)
