@@ -56,8 +56,8 @@ void DemandEstimator::update(Instant now) {
   // Arrivals that have only grown rarer add up to the same proof.
   const Evidence slower{.bytes = fall_.bytes + arrival_, .seconds = fall_.seconds + to_seconds(gap_)};
   const double missed = slower.bytes * to_seconds(now - arrived_at_);
-  const bool goes_on = fall_.level > 0 && slower.bytes >= tuning::kSlowerLumps * lump_ &&
-                       missed < tuning::kSlowerLumps * lump_ * slower.seconds;
+  const bool goes_on = fall_.level > 0 && slower.bytes >= tuning::kArrivalsShowingSlowdown * lump_ &&
+                       missed < tuning::kArrivalsShowingSlowdown * lump_ * slower.seconds;
   restart(goes_on ? slower : Evidence{});
   if (goes_on) gap_ = {};
   arrival_ = 0;

@@ -13,248 +13,404 @@ namespace tidegate::tuning {
 
 // ---- Estimating demand
 
-inline constexpr Duration kTrainSpan = 300us;  // Packets that come this soon after another are one arrival.
-inline constexpr Duration kLongestMemory = 500ms;  // Of a rate, and always of the lump.
-inline constexpr Duration kShortestMemory = 20ms;  // Of a dense flow's rate: longer than a server's stalls.
-inline constexpr double kMemoryArrivals = 1000;    // Between those; it leaves an error of about 2%.
-inline constexpr Duration kScatterBlock = 16ms;    // Jitter cancels out within this time...
-inline constexpr double kBlockLumps = 8;           // ...if it holds so many arrivals.
-inline constexpr double kRiseLumps = 12;  // Bytes ahead of the rate that prove it has doubled: 1 in 4,000.
-inline constexpr Duration kFloodProof =
-    800us;                                // It is proved sooner by a flood that lasts longer than a train,
-inline constexpr double kFloodRise = 16;  // at so many times the rate.
-inline constexpr double kFallLumps = 7;   // Bytes behind it that prove it has gone: 1 in 16,000.
-inline constexpr double kSlowerLumps =
-    3;  // So many among them, and a last gap under so many, show it goes on.
-inline constexpr double kLumpGrowth = 4;           // A lump grows at most so many times...
-inline constexpr Duration kLumpGrowthTime = 25ms;  // ...in this time, so that one stall is not a train.
-inline constexpr double kFullPacket = 1500;        // Bytes. The lump until more is known.
-inline constexpr std::size_t kTopMembers = 4;      // Busy addresses that a cap tells apart.
+// Packets that come this soon after another count as one arrival.
+inline constexpr Duration kTrainSpan = 300us;
+// The longest time over which a rate is averaged. The lump is always averaged over this.
+inline constexpr Duration kLongestMemory = 500ms;
+// The shortest time over which a rate is averaged. It is longer than a server's usual stalls.
+inline constexpr Duration kShortestMemory = 20ms;
+// Between those two times, a rate is averaged over this many arrivals, for an error of about 2%.
+inline constexpr double kMemoryArrivals = 1000;
+// Noise is also measured over blocks of this length, within which timing jitter cancels out.
+inline constexpr Duration kScatterBlock = 16ms;
+// Those blocks are used only for flows that put at least this many arrivals in each.
+inline constexpr double kBlockLumps = 8;
+// A flow has doubled once it is this many lumps ahead of its rate. False alarms: 1 in 4,000.
+inline constexpr double kRiseLumps = 12;
+// A flood is believed sooner, once it has run for `kFloodProof` at `kFloodRise` times the old rate.
+inline constexpr Duration kFloodProof = 800us;
+inline constexpr double kFloodRise = 16;
+// A flow has fallen once it is this many lumps behind its rate. False alarms: 1 in 16,000.
+inline constexpr double kFallLumps = 7;
+// It has slowed, not ended, if this many arrivals came while it fell behind, and fewer are missing since the
+// last.
+inline constexpr double kArrivalsShowingSlowdown = 3;
+// A lump grows by at most this factor in this time, so that one stall is not taken for a train.
+inline constexpr double kLumpGrowth = 4;
+inline constexpr Duration kLumpGrowthTime = 25ms;
+// Bytes in a full-sized packet. It is the lump until more is known.
+inline constexpr double kFullPacket = 1500;
+// How many busy addresses a cap tells apart.
+inline constexpr std::size_t kTopMembers = 4;
 
-// ---- Reporting it
+// ---- Reporting demand
 
-inline constexpr double kErrors = 2.5;           // Standard errors that make a change real, or a margin.
-inline constexpr double kFinestChange = 0.02;    // Of a rate or a slice: less is not worth a message.
-inline constexpr double kMemberChange = 0.15;    // Of a server's demand, moved between addresses.
-inline constexpr double kDefaultSliceUse = 0.7;  // A server is silent about less of its default slice.
-inline constexpr double kFairnessChange = 0.08;  // Of a chance to pass, before servers are told.
+// A change counts as real beyond this many standard errors. Safety margins are as wide.
+inline constexpr double kErrors = 2.5;
+// A smaller relative change of a rate or a slice is not worth a message.
+inline constexpr double kFinestChange = 0.02;
+// A server reports when this part of its demand has moved between addresses.
+inline constexpr double kMemberChange = 0.15;
+// A server reports nothing while it uses less than this part of its default slice.
+inline constexpr double kDefaultSliceUse = 0.7;
+// Servers are told when an address's chance to pass has changed by this part.
+inline constexpr double kFairnessChange = 0.08;
 
 // ---- Sharing a full cap
 
-inline constexpr double kFairPart = 0.9;  // Of the cap, in fair packets. Excess ones fill it, and drop first.
-inline constexpr double kDwarfed = 2;     // Beside an address that sends so many times as much,
-inline constexpr double kSwing = 5.0 / 3;  // one may have so many times its rate.
-inline constexpr double kAskedTimesFair =
-    2.5;  // No more packets than so many times the fair ones are asked for,
-inline constexpr double kSparingTimesFair = 1.4;  // or this where asks are dear or little needed,
-inline constexpr Duration kAskAnyway = 50ms;      // except this often, in case the figure is stale.
-inline constexpr int kAnswersPerProbe =
-    10;  // A slice stands still behind such an ask, so it waits for so many too.
-inline constexpr Duration kThinAskGap = 5ms;  // This often without a slice: a thin flow is no flood.
-inline constexpr double kCreditGain = 2;      // Asks beyond those, for each excess packet that a pool takes,
-inline constexpr double kMostCreditPackets = 8;   // up to so many at once,
-inline constexpr Duration kLongestCredit = 10ms;  // or so much of the cap.
-inline constexpr Duration kAdviceLife = 1s;       // Of silence, after which the figure is forgotten.
-inline constexpr double kFullLoad = 0.97;         // Of the cap, offered...
-inline constexpr Duration kFullProof = 30ms;      // ...for longer than a move counts traffic twice.
-inline constexpr double kRoughLoad = 1.3;         // Below this, the asks must bear the reports out.
-inline constexpr int kMoveRoundTrips = 4;         // From the pool to a slice, until its server stops asking.
-inline constexpr Duration kFullMemory = 400ms;    // A cap that was full so lately may only have had a stall.
-inline constexpr double kNoLongerFull = 0.9;      // Of the cap, offered.
-inline constexpr double kSurgeRise = 4;           // Demand that grows so many times...
-inline constexpr double kSurgeLoad = 0.5;         // ...to this part of a cap that is full already...
-inline constexpr Duration kSurgeProof =
-    30ms;  // ...may be a pulse for so long, and takes no share that is in use.
-inline constexpr double kPulseRise =
-    1.25;  // A server whose slice is overloaded keeps such a rise to itself...
-inline constexpr Duration kPulseHold = 40ms;      // ...for this long.
-inline constexpr Duration kPulseWatch = 250ms;    // It remembers the flow beneath any rise for this long.
-inline constexpr Duration kLongestPulse = 150ms;  // If a surge falls again within this time,
-inline constexpr Duration kPulseMemory = 1200ms;  // that server takes none for this long.
-inline constexpr Duration kLightMemory =
-    3s;  // For so long after a light address has asked, the pool keeps...
-inline constexpr double kLightRate =
-    24'000;  // ...these bytes a second for it, which lends a few full packets at once.
-inline constexpr double kSmallPool = 0.05;   // Of the cap. A smaller pool is then for light addresses alone.
-inline constexpr double kModestPool = 0.25;  // In one under this, flows with slices leave them...
-inline constexpr std::uint32_t kLightBytes = 6000;  // ...these bytes of each second.
+// The part of a cap that fair packets take. Excess packets fill the rest, and are dropped first.
+inline constexpr double kFairPart = 0.9;
+// Beside an address that sends `kDwarfed` times as much, an address may have `kSwing` times its fair rate.
+inline constexpr double kDwarfed = 2;
+inline constexpr double kSwing = 5.0 / 3;
+// A server asks for at most this many times the fair packets.
+inline constexpr double kAskedTimesFair = 2.5;
+// The same limit for a server that has a slice, or a slow owner.
+inline constexpr double kSparingTimesFair = 1.4;
+// Such a server asks beyond that limit this often, in case its advice is stale.
+inline constexpr Duration kAskAnyway = 50ms;
+// A slice stands still behind each such ask, so they are at least this many answer times apart.
+inline constexpr int kAnswersPerProbe = 10;
+// Other servers ask beyond their limit this often.
+inline constexpr Duration kThinAskGap = 5ms;
+// Each excess packet that a pool grants earns credit to ask for this many more.
+inline constexpr double kCreditGain = 2;
+// That credit is bounded by this many packets, or this much of the cap if that is more.
+inline constexpr double kMostCreditPackets = 8;
+inline constexpr Duration kLongestCredit = 10ms;
+// A server without a slice forgets that a cap is full after this long without traffic.
+inline constexpr Duration kAdviceLife = 1s;
+// A cap is full once it has been offered this part of itself for this long. A move counts traffic twice for
+// less time than that.
+inline constexpr double kFullLoad = 0.97;
+inline constexpr Duration kFullProof = 30ms;
+// Below this load, servers' reports make a cap full only if their asks bear them out.
+inline constexpr double kRoughLoad = 1.3;
+// The round trips that a flow takes to move from the pool to a slice and stop asking.
+inline constexpr int kMoveRoundTrips = 4;
+// A cap that was full this recently may only have had a stall.
+inline constexpr Duration kFullMemory = 400ms;
+// A full cap stops being full below this load.
+inline constexpr double kNoLongerFull = 0.9;
+// A surge is demand on one server that grows by this factor, to this part of a cap that is full already.
+inline constexpr double kSurgeRise = 4;
+inline constexpr double kSurgeLoad = 0.5;
+// A surge may be a pulse, so for this long it takes no share that is in use.
+inline constexpr Duration kSurgeProof = 30ms;
+// A server whose slice is overloaded keeps a rise by this factor to itself for this long.
+inline constexpr double kPulseRise = 1.25;
+inline constexpr Duration kPulseHold = 40ms;
+// For this long after a rise, a server remembers the flow beneath it.
+inline constexpr Duration kPulseWatch = 250ms;
+// If a surge ends within `kLongestPulse`, its server takes no share in use for `kPulseMemory`.
+inline constexpr Duration kLongestPulse = 150ms;
+inline constexpr Duration kPulseMemory = 1200ms;
+// For this long after a light address has asked, the pool keeps these bytes a second for it.
+inline constexpr Duration kLightMemory = 3s;
+inline constexpr double kLightRate = 24'000;
+// A pool under this part of its cap is then for light addresses alone.
+inline constexpr double kSmallPool = 0.05;
+// In a pool under this part, flows with slices leave light addresses these bytes of each second.
+inline constexpr double kModestPool = 0.25;
+inline constexpr std::uint32_t kLightBytes = 6000;
 
 // ---- Flows between two full caps
 
-inline constexpr Duration kUseCheck = 100ms;            // What they pass is judged over this time,
-inline constexpr double kLimitArrivals = 30;            // or at a slice over so many arrivals,
-inline constexpr Duration kLongestLimitMemory = 300ms;  // up to this.
-inline constexpr double kLimitRoom = 1.03;              // Times that, for their slice.
-inline constexpr double kTakenPart = 0.8;        // Of its demand. No flow gets more of what they leave.
-inline constexpr double kWellUsed = 0.95;        // Of a pool. Below this, their asks count for less,
-inline constexpr double kIdleGain = 0.7;         // by this part of what lay idle,
-inline constexpr double kLeastWeight = 0.05;     // down to this.
-inline constexpr double kBusyRegain = 1.01;      // Otherwise they grow back so many times with each check,
-inline constexpr double kUnjudgedRegain = 1.05;  // or so many where the pool need not be busy.
+// What such a flow passes is judged over this time.
+inline constexpr Duration kUseCheck = 100ms;
+// At a slice it is judged over this many arrivals, but no longer than this.
+inline constexpr double kLimitArrivals = 30;
+inline constexpr Duration kLongestLimitMemory = 300ms;
+// Its slice is this many times what the other cap lets through.
+inline constexpr double kLimitRoom = 1.03;
+// What it leaves goes to other flows, up to this part of their demand.
+inline constexpr double kTakenPart = 0.8;
+// While less than `kWellUsed` of a pool is used, such a flow's asks count for less there. Their weight falls
+// by `kIdleGain` times the idle part, down to `kLeastWeight`.
+inline constexpr double kWellUsed = 0.95;
+inline constexpr double kIdleGain = 0.7;
+inline constexpr double kLeastWeight = 0.05;
+// The weight grows back by this factor at each check that finds the pool busy.
+inline constexpr double kBusyRegain = 1.01;
+// It grows by this factor where the pool need not be busy.
+inline constexpr double kUnjudgedRegain = 1.05;
 
 // ---- Slices
 
-inline constexpr double kDenseArrivals = 600;  // A second. With fewer, a slice idles for 20 ms after a move.
-inline constexpr double kFewestDenseArrivals = 100;  // The bar falls as tokens get dearer, to this,
-inline constexpr Duration kCheapRoundTrip = 5ms;     // in proportion to the round trip beyond this.
-inline constexpr Duration kHandOver = 50ms;   // The pool has measured a flow so long after its slice is cut.
-inline constexpr double kStillDense = 0.6;    // Of that, to keep a slice.
-inline constexpr double kMostHeadroom = 1;    // Times the demand, on a cap with room.
-inline constexpr double kThinSlice = 3;       // Times a thin flow's demand, on a cap with room for that.
-inline constexpr double kPoolReserve = 1.3;   // Times all thin demand, which may move faster than its slices.
-inline constexpr double kFarPart = 0.03;      // Of a full cap, for all servers that are too far for tokens.
-inline constexpr double kLeastPool = 0.0005;  // Of a cap whose slices are all that its servers get.
-inline constexpr double kAllTolerance = 0.005;   // By which such a slice may miss its plan.
-inline constexpr double kSparedStretch = 1.015;  // Times the demand, for such a slice of a light address.
-inline constexpr double kChurn = 0.015;  // Of a full cap, that may lie idle while shares in use change hands.
-inline constexpr Duration kSettlesAfter = 200ms;  // Any may move once a cap has been full for so long,
-inline constexpr Duration kSettledAfter = 650ms;  // until this. The floor is owed from 1 s.
-inline constexpr int kStayRoundTrips =
-    40;  // A flow that ends sooner loses more to a slice's move than to tokens.
-inline constexpr double kHoppingPart = 0.5;  // Of a cap's demand. Once so much has, young flows use the pool.
-inline constexpr double kChurnLoad = 0.5;    // Of a cap with room, above which that holds too.
-inline constexpr double kQuietLoad = 0.15;   // Of the cap. Below it...
-inline constexpr Duration kQuietTime = 10s;  // ...for this long, the default slices return.
-inline constexpr Duration kPlanTimePerServer = 20us;  // A cap is planned no more often than this allows...
-inline constexpr Duration kShortestPlanGap = 500us;   // ...or this...
-inline constexpr Duration kLongestPlanGap = 100ms;    // ...and at least this often while its pool is asked.
+// A flow is dense from this many arrivals a second. A thinner one's slice idles for 20 ms after a move.
+inline constexpr double kDenseArrivals = 600;
+// That bar falls in proportion as the round trip grows past `kCheapRoundTrip`, down to
+// `kFewestDenseArrivals`.
+inline constexpr double kFewestDenseArrivals = 100;
+inline constexpr Duration kCheapRoundTrip = 5ms;
+// The pool takes this long to measure a flow whose slice has been cut.
+inline constexpr Duration kHandOver = 50ms;
+// A flow keeps a slice or a lane down to this part of what it needs to get one.
+inline constexpr double kStillDense = 0.6;
+// On a cap with room, a dense flow's slice exceeds its demand by at most this part.
+inline constexpr double kMostHeadroom = 1;
+// A thin flow's slice is this many times its demand, if the cap has room for that.
+inline constexpr double kThinSlice = 3;
+// The pool keeps this many times all thin demand, which may move faster than its slices.
+inline constexpr double kPoolReserve = 1.3;
+// The least part of a full cap for all servers that are too far for tokens, and for unsteady demand.
+inline constexpr double kFarPart = 0.03;
+// The pool's part of a cap whose slices are all that its servers get.
+inline constexpr double kLeastPool = 0.0005;
+// Such a slice may differ from its plan by this part.
+inline constexpr double kAllTolerance = 0.005;
+// Such a slice is this many times the demand, for an address under its fair rate.
+inline constexpr double kSparedStretch = 1.015;
+// The part of a full cap that may lie idle while shares in use change hands.
+inline constexpr double kChurn = 0.015;
+// Between these times after a cap turns full, any share may move. The floor is owed from 1 s.
+inline constexpr Duration kSettlesAfter = 200ms;
+inline constexpr Duration kSettledAfter = 650ms;
+// A flow that ends within this many round trips loses more to a slice's move than to tokens.
+inline constexpr int kStayRoundTrips = 40;
+// Once this part of a cap's demand has moved on so soon, young flows use the pool.
+inline constexpr double kHoppingPart = 0.5;
+// Above this load, `kChurn` binds a cap with room too.
+inline constexpr double kChurnLoad = 0.5;
+// The default slices return once the load has been below this for this long.
+inline constexpr double kQuietLoad = 0.15;
+inline constexpr Duration kQuietTime = 10s;
+// A cap's plans are at least this far apart for each server with a claim, and at least this far in any case.
+inline constexpr Duration kPlanTimePerServer = 20us;
+inline constexpr Duration kShortestPlanGap = 500us;
+// A cap is planned at least this often while its pool is asked.
+inline constexpr Duration kLongestPlanGap = 100ms;
 
 // ---- Bursts and queues
 
-inline constexpr double kMostLumps = 24;      // Of buffer. They pass random arrivals at 90% of a share.
-inline constexpr double kFewestLumps = 4;     // A share that is offered more needs fewer to stay busy:
-inline constexpr double kOverloadLumps = 3;   // this many, over the part by which it is overloaded.
-inline constexpr Duration kSliceBurst = 2ms;  // More, for late reads.
-inline constexpr Duration kPoolBurst = 6ms;   // More, as asks come in batches.
-inline constexpr double kLumpy = 0.003;       // Of a second's cap. Larger lumps queue: a burst leaves a hole.
-inline constexpr Duration kLongestBurst = 50ms;        // Of a pool. Its hole must not cost the floor.
-inline constexpr double kLongestBurstBytes = 300'000;  // Wait at a cap that may not be full after all.
-inline constexpr Duration kLongestCatchUp = 20ms;  // Beyond the burst. It returns as a hole a second later.
-inline constexpr double kSpreadLoss = 0.03;        // Of a second, to spreading large lumps too little.
-inline constexpr double kRepayment = 0.02;  // Of a share, to pay back a burst before the guard does at once.
-inline constexpr double kHarmlessHole = 0.04;            // Of a second. A pool queues through one...
-inline constexpr double kBridgedHole = 1.5;              // ...that is so many times as long.
-inline constexpr Duration kHoleAge = 300ms;              // A burst has ended by then.
-inline constexpr Duration kLongestQueue = 240ms;         // For lumps that are not huge.
-inline constexpr Duration kLongestDebt = 250ms;          // A share cannot move while it is in debt.
-inline constexpr Duration kLongestHeadlessDebt = 800ms;  // 9,000 bytes of a thin even share.
-inline constexpr double kSliceQueueBytes = 120'000;      // At the cap's rate. TCP needs some queue...
-inline constexpr Duration kShortestSliceQueue = 3ms;     // ...of at least this...
-inline constexpr Duration kLongestSliceQueue = 5ms;      // ...and at most this.
-inline constexpr Duration kPoolQueue = 2ms;              // For smooth traffic, on top of its round trip.
-inline constexpr double kFairLumps = 1.5;  // Kept for fair packets, or a quarter of a short queue if more.
-inline constexpr Duration kLightQueue = 15ms;    // More, for light addresses: few enough to delay nobody.
-inline constexpr Duration kPriorityLead = 15ms;  // Of a packet that passes trains: more than a run of theirs.
-inline constexpr Duration kLongestHold = 280ms;  // The promise is 300 ms; the rest is for late timers.
-inline constexpr Duration kTimerSlack = 10ms;    // A packet that is found this much later is not sent.
-inline constexpr Duration kBacklogTime = 2ms;    // A packet read so soon after a stall lay unread through it.
-inline constexpr Duration kLongestBacklogTime = 500ms;  // Later ones may have lain behind those.
-inline constexpr Duration kLongestUnread = 150ms;       // Either time comes off their holds, up to this.
-inline constexpr Duration kLongestHugeHold = 960ms;     // Likewise 1 s, for huge trains.
-inline constexpr double kHugeLump = 0.03;     // Of a second's cap. Trains over 2.5% are huge; estimates err.
-inline constexpr Duration kHugePause = 20ms;  // Unless the excess brings one as often as this.
-inline constexpr Duration kShortestRetry = 1ms;  // A waiting packet is looked at again after this...
-inline constexpr int kRetriesPerAge = 4;         // ...or a quarter of its age.
-inline constexpr std::size_t kMostHeldBytes = std::size_t{30} << 20;  // On one server.
+// The largest buffer, in lumps. It passes random arrivals at 90% of a share.
+inline constexpr double kMostLumps = 24;
+// The smallest buffer, in lumps.
+inline constexpr double kFewestLumps = 4;
+// Between the two, the buffer is this many lumps divided by the part by which the share is overloaded.
+inline constexpr double kOverloadLumps = 3;
+// A slice allows this much more burst, for packets that are read late.
+inline constexpr Duration kSliceBurst = 2ms;
+// A pool allows this much more burst, since asks come in batches.
+inline constexpr Duration kPoolBurst = 6ms;
+// Lumps over this part of a second's cap are queued, since a burst leaves a hole a second later.
+inline constexpr double kLumpy = 0.003;
+// A pool's longest burst. Its hole must not cost the floor.
+inline constexpr Duration kLongestBurst = 50ms;
+// This many bytes may wait at a cap that looks full but may not be.
+inline constexpr double kLongestBurstBytes = 300'000;
+// Packets that were held up may run this far beyond the burst.
+inline constexpr Duration kLongestCatchUp = 20ms;
+// The part of a second that may be lost by spreading large lumps too little.
+inline constexpr double kSpreadLoss = 0.03;
+// The part of a share that pays back a burst gradually, before the meter would at once.
+inline constexpr double kRepayment = 0.02;
+// A hole of `kHarmlessHole` seconds does no harm. A pool queues through one that is `kBridgedHole` times as
+// long.
+inline constexpr double kHarmlessHole = 0.04;
+inline constexpr double kBridgedHole = 1.5;
+// The burst that causes a hole has ended after this long.
+inline constexpr Duration kHoleAge = 300ms;
+// A pool's longest queue, unless its trains are huge.
+inline constexpr Duration kLongestQueue = 240ms;
+// The longest that a packet or a burst may take to pay for. A share cannot move while it is in debt.
+inline constexpr Duration kLongestDebt = 250ms;
+// The same without a lease. It lets a thin even share pay for 9,000 bytes.
+inline constexpr Duration kLongestHeadlessDebt = 800ms;
+// TCP needs some queue at a slice: the time that the whole cap takes for these bytes, within these limits.
+inline constexpr double kSliceQueueBytes = 120'000;
+inline constexpr Duration kShortestSliceQueue = 3ms;
+inline constexpr Duration kLongestSliceQueue = 5ms;
+// How long smooth traffic may wait at a pool, on top of its round trip.
+inline constexpr Duration kPoolQueue = 2ms;
+// Lumps of buffer that are kept for fair packets, or a quarter of a short queue if that is more.
+inline constexpr double kFairLumps = 1.5;
+// Packets of light addresses may wait this much longer. They are too few to delay others.
+inline constexpr Duration kLightQueue = 15ms;
+// How far a packet that overtakes trains may run ahead. It is more than one ask of theirs.
+inline constexpr Duration kPriorityLead = 15ms;
+// The longest hold of a packet. The promise is 300 ms, and the rest is for late timers.
+inline constexpr Duration kLongestHold = 280ms;
+// A packet that is found this long after the end of its hold is dropped.
+inline constexpr Duration kTimerSlack = 10ms;
+// A packet that is read this soon after a stall lay unread through it.
+inline constexpr Duration kBacklogTime = 2ms;
+// Packets may lie behind those for up to this long.
+inline constexpr Duration kLongestBacklogTime = 500ms;
+// The time that a packet lay unread comes off its hold, up to this.
+inline constexpr Duration kLongestUnread = 150ms;
+// The longest hold under huge trains, for which the promise is 1 s.
+inline constexpr Duration kLongestHugeHold = 960ms;
+// Trains over this part of a second's cap count as huge. The promise says 2.5%, and estimates err.
+inline constexpr double kHugeLump = 0.03;
+// They do not if the overload brings one at least this often.
+inline constexpr Duration kHugePause = 20ms;
+// A waiting packet is looked at again after `kShortestRetry`, or its age divided by `kRetriesPerAge` if that
+// is longer.
+inline constexpr Duration kShortestRetry = 1ms;
+inline constexpr int kRetriesPerAge = 4;
+// The most that one server holds.
+inline constexpr std::size_t kMostHeldBytes = std::size_t{30} << 20;
 
 // ---- Shares without a pool
 
-inline constexpr Duration kOverloadMemory = 2s;  // A thin flow's measured rate dips for less than this.
-inline constexpr double kPacedLumps = 0.85;  // Of burst. Two packets that leave together are missed together.
-inline constexpr double kRefillLumps = 2;    // What is dropped there is replaced within so many lumps' time.
-inline constexpr double kLargestHole = 0.095;  // Of a second, beyond one packet. Such a share owes 90%.
+// A share counts as overloaded for this long, since a thin flow's measured rate dips for less.
+inline constexpr Duration kOverloadMemory = 2s;
+// Its burst, in lumps. Two packets that leave together would be missed together a second later.
+inline constexpr double kPacedLumps = 0.85;
+// A packet that it drops is replaced within the time of this many lumps.
+inline constexpr double kRefillLumps = 2;
+// The largest hole that it may leave in a second, beyond one packet. Such a share owes 90%.
+inline constexpr double kLargestHole = 0.095;
 
 // ---- Lanes, in which workers serve themselves
 
-inline constexpr double kSmallestLaneBytes =
-    64'000;  // Of a deep bucket. Thinner slices need the Policer's queue.
-inline constexpr double kRoomyLaneBytes = 512'000;     // It need be no deeper than this...
-inline constexpr Duration kShallowestRoomyLane = 6ms;  // ...and this, which is for a worker's stalls.
-inline constexpr double kLaneLumps = 8;                // It must also have room for so many.
-inline constexpr double kLaneLoad = 0.93;           // Of a slice, offered, below which it gets a deep bucket.
-inline constexpr double kWatchedLoad = 0.4;         // Of a default slice, above which workers report demand.
-inline constexpr Duration kLaneRest = 100ms;        // After a deep bucket has been taken back.
-inline constexpr double kDensePackets = 25'000;     // A second. A full cap's denser flows need no queue.
-inline constexpr double kCheapPackets = 100'000;    // A second. The control thread easily carries fewer.
-inline constexpr double kFloodPackets = 2'000'000;  // A second. Denser ones keep their lane whatever happens.
-inline constexpr Duration kPressTime =
-    2s;  // Dense flows do too, for this long after the control thread has lagged.
-inline constexpr Duration kShallowestLane = 2ms;  // A full cap loses its lanes' depth from each second.
+// The smallest bucket of a slice with room. Thinner slices need the Policer's queue.
+inline constexpr double kSmallestLaneBytes = 64'000;
+// Such a bucket holds these bytes, but at least this much time, which covers a worker's stalls.
+inline constexpr double kRoomyLaneBytes = 512'000;
+inline constexpr Duration kShallowestRoomyLane = 6ms;
+// It must also have room for this many lumps.
+inline constexpr double kLaneLumps = 8;
+// A slice gets such a bucket while it is offered less than this part of itself.
+inline constexpr double kLaneLoad = 0.93;
+// Workers report demand above this part of a default slice.
+inline constexpr double kWatchedLoad = 0.4;
+// A lane stays closed for this long after it has been taken back.
+inline constexpr Duration kLaneRest = 100ms;
+// From this many packets a second, a flow on a full cap needs no queue.
+inline constexpr double kDensePackets = 25'000;
+// The control thread easily carries fewer packets a second than this.
+inline constexpr double kCheapPackets = 100'000;
+// A flow with more packets a second keeps its lane whatever happens.
+inline constexpr double kFloodPackets = 2'000'000;
+// For this long after the control thread has lagged, dense flows keep their lanes too.
+inline constexpr Duration kPressTime = 2s;
+// The limits of a lane's depth on a full cap, which loses that depth from each second.
+inline constexpr Duration kShallowestLane = 2ms;
 inline constexpr Duration kDeepestFullLane = 4ms;
-// Three jumbo packets, which such a lane must hold.
+// Such a lane must hold three jumbo packets.
 inline constexpr double kFullLaneBytes = 27'000;
-inline constexpr Duration kDepthCheck = 50ms;  // Such a lane is too shallow if, in this time...
-inline constexpr double kMostIdle = 0.04;      // ...it loses this part by lying idle...
-inline constexpr double kMostStalls = 1.5;     // ...so often in a second.
-inline constexpr Duration kShallowingGap =
-    300ms;                                      // One that is deeper than it need be is kept for this long.
-inline constexpr Duration kStallMemory = 5s;    // For so long it then has none, or a deeper one.
-inline constexpr int kExcessEighths = 4;        // Of such a bucket, that excess packets may fill...
-inline constexpr int kFairEighths = 6;          // ...and fair ones.
-inline constexpr double kCreditParts = 8;       // All idle credit is at most one such part of a bucket.
-inline constexpr double kQuietCreditParts = 2;  // If it is not watched, each worker's is, and all of it this.
-inline constexpr double kDrawBytes = 65'536;    // A worker draws this much at once...
-inline constexpr Duration kLaneReport = 350us;  // ...but no more demand than this, if it is watched...
-inline constexpr Duration kLongestDraw = 80us;  // ...and at least this much.
+// It is too shallow if it lies idle for `kMostIdle` of a `kDepthCheck`, `kMostStalls` times a second.
+inline constexpr Duration kDepthCheck = 50ms;
+inline constexpr double kMostIdle = 0.04;
+inline constexpr double kMostStalls = 1.5;
+// A lane that is deeper than it need be is kept for this long.
+inline constexpr Duration kShallowingGap = 300ms;
+// For this long after a lane was too shallow, its cap has none, or a deeper one.
+inline constexpr Duration kStallMemory = 5s;
+// The eighths of a full cap's bucket that excess packets may fill, and that fair ones may.
+inline constexpr int kExcessEighths = 4;
+inline constexpr int kFairEighths = 6;
+// A draw of credit is at most the bucket divided by this, and by the number of workers if they report demand.
+inline constexpr double kCreditParts = 8;
+// One draw by every worker is at most the bucket divided by this.
+inline constexpr double kQuietCreditParts = 2;
+// The most credit that a worker usually draws at once.
+inline constexpr double kDrawBytes = 65'536;
+// A worker that reports demand draws no more than the demand of this time.
+inline constexpr Duration kLaneReport = 350us;
+// Any worker draws at least the demand of this time.
+inline constexpr Duration kLongestDraw = 80us;
 
 // ---- Tokens
 
-inline constexpr double kLongestRun = 0.0002;  // Of a second's cap, in one ask. So asks follow the cap.
-inline constexpr double kRunsPerTrain = 4;     // Or so many for a lumpy train, if that is fewer.
-inline constexpr int kOverdueAnswers = 4;  // A packet that waits so long for one gives up its time at slices.
-inline constexpr Duration kTokenLife = 30ms;  // Beyond a slow round trip. Only a lost token costs its life.
-inline constexpr Duration kFarRoundTrip = 70ms;       // A token costs the cap its round trip, of each second.
-inline constexpr Duration kFarSlowRoundTrip = 130ms;  // Or its frames wait for the slowest among them.
-inline constexpr Duration kFarTime = 300ms;           // A jittery path looks short now and then.
-inline constexpr Duration kShakyTime = 1500ms;        // No slices for a server that was lately silent...
-inline constexpr Duration kLongSilence = 120ms;       // ...for this long.
-inline constexpr double kWatchedSlice = 0.1;    // Of a full cap. A server with more is asked for an answer...
-inline constexpr Duration kWatchGap = 60ms;     // ...once it has been quiet for this long.
-inline constexpr Duration kFlapSilence = 60ms;  // A server flaps if it is twice silent for this long...
-inline constexpr Duration kFlapMemory = 3s;     // ...within this time, and for this time.
+// One ask covers at most this part of a second's cap.
+inline constexpr double kLongestRun = 0.0002;
+// A lumpy train is covered by this many asks, if that is fewer.
+inline constexpr double kRunsPerTrain = 4;
+// A packet that has waited this many answer times for a token gives up its time at slices.
+inline constexpr int kOverdueAnswers = 4;
+// A token lives this much longer than a slow round trip. Only a lost one costs the cap that time.
+inline constexpr Duration kTokenLife = 30ms;
+// A server is too far for tokens if its usual or its slow round trip is longer than these. A token costs the
+// cap its round trip, out of each second.
+inline constexpr Duration kFarRoundTrip = 70ms;
+inline constexpr Duration kFarSlowRoundTrip = 130ms;
+// It stays so for this long, since a jittery path looks short now and then.
+inline constexpr Duration kFarTime = 300ms;
+// A server gets no slices for `kShakyTime` after a silence of `kLongSilence`.
+inline constexpr Duration kShakyTime = 1500ms;
+inline constexpr Duration kLongSilence = 120ms;
+// A server with over this part of a full cap is asked for a sign of life after this much quiet.
+inline constexpr double kWatchedSlice = 0.1;
+inline constexpr Duration kWatchGap = 60ms;
+// A server flaps if it is twice silent for `kFlapSilence` within `kFlapMemory`, and counts as flapping for as
+// long again.
+inline constexpr Duration kFlapSilence = 60ms;
+inline constexpr Duration kFlapMemory = 3s;
 
 // ---- The brake on asks
 
-inline constexpr double kMostOpenAsks = 262'144;  // Of a region, on their way to an owner with no backlog.
-inline constexpr Duration kAskHalving = 4ms;      // Each so much backlog halves them...
-inline constexpr double kFewestOpenAsks = 1024;   // ...down to these.
-inline constexpr Duration kUsualBacklog = 10ms;   // A path of this length doubles them.
-inline constexpr int kBacklogRounds = 6;          // The backlog is averaged over so many round trips,
-inline constexpr Duration kLongestBacklogSample = 100ms;  // each of which counts for this at most.
-inline constexpr int kBrakeRelease = 25;                  // The average takes so many times as long to fall.
-inline constexpr std::size_t kAsksForReport = 3;          // A report counts as so many,
-inline constexpr std::size_t kAsksForFrame = 8;           // and their frame as so many more.
-inline constexpr int kFramesPerBacklog = 2;  // A server sends so many in the time of the backlog.
-inline constexpr double kLongestBrakedRun =
-    0.0025;                                        // Of a second's cap, in one ask of a group that is behind.
-inline constexpr Duration kLongestAskWait = 80ms;  // Such a group loses the packets that have waited so long.
+// A region's most asks on their way to an owner that has no backlog.
+inline constexpr double kMostOpenAsks = 262'144;
+// That bound halves for each `kAskHalving` of backlog, down to `kFewestOpenAsks`.
+inline constexpr Duration kAskHalving = 4ms;
+inline constexpr double kFewestOpenAsks = 1024;
+// A path with this round trip doubles the bound.
+inline constexpr Duration kUsualBacklog = 10ms;
+// The backlog is averaged over this many round trips, each of which counts for at most this.
+inline constexpr int kBacklogRounds = 6;
+inline constexpr Duration kLongestBacklogSample = 100ms;
+// The average takes this many times its own length to fall.
+inline constexpr int kBrakeRelease = 25;
+// What a report and a frame cost the owner, in asks.
+inline constexpr std::size_t kAsksForReport = 3;
+inline constexpr std::size_t kAsksForFrame = 8;
+// A server sends this many frames in the time of the backlog.
+inline constexpr int kFramesPerBacklog = 2;
+// One ask of a group that is behind covers at most this part of a second's cap.
+inline constexpr double kLongestBrakedRun = 0.0025;
+// Such a group loses the packets that have waited this long for an ask.
+inline constexpr Duration kLongestAskWait = 80ms;
 
 // ---- The session
 
-inline constexpr Duration kFrameGapPerServer = 35us;  // So a region sends its owner 30,000 frames a second.
+// The gap between a server's frames, for each server of the region. An owner then gets 30,000 a second.
+inline constexpr Duration kFrameGapPerServer = 35us;
+// The least gap between frames.
 inline constexpr Duration kShortestFrameGap = 500us;
-inline constexpr int kFramesPerRoundTrip = 8;  // At most, so that an owner that falls behind gets fewer.
+// The most frames of news in one round trip, so that an owner that falls behind gets fewer.
+inline constexpr int kFramesPerRoundTrip = 8;
+// A sender keeps its news while this many frames are unacknowledged.
 inline constexpr std::size_t kMostFramesInFlight = 24;
-inline constexpr Duration kAcknowledgementDelay = 8ms;  // Most find a frame to ride on sooner.
-inline constexpr Duration kOverdue = 20ms;    // Beyond a slow round trip, a server counts as not answering.
-inline constexpr Duration kLossMemory = 5s;   // Frames are sent in copies for this long after a loss.
-inline constexpr double kStallChance = 2e-5;  // That all are lost: once in some minutes.
-inline constexpr double kBriefStallChance = 0.005;  // On a short path, where a repeat comes soon.
-inline constexpr std::uint32_t kMostCopies = 4;     // They do for a path that loses 5%.
-inline constexpr double kLossDatagrams = 256;       // Loss is averaged over so many, to about a point.
-inline constexpr double kFailingLoss = 0.12;        // A server is shaky if its path loses this part.
+// An acknowledgement waits this long for a frame to ride on.
+inline constexpr Duration kAcknowledgementDelay = 8ms;
+// A server counts as not answering this long after a slow round trip.
+inline constexpr Duration kOverdue = 20ms;
+// Frames are sent in copies for this long after a loss.
+inline constexpr Duration kLossMemory = 5s;
+// The chance that is allowed of losing every copy: once in some minutes.
+inline constexpr double kStallChance = 2e-5;
+// The same on a short path, where a repeat comes soon.
+inline constexpr double kBriefStallChance = 0.005;
+// This many copies do for a path that loses 5%.
+inline constexpr std::uint32_t kMostCopies = 4;
+// Loss is averaged over this many datagrams, to about one point.
+inline constexpr double kLossDatagrams = 256;
+// A server gets no slices if its path loses this part.
+inline constexpr double kFailingLoss = 0.12;
+// A server without a session asks for one this often.
 inline constexpr Duration kKnockGap = 10ms;
 
 // ---- The owner's backlog
 
-inline constexpr int kBacklogFrames = 8;            // So many in a row must show it.
-inline constexpr Duration kHarmlessBacklog = 5ms;   // This much does not count,
-inline constexpr Duration kLongestBacklog = 130ms;  // nor so much that no token could come in time.
-inline constexpr int kBacklogFade = 10;             // Its peak is forgotten over so many times its length.
-inline constexpr Duration kBacklogMemory = 200ms;   // Of its mean.
-inline constexpr int kPathGrowth = 20;      // A delay that lasts for so many times its length is the path's.
-inline constexpr int kPlanGapBacklogs = 4;  // A cap is planned once in so many times the mean,
-inline constexpr int kAdviceGapBacklogs = 40;  // and its chances change once in so many.
+// This many frames in a row must show a backlog.
+inline constexpr int kBacklogFrames = 8;
+// A backlog up to this does not count.
+inline constexpr Duration kHarmlessBacklog = 5ms;
+// Nor does a longer one than this, as no token could come in time.
+inline constexpr Duration kLongestBacklog = 130ms;
+// Its peak is forgotten over this many times its length.
+inline constexpr int kBacklogFade = 10;
+// Its mean is taken over this time.
+inline constexpr Duration kBacklogMemory = 200ms;
+// A delay that lasts for this many times its length belongs to the path.
+inline constexpr int kPathGrowth = 20;
+// A cap's plans are at least this many times the mean backlog apart.
+inline constexpr int kPlanGapBacklogs = 4;
+// Changes of its advice are at least this many times the mean backlog apart.
+inline constexpr int kAdviceGapBacklogs = 40;
 
 // How much longer anything may wait for its frame in a large region. If acknowledgements did not, each would
 // carry asks and draw an answer, and the frame gap would bound nothing.
