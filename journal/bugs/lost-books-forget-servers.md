@@ -4,7 +4,7 @@
 
 **How it showed.** Every allocator's disk was lost, or went back to an image, and the manual was followed. A quarter to 58% of an interval's bytes were billed, with no gap.
 
-| case | cause | now |
+| case | cause | first fix |
 | --- | --- | --- |
 | The region was two days old, so its oldest interval had partly expired | A server owed nothing before its oldest statement | If that is not its disk's first, it owes the whole interval |
 | A server had lost its disk earlier, and ran on | The same | Every founder owes all the time that any server brings |
@@ -28,6 +28,25 @@ The tester also showed harm from the rule for departures. A server that came fro
 A server among unknown replicas now forgets its peers, unless the roster is still the one that the region was created with (`MovedServerTest.ItsOldPeers*`, `OriginTest.APeer*`). A second tester showed that this erased a true gap, so a server now also knows its region by most of its peers' addresses (`OriginTest.AlsoIf*`). A region that is created anew with new addresses for those too still has no gap for a server that it leaves out, if its roster changes before any server starts (`OriginTest.KnownIssue*`).
 That case is new with this guard, which was kept: it is far narrower than the false gaps were. A server cannot tell it from a move, as it does not learn when its region was created.
 
-**Open.** After a return to images, a server that they have as drained leaves no gap if it came back and left again since. `LostServersTest.KnownIssue*` has that, the new disk above, and the case below.
-Widening the rule for a second tenure made that test pass. It is kept to servers that no book has heard, since a peer that learns late of a first tenure states the same, and would put a lasting false gap after an ordinary drain.
-A server that came and went while every surviving server was off leaves no gap either: no disk that is left has heard of it.
+## One rule in place of those
+
+Four cases stayed open: a server that the images have as drained and that came and went again (3 of 4 MB billed); a new disk that is heard first; a server that came and went while every survivor was off; and the new region with new addresses.
+Widening the rule for a second tenure closed the first, but put a lasting false gap after an ordinary drain. All four had one cause: the books took an interval for whole until something showed otherwise.
+
+**Fix.** For time that the books have lost, the servers must now prove that an interval is whole.
+
+- Each statement lists the seconds in which its server held a lease, and the roster then. An interval's coverage keeps the union of these, so it is copied between books like idle time.
+- In a lost period, every listed server owes its seconds. A second for which nobody lists a roster is a gap of the server `unknown`.
+- A period is lost if statements from before the region's founding show it, if an allocator starts with `--trust-disk` (from its book's last entry), or if the roster has changes that no book saw.
+
+Departures, the list of founders, the backdating of accounts and the rule for a second tenure are deleted. Only the rule for a partly expired interval stays.
+
+**Not chosen.** Asking for that proof at all times needs no detection of a recovery. But every planned stop of the whole region would be a gap for good, and so would the seconds between a drain and a removal.
+
+**Cost.** The recovery steps stop every server, so the time of that stop is a gap although nothing was forwarded. The disks that are left are the same as if a forgotten server had run then.
+Seven tests that list every gap after such a stop now expect or allow this one too. Statements of 0.3.0 list no roster, so they prove nothing.
+
+**Limit.** If every allocator goes back to an image while every other server has been off since that image, no disk shows it. Only `--trust-disk` tells the books, so the manual asks for it after every such restore.
+
+**Tests.** `LostServersTest.*`, whose three expected failures are ordinary tests now. The third asked for a gap under the lost server's name, which no disk holds, and now asks for as many seconds under `unknown`.
+The test of servers that start before a new region's allocators failed at first, because its servers claimed a lease with no allocator running. They now report that they are starting.

@@ -15,8 +15,12 @@
 
 **Cost.** One write for each interval of the absence.
 
-**Open.** If the machine starts after its addition, the time between is a gap, which is false when no disk was lost. `ReusedNameTest.KnownIssue*` is the expected failure.
+**A late start.** If the machine started after its addition, the time between stayed a gap, which is false when no disk was lost.
 
 **Tried and failed.** A book trusted the first statement after the addition, and booked the time before it as idle. The expected failure then passed, and `ReusedNameTest.AFirstRunThatOnlyOtherReplicasHeard*` failed: a replica that was away for an earlier run on a lost disk billed too little with no gap.
 That replica gets the same messages in both cases, so no rule can give it a gap in only one.
 The change would trade a false gap for a hidden loss, and was undone.
+
+**Third fix.** One book cannot tell the two apart, but all books together can. The leader that saw the addition stores the wait (`LateStarts`). Once every replica has booked the machine's start, it compares its book with all of them.
+If none has a second of the wait on record or doubts the start, the wait is booked as idle. While a replica is away the gap stays, and it stays for good if no leader saw the addition or that leader loses its disk first.
+A run in that wait that no node heard, on a disk that is then lost, leaves no gap, as under a new name. `ReusedNameTest.OneThatStartsLater*` and `ALateStartIsAGapUntil*` are the tests, and `AFirstRunThatOnlyOtherReplicasHeard*` now also brings the other replicas back.

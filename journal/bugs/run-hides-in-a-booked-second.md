@@ -14,4 +14,19 @@
 
 **Cost.** One more statement at such a start.
 
-**Open.** If that second is an interval's last, the gap is in the next interval, as a further tester showed in 8 of 8 starts: `LostRunTest.KnownIssueThatGap*`. No fix was tried.
+## When that second is an interval's last
+
+A further tester showed, in 8 of 8 starts, that the gap or the bytes then went to the next interval. A restart on the same disk moved its bytes there too.
+
+**Fix.** A statement can carry a *remainder*: what its process forwarded in a second that the process before it had stated. The new process takes a sample at the interval's end for that.
+The book adds it to the interval of that second, whose coverage notes it, so it counts once however it is copied.
+
+| case | result |
+| --- | --- |
+| The same disk, or another one and a replica asks within the second | The bytes are billed in their interval, with no gap |
+| Another disk, and no replica asks until the second is stated | That second is a gap, in its own interval. A book that lacks the stop may take the statement, so sending the bytes again could bill them twice |
+| The process crashes before it states the remainder | The next one marks that second as a gap |
+
+**Not chosen.** Dropping the bytes and marking the second in every case is simpler, but a planned restart would then lose bytes.
+
+**Tests.** `LastSecondTest.*` and `LostRunTest.ThatGapIsInItsOwnIntervalIfTheSecondIsTheLast`.

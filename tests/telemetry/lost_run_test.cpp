@@ -97,7 +97,7 @@ TEST_F(LostRunTest, SoIsWhatItForwardedInThatSecond) {
   EXPECT_THAT(gaps(report()), testing::Contains(testing::Key(1)));
 }
 
-TEST_F(LostRunTest, KnownIssueThatGapIsInItsOwnIntervalIfTheSecondIsTheLast) {
+TEST_F(LostRunTest, ThatGapIsInItsOwnIntervalIfTheSecondIsTheLast) {
   run_into_next_interval(kInterval - 21);
   restart_as_the_second_ends(region, [this] { region.wipe(kS1); });
   region.run(5s);
@@ -105,7 +105,8 @@ TEST_F(LostRunTest, KnownIssueThatGapIsInItsOwnIntervalIfTheSecondIsTheLast) {
   const UsageReport usage = report();
   ASSERT_GT(region.forwarded(kAcme), ingress(usage).total_bytes);
   ASSERT_EQ(usage.intervals.size(), 3);
-  known_issue::fails("run-hides-in-a-booked-second", [&] { EXPECT_FALSE(usage.intervals[1].gaps.empty()); });
+  EXPECT_THAT(usage.intervals[1].gaps, ElementsAre(Gap{1, 1}));
+  EXPECT_THAT(usage.intervals[2].gaps, IsEmpty());
 }
 
 TEST_F(LostRunTest, AnEmptyDiskThatStartsInTheSecondOfAStopLosesNothing) {
@@ -191,7 +192,8 @@ TEST_F(LostRunTest, InARegionThatIsCreatedAnewAServerWithoutRecordsIsAGapBesideT
   region.name({1, "acme"});
   region.run(40s);
   for (std::uint16_t replica = 0; replica < 3; ++replica)
-    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(0, 1), Pair(1, Ge(90)), Pair(2, 1), Pair(3, 1)))
+    EXPECT_THAT(gaps(report(replica)),
+                ElementsAre(Pair(0, 1), Pair(1, Ge(90)), Pair(2, 1), Pair(3, 1), Pair(kUnknownServer, 1)))
         << "a" << replica;
 }
 
@@ -250,7 +252,8 @@ TEST_F(LostRunTest, ThatHoldsThoughItsPeersWereDownThenAndTheNewReplicasRestart)
   for (const NodeId peer : peers) region.start(peer);
   region.run(40s);
   for (std::uint16_t replica = 0; replica < 3; ++replica)
-    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(100)))) << "a" << replica;
+    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(100)), Pair(kUnknownServer, 2)))
+        << "a" << replica;
 }
 
 TEST_F(LostRunTest, OneThatCameBackWithItsDiskIsBilledInFull) {

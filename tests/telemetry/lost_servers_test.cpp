@@ -1,5 +1,4 @@
 // The gaps that books show for servers which they have forgotten, with their own disks.
-#include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
@@ -59,7 +58,7 @@ TEST_F(LostServersTest, TheIntervalThatHasPartlyExpiredIsAGap) {
   start(kReplicas);
   start(kOthers);
   start({kS1});
-  expect_gaps(testing::AllOf(testing::SizeIs(4), testing::Each(Pair(testing::_, Ge(40)))));
+  expect_gaps(testing::AllOf(testing::SizeIs(5), testing::Each(Pair(testing::_, Ge(40)))));
 }
 
 TEST_F(LostServersTest, SoIsADiskThatWasLostEarlierWhicheverServerComesFirst) {
@@ -74,7 +73,7 @@ TEST_F(LostServersTest, SoIsADiskThatWasLostEarlierWhicheverServerComesFirst) {
     if (comes_first) start({kS1});
     start(kOthers);
     if (!comes_first) start({kS1});
-    expect_gaps(ElementsAre(Pair(1, Ge(100))));
+    expect_gaps(ElementsAre(Pair(1, Ge(100)), Pair(kUnknownServer, comes_first ? 60 : 10)));
   }
 }
 
@@ -126,7 +125,7 @@ TEST_F(LostServersTest, TheFoundingOutlivesTheBooksThatSawIt) {
   }
   start(kOthers);
   start({kS1, kS4});
-  expect_gaps(ElementsAre(Pair(4, Ge(100))));
+  expect_gaps(ElementsAre(Pair(4, Ge(100)), Pair(kUnknownServer, 10)));
 }
 
 TEST_F(LostServersTest, AServerThatCameAndWentSinceEveryBooksImageIsAGapFromItsComing) {
@@ -176,7 +175,7 @@ TEST_F(LostServersTest, AlsoIfItsNewDiskIsHeardBeforeTheOthers) {
   EXPECT_THAT(gaps(report()), Contains(Pair(4, Ge(100))));
 }
 
-TEST_F(LostServersTest, KnownIssueSoIsOneThatTheImagesHaveAsDrained) {
+TEST_F(LostServersTest, SoIsOneThatTheImagesHaveAsDrained) {
   region.run(20s);
   drain(kS1);
   for (const NodeId replica : kReplicas) region.save_disk(replica);
@@ -189,11 +188,10 @@ TEST_F(LostServersTest, KnownIssueSoIsOneThatTheImagesHaveAsDrained) {
   settle();
   const UsageReport usage = report();
   ASSERT_GE(region.forwarded(kAcme), ingress(usage).total_bytes + 99'000);
-  known_issue::fails("lost-books-forget-servers",
-                     [&] { EXPECT_THAT(gaps(usage), Contains(Pair(1, Ge(99)))); });
+  EXPECT_THAT(gaps(usage), Contains(Pair(1, Ge(99))));
 }
 
-TEST_F(LostServersTest, KnownIssueSoIsOneWhoseNewDiskIsAddedBeforeTheOthersStart) {
+TEST_F(LostServersTest, SoIsOneWhoseNewDiskIsAddedBeforeTheOthersStart) {
   region.run(20s);
   for (const NodeId replica : kReplicas) region.save_disk(replica);
   add_s4_unseen();
@@ -214,11 +212,11 @@ TEST_F(LostServersTest, KnownIssueSoIsOneWhoseNewDiskIsAddedBeforeTheOthersStart
   settle();
   const UsageReport usage = report();
   ASSERT_GE(region.forwarded(kAcme), ingress(usage).total_bytes + 99'000);
-  known_issue::fails("lost-books-forget-servers",
-                     [&] { EXPECT_THAT(gaps(usage), Contains(Pair(4, Ge(99)))); });
+  EXPECT_THAT(gaps(usage), Contains(Pair(4, Ge(99))));
 }
 
-TEST_F(LostServersTest, KnownIssueSoIsOneThatCameAndWentWhileTheOthersWereOff) {
+// No disk that is left knows its name.
+TEST_F(LostServersTest, SoIsOneThatCameAndWentWhileTheOthersWereOff) {
   region.run(20s);
   for (std::uint16_t server = 0; server < 4; ++server) region.stop(server_id(server));
   for (const NodeId replica : kReplicas) region.save_disk(replica);
@@ -233,8 +231,60 @@ TEST_F(LostServersTest, KnownIssueSoIsOneThatCameAndWentWhileTheOthersWereOff) {
   settle();
   const UsageReport usage = report();
   ASSERT_GE(region.forwarded(kAcme), ingress(usage).total_bytes + 99'000);
-  known_issue::fails("lost-books-forget-servers",
-                     [&] { EXPECT_THAT(gaps(usage), Contains(Pair(4, Ge(99)))); });
+  EXPECT_THAT(gaps(usage), Contains(Pair(kUnknownServer, Ge(99))));
+}
+
+TEST_F(LostServersTest, ServersWithoutALeaseProveNothing) {
+  run_into_next_interval(0);
+  for (std::uint16_t server = 0; server < 4; ++server) {
+    region.freeze_region(server_id(server), true);
+    region.set_condition(server_id(server), {.lease_state = LeaseState::kAlone});
+  }
+  add_s4_unseen();
+  region.run(100s);
+  drain(kS4);
+  lose_the_books();
+  start(kReplicas);
+  expect_gaps(ElementsAre(Pair(kUnknownServer, Ge(100))));
+  EXPECT_THAT(report().intervals.at(0).gaps, IsEmpty());
+}
+
+// Their rosters go back too, so only the operator can tell them that they are old.
+TEST_F(LostServersTest, TrustedImagesNeedProofOfTheTimeSinceAndPassThatOn) {
+  region.run(20s);
+  drain(kS1);
+  for (const NodeId replica : kReplicas) {
+    region.save_disk(replica);
+    region.freeze_region(replica, true);
+  }
+  run_into_next_interval(10);
+  region.add_server(kS1);
+  region.run(100s);
+  drain(kS1);
+  run_into_next_interval(20);
+  for (const NodeId replica : kReplicas) {
+    region.rewind(replica);
+    region.start(replica);
+  }
+  region.hub(0).note_old_disk();
+  region.run(40s);
+  for (const NodeId replica : kReplicas) region.kill(replica);
+  region.wipe(kA0);
+  start(kReplicas);
+  expect_gaps(ElementsAre(Pair(1, Ge(100))));
+  for (const int whole : {0, 2}) EXPECT_THAT(report().intervals.at(whole).gaps, IsEmpty());
+}
+
+TEST_F(LostServersTest, ServersThatAllRanOnProveEveryIntervalWhole) {
+  region.run(400s);
+  region.start(kS4);
+  region.run(2s);
+  region.list_server(kS4);
+  region.run(400s);
+  lose_the_books();
+  start(kReplicas);
+  expect_exact_everywhere();
+  expect_gaps(IsEmpty());
 }
 
 TEST_F(LostServersTest, OneThatIsAddedToTheNewRegionOwesNothingOfTheOld) {
@@ -246,14 +296,17 @@ TEST_F(LostServersTest, OneThatIsAddedToTheNewRegionOwesNothingOfTheOld) {
   region.add_server(kS4);
   region.run(10s);
   start({kS1});
-  expect_gaps(IsEmpty());
+  expect_gaps(ElementsAre(Pair(kUnknownServer, 10)));  // Every survivor was off that long.
 }
 
 TEST_F(LostServersTest, ServersThatStartOneByOneBeforeANewRegionsAllocatorsLeaveNoGap) {
   region.stop_traffic();
   for (std::uint16_t server = 0; server < 4; ++server) region.wipe(server_id(server));
   lose_the_books();
-  for (const NodeId server : kOthers) start({server});
+  for (const NodeId server : kOthers) {
+    region.set_condition(server, {.lease_state = LeaseState::kStarting});  // No allocator runs yet.
+    start({server});
+  }
   start(kReplicas);
   start({kS1});
   expect_gaps(IsEmpty());

@@ -245,12 +245,12 @@ class StayingServerTest : public UsageTest, public testing::WithParamInterface<b
     region.move_servers("elsewhere");
   }
 
-  void expect_nothing_lost() {
+  void expect_nothing_lost(bool books_were_lost = false) {
     start_the_rest();
     region.name({1, "acme"});
     region.run(70s);
     expect_exact_everywhere();
-    EXPECT_THAT(gaps(report()), IsEmpty());
+    EXPECT_THAT(books_were_lost ? of_servers(gaps(report())) : gaps(report()), IsEmpty());
     EXPECT_THAT(region.foreign_usage().kept_aside, IsEmpty());
   }
 };
@@ -296,7 +296,7 @@ TEST_P(StayingServerTest, IfEveryBookIsLostAcrossAnUpgradeOnlyAnEarlyRegionMustA
   start_the_rest();
   region.run(5s);
   EXPECT_THAT(region.adopt(kEarlyRegion).decided, SizeIs(GetParam() ? 4 : 0));
-  expect_nothing_lost();
+  expect_nothing_lost(/*books_were_lost=*/true);
 }
 
 // Every allocator's disk is lost, and the region is created anew, with another id and other addresses.

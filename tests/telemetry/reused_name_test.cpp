@@ -1,5 +1,4 @@
 // The gaps of a server whose name leaves the roster and comes back.
-#include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
@@ -91,14 +90,27 @@ TEST_F(ReusedNameTest, BytesThatARemovedServerStatesAreBilled) {
   expect_exact_everywhere();
 }
 
-TEST_F(ReusedNameTest, KnownIssueOneThatStartsLaterLeavesNoGapEither) {
+TEST_F(ReusedNameTest, OneThatStartsLaterLeavesNoGapEither) {
   drain_and_add_again();
   region.run(30s);
   region.start(kS1);
   region.run(70s);
-  const std::map<int, Second> seconds = gaps(report());
-  EXPECT_THAT(seconds, testing::Each(Pair(1, Le(31))));  // From its addition, not from the drain.
-  known_issue::fails("reused-name-makes-gaps", [&] { EXPECT_THAT(seconds, IsEmpty()); });
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(gaps(report(replica)), IsEmpty()) << "a" << replica;
+}
+
+TEST_F(ReusedNameTest, ALateStartIsAGapUntilEveryReplicaHasBeenAsked) {
+  drain_and_add_again();
+  region.kill(kA2);
+  region.run(700s);
+  region.start(kS1);
+  region.run(70s);
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, Ge(700))));
+  region.kill(kA0);
+  start_the_rest();
+  region.run(70s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(gaps(report(replica)), IsEmpty()) << "a" << replica;
 }
 
 // To a0 this is the same as the late start above.
@@ -118,6 +130,10 @@ TEST_F(ReusedNameTest, AFirstRunThatOnlyOtherReplicasHeardAndThatIsLostIsAGap) {
   settle();
   ASSERT_LT(ingress(report()).total_bytes, region.forwarded(kAcme));
   EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, Ge(30))));
+  start_the_rest();
+  run_into_next_interval(100);
+  for (std::uint16_t replica = 0; replica < 3; ++replica)  // The others had booked its first second.
+    EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(1, Ge(29)))) << "a" << replica;
 }
 
 TEST_F(ReusedNameTest, ACrashKeepsItsGapAndNoMore) {

@@ -96,7 +96,7 @@ TEST(AccountTest, AnEmptyDiskThatFollowsACrashAtOnceIsAGap) {
     statement.set_until(from + 1);
     EXPECT_TRUE(account.admit(1, statement, coverage));
   }
-  EXPECT_EQ(coverage.missing_seconds(1, {0, 2}), 1);
+  EXPECT_EQ(coverage.missing_seconds(1, {0, 2}).count(), 1);
 }
 
 TEST_F(UsageTest, AWipedServersLostSecondsAreAGap) {

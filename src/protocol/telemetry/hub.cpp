@@ -141,6 +141,12 @@ void Hub::tick(Instant now) {
     clock_.tick(now);
     holdings_.tick(now);
     gatherer_.tick(now);
+    if (clock_.is_set() && has_old_disk_) {
+      survive(complain_, [&] {
+        book_.note_old_disk(clock_.second_at(now));
+        has_old_disk_ = false;
+      });
+    }
     if (clock_.is_set()) reconciler_.tick(now, clock_.second_at(now));
     // An empty book copies from its peers first, which is far less to send than every server's statements.
     if (clock_.is_set() && book_.is_whole()) bookkeeper_.tick(now, clock_.second_at(now));
@@ -214,7 +220,7 @@ void Hub::holder(Instant now, const wire::Question::Holder& question, Done<wire:
 }
 
 void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done) {
-  if (!reconciler_.is_whole()) {
+  if (!reconciler_.is_whole() || has_old_disk_) {
     return done(absl::UnavailableError("this replica is still copying usage from the others"));
   }
   UsageQuery query{.span = {interval_of(span.from), interval_of(span.until + kInterval - 1)},

@@ -51,6 +51,8 @@ class Hub {
   void set_silent(std::set<NodeId> nodes) { silent_ = std::move(nodes); }
   // The region that was set last is known to be the newest.
   void note_current(Instant now);
+  // The operator has said that every replica's disk may be old. Call it before the clock is set.
+  void note_old_disk() { has_old_disk_ = book_.is_whole(); }
   [[nodiscard]] RegionClock& clock() { return clock_; }
   [[nodiscard]] Holdings holdings() const { return holdings_.holdings(); }
 
@@ -127,6 +129,7 @@ class Hub {
   wire::Roster roster_;
   std::set<NodeId> silent_;
   Instant next_flush_ = kLongAgo;
+  bool has_old_disk_ = false;  // Until the book has noted that, which takes the region's time.
 
   // However many pages and scrapers want the busiest caps, the servers are asked once a second at most.
   Busiest busiest_;

@@ -28,7 +28,7 @@ std::uint64_t take_one_of(std::uint64_t parts, std::uint64_t& count) {
 Sample take_part(Sample& rest, std::uint64_t parts, std::uint64_t billed_parts) {
   const auto take = std::bind_front(take_one_of, parts);
   const auto take_billed = std::bind_front(take_one_of, billed_parts);
-  Sample part{.condition = rest.condition};
+  Sample part{.condition = rest.condition, .incomplete = rest.incomplete};
   part.condition.received_packets = take(rest.condition.received_packets);
   part.condition.socket_dropped_packets = take(rest.condition.socket_dropped_packets);
   const auto take_lines = [&](std::vector<Line>& wholes) {
@@ -76,8 +76,7 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       statements_(log_),
       origin_(database, log_, statements_),
       announcer_(self, outbox),
-      random_(seed),
-      roster_(log_.roster()) {
+      random_(seed) {
   clock_.set_recorded_until(statements_.until());
   save(/*durably=*/true);
 }
@@ -86,11 +85,6 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
 void Recorder::save(bool durably) {
   survive(complain_, [&] {
     origin_.save();
-    // Until its departures are stated, the next process must find them too.
-    if (!roster_is_saved_ && !statements_.has_sightings()) {
-      log_.store_roster(roster_);
-      roster_is_saved_ = true;
-    }
     if (durably) database_.flush();
   });
 }
@@ -105,33 +99,17 @@ void Recorder::set_region(const Region& region, consensus::RegionId of_table,
   std::map<NodeId, Second> known;
   for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
   booked_until_ = std::move(known);
-  next_roster_ = region.servers;
   origin_.set_region(region, of_table, of_witness);
   follow_origin();
-  follow_roster();
+  Peers roster;
+  for (const RosterEntry& server : region.servers) roster.insert(server.id.index);
+  statements_.set_roster(std::move(roster));
   announcer_.set_region(region);
 }
 
 void Recorder::follow_origin() {
-  if (resumed_ && origin_.has_moved()) {
-    for (const RosterEntry& server : next_roster_) roster_.erase(server.id.index);
-    origin_.begin_new_log(running_since_, std::exchange(roster_, {}));
-  }
+  if (resumed_ && origin_.has_moved()) origin_.begin_new_log(running_since_);
   if (!origin_.is_saved()) save(/*durably=*/false);
-}
-
-// The servers of another region have not left this one.
-void Recorder::follow_roster() {
-  if (next_roster_.empty() || !resumed_ || !origin_.is_at_home()) return;
-  Peers roster;
-  for (const RosterEntry& server : std::exchange(next_roster_, {})) {
-    const auto known = roster_.find(server.id.index);
-    roster[server.id.index] = known != roster_.end() ? known->second : statements_.until();
-  }
-  roster_is_saved_ = roster_is_saved_ && roster == roster_;
-  for (const auto& [server, since] : std::exchange(roster_, roster)) {
-    if (server != self_.index && !roster.contains(server)) statements_.note_departure(server, since);
-  }
 }
 
 void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
@@ -172,13 +150,13 @@ Instant Recorder::next_deadline() const {
 }
 
 Instant Recorder::next_sample() const {
-  if (resumed_) return clock_.start_of(statements_.until() + 1);
+  if (resumed_) return clock_.start_of(sampled_until() + 1);
   return pending_samples_ ? pending_samples_->next_sample() : kNever;
 }
 
 Instant Recorder::interval_end(Instant now) const {
   if (!clock_.is_set()) return kNever;
-  return clock_.start_of(interval_of(resumed_ ? statements_.until() : clock_.second_at(now)) + kInterval);
+  return clock_.start_of(interval_of(resumed_ ? sampled_until() : clock_.second_at(now)) + kInterval);
 }
 
 bool Recorder::may_exit() const {
@@ -217,6 +195,7 @@ void Recorder::resume(Instant now) {
   if (statements_.until() > clock_.second_at(now) + kMostRecordedAhead) drop_records_from(from);
   statements_.resume(std::max(from, statements_.until()));
   running_since_ = statements_.until();
+  owes_remainder_ = from < running_since_ && running_since_ % kInterval == 0;
   follow_origin();
   save(/*durably=*/false);
   for (PendingSamples::Held& held : pending_samples_->take()) file(held.taken, std::move(held.sample));
@@ -225,7 +204,7 @@ void Recorder::resume(Instant now) {
 
 void Recorder::drop_records_from(Second second) {
   if (origin_.has_moved()) {
-    origin_.begin_new_log(statements_.until(), std::exchange(roster_, {}));
+    origin_.begin_new_log(statements_.until());
   } else {
     complain_(StorageError("its records lie ahead of the region's clock, and that part is dropped"));
   }
@@ -247,7 +226,7 @@ void Recorder::start_urging(Instant now) {
 // nearest to that.
 void Recorder::file(Instant taken, Sample held) {
   const Second until = clock_.second_at(taken + 500ms);
-  if (until <= statements_.until() && !held.stopping) return carry_over(std::move(held));
+  if (until <= sampled_until() && !held.stopping) return carry_over(std::move(held));
   const bool skewed = std::chrono::abs(taken - clock_.start_of(until)) > kMostSkew;
   held.incomplete =
       held.incomplete || (skewed && !held.stopping && !held.lines.empty() && until % kInterval <= 1);
@@ -268,7 +247,12 @@ void Recorder::record(Instant taken, Sample sample) {
   if (carried_) sample.add_earlier(*std::exchange(carried_, std::nullopt));
   if (!resumed_)
     return pending_samples_ ? pending_samples_->hold(taken, std::move(sample)) : note_lost_samples();
-  follow_roster();
+  std::erase_if(sample.lines, [](const Line& line) { return serial_of(line.key) == 0; });  // Just deleted.
+  if (std::exchange(owes_remainder_, false)) {
+    statements_.add_remainder(statements_.until() - 1, sample.lines, sample.incomplete);
+    if (!sample.stopping) return;
+    sample = {.condition = sample.condition, .stopping = true};
+  }
   const Second now = clock_.second_at(taken);
   const Second interval = interval_of(statements_.until());
   const bool sighted = statements_.has_sightings();
@@ -276,7 +260,6 @@ void Recorder::record(Instant taken, Sample sample) {
 
   // After a stall nobody knows which second had the traffic, and giving it all to one would invent a peak.
   const Second seconds = std::max<Second>(now - statements_.until(), 1);
-  std::erase_if(sample.lines, [](const Line& line) { return serial_of(line.key) == 0; });  // Just deleted.
   if (sample.between_groups) sample.lines.push_back(*sample.between_groups);
   sample.lines = sorted_and_merged(std::move(sample.lines));
   if (!sample.lines.empty()) newest_serial_ = std::max(newest_serial_, serial_of(sample.lines.back().key));
@@ -314,8 +297,9 @@ void Recorder::record(Instant taken, Sample sample) {
 void Recorder::record_second(Sample sample) {
   const Second second = statements_.until();
   const bool partial = statements_.next_is_partial();
-  if (second == running_since_) began_with_bytes_ = std::ranges::any_of(sample.lines, &Line::forwarded);
-  statements_.add(sample.lines);
+  if (second == running_since_)
+    began_with_bytes_ = sample.incomplete || std::ranges::any_of(sample.lines, &Line::forwarded);
+  statements_.add(sample.lines, sample.condition);
   if (partial) return;  // The log lists only whole seconds.
   thin_ceilings(sample.ceilings, kMostCeilingLines, sample.lines);
   survive(complain_, [&] {
@@ -359,19 +343,26 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if (!question.statements().preview()) booked_until_[from] = question.statements().after();
   wire::Answer list = statements_for(from, question.statements());
   if (question.statements().preview() || !list.has_statements()) return list;
-  // A stop on another disk has taken this run's first second, and no book would take it again. So the run
-  // starts with the next, even if the first has ended.
-  const bool is_first_answer = answered_.insert(from).second;
-  if ((is_first_answer || !stopped_.has_value()) && booked_until_[from] == running_since_ + 1) {
-    running_since_ = booked_until_[from];
-    if (statements_.until() < running_since_) statements_.skip_to(running_since_);
-    // A book that asks after another may have copied this run's own second.
-    if (began_with_bytes_ && answered_.size() == 1) statements_.doubt_next();
-    if (stopped_ == false) stopped_.reset();
-  }
+  avoid_booked_second(from);
   list.mutable_statements()->set_urgent(booked_until_[from] < owed_until_ &&
                                         !list.statements().statements().empty());
   return list;
+}
+
+// A stop on another disk may have stated this run's first second, and no book takes a second twice. The run
+// then starts with the next one.
+void Recorder::avoid_booked_second(NodeId replica) {
+  const bool is_first_answer = answered_.insert(replica).second;
+  if ((!is_first_answer && stopped_.has_value()) || booked_until_[replica] != running_since_ + 1) return;
+  const Second booked = running_since_++;
+  if (statements_.until() < running_since_) {
+    statements_.skip_to(running_since_);
+    owes_remainder_ = running_since_ % kInterval == 0;
+  }
+  // Bytes that it has stated for that second stay a gap: a book that lacks the stop may take them, so they
+  // cannot be sent again. A book that asks after another may just have copied this run's own second.
+  if (began_with_bytes_ && answered_.size() == 1) statements_.add_remainder(booked, {}, /*partial=*/true);
+  if (stopped_ == false) stopped_.reset();
 }
 
 wire::Answer Recorder::statements_for(NodeId replica, const wire::Question::Statements& question) {

@@ -51,7 +51,8 @@ class Recorder {
   void resume(Instant now);
   void follow_origin();
   void drop_records_from(Second second);
-  void follow_roster();
+  [[nodiscard]] Second sampled_until() const { return statements_.until() - (owes_remainder_ ? 1 : 0); }
+  void avoid_booked_second(NodeId replica);
   void file(Instant taken, Sample held);
   void carry_over(Sample sample);
   void save(bool durably);
@@ -77,12 +78,12 @@ class Recorder {
   Origin origin_;
   RunAnnouncer announcer_;
   std::minstd_rand random_;
-  Peers roster_;
-  std::vector<RosterEntry> next_roster_;  // Empty once it has been followed.
-  bool roster_is_saved_ = true;
   std::uint64_t roster_version_ = 0;
   Serial newest_serial_ = 0;  // Of the groups that have had traffic.
   bool resumed_ = false;
+  // It started in an interval's last second, which was stated already. Its first sample belongs to that
+  // interval.
+  bool owes_remainder_ = false;
   std::optional<Second> booked_at_start_;  // The furthest of the books that asked before it resumed.
   std::optional<bool> stopped_;            // As of the last sample.
   Instant timed_at_ = kNever;              // When it got the region's time.

@@ -113,7 +113,8 @@ absl::Status AllocatorDaemon::start(const RegionFile& file, bool trust_disk) {
   monitor_ = Monitor::start(MonitorHost<AllocatorNode>{
       self_, file.directory_of(self_), std::bind_front(&AllocatorDaemon::post, this), &control_->transport(),
       [this] { return counters(); }, api_urls(file),
-      [this](Instant now) { return look_for_problems(now, *node_, problems(now)); }});
+      [this](Instant now) { return look_for_problems(now, *node_, problems(now)); }, /*last_stalled=*/{},
+      trust_disk});
   TIDEGATE_TRY(open_admin_port(file, entry));
   spdlog::info("started: control {}, API {}", entry.control, admin_->url());
   return absl::OkStatus();

@@ -324,6 +324,7 @@ class AllocatorMonitor final : public Monitor {
 
   Instant turn(Instant now) {
     const Instant deadline = keeper_.tick(now);
+    if (keeper_.core() != nullptr && std::exchange(has_old_disk_, false)) keeper_.core()->note_old_disk();
     if (now < next_look_) return std::min(deadline, next_look_);
     next_look_ = kNever;
     look([this](Instant later) { next_look_ = later + kLookInterval; });
@@ -396,6 +397,7 @@ class AllocatorMonitor final : public Monitor {
 
   MonitorThread<AllocatorNode> thread_;
   Keeper<telemetry::Hub> keeper_;
+  bool has_old_disk_ = thread_.host().trusts_disk;  // Until the hub has been told.
   RolloutWatch rollouts_;
   Look seen_{.at = kLongAgo};
   Instant started_ = local_now();

@@ -311,7 +311,9 @@ std::string group_usage_json(const Serials& in_shadow, const telemetry::UsagePag
   for (std::size_t index = 0; const telemetry::IntervalState& interval : page.report.intervals) {
     Json gaps = Json::array();
     for (const telemetry::Gap& gap : interval.gaps) {
-      gaps.push_back({{"server", to_string(server_id(gap.server))}, {"seconds", gap.seconds}});
+      const bool is_known = gap.server != telemetry::kUnknownServer;
+      gaps.push_back(
+          {{"server", is_known ? to_string(server_id(gap.server)) : "unknown"}, {"seconds", gap.seconds}});
     }
     rows.push_back({{"start", format_time(interval.start)},
                     {"ingress_bytes", usage.directions[0].bytes[index]},

@@ -40,6 +40,8 @@ struct MonitorHost {
 
   // On a server's node thread: the latest moment at which that thread was overdue, as after a pause.
   std::function<Instant(Instant now)> last_stalled;
+
+  bool trusts_disk = false;  // The allocator was started with --trust-disk.
 };
 
 // Runs a node's telemetry on a thread of its own, so that neither its disk nor its queries can delay a lease.

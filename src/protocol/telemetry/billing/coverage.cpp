@@ -27,10 +27,7 @@ void add_edges(const Seconds& seconds, Edges& edges) {
 
 Second count(const Seconds& seconds) { return static_cast<Second>(seconds.count()); }
 
-Seconds seconds_in(Span span) {
-  const Second start = interval_of(span.from);
-  return before(span.until - start) & ~before(span.from - start);
-}
+Seconds seconds_in(Span span) { return seconds_of(span, interval_of(span.from)); }
 
 // Of a part that is stored as a count.
 Second vagueness_of(const Coverage::Part& part) {
@@ -39,19 +36,29 @@ Second vagueness_of(const Coverage::Part& part) {
 
 }  // namespace
 
+Seconds seconds_of(Span span, Second start) {
+  const auto up_to = [start](Second end) {
+    return before(std::clamp(end, start, start + kInterval) - start);
+  };
+  return up_to(span.until) & ~up_to(span.from);
+}
+
 bool is_well_formed(const wire::Statement& statement) {
+  const Second shared = statement.remainder().second();
+  if (statement.has_remainder() && (shared <= 0 || shared >= statement.until())) return false;
   return 0 < statement.from() && statement.from() < statement.until() &&
          interval_of(statement.from()) == interval_of(statement.until() - 1);
 }
 
-Coverage::Coverage(const wire::Coverage& columns) {
+Coverage::Coverage(const wire::Coverage& columns) : witnessed_(from_edges(columns.witnessed())) {
   const int rows = std::min(
       {columns.servers_size(), columns.reached_size(), columns.covered_size(), columns.stopped_size()});
   for (int row = 0; row < rows; ++row) {
     if (columns.servers(row) >= kMaxNodeIndex) continue;
     Part part{.reached = std::min<Second>(columns.reached(row), kInterval),
               .stopped = columns.stopped(row),
-              .recorded = before(columns.covered(row))};
+              .recorded = before(columns.covered(row)),
+              .listed = witnessed_};
     part.vague_until = vagueness_of(part);
     parts_.emplace_hint(parts_.end(), columns.servers(row), part);
   }
@@ -61,25 +68,30 @@ Coverage::Coverage(const wire::Coverage& columns) {
     part->second.recorded = from_edges(seconds.recorded());
     part->second.idle = from_edges(seconds.idle());
     part->second.doubted = from_edges(seconds.doubted());
+    part->second.listed = witnessed_ & ~from_edges(seconds.unlisted());
+    part->second.remainders = from_edges(seconds.remainders());
     part->second.vague_until = seconds.vague_until();
   }
 }
 
 wire::Coverage Coverage::to_wire() const {
   wire::Coverage columns;
+  add_edges(witnessed_, *columns.mutable_witnessed());
   for (const auto& [server, part] : parts_) {
     columns.add_servers(server);
     columns.add_reached(part.reached);
     columns.add_covered(count(part.covered()));
     columns.add_stopped(part.stopped);
-    const bool plain =
-        part.recorded == before(count(part.recorded)) && part.idle.none() && part.doubted.none();
+    const bool plain = part.recorded == before(count(part.recorded)) && part.idle.none() &&
+                       part.doubted.none() && part.listed == witnessed_ && part.remainders.none();
     if (plain && part.vague_until == vagueness_of(part)) continue;
     wire::Coverage::Seconds& seconds = *columns.add_seconds();
     seconds.set_server(server);
     add_edges(part.recorded, *seconds.mutable_recorded());
     add_edges(part.idle, *seconds.mutable_idle());
     add_edges(part.doubted, *seconds.mutable_doubted());
+    add_edges(witnessed_ & ~part.listed, *seconds.mutable_unlisted());
+    add_edges(part.remainders, *seconds.mutable_remainders());
     seconds.set_vague_until(part.vague_until);
   }
   return columns;
@@ -101,11 +113,35 @@ bool Coverage::admit(std::uint16_t server, const Entry& entry) {
   return true;
 }
 
+bool Coverage::admit_remainder(std::uint16_t server, const wire::Statement::Remainder& remainder) {
+  if (remainder.partial()) doubt(server, remainder.second());
+  Seconds& added = parts_[server].remainders;
+  if (remainder.tallies().bytes().empty() || added[remainder.second() % kInterval]) return false;
+  added.set(remainder.second() % kInterval);
+  return true;
+}
+
+void Coverage::note_roster(const wire::Statement& statement) {
+  const Seconds seconds = from_edges(statement.leased()) & seconds_in({statement.from(), statement.until()});
+  if (seconds.none() || statement.roster().empty()) return;
+  witnessed_ |= seconds;
+  std::uint32_t server = 0;
+  for (int edge = 0; edge + 1 < statement.roster_size(); edge += 2) {
+    const std::uint32_t end = std::min<std::uint32_t>(statement.roster(edge + 1), kMaxNodeIndex);
+    for (server = std::max(server, statement.roster(edge)); server < end; ++server)
+      parts_[server].listed |= seconds;
+  }
+}
+
 void Coverage::excuse(std::uint16_t server, Span span) { parts_[server].idle |= seconds_in(span); }
 
 bool Coverage::can_take(std::uint16_t server, Span span) const {
   const Part part = this->part(server);
   return span.from % kInterval >= part.vague_until && (part.recorded & seconds_in(span)).none();
+}
+
+bool Coverage::Part::has_more_than(const Part& other) const {
+  return (recorded & ~other.recorded).any() || (remainders & ~other.remainders).any();
 }
 
 Second Coverage::Part::first_second() const {
@@ -120,15 +156,14 @@ Coverage::Part Coverage::part(std::uint16_t server) const {
   return found == parts_.end() ? Part{} : found->second;
 }
 
-Second Coverage::missing_seconds(std::uint16_t server, Span owed) const {
+Seconds Coverage::missing_seconds(std::uint16_t server, Span owed) const {
   const Part part = this->part(server);
-  return count(before(std::max(part.reached, owed.until)) & ~before(owed.from) & ~part.covered());
+  return before(std::max(part.reached, owed.until)) & ~before(owed.from) & ~part.covered();
 }
 
 bool Coverage::has_more_than(const Coverage& other) const {
-  return std::ranges::any_of(parts_, [&](const auto& entry) {
-    return (entry.second.recorded & ~other.part(entry.first).recorded).any();
-  });
+  return std::ranges::any_of(
+      parts_, [&](const auto& entry) { return entry.second.has_more_than(other.part(entry.first)); });
 }
 
 bool Coverage::exceeds(const Coverage& other) const {
@@ -150,8 +185,10 @@ void Coverage::succeed(const Coverage& replaced) {
 }
 
 void Coverage::learn(const Coverage& other) {
+  witnessed_ |= other.witnessed_;
   for (const auto& [server, theirs] : other.parts_) {
-    if (theirs.idle.none() && theirs.doubted.none()) continue;
+    if (theirs.idle.none() && theirs.doubted.none() && theirs.listed.none()) continue;
+    parts_[server].listed |= theirs.listed;
     parts_[server].idle |= theirs.idle;
     parts_[server].doubted |= theirs.doubted;
   }

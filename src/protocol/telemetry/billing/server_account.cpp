@@ -22,11 +22,12 @@ bool ServerAccount::admit(std::uint16_t server, const wire::Statement& statement
   // A name that has come back owes the time since its addition, in whose first 2 s it could forward nothing.
   const bool has_returned = until != 0 && hearsay.until > until;
   const bool ran_before = last().until != 0 && began < statement.from() && !last().drained && !has_returned;
-  const Coverage::Entry entry{
-      .span = {std::max(statement.from(), until), statement.until()},
-      .idle = statement.idle(),
-      .doubted = statement.partial() || belied || (statement.first() && (ran_on || ran_before)),
-      .stopped = statement.stopped() && !belied};
+  // A remainder shows that this process was running before its first second, so no other ran in that.
+  const bool may_follow_lost_run = statement.first() && !statement.has_remainder() && (ran_on || ran_before);
+  const Coverage::Entry entry{.span = {std::max(statement.from(), until), statement.until()},
+                              .idle = statement.idle(),
+                              .doubted = statement.partial() || belied || may_follow_lost_run,
+                              .stopped = statement.stopped() && !belied};
   const bool newcomer = last().until == 0 && removed == 0 && statement.first();
   began = newcomer || began == 0 ? statement.from() : std::min(began, statement.from());
   until = statement.until();

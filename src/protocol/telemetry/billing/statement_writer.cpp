@@ -15,26 +15,50 @@ constexpr Second kShortestStatement = 10;
 constexpr std::size_t kMaxUnsavedBytes = std::size_t{2} << 20;
 constexpr std::size_t kMaxAnswerBytes = std::size_t{128} << 10;
 
-}  // namespace
-
-void add_departures(wire::Statement& statement, const Peers& departed) {
-  for (const auto& [server, since] : departed) {
-    statement.add_departed(server);
-    statement.add_departed_since(since);
+void add_forwarded(std::span<const Line> lines, Tallies& tallies) {
+  for (const Line& line : lines) {
+    if (line.forwarded > 0 && line.key != kBetweenGroupsKey) tallies[line.key] += line.forwarded;
   }
 }
 
+void keep_only(KeyRange keys, wire::Tallies& tallies) {
+  Tallies wanted;
+  add_to(wanted, tallies, keys);
+  tallies = to_wire(wanted);
+}
+
+// Lists where each run of consecutive numbers begins and ends.
+void add_runs(const auto& sorted_numbers, google::protobuf::RepeatedField<std::uint32_t>& edges) {
+  for (const std::uint32_t number : sorted_numbers) {
+    if (!edges.empty() && *edges.rbegin() == number) {
+      edges.RemoveLast();
+    } else {
+      edges.Add(number);
+    }
+    edges.Add(number + 1);
+  }
+}
+
+}  // namespace
+
 StatementWriter::StatementWriter(ServerLog& log)
-    : log_(log), open_{log.hidden_until(), log.hidden_until()}, crashed_(log.is_marked_running()) {
+    : log_(log),
+      open_{log.hidden_until(), log.hidden_until()},
+      roster_(log.roster()),
+      crashed_(log.is_marked_running()) {
   if (const std::optional<wire::Statement> last = log_.last_statement()) {
     open_ = {last->until(), last->until()};
     first_ = false;
+    // The process that crashed may have had a remainder for the interval that this stop ended.
+    if (crashed_ && last->stopped() && until() % kInterval == 0)
+      add_remainder(until() - 1, {}, /*partial=*/true);
     crashed_ = crashed_ || !last->stopped();
   }
   for (const wire::Spell& spell : log_.spells(log_.seconds_from(until()))) {
     crashed_ = true;
     skip_to(spell.from());
-    while (until() < spell.until()) add(log_.lines(until()));
+    const Condition condition{static_cast<LeaseState>(spell.lease_state()), spell.averaged()};
+    while (until() < spell.until()) add(log_.lines(until()), condition);
   }
   close(false);
 }
@@ -56,6 +80,7 @@ void StatementWriter::forget_from(Second second) {
   log_.forget_from(second);
   std::erase_if(unsaved_, [second](const wire::Statement& statement) { return statement.until() > second; });
   open_ = {second, second};
+  remainder_.reset();
   first_ = unsaved_.empty() && !log_.last_statement();
   crashed_ = true;
 }
@@ -65,11 +90,28 @@ void StatementWriter::doubt_next() {
   partial_ = true;
 }
 
-void StatementWriter::add(std::span<const Line> lines) {
+void StatementWriter::set_roster(Peers roster) {
+  if (roster == roster_) return;
+  close(false);
+  roster_ = std::move(roster);
+  roster_is_saved_ = false;
+}
+
+void StatementWriter::add_remainder(Second second, std::span<const Line> lines, bool partial) {
+  Tallies tallies;
+  add_forwarded(lines, tallies);
+  if (tallies.empty() && !partial) return;
+  wire::Statement::Remainder& remainder = remainder_.emplace();
+  remainder.set_second(second);
+  remainder.set_partial(partial);
+  *remainder.mutable_tallies() = to_wire(tallies);
+}
+
+void StatementWriter::add(std::span<const Line> lines, const Condition& condition) {
   if (partial_ || open_.until % kInterval == 0) close(false);
-  for (const Line& line : lines) {
-    if (line.forwarded > 0 && line.key != kBetweenGroupsKey) tallies_[line.key] += line.forwarded;
-  }
+  add_forwarded(lines, tallies_);
+  // Without a lease, or during a stall, it may have missed changes of the roster.
+  if (is_leased(condition.lease_state) && !condition.averaged) leased_.push_back(open_.until % kInterval);
   ++open_.until;
 }
 
@@ -89,7 +131,8 @@ void StatementWriter::close(bool stopped) {
   open_.from = open_.until;
   tallies_.clear();
   sightings_.clear();
-  departed_.clear();
+  leased_.clear();
+  remainder_.reset();
   first_ = false;
   partial_ = false;
   stopped_ = stopped;
@@ -103,6 +146,8 @@ void StatementWriter::save() {
   }
   for (; !unsaved_.empty(); unsaved_.pop_front()) log_.append(unsaved_.front());
   log_.mark_running(!stopped_);
+  if (!roster_is_saved_) log_.store_roster(roster_);
+  roster_is_saved_ = true;
 }
 
 void StatementWriter::visit_closed(Second after, const std::function<bool(wire::Statement)>& visit) {
@@ -129,9 +174,8 @@ wire::Answer StatementWriter::answer(const wire::Question::Statements& question)
     // It is from an old disk, and no book would take it. A large one would hold up those that follow.
     if (statement.from() < question.after() && !statement.idle()) return true;
     if (question.preview()) {
-      Tallies wanted;
-      add_to(wanted, statement.tallies(), keys);
-      *statement.mutable_tallies() = to_wire(wanted);
+      keep_only(keys, *statement.mutable_tallies());
+      if (statement.has_remainder()) keep_only(keys, *statement.mutable_remainder()->mutable_tallies());
     }
     bytes += statement.ByteSizeLong();
     *list.add_statements() = std::move(statement);
@@ -155,7 +199,9 @@ wire::Statement StatementWriter::open_statement(KeyRange keys) const {
     sighting.set_server(server);
     sighting.set_second(second);
   }
-  add_departures(statement, departed_);
+  add_runs(leased_, *statement.mutable_leased());
+  if (!leased_.empty()) add_runs(roster_, *statement.mutable_roster());
+  if (remainder_) *statement.mutable_remainder() = *remainder_;
   return statement;
 }
 

@@ -8,8 +8,6 @@
 
 namespace tidegate::telemetry {
 
-void add_departures(wire::Statement& statement, const Peers& departed);
-
 // Sums one server's seconds into statements, and serves them to the replicas. The open statement is never
 // stored: after a crash it is summed again from the log's seconds. Throws StorageError.
 class StatementWriter {
@@ -38,9 +36,13 @@ class StatementWriter {
 
   // Another server has started in this second. The next statement says so, and is due at once.
   void note_sighting(std::uint16_t server, Second second) { sightings_.emplace(server, second); }
-  // It has left the roster, in which it was first seen in that second. Likewise.
-  void note_departure(std::uint16_t server, Second since) { departed_.emplace(server, since); }
-  [[nodiscard]] bool has_sightings() const { return !sightings_.empty() || !departed_.empty(); }
+  [[nodiscard]] bool has_sightings() const { return !sightings_.empty(); }
+
+  // Each statement names one roster, so a change closes the open one.
+  void set_roster(Peers roster);
+
+  // This process forwarded these lines, and more if `partial`, in a second that an earlier one has stated.
+  void add_remainder(Second second, std::span<const Line> lines, bool partial);
 
   // The end of the last statement that is closed.
   [[nodiscard]] Second closed_until() const { return open_.from; }
@@ -50,7 +52,7 @@ class StatementWriter {
   [[nodiscard]] bool next_is_partial() const { return partial_ && open_.length() == 0; }
 
   // Adds the second that starts at until().
-  void add(std::span<const Line> lines);
+  void add(std::span<const Line> lines, const Condition& condition);
 
   // Closes the open statement if it has lasted long enough to be worth its bytes on the wire.
   void close_if_due();
@@ -78,7 +80,10 @@ class StatementWriter {
   Span open_;
   Tallies tallies_;
   Sightings sightings_;
-  Peers departed_;
+  std::optional<wire::Statement::Remainder> remainder_;
+  std::vector<std::uint16_t> leased_;  // Seconds of the open statement, counted from its interval's start.
+  Peers roster_;
+  bool roster_is_saved_ = true;
   bool crashed_;  // The last process did.
   bool first_ = true;
   bool partial_ = false;

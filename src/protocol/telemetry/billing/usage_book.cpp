@@ -27,7 +27,8 @@ std::uint32_t check_of(const ServerAccount& account) {
 
 }  // namespace
 
-UsageBook::UsageBook(Database& database) : database_(database), known_roster_(database), spares_(database) {
+UsageBook::UsageBook(Database& database)
+    : database_(database), known_roster_(database), spares_(database), late_starts_(database) {
   database_.define(R"(
     CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS accounts (server INTEGER PRIMARY KEY, began INTEGER, until INTEGER, stopped INTEGER);
@@ -37,20 +38,17 @@ UsageBook::UsageBook(Database& database) : database_(database), known_roster_(da
       start INTEGER, page INTEGER, checksum INTEGER, PRIMARY KEY (start, page)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS tenures (
       server INTEGER PRIMARY KEY, removed INTEGER, heard_until INTEGER, heard_stopped INTEGER, checksum INTEGER);
-    CREATE TABLE IF NOT EXISTS founding (second INTEGER PRIMARY KEY);
-    CREATE TABLE IF NOT EXISTS founders (server INTEGER, departed INTEGER, PRIMARY KEY (server, departed));
     CREATE TABLE IF NOT EXISTS sightings (server INTEGER, second INTEGER, PRIMARY KEY (server, second)) WITHOUT ROWID;
   )");
   whole_ = database_.integer("SELECT count(*) FROM marks WHERE name = 'whole'") > 0;
   has_unsealed_ = database_.integer("SELECT count(*) FROM marks WHERE name = 'sealed'") == 0;
   for (Rows rows = database_.query("SELECT * FROM sightings WHERE second > 0"); rows.next();)
     sightings_.emplace(rows.integer(0), rows.integer(1));
-  founding_.second = database_.integer("SELECT min(second) FROM founding");
-  for (Rows rows = database_.query("SELECT server FROM founders"); rows.next();)
-    founding_.servers.insert(rows.integer(0));
+  open_lost_history();
   open_names();
   open_accounts();
   for (const auto& [server, account] : accounts_) compared_at_ = std::max(compared_at_, account.until);
+  booked_at_opening_ = roster_followed_until_ = compared_at_;
 }
 
 void UsageBook::open_accounts() {
@@ -90,17 +88,6 @@ void UsageBook::mark_whole() {
   whole_ = true;
 }
 
-void UsageBook::note_founding(Founding founding) {
-  if (founding.second <= 0 || (founding_.second != 0 && founding_.second <= founding.second)) return;
-  auto transaction = database_.begin();
-  database_.run("INSERT OR IGNORE INTO founding VALUES (?)", founding.second);
-  for (const std::uint16_t server : founding.servers)
-    database_.run("INSERT OR IGNORE INTO founders VALUES (?, 0)", server);
-  transaction.commit();
-  founding.servers.merge(founding_.servers);
-  founding_ = std::move(founding);
-}
-
 void UsageBook::set_roster(const wire::Roster& roster, Second now) {
   // If this replica has been away, a newcomer may have forwarded all that time. Its first statement will
   // tell.
@@ -122,6 +109,7 @@ void UsageBook::set_roster(const wire::Roster& roster, Second now) {
     }
   }
   if (known_roster_.leads_to(roster)) known_roster_.raise(roster);
+  if (known_roster_.version() == roster.version()) roster_followed_until_ = now;
 }
 
 void UsageBook::note_current(const wire::Roster& roster, Second now) {
@@ -139,11 +127,7 @@ void UsageBook::readmit(std::uint16_t server) {
   absent.from = std::max(absent.from, absent.until - kBookRetention);
   if (std::ranges::binary_search(current_.servers(), server)) absent = {};
   auto transaction = database_.begin();
-  for (Second from = absent.from; from < absent.until; from = interval_of(from) + kInterval) {
-    Coverage covered = coverage(interval_of(from));
-    covered.excuse(server, {from, std::min(absent.until, interval_of(from) + kInterval)});
-    store(interval_of(from), covered);
-  }
+  excuse(server, absent);
   // It may forward again, and its last removal must pass for that of no later tenure. One that an earlier
   // release never heard has not been removed, and is still a newcomer.
   if (account.removed >= account.began)
@@ -152,6 +136,7 @@ void UsageBook::readmit(std::uint16_t server) {
   store(server, account);
   transaction.commit();
   accounts_[server] = account;
+  if (absent.until != 0) late_starts_.note_addition(server, std::max(absent.from, absent.until));
 }
 
 void UsageBook::adopt_tenures(const wire::Answer::Inventory& theirs) {
@@ -163,8 +148,9 @@ void UsageBook::adopt_tenures(const wire::Answer::Inventory& theirs) {
     account.learn(tenure);
     if (account != held) update(tenure.server(), account);
   }
+  for (const auto& [end, start] : theirs.lost_periods()) note_lost({start, end});
   if (theirs.has_known_roster()) known_roster_.raise(theirs.known_roster());
-  note_founding({theirs.founded(), {theirs.founders().begin(), theirs.founders().end()}});
+  note_founding(theirs.founded());
 }
 
 void UsageBook::add(std::uint16_t server, const wire::Statement& statement) {
@@ -175,6 +161,7 @@ void UsageBook::add(std::uint16_t server, const wire::Statement& statement) {
       coverage.excuse(server, {statement.from(), statement.until()});
     return is_new;
   });
+  late_starts_.note_statement(server, statement);
 }
 
 void UsageBook::rewind(std::uint16_t server) {
@@ -207,20 +194,28 @@ bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
   ServerAccounts accounts = accounts_;
   Sightings sightings = sightings_;
   const Second start = interval_of(statement.from());
-  const ServerAccount before = accounts[server];
+  LostHistory lost = lost_;
   const bool is_new = admit(accounts[server], coverage_of(start));
   note_sightings(server, statement, coverage_of(start), sightings);
   settle_sightings(sightings, accounts, coverage_of);
-  recall_lost_servers(founding_, server, before, statement, accounts);
+  coverage_of(start).note_roster(statement);
+  lost.note_statement(statement, accounts[server]);
 
   auto transaction = database_.begin();
-  if (is_new && !statement.idle()) {
+  const auto add_bytes = [this](Second interval, const wire::Tallies& tallies) {
     Tallies more;
-    add_to(more, statement.tallies());
-    add_tallies(start, more);
+    add_to(more, tallies);
+    add_tallies(interval, more);
     list_unnamed(more);
+  };
+  if (is_new && !statement.idle()) {
+    add_bytes(start, statement.tallies());
     spares_.keep(server, statement);
   }
+  const Second earlier = interval_of(statement.remainder().second());
+  if (statement.has_remainder() && coverage_of(earlier).admit_remainder(server, statement.remainder()))
+    add_bytes(earlier, statement.remainder().tallies());
+  store(lost);
   for (const auto& [changed, covered] : coverages) {
     if (covered != coverage(changed)) store(changed, covered);
   }
@@ -235,6 +230,7 @@ bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
   transaction.commit();
   accounts_ = std::move(accounts);
   sightings_ = std::move(sightings);
+  lost_ = std::move(lost);
   return is_new;
 }
 
@@ -364,8 +360,8 @@ wire::Answer::Inventory UsageBook::inventory(Second from) {
   }
   for (const auto& [server, account] : accounts_) *inventory.add_tenures() = account.tenure(server);
   if (known_roster_.get()) *inventory.mutable_known_roster() = *known_roster_.get();
-  inventory.set_founded(founding_.second);
-  inventory.mutable_founders()->Add(founding_.servers.begin(), founding_.servers.end());
+  inventory.set_founded(lost_.founded);
+  inventory.mutable_lost_periods()->insert(lost_.start_by_end.begin(), lost_.start_by_end.end());
   inventory.set_names(name_count());
   inventory.set_more(inventory.starts_size() == kInventoryLength);
   return inventory;

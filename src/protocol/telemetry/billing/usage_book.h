@@ -10,6 +10,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "telemetry/billing/recovery/known_roster.h"
+#include "telemetry/billing/recovery/late_starts.h"
 #include "telemetry/billing/recovery/lost_servers.h"
 #include "telemetry/billing/recovery/sightings.h"
 #include "telemetry/billing/server_account.h"
@@ -39,8 +40,11 @@ class UsageBook {
   void mark_whole();
 
   // Keeps the earliest that it is told of.
-  void note_founding(Founding founding);
-  [[nodiscard]] const Founding& founding() const { return founding_; }
+  void note_founding(Second second);
+
+  // Every book may be old, so what has happened since this one's last entry may be forgotten.
+  void note_old_disk(Second now) { note_lost({booked_at_opening_, now}); }
+  [[nodiscard]] const LostHistory& lost_history() const { return lost_; }
 
   [[nodiscard]] const ServerAccounts& accounts() const { return accounts_; }
   [[nodiscard]] const Sightings& sightings() const { return sightings_; }
@@ -52,6 +56,14 @@ class UsageBook {
 
   // It has the tenures of a majority's books, as of now.
   void note_compared(Second now) { compared_at_ = now; }
+
+  // It has the tenures of every book, and an account for each server of this roster.
+  void note_all_compared(const wire::Roster& roster, Second now);
+
+  // Books a new machine's wait as idle, unless it may have run. Call it after a comparison with every other
+  // book, each of which had booked the machine's start.
+  void settle_late_start(std::uint16_t server, Span wait);
+  [[nodiscard]] const LateStarts& late_starts() const { return late_starts_; }
 
   // A server that this roster lacks owes nothing up to now, should its name come back.
   void note_current(const wire::Roster& roster, Second now);
@@ -119,6 +131,9 @@ class UsageBook {
 
  private:
   void open_accounts();
+  void open_lost_history();
+  void note_lost(Span period);
+  void excuse(std::uint16_t server, Span span);
   [[nodiscard]] Second first_booked(std::uint16_t server);
   bool book(std::uint16_t server, const wire::Statement& statement,
             const std::function<bool(ServerAccount&, Coverage&)>& admit);
@@ -137,12 +152,14 @@ class UsageBook {
   [[nodiscard]] bool lowers_a_sum(Second start, const Tallies& tallies);
   void update(std::uint16_t server, const ServerAccount& account);
   void add_tallies(Second start, const Tallies& more);
+  void store(const LostHistory& lost);
   void store(Second start, const Coverage& coverage);
   void store(std::uint16_t server, const ServerAccount& account);
 
   Database& database_;
   KnownRoster known_roster_;
   SpareStatements spares_;
+  LateStarts late_starts_;
   ServerAccounts accounts_;  // As committed.
   Sightings sightings_;      // Likewise.
   std::set<Second> damaged_;
@@ -152,7 +169,9 @@ class UsageBook {
   Second current_until_ = 0;
   Second compared_at_ = 0;
   std::uint64_t stand_ins_made_ = 0;
-  Founding founding_;
+  LostHistory lost_;
+  Second booked_at_opening_ = 0;
+  Second roster_followed_until_ = 0;  // It knows of every change of the roster before this.
   Second sealed_until_ = 0;
   bool has_unsealed_ = false;
   bool names_refused_ = false;

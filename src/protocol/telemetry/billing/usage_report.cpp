@@ -16,7 +16,8 @@ struct Interval {
 };
 
 // Does to copies what the book will do when it gets the same statements.
-std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews, ServerAccounts& accounts) {
+std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews, ServerAccounts& accounts,
+                                        LostHistory& lost) {
   std::map<Second, Interval> intervals;
   const auto coverage_of = [&](Second start) -> Coverage& {
     const auto [it, fresh] = intervals.try_emplace(start);
@@ -26,11 +27,16 @@ std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews
   Sightings sightings = book.sightings();
   for (const auto& [server, heard] : previews) {
     for (const wire::Statement& statement : heard.answer.statements().statements()) {
+      if (!is_well_formed(statement)) continue;
       const Second start = interval_of(statement.from());
-      const ServerAccount before = accounts[server.index];
       if (accounts[server.index].admit(server.index, statement, coverage_of(start)))
         add_to(intervals[start].unbooked, statement.tallies());
-      recall_lost_servers(book.founding(), server.index, before, statement, accounts);
+      const Second earlier = interval_of(statement.remainder().second());
+      if (statement.has_remainder() &&
+          coverage_of(earlier).admit_remainder(server.index, statement.remainder()))
+        add_to(intervals[earlier].unbooked, statement.remainder().tallies());
+      coverage_of(start).note_roster(statement);
+      lost.note_statement(statement, accounts[server.index]);
       note_sightings(server.index, statement, coverage_of(start), sightings);
     }
   }
@@ -50,23 +56,42 @@ Span owed_part(const ServerAccount& account, bool in_roster, Span elapsed) {
   return {offset(account.began), offset(until)};
 }
 
-Second undecided_seconds(const UsageQuery& query, std::uint16_t server, Span elapsed) {
-  if (!query.undecided.contains(server)) return 0;
-  const Span span = query.undecided.at(server);
-  return std::max<Second>(std::min(span.until, elapsed.until) - std::max(span.from, elapsed.from), 0);
+using MissingSeconds = std::map<std::uint16_t, Coverage::Seconds>;
+
+// Which of the `lost` seconds the surviving servers do not prove whole.
+MissingSeconds unproven(Span elapsed, const Coverage::Seconds& lost, const Coverage& coverage,
+                        const ServerAccounts& accounts) {
+  if (lost.none()) return {};
+  const Coverage::Seconds past = seconds_of(elapsed, elapsed.from);
+  MissingSeconds missing = {{kUnknownServer, lost & past & ~coverage.witnessed()}};
+  for (const auto& [server, part] : coverage.parts()) {
+    Coverage::Seconds owed = part.listed & lost & ~part.covered();
+    if (owed.none()) continue;
+    // Unless it was drained, nobody knows when it stopped, so it also owes the rest of the interval.
+    Second last = elapsed.from + kInterval - 1;
+    while (!owed[last - elapsed.from]) --last;
+    const Ending ending = accounts.contains(server) ? accounts.at(server).last() : Ending{};
+    if (!ending.drained || ending.until < last) owed |= seconds_of({last, elapsed.until}, elapsed.from);
+    missing[server] = owed & past & ~part.covered();
+  }
+  return missing;
 }
 
 IntervalState state_of(Second start, const Coverage& coverage, const ServerAccounts& accounts,
-                       const UsageQuery& query) {
+                       const LostHistory& lost, const UsageQuery& query) {
   const Span elapsed{start, std::min(start + kInterval, query.horizon)};
-  IntervalState state{.start = start, .open = elapsed.length() < kInterval};
+  MissingSeconds missing = unproven(elapsed, lost.seconds_in(start), coverage, accounts);
   for (const auto& [server, account] : accounts) {
     const Span owed = owed_part(account, query.roster.contains(server), elapsed);
-    const Second missing =
-        std::max(coverage.missing_seconds(server, owed), undecided_seconds(query, server, elapsed));
-    if (missing > 0) {
-      if (++state.servers_with_gaps <= kMostGapsListed) state.gaps.push_back({server, missing});
-    }
+    if (query.undecided.contains(server))
+      missing[server] |= seconds_of(query.undecided.at(server), start) & seconds_of(elapsed, start);
+    if (const Coverage::Seconds seconds = coverage.missing_seconds(server, owed); seconds.any())
+      missing[server] |= seconds;
+  }
+  IntervalState state{.start = start, .open = elapsed.length() < kInterval};
+  for (const auto& [server, seconds] : missing) {
+    if (seconds.any() && ++state.servers_with_gaps <= kMostGapsListed)
+      state.gaps.push_back({server, static_cast<Second>(seconds.count())});
   }
   return state;
 }
@@ -135,7 +160,8 @@ void summarise(DirectionUsage& usage, std::ptrdiff_t ended_intervals) {
 
 UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers& previews) {
   ServerAccounts accounts = book.accounts();
-  const std::map<Second, Interval> previewed = add_previews(book, previews, accounts);
+  LostHistory lost = book.lost_history();
+  const std::map<Second, Interval> previewed = add_previews(book, previews, accounts, lost);
   const KeyRange keys = query.keys();
 
   const Span held = book.held(query.span, accounts, query.horizon);
@@ -149,7 +175,7 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
     const auto preview = previewed.find(start);
     Coverage coverage = preview == previewed.end() ? book.coverage(start) : preview->second.coverage;
     if (orphans.are_in(start)) coverage = {};
-    report.intervals.push_back(state_of(start, coverage, accounts, query));
+    report.intervals.push_back(state_of(start, coverage, accounts, lost, query));
     if (preview != previewed.end()) {
       for (const auto& [key, bytes] : preview->second.unbooked) tallies[key] += bytes;
     }

@@ -10,6 +10,10 @@
 
 namespace tidegate::telemetry {
 
+// Stands for whichever servers ran in seconds whose roster is lost. See
+// telemetry/billing/recovery/lost_servers.h.
+inline constexpr std::uint16_t kUnknownServer = kMaxNodeIndex;
+
 // A server's seconds that an interval's sums lack.
 struct Gap {
   std::uint16_t server = 0;

@@ -136,15 +136,14 @@ void ServerLog::store_revealed(Span span) {
 
 Peers ServerLog::roster() {
   Peers servers;
-  for (Rows rows = database_.query("SELECT * FROM peers"); rows.next();)
-    servers.emplace(rows.integer(0), rows.integer(1));
+  for (Rows rows = database_.query("SELECT server FROM peers"); rows.next();) servers.insert(rows.integer(0));
   return servers;
 }
 
 void ServerLog::store_roster(const Peers& servers) {
   auto transaction = database_.begin();
   database_.run("DELETE FROM peers");
-  for (const auto& [server, since] : servers) database_.run("INSERT INTO peers VALUES (?, ?)", server, since);
+  for (const std::uint16_t server : servers) database_.run("INSERT INTO peers VALUES (?, 0)", server);
   transaction.commit();
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -35,8 +35,7 @@ struct Condition {
 // Such a server drops what it reads without asking whose it is.
 [[nodiscard]] bool is_out_of_service(const wire::Spell& spell);
 
-// The servers of a roster, and the second in which each was first seen there.
-using Peers = std::map<std::uint16_t, Second>;
+using Peers = std::set<std::uint16_t>;  // The servers of a roster.
 
 // Reads the sealed statement in a row's first column. Throws StorageError if it is damaged.
 [[nodiscard]] wire::Statement statement_in(const Rows& rows);

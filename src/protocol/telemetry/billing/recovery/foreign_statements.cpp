@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "telemetry/billing/statement_writer.h"
 #include "telemetry/storage/seal.h"
 
 namespace tidegate::telemetry {
@@ -47,7 +46,6 @@ ForeignStatements::ForeignStatements(Database& database, ServerLog& log) : datab
 }
 
 void ForeignStatements::end_stay(const Stay& stay) {
-  log_.store_roster({});
   auto transaction = database_.begin();
   database_.run("INSERT OR IGNORE INTO ended_stays VALUES (?, ?)", stay.until, stay.region);
   log_.store_hidden_until(stay.until);
@@ -55,18 +53,12 @@ void ForeignStatements::end_stay(const Stay& stay) {
   transaction.commit();
 }
 
-void ForeignStatements::set_aside(const Peers& left_behind) {
+void ForeignStatements::set_aside() {
   if (database_.integer("SELECT count(*) FROM ended_stays") == 0) return;
   auto transaction = database_.begin();
   for (Rows stay = database_.query("SELECT until, region FROM ended_stays ORDER BY until"); stay.next();) {
-    std::optional<wire::Statement> last;
-    log_.take_statements(stay.integer(0), [&](wire::Statement statement) {
-      if (last) store(stay.integer(1), *last);
-      last = std::move(statement);
-    });
-    if (!last) continue;
-    add_departures(*last, left_behind);
-    store(stay.integer(1), *last);
+    log_.take_statements(stay.integer(0),
+                         [&](const wire::Statement& statement) { store(stay.integer(1), statement); });
   }
   database_.run("DELETE FROM ended_stays");
   transaction.commit();

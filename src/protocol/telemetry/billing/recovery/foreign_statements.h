@@ -22,9 +22,8 @@ class ForeignStatements {
   // next region's records.
   void end_stay(const Stay& stay);
 
-  // Moves the statements of the stays that have ended out of the log. The last one says that the servers
-  // `left_behind` have departed, so that their time is a gap if the statements are adopted.
-  void set_aside(const Peers& left_behind);
+  // Moves the statements of the stays that have ended out of the log.
+  void set_aside();
 
   // Moves a region's statements back into the log, whose own statements end at `now`. One that ends later, or
   // overlaps one in the log, stays aside: that takes two regions whose clocks disagree.

@@ -101,12 +101,11 @@ bool Origin::has_moved() const {
          std::ranges::count_if(replicas_ | std::views::values, &Asker::has_shown_book) >= majority_;
 }
 
-void Origin::begin_new_log(Second running_since, Peers left_behind) {
+void Origin::begin_new_log(Second running_since) {
   if (has_been_at_home_) statements_.close(/*stopped=*/false);
   unsaved_stays_.push_back({.region = consensus::stored_region_id(region_),
                             .next_region = present_region(),
                             .until = has_been_at_home_ ? statements_.until() : running_since});
-  left_behind_ = std::move(left_behind);
   region_ = unsaved_stays_.back().next_region;
   log_.hide_until(unsaved_stays_.back().until);
   settle();
@@ -117,7 +116,7 @@ void Origin::save() {
   if (region_ != stored_region_) log_.store_region(region_);
   stored_region_ = region_;
   statements_.save();
-  foreign_.set_aside(left_behind_);
+  foreign_.set_aside();
   // A server that is back in an earlier region needs nobody's word for what it wrote there.
   if (names_one_region(region_) && taken_back_for_ != region_)
     foreign_.adopt(region_, statements_.closed_until());

@@ -37,7 +37,7 @@ class Origin {
   [[nodiscard]] bool has_moved() const;
 
   // Call it once has_moved(). The old statements are withheld at once, even if the disk is full.
-  void begin_new_log(Second running_since, Peers left_behind);
+  void begin_new_log(Second running_since);
 
   // Saves the log's id, then the closed statements, and then moves those of other regions aside.
   void save();
@@ -71,7 +71,6 @@ class Origin {
   std::map<NodeId, Asker> replicas_;
   std::ptrdiff_t majority_ = kNoMajority;
   std::deque<ForeignStatements::Stay> unsaved_stays_;
-  Peers left_behind_;              // The servers of its last region that the present one lacks.
   bool takes_present_id_ = false;  // The log has no id of its own, and it has no bytes or a book has read it.
   bool has_been_at_home_ = false;  // So this process too may have forwarded for the log's region.
 };

@@ -12,11 +12,16 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kMissingPeerInterval = 2s;
 constexpr Duration kMergePatience = 2 * kInterval * 1s;
 constexpr Second kBookingTime = 60;  // After an interval's end, every server in reach has been asked for it.
-constexpr Second kFoundingTime = 5;  // By then a new region's first book is whole.
 constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kPausePerByte = 1us;    // Copying takes 1 MB a second at most.
 constexpr Duration kSealInterval = 100ms;  // So 100 days take about an hour.
 constexpr int kNamesPerAnswer = 2048;
+
+bool has_booked(const wire::Answer::Inventory& inventory, std::uint16_t server, Second second) {
+  return std::ranges::any_of(inventory.tenures(), [&](const wire::Answer::Tenure& tenure) {
+    return tenure.server() == server && tenure.until() > second;
+  });
+}
 
 }  // namespace
 
@@ -28,7 +33,8 @@ void Reconciler::set_region(std::vector<NodeId> peers, wire::Roster roster) {
 }
 
 Instant Reconciler::next_step() const {
-  const bool hurries = !in_round_ && (wants_names_ || book_.stand_ins_made() != stand_ins_seen_);
+  const bool hurries = !in_round_ && (wants_names_ || book_.stand_ins_made() != stand_ins_seen_ ||
+                                      !book_.late_starts().waits().empty());
   return hurries ? std::min(next_step_, round_began_ + kMissingPeerInterval) : next_step_;
 }
 
@@ -70,6 +76,7 @@ void Reconciler::begin_round(Instant now, Second second) {
   in_round_ = true;
   vouched_ = false;
   roster_of_round_ = roster_;
+  late_starts_ = book_.late_starts().waits();
   digests_.clear();
   for (const Second start : book_.spares().intervals()) digests_[start];
   if (!is_whole()) copied_.clear();
@@ -108,7 +115,7 @@ bool Reconciler::lacks_for_good(Second start, const Coverage& theirs) {
   return std::ranges::any_of(theirs.parts(), [&](const auto& entry) {
     const auto& [server, part] = entry;
     const Coverage::Part held = ours.part(server);
-    return (part.recorded & ~held.recorded).any() &&
+    return part.has_more_than(held) &&
            (held.reached >= part.reached || !std::ranges::binary_search(roster_.servers(), server));
   });
 }
@@ -132,12 +139,14 @@ void Reconciler::end_round(Instant now, Second second) {
   const bool has_accounts = std::ranges::all_of(
       roster_of_round_.servers(), [this](std::uint32_t server) { return book_.accounts().contains(server); });
   if (has_all && has_accounts && !roster_of_round_.servers().empty())
-    book_.known_roster().raise(roster_of_round_);
+    book_.note_all_compared(roster_of_round_, second);
+  if (!has_all) late_starts_.clear();
+  for (const auto& [server, wait] : late_starts_) book_.settle_late_start(server, wait);
   drop_shared_spares();
 }
 
 void Reconciler::found() {
-  book_.note_founding({first_second_ - kFoundingTime, {roster_.servers().begin(), roster_.servers().end()}});
+  book_.note_founding(first_second_ - kFoundingTime);
   book_.mark_whole();
 }
 
@@ -181,6 +190,8 @@ void Reconciler::ask_inventory(Instant now, Visit& visit) {
     visit.inventory_from.reset();
     if (inventory.names() > book_.name_count()) visit.names_after = 0;
     book_.adopt_tenures(inventory);
+    std::erase_if(late_starts_,
+                  [&](const auto& late) { return !has_booked(inventory, late.first, late.second.until); });
     for (int row = 0; row < std::min(inventory.starts_size(), inventory.digests_size()); ++row) {
       const Second start = inventory.starts(row);
       if (digests_.contains(start))

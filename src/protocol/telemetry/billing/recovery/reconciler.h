@@ -67,7 +67,8 @@ class Reconciler {
   Gatherer& gatherer_;
   std::vector<NodeId> peers_;
   wire::Roster roster_;
-  wire::Roster roster_of_round_;  // As it began.
+  std::map<std::uint16_t, Span> late_starts_;  // Those that every peer so far in this round has booked.
+  wire::Roster roster_of_round_;               // As it began.
   std::map<Second, std::map<NodeId, std::int64_t>>
       digests_;  // The peers', in this round, where spares are kept.
   std::set<NodeId> copied_;

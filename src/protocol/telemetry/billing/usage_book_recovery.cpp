@@ -1,0 +1,64 @@
+// What a book keeps about time that it cannot vouch for by itself.
+#include "telemetry/billing/usage_book.h"
+
+namespace tidegate::telemetry {
+
+void UsageBook::open_lost_history() {
+  database_.define(R"(
+    CREATE TABLE IF NOT EXISTS founding (second INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS lost_periods (until INTEGER PRIMARY KEY, start INTEGER);
+  )");
+  lost_.founded = database_.integer("SELECT min(second) FROM founding");
+  for (Rows rows = database_.query("SELECT start, until FROM lost_periods"); rows.next();)
+    lost_.add({rows.integer(0), rows.integer(1)});
+}
+
+void UsageBook::note_founding(Second second) {
+  if (second <= 0 || (lost_.founded != 0 && lost_.founded <= second)) return;
+  database_.run("INSERT OR IGNORE INTO founding VALUES (?)", second);
+  lost_.founded = second;
+}
+
+void UsageBook::note_lost(Span period) {
+  LostHistory lost = lost_;
+  lost.add(period);
+  store(lost);
+  lost_ = std::move(lost);
+}
+
+void UsageBook::store(const LostHistory& lost) {
+  if (lost == lost_) return;
+  for (const auto& [end, start] : lost.start_by_end)
+    database_.run("INSERT OR REPLACE INTO lost_periods VALUES (?, ?)", end, start);
+}
+
+void UsageBook::note_all_compared(const wire::Roster& roster, Second now) {
+  // The roster has changed in ways that no book saw, so all of them are old.
+  if (!known_roster_.leads_to(roster)) note_lost({roster_followed_until_, now});
+  known_roster_.raise(roster);
+}
+
+// A book that knows of an earlier run has put the first second of the new disk in doubt.
+void UsageBook::settle_late_start(std::uint16_t server, Span wait) {
+  bool has_run = coverage(interval_of(wait.until)).part(server).doubted[wait.until % kInterval];
+  wait.from = std::max(wait.from, wait.until - kBookRetention);
+  for (Second start = interval_of(wait.from); start < wait.until && !has_run; start += kInterval)
+    has_run = (coverage(start).part(server).recorded & seconds_of(wait, start)).any();
+  const bool may_have_forgotten = lost_.start_by_end.upper_bound(wait.from) != lost_.start_by_end.end();
+  if (!has_run && !may_have_forgotten) {
+    auto transaction = database_.begin();
+    excuse(server, wait);
+    transaction.commit();
+  }
+  late_starts_.forget(server);
+}
+
+void UsageBook::excuse(std::uint16_t server, Span span) {
+  for (Second from = span.from; from < span.until; from = interval_of(from) + kInterval) {
+    Coverage covered = coverage(interval_of(from));
+    covered.excuse(server, {from, std::min(span.until, interval_of(from) + kInterval)});
+    store(interval_of(from), covered);
+  }
+}
+
+}  // namespace tidegate::telemetry

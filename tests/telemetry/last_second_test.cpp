@@ -1,0 +1,74 @@
+// A server that stops and starts again within an interval's last second.
+#include "telemetry/usage_fixture.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Only the second process forwards for this group.
+constexpr Key kLate = key_of(2, Direction::kIngress);
+
+class LastSecondTest : public UsageTest {
+ protected:
+  LastSecondTest() {
+    region.name({2, "late"});
+    run_into_next_interval(-1);
+    region.run(200ms);
+    region.stop(kS1);
+    region.run(100ms);
+  }
+
+  void forward_until_the_interval_ends() {
+    region.start(kS1);
+    region.offer(kS1, passing(kLate, 700));
+    region.run(800ms);
+    region.stop_traffic(kS1);
+  }
+
+  void expect_its_bytes_in_that_interval() {
+    for (std::uint16_t replica = 0; replica < 3; ++replica) {
+      const UsageReport usage = region.usage(replica, {.name = "late"}).value().report;
+      EXPECT_THAT(ingress(usage).bytes, ElementsAre(700, 0)) << "a" << replica;
+      EXPECT_THAT(gaps(usage), IsEmpty()) << "a" << replica;
+    }
+  }
+};
+
+TEST_F(LastSecondTest, ItsBytesAreBilledInThatInterval) {
+  forward_until_the_interval_ends();
+  region.run(3s);
+  expect_its_bytes_in_that_interval();
+}
+
+TEST_F(LastSecondTest, AlsoFromAnEmptyDisk) {
+  region.wipe(kS1);
+  forward_until_the_interval_ends();
+  region.run(3s);
+  expect_its_bytes_in_that_interval();
+}
+
+TEST_F(LastSecondTest, BooksThatCopyThemCountThemOnce) {
+  region.kill(kA0);
+  region.wipe(kA1);
+  forward_until_the_interval_ends();
+  region.run(3s);
+  region.cut_off(kS1, true);
+  start_the_rest();
+  region.run(40s);
+  region.cut_off(kS1, false);
+  region.run(40s);
+  expect_its_bytes_in_that_interval();
+}
+
+TEST_F(LastSecondTest, ACrashBeforeTheyAreStatedIsAGapInThatInterval) {
+  forward_until_the_interval_ends();
+  region.kill(kS1);
+  region.start(kS1);
+  region.run(5s);
+  EXPECT_THAT(report().intervals.at(0).gaps, ElementsAre(Gap{1, 1}));
+}
+
+}  // namespace
+}  // namespace tidegate::telemetry
