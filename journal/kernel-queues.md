@@ -55,3 +55,6 @@ One thread on its own core, one flow of 1,250-byte packets over loopback. Old an
 | 1,500 a second, all traced: µs of the whole process for each packet | 55.6, 34.9, 39.4 | 46.7, 39.5, 49.6 |
 | 50,000 a second, sampled | 4.03, 3.96, 3.85 | 4.20, 3.52, 4.62 |
 | A flood: thousands of packets a second | 180, 175, 158 | 194, 204, 153 |
+| 50,000 a second into a full head-drop queue, all traced: µs for each of the 33,000 that left | 4.45, 4.48, 4.55 | 19.0, 24.9, 25.8 |
+
+The last row was not profiled. Traced datagrams lose segmentation, and each stamp is compared with the lost datagrams that still wait for their verdict.

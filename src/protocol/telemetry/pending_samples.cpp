@@ -22,6 +22,7 @@ void Sample::add_earlier(const Sample& earlier) {
   ceilings.insert(ceilings.begin(), earlier.ceilings.begin(), earlier.ceilings.end());
   talkers.insert(talkers.begin(), earlier.talkers.begin(), earlier.talkers.end());
   incomplete = incomplete || earlier.incomplete;
+  unconfirmed = unconfirmed || earlier.unconfirmed;
   if (is_leased(condition.lease_state) && earlier.condition.lease_state != LeaseState::kLeased)
     condition.lease_state = earlier.condition.lease_state;
   condition.stalled = condition.stalled || earlier.condition.stalled;

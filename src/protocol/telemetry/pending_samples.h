@@ -15,6 +15,7 @@ struct Sample {
   Condition condition;
   bool stopping = false;       // It has stopped forwarding, on purpose.
   bool incomplete = false;     // It also forwarded bytes that it could not put down to any group.
+  bool unconfirmed = false;    // Its kernel may have dropped some of the bytes that count as forwarded.
   std::vector<Line> ceilings;  // As `lines`, which include their traffic.
   std::optional<Line> between_groups;
 

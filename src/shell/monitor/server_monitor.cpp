@@ -266,6 +266,7 @@ class ServerMonitor final : public Monitor {
     sample.incomplete =
         last_sampled_.status.applied_version == 0 &&
         seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
+    sample.unconfirmed = seen.status.counters.billing_doubts > last_sampled_.status.counters.billing_doubts;
     totals_.add_second(sample.lines);
     last_sampled_ = {.at = seen.at, .status = seen.status, .counters = seen.counters};
     return sample;
