@@ -45,7 +45,26 @@ These figures are from `WriteFlood.*`, each of which floods three servers for fi
 | A batch that overlaps what the server has is ignored | 346, 0.5 s | 2,604, 1.0 s |
 
 The wrong guess was that the window was too large. A trace showed two chains of requests: a late copy with a little news made the server ask again while its last request was still being answered, and so on for good.
-The pieces of a heavy delta had the same fault, so a piece now says where its answer ends.
+The pieces of a heavy delta had the same fault, so a piece now says where its answer ends. With 5% of messages lost, a write took up to 1.1 s to bind, so a gap among the batches now ends the longer wait.
+
+## Real processes
+
+Four servers, three allocators, the writers and the traffic shared four cores. Each row is one run. The bystander fills a cap of its own on one server.
+
+| round trip, members of a `PUT`, writers | `PUT`s a second | a new member bound after | bystander's emptiest second |
+| --- | --- | --- | --- |
+| 40 ms, 4,000 IPv6, 8, in 0.3.0 | 80, all that were offered | 13.1 s, at 481% of its cap | 3% |
+| The same, with the gate | 80 | 0.0 s | 99% |
+| 120 ms, 4,000 IPv6, 16 | 57 | 0.2 s | 98% |
+| 40 ms, 2 IPv4, 32 | 2,999, all that were offered | 0.0 s | 99% |
+| 40 ms, 50,000 IPv6, 8 | 7 | 0.2 s | 91% |
+| 40 ms, 4,000 IPv6, 64; two runs | 123, 119 | 0.1 s | 47%, 25% |
+| The same, with rests; two runs | 104, 103 | 0.1 s | 90%, 87% |
+| No delay, 4,000 IPv4, 32, in 0.3.0 | 281 | 0.4 s | 0% |
+| The same, with the gate | 216 | 0.0 s | 67% |
+| The same, with rests too | 217 | 0.0 s for a cut | 94% |
+
+Where processors were the limit, a server applied a long answer in one stretch, and the bystander had gaps of up to 280 ms though leases held. A server now *rests* after each batch for as long as it took. The longest gap is then 59 ms.
 
 ## What is left
 

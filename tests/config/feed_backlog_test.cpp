@@ -51,6 +51,18 @@ TEST_F(Backlog, AServerThatIsStuckHoldsUpTheFleetUntilItsLeaseEndsAndIsThenGiven
   EXPECT_FALSE(backlog.has_straggler());
 }
 
+TEST_F(Backlog, AThousandServersLeaveRoomForTwoThousandSmallChangesASecond) {
+  servers.clear();
+  for (std::uint16_t i = 0; i < 1000; ++i) servers.push_back({i, 0, true});
+  for (std::size_t step = 0; step < 300; ++step, run(10ms)) {
+    for (int i = 0; i < 20; ++i) append(50);
+    // Each reports every 100 ms, and names the version of 150 ms ago.
+    for (std::size_t i = step % 10; i < servers.size(); i += 10)
+      servers[i].version = log.newest() - std::min<ConfigVersion>(log.newest(), 300);
+    ASSERT_TRUE(backlog.has_room(0)) << step;
+  }
+}
+
 TEST_F(Backlog, MostOfTheServersAreNeverGivenUp) {
   append(kMegabyte);
   catch_up(2);

@@ -93,8 +93,19 @@ TEST_F(Feed, ABatchOfLightChangesIsAppliedInParts) {
 TEST_F(Feed, ABacklogComesSeveralBatchesToARoundTrip) {
   run(100ms);
   latency = 50ms;
-  for (std::uint64_t i = 0; i < 300; ++i) commit(batch({put_scattered("acme", 400, i)}));  // 30 batches.
+  for (std::uint64_t i = 0; i < 300; ++i) commit(batch({put_scattered("acme", 400, i)}));  // 4 MB.
   run(1200ms);
+  expect_all_current();
+}
+
+TEST_F(Feed, AServerRestsBetweenTheBatchesOfALongAnswer) {
+  run(100ms);
+  for (std::uint64_t i = 0; i < 50; ++i) commit(batch({put_scattered("acme", 500, i)}));  // A batch each.
+  for (int i = 0; i < 100; ++i) {
+    const ConfigVersion before = servers[0].client.version();
+    run(2ms);
+    ASSERT_LE(servers[0].client.version(), before + 2);
+  }
   expect_all_current();
 }
 

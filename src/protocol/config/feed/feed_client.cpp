@@ -31,6 +31,8 @@ constexpr int kTriesBeforePeers = 3;
 
 constexpr Duration kBuiltCheckGap = 1ms;
 constexpr Duration kBatchGap = 100us;
+constexpr Duration kLongestRest = 5ms;
+constexpr std::size_t kWeightWorthARest = kLightWeight / 16;
 
 // A snapshot may be a second old as it begins, and a change must bind within two.
 constexpr Duration kSlowLoad = 500ms;
@@ -102,7 +104,8 @@ void FeedClient::tick(Instant now) {
 }
 
 Instant FeedClient::next_deadline() const {
-  return std::min({lender_.next_deadline(), unapplied_.next_review(), resume_from_ ? kNever : ask_again_,
+  return std::min({lender_.next_deadline(), unapplied_.next_review(),
+                   resume_from_ || can_read_batch() ? kNever : ask_again_,
                    resume_from_ || tables_.changing() || can_read_batch() ? check_built_at_ : kNever});
 }
 
@@ -210,6 +213,7 @@ void FeedClient::apply_some(Instant now) {
     if (is_provisional()) put_in_force_(now);
     if (!tables_.prepare(delta, update_)) return;
     weight += delta.live().weight() + delta.live().groups_size();
+    batch_weight_ += delta.live().weight();
     tables_.open_slots(delta, update_);
     put_in_force_(now);
     tables_.apply(std::move(delta), update_);
@@ -276,13 +280,21 @@ bool FeedClient::can_read_batch() const {
   return !unread_batches_.empty() && !unapplied_.is_due() && unread_batches_.begin()->first <= fetched();
 }
 
-// Stops after one batch has been applied, to keep the turn short.
+// Stops after one batch has been applied. If that wrote many members, it then rests for as long as it took:
+// the thread also serves packets, which would otherwise starve for the whole of a long answer.
 void FeedClient::read_batches(Instant now) {
-  for (const ConfigVersion before = version(); can_read_batch() && version() == before;) {
+  if (batch_began_ < now)
+    rest_until_ = now + std::min(now - std::exchange(batch_began_, kNever), kLongestRest);
+  const bool rests = batch_began_ != kNever || now < rest_until_;
+  for (const ConfigVersion before = version(); !rests && can_read_batch() && version() == before;) {
     const auto [from, batch] = std::move(unread_batches_.extract(unread_batches_.begin()).mapped());
     on_deltas(now, from, batch);
+    if (std::exchange(batch_weight_, 0) >= kWeightWorthARest && batch.more()) batch_began_ = now;
   }
-  if (can_read_batch()) check_built_at_ = now + kBatchGap;
+  // A later batch has come, so the next one is lost rather than slow.
+  const bool has_gap = !unread_batches_.empty() && !unapplied_.is_due() && !can_read_batch();
+  if (has_gap && unanswered_ == 0 && !download_) ask_again_ = std::min(ask_again_, now + kDeltaPatience);
+  if (can_read_batch()) check_built_at_ = std::max(now + kBatchGap, rest_until_);
 }
 
 void FeedClient::widen_requests() { batches_ = std::min(kBatchesGrowth * batches_, kMostBatches); }

@@ -162,6 +162,9 @@ class FeedClient {
 
   // Batches wait here, by the version that they follow, until those before them have come and been applied.
   std::multimap<ConfigVersion, std::pair<NodeId, wire::DeltaBatch>> unread_batches_;
+  Instant batch_began_ = kNever;  // Of the batch just applied, until the next call shows how long it took.
+  std::size_t batch_weight_ = 0;  // What has been written to the live table since the last batch was read.
+  Instant rest_until_ = kLongAgo;
 
   std::optional<NodeId> source_;                  // Whom it asked last.
   absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.
