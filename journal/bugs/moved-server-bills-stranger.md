@@ -1,6 +1,6 @@
 # A server that moved to another region billed its old customers' bytes there
 
-**Fixed.** [Records now carry their region's id](../foreign-usage.md), and the operator decides on those of another. What follows is the fix of 0.3.0, which guessed from addresses and has been removed with its tests.
+**Fixed, but for [one case across an upgrade](../foreign-usage.md#limits).** [Records now carry their region's id](../foreign-usage.md), and the operator decides on those of another. What follows is the fix of 0.3.0, which guessed from addresses and has been removed with its tests.
 
 **How it showed.** An independent tester drained a server from one region and added it, with its directory, to another. A group there that had passed nothing was billed 1,600,000 bytes. Both regions were created by 0.2.0, and so count their serials from 1.
 

@@ -183,6 +183,8 @@ Instant Recorder::resumes_at() const {
   // No book would take a second again, so it drops none until it knows that they are not booked.
   if (!booked_at_start_ || *booked_at_start_ > clock_.second_at(timed_at_) + kMostRecordedAhead)
     return caught_up;
+  // They may be another region's, and then they are set aside, not dropped.
+  if (!origin_.is_at_home() && !origin_.has_moved()) return caught_up;
   return std::min(caught_up, timed_at_ + kClockPatience);
 }
 
