@@ -29,6 +29,15 @@ def lay_data_link():
         run(f"ip address add fd20::{last}/64 dev {device} nodad", host)
 
 
+def point_at_sink(server, next_hop, threads=1):
+    file = network.folder / "region.json"
+    region = json.loads(file.read_text())
+    region["servers"][server].update(next_hop=f"{next_hop}:{SINK_PORT}", threads=threads)
+    file.write_text(json.dumps(region))
+    network.restart(f"s{server}")
+    eventually(lambda: health(f"s{server}", "/readyz") is not None)
+
+
 def fullest_second(times):
     return max(bisect.bisect_left(times, start + 1) - i for i, start in enumerate(times))
 
@@ -37,12 +46,7 @@ class Queues(unittest.TestCase):
     groups = 0
 
     def start(self, cap, next_hop="10.0.20.1", threads=1):
-        file = network.folder / "region.json"
-        region = json.loads(file.read_text())
-        region["servers"][1].update(next_hop=f"{next_hop}:{SINK_PORT}", threads=threads)
-        file.write_text(json.dumps(region))
-        network.restart("s1")
-        eventually(lambda: health("s1", "/readyz") is not None)
+        point_at_sink(1, next_hop, threads)
         Queues.groups += 1
         self.group = f"g{self.groups}"
         network.tidegate(f"group set {self.group} --cap {cap} --members 100.64.9.{self.groups} --wait")
@@ -51,21 +55,22 @@ class Queues(unittest.TestCase):
         self.sink.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.sink.bind(("::", SINK_PORT))
         self.sink.settimeout(1)
+        self.tunnels = made_on("s1", lambda: [self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+                                              for _ in range(64)])
         self.sent = 0
 
     def offer(self, per_second, seconds):
-        """Sends the group's packets to s1 from 64 ports, and returns a future for the end of that."""
+        """Sends the group's packets to s1 from each tunnel in turn, and returns a future for the end of that."""
         datagram = bytes.fromhex(f"0800000000000100 ffffffffffff 020000000001 0800 4500{SIZE:04x} 00000000"
                                  f"40fd0000 644009{self.groups:02x} 644000fe")
-        tunnels = made_on("s1", lambda: [self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
-                                         for _ in range(64)])
 
         def send():
             start = time.monotonic()
             for i in range(int(per_second * seconds)):
                 if (early := start + i / per_second - time.monotonic()) > 0:
                     time.sleep(early)
-                tunnels[i % 64].sendto(datagram + self.sent.to_bytes(SIZE - 20, "little"), (ANYCAST, 4789))
+                tunnel = self.tunnels[i % len(self.tunnels)]
+                tunnel.sendto(datagram + self.sent.to_bytes(SIZE - 20, "little"), (ANYCAST, 4789))
                 self.sent += 1
 
         return self.enterContext(ThreadPoolExecutor(1)).submit(send)
@@ -88,12 +93,12 @@ class Queues(unittest.TestCase):
         eventually(lambda: self.egress()["offered"]["bytes"] == self.sent * SIZE, patience_s=10)
         self.assertEqual(self.egress()["forwarded"]["bytes"], arrived * SIZE)
 
-    def shape(self, rate, queue):
+    def shape(self, rate, queue, only=""):
         self.addCleanup(run, "tc qdisc del dev out root", "s1")
         run("tc qdisc add dev out root handle 1: htb", "s1")
         self.set_rate(rate)
         run(f"tc qdisc add dev out parent 1:1 {queue}", "s1")
-        run(f"tc filter add dev out parent 1: u32 match ip dport {SINK_PORT} 0xffff flowid 1:1", "s1")
+        run(f"tc filter add dev out parent 1: u32 match ip dport {SINK_PORT} 0xffff {only} flowid 1:1", "s1")
 
     def set_rate(self, rate):
         run(f"tc class replace dev out parent 1: classid 1:1 htb rate {rate} quantum 1500", "s1")
@@ -136,6 +141,47 @@ class Queues(unittest.TestCase):
         self.start("10Mbps")
         self.shape("1gbit", "pfifo limit 1000")
         self.check_cap_through(lambda: self.set_rate("8mbit"), lambda: self.set_rate("1gbit"), 1.5)
+
+    def check_cap_through_a_class_that_others_overtake(self, rate):
+        self.start("10Mbps")
+        self.shape("1gbit", "pfifo limit 1000", only="match u32 0x100 0xffffff00 at 32")  # Network 1.
+        self.tunnels = self.tunnels[:1]
+        other_network = bytes.fromhex("0800000000000200 ffffffffffff 020000000001 0800 45000014 00000000"
+                                      "40fd0000 c6336401 c6336402")
+
+        def overtake():
+            for _ in range(1000):
+                self.tunnels[0].sendto(other_network, (ANYCAST, 4789))
+                time.sleep(0.004)
+
+        self.enterContext(ThreadPoolExecutor(1)).submit(overtake)
+        self.check_cap_through(lambda: self.set_rate(rate), lambda: self.set_rate("1gbit"), 1)
+
+    def test_nor_does_a_slow_class_that_others_overtake(self):
+        self.check_cap_through_a_class_that_others_overtake("7mbit")
+
+    def test_nor_does_a_stalled_class_that_others_overtake(self):
+        self.check_cap_through_a_class_that_others_overtake("100kbit")
+
+    def test_known_issue_a_backlog_that_its_traffic_has_left_behind_passes_the_cap(self):
+        point_at_sink(0, "10.0.10.1")
+        self.start("10Mbps")
+        self.shape("1gbit", "pfifo limit 1000")
+        sending = self.offer(2000, 2.4)
+        time.sleep(2)
+        self.set_rate("5mbit")
+        time.sleep(0.15)
+        self.set_rate("8kbit")
+        sending.result()
+        self.tunnels = [self.enterContext(made_on("s0", lambda: socket.socket(type=socket.SOCK_DGRAM)))]
+        sending = self.offer(2000, 3.5)
+        time.sleep(2)
+        self.set_rate("1gbit")
+        sending.result()
+        fullest = fullest_second(self.arrivals())
+        self.assertLessEqual(fullest, 1150)
+        if fullest > 1010:
+            print(f"Known issue backlog-left-behind shows: a second held {fullest / 10}% of the cap")
 
     def test_a_queue_that_other_traffic_keeps_long_is_no_stall(self):
         self.start("100Mbps")

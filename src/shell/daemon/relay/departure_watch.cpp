@@ -54,7 +54,9 @@ DepartureWatch::Payer* DepartureWatch::follow(std::size_t outlet, std::shared_pt
     return nullptr;
   }
   ++followed_;
-  return &outlets_[outlet].followed.emplace_back(Followed{.trace = std::move(trace)}).payer;
+  Followed& added = outlets_[outlet].followed.emplace_back();
+  added.trace = std::move(trace);
+  return &added.payer;
 }
 
 void DepartureWatch::note_refusal() {
@@ -63,6 +65,9 @@ void DepartureWatch::note_refusal() {
 
 void DepartureWatch::poll(Instant now, std::vector<Outcome>& outcomes) {
   now_ = now;
+  std::atomic<bool>& misjudged = hop_.signs().misjudged;
+  if (misjudged.load(std::memory_order_relaxed) && misjudged.exchange(false) && stamps_ != Stamps::kNotGiven)
+    outcomes.push_back({.has_left = true, .is_in_doubt = true});
   if (followed_ == 0 || now < polled_at_ + kPollGap) return;
   polled_at_ = now;
   oldest_held_ = kNever;
@@ -70,18 +75,23 @@ void DepartureWatch::poll(Instant now, std::vector<Outcome>& outcomes) {
     OutletState& outlet = outlets_[index];
     if (outlet.followed.empty()) continue;
     hop_.outlet(index).update_traces();
-    while (!outlet.followed.empty() && outlet.followed.front().trace->fate != Trace::Fate::kHeld) {
-      auto& [trace, payer] = outlet.followed.front();
-      const bool has_left = trace->fate == Trace::Fate::kLeft;
-      if (has_left) note_departure(now, outlet, *trace);
-      outcomes.push_back(has_left ? Outcome{.has_left = true} : judge_unstamped(now, *trace));
-      outcomes.back().payer = std::move(payer);
-      outlet.followed.pop_front();
-      --followed_;
-    }
+    take_outcomes(now, outlet, outcomes);
     oldest_held_ = std::min(oldest_held_, outlet.oldest_held());
   }
   if (is_delayed()) traces_all_until_ = now + kTracesAllFor;
+}
+
+// A datagram that waits in a slow queue does not hold up the outcomes of those that have passed it.
+void DepartureWatch::take_outcomes(Instant now, OutletState& outlet, std::vector<Outcome>& outcomes) {
+  for (auto& [trace, payer] : outlet.followed) {
+    if (trace->fate == Trace::Fate::kHeld) continue;
+    const bool has_left = trace->fate == Trace::Fate::kLeft;
+    if (has_left) note_departure(now, outlet, *trace);
+    outcomes.push_back(has_left ? Outcome{.has_left = true} : judge_unstamped(now, *trace));
+    outcomes.back().payer = std::move(payer);
+    trace.reset();
+  }
+  followed_ -= std::erase_if(outlet.followed, [](const Followed& one) { return !one.trace; });
 }
 
 void DepartureWatch::note_departure(Instant now, OutletState& outlet, const Trace& trace) {

@@ -73,6 +73,7 @@ class DepartureWatch {
 
   enum class Stamps : std::uint8_t { kUntried, kGiven, kNotGiven };
 
+  void take_outcomes(Instant now, OutletState& outlet, std::vector<Outcome>& outcomes);
   void note_departure(Instant now, OutletState& outlet, const Trace& trace);
   [[nodiscard]] Outcome judge_unstamped(Instant now, const Trace& trace);
   [[nodiscard]] bool has_stood_for(Duration span) const;

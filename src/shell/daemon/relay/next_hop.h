@@ -36,6 +36,7 @@ class NextHop {
     std::atomic<bool> taken = false;  // A datagram, since the watch last looked.
     std::atomic<Looks> looks;         // Of that one.
     std::atomic<bool> refused = false;
+    std::atomic<bool> misjudged = false;   // A datagram that was taken for lost has left after all.
     std::atomic<bool> traced = false;      // See trace().
     std::atomic<bool> unanswered = false;  // The kernel would take datagrams, and send none.
     std::atomic<std::uint32_t> scope = 0;  // Of the address, as follow_interface() last found it.

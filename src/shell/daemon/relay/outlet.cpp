@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <span>
 #include <tuple>
 
@@ -19,8 +20,8 @@ namespace {
 // Enough for the inner packet's addresses and length, so datagrams that look alike are billed alike.
 constexpr std::size_t kHeadBytes = 96;
 
-// A device with several queues may reorder a socket's datagrams, but not by this much.
-constexpr Duration kLongestReordering = 20ms;
+// A device with several queues may reorder a socket's datagrams by this much while all is well.
+constexpr Duration kUsualReordering = 20ms;
 
 constexpr int kReportsPerRead = 8;
 constexpr int kMostReads = 1024;  // ICMP errors can refill the queue without end.
@@ -33,16 +34,29 @@ struct Report {
 
 bool is_settled(const std::shared_ptr<Trace>& trace) { return trace->fate != Trace::Fate::kHeld; }
 
+// The most kernel memory that the datagrams which nothing has overtaken can take. Each has a buffer, with
+// room for headers, whose size is a power of two, and a descriptor.
+std::size_t most_memory_in_order(std::span<const std::shared_ptr<Trace>> traces) {
+  constexpr std::size_t kHeaderRoom = 512;
+  constexpr std::size_t kDescriptorBytes = 512;
+  std::size_t bytes = 0;
+  for (const std::shared_ptr<Trace>& trace : traces) {
+    if (!trace->overtaken) bytes += std::bit_ceil(trace->size + kHeaderRoom) + kDescriptorBytes;
+  }
+  return bytes;
+}
+
 }  // namespace
 
-bool Outlet::holds_a_datagram() const {
+std::size_t Outlet::held_memory() const {
   int bytes = 0;
-  return ioctl(socket_.get(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
+  return ioctl(socket_.get(), SIOCOUTQ, &bytes) == 0 ? bytes : 0;
 }
 
 std::shared_ptr<Trace> Outlet::trace(Instant now, std::string_view datagram, std::uint8_t traffic_class) {
   auto trace = std::make_shared<Trace>();
   trace->head = datagram.substr(0, kHeadBytes);
+  trace->size = datagram.size();
   trace->traffic_class = traffic_class;
   trace->begun_at = now;
   const std::scoped_lock lock(mutex_);
@@ -51,6 +65,9 @@ std::shared_ptr<Trace> Outlet::trace(Instant now, std::string_view datagram, std
 
 // A driver stamps a datagram before it frees it. So once the socket holds nothing, one more read finds every
 // stamp that the datagrams sent until then will ever get.
+//
+// A busy socket is never empty. There, a datagram that others have overtaken has either been dropped, or
+// waits in a slower queue than theirs. The socket's memory tells which.
 void Outlet::update_traces() {
   const std::scoped_lock lock(mutex_);
   if (!read_reports()) return;
@@ -58,14 +75,16 @@ void Outlet::update_traces() {
   if (traces_.empty()) return;
 
   const Instant now = local_now();
-  const bool is_empty = !holds_a_datagram() && read_reports();
+  const std::size_t memory = held_memory();
+  const bool is_empty = memory == 0;
+  if (!is_empty && std::ranges::none_of(traces_, &Trace::overtaken)) return;
+  if (!read_reports() || memory > most_memory_in_order(traces_)) return;
   for (const std::shared_ptr<Trace>& trace : traces_) {
     const Instant sent_at = trace->sent_at;
     if (is_settled(trace) || sent_at >= now) continue;
-    if (trace->overtaken && (is_empty || now - sent_at > kLongestReordering)) {
-      trace->fate = Trace::Fate::kDropped;
-    } else if (is_empty) {
-      trace->fate = Trace::Fate::kVanished;
+    if (is_empty || (trace->overtaken && now - sent_at > kUsualReordering)) {
+      trace->fate = trace->overtaken ? Trace::Fate::kDropped : Trace::Fate::kVanished;
+      ++taken_for_lost_;
     }
   }
 }
@@ -106,7 +125,12 @@ void Outlet::note_departure(std::string_view packet) {
   const auto found = std::ranges::find_if(traces_, [&](const std::shared_ptr<Trace>& trace) {
     return !is_settled(trace) && packet.find(trace->head) != std::string_view::npos;
   });
-  if (found == traces_.end()) return;
+  if (found == traces_.end()) {
+    if (taken_for_lost_ == 0) return;  // Stacked devices may each stamp a datagram.
+    --taken_for_lost_;
+    misjudged_ = true;
+    return;
+  }
   Trace& left = **found;
   left.fate = Trace::Fate::kLeft;
   // A queue may serve one traffic class before another.

@@ -21,11 +21,12 @@ struct Trace {
     kHeld,      // The kernel may still have it.
     kLeft,      // It was stamped.
     kRefused,   // The system call did not take it.
-    kDropped,   // It was not stamped, and a later one was.
+    kDropped,   // The kernel freed it unstamped, and stamped a later one.
     kVanished,  // The kernel freed it unstamped: it was dropped, or its device gives no stamps.
   };
 
   std::string head;  // The datagram's first bytes, by which its stamp is recognised.
+  std::size_t size = 0;
   std::uint8_t traffic_class = 0;
   Instant begun_at;                       // Before the system call.
   std::atomic<Instant> sent_at = kNever;  // After it. The sender sets this, or else kRefused.
@@ -37,12 +38,13 @@ struct Trace {
 // them may find out the fate of another's datagram.
 class Outlet {
  public:
-  // The MTU of each ICMP error that it reads is stored in `reported_mtu`.
-  Outlet(Fd socket, std::atomic<std::size_t>& reported_mtu)
-      : socket_(std::move(socket)), reported_mtu_(reported_mtu) {}
+  // The MTU of each ICMP error that it reads is stored in `reported_mtu`. It sets `misjudged` when a stamp
+  // comes for a datagram that it had taken for lost.
+  Outlet(Fd socket, std::atomic<std::size_t>& reported_mtu, std::atomic<bool>& misjudged)
+      : socket_(std::move(socket)), reported_mtu_(reported_mtu), misjudged_(misjudged) {}
 
   [[nodiscard]] const Fd& socket() const { return socket_; }
-  [[nodiscard]] bool holds_a_datagram() const;
+  [[nodiscard]] bool holds_a_datagram() const { return held_memory() > 0; }
 
   // Call it just before sending the datagram with a request for a stamp.
   [[nodiscard]] std::shared_ptr<Trace> trace(Instant now, std::string_view datagram,
@@ -55,14 +57,17 @@ class Outlet {
   [[nodiscard]] bool take_stamped();
 
  private:
+  [[nodiscard]] std::size_t held_memory() const;  // Of the datagrams that the kernel has yet to free.
   [[nodiscard]] bool read_reports();
   void note_departure(std::string_view packet);
 
   Fd socket_;
   std::atomic<std::size_t>& reported_mtu_;
+  std::atomic<bool>& misjudged_;
   std::atomic<bool> stamped_ = false;
   std::mutex mutex_;
   std::vector<std::shared_ptr<Trace>> traces_;  // Oldest first.
+  std::size_t taken_for_lost_ = 0;
 };
 
 }  // namespace tidegate
