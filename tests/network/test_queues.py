@@ -60,7 +60,7 @@ class Queues(unittest.TestCase):
         self.sent = 0
 
     def offer(self, per_second, seconds):
-        """Sends the group's packets to s1 from each tunnel in turn, and returns a future for the end of that."""
+        """Sends the group's packets to s1 from each tunnel, and returns a future for the end of that."""
         datagram = bytes.fromhex(f"0800000000000100 ffffffffffff 020000000001 0800 4500{SIZE:04x} 00000000"
                                  f"40fd0000 644009{self.groups:02x} 644000fe")
 
