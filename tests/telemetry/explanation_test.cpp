@@ -364,6 +364,20 @@ TEST_F(ExplainTest, TheRegionsDropsOverTheCapLeaveOutAStallsBacklog) {
   EXPECT_EQ(busiest.total.all_dropped(), busiest.dropped_below_cap);
 }
 
+TEST_F(ExplainTest, AWindowThatBeginsLateInAStallGetsOnlyItsPartOfTheBacklog) {
+  run(3);
+  region.pause(server_id(2), true);
+  region.run(29s);
+  region.set_condition(server_id(2), {.lease_state = LeaseState::kAlone, .stalled = true});
+  region.pause(server_id(2), false);
+  region.run(1ms);
+  region.set_condition(server_id(2), {});
+  region.offer(server_id(2), dropping(0, DropCause::kOverCap, 15 * kCapBytes));
+  const Span woke = run(1);
+  EXPECT_EQ(region.busiest(0).total.offered, kCapBytes / 2);
+  EXPECT_EQ(region.explain(0, 1, woke).directions[0].total.offered, kCapBytes / 2);
+}
+
 TEST_F(ExplainTest, NamesAServerThatDroppedPacketsWhileOutOfService) {
   run(2);
   region.set_condition(server_id(0), {.lease_state = LeaseState::kStarting, .received_packets = 1000});

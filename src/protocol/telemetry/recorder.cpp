@@ -400,7 +400,7 @@ wire::Answer Recorder::detail(const wire::Question::Detail& question) {
   std::vector<Line> history;
   std::vector<Line> ceilings;
   std::vector<Talker> talkers;
-  for (wire::Spell& spell : log_.spells(with_seconds_around(span))) {
+  for (wire::Spell& spell : log_.spells(log_.with_whole_stalls(with_seconds_around(span)))) {
     for (Second second = spell.from(); second < spell.until(); ++second) {
       std::vector<Line> lines = log_.lines(second, keys);
       std::vector<Line> inside = log_.ceilings(second, keys);
@@ -423,7 +423,8 @@ wire::Answer Recorder::detail(const wire::Question::Detail& question) {
 
 wire::Answer Recorder::busiest(const wire::Question::Busiest& question) {
   const Second second = std::clamp<Second>(question.second(), 0, statements_.until());
-  const std::vector<wire::Spell> spells = log_.spells({second + 1 - kOverflowMemory, second + 1});
+  const std::vector<wire::Spell> spells =
+      log_.spells(log_.with_whole_stalls({second + 1 - kOverflowMemory, second + 1}));
   const auto lines = [this](Second one) { return log_.lines(one); };
   const auto ceilings = [this](Second one) { return log_.ceilings(one); };
   return answer_busiest(
