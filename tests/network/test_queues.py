@@ -233,6 +233,22 @@ class Queues(unittest.TestCase):
         self.offer(200, 4).result()
         self.assertGreater(len(self.arrivals()), self.sent * 0.4)
 
+    def missing_seconds(self):
+        usage = json.loads(network.tidegate(f"usage {self.group} --json"))
+        return sum(gap["seconds"] for interval in usage["intervals"] for gap in interval["gaps"])
+
+    def test_losses_among_sampled_datagrams_mark_the_interval(self):
+        self.start("1Gbps")
+        self.shape("1gbit", "pfifo_head_drop limit 500")
+        sending = self.offer(6000, 3)
+        time.sleep(1.5)
+        before = self.missing_seconds()
+        run("tc qdisc replace dev out parent 1:1 pfifo_head_drop limit 1", "s1")
+        self.set_rate("4mbit")
+        sending.result()
+        eventually(lambda: self.missing_seconds() > before, patience_s=10)
+        self.assertGreater(self.egress()["dropped_bytes_by_cause"]["not_sent"], 1000 * SIZE)
+
 
 if __name__ == "__main__":
     enter_own_namespaces()

@@ -28,7 +28,7 @@ std::uint64_t take_one_of(std::uint64_t parts, std::uint64_t& count) {
 Sample take_part(Sample& rest, std::uint64_t parts, std::uint64_t billed_parts) {
   const auto take = std::bind_front(take_one_of, parts);
   const auto take_billed = std::bind_front(take_one_of, billed_parts);
-  Sample part{.condition = rest.condition, .incomplete = rest.incomplete};
+  Sample part{.condition = rest.condition, .incomplete = rest.incomplete, .unconfirmed = rest.unconfirmed};
   part.condition.received_packets = take(rest.condition.received_packets);
   part.condition.socket_dropped_packets = take(rest.condition.socket_dropped_packets);
   const auto take_lines = [&](std::vector<Line>& wholes) {
@@ -301,6 +301,7 @@ void Recorder::record_second(Sample sample) {
   const bool partial = statements_.next_is_partial();
   if (second == running_since_)
     began_with_bytes_ = sample.incomplete || std::ranges::any_of(sample.lines, &Line::forwarded);
+  if (sample.unconfirmed) statements_.doubt_next();  // It is still logged, to explain its losses.
   statements_.add(sample.lines, sample.condition);
   if (partial) return;  // The log lists only whole seconds.
   thin_ceilings(sample.ceilings, kMostCeilingLines, sample.lines);
