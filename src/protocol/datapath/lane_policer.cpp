@@ -7,10 +7,6 @@ namespace {
 
 constexpr std::size_t kArrivalsKept = 16'384;  // Beyond that, demand is reported later.
 
-[[nodiscard]] MemberKey key_at(CapId cap, const PacketHeader& header) {
-  return key_of(direction_of(cap) == Direction::kEgress ? header.source : header.destination);
-}
-
 }  // namespace
 
 LanePolicer::LanePolicer(Lanes& lanes, std::uint64_t seed)
@@ -25,17 +21,11 @@ inline LanePolicer::Route LanePolicer::route_of(const Charge& charge) const {
     for (std::size_t level = 0; slot != kNoGroup && level < kMostCaps / 2; ++level) {
       const CapId cap = cap_id(slot, direction);
       const LaneTerms& terms = lanes_.terms(cap);
-      route.stops[route.size++] = {cap, &terms, terms.flags.get(), 0, LaneTerms::kCertain, false};
+      route.stops[route.size++] = Stop::at(cap, terms);
       slot = terms.parent.get();
     }
   }
   return route;
-}
-
-// From 0 to kCertain, by Knuth's linear congruential generator.
-inline std::uint32_t LanePolicer::roll() {
-  random_ = random_ * 6'364'136'223'846'793'005U + 1'442'695'040'888'963'407U;
-  return random_ >> 48U;
 }
 
 void LanePolicer::begin(Instant now, bool current) {
@@ -52,53 +42,16 @@ void LanePolicer::prefetch(CapId cap) const {
   worker_credit_.prefetch_draw(cap);
 }
 
-inline Priority LanePolicer::classify(const PacketHeader& header, auto& route) {
-  std::uint32_t chance = LaneTerms::kCertain;
-  for (Stop& stop : route) {
-    stop.key = key_at(stop.cap, header);
-    if (!stop.is(LaneTerms::kFull)) continue;
-    stop.chance = stop.terms->chance(stop.key);
-    chance = std::min(chance, stop.chance);
-  }
-  if (chance == LaneTerms::kCertain) return Priority::kLight;
-  return roll() < chance ? Priority::kFair : Priority::kExcess;
+inline const Bucket& LanePolicer::bucket(const Stop& stop) const { return lanes_.buckets()[stop.cap]; }
+
+inline bool LanePolicer::drops_overflow(const Stop& stop) const {
+  return lanes_.never_holds() || (may_draw_ && stop.is(LaneTerms::kDrops));
 }
 
-// Makes sure of the credit for a packet that fits.
-inline Fit LanePolicer::fit(Instant now, const Stop& stop, std::uint32_t length, Precedence precedence) {
-  const bool set_aside =
-      stop.is(LaneTerms::kFull | LaneTerms::kShadow) || stop.terms->parent.get() != kNoGroup;
-  if (stop.is(LaneTerms::kUncapped)) {
-    worker_credit_.waive(stop.cap, set_aside || !current_);
-    return Fit::kRoom;
-  }
-  if (!may_draw_) return Fit::kNoRoom;
-  const bool in_hand = worker_credit_.has(stop.cap, length);
-  if (in_hand && !stop.is(LaneTerms::kFull)) return Fit::kRoom;
-
-  const Bucket& bucket = lanes_.buckets()[stop.cap];
-  Notes& notes = notes_[stop.cap];
-  Duration limit = kDeepestBucket;
-  Fit fit = Fit::kRoom;
-  if (stop.is(LaneTerms::kFull)) {
-    const Duration eighth = stop.terms->depth.get() / 8;
-    const Duration backlog = notes.drained_at - now;
-    int eighths = precedence.priority == Priority::kLight ? 8 : tuning::kFairEighths;
-    if (precedence.priority == Priority::kExcess)
-      eighths = tuning::kExcessEighths + (precedence.markable ? 1 : 0);
-    limit = eighths * eighth;
-    if (backlog > limit) return Fit::kNoRoom;
-    if (precedence.markable && precedence.priority != Priority::kLight &&
-        backlog > tuning::kExcessEighths * eighth)
-      fit = Fit::kMarked;
-    if (in_hand) return fit;
-    // Credit serves all priorities, so a draw for any may go beyond the limit by its own size.
-    limit += eighth;
-  }
-  const bool drawn =
-      worker_credit_.try_draw(now, stop.cap, length, stop.terms->draw_bytes.get(), limit, set_aside);
-  notes.drained_at = now + bucket.backlog(now);
-  return drawn ? fit : Fit::kNoRoom;
+inline void LanePolicer::tell_other_end(auto& route, const Stop& refuser, std::uint32_t length) {
+  const auto other_end = std::ranges::find_if(
+      route, [&](const Stop& other) { return direction_of(other.cap) != direction_of(refuser.cap); });
+  if (other_end != route.end()) other_end_drops_.count(other_end->cap, refuser.cap, length);
 }
 
 // Most packets have one cap, and the compiler makes short work of a route that is known to.
@@ -108,89 +61,11 @@ inline Fit LanePolicer::fit(Instant now, const Stop& stop, std::uint32_t length,
                                               : cap_id(charge.destination, Direction::kIngress);
   const LaneTerms& terms = lanes_.terms(cap);
   if (std::min(charge.source, charge.destination) == kNoGroup && terms.parent.get() == kNoGroup) {
-    std::array only = {Stop{cap, &terms, terms.flags.get(), 0, LaneTerms::kCertain, false}};
-    return police_along(now, header, only);
+    std::array only = {Stop::at(cap, terms)};
+    return rules().police(now, header, only);
   }
   Route route = route_of(charge);
-  return police_along(now, header, route);
-}
-
-inline LanePolicer::Ruling LanePolicer::police_along(Instant now, const PacketHeader& header, auto& route) {
-  const Precedence precedence{classify(header, route), header.markable};
-  Ruling ruling{Verdict::kForward};
-  bool defers = false;
-  for (Stop& stop : route) {
-    const Fit fits = fit(now, stop, header.length, precedence);
-    const bool enforced = !stop.is(LaneTerms::kShadow);
-    if (fits == Fit::kMarked && enforced && ruling.verdict == Verdict::kForward)
-      ruling.verdict = Verdict::kMark;
-    if (fits != Fit::kNoRoom) continue;
-    if (lanes_.never_holds() || (may_draw_ && stop.is(LaneTerms::kDrops))) {
-      stop.refuses = true;
-      if (enforced) ruling.verdict = Verdict::kDrop;
-    } else {
-      defers = true;
-      if (may_draw_ && Bucket::is_open(lanes_.buckets()[stop.cap].generation()))
-        ruling.overflowed[stop.cap % 2] = stop.cap;
-    }
-  }
-  if (defers && ruling.verdict != Verdict::kDrop) {
-    // The control thread will draw for it, so this worker's own draws do not show how full its lanes are.
-    for (const Stop& stop : route) {
-      if (stop.is(LaneTerms::kFull))
-        notes_[stop.cap].drained_at = now + lanes_.buckets()[stop.cap].backlog(now);
-    }
-    return {Verdict::kHold, ruling.overflowed};
-  }
-  book(now, route, header.length, ruling.verdict);
-  return {ruling.verdict};
-}
-
-// As in the Policer, only one cap counts a drop, and a packet is demand at each cap as far as the others are
-// likely to pass it.
-inline void LanePolicer::book(Instant now, auto& route, std::uint32_t length, Verdict verdict) {
-  bool counted = false;
-  for (const Stop& stop : route) {
-    if (stop.is(LaneTerms::kUncapped)) continue;
-    Notes& notes = notes_[stop.cap];
-    const bool pays = passes(verdict) && !stop.refuses;
-    const bool shadow = stop.is(LaneTerms::kShadow);
-    if (pays) worker_credit_.spend(stop.cap, length);
-    if (pays && verdict == Verdict::kMark) notes.counts.marked_bytes.add(length);
-    if (stop.refuses && (shadow ? passes(verdict) : !std::exchange(counted, true))) {
-      notes.counts.dropped_bytes.add(length);
-      const auto other_end = std::ranges::find_if(
-          route, [&](const Stop& other) { return direction_of(other.cap) != direction_of(stop.cap); });
-      if (!shadow && other_end != route.end()) other_end_drops_.count(other_end->cap, stop.cap, length);
-    }
-
-    std::uint32_t chance = LaneTerms::kCertain;
-    for (const Stop& other : route) chance = &other == &stop ? chance : std::min(chance, other.chance);
-    const double passing = chance / (LaneTerms::kCertain * tuning::kFairPart);
-    notes.other_demand += passing >= 1 ? length : static_cast<std::int64_t>(passing * length);
-    notes.other_demand -= pays ? length : 0;
-    report(now, stop, length);
-  }
-}
-
-inline void LanePolicer::report(Instant now, const Stop& stop, std::uint32_t length) {
-  Notes& notes = notes_[stop.cap];
-  // On one grid for all workers and caps, so that the control thread sees one even flow.
-  if (report_slot_ == notes.reported_slot) return;
-  const std::uint64_t spent = worker_credit_.spent(stop.cap);
-  const std::int64_t bytes = static_cast<std::int64_t>(spent - notes.reported_spent) + notes.other_demand;
-  if (stop.is(LaneTerms::kWatched) || stop.refuses || lanes_.buckets()[stop.cap].debt(now) > 0ns) {
-    if (bytes <= 0 || bytes < stop.terms->report_bytes.get()) return;
-    // The packet stands for all the bytes. One that ends a credit is drawn by its length, and so must these
-    // be.
-    if ((stop.refuses || stop.is(LaneTerms::kFull)) &&
-        roll() * tuning::kFullPacket >= double{LaneTerms::kCertain} * length)
-      return;
-    if (!arrivals_.push({now, stop.cap, static_cast<float>(bytes), length, stop.key})) return;
-    notes.reported_slot = report_slot_;
-  }
-  notes.reported_spent = spent;
-  notes.other_demand = 0;
+  return rules().police(now, header, route);
 }
 
 bool LanePolicer::has_lanes(const Charge& charge) const {
@@ -241,9 +116,9 @@ BacklogDebt::Caps LanePolicer::enforced_caps(const Charge& charge) const {
 void LanePolicer::start_waiting(Instant now, const PacketHeader& header, const Charge& charge) {
   for (Stop& stop : route_of(charge)) {
     if (stop.is(LaneTerms::kUncapped)) continue;
-    stop.key = key_at(stop.cap, header);
+    stop.set_key(header);
     notes_[stop.cap].other_demand += header.length;
-    report(now, stop, header.length);
+    rules().report(now, stop, header.length);
   }
 }
 
@@ -253,10 +128,10 @@ void LanePolicer::stop_waiting(const Charge& charge) {
 
 void LanePolicer::refuse(Instant now, const PacketHeader& header, const Charge& charge, Verdict verdict) {
   Route route = route_of(charge);
-  std::ignore = classify(header, route);
+  std::ignore = rules().classify(header, route);
   const bool full = meets_full_lane(charge);
   for (Stop& stop : route) stop.refuses = !full || stop.is(LaneTerms::kFull);
-  book(now, route, header.length, verdict);
+  rules().book(now, route, header.length, verdict);
 }
 
 void LanePolicer::populate(CapId cap) {

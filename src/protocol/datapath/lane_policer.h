@@ -4,7 +4,7 @@
 #include <span>
 
 #include "datapath/backlog_debt.h"
-#include "datapath/lane_terms.h"
+#include "datapath/lane_rules.h"
 #include "datapath/other_end_drops.h"
 #include "enforce/worker_credit.h"
 #include "packet/header.h"
@@ -19,18 +19,8 @@ class Lanes;
 // nothing.
 class LanePolicer {
  public:
-  // Totals of one cap, beside the forwarded bytes that the worker's credit counts.
-  struct Counts {
-    Published<std::uint64_t> dropped_bytes;
-    Published<std::uint64_t> marked_bytes;
-  };
-
-  using Overflows = std::array<CapId, 2>;  // By Direction: a lane that had no room, or 0.
-
-  struct Ruling {
-    Verdict verdict = Verdict::kDrop;  // kHold leaves the packet to the control thread.
-    Overflows overflowed{};
-  };
+  using Overflows = LaneOverflows;
+  using Ruling = LaneRuling;
 
   // On the control thread, before any batch.
   LanePolicer(Lanes& lanes, std::uint64_t seed);
@@ -69,31 +59,17 @@ class LanePolicer {
 
   // ---- The control thread
 
-  [[nodiscard]] const Counts& counts(CapId cap) const { return notes_[cap].counts; }
+  [[nodiscard]] const LaneCounts& counts(CapId cap) const { return notes_[cap].counts; }
   [[nodiscard]] boost::lockfree::spsc_queue<Arrival>& arrivals() { return arrivals_; }
   [[nodiscard]] const OtherEndDrops& other_end_drops() const { return other_end_drops_; }
   void populate(CapId cap);
 
  private:
-  struct alignas(64) Notes {
-    Counts counts;
-    std::uint64_t reported_spent;  // Credit spent at the last report.
-    std::int64_t other_demand;     // Since then, beside what it has spent.
-    std::int64_t reported_slot;
-    Instant drained_at;  // When the bucket would be empty, as last seen.
-  };
+  friend class LaneRules<LanePolicer>;
 
-  // One of a packet's caps. Without initialisers, as a route is made for each packet.
-  struct Stop {
-    CapId cap;
-    const LaneTerms* terms;
-    std::uint8_t flags;
-    MemberKey key;
-    std::uint32_t chance;
-    bool refuses;
+  struct alignas(64) Notes : LaneNotes {};
 
-    [[nodiscard]] bool is(std::uint8_t flag) const { return (flags & flag) != 0; }
-  };
+  using Stop = LaneStop;
   struct Route {
     std::array<Stop, kMostCaps> stops;
     std::size_t size = 0;
@@ -102,13 +78,28 @@ class LanePolicer {
     [[nodiscard]] Stop* end() { return stops.data() + size; }
   };
 
-  [[nodiscard]] std::uint32_t roll();
   [[nodiscard]] Route route_of(const Charge& charge) const;
-  [[nodiscard]] Priority classify(const PacketHeader& header, auto& route);
-  [[nodiscard]] Ruling police_along(Instant now, const PacketHeader& header, auto& route);
-  [[nodiscard]] Fit fit(Instant now, const Stop& stop, std::uint32_t length, Precedence precedence);
-  void book(Instant now, auto& route, std::uint32_t length, Verdict verdict);
-  void report(Instant now, const Stop& stop, std::uint32_t length);
+  [[nodiscard]] LaneRules<LanePolicer> rules() { return LaneRules(*this); }
+
+  // ---- For those rules
+
+  [[nodiscard]] const Bucket& bucket(const Stop& stop) const;
+  [[nodiscard]] LaneNotes& notes(const Stop& stop) { return notes_[stop.cap]; }
+  [[nodiscard]] bool drops_overflow(const Stop& stop) const;
+  [[nodiscard]] bool has_credit(const Stop& stop, std::uint32_t length) const {
+    return worker_credit_.has(stop.cap, length);
+  }
+  [[nodiscard]] bool try_draw(Instant now, const Stop& stop, std::uint32_t length, Duration limit,
+                              bool set_aside) {
+    return worker_credit_.try_draw(now, stop.cap, length, stop.terms->draw_bytes.get(), limit, set_aside);
+  }
+  void waive(const Stop& stop, bool set_aside) { worker_credit_.waive(stop.cap, set_aside || !current_); }
+  void spend(const Stop& stop, std::uint32_t length) { worker_credit_.spend(stop.cap, length); }
+  [[nodiscard]] std::uint64_t spent(const Stop& stop) const { return worker_credit_.spent(stop.cap); }
+  void tell_other_end(auto& route, const Stop& refuser, std::uint32_t length);
+  [[nodiscard]] std::int64_t report_slot() const { return report_slot_; }
+  [[nodiscard]] bool try_report(const Arrival& arrival) { return arrivals_.push(arrival); }
+  [[nodiscard]] std::uint64_t& random() { return random_; }
 
   OtherEndDrops other_end_drops_;
   const Lanes& lanes_;

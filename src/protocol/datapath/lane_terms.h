@@ -49,8 +49,8 @@ struct alignas(64) LaneTerms {
 // Bytes that one worker has seen offered to a cap, and the packet that ended them.
 struct Arrival {
   Instant at;
+  std::int64_t bytes = 0;
   CapId cap = 0;
-  float bytes = 0;
   std::uint32_t length = 0;
   MemberKey key = 0;
 };

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "datapath/gate_table.h"
+#include "datapath/kernel_path.h"
 #include "datapath/lane_policer.h"
 
 namespace tidegate {
@@ -17,7 +18,8 @@ class Lanes {
  public:
   struct Options {
     bool threaded = false;  // Workers have threads of their own, so lanes are opened ahead of their packets.
-    bool never_holds = false;  // Every cap has a lane, and nothing is passed to the control thread.
+    bool never_holds = false;      // Every cap has a lane, and nothing is passed to the control thread.
+    KernelPath* kernel = nullptr;  // Only on an attached server, which must be threaded.
   };
 
   using OnLimits = std::function<void(GroupId)>;  // Follows each change of a slot's limits.
@@ -76,6 +78,7 @@ class Lanes {
     bool operator==(const Totals&) const = default;
   };
 
+  [[nodiscard]] std::size_t credit_holders() const;
   [[nodiscard]] Totals count(CapId cap) const;
   [[nodiscard]] bool is_flood(const Gate& gate) const;
   [[nodiscard]] bool needs_no_queue(Instant now, const Gate& gate) const;

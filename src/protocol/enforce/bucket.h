@@ -16,6 +16,9 @@ inline constexpr Duration kDeepestBucket = 16ms;
 // What is drawn stays *open* until it is settled, at a time by which its packets have left, and only then
 // starts to drain. A draw must leave the open amount and the debt together within the depth. So what leaves
 // in any span is worth at most that span and the depth, however late a thread sends it.
+//
+// The kernel's program compiles the calls for any thread too, so they have no 128-bit product or endless
+// loop.
 class alignas(64) Bucket {
  public:
   // Counts openings and closings, so it is odd while the bucket is open. A call that names another does
@@ -38,8 +41,8 @@ class alignas(64) Bucket {
 
     // Rounds up. Requires less than 4 GiB.
     [[nodiscard]] Duration cost_of(std::uint64_t bytes) const {
-      return Duration{static_cast<std::int64_t>(static_cast<unsigned __int128>(price) * bytes >> kPriceBits) +
-                      1};
+      const std::uint64_t fraction = static_cast<std::uint32_t>(price) * bytes >> kPriceBits;
+      return Duration{static_cast<std::int64_t>((price >> kPriceBits) * bytes + fraction) + 1};
     }
   };
   static constexpr unsigned kPriceBits = 32;
@@ -63,9 +66,7 @@ class alignas(64) Bucket {
   }
 
   void settle(Generation generation, Duration cost, Instant left_by) {
-    if (generation != this->generation()) return;
-    charge(left_by, cost);
-    cancel(generation, cost);
+    if (generation == this->generation() && charge(left_by, cost)) cancel(generation, cost);
   }
 
   void cancel(Generation generation, Duration cost) { add_open(generation, -cost); }
@@ -86,11 +87,13 @@ class alignas(64) Bucket {
 
   void set_tariff(Tariff tariff) { price_.store(tariff.price, std::memory_order_release); }
 
-  void charge(Instant from, Duration cost) {
+  bool charge(Instant from, Duration cost) {
     Instant paid = paid_until_.load();
-    while (!paid_until_.compare_exchange_weak(paid, std::max(paid, from) + cost)) {
+    for (unsigned tries = 1; !paid_until_.compare_exchange_weak(paid, std::max(paid, from) + cost); ++tries) {
+      if (!may_retry(tries)) return false;
     }
     if (paid < from) idle_ns_.fetch_add((from - paid).count(), std::memory_order_relaxed);
+    return true;
   }
 
   // For how long it has been without debt, in all.
@@ -107,8 +110,18 @@ class alignas(64) Bucket {
     return Duration{static_cast<std::uint32_t>(state)};
   }
 
+  // If the kernel gives up, a draw is refused or an amount stays open. That loses room, but passes no cap.
+  [[nodiscard]] static bool may_retry([[maybe_unused]] unsigned tries) {
+#ifdef __bpf__
+    return tries < 32;
+#else
+    return true;
+#endif
+  }
+
   bool add_open(Generation generation, Duration amount) {
-    for (std::uint64_t state = state_.load(); generation_of(state) == generation;) {
+    std::uint64_t state = state_.load();
+    for (unsigned tries = 0; generation_of(state) == generation && may_retry(tries); ++tries) {
       if (state_.compare_exchange_weak(state, state + amount.count())) return true;
     }
     return false;

@@ -5,6 +5,11 @@
 
 namespace tidegate {
 
+Buckets::Buckets(KernelCredit* kernel)
+    : kernel_(kernel), deadlines_(kernel == nullptr ? own_deadlines_ : kernel->deadlines()) {
+  if (kernel_ != nullptr) kernel_->share(&buckets_[0]);
+}
+
 void Buckets::set_ladder(Instant now, const Ladder& ladder) {
   const auto publish = [&](std::atomic<Instant>& deadline, LeaseState state) {
     const Instant until =
@@ -12,8 +17,8 @@ void Buckets::set_ladder(Instant now, const Ladder& ladder) {
     if (until != deadline.load()) deadline.store(until);
   };
   const LeaseState state = ladder.state(now);
-  publish(large_until_, state);
-  publish(until_, state == LeaseState::kLeased ? LeaseState::kLapsed : state);
+  publish(deadlines_.large_until, state);
+  publish(deadlines_.until, state == LeaseState::kLeased ? LeaseState::kLapsed : state);
   if (is_below(state, state_) && now < state_until_) ++revocations_;
   state_ = state;
   state_until_ = ladder.end_of(state);
@@ -23,6 +28,7 @@ void Buckets::recall(CapId cap) {
   const std::uint64_t recalls = recalls_.load();
   recalled_[recalls % kRecallsKept].store(cap, std::memory_order_release);
   recalls_.store(recalls + 1);
+  if (kernel_ != nullptr) kernel_->recall(cap);
 }
 
 void Buckets::conclude(Instant now) {
@@ -31,6 +37,11 @@ void Buckets::conclude(Instant now) {
     for (const WorkerCredit* const worker_credit : worker_credits_) {
       if (!worker_credit->has_heard(now, pending_.front().recalls)) return;
       left_by = std::max(left_by, worker_credit->landed_at());
+    }
+    if (kernel_ != nullptr) {
+      const std::optional<Instant> heard_by = kernel_->heard_by(pending_.front().recalls);
+      if (!heard_by) return;
+      left_by = std::max(left_by, *heard_by);
     }
     const Pending recall = pending_.front();
     pending_.pop_front();

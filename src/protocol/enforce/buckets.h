@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "base/cap_array.h"
@@ -16,11 +17,35 @@ namespace tidegate {
 class Allowance;
 class WorkerCredit;
 
+struct alignas(64) CreditDeadlines {
+  std::atomic<Instant> until{kLongAgo};        // Credit is good for packets that leave before this.
+  std::atomic<Instant> large_until{kLongAgo};  // The same for large shares.
+};
+
+// The credit of cores that draw from the buckets inside the kernel. Only the control thread calls it.
+class KernelCredit {
+ public:
+  virtual ~KernelCredit() = default;
+
+  // Lets the kernel see the array that starts here, which is still all zero.
+  virtual void share(Bucket* buckets) = 0;
+  [[nodiscard]] virtual CreditDeadlines& deadlines() = 0;
+
+  // No packet that comes from now on spends the present credit for the cap.
+  virtual void recall(CapId cap) = 0;
+
+  // A time by which every packet had passed that may have missed one of the first so many recalls. None if
+  // such a packet is still being decided.
+  [[nodiscard]] virtual std::optional<Instant> heard_by(std::uint64_t recalls) = 0;
+};
+
 // A server's buckets, one for each cap, and the way in which its control thread takes credit back from the
 // workers. It publishes a *recall*, which each worker reads before its next batch. The recall is complete
 // once every batch that began without it has left, or is past its deadline. Nobody waits for anybody.
 class Buckets {
  public:
+  explicit Buckets(KernelCredit* kernel = nullptr);
+
   [[nodiscard]] Bucket& operator[](CapId cap) const { return buckets_[cap]; }
 
   // How often the server has lost its shares before their time. Nothing may leave on what they paid for.
@@ -55,8 +80,9 @@ class Buckets {
   };
 
   CapArray<Bucket> buckets_;
-  alignas(64) std::atomic<Instant> until_{kLongAgo};  // Credit is good for packets that leave before this.
-  std::atomic<Instant> large_until_{kLongAgo};        // The same for large shares.
+  KernelCredit* kernel_;
+  CreditDeadlines own_deadlines_;
+  CreditDeadlines& deadlines_;  // Those, or the kernel's.
   std::atomic<std::uint64_t> recalls_ = 0;
   std::atomic<std::uint64_t> revocations_ = 0;
   alignas(64) std::array<std::atomic<CapId>, kRecallsKept> recalled_{};

@@ -13,13 +13,6 @@ constexpr Duration kLongestBatch = 400ms;  // No recall waits longer for a worke
 
 constexpr std::uint32_t kWaivedBytes = 1U << 31U;
 
-// What `left` of a loan's `bytes` keep open. Never nothing: a bucket that closes with nothing open recalls
-// nothing, and the loan would go on naming it.
-[[nodiscard]] Duration part_of(Duration cost, std::uint64_t left, std::uint64_t bytes) {
-  if (left == 0) return {};
-  return std::max(Duration{static_cast<std::uint64_t>(cost.count()) * left / bytes}, Duration{1});
-}
-
 }  // namespace
 
 WorkerCredit::WorkerCredit(Buckets& buckets) : buckets_(buckets) { buckets.worker_credits_.push_back(this); }
@@ -28,8 +21,8 @@ WorkerCredit::WorkerCredit(Buckets& buckets) : buckets_(buckets) { buckets.worke
 // either this batch reads the recall, or the recall waits for this batch.
 bool WorkerCredit::begin(Instant now) {
   revocations_ = buckets_.revocations_.load();
-  until_ = std::min(buckets_.until_.load(), now + kLongestBatch);
-  const Instant large_until = buckets_.large_until_.load();
+  until_ = std::min(buckets_.deadlines_.until.load(), now + kLongestBatch);
+  const Instant large_until = buckets_.deadlines_.large_until.load();
   // One large share must not leave the others' packets too little time.
   const bool large = now + kShortestBatch < large_until || large_until >= until_;
   if (std::exchange(may_draw_large_, large) && !large) void_credit();
@@ -77,10 +70,7 @@ bool WorkerCredit::try_draw(Instant now, CapId cap, std::uint32_t length, std::u
   bytes = std::max(bytes, length);
   const Bucket::Tariff tariff = bucket.tariff();
   if (tariff.is_large() && !may_draw_large_) return false;
-  const Duration cost = tariff.cost_of(bytes);
-  if (!bucket.try_draw(loan.generation, now, cost, limit)) return false;
-  loan.bytes += bytes;
-  loan.cost += cost;
+  if (!loan.try_add(bucket, now, bytes, limit, tariff)) return false;
   credit.left += bytes;
   credit.tag = epoch_ | (set_aside ? kSetAside : 0);
   return true;
@@ -96,13 +86,7 @@ void WorkerCredit::waive(CapId cap, bool set_aside) {
 
 // Settles the part of the loan that has been spent.
 void WorkerCredit::settle(CapId cap, Instant left_by) {
-  Loan& loan = loans_[cap];
-  const std::uint32_t left = credits_[cap].left;
-  if (loan.bytes <= left) return;
-  const Duration kept = part_of(loan.cost, left, loan.bytes);
-  buckets_[cap].settle(loan.generation, loan.cost - kept, left_by);
-  loan.bytes = left;
-  loan.cost = kept;
+  loans_[cap].settle(buckets_[cap], credits_[cap].left, left_by);
 }
 
 // Credit takes room in its bucket until this worker next sees the cap, which may be never. So it gives back
@@ -115,19 +99,14 @@ void WorkerCredit::trim(CapId cap) {
   if (const Duration all = 2 * std::ssize(buckets_.worker_credits_) * loan.cost; all > bucket.depth())
     left = std::min(left, loan.bytes * bucket.depth().count() / all.count());
   if (left == loan.bytes) return;
-  const Duration kept = part_of(loan.cost, left, loan.bytes);
-  bucket.cancel(loan.generation, loan.cost - kept);
-  loan.bytes = credits_[cap].left = left;
-  loan.cost = kept;
+  loan.give_back(bucket, left);
+  credits_[cap].left = left;
 }
 
 // Credit goes out of date only between batches, so what was spent of it has left.
 void WorkerCredit::give_back(Instant now, CapId cap) {
-  Loan& loan = loans_[cap];
-  if (loan.bytes == 0) return;
   settle(cap, now);
-  buckets_[cap].cancel(loan.generation, std::exchange(loan.cost, {}));
-  loan.bytes = 0;
+  loans_[cap].give_back(buckets_[cap], 0);
 }
 
 void WorkerCredit::populate(CapId cap) {

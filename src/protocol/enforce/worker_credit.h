@@ -6,6 +6,7 @@
 
 #include "base/published.h"
 #include "enforce/buckets.h"
+#include "enforce/drawing.h"
 
 namespace tidegate {
 
@@ -94,10 +95,7 @@ class WorkerCredit {
   };
 
   // What a credit has open in its bucket.
-  struct alignas(32) Loan {
-    std::uint64_t bytes;
-    Duration cost;
-    Bucket::Generation generation;
+  struct alignas(32) Loan : Drawing {
     std::uint32_t most_kept;  // Of its bytes, between batches.
     CapId next;               // In the list of those to settle when this batch has left.
     bool listed;

@@ -52,6 +52,11 @@ void UsageTally::gather(GroupId slot) {
 
 void UsageTally::gather(CapId cap, GroupId parent) {
   Bytes total{};
+  if (kernel_ != nullptr) {
+    const KernelPath::CapTotals kernel = kernel_->totals(cap);
+    total.forwarded = kernel.forwarded;
+    total.unsent = kernel.unsent;
+  }
   for (const PacketOutcomes* const worker : workers_) {
     const PacketOutcomes::Losses<std::uint64_t> lost = worker->losses(cap);
     total = {total.forwarded + worker->forwarded(cap), total.too_big + lost.too_big,

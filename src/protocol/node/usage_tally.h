@@ -6,6 +6,7 @@
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "datapath/gate_table.h"
+#include "datapath/kernel_path.h"
 #include "datapath/other_end_drops.h"
 #include "node/packet_outcomes.h"
 
@@ -16,7 +17,7 @@ namespace tidegate {
 // no gate.
 class UsageTally {
  public:
-  explicit UsageTally(GateTable& gates) : gates_(gates) {}
+  UsageTally(GateTable& gates, const KernelPath* kernel) : gates_(gates), kernel_(kernel) {}
 
   void add(const PacketOutcomes& worker) { workers_.push_back(&worker); }
   void add(const OtherEndDrops& other_end_drops) { other_end_drops_.push_back(&other_end_drops); }
@@ -47,6 +48,7 @@ class UsageTally {
   void hand_in(GroupId slot, std::vector<Usage>& usage);
 
   GateTable& gates_;
+  const KernelPath* kernel_;  // Null unless the server is attached.
   std::vector<const PacketOutcomes*> workers_;
   std::vector<const OtherEndDrops*> other_end_drops_;
 

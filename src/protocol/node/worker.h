@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 
+#include "datapath/bulletin.h"
 #include "datapath/lanes.h"
 #include "datapath/stall_memory.h"
 #include "node/held_lines.h"
@@ -16,20 +17,6 @@
 #include "packet/address_table.h"
 
 namespace tidegate {
-
-// What the control thread tells all workers about the server.
-struct alignas(64) Bulletin {
-  Published<Instant> serves_until{
-      kLongAgo};  // From then on every packet is dropped, unless the server is open.
-  Published<Instant> uncapped_until{kLongAgo};  // These three are as in LeaseTerms.
-  std::atomic<Instant> open_from{kLongAgo};
-  std::atomic<Instant> open_until{kLongAgo};
-  std::atomic<std::uint32_t> table_version = 1;  // Changes after the address table has. Never 0.
-
-  [[nodiscard]] bool is_open(Instant now) const {
-    return now < open_until.load() && now >= open_from.load() && now < open_until.load();
-  }
-};
 
 // Polices the packets of one core. It takes no lock, makes no system call and allocates nothing. What it
 // cannot decide it holds, and *defers* to the control thread.
@@ -127,12 +114,6 @@ class Worker {
     Overflows overflowed{};
     std::uint32_t table_version = 0;  // No later than that of `charge`.
     Instant at;                       // When it may have come to the socket.
-  };
-  // A shadow packet that has left, and that its lanes could not judge.
-  struct ShadowPacket {
-    PacketHeader header;
-    Charge charge;
-    Overflows overflowed{};
   };
   struct Reply {
     Decision decision;

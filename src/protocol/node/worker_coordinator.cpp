@@ -27,10 +27,12 @@ WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const Addres
                                      const Options& options)
     : policer_(policer),
       addresses_(addresses),
+      kernel_(options.lanes.kernel),
+      bulletin_(kernel_ == nullptr ? own_bulletin_ : kernel_->bulletin()),
       lanes_(policer.gates(), options.lanes, [this](GroupId slot) { follow_limits(slot); }),
       threaded_(options.lanes.threaded),
       replies_(options.workers),
-      usage_(policer.gates()) {
+      usage_(policer.gates(), kernel_) {
   // A data plane's flows may outlive this server, or be shared with another, and so may the versions in them.
   bulletin_.table_version = std::max(static_cast<std::uint32_t>(options.seed), 1U);
   for (std::size_t i = 0; i < options.workers; ++i) {
@@ -57,6 +59,10 @@ void WorkerCoordinator::take_requests(Instant now, OnHold on_hold) {
   many_requests_ = backlog >= kManyRequests;
   for (std::uint32_t i = 0; i < workers_.size(); ++i) take_requests(now, i, on_hold);
   if (backlog > kPressingRequests && threaded_) lanes_.press(now);
+  if (kernel_ != nullptr) {
+    if (kernel_->is_crowded()) lanes_.press(now);
+    kernel_->take_shadow_packets([&](const ShadowPacket& packet) { measure(now, packet); });
+  }
   reply();
 }
 
@@ -93,12 +99,15 @@ void WorkerCoordinator::take_requests(Instant now, std::uint32_t index, OnHold o
 }
 
 void WorkerCoordinator::take_shadow_packets(Instant now, Worker& worker, std::size_t most) {
-  Worker::ShadowPacket shadow_packet;
-  for (std::size_t left = most; left > 0 && worker.shadow_packets_.pop(shadow_packet); --left) {
-    note_overflows(now, shadow_packet.overflowed);
-    policer_.measure(now, shadow_packet.header, shadow_packet.charge);
-  }
+  ShadowPacket shadow_packet;
+  for (std::size_t left = most; left > 0 && worker.shadow_packets_.pop(shadow_packet); --left)
+    measure(now, shadow_packet);
   behind_ |= worker.shadow_packets_.read_available() > most / 2;
+}
+
+void WorkerCoordinator::measure(Instant now, const ShadowPacket& packet) {
+  note_overflows(now, packet.overflowed);
+  policer_.measure(now, packet.header, packet.charge);
 }
 
 void WorkerCoordinator::note_overflows(Instant now, const Worker::Overflows& overflowed) {
@@ -232,6 +241,12 @@ void WorkerCoordinator::collect_talks(std::vector<Talk>& talks) {
 }
 
 void WorkerCoordinator::add_counters(ServerCounters& counters) const {
+  if (kernel_ != nullptr) {
+    const KernelPath::Totals kernel = kernel_->totals();
+    counters.unknown_passed_packets += kernel.unknown_passed_packets;
+    counters.unknown_passed_bytes += kernel.unknown_passed_bytes;
+    counters.unpoliced_packets += kernel.unpoliced_packets;
+  }
   for (const auto& worker : workers_) {
     const Worker::Counters& own = worker->counters_;
     counters.unknown_passed_packets += own.unknown_passed_packets.get();
@@ -245,7 +260,7 @@ void WorkerCoordinator::add_counters(ServerCounters& counters) const {
 }
 
 Instant WorkerCoordinator::last_packet() const {
-  Instant last = kLongAgo;
+  Instant last = kernel_ == nullptr ? kLongAgo : kernel_->totals().last_packet;
   for (const auto& worker : workers_) last = std::max(last, worker->counters_.last_packet.get());
   return last;
 }

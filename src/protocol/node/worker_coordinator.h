@@ -78,6 +78,7 @@ class WorkerCoordinator {
 
   void take_requests(Instant now, std::uint32_t index, OnHold on_hold);
   void take_shadow_packets(Instant now, Worker& worker, std::size_t most);
+  void measure(Instant now, const ShadowPacket& packet);
   void note_overflows(Instant now, const Worker::Overflows& overflowed);
   void reply();
   [[nodiscard]] bool serves(Instant now) const;
@@ -85,7 +86,9 @@ class WorkerCoordinator {
 
   Policer& policer_;
   const AddressTable& addresses_;
-  Bulletin bulletin_;
+  KernelPath* kernel_;  // Null unless the server is attached.
+  Bulletin own_bulletin_;
+  Bulletin& bulletin_;  // That, or the kernel's.
   Lanes lanes_;
   bool threaded_;
   std::vector<std::unique_ptr<Worker>> workers_;

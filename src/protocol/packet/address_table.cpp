@@ -6,14 +6,10 @@
 #include <bit>
 
 #include "base/check.h"
-#include "packet/dense_table.h"
-#include "packet/prefix_table.h"
+#include "packet/address_index.h"
 
 namespace tidegate {
 namespace {
-
-using Ipv4Table = PrefixTable<Ipv4Bucket>;
-using Ipv6Table = PrefixTable<Ipv6Bucket>;
 
 // Moving a /16 to an array takes a few milliseconds, so it is done at most once in this many insertions.
 constexpr std::size_t kInsertionsPerMove = 4'096;
@@ -21,35 +17,15 @@ constexpr std::size_t kInsertionsPerMove = 4'096;
 constexpr std::uint32_t kSectionsPerPage = 16;
 constexpr std::uint32_t kSectionAddresses = DenseTable::kPageAddresses / kSectionsPerPage;
 
-// Sorted, with the groups that they had.
-using Leaving = std::vector<std::pair<Prefix, GroupId>>;
-
-GroupId find_in(const Leaving& leaving, const Address& address) {
-  const auto after =
-      std::ranges::upper_bound(leaving, address, {}, [](const auto& entry) { return entry.first.base; });
-  return after != leaving.begin() && std::prev(after)->first.contains(address) ? std::prev(after)->second
-                                                                               : kNoGroup;
-}
-
 }  // namespace
 
-// Each IPv4 member is in either `dense` or `ipv4`.
-//
 // A batch is looked up by the tables' fast passes. If members moved from one place to another meanwhile, it
 // is looked up again, an address at a time, by code that is right during such moves. That finds all that it
 // needs in the cache.
-struct AddressTable::Families {
-  Garbage garbage;
-  Ipv4Table ipv4{garbage};
-  Ipv6Table ipv6{garbage};
-  DenseTable dense;
-  const Leaving* leaving = nullptr;
-  ChangeCount regroupings;
-
+struct AddressTable::Families : AddressIndex {
   // Ceilings are in a second set of tables, made with the first of them. It has no dense pages.
-  std::unique_ptr<Families> ceilings;
-  const Families* visible_ceilings = nullptr;
-  std::vector<std::uint64_t> parents;  // There, a bit for each group. A stale one only costs a look-up.
+  std::shared_ptr<Families> ceilings;
+  table_arena::Vector<std::uint64_t> parents;
 
   alignas(64) std::uint64_t sequence = 0;                                        // Odd during a move().
   alignas(64) absl::flat_hash_map<std::uint32_t, std::uint32_t> hashed_members;  // By /16.
@@ -61,16 +37,6 @@ struct AddressTable::Families {
     if (outermost) publish(sequence, sequence + 1);
     updates();
     if (outermost) publish(sequence, sequence + 1);
-  }
-
-  // Members move from `ipv4` to `dense`, so it looks in that order.
-  [[nodiscard]] GroupId find(const Address& address) const {
-    return regroupings.undisturbed([&] {
-      GroupId group = address.family == Family::kIpv4 ? ipv4.find(address) : ipv6.find(address);
-      if (group == kNoGroup) group = dense.find(address);
-      const Leaving* const old = observe(leaving);
-      return group == kNoGroup && old != nullptr ? find_in(*old, address) : group;
-    });
   }
 
   // Gives up if an address is IPv4-mapped. It checks that while it waits for memory anyway.
@@ -104,15 +70,12 @@ struct AddressTable::Families {
 
   Families& make_ceilings() {
     if (ceilings == nullptr) {
-      ceilings = std::make_unique<Families>();
+      ceilings = table_arena::make<Families>();
       ceilings->parents.resize(kMaxGroups / 64 + 1);
+      ceilings->parent_bits = ceilings->parents.data();
       publish(visible_ceilings, ceilings.get());
     }
     return *ceilings;
-  }
-
-  [[nodiscard]] bool is_parent(GroupId group) const {
-    return (observe(parents[group / 64]) >> group % 64 & 1U) != 0;
   }
 
   // For the set of ceilings: puts their slots in place of the groups that were found.
@@ -185,8 +148,8 @@ struct AddressTable::Families {
 };
 
 AddressTable::AddressTable()
-    : families_(std::make_shared<Families>()),
-      visible_(families_.get()),
+    : families_(table_arena::make<Families>()),
+      visible_(table_arena::make<const AddressIndex*>(families_.get())),
       quiescence_(std::make_unique<Quiescence>()) {}
 AddressTable::~AddressTable() = default;
 
@@ -279,7 +242,7 @@ void AddressTable::bridge(Families& families, std::vector<Prefix> leaving,
   if (leaving.empty()) return updates();
   constexpr std::size_t kLookAhead = 32;
   std::ranges::sort(leaving);
-  const auto old = std::make_shared<Leaving>();
+  const auto old = std::make_shared<AddressIndex::Leaving>();
   old->reserve(leaving.size());
   for (std::size_t i = 0; i < leaving.size(); ++i) {
     if (i + kLookAhead < leaving.size()) prefetch(leaving[i + kLookAhead]);
@@ -298,8 +261,8 @@ void AddressTable::bridge(Families& families, std::vector<Prefix> leaving,
 
 void AddressTable::replace_with(AddressTable& next) {
   std::swap(families_, next.families_);
-  publish(visible_, families_.get());
-  next.visible_ = next.families_.get();
+  publish(*visible_, families_.get());
+  *next.visible_ = next.families_.get();
   quiescence_->retire([old = next.families_] {});
 }
 
@@ -312,11 +275,11 @@ GroupId AddressTable::find(const Address& address) const {
 
 void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Charge> charges) const {
   check(charges.size() >= packets.size(), "there is a charge for each packet");
-  const Families& families = *observe(visible_);
+  const auto& families = static_cast<const Families&>(*observe(*visible_));
   for (std::size_t first = 0; first < packets.size(); first += kPacketsPerPass) {
     const auto pass = packets.subspan(first, std::min(kPacketsPerPass, packets.size() - first));
     if (!families.look_up(pass, &charges[first])) families.look_up_unmapped(pass, &charges[first]);
-    if (const Families* const ceilings = observe(families.visible_ceilings))
+    if (const auto* const ceilings = static_cast<const Families*>(observe(families.visible_ceilings)))
       ceilings->narrow(pass, &charges[first]);
   }
 }

@@ -20,6 +20,11 @@
 
 namespace tidegate {
 
+struct AddressIndex;
+
+// Of neither family, so no table has it. It stands for an end of a packet that is not to be charged.
+inline constexpr Address kNoAddress{Family{2}};
+
 // Maps addresses to groups. Its prefixes must be disjoint, which the allocators see to. An IPv4-mapped
 // address is looked up as IPv4.
 //
@@ -81,6 +86,9 @@ class AddressTable {
   // kNoGroup for an address in no group.
   [[nodiscard]] GroupId find(const Address& address) const;
 
+  // Where the kernel's look-ups start. The pointer stays in one place for as long as the table lasts.
+  [[nodiscard]] const AddressIndex* const& index() const { return *visible_; }
+
   // Fills charges[i] from packets[i]. Several times as fast as find() from about 16 packets a call, because
   // the waits for memory overlap.
   void classify(std::span<const PacketHeader> packets, std::span<Charge> charges) const;
@@ -107,7 +115,7 @@ class AddressTable {
   void bridge(Families& families, std::vector<Prefix> leaving, absl::FunctionRef<void()> updates);
 
   std::shared_ptr<Families> families_;
-  const Families* visible_;
+  std::shared_ptr<const AddressIndex*> visible_;
   std::unique_ptr<Quiescence> quiescence_;
   Garbage* withheld_ = nullptr;
 };

@@ -19,20 +19,20 @@ namespace tidegate {
   return (value ^ value >> 32U) * 0xd6e8feb86659fd93;
 }
 
-using Lanes = std::uint32_t __attribute__((vector_size(16)));
+using WordVector = std::uint32_t __attribute__((vector_size(16)));
 
 // No vector load is atomic. As under any sequence lock, a reader throws away what it read during an update.
 // The thread sanitizer cannot know that, so it gets atomic loads.
-[[nodiscard]] inline Lanes load_lanes(const std::uint32_t* words) {
+[[nodiscard]] inline WordVector load_lanes(const std::uint32_t* words) {
   if constexpr (kThreadSanitizer)
-    return Lanes{observe(words[0]), observe(words[1]), observe(words[2]), observe(words[3])};
-  Lanes lanes;
+    return WordVector{observe(words[0]), observe(words[1]), observe(words[2]), observe(words[3])};
+  WordVector lanes;
   std::memcpy(&lanes, words, sizeof lanes);
   return lanes;
 }
 
 // The group among the results of match(), of which at most one lane is not zero.
-[[nodiscard]] inline GroupId group_in(Lanes found) {
+[[nodiscard]] inline GroupId group_in(WordVector found) {
   found |= __builtin_shufflevector(found, found, 2, 3, 0, 1);
   found |= __builtin_shufflevector(found, found, 1, 0, 3, 2);
   return found[0];
@@ -53,7 +53,7 @@ struct alignas(64) Ipv4Bucket {
   [[nodiscard]] Key key(std::size_t slot) const { return observe(keys[slot]); }
   void set_key(std::size_t slot, Key key) { publish(keys[slot], key); }
 
-  [[nodiscard]] Lanes match(Key key) const {
+  [[nodiscard]] WordVector match(Key key) const {
     const auto half = [&](std::size_t first) {
       return (load_lanes(&keys[first]) == key) & load_lanes(&groups[first]);
     };
@@ -87,12 +87,12 @@ struct alignas(64) Ipv6Bucket {
   }
   void set_key(std::size_t slot, Key key) {
     for (std::size_t word = 0; word < 4; ++word)
-      publish(words[word * kSlots + slot], std::bit_cast<Lanes>(key)[word]);
+      publish(words[word * kSlots + slot], std::bit_cast<WordVector>(key)[word]);
   }
 
-  [[nodiscard]] Lanes match(Key key) const {
-    const auto wanted = std::bit_cast<Lanes>(key);
-    const Lanes last = load_lanes(&words[3 * kSlots - 1]);
+  [[nodiscard]] WordVector match(Key key) const {
+    const auto wanted = std::bit_cast<WordVector>(key);
+    const WordVector last = load_lanes(&words[3 * kSlots - 1]);
     return (load_lanes(words.data()) == wanted[0]) & (load_lanes(&words[kSlots]) == wanted[1]) &
            (load_lanes(&words[2 * kSlots]) == wanted[2]) &
            (__builtin_shufflevector(last, last, 1, 2, 3, 0) == wanted[3]) & load_lanes(groups.data());

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <utility>
 
@@ -13,6 +14,7 @@
 #include "packet/quiescence.h"
 #include "packet/shared_word.h"
 #include "packet/stash.h"
+#include "packet/table_arena.h"
 #include "packet/table_memory.h"
 
 namespace tidegate {
@@ -41,12 +43,14 @@ class CuckooTable {
     std::array<Extent, 2> extents;  // While resizing, the second holds the shards below `moved_shards`.
     std::size_t moved_shards = 0;
 
-    [[nodiscard]] Places places(Key key) const {
+    [[nodiscard]] Places places(Key key) const { return places(key, std::identity{}); }
+    [[nodiscard]] Places places(Key key, const auto& read) const {
       const std::uint64_t hash = Bucket::hash(key);
       const std::size_t shard = hash >> kShardShift;
-      const Extent& extent = extents[shard < moved_shards ? 1 : 0];
-      const auto pick = [&](std::uint64_t shard_and_fraction) {
-        return extent.buckets + (shard_and_fraction * extent.shard_buckets >> 32U);
+      const Extent& extent = extents[shard < read(moved_shards) ? 1 : 0];
+      const auto pick = [buckets = read(extent.buckets),
+                         count = read(extent.shard_buckets)](std::uint64_t shard_and_fraction) {
+        return buckets + (shard_and_fraction * count >> 32U);
       };
       return {pick(shard << 32U | static_cast<std::uint32_t>(hash)), pick(hash >> 24U)};
     }
@@ -76,8 +80,9 @@ class CuckooTable {
   [[nodiscard]] static std::size_t shard_of(Key key) { return Bucket::hash(key) >> kShardShift; }
 
   [[nodiscard]] GroupId find(Key key) const {
+    if (empty()) return kNoGroup;
     return vacated_[shard_of(key)].undisturbed([&] {
-      for (const Bucket* bucket : layout().places(key)) {
+      for (const Bucket* bucket : layout().places(key, [](const auto& word) { return observe(word); })) {
         for (std::size_t slot = 0; slot < Bucket::kSlots; ++slot) {
           const GroupId group = observe(bucket->groups[slot]);
           if (bucket->key(slot) == key && group != kNoGroup) return group;
@@ -215,10 +220,11 @@ class CuckooTable {
 
   // Sums `weights` over the free slots, four slots at a time.
   static std::uint32_t sum_free(const Bucket& bucket, const std::array<std::uint32_t, 8>& weights) {
-    Lanes sum{};
+    WordVector sum{};
     for (std::size_t first = 0; first < Bucket::kSlots; first += 4) {
       sum += (load_lanes(&bucket.groups[first]) == kNoGroup) &
-             (Lanes{0, 1, 2, 3} < static_cast<std::uint32_t>(Bucket::kSlots)) & load_lanes(&weights[first]);
+             (WordVector{0, 1, 2, 3} < static_cast<std::uint32_t>(Bucket::kSlots)) &
+             load_lanes(&weights[first]);
     }
     return sum[0] + sum[1] + sum[2] + sum[3];
   }
@@ -287,7 +293,7 @@ class CuckooTable {
   }
 
   void show(const Layout& layout) {
-    auto next = std::make_shared<const Layout>(layout);
+    auto next = table_arena::make<Layout>(layout);
     publish(visible_, next.get());
     garbage_.emplace_back([old = std::exchange(layout_, std::move(next))] {});
   }
@@ -341,7 +347,7 @@ class CuckooTable {
   }
 
   Garbage& garbage_;
-  std::shared_ptr<const Layout> layout_ = std::make_shared<const Layout>();
+  std::shared_ptr<const Layout> layout_ = table_arena::make<Layout>();
   const Layout* visible_ = layout_.get();
   Stash stash_;  // Resizing houses its keys again.
   alignas(64) std::size_t size_ = 0;

@@ -4,17 +4,6 @@
 
 namespace tidegate {
 
-GroupId DenseTable::find(const Address& address) const {
-  const Index* const index = observe(index_);
-  if (index == nullptr || address.family != Family::kIpv4) return kNoGroup;
-  return freed_pages_.undisturbed([&] {
-    const std::uint16_t page = observe(index->directory[address.low >> 16U & 0xffffU]);
-    if (page == 0) return kNoGroup;
-    return static_cast<GroupId>(observe(index->pages[page][word_of(address.low)]) >> shift_of(address.low) &
-                                kEntryMask);
-  });
-}
-
 void DenseTable::add_page(const Prefix& range) {
   if (index_ == nullptr) {
     index_memory_ = TableMemory(sizeof(Index));

@@ -7,12 +7,11 @@
 #include <span>
 #include <type_traits>
 #include <utility>
-#include <vector>
 
 #include "base/address.h"
+#include "packet/block_stride.h"
 #include "packet/cuckoo_table.h"
 #include "packet/pass.h"
-#include "packet/table_plan.h"
 
 namespace tidegate {
 
@@ -36,8 +35,8 @@ class PrefixTable {
     const Levels* const filter = observe(visible_filter_);
     if (filter == nullptr || address.family != Bucket::kFamily) return kNoGroup;
     const auto key = static_cast<Key>(address.value());
-    for (Levels levels = observe(filter[filter_index(key)]) | observe(everywhere_); levels != 0;
-         levels &= levels - 1U) {
+    Levels levels = observe(filter[filter_index(key)]) | observe(everywhere_);
+    for (unsigned rounds = 0; levels != 0 && may_go_on(rounds, 16); ++rounds, levels &= levels - 1U) {
       const auto level = static_cast<unsigned>(std::countr_zero(levels));
       if (const GroupId group = tables_[level != 0].find(block_key(key, level)); group != kNoGroup)
         return group;
@@ -137,7 +136,9 @@ class PrefixTable {
 
   // The highest host bit is set, so that blocks of different levels never share a key.
   static Key block_key(Key address, unsigned level) {
-    const Key size = Key{1} << (level * kStride);
+    // In two steps, as BPF cannot shift 128 bits by a variable.
+    const Uint128 bit = std::uint64_t{1} << (level * kStride % 64);
+    const auto size = static_cast<Key>(kBits > 64 && level * kStride >= 64 ? bit << 64U : bit);
     return (address & -size) | size >> 1U;
   }
 
@@ -151,7 +152,7 @@ class PrefixTable {
   }
 
   std::array<Table, 2> tables_;  // Single addresses, then blocks.
-  std::vector<Levels> filter_;
+  table_arena::Vector<Levels> filter_;
   const Levels* visible_filter_ = nullptr;
   Levels everywhere_ = 0;  // Levels of blocks that span several entries of the filter.
 };

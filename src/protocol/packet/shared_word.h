@@ -15,10 +15,18 @@ inline constexpr bool kThreadSanitizer = true;
 inline constexpr bool kThreadSanitizer = false;
 #endif
 
+// The look-up of one address is also compiled for the kernel, whose program defines these two in its own way.
+// So that code must read every word through observe(), and ask may_go_on() in every loop.
+#ifndef __bpf__
 template <typename Word>
 [[nodiscard]] Word observe(const Word& word) {
   return __atomic_load_n(&word, __ATOMIC_ACQUIRE);
 }
+
+// Whether a loop that has run this many rounds may run another. The kernel gives up after a few, and then
+// ignores the answer.
+[[nodiscard]] constexpr bool may_go_on(unsigned /*rounds*/, unsigned /*most_in_kernel*/) { return true; }
+#endif
 
 template <typename Word, typename Value>
 void publish(Word& word, Value value) {
@@ -35,10 +43,10 @@ class ChangeCount {
   // Returns the result of a `read` during which the count stood still.
   template <typename Read>
   [[nodiscard]] auto undisturbed(const Read& read) const {
-    while (true) {
+    for (unsigned rounds = 1;; ++rounds) {
       const std::uint64_t before = observe(count_);
       const auto result = read();
-      if (observe(count_) == before) return result;
+      if (observe(count_) == before || !may_go_on(rounds, 1)) return result;
     }
   }
 

@@ -10,8 +10,10 @@
 
 #include "base/address.h"
 #include "base/group.h"
+#include "packet/bucket.h"
 #include "packet/quiescence.h"
 #include "packet/shared_word.h"
+#include "packet/table_arena.h"
 
 namespace tidegate {
 
@@ -23,49 +25,65 @@ class Stash {
 
   [[nodiscard]] bool empty() const { return observe(size_) == 0; }
 
-  [[nodiscard, gnu::noinline]] GroupId find(Uint128 key) const {
+  [[nodiscard, gnu::cold]] GroupId find(Uint128 key) const {
     const Slot* const slot = empty() ? nullptr : look_for(*observe(visible_), key).first;
     return slot == nullptr ? kNoGroup : observe(slot->group);
   }
 
   // kNoGroup removes the key.
   void set(Uint128 key, GroupId group) {
-    if (slots_ == nullptr || 2 * used_ >= slots_->size()) rebuild();
+    if (slots_ == nullptr || 2 * used_ >= slots_->all.size()) rebuild();
     const GroupId before = set_in(*slots_, key, group);
     publish(size_, size_ + (group != kNoGroup ? 1 : 0) - (before != kNoGroup ? 1 : 0));
   }
 
   [[nodiscard]] std::vector<std::pair<Uint128, GroupId>> entries() const {
     std::vector<std::pair<Uint128, GroupId>> entries;
-    for (std::size_t i = 0; slots_ != nullptr && i < slots_->size(); ++i) {
-      if (const Slot& slot = (*slots_)[i]; slot.group != kNoGroup) entries.emplace_back(slot.key, slot.group);
+    for (std::size_t i = 0; slots_ != nullptr && i < slots_->all.size(); ++i) {
+      if (const Slot& slot = slots_->all[i]; slot.group != kNoGroup)
+        entries.emplace_back(slot.key(), slot.group);
     }
     return entries;
   }
 
  private:
   struct Slot {
-    Uint128 key = 0;
+    std::uint64_t high = 0;
+    std::uint64_t low = 0;
     GroupId group = kNoGroup;
     bool used = false;
+
+    [[nodiscard]] Uint128 key() const { return Uint128{observe(high)} << 64U | observe(low); }
   };
-  using Slots = std::vector<Slot>;  // A power of two, and at most half used.
+  struct Slots {
+    explicit Slots(std::size_t count) : all(count), mask(count - 1) {}
+
+    table_arena::Vector<Slot> all;  // A power of two, and at most half used.
+    const Slot* first = all.data();
+    std::size_t mask;
+    std::uint64_t secret =
+        absl::HashOf(first);  // Differs in each process, so nobody can choose keys that collide.
+  };
 
   // The key's slot or null, and the index at which the search ended.
   static std::pair<const Slot*, std::size_t> look_for(const Slots& slots, Uint128 key) {
-    const std::size_t mask = slots.size() - 1;
-    std::size_t at = absl::HashOf(Address::of(Family::kIpv6, key)) & mask;
-    for (; observe(slots[at].used); at = (at + 1) & mask) {
-      if (slots[at].key == key) return {&slots[at], at};
+    const Slot* const first = observe(slots.first);
+    const std::size_t mask = observe(slots.mask);
+    const std::uint64_t high = scramble(static_cast<std::uint64_t>(key >> 64U) ^ observe(slots.secret));
+    std::size_t at = scramble(scramble(high ^ static_cast<std::uint64_t>(key)) + high) >> 32U & mask;
+    for (unsigned rounds = 0; observe(first[at].used) && may_go_on(rounds, 8);
+         ++rounds, at = (at + 1) & mask) {
+      if (first[at].key() == key) return {&first[at], at};
     }
     return {nullptr, at};
   }
 
   // Returns the group that it had.
   GroupId set_in(Slots& slots, Uint128 key, GroupId group) {
-    Slot& slot = slots[look_for(slots, key).second];
+    Slot& slot = slots.all[look_for(slots, key).second];
     if (!slot.used) {
-      slot.key = key;
+      publish(slot.high, key >> 64U);
+      publish(slot.low, key);
       publish(slot.used, true);
       ++used_;
     }
@@ -75,7 +93,7 @@ class Stash {
   }
 
   void rebuild() {
-    auto next = std::make_shared<Slots>(std::bit_ceil(4 * size_ + 8));
+    auto next = table_arena::make<Slots>(std::bit_ceil(4 * size_ + 8));
     used_ = 0;
     for (const auto& [key, group] : entries()) set_in(*next, key, group);
     publish(visible_, next.get());

@@ -5,6 +5,8 @@
 #include <cstdlib>
 #include <new>
 
+#include "packet/table_arena.h"
+
 namespace tidegate {
 namespace {
 
@@ -14,7 +16,12 @@ constexpr std::size_t kSmallestMapping = std::size_t{256} << 10U;
 
 }  // namespace
 
-TableMemory::TableMemory(std::size_t bytes) {
+TableMemory::TableMemory(std::size_t bytes) : data_(table_arena::try_allocate(bytes)) {
+  if (data_ != nullptr) {
+    block_.reset(data_);
+    released_ = bytes;  // The arena's pages stay.
+    return;
+  }
   const bool mapped = bytes >= kSmallestMapping;
   const std::size_t alignment = mapped ? kHugePage : kCacheLine;
   std::size_t space = bytes + alignment;
@@ -35,6 +42,7 @@ void TableMemory::release_before(std::size_t offset) {
 }
 
 void TableMemory::Free::operator()(void* block) const {
+  if (table_arena::try_free(block)) return;
   if (mapped_bytes == 0) {
     std::free(block);
   } else {

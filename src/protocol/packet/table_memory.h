@@ -7,6 +7,7 @@ namespace tidegate {
 
 // Zeroed memory for a table that is read at random, aligned to cache lines. A large one asks for huge pages,
 // without which nearly every look-up would miss the TLB, and becomes resident only as it is written.
+// If the process has a table arena, the memory comes from there instead.
 class TableMemory {
  public:
   TableMemory() = default;

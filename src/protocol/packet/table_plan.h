@@ -7,16 +7,12 @@
 #include <vector>
 
 #include "base/address.h"
+#include "packet/block_stride.h"
 
 namespace tidegate {
 
 // From this many members, a /16 as an array takes at most 16 bytes a member, against about 10 hashed.
 inline constexpr std::uint32_t kDenseMembers = 12'288;
-
-// A hash table holds a prefix as the aligned blocks that make it up, whose host bits are a multiple of this.
-// A longer stride means fewer probes for a look-up, but more entries for a server to write while its lease
-// runs.
-inline constexpr unsigned kBlockStride = 2;
 
 // The most that a member costs to add or remove, in entries of a hash table. It decides which commands are
 // heavy, so it must stay as it is for saved ones to replay.

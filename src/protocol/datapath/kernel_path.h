@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "datapath/bulletin.h"
+#include "datapath/lane_rules.h"
+#include "enforce/buckets.h"
+
+namespace tidegate {
+
+// The control thread's view of the cores that police packets inside the kernel, on an attached server. They
+// serve themselves from the lanes as workers do, and hand all other packets to a worker.
+class KernelPath : public KernelCredit {
+ public:
+  // Bytes of one cap, ever, over all cores.
+  struct CapTotals {
+    std::uint64_t spent = 0;  // These three are as its lane counts them, so a group's include its ceilings'.
+    std::uint64_t dropped = 0;
+    std::uint64_t marked = 0;
+    std::uint64_t forwarded = 0;  // These two are by the slot of each address, as in PacketOutcomes.
+    std::uint64_t unsent = 0;
+  };
+
+  // As a worker's counters.
+  struct Totals {
+    std::uint64_t unknown_passed_packets = 0;
+    std::uint64_t unknown_passed_bytes = 0;
+    std::uint64_t unpoliced_packets = 0;
+    Instant last_packet = kLongAgo;
+  };
+
+  using KernelCredit::share;
+  virtual void share(LaneTerms* terms) = 0;
+  [[nodiscard]] virtual Bulletin& bulletin() = 0;
+
+  // How many may each hold credit.
+  [[nodiscard]] virtual std::size_t cores() const = 0;
+
+  // These hand over what the cores have reported since the last call. The first appends.
+  virtual void take_arrivals(std::vector<Arrival>& arrivals) = 0;
+  virtual void take_shadow_packets(absl::FunctionRef<void(const ShadowPacket&)> take) = 0;
+
+  // Whether packets are handed over faster than they are taken.
+  [[nodiscard]] virtual bool is_crowded() const = 0;
+
+  [[nodiscard]] virtual CapTotals totals(CapId cap) const = 0;
+  [[nodiscard]] virtual Totals totals() const = 0;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,208 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <utility>
+
+#include "datapath/lane_terms.h"
+#include "enforce/bucket.h"
+#include "packet/header.h"
+#include "packet/verdict.h"
+#include "policy/shaper.h"
+
+namespace tidegate {
+
+// One core's totals of one cap, beside the forwarded bytes that its credit counts.
+struct LaneCounts {
+  Published<std::uint64_t> dropped_bytes;
+  Published<std::uint64_t> marked_bytes;
+};
+
+// What one core remembers of one cap.
+struct LaneNotes {
+  LaneCounts counts;
+  std::uint64_t reported_spent;  // Credit spent at the last report.
+  std::int64_t other_demand;     // Since then, beside what it has spent.
+  std::int64_t reported_slot;
+  Instant drained_at;  // When the bucket would be empty, as last seen.
+};
+
+// One of the caps that a packet must pass. Together they are its *route*. Without initialisers, as a route is
+// made for each packet.
+struct LaneStop {
+  CapId cap;
+  const LaneTerms* terms;
+  std::uint8_t flags;
+  MemberKey key;
+  std::uint32_t chance;
+  bool refuses;
+
+  [[nodiscard]] static LaneStop at(CapId cap, const LaneTerms& terms) {
+    return {cap, &terms, terms.flags.get(), 0, LaneTerms::kCertain, false};
+  }
+  [[nodiscard]] bool is(std::uint8_t flag) const { return (flags & flag) != 0; }
+  void set_key(const PacketHeader& header) {
+    key = key_of(direction_of(cap) == Direction::kEgress ? header.source : header.destination);
+  }
+};
+
+using LaneOverflows = std::array<CapId, 2>;  // By Direction: a lane that had no room, or 0.
+
+struct LaneRuling {
+  Verdict verdict = Verdict::kDrop;  // kHold leaves the packet to the control thread.
+  LaneOverflows overflowed{};
+};
+
+// A shadow packet that has left, and that its lanes could not judge.
+struct ShadowPacket {
+  PacketHeader header;
+  Charge charge;
+  LaneOverflows overflowed{};
+};
+
+// How a core decides a packet by its caps' lanes, and reports their demand. `Core` has the credit and the
+// notes: it is a worker's LanePolicer, or the kernel's program. So this has no floating point at run time.
+template <typename Core>
+class LaneRules {
+ public:
+  explicit LaneRules(Core& core) : core_(core) {}
+
+  [[nodiscard]] LaneRuling police(Instant now, const PacketHeader& header, auto& route) {
+    const Precedence precedence{classify(header, route), header.markable};
+    LaneRuling ruling{Verdict::kForward};
+    bool defers = false;
+    for (auto& stop : route) {
+      const Fit fits = fit(now, stop, header.length, precedence);
+      const bool enforced = !stop.is(LaneTerms::kShadow);
+      if (fits == Fit::kMarked && enforced && ruling.verdict == Verdict::kForward)
+        ruling.verdict = Verdict::kMark;
+      if (fits != Fit::kNoRoom) continue;
+      if (core_.drops_overflow(stop)) {
+        stop.refuses = true;
+        if (enforced) ruling.verdict = Verdict::kDrop;
+      } else {
+        defers = true;
+        if (core_.may_draw() && Bucket::is_open(core_.bucket(stop).generation()))
+          ruling.overflowed[stop.cap % 2] = stop.cap;
+      }
+    }
+    if (defers && ruling.verdict != Verdict::kDrop) {
+      // The control thread will draw for it, so this core's own draws do not show how full its lanes are.
+      for (const auto& stop : route) {
+        if (stop.is(LaneTerms::kFull)) core_.notes(stop).drained_at = now + core_.bucket(stop).backlog(now);
+      }
+      return {Verdict::kHold, ruling.overflowed};
+    }
+    book(now, route, header.length, ruling.verdict);
+    return ruling;
+  }
+
+  // Gives each stop its key and its chance.
+  [[nodiscard]] Priority classify(const PacketHeader& header, auto& route) {
+    std::uint32_t chance = LaneTerms::kCertain;
+    for (auto& stop : route) {
+      stop.set_key(header);
+      if (!stop.is(LaneTerms::kFull)) continue;
+      stop.chance = stop.terms->chance(stop.key);
+      chance = std::min(chance, stop.chance);
+    }
+    if (chance == LaneTerms::kCertain) return Priority::kLight;
+    return roll() < chance ? Priority::kFair : Priority::kExcess;
+  }
+
+  // As in the Policer, only one cap counts a drop, and a packet is demand at each cap as far as the others
+  // are likely to pass it.
+  void book(Instant now, auto& route, std::uint32_t length, Verdict verdict) {
+    constexpr auto kSurePercent = static_cast<std::uint64_t>(100 * tuning::kFairPart * LaneTerms::kCertain);
+    bool counted = false;
+    for (const auto& stop : route) {
+      if (stop.is(LaneTerms::kUncapped)) continue;
+      LaneNotes& notes = core_.notes(stop);
+      const bool pays = passes(verdict) && !stop.refuses;
+      const bool shadow = stop.is(LaneTerms::kShadow);
+      if (pays) core_.spend(stop, length);
+      if (pays && verdict == Verdict::kMark) notes.counts.marked_bytes.add(length);
+      if (stop.refuses && (shadow ? passes(verdict) : !std::exchange(counted, true))) {
+        notes.counts.dropped_bytes.add(length);
+        if (!shadow) core_.tell_other_end(route, stop, length);
+      }
+
+      std::uint32_t chance = LaneTerms::kCertain;
+      for (const auto& other : route) chance = &other == &stop ? chance : std::min(chance, other.chance);
+      const std::uint64_t percent = std::uint64_t{100} * chance;
+      notes.other_demand += percent >= kSurePercent ? length : percent * length / kSurePercent;
+      notes.other_demand -= pays ? length : 0;
+      report(now, stop, length);
+    }
+  }
+
+  void report(Instant now, const auto& stop, std::uint32_t length) {
+    constexpr auto kFullPacket = static_cast<std::uint64_t>(tuning::kFullPacket);
+    LaneNotes& notes = core_.notes(stop);
+    // On one grid for all cores and caps, so that the control thread sees one even flow.
+    const std::int64_t slot = core_.report_slot();
+    if (slot == notes.reported_slot) return;
+    const std::uint64_t spent = core_.spent(stop);
+    const std::int64_t bytes = static_cast<std::int64_t>(spent - notes.reported_spent) + notes.other_demand;
+    if (stop.is(LaneTerms::kWatched) || stop.refuses || core_.bucket(stop).debt(now) > 0ns) {
+      if (bytes <= 0 || bytes < stop.terms->report_bytes.get()) return;
+      // The packet stands for all the bytes. One that ends a credit is drawn by its length, and so must these
+      // be.
+      if ((stop.refuses || stop.is(LaneTerms::kFull)) &&
+          roll() * kFullPacket >= std::uint64_t{LaneTerms::kCertain} * length)
+        return;
+      if (!core_.try_report({now, bytes, stop.cap, length, stop.key})) return;
+      notes.reported_slot = slot;
+    }
+    notes.reported_spent = spent;
+    notes.other_demand = 0;
+  }
+
+ private:
+  // From 0 to kCertain, by Knuth's linear congruential generator.
+  [[nodiscard]] std::uint32_t roll() {
+    std::uint64_t& random = core_.random();
+    random = random * 6'364'136'223'846'793'005U + 1'442'695'040'888'963'407U;
+    return random >> 48U;
+  }
+
+  // Makes sure of the credit for a packet that fits.
+  [[nodiscard]] Fit fit(Instant now, auto& stop, std::uint32_t length, Precedence precedence) {
+    const bool set_aside =
+        stop.is(LaneTerms::kFull | LaneTerms::kShadow) || stop.terms->parent.get() != kNoGroup;
+    if (stop.is(LaneTerms::kUncapped)) {
+      core_.waive(stop, set_aside);
+      return Fit::kRoom;
+    }
+    if (!core_.may_draw()) return Fit::kNoRoom;
+    const bool in_hand = core_.has_credit(stop, length);
+    if (in_hand && !stop.is(LaneTerms::kFull)) return Fit::kRoom;
+
+    LaneNotes& notes = core_.notes(stop);
+    Duration limit = kDeepestBucket;
+    Fit fit = Fit::kRoom;
+    if (stop.is(LaneTerms::kFull)) {
+      const Duration eighth{stop.terms->depth.get().count() >> 3U};
+      const Duration backlog = notes.drained_at - now;
+      int eighths = precedence.priority == Priority::kLight ? 8 : tuning::kFairEighths;
+      if (precedence.priority == Priority::kExcess)
+        eighths = tuning::kExcessEighths + (precedence.markable ? 1 : 0);
+      limit = eighths * eighth;
+      if (backlog > limit) return Fit::kNoRoom;
+      if (precedence.markable && precedence.priority != Priority::kLight &&
+          backlog > tuning::kExcessEighths * eighth)
+        fit = Fit::kMarked;
+      if (in_hand) return fit;
+      // Credit serves all priorities, so a draw for any may go beyond the limit by its own size.
+      limit += eighth;
+    }
+    const bool drawn = core_.try_draw(now, stop, length, limit, set_aside);
+    notes.drained_at = now + core_.bucket(stop).backlog(now);
+    return drawn ? fit : Fit::kNoRoom;
+  }
+
+  Core& core_;
+};
+
+}  // namespace tidegate
