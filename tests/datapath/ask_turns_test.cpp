@@ -7,15 +7,16 @@ namespace {
 class AskTurns : public PolicerStory {
  protected:
   AskTurns() {
-    gates.set_pool_far(false);
-    policer.set_answer_time(1ms);
+    gates.set_pool_far(0, false);
+    policer.set_answer_time(0, 1ms);
     add_group(1);
     add_group(2);
   }
 
   std::vector<Ask> take_turn() {
     std::vector<Ask> asks;
-    for (const Ticket late : policer.tokens().ask(now, 1ms, 1, [&](const Ask& ask) { asks.push_back(ask); }))
+    for (const Ticket late :
+         policer.tokens().ask(now, 0, 1ms, 1, [&](const Ask& ask) { asks.push_back(ask); }))
       policer.evict(now, late);
     return asks;
   }

@@ -28,7 +28,7 @@ class PolicerStory : public testing::Test {
 
   PolicerStory() {
     lease_until(now + 100 * 24h);
-    gates.set_pool_far(true);
+    gates.set_pool_far(0, true);
   }
 
   void add_group(GroupId group, Rate cap = kTenMegabits, GroupLimits limits = {}) {
@@ -129,12 +129,13 @@ class PolicerStory : public testing::Test {
 
   std::vector<Ask> take_asks() {
     std::vector<Ask> asks;
-    while (policer.tokens().has_asks())
-      EXPECT_TRUE(policer.tokens().ask(now, 1s, 1000, [&](const Ask& ask) { asks.push_back(ask); }).empty());
+    while (policer.tokens().has_asks(0))
+      EXPECT_TRUE(
+          policer.tokens().ask(now, 0, 1s, 1000, [&](const Ask& ask) { asks.push_back(ask); }).empty());
     return asks;
   }
   void lend(AskId ask, Duration life = 5ms, Fit fit = Fit::kRoom) {
-    policer.take(now, {.ask = ask, .fit = fit, .until = now + life});
+    policer.take(now, 0, {.ask = ask, .fit = fit, .until = now + life});
   }
 
   Policer policer;

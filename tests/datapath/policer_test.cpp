@@ -143,7 +143,7 @@ TEST_F(PolicerStory, GoesDownTheLadderOnThePacketPathAlone) {
 TEST_F(PolicerStory, ALapseThatNoPacketSawStillLeavesNoSavings) {
   lease_until(now + 1s);
   for (const GroupId group : {1, 2, 3}) add_group(group);
-  gates.set_default_slice(now, to_share(0.5), kLongAgo);
+  gates.set_default_slice(now, 0, to_share(0.5), kLongAgo);
   grant(in(1), 1);
   now += 3s;
   lease_until(now + 1h);

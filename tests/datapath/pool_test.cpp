@@ -7,15 +7,15 @@ namespace {
 class PoolStory : public PolicerStory {
  protected:
   PoolStory() {
-    gates.set_pool_far(false);
-    policer.set_answer_time(1ms);
+    gates.set_pool_far(0, false);
+    policer.set_answer_time(0, 1ms);
     add_group(1);
     add_group(2);
   }
 
   std::vector<std::pair<AskId, bool>> take_receipts() {
     std::vector<std::pair<AskId, bool>> receipts;
-    policer.tokens().take_receipts([&](const Receipt& one) { receipts.emplace_back(one.ask, one.used); });
+    policer.tokens().take_receipts(0, [&](const Receipt& one) { receipts.emplace_back(one.ask, one.used); });
     return receipts;
   }
 };
@@ -39,11 +39,11 @@ TEST_F(PoolStory, AsksOnlyForTheCapsThatItsSlicesCannotPay) {
 TEST_F(PoolStory, TheNextOwnerIsToldOfThePoolsDebtFromWhenThePacketLeft) {
   ASSERT_EQ(offer({1, 2, 1000}), Verdict::kHold);
   take_asks();
-  policer.take(now, {.ask = 1, .fit = Fit::kRoom, .until = now + 50ms, .debt = 100ms});
+  policer.take(now, 0, {.ask = 1, .fit = Fit::kRoom, .until = now + 50ms, .debt = 100ms});
   std::vector<Decision> released;
   policer.release(now, released);
   policer.sent(now += 20ms);
-  const std::vector<Holding> holdings = gates.holdings(now);
+  const std::vector<Holding> holdings = gates.holdings(now, 0);
   ASSERT_EQ(holdings.size(), 2);
   for (const Holding& holding : holdings) EXPECT_EQ(holding.tokens_paid_by, now + 100ms);
 }
@@ -51,7 +51,7 @@ TEST_F(PoolStory, TheNextOwnerIsToldOfThePoolsDebtFromWhenThePacketLeft) {
 TEST_F(PoolStory, ARefusalDropsThePacketAndIsCountedAtThePoolThatRefused) {
   ASSERT_EQ(offer({1, 2, 1000}), Verdict::kHold);
   ASSERT_EQ(take_asks().at(0).parts.size(), 2);
-  policer.take(now, {.ask = 1, .refuser = 1});
+  policer.take(now, 0, {.ask = 1, .refuser = 1});
   pass(1ms);
   EXPECT_TRUE(held.empty() && log.empty());
   EXPECT_EQ(dropped_by(out(1)), 0);
@@ -174,7 +174,7 @@ TEST_F(PoolStory, ANewOwnerVoidsTokensAndIsAskedAgain) {
   ASSERT_EQ(offer({1, 2, 1500}), Verdict::kHold);
   take_asks();
   lend(1, 1s);
-  policer.tokens().reset();
+  policer.tokens().reset(0);
   pass(1ms);
   EXPECT_TRUE(log.empty());
   EXPECT_EQ(take_asks().size(), 1);

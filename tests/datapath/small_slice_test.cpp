@@ -12,8 +12,8 @@ constexpr double kPacketsASecond = 900;  // A quarter of the cap.
 class SmallSlice : public PolicerStory {
  protected:
   SmallSlice() {
-    gates.set_pool_far(false);
-    policer.set_answer_time(kRoundTrip);
+    gates.set_pool_far(0, false);
+    policer.set_answer_time(0, kRoundTrip);
     add_group(1);
   }
 

@@ -64,7 +64,7 @@ class Server {
   bool send(
       std::uint32_t bytes, Duration lateness = {}, const std::function<void()>& before_landing = [] {}) {
     Flight flight;
-    if (!flight.try_spend(now, ladder, std::array{&allowance}, nullptr, bytes)) return false;
+    if (!flight.try_spend(now, ladder, std::array{&allowance}, {}, bytes)) return false;
     const Instant deadline = flight.deadline();
     const Area cost = allowance.price().of(bytes);
     pass(lateness);
@@ -231,7 +231,7 @@ TEST_F(AllowanceStory, AnEvenShareIsPaidWithinTheGrace) {
 TEST_F(AllowanceStory, NothingIsSpentInAStateThatHasEnded) {
   hold(kEven, 400ms, 100ms);
   Flight flight;
-  EXPECT_FALSE(flight.try_spend(now + 100ms, ladder, std::array{&allowance}, nullptr, 100));
+  EXPECT_FALSE(flight.try_spend(now + 100ms, ladder, std::array{&allowance}, {}, 100));
 }
 
 TEST_F(AllowanceStory, ARaiseThatIsLostAtOnceTakesNoDebtAway) {
@@ -289,10 +289,10 @@ TEST(Allowance, ACapCutForgivesNothingThatWasSentAlone) {
   const Ladder ladder{.grace_share = kEven, .alone = kWholeCap / 100, .min_cap = kCap};
   Allowance allowance(kStart, ladder, Rate{4 * kCap.bits_per_second}, kEven, kLongAgo);
   Flight flight;
-  ASSERT_TRUE(flight.try_spend(kStart, ladder, std::array{&allowance}, nullptr, 8000));
+  ASSERT_TRUE(flight.try_spend(kStart, ladder, std::array{&allowance}, {}, 8000));
   flight.land(kStart);
   allowance.set_cap(kStart, ladder, kCap);
-  EXPECT_FALSE(flight.try_spend(kStart, ladder, std::array{&allowance}, nullptr, 3000));
+  EXPECT_FALSE(flight.try_spend(kStart, ladder, std::array{&allowance}, {}, 3000));
   allowance.replace(kStart, ladder, 0, kStart);
   EXPECT_NEAR(to_fraction(allowance.owed(kStart)) * to_seconds(allowance.owed_until() - kStart), 0.008, 1e-4);
 }
@@ -303,17 +303,18 @@ TEST(Allowance, WhatWasSpentIsAPartOfTheCapWhateverThatBecomes) {
   for (const std::uint32_t megabytes : {1U, 100U}) {
     Allowance allowance(kStart, ladder, Rate{80'000'000}, kWholeCap, kLongAgo);
     Flight flight;
-    ASSERT_TRUE(flight.try_spend(kStart, ladder, std::array{&allowance}, nullptr, 6'000'000));
+    ASSERT_TRUE(flight.try_spend(kStart, ladder, std::array{&allowance}, {}, 6'000'000));
     allowance.set_cap(kStart, ladder, Rate{megabytes * kCap.bits_per_second});
-    EXPECT_FALSE(flight.try_spend(kStart, ladder, std::array{&allowance}, nullptr, megabytes * 401'000));
-    EXPECT_TRUE(flight.try_spend(kStart, ladder, std::array{&allowance}, nullptr, megabytes * 399'000));
+    EXPECT_FALSE(flight.try_spend(kStart, ladder, std::array{&allowance}, {}, megabytes * 401'000));
+    EXPECT_TRUE(flight.try_spend(kStart, ladder, std::array{&allowance}, {}, megabytes * 399'000));
   }
 }
 
 class FlightStory : public testing::Test {
  protected:
   bool spend(std::uint32_t bytes, Token* token = nullptr, Duration at = {}) {
-    return flight.try_spend(kStart + at, ladder, std::array{&wide, &narrow}, token, bytes);
+    return flight.try_spend(kStart + at, ladder, std::array{&wide, &narrow},
+                            {&token, token == nullptr ? 0U : 1U}, bytes);
   }
 
   Ladder ladder{.lease_until = kStart + 2s,

@@ -74,7 +74,7 @@ class Server {
     if (!std::exchange(sender.in_batch, true) && sender.worker_credit)
       sender.may_draw = sender.worker_credit->begin(now);
     if (!sender.worker_credit) {
-      if (!sender.flight.try_spend(now, ladder, std::array{&allowance}, nullptr, bytes)) return false;
+      if (!sender.flight.try_spend(now, ladder, std::array{&allowance}, {}, bytes)) return false;
     } else {
       WorkerCredit& worker_credit = *sender.worker_credit;
       if (!sender.may_draw ||

@@ -31,9 +31,9 @@ class CrowdedWorker : public testing::Test {
     rig.control();
     TokenClient& tokens = rig.policer.tokens();
     const AskId before = asks_;
-    while (tokens.has_asks()) std::ignore = tokens.ask(rig.now, 1s, 1000, [&](const Ask&) { ++asks_; });
+    while (tokens.has_asks(0)) std::ignore = tokens.ask(rig.now, 0, 1s, 1000, [&](const Ask&) { ++asks_; });
     for (AskId ask = before + 1; ask <= asks_; ++ask)
-      rig.policer.take(rig.now, {.ask = ask, .fit = Fit::kRoom, .until = rig.now + life_of(ask)});
+      rig.policer.take(rig.now, 0, {.ask = ask, .fit = Fit::kRoom, .until = rig.now + life_of(ask)});
   }
 
   void batch(const std::vector<PacketHeader>& packets) {

@@ -14,8 +14,8 @@ TEST(WorkersBacklog, IsNamedInItsAsksOnlyJustAfterABatchHasStalled) {
     rig.batch(0, packets);
     rig.control();
     std::optional<bool> after_stall;
-    std::ignore =
-        rig.policer.tokens().ask(rig.now, 1ms, 100, [&](const Ask& ask) { after_stall = ask.after_stall; });
+    std::ignore = rig.policer.tokens().ask(rig.now, 0, 1ms, 100,
+                                           [&](const Ask& ask) { after_stall = ask.after_stall; });
     return after_stall;
   };
   EXPECT_EQ(next_ask_follows_a_stall(), false);
@@ -42,8 +42,8 @@ class WorkersGaps : public testing::Test {
     rig.batch(0, packets);
     rig.control();
     bool after_stall = false;
-    std::ignore =
-        rig.policer.tokens().ask(rig.now, 1ms, 100, [&](const Ask& ask) { after_stall = ask.after_stall; });
+    std::ignore = rig.policer.tokens().ask(rig.now, 0, 1ms, 100,
+                                           [&](const Ask& ask) { after_stall = ask.after_stall; });
     return after_stall;
   }
 

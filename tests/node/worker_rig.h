@@ -20,7 +20,7 @@ class WorkerRig {
     coordinator.bulletin().serves_until.set(kNever);
     coordinator.bulletin().uncapped_until.set(kNever);
     control();
-    policer.gates().set_default_slice(now, kEven / 2, now);
+    policer.gates().set_default_slice(now, 0, kEven / 2, now);
     for (GroupId group = 1; group <= 2; ++group) {
       table.insert(Prefix::single(member_of(group)), group);
       set_limits(group, {.caps = {cap, cap}, .serial = group});
@@ -36,7 +36,7 @@ class WorkerRig {
     coordinator.catch_up(now);
     coordinator.take_requests(now, [](const Charge&) {});
     coordinator.release(now);
-    while (gates.has_reports()) std::ignore = gates.next_report(now);
+    while (gates.has_reports(0)) std::ignore = gates.next_report(now, 0);
   }
 
   void idle(Duration span) {

@@ -31,7 +31,7 @@ class Server {
     coordinator.bulletin().serves_until.set(kNever);
     coordinator.bulletin().uncapped_until.set(kNever);
     control();
-    gates().set_default_slice(now, kEven / 2, now);
+    gates().set_default_slice(now, 0, kEven / 2, now);
     for (GroupId group = 1; group <= 4; ++group) {
       table.insert({Address::ipv4(0x0a000000 + (group << 8U)), 24}, group);
       gates().set_limits(now, group, {.caps = {kCap, kCap}, .serial = group});
@@ -46,7 +46,7 @@ class Server {
     coordinator.catch_up(now);
     coordinator.take_requests(now, [](const Charge&) {});
     coordinator.release(now);
-    while (gates().has_reports()) std::ignore = gates().next_report(now);
+    while (gates().has_reports(0)) std::ignore = gates().next_report(now, 0);
   }
 
   // The verdict of a batch of one.
@@ -190,7 +190,7 @@ TEST(Worker, ManyWithIdleCreditLeaveOneHalfTheBucketAndTheWholeSlice) {
 
 TEST(Worker, KeepsAFlowInOrderAsItsLaneClosesAndOpens) {
   Server server(1);
-  server.gates().set_pool_far(true);
+  server.gates().set_pool_far(0, true);
   Plane plane(server.coordinator.worker(0));
   for (int round = 0; round < 4; ++round) {
     play(server, plane, 12ms, std::vector(30, packet_to(1, 1000)));
@@ -257,7 +257,7 @@ TEST(Worker, PassesLongPacketsBesideAFloodOfShortOnesOnAThinSlice) {
 
 TEST(Worker, DoesNotIdleBehindAHeldPacketThatItsLaneCannotTake) {
   Server server(1);
-  server.gates().set_pool_far(true);  // So that the queue outlasts the opening of the lane.
+  server.gates().set_pool_far(0, true);  // So that the queue outlasts the opening of the lane.
   Fairness fairness{.full = true};
   fairness.chances[0] = {key_of(packet_to(1, 0).destination), 0.06F};
   server.make_full(fairness);
@@ -391,7 +391,7 @@ TEST(Worker, ThreadsKeepTheBoundAndTheOrderWhileSharesAndTablesChange) {
     const std::uint64_t before = batches;
     time = server.now += 250us;
     server.control();
-    if (dice.one_in(50) && !server.gates().is_cutting())
+    if (dice.one_in(50) && !server.gates().is_cutting(0))
       std::ignore = server.gates().grant(server.now, kIn, dice.pick({kEven, kEven / 10 * 9}),
                                          server.now + 500ms * dice.one_in(20), false);
     if (dice.one_in(800))

@@ -22,8 +22,7 @@ class BusySession : public SessionStory {
     pass(kStep);
     GateTable& gates = servers[0].policer.gates();
     Flight flight;
-    EXPECT_TRUE(
-        flight.try_spend(now, gates.ladder(), std::array{&gates.open(now, kCap).allowance}, nullptr, 1));
+    EXPECT_TRUE(flight.try_spend(now, gates.ladder(), std::array{&gates.open(now, kCap).allowance}, {}, 1));
     flight.land(now + lateness);
     return now + lateness;
   }
@@ -150,7 +149,8 @@ class LapsedSession : public BusySession {
 };
 
 TEST_F(LapsedSession, ItCostsARoundTripAndNoTokens) {
-  EXPECT_TRUE(servers[0].policer.gates().has_pool());
+  GateTable& gates = servers[0].policer.gates();
+  EXPECT_TRUE(gates.has_pool(gates.open(now, kCap)));
   EXPECT_TRUE(servers[0].agent.ready(now));
   servers[0].renews_short = true;
   pass(3 * kStep);

@@ -19,6 +19,7 @@ void AllocatorProcess::boot(Instant now, std::uint64_t seed) {
   options_.peers = seed_names();
   node_.emplace(now, options_, disk.contents, disk, static_cast<Outbox&>(*this));
   options_.bootstrap.reset();
+  node_->slices().set_shards(world().conditions.shards);
   if (world().conditions.random_planner) node_->slices().set_planner(random_planner(seed));
 }
 

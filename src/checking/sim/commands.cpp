@@ -48,6 +48,7 @@ struct Schedules {
   std::string family = "storms";
   bool random_planner = false;
   Workers workers;
+  ShardMap shards;
   Duration sink_jitter{};
   std::uint32_t age_minutes = 0;
 
@@ -55,6 +56,7 @@ struct Schedules {
     Plan plan = random_plan(seed, kFamilies.at(family));
     plan.conditions.random_planner = random_planner;
     plan.conditions.workers = workers;
+    plan.conditions.shards = shards;
     plan.conditions.sink_jitter = sink_jitter;
     plan.age = age_minutes * 1min;
     return plan;
@@ -119,11 +121,20 @@ void run(const RunArguments& arguments) {
   conclude(outcome->violations);
 }
 
-std::string options_of(const Workers& workers) {
-  return (workers.count > 0 ? fmt::format("--workers {} ", workers.count) : "") +
-         (workers.never_hold ? "--never-hold " : "") +
-         (workers.longest_stall > 0s ? fmt::format("--worker-stall-ms {} ", to_millis(workers.longest_stall))
-                                     : "");
+std::string options_of(const Schedules& schedules) {
+  const Workers& workers = schedules.workers;
+  std::string options = "--family " + schedules.family;
+  if (schedules.random_planner) options += " --random-planner";
+  if (schedules.shards.count != ShardMap{}.count)
+    options += fmt::format(" --shards {}", schedules.shards.count);
+  if (workers.count > 0) options += fmt::format(" --workers {}", workers.count);
+  if (workers.never_hold) options += " --never-hold";
+  if (workers.longest_stall > 0s)
+    options += fmt::format(" --worker-stall-ms {}", to_millis(workers.longest_stall));
+  if (schedules.sink_jitter > 0s)
+    options += fmt::format(" --sink-jitter-ms {}", to_millis(schedules.sink_jitter));
+  if (schedules.age_minutes > 0) options += fmt::format(" --age-minutes {}", schedules.age_minutes);
+  return options;
 }
 
 void fuzz(const FuzzArguments& arguments) {
@@ -151,14 +162,7 @@ void fuzz(const FuzzArguments& arguments) {
   fmt::print("{}{} failed\n", to_string(tally), failed);
   for (const auto& [check, seeds] : failures) fmt::print("{:>8} {}\n", seeds, check);
   if (failed == 0) return;
-  fmt::print(
-      "To see one again: tidegate sim replay --family {} {}{}{}{}SEED\n", arguments.schedules.family,
-      arguments.schedules.random_planner ? "--random-planner " : "", options_of(arguments.schedules.workers),
-      arguments.schedules.sink_jitter > 0s
-          ? fmt::format("--sink-jitter-ms {} ", to_millis(arguments.schedules.sink_jitter))
-          : "",
-      arguments.schedules.age_minutes > 0 ? fmt::format("--age-minutes {} ", arguments.schedules.age_minutes)
-                                          : "");
+  fmt::print("To see one again: tidegate sim replay {} SEED\n", options_of(arguments.schedules));
   throw CLI::RuntimeError(kFailedCheck);
 }
 
@@ -205,6 +209,12 @@ void add_workers(CLI::App& command, Workers& target) {
       ->needs(count);
 }
 
+void add_shards(CLI::App& command, ShardMap& target) {
+  command.add_option("--shards", target.count, "Divide the caps among so many owners")
+      ->capture_default_str()
+      ->check(CLI::Range(1U, kMaxShards));
+}
+
 void add_schedules(CLI::App& command, Schedules& target) {
   command
       .add_option(
@@ -220,6 +230,7 @@ void add_schedules(CLI::App& command, Schedules& target) {
                   "Let the region run for this long first, with no traffic")
       ->check(CLI::Range(0, 100'000));
   add_workers(command, target.workers);
+  add_shards(command, target.shards);
   add_millis(command, "--sink-jitter-ms", target.sink_jitter,
              "Also check the strict cap in seconds that are this much longer");
 }
@@ -240,6 +251,7 @@ void add_run(CLI::App& sim) {
   add_slowdown(command, "allocator", arguments->conditions.allocator_code);
   add_slowdown(command, "server", arguments->conditions.server_code);
   add_workers(command, arguments->conditions.workers);
+  add_shards(command, arguments->conditions.shards);
   command.add_flag("--trace", arguments->trace, "Print each fault, and each change in a node's state");
   CLI::Option* const rival = command
                                  .add_option("--rival", arguments->rival_name,

@@ -36,7 +36,8 @@ void ServerProcess::boot(Instant now, std::uint64_t seed) {
                               .seed = seed,
                               .disk = disk,
                               .workers = workers.count,
-                              .never_hold = workers.never_hold},
+                              .never_hold = workers.never_hold,
+                              .shards = world().conditions.shards},
                 static_cast<Outbox&>(*this));
 }
 

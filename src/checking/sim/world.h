@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "audit/records.h"
+#include "base/shard_map.h"
 #include "scenario/random.h"
 #include "sim/costs.h"
 #include "sim/event_queue.h"
@@ -73,6 +74,7 @@ struct Conditions {
   Duration sink_jitter{};
 
   Workers workers;
+  ShardMap shards;
   CodeTime allocator_code;
   CodeTime server_code;
 

@@ -11,8 +11,9 @@ constexpr std::size_t kMostStranded = 20'000;
 }  // namespace
 
 Account& Accounts::open(CapId cap) {
-  cover_slot(by_cap_, group_of(cap), 2);
-  std::unique_ptr<Account>& account = by_cap_[cap];
+  const CapId index = shards_.index_in_shard(cap);
+  cover_slot(by_index_, group_of(index), 2);
+  std::unique_ptr<Account>& account = by_index_[index];
   if (!account) {
     account = std::make_unique<Account>(cap, fleet_);
     if (group_of(cap) < limits_.size()) account->set_limits(limits_[group_of(cap)]);
@@ -28,7 +29,7 @@ void Accounts::visit(Instant now, CapId cap, Visit visit) {
 }
 
 void Accounts::for_each(Instant now, Visit visit) {
-  for (const auto& account : by_cap_) {
+  for (const auto& account : by_index_) {
     if (account) this->visit(now, account->cap(), visit);
   }
 }
@@ -58,7 +59,7 @@ void Accounts::plan_now(Instant now, Account& account) {
 
 void Accounts::tick(Instant now) {
   const auto replan = [&](CapId cap, Account& account) {
-    account.at_rest(now) ? by_cap_[cap].reset() : plan_now(now, account);
+    account.at_rest(now) ? by_index_[shards_.index_in_shard(cap)].reset() : plan_now(now, account);
   };
   timers_.run(now, [&](CapId cap) { return find(cap); }, replan, kMostPlansAtOnce);
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "allocate/account.h"
+#include "base/shard_map.h"
 #include "base/timers.h"
 
 namespace tidegate {
@@ -16,8 +17,9 @@ class Accounts {
  public:
   using Visit = absl::FunctionRef<void(Account&)>;
 
-  // `limits` is by GroupId.
-  Accounts(FleetView& fleet, const std::vector<GroupLimits>& limits) : fleet_(fleet), limits_(limits) {}
+  // Every cap that is named to it must be of the same shard. `limits` is by GroupId.
+  Accounts(FleetView& fleet, ShardMap shards, const std::vector<GroupLimits>& limits)
+      : fleet_(fleet), shards_(shards), limits_(limits) {}
 
   // It stays in place until it is at rest. Call schedule() after giving it news.
   [[nodiscard]] Account& open(CapId cap);
@@ -40,12 +42,16 @@ class Accounts {
 
   void collect_stranded(std::vector<Stranded>& stranded);
 
-  [[nodiscard]] Account* find(CapId cap) const { return cap < by_cap_.size() ? by_cap_[cap].get() : nullptr; }
+  [[nodiscard]] Account* find(CapId cap) const {
+    const CapId index = shards_.index_in_shard(cap);
+    return index < by_index_.size() ? by_index_[index].get() : nullptr;
+  }
 
  private:
   FleetView& fleet_;
+  ShardMap shards_;
   const std::vector<GroupLimits>& limits_;
-  std::vector<std::unique_ptr<Account>> by_cap_;
+  std::vector<std::unique_ptr<Account>> by_index_;
   Timers<CapId> timers_;
   std::map<std::pair<CapId, ServerIndex>, double> stranded_;
 };

@@ -22,7 +22,7 @@ constexpr Duration kHoleWidth = 3ms + kBurstMargin;
     return is_huge(gate) || (!gate->fairness.full && gate->full_at < packet.arrived);
   };
   const bool huge =
-      packet.ask != 0 && std::ranges::any_of(path, is_huge) && std::ranges::all_of(path, allows);
+      packet.has_asked() && std::ranges::any_of(path, is_huge) && std::ranges::all_of(path, allows);
   return packet.arrived - packet.unread + (huge ? tuning::kLongestHugeHold : tuning::kLongestHold);
 }
 
@@ -58,18 +58,29 @@ void Policer::release(Instant now, std::vector<Decision>& decisions) {
   keep_up(now);
   gates_.tick(now);
   if (gates_.take_path_change()) drop_diverted(now);
-  // At a full pool a second ask would be answered last, while the tokens of the packets behind ran out too.
-  tokens_.expire(now, [&](Ticket ticket) {
-    const Path& path = queues_[ticket].queue->path;
-
-    meets_full(path) ? evict(now, ticket) : tokens_.ask_again(queues_[ticket]);
-  });
+  tokens_.expire(now, [&](Ticket ticket, PathMask places) { miss_token(now, ticket, places); });
   timers_.run(
       now, [&](QueueKey key) { return queues_.find(key); },
       [&](QueueKey, Queue& queue) { serve(now, queue); });
   decisions.insert(decisions.end(), released_.begin(), released_.end());
   released_.clear();
   queues_.recycle();
+}
+
+// The packet's token for these places has run out.
+void Policer::miss_token(Instant now, Ticket ticket, PathMask places) {
+  HeldPacket& packet = queues_[ticket];
+  if (packet.due_since == packet.arrived &&
+      (tokens_.granted(packet).places | packet.deferred) != packet.unplaced) {
+    // Another shard is keeping it waiting, so this one is asked again when that has paid.
+    tokens_.detach(packet, places);
+    packet.deferred |= places;
+  } else if (meets_full(packet.queue->path)) {
+    // At a full pool a second ask would be answered last, while the tokens of the packets behind ran out too.
+    evict(now, ticket);
+  } else {
+    tokens_.ask_again(packet, places);
+  }
 }
 
 void Policer::evict(Instant now, Ticket ticket) {
@@ -99,12 +110,14 @@ Instant Policer::next_deadline() const {
   return released_.empty() ? std::min(timers_.next(), gates_.next_deadline()) : kLongAgo;
 }
 
-void Policer::take(Instant now, const Answer& answer) {
-  for (const Ticket ticket : tokens_.take(answer)) {
+void Policer::take(Instant now, ShardId shard, const Answer& answer) {
+  const TokenClient::Answered answered = tokens_.take(now, shard, answer);
+  for (const Ticket ticket : answered.packets) {
     const HeldPacket& packet = queues_[ticket];
     Queue& queue = *packet.queue;
     if (queue.first == ticket) timers_.wake(queue.key, queue, now);
-    if (answer.fit != Fit::kNoRoom && queue.paid == kNoTicket) {
+    if (answer.fit != Fit::kNoRoom && queue.paid == kNoTicket &&
+        tokens_.granted(packet).places == packet.unplaced) {
       queue.paid = ticket;
       queue.paid_at = now;
       wake(queue, now + tuning::kOverdue / 2);
@@ -112,7 +125,7 @@ void Policer::take(Instant now, const Answer& answer) {
     std::size_t part = 0;
     std::size_t refuser = 0;
     for (std::size_t i = 0; i < queue.path.size; ++i) {
-      if (!has(packet.unplaced, i)) continue;
+      if (!has(answered.places, i)) continue;
       if (part++ <= answer.refuser) refuser = i;
       follow_answer(queue.path[i], packet, answer.fit);
     }
@@ -121,14 +134,15 @@ void Policer::take(Instant now, const Answer& answer) {
 }
 
 // Returns `now` if the packet is paid for, and otherwise a later time at which to try again.
-Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet, Token* token) {
+Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet,
+                         std::span<Token* const> tokens) {
   Instant turn = now;
   std::array<Allowance*, kMostCaps> allowances{};
   for (std::size_t i = 0; i < path.size; ++i) {
     allowances[i] = &path[i].allowance;
     if (has(packet.unplaced, i)) continue;
     const Meter& meter = allowances[i]->meter();
-    const bool is_paced = token != nullptr && is_slow_beside_full(path, i, packet.length);
+    const bool is_paced = !tokens.empty() && is_slow_beside_full(path, i, packet.length);
     turn = std::max(turn, is_paced ? meter.guard_opens(now, allowances[i]->price().of(packet.length))
                                    : path[i].shaper.turn(now, meter, packet.places[i], packet.length));
   }
@@ -136,7 +150,8 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet, To
   // A shadow cap must not make real packets miss a deadline.
   const auto is_shadow = [&](const Gate* gate) { return gates_.limits(group_of(gate->cap)).shadow; };
   Flight& flight = std::ranges::all_of(path, is_shadow) ? shadow_flight_ : flight_;
-  if (!flight.try_spend(now, gates_.ladder(), std::span(allowances).first(path.size), token, packet.length)) {
+  if (!flight.try_spend(now, gates_.ladder(), std::span(allowances).first(path.size), tokens,
+                        packet.length)) {
     // A shaper does not see what workers draw from a lent share.
     const bool lent = std::ranges::any_of(path, [](const Gate* gate) { return gate->allowance.is_lent(); });
     return lent ? now + kTimerGrain : kNever;
@@ -185,9 +200,9 @@ void Policer::serve(Instant now, Queue& queue) {
 void Policer::postpone_overdue(Instant now, Queue& queue) {
   const HeldPacket& first = queues_[queue.first];
   // One that has its token is waiting for a slice, which must go on counting it.
-  const TokenClient::OpenAsk* const ask = tokens_.ask_of(first);
-  if (first.unplaced == 0 || (ask != nullptr && ask->answered) ||
-      now <= first.arrived + tuning::kOverdueAnswers * answer_time_ + tuning::kPoolQueue)
+  if (tokens_.granted(first).places == first.unplaced ||
+      now <= first.arrived + tuning::kOverdueAnswers * answer_time(queue.path, first.unplaced) +
+                 tuning::kPoolQueue)
     return;
   for (std::size_t i = 0; i < queue.path.size; ++i) {
     // A slice that is slow for trains keeps all its packets, which may be too many to walk past each time.
@@ -211,38 +226,42 @@ Instant Policer::serve_first(Instant now, Queue& queue) {
     drop(ticket, slowest(now, queue.path, packet));
     return now;
   }
-  if (gates_.has_pool()) leave_slow_slices(now, queue);
+  leave_slow_slices(now, queue);
   // A flood keeps its lane on any slice, and the lane would idle behind a packet that it can never take.
   for (std::size_t i = 0; i < queue.path.size; ++i) {
     if (has(packet.unplaced, i) || !queue.path[i].allowance.is_too_long(packet.length)) continue;
     drop(ticket, i);
     return now;
   }
-  TokenClient::OpenAsk* ask = tokens_.ask_of(packet);
-  if (ask != nullptr && ask->answered && now < ask->token.until && now + send_time_ >= ask->token.until) {
+  TokenClient::Granted granted = tokens_.granted(packet);
+  const bool is_paid = granted.places == packet.unplaced;
+  if (is_paid && now < granted.until && now + send_time_ >= granted.until) {
     meets_full(queue.path) ? drop(ticket, slowest(now, queue.path, packet)) : tokens_.ask_again(packet);
     return now;
   }
-  if (packet.unplaced != 0 && (ask == nullptr || !ask->answered || !gates_.has_pool())) {
-    const bool overdue = now > packet.arrived + answer_time_ + tuning::kOverdue / 2;
+  const bool has_pools = gates_.has_pools(queue.path, packet.unplaced);
+  if (!is_paid || !has_pools) {
+    const bool overdue =
+        now > packet.arrived + answer_time(queue.path, packet.unplaced) + tuning::kOverdue / 2;
     const bool raised =
         std::ranges::any_of(queue.path, [&](const Gate* gate) { return gate->raised_at >= packet.arrived; });
-    if (!(overdue || raised || !gates_.has_pool()) || !try_slices_instead(now, packet, overdue)) {
+    if (!(overdue || raised || !has_pools) || !try_slices_instead(now, packet, overdue)) {
       // Slices that are in use must not stand still behind a pool that does not answer.
-      const std::size_t place = slowest(now, queue.path, packet);
+      const std::size_t place =
+          std::countr_zero<PathMask>(is_paid ? packet.unplaced : packet.unplaced & ~granted.places);
       const bool blocks = overdue && queue.path[place].fairness.full && queue.path[place].shaper.has_queue();
-      if (gates_.has_pool() && !blocks && now < hold_ends(queue.path, packet)) return kNever;
+      if (has_pools && !blocks && now < hold_ends(queue.path, packet)) return kNever;
       drop(ticket, place);
       return now;
     }
-    ask = nullptr;
+    granted = {};
   }
-  if (ask != nullptr) packet.marked |= ask->fit == Fit::kMarked;
-  const Instant next = try_pay(now, queue.path, packet, ask == nullptr ? nullptr : &ask->token);
+  packet.marked |= granted.marked;
+  const Instant next = try_pay(now, queue.path, packet, granted.tokens);
   if (next == now) {
-    if (ask != nullptr) tokens_.note_use(*ask, queue.path);
+    tokens_.note_use(packet);
     finish(ticket, packet.marked ? Verdict::kMark : Verdict::kForward);
-  } else if (now >= hold_ends(queue.path, packet) || (!gates_.has_pool() && would_leave_hole(now, packet))) {
+  } else if (now >= hold_ends(queue.path, packet) || would_leave_hole(now, packet)) {
     drop(ticket, slowest(now, queue.path, packet));
     return now;
   }
@@ -253,6 +272,7 @@ Instant Policer::serve_first(Instant now, Queue& queue) {
 // opens it also lacks the old packet that makes the room. A shorter one from behind could fill it meanwhile.
 bool Policer::would_leave_hole(Instant now, const HeldPacket& packet) {
   return std::ranges::any_of(packet.queue->path, [&](const Gate* gate) {
+    if (gates_.has_pool(*gate)) return false;
     const Meter& meter = gate->allowance.meter();
     const Price& price = gate->allowance.price();
     const auto hole =
@@ -282,7 +302,7 @@ bool Policer::try_slices_instead(Instant now, HeldPacket& packet, bool overdue) 
     const Gate& gate = path[i];
     if (gates_.needs_pool(now, gate, packet.length)) return false;
     const bool blocks = overdue && !gate.fairness.full && gate.shaper.has_queue() &&
-                        has_turn_soon(now, gate, 0, packet.length, answer_time_);
+                        has_turn_soon(now, gate, 0, packet.length, answer_time(gate));
     const Duration queue = blocks ? time_left : gate.shaper.limits().queue;
     if (gate.shaper.fit(now, gate.allowance.meter(), packet.length, {packet.precedence.priority}, queue) ==
         Fit::kNoRoom)
@@ -307,12 +327,12 @@ void Policer::leave_slow_slices(Instant now, Queue& queue) {
   for (std::size_t i = 0; i < queue.path.size; ++i) {
     Gate& gate = queue.path[i];
     const bool was_cut = gate.cut_at >= first.arrived;
-    if (has(first.unplaced, i)) continue;
+    if (has(first.unplaced, i) || !gates_.has_pool(gate)) continue;
     // A raise past the even share shortens the time for which the slice is held.
     const bool cannot_pay = gate.raised_at >= first.arrived && gates_.needs_pool(now, gate, first.length);
     const bool is_slow =
         (was_cut || !meets_full(queue.path)) &&
-        !has_turn_soon(now, gate, first.places[i], first.length, was_cut ? 0s : answer_time_);
+        !has_turn_soon(now, gate, first.places[i], first.length, was_cut ? 0s : answer_time(gate));
     if (!cannot_pay && !is_slow) continue;
     for (Ticket ticket = queue.first; ticket != kNoTicket; ticket = queues_[ticket].next) {
       HeldPacket& packet = queues_[ticket];
@@ -335,6 +355,7 @@ void Policer::drop(Ticket ticket, std::size_t refuser, bool for_room) {
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length, has(packet.postponed, i));
   }
+  count_unasked(path, packet, packet.deferred);
   path[refuser].joint.count(packet.length);
   count_drop(packet.queue->key, path, packet, path[refuser], for_room || packet.in_burst);
   finish(ticket, Verdict::kDrop);
@@ -354,7 +375,7 @@ void Policer::count_drop(QueueKey key, const Path& path, const Packet& packet, G
     return gate->fairness.full ? gate->fairness.chance(packet.key_at(*gate)) : 1;
   };
   Gate* const strictest = *std::ranges::min_element(path, {}, chance);
-  const bool is_excess = packet.precedence.priority == Priority::kExcess && gates_.has_pool();
+  const bool is_excess = packet.precedence.priority == Priority::kExcess && gates_.has_pool(refuser);
   Gate& blamed = is_excess && chance(strictest) < chance(&refuser) ? *strictest : refuser;
   // A cap that has been enforced or deleted since would count a shadow packet as a real one.
   if (key.is_shadow && !gates_.limits(group_of(blamed.cap)).shadow) return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/shard_map.h"
 #include "enforce/allowance.h"
 #include "packet/verdict.h"
 #include "policy/joint_limit.h"
@@ -29,9 +30,11 @@ struct LaneState {
 
 // All that a server knows of one cap that has traffic, or terms of its own.
 struct Gate {
-  Gate(CapId cap, Allowance allowance) : cap(cap), allowance(std::move(allowance)) {}
+  Gate(CapId cap, ShardId shard, Allowance allowance)
+      : cap(cap), shard(shard), allowance(std::move(allowance)) {}
 
   CapId cap;
+  ShardId shard;
   bool has_own_slice = false;  // Rather than the default one.
   bool slice_is_all = false;   // See Advice.
   bool report_due = false;
@@ -68,6 +71,12 @@ struct Gate {
   Profile offered;
 };
 
+// A set of places in a Path.
+using PathMask = std::uint8_t;
+inline constexpr PathMask kAllPlaces = (1U << kMostCaps) - 1;
+
+[[nodiscard]] constexpr bool has(PathMask mask, std::size_t place) { return (mask >> place & 1U) != 0; }
+
 // The caps that a packet pays, all or none: its source's, and then its destination's.
 struct Path {
   std::array<Gate*, kMostCaps> gates{};
@@ -77,15 +86,16 @@ struct Path {
   [[nodiscard]] auto begin() const { return gates.begin(); }
   [[nodiscard]] auto end() const { return gates.begin() + size; }
   [[nodiscard]] Gate& operator[](std::size_t place) const { return *gates[place]; }
+
+  [[nodiscard]] PathMask places_in(ShardId shard) const {
+    PathMask places = 0;
+    for (std::size_t i = 0; i < size; ++i) places |= gates[i]->shard == shard ? 1U << i : 0U;
+    return places;
+  }
 };
 
 [[nodiscard]] inline bool meets_full(const Path& path) {
   return std::ranges::any_of(path, [](const Gate* gate) { return gate->fairness.full; });
 }
-
-// A set of places in a Path.
-using PathMask = std::uint8_t;
-
-[[nodiscard]] constexpr bool has(PathMask mask, std::size_t place) { return (mask >> place & 1U) != 0; }
 
 }  // namespace tidegate

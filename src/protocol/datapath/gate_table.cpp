@@ -109,12 +109,13 @@ void GateTable::set_ladder(Instant now, const Ladder& ladder) {
   if (lanes_ != nullptr) lanes_->buckets().set_ladder(now, ladder_);
 }
 
-void GateTable::set_default_slice(Instant now, Share slice, Instant since) {
+void GateTable::set_default_slice(Instant now, ShardId shard, Share slice, Instant since) {
   keep_up(now);
-  if (slice == default_slice_) return;
-  if (slice > default_slice_) default_since_ = since;
-  default_slice_ = slice;
-  for (const auto& gate : gates_) {
+  ShardState& state = shards_[shard];
+  if (slice == state.default_slice) return;
+  if (slice > state.default_slice) state.default_since = since;
+  state.default_slice = slice;
+  for (const auto& gate : state.gates) {
     if (gate->has_own_slice) continue;
     gate->allowance.replace(now, ladder_, slice, std::max(since, state_since_));
     retune(now, *gate);
@@ -128,7 +129,7 @@ Instant GateTable::grant(Instant now, CapId cap, Share slice, Instant since, boo
   if (slice != gate.allowance.slice()) (slice > gate.allowance.slice() ? gate.raised_at : gate.cut_at) = now;
   gate.slice_is_all = gate.slice_is_all && slice > 0 && !is_default;
   if (is_default) {
-    gate.allowance.replace(now, ladder_, std::min(slice, default_slice_), now);
+    gate.allowance.replace(now, ladder_, std::min(slice, default_slice(gate.shard)), now);
     gate.told = {};
     advise(now, {.cap = cap});
   }
@@ -148,8 +149,16 @@ void GateTable::advise(Instant now, const Advice& advice) {
   if (lanes_ != nullptr) lanes_->review(now, gate);
 }
 
-bool GateTable::is_cutting() const {
-  return std::ranges::any_of(gates_, [](const auto& gate) { return gate->allowance.is_cutting(); });
+bool GateTable::is_cutting(ShardId shard) const {
+  return std::ranges::any_of(shards_[shard].gates,
+                             [](const auto& gate) { return gate->allowance.is_cutting(); });
+}
+
+bool GateTable::has_pools(const Path& path, PathMask places) const {
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (has(places, i) && !has_pool(path[i])) return false;
+  }
+  return true;
 }
 
 DropCause GateTable::drop_cause(const Gate& gate, bool for_room) const {
@@ -160,27 +169,27 @@ DropCause GateTable::drop_cause(const Gate& gate, bool for_room) const {
 
 void GateTable::forfeit(Instant now) {
   keep_up(now);
-  default_slice_ = 0;
-  for (const auto& gate : gates_) {
-    gate->has_own_slice = gate->slice_is_all = false;
-    gate->allowance.replace(now, ladder_, 0, now);
-    retune(now, *gate);
-  }
+  for (ShardState& shard : shards_) shard.default_slice = 0;
+  for_each_gate([&](Gate& gate) {
+    gate.has_own_slice = gate.slice_is_all = false;
+    gate.allowance.replace(now, ladder_, 0, now);
+    retune(now, gate);
+  });
 }
 
-void GateTable::forfeit_lapsed(Instant now) {
+void GateTable::forfeit_lapsed(Instant now, ShardId shard) {
   keep_up(now);
   if (now < ladder_.short_lease_until) return;
-  for (const auto& gate : gates_) {
+  for (const auto& gate : shards_[shard].gates) {
     if (gate->has_own_slice && gate->allowance.slice() > ladder_.grace_share)
       gate->allowance.replace(now, ladder_, ladder_.grace_share, now);
   }
 }
 
-std::vector<Holding> GateTable::holdings(Instant now) {
+std::vector<Holding> GateTable::holdings(Instant now, ShardId shard) {
   keep_up(now);
   std::vector<Holding> holdings;
-  for (const auto& gate : gates_) {
+  for (const auto& gate : shards_[shard].gates) {
     gate->slice_is_all = false;
     if (gate->fairness_version != kNoFairness) gate->fairness_version = kStaleFairness;
     const Allowance& allowance = gate->allowance;
@@ -201,9 +210,10 @@ std::vector<Holding> GateTable::holdings(Instant now) {
   return holdings;
 }
 
-std::optional<Report> GateTable::next_report(Instant now) {
-  Gate* const gate = find(reports_due_.front());
-  reports_due_.pop_front();
+std::optional<Report> GateTable::next_report(Instant now, ShardId shard) {
+  Ring<CapId>& due = shards_[shard].reports_due;
+  Gate* const gate = find(due.front());
+  due.pop_front();
   gate->report_due = false;
   gate->demand.update(now);
   filter_pulse(now, *gate);
@@ -245,13 +255,15 @@ void GateTable::tick(Instant now) {
         const Instant silent_at = gate.demand.silent_at();
         now < silent_at&& silent_at != kNever ? silences_.wake(cap, gate, silent_at) : queue_report(gate);
       });
-  close_some(now);
+  if (++shard_to_close_ == shards_.size()) shard_to_close_ = 0;
+  close_some(now, shards_[shard_to_close_]);
 }
 
 double GateTable::usable_fraction(Instant now, CapId cap) const {
   const Gate* const gate = find(cap);
   return to_fraction(ladder_.usable(
-      ladder_.state(now), gate == nullptr ? default_slice_ : gate->allowance.slice(), rate_of(cap)));
+      ladder_.state(now), gate == nullptr ? default_slice(shard_map_.shard_of(cap)) : gate->allowance.slice(),
+      rate_of(cap)));
 }
 
 void GateTable::collect_usage(Instant now, std::vector<Usage>& usage) {
@@ -259,18 +271,21 @@ void GateTable::collect_usage(Instant now, std::vector<Usage>& usage) {
   parked_.clear();
   const Instant since = std::exchange(collected_at_, now);
   const bool is_a_second = std::chrono::abs(now - since - 1s) < Profile::kPart;
-  for (const auto& gate : gates_) {
-    const bool was_short = gate->fairness.full || gate->full_at >= since ||
-                           std::ranges::any_of(gate->dropped_bytes, std::identity{});
-    take_usage(*gate, usage, is_a_second && was_short);
-  }
+  for_each_gate([&](Gate& gate) {
+    const bool was_short = gate.fairness.full || gate.full_at >= since ||
+                           std::ranges::any_of(gate.dropped_bytes, std::identity{});
+    take_usage(gate, usage, is_a_second && was_short);
+  });
 }
 
 Gate& GateTable::create(Instant now, CapId cap) {
   keep_up(now);
   cover_slot(by_cap_, group_of(cap), 2);
-  const Allowance idle(now, ladder_, rate_of(cap), default_slice_, std::max(default_since_, state_since_));
-  Gate& gate = *gates_.emplace_back(std::make_unique<Gate>(cap, idle));
+  const ShardId shard = shard_map_.shard_of(cap);
+  ShardState& state = shards_[shard];
+  const Allowance idle(now, ladder_, rate_of(cap), state.default_slice,
+                       std::max(state.default_since, state_since_));
+  Gate& gate = *state.gates.emplace_back(std::make_unique<Gate>(cap, shard, idle));
   by_cap_[cap] = &gate;
   retune(now, gate);
   return gate;
@@ -280,10 +295,10 @@ void GateTable::follow_ladder(Instant now) {
   const LeaseState before = std::exchange(state_, ladder_.state(now));
   // The end of a short lease, or the next one, says nothing about what others may have used.
   if (state_ == before || !allows_tokens(state_) || !allows_tokens(before)) state_since_ = now;
-  for (const auto& gate : gates_) {
-    gate->allowance.follow(now, ladder_);
-    retune(now, *gate);
-  }
+  for_each_gate([&](Gate& gate) {
+    gate.allowance.follow(now, ladder_);
+    retune(now, gate);
+  });
   if (lanes_ != nullptr) lanes_->buckets().set_ladder(now, ladder_);
 }
 
@@ -300,7 +315,7 @@ void GateTable::retune(Instant now, Gate& gate) const {
   const double cap = std::max(1.0, bytes_per_second(kWholeCap, gate.allowance.cap()));
   Duration queue = std::clamp(from_seconds(tuning::kSliceQueueBytes / cap), tuning::kShortestSliceQueue,
                               tuning::kLongestSliceQueue);
-  if (!has_pool()) {
+  if (!has_pool(gate)) {
     double most = tuning::kMostLumps * gate.demand.lump();
     // A dense flow has no lulls, and its lump grows with its rate.
     if (gate.demand.rate() >= tuning::kDenseArrivals * gate.demand.lump())
@@ -309,9 +324,9 @@ void GateTable::retune(Instant now, Gate& gate) const {
   }
   // An overloaded share with no pool behind it is paced: a burst would leave a hole in every later second.
   const double burst =
-      gate.fairness.full && has_pool()
+      gate.fairness.full && has_pool(gate)
           ? std::min(lumps, std::max(2 * gate.demand.lump(), rate * 2 * to_seconds(tuning::kLongestCatchUp)))
-      : !has_pool() && now < gate.overloaded_at + tuning::kOverloadMemory
+      : !has_pool(gate) && now < gate.overloaded_at + tuning::kOverloadMemory
           ? tuning::kPacedLumps * gate.demand.lump()
           : lumps;
   gate.shaper.set_limits({burst + rate * to_seconds(tuning::kSliceBurst), queue, 0, 0,
@@ -321,17 +336,18 @@ void GateTable::retune(Instant now, Gate& gate) const {
 }
 
 void GateTable::queue_report(Gate& gate) {
-  if (!std::exchange(gate.report_due, true)) reports_due_.push_back(gate.cap);
+  if (!std::exchange(gate.report_due, true)) shards_[gate.shard].reports_due.push_back(gate.cap);
 }
 
-void GateTable::close_some(Instant now) {
+void GateTable::close_some(Instant now, ShardState& shard) {
+  std::vector<std::unique_ptr<Gate>>& gates = shard.gates;
   const std::int64_t due =
-      std::min<Duration>(now - closed_at_, kClosingRound) * std::ssize(gates_) / kClosingRound;
+      std::min<Duration>(now - shard.closed_at, kClosingRound) * std::ssize(gates) / kClosingRound;
   if (due == 0) return;
-  closed_at_ = now;
-  for (std::int64_t i = 0; i < std::min(due, kMostClosedAtOnce) && !gates_.empty(); ++i) {
-    next_to_close_ = (next_to_close_ + 1) % gates_.size();
-    Gate& gate = *gates_[next_to_close_];
+  shard.closed_at = now;
+  for (std::int64_t i = 0; i < std::min(due, kMostClosedAtOnce) && !gates.empty(); ++i) {
+    shard.next_to_close = (shard.next_to_close + 1) % gates.size();
+    Gate& gate = *gates[shard.next_to_close];
     if (lanes_ != nullptr && lanes_->keeps_gates()) return;
     if (gate.has_own_slice || gate.held_bytes > 0 || gate.report_due || gate.told.rate > 0 ||
         std::max(gate.demand.last_arrival(), gate.tokens_paid_by) + kClosingRound > now ||
@@ -339,8 +355,8 @@ void GateTable::close_some(Instant now) {
       continue;
     take_usage(gate, parked_);
     by_cap_[gate.cap] = nullptr;
-    gates_[next_to_close_] = std::move(gates_.back());
-    gates_.pop_back();
+    gates[shard.next_to_close] = std::move(gates.back());
+    gates.pop_back();
   }
 }
 

@@ -16,6 +16,8 @@ class Lanes;
 // default slice has a Gate only while it has traffic.
 class GateTable {
  public:
+  explicit GateTable(ShardMap shards = {}) : shard_map_(shards), shards_(shards.count) {}
+
   // It is told of every change from then on.
   void attach(Lanes& lanes) { lanes_ = &lanes; }
 
@@ -30,31 +32,31 @@ class GateTable {
     if (now >= ladder_.end_of(state_)) follow_ladder(now);
   }
 
-  // ---- From the owner
+  // ---- From the owners
 
-  void set_default_slice(Instant now, Share slice, Instant since);
+  void set_default_slice(Instant now, ShardId shard, Share slice, Instant since);
 
   // Returns from when whatever was given up is free for others.
   Instant grant(Instant now, CapId cap, Share slice, Instant since, bool is_default);
   void advise(Instant now, const Advice& advice);
-  void set_pool_far(bool far) { pool_far_ = far; }
+  void set_pool_far(ShardId shard, bool far) { shards_[shard].pool_far = far; }
 
   // Gives up every slice, the default included.
   void forfeit(Instant now);
 
-  // Gives up the part of each slice above the even share, unless the short lease still covers it.
-  void forfeit_lapsed(Instant now);
+  // Gives up the part of the shard's slices above the even share, unless the short lease still covers it.
+  void forfeit_lapsed(Instant now, ShardId shard);
 
-  // ---- For the owner
+  // ---- For the owners
 
   // Whether another thread may still be sending on a share that was given up.
-  [[nodiscard]] bool is_cutting() const;
+  [[nodiscard]] bool is_cutting(ShardId shard) const;
 
-  [[nodiscard]] std::vector<Holding> holdings(Instant now);
-  [[nodiscard]] bool has_reports() const { return !reports_due_.empty(); }
+  [[nodiscard]] std::vector<Holding> holdings(Instant now, ShardId shard);
+  [[nodiscard]] bool has_reports(ShardId shard) const { return !shards_[shard].reports_due.empty(); }
 
   // None if the news has turned out to be none.
-  [[nodiscard]] std::optional<Report> next_report(Instant now);
+  [[nodiscard]] std::optional<Report> next_report(Instant now, ShardId shard);
   [[nodiscard]] Report report(Instant now, CapId cap);
 
   // ---- For the packet path
@@ -78,11 +80,14 @@ class GateTable {
   [[nodiscard]] Instant next_deadline() const { return silences_.next(); }
 
   // Whether what overflows a slice can be asked for, now or once there is an owner again.
-  [[nodiscard]] bool has_pool() const { return allows_tokens(state_) && !pool_far_; }
+  [[nodiscard]] bool has_pool(const Gate& gate) const {
+    return allows_tokens(state_) && !shards_[gate.shard].pool_far;
+  }
+  [[nodiscard]] bool has_pools(const Path& path, PathMask places) const;
 
   // Whether the slice may end before it has paid for such a packet, which the pool could pay for instead.
   [[nodiscard]] bool needs_pool(Instant now, const Gate& gate, std::uint32_t length) const {
-    return has_pool() && !gate.allowance.lasts_to_pay(now, ladder_, length);
+    return has_pool(gate) && !gate.allowance.lasts_to_pay(now, ladder_, length);
   }
 
   [[nodiscard]] DropCause drop_cause(const Gate& gate, bool for_room) const;
@@ -92,7 +97,8 @@ class GateTable {
   [[nodiscard]] Gate* find(CapId cap) const { return cap < by_cap_.size() ? by_cap_[cap] : nullptr; }
   [[nodiscard]] const Ladder& ladder() const { return ladder_; }
   [[nodiscard]] LeaseState state() const { return state_; }
-  [[nodiscard]] Share default_slice() const { return default_slice_; }
+  [[nodiscard]] ShardMap shards() const { return shard_map_; }
+  [[nodiscard]] Share default_slice(ShardId shard) const { return shards_[shard].default_slice; }
   [[nodiscard]] const GroupLimits& limits(GroupId group) const {
     return limits_[group < limits_.size() ? group : kNoGroup];
   }
@@ -105,32 +111,44 @@ class GateTable {
   void collect_usage(Instant now, std::vector<Usage>& usage);
 
  private:
+  // The gates of one shard, and the terms that its owner sets for all of them.
+  struct ShardState {
+    std::vector<std::unique_ptr<Gate>> gates;
+    Share default_slice = 0;
+    Instant default_since = kLongAgo;
+    bool pool_far = false;
+    Ring<CapId> reports_due;
+    std::size_t next_to_close = 0;
+    Instant closed_at = kLongAgo;
+  };
+
+  void for_each_gate(const auto& visit) {
+    for (const ShardState& shard : shards_) {
+      for (const auto& gate : shard.gates) visit(*gate);
+    }
+  }
   Gate& create(Instant now, CapId cap);
   void follow_ladder(Instant now);
   void retune(Instant now, Gate& gate) const;
   Report tell(Instant now, Gate& gate, bool has_demand);
   void queue_report(Gate& gate);
-  void close_some(Instant now);
+  void close_some(Instant now, ShardState& shard);
   void take_usage(Gate& gate, std::vector<Usage>& usage, bool with_profile = false) const;
 
   std::vector<GroupLimits> limits_{1};  // By GroupId.
   std::vector<Gate*> by_cap_;
-  std::vector<std::unique_ptr<Gate>> gates_;
-  std::size_t next_to_close_ = 0;
-  Instant closed_at_ = kLongAgo;
+  ShardMap shard_map_;
+  std::vector<ShardState> shards_;
+  ShardId shard_to_close_ = 0;
   std::vector<Usage> parked_;  // Of gates that have closed, or changed hands.
   Instant collected_at_{};
 
   Ladder ladder_;
   LeaseState state_ = LeaseState::kAlone;
   Instant state_since_ = kLongAgo;  // Before this, others may have been on even shares.
-  Share default_slice_ = 0;
-  Instant default_since_ = kLongAgo;
-  bool pool_far_ = false;
   bool paths_changed_ = false;
 
   Lanes* lanes_ = nullptr;
-  Ring<CapId> reports_due_;
   Timers<CapId> silences_;
 };
 

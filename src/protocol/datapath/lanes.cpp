@@ -164,7 +164,7 @@ bool Lanes::is_flood(const Gate& gate) const {
 
 // Whether nothing but its slice is coming for an overloaded flow, and it is dense enough to need no queue.
 bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
-  if (gates_.has_pool() ? !gate.slice_is_all : gate.demand.rate() < rate_of(gate)) return false;
+  if (gates_.has_pool(gate) ? !gate.slice_is_all : gate.demand.rate() < rate_of(gate)) return false;
   if (gate.allowance.is_lent() && gate.lane.shallow)
     return packets_per_second(gate) > tuning::kDensePackets * tuning::kStillDense;
   // Until then, packets may be waiting long for tokens.
@@ -234,7 +234,8 @@ void Lanes::review(Instant now, Gate& gate) {
   Allowance& allowance = gate.allowance;
   allowance.widen(now);
   // A lane that opened and closed with each pulse would cost the slice its savings each time.
-  if (gates_.has_pool() && (!gate.slice_is_all || gate.pulse.is_holding(now))) gate.lane.unsettled_at = now;
+  if (gates_.has_pool(gate) && (!gate.slice_is_all || gate.pulse.is_holding(now)))
+    gate.lane.unsettled_at = now;
   if (allowance.is_lent() && gate.lane.shallow) check_depth(now, gate);
   const bool shallow = wants_shallow(now, gate);
   const bool wanted = shallow || options_.never_holds || is_flood(gate) || has_room(now, gate);

@@ -83,6 +83,17 @@ void Policer::drop_diverted(Instant now) {
   });
 }
 
+Duration Policer::answer_time(const Path& path, PathMask places) const {
+  Duration slowest{};
+  bool spans_shards = false;
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (!has(places, i)) continue;
+    slowest = std::max(slowest, answer_time(path[i]));
+    spans_shards |= path[i].shard != path[std::countr_zero(places)].shard;
+  }
+  return spans_shards ? 2 * slowest : slowest;  // Some may be asked only once the others have answered.
+}
+
 Decision Policer::offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header) {
   if (path.size == 0) return {Verdict::kForward};
   Packet packet{.arrived = now,
@@ -97,7 +108,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
   const double excess = classify(now, path, packet);
 
   const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;
-  const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time_ : 0s;
+  const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time(path, kAllPlaces) : 0s;
 
   Gate* refuser = waited_ > tuning::kLongestHold ? &path[0] : nullptr;
   int refusers = 0;
@@ -105,14 +116,15 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     if (fits_slice(now, path[i], packet, held_up)) continue;
     packet.unplaced |= 1U << i;
     packet.in_burst |= holds_a_burst(path[i]);
-    if (decide_to_ask(now, path[i], packet, {meets_full(path), excess, answer_time_}) && gates_.has_pool())
+    if (decide_to_ask(now, path[i], packet, {meets_full(path), excess, answer_time(path[i])}) &&
+        gates_.has_pool(path[i]))
       continue;
     refuser = &path[i];
     ++refusers;
   }
   if (refuser != nullptr) {
     if (refusers == 1) refuser->joint.count(packet.length);
-    if (gates_.has_pool()) count_unasked(path, packet);
+    if (gates_.has_pool(*refuser)) count_unasked(path, packet, packet.unplaced);
     count_drop(key, path, packet, *refuser, false);
     return {Verdict::kDrop};
   }
@@ -125,8 +137,9 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
       packet.places[i] = path[i].shaper.join(now, packet.length);
     }
   }
-  if (queue == nullptr && packet.unplaced == 0 && try_pay(now, path, packet, nullptr) == now)
+  if (queue == nullptr && packet.unplaced == 0 && try_pay(now, path, packet, {}) == now)
     return {packet.marked ? Verdict::kMark : Verdict::kForward};
+  packet.deferred = places_to_defer(path, packet);
   return hold(now, key, path, packet);
 }
 
@@ -185,8 +198,9 @@ Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet
   const GroupId slot = group_of(path[packet.unplaced != 0 ? std::countr_zero(packet.unplaced) : 0].cap);
   const GroupId parent = gates_.limits(slot).parent;
   queue.asker = parent != kNoGroup ? parent : slot;
-  if (packet.unplaced != 0) tokens_.want(queue);
-  if (queue.first == ticket) wake(queue, now + (packet.unplaced != 0 ? answer_time_ : 1ns));
+  tokens_.want(queue, packet.unplaced & ~packet.deferred);
+  if (queue.first == ticket)
+    wake(queue, now + (packet.unplaced != 0 ? answer_time(path, packet.unplaced) : 1ns));
   postpone_overdue(now, queue);
   if (queues_.is_crowded()) {
     for (const Ticket surplus : queues_.surplus()) drop(surplus, 0, true);

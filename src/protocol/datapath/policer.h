@@ -22,7 +22,8 @@ namespace tidegate {
 class Policer {
  public:
   // Servers need different seeds, or under like traffic they all ask, or all drop, at the same moments.
-  explicit Policer(std::uint64_t seed = 0) : random_(seed) {}
+  explicit Policer(std::uint64_t seed = 0, ShardMap shards = {})
+      : gates_(shards), answer_times_(shards.count), random_(seed) {}
 
   // ---- The packet path
 
@@ -73,20 +74,26 @@ class Policer {
   [[nodiscard]] const TokenClient& tokens() const { return tokens_; }
   [[nodiscard]] const OtherEndDrops& other_end_drops() const { return other_end_drops_; }
 
-  // Whether no other thread can be sending on tokens, or on a share that was given up. Holdings are known
-  // only then.
-  [[nodiscard]] bool is_settled() const { return !tokens_.has_debts_in_flight() && !gates_.is_cutting(); }
+  // Whether no other thread can be sending on the shard's tokens, or on a share of it that was given up.
+  // Holdings are known only then.
+  [[nodiscard]] bool is_settled(ShardId shard) const {
+    return !tokens_.has_debts_in_flight(shard) && !gates_.is_cutting(shard);
+  }
 
-  void take(Instant now, const Answer& answer);
+  void take(Instant now, ShardId shard, const Answer& answer);
 
   // How long an ask takes to be answered, unless it waits at its pool.
-  void set_answer_time(Duration span) { answer_time_ = span; }
+  void set_answer_time(ShardId shard, Duration span) { answer_times_[shard] = span; }
 
   // How long a packet that has passed may take to leave. A token with less time left is not used: it would
   // set the deadline of a whole batch, and all of that would be dropped.
   void set_send_time(Duration span) { send_time_ = span; }
 
  private:
+  [[nodiscard]] Duration answer_time(const Gate& gate) const { return answer_times_[gate.shard]; }
+  // How long all of a packet's tokens take to come, unless they wait at their pools.
+  [[nodiscard]] Duration answer_time(const Path& path, PathMask places) const;
+
   // ---- Arrivals (policer.cpp)
   [[nodiscard]] Decision admit(Instant now, const PacketHeader& header, const Charge& charge);
   void offer_to_shadow_caps(Instant now, const PacketHeader& header, const Charge& charge);
@@ -99,7 +106,9 @@ class Policer {
   [[nodiscard]] Decision hold(Instant now, QueueKey key, const Path& path, const Packet& packet);
 
   // ---- Held packets (departures.cpp)
-  [[nodiscard]] Instant try_pay(Instant now, const Path& path, const Packet& packet, Token* token);
+  [[nodiscard]] Instant try_pay(Instant now, const Path& path, const Packet& packet,
+                                std::span<Token* const> tokens);
+  void miss_token(Instant now, Ticket ticket, PathMask places);
   void serve(Instant now, Queue& queue);
   [[nodiscard]] Instant serve_first(Instant now, Queue& queue);
   [[nodiscard]] bool try_slices_instead(Instant now, HeldPacket& packet, bool overdue);
@@ -114,12 +123,12 @@ class Policer {
   OtherEndDrops other_end_drops_;
   GateTable gates_;
   Queues queues_;
-  TokenClient tokens_{queues_};
+  TokenClient tokens_{queues_, gates_.shards()};
   Flight flight_;
   Flight shadow_flight_;  // Lands at once.
   Timers<QueueKey> timers_;
   std::vector<Decision> released_;
-  Duration answer_time_{};
+  std::vector<Duration> answer_times_;  // By shard.
   Duration send_time_{};
   Duration waited_{};   // By the packets that are being admitted.
   StallMemory stalls_;  // As far as timers have shown them.

@@ -44,9 +44,12 @@ Ticket Queues::push(Queue& queue, const Packet& packet) {
   packets_[ticket] = {packet, &queue, queue.last};
   (queue.last == kNoTicket ? queue.first : packets_[queue.last].next) = ticket;
   queue.last = ticket;
-  if (packet.unplaced != 0) {
-    ++queue.unplaced;
-    if (queue.next_to_ask == kNoTicket) queue.next_to_ask = ticket;
+  packets_[ticket].due_since = packet.arrived;
+  if (packet.unplaced != 0) ++queue.unplaced;
+  for (std::size_t i = 0; i < queue.path.size; ++i) {
+    if (!has(packet.unplaced, i)) continue;
+    Ticket& next = queue.next_to_ask_of(queue.path[i].shard);
+    if (next == kNoTicket) next = ticket;
   }
   bytes_ += packet.length;
   for (Gate* const gate : queue.path) gate->held_bytes += packet.length;
@@ -59,7 +62,7 @@ void Queues::remove(Ticket ticket) {
   (packet.previous == kNoTicket ? queue.first : packets_[packet.previous].next) = packet.next;
   (packet.next == kNoTicket ? queue.last : packets_[packet.next].previous) = packet.previous;
   if (queue.paid == ticket) queue.paid = kNoTicket;
-  if (queue.next_to_ask == ticket) queue.next_to_ask = packet.next;
+  std::ranges::replace(queue.next_to_ask, ticket, packet.next);
   if (packet.unplaced != 0) --queue.unplaced;
   bytes_ -= packet.length;
   for (Gate* const gate : queue.path) gate->held_bytes -= packet.length;

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <bit>
+#include <bitset>
 #include <map>
 #include <optional>
 #include <vector>
@@ -23,6 +25,7 @@ struct Packet {
   bool in_burst = false;     // So much was held before it that not even the whole cap would have helped soon.
   bool in_train = true;      // At each of its pools, it came with the last packet that needed a token.
   PathMask unplaced = 0;     // The caps that a token must pay. It has a place at the slices of the others.
+  PathMask deferred = 0;     // Those of the unplaced whose shards are asked only once the others have paid.
   PathMask postponed = 0;    // Where it has a place at these, it is charged only when it leaves.
   std::array<MemberKey, 2> keys{};         // By Direction.
   std::array<float, kMostCaps> weights{};  // How far it counts as demand at each cap.
@@ -33,10 +36,10 @@ struct Packet {
   }
 };
 
-// The packet is dropped without an ask, so a later one must tell the pools of it.
-inline void count_unasked(const Path& path, const Packet& packet) {
+// The packet is dropped without an ask for these places, so a later one must tell their pools of it.
+inline void count_unasked(const Path& path, const Packet& packet, PathMask places) {
   for (std::size_t i = 0; i < path.size; ++i) {
-    if (!has(packet.unplaced, i) || path[i].slice_is_all) continue;
+    if (!has(places, i) || path[i].slice_is_all) continue;
     path[i].unasked_demand += packet.weights[i] * packet.length;
     path[i].unasked_key = packet.key_at(path[i]);
   }
@@ -58,19 +61,32 @@ struct Queue {
   GroupId asker = kNoGroup;  // The group whose turns its asks take.
   Ticket first = kNoTicket;
   Ticket last = kNoTicket;
-  Ticket next_to_ask = kNoTicket;  // None before it still needs an ask.
-  std::uint32_t unplaced = 0;      // Packets.
-  Ticket paid = kNoTicket;         // Has had its token since `paid_at`, and waits only for those before it.
+  std::array<Ticket, kMostCaps> next_to_ask{kNoTicket, kNoTicket, kNoTicket, kNoTicket};
+  std::uint32_t unplaced = 0;  // Packets.
+  Ticket paid = kNoTicket;     // Has had its tokens since `paid_at`, and waits only for those before it.
   Instant paid_at;
-  bool ask_due = false;
+  std::bitset<kMaxShards> asks_due;  // The shards at which it is waiting for its turn to ask.
   Instant wake_at = kNever;
+
+  // No packet before this one still needs an ask of the shard, which must be on the path.
+  [[nodiscard]] Ticket& next_to_ask_of(ShardId shard) {
+    return next_to_ask[std::countr_zero(path.places_in(shard))];
+  }
 };
 
 struct HeldPacket : Packet {
   Queue* queue = nullptr;  // Null once it has left.
   Ticket previous = kNoTicket;
   Ticket next = kNoTicket;
-  AskId ask = 0;
+  std::array<AskId, kMostCaps> asks{};  // By place; 0 for none. Places in one shard have the same ask.
+  Instant due_since;  // Its asks could be made from then on: its arrival, or the end of their deferral.
+
+  [[nodiscard]] bool has_asked() const { return asks != decltype(asks){}; }
+  void set_ask(PathMask places, AskId id) {
+    for (std::size_t i = 0; i < kMostCaps; ++i) {
+      if (has(places, i)) asks[i] = id;
+    }
+  }
 };
 
 // The packets that a server holds, in bounded memory.

@@ -1,6 +1,8 @@
 #include "datapath/token_client.h"
 
 #include <algorithm>
+#include <bit>
+#include <cstdlib>
 
 namespace tidegate {
 namespace {
@@ -29,13 +31,17 @@ constexpr double kMostRunBytes = 1 << 28;
   return bytes;
 }
 
-[[nodiscard]] Ask describe(const Path& path, const Packet& first, std::uint32_t bytes, Duration age,
+[[nodiscard]] Ask describe(const Path& path, const HeldPacket& first, const Token& wanted, Duration age,
                            bool is_demand) {
+  const std::uint32_t bytes = wanted.bytes;
   Ask ask{.bytes = bytes,
           .precedence = first.precedence,
           .after_stall = first.after_stall,
           .age = age,
           .in_train = first.in_train};
+  static const bool x_first = getenv("X_NOFIRST") == nullptr;
+  // It has another shard's token, which would run out in a long queue.
+  ask.holds_slice = x_first && first.due_since > first.arrived;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
     // A light flow's slice stands still behind its ask, too.
@@ -43,7 +49,7 @@ constexpr double kMostRunBytes = 1 << 28;
         !has(first.unplaced, i) || (first.precedence.priority == Priority::kLight && gate.shaper.rate() > 0);
     // Trains gain nothing by passing each other, and would leave the pool in larger bursts.
     ask.holds_slice |= holds_slice && gate.fairness.full && !is_lumpy(gate);
-    if (!has(first.unplaced, i)) continue;
+    if (!has(wanted.pays, i)) continue;
     // Asks count for their own bytes. Those that were dropped unasked wait for an address with the same
     // chance, or a quiet one would be taken for a part of the flood beside it.
     if (!is_demand) gate.unasked_demand = 0;  // As old as the backlog, and would look like a flood.
@@ -58,26 +64,37 @@ constexpr double kMostRunBytes = 1 << 28;
 
 }  // namespace
 
-void TokenClient::want(Queue& queue) {
-  if (!std::exchange(queue.ask_due, true)) order_.add(queue.asker, queue.key);
+void TokenClient::want(Queue& queue, PathMask places) {
+  for (std::size_t i = 0; i < queue.path.size; ++i) {
+    const ShardId shard = queue.path[i].shard;
+    if (!has(places, i) || queue.asks_due[shard]) continue;
+    queue.asks_due[shard] = true;
+    sessions_[shard].order.add(queue.asker, queue.key);
+  }
 }
 
-std::vector<Ticket> TokenClient::ask(Instant now, Duration gap, std::size_t room,
+std::vector<Ticket> TokenClient::ask(Instant now, ShardId shard, Duration gap, std::size_t room,
                                      absl::FunctionRef<void(const Ask&)> send) {
-  const AskOrder::Turn turn = order_.next(now);
+  Session& session = sessions_[shard];
+  std::deque<OpenAsk>& asks = session.asks;
+  const AskOrder::Turn turn = session.order.next(now);
   Queue* const queue = queues_.find(turn.queue);
-  if (queue == nullptr || !queue->ask_due) return {};
+  if (queue == nullptr || !queue->asks_due[shard]) return {};
+  queue->asks_due[shard] = false;
+  const PathMask in_shard = queue->path.places_in(shard);
+  if (in_shard == 0) return {};  // The queue has had another path since.
 
   std::vector<Ticket> late;
-  const std::size_t first_new = asks_.size();
+  const std::size_t first_new = asks.size();
   const std::size_t most_asks = std::clamp(room / kTurnsForRoom, kFewestAsksPerTurn, kMostAsksPerTurn);
   const double most = longest_run(queue->path, turn.behind_since < now);
-  Ticket& next = queue->next_to_ask;
+  Ticket& next = queue->next_to_ask_of(shard);
   for (; next != kNoTicket; next = queues_[next].next) {
     HeldPacket& packet = queues_[next];
-    if (packet.unplaced == 0 || packet.ask != 0) continue;
-    if (now > std::max(packet.arrived, turn.behind_since) + tuning::kLongestAskWait) {
-      count_unasked(queue->path, packet);
+    const PathMask places = packet.unplaced & ~packet.deferred & in_shard;
+    if (places == 0 || packet.asks[std::countr_zero(places)] != 0) continue;
+    if (now > std::max(packet.due_since, turn.behind_since) + tuning::kLongestAskWait) {
+      count_unasked(queue->path, packet, places);
       late.push_back(next);
       continue;
     }
@@ -85,131 +102,179 @@ std::vector<Ticket> TokenClient::ask(Instant now, Duration gap, std::size_t room
       const HeldPacket& first = queues_[run.packets.front()];
       return first.unplaced == packet.unplaced && first.precedence == packet.precedence;
     };
-    const auto newest = asks_.rend() - static_cast<std::ptrdiff_t>(first_new);
-    auto run = std::find_if(asks_.rbegin(), newest, is_alike);
+    const auto newest = asks.rend() - static_cast<std::ptrdiff_t>(first_new);
+    auto run = std::find_if(asks.rbegin(), newest, is_alike);
     if (run == newest || run->token.bytes + packet.length > most) {
-      if (asks_.size() == first_new + most_asks) break;
-      asks_.emplace_back().token.pays = packet.unplaced;
-      run = asks_.rbegin();
+      if (asks.size() == first_new + most_asks) break;
+      asks.emplace_back().token.pays = places;
+      run = asks.rbegin();
     }
     run->packets.push_back(next);
     queues_[run->packets.front()].in_train &= packet.in_train;  // Or two trains would look like one.
     ++run->waiting;
     run->token.bytes += packet.length;
-    packet.ask = first_ask_ + static_cast<AskId>(asks_.rend() - run - 1);
+    packet.set_ask(places, session.first_ask + static_cast<AskId>(asks.rend() - run - 1));
   }
-  for (std::size_t i = first_new; i < asks_.size(); ++i) {
-    const HeldPacket& first = queues_[asks_[i].packets.front()];
-    const Duration age = now > first.arrived + gap + tuning::kOverdue ? now - first.arrived : 0s;
-    send(describe(queue->path, first, asks_[i].token.bytes, age,
-                  age == 0s || first.arrived > turn.behind_since));
+  for (std::size_t i = first_new; i < asks.size(); ++i) {
+    const HeldPacket& first = queues_[asks[i].packets.front()];
+    const Duration age = now > first.due_since + gap + tuning::kOverdue ? now - first.arrived : 0s;
+    send(describe(queue->path, first, asks[i].token, age, age == 0s || first.due_since > turn.behind_since));
   }
-  queue->ask_due = next != kNoTicket;
-  if (queue->ask_due) order_.again(turn);
+  if (next != kNoTicket) {
+    queue->asks_due[shard] = true;
+    session.order.again(turn);
+  }
   return late;
 }
 
-absl::InlinedVector<Ticket, 2> TokenClient::take(const Answer& answer) {
-  OpenAsk* const ask = find(answer.ask);
+TokenClient::Answered TokenClient::take(Instant now, ShardId shard, const Answer& answer) {
+  OpenAsk* const ask = find(shard, answer.ask);
   if (ask == nullptr || std::exchange(ask->answered, true)) return {};
   ask->fit = answer.fit;
+  Answered answered{waiting_for(shard, answer.ask), ask->token.pays};
   if (answer.fit != Fit::kNoRoom) {
     ask->token.until = answer.until;
     ask->debt = answer.debt;
-    granted_.push_back(answer.ask);
+    granted_.push_back({{shard, sessions_[shard].resets}, answer.ask});
+    for (const Ticket ticket : answered.packets) end_deferral(now, queues_[ticket]);
   }
-  absl::InlinedVector<Ticket, 2> tickets = waiting_for(answer.ask);
-  close_if_done(answer.ask);
-  return tickets;
+  close_if_done(shard, answer.ask);
+  return answered;
 }
 
-void TokenClient::note_use(OpenAsk& ask, const Path& path) {
-  ask.used = true;
+TokenClient::Granted TokenClient::granted(const HeldPacket& packet) {
+  Granted granted;
+  const Path& path = packet.queue->path;
   for (std::size_t i = 0; i < path.size; ++i) {
-    if (has(ask.token.pays, i)) debts_.emplace_back(path.gates[i], ask.debt);
+    OpenAsk* const ask = has(granted.places, i) ? nullptr : find(path[i].shard, packet.asks[i]);
+    if (ask == nullptr || !ask->answered) continue;
+    granted.tokens.push_back(&ask->token);
+    granted.places |= ask->token.pays;
+    granted.until = std::min(granted.until, ask->token.until);
+    granted.marked |= ask->fit == Fit::kMarked;
+  }
+  return granted;
+}
+
+void TokenClient::note_use(const HeldPacket& packet) {
+  const Path& path = packet.queue->path;
+  for (std::size_t i = 0; i < path.size; ++i) {
+    OpenAsk* const ask = find(path[i].shard, packet.asks[i]);
+    if (ask == nullptr) continue;
+    ask->used = true;
+    spent_.debts.emplace_back(path.gates[i], ask->debt);
   }
 }
 
-void TokenClient::detach(HeldPacket& packet) {
-  const AskId id = std::exchange(packet.ask, 0);
-  if (id == 0) return;
-  --find(id)->waiting;
-  close_if_done(id);
+void TokenClient::detach(HeldPacket& packet, PathMask places) {
+  const Path& path = packet.queue->path;
+  for (std::size_t i = 0; i < path.size; ++i) {
+    const AskId id = packet.asks[i];
+    if (id == 0 || !has(places, i)) continue;
+    OpenAsk& ask = *find(path[i].shard, id);
+    packet.set_ask(ask.token.pays, 0);
+    --ask.waiting;
+    close_if_done(path[i].shard, id);
+  }
 }
 
-void TokenClient::expire(Instant now, absl::FunctionRef<void(Ticket)> missed) {
+void TokenClient::ask_again(HeldPacket& packet, PathMask places) {
+  detach(packet, places);
+  packet.deferred &= ~places;
+  Queue& queue = *packet.queue;
+  places &= packet.unplaced;
+  for (std::size_t i = 0; i < queue.path.size; ++i) {
+    if (has(places, i)) queue.next_to_ask_of(queue.path[i].shard) = queue.first;
+  }
+  want(queue, places);
+}
+
+void TokenClient::expire(Instant now, absl::FunctionRef<void(Ticket, PathMask)> missed) {
   for (; !granted_.empty(); granted_.pop_front()) {
-    const OpenAsk* const ask = find(granted_.front());
+    const auto [session, id] = granted_.front();
+    const OpenAsk* const ask = is_current(session) ? find(session.shard, id) : nullptr;
     if (ask == nullptr || ask->waiting == 0) continue;
     if (now < ask->token.until) return;
-    for (const Ticket ticket : waiting_for(granted_.front())) missed(ticket);
+    const PathMask places = ask->token.pays;
+    for (const Ticket ticket : waiting_for(session.shard, id)) missed(ticket, places);
   }
+}
+
+void TokenClient::reset(ShardId shard) {
+  Session& session = sessions_[shard];
+  for (AskId id = session.first_ask; id < session.first_ask + session.asks.size();
+       id = std::max(id + 1, session.first_ask)) {
+    const PathMask places = find(shard, id)->token.pays;
+    for (const Ticket ticket : waiting_for(shard, id)) ask_again(queues_[ticket], places);
+  }
+  session.asks.clear();
+  session.first_ask = 1;
+  ++session.resets;
+  take_receipts(shard, [](const Receipt&) {});
 }
 
 void TokenClient::take_spent(Spent& spent) {
-  std::swap(flying_, spent.receipts);
-  std::swap(debts_, spent.debts);
-  spent.session = resets_;
-  debts_in_flight_ += spent.debts.size();
+  std::swap(spent_, spent);
+  for (const auto& [gate, debt] : spent.debts) ++sessions_[gate->shard].debts_in_flight;
 }
 
 void TokenClient::land(Spent& spent, Instant time) {
   for (const auto& [gate, debt] : spent.debts) {
     gate->tokens_paid_by = std::max(gate->tokens_paid_by, time + debt);
-    last_use_ = std::max(last_use_, time);
+    Session& session = sessions_[gate->shard];
+    session.last_use = std::max(session.last_use, time);
+    --session.debts_in_flight;
   }
-  debts_in_flight_ -= spent.debts.size();
   spent.debts.clear();
-  if (spent.session == resets_ && !spent.receipts.empty()) {
-    receipts_.insert(receipts_.end(), spent.receipts.begin(), spent.receipts.end());
-    receipts_since_ = std::min(receipts_since_, time);
+  for (const auto& [id, receipt] : spent.receipts) {
+    if (!is_current(id)) continue;
+    Session& session = sessions_[id.shard];
+    session.receipts.push_back(receipt);
+    session.receipts_since = std::min(session.receipts_since, time);
   }
   spent.receipts.clear();
 }
 
-void TokenClient::reset() {
-  for (AskId id = first_ask_; !asks_.empty() && id < first_ask_ + asks_.size();
-       id = std::max(id + 1, first_ask_)) {
-    for (const Ticket ticket : waiting_for(id)) ask_again(queues_[ticket]);
-  }
-  asks_.clear();
-  first_ask_ = 1;
-  ++resets_;
-  granted_.clear();
-  flying_.clear();
-  take_receipts([](const Receipt&) {});
+void TokenClient::take_receipts(ShardId shard, absl::FunctionRef<void(const Receipt&)> send) {
+  Session& session = sessions_[shard];
+  for (const Receipt& receipt : session.receipts) send(receipt);
+  session.receipts.clear();
+  session.receipts_since = kNever;
 }
 
-void TokenClient::take_receipts(absl::FunctionRef<void(const Receipt&)> send) {
-  for (const Receipt& receipt : receipts_) send(receipt);
-  receipts_.clear();
-  receipts_since_ = kNever;
+TokenClient::OpenAsk* TokenClient::find(ShardId shard, AskId id) {
+  Session& session = sessions_[shard];
+  const bool is_open = id >= session.first_ask && id - session.first_ask < session.asks.size();
+  return is_open ? &session.asks[id - session.first_ask] : nullptr;
 }
 
-TokenClient::OpenAsk* TokenClient::find(AskId id) {
-  return id >= first_ask_ && id - first_ask_ < asks_.size() ? &asks_[id - first_ask_] : nullptr;
-}
-
-absl::InlinedVector<Ticket, 2> TokenClient::waiting_for(AskId id) {
+absl::InlinedVector<Ticket, 2> TokenClient::waiting_for(ShardId shard, AskId id) {
+  const OpenAsk& ask = *find(shard, id);
+  const int place = std::countr_zero(ask.token.pays);
   absl::InlinedVector<Ticket, 2> tickets;
-  for (const Ticket ticket : find(id)->packets) {
-    if (queues_[ticket].ask == id) tickets.push_back(ticket);
+  for (const Ticket ticket : ask.packets) {
+    // The ticket may have passed to a packet that has an ask of the same number at another shard.
+    const HeldPacket& packet = queues_[ticket];
+    if (packet.asks[place] == id && packet.queue->path[place].shard == shard) tickets.push_back(ticket);
   }
   return tickets;
 }
 
-void TokenClient::ask_again(HeldPacket& packet) {
-  detach(packet);
-  packet.queue->next_to_ask = packet.queue->first;
-  want(*packet.queue);
+void TokenClient::end_deferral(Instant now, HeldPacket& packet) {
+  if (packet.deferred == 0 || (granted(packet).places | packet.deferred) != packet.unplaced) return;
+  packet.due_since = now;
+  ask_again(packet, packet.deferred);
 }
 
-void TokenClient::close_if_done(AskId id) {
-  const OpenAsk& ask = *find(id);
+void TokenClient::close_if_done(ShardId shard, AskId id) {
+  const OpenAsk& ask = *find(shard, id);
   if (!ask.answered || ask.waiting > 0) return;
-  if (ask.fit != Fit::kNoRoom) flying_.push_back({id, ask.used});
-  for (; !asks_.empty() && asks_.front().answered && asks_.front().waiting == 0; ++first_ask_)
-    asks_.pop_front();
+  Session& session = sessions_[shard];
+  if (ask.fit != Fit::kNoRoom)
+    spent_.receipts.emplace_back(SessionId{shard, session.resets}, Receipt{id, ask.used});
+  for (; !session.asks.empty() && session.asks.front().answered && session.asks.front().waiting == 0;
+       ++session.first_ask)
+    session.asks.pop_front();
 }
 
 }  // namespace tidegate

@@ -13,7 +13,8 @@
 namespace tidegate {
 
 // Asks the pools for the held packets that slices cannot take, keeps the tokens, and says what became of
-// each. A token pays only for the packets that its ask named.
+// each. A token pays only for the packets that its ask named. A packet needs one from each shard that has any
+// of its pools.
 class TokenClient {
  public:
   struct OpenAsk {
@@ -26,73 +27,100 @@ class TokenClient {
     bool used = false;
   };
 
-  explicit TokenClient(Queues& queues) : queues_(queues) {}
+  // The tokens that one packet has so far.
+  struct Granted {
+    absl::InlinedVector<Token*, kMostCaps> tokens;
+    PathMask places = 0;     // That they pay.
+    Instant until = kNever;  // The first of them runs out.
+    bool marked = false;
+  };
 
-  // Notes that the queue has packets that need an ask.
-  void want(Queue& queue);
-  [[nodiscard]] bool has_asks() const { return !order_.empty(); }
+  TokenClient(Queues& queues, ShardMap shards) : queues_(queues), sessions_(shards.count) {}
+
+  // ---- Asking
+
+  // Notes that the queue has packets that need an ask for these places of its path.
+  void want(Queue& queue, PathMask places);
+  [[nodiscard]] bool has_asks(ShardId shard) const { return !sessions_[shard].order.empty(); }
 
   // Makes the asks of the queue whose turn it is: a few, or a part of the `room` that the brake leaves.
   // Packets that are well over `gap` old are a backlog, and count as demand only if their own group held them
   // up. Returns those that it has held up for too long, which must be dropped.
-  [[nodiscard]] std::vector<Ticket> ask(Instant now, Duration gap, std::size_t room,
+  [[nodiscard]] std::vector<Ticket> ask(Instant now, ShardId shard, Duration gap, std::size_t room,
                                         absl::FunctionRef<void(const Ask&)> send);
 
-  // Null if the packet has none.
-  [[nodiscard]] OpenAsk* ask_of(const HeldPacket& packet) { return find(packet.ask); }
+  // What an answer is for.
+  struct Answered {
+    absl::InlinedVector<Ticket, 2> packets;
+    PathMask places = 0;
+  };
+  [[nodiscard]] Answered take(Instant now, ShardId shard, const Answer& answer);
 
-  // Returns the packets that the answer is for.
-  [[nodiscard]] absl::InlinedVector<Ticket, 2> take(const Answer& answer);
+  // ---- Spending
 
-  // The token has paid for a packet of this path.
-  void note_use(OpenAsk& ask, const Path& path);
+  [[nodiscard]] Granted granted(const HeldPacket& packet);
 
-  // The packet no longer waits for its ask.
-  void detach(HeldPacket& packet);
+  // The packet's tokens have paid for it.
+  void note_use(const HeldPacket& packet);
 
-  // Gives up the tokens that have run out. `missed` must detach() each of their packets, or ask_again().
-  void expire(Instant now, absl::FunctionRef<void(Ticket)> missed);
-  void ask_again(HeldPacket& packet);
+  // The packet no longer waits for its asks, or for those of some whole shards' places.
+  void detach(HeldPacket& packet, PathMask places = kAllPlaces);
+  void ask_again(HeldPacket& packet, PathMask places = kAllPlaces);
+
+  // Gives up the tokens that have run out. `missed` must detach() those places of the packet, or ask_again().
+  void expire(Instant now, absl::FunctionRef<void(Ticket, PathMask)> missed);
+
+  // All asks and tokens of the shard are void, as their session has ended.
+  void reset(ShardId shard);
+
+  // ---- Receipts
+
+  struct SessionId {
+    ShardId shard = 0;
+    std::uint32_t resets = 0;
+  };
 
   // Tokens that are done with, but whose packets may not have left yet.
   struct Spent {
-    std::vector<Receipt> receipts;
+    std::vector<std::pair<SessionId, Receipt>> receipts;
     std::vector<std::pair<Gate*, Duration>> debts;
-    std::uint64_t session = 0;
   };
-  [[nodiscard]] bool has_spent() const { return !flying_.empty() || !debts_.empty(); }
-  [[nodiscard]] bool has_debts_in_flight() const { return debts_in_flight_ > 0; }
+  [[nodiscard]] bool has_spent() const { return !spent_.receipts.empty() || !spent_.debts.empty(); }
+  [[nodiscard]] bool has_debts_in_flight(ShardId shard) const { return sessions_[shard].debts_in_flight > 0; }
   void take_spent(Spent& spent);
 
   // Their packets have left, by `time`.
   void land(Spent& spent, Instant time);
 
-  // All asks and tokens are void, as their session has ended.
-  void reset();
-
-  [[nodiscard]] bool has_receipts() const { return !receipts_.empty(); }
-  [[nodiscard]] Instant receipts_since() const { return receipts_since_; }
-  [[nodiscard]] Instant last_use() const { return last_use_; }  // Of any token that they are for.
-  void take_receipts(absl::FunctionRef<void(const Receipt&)> send);
+  // Since when the oldest has waited to be sent; kNever if none does.
+  [[nodiscard]] Instant receipts_since(ShardId shard) const { return sessions_[shard].receipts_since; }
+  // Of any token that they are for.
+  [[nodiscard]] Instant last_use(ShardId shard) const { return sessions_[shard].last_use; }
+  void take_receipts(ShardId shard, absl::FunctionRef<void(const Receipt&)> send);
 
  private:
-  [[nodiscard]] OpenAsk* find(AskId id);
-  [[nodiscard]] absl::InlinedVector<Ticket, 2> waiting_for(AskId id);
-  void close_if_done(AskId id);
+  // What is open with one shard's owner.
+  struct Session {
+    AskOrder order;
+    std::deque<OpenAsk> asks;
+    AskId first_ask = 1;
+    std::uint32_t resets = 0;
+    std::size_t debts_in_flight = 0;
+    std::vector<Receipt> receipts;
+    Instant receipts_since = kNever;
+    Instant last_use = kLongAgo;
+  };
+
+  [[nodiscard]] bool is_current(SessionId id) const { return sessions_[id.shard].resets == id.resets; }
+  [[nodiscard]] OpenAsk* find(ShardId shard, AskId id);
+  [[nodiscard]] absl::InlinedVector<Ticket, 2> waiting_for(ShardId shard, AskId id);
+  void end_deferral(Instant now, HeldPacket& packet);
+  void close_if_done(ShardId shard, AskId id);
 
   Queues& queues_;
-  AskOrder order_;
-  std::deque<OpenAsk> asks_;
-  AskId first_ask_ = 1;
-  std::uint64_t resets_ = 0;
-  Ring<AskId> granted_;  // Roughly in order of expiry.
-
-  std::vector<Receipt> flying_;                    // Their packets may not have left yet.
-  std::vector<std::pair<Gate*, Duration>> debts_;  // For those packets.
-  std::size_t debts_in_flight_ = 0;
-  std::vector<Receipt> receipts_;
-  Instant receipts_since_ = kNever;
-  Instant last_use_ = kLongAgo;
+  std::vector<Session> sessions_;              // By shard.
+  Ring<std::pair<SessionId, AskId>> granted_;  // Roughly in order of expiry.
+  Spent spent_;
 };
 
 }  // namespace tidegate

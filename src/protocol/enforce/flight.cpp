@@ -4,14 +4,17 @@
 
 namespace tidegate {
 
-bool Flight::try_spend(Instant now, const Ladder& ladder, std::span<Allowance* const> caps, Token* token,
-                       std::uint32_t length) {
+bool Flight::try_spend(Instant now, const Ladder& ladder, std::span<Allowance* const> caps,
+                       std::span<Token* const> tokens, std::uint32_t length) {
   const LeaseState state = ladder.state(now);
-  if (token != nullptr && (!allows_tokens(state) || now >= token->until || token->bytes < length))
-    return false;
+  unsigned paid = 0;
+  for (const Token* const token : tokens) {
+    if (!allows_tokens(state) || now >= token->until || token->bytes < length) return false;
+    paid |= token->pays;
+  }
   const std::size_t before = payments_.size();
   for (std::size_t i = 0; i < caps.size(); ++i) {
-    if (token != nullptr && (token->pays >> i & 1U) != 0) continue;
+    if ((paid >> i & 1U) != 0) continue;
     Allowance& cap = *caps[i];
     const Instant held_until = ladder.held_until(state, cap.meter_.share());
     const std::optional<Allowance::Payment> payment =
@@ -23,7 +26,7 @@ bool Flight::try_spend(Instant now, const Ladder& ladder, std::span<Allowance* c
     }
     payments_.push_back({&cap, *payment, held_until - (cap.is_lent() ? kDeepestBucket : 0s)});
   }
-  if (token != nullptr) {
+  for (Token* const token : tokens) {
     token->bytes -= length;
     tokens_until_ = std::min(tokens_until_, token->until);
   }

@@ -19,9 +19,9 @@ struct Token {
 // server to come by permission to forward a capped packet.
 class Flight {
  public:
-  // Pays every cap in the list, by the token or else by its slice, or pays none. `token` may be null.
+  // Pays every cap in the list, by one of the tokens or else by its slice, or pays none.
   [[nodiscard]] bool try_spend(Instant now, const Ladder& ladder, std::span<Allowance* const> caps,
-                               Token* token, std::uint32_t length);
+                               std::span<Token* const> tokens, std::uint32_t length);
 
   // Packets that have not left by then must be dropped: what paid for them will have run out.
   [[nodiscard]] Instant deadline() const;

@@ -27,7 +27,7 @@ class ServerNode::Parts {
              [this](Instant at) { apply_limits(at); }),
         witness(options.seed, options.disk, outbox),
         lease(now, options.id, options.seed, options.disk, outbox),
-        policer(options.seed),
+        policer(options.seed, options.shards),
         coordinator(now, policer, feed.addresses(),
                     {.workers = std::max<std::size_t>(1, options.workers),
                      .lanes = {.threaded = options.workers > 0, .never_holds = options.never_hold},

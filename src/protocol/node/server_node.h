@@ -9,6 +9,7 @@
 #include "base/offload.h"
 #include "base/region.h"
 #include "base/server_disk.h"
+#include "base/shard_map.h"
 #include "base/time.h"
 #include "consensus/old_disks/history.h"
 #include "lease/terms.h"
@@ -37,6 +38,7 @@ struct ServerOptions {
   bool sample_talkers = false;
   std::size_t workers = 0;  // On threads of their own. With none, the node's thread polices.
   bool never_hold = false;  // See tidegate_options, for `workers` too.
+  ShardMap shards;
 };
 
 // One forwarding server without its sockets. The daemon and the simulator drive it from one thread, with a

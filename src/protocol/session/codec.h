@@ -19,10 +19,6 @@ inline constexpr std::size_t kEntryBytes = 96;
 // Ties a frame to its ballot and session. owner_of() still holds for it.
 [[nodiscard]] std::uint64_t channel_of(Ballot ballot, std::int64_t session);
 
-[[nodiscard]] constexpr bool is_cap(std::uint32_t cap) {
-  return group_of(cap) != kNoGroup && group_of(cap) < kMaxGroups;
-}
-
 // A span that surely reaches `time` from any later moment on any clock. Negative for the past.
 [[nodiscard]] std::int32_t micros_until(Instant now, Instant time);
 

@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "lease/timing.h"
-#include "session/agent.h"
+#include "session/shard_agent.h"
 
 namespace tidegate {
 namespace {
@@ -21,15 +21,16 @@ Share largest_grace_share(const Region& region) {
 
 }  // namespace
 
-Owner::Owner(Instant now, Ballot ballot, const Region& region, const std::vector<GroupLimits>& limits,
-             Outbox& outbox, OwnerStats& stats, Planner chosen)
+Owner::Owner(Instant now, Ballot ballot, Shard shard, const Region& region,
+             const std::vector<GroupLimits>& limits, Outbox& outbox, OwnerStats& stats, Planner chosen)
     : ballot_(ballot),
+      shard_(shard),
       roster_version_(region.roster_version),
       outbox_(outbox),
       stats_(stats),
       inherited_debts_end_(now + at_least(kLongestInheritance)),
       largest_grace_share_(largest_grace_share(region)),
-      accounts_(*this, limits),
+      accounts_(*this, shard.map, limits),
       tokens_(*this) {
   planner = chosen;
   frame_gap = frame_gap_of(region);

@@ -18,12 +18,12 @@ struct OwnerStats {
   std::uint64_t token_entries = 0;  // Answers to asks.
 };
 
-// One replica's spell as the owner of the slices, under one ballot. It keeps a session with each server, and
+// One replica's spell as the owner of one shard, under one ballot. It keeps a session with each server, and
 // stands between those and the accounts. It hands out nothing until every server has said what it holds, or
 // is proved to hold nothing.
 class Owner final : private FleetView {
  public:
-  Owner(Instant now, Ballot ballot, const Region& region, const std::vector<GroupLimits>& limits,
+  Owner(Instant now, Ballot ballot, Shard shard, const Region& region, const std::vector<GroupLimits>& limits,
         Outbox& outbox, OwnerStats& stats, Planner chosen);
 
   void set_owner_lease(Instant now, const OwnerLease& owner_lease);
@@ -99,6 +99,7 @@ class Owner final : private FleetView {
   void send(Instant now, ServerIndex server, const Answer& answer) override;
 
   Ballot ballot_;
+  Shard shard_;
   std::uint64_t roster_version_;
   Outbox& outbox_;
   OwnerStats& stats_;

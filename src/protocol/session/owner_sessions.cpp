@@ -36,6 +36,8 @@ void Owner::invite(Instant now, NodeId from, const wire::SliceMessage& knock) {
   invite.set_lease(knock.knock().lease());
   invite.set_session(to_micros(now));
   invite.set_roster_version(roster_version_);
+  invite.set_last_shard(shard_.map.count - 1);
+  envelope.mutable_slice()->set_shard(shard_.id);
   envelope.mutable_slice()->set_channel(ballot_);
   envelope.mutable_slice()->set_server(knock.server());
   outbox_.send(from, envelope);
@@ -65,7 +67,7 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
   Peer& peer = peers_[server];
   if (servers[server].gone) return;
   for (const wire::SliceHolding& holding : batch.holdings()) {
-    if (is_cap(holding.report().cap()) && peer.greeting.size() < 2 * std::size_t{kMaxGroups})
+    if (shard_.has(holding.report().cap()) && peer.greeting.size() < 2 * std::size_t{kMaxGroups})
       peer.greeting.push_back(read(now, holding));
   }
   if (batch.has_short_lease()) confirm_short_lease(now, server, batch.short_lease());
@@ -73,7 +75,7 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
   if (!peer.live || !is_open()) return;
   judge_reach(now, server);
   for (const wire::SliceReport& entry : batch.reports()) {
-    if (!is_cap(entry.cap())) continue;
+    if (!shard_.has(entry.cap())) continue;
     accounts_.visit(now, entry.cap(), [&](Account& account) {
       account.report(now, server, read(entry));
       if (entry.has_released_in_us()) account.confirm(now, server, now + micros(entry.released_in_us()));
@@ -92,7 +94,8 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
 }
 
 void Owner::take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask) {
-  if (ask.bytes == 0 || !std::ranges::all_of(ask.parts, is_cap, &Ask::Part::cap))
+  if (ask.bytes == 0 ||
+      !std::ranges::all_of(ask.parts, [&](const Ask::Part& part) { return shard_.has(part.cap); }))
     return send(now, server, Answer{.ask = id});
   TokenServer::Pools pools;
   for (const Ask::Part& part : ask.parts) {
@@ -163,6 +166,7 @@ void Owner::attend(Instant now, ServerIndex server) {
     wire::SliceMessage& message = *outgoing_.mutable_slice();
     message.set_channel(channel_of(ballot_, peer.session));
     message.set_server(server);
+    message.set_shard(shard_.id);
     message.mutable_frame()->Swap(&frame);
     outbox_.send(peer.route, outgoing_);
     message.mutable_frame()->Swap(&frame);

@@ -8,7 +8,7 @@
 
 namespace tidegate {
 
-// A replica's side of the slices. It is the owner while it has an owner lease, and passes messages on
+// A replica's side of the slices. It owns every shard while it has an owner lease, and passes messages on
 // otherwise.
 class SliceService {
  public:
@@ -17,20 +17,23 @@ class SliceService {
   // For the owners that start from now on. No planner can make one pass a cap.
   void set_planner(Planner planner) { planner_ = planner; }
 
-  // Returns false if the owner could not follow a change of roster. Only a new ballot then brings another.
+  // Call it before the first owner lease.
+  void set_shards(ShardMap shards) { shards_ = shards; }
+
+  // Returns false if an owner could not follow a change of roster. Only a new ballot then brings another.
   [[nodiscard]] bool set_region(Instant now, const Region& region);
   void set_limits(Instant now, GroupId group, const GroupLimits& limits);
   void set_owner_lease(Instant now, const OwnerLease& owner_lease);
 
   void receive(Instant now, NodeId from, const wire::SliceMessage& message);
   void tick(Instant now);
-  [[nodiscard]] Instant next_deadline() const { return owner_ ? owner_->next_deadline() : kNever; }
+  [[nodiscard]] Instant next_deadline() const;
 
   // Whether this replica is the owner, and knows enough of what the servers hold to hand out shares.
-  [[nodiscard]] bool allocating() const { return owner_ && owner_->is_open(); }
+  [[nodiscard]] bool allocating() const;
   [[nodiscard]] const OwnerStats& stats() const { return stats_; }
   [[nodiscard]] const Account* account(CapId cap) const {
-    return owner_ ? owner_->accounts().find(cap) : nullptr;
+    return owners_.empty() ? nullptr : owners_[shards_.shard_of(cap)]->accounts().find(cap);
   }
 
   // Appends the shares that a cap was short of since the last call, because a silent server held them.
@@ -40,12 +43,13 @@ class SliceService {
   NodeId self_;
   Outbox& outbox_;
   Planner planner_ = plan;
+  ShardMap shards_;
   Region region_;
   std::vector<GroupLimits> limits_;  // By GroupId.
   Ballot last_ballot_ = 0;
   Instant owner_lease_until_ = kLongAgo;
   OwnerStats stats_;
-  std::unique_ptr<Owner> owner_;
+  std::vector<std::unique_ptr<Owner>> owners_;  // By shard, or none.
 };
 
 }  // namespace tidegate

@@ -1,0 +1,254 @@
+#include "session/shard_agent.h"
+
+#include <algorithm>
+
+#include "ledger/shares.h"
+
+namespace tidegate {
+namespace {
+
+constexpr Duration kConfirmationPoll = 100us;
+
+}  // namespace
+
+ShardAgent::ShardAgent(Shard shard, const AgentParts& parts)
+    : shard_(shard),
+      self_(parts.self),
+      never_holds_(parts.never_holds),
+      policer_(parts.policer),
+      ladder_(parts.ladder),
+      terms_(parts.ladder.terms()),
+      outbox_(parts.outbox),
+      stats_(parts.stats) {}
+
+void ShardAgent::set_region(const Region& region) {
+  roster_version_ = region.roster_version;
+  default_slice_ = default_slice(region);
+  frame_gap_ = frame_gap_of(region);
+  servers_ = std::max<std::size_t>(1, region.servers.size());
+}
+
+void ShardAgent::prepare_for(Instant now, const LeaseTerms& terms) {
+  if (terms.lease != terms_.lease || terms.ballot != terms_.ballot) end_session(now);
+  // The owner answers along the route that it last heard from.
+  if (session_ && terms.via != terms_.via) session_->stream.batch(0);
+  if (session_ && terms.short_lease != terms_.short_lease)
+    session_->stream.batch(kEntryBytes).set_short_lease(terms.short_lease);
+}
+
+void ShardAgent::receive(Instant now, const wire::SliceMessage& message) {
+  if (message.server() != self_.index || now >= terms_.lease_until) return;
+  if (message.has_invite() && message.channel() == terms_.ballot) accept(now, message.invite());
+  if (!session_ || !message.has_frame() || message.channel() != channel_of(terms_.ballot, session_->number))
+    return;
+  if (message.frame().acknowledged() >= session_->greeting) session_->greeting = 0;
+  session_->stream.receive(now, message.frame(),
+                           [&](const wire::SliceBatch& batch, Instant) { apply(now, batch); });
+  session_->brake.set_terms(servers_, terms_.round_trip);
+  session_->brake.acknowledge(now, session_->stream.acknowledged());
+  session_->stream.set_backlog(session_->brake.backlog());
+  session_->braked = session_->brake.room(now) == 0;
+}
+
+void ShardAgent::tick(Instant now) {
+  if (now >= terms_.lease_until) {
+    end_session(now);
+    next_knock_ = kNever;
+  }
+  if (session_) {
+    if (now >= session_->confirm_at) confirm(now);
+    if (now >= news_due()) add_news(now);
+    flush(now);
+  } else if (now >= next_knock_) {
+    first_knock_ = std::min(first_knock_, now);
+    next_knock_ = now + std::max(tuning::kKnockGap, frame_gap_);
+    outgoing_.mutable_slice()->set_channel(terms_.ballot);
+    outgoing_.mutable_slice()->mutable_knock()->set_lease(terms_.lease);
+    send();
+  }
+}
+
+Instant ShardAgent::next_deadline() const {
+  return session_ ? std::min({news_due(), session_->confirm_at, session_->stream.next_deadline()})
+                  : next_knock_;
+}
+
+void ShardAgent::say_farewell(Instant now) {
+  next_knock_ = kNever;
+  if (!session_) return;
+  session_->welcomed = false;
+  session_->unconfirmed_cuts.clear();
+  session_->farewell_due = true;
+  confirm(now);
+  flush(now);
+}
+
+bool ShardAgent::has_said_farewell() const {
+  return !session_ || (!session_->farewell_due && session_->stream.drained());
+}
+
+void ShardAgent::end_session(Instant now) {
+  if (session_) policer_.tokens().reset(shard_.id);
+  session_.reset();
+  first_knock_ = kNever;
+  next_knock_ = ladder_.is_leaving() ? kNever : now;
+}
+
+void ShardAgent::accept(Instant now, const wire::Invite& invite) {
+  if (session_ || ladder_.is_leaving() || invite.lease() != terms_.lease ||
+      invite.roster_version() != roster_version_)
+    return;
+  // An owner that divides the caps otherwise would not be told of all that this server holds of its caps.
+  if (invite.last_shard() + 1 != shard_.map.count) return;
+  ladder_.meet_owner(now, shard_.id);
+  if (!policer_.is_settled(shard_.id)) return;  // The next knock brings another invitation.
+  policer_.gates().set_pool_far(shard_.id, never_holds_);
+  session_.emplace(invite.session(),
+                   OrderedStream{std::clamp<Duration>(now - first_knock_, 0s, tuning::kOverdue), frame_gap_});
+  next_knock_ = kNever;
+  greet(now);
+}
+
+void ShardAgent::greet(Instant now) {
+  for (const Holding& holding : policer_.gates().holdings(now, shard_.id)) {
+    write(now, holding, *session_->stream.batch(kEntryBytes).add_holdings());
+    ++stats_.demand_entries;
+  }
+  wire::SliceBatch& batch = session_->stream.batch(kEntryBytes);
+  batch.set_short_lease(terms_.short_lease);
+  wire::Greeting& greeting = *batch.mutable_greeting();
+  greeting.set_default_slice(policer_.gates().default_slice(shard_.id));
+  greeting.set_farewell(ladder_.is_leaving());
+  greeting.set_takes_no_tokens(never_holds_);
+  session_->greeting = session_->stream.last_sequence();
+}
+
+void ShardAgent::apply(Instant now, const wire::SliceBatch& batch) {
+  if (ladder_.is_leaving()) return;
+  GateTable& gates = policer_.gates();
+  for (const wire::SliceGrant& grant : batch.grants()) apply(now, grant);
+  if (batch.has_welcome()) {
+    // This server may know of a larger roster than the owner does.
+    const Share slice = std::min(granted_share(batch.welcome().default_slice()), default_slice_);
+    gates.set_default_slice(now, shard_.id, slice, now - micros(batch.welcome().age_us()));
+    ladder_.note_welcome(shard_.id);
+    session_->welcomed = true;
+  }
+  for (const wire::SliceAdvice& advice : batch.advice()) {
+    if (shard_.has(advice.cap())) gates.advise(now, read(advice));
+  }
+  if (batch.has_short_lease()) ladder_.confirm_short_lease(now, shard_.id, batch.short_lease());
+  if (batch.has_too_far()) gates.set_pool_far(shard_.id, batch.too_far());
+  session_->tokens.read_answers(now, batch,
+                                [&](const Answer& answer) { policer_.take(now, shard_.id, answer); });
+}
+
+void ShardAgent::apply(Instant now, const wire::SliceGrant& grant) {
+  if (!shard_.has(grant.cap())) return;
+  GateTable& gates = policer_.gates();
+  const Instant free_from = gates.grant(now, grant.cap(), granted_share(grant.slice()),
+                                        now - micros(grant.age_us()), grant.is_default());
+  if (!grant.is_cut()) return;
+  if (gates.find(grant.cap())->allowance.is_cutting()) {
+    session_->unconfirmed_cuts.push_back(grant.cap());
+    session_->confirm_at = std::min(session_->confirm_at, now + kConfirmationPoll);
+  } else {
+    add(gates.report(now, grant.cap())).set_released_in_us(micros_until(now, free_from));
+  }
+}
+
+void ShardAgent::confirm(Instant now) {
+  GateTable& gates = policer_.gates();
+  std::erase_if(session_->unconfirmed_cuts, [&](CapId cap) {
+    const Allowance& allowance = gates.open(now, cap).allowance;
+    if (allowance.is_cutting()) return false;
+    add(gates.report(now, cap)).set_released_in_us(micros_until(now, allowance.owed_until()));
+    return true;
+  });
+  if (session_->farewell_due && policer_.is_settled(shard_.id)) {
+    session_->farewell_due = false;
+    session_->stream.close_batch();
+    greet(now);
+  }
+  const bool waits = session_->farewell_due || !session_->unconfirmed_cuts.empty();
+  session_->confirm_at = waits ? now + kConfirmationPoll : kNever;
+}
+
+// Before the welcome brings the default slice, every cap with traffic looks short.
+Instant ShardAgent::news_due() const {
+  if (!session_->welcomed || session_->stream.congested()) return kNever;
+  const TokenClient& tokens = policer_.tokens();
+  Instant due = kNever;
+  // Until its receipt comes, a token keeps its pool from being cut. Most find a frame of asks to ride on.
+  if (const Instant since = tokens.receipts_since(shard_.id); since != kNever) due = since + frame_gap();
+  if (!session_->braked && (tokens.has_asks(shard_.id) || policer_.gates().has_reports(shard_.id)))
+    due = std::min(due, next_news_);
+  // News rides on any frame that is leaving.
+  return due == kNever ? kNever : std::min(due, session_->stream.next_departure());
+}
+
+Duration ShardAgent::frame_gap() const {
+  return std::max(frame_gap_, session_->brake.backlog() / tuning::kFramesPerBacklog);
+}
+
+void ShardAgent::add_news(Instant now) {
+  OrderedStream& stream = session_->stream;
+  TokenClient& tokens = policer_.tokens();
+  GateTable& gates = policer_.gates();
+  const Duration gap = std::max(frame_gap(), stream.round_trip() / tuning::kFramesPerRoundTrip);
+  const Instant used_by = std::max(tokens.last_use(shard_.id), now - kWindow);
+  tokens.take_receipts(shard_.id,
+                       [&](const Receipt& receipt) { session_->tokens.write(receipt, used_by, stream); });
+  const std::size_t room = session_->brake.room(now);
+  std::size_t asks = 0;
+  std::size_t reports = 0;
+  const auto work = [&] { return asks + tuning::kAsksForReport * reports; };
+  while (!stream.congested() && work() < room &&
+         (gates.has_reports(shard_.id) || tokens.has_asks(shard_.id))) {
+    if (gates.has_reports(shard_.id)) {
+      if (const std::optional<Report> report = gates.next_report(now, shard_.id)) {
+        add(*report);
+        ++reports;
+      }
+    }
+    if (!tokens.has_asks(shard_.id)) continue;
+    const std::vector<Ticket> late = tokens.ask(now, shard_.id, gap, room, [&](const Ask& ask) {
+      TokenCodec::write(ask, stream);
+      ++asks;
+    });
+    for (const Ticket ticket : late) policer_.evict(now, ticket);
+  }
+  stats_.token_requests += asks;
+  session_->brake.count(now, stream.last_sequence(), work());
+  session_->braked = work() >= room;
+
+  if (stream.next_departure() <= now) next_news_ = now + gap;
+  policer_.set_answer_time(shard_.id, stream.slow_round_trip() + gap);
+}
+
+wire::SliceReport& ShardAgent::add(const Report& report) {
+  wire::SliceReport& entry = *session_->stream.batch(kEntryBytes).add_reports();
+  write(report, entry);
+  ++stats_.demand_entries;
+  return entry;
+}
+
+void ShardAgent::flush(Instant now) {
+  session_->stream.set_path(terms_.round_trip);
+  session_->stream.flush(now, [&](wire::SliceFrame& frame) {
+    wire::SliceMessage& message = *outgoing_.mutable_slice();
+    message.set_channel(channel_of(terms_.ballot, session_->number));
+    greeted() ? frame.clear_session() : frame.set_session(session_->number);
+    message.mutable_frame()->Swap(&frame);
+    send();
+    message.mutable_frame()->Swap(&frame);
+  });
+}
+
+void ShardAgent::send() {
+  outgoing_.mutable_slice()->set_server(self_.index);
+  outgoing_.mutable_slice()->set_shard(shard_.id);
+  if (terms_.ballot != 0) outbox_.send(terms_.via.value_or(owner_of(terms_.ballot)), outgoing_);
+}
+
+}  // namespace tidegate
