@@ -17,7 +17,7 @@ constexpr std::size_t kFloodPerRound = 1000;  // The control thread takes 512.
 // Group 1 sends one packet in each round. No cap has a slice, and the pool grants all that it is asked for.
 class CrowdedWorker : public testing::Test {
  protected:
-  CrowdedWorker() { rig.policer.gates().set_default_slice(rig.now, 0, rig.now); }
+  CrowdedWorker() { rig.policer.gates().set_default_slice(rig.now, 0, 0, rig.now); }
 
   void add_others(GroupId parent) {
     for (GroupId slot = kFirstOther; slot < kFirstOther + kOthers; ++slot) {

@@ -45,17 +45,13 @@ bool decide_to_ask(Instant now, Gate& gate, const Packet& packet, const AskCase&
 }
 
 PathMask places_to_defer(const Path& path, const Packet& packet) {
-  static const int x_mode = getenv("X_MODE") ? atoi(getenv("X_MODE")) : 1;
   const auto chance = [&](const Gate& gate) { return gate.fairness.chance(packet.key_at(gate)); };
   const Gate* fullest = nullptr;
-  PathMask full = 0;
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(packet.unplaced, i) || !path[i].fairness.full) continue;
-    full |= path.places_in(path[i].shard);
     if (fullest == nullptr || chance(path[i]) < chance(*fullest)) fullest = &path[i];
   }
-  if (fullest == nullptr || x_mode == 0) return 0;
-  return packet.unplaced & ~(x_mode == 2 ? full : path.places_in(fullest->shard));
+  return fullest == nullptr ? 0 : packet.unplaced & ~path.places_in(fullest->shard);
 }
 
 void follow_answer(Gate& gate, const Packet& packet, Fit fit) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstdlib>
 
 namespace tidegate {
 namespace {
@@ -39,9 +38,8 @@ constexpr double kMostRunBytes = 1 << 28;
           .after_stall = first.after_stall,
           .age = age,
           .in_train = first.in_train};
-  static const bool x_first = getenv("X_NOFIRST") == nullptr;
   // It has another shard's token, which would run out in a long queue.
-  ask.holds_slice = x_first && first.due_since > first.arrived;
+  ask.holds_slice = first.due_since > first.arrived;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
     // A light flow's slice stands still behind its ask, too.
