@@ -99,6 +99,12 @@ void Fleet::set_loss_of(NodeId id, double loss) { node(id).loss = loss; }
 
 void Fleet::set_delay_of(NodeId id, Duration delay) { node(id).delay = delay; }
 
+void Fleet::need_token_debt(NodeId replica, Duration debt) {
+  Node& owner = node(replica);
+  owner.service->need_token_debt(owner.now(), debt);
+  after_event(owner);
+}
+
 void Fleet::leave(NodeId replica) {
   node(replica).service->leave(node(replica).now());
   after_event(node(replica));

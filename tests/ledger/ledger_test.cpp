@@ -17,14 +17,14 @@ constexpr Share kDefault = kEven / 2;
 constexpr Share kAlone = kWholeCap / 100;
 constexpr Duration kGrace = 400ms;
 
-constexpr LedgerTerms kTerms{.even = kEven,
-                             .default_slice = kDefault,
-                             .alone = kAlone,
-                             .servers = kServers,
-                             .known_since = kStart - 10s,
-                             .vouched_since = kStart - 10s,
-                             .vouched_until = kNever,
-                             .overdrafts_from = kStart};
+const LedgerTerms kTerms{.even = kEven,
+                         .default_slice = kDefault,
+                         .alone = kAlone,
+                         .servers = kServers,
+                         .known_since = kStart - 10s,
+                         .vouched_since = kStart - 10s,
+                         .vouched_until = kNever,
+                         .overdrafts_from = kStart};
 
 // Proposes at random, and keeps its own record of what each server may use, from the grants alone.
 class RandomOwner {
@@ -44,6 +44,13 @@ class RandomOwner {
       others.add(kStart - 2s, slice);
       others.add(kStart - 2s, until, owed);
       rest -= slice + owed;
+    }
+    for (int silent = 0; silent < 3 && rest > 0; ++silent) {
+      const Share withheld = std::min(rest, any_share() / 5);
+      const Instant until = now_ + dice_.between(0s, 3s);
+      terms_.withheld.add(withheld, until);
+      others.add(kStart - 2s, until, withheld);
+      rest -= withheld;
     }
     ledger_.adopt_pool_debt(pool_debt);
     others.add(kStart - 2s, pool_debt, rest);
@@ -324,6 +331,25 @@ TEST_F(LedgerStory, ATokenIsPaidBeforeANewOwnerStopsWaiting) {
   ledger.propose_pool(now, kWholeCap, 0, Mode::kStrict);
   EXPECT_FALSE(lend(kLongestTokenDebt));
   EXPECT_TRUE(lend(kLongestTokenDebt - 1ms));
+}
+
+TEST_F(LedgerStory, ThePoolKeepsToTheDeclaredDebtAndSaysWhatItNeeds) {
+  terms.token_debt = 50ms;
+  ledger.propose_pool(now, kWholeCap, 0, Mode::kStrict);
+  EXPECT_TRUE(lend(30ms));
+  EXPECT_FALSE(lend(30ms));
+  EXPECT_EQ(terms.needed_token_debt, 60ms);
+  EXPECT_TRUE(lend(20ms));
+}
+
+TEST_F(LedgerStory, WhatWasWithheldComesFreeWithoutSavings) {
+  const Share rest = ledger.free(now);
+  terms.withheld.add(rest - 10, now + 300ms);
+  EXPECT_EQ(ledger.free(now + 299ms), 10);
+  EXPECT_EQ(ledger.next_change(now), now + 300ms);
+  now += 400ms;
+  EXPECT_EQ(raise_by(0, 10), now - kWindow);
+  EXPECT_EQ(raise_by(1, 1), kStart + 300ms);
 }
 
 TEST_F(LedgerStory, ThePoolLendsOnlyWithinAVouchAndSavesNothingBetweenTwo) {

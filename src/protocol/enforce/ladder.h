@@ -37,6 +37,10 @@ struct Ladder {
   }
 };
 
+// After its short lease, a server may owe so much on slices that it has given up, beside its grace share.
+// That is a default slice, so that a cap which gets busy need not wait for that slice's debt.
+[[nodiscard]] constexpr Share most_owed_beside(Share grace_share) { return grace_share / 2; }
+
 // Whether a server that goes from `other` to `state` goes down the ladder.
 [[nodiscard]] bool is_below(LeaseState state, LeaseState other);
 

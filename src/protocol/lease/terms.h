@@ -12,6 +12,9 @@ namespace tidegate {
 inline constexpr Duration kLeaseLength = 400ms;  // L
 inline constexpr Duration kGraceLength = 400ms;  // G
 
+// No owner lets a pool take longer to pay for a token, from the token's use.
+inline constexpr Duration kLongestTokenDebt = 400ms;
+
 // A server whose clock stops has been sent two reminders by each replica within this time and a round trip.
 inline constexpr Duration kRemindedWithin = 160ms;
 
@@ -38,7 +41,7 @@ struct LeaseTerms {
 
   // A shorter lease within the lease, for the part of each slice above the even share. It never outlasts the
   // lease, and never resumes: the next has a higher identity, within a round trip if the server is healthy.
-  // It counts only once the owner has confirmed that it has heard of it.
+  // It counts for slices only once the owner has confirmed that it has heard of it. No token outlasts it.
   std::uint64_t short_lease = 0;
   Instant short_lease_until = kLongAgo;
 
@@ -78,6 +81,10 @@ struct OwnerLease {
   // and frees what was granted under it above the even share. The owner must still send that cut: a server
   // whose clock stood still for under a round trip learns of it in no other way.
   std::vector<Silence> short_silences;
+
+  // The longest that a pool may take to pay for a token, from its use: under this owner, and earlier ones.
+  Duration token_debt = kLongestTokenDebt;
+  Duration inherited_token_debt = kLongestTokenDebt;
 };
 
 [[nodiscard]] constexpr NodeId owner_of(Ballot ballot) {

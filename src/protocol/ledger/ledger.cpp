@@ -58,8 +58,14 @@ void Ledger::propose_pool(Instant now, Share share, Share overdraft, Mode mode) 
 
 std::optional<Meter::Reservation> Ledger::try_lend(Instant now, Area cost, Instant until) {
   follow_pool(now);
-  return pool_.try_reserve(now, cost, until,
-                           std::min(terms_.vouched_until, now + at_most(kLongestTokenDebt)));
+  const std::optional<Meter::Reservation> loan =
+      pool_.try_reserve(now, cost, until, std::min(terms_.vouched_until, now + at_most(kLongestTokenDebt)));
+  if (!loan) return std::nullopt;
+  const Duration debt = pool_.debt(now);
+  terms_.needed_token_debt = std::max(terms_.needed_token_debt, debt);
+  if (debt <= terms_.token_debt) return loan;
+  pool_.cancel(*loan);
+  return std::nullopt;
 }
 
 void Ledger::settle(Instant now, Meter::Reservation loan, Instant used_by) {
@@ -140,6 +146,7 @@ bool Ledger::fits(Instant now) const { return now >= pool_debt_until_ && balance
 
 std::int64_t Ledger::balance(Instant now) const {
   std::int64_t balance = kLedgerLimit - charged_;
+  balance -= terms_.withheld.at(now);
   for (auto later = releases_.rbegin(); later != releases_.rend() && later->free_from > now; ++later)
     balance -= later->amount;
   return balance;
@@ -147,7 +154,7 @@ std::int64_t Ledger::balance(Instant now) const {
 
 Instant Ledger::next_change(Instant now) const {
   const auto* const next = std::ranges::upper_bound(releases_, now, {}, &Release::free_from);
-  return std::min({next == releases_.end() ? kNever : next->free_from,
+  return std::min({next == releases_.end() ? kNever : next->free_from, terms_.withheld.next_fall(now),
                    overdraft_ > 0 ? overdraft_until_ : kNever, now < known_since() ? known_since() : kNever});
 }
 
@@ -204,12 +211,13 @@ Instant Ledger::take(Instant now, Share amount) {
   std::int64_t free = kLedgerLimit - charged_;
   Instant since = now - kWindow;
   for (auto later = releases_.rbegin(); later != releases_.rend() && later->free_from > since; ++later) {
-    if (free < later->amount) {
+    if (free - later->amount < terms_.withheld.at(later->free_from - 1ns)) {
       since = later->free_from;
       break;
     }
     free -= later->amount;
   }
+  since = std::max(since, terms_.withheld.fits_from(free));
   since = std::max(since, known_since());
   check(free >= 0 && since <= now, "only what is free is handed out");
   return since;

@@ -7,15 +7,13 @@
 #include <vector>
 
 #include "enforce/meter.h"
+#include "lease/terms.h"
 #include "ledger/shares.h"
+#include "ledger/withheld.h"
 
 namespace tidegate {
 
 using ServerIndex = std::uint16_t;
-
-// A token is paid for this long after it was granted, at the latest. A new owner waits that out for a server
-// that it cannot ask.
-inline constexpr Duration kLongestTokenDebt = 400ms;
 
 // Loose mode: an overdraft lasts at most this long, and the next begins at least that much later.
 inline constexpr Duration kOverdraftLength = 380ms;
@@ -31,6 +29,10 @@ struct LedgerTerms {
   Instant vouched_since = kNever;    // Nobody was headless from this time...
   Instant vouched_until = kLongAgo;  // ...to this one.
   Instant overdrafts_from = kNever;  // An earlier owner's have ended, and paused, by then.
+  Withheld withheld;
+
+  Duration token_debt = kLongestTokenDebt;  // The longest that a pool may take to pay for a token.
+  Duration needed_token_debt{};             // The longest that one has needed. The ledgers raise it.
 };
 
 // Only a ledger can make one, and only one can be sent to a server.
@@ -58,7 +60,7 @@ class Grant {
 // receiver starts with savings.
 class Ledger {
  public:
-  explicit Ledger(const LedgerTerms& terms)
+  explicit Ledger(LedgerTerms& terms)
       : terms_(terms), charged_(std::int64_t{terms.default_slice} * terms.servers) {}
 
   // ---- Proposals
@@ -151,7 +153,7 @@ class Ledger {
   void follow_pool(Instant now);
   void check_sum() const;
 
-  const LedgerTerms& terms_;
+  LedgerTerms& terms_;
   std::int64_t charged_;                      // To servers, listed or not, and to the pool.
   std::vector<Entry> entries_;                // Sorted by server.
   absl::InlinedVector<Release, 1> releases_;  // Of the last window and the future, earliest first.

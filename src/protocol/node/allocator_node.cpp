@@ -130,7 +130,7 @@ class AllocatorNode::Parts {
   }
 
   void share_owner_lease(Instant now) {
-    if (lease.take_owner_lease_change()) slices.set_owner_lease(now, lease.owner_lease());
+    if (const auto changed = lease.take_owner_lease_change()) slices.set_owner_lease(now, *changed);
   }
 
   // It needs no timer, because it matters only while a leader's beats bring ticks.

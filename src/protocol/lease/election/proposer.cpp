@@ -20,6 +20,7 @@ constexpr Duration kMinRollCallGap = 2ms;
 void Proposer::set_quorum(const Quorum& quorum) {
   voter_states_ = quorum.reseat(quorum_, voter_states_);
   quorum_ = quorum;
+  token_debt_.set_quorum(quorum_);
   prover_.reset(quorum_);
   short_prover_.reset(quorum_);
 }
@@ -49,10 +50,34 @@ void Proposer::resign() {
   changed_ |= owner_lease_.ballot != 0;
   ballot_ = 0;
   owner_lease_ = {};
+  untold_silences_.clear();
+  untold_short_silences_.clear();
+  token_debt_ = DebtDeclarer(quorum_);
   std::ranges::fill(voter_states_, VoterState{});
   prover_.reset(quorum_);
   short_prover_.reset(quorum_);
   next_call_ = kNever;
+}
+
+std::optional<OwnerLease> Proposer::take_change() {
+  if (!std::exchange(changed_, false)) return std::nullopt;
+  return OwnerLease{.ballot = owner_lease_.ballot,
+                    .until = owner_lease_.until,
+                    .vouched_until = owner_lease_.vouched_until,
+                    .silences = std::exchange(untold_silences_, {}),
+                    .short_silences = std::exchange(untold_short_silences_, {}),
+                    .token_debt = owner_lease_.token_debt,
+                    .inherited_token_debt = owner_lease_.inherited_token_debt};
+}
+
+void Proposer::need_token_debt(Instant now, Duration debt) {
+  if (token_debt_.need(debt)) call_soon(now);
+  follow_token_debt();
+}
+
+void Proposer::follow_token_debt() {
+  const Duration limit = token_debt_.limit();
+  if (owner_lease_.ballot != 0 && std::exchange(owner_lease_.token_debt, limit) != limit) changed_ = true;
 }
 
 bool Proposer::has_lapsed(Instant now) const {
@@ -63,6 +88,8 @@ void Proposer::tick(Instant now) {
   if (now < next_call_) return;
   last_call_ = now;
   next_call_ = now + kRollCallGap;
+  token_debt_.tick(now);
+  follow_token_debt();
   for (std::size_t seat = 0; seat < voter_states_.size(); ++seat) {
     // Its own promise would reach the servers, and through them unseat a sound owner. So a replica that has
     // lost its support since its pre-vote keeps its ballot to itself.
@@ -81,6 +108,7 @@ void Proposer::call(Instant now, std::size_t seat) {
   call.set_roster_version(roster_.version());
   call.set_placement(profile_.placement);
   call.set_leaving(profile_.leaving);
+  call.set_token_debt_us(to_wire(token_debt_.declared()));
   bound_.write(now, *call.mutable_bound());
   calls_.send(quorum_.members()[seat]);
 }
@@ -103,7 +131,9 @@ void Proposer::on_reply(Instant now, NodeId from, const wire::RollCallReply& rep
   }
   owner_lease_.vouched_until = std::max(owner_lease_.vouched_until, holds_until(*asked, reply.vouched_us()));
   hear_silences(now, *seat, *asked, reply);
+  token_debt_.hear(*seat, *asked, micros(reply.token_debt_us()));
   extend_owner_lease(now);
+  follow_token_debt();
 }
 
 Instant Proposer::confirmed_by_majority() const {
@@ -116,6 +146,7 @@ void Proposer::extend_owner_lease(Instant now) {
   owner_lease_.until = until;
   changed_ = true;
   if (std::exchange(owner_lease_.ballot, ballot_) == ballot_) return;
+  owner_lease_.inherited_token_debt = token_debt_.take_office(now);
 
   // Each replica passes the news on to the servers.
   for (std::size_t seat = 0; seat < voter_states_.size(); ++seat) call(now, seat);
@@ -132,18 +163,19 @@ void Proposer::hear_silences(Instant now, std::size_t seat, Instant asked, const
     const Duration silence = micros(reply.silent_us(i));
     const Quiet quiet{now - at_most(silence), asked - 1us};
     prover_.add(seat, server, quiet, at_least(silence));
-    if (const auto proof = prover_.proof(server)) record(*proof, owner_lease_.silences);
+    if (const auto proof = prover_.proof(server)) record(*proof, owner_lease_.silences, untold_silences_);
 
     const Duration reach = at_least(reply.short_lease_ms(i) * 1ms);
     short_prover_.add(seat, server, {quiet.from + reach, quiet.to}, at_least(silence) - reach);
-    if (const auto proof = short_prover_.proof(server)) record(*proof, owner_lease_.short_silences);
+    if (const auto proof = short_prover_.proof(server))
+      record(*proof, owner_lease_.short_silences, untold_short_silences_);
 
     const Instant due = prover_.due(server, now - kLately) + 2us;  // A stamp also rounds down.
     if (due > last_call_) next_call_ = std::min(next_call_, std::max(due, last_call_ + kMinRollCallGap));
   }
 }
 
-void Proposer::record(const Silence& silence, std::vector<Silence>& silences) {
+void Proposer::record(const Silence& silence, std::vector<Silence>& silences, std::vector<Silence>& untold) {
   const auto place = std::ranges::lower_bound(silences, silence.server, {}, &Silence::server);
   const bool is_first = place == silences.end() || place->server != silence.server;
   if (is_first || silence.lease_ended_by > place->proved_at) lapsed_.push_back(silence.server);
@@ -154,6 +186,7 @@ void Proposer::record(const Silence& silence, std::vector<Silence>& silences) {
   } else {
     return;
   }
+  untold.push_back(silence);
   changed_ |= owner_lease_.ballot != 0;
 }
 

@@ -2,11 +2,13 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <random>
 #include <utility>
 #include <vector>
 
 #include "lease/election/silence_prover.h"
+#include "lease/election/token_debt.h"
 #include "lease/quorum.h"
 #include "lease/roster.h"
 #include "lease/sender.h"
@@ -51,7 +53,12 @@ class Proposer {
   [[nodiscard]] Instant next_deadline() const { return next_call_; }
 
   [[nodiscard]] const OwnerLease& owner_lease() const { return owner_lease_; }
-  [[nodiscard]] bool take_change() { return std::exchange(changed_, false); }
+
+  // The owner lease, if it has changed since the last call. It lists only the proofs that are new since then.
+  [[nodiscard]] std::optional<OwnerLease> take_change();
+
+  // A pool has needed so long a debt. The owner lease allows it once a majority knows.
+  void need_token_debt(Instant now, Duration debt);
 
   // The servers whose lease or short lease has been proved over since the last call.
   [[nodiscard]] std::vector<std::uint16_t> take_lapsed() { return std::exchange(lapsed_, {}); }
@@ -66,8 +73,9 @@ class Proposer {
   void call(Instant now, std::size_t seat);
   [[nodiscard]] Instant confirmed_by_majority() const;
   void extend_owner_lease(Instant now);
+  void follow_token_debt();
   void hear_silences(Instant now, std::size_t seat, Instant asked, const wire::RollCallReply& reply);
-  void record(const Silence& silence, std::vector<Silence>& silences);
+  void record(const Silence& silence, std::vector<Silence>& silences, std::vector<Silence>& untold);
 
   NodeId self_;
   const Roster& roster_;
@@ -87,6 +95,9 @@ class Proposer {
   SilenceProver short_prover_{0s};
   OwnerLease owner_lease_;  // Its silences are sorted by server.
   bool changed_ = false;
+  std::vector<Silence> untold_silences_;
+  std::vector<Silence> untold_short_silences_;
+  DebtDeclarer token_debt_;
   std::vector<std::uint16_t> lapsed_;
 
   Instant last_call_ = kLongAgo;

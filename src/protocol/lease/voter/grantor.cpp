@@ -226,6 +226,7 @@ void Grantor::on_roll_call(Instant now, NodeId from, const wire::RollCall& call,
   const bool informed = call.ballot() == confirmed_ || is_newest_roster(call.roster_version());
   const bool confirmed = informed && call.ballot() >= std::max(promised_, own);
   if (confirmed) promised_ = confirmed_ = call.ballot();
+  if (confirmed) token_debt_.note(call.ballot(), call.stamp(), micros(call.token_debt_us()));
   if (confirmed && call.version() > owners_version_) {
     owners_version_ = call.version();
     owners_roster_version_ = call.roster_version();
@@ -243,6 +244,7 @@ void Grantor::on_roll_call(Instant now, NodeId from, const wire::RollCall& call,
   reply.set_version(version_);
   reply.set_promised(promised_);
   reply.set_confirmed(confirmed);
+  reply.set_token_debt_us(to_wire(token_debt_.get()));
   reply.set_vouched_us(to_wire(vouches_.until() - now));
   if (confirmed) send_silences(now, from, reply);
   replies_.send(from);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/lease_state.h"
+#include "lease/election/token_debt.h"
 #include "lease/outage/override.h"
 #include "lease/roster.h"
 #include "lease/sender.h"
@@ -154,6 +155,7 @@ class Grantor {
 
   Ballot promised_ = 0;
   Ballot confirmed_ = 0;  // The last that it has confirmed, and not merely heard of.
+  DeclaredDebt token_debt_;
 
   // The newest configuration in any roll call that it has confirmed.
   std::uint64_t owners_version_ = 0;

@@ -69,7 +69,8 @@ class LeaseService {
   [[nodiscard]] Instant next_deadline() const;
 
   [[nodiscard]] const OwnerLease& owner_lease() const { return proposer_.owner_lease(); }
-  [[nodiscard]] bool take_owner_lease_change() { return proposer_.take_change(); }
+  [[nodiscard]] std::optional<OwnerLease> take_owner_lease_change() { return proposer_.take_change(); }
+  void need_token_debt(Instant now, Duration debt) { proposer_.need_token_debt(now, debt); }
 
   // Each owner lease that this replica has won or lost, and why.
   [[nodiscard]] News& news() { return news_; }
