@@ -57,11 +57,16 @@ constexpr GroupId kMostGroupsOpenedAhead = 131'072;
 }  // namespace
 
 Lanes::Lanes(GateTable& gates, Options options, OnLimits on_limits)
-    : gates_(gates), options_(options), on_limits_(std::move(on_limits)) {
+    : gates_(gates), options_(options), on_limits_(std::move(on_limits)), buckets_(options.kernel) {
+  if (options.kernel != nullptr) options.kernel->share(&terms_[0]);
   gates.attach(*this);
 }
 
 bool Lanes::prepares(GroupId slot) const { return options_.threaded && slot < kMostGroupsOpenedAhead; }
+
+std::size_t Lanes::credit_holders() const {
+  return workers_.size() + (options_.kernel == nullptr ? 0 : options_.kernel->cores());
+}
 
 void Lanes::poll(Instant now) {
   polled_at_ = now;
@@ -82,7 +87,8 @@ void Lanes::read_arrivals(Instant now) {
     arrivals_.resize(before + worker->arrivals().read_available());
     if (arrivals_.size() > before) worker->arrivals().pop(&arrivals_[before], arrivals_.size() - before);
   }
-  if (workers_.size() > 1) std::ranges::sort(arrivals_, {}, &Arrival::at);
+  if (options_.kernel != nullptr) options_.kernel->take_arrivals(arrivals_);
+  if (credit_holders() > 1) std::ranges::sort(arrivals_, {}, &Arrival::at);
   for (const Arrival& arrival : arrivals_) {
     if (gates_.rate_of(arrival.cap) == kUnlimited) continue;
     Gate& gate = gates_.open(now, arrival.cap);
@@ -90,7 +96,7 @@ void Lanes::read_arrivals(Instant now) {
     const float per_byte = 1 / gate.lane.packet_bytes;
     gate.lane.packet_bytes =
         1 / (per_byte + (1 / static_cast<float>(std::max(1U, arrival.length)) - per_byte) / 32);
-    gates_.count_demand(now, gate, arrival.bytes, arrival.key, std::min(arrival.at, now));
+    gates_.count_demand(now, gate, static_cast<float>(arrival.bytes), arrival.key, std::min(arrival.at, now));
   }
 }
 
@@ -297,7 +303,7 @@ void Lanes::publish(const Gate& gate) {
                             ? std::min(demand * to_seconds(tuning::kLaneReport), tuning::kDrawBytes)
                             : tuning::kDrawBytes;
   const double bucket = rate * to_seconds(depth);
-  const auto workers = static_cast<double>(workers_.size());
+  const auto workers = static_cast<double>(credit_holders());
   const double idle_limit = bucket / (tuning::kCreditParts * (watched ? workers : 1));
   terms.report_bytes.update(watched && !quiet ? rounded(std::min(report / 2, tuning::kDrawBytes / 4)) : 0);
   const double draw =
@@ -313,6 +319,10 @@ void Lanes::publish(const Gate& gate) {
 
 Lanes::Totals Lanes::count(CapId cap) const {
   Totals totals{};
+  if (options_.kernel != nullptr) {
+    const KernelPath::CapTotals kernel = options_.kernel->totals(cap);
+    totals = {kernel.spent, kernel.dropped, kernel.marked};
+  }
   for (const LanePolicer* const worker : workers_) {
     totals.forwarded_bytes += worker->worker_credit().spent(cap);
     totals.dropped_bytes += worker->counts(cap).dropped_bytes.get();

@@ -21,6 +21,7 @@
 namespace tidegate {
 
 class AddressTable;
+class KernelPath;
 class Policer;
 class Worker;
 struct PacketHeader;
@@ -36,8 +37,9 @@ struct ServerOptions {
   // Lets `explain` name a group's top talkers, for 1.4 to 2.0 ns a packet (journal/top-talkers.md). Every
   // real server turns it on. Off for the simulator and tests, where nothing reads the samples.
   bool sample_talkers = false;
-  std::size_t workers = 0;  // On threads of their own. With none, the node's thread polices.
-  bool never_hold = false;  // See tidegate_options, for `workers` too.
+  std::size_t workers = 0;       // On threads of their own. With none, the node's thread polices.
+  bool never_hold = false;       // See tidegate_options, for `workers` too.
+  KernelPath* kernel = nullptr;  // For an attached server, which needs a worker. Must outlive the node.
   ShardMap shards;
 };
 

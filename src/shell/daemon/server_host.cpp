@@ -45,7 +45,8 @@ absl::Status ServerHost::start(const RegionFile& file, const Faults* faults) {
                               .trial = file.trial,
                               .sample_talkers = true,
                               .workers = options_.workers,
-                              .never_hold = options_.never_hold},
+                              .never_hold = options_.never_hold,
+                              .kernel = options_.kernel},
                 control_->transport());
   reminders_.emplace(control_->transport(), *node_, has_workers());
   control_->transport().set_stamper(std::bind_front(&ServerNode::stamp, &*node_));

@@ -27,6 +27,7 @@ class ServerHost {
   struct Options {  // As in ServerOptions.
     std::size_t workers = 0;
     bool never_hold = false;
+    KernelPath* kernel = nullptr;
   };
 
   ServerHost(NodeId self, Options options)
