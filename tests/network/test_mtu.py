@@ -238,14 +238,34 @@ class OverIpv4(unittest.TestCase):
         set_mtu("customer", 1400)
         self.check_that_all_full_packets_are_refused()
 
-    def test_a_lone_server_that_may_not_probe_learns_from_its_traffic(self):
+    @contextlib.contextmanager
+    def probes_lost(self):
         rule = f"to {self.CUSTOMER} dport 33434 blackhole"
         version = "-6" if ":" in self.CUSTOMER else "-4"
         run(f"ip {version} rule add {rule}", "s0")
-        self.addCleanup(run, f"ip {version} rule delete {rule}", "s0")
+        try:
+            yield
+        finally:
+            run(f"ip {version} rule delete {rule}", "s0")
+
+    def send_all_through_s0(self):
         hops = [f"nexthop via {self.GATEWAY.format(UPLINKS[server][0])[:-1]}2" for server in SERVERS]
         ip(None, f"route replace {self.ANYCAST} {hops[0]}")
         self.addCleanup(ip, None, f"route replace {self.ANYCAST} {' '.join(hops)}")
+
+    def test_a_link_that_only_traffic_found_is_probed_until_it_is_mended(self):
+        self.send_all_through_s0()
+        with self.probes_lost():
+            set_mtu("customer", 1410)
+            for _ in range(8):  # It finds the link twice, and so believes in it for at least 16 s.
+                burst(self.full)
+        time.sleep(1)
+        set_mtu("customer", 1500)
+        eventually(lambda: burst(self.full) == 64, 9)
+
+    def test_a_lone_server_that_may_not_probe_learns_from_its_traffic(self):
+        self.send_all_through_s0()
+        self.enterContext(self.probes_lost())
         set_mtu("customer", 1390)
         before = refused()
         eventually(lambda: burst(self.full) == 0 and refused() >= before + 64, 15)

@@ -56,7 +56,8 @@ void PathProbe::read_answers(Instant now, const Socket& socket) {
 
 void PathProbe::note_link(Instant now, std::size_t mtu, const Socket& socket) {
   NarrowLink& link = links_[mtu];
-  if (socket) link.socket = socket;
+  // If a link has been given up and only traffic finds it again, its old socket may now take another path.
+  if (socket || now >= link.believed_until) link.socket = socket;
   if (link.heard_at == now) return;
   const Duration gap = link.heard_at == kLongAgo ? Duration::zero() : now - link.heard_at;
   link.heard_at = now;
@@ -79,13 +80,14 @@ void PathProbe::read_all_answers(Instant now) {
 }
 
 // Each link gets the size that would be sent without it. So one that has widened only in part tells its new
-// MTU before the old one is forgotten.
+// MTU before the old one is forgotten. Scouts stay too long for a link that only traffic has found, so that
+// one of them finds it too.
 void PathProbe::send_probes(Instant now) {
   std::size_t size = hop_.route_mtu().value_or(NextHop::kNoMtu);
   if (size >= UINT16_MAX) return;  // There is no route, or the next hop is on this machine.
   for (const auto& [mtu, link] : std::views::reverse(links_)) {
-    if (mtu >= size || now >= link.believed_until) continue;
-    if (link.socket) send_probe(*link.socket, size);
+    if (mtu >= size || now >= link.believed_until || !link.socket) continue;
+    send_probe(*link.socket, size);
     size = mtu;
   }
   const std::optional<Endpoint> source = sources_.next(now, hop_.address());
