@@ -427,6 +427,21 @@ TEST_F(RegionCreatedAnewTest, ABookThatIsReplacedAfterwardsIsExactToo) {
   expect_whole_bills();
 }
 
+TEST_F(RegionCreatedAnewTest, AReplicaThatIsAwayUntilTheServerHasLeftShowsNoGapForIt) {
+  create_anew();
+  start();
+  region.kill(kA1);
+  region.adopt(lost);
+  region.run(10s);
+  region.drain(kS1);
+  region.run(3s);
+  region.remove_server(kS1);
+  region.stop(kS1);
+  region.start(kA1);
+  run_into_next_interval(120);
+  expect_whole_bills();
+}
+
 TEST_F(RegionCreatedAnewTest, ADrainedServerKeepsItsRecords) {
   region.drain(kS1);
   region.run(3s);

@@ -77,14 +77,22 @@ MissingSeconds unproven(Span elapsed, const Coverage::Seconds& lost, const Cover
   return missing;
 }
 
+// The seconds that a server last said it keeps aside. One that has left the roster cannot say that they have
+// been adopted since, but then the book has copied them from the other replicas.
+Coverage::Seconds undecided(std::uint16_t server, Span elapsed, const Coverage& coverage,
+                            const UsageQuery& query) {
+  const Coverage::Seconds seconds =
+      seconds_of(query.undecided.at(server), elapsed.from) & seconds_of(elapsed, elapsed.from);
+  return query.roster.contains(server) ? seconds : seconds & ~coverage.part(server).covered();
+}
+
 IntervalState state_of(Second start, const Coverage& coverage, const ServerAccounts& accounts,
                        const LostHistory& lost, const UsageQuery& query) {
   const Span elapsed{start, std::min(start + kInterval, query.horizon)};
   MissingSeconds missing = unproven(elapsed, lost.seconds_in(start), coverage, accounts);
   for (const auto& [server, account] : accounts) {
     const Span owed = owed_part(account, query.roster.contains(server), elapsed);
-    if (query.undecided.contains(server))
-      missing[server] |= seconds_of(query.undecided.at(server), start) & seconds_of(elapsed, start);
+    if (query.undecided.contains(server)) missing[server] |= undecided(server, elapsed, coverage, query);
     if (const Coverage::Seconds seconds = coverage.missing_seconds(server, owed); seconds.any())
       missing[server] |= seconds;
   }
