@@ -151,6 +151,38 @@ TEST_F(TransportTest, DeliversAServersRemindersBeforeMessagesThatCameEarlier) {
   EXPECT_TRUE(arrivals[0].message.lease().has_reminder());
 }
 
+TEST_F(TransportTest, DeliversAReplicasDatagramsBeforeThoseThatServersSentEarlier) {
+  const std::unique_ptr<Transport> replica = open(allocator_id(1));
+  replica->set_address(kRight, right->address());
+  for (int i = 0; i < 100; ++i) left->send(kRight, lease_message());
+  left->flush();
+  replica->send(kRight, lease_message());
+  replica->flush();
+  for (const Instant end = local_now() + 2s; !right->has_reminders() && local_now() < end;) continue;
+  ASSERT_TRUE(receive(101));
+  EXPECT_EQ(arrivals[0].from, allocator_id(1));
+}
+
+TEST_F(TransportTest, ReadsAReplicasConnectionInEveryRoundHoweverManyServersWait) {
+  constexpr std::size_t kServers = 20;
+  std::vector<std::unique_ptr<Transport>> senders;
+  for (std::size_t i = 1; i <= kServers; ++i) senders.push_back(open(server_id(i)));
+  senders.push_back(open(allocator_id(1)));
+  for (const auto& sender : senders) sender->set_address(kRight, right->address());
+  const auto hear_from_all = [&] {
+    arrivals.clear();
+    for (const auto& sender : senders) {
+      sender->send(kRight, feed_message());
+      sender->flush();
+    }
+    return receive(senders.size());
+  };
+  ASSERT_TRUE(hear_from_all());  // This opens the connections.
+  handling_time = kTurnLength;
+  ASSERT_TRUE(hear_from_all());
+  EXPECT_LT(std::ranges::find(arrivals, allocator_id(1), &Arrival::from) - arrivals.begin(), kServers / 2);
+}
+
 TEST_F(TransportTest, CountsADatagramWithItsHeaders) {
   left->send(kRight, lease_message(10));
   EXPECT_EQ(left->counters().bytes_sent, 28 + kFrameOverhead + lease_message(10).ByteSizeLong());

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <span>
 
 #include "absl/container/fixed_array.h"
 
@@ -52,6 +53,15 @@ std::optional<Frame> name_version_one(const Keyring& keys, NodeId receiver, std:
   const std::size_t covered = bytes.size() - Keyring::kTagBytes;
   if (!keys.verifies(bytes.substr(0, covered), bytes.substr(covered))) return std::nullopt;
   return Frame{.sender = node_of(get_word(&bytes[1]), kCoveredAllocatorBit), .version = 1};
+}
+
+// The first byte of a field that holds a message.
+constexpr unsigned tag(unsigned field) { return field << 3U | 2U; }
+
+// The program returns the number of the socket, among those that share the port, that gets a datagram.
+bool choose_sockets_by(const Fd& socket, std::span<sock_filter> steps) {
+  const sock_fprog program{static_cast<std::uint16_t>(steps.size()), steps.data()};
+  return setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) == 0;
 }
 
 }  // namespace
@@ -103,7 +113,6 @@ std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::strin
 
 // The filter does what Frame::is_reminder() does.
 bool set_reminders_apart(const Fd& socket) {
-  const auto tag = [](unsigned field) { return field << 3U | 2U; };
   auto steps = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kHeaderBytes),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, tag(wire::Envelope::kLeaseFieldNumber), 0, 3),
@@ -112,8 +121,19 @@ bool set_reminders_apart(const Fd& socket) {
       BPF_STMT(BPF_RET | BPF_K, 1),
       BPF_STMT(BPF_RET | BPF_K, 0),
   });
-  const sock_fprog program{steps.size(), steps.data()};
-  return setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) == 0;
+  return choose_sockets_by(socket, steps);
+}
+
+bool set_replicas_apart(const Fd& socket) {
+  auto steps = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kAllocatorBit, 0, 3),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kHeaderBytes),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, tag(wire::Envelope::kSliceFieldNumber), 1, 0),
+      BPF_STMT(BPF_RET | BPF_K, 1),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  });
+  return choose_sockets_by(socket, steps);
 }
 
 }  // namespace tidegate

@@ -52,4 +52,7 @@ struct Frame {
 // Has the kernel give reminders to the second of two sockets that share a port, and all else to the first.
 [[nodiscard]] bool set_reminders_apart(const Fd& socket);
 
+// The same for what replicas send, apart from the slice messages that they relay for servers.
+[[nodiscard]] bool set_replicas_apart(const Fd& socket);
+
 }  // namespace tidegate

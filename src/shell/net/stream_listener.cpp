@@ -115,6 +115,11 @@ bool StreamListener::take_proof(Serial serial, Stream& stream, std::string_view 
   by_sender_[*stream.sender] = serial;
   strangers_[stream.sender].erase(serial);
   stream.proven = true;
+  if (self_.role == Role::kAllocator && stream.sender->role == Role::kAllocator) {
+    // The log must not wait for its turn among a thousand servers' connections.
+    loop_.forget(stream.socket);
+    loop_.watch(stream.socket, EventLoop::Lane::kUrgent, [this, serial] { read(serial); });
+  }
   return true;
 }
 

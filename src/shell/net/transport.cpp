@@ -19,6 +19,9 @@ constexpr int kBatchesPerRound = 32;
 constexpr int kSocketBufferBytes = 4 << 20;
 constexpr std::size_t kMostDelayedFrames = 65536;
 
+// However many datagrams wait, timed work such as the owner's roll call gets its turn after this long.
+constexpr Duration kLongestRead = 20ms;
+
 // By this age a slice message's sender has repeated it, and the packets that it asks tokens for are gone.
 constexpr Duration kStaleAfter = 250ms;
 constexpr std::size_t kMostSliceFrames = 16384;
@@ -49,23 +52,24 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::open(EventLoop& loop, Tran
   if (!listener.ok()) return listener.status();
   const bool is_server = options.self.role == Role::kServer;
   TIDEGATE_ASSIGN(std::vector<Fd> sockets,
-                  bind_udp_group(Endpoint::of_socket(listener->get()), is_server ? 2 : 1, options.port_use));
-  // Where the kernel cannot do that, reminders come with the rest, and are read between turns only.
-  Fd reminders = is_server && set_reminders_apart(sockets[0]) ? std::move(sockets[1]) : Fd();
+                  bind_udp_group(Endpoint::of_socket(listener->get()), 2, options.port_use));
+  // Where the kernel cannot do that, all datagrams come to one socket, and are read between turns only.
+  const bool is_apart = is_server ? set_reminders_apart(sockets[0]) : set_replicas_apart(sockets[0]);
+  Fd priority = is_apart ? std::move(sockets[1]) : Fd();
   enlarge_buffers(sockets[0], kSocketBufferBytes);
   return std::make_unique<Transport>(loop, std::move(options), std::move(receiver), std::move(sockets[0]),
-                                     std::move(reminders), *std::move(listener));
+                                     std::move(priority), *std::move(listener));
 }
 
-Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Fd datagrams, Fd reminders,
+Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Fd datagrams, Fd priority,
                      Fd listener)
     : loop_(loop),
       options_(std::move(options)),
       receiver_(std::move(receiver)),
       socket_(std::move(datagrams)),
-      reminders_(std::move(reminders)),
+      priority_(std::move(priority)),
       incoming_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
-      incoming_reminders_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
+      incoming_priority_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
       sender_(socket_, false),
       slice_sender_(socket_, options_.self.role == Role::kAllocator),
       stream_sender_(loop, options_.self, options_.keys),
@@ -76,12 +80,12 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
       slow_reminders_(kMostDelayedFrames),
       random_(random_seed()) {
   loop_.watch(socket_, EventLoop::Lane::kUrgent, [this] { read_datagrams(socket_, incoming_); });
-  if (reminders_) loop_.watch(reminders_, EventLoop::Lane::kUrgent, [this] { read_reminders(); });
+  if (priority_) loop_.watch(priority_, EventLoop::Lane::kUrgent, [this] { read_priority(); });
 }
 
 Transport::~Transport() {
   loop_.forget(socket_);
-  if (reminders_) loop_.forget(reminders_);
+  if (priority_) loop_.forget(priority_);
 }
 
 // A reminder is meant to wait in the socket of a paused server, so its path's faults come before that.
@@ -140,29 +144,30 @@ void Transport::flush_datagrams() {
 }
 
 // In this order, so that a reminder which is being read shows in one or the other.
-bool Transport::has_reminders() const {
-  pollfd input{.fd = reminders_.get(), .events = POLLIN};
-  return poll(&input, 1, 0) != 0 || reading_reminders_;
+bool Transport::has_priority_input() const {
+  pollfd input{.fd = priority_.get(), .events = POLLIN};
+  return poll(&input, 1, 0) != 0 || reading_priority_;
 }
 
-void Transport::read_reminders() {
-  reading_reminders_ = true;
-  read_datagrams(reminders_, incoming_reminders_);
-  reading_reminders_ = false;
+void Transport::read_priority() {
+  reading_priority_ = true;
+  read_datagrams(priority_, incoming_priority_);
+  reading_priority_ = false;
 }
 
 void Transport::read_datagrams(const Fd& socket, DatagramBatch& batch) {
+  const Instant end = local_now() + kLongestRead;
   for (int round = 0; round < kBatchesPerRound; ++round) {
     const std::span<const std::string_view> datagrams = batch.read(socket);
-    // A server whose clock has stood still would answer these by pledges that have long run out.
-    if (&socket != &reminders_ && reminders_ && has_reminders()) read_reminders();
+    // Otherwise a server whose clock has stood still would answer these by pledges that have long run out.
+    if (&socket != &priority_ && priority_ && has_priority_input()) read_priority();
     const Instant now = local_now();
     for (std::size_t i = 0; i < datagrams.size(); ++i) {
       const std::optional<NodeId> sender = take_frame(datagrams[i], now);
       if (sender && routes_.hear(now, *sender, batch.sender(i)))
         moves_.emplace_back(*sender, batch.sender(i));
     }
-    if (!batch.was_full()) break;
+    if (!batch.was_full() || (&socket != &priority_ && local_now() >= end)) break;
   }
   flush_datagrams();
 }

@@ -45,9 +45,13 @@ struct TransportCounters {
 // Carries one node's control messages. Short lease, slice and election messages are datagrams, because a late
 // one is worth less than the next; everything else goes over TCP.
 //
-// Only slice messages can come faster than a node handles them. So all others are delivered, and their
+// Only slice messages can keep coming faster than a node handles them. So all others are delivered, and their
 // answers sent, as soon as they are read. Slice messages wait for deliver_waiting(), and are dropped once
 // stale.
+//
+// Some datagrams must neither wait behind the rest nor be lost when those fill the socket: on a server the
+// reminders, and on an allocator what other replicas say. They have a priority socket on the same port, which
+// is read before each batch of the others.
 class Transport final : public Outbox {
  public:
   using Receiver = std::function<void(Instant now, NodeId from, const wire::Envelope& message)>;
@@ -56,7 +60,7 @@ class Transport final : public Outbox {
   [[nodiscard]] static absl::StatusOr<std::unique_ptr<Transport>> open(EventLoop& loop,
                                                                        TransportOptions options,
                                                                        Receiver receiver);
-  Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Fd datagrams, Fd reminders,
+  Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Fd datagrams, Fd priority,
             Fd listener);
   ~Transport() override;
 
@@ -84,11 +88,11 @@ class Transport final : public Outbox {
     return std::min({slices_.first_time(), delayed_.first_time(), slow_reminders_.first_time()});
   }
 
-  // A server's reminders have a socket of their own, so that any thread can see at little cost whether one
-  // has come that is not yet delivered. The loop reads that socket too.
-  [[nodiscard]] bool has_reminders() const;
-  void read_reminders();
-  [[nodiscard]] const Fd& reminder_socket() const { return reminders_; }
+  // On a server, any thread can see at little cost whether a reminder has come that is not yet delivered. The
+  // loop reads that socket too.
+  [[nodiscard]] bool has_reminders() const { return has_priority_input(); }
+  void read_reminders() { read_priority(); }
+  [[nodiscard]] const Fd& reminder_socket() const { return priority_; }
 
   [[nodiscard]] const TransportCounters& counters() const { return counters_; }
   [[nodiscard]] const VersionWatch& versions() const { return versions_; }
@@ -96,6 +100,8 @@ class Transport final : public Outbox {
 
  private:
   void transmit(NodeId to, const wire::Envelope& message);
+  [[nodiscard]] bool has_priority_input() const;
+  void read_priority();
   void read_datagrams(const Fd& socket, DatagramBatch& batch);
   std::optional<NodeId> take_frame(std::string_view bytes, Instant now);
   void arrive(const Frame& frame, Instant now);
@@ -115,11 +121,11 @@ class Transport final : public Outbox {
   VersionWatch versions_;
 
   Fd socket_;
-  Fd reminders_;  // None on an allocator.
-  std::atomic<bool> reading_reminders_ = false;
+  Fd priority_;
+  std::atomic<bool> reading_priority_ = false;
   Fd other_family_;  // A socket that is bound to an IPv4 address cannot send to IPv6, nor the reverse.
   DatagramBatch incoming_;
-  DatagramBatch incoming_reminders_;
+  DatagramBatch incoming_priority_;
   DatagramSender sender_;
   DatagramSender slice_sender_;  // Apart, so that no lease waits behind its backlog.
   DatagramSender other_family_sender_{other_family_, false};
