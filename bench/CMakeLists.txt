@@ -42,3 +42,7 @@ target_link_libraries(talker_bench PRIVATE tidegate_node)
 
 add_executable(rehearsal_bench rehearsal_bench.cpp)
 target_link_libraries(rehearsal_bench PRIVATE tidegate_rehearsal)
+
+find_package(CLI11 REQUIRED)
+add_executable(owner_bench owner/main.cpp owner/limit.cpp owner/owner_rig.cpp owner/recording.cpp)
+target_link_libraries(owner_bench PRIVATE tidegate_session tidegate_net tidegate_scenario CLI11::CLI11)
