@@ -52,26 +52,23 @@ class AccountStory : public testing::Test, public FleetView {
           accounts.visit(now, cut.first, [&](Account& account) { account.confirm(now, cut.second, now); });
       }
       if (uses_tokens) {
-        for (const auto& [server, id] : std::exchange(tokens_out, {}))
-          tokens.take(now, server, {id, true}, now);
+        for (const auto& [server, id] : std::exchange(tokens_out, {})) give_receipt(server, {id, true}, now);
       }
       accounts.tick(now);
-      tokens.tick(now, [&](Account& account) { accounts.schedule(now, account); });
+      tokens.tick(now);
     }
   }
 
   AskId ask(ServerIndex server, std::initializer_list<CapId> caps, std::uint32_t bytes = kPacket,
             bool after_stall = false) {
     Ask ask{.bytes = bytes, .after_stall = after_stall};
-    TokenServer::Pools pools;
-    for (const CapId cap : caps) {
-      ask.parts.push_back({cap, bytes});
-      pools.push_back(&accounts.open(cap));
-      if (!pools.back()->has_plan()) accounts.plan_now(now, *pools.back());
-    }
-    tokens.ask(now, server, ++last_ask, ask, pools);
-    for (Account* const pool : pools) accounts.schedule(now, *pool);
+    for (const CapId cap : caps) ask.parts.push_back({cap, bytes});
+    tokens.ask(now, server, ++last_ask, ask);
     return last_ask;
+  }
+
+  void give_receipt(ServerIndex server, Receipt receipt, Instant used_by) {
+    tokens.take(now, server, {&receipt, 1}, used_by);
   }
 
   // Two servers ask for twice the cap. Returns the part of the cap that they got.
@@ -102,7 +99,7 @@ class AccountStory : public testing::Test, public FleetView {
   Instant now{100s};
   std::vector<GroupLimits> limits{{}, {.caps = {kCap, kCap}}, {.caps = {kCap, kCap}}};
   Accounts accounts{*this, limits};
-  TokenServer tokens{*this};
+  TokenServer tokens{*this, accounts};
   bool confirms_cuts = true;
   bool uses_tokens = true;
   std::vector<std::pair<CapId, ServerIndex>> cuts;
@@ -141,7 +138,7 @@ TEST_F(AccountStory, AnAskThatOnePoolRefusesCostsTheOtherNothing) {
 
 TEST_F(AccountStory, AJointTokenIsChargedToEveryPool) {
   const AskId id = ask(0, {kFirst, kSecond});
-  tokens.take(now, 0, {id, true}, now);
+  give_receipt(0, {id, true}, now);
   for (const CapId cap : {kFirst, kSecond}) {
     EXPECT_GE(ledger(cap).pool().debt(now), 1ms);
     EXPECT_GE(answers.at(id).debt, ledger(cap).pool().debt(now));
@@ -157,14 +154,14 @@ TEST_F(AccountStory, AJointAskIsBoundByTheSmallerCapWhicheverComesFirst) {
 
 TEST_F(AccountStory, ATokenThatIsGivenBackCostsNothingAndOneWithoutAReceiptCounts) {
   uses_tokens = false;
-  tokens.take(now, 0, {ask(0, {kFirst}), false}, now);
+  give_receipt(0, {ask(0, {kFirst}), false}, now);
   const Area all = area(ledger().pool().share(), kWindow);
   EXPECT_TRUE(ledger().pool().guard_allows(now, all));
 
   const AskId id = ask(0, {kFirst});
-  tokens.take(now, 1, {id, false}, now);
+  give_receipt(1, {id, false}, now);
   pass(500ms);
-  tokens.take(now, 0, {id, false}, now);
+  give_receipt(0, {id, false}, now);
   EXPECT_EQ(ledger().pool().reserved_time(), 0s);
   EXPECT_FALSE(ledger().pool().guard_allows(answers.at(id).until + 1s, all));
 }
@@ -176,7 +173,7 @@ TEST_F(AccountStory, ATokenCountsFromItsReceiptOrFromWhenAStoppedClockWouldShow)
     const Area all = area(ledger().pool().share(), kWindow);
     const Instant used_by = answers.at(id).until + (has_receipt ? 100ms : kRemindedWithin);
     pass(used_by - now);
-    if (has_receipt) tokens.take(now, 0, {id, true}, used_by);
+    if (has_receipt) give_receipt(0, {id, true}, used_by);
     pass(100ms);
     EXPECT_FALSE(ledger().pool().guard_allows(used_by + 1s, all));
     EXPECT_TRUE(ledger().pool().guard_allows(used_by + 1010ms, all));

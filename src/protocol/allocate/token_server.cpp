@@ -7,35 +7,79 @@
 namespace tidegate {
 namespace {
 
+// Ends the key of asks that hold places at a slice, which have at most three caps. They must not queue behind
+// asks that may wait for longer.
+constexpr CapId kHoldsSlice = ~CapId{0};
+
 // A server also looks silent until its stream has learnt that the path has grown longer. A cap with room can
 // afford the tokens that are lost if it really is.
-[[nodiscard]] bool may_have_tokens(const ServerView& server, const TokenServer::Pools& pools) {
+[[nodiscard]] bool may_have_tokens(const ServerView& server, std::span<Account* const> pools) {
   if (server.reach == Reach::kSilent) return std::ranges::none_of(pools, &Account::is_full);
   return server.reach != Reach::kFar;
 }
 
 }  // namespace
 
-void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask, const Pools& pools) {
-  Waiter waiter{
-      .server = server, .key = {fleet_.servers[server].session, id}, .bytes = ask.bytes, .since = now};
-  QueueKey key{};
-  // Such an ask leaves the last place free, and must not queue behind those that may wait for longer.
-  if (ask.holds_slice) key.back() = ~CapId{0};
-  for (std::size_t i = 0; i < pools.size(); ++i) {
-    key[i] = ask.parts[i].cap;
-    pools[i]->note_ask(now, server, ask, ask.parts[i]);
+void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask) {
+  PoolList pools;
+  for (const Ask::Part& part : ask.parts) {
+    pools.push_back(&accounts_.open(part.cap));
+    if (!pools.back()->has_plan()) accounts_.plan_now(now, *pools.back());
   }
+  for (std::size_t i = 0; i < pools.size(); ++i) pools[i]->note_ask(now, server, ask, ask.parts[i]);
+  Waiter waiter{
+      .key = {fleet_.servers[server].session, id}, .since = now, .bytes = ask.bytes, .server = server};
+  admit(now, pools, ask, waiter);
+  for (Account* const pool : pools) accounts_.schedule(now, *pool);
+}
+
+void TokenServer::tick(Instant now) {
+  loans_.tick(now);
+  const auto find = [&](const QueueKey& key) { return find_queue(key); };
+  timers_.run(now, find, [&](const QueueKey& key, AskQueue& queue) {
+    const PoolList pools = pools_of(key);
+    serve(now, pools, key, queue);
+    for (Account* const pool : pools) accounts_.schedule(now, *pool);
+  });
+}
+
+TokenServer::QueueKey TokenServer::key_of(const Ask& ask) {
+  QueueKey key{};
+  if (ask.holds_slice) key.back() = kHoldsSlice;
+  std::ranges::transform(ask.parts, key.begin(), &Ask::Part::cap);
+  return key;
+}
+
+TokenServer::PoolList TokenServer::pools_of(const QueueKey& key) const {
+  PoolList pools;
+  for (const CapId cap : key) {
+    if (cap != 0 && cap != kHoldsSlice) pools.push_back(accounts_.find(cap));
+  }
+  return pools;
+}
+
+AskQueue* TokenServer::find_queue(const QueueKey& key) {
+  const auto queue = joint_queues_.find(key);
+  return queue == joint_queues_.end() ? nullptr : &queue->second;
+}
+
+// Refuses the ask unless every pool has room for it.
+void TokenServer::admit(Instant now, Pools pools, const Ask& ask, Waiter& waiter) {
   for (std::size_t i = 0; i < pools.size(); ++i) {
     waiter.deadline = std::max(waiter.deadline, now + pools[i]->longest_wait());
-    waiter.fit = std::min(waiter.fit, pools[i]->fit(now, server, ask));
+    waiter.fit = std::min(waiter.fit, pools[i]->fit(now, waiter.server, ask));
     if (waiter.fit == Fit::kNoRoom)
-      return fleet_.send(now, server, Answer{.ask = id, .refuser = static_cast<std::uint8_t>(i)});
+      return fleet_.send(now, waiter.server,
+                         Answer{.ask = waiter.key.second, .refuser = static_cast<std::uint8_t>(i)});
   }
-  const auto queue = pools[0]->shaper().has_queue() ? queues_.find(key) : queues_.end();
-  // A slice, or a pool with a short queue, cannot make up for the time that its packets spend behind trains
-  // at another pool. So they wait no longer at any than their shortest queue allows, and the trains wait.
-  Duration shortest = ask.holds_slice ? tuning::kPoolQueue : kWindow;
+  take_places(now, pools, ask.holds_slice, waiter);
+  enqueue(now, pools, key_of(ask), waiter);
+}
+
+// A slice, or a pool with a short queue, cannot make up for the time that its packets spend behind trains
+// at another pool. So they wait no longer at any than their shortest queue allows, and the trains wait.
+void TokenServer::take_places(Instant now, Pools pools, bool holds_slice, Waiter& waiter) {
+  Duration shortest = holds_slice ? tuning::kPoolQueue : kWindow;
   for (Account* const pool : pools) shortest = std::min(shortest, pool->shaper().limits().queue);
   std::array<Duration, kMostCaps> skipped{};
   Duration wait{};
@@ -50,65 +94,43 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask,
   for (std::size_t i = 0; i < pools.size(); ++i) {
     Shaper& shaper = pools[i]->shaper();
     waiter.postponed[i] = wait > shaper.wait(now, shaper.rate()) + shaper.limits().queue;
-    waiter.places[i] = shaper.join(now, ask.bytes) - shaper.rate() * to_seconds(skipped[i]);
-    if (waiter.postponed[i]) shaper.postpone(ask.bytes);
+    waiter.places[i] = shaper.join(now, waiter.bytes) - shaper.rate() * to_seconds(skipped[i]);
+    if (waiter.postponed[i]) shaper.postpone(waiter.bytes);
   }
-  // A busy owner's timers come late.
-  if (queue != queues_.end()) {
-    queue->second.waiters.push_back(waiter);
-    return serve(now, key, queue->second);
+}
+
+// With nobody ahead of it, the waiter may have its answer at once.
+void TokenServer::enqueue(Instant now, Pools pools, const QueueKey& key, const Waiter& waiter) {
+  AskQueue* queue = find_queue(key);
+  if (queue != nullptr && !queue->waiters.empty()) {
+    queue->waiters.push_back(waiter);
+    return serve(now, pools, key, *queue);  // A busy owner's timers come late.
   }
   std::size_t slowest = 0;
-  const Instant next = serve(now, pools, waiter, slowest);
+  const Instant next = try_answer(now, pools, waiter, 0s, slowest);
   if (next == now) return;
-  Queue& fresh = queues_[key] = {pools};
-  fresh.waiters.push_back(waiter);
-  timers_.wake(key, fresh, fresh.due_at = next);
+  if (queue == nullptr) queue = &joint_queues_[key];
+  queue->waiters.push_back(waiter);
+  timers_.wake(key, *queue, queue->due_at = next);
 }
 
-void TokenServer::take(Instant now, ServerIndex server, const Receipt& receipt, Instant used_by) {
-  close(now, {fleet_.servers[server].session, receipt.ask}, receipt.used, used_by);
-}
-
-void TokenServer::tick(Instant now, absl::FunctionRef<void(Account&)> waited) {
-  for (; !expiries_.empty(); expiries_.pop_front()) {
-    const auto [at, key] = expiries_.front();
-    if (now < at && loans_.contains(key)) break;
-    close(now, key, true, now);
-  }
-  const auto find = [&](const QueueKey& key) {
-    const auto queue = queues_.find(key);
-    return queue == queues_.end() ? nullptr : &queue->second;
-  };
-  timers_.run(now, find, [&](const QueueKey& key, Queue& queue) {
-    const Pools pools = queue.pools;
-    serve(now, key, queue);
-    for (Account* const pool : pools) waited(*pool);
-  });
-}
-
-Instant TokenServer::next_deadline() const {
-  return std::min(timers_.next(), expiries_.empty() ? kNever : expiries_[0].first);
-}
-
-void TokenServer::serve(Instant now, const QueueKey& key, Queue& queue) {
+void TokenServer::serve(Instant now, Pools pools, const QueueKey& key, AskQueue& queue) {
   const Duration late = std::clamp<Duration>(now - queue.due_at, 0s, tuning::kLongestCatchUp);
   for (; !queue.waiters.empty(); queue.waiters.pop_front()) {
     std::size_t slowest = 0;
-    queue.waiters.front().late = late;
-    const Instant next = serve(now, queue.pools, queue.waiters.front(), slowest);
+    const Instant next = try_answer(now, pools, queue.waiters.front(), late, slowest);
     if (next == now) continue;
-    if (queue.pools.size() > 1) postpone_overdue(now, queue, slowest);
+    if (pools.size() > 1) postpone_overdue(now, pools, queue, slowest);
     return timers_.wake(key, queue, queue.due_at = next);
   }
-  queues_.erase(key);
+  joint_queues_.erase(key);
 }
 
 // Packets can wait at one pool for longer than was foreseen. They must not keep others out of the rest.
-void TokenServer::postpone_overdue(Instant now, Queue& queue, std::size_t slowest) {
-  for (std::size_t i = 0; i < queue.pools.size(); ++i) {
+void TokenServer::postpone_overdue(Instant now, Pools pools, AskQueue& queue, std::size_t slowest) {
+  for (std::size_t i = 0; i < pools.size(); ++i) {
     if (i == slowest) continue;
-    Shaper& shaper = queue.pools[i]->shaper();
+    Shaper& shaper = pools[i]->shaper();
     for (std::uint32_t place = 0; place < queue.waiters.size(); ++place) {
       Waiter& waiter = queue.waiters[place];
       if (now <= waiter.since + shaper.limits().queue) break;
@@ -117,7 +139,8 @@ void TokenServer::postpone_overdue(Instant now, Queue& queue, std::size_t slowes
   }
 }
 
-Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter, std::size_t& slowest) {
+Instant TokenServer::try_answer(Instant now, Pools pools, const Waiter& waiter, Duration late,
+                                std::size_t& slowest) {
   const ServerView& server = fleet_.servers[waiter.server];
   const bool in_session = server.session == waiter.key.first;
 
@@ -129,7 +152,7 @@ Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter
   };
 
   if (in_session && may_have_tokens(server, pools) && now <= waiter.deadline) {
-    const Instant turn = try_lend(now, pools, waiter, slowest);
+    const Instant turn = try_lend(now, pools, waiter, late, slowest);
     if (turn == now) return leave();
     pools[slowest]->note_wait();
     // The pool's share changes under a queue, which looks again now and then.
@@ -142,7 +165,8 @@ Instant TokenServer::serve(Instant now, const Pools& pools, const Waiter& waiter
   return now;
 }
 
-Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& waiter, std::size_t& slowest) {
+Instant TokenServer::try_lend(Instant now, Pools pools, const Waiter& waiter, Duration late,
+                              std::size_t& slowest) {
   Instant turn = now;
   for (std::size_t i = 0; i < pools.size(); ++i) {
     const Instant own = pools[i]->shaper().turn(now, pools[i]->ledger().pool(), waiter.places[i],
@@ -155,40 +179,23 @@ Instant TokenServer::try_lend(Instant now, const Pools& pools, const Waiter& wai
   // One that has waited in a queue waits for a frame too.
   const Duration leeway = tuning::leeway(fleet_.frame_gap);
   const Instant until = now + round_trip + tuning::kTokenLife + (waiter.since < now ? leeway : 0s);
-  Loan loan{.pools = pools, .bytes = waiter.bytes};
+  absl::InlinedVector<Loans::Part, kMostCaps> parts;
   Duration debt{};
   for (Account* const pool : pools) {
     const auto reservation = pool->ledger().try_lend(now, pool->cost(waiter.bytes), until);
     if (!reservation) {
-      slowest = loan.reservations.size();
-      for (std::size_t i = 0; i < slowest; ++i) pools[i]->ledger().cancel(now, loan.reservations[i]);
+      slowest = parts.size();
+      for (const Loans::Part& part : parts) part.account->ledger().cancel(now, part.reservation);
       return kNever;
     }
-    loan.reservations.push_back(*reservation);
+    parts.push_back({pool, *reservation});
     debt = std::max(debt, pool->ledger().pool().debt(now));
   }
-  for (Account* const pool : pools) pool->send(now, waiter.bytes, waiter.late);
+  for (Account* const pool : pools) pool->send(now, waiter.bytes, late);
   fleet_.send(now, waiter.server,
               Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = until, .debt = debt});
-  expiries_.push_back({until + round_trip + at_least(kRemindedWithin), waiter.key});
-  loans_.emplace(waiter.key, std::move(loan));
+  loans_.open(waiter.key, waiter.bytes, parts, until + round_trip + at_least(kRemindedWithin));
   return now;
-}
-
-void TokenServer::close(Instant now, LoanKey key, bool used, Instant used_by) {
-  const auto found = loans_.find(key);
-  if (found == loans_.end()) return;
-  const Loan& loan = found->second;
-  for (std::size_t i = 0; i < loan.pools.size(); ++i) {
-    Account& pool = *loan.pools[i];
-    if (used) {
-      pool.ledger().settle(now, loan.reservations[i], used_by);
-    } else {
-      pool.ledger().cancel(now, loan.reservations[i]);
-      pool.shaper().refund(loan.bytes);
-    }
-  }
-  loans_.erase(found);
 }
 
 }  // namespace tidegate

@@ -9,8 +9,6 @@
 // Asks are numbered as they come. A step leads from the last number of its list to this one, in zigzag code.
 #include "session/codec.h"
 
-#include <google/protobuf/wire_format_lite.h>
-
 #include <algorithm>
 #include <cmath>
 
@@ -20,7 +18,6 @@
 namespace tidegate {
 namespace {
 
-using Zigzag = google::protobuf::internal::WireFormatLite;
 using Words = google::protobuf::RepeatedField<std::uint32_t>;
 
 constexpr Duration kLongestSpan = 2 * kWindow;
@@ -37,11 +34,15 @@ class WordReader {
   int next_ = 0;
 };
 
+// Steps of 0, -1, 1, -2 and so on become 0, 1, 2, 3, so that a short one either way is a small number.
 [[nodiscard]] std::uint32_t step(AskId& last, AskId next) {
-  return Zigzag::ZigZagEncode32(static_cast<std::int32_t>(next - std::exchange(last, next)));
+  const AskId from = std::exchange(last, next);
+  return static_cast<std::uint32_t>(next >= from ? 2 * (next - from) : 2 * (from - next) - 1);
 }
 
-AskId take_step(AskId& last, std::uint32_t step) { return last += Zigzag::ZigZagDecode32(step); }
+AskId take_step(AskId& last, std::uint32_t step) {
+  return last = step % 2 == 0 ? last + step / 2 : last - step / 2 - 1;
+}
 
 void write(const MemberParts& parts, wire::MemberParts& out) {
   for (const MemberPart& member : parts) {

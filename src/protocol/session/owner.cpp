@@ -31,7 +31,7 @@ Owner::Owner(Instant now, Ballot ballot, Shard shard, const Region& region,
       inherited_debts_end_(now + at_least(kLongestInheritance)),
       largest_grace_share_(largest_grace_share(region)),
       accounts_(*this, shard.map, limits),
-      tokens_(*this) {
+      tokens_(*this, accounts_) {
   planner = chosen;
   frame_gap = frame_gap_of(region);
   terms = {.even = even_share(region),
@@ -93,7 +93,7 @@ void Owner::tick(Instant now) {
   if (!is_open() && now >= open_at_) open(now);
   if (now > withheld_until + kWindow) withheld = 0;
   if (is_open()) accounts_.tick(now);
-  tokens_.tick(now, [&](Account& account) { accounts_.schedule(now, account); });
+  tokens_.tick(now);
   timers_.run(
       now, [&](ServerIndex server) { return &peers_[server]; },
       [&](ServerIndex server, Peer&) { attend(now, server); });

@@ -89,7 +89,8 @@ class Owner final : private FleetView {
   void invite(Instant now, NodeId from, const wire::SliceMessage& knock);
   [[nodiscard]] bool start_session(Instant now, ServerIndex server, std::int64_t session);
   void take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch, Instant due);
-  void take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask);
+  void take_receipts(Instant now, ServerIndex server, const wire::SliceBatch& batch);
+  void take_asks(Instant now, ServerIndex server, const wire::SliceBatch& batch, Instant due);
   void judge_reach(Instant now, ServerIndex server);
   void count_silence(Instant now, ServerIndex server, Duration length);
   void attend(Instant now, ServerIndex server);
@@ -113,7 +114,11 @@ class Owner final : private FleetView {
   Share largest_grace_share_;
   Accounts accounts_;
   TokenServer tokens_;
-  wire::Envelope outgoing_;  // Kept for its memory.
+
+  // These are kept only for their memory.
+  wire::Envelope outgoing_;
+  std::vector<Receipt> receipts_;
+  std::vector<std::pair<AskId, Ask>> asks_;
 };
 
 }  // namespace tidegate

@@ -81,29 +81,33 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
       if (entry.has_released_in_us()) account.confirm(now, server, now + micros(entry.released_in_us()));
     });
   }
-  const Instant used_by =
-      batch.has_receipts_used_by() ? peer.stream->passed_by(batch.receipts_used_by()) : now;
-  peer.tokens.read_receipts(batch,
-                            [&](const Receipt& receipt) { tokens_.take(now, server, receipt, used_by); });
-  peer.tokens.read_asks(batch, [&](AskId id, Ask ask) {
-    ask.due = due;
-    take_ask(now, server, id, ask);
-  });
+  take_receipts(now, server, batch);
+  take_asks(now, server, batch, due);
   // The answers leave at once, with whatever else is waiting.
   if (!batch.asks().empty()) peer.stream->acknowledge_by(now);
 }
 
-void Owner::take_ask(Instant now, ServerIndex server, AskId id, const Ask& ask) {
-  if (ask.bytes == 0 ||
-      !std::ranges::all_of(ask.parts, [&](const Ask::Part& part) { return shard_.has(part.cap); }))
-    return send(now, server, Answer{.ask = id});
-  TokenServer::Pools pools;
-  for (const Ask::Part& part : ask.parts) {
-    pools.push_back(&accounts_.open(part.cap));
-    if (!pools.back()->has_plan()) accounts_.plan_now(now, *pools.back());
+void Owner::take_receipts(Instant now, ServerIndex server, const wire::SliceBatch& batch) {
+  Peer& peer = peers_[server];
+  const Instant used_by =
+      batch.has_receipts_used_by() ? peer.stream->passed_by(batch.receipts_used_by()) : now;
+  receipts_.clear();
+  peer.tokens.read_receipts(batch, [&](const Receipt& receipt) { receipts_.push_back(receipt); });
+  tokens_.take(now, server, receipts_, used_by);
+}
+
+void Owner::take_asks(Instant now, ServerIndex server, const wire::SliceBatch& batch, Instant due) {
+  asks_.clear();
+  peers_[server].tokens.read_asks(
+      batch, [&](AskId id, const Ask& ask) { asks_.emplace_back(id, ask).second.due = due; });
+  const auto is_ours = [&](const Ask::Part& part) { return shard_.has(part.cap); };
+  for (const auto& [id, ask] : asks_) {
+    if (ask.bytes > 0 && std::ranges::all_of(ask.parts, is_ours)) {
+      tokens_.ask(now, server, id, ask);
+    } else {
+      send(now, server, Answer{.ask = id});
+    }
   }
-  tokens_.ask(now, server, id, ask, pools);
-  for (Account* const pool : pools) accounts_.schedule(now, *pool);
 }
 
 void Owner::judge_reach(Instant now, ServerIndex server) {
