@@ -104,4 +104,9 @@ int run(int argc, char** argv) {
 }  // namespace
 }  // namespace tidegate::bench
 
-int main(int argc, char** argv) { return tidegate::bench::run(argc, argv); }
+int main(int argc, char** argv) try {
+  return tidegate::bench::run(argc, argv);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
+}

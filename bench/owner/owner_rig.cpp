@@ -10,8 +10,8 @@
 namespace tidegate::bench {
 
 const Keyring& keys() {
-  static const Keyring kKeys = *Keyring::parse(std::string(32, 'k'));
-  return kKeys;
+  static const Keyring keyring = *Keyring::parse(std::string(32, 'k'));
+  return keyring;
 }
 
 Region region_of(const scenario::Scenario& scenario) {

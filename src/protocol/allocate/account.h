@@ -2,12 +2,11 @@
 
 #include <vector>
 
+#include "allocate/ask_queue.h"
 #include "allocate/churn_budget.h"
+#include "allocate/claim_table.h"
 #include "allocate/fleet_view.h"
-#include "allocate/flow_history.h"
-#include "allocate/hole_bridge.h"
-#include "allocate/leap_filter.h"
-#include "policy/joint_weight.h"
+#include "allocate/pool.h"
 
 namespace tidegate {
 
@@ -16,10 +15,12 @@ namespace tidegate {
 class Account {
  public:
   Account(CapId cap, FleetView& fleet)
-      : cap_(cap), fleet_(fleet), ledger_(fleet.terms), pooled_(grain(fleet)), asked_(grain(fleet)) {}
+      : cap_{.id = cap}, fleet_(fleet), ledger_(fleet.terms), pool_(cap_, ledger_, fleet) {}
+  Account(const Account&) = delete;
+  Account& operator=(const Account&) = delete;
 
-  [[nodiscard]] CapId cap() const { return cap_; }
-  [[nodiscard]] Rate rate() const { return rate_; }  // Zero if it is unlimited.
+  [[nodiscard]] CapId cap() const { return cap_.id; }
+  [[nodiscard]] Rate rate() const { return cap_.rate; }  // Zero if it is unlimited.
 
   // ---- News. Each calls for a plan soon: see next_plan().
 
@@ -57,7 +58,7 @@ class Account {
   // ---- Planning
 
   void replan(Instant now, std::vector<Stranded>& stranded);
-  [[nodiscard]] bool has_plan() const { return planned_at_ != kLongAgo; }
+  [[nodiscard]] bool has_plan() const { return cap_.planned_at != kLongAgo; }
   [[nodiscard]] Instant next_plan(Instant now) const;
   [[nodiscard]] bool at_rest(Instant now) const;
 
@@ -66,112 +67,61 @@ class Account {
   // Counts an ask as demand, and tells the server if its figure is stale.
   void note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part);
 
-  [[nodiscard]] Fit fit(Instant now, ServerIndex server, const Ask& ask);
-  [[nodiscard]] bool is_full() const { return fairness_.full; }
-  [[nodiscard]] Duration longest_wait() const {
-    return fairness_.full ? shaper_.limits().queue + tuning::kLightQueue : tuning::kLongestHold;
+  [[nodiscard]] Fit fit(Instant now, ServerIndex server, const Ask& ask) {
+    return pool_.fit(now, server, claims_.standing(now, server), ask);
   }
-  [[nodiscard]] Area cost(std::uint32_t bytes) const { return price_.of(bytes); }
-  [[nodiscard]] Shaper& shaper() { return shaper_; }
+  [[nodiscard]] bool is_full() const { return cap_.is_full(); }
+  [[nodiscard]] Area cost(std::uint32_t bytes) const { return cap_.price.of(bytes); }
+  [[nodiscard]] Pool& pool() { return pool_; }
+  [[nodiscard]] Shaper& shaper() { return pool_.shaper(); }
   [[nodiscard]] Ledger& ledger() { return ledger_; }
-
-  void send(Instant now, std::uint32_t bytes, Duration late) {
-    shaper_.send(now, bytes, late);
-    joint_.count_sent(bytes);
-  }
+  [[nodiscard]] const ClaimTable& claims() const { return claims_; }
 
   // Packets are waiting for the pool although the cap has room.
   void note_wait() {
-    if (!fairness_.full) pressed_ = has_news_ = true;
+    if (!is_full()) pressed_ = has_news_ = true;
   }
 
+  AskQueue queue;  // Of the asks that wait for this cap alone.
   Instant wake_at = kNever;
 
  private:
-  struct Claimant {
-    ServerIndex server = 0;
-    FairnessVersion told_version = kNoFairness;
-    bool slice_is_all = false;
-    bool demand_is_reported = false;
-    double pooled_rate = 0;  // What it last reported while it did not.
-    FlowHistory history;
-  };
-
-  [[nodiscard]] static Duration grain(const FleetView& fleet) {
-    return fleet.frame_gap + tuning::kPoolQueue + fleet.backlog;
-  }
-  [[nodiscard]] std::ptrdiff_t place_of(ServerIndex server) const;  // Negative if it has no claim.
-  std::size_t claim(ServerIndex server);
-  void erase(std::size_t place);
+  std::size_t claim(ServerIndex server);  // Returns its place.
+  void erase_claim(ServerIndex server);
   [[nodiscard]] Plan make_plan(Instant now, std::vector<Stranded>& stranded);
+  void update_claims(Instant now);
   [[nodiscard]] std::optional<double> judge_steadiness(Instant now);
   void judge_moves(Instant now);
   void recall_defaults(Instant now);
-  void follow_source(Instant now, Claimant& claimant, const Claim& claim);
-  [[nodiscard]] double weight_of(Instant now, const Ask& ask);
-  [[nodiscard]] Demand pooled_demand(Instant now) const;
-  [[nodiscard]] bool was_full_lately(Instant now) const {
-    return fairness_.full || now < full_at_ + tuning::kFullMemory;
-  }
-  [[nodiscard]] bool has_light(Instant now) const { return now < light_asked_at_ + tuning::kLightMemory; }
-  [[nodiscard]] bool has_huge_trains(Instant now) const;
-  [[nodiscard]] bool judge_pool(Instant now);
   void carry_out(Instant now, const Plan& plan);
   void advise(Instant now, const Plan& plan);
   void advise(Instant now, ServerIndex server, bool slice_is_all);
   void retire_idle(Instant now);
+  void set_empty_claims_aside(Instant now);
+  void restore_claims(Instant now);
 
-  CapId cap_;
-  FleetView& fleet_;
-  Rate rate_;
-  Price price_;
+  CapState cap_;
   Mode mode_ = Mode::kStrict;
-
+  FleetView& fleet_;
   Ledger ledger_;
-  std::vector<Claimant> claimants_;  // Sorted by server. At least those that the ledger lists.
-  std::vector<Claim> claims_;        // In the same order.
-  double offered_ = 0;               // Times the cap, at the last plan.
-  Share stranded_ = 0;               // On servers that are silent or gone.
-  Share recoverable_ = 0;            // On the silent ones.
-
-  Shaper shaper_;
-  HoleBridge bridge_;
+  Pool pool_;
+  ClaimTable claims_;  // Each server that the ledger lists has one, unless that is set aside.
   ChurnBudget churn_;
-  DemandEstimator pooled_;
-  DemandEstimator asked_;
-  LeapFilter leaps_;
-  JointWeight joint_;                 // Of asks that another group's pool must grant too.
-  bool pool_should_be_busy_ = false;  // It is large, and a slice could use what it leaves.
-  Duration round_trip_{};
-  Instant refused_at_ = kLongAgo;  // A server that is near.
-  double handed_over_ = 0;         // The demand of flows that have just lost their slices.
-  Instant handed_over_until_ = kLongAgo;
+  bool has_claims_aside_ = false;
+  Share recoverable_ = 0;            // What is stranded on servers that are silent, but not gone.
   Instant surges_until_ = kLongAgo;  // Of any holder.
-  Instant backlog_at_ = kLongAgo;    // The last ask for one, on a cap with room.
-  Instant light_asked_at_ = kLongAgo;
-  Instant long_waits_until_ = kLongAgo;  // The queue for huge trains has been served by then.
-  Instant swamped_since_ = kNever;
-  Instant unreported_at_ = kLongAgo;  // The last ask for bytes that no report counts in full.
-  double train_bytes_ = 0;
-  std::array<Instant, 3> huge_at_{kLongAgo, kLongAgo, kLongAgo};  // The last such trains, oldest first.
-  Share planned_pool_ = 0;
-  ServerIndex last_asker_ = 0;
 
-  Fairness fairness_;
   Instant fairness_since_ = kLongAgo;
   FairnessVersion version_ = kNoFairness;
   FairnessVersion last_version_ = kNoFairness;
   ServerIndex last_advised_ = 0;
-  Instant advised_at_ = kLongAgo;
-
   bool has_news_ = true;
   bool pressed_ = false;
   bool defaults_stand_ = true;
   bool wants_share_ = false;  // Somebody is waiting for a share to come free.
-  Instant planned_at_ = kLongAgo;
+  Instant advised_at_ = kLongAgo;
   Instant loaded_since_ = kNever;  // To about the cap.
-  Instant full_at_ = kLongAgo;
-  Instant busy_at_ = kLongAgo;  // Last seen too busy for the default slices.
+  Instant busy_at_ = kLongAgo;     // Last seen too busy for the default slices.
 };
 
 }  // namespace tidegate

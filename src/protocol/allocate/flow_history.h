@@ -21,6 +21,12 @@ class FlowHistory {
   // The demand has only just leapt, or has lately proved to be a pulse.
   [[nodiscard]] bool surges(Instant now) const { return now < surges_until_; }
 
+  // Whether the history of a flow that has ended bears on nothing any more.
+  [[nodiscard]] bool is_spent(Instant now) const {
+    return !surges(now - tuning::kHandOver) && now >= surged_at_ + tuning::kLongestPulse &&
+           hop(now).rate == 0;
+  }
+
   [[nodiscard]] Instant began_at() const { return began_at_; }
 
   // A flow that has lately ended before a slice would have paid for its move, and has not come back.

@@ -1,5 +1,7 @@
 #include "allocate/loans.h"
 
+#include "base/prefetch.h"
+
 namespace tidegate {
 
 void Loans::open(AskKey key, std::uint32_t bytes, std::span<const Part> parts, Instant expires_at) {
@@ -9,6 +11,9 @@ void Loans::open(AskKey key, std::uint32_t bytes, std::span<const Part> parts, I
 }
 
 void Loans::take(Instant now, std::uint32_t session, std::span<const Receipt> receipts, Instant used_by) {
+  const auto ledger_at = [&](std::uint32_t place) -> Ledger& {
+    return entries_[place].part.account->ledger();
+  };
   closing_.clear();
   for (const Receipt& receipt : receipts) {
     const auto loan = open_.find({session, receipt.ask});
@@ -16,7 +21,9 @@ void Loans::take(Instant now, std::uint32_t session, std::span<const Receipt> re
     const std::uint32_t place = loan->second - removed_;
     open_.erase(loan);
     closing_.emplace_back(place, receipt.used);
+    prefetch_object(ledger_at(place));
   }
+  for (const auto& [place, used] : closing_) ledger_at(place).pool().prefetch_settle();
   for (const auto& [place, used] : closing_) close(now, place, used, used_by);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "lease/terms.h"
 
 namespace tidegate {
@@ -18,7 +19,26 @@ constexpr CapId kHoldsSlice = ~CapId{0};
   return server.reach != Reach::kFar;
 }
 
+// Starts to load what lies outside the account, and decides whether its first waiter's turn has come.
+void prefetch_first_turn(Account& account) {
+  account.ledger().pool().prefetch_guard();
+  if (!account.queue.waiters.empty()) prefetch_object(account.queue.waiters.front());
+}
+
 }  // namespace
+
+void TokenServer::prefetch(ServerIndex server, std::span<const std::pair<AskId, Ask>> asks) {
+  batch_.clear();
+  for (const auto& [id, ask] : asks) {
+    for (const Ask::Part& part : ask.parts) add_to_batch(part.cap);
+  }
+  for (Account* const account : batch_) {
+    prefetch_first_turn(*account);
+    account->claims().prefetch(server);
+    if (const Ring<Waiter>& waiters = account->queue.waiters; !waiters.empty())
+      prefetch_object(waiters[waiters.size()]);
+  }
+}
 
 void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask) {
   PoolList pools;
@@ -36,11 +56,26 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask)
 void TokenServer::tick(Instant now) {
   loans_.tick(now);
   const auto find = [&](const QueueKey& key) { return find_queue(key); };
-  timers_.run(now, find, [&](const QueueKey& key, AskQueue& queue) {
+  const auto prefetch = [&](std::span<const Timers<QueueKey>::Entry> due) {
+    batch_.clear();
+    for (const auto& [at, key] : due) add_to_batch(key[0]);
+    for (Account* const account : batch_) {
+      prefetch_first_turn(*account);
+      if (account->queue.waiters.size() > 1) prefetch_object(account->queue.waiters[1]);
+    }
+  };
+  timers_.run_in_batches(now, prefetch, find, [&](const QueueKey& key, AskQueue& queue) {
     const PoolList pools = pools_of(key);
     serve(now, pools, key, queue);
     for (Account* const pool : pools) accounts_.schedule(now, *pool);
   });
+}
+
+void TokenServer::add_to_batch(CapId cap) {
+  Account* const account = accounts_.find(cap);
+  if (account == nullptr) return;
+  prefetch_object(*account);
+  batch_.push_back(account);
 }
 
 TokenServer::QueueKey TokenServer::key_of(const Ask& ask) {
@@ -59,6 +94,10 @@ TokenServer::PoolList TokenServer::pools_of(const QueueKey& key) const {
 }
 
 AskQueue* TokenServer::find_queue(const QueueKey& key) {
+  if (is_plain(key)) {
+    Account* const account = accounts_.find(key[0]);
+    return account == nullptr ? nullptr : &account->queue;
+  }
   const auto queue = joint_queues_.find(key);
   return queue == joint_queues_.end() ? nullptr : &queue->second;
 }
@@ -66,7 +105,7 @@ AskQueue* TokenServer::find_queue(const QueueKey& key) {
 // Refuses the ask unless every pool has room for it.
 void TokenServer::admit(Instant now, Pools pools, const Ask& ask, Waiter& waiter) {
   for (std::size_t i = 0; i < pools.size(); ++i) {
-    waiter.deadline = std::max(waiter.deadline, now + pools[i]->longest_wait());
+    waiter.deadline = std::max(waiter.deadline, now + pools[i]->pool().longest_wait());
     waiter.fit = std::min(waiter.fit, pools[i]->fit(now, waiter.server, ask));
     if (waiter.fit == Fit::kNoRoom)
       return fleet_.send(now, waiter.server,
@@ -123,7 +162,8 @@ void TokenServer::serve(Instant now, Pools pools, const QueueKey& key, AskQueue&
     if (pools.size() > 1) postpone_overdue(now, pools, queue, slowest);
     return timers_.wake(key, queue, queue.due_at = next);
   }
-  joint_queues_.erase(key);
+  queue.wake_at = kNever;
+  if (!is_plain(key)) joint_queues_.erase(key);
 }
 
 // Packets can wait at one pool for longer than was foreseen. They must not keep others out of the rest.
@@ -191,7 +231,7 @@ Instant TokenServer::try_lend(Instant now, Pools pools, const Waiter& waiter, Du
     parts.push_back({pool, *reservation});
     debt = std::max(debt, pool->ledger().pool().debt(now));
   }
-  for (Account* const pool : pools) pool->send(now, waiter.bytes, late);
+  for (Account* const pool : pools) pool->pool().send(now, waiter.bytes, late);
   fleet_.send(now, waiter.server,
               Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = until, .debt = debt});
   loans_.open(waiter.key, waiter.bytes, parts, until + round_trip + at_least(kRemindedWithin));

@@ -17,6 +17,9 @@ class TokenServer {
  public:
   TokenServer(FleetView& fleet, Accounts& accounts) : fleet_(fleet), accounts_(accounts) {}
 
+  // Starts to load what a batch of asks will need. They need not be valid.
+  void prefetch(ServerIndex server, std::span<const std::pair<AskId, Ask>> asks);
+
   void ask(Instant now, ServerIndex server, AskId id, const Ask& ask);
 
   // On a clock that stands still a token outlives its end. So it stays reserved until its receipt says by
@@ -36,6 +39,10 @@ class TokenServer {
   // An ask's caps, and then zeros.
   using QueueKey = std::array<CapId, kMostCaps>;
 
+  // Whether its queue is the one in its cap's account.
+  [[nodiscard]] static bool is_plain(const QueueKey& key) { return key[1] == 0 && key.back() == 0; }
+
+  void add_to_batch(CapId cap);
   [[nodiscard]] static QueueKey key_of(const Ask& ask);
   [[nodiscard]] PoolList pools_of(const QueueKey& key) const;
   [[nodiscard]] AskQueue* find_queue(const QueueKey& key);
@@ -55,9 +62,10 @@ class TokenServer {
 
   FleetView& fleet_;
   Accounts& accounts_;
-  absl::flat_hash_map<QueueKey, AskQueue> joint_queues_;
+  absl::flat_hash_map<QueueKey, AskQueue> joint_queues_;  // All but the plain ones.
   Timers<QueueKey> timers_;
   Loans loans_;
+  std::vector<Account*> batch_;  // Those that are being prefetched. It is kept for its memory.
 };
 
 }  // namespace tidegate

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <queue>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -20,6 +22,8 @@ using TimeQueue =
 template <typename Key>
 class Timers {
  public:
+  using Entry = std::pair<Instant, Key>;
+
   // Does nothing if it is to be woken by then anyway.
   void wake(Key key, auto& sleeper, Instant at) {
     if (at < sleeper.wake_at) entries_.emplace(sleeper.wake_at = at, key);
@@ -31,18 +35,44 @@ class Timers {
   // Calls `serve(key, sleeper)` for each that is due, or becomes so meanwhile, up to `most` of them.
   // `find(key)` points to the sleeper, or is null if that is gone.
   void run(Instant now, const auto& find, const auto& serve, std::size_t most = SIZE_MAX) {
-    while (most > 0 && !entries_.empty() && entries_.top().first <= now) {
-      const auto [at, key] = entries_.top();
-      entries_.pop();
-      auto* const sleeper = find(key);
-      if (sleeper == nullptr || sleeper->wake_at != at) continue;
-      sleeper->wake_at = kNever;
-      --most;
-      serve(key, *sleeper);
+    while (most > 0 && is_due(now)) {
+      if (fire(pop(), find, serve)) --most;
+    }
+  }
+
+  // Like run(), but shows `prepare` each batch of due entries first, so that it can prefetch their sleepers.
+  // `serve` must set no timer for `now` or earlier.
+  void run_in_batches(Instant now, const auto& prepare, const auto& find, const auto& serve) {
+    while (is_due(now)) {
+      std::array<Entry, kBatch> due;
+      std::size_t count = 0;
+      while (count < kBatch && is_due(now)) due[count++] = pop();
+      prepare(std::span<const Entry>(due.data(), count));
+      for (std::size_t i = 0; i < count; ++i) fire(due[i], find, serve);
     }
   }
 
  private:
+  static constexpr std::size_t kBatch = 16;
+
+  [[nodiscard]] bool is_due(Instant now) const { return !entries_.empty() && entries_.top().first <= now; }
+
+  Entry pop() {
+    const Entry first = entries_.top();
+    entries_.pop();
+    return first;
+  }
+
+  // Returns whether the entry still counted.
+  static bool fire(const Entry& entry, const auto& find, const auto& serve) {
+    const auto& [at, key] = entry;
+    auto* const sleeper = find(key);
+    if (sleeper == nullptr || sleeper->wake_at != at) return false;
+    sleeper->wake_at = kNever;
+    serve(key, *sleeper);
+    return true;
+  }
+
   TimeQueue<Key> entries_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace tidegate {
 namespace {
@@ -73,6 +74,7 @@ void Meter::restate(Share share) {
     raises_.clear();
   }
   spent_ = 0;
+  summed_ = {};
   for (std::uint32_t i = 0; i < log_.size(); ++i) {
     log_[i].cost = scale(log_[i].cost, ratio);
     spent_ += log_[i].cost;
@@ -146,10 +148,13 @@ Area Meter::savings(Instant now, Share spare) const {
 }
 
 bool Meter::guard_allows(Instant time, Area cost) const {
-  Area left = unspent(time);
-  for (std::uint32_t i = 0; left < cost && i < log_.size() && log_[i].at <= time - kWindow; ++i)
-    left += log_[i].cost;
-  return left >= cost;
+  const Area missing = cost - unspent(time);
+  if (missing <= 0) return true;
+  const auto has_left_window = [&](std::uint32_t place) { return log_[place].at <= time - kWindow; };
+  auto& [entries, freed] = summed_;
+  while (entries > 0 && !has_left_window(entries - 1)) freed -= log_[--entries].cost;
+  while (freed < missing && entries < log_.size() && has_left_window(entries)) freed += log_[entries++].cost;
+  return freed >= missing;
 }
 
 Instant Meter::guard_opens(Instant now, Area cost) const {
@@ -174,6 +179,19 @@ Instant Meter::guard_opens(Instant now, Area cost) const {
 
 bool Meter::at_rest(Instant now) const {
   return reserved_ == 0 && earlier_.empty() && debt_start(*cuts_free_from()) + kWindow < now;
+}
+
+void Meter::prefetch_guard() const {
+  if (log_.empty()) return;
+  for (const std::uint32_t place : {0U, 2U, std::max(1U, summed_.entries) - 1, summed_.entries + 1})
+    prefetch_object(log_[place].at);
+  if (!raises_.empty()) prefetch_object(raises_.front());
+}
+
+void Meter::prefetch_settle() const {
+  if (log_.empty()) return;
+  for (const std::uint32_t place : {std::max(2U, log_.size()) - 2, log_.size()})
+    prefetch_object(log_[place].at);
 }
 
 Area Meter::reserved() const {
@@ -221,6 +239,7 @@ void Meter::record(Instant at, Area cost) {
   spent_ += cost;
   std::uint32_t place = log_.size();
   while (place > 0 && slot_of(log_[place - 1].at) > slot_of(at)) --place;
+  if (place <= summed_.entries) summed_ = {};
   if (place > 0 && slot_of(log_[place - 1].at) == slot_of(at)) {
     log_[place - 1] = {std::max(log_[place - 1].at, at), log_[place - 1].cost + cost};
     return;
@@ -232,6 +251,7 @@ void Meter::record(Instant at, Area cost) {
 void Meter::forget_before(Instant start) {
   while (!log_.empty() && log_.front().at <= start) {
     spent_ -= log_.front().cost;
+    if (summed_.entries > 0) summed_ = {summed_.entries - 1, summed_.cost - log_.front().cost};
     log_.pop_front();
   }
   if (raises_.empty()) return;

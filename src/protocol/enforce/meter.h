@@ -91,6 +91,10 @@ class Meter {
   // Whether nothing is left that a meter which had always lain idle would lack.
   [[nodiscard]] bool at_rest(Instant now) const;
 
+  // Start to load the parts of the log that the guard reads, or that settle() writes.
+  void prefetch_guard() const;
+  void prefetch_settle() const;
+
  private:
   struct Spending {
     Instant at;
@@ -130,6 +134,14 @@ class Meter {
 
   Ring<Spending, absl::InlinedVector<Spending, 4>> log_;  // The trailing window, oldest first.
   absl::InlinedVector<Raise, 1> raises_;  // Parts of the share that have been held for less than a window.
+
+  // The first entries of the log, as far as guard_allows() last added them up. Its next call goes on from
+  // there.
+  struct Summed {
+    std::uint32_t entries = 0;
+    Area cost = 0;
+  };
+  mutable Summed summed_;
 };
 
 }  // namespace tidegate

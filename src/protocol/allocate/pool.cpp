@@ -1,0 +1,118 @@
+// A pool's part in the plans for its cap.
+#include "allocate/pool.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+// Asks may reach the pool in batches this far apart.
+[[nodiscard]] Duration grain(const FleetView& fleet) {
+  return fleet.frame_gap + tuning::kPoolQueue + fleet.backlog;
+}
+
+}  // namespace
+
+Pool::Pool(const CapState& cap, const Ledger& ledger, const FleetView& fleet)
+    : cap_(cap), ledger_(ledger), fleet_(fleet), asked_(grain(fleet)), pooled_(grain(fleet)) {}
+
+void Pool::update_demand(Instant now) {
+  for (DemandEstimator* const estimator : {&pooled_, &asked_}) {
+    estimator->set_grain(grain(fleet_));
+    estimator->update(now);
+  }
+}
+
+void Pool::follow_source(Instant now, Claimant& claimant, const Claim& claim) {
+  const bool speaks = claim.demand_is_reported(cap_.bytes_a_second());
+  const bool spoke = std::exchange(claimant.demand_is_reported, speaks);
+  const double pooled = std::exchange(claimant.pooled_rate, speaks ? 0 : claim.demand.rate);
+  // A hand-over must not keep up the demand of a flow that has ended meanwhile.
+  if (!speaks && !spoke) handed_over_ -= std::max(0.0, pooled - claim.demand.rate);
+  if (speaks == spoke || !cap_.was_full_lately(now)) return;
+  if (speaks && pooled > 0) {
+    pooled_.subtract(pooled);
+    handed_over_ -= pooled;
+  } else if (!speaks && claim.reach != Reach::kSilent && claim.demand.rate > 0 &&
+             !claimant.history.surges(now - tuning::kHandOver)) {  // A pulse's report can outlast it.
+    handed_over_ = pooled_demand(now).rate + claim.demand.rate;
+    handed_over_until_ = now + tuning::kHandOver;
+  }
+}
+
+void Pool::describe(Instant now, Situation& situation) {
+  situation.pooled =
+      leaps_.steady(now, {.pooled = pooled_demand(now),
+                          .asked_at = std::max(pooled_.last_arrival(), handed_over_until_),
+                          .handed_over = now < handed_over_until_ ? handed_over_ : 0,
+                          .has_long_queue = shaper_.wait(now, shaper_.rate()) > tuning::kOverdue,
+                          .claims = situation.claims,
+                          .cap = cap_.bytes_a_second(),
+                          .is_full = cap_.is_full()});
+  situation.asked = asked_.demand();
+  situation.round_trip = round_trip_;
+  situation.huge_trains = has_huge_trains(now);
+  situation.swamped = judge_swamped(now);
+  situation.has_light = has_light(now);
+}
+
+bool Pool::judge_long_waits(Instant now) {
+  if (const Duration queue = shaper_.limits().queue; queue > tuning::kLongestHold)
+    long_waits_until_ = now + std::min(shaper_.wait(now, shaper_.rate()), queue) + round_trip_;
+  return now < long_waits_until_;
+}
+
+void Pool::follow(Instant now, const Plan& plan, Share share, std::span<const Claim> claims) {
+  planned_share_ = share;
+  const auto is_thinned = [](const Claim& claim) {
+    return claim.slice > 0 && claim.passing < tuning::kWellUsed;
+  };
+  should_be_busy_ = plan.fairness.full && share > to_share(2 * tuning::kSmallPool) &&
+                    std::ranges::any_of(claims, is_thinned);
+  shaper_.follow(now, ledger_.pool(), cap_.rate, bridge_.has_old_debt(now, ledger_.pool()));
+  Limits limits = plan.pool;
+  // A backlog is no demand, so its cap may only seem to have room. Its burst would return as a hole.
+  if (!plan.fairness.full && !has_huge_trains(now) && now < backlog_at_ + tuning::kLongestHold &&
+      shaper_.wait(now, shaper_.rate()) > 2 * tuning::kLongestBurst) {
+    limits.burst = std::min(limits.burst, shaper_.rate() * to_seconds(tuning::kLongestCatchUp));
+    limits.most_ahead = tuning::kLongestCatchUp;
+  }
+  shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), round_trip_, limits) : limits);
+}
+
+Instant Pool::next_plan(bool advised) const {
+  Instant next = kNever;
+  for (const Instant end : {handed_over_until_, leaps_.proved_at()}) {
+    if (cap_.planned_at < end) next = std::min(next, end);
+  }
+  if (advised || pooled_.rate() > tuning::kQuietLoad * cap_.bytes_a_second())
+    next = std::min({next, cap_.planned_at + tuning::kLongestPlanGap, pooled_.silent_at()});
+  return next;
+}
+
+// A flood looks like huge trains too, when its server reads a backlog. But only long pauses need a long
+// queue.
+bool Pool::has_huge_trains(Instant now) const {
+  const double seconds = asked_.lump() / std::max(1.0, cap_.bytes_a_second());
+  return seconds > std::max(tuning::kHugeLump, (cap_.offered - 1) * to_seconds(tuning::kHugePause)) &&
+         now < huge_at_.front() + 3 * tuning::kLongestMemory;
+}
+
+// Returns whether it is swamped in a way that tells more than the reports do. Servers also ask while shares
+// are on their way to them, and for a backlog that their slices will carry. Neither makes a cap full.
+bool Pool::judge_swamped(Instant now) {
+  const bool is_short = planned_share_ > to_share(tuning::kFinestChange) &&
+                        now < unreported_at_ + tuning::kLongestPlanGap &&
+                        asked_.rate() > bytes_per_second(planned_share_ + ledger_.overdraft(), cap_.rate) &&
+                        (shaper_.has_queue() || now < refused_at_ + tuning::kLongestPlanGap);
+  swamped_since_ = is_short ? std::min(swamped_since_, now) : kNever;
+  return is_short && (cap_.is_full() || now >= swamped_since_ + tuning::kMoveRoundTrips * round_trip_);
+}
+
+Demand Pool::pooled_demand(Instant now) const {
+  Demand pooled = pooled_.demand();
+  if (now < handed_over_until_) pooled.rate = std::max(pooled.rate, handed_over_);
+  return pooled;
+}
+
+}  // namespace tidegate

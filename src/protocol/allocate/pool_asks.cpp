@@ -1,0 +1,93 @@
+// What a pool makes of each ask.
+#include <algorithm>
+
+#include "allocate/pool.h"
+
+namespace tidegate {
+
+bool Pool::note_ask(Instant now, ServerIndex server, const Standing& standing, const Ask& ask,
+                    const Ask::Part& part) {
+  if (ask.precedence.priority == Priority::kLight) light_asked_at_ = now;
+  if (!standing.demand_is_reported || (ask.age == 0s && part.demand < ask.bytes)) unreported_at_ = now;
+  const bool arrives = std::exchange(last_asker_, server) != server || !ask.in_train;
+  if (arrives) round_trip_ += (fleet_.servers[server].round_trip - round_trip_) / 8;
+  note_train(now, fleet_.servers[server], ask, arrives);
+  // Asks that were held up come in a bunch, which would look like a flood. They count when they were due, or
+  // not at all if later ones have been counted since. A quiet stream learns slowly that its path is long, and
+  // dates its asks too early by up to a round trip.
+  const Instant due = std::clamp(ask.due, std::min(now, asked_.last_arrival()), now);
+  if (part.demand == 0 || ask.due == kLongAgo || ask.due <= due - tuning::kOverdue / 2 - round_trip_)
+    return false;
+  asked_.add(due, ask.bytes, 0, arrives);
+  if (standing.demand_is_reported || standing.surges) return false;
+  const std::uint32_t restarts = pooled_.restarts();
+  pooled_.add(due, weight_of(now, ask) * part.demand, part.key, arrives);
+  return pooled_.restarts() != restarts || now > cap_.planned_at + tuning::kLongestPlanGap;
+}
+
+void Pool::note_train(Instant now, const ServerView& view, const Ask& ask, bool arrives) {
+  // A stall also merges packets into a huge train. A long one shows, and a short one is rare.
+  const bool has_stalled =
+      ask.after_stall || view.reach == Reach::kSilent || now < view.answered_again_at + tuning::kOverdue;
+  train_bytes_ = has_stalled ? 0 : (arrives ? 0 : train_bytes_) + ask.bytes;
+  if (train_bytes_ > tuning::kHugeLump * cap_.bytes_a_second() &&
+      now > huge_at_.back() + tuning::kLumpGrowthTime)
+    huge_at_ = {huge_at_[1], huge_at_[2], now};
+}
+
+// An ask that another group's full pool must grant too counts for less, while such asks leave this pool idle.
+double Pool::weight_of(Instant now, const Ask& ask) {
+  const auto is_joint = [&](const Ask::Part& other) {
+    return direction_of(other.cap) != direction_of(cap_.id) && other.fairness != kNoFairness;
+  };
+  if (std::ranges::none_of(ask.parts, is_joint)) return 1;
+  // On a long path any pool idles, since a token costs it a round trip.
+  const bool judged = should_be_busy_ && round_trip_ < tuning::kOverdue;
+  return joint_.weigh(now, judged ? shaper_.rate() : 0);
+}
+
+Fit Pool::fit(Instant now, ServerIndex server, const Standing& standing, const Ask& ask) {
+  const ServerView& view = fleet_.servers[server];
+  // A backlog from a time without an owner says nothing of the load, and has waited for too long to be
+  // dropped now.
+  const bool is_backlog = ask.age > 0s && !cap_.was_full_lately(now);
+  if (is_backlog) backlog_at_ = now;
+  Duration queue = is_backlog ? tuning::kLongestHold : shaper_.limits().queue;
+  // The server must still be holding the packet when its token comes.
+  const Duration hold = cap_.fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestHold;
+  queue = std::min(queue,
+                   hold - ask.age - std::min(view.round_trip, tuning::kFarRoundTrip) - tuning::kTimerSlack);
+  if (queue < 0s) return Fit::kNoRoom;
+  if (cap_.is_full()) return fit_full_cap(now, view.reach, standing, ask, queue);
+  // On a cap with room, the pool can count on getting the share that it lacks.
+  const double capacity = bytes_per_second(kLedgerLimit - cap_.stranded + ledger_.overdraft(), cap_.rate);
+  return shaper_.wait(now, capacity) <= queue ? Fit::kRoom : Fit::kNoRoom;
+}
+
+Fit Pool::fit_full_cap(Instant now, Reach reach, const Standing& standing, const Ask& ask, Duration queue) {
+  // A shaky server's tokens may well be lost, so it gets only what the others leave.
+  const bool shaky = reach == Reach::kShaky || standing.flaps;
+  if (standing.flaps && pooled_.rate() > shaper_.rate()) queue = std::min(queue, tuning::kPoolQueue);
+  if (shaky && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
+  const bool is_light = ask.precedence.priority == Priority::kLight;
+  const bool yields_to_light = !is_light && has_light(now);
+  // Where slices are their servers' whole parts, what they leave in the pool is for light addresses first.
+  // One packet of a flood fills a small pool.
+  if (standing.slice_is_all && yields_to_light &&
+      (planned_share_ < to_share(tuning::kSmallPool) || !shaper_.is_slack(now)))
+    return Fit::kNoRoom;
+  // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
+  // But it must be able to fill their pauses.
+  const bool goes_first = ask.holds_slice && is_light;
+  if (standing.has_slice && !goes_first) queue = std::min(queue, tuning::kPoolQueue + tuning::kPoolBurst);
+  // A light packet's longer queue is no use at a modest pool, unless its guard has room too.
+  if (standing.has_slice && yields_to_light && planned_share_ < to_share(tuning::kModestPool) &&
+      (!shaper_.is_slack(now) ||
+       !ledger_.pool().guard_allows(now, cap_.price.of(ask.bytes + tuning::kLightBytes))))
+    return Fit::kNoRoom;
+  const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
+  if (fit == Fit::kNoRoom && reach == Reach::kNear && !shaky) refused_at_ = now;
+  return fit;
+}
+
+}  // namespace tidegate
