@@ -33,6 +33,9 @@ if(BUILD_TESTING)
   add_test(NAME network_mtu COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_mtu.py $<TARGET_FILE:tidegate>)
   add_test(NAME network_queues COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_queues.py $<TARGET_FILE:tidegate>)
   add_test(NAME network_names COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_names.py $<TARGET_FILE:tidegate>)
+  add_library(no_tcx MODULE tests/network/no_tcx.c)
+  add_test(NAME network_attach
+    COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_attach.py $<TARGET_FILE:tidegate> $<TARGET_FILE:no_tcx>)
 
   find_package(PkgConfig REQUIRED)
   pkg_check_modules(Dpdk QUIET libdpdk)
@@ -43,5 +46,5 @@ if(BUILD_TESTING)
   endif()
   add_test(NAME dpdk
     COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_dpdk.py $<TARGET_FILE:tidegate> ${dpdk_forwarder})
-  set_tests_properties(network network_customers network_mtu network_queues network_names dpdk PROPERTIES SKIP_RETURN_CODE 77)
+  set_tests_properties(network network_attach network_customers network_mtu network_queues network_names dpdk PROPERTIES SKIP_RETURN_CODE 77)
 endif()

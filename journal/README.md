@@ -48,6 +48,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 
 - [packet-path](packet-path.md): Each step of the packet path, and its speed.
 - [kernel-queues](kernel-queues.md): Datagrams are traced through the kernel, so that its queues break no cap or bill.
+- [kernel-path](kernel-path.md): A BPF program polices plain IP, in memory that it shares with the daemon.
 - [address-table](address-table.md): The table that finds an address's group.
 - [workers](workers.md): Packets are policed on many cores without a lock.
 - [cores](cores.md): A faster packet path, and the first use of several threads. **Partly superseded** by [workers](workers.md).

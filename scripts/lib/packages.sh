@@ -3,7 +3,7 @@
 # shellcheck disable=SC2034 # The lists are used by the scripts that source this file.
 
 build_packages=(
-  g++ cmake ninja-build mold pkg-config protobuf-compiler
+  g++ cmake ninja-build mold pkg-config protobuf-compiler clang-19 libbpf-dev
   libabsl-dev libboost1.81-dev libcli11-dev libcsv-dev libfmt-dev libprotobuf-dev libsodium-dev libspdlog-dev
   libsqlite3-dev libsqlitecpp-dev libssl-dev libxxhash-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
   libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev libvalijson-dev

@@ -37,6 +37,21 @@ TEST(RegionFile, FillsInTheDefaults) {
   EXPECT_EQ(file.server(server_id(1))->next_hop, "192.0.2.2:4789");
 }
 
+TEST(RegionFile, AnAttachedServerHasDevicesInPlaceOfARelaysSettings) {
+  json text = region_with(2);
+  json& server = text["servers"][0];
+  const auto refusal = [&] { return message_of(parse_region_file(text.dump(), "/").status()); };
+  server["attach"] = {"lan0", "lan1"};
+  EXPECT_THAT(refusal(), testing::HasSubstr("data: it is for relays"));
+  server.erase("data");
+  EXPECT_THAT(parsed(text).server(server_id(1))->attach, testing::ElementsAre("lan0", "lan1"));
+  EXPECT_TRUE(founding_region(parsed(text)).ok());
+  for (const char* const devices : {"[]", R"("lan0")", "[7]", R"(["a", "a"])", R"(["sixteen-letters0"])"}) {
+    server["attach"] = json::parse(devices);
+    EXPECT_THAT(refusal(), testing::HasSubstr("servers[0]: attach: ")) << devices;
+  }
+}
+
 TEST(RegionFile, ToleratesOneDeadServerInTwenty) {
   for (const auto& [servers, dead] : {std::pair{4, 0}, {5, 1}, {20, 1}, {21, 2}, {96, 5}}) {
     EXPECT_EQ(parsed(region_with(servers)).tolerated_dead, dead) << servers;

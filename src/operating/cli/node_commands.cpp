@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "cli/on_run.h"
+#include "daemon/attach/attached_server.h"
 #include "daemon/daemons.h"
 #include "daemon/founding.h"
 
@@ -47,6 +48,12 @@ absl::Status init(const RegionFile& file, NodeId self) {
   return absl::OkStatus();
 }
 
+absl::Status detach(const RegionFile& file, NodeId self) {
+  TIDEGATE_TRY(attach::detach(file, self));
+  fmt::print("{} is detached. This machine now forwards without caps.\n", to_string(self));
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 void add_node_commands(CLI::App& app, FindSupervisor find_supervisor) {
@@ -58,6 +65,9 @@ void add_node_commands(CLI::App& app, FindSupervisor find_supervisor) {
   add_node_command(
       app, "server", "Run one forwarding server", Role::kServer,
       [=](const RegionFile& file, NodeId self) { return run_server(file, self, supervisor_of(self).get()); });
+  add_node_command(app, "detach",
+                   "Take a stopped server's programs off its devices, which then forward without caps",
+                   Role::kServer, detach);
   const auto trust_disk = std::make_shared<bool>();
   add_node_command(app, "allocator", "Run one allocator replica", Role::kAllocator,
                    [=](const RegionFile& file, NodeId self) {

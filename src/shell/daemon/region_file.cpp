@@ -1,6 +1,7 @@
 #include "daemon/region_file.h"
 
 #include <fmt/core.h>
+#include <net/if.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -72,6 +73,22 @@ class Fields {
   std::string place_;
 };
 
+RegionFile::Server read_attached_server(const json& entry, const Fields& node, NodeId id) {
+  for (const char* const name : {"data", "next_hop", "ingress_next_hop", "threads", "inner_mtu"}) {
+    if (entry.contains(name)) node.refuse(name, "it is for relays, and this server has `attach`");
+  }
+  RegionFile::Server server{.id = id, .control = node.text("control"), .health = node.text("health")};
+  for (const json& device : node.get("attach", json::value_t::array, "a list of devices")) {
+    const std::string name = device.is_string() ? device.get<std::string>() : "";
+    if (name.empty() || name.size() >= IFNAMSIZ)
+      node.refuse("attach", device.dump() + " is not the name of a device");
+    if (std::ranges::count(server.attach, name) > 0) node.refuse("attach", name + " is listed twice");
+    server.attach.push_back(name);
+  }
+  if (server.attach.empty()) node.refuse("attach", "at least one device is needed");
+  return server;
+}
+
 void read_nodes(const Fields& top, RegionFile& file) {
   std::set<NodeId> taken;
   for (const json& entry : top.get("allocators", json::value_t::array, "a list")) {
@@ -85,9 +102,13 @@ void read_nodes(const Fields& top, RegionFile& file) {
   const std::uint32_t common_mtu = top.number("inner_mtu", kSafeInnerMtu, kLeastInnerMtu, UINT16_MAX);
   const std::string common_hop = top.text("next_hop", "");
   for (const json& entry : top.get("servers", json::value_t::array, "a list")) {
-    const Fields node(
-        entry, fmt::format("servers[{}]: ", file.servers.size()),
-        {"id", "control", "data", "health", "next_hop", "ingress_next_hop", "threads", "inner_mtu"});
+    const Fields node(entry, fmt::format("servers[{}]: ", file.servers.size()),
+                      {"id", "control", "data", "health", "next_hop", "ingress_next_hop", "threads",
+                       "inner_mtu", "attach"});
+    if (entry.contains("attach")) {
+      file.servers.push_back(read_attached_server(entry, node, node.id(Role::kServer, taken)));
+      continue;
+    }
     file.servers.push_back({node.id(Role::kServer, taken), node.text("control"), node.text("data"),
                             node.text("health"),
                             common_hop.empty() ? node.text("next_hop") : node.text("next_hop", common_hop),

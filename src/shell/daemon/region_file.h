@@ -34,6 +34,8 @@ struct RegionFile {
     // One by default, as each needs a free core. Raise it when one core cannot keep up with the packets.
     std::uint32_t threads = 1;
     std::uint32_t inner_mtu = kSafeInnerMtu;  // What offloaded TCP is cut to.
+    // The devices that face the members, on an attached server. It then has no `data` and no next hop.
+    std::vector<std::string> attach;
   };
 
   std::filesystem::path data_dir;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "daemon/attach/attached_server.h"
 #include "daemon/daemons.h"
 #include "daemon/process.h"
 #include "daemon/relay/data_port.h"
@@ -78,6 +79,7 @@ bool resolve_next_hops(Process& process, ServerHost& host, RegionFile::Server& e
 
 absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervisor) {
   TIDEGATE_ASSIGN(RegionFile::Server entry, file.server(self));
+  if (!entry.attach.empty()) return attach::run(file, entry, supervisor);
   // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
   std::optional<Process> outliving;
   ServerHost host(self, {.workers = entry.threads > 1 ? static_cast<std::size_t>(entry.threads) : 0});

@@ -1,0 +1,55 @@
+# Policing in the kernel
+
+## The problem
+
+A relay takes only VXLAN, so a provider needs a new tier of machines and tunnels round all traffic. Plain IP through a relay's machine passed at 500 Mbps under a cap of 20.
+An earlier study, with prototypes that had no allocator, timed the choices in CPU a packet: the relay 5,216 ns, plain forwarding 935, forwarding with a BPF policer at tcx 1,102, with nftables 1,620, with HTB 2,113, and AF_XDP with the library 1,585.
+It also found that lanes which only drop give a TCP flow 8 to 38% of its cap, so some packets must be able to wait, and that one bucket for four cores costs five times as much as credit for each.
+
+So: a program at tcx decides what it can, and a TAP takes the rest to an ordinary worker. [The manual](../docs/attaching.md) says how it behaves.
+
+## The layout
+
+`daemon/attach/shared_memory.h` is the whole interface between the two sides.
+
+| part | size | written by | holds |
+| --- | --- | --- | --- |
+| `table` | 128 MB | the daemon | its own address tables, live and staged |
+| `buckets`, `terms` | 8 MB each | both; the daemon | the first 131,072 items of the lanes' arrays, mapped over them |
+| `caps` | 2 MB | both | a count of recalls, and of packets that are at the daemon |
+| `bulletin`, `deadlines` | | the daemon | the very objects that workers read, so no copy can lag |
+| the clock | | the daemon, each turn | the offset from `CLOCK_BOOTTIME`, and when it was taken |
+| `handovers`, `releases` | 1 MB | both | a note for each packet on its way out or back |
+| `CoreMemory` | 13 MB a processor | that processor | credit, counters, demand reports, shadow packets |
+
+`KernelPath` is all that the protocol code knows of this. A recall raises the cap's count, which voids credit, and is complete after a grace period: each processor's step counter is odd while it decides a packet. The same grace period guards the freeing of old tables.
+
+## Choices
+
+**One look-up, not a mirror.** A second table for the kernel would have had to repeat imports, snapshots, ceilings and members that move, each at the right instant. The look-up already read nearly every word through `observe()`.
+So tables now come from an arena that is aligned to its size, and the kernel's `observe()` takes a pointer's low bits as an offset. Loops ask `may_go_on()`, and the kernel gives up to the daemon. The stash needed a keyed hash of its own, as Abseil's seed is out of the kernel's reach.
+
+**The real headers, not freestanding copies.** I expected to rewrite `Bucket` and `LaneTerms` without the standard library. But clang parses libstdc++ and most of Abseil for BPF, and emits only what is used. Four macros give it atomic loads and stores. What had to change was one 128-bit product, one 128-bit shift, two floats, and endless retries.
+
+**Getting past the verifier.** With all code in static functions it gave up after 29 s and 684,000 instructions. Exporting the three large parts, so that each is checked once, still failed, after 12 s and 483,000. Unrolling the loops over a packet's caps as well brought it to 10,400 instructions and 0.1 s a program. Unrolling alone was not tried.
+
+**No pins.** A link dies with its process unless it is pinned, and pins need a BPF file system, which `ip netns exec` hides. A program that is attached without a link belongs to the device, at tcx as at clsact. The price is `CAP_SYS_ADMIN`, to recognise the earlier program by its name.
+
+**One end at each hook.** Charging both ends on the way in would charge a packet twice if it crosses two routers, and would miss a destination behind NAT. The price is that a source pays for a packet that the destination's cap then drops.
+
+**No mark.** An extra VLAN tag carries the index of a note through the TAP, and `tc_index` carries it from there to the hook. The note restores the mark and the priority, and holds the deadline. The kernel parses and marks, so the daemon has no parser.
+
+**Two TAPs.** One without segmentation offload makes the kernel cut 64 KB packets for small caps. Large caps take the other.
+
+## What is left
+
+| gap | remedy |
+| --- | --- |
+| Packets to the router's own address that it forwards; billing what the router drops; stale own addresses | Police the source after routing too: note its cap on the way in, and charge at the outgoing device |
+| A reboot | A unit that attaches a closed program before the network starts |
+| A paused virtual machine | A socket filter on the reminders' socket that clears `trusts_clock` |
+| Queues behind the hook | Trace a sample, as [the relay does](kernel-queues.md) |
+| MPLS, PPPoE, headers of offloaded tunnels | Parse them |
+| A restart stops traffic; a crash loses the last second's usage | Take over the old maps, which outlive the daemon, and hand the lease on |
+| `CAP_SYS_ADMIN` | Keep the programs' numbers in the data directory, and replace by number |
+| Memory for each processor | Make a processor's map when it first sees a packet |

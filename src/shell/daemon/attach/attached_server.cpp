@@ -1,0 +1,66 @@
+#include "daemon/attach/attached_server.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "base/status.h"
+#include "daemon/attach/devices.h"
+#include "daemon/attach/tap_port.h"
+#include "daemon/process.h"
+
+namespace tidegate::attach {
+namespace {
+
+absl::Status check_stopped(NodeId server) {
+  if (!has_taps(server)) return absl::OkStatus();
+  return absl::FailedPreconditionError(to_string(server) + " is running on this machine: stop it first");
+}
+
+}  // namespace
+
+absl::Status run(const RegionFile& file, const RegionFile::Server& entry, Supervisor* supervisor) {
+  TIDEGATE_TRY(check_stopped(entry.id));
+  TIDEGATE_TRY(check_devices(entry.attach));
+  TIDEGATE_ASSIGN(const Program program, Program::load());
+  TIDEGATE_ASSIGN(Taps taps, Taps::open(program, entry.id));
+  KernelCores kernel(program);
+
+  // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
+  std::optional<Process> outliving;
+  ServerHost host(entry.id, {.workers = 1, .kernel = &kernel});
+  Process& process = outliving.emplace(host.loop(), entry.id, supervisor);
+  if (!process.wait_for_own_names({entry.control, entry.health})) return absl::OkStatus();
+  TIDEGATE_TRY(host.start(file, process.faults()));
+  host.count_unread_with(std::bind_front(&KernelCores::hand_in, &kernel));
+  TableLoan table(program, host.node().addresses());
+  const TapPort port(std::move(taps), host, kernel);
+  kernel.turn(/*trusts_clock=*/true);
+
+  // Last, so that a start which fails leaves the devices as they were.
+  Attachment attachment(program, entry.attach);
+  TIDEGATE_TRY(attachment.start());
+  spdlog::info("attached to {}", fmt::join(entry.attach, ", "));
+
+  for (Instant due = kLongAgo; !host.has_left();) {
+    host.loop().run_once(due);
+    host.node().set_can_send(attachment.is_whole());
+    host.drive();
+    kernel.turn(!host.node().doubts_clock());
+    table.turn();
+    if (process.stop_requested()) host.leave();
+    due = host.flush();
+    process.publish(host.gauges());
+  }
+  spdlog::info("stopped; the devices stay attached until `tidegate detach`");
+  return absl::OkStatus();
+}
+
+absl::Status detach(const RegionFile& file, NodeId self) {
+  TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self));
+  if (entry.attach.empty())
+    return absl::InvalidArgumentError(to_string(self) + " has no `attach` in the configuration file");
+  TIDEGATE_TRY(check_stopped(self));
+  return detach_from(entry.attach);
+}
+
+}  // namespace tidegate::attach

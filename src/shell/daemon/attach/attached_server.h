@@ -1,0 +1,17 @@
+#pragma once
+
+#include "absl/status/status.h"
+#include "daemon/region_file.h"
+#include "daemon/supervisor.h"
+
+// A server that polices the plain IP which its machine forwards: see docs/attaching.md.
+namespace tidegate::attach {
+
+// As run_server(), for an entry with `attach`. The devices keep their programs when it returns.
+[[nodiscard]] absl::Status run(const RegionFile& file, const RegionFile::Server& entry,
+                               Supervisor* supervisor);
+
+// Removes those programs, so that the machine forwards without caps. The server must not be running.
+[[nodiscard]] absl::Status detach(const RegionFile& file, NodeId self);
+
+}  // namespace tidegate::attach

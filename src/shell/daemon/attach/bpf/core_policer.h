@@ -1,0 +1,146 @@
+#pragma once
+
+#include "daemon/attach/bpf/frame.h"
+
+namespace tidegate::attach {
+
+// The tag of credit that has not been recalled.
+[[nodiscard]] inline std::uint32_t present_tag(CapId cap) {
+  return 2 * wrapped_at(shared().caps, cap).recalls.load();
+}
+
+inline void take(CoreMemory::Credit& credit, std::uint32_t length) {
+  credit.left -= length;
+  credit.spent.add(length);
+}
+
+// The usual case: pays from credit in hand that is not set aside.
+[[nodiscard]] inline bool try_spend(CoreMemory& core, CapId cap, std::uint32_t length) {
+  CoreMemory::Credit& credit = wrapped_at(core.credits, cap);
+  if (credit.tag != present_tag(cap) || credit.left < length) return false;
+  take(credit, length);
+  return true;
+}
+
+// Decides any other packet by the LaneRules, as a LanePolicer does for a worker. Each packet is a batch of
+// its own, which leaves at once.
+class CorePolicer {
+ public:
+  struct Stop : LaneStop {
+    std::uint32_t tag;  // Read before the terms, so that what is drawn on old terms counts as recalled.
+    bool has_drawn;
+  };
+
+  // If the daemon would get the packet in segments, some of those may fit where the whole does not.
+  CorePolicer(CoreMemory& core, Instant now, bool may_draw, bool would_be_cut)
+      : core_(core), now_(now), may_draw_(may_draw), would_be_cut_(would_be_cut) {}
+
+  // `cap` is of the member's slot. If that is a ceiling, the packet pays its group too.
+  [[nodiscard]] Verdict police(const Frame& frame, CapId cap) {
+    const Stop first = stop_at(cap);
+    const GroupId parent = first.terms->parent.get();
+    if (parent == kNoGroup) return police_along(frame, std::array{first});
+    return police_along(frame, std::array{first, stop_at(cap_id(parent, direction_of(cap)))});
+  }
+
+  // ---- For the LaneRules
+
+  [[nodiscard]] static Bucket& bucket(const Stop& stop) { return wrapped_at(shared().buckets, stop.cap); }
+  [[nodiscard]] LaneNotes& notes(const Stop& stop) { return account(stop).notes; }
+  [[nodiscard]] bool may_draw() const { return may_draw_; }
+  [[nodiscard]] bool drops_overflow(const Stop& stop) const {
+    return may_draw_ && !would_be_cut_ && stop.is(LaneTerms::kDrops);
+  }
+  [[nodiscard]] bool has_credit(const Stop& stop, std::uint32_t length) {
+    return !is_recalled(stop) && credit(stop).left >= length;
+  }
+  void spend(const Stop& stop, std::uint32_t length) { take(credit(stop), length); }
+  [[nodiscard]] std::uint64_t spent(const Stop& stop) { return credit(stop).spent.get(); }
+  static void tell_other_end(auto&, const Stop&, std::uint32_t) {}  // A route has only one end here.
+  [[nodiscard]] std::uint64_t& random() { return core_.random; }
+  [[nodiscard]] std::int64_t report_slot() const {
+    return static_cast<std::uint64_t>(now_.time_since_epoch().count()) / tuning::kLaneReport.count();
+  }
+
+  [[nodiscard]] bool try_draw(Instant now, Stop& stop, std::uint32_t length, Duration limit, bool set_aside) {
+    stop.has_drawn = true;
+    if (is_recalled(stop)) keep_credit(stop, 0);
+    const std::uint32_t bytes = std::max(length, stop.terms->draw_bytes.get());
+    Drawing& drawing = account(stop).drawing;
+    if (drawing.bytes == 0) drawing.generation = bucket(stop).generation();
+    if (!drawing.try_add(bucket(stop), now, bytes, limit, bucket(stop).tariff())) return false;
+    credit(stop).left += bytes;
+    credit(stop).tag = stop.tag | (set_aside ? CoreMemory::Credit::kSetAside : 0);
+    return true;
+  }
+
+  // What it still owes was covered when the bucket closed.
+  void waive(const Stop& stop, bool set_aside) {
+    account(stop).drawing = {};
+    credit(stop).left = UINT32_MAX;
+    credit(stop).tag = stop.tag | (set_aside ? CoreMemory::Credit::kSetAside : 0);
+  }
+
+  [[nodiscard]] bool try_report(const Arrival& arrival) {
+    Arrival* const next = core_.arrivals.next();
+    if (next == nullptr) return false;
+    *next = arrival;
+    core_.arrivals.push();
+    return true;
+  }
+
+ private:
+  [[nodiscard]] static Stop stop_at(CapId cap) {
+    const std::uint32_t tag = present_tag(cap);
+    return {LaneStop::at(cap, wrapped_at(shared().terms, cap)), tag, false};
+  }
+
+  [[nodiscard]] CoreMemory::Credit& credit(const Stop& stop) { return wrapped_at(core_.credits, stop.cap); }
+  [[nodiscard]] CoreMemory::Account& account(const Stop& stop) {
+    return wrapped_at(core_.accounts, stop.cap);
+  }
+  [[nodiscard]] bool is_recalled(const Stop& stop) {
+    return (credit(stop).tag & ~CoreMemory::Credit::kSetAside) != stop.tag;
+  }
+
+  [[nodiscard]] Verdict police_along(const Frame& frame, auto route) {
+    if (route.back().cap >= kKernelCaps) return Verdict::kHold;
+    const LaneRuling ruling = LaneRules(*this).police(now_, frame.header, route);
+    bool is_enforced = false;
+    for (const Stop& stop : route) {
+      if (stop.has_drawn) keep_credit(stop, stop.terms->draw_bytes.get());
+      is_enforced |= !stop.is(LaneTerms::kShadow | LaneTerms::kUncapped);
+    }
+    if (ruling.verdict != Verdict::kHold || is_enforced) return ruling.verdict;
+    report_shadow(frame, route.front().cap, ruling.overflowed);
+    return Verdict::kForward;
+  }
+
+  // Settles what has been spent, and gives back all of the rest but `most`.
+  void keep_credit(const Stop& stop, std::uint32_t most) {
+    Drawing& drawing = account(stop).drawing;
+    std::uint32_t& left = credit(stop).left;
+    drawing.settle(bucket(stop), left, now_);
+    if (left > most) left = most;
+    drawing.give_back(bucket(stop), left);
+  }
+
+  // A packet that no cap is enforced on never waits. The control thread judges it afterwards.
+  void report_shadow(const Frame& frame, CapId cap, LaneOverflows overflowed) {
+    CoreMemory::Shadow* const next = core_.shadows.next();
+    if (next == nullptr) return;
+    const bool is_source = direction_of(cap) == Direction::kEgress;
+    next->packet.header = frame.header;
+    next->packet.charge = {is_source ? group_of(cap) : kNoGroup, is_source ? kNoGroup : group_of(cap)};
+    next->packet.overflowed = overflowed;
+    next->segments = frame.segments;
+    core_.shadows.push();
+  }
+
+  CoreMemory& core_;
+  Instant now_;
+  bool may_draw_;
+  bool would_be_cut_;
+};
+
+}  // namespace tidegate::attach

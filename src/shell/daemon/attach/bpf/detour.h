@@ -1,0 +1,90 @@
+#pragma once
+
+#include "daemon/attach/bpf/frame.h"
+
+// The way of a packet to the daemon and back.
+namespace tidegate::attach {
+
+// One cap's flood may take only this part of the handovers.
+inline constexpr std::uint32_t kMostUnread = kHandovers / 4;
+
+// A packet that comes back has this bit and the index of its Release in `tc_index`. That field survives a
+// redirect, and neither routing nor the firewall uses it, so the operator keeps the whole mark.
+inline constexpr std::uint32_t kReleasedBit = 0x8000;
+
+// An offloaded packet stays whole for a cap of 1 Gbps or more, of which it takes half a millisecond.
+[[nodiscard]] inline Tap tap_for(CapId cap) {
+  // BPF has no floating point, but positive numbers are in the order of their bits.
+  const auto bytes = std::bit_cast<std::uint32_t>(wrapped_at(shared().terms, cap).cap_bytes.get());
+  return bytes >= std::bit_cast<std::uint32_t>(125e6F) ? kWholeTap : kCuttingTap;
+}
+
+// A flow that is too fast for the daemon would follow its own packets there for ever. So once its lane is
+// open, it loses what comes until those are back.
+[[nodiscard]] inline bool may_follow(CapState& state, CapId cap, bool may_draw) {
+  if (state.away.load() == 0) {
+    state.tap.set(tap_for(cap));
+    state.is_draining.set(false);
+  }
+  if (state.unread.load() < kMostUnread) return !state.is_draining.get();
+  const bool has_lane =
+      Bucket::is_open(wrapped_at(shared().buckets, cap).generation()) ||
+      (wrapped_at(shared().terms, cap).flags.get() & (LaneTerms::kUncapped | LaneTerms::kShadow)) != 0;
+  if (may_draw && has_lane) state.is_draining.set(true);
+  return false;
+}
+
+// Returns kDrop if there is no room.
+[[nodiscard]] inline int hand_over(Packet& packet, const Frame& frame, Direction direction, CapId cap,
+                                   bool may_draw) {
+  CapState& state = wrapped_at(shared().caps, cap);
+  if (!may_follow(state, cap, may_draw)) return kDrop;
+  const std::uint32_t index = shared().next_handover.fetch_add(1) % kHandovers;
+  const std::uint8_t link_bytes = frame.ip_offset + (packet.vlan_present != 0 ? 4 : 0);
+  if (call<BPF_FUNC_skb_vlan_push>(&packet, unsigned{htobe16(ETH_P_8021Q)}, index) != 0) return kDrop;
+
+  Handover& handover = wrapped_at(shared().handovers, index);
+  if (std::uint32_t free = Handover::kFree; !handover.state.compare_exchange_strong(free, Handover::kFilling))
+    return kDrop;
+  handover.age = 0;
+  handover.packet = {.member = frame.member(direction),
+                     .origin = {packet.ifindex, packet.mark, packet.priority, direction},
+                     .cap = cap,
+                     .length = frame.header.length,
+                     .link_bytes = link_bytes,
+                     .is_offloaded = packet.gso_size != 0,
+                     .markable = frame.header.markable};
+  ++state.away;
+  ++state.unread;
+  handover.state.store(Handover::kSent);
+  return call<BPF_FUNC_redirect>(wrapped_at(shared().tap_devices, state.tap.get()), 0UL);
+}
+
+// Sends a packet that the daemon has written to a TAP back to the hook that it came from.
+[[nodiscard]] inline int send_back(Packet& packet) {
+  const std::uint32_t index = packet.vlan_tci % kReleases;
+  const Release& release = wrapped_at(shared().releases, index);
+  if (packet.vlan_present == 0 || release.state.load() != Release::kPending ||
+      call<BPF_FUNC_skb_vlan_pop>(&packet) != 0)
+    return kDrop;
+  packet.tc_index = kReleasedBit | index;
+  return call<BPF_FUNC_redirect>(release.origin.device,
+                                 release.origin.direction == Direction::kEgress ? BPF_F_INGRESS : 0UL);
+}
+
+// At that hook: lets the packet go on, once, if it is in time.
+[[nodiscard]] inline int take_back(Packet& packet, const Frame& frame) {
+  Release& release = wrapped_at(shared().releases, packet.tc_index);
+  packet.tc_index = 0;
+  std::uint32_t state = release.state.load();
+  if (state != Release::kPending) return kDrop;
+  packet.mark = release.origin.mark;
+  packet.priority = release.origin.priority;
+  if (release.marks_congestion) mark_congestion(packet, frame);
+  const bool is_in_time = Clock::read().latest() < release.deadline;
+  const bool decides =
+      release.state.compare_exchange_strong(state, is_in_time ? Release::kPassed : Release::kDropped);
+  return decides && is_in_time ? kGoOn : kDrop;
+}
+
+}  // namespace tidegate::attach

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <linux/if_ether.h>
+
+#include "daemon/attach/bpf/kernel.h"
+#include "packet/octets.h"
+
+// Reads and marks the Ethernet frames that pass an attached device.
+namespace tidegate::attach {
+
+struct Frame {
+  PacketHeader header;  // Its length is the charge for all segments.
+  std::uint32_t ip_offset = ETH_HLEN;
+  std::uint32_t segments = 1;
+  std::uint32_t ip_header_bytes = 0;
+  std::uint32_t protocol = 0;  // That follows the IP header.
+
+  [[nodiscard]] Address member(Direction direction) const {
+    return direction == Direction::kEgress ? header.source : header.destination;
+  }
+};
+
+enum class Content { kIp, kOther, kMalformed };
+
+inline constexpr unsigned kIpv6Fragment = 44;
+
+[[nodiscard]] inline bool load(Packet& packet, std::uint32_t offset, auto& into) {
+  return call<BPF_FUNC_skb_load_bytes>(&packet, offset, &into, sizeof into) == 0;
+}
+
+// The kernel cuts off what follows the stated length. BIG TCP and jumbograms state none.
+inline void set_length(const Packet& packet, Frame& frame, std::uint32_t field, std::uint32_t left_out) {
+  const std::uint32_t present = packet.len - frame.ip_offset;
+  frame.header.length = field == 0 ? present : std::min(field + left_out, present);
+}
+
+[[nodiscard]] inline bool parse_ipv4(Packet& packet, Frame& frame) {
+  alignas(8) std::array<std::byte, octets::kIpv4HeaderBytes> ip;
+  if (!load(packet, frame.ip_offset, ip)) return false;
+  frame.header.source = load_address(Family::kIpv4, &ip[12]);
+  frame.header.destination = load_address(Family::kIpv4, &ip[16]);
+  frame.header.markable = (octets::read8(ip, 1) & 0x03U) != 0;
+  frame.ip_header_bytes = octets::ipv4_header_bytes(ip);
+  frame.protocol = octets::read8(ip, 9);
+  set_length(packet, frame, octets::read16(ip, 2), 0);
+  return frame.header.length >= ip.size();
+}
+
+[[nodiscard]] inline bool parse_ipv6(Packet& packet, Frame& frame) {
+  alignas(8) std::array<std::byte, octets::kIpv6HeaderBytes> ip;
+  if (!load(packet, frame.ip_offset, ip)) return false;
+  frame.header.source = load_address(Family::kIpv6, &ip[8]);
+  frame.header.destination = load_address(Family::kIpv6, &ip[24]);
+  frame.header.markable = (octets::read8(ip, 1) & 0x30U) != 0;
+  frame.ip_header_bytes = ip.size();
+  frame.protocol = octets::read8(ip, 6);
+  set_length(packet, frame, octets::read16(ip, 4), ip.size());
+  return true;
+}
+
+// The IP and transport headers, which each segment of an offloaded packet repeats.
+[[nodiscard]] inline std::uint32_t repeated_bytes(Packet& packet, const Frame& frame) {
+  std::uint8_t tcp_words = 0;
+  if (frame.protocol != octets::kTcp ||
+      !load(packet, frame.ip_offset + frame.ip_header_bytes + 12, tcp_words))
+    return frame.ip_header_bytes + octets::kUdpHeaderBytes;
+  return frame.ip_header_bytes + (tcp_words >> 4U) * 4;
+}
+
+// The kernel's own count, where it has made one, also knows IPv6 options and the headers inside a tunnel.
+inline void charge_segments(Packet& packet, Frame& frame) {
+  const std::uint32_t repeated = repeated_bytes(packet, frame);
+  if (frame.header.length <= repeated) return;
+  frame.segments = packet.gso_segs;
+  if (frame.segments == 0) frame.segments = (frame.header.length - repeated - 1) / packet.gso_size + 1;
+  frame.header.length += (frame.segments - 1) * repeated;
+  const std::uint32_t link_bytes = frame.segments * frame.ip_offset;
+  if (packet.wire_len > frame.header.length + link_bytes) frame.header.length = packet.wire_len - link_bytes;
+}
+
+// A frame with more tags than it reads is malformed, as the kernel would strip and forward it.
+[[nodiscard]] inline Content parse(Packet& packet, Frame& frame) {
+  constexpr unsigned kMostTags = 2;  // Beside one that the kernel has taken out.
+  std::uint16_t type = packet.protocol;
+  for (unsigned tags = 0; type == htobe16(ETH_P_8021Q) || type == htobe16(ETH_P_8021AD); ++tags) {
+    frame.ip_offset += 4;
+    if (tags == kMostTags || !load(packet, frame.ip_offset - 2, type)) return Content::kMalformed;
+  }
+  if (type != htobe16(ETH_P_IP) && type != htobe16(ETH_P_IPV6)) return Content::kOther;
+  if (!(type == htobe16(ETH_P_IP) ? parse_ipv4(packet, frame) : parse_ipv6(packet, frame)))
+    return Content::kMalformed;
+  if (packet.gso_size != 0) charge_segments(packet, frame);
+  return Content::kIp;
+}
+
+// Sets "congestion experienced" in a markable packet.
+inline void mark_congestion(Packet& packet, const Frame& frame) {
+  std::uint16_t before = 0;
+  if (!load(packet, frame.ip_offset, before)) return;
+  const bool is_ipv4 = frame.header.source.family == Family::kIpv4;
+  const std::uint16_t after = before | htobe16(is_ipv4 ? 0x03 : 0x30);
+  // In IPv4 the two changes cancel out in a sum that the network card has made of the packet.
+  call<BPF_FUNC_skb_store_bytes>(&packet, frame.ip_offset, &after, sizeof after,
+                                 is_ipv4 ? 0UL : BPF_F_RECOMPUTE_CSUM);
+  if (is_ipv4) {
+    call<BPF_FUNC_l3_csum_replace>(&packet, frame.ip_offset + octets::kIpv4ChecksumOffset,
+                                   std::uint64_t{before}, std::uint64_t{after}, sizeof after);
+  }
+}
+
+// Whether no router forwards a packet to this address: a broadcast, or the link's own unicast or multicast.
+[[nodiscard]] inline bool stays_on_link(const Address& address) {
+  if (address.family == Family::kIpv4) return address.low == 0xffff'ffff || address.low >> 8U == 0xe0'0000;
+  return address.high >> 54U == 0xfe80U >> 6U || (address.high >> 48U & 0xff0fU) == 0xff02;
+}
+
+[[nodiscard]] inline bool is_own(const Address& address) {
+  if (stays_on_link(address)) return true;
+  const OwnAddress key(address);
+  return wrapped_at(shared().may_be_own, key.hash()).get() &&
+         call<BPF_FUNC_map_lookup_elem, void*>(&own_addresses, &key) != nullptr;
+}
+
+}  // namespace tidegate::attach

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <linux/bpf.h>
+
+#include "daemon/attach/shared_memory.h"
+
+// The program's maps and the kernel's helpers. libbpf's own header for these is not valid C++.
+
+// The daemon makes the three maps, and puts them in place of these. libbpf wants a type for each all the
+// same.
+extern "C" {
+alignas(64) char shared_bytes[sizeof(tidegate::attach::SharedMemory)];
+[[gnu::section(".maps")]] struct CoreMap {
+  int (*type)[BPF_MAP_TYPE_ARRAY];
+} cores;
+[[gnu::section(".maps")]] struct OwnMap {
+  int (*type)[BPF_MAP_TYPE_HASH];
+} own_addresses;
+}
+
+namespace tidegate::attach {
+
+using Packet = __sk_buff;
+
+// What a program returns. They mean the same to tcx and to clsact.
+inline constexpr int kGoOn = -1;  // To the next program, and then into the kernel's own path.
+inline constexpr int kDrop = 2;
+
+template <bpf_func_id kHelper, typename Result = long, typename... Arguments>
+Result call(Arguments... arguments) {
+  return reinterpret_cast<Result (*)(Arguments...)>(kHelper)(arguments...);
+}
+
+[[nodiscard]] inline SharedMemory& shared() { return *reinterpret_cast<SharedMemory*>(shared_bytes); }
+
+[[nodiscard]] inline CoreMemory* this_core() {
+  const auto number = call<BPF_FUNC_get_smp_processor_id, std::uint32_t>();
+  return call<BPF_FUNC_map_lookup_elem, CoreMemory*>(&cores, &number);
+}
+
+// The daemon's clock, as far as the kernel can tell it. BPF has only clocks that a time daemon may slew by a
+// tenth, so the error grows from the daemon's last turn on.
+struct Clock {
+  [[nodiscard]] static Clock read() {
+    const Instant turned_at = shared().turned_at.load();
+    const Instant origin = shared().boot_origin.load();
+    const Instant now = origin + Duration{call<BPF_FUNC_ktime_get_boot_ns>()};
+    return {now, now - turned_at};
+  }
+
+  // For deadlines. A reading from before that turn shows that the daemon is in another time namespace.
+  [[nodiscard]] Instant latest() const {
+    return since_turn < -1ms ? kNever : now + Duration{since_turn.count() >> 3U};
+  }
+
+  Instant now;
+  Duration since_turn;
+};
+
+}  // namespace tidegate::attach

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "daemon/attach/bpf/kernel.h"
+
+// Runs the daemon's own look-up on the daemon's own table. Its pointers are mere numbers here, which
+// observe() turns into offsets.
+namespace tidegate {
+
+template <typename Word>
+Word observe(const Word& word) {
+  const std::byte& place =
+      attach::wrapped_at(attach::shared().table, reinterpret_cast<std::uintptr_t>(&word));
+  return bpf::load(reinterpret_cast<const Word*>(&place), __ATOMIC_ACQUIRE);
+}
+
+inline bool may_go_on(unsigned rounds, unsigned most_in_kernel) {
+  if (rounds < most_in_kernel) return true;
+  if (attach::CoreMemory* const core = attach::this_core()) core->is_lost.set(true);
+  return false;
+}
+
+namespace attach {
+
+inline constexpr GroupId kUnknownSlot = kKernelCaps / 2;
+
+// The address's slot, or kUnknownSlot if only the daemon can decide its packets.
+[[nodiscard]] inline GroupId look_up(CoreMemory& core, const Address& address) {
+  const AddressIndex* const* const index = shared().index.load();
+  if (index == nullptr) return kUnknownSlot;
+  core.is_lost.set(false);
+  const GroupId slot = observe(*index)->slot_of(unmapped(address));
+  if (core.is_lost.get() || shared().blocks_outside_table.load() != 0) return kUnknownSlot;
+  return slot < kUnknownSlot ? slot : kUnknownSlot;
+}
+
+}  // namespace attach
+}  // namespace tidegate

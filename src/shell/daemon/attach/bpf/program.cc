@@ -1,0 +1,139 @@
+// The programs that an attached server runs in the kernel. Clang compiles this file for BPF, with prelude.h.
+//
+// A packet that comes in at an attached device pays its source's egress cap, and one that goes out there pays
+// its destination's ingress cap. So each end is charged once, and by its address on the members' side of NAT.
+#include "daemon/attach/bpf/core_policer.h"
+#include "daemon/attach/bpf/detour.h"
+#include "daemon/attach/bpf/look_up.h"
+
+namespace tidegate::attach {
+
+// The kernel's verifier checks an exported function once, where it would follow any other along every path of
+// its caller. It understands only C's types, so a Frame goes in as plain words. All else is inlined.
+extern "C" {
+struct FrameWords {
+  unsigned long words[sizeof(Frame) / sizeof(long)];
+};
+
+[[gnu::noinline]] int parse_frame(__sk_buff* packet, FrameWords* frame) {
+  return static_cast<int>(frame == nullptr ? Content::kMalformed
+                                           : parse(*packet, reinterpret_cast<Frame&>(*frame)));
+}
+
+[[gnu::noinline]] unsigned look_up_slot(unsigned family, unsigned long high, unsigned long low) {
+  CoreMemory* const core = this_core();
+  return core == nullptr ? kUnknownSlot : look_up(*core, {static_cast<Family>(family), high, low});
+}
+
+[[gnu::noinline]] int police_in_lanes(FrameWords* words, unsigned cap, long now_ns, int may_draw) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || words == nullptr) return static_cast<int>(Verdict::kDrop);
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  const bool would_be_cut = frame.segments > 1 && tap_for(cap) == kCuttingTap;
+  return static_cast<int>(
+      CorePolicer(*core, Instant{Duration{now_ns}}, may_draw != 0, would_be_cut).police(frame, cap));
+}
+}
+
+namespace {
+
+// Cores spend nothing once the control thread has not run for this long. That bounds the error of a slewed
+// clock to 2 ms, and the time for which a machine that wakes from a pause goes by its old shares.
+constexpr Duration kLongestSilence = 20ms;
+
+// What this core has found out about one packet.
+struct Outcome {
+  Verdict verdict = Verdict::kHold;  // kHold hands it to the daemon.
+  bool may_draw = false;
+  CapId cap = 0;  // 0 if it is not known.
+};
+
+FrameWords* words_of(Frame& frame) { return reinterpret_cast<FrameWords*>(&frame); }
+
+// The deadlines are read first: a later one says nothing of the table or the credit that was there before it.
+Outcome decide(CoreMemory& core, Frame& frame, Direction direction) {
+  const Clock clock = Clock::read();
+  const Instant latest = clock.latest();
+  const Bulletin& bulletin = shared().bulletin;
+  core.last_packet.set(clock.now);
+  const bool is_current = shared().trusts_clock.load() && latest < bulletin.serves_until.get() &&
+                          latest < bulletin.uncapped_until.get();
+  const bool may_draw = is_current && clock.since_turn < kLongestSilence &&
+                        latest < shared().deadlines.until.load() &&
+                        latest < shared().deadlines.large_until.load();
+
+  const Address member = frame.member(direction);
+  const GroupId slot = look_up_slot(static_cast<unsigned>(member.family), member.high, member.low);
+  const CapId cap = slot == kUnknownSlot || slot == kNoGroup ? 0 : cap_id(slot, direction);
+  if (slot != kUnknownSlot && bulletin.is_open(latest)) {
+    core.unpoliced_packets.add(1);
+    return {Verdict::kForward, may_draw, cap};
+  }
+  if (slot == kUnknownSlot || (slot == kNoGroup && !is_current)) return {};
+  if (slot == kNoGroup) {
+    core.unknown_passed_packets.add(1);
+    core.unknown_passed_bytes.add(frame.header.length);
+    return {Verdict::kForward};
+  }
+  if (!is_current || wrapped_at(shared().caps, cap).away.load() != 0) return {Verdict::kHold, may_draw, cap};
+  if (may_draw && try_spend(core, cap, frame.header.length)) return {Verdict::kForward, may_draw, cap};
+  const int verdict = police_in_lanes(words_of(frame), cap, clock.now.time_since_epoch().count(), may_draw);
+  return {static_cast<Verdict>(verdict), may_draw, cap};
+}
+
+int carry_out(Packet& packet, CoreMemory& core, const Frame& frame, Direction direction, Outcome outcome) {
+  if (outcome.verdict == Verdict::kDrop) {
+    core.dropped_packets.add(1);
+    return kDrop;
+  }
+  if (outcome.verdict == Verdict::kHold) {
+    const int action = hand_over(packet, frame, direction, outcome.cap, outcome.may_draw);
+    if (action != kDrop) return action;
+    core.overflowed_packets.add(1);
+    wrapped_at(core.accounts, outcome.cap).unsent.add(frame.header.length);
+    return kDrop;
+  }
+  if (outcome.verdict == Verdict::kMark) mark_congestion(packet, frame);
+  core.passed_packets.add(1);
+  wrapped_at(core.credits, outcome.cap).forwarded.add(frame.header.length);
+  return kGoOn;
+}
+
+// What the machine sends has come in at no device. Nor have the fragments that it makes of a forwarded IPv6
+// packet, after its firewall has put that together.
+bool is_machines_own(const Packet& packet, const Frame& frame, Direction direction) {
+  if (direction == Direction::kEgress) return is_own(frame.header.destination);
+  return packet.ingress_ifindex == 0 && (frame.protocol != kIpv6Fragment || is_own(frame.header.source));
+}
+
+int police(Packet& packet, Direction direction) {
+  Frame frame;
+  const Content content = static_cast<Content>(parse_frame(&packet, words_of(frame)));
+  if (content == Content::kOther) return kGoOn;
+  if ((packet.tc_index & kReleasedBit) != 0) return take_back(packet, frame);
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return kDrop;
+  if (content == Content::kMalformed) {
+    core->malformed_packets.add(1);
+    return kDrop;
+  }
+  if (is_machines_own(packet, frame, direction)) return kGoOn;
+
+  // An exchange, so that either the daemon sees this core busy, or this core sees what the daemon has
+  // changed.
+  const std::uint64_t steps = core->steps.load();
+  core->steps.exchange(steps + 1);
+  const int action = carry_out(packet, *core, frame, direction, decide(*core, frame, direction));
+  core->steps.store(steps + 2);
+  return action;
+}
+
+}  // namespace
+
+extern "C" {
+[[gnu::section("tc")]] int tidegate_in(Packet* packet) { return police(*packet, Direction::kEgress); }
+[[gnu::section("tc")]] int tidegate_out(Packet* packet) { return police(*packet, Direction::kIngress); }
+[[gnu::section("tc")]] int tidegate_back(Packet* packet) { return send_back(*packet); }
+}
+
+}  // namespace tidegate::attach

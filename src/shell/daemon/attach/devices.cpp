@@ -1,0 +1,160 @@
+#include "daemon/attach/devices.h"
+
+#include <bpf/bpf.h>
+#include <ifaddrs.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <net/if_arp.h>
+#include <netinet/in.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <sys/ioctl.h>
+
+#include "base/status.h"
+#include "daemon/attach/hook.h"
+
+namespace tidegate::attach {
+namespace {
+
+// The kernel does not say when somebody removes the program.
+constexpr int kCheckGapMs = 1000;
+
+constexpr std::array kSides = {Hook::Side::kIncoming, Hook::Side::kOutgoing};
+
+absl::StatusOr<int> find_device(const std::string& name) {
+  const Fd any(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  if (!any || ioctl(any.get(), SIOCGIFHWADDR, &request) != 0) return errno_status("cannot attach to " + name);
+  if (request.ifr_hwaddr.sa_family != ARPHRD_ETHER)
+    return absl::InvalidArgumentError("cannot attach to " + name + ": it is not an Ethernet device");
+  if (ioctl(any.get(), SIOCGIFINDEX, &request) != 0) return errno_status("cannot attach to " + name);
+  return request.ifr_ifindex;
+}
+
+void add_address(const sockaddr* address, std::set<OwnAddress>& addresses) {
+  if (address == nullptr) return;
+  if (address->sa_family == AF_INET)
+    addresses.emplace(load_address(Family::kIpv4, &reinterpret_cast<const sockaddr_in*>(address)->sin_addr));
+  if (address->sa_family == AF_INET6)
+    addresses.emplace(
+        load_address(Family::kIpv6, &reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr));
+}
+
+// Subnets' broadcast addresses are left out, as getifaddrs(3) does not tell them from the addresses of peers.
+absl::StatusOr<std::set<OwnAddress>> list_own_addresses() {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return errno_status("cannot list this machine's addresses");
+  std::set<OwnAddress> addresses;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next)
+    add_address(entry->ifa_addr, addresses);
+  freeifaddrs(first);
+  return addresses;
+}
+
+}  // namespace
+
+absl::Status check_devices(const DeviceNames& names) {
+  for (const std::string& name : names) TIDEGATE_TRY(find_device(name).status());
+  return absl::OkStatus();
+}
+
+absl::Status detach_from(const DeviceNames& names) {
+  for (const std::string& name : names) {
+    const auto device = static_cast<int>(if_nametoindex(name.c_str()));
+    if (device == 0) continue;
+    for (const Hook::Side side : kSides) {
+      if (const absl::Status status = Hook{device, side}.detach(); !status.ok())
+        return in_context(name, status);
+    }
+  }
+  return absl::OkStatus();
+}
+
+Attachment::Attachment(const Program& program, DeviceNames names)
+    : program_(program),
+      names_(std::move(names)),
+      changes_(required(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE),
+                        "cannot watch the devices")),
+      stopped_(required(eventfd(0, EFD_CLOEXEC), "cannot watch the devices")) {}
+
+Attachment::~Attachment() {
+  thread_.request_stop();
+  eventfd_write(stopped_.get(), 1);
+}
+
+absl::Status Attachment::start() {
+  const sockaddr_nl groups{.nl_family = AF_NETLINK,
+                           .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR};
+  if (bind(changes_.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups) != 0)
+    return errno_status("cannot watch the devices");
+  TIDEGATE_TRY(publish_own_addresses());
+  TIDEGATE_TRY(attach_all_or_none());
+  is_whole_ = true;
+  thread_ = std::jthread(std::bind_front(&Attachment::follow_changes, this));
+  return absl::OkStatus();
+}
+
+absl::Status Attachment::attach_to(const std::string& name) const {
+  TIDEGATE_ASSIGN(const int device, find_device(name));
+  for (const Hook::Side side : kSides) {
+    const Hook hook{device, side};
+    const Fd& code = side == Hook::Side::kIncoming ? program_.incoming : program_.outgoing;
+    if (hook.attached_id().value_or(0) == id_of(code)) continue;
+    if (const absl::Status status = hook.attach(code); !status.ok()) return in_context(name, status);
+  }
+  // The older kind of queue takes filters for both sides, and puts them all on the incoming one.
+  if (Hook{device, Hook::Side::kIncoming}.attached_id().value_or(0) != id_of(program_.incoming))
+    return absl::FailedPreconditionError(name + ": replace its `ingress` qdisc by `clsact`");
+  return absl::OkStatus();
+}
+
+// A device that an earlier run has policed keeps a program, or its traffic would pass without a cap.
+absl::Status Attachment::attach_all_or_none() const {
+  DeviceNames bare;
+  for (const std::string& name : names_) {
+    TIDEGATE_ASSIGN(const int device, find_device(name));
+    const absl::StatusOr<std::uint32_t> earlier = Hook{device, Hook::Side::kIncoming}.attached_id();
+    if (!earlier.ok()) return in_context(name, earlier.status());
+    if (*earlier == 0) bare.push_back(name);
+  }
+  for (const std::string& name : names_) {
+    if (absl::Status status = attach_to(name); !status.ok()) {
+      detach_from(bare).IgnoreError();
+      return status;
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Attachment::publish_own_addresses() {
+  TIDEGATE_ASSIGN(const std::set<OwnAddress> present, list_own_addresses());
+  const int map = program_.own_address_map.get();
+  std::erase_if(own_addresses_, [&](const OwnAddress& address) {
+    return !present.contains(address) && bpf_map_delete_elem(map, &address) == 0;
+  });
+  for (const OwnAddress& address : present) {
+    if (own_addresses_.contains(address)) continue;
+    const char nothing = 0;
+    if (bpf_map_update_elem(map, &address, &nothing, BPF_ANY) != 0)
+      return errno_status("cannot tell the kernel this machine's addresses");
+    wrapped_at(program_.shared->may_be_own, address.hash()).set(true);
+    own_addresses_.insert(address);
+  }
+  return absl::OkStatus();
+}
+
+void Attachment::follow_changes(const std::stop_token& stop) {
+  std::array inputs = {pollfd{.fd = changes_.get(), .events = POLLIN},
+                       pollfd{.fd = stopped_.get(), .events = POLLIN}};
+  for (; !stop.stop_requested(); poll(inputs.data(), inputs.size(), kCheckGapMs)) {
+    while (recv(changes_.get(), nullptr, 0, 0) >= 0) continue;
+    absl::Status status = publish_own_addresses();
+    for (const std::string& name : names_) status.Update(attach_to(name));
+    if (is_whole_.exchange(status.ok()) == status.ok()) continue;
+    status.ok() ? spdlog::info("attached to every device again") : spdlog::error("{}", message_of(status));
+  }
+}
+
+}  // namespace tidegate::attach

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <set>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "daemon/attach/program.h"
+
+// The devices that face the members.
+namespace tidegate::attach {
+
+using DeviceNames = std::vector<std::string>;
+
+// Fails unless each is an Ethernet device of this machine.
+[[nodiscard]] absl::Status check_devices(const DeviceNames& names);
+
+// Removes tidegate's programs from those of the devices that exist.
+[[nodiscard]] absl::Status detach_from(const DeviceNames& names);
+
+// Attaches the program, again whenever a device is made anew, and tells it the machine's own addresses.
+class Attachment {
+ public:
+  Attachment(const Program& program, DeviceNames names);
+  Attachment(const Attachment&) = delete;
+  Attachment& operator=(const Attachment&) = delete;
+  ~Attachment();  // The program stays attached.
+
+  // If it fails, the devices that had no program of tidegate's have none afterwards.
+  [[nodiscard]] absl::Status start();
+
+  // Whether the program is on every device. Any thread may ask.
+  [[nodiscard]] bool is_whole() const { return is_whole_; }
+
+ private:
+  [[nodiscard]] absl::Status attach_to(const std::string& name) const;
+  [[nodiscard]] absl::Status attach_all_or_none() const;
+  [[nodiscard]] absl::Status publish_own_addresses();
+  void follow_changes(const std::stop_token& stop);
+
+  const Program& program_;
+  DeviceNames names_;
+  std::set<OwnAddress> own_addresses_;
+  std::atomic<bool> is_whole_ = false;
+  Fd changes_;  // Readable when a device or an address has changed.
+  Fd stopped_;
+  std::jthread thread_;  // Attaching waits for the kernel's locks, which the control thread must not.
+};
+
+}  // namespace tidegate::attach

@@ -1,0 +1,139 @@
+#include "daemon/attach/kernel_cores.h"
+
+#include <thread>
+
+#include "net/clock.h"
+
+namespace tidegate::attach {
+namespace {
+
+// When CLOCK_BOOTTIME read 0, by local_now(). It is a little late rather than early.
+Instant read_boot_origin() {
+  for (Duration tolerance = 5us;; tolerance += 1us) {
+    const Instant before = local_now();
+    timespec boot{};
+    clock_gettime(CLOCK_BOOTTIME, &boot);
+    if (const Instant after = local_now(); after - before < tolerance) return after - to_duration(boot);
+  }
+}
+
+}  // namespace
+
+GracePeriod::GracePeriod(std::span<const CoreMemory> cores) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  for (const CoreMemory& core : cores) {
+    if (const std::uint64_t steps = core.steps.load(); steps % 2 != 0) busy_.emplace_back(&core, steps);
+  }
+}
+
+bool GracePeriod::has_ended() const {
+  return std::ranges::all_of(busy_, [](const auto& busy) { return busy.first->steps.load() != busy.second; });
+}
+
+void KernelCores::turn(bool trusts_clock) {
+  shared_.trusts_clock = trusts_clock;
+  const Instant now = local_now();
+  shared_.boot_origin = read_boot_origin();
+  shared_.turned_at = now;
+  active_.clear();
+  for (CoreMemory& core : program_.cores) {
+    if (core.steps.load() != 0) active_.push_back(&core);
+  }
+}
+
+void KernelCores::recall(CapId cap) {
+  ++recalls_;
+  if (cap < kKernelCaps) ++shared_.caps[cap].recalls;
+}
+
+std::optional<Instant> KernelCores::heard_by(std::uint64_t recalls) {
+  while (heard_ < recalls) {
+    if (!grace_) {
+      hearing_ = recalls_;
+      grace_.emplace(program_.cores);
+    }
+    if (!grace_->has_ended()) return std::nullopt;
+    heard_ = hearing_;
+    grace_.reset();
+  }
+  return local_now();
+}
+
+void KernelCores::take_arrivals(std::vector<Arrival>& arrivals) {
+  for (CoreMemory* const core : active_)
+    core->arrivals.take_all([&](const Arrival& arrival) { arrivals.push_back(arrival); });
+}
+
+// An offloaded packet is judged as its segments.
+void KernelCores::take_shadow_packets(absl::FunctionRef<void(const ShadowPacket&)> take) {
+  const auto take_segments = [&](const CoreMemory::Shadow& shadow) {
+    ShadowPacket segment = shadow.packet;
+    std::uint32_t bytes = segment.header.length;
+    for (std::uint32_t left = shadow.segments; left > 0; --left) {
+      segment.header.length = segment.charge.length = bytes / left;
+      bytes -= segment.header.length;
+      take(segment);
+    }
+  };
+  for (CoreMemory* const core : active_) core->shadows.take_all(take_segments);
+}
+
+KernelPath::CapTotals KernelCores::totals(CapId cap) const {
+  CapTotals totals;
+  if (cap >= kKernelCaps) return totals;
+  for (const CoreMemory* const core : active_) {
+    const CoreMemory::Account& account = core->accounts[cap];
+    totals.spent += core->credits[cap].spent.get();
+    totals.forwarded += core->credits[cap].forwarded.get();
+    totals.dropped += account.notes.counts.dropped_bytes.get();
+    totals.marked += account.notes.counts.marked_bytes.get();
+    totals.unsent += account.unsent.get();
+  }
+  return totals;
+}
+
+std::uint64_t KernelCores::sum(Published<std::uint64_t> CoreMemory::* counter) const {
+  std::uint64_t total = 0;
+  for (const CoreMemory& core : program_.cores) total += (core.*counter).get();
+  return total;
+}
+
+KernelPath::Totals KernelCores::totals() const {
+  Totals totals{.unknown_passed_packets = sum(&CoreMemory::unknown_passed_packets),
+                .unknown_passed_bytes = sum(&CoreMemory::unknown_passed_bytes),
+                .unpoliced_packets = sum(&CoreMemory::unpoliced_packets)};
+  for (const CoreMemory* const core : active_)
+    totals.last_packet = std::max(totals.last_packet, core->last_packet.get());
+  return totals;
+}
+
+void KernelCores::hand_in(PacketCounters& counters) const {
+  const std::uint64_t passed = sum(&CoreMemory::passed_packets);
+  const std::uint64_t malformed = sum(&CoreMemory::malformed_packets);
+  counters.received.set(passed + malformed + sum(&CoreMemory::dropped_packets));
+  counters.forwarded.set(passed);
+  counters.malformed.set(malformed);
+  counters.overflowed.set(sum(&CoreMemory::overflowed_packets));
+}
+
+TableLoan::TableLoan(const Program& program, const AddressTable& table)
+    : program_(program),
+      readers_{Quiescence::Reader(table.quiescence()), Quiescence::Reader(table.quiescence())},
+      grace_(program.cores) {
+  readers_[newer_].quiescent();
+  program.shared->index = &table.index();
+}
+
+TableLoan::~TableLoan() {
+  program_.shared->index = nullptr;
+  for (const GracePeriod last(program_.cores); !last.has_ended();) std::this_thread::yield();
+}
+
+void TableLoan::turn() {
+  if (!grace_.has_ended()) return;
+  newer_ = 1 - newer_;
+  readers_[newer_].quiescent();
+  grace_ = GracePeriod(program_.cores);
+}
+
+}  // namespace tidegate::attach

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "daemon/attach/program.h"
+#include "daemon/packet_counters.h"
+#include "datapath/kernel_path.h"
+#include "packet/address_table.h"
+
+namespace tidegate::attach {
+
+// Ends once every packet that the kernel was deciding at its start has been decided. Later packets see all
+// that the daemon wrote before that start. A packet takes under a microsecond, unless its core is
+// interrupted.
+class GracePeriod {
+ public:
+  explicit GracePeriod(std::span<const CoreMemory> cores);
+  [[nodiscard]] bool has_ended() const;
+
+ private:
+  std::vector<std::pair<const CoreMemory*, std::uint64_t>> busy_;  // With their steps at the start.
+};
+
+// The control thread's side of the memory that it shares with the kernel.
+class KernelCores : public KernelPath {
+ public:
+  explicit KernelCores(const Program& program) : program_(program), shared_(*program.shared) {}
+
+  // Call it in every turn, once the reminders have been read. Without that, the cores soon stop spending.
+  void turn(bool trusts_clock);
+
+  // Sets `counters` to the packets that the kernel has decided or lost, ever.
+  void hand_in(PacketCounters& counters) const;
+
+  // For the thread that reads the TAPs.
+  void set_crowded(bool is_crowded) { is_crowded_.update(is_crowded); }
+
+  void share(Bucket* buckets) override {
+    program_.map_over(buckets, std::as_bytes(std::span(shared_.buckets)));
+  }
+  void share(LaneTerms* terms) override { program_.map_over(terms, std::as_bytes(std::span(shared_.terms))); }
+  CreditDeadlines& deadlines() override { return shared_.deadlines; }
+  Bulletin& bulletin() override { return shared_.bulletin; }
+  std::size_t cores() const override { return program_.cores.size(); }
+  bool is_crowded() const override { return is_crowded_.get(); }
+  void recall(CapId cap) override;
+  std::optional<Instant> heard_by(std::uint64_t recalls) override;
+  void take_arrivals(std::vector<Arrival>& arrivals) override;
+  void take_shadow_packets(absl::FunctionRef<void(const ShadowPacket&)> take) override;
+  CapTotals totals(CapId cap) const override;
+  Totals totals() const override;
+
+ private:
+  [[nodiscard]] std::uint64_t sum(Published<std::uint64_t> CoreMemory::* counter) const;
+
+  const Program& program_;
+  SharedMemory& shared_;
+  std::vector<CoreMemory*> active_;  // Those that had seen a packet by the last turn.
+  Published<bool> is_crowded_;
+
+  std::uint64_t recalls_ = 0;
+  std::uint64_t heard_ = 0;    // So many recalls came before a grace period that has ended,
+  std::uint64_t hearing_ = 0;  // and so many before `grace_`.
+  std::optional<GracePeriod> grace_;
+};
+
+// Lets the kernel look addresses up in a table, and keeps what it may still be reading from being freed.
+class TableLoan {
+ public:
+  TableLoan(const Program& program, const AddressTable& table);
+  TableLoan(const TableLoan&) = delete;
+  TableLoan& operator=(const TableLoan&) = delete;
+  ~TableLoan();
+
+  // Call it in every turn.
+  void turn();
+
+ private:
+  const Program& program_;
+
+  // Together they stand for all cores. The older moves on only a grace period after the newer has.
+  std::array<Quiescence::Reader, 2> readers_;
+  std::size_t newer_ = 0;
+  GracePeriod grace_;
+};
+
+}  // namespace tidegate::attach

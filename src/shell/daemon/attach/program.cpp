@@ -1,0 +1,119 @@
+#include "daemon/attach/program.h"
+
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <cstdio>
+#include <system_error>
+
+#include "base/status.h"
+#include "net/secrets.h"
+#include "packet/table_arena.h"
+
+asm(".pushsection .rodata\n"
+    ".balign 8\n"
+    "tidegate_bpf_start: .incbin \"" TIDEGATE_BPF_OBJECT
+    "\"\n"
+    "tidegate_bpf_end:\n"
+    ".popsection");
+// NOLINTNEXTLINE(readability-identifier-naming): the labels above.
+extern "C" [[gnu::visibility("hidden")]] const char tidegate_bpf_start[], tidegate_bpf_end[];
+
+namespace tidegate::attach {
+namespace {
+
+constexpr std::uint32_t kMostOwnAddresses = 65'536;
+
+absl::Status refusal(std::string_view what) {
+  if (errno != EPERM) return errno_status(what);
+  return absl::PermissionDeniedError(std::string(what) +
+                                     ": attaching takes root, or CAP_SYS_ADMIN and CAP_NET_ADMIN");
+}
+
+absl::StatusOr<Fd> make_map(bpf_map_type type, const char* name, std::uint32_t key_bytes,
+                            std::uint32_t value_bytes, std::uint32_t count) {
+  const bpf_map_create_opts options{
+      .sz = sizeof options, .map_flags = type == BPF_MAP_TYPE_ARRAY ? BPF_F_MMAPABLE : BPF_F_NO_PREALLOC};
+  Fd map(bpf_map_create(type, name, key_bytes, value_bytes, count, &options));
+  if (!map) return refusal("cannot make a BPF map");
+  return map;
+}
+
+// At a multiple of `alignment`.
+absl::StatusOr<void*> map_memory(const Fd& map, std::size_t bytes, std::size_t alignment) {
+  std::size_t space = bytes + alignment;
+  void* place = mmap(nullptr, space, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (place != MAP_FAILED) {
+    place = mmap(std::align(alignment, bytes, place, space), bytes, PROT_READ | PROT_WRITE,
+                 MAP_SHARED | MAP_FIXED, map.get(), 0);
+  }
+  if (place == MAP_FAILED) return errno_status("cannot map the memory of a BPF map");
+  return place;
+}
+
+// libbpf warns that it cannot use the C++ types that the object describes, which it does not need.
+int print_program_warnings(libbpf_print_level level, const char* format, va_list arguments) {
+  return level == LIBBPF_WARN && std::string_view(format).starts_with("libbpf: prog ")
+             ? std::vfprintf(stderr, format, arguments)
+             : 0;
+}
+
+absl::Status load_code(Program& program, const Fd& core_map) {
+  libbpf_set_print(print_program_warnings);
+  const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
+      bpf_object__open_mem(tidegate_bpf_start, tidegate_bpf_end - tidegate_bpf_start, nullptr),
+      bpf_object__close);
+  if (!object) return errno_status("cannot read the BPF program");
+  const auto use = [&](const char* name, const Fd& map) {
+    return bpf_map__reuse_fd(bpf_object__find_map_by_name(object.get(), name), map.get()) == 0;
+  };
+  if (!use(".bss", program.shared_map) || !use("cores", core_map) ||
+      !use("own_addresses", program.own_address_map) || bpf_object__load(object.get()) != 0) {
+    return refusal("the kernel refuses the BPF program");
+  }
+  const auto take = [&](const char* name) {
+    const int fd = bpf_program__fd(bpf_object__find_program_by_name(object.get(), name));
+    return required(fcntl(fd, F_DUPFD_CLOEXEC, 0), "cannot keep the BPF program");
+  };
+  program.incoming = take("tidegate_in");
+  program.outgoing = take("tidegate_out");
+  program.returning = take("tidegate_back");
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<Program> Program::load() {
+  const int cores = libbpf_num_possible_cpus();
+  if (cores <= 0) return errno_status("cannot count the processors in /sys/devices/system/cpu/possible");
+  Program program;
+  TIDEGATE_ASSIGN(program.shared_map,
+                  make_map(BPF_MAP_TYPE_ARRAY, "tidegate_shared", 4, sizeof(SharedMemory), 1));
+  TIDEGATE_ASSIGN(const Fd core_map,
+                  make_map(BPF_MAP_TYPE_ARRAY, "tidegate_cores", 4, sizeof(CoreMemory), cores));
+  TIDEGATE_ASSIGN(program.own_address_map,
+                  make_map(BPF_MAP_TYPE_HASH, "tidegate_own", sizeof(OwnAddress), 1, kMostOwnAddresses));
+  TIDEGATE_TRY(load_code(program, core_map));
+
+  TIDEGATE_ASSIGN(void* const shared, map_memory(program.shared_map, sizeof(SharedMemory), kTableBytes));
+  TIDEGATE_ASSIGN(void* const first_core,
+                  map_memory(core_map, cores * sizeof(CoreMemory), alignof(CoreMemory)));
+  program.shared = static_cast<SharedMemory*>(shared);
+  program.cores = {static_cast<CoreMemory*>(first_core), static_cast<std::size_t>(cores)};
+  for (CoreMemory& core : program.cores) core.random = random_seed();
+  std::construct_at(&program.shared->bulletin);
+  std::construct_at(&program.shared->deadlines);
+  table_arena::open(program.shared->table, program.shared->blocks_outside_table);
+  return program;
+}
+
+void Program::map_over(void* address, std::span<const std::byte> part) const {
+  const off_t offset = part.data() - reinterpret_cast<const std::byte*>(shared);
+  if (mmap(address, part.size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, shared_map.get(), offset) ==
+      MAP_FAILED)
+    throw std::system_error(errno, std::generic_category(), "cannot share the lanes with the kernel");
+}
+
+}  // namespace tidegate::attach

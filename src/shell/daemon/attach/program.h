@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "absl/status/statusor.h"
+#include "daemon/attach/shared_memory.h"
+#include "net/fd.h"
+
+namespace tidegate::attach {
+
+// The programs of bpf/program.cc, loaded into the kernel, and their memory. What is attached to a device
+// outlives this, and the process.
+struct Program {
+  // A process can load only one, before it makes any address table. Its memory is never unmapped.
+  [[nodiscard]] static absl::StatusOr<Program> load();
+
+  // Maps a part of `shared` a second time, in place of what is at `address`.
+  void map_over(void* address, std::span<const std::byte> part) const;
+
+  Fd incoming;   // For what comes in at a device that faces the members.
+  Fd outgoing;   // For what goes out there.
+  Fd returning;  // For what the daemon writes to a TAP.
+
+  Fd shared_map;
+  Fd own_address_map;  // A set of OwnAddress.
+  SharedMemory* shared = nullptr;
+  std::span<CoreMemory> cores;
+};
+
+}  // namespace tidegate::attach

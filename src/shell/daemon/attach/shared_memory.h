@@ -1,0 +1,203 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+#include "datapath/bulletin.h"
+#include "datapath/lane_rules.h"
+#include "enforce/buckets.h"
+#include "enforce/drawing.h"
+#include "packet/address_index.h"
+
+// The memory that an attached server's daemon shares with its program in the kernel. Both sides compile this
+// file, and all of it starts as zero bytes. docs/attaching.md describes the path of a packet.
+namespace tidegate::attach {
+
+// The kernel decides the caps of the first 65,536 slots. It hands the packets of all others to the daemon.
+inline constexpr std::size_t kKernelCaps = 131'072;
+
+inline constexpr std::size_t kTableBytes = std::size_t{128} << 20U;
+inline constexpr std::size_t kHandovers = 16'384;
+inline constexpr std::size_t kReleases = 4096;
+
+static_assert(sizeof(AddressIndex) == 9600, "both compilers must lay the table out alike: update the number");
+
+// A remainder that the kernel's verifier can see to be in bounds, as the compiler may not optimise it away.
+template <std::size_t kCount>
+[[nodiscard]] std::uint64_t wrapped(std::uint64_t index) {
+  static_assert(std::has_single_bit(kCount));
+  asm volatile("" : "+r"(index));
+  return index % kCount;
+}
+
+template <typename Item, std::size_t kCount>
+[[nodiscard]] Item& wrapped_at(std::array<Item, kCount>& items, std::uint64_t index) {
+  return items[wrapped<kCount>(index)];
+}
+
+// A queue from one core to the control thread.
+template <typename Item, std::size_t kCount>
+class CoreQueue {
+ public:
+  // Where to write the next item before push(). Null if the queue is full.
+  [[nodiscard]] Item* next() {
+    return pushed_.get() - taken_.load() < kCount ? &wrapped_at(items_, pushed_.get()) : nullptr;
+  }
+  void push() {
+    pushed_.add(1);
+    visible_.store(pushed_.get(), std::memory_order_release);
+  }
+
+  void take_all(const auto& take) {
+    const std::uint64_t end = visible_.load();
+    if (end == taken_.load()) return;
+    for (std::uint64_t i = taken_.load(); i < end; ++i) take(wrapped_at(items_, i));
+    taken_.store(end, std::memory_order_release);
+  }
+
+ private:
+  alignas(64) Published<std::uint64_t> pushed_;
+  std::atomic<std::uint64_t> visible_;
+  std::atomic<std::uint64_t> taken_;
+  std::array<Item, kCount> items_;
+};
+
+// Packets reach the daemon through two TAP devices. The kernel cuts offloaded packets into their segments for
+// the first, as a small cap cannot pass 64 KB at once. The second takes them whole, which is far cheaper.
+enum Tap : std::uint8_t { kCuttingTap, kWholeTap, kTaps };
+
+// What the daemon and all cores know of one cap, beside its lane.
+struct alignas(16) CapState {
+  std::atomic<std::uint32_t> recalls;  // Credit that was drawn before the last one is void.
+
+  // Its packets that have been handed over and have not come back, and those of them that are still unread.
+  // Later packets must follow them, to stay in order.
+  std::atomic<std::uint32_t> away;
+  std::atomic<std::uint32_t> unread;
+  Published<Tap> tap;           // That they took.
+  Published<bool> is_draining;  // Later packets are dropped instead, until these are back.
+};
+
+// Where a packet was taken out of the kernel, and what it would lose on its way through a TAP.
+struct Origin {
+  std::uint32_t device;
+  std::uint32_t mark;
+  std::uint32_t priority;
+  Direction direction;  // The member's: what it sends comes in at the device.
+};
+
+// Describes a packet on its way to the daemon. The frame has the index of this in an extra, outer VLAN tag.
+struct alignas(64) Handover {
+  enum State : std::uint32_t { kFree, kFilling, kSent, kRead };
+
+  struct Packet {
+    Address member;  // Its source or its destination, by the direction.
+    Origin origin;
+    CapId cap;                // Whose CapState counts it. 0 if the kernel could not tell.
+    std::uint32_t length;     // Its charge.
+    std::uint8_t link_bytes;  // Before its IP header, without the extra tag.
+    bool is_offloaded;        // It may arrive as several segments.
+    bool markable;
+  };
+
+  std::atomic<std::uint32_t> state;
+  std::uint32_t age;  // How often the daemon has found it sent, but missing from the TAPs.
+  Packet packet;
+};
+
+// Describes a packet on its way back, which again has the index in its extra tag.
+struct Release {
+  // The daemon sets kPending. Whoever ends that, by compare-and-swap, decides the packet's fate.
+  enum State : std::uint32_t { kDropped, kPending, kPassed };
+
+  std::atomic<std::uint32_t> state;
+  bool marks_congestion;
+  Origin origin;
+  Instant deadline;
+};
+
+// The key of the map of the machine's own addresses.
+struct OwnAddress {
+  explicit OwnAddress(const Address& address)
+      : family(static_cast<std::uint64_t>(address.family)), high(address.high), low(address.low) {}
+
+  [[nodiscard]] std::uint64_t hash() const { return scramble(high ^ low) >> 32U; }
+  auto operator<=>(const OwnAddress&) const = default;
+
+  std::uint64_t family;
+  std::uint64_t high;
+  std::uint64_t low;
+};
+
+struct SharedMemory {
+  // The table arena. The daemon maps it at a multiple of its size, so the low bits of a pointer are an
+  // offset.
+  std::array<std::byte, kTableBytes> table;
+
+  // The daemon maps these two over the start of its own arrays.
+  std::array<Bucket, kKernelCaps> buckets;
+  std::array<LaneTerms, kKernelCaps> terms;
+  std::array<CapState, kKernelCaps> caps;
+
+  Bulletin bulletin;
+  CreditDeadlines deadlines;
+
+  // The control thread writes these in every turn.
+  alignas(64) std::atomic<Instant> turned_at;
+  std::atomic<Instant> boot_origin;  // When CLOCK_BOOTTIME read 0, by the daemon's clock.
+  std::atomic<bool> trusts_clock;
+  std::atomic<const AddressIndex* const*> index;  // In `table`.
+  std::atomic<std::uint64_t>
+      blocks_outside_table;  // While there are any, the kernel cannot look addresses up.
+
+  std::array<std::uint32_t, kTaps> tap_devices;
+  std::array<Published<bool>, 4096> may_be_own;  // By an address's hash. It saves most look-ups in that map.
+
+  alignas(64) std::atomic<std::uint32_t> next_handover;
+  std::array<Handover, kHandovers> handovers;
+  std::array<Release, kReleases> releases;
+};
+
+// What only one core writes.
+struct CoreMemory {
+  // All that most packets touch.
+  struct Credit {
+    static constexpr std::uint32_t kSetAside = 1;  // Each packet must go by the lane's rules.
+
+    Published<std::uint64_t> spent;  // These two are as in KernelPath::CapTotals.
+    Published<std::uint64_t> forwarded;
+    std::uint32_t left;
+    std::uint32_t tag;  // Twice the cap's recalls when it was drawn, plus kSetAside.
+  };
+  struct Account {
+    Drawing drawing;
+    LaneNotes notes;
+    Published<std::uint64_t> unsent;
+  };
+  struct Shadow {
+    ShadowPacket packet;
+    std::uint32_t segments;
+  };
+
+  std::atomic<std::uint64_t> steps;  // Odd while the core decides a packet.
+  Published<bool> is_lost;           // The look-up in hand has given up.
+  std::uint64_t random;
+
+  Published<Instant> last_packet;
+  Published<std::uint64_t> passed_packets;  // These three leave out what it has handed over.
+  Published<std::uint64_t> dropped_packets;
+  Published<std::uint64_t> malformed_packets;
+  Published<std::uint64_t> overflowed_packets;  // It had no room to hand them over.
+  Published<std::uint64_t> unknown_passed_packets;
+  Published<std::uint64_t> unknown_passed_bytes;
+  Published<std::uint64_t> unpoliced_packets;
+
+  CoreQueue<Arrival, 4096> arrivals;
+  CoreQueue<Shadow, 2048> shadows;
+  std::array<Credit, kKernelCaps> credits;
+  std::array<Account, kKernelCaps> accounts;
+};
+
+}  // namespace tidegate::attach

@@ -1,0 +1,132 @@
+#include "daemon/attach/tap_port.h"
+
+#include <poll.h>
+
+#include "net/clock.h"
+
+namespace tidegate::attach {
+namespace {
+
+constexpr std::size_t kMostRead = 32;       // From each TAP, in one batch.
+constexpr std::size_t kMostReleased = 256;  // More than a batch can add, so that every line gets shorter.
+constexpr std::size_t kMaxHeldBytes = std::size_t{48} << 20U;
+static_assert(kMostReleased < kReleases);
+
+// The control thread wakes nobody, so this thread looks for the verdicts on held packets this often.
+constexpr Duration kReleasePoll = 200us;
+constexpr Duration kLossCheckGap = 50ms;
+
+// TAPs that have not been empty for this long get more than this thread can carry.
+constexpr Duration kCrowdedAfter = 20ms;
+
+// A packet reaches its hook inside the call that writes it, unless the kernel steers it to another core.
+constexpr Duration kLongestReturn = 10ms;
+constexpr Duration kReturnPoll = 20us;
+
+// Waits for the kernel's word on a packet. Without one by the deadline, it sees to it that the packet is
+// dropped.
+bool has_passed(Release& release) {
+  while (release.state == Release::kPending && local_now() < release.deadline)
+    std::this_thread::sleep_for(kReturnPoll);
+  std::uint32_t state = Release::kPending;
+  release.state.compare_exchange_strong(state, Release::kDropped);
+  return state == Release::kPassed;
+}
+
+}  // namespace
+
+TapPort::TapPort(Taps taps, ServerHost& host, KernelCores& kernel)
+    : taps_(std::move(taps)),
+      host_(host),
+      kernel_(kernel),
+      worker_(host.node().worker(0)),
+      counters_(host.counters(0)),
+      thread_(std::bind_front(&TapPort::run, this)) {}
+
+void TapPort::run(const std::stop_token& stop) {
+  worker_.promise_batches();
+  Instant emptied_at = local_now();
+  Instant next_loss_check = kLongAgo;
+  while (!stop.stop_requested()) {
+    if (host_.reminders().nap_if_in_doubt()) continue;
+    // A batch of their own, so that new packets do not share the short deadline of their tokens.
+    release(local_now());
+    send();
+
+    const bool emptied = taps_.read(kMostRead, arrived_);
+    const Instant now = local_now();
+    if (emptied) emptied_at = now;
+    kernel_.set_crowded(now > emptied_at + kCrowdedAfter);
+    if (emptied && now >= next_loss_check) {
+      counters_.overflowed.add(taps_.forget_lost());
+      next_loss_check = now + kLossCheckGap;
+    }
+    admit(now);
+    send();
+    if (emptied && !worker_.has_releases()) sleep();
+  }
+  worker_.rest();
+}
+
+void TapPort::release(Instant now) {
+  decisions_.resize(std::min(worker_.held(), kMostReleased));
+  decisions_.resize(worker_.release(now, decisions_));
+  for (const Decision& decision : decisions_) {
+    held_bytes_ -= held_[decision.ticket].bytes.size();
+    carry_out(std::move(held_[decision.ticket]), decision);
+  }
+}
+
+void TapPort::admit(Instant now) {
+  counters_.received.add(arrived_.size());
+  headers_.clear();
+  for (const TakenPacket& packet : arrived_) headers_.push_back(packet.header);
+  decisions_.resize(headers_.size());
+  worker_.admit(now, headers_, decisions_);
+  for (std::size_t i = 0; i < arrived_.size(); ++i) carry_out(std::move(arrived_[i]), decisions_[i]);
+  arrived_.clear();
+}
+
+void TapPort::carry_out(TakenPacket packet, Decision decision) {
+  if (decision.verdict == Verdict::kDrop) return taps_.finish(packet);
+  if (passes(decision.verdict))
+    return leaving_.push_back({std::move(packet), decision.verdict == Verdict::kMark});
+  if (held_bytes_ + packet.bytes.size() > kMaxHeldBytes) packet.bytes = std::vector<std::byte>();
+  held_bytes_ += packet.bytes.size();
+  if (decision.ticket >= held_.size()) held_.resize(decision.ticket + 1);
+  held_[decision.ticket] = std::move(packet);
+}
+
+Instant TapPort::deadline_of(const TakenPacket& packet) {
+  const auto wait = [&](Instant until) { return host_.reminders().sleep_until_read(until); };
+  const Instant deadline = worker_.send_deadline(wait);
+  const Instant now = local_now();
+  const Instant latest = now + kLongestReturn;
+  return deadline >= latest || worker_.may_leave_late(now, packet.header, wait) ? latest : deadline;
+}
+
+void TapPort::send() {
+  for (Leaving& leaving : leaving_) {
+    if (!leaving.packet.bytes.empty())
+      leaving.release = &taps_.write(leaving.packet, leaving.marks_congestion, deadline_of(leaving.packet));
+  }
+  for (const Leaving& leaving : leaving_) {
+    const bool has_left = leaving.release != nullptr && has_passed(*leaving.release);
+    (has_left ? counters_.forwarded : counters_.cancelled).add(1);
+    if (!has_left) worker_.count_unsent(leaving.packet.header);
+    taps_.finish(leaving.packet);
+  }
+  leaving_.clear();
+  worker_.sent(local_now());
+}
+
+void TapPort::sleep() {
+  worker_.rest();
+  std::array<pollfd, kTaps> inputs{};
+  std::ranges::transform(taps_.descriptors(), inputs.begin(),
+                         [](const Fd& tap) { return pollfd{.fd = tap.get(), .events = POLLIN}; });
+  const timespec timeout = to_timespec(worker_.held() > 0 ? kReleasePoll : Worker::kIdleBatchGap);
+  ppoll(inputs.data(), inputs.size(), &timeout, nullptr);
+}
+
+}  // namespace tidegate::attach

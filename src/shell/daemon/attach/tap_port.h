@@ -1,0 +1,53 @@
+#pragma once
+
+#include <thread>
+#include <vector>
+
+#include "daemon/attach/kernel_cores.h"
+#include "daemon/attach/taps.h"
+#include "daemon/server_host.h"
+#include "node/worker.h"
+
+namespace tidegate::attach {
+
+// A thread that gives the packets which the kernel hands over to the host's worker, and sends back those that
+// pass.
+class TapPort {
+ public:
+  TapPort(Taps taps, ServerHost& host, KernelCores& kernel);
+  TapPort(const TapPort&) = delete;
+  TapPort& operator=(const TapPort&) = delete;
+
+ private:
+  struct Leaving {
+    TakenPacket packet;
+    bool marks_congestion = false;
+    Release* release = nullptr;  // Null unless it has been written.
+  };
+
+  void run(const std::stop_token& stop);
+  void release(Instant now);
+  void admit(Instant now);
+  void carry_out(TakenPacket packet, Decision decision);
+  void send();
+  [[nodiscard]] Instant deadline_of(const TakenPacket& packet);
+  void sleep();
+
+  Taps taps_;
+  ServerHost& host_;
+  KernelCores& kernel_;
+  Worker& worker_;
+  PacketCounters& counters_;
+  std::vector<TakenPacket> held_;  // By ticket.
+  std::size_t held_bytes_ = 0;
+
+  // The batch in hand.
+  std::vector<TakenPacket> arrived_;
+  std::vector<PacketHeader> headers_;
+  std::vector<Decision> decisions_;
+  std::vector<Leaving> leaving_;
+
+  std::jthread thread_;
+};
+
+}  // namespace tidegate::attach

@@ -1,0 +1,141 @@
+#include "daemon/attach/taps.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include "base/status.h"
+#include "daemon/attach/hook.h"
+#include "packet/address_table.h"
+#include "packet/octets.h"
+
+namespace tidegate::attach {
+namespace {
+
+// A TAP puts a virtio header before each frame, which says how the kernel is to finish and cut it.
+constexpr std::size_t kVirtioHeaderBytes = 10;
+constexpr std::size_t kSegmentationOffset = 1;  // 0 there means that it is a single packet.
+
+// The extra VLAN tag, which follows the frame's two addresses.
+constexpr std::size_t kTagOffset = kVirtioHeaderBytes + 12;
+constexpr std::size_t kTagIndexOffset = kTagOffset + 2;
+constexpr std::size_t kTagBytes = 4;
+
+constexpr int kQueueLength = INT16_MAX;  // The most that recent kernels allow.
+constexpr std::size_t kHandoversKept = 1024;
+
+// A core may be interrupted between describing a packet and queueing it.
+constexpr std::uint32_t kLooksUntilLost = 2;
+
+std::string name_of(NodeId server, Tap tap) {
+  return fmt::format("tg-{}-{}", to_string(server), tap == kWholeTap ? "whole" : "cut");
+}
+
+// Returns the device's index.
+absl::StatusOr<int> bring_up(ifreq request) {
+  const Fd any(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  request.ifr_qlen = kQueueLength;
+  const bool has_queue = any && ioctl(any.get(), SIOCSIFTXQLEN, &request) == 0;
+  request.ifr_flags = IFF_UP | IFF_NOARP;
+  if (!has_queue || ioctl(any.get(), SIOCSIFFLAGS, &request) != 0 ||
+      ioctl(any.get(), SIOCGIFINDEX, &request) != 0)
+    return errno_status(fmt::format("cannot bring {} up", request.ifr_name));
+  return request.ifr_ifindex;
+}
+
+}  // namespace
+
+bool has_taps(NodeId server) { return if_nametoindex(name_of(server, kCuttingTap).c_str()) != 0; }
+
+absl::StatusOr<Taps> Taps::open(const Program& program, NodeId server) {
+  Taps taps(*program.shared);
+  for (const Tap tap : {kCuttingTap, kWholeTap}) {
+    const Fd& fd = taps.taps_[tap] = Fd(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+    if (!fd) return errno_status("cannot open /dev/net/tun");
+    ifreq request{};
+    name_of(server, tap).copy(request.ifr_name, IFNAMSIZ - 1);
+    request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+    const unsigned offloads = TUN_F_CSUM | (tap == kWholeTap ? TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN : 0);
+    if (ioctl(fd.get(), TUNSETIFF, &request) != 0 || ioctl(fd.get(), TUNSETOFFLOAD, offloads) != 0)
+      return errno_status("cannot make the device " + name_of(server, tap));
+    TIDEGATE_ASSIGN(const int device, bring_up(request));
+    TIDEGATE_TRY((Hook{device, Hook::Side::kIncoming}.attach(program.returning)));
+    program.shared->tap_devices[tap] = device;
+  }
+  return taps;
+}
+
+bool Taps::read(std::size_t most, std::vector<TakenPacket>& packets) {
+  std::size_t emptied = 0;
+  for (const Tap tap : {kCuttingTap, kWholeTap}) {
+    for (std::size_t i = 0; i < most; ++i) {
+      const ssize_t size = ::read(taps_[tap].get(), buffer_.data(), buffer_.size());
+      if (size <= 0) {
+        ++emptied;
+        break;
+      }
+      if (std::optional<TakenPacket> packet = describe(tap, std::span(buffer_).first(size)))
+        packets.push_back(*std::move(packet));
+    }
+  }
+  return emptied == kTaps;
+}
+
+// None for the frames that the machine itself sends to any device, which have no tag.
+std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> bytes) {
+  if (bytes.size() < kTagOffset + kTagBytes || octets::read16(bytes, kTagOffset) != ETH_P_8021Q)
+    return std::nullopt;
+  Handover& handover = wrapped_at(shared_->handovers, octets::read16(bytes, kTagIndexOffset));
+  const std::uint32_t state = handover.state.load();
+  if (state != Handover::kSent && state != Handover::kRead) return std::nullopt;
+  const Handover::Packet& packet = handover.packet;
+  if (state == Handover::kSent) {
+    note_read(handover);
+  } else {
+    ++shared_->caps[packet.cap].away;  // The kernel has counted only the first segment.
+  }
+
+  PacketHeader header{kNoAddress, kNoAddress, packet.length, packet.markable};
+  (packet.origin.direction == Direction::kEgress ? header.source : header.destination) = packet.member;
+  if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0)
+    header.length = bytes.size() - kVirtioHeaderBytes - kTagBytes - packet.link_bytes;
+  return TakenPacket{{bytes.begin(), bytes.end()}, header, packet.origin, packet.cap, tap};
+}
+
+void Taps::note_read(Handover& handover) {
+  handover.state = Handover::kRead;
+  --shared_->caps[handover.packet.cap].unread;
+  lately_read_.push_back(&handover);
+  if (lately_read_.size() <= kHandoversKept) return;
+  lately_read_.front()->state = Handover::kFree;
+  lately_read_.pop_front();
+}
+
+Release& Taps::write(TakenPacket& packet, bool marks_congestion, Instant deadline) {
+  const std::uint32_t index = next_release_++ % kReleases;
+  Release& release = shared_->releases[index];
+  release.marks_congestion = marks_congestion;
+  release.origin = packet.origin;
+  release.deadline = deadline;
+  release.state = Release::kPending;
+  octets::write16(packet.bytes, kTagIndexOffset, index);
+  if (::write(taps_[packet.tap].get(), packet.bytes.data(), packet.bytes.size()) < 0)
+    release.state = Release::kDropped;
+  return release;
+}
+
+std::size_t Taps::forget_lost() {
+  std::size_t lost = 0;
+  for (Handover& handover : shared_->handovers) {
+    if (handover.state.load() != Handover::kSent || ++handover.age < kLooksUntilLost) continue;
+    note_read(handover);
+    --shared_->caps[handover.packet.cap].away;
+    ++lost;
+  }
+  return lost;
+}
+
+}  // namespace tidegate::attach

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/node_id.h"
+#include "daemon/attach/program.h"
+
+namespace tidegate::attach {
+
+// A packet that the kernel has handed to the daemon.
+struct TakenPacket {
+  std::vector<std::byte> bytes;  // As the TAP gave them. Empty if there was no room to keep them.
+  PacketHeader header;           // The end that is not the member's is kNoAddress.
+  Origin origin{};
+  CapId cap = 0;
+  Tap tap = kCuttingTap;
+};
+
+// Whether that server's daemon runs in this network namespace.
+[[nodiscard]] bool has_taps(NodeId server);
+
+// The daemon's end of the way out of the kernel and back. The kernel's end is bpf/detour.h. The devices go
+// with the process, and the kernel then drops what it would hand over. For one thread.
+class Taps {
+ public:
+  [[nodiscard]] static absl::StatusOr<Taps> open(const Program& program, NodeId server);
+
+  [[nodiscard]] const std::array<Fd, kTaps>& descriptors() const { return taps_; }
+
+  // Appends up to `most` packets from each TAP. Returns whether that has emptied both.
+  bool read(std::size_t most, std::vector<TakenPacket>& packets);
+
+  // Sends a packet back. The kernel drops it unless it reaches its hook by the deadline, and says so in the
+  // result. That is reused after kReleases more calls.
+  [[nodiscard]] Release& write(TakenPacket& packet, bool marks_congestion, Instant deadline);
+
+  // Call it for each packet, once it has passed its hook or been dropped. Later ones may then overtake it.
+  void finish(const TakenPacket& packet) { --shared_->caps[packet.cap].away; }
+
+  // Gives up on the packets that the kernel has lost on their way here, and returns how many. Call it several
+  // times a second, when read() has emptied the TAPs.
+  [[nodiscard]] std::size_t forget_lost();
+
+ private:
+  explicit Taps(SharedMemory& shared) : shared_(&shared) {}
+
+  [[nodiscard]] std::optional<TakenPacket> describe(Tap tap, std::span<const std::byte> bytes);
+  void note_read(Handover& handover);
+
+  SharedMemory* shared_;
+  std::array<Fd, kTaps> taps_;
+  std::vector<std::byte> buffer_ = std::vector<std::byte>(std::size_t{128} << 10U);
+  std::deque<Handover*> lately_read_;  // Not free yet, as more segments of their packets may follow.
+  std::uint32_t next_release_ = 0;
+};
+
+}  // namespace tidegate::attach

@@ -1,0 +1,115 @@
+"""A router in a namespace, with an attached server on it.
+
+    customer --- lan0 [router] wan0 --- internet
+
+The caller's own namespace runs the allocator, and has a link of its own to the router.
+"""
+import ctypes
+import json
+import os
+import pathlib
+import subprocess
+import sys
+import urllib.request
+
+from network import SKIPPED, eventually, run, words_for
+
+HOSTS = ("customer", "router", "internet")
+MEMBERS = ("100.64.0.2", "2001:db8:1::2")
+NEIGHBOUR = "100.64.0.3"  # A second address of the customer's.
+OUTSIDE = ("198.51.100.2", "2001:db8:2::2")
+GATEWAYS = ("100.64.0.1", "2001:db8:1::1")
+BPF_PROG_TYPE_SCHED_CLS = 3
+
+
+def skip_without_bpf() -> None:
+    loads = ctypes.CDLL("libbpf.so.1").libbpf_probe_bpf_prog_type(BPF_PROG_TYPE_SCHED_CLS, None) == 1
+    if not loads or not os.path.exists("/dev/net/tun"):
+        print("skipped: it takes BPF and /dev/net/tun")
+        sys.exit(SKIPPED)
+
+
+def lay_link(device: str, host: str, gateways: tuple[str, str], addresses: tuple[str, str]) -> None:
+    run(f"ip link add {device} up type veth peer name eth0 netns {host}", "router")
+    run("ip link set eth0 up", host)
+    for gateway, address, rest in zip(gateways, addresses, ("24", "64 nodad")):
+        run(f"ip address add dev {device} {gateway}/{rest}", "router")
+        run(f"ip address add dev eth0 {address}/{rest}", host)
+        run(f"ip route add default via {gateway}", host)
+
+
+def lay_lan() -> None:
+    lay_link("lan0", "customer", GATEWAYS, MEMBERS)
+    run(f"ip address add {NEIGHBOUR}/24 dev eth0", "customer")
+
+
+class AttachedRouter:
+    def __init__(self, program: str, folder: pathlib.Path, environment: dict[str, str] | None = None) -> None:
+        self.program, self.folder = program, folder
+        self.environment = {**os.environ, **(environment or {})}
+        self.nodes: dict[str, subprocess.Popen] = {}
+        self.lay_links()
+        self.write_region(["lan0"])
+        run(self.node_command("init", "a0"))
+        self.nodes["a0"] = subprocess.Popen(self.node_command("allocator", "a0"))
+
+    @staticmethod
+    def lay_links() -> None:
+        run("ip link set lo up")
+        for host in HOSTS:
+            run(f"ip netns add {host}")
+            run("ip link set lo up", host)
+            run("sysctl -w net.ipv6.conf.default.accept_dad=0", host)
+        run("sysctl -w net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1", "router")
+        run("ip link add control up type veth peer name control netns router")
+        run("ip address add 10.0.0.1/24 dev control")
+        run("ip address add 10.0.0.2/24 dev control", "router")
+        run("ip link set control up", "router")
+        lay_lan()
+        lay_link("wan0", "internet", ("198.51.100.1", "2001:db8:2::1"), OUTSIDE)
+
+    def write_region(self, devices: list[str]) -> None:
+        (self.folder / "region.json").write_text(json.dumps({
+            "data_dir": "disks", "min_cap": "10Mbps",
+            "allocators": [{"id": "a0", "control": "10.0.0.1:7400", "admin": "127.0.0.1:7443"}],
+            "servers": [{"id": "s0", "control": "10.0.0.2:7400", "health": "10.0.0.2:7480",
+                         "attach": devices}]}))
+
+    def node_command(self, verb: str, node: str = "s0") -> list[str]:
+        return words_for([self.program, verb, "--config", self.folder / "region.json", "--id", node],
+                         "router" if node == "s0" else None)
+
+    def run_to_end(self, verb: str) -> subprocess.CompletedProcess:
+        return subprocess.run(self.node_command(verb), env=self.environment, capture_output=True, text=True,
+                              timeout=60)
+
+    def start_server(self) -> None:
+        self.nodes["s0"] = subprocess.Popen(self.node_command("server"), env=self.environment)
+        eventually(lambda: self.nodes["s0"].poll() is not None or self.is_leased())
+        assert self.nodes["s0"].poll() is None, "the server has ended"
+
+    @staticmethod
+    def is_leased() -> bool:
+        try:
+            with urllib.request.urlopen("http://10.0.0.2:7480/readyz", timeout=5) as answer:
+                return b"leased" in answer.read()
+        except OSError:
+            return False
+
+    @staticmethod
+    def handed_over() -> int:
+        """How many packets the daemon has read."""
+        devices = json.loads(run("ip -json -stats link", "router"))
+        return sum(one["stats64"]["tx"]["packets"] for one in devices if one["ifname"].startswith("tg-"))
+
+    def tidegate(self, command: str) -> str:
+        return run([self.program, *command.split(), "--endpoint", "http://127.0.0.1:7443",
+                    "--token-file", self.folder / "tokens"])
+
+    def close(self) -> None:
+        for node in self.nodes.values():
+            node.kill()
+            node.wait()
+        run("ip link delete control")
+        for host in HOSTS:
+            run(f"ip netns delete {host}")
