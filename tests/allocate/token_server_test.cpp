@@ -284,5 +284,31 @@ TEST_F(AccountStory, ACapThatFallsQuietReturnsToItsDefaultSlices) {
   for (const ServerView& server : servers) EXPECT_TRUE(server.claims.empty());
 }
 
+TEST_F(AccountStory, APartialAskThatIsWithdrawnGivesUpItsTurn) {
+  uses_tokens = false;
+  while (is_granted(ask(0, {kFirst}))) continue;
+  const AskId withdrawn = ++last_ask;
+  const AskId kept = ++last_ask;
+  for (const AskId id : {withdrawn, kept})
+    tokens.ask(now, 0, id, {.parts = {{kFirst, kPacket}}, .bytes = kPacket, .is_partial = true});
+  ASSERT_FALSE(answers.contains(withdrawn));
+  give_receipt(0, {withdrawn, false}, now);
+  pass(100ms);
+  EXPECT_FALSE(answers.contains(withdrawn));
+  EXPECT_TRUE(is_granted(kept));
+}
+
+TEST_F(AccountStory, APartialAsksTokenIsReservedForItsExtensionToo) {
+  uses_tokens = false;
+  servers[0].round_trip = 50ms;
+  tokens.ask(now, 0, 1, {.parts = {{kFirst, kPacket}}, .bytes = kPacket, .is_partial = true});
+  const Answer answer = answers.at(1);
+  EXPECT_EQ(answer.extension, 50ms);
+  pass(answer.until + answer.extension + servers[0].round_trip + kRemindedWithin - now);
+  EXPECT_GT(ledger().pool().reserved_time(), 0s);
+  pass(10ms);
+  EXPECT_EQ(ledger().pool().reserved_time(), 0s);
+}
+
 }  // namespace
 }  // namespace tidegate

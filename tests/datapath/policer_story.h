@@ -26,7 +26,7 @@ class PolicerStory : public testing::Test {
     bool marked = false;
   };
 
-  PolicerStory() {
+  explicit PolicerStory(ShardMap shards = {}) : policer(0, shards) {
     lease_until(now + 100 * 24h);
     gates.set_pool_far(0, true);
   }
@@ -127,11 +127,11 @@ class PolicerStory : public testing::Test {
     return std::accumulate(dropped.begin(), dropped.end(), 0.0);
   }
 
-  std::vector<Ask> take_asks() {
+  std::vector<Ask> take_asks(ShardId shard = 0) {
     std::vector<Ask> asks;
-    while (policer.tokens().has_asks(0))
+    while (policer.tokens().has_asks(shard))
       EXPECT_TRUE(
-          policer.tokens().ask(now, 0, 1s, 1000, [&](const Ask& ask) { asks.push_back(ask); }).empty());
+          policer.tokens().ask(now, shard, 1s, 1000, [&](const Ask& ask) { asks.push_back(ask); }).empty());
     return asks;
   }
   void lend(AskId ask, Duration life = 5ms, Fit fit = Fit::kRoom) {

@@ -75,9 +75,10 @@ TEST_F(Codec, NoTokenOutlivesItsLoan) {
   receiver.batch(0);
   receiver.flush(kNow + 1h,
                  [&](wire::SliceFrame& frame) { sender.receive(kNow, frame, [](const auto&, Instant) {}); });
-  for (const Answer& answer : {Answer{.ask = 3, .fit = Fit::kRoom, .until = kNow + 50ms, .debt = 200ms},
-                               Answer{.ask = 1, .fit = Fit::kNoRoom, .refuser = 3},
-                               Answer{.ask = 2, .fit = Fit::kMarked, .until = kNow + 30ms}})
+  for (const Answer& answer :
+       {Answer{.ask = 3, .fit = Fit::kRoom, .until = kNow + 50ms, .debt = 200ms, .extension = 40ms},
+        Answer{.ask = 1, .fit = Fit::kNoRoom, .refuser = 3},
+        Answer{.ask = 2, .fit = Fit::kMarked, .until = kNow + 30ms}})
     writer.write(answer, sender, kNow);
   std::map<AskId, Answer> answers;
   deliver([&](const wire::SliceBatch& batch, Instant) {
@@ -86,6 +87,9 @@ TEST_F(Codec, NoTokenOutlivesItsLoan) {
   EXPECT_EQ(answers.at(1).fit, Fit::kNoRoom);
   EXPECT_EQ(answers.at(1).refuser, 3);
   EXPECT_GE(answers.at(3).debt, at_least(200ms));
+  EXPECT_LT(answers.at(3).debt, 202ms);
+  EXPECT_EQ(answers.at(3).extension, 40ms);
+  EXPECT_EQ(answers.at(2).extension, 0ms);
   EXPECT_EQ(answers.at(2).fit, Fit::kMarked);
   EXPECT_LT(answers.at(2).until, kNow + 1h + 30ms);
   EXPECT_GT(answers.at(3).until, kNow + 1h + 29ms);

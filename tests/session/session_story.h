@@ -19,7 +19,8 @@ class SessionStory : public testing::Test, public Outbox {
   static constexpr Duration kStep = 500us;
 
   struct Server {
-    Server(std::uint16_t index, Outbox& outbox) : agent(server_id(index), policer, outbox) {}
+    Server(std::uint16_t index, ShardMap shards, Outbox& outbox)
+        : policer(0, shards), agent(server_id(index), policer, outbox) {}
 
     Policer policer;
     Agent agent;
@@ -30,7 +31,8 @@ class SessionStory : public testing::Test, public Outbox {
     std::uint32_t packet = 0;  // Bytes offered at each step; 5,000 are the cap.
   };
 
-  SessionStory() {
+  explicit SessionStory(ShardMap shards = {}) : shards_(shards) {
+    service.set_shards(shards);
     for (int i = 0; i < 4; ++i) add_server(ServerState::kActive);
     service.set_limits(now, 1, kLimits);
     new_owner();
@@ -38,7 +40,7 @@ class SessionStory : public testing::Test, public Outbox {
 
   void add_server(ServerState state) {
     const auto index = static_cast<std::uint16_t>(servers.size());
-    servers.emplace_back(index, *this).policer.gates().set_limits(now, 1, kLimits);
+    servers.emplace_back(index, shards_, *this).policer.gates().set_limits(now, 1, kLimits);
     region.servers.push_back({.id = server_id(index), .state = state});
     ++region.roster_version;
     std::ignore = service.set_region(now, region);
@@ -121,6 +123,7 @@ class SessionStory : public testing::Test, public Outbox {
     server.agent.tick(now);
   }
 
+  ShardMap shards_;
   std::vector<std::pair<NodeId, wire::SliceMessage>> mail_;
 };
 

@@ -20,6 +20,7 @@ struct Waiter {
   std::uint32_t bytes = 0;
   ServerIndex server = 0;
   Fit fit = Fit::kRoom;
+  bool is_partial = false;  // See Ask.
   std::array<bool, kMostCaps> postponed{};
   std::array<bool, kMostCaps> goes_first{};
   std::array<Shaper::Place, kMostCaps> places{};

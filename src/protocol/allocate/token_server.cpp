@@ -47,10 +47,21 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask)
     if (!pools.back()->has_plan()) accounts_.plan_now(now, *pools.back());
   }
   for (std::size_t i = 0; i < pools.size(); ++i) pools[i]->note_ask(now, server, ask, ask.parts[i]);
-  Waiter waiter{
-      .key = {fleet_.servers[server].session, id}, .since = now, .bytes = ask.bytes, .server = server};
+  Waiter waiter{.key = {fleet_.servers[server].session, id},
+                .since = now,
+                .bytes = ask.bytes,
+                .server = server,
+                .is_partial = ask.is_partial};
   admit(now, pools, ask, waiter);
   for (Account* const pool : pools) accounts_.schedule(now, *pool);
+}
+
+void TokenServer::take(Instant now, ServerIndex server, std::span<const Receipt> receipts, Instant used_by) {
+  const std::uint32_t session = fleet_.servers[server].session;
+  loans_.take(now, session, receipts, used_by);
+  for (const Receipt& receipt : receipts) {
+    if (!receipt.used) partial_asks_.erase({session, receipt.ask});
+  }
 }
 
 void TokenServer::tick(Instant now) {
@@ -111,6 +122,7 @@ void TokenServer::admit(Instant now, Pools pools, const Ask& ask, Waiter& waiter
       return fleet_.send(now, waiter.server,
                          Answer{.ask = waiter.key.second, .refuser = static_cast<std::uint8_t>(i)});
   }
+  if (waiter.is_partial) partial_asks_.insert(waiter.key);
   take_places(now, pools, ask.holds_slice, waiter);
   enqueue(now, pools, key_of(ask), waiter);
 }
@@ -183,15 +195,17 @@ Instant TokenServer::try_answer(Instant now, Pools pools, const Waiter& waiter, 
                                 std::size_t& slowest) {
   const ServerView& server = fleet_.servers[waiter.server];
   const bool in_session = server.session == waiter.key.first;
+  const bool is_wanted = in_session && (!waiter.is_partial || partial_asks_.contains(waiter.key));
 
   const auto leave = [&] {
+    if (waiter.is_partial) partial_asks_.erase(waiter.key);
     for (std::size_t i = 0; i < pools.size(); ++i) {
       if (waiter.postponed[i]) pools[i]->shaper().resume(now, waiter.bytes);
     }
     return now;
   };
 
-  if (in_session && may_have_tokens(server, pools) && now <= waiter.deadline) {
+  if (is_wanted && may_have_tokens(server, pools) && now <= waiter.deadline) {
     const Instant turn = try_lend(now, pools, waiter, late, slowest);
     if (turn == now) return leave();
     pools[slowest]->note_wait();
@@ -201,7 +215,7 @@ Instant TokenServer::try_answer(Instant now, Pools pools, const Waiter& waiter, 
   }
   leave();
   for (Account* const pool : pools) pool->shaper().withdraw(waiter.bytes);
-  if (in_session) fleet_.send(now, waiter.server, Answer{.ask = waiter.key.second});
+  if (is_wanted) fleet_.send(now, waiter.server, Answer{.ask = waiter.key.second});
   return now;
 }
 
@@ -218,7 +232,11 @@ Instant TokenServer::try_lend(Instant now, Pools pools, const Waiter& waiter, Du
   const Duration round_trip = std::min(fleet_.servers[waiter.server].round_trip, 2 * tuning::kFarRoundTrip);
   // One that has waited in a queue waits for a frame too.
   const Duration leeway = tuning::leeway(fleet_.frame_gap);
-  const Instant until = now + round_trip + tuning::kTokenLife + (waiter.since < now ? leeway : 0s);
+  const Instant usual_end = now + round_trip + tuning::kTokenLife + (waiter.since < now ? leeway : 0s);
+  // Another shard's token may have run out while this one was queued, and must then be fetched again.
+  const auto extension =
+      waiter.is_partial ? std::chrono::floor<std::chrono::milliseconds>(round_trip + leeway) : 0ms;
+  const Instant until = waiter.is_partial ? usual_end + at_least(extension) : usual_end;
   absl::InlinedVector<Loans::Part, kMostCaps> parts;
   Duration debt{};
   for (Account* const pool : pools) {
@@ -233,7 +251,11 @@ Instant TokenServer::try_lend(Instant now, Pools pools, const Waiter& waiter, Du
   }
   for (Account* const pool : pools) pool->pool().send(now, waiter.bytes, late);
   fleet_.send(now, waiter.server,
-              Answer{.ask = waiter.key.second, .fit = waiter.fit, .until = until, .debt = debt});
+              Answer{.ask = waiter.key.second,
+                     .fit = waiter.fit,
+                     .until = usual_end,
+                     .debt = debt,
+                     .extension = extension});
   loans_.open(waiter.key, waiter.bytes, parts, until + round_trip + at_least(kRemindedWithin));
   return now;
 }

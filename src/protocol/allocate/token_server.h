@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <span>
 
@@ -24,9 +25,8 @@ class TokenServer {
 
   // On a clock that stands still a token outlives its end. So it stays reserved until its receipt says by
   // when it was used. Without one, it counts as used when its server must have heard of any such stop.
-  void take(Instant now, ServerIndex server, std::span<const Receipt> receipts, Instant used_by) {
-    loans_.take(now, fleet_.servers[server].session, receipts, used_by);
-  }
+  // A receipt for a partial ask that is still waiting withdraws it.
+  void take(Instant now, ServerIndex server, std::span<const Receipt> receipts, Instant used_by);
 
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return std::min(timers_.next(), loans_.next_deadline()); }
@@ -65,7 +65,8 @@ class TokenServer {
   absl::flat_hash_map<QueueKey, AskQueue> joint_queues_;  // All but the plain ones.
   Timers<QueueKey> timers_;
   Loans loans_;
-  std::vector<Account*> batch_;  // Those that are being prefetched. It is kept for its memory.
+  absl::flat_hash_set<AskKey> partial_asks_;  // Those that wait, and have not been withdrawn.
+  std::vector<Account*> batch_;               // Those that are being prefetched. It is kept for its memory.
 };
 
 }  // namespace tidegate

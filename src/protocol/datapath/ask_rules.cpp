@@ -44,16 +44,6 @@ bool decide_to_ask(Instant now, Gate& gate, const Packet& packet, const AskCase&
   return true;
 }
 
-PathMask places_to_defer(const Path& path, const Packet& packet) {
-  const auto chance = [&](const Gate& gate) { return gate.fairness.chance(packet.key_at(gate)); };
-  const Gate* fullest = nullptr;
-  for (std::size_t i = 0; i < path.size; ++i) {
-    if (!has(packet.unplaced, i) || !path[i].fairness.full) continue;
-    if (fullest == nullptr || chance(path[i]) < chance(*fullest)) fullest = &path[i];
-  }
-  return fullest == nullptr ? 0 : packet.unplaced & ~path.places_in(fullest->shard);
-}
-
 void follow_answer(Gate& gate, const Packet& packet, Fit fit) {
   if (fit != Fit::kRoom) {
     gate.ask_credit = 0;

@@ -16,9 +16,6 @@ struct AskCase {
 // Whether to ask the gate's pool for the packet, rather than drop it. It may spend the gate's `ask_credit`.
 [[nodiscard]] bool decide_to_ask(Instant now, Gate& gate, const Packet& packet, const AskCase& ask);
 
-// For a packet whose pools lie in several shards: the places to ask for only once the others have paid.
-[[nodiscard]] PathMask places_to_defer(const Path& path, const Packet& packet);
-
 // A pool that takes an excess packet has room that its advice does not know of. So the server asks for ever
 // more, until it is refused.
 void follow_answer(Gate& gate, const Packet& packet, Fit fit);

@@ -73,8 +73,7 @@ void Policer::miss_token(Instant now, Ticket ticket, PathMask places) {
   if (packet.due_since == packet.arrived &&
       (tokens_.granted(packet).places | packet.deferred) != packet.unplaced) {
     // Another shard is keeping it waiting, so this one is asked again when that has paid.
-    tokens_.detach(packet, places);
-    packet.deferred |= places;
+    tokens_.defer(packet, places);
   } else if (meets_full(packet.queue->path)) {
     // At a full pool a second ask would be answered last, while the tokens of the packets behind ran out too.
     evict(now, ticket);
@@ -355,7 +354,6 @@ void Policer::drop(Ticket ticket, std::size_t refuser, bool for_room) {
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length, has(packet.postponed, i));
   }
-  count_unasked(path, packet, packet.deferred);
   path[refuser].joint.count(packet.length);
   count_drop(packet.queue->key, path, packet, path[refuser], for_room || packet.in_burst);
   finish(ticket, Verdict::kDrop);

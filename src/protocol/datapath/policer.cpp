@@ -85,13 +85,10 @@ void Policer::drop_diverted(Instant now) {
 
 Duration Policer::answer_time(const Path& path, PathMask places) const {
   Duration slowest{};
-  bool spans_shards = false;
   for (std::size_t i = 0; i < path.size; ++i) {
-    if (!has(places, i)) continue;
-    slowest = std::max(slowest, answer_time(path[i]));
-    spans_shards |= path[i].shard != path[std::countr_zero(places)].shard;
+    if (has(places, i)) slowest = std::max(slowest, answer_time(path[i]));
   }
-  return spans_shards ? 2 * slowest : slowest;  // Some may be asked only once the others have answered.
+  return slowest;
 }
 
 Decision Policer::offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header) {
@@ -139,7 +136,6 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
   }
   if (queue == nullptr && packet.unplaced == 0 && try_pay(now, path, packet, {}) == now)
     return {packet.marked ? Verdict::kMark : Verdict::kForward};
-  packet.deferred = places_to_defer(path, packet);
   return hold(now, key, path, packet);
 }
 
@@ -198,7 +194,7 @@ Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet
   const GroupId slot = group_of(path[packet.unplaced != 0 ? std::countr_zero(packet.unplaced) : 0].cap);
   const GroupId parent = gates_.limits(slot).parent;
   queue.asker = parent != kNoGroup ? parent : slot;
-  tokens_.want(queue, packet.unplaced & ~packet.deferred);
+  tokens_.want(queue, packet.unplaced);
   if (queue.first == ticket)
     wake(queue, now + (packet.unplaced != 0 ? answer_time(path, packet.unplaced) : 1ns));
   postpone_overdue(now, queue);

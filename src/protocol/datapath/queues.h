@@ -25,7 +25,6 @@ struct Packet {
   bool in_burst = false;     // So much was held before it that not even the whole cap would have helped soon.
   bool in_train = true;      // At each of its pools, it came with the last packet that needed a token.
   PathMask unplaced = 0;     // The caps that a token must pay. It has a place at the slices of the others.
-  PathMask deferred = 0;     // Those of the unplaced whose shards are asked only once the others have paid.
   PathMask postponed = 0;    // Where it has a place at these, it is charged only when it leaves.
   std::array<MemberKey, 2> keys{};         // By Direction.
   std::array<float, kMostCaps> weights{};  // How far it counts as demand at each cap.
@@ -79,7 +78,8 @@ struct HeldPacket : Packet {
   Ticket previous = kNoTicket;
   Ticket next = kNoTicket;
   std::array<AskId, kMostCaps> asks{};  // By place; 0 for none. Places in one shard have the same ask.
-  Instant due_since;  // Its asks could be made from then on: its arrival, or the end of their deferral.
+  PathMask deferred = 0;  // Their tokens have run out. They are asked for again once the others have come.
+  Instant due_since;      // Its asks could be made from then on: its arrival, or the end of that deferral.
 
   [[nodiscard]] bool has_asked() const { return asks != decltype(asks){}; }
   void set_ask(PathMask places, AskId id) {

@@ -38,6 +38,7 @@ constexpr double kMostRunBytes = 1 << 28;
           .after_stall = first.after_stall,
           .age = age,
           .in_train = first.in_train};
+  ask.is_partial = wanted.pays != first.unplaced;
   // It has another shard's token, which would run out in a long queue.
   ask.holds_slice = first.due_since > first.arrived;
   for (std::size_t i = 0; i < path.size; ++i) {
@@ -104,7 +105,7 @@ std::vector<Ticket> TokenClient::ask(Instant now, ShardId shard, Duration gap, s
     auto run = std::find_if(asks.rbegin(), newest, is_alike);
     if (run == newest || run->token.bytes + packet.length > most) {
       if (asks.size() == first_new + most_asks) break;
-      asks.emplace_back().token.pays = places;
+      asks.push_back({.token = {.pays = places}, .is_partial = places != packet.unplaced});
       run = asks.rbegin();
     }
     run->packets.push_back(next);
@@ -131,7 +132,7 @@ TokenClient::Answered TokenClient::take(Instant now, ShardId shard, const Answer
   ask->fit = answer.fit;
   Answered answered{waiting_for(shard, answer.ask), ask->token.pays};
   if (answer.fit != Fit::kNoRoom) {
-    ask->token.until = answer.until;
+    ask->token.until = answer.until + answer.extension;
     ask->debt = answer.debt;
     granted_.push_back({{shard, sessions_[shard].resets}, answer.ask});
     for (const Ticket ticket : answered.packets) end_deferral(now, queues_[ticket]);
@@ -185,6 +186,14 @@ void TokenClient::ask_again(HeldPacket& packet, PathMask places) {
     if (has(places, i)) queue.next_to_ask_of(queue.path[i].shard) = queue.first;
   }
   want(queue, places);
+}
+
+void TokenClient::defer(HeldPacket& packet, PathMask places) {
+  detach(packet, places);
+  packet.deferred |= places;
+  for (std::size_t i = 0; i < kMostCaps; ++i) {
+    if (has(places, i)) packet.weights[i] = 0;  // Those pools have counted it as demand already.
+  }
 }
 
 void TokenClient::expire(Instant now, absl::FunctionRef<void(Ticket, PathMask)> missed) {
@@ -265,10 +274,12 @@ void TokenClient::end_deferral(Instant now, HeldPacket& packet) {
 }
 
 void TokenClient::close_if_done(ShardId shard, AskId id) {
-  const OpenAsk& ask = *find(shard, id);
-  if (!ask.answered || ask.waiting > 0) return;
+  OpenAsk& ask = *find(shard, id);
+  if (ask.waiting > 0 || (!ask.answered && !ask.is_partial)) return;
   Session& session = sessions_[shard];
-  if (ask.fit != Fit::kNoRoom)
+  // A receipt that comes before the answer withdraws the ask. Any token that crosses it is ignored.
+  const bool withdraws = !std::exchange(ask.answered, true);
+  if (withdraws || ask.fit != Fit::kNoRoom)
     spent_.receipts.emplace_back(SessionId{shard, session.resets}, Receipt{id, ask.used});
   for (; !session.asks.empty() && session.asks.front().answered && session.asks.front().waiting == 0;
        ++session.first_ask)

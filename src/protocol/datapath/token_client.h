@@ -14,7 +14,7 @@ namespace tidegate {
 
 // Asks the pools for the held packets that slices cannot take, keeps the tokens, and says what became of
 // each. A token pays only for the packets that its ask named. A packet needs one from each shard that has any
-// of its pools.
+// of its pools. It asks them all at once, and withdraws its other asks if one refuses.
 class TokenClient {
  public:
   struct OpenAsk {
@@ -23,6 +23,7 @@ class TokenClient {
     Token token;
     Duration debt{};
     Fit fit = Fit::kNoRoom;
+    bool is_partial = false;  // See Ask.
     bool answered = false;
     bool used = false;
   };
@@ -66,8 +67,9 @@ class TokenClient {
   // The packet no longer waits for its asks, or for those of some whole shards' places.
   void detach(HeldPacket& packet, PathMask places = kAllPlaces);
   void ask_again(HeldPacket& packet, PathMask places = kAllPlaces);
+  void defer(HeldPacket& packet, PathMask places);  // Asks again, but only once its other tokens have come.
 
-  // Gives up the tokens that have run out. `missed` must detach() those places of the packet, or ask_again().
+  // Gives up the tokens that have run out. `missed` must call one of those three for the places that it gets.
   void expire(Instant now, absl::FunctionRef<void(Ticket, PathMask)> missed);
 
   // All asks and tokens of the shard are void, as their session has ended.

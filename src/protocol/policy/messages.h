@@ -57,6 +57,7 @@ struct Ask {
   Duration age{};            // Of a backlog; 0 if it was asked for at once.
   bool in_train = false;     // It came with the packets of the ask before.
   bool holds_slice = false;  // Its packets keep a place at the slice of a full, smooth cap meanwhile.
+  bool is_partial = false;   // Its packets need another shard's token too.
   Instant due = kNever;      // At the owner, had nothing held it up on the way.
 };
 
@@ -66,9 +67,11 @@ struct Answer {
   std::uint8_t refuser = 0;  // Which of the ask's parts had no room.
   Instant until = kLongAgo;  // Of a token.
   Duration debt{};  // The pools have paid for it this long after its use, which a new owner must know.
+  // A partial ask's token lives this much longer than `until`, as it may have to wait for the others.
+  std::chrono::milliseconds extension{};
 };
 
-// A token is used up, or never will be.
+// A token is used up, or never will be. For a partial ask, it may come before the answer.
 struct Receipt {
   AskId ask = 0;
   bool used = false;

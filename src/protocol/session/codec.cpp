@@ -1,9 +1,9 @@
 // Asks, answers and receipts are lists of small numbers, with the lowest bits first here:
 //
-//   ask      priority:2 markable:1 in_train:1 parts-1:2 has_age:1 holds_slice:1 after_stall:1, bytes,
-//            [age in ms], and for each part:
+//   ask      priority:2 markable:1 in_train:1 parts-1:2 has_age:1 holds_slice:1 after_stall:1
+//            is_partial:1, bytes, [age in ms], and for each part:
 //            has_demand:1 has_fairness:1 cap, [demand], [fairness version, member key]
-//   answer   fit:2 step, and then the refusing part, or the milliseconds of debt
+//   answer   fit:2 step, and then the refusing part, or debt:12 extension, both in milliseconds
 //   receipt  used:1 step
 //
 // Asks are numbered as they come. A step leads from the last number of its list to this one, in zigzag code.
@@ -22,6 +22,8 @@ using Words = google::protobuf::RepeatedField<std::uint32_t>;
 
 constexpr Duration kLongestSpan = 2 * kWindow;
 constexpr std::size_t kWordBytes = 5;
+constexpr std::uint32_t kDebtValues = 1U << 12U;
+static_assert(kLongestSpan < 1ms * kDebtValues);
 
 class WordReader {
  public:
@@ -67,7 +69,8 @@ void write(const MemberParts& parts, wire::MemberParts& out) {
           .after_stall = (head & 256U) != 0,
           .age = (head & 64U) != 0 ? std::min<Duration>(1ms * words.next(), kLongestSpan) : 0s,
           .in_train = (head & 8U) != 0,
-          .holds_slice = (head & 128U) != 0};
+          .holds_slice = (head & 128U) != 0,
+          .is_partial = (head & 512U) != 0};
   for (std::uint32_t i = 0; i <= (head >> 4U & 3U); ++i) {
     const std::uint32_t word = words.next();
     Ask::Part& part =
@@ -164,7 +167,8 @@ void TokenCodec::write(const Ask& ask, OrderedStream& stream) {
   Words& words = *stream.batch(kWordBytes * (3 + 4 * ask.parts.size())).mutable_asks();
   words.Add(static_cast<std::uint32_t>(ask.precedence.priority) | (ask.precedence.markable ? 4U : 0U) |
             (ask.in_train ? 8U : 0U) | (ask.age > 0s ? 64U : 0U) | (ask.holds_slice ? 128U : 0U) |
-            (ask.after_stall ? 256U : 0U) | static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
+            (ask.after_stall ? 256U : 0U) | (ask.is_partial ? 512U : 0U) |
+            static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
   words.Add(ask.bytes);
   if (ask.age > 0s) words.Add(static_cast<std::uint32_t>(ask.age / 1ms));
   for (const Ask::Part& part : ask.parts) {
@@ -189,7 +193,9 @@ void TokenCodec::write(const Answer& answer, OrderedStream& stream, Instant due)
   wire::SliceBatch& batch = stream.batch(2 * kWordBytes, due);
   batch.add_answers(step(last_answer_, answer.ask) << 2U | static_cast<std::uint32_t>(answer.fit));
   if (answer.fit == Fit::kNoRoom) return batch.add_answers(answer.refuser);
-  batch.add_answers(std::chrono::ceil<std::chrono::milliseconds>(at_least(answer.debt)).count());
+  const auto debt =
+      std::chrono::ceil<std::chrono::milliseconds>(std::min(at_least(answer.debt), kLongestSpan));
+  batch.add_answers(debt.count() + answer.extension.count() * kDebtValues);
   const Stamp until = stream.other_clock(answer.until);
   if (!batch.has_tokens_until() || static_cast<std::int32_t>(until - batch.tokens_until()) < 0)
     batch.set_tokens_until(until);
@@ -215,7 +221,8 @@ void TokenCodec::read_answers(Instant now, const wire::SliceBatch& batch,
       answer.refuser = static_cast<std::uint8_t>(detail);
     } else {
       answer.until = until;
-      answer.debt = std::min<Duration>(1ms * detail, kLongestSpan);
+      answer.debt = std::min<Duration>(1ms * (detail % kDebtValues), kLongestSpan);
+      answer.extension = 1ms * (detail / kDebtValues);
     }
     take(answer);
   }
