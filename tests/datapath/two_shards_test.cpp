@@ -82,17 +82,17 @@ TEST_F(TwoShards, ARefusalWithdrawsTheOtherAskAndItsLateTokenPaysForNothing) {
   EXPECT_THAT(receipts(kSender), IsEmpty());
 }
 
-TEST_F(TwoShards, ATokenThatRunsOutIsAskedForAgainWhenTheOtherComes) {
+TEST_F(TwoShards, ATokenThatRunsOutIsRenewedWhileTheOtherIsAwaited) {
   ask_both();
   answer(kSender, 1);
-  pass(150ms);
+  pass(50ms);
   EXPECT_THAT(receipts(kSender), ElementsAre(Pair(1, false)));
-  EXPECT_THAT(take_asks(kSender), IsEmpty());
-  answer(kReceiver, 1);
+  EXPECT_THAT(take_asks(kReceiver), IsEmpty());
   const std::vector<Ask> again = take_asks(kSender);
   ASSERT_EQ(again.size(), 1);
   EXPECT_EQ(again[0].parts[0].demand, 0);
   answer(kSender, 2);
+  answer(kReceiver, 1);
   EXPECT_EQ(bytes, 1000);
 }
 

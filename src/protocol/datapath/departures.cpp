@@ -70,10 +70,8 @@ void Policer::release(Instant now, std::vector<Decision>& decisions) {
 // The packet's token for these places has run out.
 void Policer::miss_token(Instant now, Ticket ticket, PathMask places) {
   HeldPacket& packet = queues_[ticket];
-  if (packet.due_since == packet.arrived &&
-      (tokens_.granted(packet).places | packet.deferred) != packet.unplaced) {
-    // Another shard is keeping it waiting, so this one is asked again when that has paid.
-    tokens_.defer(packet, places);
+  if (tokens_.granted(packet).places != packet.unplaced) {
+    tokens_.renew(now, packet, places);
   } else if (meets_full(packet.queue->path)) {
     // At a full pool a second ask would be answered last, while the tokens of the packets behind ran out too.
     evict(now, ticket);
@@ -110,7 +108,7 @@ Instant Policer::next_deadline() const {
 }
 
 void Policer::take(Instant now, ShardId shard, const Answer& answer) {
-  const TokenClient::Answered answered = tokens_.take(now, shard, answer);
+  const TokenClient::Answered answered = tokens_.take(shard, answer);
   for (const Ticket ticket : answered.packets) {
     const HeldPacket& packet = queues_[ticket];
     Queue& queue = *packet.queue;

@@ -78,8 +78,7 @@ struct HeldPacket : Packet {
   Ticket previous = kNoTicket;
   Ticket next = kNoTicket;
   std::array<AskId, kMostCaps> asks{};  // By place; 0 for none. Places in one shard have the same ask.
-  PathMask deferred = 0;  // Their tokens have run out. They are asked for again once the others have come.
-  Instant due_since;      // Its asks could be made from then on: its arrival, or the end of that deferral.
+  Instant due_since;  // Its asks could be made from then on: its arrival, or the last renewal of a token.
 
   [[nodiscard]] bool has_asked() const { return asks != decltype(asks){}; }
   void set_ask(PathMask places, AskId id) {

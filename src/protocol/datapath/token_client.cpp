@@ -39,7 +39,7 @@ constexpr double kMostRunBytes = 1 << 28;
           .age = age,
           .in_train = first.in_train};
   ask.is_partial = wanted.pays != first.unplaced;
-  // It has another shard's token, which would run out in a long queue.
+  // An ask that renews a token has had its turn in the pool's queue already.
   ask.holds_slice = first.due_since > first.arrived;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
@@ -90,7 +90,7 @@ std::vector<Ticket> TokenClient::ask(Instant now, ShardId shard, Duration gap, s
   Ticket& next = queue->next_to_ask_of(shard);
   for (; next != kNoTicket; next = queues_[next].next) {
     HeldPacket& packet = queues_[next];
-    const PathMask places = packet.unplaced & ~packet.deferred & in_shard;
+    const PathMask places = packet.unplaced & in_shard;
     if (places == 0 || packet.asks[std::countr_zero(places)] != 0) continue;
     if (now > std::max(packet.due_since, turn.behind_since) + tuning::kLongestAskWait) {
       count_unasked(queue->path, packet, places);
@@ -126,7 +126,7 @@ std::vector<Ticket> TokenClient::ask(Instant now, ShardId shard, Duration gap, s
   return late;
 }
 
-TokenClient::Answered TokenClient::take(Instant now, ShardId shard, const Answer& answer) {
+TokenClient::Answered TokenClient::take(ShardId shard, const Answer& answer) {
   OpenAsk* const ask = find(shard, answer.ask);
   if (ask == nullptr || std::exchange(ask->answered, true)) return {};
   ask->fit = answer.fit;
@@ -135,7 +135,6 @@ TokenClient::Answered TokenClient::take(Instant now, ShardId shard, const Answer
     ask->token.until = answer.until + answer.extension;
     ask->debt = answer.debt;
     granted_.push_back({{shard, sessions_[shard].resets}, answer.ask});
-    for (const Ticket ticket : answered.packets) end_deferral(now, queues_[ticket]);
   }
   close_if_done(shard, answer.ask);
   return answered;
@@ -179,7 +178,6 @@ void TokenClient::detach(HeldPacket& packet, PathMask places) {
 
 void TokenClient::ask_again(HeldPacket& packet, PathMask places) {
   detach(packet, places);
-  packet.deferred &= ~places;
   Queue& queue = *packet.queue;
   places &= packet.unplaced;
   for (std::size_t i = 0; i < queue.path.size; ++i) {
@@ -188,9 +186,9 @@ void TokenClient::ask_again(HeldPacket& packet, PathMask places) {
   want(queue, places);
 }
 
-void TokenClient::defer(HeldPacket& packet, PathMask places) {
-  detach(packet, places);
-  packet.deferred |= places;
+void TokenClient::renew(Instant now, HeldPacket& packet, PathMask places) {
+  ask_again(packet, places);
+  packet.due_since = now;
   for (std::size_t i = 0; i < kMostCaps; ++i) {
     if (has(places, i)) packet.weights[i] = 0;  // Those pools have counted it as demand already.
   }
@@ -265,12 +263,6 @@ absl::InlinedVector<Ticket, 2> TokenClient::waiting_for(ShardId shard, AskId id)
     if (packet.asks[place] == id && packet.queue->path[place].shard == shard) tickets.push_back(ticket);
   }
   return tickets;
-}
-
-void TokenClient::end_deferral(Instant now, HeldPacket& packet) {
-  if (packet.deferred == 0 || (granted(packet).places | packet.deferred) != packet.unplaced) return;
-  packet.due_since = now;
-  ask_again(packet, packet.deferred);
 }
 
 void TokenClient::close_if_done(ShardId shard, AskId id) {

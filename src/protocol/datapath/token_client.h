@@ -55,7 +55,7 @@ class TokenClient {
     absl::InlinedVector<Ticket, 2> packets;
     PathMask places = 0;
   };
-  [[nodiscard]] Answered take(Instant now, ShardId shard, const Answer& answer);
+  [[nodiscard]] Answered take(ShardId shard, const Answer& answer);
 
   // ---- Spending
 
@@ -67,7 +67,8 @@ class TokenClient {
   // The packet no longer waits for its asks, or for those of some whole shards' places.
   void detach(HeldPacket& packet, PathMask places = kAllPlaces);
   void ask_again(HeldPacket& packet, PathMask places = kAllPlaces);
-  void defer(HeldPacket& packet, PathMask places);  // Asks again, but only once its other tokens have come.
+  // Asks again for a token that ran out while the packet waited for another shard.
+  void renew(Instant now, HeldPacket& packet, PathMask places);
 
   // Gives up the tokens that have run out. `missed` must call one of those three for the places that it gets.
   void expire(Instant now, absl::FunctionRef<void(Ticket, PathMask)> missed);
@@ -116,7 +117,6 @@ class TokenClient {
   [[nodiscard]] bool is_current(SessionId id) const { return sessions_[id.shard].resets == id.resets; }
   [[nodiscard]] OpenAsk* find(ShardId shard, AskId id);
   [[nodiscard]] absl::InlinedVector<Ticket, 2> waiting_for(ShardId shard, AskId id);
-  void end_deferral(Instant now, HeldPacket& packet);
   void close_if_done(ShardId shard, AskId id);
 
   Queues& queues_;
