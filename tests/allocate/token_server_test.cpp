@@ -273,6 +273,17 @@ TEST_F(AccountStory, ALooseCapBorrowsWhatIsStrandedForAMoment) {
   EXPECT_EQ(ledger().overdraft(), 0);
 }
 
+TEST_F(AccountStory, APlanLeavesOutServersThatHoldAndWantNothingUnlessTheyFlap) {
+  report(0, 2);
+  pass(200ms);
+  EXPECT_EQ(accounts.open(kFirst).claims().size(), 1);
+  servers[2].flaps_until = now + 1s;
+  pass(200ms);
+  EXPECT_EQ(accounts.open(kFirst).claims().size(), 2);
+  pass(1s);
+  EXPECT_EQ(accounts.open(kFirst).claims().size(), 1);
+}
+
 TEST_F(AccountStory, ACapThatFallsQuietReturnsToItsDefaultSlices) {
   report(0, 2);
   pass(200ms);

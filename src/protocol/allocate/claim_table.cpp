@@ -51,11 +51,12 @@ void ClaimTable::set_aside(std::size_t place) {
 }
 
 std::optional<std::size_t> ClaimTable::find(ServerIndex server) const {
+  if (last_found_ < size() && servers_[last_found_] == server) return last_found_;
   // No search is needed while every server has a claim.
   if (server < size() && servers_[server] == server) return server;
   const auto* const found = std::ranges::lower_bound(servers_, server);
   if (found == servers_.end() || *found != server) return std::nullopt;
-  return found - servers_.begin();
+  return last_found_ = found - servers_.begin();
 }
 
 void ClaimTable::remove(std::size_t place) {

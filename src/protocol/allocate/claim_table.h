@@ -56,6 +56,8 @@ class ClaimTable {
 
   absl::InlinedVector<ServerIndex, 12>
       servers_;  // Apart from the rest, so that a search reads little memory.
+  mutable std::size_t last_found_ =
+      0;  // A guess for the next search: each ask looks for its server three times.
   std::vector<Claimant> claimants_;
   std::vector<Claim> claims_;
   absl::flat_hash_map<ServerIndex, FairnessVersion> told_versions_;  // Of claims that were set aside.

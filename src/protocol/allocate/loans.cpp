@@ -21,8 +21,9 @@ void Loans::take(Instant now, std::uint32_t session, std::span<const Receipt> re
     const std::uint32_t place = loan->second - removed_;
     open_.erase(loan);
     closing_.emplace_back(place, receipt.used);
-    prefetch_object(ledger_at(place));
+    prefetch_object(entries_[place]);
   }
+  for (const auto& [place, used] : closing_) prefetch_object(ledger_at(place));
   for (const auto& [place, used] : closing_) ledger_at(place).pool().prefetch_settle();
   for (const auto& [place, used] : closing_) close(now, place, used, used_by);
 }

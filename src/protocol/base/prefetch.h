@@ -4,14 +4,16 @@
 
 namespace tidegate {
 
+inline constexpr std::size_t kCacheLineBytes = 64;
+
 // Starts to load an object into the cache. Many such loads overlap, so work on a batch waits for memory once
 // and not once for each item.
 template <typename T>
 [[gnu::always_inline]] inline void prefetch_object(const T& object) {
-  constexpr std::size_t kCacheLine = 64;
   const auto* const bytes = reinterpret_cast<const char*>(&object);
 #pragma GCC unroll 32
-  for (std::size_t offset = 0; offset < sizeof(T); offset += kCacheLine) __builtin_prefetch(bytes + offset);
+  for (std::size_t offset = 0; offset < sizeof(T); offset += kCacheLineBytes)
+    __builtin_prefetch(bytes + offset);
   if constexpr (sizeof(T) > alignof(T)) __builtin_prefetch(bytes + sizeof(T) - 1);
   asm volatile("");  // Otherwise GCC finds that a caller has no effect, and deletes the calls to it.
 }

@@ -139,6 +139,8 @@ Area Meter::savings(Instant now, Share spare) const {
       left -= area(raise.amount, std::clamp(raise.since, start, now) - start);
     return left;
   };
+  for (std::uint32_t i = 0; i < log_.size(); i += kCacheLineBytes / sizeof(Spending))
+    prefetch_object(log_[log_.size() - 1 - i].at);
   Area least = left_if_from(now);
   for (std::uint32_t i = log_.size(); i > 0 && log_[i - 1].at > now - kWindow; --i) {
     spent += log_[i - 1].cost;

@@ -170,6 +170,7 @@ std::size_t Ledger::place_of(ServerIndex server) const {
            (place == 0 || entries_[place - 1].server < server);
   };
   if (!is_place(last_place_)) ++last_place_;
+  if (!is_place(last_place_)) last_place_ = server;  // Right while every server is listed.
   if (!is_place(last_place_))
     last_place_ = std::ranges::lower_bound(entries_, server, {}, &Entry::server) - entries_.begin();
   return last_place_;

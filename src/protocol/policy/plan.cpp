@@ -1,5 +1,7 @@
 #include "policy/plan.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -238,7 +240,7 @@ class Division {
     find_stretch();
 
     plan_.slices.resize(situation_.claims.size());
-    std::vector<std::size_t> thin;
+    absl::InlinedVector<std::size_t, 128> thin;
     for (std::size_t i = 0; i < situation_.claims.size(); ++i) {
       const Claim& claim = situation_.claims[i];
       if (claim.reach == Reach::kSilent) {
@@ -276,6 +278,7 @@ class Division {
       double seconds = 0;
     };
     std::vector<Move> moves;
+    moves.reserve(plan_.slices.size() + 1);
     double capacity = to_fraction(situation_.capacity - (plan_.needs_defaults ? 0 : situation_.unclaimed));
     double rest = capacity;
     for (std::size_t i = 0; i < plan_.slices.size(); ++i) {
@@ -379,7 +382,7 @@ class Division {
   double cap_;  // This and the other rates are in bytes a second.
   double capacity_;
   Plan plan_;
-  std::vector<Demand> demands_;
+  absl::InlinedVector<Demand, 8> demands_;
   double total_ = 0;
   double dense_ = 0;
   double thin_ = 0;
