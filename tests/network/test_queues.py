@@ -224,6 +224,20 @@ class Queues(unittest.TestCase):
         run("ip link set far down")
         self.check_that_losses_are_not_billed()
 
+    def test_a_backlog_that_outlasts_the_server_is_a_gap(self):
+        def gap_seconds():
+            intervals = json.loads(network.tidegate(f"usage {self.group} --from 1h --json"))["intervals"]
+            return sum(gap["seconds"] for interval in intervals for gap in interval["gaps"])
+
+        self.start("unlimited")
+        time.sleep(3)  # Until the gap of that restart has closed.
+        before = gap_seconds()
+        self.shape("500kbit", "pfifo limit 1000")
+        self.offer(500, 1).result()
+        point_at_sink(1, "10.0.20.1")
+        time.sleep(3)
+        self.assertEqual(gap_seconds(), before + 1)
+
     def test_a_dead_gateway_spares_the_flows_that_take_a_live_one(self):
         run("ip address add 10.0.22.1/32 dev lo")
         with made_on("s1", lambda: open("/proc/sys/net/ipv4/fib_multipath_hash_policy", "w")) as setting:

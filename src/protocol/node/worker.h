@@ -82,8 +82,15 @@ class Worker {
 
   // Leaves a packet of this batch unbilled while it waits in a queue behind the server. Pass the result to
   // settle() when it has left that queue, or has been dropped there.
-  [[nodiscard]] Charge postpone(const PacketHeader& header) { return outcomes_.postpone(charge_of(header)); }
-  void settle(const Charge& charge, bool has_left) { outcomes_.settle(charge, has_left); }
+  [[nodiscard]] Charge postpone(const PacketHeader& header) {
+    const Charge charge = outcomes_.postpone(charge_of(header));
+    counters_.postponed_bytes.add(charge.length);
+    return charge;
+  }
+  void settle(const Charge& charge, bool has_left) {
+    outcomes_.settle(charge, has_left);
+    counters_.postponed_bytes.set(counters_.postponed_bytes.get() - charge.length);
+  }
   [[nodiscard]] BacklogDebt::Caps enforced_caps(const Charge& charge) const {
     return policer_.enforced_caps(charge);
   }
@@ -130,6 +137,7 @@ class Worker {
     Published<std::uint64_t> out_of_service_packets;
     Published<std::uint64_t> unpoliced_packets;
     Published<std::uint64_t> billing_doubts;
+    Published<std::uint64_t> postponed_bytes;
     Published<Instant> last_packet{kLongAgo};
     Published<Instant> backlog_until{kLongAgo};  // See StallMemory.
   };

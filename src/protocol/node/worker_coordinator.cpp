@@ -256,6 +256,7 @@ void WorkerCoordinator::add_counters(ServerCounters& counters) const {
     counters.out_of_service_packets += own.out_of_service_packets.get();
     counters.unpoliced_packets += own.unpoliced_packets.get();
     counters.billing_doubts += own.billing_doubts.get();
+    counters.postponed_bytes += own.postponed_bytes.get();
   }
 }
 

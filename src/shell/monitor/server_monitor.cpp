@@ -267,6 +267,8 @@ class ServerMonitor final : public Monitor {
         last_sampled_.status.applied_version == 0 &&
         seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
     sample.unconfirmed = seen.status.counters.billing_doubts > last_sampled_.status.counters.billing_doubts;
+    // The kernel may send its backlog after the process has ended, and nobody bills it then.
+    sample.unconfirmed |= exiting && seen.status.counters.postponed_bytes > 0;
     totals_.add_second(sample.lines);
     last_sampled_ = {.at = seen.at, .status = seen.status, .counters = seen.counters};
     return sample;
