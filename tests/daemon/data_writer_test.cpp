@@ -99,5 +99,19 @@ TEST(DataWriter, NamesTheDatagramThatTheKernelRefused) {
   EXPECT_EQ(writer.unsent()[0].bytes.size(), too_long.size());
 }
 
+// A stamp that finds the socket's buffer full is lost, and its datagram would not be billed.
+TEST(DataWriter, ConfirmsAWholeBatchThoughItsBuffersAreSmall) {
+  constexpr int kCommonLimit = 212'992;  // Of net.core.rmem_max.
+  const Fd sink = bind_udp(Endpoint::loopback(0)).value();
+  std::vector<NextHop> hops;
+  hops.push_back(NextHop::open(Endpoint::loopback(0), Endpoint::of_socket(sink.get()), kCommonLimit).value());
+  for (const std::size_t size : {100, 1400, 9000, 60'000}) {
+    DataWriter writer(hops);
+    std::vector<std::byte> bytes(size);
+    EXPECT_EQ(writer.send(std::vector(250, Datagram{bytes}), local_now() + 1h), 250);
+    EXPECT_EQ(writer.unconfirmed().size(), 0) << size << " bytes each";
+  }
+}
+
 }  // namespace
 }  // namespace tidegate

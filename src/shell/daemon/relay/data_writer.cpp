@@ -24,6 +24,16 @@ void note_taken(NextHop::Signs& signs, const Datagram& datagram) {
   set_flag(signs.taken);
 }
 
+// How many of these datagrams may be traced in one call. Their stamps must fit the outlet's receive buffer,
+// which many systems limit to 416 KiB. A datagram may get two stamps, and threads share the outlet.
+std::size_t fit_in_stamp_buffer(std::span<const Datagram> datagrams) {
+  constexpr std::size_t kMostMemory = std::size_t{64} << 10;
+  std::size_t count = 0;
+  for (std::size_t memory = 0; count < datagrams.size() && memory < kMostMemory; ++count)
+    memory += kernel_memory_of(datagrams[count].bytes.size());
+  return count;
+}
+
 }  // namespace
 
 DataWriter::DataWriter(const std::vector<NextHop>& hops)
@@ -105,7 +115,10 @@ std::size_t DataWriter::send_run(std::span<const Datagram> run, Instant deadline
   std::size_t taken = untraced > 0 ? hand_over(run.first(untraced), 0, deadline, revoked) : 0;
   const std::span rest = run.subspan(untraced);
   const std::size_t traced = std::min(rest.size(), watch.room(onward.outlet));
-  if (traced > 0) taken += send_traced(local_now(), rest.first(traced), deadline, revoked);
+  for (std::size_t first = 0, count = 0; first < traced; first += count) {
+    count = fit_in_stamp_buffer(rest.subspan(first, traced - first));
+    taken += send_traced(local_now(), rest.subspan(first, count), deadline, revoked);
+  }
   for (const Datagram& surplus : rest.subspan(traced)) unsent_.push_back(surplus);
   return taken;
 }

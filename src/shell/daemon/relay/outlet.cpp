@@ -34,19 +34,23 @@ struct Report {
 
 bool is_settled(const std::shared_ptr<Trace>& trace) { return trace->fate != Trace::Fate::kHeld; }
 
-// The most kernel memory that the datagrams which nothing has overtaken can take. Each has a buffer, with
-// room for headers, whose size is a power of two, and a descriptor.
+// The most kernel memory that the datagrams which nothing has overtaken can take.
 std::size_t most_memory_in_order(std::span<const std::shared_ptr<Trace>> traces) {
-  constexpr std::size_t kHeaderRoom = 512;
-  constexpr std::size_t kDescriptorBytes = 512;
   std::size_t bytes = 0;
   for (const std::shared_ptr<Trace>& trace : traces) {
-    if (!trace->overtaken) bytes += std::bit_ceil(trace->size + kHeaderRoom) + kDescriptorBytes;
+    if (!trace->overtaken) bytes += kernel_memory_of(trace->size);
   }
   return bytes;
 }
 
 }  // namespace
+
+// It has a descriptor, and a buffer with room for headers, whose size is a power of two.
+std::size_t kernel_memory_of(std::size_t datagram_bytes) {
+  constexpr std::size_t kHeaderRoom = 512;
+  constexpr std::size_t kDescriptorBytes = 512;
+  return std::bit_ceil(datagram_bytes + kHeaderRoom) + kDescriptorBytes;
+}
 
 std::size_t Outlet::held_memory() const {
   int bytes = 0;

@@ -14,6 +14,9 @@
 
 namespace tidegate {
 
+// The most kernel memory that a datagram of this size takes, and that its stamp takes.
+[[nodiscard]] std::size_t kernel_memory_of(std::size_t datagram_bytes);
+
 // Follows one datagram through the kernel. Its sender asks for a transmit timestamp, which the driver puts in
 // the socket's error queue, with a copy of the packet, when it takes the datagram.
 struct Trace {
