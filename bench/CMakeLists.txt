@@ -25,6 +25,8 @@ endif()
 add_executable(socket_bench socket_bench.cpp)
 target_link_libraries(socket_bench PRIVATE tidegate_cluster tidegate_client)
 
+add_executable(frame_flood frame_flood.cpp)  # For scripts/bench-attached.
+
 add_executable(admin_bench admin_bench.cpp)
 add_dependencies(admin_bench tidegate)
 target_compile_definitions(admin_bench PRIVATE TIDEGATE_PROGRAM="$<TARGET_FILE:tidegate>")

@@ -40,6 +40,13 @@ So tables now come from an arena that is aligned to its size, and the kernel's `
 **No mark.** An extra VLAN tag carries the index of a note through the TAP, and `tc_index` carries it from there to the hook. The note restores the mark and the priority, and holds the deadline. The kernel parses and marks, so the daemon has no parser.
 
 **Two TAPs.** One without segmentation offload makes the kernel cut 64 KB packets for small caps. Large caps take the other.
+My first border was 1 Gbps. CUBIC then got 96 to 98% of caps of 20, 100 and 2,000 Mbps as goodput, and 83 to 94% of 5,000, but only 70% of 800: probably because in segments the flow is dense enough for a lane that only drops.
+With the border at 200 Mbps, it got 93 to 96% of 190, 200, 400 and 800. Each figure is one run of 2 s, with one flow or four and no added delay.
+
+## What it costs
+
+[The figures](../docs/performance.md#attached-servers) miss the target, and nothing has been tuned. In one profile, the look-up had 1,305 samples, the main program 1,122, parsing 234, the lanes' rules 183 and the clock 168.
+The first two are short, so I take them to be waiting for memory: a table entry, a `CapState` and a credit, all in small pages. Over half of the control thread's samples were the kernel clearing the maps at the start.
 
 ## What is left
 
@@ -52,4 +59,5 @@ So tables now come from an arena that is aligned to its size, and the kernel's `
 | MPLS, PPPoE, headers of offloaded tunnels | Parse them |
 | A restart stops traffic; a crash loses the last second's usage | Take over the old maps, which outlive the daemon, and hand the lease on |
 | `CAP_SYS_ADMIN` | Keep the programs' numbers in the data directory, and replace by number |
+| CPU a packet | Skip `CapState` while no cap has packets away; sweep only caps that the kernel has touched; read and write the TAPs in batches, on several threads |
 | Memory for each processor | Make a processor's map when it first sees a packet |

@@ -28,7 +28,8 @@ struct Sender {
 
 class Server {
  public:
-  explicit Server(std::size_t workers) : senders(workers + 1) {
+  explicit Server(std::size_t workers, KernelCredit* kernel = nullptr)
+      : buckets(kernel), senders(workers + 1) {
     for (std::size_t i = 1; i <= workers; ++i) senders[i].worker_credit.emplace(buckets);
     renew();
   }
@@ -245,6 +246,34 @@ TEST(Bucket, ACutIsConfirmedOnlyOnceTheBatchInHandHasLeft) {
   EXPECT_LE(server.freed_from, server.now + 1ms);
   ASSERT_TRUE(server.senders[1].worker_credit->begin(server.now));
   EXPECT_FALSE(server.senders[1].worker_credit->has(kId, 1)) << "credit at the old price is void";
+}
+
+struct FakeKernel : KernelCredit {
+  void share(Bucket*) override {}
+  CreditDeadlines& deadlines() override { return published; }
+  void recall(CapId cap) override { recalled.push_back(cap); }
+  std::optional<Instant> heard_by(std::uint64_t) override { return heard_at; }
+
+  CreditDeadlines published;
+  std::vector<CapId> recalled;
+  std::optional<Instant> heard_at;
+};
+
+TEST(Bucket, ACutIsConfirmedOnlyOnceTheKernelsCoresHaveHeardOfIt) {
+  FakeKernel kernel;
+  Server server(0, &kernel);
+  server.grant(kWholeCap, kStart - 2s);
+  ASSERT_TRUE(server.lend(6ms));
+  server.grant(kEven, server.now);
+  EXPECT_EQ(kernel.recalled, std::vector{kId});
+  server.now += 30ms;
+  server.control();
+  EXPECT_TRUE(server.allowance.is_cutting());
+
+  kernel.heard_at = server.now + 2ms;
+  server.control();
+  EXPECT_FALSE(server.allowance.is_cutting());
+  EXPECT_GE(server.freed_from, *kernel.heard_at);
 }
 
 TEST(Bucket, AWorkerThatNeverReturnsDelaysACutOnlyUntilItsDeadline) {

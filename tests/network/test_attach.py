@@ -5,6 +5,7 @@ Usage: test_attach.py TIDEGATE_PROGRAM NO_TCX_LIBRARY [TEST]
 import bisect
 import itertools
 import json
+import multiprocessing
 import pathlib
 import random
 import signal
@@ -119,6 +120,27 @@ class TaggedFlow(Flow):
         self.sender.send(self.headers + payload)
 
 
+class Flood(Flow):
+    """Dense enough for a full cap to keep its lane. Two processes send it, so two cores spend from that."""
+
+    def __init__(self, member):
+        super().__init__(member, 30_000 * 8 * LENGTH)
+        self.threads = self.threads[1:]
+        self.senders = [multiprocessing.Process(target=self.send_all) for _ in range(2)]
+
+    def __enter__(self):
+        for sender in self.senders:
+            sender.start()
+        return super().__enter__()
+
+    def __exit__(self, *_):
+        for sender in self.senders:
+            sender.kill()
+            sender.join()
+        super().__exit__()
+        self.numbers.clear()  # Each sender has its own order.
+
+
 def fullest_second(*flows, since=0.0):
     """In bits."""
     times = sorted(at for flow in flows for at in flow.times if at >= since)
@@ -199,14 +221,17 @@ class Attached(unittest.TestCase):
             eventually(lambda: self.billed(direction) >= least, 20)
             self.assertLess(self.billed(direction), 1.15 * least)
 
+    def pause_server(self, seconds):
+        self.router.nodes["s0"].send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        self.router.nodes["s0"].send_signal(signal.SIGCONT)
+
     def expect_cap_whatever_happens_to_the_daemon(self):
         server = self.router.nodes["s0"]
         with Flow(MEMBERS[0], 2 * CAP) as out, Flow(MEMBERS[1], 2 * CAP, inwards=True) as back:
             for pause in (0.03, 0.3, 1.5):
                 time.sleep(1)
-                server.send_signal(signal.SIGSTOP)
-                time.sleep(pause)
-                server.send_signal(signal.SIGCONT)
+                self.pause_server(pause)
             eventually(self.router.is_leased)
             time.sleep(1.5)
         for direction, flow in (("egress", out), ("ingress", back)):
@@ -274,6 +299,20 @@ class Attached(unittest.TestCase):
             time.sleep(1)
         self.assertGreater(fullest_second(flow), STRICT * CAP)
         self.assertEqual(fullest_second(flow, since=killed + 0.2), 0)
+
+    def test_the_kernel_keeps_a_full_cap_by_itself(self):
+        self.lay("100Mbps")
+        with Flood(MEMBERS[0]) as flood:
+            def kernel_decides():
+                handed_over, arrived = self.router.handed_over(), len(flood.times)
+                time.sleep(0.2)
+                return self.router.handed_over() - handed_over < (len(flood.times) - arrived) / 2
+            eventually(kernel_decides)
+            time.sleep(1.5)
+            self.pause_server(0.3)
+            time.sleep(1.5)
+        self.expect_full_cap(flood, cap=100e6)
+        self.expect_bill("egress", flood)
 
     def test_a_ceiling_binds_only_its_address(self):
         self.lay("10Gbps")

@@ -12,11 +12,12 @@ inline constexpr std::uint32_t kMostUnread = kHandovers / 4;
 // redirect, and neither routing nor the firewall uses it, so the operator keeps the whole mark.
 inline constexpr std::uint32_t kReleasedBit = 0x8000;
 
-// An offloaded packet stays whole for a cap of 1 Gbps or more, of which it takes half a millisecond.
+// An offloaded packet stays whole for a cap of 200 Mbps or more, of which it takes under 3 ms. In segments,
+// faster TCP would look dense enough to need no queue.
 [[nodiscard]] inline Tap tap_for(CapId cap) {
   // BPF has no floating point, but positive numbers are in the order of their bits.
   const auto bytes = std::bit_cast<std::uint32_t>(wrapped_at(shared().terms, cap).cap_bytes.get());
-  return bytes >= std::bit_cast<std::uint32_t>(125e6F) ? kWholeTap : kCuttingTap;
+  return bytes >= std::bit_cast<std::uint32_t>(25e6F) ? kWholeTap : kCuttingTap;
 }
 
 // A flow that is too fast for the daemon would follow its own packets there for ever. So once its lane is
