@@ -50,6 +50,17 @@ On 480 pairs that had not been used for choosing:
 
 The last is also less code. All of these misses are on 30 ms paths. The two that one shard does not have are trains or jumbo packets, so **shards are still slightly worse there.**
 
+## Random schedules
+
+New seeds from 21000000, at `7a49bb23`. No cap was passed.
+
+| failed | 240 `shapes` | 200 `ceilings` | 120 `loads` | 120 `storms` |
+| --- | --- | --- | --- | --- |
+| one shard | 1 | 0 | 1, under huge trains | 0 |
+| three shards | 3 | 0 | the same | 0 |
+
+Two of the three miss by under a point (21000095, 21000122). In 21000007 a ceiling gets 85% beside trains in its group. One owner lets such packets skip the trains' queue, and two cannot see that they should. That cause is read from the code, and not traced.
+
 ## What shards cost
 
 The brief's peak for 8 s, on 96 servers (seed 610001, one run each, on a busy machine). The frame gap is 3.4 ms for each session.
