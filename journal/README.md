@@ -23,6 +23,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 ## Leases and outages
 
 - [leases](leases.md): A majority of allocators renews one short lease for each server. **Partly superseded** by [core](core.md).
+- [overload](overload.md): Why lost leases fed a storm of messages, and the limit that each remedy now has.
 - [lease-rules](lease-rules.md): The detailed rules of leases, each with its reason.
 - [owner](owner.md): The owner is elected apart from the Raft leader, and without a disk.
 - [safe-share](safe-share.md): A server without a lease takes cap ÷ N only on proof from its peers.

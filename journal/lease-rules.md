@@ -10,7 +10,7 @@ L and G are in `terms.h`, and the rest in `timing.h`. They are fixed at build ti
 | --- | --- | --- |
 | L | 400 ms | A lease runs this long from the sending of one heartbeat that a majority has counted |
 | G | 400 ms | The grace after it |
-| heartbeat gap | 100 ms | 50 ms unless the server is ready, vouched for and in touch with an owner; 20 ms once under 250 ms of the lease is left, and as a pledge ends |
+| heartbeat gap | 100 ms | 50 ms unless the server is ready, vouched for and in touch with an owner; 20 ms once under 250 ms of the lease is left, and as a pledge ends. Large rosters and slow answers [allow fewer](overload.md) |
 | echo life | 300 ms | A heartbeat counts only if it echoes a younger stamp of that replica |
 | owner lease | 300 ms | From a roll call that a majority has confirmed; the owner calls every 20 ms |
 | pledge | 400 ms | Given from 200 ms after a lease ends, and polled every 50 ms. Up to 900 ms for [thin shares](#thin-even-shares) |
@@ -73,7 +73,7 @@ and each next one 30 ms later. A replica's *placement* is how many of each serve
 | --- | --- |
 | is stopped on purpose, or is being removed | two round trips |
 | is known only by hearsay | no wait, if a majority has had none of its roll calls |
-| is dead or out of touch | 80 ms. Where roll calls have lately been late, or an owner has only stalled, twice the longest such gap, up to 240 ms. A replica leaves out its own stalls |
+| is dead or out of touch | 75 ms. Where roll calls have lately been late, or an owner has only stalled, twice the longest such gap, up to 240 ms. A replica leaves out its own stalls |
 | has under half of another's placement, as on a slow path | 150 ms of that |
 | has under three quarters of it, as on a lossy path | 1 s of that, once no server would be slow to greet. One replica's challenges for placement lie 1 s apart at first, and up to 32 s if they go on |
 | has lacked a saved change for 1 s | it gives up at once |
@@ -82,7 +82,7 @@ No replica promises a ballot to one whose roster is older than its own, or than 
 owns nothing, since it would price tokens by old caps and may have missed a change of replicas. Each replica logs when it wins or loses the slices or the lead, and why:
 
 ```
-a1 info: owns the slices under ballot 2b907e9001: a0 had been out of touch for 80 ms
+a1 info: owns the slices under ballot 2b907e9001: a0 had been out of touch for 75 ms
 a1 info: leads in term 10002: a0 had fallen silent
 ```
 

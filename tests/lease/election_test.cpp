@@ -55,7 +55,7 @@ TEST_F(Succession, ADeadOwnerIsReplacedWithoutALeader) {
   fleet.elect(std::nullopt);
   fleet.kill(kA0);
   EXPECT_LT(until_replaced(), kLeastPatience + 2ms);
-  EXPECT_THAT(fleet.take_news(1), ElementsAre(HasSubstr("a0 had been out of touch for 80 ms")));
+  EXPECT_THAT(fleet.take_news(1), ElementsAre(HasSubstr("a0 had been out of touch for 75 ms")));
   fleet.start(kA0);
   const Ballot second = ballot();
   fleet.run(3s);

@@ -202,6 +202,7 @@ Duration Fleet::up_to(Duration limit) { return Duration{random_() % (limit.count
 
 void Fleet::transmit(NodeId from, NodeId to, const wire::LeaseMessage& message) {
   ++messages;
+  if (on_send) on_send(from, message);
   reminders += message.has_reminder() ? 1 : 0;
   largest_message = std::max(largest_message, message.ByteSizeLong());
   if (network.loses_reminders && message.has_reminder()) return;

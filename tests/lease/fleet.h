@@ -89,6 +89,7 @@ class Fleet {
   Network network;
   std::uint64_t messages = 0;
   std::uint64_t reminders = 0;
+  std::function<void(NodeId from, const wire::LeaseMessage& message)> on_send;
   std::size_t largest_message = 0;
   std::uint64_t proofs_checked = 0;
 

@@ -332,8 +332,12 @@ TEST_F(Lease, RestartedReplicasLearnTheHighestBallotFromTheServers) {
     ASSERT_GT(fleet.owner_lease(0).ballot, std::exchange(before, fleet.owner_lease(0).ballot));
   }
   for (const NodeId replica : {kA0, kA1, kA2}) fleet.start(replica);
-  EXPECT_GE(fleet.run_until([&] { return fleet.has_owner_lease(0); }), kOwnerLeaseLength);
-  EXPECT_GT(fleet.owner_lease(0).ballot, before);
+  // They open at nearly the same instant, so their clocks' drift decides which one wins.
+  const auto first_ballot = [&] {
+    return std::max({fleet.owner_lease(0).ballot, fleet.owner_lease(1).ballot, fleet.owner_lease(2).ballot});
+  };
+  EXPECT_GE(fleet.run_until([&] { return first_ballot() != 0; }), kOwnerLeaseLength);
+  EXPECT_GT(first_ballot(), before);
 }
 
 TEST_F(Lease, SlicesGoThroughARelayThatTalksWithBothEnds) {

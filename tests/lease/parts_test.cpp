@@ -50,14 +50,14 @@ TEST(AttestationSeeker, BelievesOnlyAReplicaThatStaysAVoter) {
   AttestationSeeker seeker(context);
   seeker.set_region({.replicas = {{allocator_id(0)}, {allocator_id(1)}},
                      .next_replicas = {{allocator_id(1)}, {allocator_id(2)}}});
-  wire::Attestation attestation;
-  attestation.set_echo(context.stamper.stamp(at(5s)));
+  wire::HeartbeatAnswer answer;
+  answer.set_echo(context.stamper.stamp(at(5s)));
+  wire::Attestation& attestation = *answer.mutable_attestation();
   attestation.mutable_bound()->set_version(7);
   attestation.mutable_bound()->set_age_us(100'000);
-  for (const std::uint16_t replica : {0, 2, 3})
-    seeker.on_attestation(at(6s), allocator_id(replica), attestation);
+  for (const std::uint16_t replica : {0, 2, 3}) seeker.on_answer(at(6s), allocator_id(replica), answer);
   EXPECT_EQ(seeker.as_of(), kLongAgo);
-  seeker.on_attestation(at(6s), allocator_id(1), attestation);
+  seeker.on_answer(at(6s), allocator_id(1), answer);
   EXPECT_EQ(seeker.as_of(), at(5s) - at_least(100ms));
 }
 

@@ -14,7 +14,6 @@ namespace tidegate::sim {
 namespace {
 
 constexpr std::size_t kIpAndUdpBytes = 28;
-constexpr std::size_t kSocketMessages = 4096;
 constexpr std::uint32_t kMostIdleTicks = 10'000;
 constexpr std::size_t kLongestTracedMessage = 2048;
 constexpr Duration kStallGap = 1s;
@@ -139,14 +138,19 @@ void Process::post(Step step) {
   finish_step(time);
 }
 
+Processor::Lane Process::lane_of(NodeId from, const std::string& bytes) const {
+  if (is_slice_message(bytes)) return Processor::Lane::kOrdinary;
+  const bool between_replicas = from.role == Role::kAllocator && identity_.name.role == Role::kAllocator;
+  return between_replicas ? Processor::Lane::kReplicas : Processor::Lane::kUrgent;
+}
+
 void Process::deliver(NodeId from, const std::string& bytes) {
   if (state_ == State::kRunning && processor_) {
     const bool slice = is_slice_message(bytes);
-    processor_->add(slice ? Processor::Lane::kOrdinary : Processor::Lane::kUrgent,
-                    [this, from, bytes, slice] {
-                      processor_->count_message(slice ? bytes.size() : 0);
-                      read_message(from, bytes);
-                    });
+    processor_->add(lane_of(from, bytes), [this, from, bytes, slice] {
+      processor_->count_message(slice ? bytes.size() : 0);
+      read_message(from, bytes);
+    });
   } else {
     read_message(from, bytes);
   }
@@ -156,11 +160,15 @@ void Process::read_message(NodeId from, const std::string& bytes) {
   if (state_ == State::kRunning) {
     const std::pair message(from, &bytes);
     post([this, &message](Instant now) { handle_message(now, message.first, *message.second); });
-  } else if (state_ == State::kPaused && backlog_messages_++ < kSocketMessages) {
+  } else if (state_ == State::kPaused && backlog_messages_++ < Processor::kSocketMessages) {
     if (wire::Envelope message;
         clock_stopped_at_ && message.ParseFromString(bytes) && message.lease().has_reminder())
       reminders_.push_back({from, std::move(message)});
-    post([this, from, bytes](Instant now) { handle_message(now, from, bytes); });
+    // Reading the backlog takes time too. After a stop of the clock it is read at once, so that the
+    // reminders in it come before the next packet.
+    post([this, from, bytes](Instant now) {
+      processor_ && !catching_up_ ? deliver(from, bytes) : handle_message(now, from, bytes);
+    });
   }
 }
 
@@ -215,6 +223,7 @@ void Process::handle_timer(Instant now) {
 }
 
 void Process::finish_step(Instant now) {
+  if (state_ == State::kDown) return;  // A step within this one has ended an orderly stop.
   observe(now);
   if (stopping_ && has_stopped(now)) {
     world_.trace("{} has stopped", identity_.address);

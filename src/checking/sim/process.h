@@ -98,6 +98,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   void send(NodeId to, const wire::Envelope& message) final;
   void wake(std::uint32_t tag) final;
   void stall_now_and_then();
+  [[nodiscard]] Processor::Lane lane_of(NodeId from, const std::string& bytes) const;
   void read_message(NodeId from, const std::string& bytes);
   void handle_message(Instant now, NodeId from, const std::string& bytes);
   void handle_timer(Instant now);

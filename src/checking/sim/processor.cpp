@@ -7,6 +7,7 @@ namespace tidegate::sim {
 namespace {
 
 constexpr Duration kTurnLength = 10ms;
+constexpr Duration kLongestRead = 20ms;  // As in net/transport.cpp.
 constexpr std::size_t kMostWaiting = 65536;
 constexpr Duration kStaleAfter = 250ms;
 
@@ -21,8 +22,9 @@ constexpr Duration kStaleAfter = 250ms;
 void Processor::add(Lane lane, Work work) {
   if (!busy_ && free_at_ <= world_.now()) return run(lane, work);
   std::deque<Work>& waiting = lanes_.at(static_cast<std::size_t>(lane));
+  if (lane == Lane::kTimer) timer_due_ = world_.now() + kLongestRead;
   if (lane != Lane::kOrdinary) {
-    waiting.push_back(std::move(work));
+    if (waiting.size() < kSocketMessages) waiting.push_back(std::move(work));
   } else if (waiting.size() < kMostWaiting) {
     waiting.emplace_back([this, stale_at = world_.now() + kStaleAfter, work = std::move(work)] {
       if (world_.now() <= stale_at) work();
@@ -48,7 +50,7 @@ void Processor::run(Lane lane, const Work& work) {
   const Duration start = measured ? thread_time() : 0ns;
   work();
   if (measured) cost_ += from_seconds(to_seconds(thread_time() - start) * code_time_.slowdown);
-  free_at_ = world_.now() + (world_.now() < 0ns ? 0ns : cost_);
+  free_at_ = world_.now() + cost_;
   if (lane == Lane::kTimer) turn_ends_ = free_at_ + kTurnLength;
   if (lane == Lane::kPackets) batch_due_ = free_at_ + kTurnLength;
   wake_for_next();
@@ -60,8 +62,10 @@ void Processor::wake_for_next() {
 }
 
 std::optional<Processor::Lane> Processor::next_lane() const {
-  const auto& [urgent, timer, ordinary, packets] = lanes_;
+  const auto& [replicas, urgent, timer, ordinary, packets] = lanes_;
   if (!packets.empty() && world_.now() >= batch_due_) return Lane::kPackets;
+  if (!replicas.empty()) return Lane::kReplicas;
+  if (!timer.empty() && world_.now() >= timer_due_) return Lane::kTimer;
   if (!urgent.empty()) return Lane::kUrgent;
   if (!ordinary.empty() && (timer.empty() || world_.now() < turn_ends_)) return Lane::kOrdinary;
   if (!timer.empty()) return Lane::kTimer;

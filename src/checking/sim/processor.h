@@ -11,17 +11,21 @@
 namespace tidegate::sim {
 
 // A core on which a node's code takes time, so that it can be overloaded. A step has its effects at once, and
-// the next waits until its time has passed. The region starts up at no cost. As in the daemon, urgent work
-// goes first, and the timer gets a turn between runs of other messages, and other work gets one between
-// batches of packets.
+// the next waits until its time has passed. As in the daemon, messages between replicas go first, and then
+// other urgent ones. The timer gets a turn between runs of messages, and other work gets one between batches
+// of packets.
 class Processor final : private Sleeper {
  public:
-  enum class Lane : std::uint8_t { kUrgent, kTimer, kOrdinary, kPackets };
+  enum class Lane : std::uint8_t { kReplicas, kUrgent, kTimer, kOrdinary, kPackets };
   using Work = std::function<void()>;
+
+  // A socket holds this many messages, and drops those that come when it is full.
+  static constexpr std::size_t kSocketMessages = 4096;
 
   Processor(World& world, const CodeTime& code_time) : world_(world), code_time_(code_time) {}
 
-  // Runs it at once if the core is free. Ordinary work is lost if too much of it waits, or for too long.
+  // Runs it at once if the core is free. Work is lost if too much of its lane waits, and ordinary work
+  // also if it waits for too long.
   void add(Lane lane, Work work);
 
   // Each adds to the time of the step under way.
@@ -40,11 +44,12 @@ class Processor final : private Sleeper {
 
   World& world_;
   CodeTime code_time_;
-  std::array<std::deque<Work>, 4> lanes_;
+  std::array<std::deque<Work>, 5> lanes_;
   bool busy_ = false;  // A step is under way, or a wake-up is set.
   Duration cost_{};
   TrueTime free_at_ = -kForever;
   TrueTime turn_ends_ = -kForever;
+  TrueTime timer_due_ = -kForever;  // From then on, the timer goes before urgent messages.
   TrueTime batch_due_ = -kForever;  // From then on, packets go before whatever else waits.
 };
 

@@ -9,11 +9,12 @@
 
 namespace tidegate::lease {
 
-// A server that is leased, vouched for and in touch with an owner leaves out every other heartbeat.
+// A server that is leased, vouched for and in touch with an owner leaves out every other heartbeat. So does
+// any server of a large roster, and one whose answers are slow. See lease/server/heartbeat_pacer.h.
 inline constexpr Duration kHeartbeatGap = kLeaseLength / 8;
 
 // With less than kLowLease left, a server repeats its heartbeats every kHurriedGap. That makes nine tries
-// before its echo goes stale, where the plain rate would make two.
+// before its echo goes stale, where the plain rate would make two. A large roster allows fewer.
 inline constexpr Duration kLowLease = kLeaseLength - 3 * kHeartbeatGap;
 inline constexpr Duration kHurriedGap = kLeaseLength / 20;
 
@@ -60,8 +61,9 @@ inline constexpr Duration kOwnerLeaseLength = 300ms;
 inline constexpr Duration kRollCallGap = 20ms;
 
 // A replica gives up on an owner that has been out of touch for twice the longest gap that it has seen
-// lately, within these limits.
-inline constexpr Duration kLeastPatience = 4 * kRollCallGap;
+// lately, within these limits. The least outlasts two lost roll calls and a third that is 15 ms late. The
+// pools stand still meanwhile, so it does not wait for the moment when a fourth would be due.
+inline constexpr Duration kLeastPatience = 3 * kRollCallGap + 15ms;
 inline constexpr Duration kMostPatience = 12 * kRollCallGap;
 
 // A server grades its path to each replica by the answers to this many heartbeats.

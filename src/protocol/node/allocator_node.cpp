@@ -57,6 +57,7 @@ class AllocatorNode::Parts {
         must_fork(options.trust_disk),
         next_fork(options.trust_disk ? now : kNever) {
     lease.set_trusts_disk(options.trust_disk);
+    lease.set_attester(std::bind_front(&Attester::attest_if_recent, &attester));
   }
 
   [[nodiscard]] AllocatorFilter::Standing standing() const { return {replica.region(), current && leader}; }

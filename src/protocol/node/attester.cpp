@@ -12,14 +12,20 @@ constexpr Duration kLookGap = 20ms;
 }  // namespace
 
 void Attester::answer(Instant now, NodeId from, const wire::AttestationRequest& request) {
-  if (micros(attest(now).bound().age_us()) >= lease::kMaxConfigLag) return;
+  if (attest_if_recent(now) == nullptr) return;
   sender_.message().mutable_attestation()->set_echo(request.stamp());
   sender_.send(from);
+}
+
+const wire::Attestation* Attester::attest_if_recent(Instant now) {
+  const wire::Attestation& attestation = attest(now);
+  return micros(attestation.bound().age_us()) < lease::kMaxConfigLag ? &attestation : nullptr;
 }
 
 const wire::Attestation& Attester::attest(Instant now) {
   if (now >= look_at_) look_again(now);
   wire::Attestation& attestation = *sender_.message().mutable_attestation();
+  attestation.clear_echo();
   bound_.write(now, *attestation.mutable_bound());
   return attestation;
 }

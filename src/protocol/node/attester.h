@@ -19,6 +19,9 @@ class Attester {
 
   void answer(Instant now, NodeId from, const wire::AttestationRequest& request);
 
+  // As attest(), or null if that is too old to be of use.
+  [[nodiscard]] const wire::Attestation* attest_if_recent(Instant now);
+
   // What it would answer now, without the echo.
   [[nodiscard]] const wire::Attestation& attest(Instant now);
 

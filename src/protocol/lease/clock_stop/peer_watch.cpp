@@ -11,9 +11,9 @@ namespace {
 constexpr Duration kQuickFor = kLeaseLength + kGraceLength;
 constexpr Duration kSlowGap = 2 * kReminderGap;
 
-// Until an answer can have come, only so many are reminded, or an outage would begin with a message from
-// every server to every other. Each round after that reaches four times as far.
-constexpr std::size_t kFirstReach = 8;
+// Until an answer can have come, only so many are reminded, since one late turn of the replicas sets the
+// whole fleet reminding. Each round after that reaches eight times as far.
+constexpr std::size_t kFirstReach = 2;
 constexpr std::int64_t kMostWidenings = 8;
 
 // A second of any cap has room for a stop of this length.
@@ -106,7 +106,7 @@ void PeerWatch::tick(Instant now, const Majority& majority) {
 
   const std::int64_t widenings = unheard_++ - std::min(majority.round_trip, kQuickRoundTrip) / gap;
   const std::size_t reach =
-      found_at_ + (kFirstReach << (2 * std::clamp<std::int64_t>(widenings, 0, kMostWidenings)));
+      found_at_ + (kFirstReach << (3 * std::clamp<std::int64_t>(widenings, 0, kMostWidenings)));
   for (std::size_t step = 1; step < servers.size() && step <= reach; ++step) {
     const NodeId peer = servers[(own + step) % servers.size()];
     const Sighting& seen = peers_[peer.index];
@@ -129,6 +129,7 @@ void PeerWatch::remind(Instant now, NodeId peer, const Sighting& newest) {
   wire::Reminder& reminder = *reminders_.message().mutable_reminder();
   reminder.set_stamp(context_.stamper.stamp(now));
   reminder.set_spell(spell_);
+  reminder.set_wants_reply(true);
   reminder.set_echo(newest.stamp);
   reminder.set_held_us(newest.at == kLongAgo ? 0 : to_wire(now - newest.at));
   reminders_.send(peer);

@@ -5,11 +5,6 @@
 #include "lease/voter/version_bound.h"
 
 namespace tidegate::lease {
-namespace {
-
-constexpr Duration kRequestGap = 100ms;
-
-}  // namespace
 
 std::vector<NodeId> attesters_of(const Region& region) {
   std::vector<NodeId> attesters;
@@ -26,26 +21,21 @@ void AttestationSeeker::version_changed() {
   if (heard_.version <= context_.version) held_ = std::max(held_, heard_);
 }
 
-void AttestationSeeker::on_answer(const wire::HeartbeatAnswer& answer) {
-  if (answer.version() == 0) return;
-  Mark& mark = answer.version() <= context_.version ? held_ : heard_;
-  mark = std::max(mark, Mark{answer.version(), answer.index()});
+void AttestationSeeker::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& answer) {
+  if (answer.version() != 0) {
+    Mark& mark = answer.version() <= context_.version ? held_ : heard_;
+    mark = std::max(mark, Mark{answer.version(), answer.index()});
+  }
+  if (!answer.has_attestation() || std::ranges::count(attesters_, from) == 0) return;
+  if (const auto asked = context_.stamper.read(now, answer.echo()))
+    on_attestation(*asked, answer.attestation());
 }
 
-void AttestationSeeker::on_attestation(Instant now, NodeId from, const wire::Attestation& attestation) {
-  const auto asked = context_.stamper.read(now, attestation.echo());
-  if (!asked || std::ranges::count(attesters_, from) == 0) return;
-  const VersionBound bound = VersionBound::read(*asked, attestation.bound());
+void AttestationSeeker::on_attestation(Instant asked, const wire::Attestation& attestation) {
+  const VersionBound bound = VersionBound::read(asked, attestation.bound());
   if (bound.version > context_.version || attestation.index() > held_.index) return;
   as_of_ = std::max(as_of_, bound.as_of);
   if (attestation.none_enforces()) none_enforces_as_of_ = std::max(none_enforces_as_of_, bound.as_of);
-}
-
-void AttestationSeeker::tick(Instant now) {
-  if (now < next_request_) return;
-  next_request_ = now + kRequestGap;
-  sender_.message().mutable_attestation_request()->set_stamp(context_.stamper.stamp(now));
-  for (const NodeId replica : attesters_) sender_.send(replica);
 }
 
 }  // namespace tidegate::lease

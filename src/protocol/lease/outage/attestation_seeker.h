@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/region.h"
-#include "lease/sender.h"
 #include "lease/server/server_context.h"
 
 namespace tidegate::lease {
@@ -15,22 +14,18 @@ namespace tidegate::lease {
 [[nodiscard]] std::vector<NodeId> attesters_of(const Region& region);
 
 // Finds out that a server lacks no saved change, when no owner can say so. It takes one replica's
-// attestation, which rests on that replica's log and on most of the witnesses.
+// attestation, which rests on that replica's log and on most of the witnesses. A heartbeat asks for it, and
+// the answer carries it.
 class AttestationSeeker {
  public:
-  explicit AttestationSeeker(ServerContext& context) : context_(context), sender_(context.outbox) {}
+  explicit AttestationSeeker(ServerContext& context) : context_(context) {}
 
   void set_region(const Region& region);
   void version_changed();
 
-  void on_answer(const wire::HeartbeatAnswer& answer);
-  void on_attestation(Instant now, NodeId from, const wire::Attestation& attestation);
+  void on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& answer);
   void forget() { as_of_ = none_enforces_as_of_ = kLongAgo; }
   void start_over() { held_ = heard_ = {}; }
-
-  // Call it only while the server has no other proof.
-  void tick(Instant now);
-  [[nodiscard]] Instant next_deadline() const { return attesters_.empty() ? kNever : next_request_; }
 
   // The server has every change that was saved before then.
   [[nodiscard]] Instant as_of() const { return as_of_; }
@@ -47,14 +42,14 @@ class AttestationSeeker {
     auto operator<=>(const Mark&) const = default;
   };
 
+  void on_attestation(Instant asked, const wire::Attestation& attestation);
+
   ServerContext& context_;
-  Sender sender_;
   std::vector<NodeId> attesters_;
   Mark held_;
   Mark heard_;  // The newest, which the server may still lack.
   Instant as_of_ = kLongAgo;
   Instant none_enforces_as_of_ = kLongAgo;
-  Instant next_request_ = kLongAgo;
 };
 
 }  // namespace tidegate::lease

@@ -42,7 +42,7 @@ void Collector::on_request(Instant now, NodeId from, const wire::PledgeRequest& 
 
 void Collector::on_pledge(Instant now, NodeId from, const wire::Pledges& pledge) {
   const auto asked = context_.stamper.read(now, pledge.echo());
-  if (asked) answered_[from.index] = std::max(answered_[from.index], *asked);
+  if (asked) answered_[from.index] = std::max(answered_[from.index], *asked + micros(pledge.rest_us()));
   if (pledge.hold_us() == 0) return;
   if (!asked || pledge.roster_version() != context_.roster.version()) return;
   pledges_[from.index].offer(pledge.version(), holds_until(*asked, pledge.hold_us()), context_.version);
@@ -93,7 +93,9 @@ void Collector::tick(Instant now) {
   request.set_stamp(context_.stamper.stamp(now));
   request.set_outage_version(context_.outage_version);
   request.set_wanted_us(to_wire(wanted_length_.at(now)));
-  for (const NodeId server : context_.roster.servers()) polls_.send(server);
+  for (const NodeId server : context_.roster.servers()) {
+    if (now >= answered_[server.index]) polls_.send(server);
+  }
   remind(now);
 }
 

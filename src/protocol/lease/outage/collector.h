@@ -40,7 +40,7 @@ class Collector {
   Sender proofs_;
   Sender reminders_;
   std::vector<VersionGate> pledges_;  // By server.
-  std::vector<Instant> answered_;     // Likewise: when the last poll that it answered was sent.
+  std::vector<Instant> answered_;  // Likewise: when the last poll that it answered was sent, plus any rest.
   std::uint64_t newest_version_ = 0;  // Among the pledges.
   Tally tally_;
   std::uint64_t spell_ = 0;                         // See wire::Reminder.

@@ -103,18 +103,19 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
   if (message.has_takeover()) renewer_.on_takeover(now, from, message.takeover());
   if (message.has_reminder()) renewer_.on_reminder(now, from, message.reminder());
   if (message.has_roll_call_reply()) renewer_.on_passed_stamp(now, message.roll_call_reply().echo(), 0);
-  if (message.has_answer() && from.role == Role::kAllocator) attestations_.on_answer(message.answer());
-  if (message.has_attestation()) attestations_.on_attestation(now, from, message.attestation());
+  if (message.has_answer() && from.role == Role::kAllocator)
+    attestations_.on_answer(now, from, message.answer());
   if (message.has_relayed_reminders() && from.role == Role::kAllocator)
     relay_reminders(now, message.relayed_reminders());
   follow_revocation();
   pledge_gate_.on_request(message.has_pledge_request() ? message.pledge_request() : message.proof_request());
   if (!context_.roster.contains(from)) return;
-  if (message.has_reminder() || message.has_roll_call()) watch_.answer(now, from, renewer_.majority());
+  if (message.reminder().wants_reply() || message.has_roll_call())
+    watch_.answer(now, from, renewer_.majority());
   if (message.has_roll_call_reply()) watch_.on_reply(now, from, message.roll_call_reply());
   if (message.has_pledge_request()) {
     now >= std::max(seeks_from(), pledge_gate_.pledges_from()) ? pledge(now, from, message.pledge_request())
-                                                               : decline(from, message.pledge_request());
+                                                               : decline(now, from, message.pledge_request());
   }
   if (now < seeks_from()) return;
   if (message.has_pledge()) collector_.on_pledge(now, from, message.pledge());
@@ -187,18 +188,24 @@ void LeaseClient::pledge(Instant now, NodeId collector, const wire::PledgeReques
   pledges_.send(collector);
 }
 
-// So that the collector does not take this server to be asleep, and remind it.
-void LeaseClient::decline(NodeId collector, const wire::PledgeRequest& request) {
-  pledges_.message().mutable_pledge()->Clear();
-  pledges_.message().mutable_pledge()->set_echo(request.stamp());
+// So that the collector does not take this server to be asleep, and remind it. A collector that has lost its
+// lease polls the whole roster, so the leased servers of a large one ask to be polled less often.
+void LeaseClient::decline(Instant now, NodeId collector, const wire::PledgeRequest& request) {
+  constexpr Duration kRestPerServer = 400us;  // A collector then sends them 2,500 polls a second in all.
+  const Duration rest =
+      std::min(renewer_.vouches_until() - now, kRestPerServer * std::ssize(context_.roster.servers()));
+  wire::Pledges& refusal = *pledges_.message().mutable_pledge();
+  refusal.Clear();
+  refusal.set_echo(request.stamp());
+  refusal.set_rest_us(lease::to_wire(rest));
   pledges_.send(collector);
 }
 
 void LeaseClient::tick(Instant now, bool ready) {
   settle(now);
+  context_.wants_attestation = now >= attests_from();
   renewer_.tick(now, lease_state(now), ready);
   watch_.tick(now, renewer_.majority());
-  if (now >= attests_from()) attestations_.tick(now);
   if (now < seeks_from()) return;
   seeker_.tick(now);
   deliver_own(now);
@@ -210,8 +217,7 @@ void LeaseClient::tick(Instant now, bool ready) {
 Instant LeaseClient::next_deadline() const {
   const Instant pledging = std::min(seeker_.next_deadline(), collector_.next_deadline());
   return std::min({renewer_.next_deadline(), watch_.next_deadline(renewer_.majority()),
-                   std::max(seeks_from(), pledging),
-                   std::max(attests_from(), attestations_.next_deadline())});
+                   std::max(seeks_from(), pledging)});
 }
 
 LeaseState LeaseClient::lease_state(Instant now) const {
@@ -236,12 +242,12 @@ bool LeaseClient::is_last_resort(Instant now) const {
 }
 
 std::uint64_t LeaseClient::version_in(const wire::LeaseMessage& message) const {
-  if (message.has_answer()) return message.answer().version();
+  if (message.has_answer())
+    return std::max(message.answer().version(), message.answer().attestation().bound().version());
   if (message.has_pledge()) return message.pledge().version();
   if (message.has_proof()) return message.proof().version();
   // A leased peer is spared, unless its owner shows that the replicas are not those of this server's table.
-  if (watch_.has_unknown_owner(message.roll_call_reply())) return message.roll_call_reply().version();
-  return message.attestation().bound().version();
+  return watch_.has_unknown_owner(message.roll_call_reply()) ? message.roll_call_reply().version() : 0;
 }
 
 }  // namespace tidegate

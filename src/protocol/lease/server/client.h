@@ -97,7 +97,7 @@ class LeaseClient {
   void forget_pledges();
   void deliver_own(Instant now);
   void pledge(Instant now, NodeId collector, const wire::PledgeRequest& request);
-  void decline(NodeId collector, const wire::PledgeRequest& request);
+  void decline(Instant now, NodeId collector, const wire::PledgeRequest& request);
   void settle(Instant now);
   [[nodiscard]] bool is_leaving() const;
   [[nodiscard]] Instant seeks_from() const;

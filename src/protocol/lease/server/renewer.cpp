@@ -17,8 +17,7 @@ LeaseRenewer::LeaseRenewer(Instant now, ServerContext& context, std::uint64_t ra
       sender_(context.outbox),
       stop_detector_(now, context),
       renew_from_(now + kServerStartWait),
-      // Servers that start together spread their heartbeats over the whole gap.
-      next_beat_(now + Duration{random % kHeartbeatGap.count()}),
+      pacer_(now, random),
       renewal_wait_(now, 1ms),
       first_lease_(random / 2 + 1) {}
 
@@ -27,6 +26,7 @@ void LeaseRenewer::set_region(const Region& region) {
   replica_states_ = next.reseat(quorum_, replica_states_);
   if (next.members() != quorum_.members()) counts_.clear();
   quorum_ = std::move(next);
+  pacer_.set_roster_size(region.servers.size());
   const auto own = std::ranges::find(region.servers, context_.self, &RosterEntry::id);
   address_ = own == region.servers.end() ? "" : own->address;
   update_renewal();
@@ -176,11 +176,7 @@ void LeaseRenewer::revoke(Instant now) {
   revoked_ = true;
   doubted_at_.reset();
   update_renewal();
-  next_beat_ = now;
-}
-
-void LeaseRenewer::beat_soon(Instant now) {
-  next_beat_ = std::min(next_beat_, std::max(now, last_beat_ + kHurriedGap));
+  revoked_at_ = now;
 }
 
 // A lease that will not last does harm: the owner can neither talk to the server nor take its share back. So
@@ -211,7 +207,7 @@ void LeaseRenewer::on_takeover(Instant now, NodeId from, const wire::Takeover& t
   replica_states_[*seat].relays = takeover.ballot();
   replica_states_[*seat].relays_as_of = now;
   choose_route(now);
-  if (now >= renew_until_) beat_soon(now);
+  if (now >= renew_until_) met_owner_at_ = std::min(met_owner_at_, now);
 }
 
 void LeaseRenewer::extend_lease(Instant now, std::size_t counter, Instant sent,
@@ -303,10 +299,9 @@ bool LeaseRenewer::hears_majority(Instant now) const {
   return now < quorum_.latest([&](std::size_t seat) { return replica_states_[seat].heard; }) + kLately;
 }
 
-// It hurries to save its lease, and at the end of its pledge to give its vouch and hear of the others'.
-Instant LeaseRenewer::next_hurry() const {
+// It hurries to save or win a lease, and at the end of its pledge to give its vouch and hear of the others'.
+Instant LeaseRenewer::wants_to_hurry_at(Instant soonest) const {
   const LeaseTerms& terms = context_.terms;
-  const Instant soonest = std::max(last_beat_ + kHurriedGap, renew_from_);
   const Instant to_vouch = std::max(soonest, terms.pledged_until);
   const bool awaits_vouches = to_vouch >= terms.vouched_until && to_vouch < terms.pledged_until + kLately;
   const Instant at =
@@ -314,18 +309,27 @@ Instant LeaseRenewer::next_hurry() const {
   return !leaving_ && at < renew_until_ ? at : kNever;
 }
 
+// Slow answers may come from replicas that are behind, and more heartbeats would put them further behind. The
+// server then repeats only a heartbeat that seems lost, and only while it has a lease to save.
+Instant LeaseRenewer::next_hurry() const {
+  const Instant soonest = std::max(last_beat_ + kHurriedGap, pacer_.may_hurry_from());
+  if (!are_answers_slow())
+    return std::min(wants_to_hurry_at(std::max(soonest, renew_from_)), std::max(soonest, met_owner_at_));
+  const Instant at = wants_to_hurry_at(std::max(soonest, majority_.overdue_at));
+  return at < context_.terms.lease_until - majority_.round_trip ? at : kNever;
+}
+
 Instant LeaseRenewer::next_deadline() const {
-  return std::min({next_beat_, next_hurry(), doubted_at_ ? next_question_ : kNever});
+  return std::min({pacer_.next_beat(), revoked_at_, next_hurry(), doubted_at_ ? next_question_ : kNever});
 }
 
 void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
   ask_for_reminders(now);
   if (now < next_deadline()) return;
   const LeaseTerms& terms = context_.terms;
-  if (now >= next_beat_) {
-    const bool steady = ready && terms.via && now < std::min(terms.lease_until, terms.vouched_until);
-    next_beat_ += ((now - next_beat_) / kHeartbeatGap + (steady ? 2 : 1)) * kHeartbeatGap;
-  }
+  const bool steady = ready && terms.via && now < std::min(terms.lease_until, terms.vouched_until);
+  pacer_.on_beat(now, !steady && !(are_answers_slow() && hears_majority(now)));
+  revoked_at_ = met_owner_at_ = kNever;
   // A lease that this process's own stall cut short says nothing about its paths.
   if (now - last_beat_ > kLowLease) lease_won_ = kLongAgo;
   last_beat_ = now;
@@ -357,6 +361,7 @@ void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
   heartbeat.set_override_s(static_cast<std::uint32_t>(context_.override.left / 1s));
   heartbeat.set_idle_ms(std::min<Duration>(context_.idle, 24h) / 1ms);
   heartbeat.set_vouched(now < terms.vouched_until);
+  heartbeat.set_wants_attestation(context_.wants_attestation);
 
   Duration nearest = Duration::max();
   for (const ReplicaState& replica_state : replica_states_)

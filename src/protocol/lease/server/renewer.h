@@ -14,6 +14,7 @@
 #include "lease/fading_peak.h"
 #include "lease/quorum.h"
 #include "lease/sender.h"
+#include "lease/server/heartbeat_pacer.h"
 #include "lease/server/path_grade.h"
 #include "lease/server/server_context.h"
 #include "lease/server/version_gate.h"
@@ -106,7 +107,6 @@ class LeaseRenewer {
                                        const wire::HeartbeatAnswer& answer) const;
   void follow_majority();
   void ask_for_reminders(Instant now);
-  void beat_soon(Instant now);
   void judge_path(Instant now, Instant sent, bool counts, ReplicaState& replica_state) const;
   void extend_lease(Instant now, std::size_t counter, Instant sent, const wire::HeartbeatAnswer& answer);
   void extend_short_lease(Instant now, Instant until);
@@ -115,6 +115,8 @@ class LeaseRenewer {
   void note_progress(Instant now);
   void update_renewal();
   void choose_route(Instant now);
+  [[nodiscard]] bool are_answers_slow() const { return majority_.round_trip > kQuickRoundTrip; }
+  [[nodiscard]] Instant wants_to_hurry_at(Instant soonest) const;
   [[nodiscard]] Instant next_hurry() const;
 
   ServerContext& context_;
@@ -142,7 +144,9 @@ class LeaseRenewer {
   Instant vouches_until_ = kLongAgo;
 
   std::deque<Instant> beats_;  // The last few, oldest first.
-  Instant next_beat_;
+  HeartbeatPacer pacer_;
+  Instant revoked_at_ = kNever;    // Since the last heartbeat. The next is due at once.
+  Instant met_owner_at_ = kNever;  // Since the last heartbeat, while it could not ask for a lease.
   Instant last_beat_ = kLongAgo;
   Instant lease_won_ = kLongAgo;
   Instant renewed_at_ = kNever;  // When the last heartbeat that renewed the lease was sent.

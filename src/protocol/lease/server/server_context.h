@@ -22,6 +22,7 @@ struct ServerContext {
   Duration idle{};                   // Likewise.
   bool outage_on_disk = false;       // Likewise.
   bool disk_fails = false;           // Likewise.
+  bool wants_attestation = false;    // Likewise.
   Override override;                 // Likewise.
   std::uint64_t outage_version = 0;  // See wire::PledgeRequest.
   LeaseTerms terms;

@@ -15,7 +15,9 @@ constexpr Duration kReportedSilence = kLeaseLength / 2;
 constexpr int kSilencesPerReply = 128;
 
 // A new owner waits for the last server, so one lost notice would hold up the region for a heartbeat.
+// In a large roster, a replica does not repeat them: those of the other replicas must do.
 constexpr int kNotices = 3;
+constexpr std::size_t kMostServersForRepeatedNotices = 200;
 
 // No lease that can still be renewed reaches further back.
 constexpr Duration kLongestCount = 2 * kLeaseLength;
@@ -25,6 +27,24 @@ constexpr int kMostRelayedReminders = 24;
 
 // Bounds the lists that go to every server to 10,000 a second, however many servers lapse.
 constexpr Duration kPausePerRelay = 100us;
+
+// False alarms put off the next list to every server by no more than this.
+constexpr Duration kLongestRelayPause = 1s;
+
+// A silent server's first reminders, which come before anything of its is reused, are always sent. Later ones
+// take turns, so many to a round, so that a silent fleet leaves a replica time to hear it again.
+constexpr unsigned kFirstReminders = (kRemindedWithin - kRemindAfter) / kReminderGap + 1;
+constexpr int kMostRepeatsPerRound = 128;
+
+// Whether the heartbeat has waited too long to win a lease, right behind one that was answered. Those of a
+// server whose clock has stood still look as old, and need their answers, but come no faster than they were
+// sent.
+bool is_stale_backlog(Instant now, Instant echoed, const ServerRecord& record,
+                      const wire::Heartbeat& heartbeat) {
+  const Duration sent_after = Stamper::between(record.answered_stamp, heartbeat.stamp());
+  return now - echoed >= std::max(kEchoLife, micros(heartbeat.held_us()) + kMaxRoundTrip) &&
+         now - record.answered < std::min(sent_after / 2, kMaxRoundTrip);
+}
 
 Duration lateness(Instant now, const ServerRecord& record, std::uint64_t stamp) {
   const Duration sent_after = Stamper::between(record.stamp, stamp);
@@ -69,30 +89,54 @@ bool Grantor::add_relayed_reminder(NodeId server, const wire::Reminder& reminder
 void Grantor::remind(Instant now) {
   next_reminder_ = now + kReminderGap;
   const bool reminds_all = ++reminder_rounds_ % kRoundsPerLateReminder == 0;
-  for (const NodeId server : roster_.servers()) {
-    const ServerRecord& record = records_[server.index];
+  const std::vector<NodeId>& servers = roster_.servers();
+  const std::size_t first = last_repeated_ + 1;
+  int repeats = 0;
+  for (std::size_t step = 0; step < servers.size(); ++step) {
+    const std::size_t place = (first + step) % servers.size();
+    ServerRecord& record = records_[servers[place].index];
     const Duration silence = now - std::max(start_, record.heard);
     const bool is_awake = silence < kRemindAfter || now - record.awake < kRemindAfter;
+    if (is_awake) record.reminders = 0;
     if (is_awake || (silence > kLeaseLength && !reminds_all)) continue;
-    if (add_relayed_reminder(server, reminder_for(now, record))) send_relayed_reminders(now, 1);
-    reminders_.send(server);
+    if (record.reminders < kFirstReminders) {
+      ++record.reminders;
+      remind_one(now, servers[place]);
+    } else if (repeats++ < kMostRepeatsPerRound) {
+      last_repeated_ = place;
+      remind_one(now, servers[place]);
+    }
   }
   send_relayed_reminders(now, 1);
 }
 
+void Grantor::remind_one(Instant now, NodeId server) {
+  if (add_relayed_reminder(server, reminder_for(now, records_[server.index]))) send_relayed_reminders(now, 1);
+  reminders_.send(server);
+}
+
 void Grantor::remind_through_all(Instant now, std::uint16_t server) {
-  if (std::ranges::count(lapsed_, server_id(server)) == 0) lapsed_.push_back(server_id(server));
+  if (!std::exchange(records_[server].awaits_broadcast, true)) lapsed_.push_back(server_id(server));
   broadcast_at_ = std::max(broadcast_at_, now);
 }
 
 void Grantor::broadcast(Instant now) {
   for (bool full = false; !full && !lapsed_.empty(); lapsed_.pop_front()) {
-    const ServerRecord known = record(lapsed_.front());
+    ServerRecord& known = records_[lapsed_.front().index];
+    known.awaits_broadcast = false;
     if (now - known.heard < kRemindAfter) continue;
+    known.broadcast = now;
     full = add_relayed_reminder(lapsed_.front(), reminder_for(now, known));
     broadcast_at_ = now + kPausePerRelay * std::ssize(roster_.servers());
   }
   send_relayed_reminders(now, roster_.servers().size());
+}
+
+// A server that is back so soon was probably short of CPU, and a reminder from every peer only took more of
+// it. So each such server pays for a whole list, which keeps a busy fleet from feeding on its own lapses.
+void Grantor::note_false_alarm(Instant now) {
+  const Duration pause = kPausePerRelay * std::ssize(roster_.servers());
+  broadcast_at_ = std::min(std::max(broadcast_at_, now) + pause, now + kLongestRelayPause);
 }
 
 void Grantor::on_reminder_request(Instant now, NodeId from, const wire::ReminderRequest& request) {
@@ -130,6 +174,7 @@ void Grantor::add_vouch(Instant now, std::uint16_t server, Instant until) {
   spell_ = stamper_.stamp(now);
   next_reminder_ = now;
   reminder_rounds_ = kRoundsPerLateReminder - 1;
+  for (ServerRecord& record : records_) record.reminders = std::min(record.reminders, kFirstReminders - 1);
 }
 
 void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat) {
@@ -146,6 +191,7 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
   const bool counts = fresh && eligible && heartbeat.renew();
   const Duration late = lateness(now, record, heartbeat.stamp());
   if (fresh) note(now, *echoed, record, heartbeat);
+  if (fresh && now - std::exchange(record.broadcast, kLongAgo) < kLeaseLength) note_false_alarm(now);
   // After this replica's pause or restart, a sound server needs one more heartbeat to be heard.
   if (echoed) record.awake = std::max(record.awake, std::min(now, holds_until(*echoed, heartbeat.held_us())));
   if (!echoed && heartbeat.echo() != 0 && record.awake == kLongAgo) record.awake = now;
@@ -159,23 +205,36 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
     add_vouch(now, from.index, holds_until(*echoed, heartbeat.vouch_us()));
   counts ? count(now, record, heartbeat) : uncount(now, record, heartbeat);
 
+  // Of a backlog, one answer is enough to give the server a fresh stamp to echo.
+  if (echoed && is_stale_backlog(now, *echoed, record, heartbeat)) return;
+  record.answered = now;
+  record.answered_stamp = heartbeat.stamp();
+  answer(now, from, heartbeat, {.eligible = eligible, .counts = counts, .late = late});
+}
+
+void Grantor::answer(Instant now, NodeId to, const wire::Heartbeat& heartbeat, Verdict verdict) {
+  const ServerRecord& record = records_[to.index];
   wire::HeartbeatAnswer& answer = *answers_.message().mutable_answer();
   answer.set_echo(heartbeat.stamp());
   answer.set_stamp(stamper_.stamp(now));
   answer.set_ballot(promised_);
   answer.set_version(open_ ? version_ : 0);
   answer.set_index(index_);
-  answer.set_counted(counts);
+  answer.set_counted(verdict.counts);
   answer.set_relays(owner(now).has_value());
   answer.set_vouched_us(to_wire(vouches_.until() - now));
-  answer.set_counts_early(!open_ && eligible);
+  answer.set_counts_early(!open_ && verdict.eligible);
   answer.set_counted_for_us(
       to_wire(std::min(Stamper::between(record.first_counted, heartbeat.stamp()), kLongestCount)));
   answer.set_short_lease_ms(heartbeat.short_lease_ms());
-  answer.set_late_us(to_wire(late));
+  answer.set_late_us(to_wire(verdict.late));
   answer.set_up_us(record.heard == kLongAgo ? to_wire(now - start_) : 0);
   bound_.write(now, *answer.mutable_bound());
-  answers_.send(from);
+  answer.clear_attestation();
+  if (const wire::Attestation* const attestation =
+          heartbeat.wants_attestation() && attest_ ? attest_(now) : nullptr)
+    *answer.mutable_attestation() = *attestation;
+  answers_.send(to);
 }
 
 void Grantor::count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
@@ -256,7 +315,7 @@ bool Grantor::is_newest_roster(std::uint64_t roster_version) const {
 
 // Not only the owner does this, since some servers may reach it only through this replica.
 void Grantor::notify_servers() {
-  --notices_left_;
+  notices_left_ = roster_.servers().size() > kMostServersForRepeatedNotices ? 0 : notices_left_ - 1;
   notices_.message().mutable_takeover()->set_ballot(in_touch_with_);
   for (const NodeId server : roster_.servers()) notices_.send(server);
 }

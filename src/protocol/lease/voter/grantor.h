@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/lease_state.h"
@@ -32,6 +34,11 @@ struct ServerRecord {
   std::uint64_t stamp = 0;           // Of the heartbeat that was `heard`.
   std::uint64_t best_stamp = 0;      // That one, or a later one that shows a stop better, for reminders.
   Instant best_stamp_heard = kLongAgo;
+  Instant answered = kLongAgo;       // When this replica last answered a heartbeat.
+  std::uint64_t answered_stamp = 0;  // Of that heartbeat.
+  Instant broadcast = kLongAgo;  // When every peer was asked to remind it, unless it has been heard since.
+  bool awaits_broadcast = false;
+  unsigned reminders = 0;  // Sent since it was last known to be awake.
   std::uint64_t version = 0;
   std::uint64_t prepared_version = 0;
   std::uint32_t grade = 0;  // Of its path to this replica.
@@ -73,6 +80,10 @@ class Grantor {
   void set_index(std::uint64_t index) { index_ = index; }
   void roster_changed();
 
+  // Gives the attestation for a heartbeat that wants one, or null if there is none.
+  using Attest = std::function<const wire::Attestation*(Instant now)>;
+  void set_attester(Attest attest) { attest_ = std::move(attest); }
+
   // Forgets every instant in the future. Silences stay: a clock that has stood still only understates them.
   void clock_stopped();
 
@@ -113,9 +124,18 @@ class Grantor {
   }
 
  private:
+  // What became of a heartbeat.
+  struct Verdict {
+    bool eligible = false;  // The server may have a lease.
+    bool counts = false;
+    Duration late{};
+  };
+
   static void note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat);
   static void count(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat);
   static void uncount(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat);
+  void answer(Instant now, NodeId to, const wire::Heartbeat& heartbeat, Verdict verdict);
+  void note_false_alarm(Instant now);
   void add_vouch(Instant now, std::uint16_t server, Instant until);
   [[nodiscard]] Instant next_broadcast() const { return lapsed_.empty() ? kNever : broadcast_at_; }
   [[nodiscard]] const wire::Reminder& reminder_for(Instant now, const ServerRecord& record);
@@ -123,6 +143,7 @@ class Grantor {
       NodeId server,
       const wire::Reminder& reminder);  // Returns whether the list is full.
   void remind(Instant now);
+  void remind_one(Instant now, NodeId server);
   void broadcast(Instant now);
   void send_relayed_reminders(Instant now, std::size_t messengers);
   void notify_servers();
@@ -139,14 +160,16 @@ class Grantor {
   Instant start_;
   Instant next_reminder_;
   std::uint64_t reminder_rounds_ = 0;
-  std::uint64_t spell_;        // See wire::Reminder.
-  std::size_t messenger_ = 0;  // The place in the roster of the server that last relayed reminders.
-  std::deque<NodeId> lapsed_;  // To be reminded through all.
+  std::size_t last_repeated_ = 0;  // The place in the roster of the server that last had a repeated reminder.
+  std::uint64_t spell_;            // See wire::Reminder.
+  std::size_t messenger_ = 0;      // The place in the roster of the server that last relayed reminders.
+  std::deque<NodeId> lapsed_;      // To be reminded through all.
   Instant broadcast_at_ = kLongAgo;
   bool open_ = false;
   std::uint64_t version_ = 0;
   std::uint64_t index_ = 0;
   VersionBound bound_;
+  Attest attest_;
 
   // By server. It never shrinks: a server that leaves and returns must not look silent for longer than it
   // was.

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/news.h"
@@ -51,6 +52,8 @@ class LeaseService {
   void set_trusts_disk(bool trusts) { trusts_disk_ = trusts; }  // Only to tell the others, for `status`.
   void set_version(std::uint64_t version);
   void announce_soon(Instant now) { next_presence_ = now; }  // Tells the other replicas its version.
+
+  void set_attester(lease::Grantor::Attest attest) { grantor_.set_attester(std::move(attest)); }
 
   // How far the log is applied. Set the version that goes with it first.
   void set_index(std::uint64_t index) { grantor_.set_index(index); }
