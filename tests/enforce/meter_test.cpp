@@ -95,6 +95,27 @@ TEST(Meter, NoWindowPassesTheAreaOwned) {
   }
 }
 
+// guard_allows() remembers how far it has added up the log.
+TEST(Meter, TheGuardsAnswerDoesNotDependOnEarlierQuestions) {
+  Dice dice(1);
+  std::array<Meter, 2> meters;
+  const auto& [asked, never_asked] = meters;
+  for (Instant now = kStart; now < kStart + 60s; now += dice.between(0s, dice.one_in(200) ? 1s : 5ms)) {
+    const auto share = dice.one_in(100) ? static_cast<Share>(dice.between(0, kWholeCap)) : asked.share();
+    const Area cost = dice.between(1, area(share, 10ms) + 1);
+    const Instant left_by = now - dice.between(0s, dice.one_in(10) ? 900ms : 1ms);
+    for (Meter& meter : meters) {
+      if (share > meter.share()) meter.raise(now, share, now, kNever);
+      if (share < meter.share()) meter.cut(share);
+      if (const auto reservation = meter.try_reserve(now, cost, now, kNever))
+        meter.settle(*reservation, left_by);
+    }
+    const Instant time = now + dice.between(0s, 1s);
+    const Area wanted = dice.between(0, area(share, 1s));
+    ASSERT_EQ(asked.guard_allows(time, wanted), Meter(never_asked).guard_allows(time, wanted));
+  }
+}
+
 class MeterStory : public testing::Test {
  protected:
   void hold_whole_cap() { meter.raise(kStart, kWholeCap, kLongAgo, kNever); }
