@@ -9,6 +9,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [sharing-rules](sharing-rules.md): The detailed rules of slices and pools, each with its reason.
 - [area-and-ledger](area-and-ledger.md): A meter on each server and a ledger on the owner keep every sliding second within the cap. **Partly superseded** by [core](core.md).
 - [pools](pools.md): Pools run on the owner, not on servers.
+- [cheap-asks](cheap-asks.md): The owner's time for an ask went on cache misses, and what cut it to a third.
 - [short-lease](short-lease.md): What a slice has above the even share is leased for less time, so that a dead server's comes back sooner.
 - [lossy-paths](lossy-paths.md): Keeping a cap full when control messages are lost or late.
 - [thin-slices](thin-slices.md): A server with too little traffic for a slice asks for tokens. **Superseded** by [core](core.md).
