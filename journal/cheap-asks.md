@@ -5,7 +5,7 @@
 A small cap that is full has no slices worth having, so nearly each of its packets asks the owner for a token. With thousands of such caps the owner's thread is full, and every customer's floor falls.
 
 An earlier study measured about 3,000 ns for an ask, at 30 to a datagram. A program that only checked each datagram's tag and charged one flat token bucket for each ask took 107 ns, most of it in the kernel.
-The target was four times that limit. **It is missed:** the owner is about three times as fast as before, and still at 11 to 17 times the limit on a busy machine.
+The target was four times that limit. **It is missed:** the owner is about three times as fast as before, and still at 9 to 17 times the limit on a busy machine.
 
 ## How it is measured
 
@@ -40,12 +40,12 @@ No step was seen to change an answer. The digests are the same before and after,
 
 ## The result
 
-On two seeds that were not used during the work, three runs each, with the kernel's part. The machine's load rose to 52 on 32 cores meanwhile.
+On two seeds that were not used during the work, and a third for the new build alone, three runs each, with the kernel's part. The machine's load rose to 52 on 32 cores meanwhile.
 
 | | asks to a datagram | the limit | before | after |
 | --- | --- | --- | --- | --- |
-| 3,000 small full caps | 28 | 141 to 192 ns | 2,660 to 6,783 ns, 18 to 46 times | 1,967 to 3,230 ns, 11 to 17 times |
-| peak | 6 to 7 | 555 to 799 ns | 1,780 to 2,677 ns, 3.1 to 3.5 times | 1,932 to 2,376 ns, 2.8 to 3.5 times |
+| 3,000 small full caps | 28 | 141 to 197 ns | 2,660 to 6,783 ns, 18 to 46 times | 1,496 to 3,230 ns, 9 to 17 times |
+| peak | 5 to 7 | 555 to 1,010 ns | 1,780 to 2,677 ns, 3.1 to 3.5 times | 1,932 to 2,851 ns, 2.5 to 3.5 times |
 
 At peak the gain is smaller than the noise of these runs. In quieter minutes the small caps took 920 to 1,300 ns outside the kernel, to which that adds about 260.
 
