@@ -2,13 +2,16 @@
 
 Usage: test_names.py TIDEGATE_PROGRAM [TEST]
 """
+import collections
 import http.client
 import json
 import pathlib
 import socket
+import socketserver
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import unittest
 
@@ -27,6 +30,24 @@ def readiness() -> int | None:
         return None
     finally:
         connection.close()
+
+
+class FlappingResolver(socketserver.BaseRequestHandler):
+    """Fails two of three questions for each name's IPv4 address. No name has an IPv6 address."""
+    asked: collections.Counter[bytes] = collections.Counter()
+
+    def handle(self) -> None:
+        query, port = self.request
+        question = query[12:query.index(0, 12) + 5]
+        self.asked[question] += 1
+        header, answer = "8180 0001 0000 0000 0000", b""
+        if question[-3] == 1 and self.asked[question] % 3 != 0:
+            header = "8182 0001 0000 0000 0000"
+        elif question[-3] == 1:
+            address = ADDRESSES[question[1:1 + question[0]].decode()]
+            header = "8180 0001 0001 0000 0000"
+            answer = bytes.fromhex("c00c 0001 0001 00000001 0004") + socket.inet_aton(address)
+        port.sendto(query[:2] + bytes.fromhex(header) + question + answer, self.client_address)
 
 
 class Names(unittest.TestCase):
@@ -82,6 +103,16 @@ class Names(unittest.TestCase):
             self.start(command, node)
         time.sleep(1)
         self.resolve_all_but()
+        eventually(lambda: readiness() == 200)
+
+    def test_nodes_start_though_most_lookups_fail(self) -> None:
+        resolver = self.enterContext(socketserver.UDPServer(("127.0.0.1", 53), FlappingResolver))
+        threading.Thread(target=resolver.serve_forever).start()
+        self.addCleanup(resolver.shutdown)
+        (self.folder / "resolv.conf").write_text("nameserver 127.0.0.1\noptions attempts:1\n")
+        self.resolve_all_but(*ADDRESSES)
+        for command, node in (("allocator", "a0"), ("server", "s0"), ("server", "s1")):
+            self.start(command, node)
         eventually(lambda: readiness() == 200)
 
     def test_a_silent_resolver_delays_neither_a_start_nor_a_stop(self) -> None:

@@ -59,14 +59,14 @@ class AllocatorDaemon {
  public:
   AllocatorDaemon(NodeId self, Supervisor* supervisor) : self_(self), process_(loop_, self, supervisor) {}
 
-  // Returns false if the allocator has been stopped meanwhile.
-  [[nodiscard]] bool wait_for_names(const RegionFile& file);
+  // Replaces the names that start() needs by addresses. False if the allocator has been stopped meanwhile.
+  [[nodiscard]] bool wait_for_names(RegionFile& file);
   absl::Status start(const RegionFile& file, bool trust_disk);
   absl::Status run();
 
  private:
   absl::Status open_node(const RegionFile& file, bool trust_disk);
-  absl::Status open_admin_port(const RegionFile& file, const RegionFile::Allocator& entry);
+  absl::Status open_admin_port(const RegionFile& file);
   void receive(Instant now, NodeId from, const wire::Envelope& message);
   void post(NodeTask task);
   void turn(Instant latest);
@@ -87,20 +87,23 @@ class AllocatorDaemon {
 
   std::filesystem::path founding_mark_;  // Empty unless it is still to be removed.
   Instant next_review_ = kLongAgo;
-  std::string condition_;  // As last logged.
+  std::string admin_address_;  // The file keeps the name, for URLs that must match a certificate.
+  std::string condition_;      // As last logged.
 };
 
 // An allocator needs its own addresses to start. One that founds the region needs every node's, for the
 // roster.
-bool AllocatorDaemon::wait_for_names(const RegionFile& file) {
+bool AllocatorDaemon::wait_for_names(RegionFile& file) {
   std::error_code unreadable;  // start() reports that.
   const bool founds = std::filesystem::exists(founding_mark(file, self_), unreadable);
-  std::vector<std::string> names;
-  for (const RegionFile::Allocator& allocator : file.allocators) {
-    if (allocator.id == self_) names.push_back(allocator.admin);
-    if (allocator.id == self_ || founds) names.push_back(allocator.control);
+  std::vector<std::string*> names = {&admin_address_};
+  for (RegionFile::Allocator& allocator : file.allocators) {
+    if (allocator.id == self_) admin_address_ = allocator.admin;
+    if (allocator.id == self_ || founds) names.push_back(&allocator.control);
   }
-  if (founds) std::ranges::transform(file.servers, std::back_inserter(names), &RegionFile::Server::control);
+  if (founds) {
+    for (RegionFile::Server& server : file.servers) names.push_back(&server.control);
+  }
   return process_.wait_for_own_names(names);
 }
 
@@ -115,7 +118,7 @@ absl::Status AllocatorDaemon::start(const RegionFile& file, bool trust_disk) {
       [this] { return counters(); }, api_urls(file),
       [this](Instant now) { return look_for_problems(now, *node_, problems(now)); }, /*last_stalled=*/{},
       trust_disk});
-  TIDEGATE_TRY(open_admin_port(file, entry));
+  TIDEGATE_TRY(open_admin_port(file));
   spdlog::info("started: control {}, API {}", entry.control, admin_->url());
   return absl::OkStatus();
 }
@@ -140,8 +143,8 @@ absl::Status AllocatorDaemon::open_node(const RegionFile& file, bool trust_disk)
   return absl::OkStatus();
 }
 
-absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file, const RegionFile::Allocator& entry) {
-  TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(entry.admin));
+absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file) {
+  TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(admin_address_));
   AdminOptions options{.http = {.listen = listen.to_string(),
                                 .tls_certificate_file = file.tls_certificate_file,
                                 .tls_key_file = file.tls_key_file,
@@ -236,8 +239,9 @@ void AllocatorDaemon::review(Instant now) {
 absl::Status run_allocator(const RegionFile& file, NodeId self, Supervisor* supervisor, bool trust_disk) {
   return_large_buffers();
   AllocatorDaemon daemon(self, supervisor);
-  if (!daemon.wait_for_names(file)) return absl::OkStatus();
-  TIDEGATE_TRY(daemon.start(file, trust_disk));
+  RegionFile resolved = file;
+  if (!daemon.wait_for_names(resolved)) return absl::OkStatus();
+  TIDEGATE_TRY(daemon.start(resolved, trust_disk));
   return daemon.run();
 }
 

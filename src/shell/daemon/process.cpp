@@ -84,12 +84,18 @@ Process::~Process() {
   spdlog::set_pattern(kLogPattern);
 }
 
-bool Process::wait_for_own_names(const std::vector<std::string>& names) {
+bool Process::wait_for_own_names(const std::vector<std::string*>& names) {
   const auto wait = [this] {
     loop_.run_once(local_now() + kResolverPoll);
     return !stop_requested_;
   };
-  return wait_for_resolver(names, wait).has_value();
+  std::vector<std::string> asked;
+  asked.reserve(names.size());
+  for (const std::string* name : names) asked.push_back(*name);
+  const auto addresses = wait_for_resolver(std::move(asked), wait);
+  if (!addresses) return false;
+  for (std::size_t i = 0; i < names.size(); ++i) *names[i] = (*addresses)[i];
+  return true;
 }
 
 void Process::publish(const Gauges& gauges) {

@@ -24,9 +24,10 @@ class Process {
   // Whether SIGTERM or SIGINT has come.
   [[nodiscard]] bool stop_requested() const { return stop_requested_; }
 
-  // Before the node starts: waits while the resolver is unavailable for any of these HOST:PORT names. Returns
-  // false if a stop is requested meanwhile.
-  [[nodiscard]] bool wait_for_own_names(const std::vector<std::string>& names);
+  // Before the node starts: waits while the resolver is unavailable for any of these HOST:PORT names, and
+  // replaces each by its address, as a second lookup could fail. Returns false if a stop is requested
+  // meanwhile.
+  [[nodiscard]] bool wait_for_own_names(const std::vector<std::string*>& names);
 
   // Null outside a loopback cluster.
   [[nodiscard]] const Faults* faults() const {

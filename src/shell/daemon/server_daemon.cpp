@@ -78,14 +78,16 @@ bool resolve_next_hops(Process& process, ServerHost& host, RegionFile::Server& e
 }  // namespace
 
 absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervisor) {
-  TIDEGATE_ASSIGN(RegionFile::Server entry, file.server(self));
-  if (!entry.attach.empty()) return attach::run(file, entry, supervisor);
+  TIDEGATE_TRY(file.server(self).status());
+  RegionFile resolved = file;
+  RegionFile::Server& entry = *std::ranges::find(resolved.servers, self, &RegionFile::Server::id);
+  if (!entry.attach.empty()) return attach::run(resolved, entry, supervisor);
   // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
   std::optional<Process> outliving;
   ServerHost host(self, {.workers = entry.threads > 1 ? static_cast<std::size_t>(entry.threads) : 0});
   Process& process = outliving.emplace(host.loop(), self, supervisor);
-  if (!process.wait_for_own_names({entry.control, entry.health, entry.data})) return absl::OkStatus();
-  TIDEGATE_TRY(host.start(file, process.faults()));
+  if (!process.wait_for_own_names({&entry.control, &entry.health, &entry.data})) return absl::OkStatus();
+  TIDEGATE_TRY(host.start(resolved, process.faults()));
   if (!resolve_next_hops(process, host, entry)) return absl::OkStatus();
   TIDEGATE_ASSIGN(const std::vector<DataSocket> sockets,
                   open_data_sockets(entry, port_use(process.faults())));

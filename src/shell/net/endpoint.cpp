@@ -63,8 +63,9 @@ absl::StatusOr<Endpoint> Endpoint::look_up(std::string_view text, int flags) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
   if (const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &found); error != 0) {
-    const bool may_pass =
-        error == EAI_AGAIN || error == EAI_FAIL || error == EAI_MEMORY || error == EAI_SYSTEM;
+    // EAI_NODATA also comes if the question for one IP version fails, and the other has no address.
+    const bool may_pass = error == EAI_AGAIN || error == EAI_NODATA || error == EAI_FAIL ||
+                          error == EAI_MEMORY || error == EAI_SYSTEM;
     return absl::Status(may_pass ? absl::StatusCode::kUnavailable : absl::StatusCode::kInvalidArgument,
                         fmt::format("no address for '{}': {}", text, gai_strerror(error)));
   }

@@ -18,7 +18,7 @@ absl::Status check_stopped(NodeId server) {
 
 }  // namespace
 
-absl::Status run(const RegionFile& file, const RegionFile::Server& entry, Supervisor* supervisor) {
+absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor) {
   TIDEGATE_TRY(check_stopped(entry.id));
   TIDEGATE_TRY(check_devices(entry.attach));
   TIDEGATE_ASSIGN(const Program program, Program::load());
@@ -29,7 +29,7 @@ absl::Status run(const RegionFile& file, const RegionFile::Server& entry, Superv
   std::optional<Process> outliving;
   ServerHost host(entry.id, {.workers = 1, .kernel = &kernel});
   Process& process = outliving.emplace(host.loop(), entry.id, supervisor);
-  if (!process.wait_for_own_names({entry.control, entry.health})) return absl::OkStatus();
+  if (!process.wait_for_own_names({&entry.control, &entry.health})) return absl::OkStatus();
   TIDEGATE_TRY(host.start(file, process.faults()));
   host.count_unread_with(std::bind_front(&KernelCores::hand_in, &kernel));
   TableLoan table(program, host.node().addresses());

@@ -8,8 +8,8 @@
 namespace tidegate::attach {
 
 // As run_server(), for an entry with `attach`. The devices keep their programs when it returns.
-[[nodiscard]] absl::Status run(const RegionFile& file, const RegionFile::Server& entry,
-                               Supervisor* supervisor);
+// `entry` is one of the servers in `file`, and its names are replaced by their addresses.
+[[nodiscard]] absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor);
 
 // Removes those programs, so that the machine forwards without caps. The server must not be running.
 [[nodiscard]] absl::Status detach(const RegionFile& file, NodeId self);
