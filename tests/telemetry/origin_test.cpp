@@ -250,7 +250,8 @@ class StayingServerTest : public UsageTest, public testing::WithParamInterface<b
     region.name({1, "acme"});
     region.run(70s);
     expect_exact_everywhere();
-    EXPECT_THAT(books_were_lost ? of_servers(gaps(report())) : gaps(report()), IsEmpty());
+    EXPECT_THAT(of_servers(gaps(report())), IsEmpty());
+    EXPECT_LE(gaps(report())[kUnknownServer], books_were_lost ? 3 : 0);
     EXPECT_THAT(region.foreign_usage().kept_aside, IsEmpty());
   }
 };
@@ -325,6 +326,7 @@ class RegionCreatedAnewTest : public UsageTest {
     expect_exact_everywhere();
     for (std::uint16_t replica = 0; replica < 3; ++replica) {
       EXPECT_THAT(of_servers(gaps(report(replica))), IsEmpty());
+      EXPECT_LE(gaps(report(replica))[kUnknownServer], 12);  // Every server was off for 10 s.
       EXPECT_THAT(region.hub(replica).foreign_usage_holders(), IsEmpty());
     }
   }
