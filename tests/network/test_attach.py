@@ -24,6 +24,7 @@ from network import enter_own_namespaces, eventually, made_on, run, words_for
 SO_RCVBUFFORCE = 33
 SO_TIMESTAMPNS = 35
 IP_TRANSPARENT = 19
+ETH_P_ALL = 3
 LENGTH = 1400  # Of each IP packet.
 CAP = 20e6
 STRICT = 1.01
@@ -191,6 +192,30 @@ class Attached(unittest.TestCase):
             time.sleep(2.5)
         self.expect_full_cap(flow)
         self.expect_bill("egress", flow)
+
+    def test_polices_the_fragments_that_its_firewall_makes_anew(self):
+        self.lay()
+        run(["nft", "table inet own { chain through { type filter hook forward priority 0; "
+             "ct state new accept; }; }"], "router")
+        hop_by_hop = bytes([0, 0, 1, 4, 0, 0, 0, 0])
+        size, sent = 3000, 0
+        # While somebody captures packets, the kernel cannot reuse the fragments that came in.
+        with made_on("router", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW)) as capture:
+            capture.bind(("wan0", ETH_P_ALL))
+            for source, options in ((OUTSIDE[1], b""), (OUTSIDE[1], hop_by_hop), (GATEWAYS[1], b"")):
+                with (socket_on("internet", source, socket.SOCK_DGRAM) as sender,
+                      socket_on("customer", MEMBERS[1], socket.SOCK_DGRAM) as receiver):
+                    sender.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_HOPOPTS, options)
+                    sender.sendto(bytes(size), receiver.getsockname())
+                    receiver.settimeout(10)
+                    self.assertEqual(len(receiver.recv(size)), size)
+                sent += 8 + size + 3 * (48 + len(options))  # Three fragments.
+        eventually(lambda: self.billed("ingress") >= sent, 20)
+        self.assertEqual(self.billed("ingress"), sent)
+
+        self.router.nodes["s0"].terminate()
+        self.router.nodes["s0"].wait(30)
+        run(f"ping -c 1 -s {size} {GATEWAYS[1]}", "customer")  # The router's own fragments still pass.
 
     def transfer(self, member, inwards, size):
         """Sends so many bytes by TCP. Returns the seconds taken."""
@@ -380,6 +405,16 @@ class Attached(unittest.TestCase):
         self.router.nodes["s0"].terminate()
         self.router.nodes["s0"].wait(30)
         self.assertTrue(answers("customer", "192.0.2.1"))
+
+    def test_restores_taps_that_are_set_down_or_deleted(self):
+        self.lay()
+        for damage in ("set tg-s0-cut down", "delete tg-s0-cut"):
+            with Flow(MEMBERS[0], 2 * CAP) as flow:
+                time.sleep(0.3)
+                run(f"ip link {damage}", "router")
+                damaged = time.time()
+                time.sleep(2.5)
+            self.expect_full_cap(flow, since=damaged)
 
     def test_a_failed_start_names_its_cause_and_attaches_nothing(self):
         self.lay(cap=None, environment={"LD_PRELOAD": no_tcx})

@@ -43,7 +43,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
 
   for (Instant due = kLongAgo; !host.has_left();) {
     host.loop().run_once(due);
-    host.node().set_can_send(attachment.is_whole());
+    host.node().set_can_send(attachment.is_whole() && port.is_whole());
     host.drive();
     kernel.turn(!host.node().doubts_clock());
     table.turn();

@@ -1,7 +1,9 @@
 #include "daemon/attach/tap_port.h"
 
 #include <poll.h>
+#include <spdlog/spdlog.h>
 
+#include "base/status.h"
 #include "net/clock.h"
 
 namespace tidegate::attach {
@@ -15,6 +17,7 @@ static_assert(kMostReleased < kReleases);
 // The control thread wakes nobody, so this thread looks for the verdicts on held packets this often.
 constexpr Duration kReleasePoll = 200us;
 constexpr Duration kLossCheckGap = 50ms;
+constexpr Duration kDeviceCheckGap = 100ms;
 
 // TAPs that have not been empty for this long get more than this thread can carry.
 constexpr Duration kCrowdedAfter = 20ms;
@@ -47,6 +50,7 @@ void TapPort::run(const std::stop_token& stop) {
   worker_.promise_batches();
   Instant emptied_at = local_now();
   Instant next_loss_check = kLongAgo;
+  Instant next_device_check = kLongAgo;
   while (!stop.stop_requested()) {
     if (host_.reminders().nap_if_in_doubt()) continue;
     // A batch of their own, so that new packets do not share the short deadline of their tokens.
@@ -63,9 +67,18 @@ void TapPort::run(const std::stop_token& stop) {
     }
     admit(now);
     send();
+    if (now >= next_device_check) {
+      restore_taps();
+      next_device_check = now + kDeviceCheckGap;
+    }
     if (emptied && !worker_.has_releases()) sleep();
   }
   worker_.rest();
+}
+
+void TapPort::restore_taps() {
+  const absl::Status status = taps_.restore();
+  if (is_whole_.exchange(status.ok()) && !status.ok()) spdlog::error("{}", message_of(status));
 }
 
 void TapPort::release(Instant now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <thread>
 #include <vector>
 
@@ -18,6 +19,9 @@ class TapPort {
   TapPort(const TapPort&) = delete;
   TapPort& operator=(const TapPort&) = delete;
 
+  // False while a TAP is missing and cannot be made anew. Any thread may ask.
+  [[nodiscard]] bool is_whole() const { return is_whole_; }
+
  private:
   struct Leaving {
     TakenPacket packet;
@@ -26,6 +30,7 @@ class TapPort {
   };
 
   void run(const std::stop_token& stop);
+  void restore_taps();
   void release(Instant now);
   void admit(Instant now);
   void carry_out(TakenPacket packet, Decision decision);
@@ -34,6 +39,7 @@ class TapPort {
   void sleep();
 
   Taps taps_;
+  std::atomic<bool> is_whole_ = true;
   ServerHost& host_;
   KernelCores& kernel_;
   Worker& worker_;

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
+#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -35,10 +36,9 @@ std::string name_of(NodeId server, Tap tap) {
 }
 
 // Returns the device's index.
-absl::StatusOr<int> bring_up(ifreq request) {
-  const Fd any(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+absl::StatusOr<int> bring_up(const Fd& any, ifreq request) {
   request.ifr_qlen = kQueueLength;
-  const bool has_queue = any && ioctl(any.get(), SIOCSIFTXQLEN, &request) == 0;
+  const bool has_queue = ioctl(any.get(), SIOCSIFTXQLEN, &request) == 0;
   request.ifr_flags = IFF_UP | IFF_NOARP;
   if (!has_queue || ioctl(any.get(), SIOCSIFFLAGS, &request) != 0 ||
       ioctl(any.get(), SIOCGIFINDEX, &request) != 0)
@@ -50,22 +50,49 @@ absl::StatusOr<int> bring_up(ifreq request) {
 
 bool has_taps(NodeId server) { return if_nametoindex(name_of(server, kCuttingTap).c_str()) != 0; }
 
+Taps::Taps(const Program& program, NodeId server)
+    : shared_(program.shared),
+      returning_(&program.returning),
+      server_(server),
+      any_socket_(required(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot watch the TAP devices")) {}
+
 absl::StatusOr<Taps> Taps::open(const Program& program, NodeId server) {
-  Taps taps(*program.shared);
-  for (const Tap tap : {kCuttingTap, kWholeTap}) {
-    const Fd& fd = taps.taps_[tap] = Fd(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
-    if (!fd) return errno_status("cannot open /dev/net/tun");
-    ifreq request{};
-    name_of(server, tap).copy(request.ifr_name, IFNAMSIZ - 1);
-    request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
-    const unsigned offloads = TUN_F_CSUM | (tap == kWholeTap ? TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN : 0);
-    if (ioctl(fd.get(), TUNSETIFF, &request) != 0 || ioctl(fd.get(), TUNSETOFFLOAD, offloads) != 0)
-      return errno_status("cannot make the device " + name_of(server, tap));
-    TIDEGATE_ASSIGN(const int device, bring_up(request));
-    TIDEGATE_TRY((Hook{device, Hook::Side::kIncoming}.attach(program.returning)));
-    program.shared->tap_devices[tap] = device;
-  }
+  Taps taps(program, server);
+  for (const Tap tap : {kCuttingTap, kWholeTap}) TIDEGATE_TRY(taps.make(tap));
   return taps;
+}
+
+absl::Status Taps::restore() {
+  absl::Status status;
+  for (const Tap tap : {kCuttingTap, kWholeTap}) {
+    if (taps_[tap] && is_up(name_of(server_, tap))) continue;
+    if (taps_[tap]) spdlog::warn("{} was set down or deleted: making it anew", name_of(server_, tap));
+    status.Update(make(tap));
+  }
+  return status;
+}
+
+absl::Status Taps::make(Tap tap) {
+  taps_[tap] = Fd();  // This removes an earlier device.
+  Fd fd(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  if (!fd) return errno_status("cannot open /dev/net/tun");
+  ifreq request{};
+  name_of(server_, tap).copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+  const unsigned offloads = TUN_F_CSUM | (tap == kWholeTap ? TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN : 0);
+  if (ioctl(fd.get(), TUNSETIFF, &request) != 0 || ioctl(fd.get(), TUNSETOFFLOAD, offloads) != 0)
+    return errno_status("cannot make the device " + name_of(server_, tap));
+  TIDEGATE_ASSIGN(const int device, bring_up(any_socket_, request));
+  TIDEGATE_TRY((Hook{device, Hook::Side::kIncoming}.attach(*returning_)));
+  shared_->tap_devices[tap] = device;
+  taps_[tap] = std::move(fd);
+  return absl::OkStatus();
+}
+
+bool Taps::is_up(const std::string& name) const {
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  return ioctl(any_socket_.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_UP) != 0;
 }
 
 bool Taps::read(std::size_t most, std::vector<TakenPacket>& packets) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/node_id.h"
@@ -28,6 +29,9 @@ class Taps {
  public:
   [[nodiscard]] static absl::StatusOr<Taps> open(const Program& program, NodeId server);
 
+  // Makes a device anew if somebody has set it down or deleted it. Otherwise it waits for no lock.
+  [[nodiscard]] absl::Status restore();
+
   [[nodiscard]] const std::array<Fd, kTaps>& descriptors() const { return taps_; }
 
   // Appends up to `most` packets from each TAP. Returns whether that has emptied both.
@@ -45,12 +49,17 @@ class Taps {
   [[nodiscard]] std::size_t forget_lost();
 
  private:
-  explicit Taps(SharedMemory& shared) : shared_(&shared) {}
+  Taps(const Program& program, NodeId server);
 
+  [[nodiscard]] absl::Status make(Tap tap);
+  [[nodiscard]] bool is_up(const std::string& name) const;
   [[nodiscard]] std::optional<TakenPacket> describe(Tap tap, std::span<const std::byte> bytes);
   void note_read(Handover& handover);
 
   SharedMemory* shared_;
+  const Fd* returning_;  // The program that sends packets back.
+  NodeId server_;
+  Fd any_socket_;  // For asking about devices.
   std::array<Fd, kTaps> taps_;
   std::vector<std::byte> buffer_ = std::vector<std::byte>(std::size_t{128} << 10U);
   std::deque<Handover*> lately_read_;  // Not free yet, as more segments of their packets may follow.

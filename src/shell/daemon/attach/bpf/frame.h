@@ -22,8 +22,6 @@ struct Frame {
 
 enum class Content { kIp, kOther, kMalformed };
 
-inline constexpr unsigned kIpv6Fragment = 44;
-
 [[nodiscard]] inline bool load(Packet& packet, std::uint32_t offset, auto& into) {
   return call<BPF_FUNC_skb_load_bytes>(&packet, offset, &into, sizeof into) == 0;
 }
@@ -106,6 +104,17 @@ inline void mark_congestion(Packet& packet, const Frame& frame) {
     call<BPF_FUNC_l3_csum_replace>(&packet, frame.ip_offset + octets::kIpv4ChecksumOffset,
                                    std::uint64_t{before}, std::uint64_t{after}, sizeof after);
   }
+}
+
+// Whether the IPv6 header is followed by a fragment header, or by one of those that may come before that.
+[[nodiscard]] inline bool may_be_ipv6_fragment(const Frame& frame) {
+  constexpr unsigned kHopByHop = 0;
+  constexpr unsigned kRouting = 43;
+  constexpr unsigned kFragment = 44;
+  constexpr unsigned kDestinationOptions = 60;
+  return frame.header.source.family == Family::kIpv6 &&
+         (frame.protocol == kHopByHop || frame.protocol == kRouting || frame.protocol == kFragment ||
+          frame.protocol == kDestinationOptions);
 }
 
 // Whether no router forwards a packet to this address: a broadcast, or the link's own unicast or multicast.

@@ -100,10 +100,11 @@ int carry_out(Packet& packet, CoreMemory& core, const Frame& frame, Direction di
 }
 
 // What the machine sends has come in at no device. Nor have the fragments that it makes of a forwarded IPv6
-// packet, after its firewall has put that together.
+// packet, after its firewall has put that together. But those belong to no socket. Their source address
+// proves nothing, as Linux forwards IPv6 packets that claim to be from itself.
 bool is_machines_own(const Packet& packet, const Frame& frame, Direction direction) {
   if (direction == Direction::kEgress) return is_own(frame.header.destination);
-  return packet.ingress_ifindex == 0 && (frame.protocol != kIpv6Fragment || is_own(frame.header.source));
+  return packet.ingress_ifindex == 0 && (packet.sk != nullptr || !may_be_ipv6_fragment(frame));
 }
 
 int police(Packet& packet, Direction direction) {
