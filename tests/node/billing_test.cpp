@@ -1,5 +1,7 @@
 // A server's usage is what has left it.
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include "node/worker_rig.h"
 
@@ -27,6 +29,33 @@ Usage ingress_of(WorkerRig& rig, std::uint64_t serial = 1) {
       sum.dropped_bytes[cause] += entry.dropped_bytes[cause];
   }
   return sum;
+}
+
+// How much memory this thread has touched for the first time. A page that is read and then written counts
+// twice.
+std::int64_t touched_bytes() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt * getpagesize();
+}
+
+// Held packets wait while usage is collected, and that takes as long as the memory that it goes through.
+TEST(CollectingUsage, TouchesLittleMemoryForIdleCaps) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the sanitizer touches several times as much";
+#endif
+  constexpr GroupId kGroups = 50'000;
+  WorkerRig rig(1, /*never_holds=*/false, kCap);
+  for (GroupId slot = 3; slot <= kGroups; ++slot)
+    rig.set_limits(slot, {.caps = {kCap, kCap}, .serial = slot});
+  std::ignore = ingress_of(rig);
+  for (GroupId slot = 40; slot <= kGroups; slot += 40) {
+    rig.table.insert(Prefix::single(WorkerRig::member_of(slot)), slot);
+    std::ignore = rig.offer(1ms, 1ms, 1, 1000, WorkerRig::member_of(slot));
+  }
+  const std::int64_t before = touched_bytes();
+  EXPECT_GT(ingress_of(rig).forwarded_bytes, 1'000'000);
+  EXPECT_LT((touched_bytes() - before) / kGroups, 192);
 }
 
 class Billing : public testing::TestWithParam<GroupLimits> {};

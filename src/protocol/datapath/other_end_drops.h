@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 
 #include "base/cap_array.h"
@@ -12,15 +13,16 @@ namespace tidegate {
 class OtherEndDrops {
  public:
   void count(CapId bystander, CapId blamed, std::uint32_t length) {
-    has_any_.update(true);
     entries_[bystander].blamed.set(group_of(blamed));
     entries_[bystander].bytes.add(length);
+    packets_.store(packets() + 1, std::memory_order_release);
   }
 
+  // How many it has ever counted. Later calls of bytes() include all of these.
+  [[nodiscard]] std::uint64_t packets() const { return packets_.load(std::memory_order_acquire); }
+
   // Ever.
-  [[nodiscard]] std::uint64_t bytes(CapId cap) const {
-    return has_any_.get() ? entries_[cap].bytes.get() : 0;
-  }
+  [[nodiscard]] std::uint64_t bytes(CapId cap) const { return packets() > 0 ? entries_[cap].bytes.get() : 0; }
 
   // The slot that refused the last of them.
   [[nodiscard]] GroupId blamed(CapId cap) const { return entries_[cap].blamed.get(); }
@@ -32,7 +34,7 @@ class OtherEndDrops {
   };
 
   CapArray<Entry> entries_;
-  alignas(64) Published<bool> has_any_;
+  alignas(64) std::atomic<std::uint64_t> packets_ = 0;
 };
 
 }  // namespace tidegate

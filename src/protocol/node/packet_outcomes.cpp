@@ -74,15 +74,15 @@ void PacketOutcomes::count_forwarded(std::span<const Charge> charges) {
 }
 
 void PacketOutcomes::lose(const Charge& charge, Loss loss) {
-  has_losses_.update(true);
   if (is_between_groups(charge)) (losses_[kBetweenGroups].*loss).add(charge.length);
   if (charge.source != kNoGroup)
     (losses_[cap_id(charge.source, Direction::kEgress)].*loss).add(charge.length);
   (losses_[cap_id(charge.destination, Direction::kIngress)].*loss).add(charge.length);
+  lost_packets_.store(lost_packets() + 1, std::memory_order_release);
 }
 
 PacketOutcomes::Losses<std::uint64_t> PacketOutcomes::losses(CapId cap) const {
-  if (!has_losses_.get()) return {};
+  if (lost_packets() == 0) return {};
   return {losses_[cap].too_big.get(), losses_[cap].unsent.get(), losses_[cap].unknown.get()};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -54,6 +55,9 @@ class PacketOutcomes {
   [[nodiscard]] Losses<std::uint64_t> losses(CapId cap) const;
   void populate(CapId cap) { forwarded_.populate(cap); }
 
+  // How many packets it has ever lost. Later calls of losses() include all of these.
+  [[nodiscard]] std::uint64_t lost_packets() const { return lost_packets_.load(std::memory_order_acquire); }
+
  private:
   void count_forwarded(std::span<const Charge> charges);
 
@@ -66,7 +70,7 @@ class PacketOutcomes {
   CapArray<Published<std::uint64_t>> forwarded_;
   CapArray<Losses<Published<std::uint64_t>>> losses_;
   Published<std::uint64_t> forwarded_between_;
-  alignas(64) Published<bool> has_losses_;
+  alignas(64) std::atomic<std::uint64_t> lost_packets_ = 0;
 };
 
 }  // namespace tidegate

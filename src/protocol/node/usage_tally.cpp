@@ -1,5 +1,6 @@
 #include "node/usage_tally.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "base/slots.h"
@@ -8,6 +9,10 @@ namespace tidegate {
 namespace {
 
 constexpr std::array kDirections = {Direction::kIngress, Direction::kEgress};
+
+[[nodiscard]] constexpr CapId first_cap(GroupId slot) {
+  return std::min(cap_id(slot, Direction::kIngress), cap_id(slot, Direction::kEgress));
+}
 
 }  // namespace
 
@@ -21,7 +26,7 @@ void UsageTally::follow_limits(GroupId slot) {
          ceiling != ceilings_.end() && ceiling->first == slot; ++ceiling)
       gather(ceiling->second);
     gather(slot);
-    hand_in(slot, parked_);
+    for (const Direction direction : kDirections) hand_in(cap_id(slot, direction), parked_);
     ceilings_.erase({before.parent, slot});
     if (limits.parent != kNoGroup) ceilings_.emplace(limits.parent, slot);
   }
@@ -29,9 +34,10 @@ void UsageTally::follow_limits(GroupId slot) {
 }
 
 void UsageTally::collect(Instant now, std::vector<Usage>& usage) {
+  gather_all();
+  usage.reserve(usage.size() + parked_.size() + pending_.size());
   usage.insert(usage.end(), parked_.begin(), parked_.end());
   parked_.clear();
-  for (GroupId slot = 1; slot < limits_.size(); ++slot) gather(slot);
   const std::size_t first = usage.size();
   gates_.collect_usage(now, usage);
   for (Usage& entry : std::span(usage).subspan(first)) {
@@ -41,41 +47,79 @@ void UsageTally::collect(Instant now, std::vector<Usage>& usage) {
     const GroupId slot = group_of(entry.cap);
     if (slot < limits_.size() && entry.limits == limits_[slot]) hand_in(entry);
   }
-  for (GroupId slot = 1; slot < limits_.size(); ++slot) hand_in(slot, usage);
-  gather(kBetweenGroups, kNoGroup);
-  if (pending_[kBetweenGroups].sum() > 0) hand_in(usage.emplace_back(Usage{.cap = kBetweenGroups}));
+  while (!pending_.empty()) hand_in(pending_.begin()->first, usage);
+  gather_forwarded(kBetweenGroups, kBetweenGroups + 1);
+  gather_losses(kBetweenGroups);
+  if (!pending_.empty()) hand_in(usage.emplace_back(Usage{.cap = kBetweenGroups}));
+}
+
+inline std::uint64_t UsageTally::total_forwarded(CapId cap) const {
+  std::uint64_t total = kernel_ != nullptr ? kernel_->totals(cap).forwarded : 0;
+  for (const PacketOutcomes* const worker : workers_) total += worker->forwarded(cap);
+  return total;
+}
+
+UsageTally::Losses UsageTally::total_losses(CapId cap) const {
+  Losses total{};
+  if (kernel_ != nullptr) total.unsent = kernel_->totals(cap).unsent;
+  for (const PacketOutcomes* const worker : workers_) {
+    const PacketOutcomes::Losses<std::uint64_t> lost = worker->losses(cap);
+    total = {total.too_big + lost.too_big, total.unsent + lost.unsent, total.unknown + lost.unknown};
+  }
+  for (const OtherEndDrops* const counts : other_end_drops_) total.refused_elsewhere += counts->bytes(cap);
+  return total;
+}
+
+std::uint64_t UsageTally::total_lost_packets() const {
+  std::uint64_t total = 0;
+  for (const PacketOutcomes* const worker : workers_) total += worker->lost_packets();
+  for (const OtherEndDrops* const counts : other_end_drops_) total += counts->packets();
+  return total;
+}
+
+void UsageTally::gather_all() {
+  const CapId from = first_cap(1);
+  const CapId until = first_cap(static_cast<GroupId>(limits_.size()));
+  gather_forwarded(from, until);
+  // The kernel counts its losses only by cap.
+  const std::uint64_t before = std::exchange(lost_packets_, total_lost_packets());
+  if (lost_packets_ == before && kernel_ == nullptr) return;
+  for (CapId cap = from; cap < until; ++cap) gather_losses(cap);
 }
 
 void UsageTally::gather(GroupId slot) {
-  for (const Direction direction : kDirections) gather(cap_id(slot, direction), limits_[slot].parent);
+  gather_forwarded(first_cap(slot), first_cap(slot + 1));
+  for (const Direction direction : kDirections) gather_losses(cap_id(slot, direction));
 }
 
-void UsageTally::gather(CapId cap, GroupId parent) {
-  Bytes total{};
-  if (kernel_ != nullptr) {
-    const KernelPath::CapTotals kernel = kernel_->totals(cap);
-    total.forwarded = kernel.forwarded;
-    total.unsent = kernel.unsent;
+void UsageTally::gather_forwarded(CapId from, CapId until) {
+  for (CapId cap = from; cap < until; ++cap) {
+    const std::uint64_t bytes = total_forwarded(cap) - forwarded_[cap];
+    if (bytes == 0) continue;
+    forwarded_[cap] += bytes;
+    pending_[cap].forwarded += bytes;
+    if (const GroupId parent = limits_[group_of(cap)].parent; parent != kNoGroup)
+      pending_[cap_id(parent, direction_of(cap))].forwarded += bytes;
   }
-  for (const PacketOutcomes* const worker : workers_) {
-    const PacketOutcomes::Losses<std::uint64_t> lost = worker->losses(cap);
-    total = {total.forwarded + worker->forwarded(cap), total.too_big + lost.too_big,
-             total.unsent + lost.unsent, total.unknown + lost.unknown};
-  }
-  for (const OtherEndDrops* const counts : other_end_drops_) total.refused_elsewhere += counts->bytes(cap);
-  if (total == gathered_[cap]) return;
-  const Bytes before = std::exchange(gathered_[cap], total);
+}
+
+void UsageTally::gather_losses(CapId cap) {
+  const Losses total = total_losses(cap);
+  if (total == Losses{} || total == losses_[cap]) return;
+  const Losses before = std::exchange(losses_[cap], total);
   const auto add_news = [&](Bytes& pending) {
-    pending.forwarded += total.forwarded - before.forwarded;
-    pending.too_big += total.too_big - before.too_big;
-    pending.unsent += total.unsent - before.unsent;
+    pending.lost.too_big += total.too_big - before.too_big;
+    pending.lost.unsent += total.unsent - before.unsent;
   };
-  add_news(pending_[cap]);
+  const GroupId parent = limits_[group_of(cap)].parent;
+  // A ceiling shows these two kinds of loss, and its group shows all.
+  if (parent != kNoGroup && total.too_big + total.unsent > before.too_big + before.unsent)
+    add_news(pending_[cap]);
   Bytes& group = pending_[parent == kNoGroup ? cap : cap_id(parent, direction_of(cap))];
-  if (parent != kNoGroup) add_news(group);
-  group.unknown += total.unknown - before.unknown;
+  add_news(group);
+  group.lost.unknown += total.unknown - before.unknown;
   if (total.refused_elsewhere == before.refused_elsewhere) return;
-  group.refused_elsewhere += total.refused_elsewhere - before.refused_elsewhere;
+  group.lost.refused_elsewhere += total.refused_elsewhere - before.refused_elsewhere;
   if (const GroupId refuser = last_refuser(cap); refuser != kNoGroup)
     group.other_group = limits_[refuser].serial;
 }
@@ -92,28 +136,30 @@ GroupId UsageTally::last_refuser(CapId cap) {
 }
 
 void UsageTally::hand_in(Usage& usage) {
-  const Bytes bytes = std::exchange(pending_[usage.cap], {});
+  const auto pending = pending_.find(usage.cap);
+  if (pending == pending_.end()) return;
+  const Bytes bytes = pending->second;
+  pending_.erase(pending);
   usage.offered_bytes += bytes.sum();
   usage.forwarded_bytes += bytes.forwarded;
-  usage.too_big_bytes += bytes.too_big;
-  usage.unsent_bytes += bytes.unsent;
-  usage.refused_elsewhere_bytes = bytes.refused_elsewhere;
+  usage.too_big_bytes += bytes.lost.too_big;
+  usage.unsent_bytes += bytes.lost.unsent;
+  usage.refused_elsewhere_bytes = bytes.lost.refused_elsewhere;
   usage.other_group = bytes.other_group;
   // A shadow group's drops are those that it did not suffer.
   (usage.limits.shadow ? usage.unsent_bytes
-                       : usage.dropped_bytes[static_cast<std::size_t>(DropCause::kNoLease)]) += bytes.unknown;
+                       : usage.dropped_bytes[static_cast<std::size_t>(DropCause::kNoLease)]) +=
+      bytes.lost.unknown;
 }
 
-void UsageTally::hand_in(GroupId slot, std::vector<Usage>& usage) {
-  for (const Direction direction : kDirections) {
-    const CapId cap = cap_id(slot, direction);
-    if (pending_[cap] == Bytes{}) continue;
-    const Gate* const gate = limits_[slot].cap(direction) == kUnlimited ? nullptr : gates_.find(cap);
-    usage.push_back({.cap = cap,
-                     .limits = limits_[slot],
-                     .slice = gate == nullptr ? 0 : to_fraction(gate->allowance.meter().share())});
-    hand_in(usage.back());
-  }
+void UsageTally::hand_in(CapId cap, std::vector<Usage>& usage) {
+  if (!pending_.contains(cap)) return;
+  const GroupLimits& limits = limits_[group_of(cap)];
+  const Gate* const gate = limits.cap(direction_of(cap)) == kUnlimited ? nullptr : gates_.find(cap);
+  usage.push_back({.cap = cap,
+                   .limits = limits,
+                   .slice = gate == nullptr ? 0 : to_fraction(gate->allowance.meter().share())});
+  hand_in(usage.back());
 }
 
 }  // namespace tidegate

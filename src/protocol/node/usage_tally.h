@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "datapath/gate_table.h"
@@ -25,27 +26,42 @@ class UsageTally {
   // Call it whenever the gates have been given a slot's limits.
   void follow_limits(GroupId slot);
 
-  // Appends each cap's traffic since the last call.
+  // Appends each cap's traffic since the last call. Held packets wait meanwhile, on all servers at once, so a
+  // cap without traffic must cost next to nothing.
   void collect(Instant now, std::vector<Usage>& usage);
 
  private:
-  struct Bytes {
-    std::uint64_t forwarded;
+  struct Losses {
     std::uint64_t too_big;
     std::uint64_t unsent;
     std::uint64_t unknown;
     std::uint64_t refused_elsewhere;
-    std::uint64_t other_group;  // Only in `pending_`.
 
-    bool operator==(const Bytes&) const = default;
-    [[nodiscard]] std::uint64_t sum() const { return forwarded + too_big + unsent + unknown; }
+    bool operator==(const Losses&) const = default;
   };
 
+  struct Bytes {
+    std::uint64_t forwarded = 0;
+    Losses lost{};
+    std::uint64_t other_group = 0;  // See Usage.
+
+    [[nodiscard]] std::uint64_t sum() const { return forwarded + lost.too_big + lost.unsent + lost.unknown; }
+  };
+
+  // The totals of all threads, ever.
+  [[nodiscard]] std::uint64_t total_forwarded(CapId cap) const;
+  [[nodiscard]] Losses total_losses(CapId cap) const;
+  [[nodiscard]] std::uint64_t total_lost_packets() const;
+
+  // These add to `pending_` what those totals have gained.
+  void gather_all();
   void gather(GroupId slot);
-  void gather(CapId cap, GroupId parent);
+  void gather_forwarded(CapId from, CapId until);
+  void gather_losses(CapId cap);
+
   [[nodiscard]] GroupId last_refuser(CapId cap);
   void hand_in(Usage& usage);
-  void hand_in(GroupId slot, std::vector<Usage>& usage);
+  void hand_in(CapId cap, std::vector<Usage>& usage);
 
   GateTable& gates_;
   const KernelPath* kernel_;  // Null unless the server is attached.
@@ -56,9 +72,13 @@ class UsageTally {
   std::vector<GroupLimits> limits_{1};
   absl::btree_set<std::pair<GroupId, GroupId>> ceilings_;  // Each after its group.
 
-  CapArray<Bytes> gathered_;   // The workers' totals, as last read.
-  CapArray<Bytes> pending_;    // Not handed in yet. A group's include its ceilings'.
-  std::vector<Usage> parked_;  // Of slots whose limits have changed.
+  // The totals, as last read. Losses are kept apart because most caps never have any, and so take no memory.
+  CapArray<std::uint64_t> forwarded_;
+  CapArray<Losses> losses_;
+  std::uint64_t lost_packets_ = 0;
+
+  absl::btree_map<CapId, Bytes> pending_;  // Not handed in yet. A group's include its ceilings'.
+  std::vector<Usage> parked_;              // Of slots whose limits have changed.
 
   absl::flat_hash_map<std::pair<const OtherEndDrops*, CapId>, std::uint64_t> refusals_;  // As last read.
 };
