@@ -1,0 +1,73 @@
+# dip-after-a-move: a full cap paused once a second
+
+**Not mended.** Pacing removes most of the dip, but each variant so far fails a test, so none is in the tree.
+
+**How it showed.** At peak, the move from 4 servers to 90 often took about 2,030 ms to recover on `077c455`, and under 20 ms on `0f7d257`.
+The auditor counts until the last short window under 90%. Here a window is 90 ms, so a pause of 9 ms is enough.
+
+## The cause
+
+A plot of the bytes forwarded, less the cap's worth, showed steps of 5 to 15 ms at whole seconds after each move and each stall.
+A pool opens with a burst of 6 ms. A second later its guard stops it for that long, plus the time that tokens take to be used, plus the guard's margin.
+The bucket refills meanwhile, so a new burst follows, and the pause returns every second. It is about as long as the auditor's limit, so `077c455` too has runs without a slow move.
+Which change after `0f7d257` tipped it over was not found.
+
+## Tried: pacing
+
+A second token bucket in the `Shaper` foresees the pause from the meter's log, and slows the share by 4% beforehand. It serves pools and slices alike, and adds no tuned number.
+
+Variants were simulated on the groups of the peak workload that are offered over 90% of their cap (seeds 61001 and 61002, 8 s). "Busy" is `--stall-ms 10 --delay-ms 0.5 --jitter-ms 1 --timer-ms 1`.
+The last two rows were measured on later commits than the others.
+
+| variant | shortfall of those groups, %: 61001, 61002, 61001 busy | recoveries over 1 s in the three |
+| --- | --- | --- |
+| None | 0.374, 0.348, 0.469 | 6 |
+| Pools and slices, slowed by 5% | 0.421, 0.389, 0.527 | 1 |
+| Pools alone, 4% | 0.414, 0.390, 0.515 | 1 |
+| Both, 4%, ignoring pauses of 24 packets | 0.377, 0.369, 0.467 | 5 |
+| The same for 4 packets | 0.390, 0.372, 0.503 | 1 |
+| That, but only while the last second was 96% full | 0.414, 0.378, 0.494 | 1 |
+| Instead, ignoring pauses of 4 lumps, and off while 20 ms of tokens are on their way | 0.366, 0.363, 0.474 | 2 |
+
+With 4 packets, two tests of two full caps failed, with 91.9% and 92.3%. Probably a share that idles by itself never reaches the pause, so slowing it only loses bytes.
+The condition of 96% mends those, if barely, but leaves the pause that comes one second after traffic starts.
+The last variant mends that too, but `Scripted.ServersThatAreAloneWithSmallSlicesFitACapThatWasCut` gets 85.5%, which was not traced. TCP was measured with none of them.
+
+## A wrong guess, which still found waste
+
+On four cores, delay also peaked at each whole second of the wall clock, when all servers collect their usage. Since `0f7d257`, that went through two records of 48 bytes for every cap, idle or not.
+With 30,000 groups a collection took about 3 ms of each control thread. It now compares 8 bytes for an idle cap, and looks at losses only if there were new ones.
+That alone did not mend the dip, and its time was not measured again. A test's collection touches 121 bytes a group, against 298.
+
+## On real processes
+
+`lab generate --case move`, on 32 cores that ran nothing else, alternately. Every promise held. First 12 s each of seeds 834201 to 834203, before the condition of 96%. The machine's host was busy during the third.
+
+| build | recoveries from 4 servers to 90, ms | shortfall, % | smooth delay at p99, ms |
+| --- | --- | --- | --- |
+| `077c455` | 19, 15; 1,946, 1,955; 2,234, 2,090 | 0.209, 0.185, 0.271 | 35, 15, 37 |
+| Cheaper collection | 2,025, 2,012; 20, 2,027; 2,177, 2,187 | 0.204, 0.156, 0.206 | 41, 16, 34 |
+| And pacing | 12, 17; 17, 14; 129, 144 | 0.224, 0.184, 0.176 | 40, 14, 18 |
+| Also the monitor at niceness 10, and no spreading of smooth pools' bursts | 1,015, 10; 0, 0; 16, 12 | 0.204, 0.215, 0.193 | 34, 30, 14 |
+
+Then 18 s each of seeds 834301 to 834303, on a quieter host. "After" has pacing with the condition of 96%, and other changes too, such as a cheaper owner and the tracing of kernel queues.
+
+| figure | `077c455` | after |
+| --- | --- | --- |
+| the worst recovery from 4 servers to 90, ms | 18, 21, 17 | **373**, 12, 20 |
+| from none to 4 | 2,305, 2,129, 2,476 | 1,009, 3, 953 |
+| from 90 to 4 | 42, 36, 39 | 76, 38, 22 |
+| recovery of all groups at p99, ms | 3,248, 3,098, 3,032 | 986, 1,069, 975 |
+| shortfall, % | 0.201, 0.222, 0.179 | 0.205, 0.222, 0.205 |
+| smooth delay at p99, ms | 12.5, 13.8, 27.6 | 12.3, 12.0, 14.8 |
+| CPU of the servers; of the allocators, s | 279, 272, 273; 30, 29, 29 | 294, 289, 288; 28, 27, 27 |
+
+The move of 373 ms and the recoveries of about a second were not traced.
+
+## What is left of shortfall and delay
+
+Caps that are offered over 110% have 89 to 100% of the shortfall, and lose 0.8 to 0.9% each. Half or more of it falls in the first second after a start or a move.
+
+- Raising the bar for a slice from 600 arrivals a second to 2,000 lowered the simulated shortfall of full groups from 0.42 and 0.39% to 0.35 and 0.31%, since fewer shares change hands.
+  On a path of 6 ms it raised shortfall, and the median delay from 6 to 10 ms. It was not kept.
+- A pool burst of 10 ms, and no spreading of smooth bursts, each changed shortfall by under 0.03 points and delay at p99 by under 2 ms.
