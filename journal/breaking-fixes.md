@@ -254,3 +254,48 @@ New harm: when two such servers pledge, their peers take a switch to shadow that
 The first second's bytes are now a gap, the pledge in doubt was undone, and both tests were tightened.
 
 A further tester, at `79514a8`, found the undone switch held (99%, 2 of 2) and the first second a gap (16 of 16), with no new harm. A feed that stalled for 3 s still lifted the cap, so the doubt's limit of 2 s was undone too. A lost second that is an interval's last is a known issue.
+
+## The fixes after 0.3.0, from `b958c6e5` to `73603aa4`
+
+A tester who wrote none of them ran real processes for an hour, on three cores of a busy machine. Each figure is one run unless it says otherwise.
+
+### Found
+
+| case | before | after the fix |
+| --- | --- | --- |
+| A group waits in a slow or stalled traffic class, and other packets from the same socket overtake it | 198% and 196% of a strict cap. 2.5 of 7.1 MB billed, with no gap | 100.0%, and exact bills |
+| A batch of 250 traced datagrams, with the common `rmem_max` of 212,992 (in a unit test, as this machine allows 4 MiB) | Stamps overflowed the buffer, so sent datagrams were never confirmed for billing: 66 at 1,400 bytes each, and 225 at 9,000 | None |
+| A planned restart while a slow queue holds an unlimited group's packets | 0.5 of 1.7 MB billed, with no gap | The same bytes, with a gap. Five restarts at 80 Mbps on a sound link left none |
+| A resolver that fails half of its answers | 7 of 7 nodes exited, three with the code that systemd does not restart | None did |
+| A narrow link is mended, behind a router that loses 70% of ICMP | Full packets were refused for 52 s, over both IP versions | 7 s, over IPv4 |
+| A replica is away while a server's usage is adopted and that server is removed | A false gap for good, on that replica | None |
+| A queue stalls, its traffic moves to another server, and then it empties | 110 to 112% of a strict cap in three runs | [Open](bugs/backlog-left-behind.md) |
+
+An overtaken datagram had been written off after 20 ms. Now the socket's memory must also show that it is gone. One run suggested that this cost a tenth of a head-drop queue's throughput, but two more of each build, side by side, all gave 72 to 76 Mbps.
+Traced datagrams now go in calls of about 64 KiB of kernel memory. What that costs was not measured.
+
+The nodes exited for two reasons. They looked their names up again after waiting for them. And glibc reports "no address" if the question for IPv4 fails while that for IPv6 gets an empty answer.
+
+### Seen and left
+
+- A firewall that rejects MTU probes, with two servers behind one address: about half of the long packets are still sent into the narrow link, and both servers stay ready. The manual says to let probes through.
+- Writes that fill one server's control link slow a bystander there. On a link of 20 Mbps its worst second was 50% of its cap (10% beside other runs), where 0.3.0 gave it nothing for 16 s. At 4 Mbps it was 20% and 0% in two runs, and in the second the server briefly lost its lease.
+- Only a replica that heard a server knows what that server keeps aside. So the gap goes if every server is wiped before anything is adopted.
+- A lost region that began within 5 s of its successor's founding is not taken for lost time, so its rosters mark no gaps.
+- After a change to 4,000 ceilings, `explain` is right and takes 0.2 s, but prints 200 rows about other addresses above its summary.
+
+### Not found
+
+- **Bills.** A region created anew twice, from files of this release and of 0.3.0; adoption before the restore, and with nodes down; servers killed as they first met another region, and then moved back; lost books; trusted images; planned restarts in both orders. Apart from the cases above, each bill was exact or had a gap.
+- **Writes.** 4 to 60 writers, with one server narrow, far or paused, with lossy paths, and through a replica that heard no server. Each new member was bound within 0.4 s of its answer. A paused server did not hold writes up.
+- **Queues.** Five slowdowns and stalls in a row on four servers, `tbf`, and light servers behind a slow queue: at most 100.2%, with exact bills.
+- **Neighbour discovery.** 8,000 advertisements a second from 37 tunnels, at a full ceiling on four servers: 100.2%. A quiet member got 59 of its 60 through; the missing one was not traced.
+- **Explanations.** Pauses of all servers, overlapping pauses and three in a row; `--at` across four moves and a recreated name.
+- **Earlier reproductions**, at `47037a6a`. Of 49 for billing, `explain`, the network, storage and operations, 45 pass as they are. Two wait for a recreated region to be healthy before its restore, and pass once they adopt its usage. One forges books, and passes once their checksums are seen to. One cannot set its scene on 0.3.0 either.
+
+This kernel has no `netem` or `fq_codel`. ECMP got no case beyond those of `test_mtu.py`, and attached servers were not tried.
+
+### The changed tests
+
+One change was looser: the tests of adoption ignored any gap of the server `unknown`. They now bound it by the time for which the servers were off or starting.
+The deleted tests of the heavy lane have successors in `BusyWriters.*` and `LargeChange.*`, and those of the address rules in `MovedServerTest.*`, `StayingServerTest.*` and `RegionCreatedAnewTest.*`.
