@@ -47,6 +47,20 @@ One collector without a lease sent 1,000 leased servers 20,000 polls a second wh
 
 At six times the daemon's cost, the old code missed the floor after both pauses (40% and 75%), and the new one keeps it: `LeaseStorm.*`. At eight and ten times it recovers, but late. `Overload.*` and `OverloadOfFour.*` count the messages of each limit.
 
+## A thousand real servers
+
+`lab generate --servers 1000 --groups 10000 --rate 2Gbps --case move --seconds 15`, seeds 640101 to 640103, alternately on one machine with 32 cores:
+
+| | `077c455` | `350574c3` |
+| --- | --- | --- |
+| shortfall | 72, 70, 15% | 47, 23, 13% |
+| control traffic | 24.7, 17.0, 12.7 MB/s | 13.0, 12.9, 10.9 MB/s |
+| leases lost | 8,719, 955, 378 | 5,747, 1,487, 397 |
+| allocators' CPU | 151, 114, 126 s | 146, 134, 152 s |
+
+The machine was full in all six runs, and kept single processes waiting for 2 to 6 s. All but the last run of `350574c3` were invalid for that reason. The strict cap held in all, and the floor in none.
+So the control traffic no longer doubles, but **leases are still lost**. The reminders explain how a full machine got worse, and not what fills it. That is not traced: the allocators took 30 s in an earlier run of `0f7d257`.
+
 ## What it costs
 
 - After false alarms, the reminder through every peer may come up to 1 s late. That matters only to a machine that was paused just then, is cut off from all allocators, and reaches only a few peers. It then finds them by itself, as when that reminder is lost. Servers that really die or are cut off put nothing off.
