@@ -41,9 +41,7 @@ function(tidegate_component name)
   add_library(tidegate_${name} STATIC ${sources})
   set_target_properties(tidegate_${name} PROPERTIES POSITION_INDEPENDENT_CODE ON)
   # Otherwise GCC inlines no public function of position-independent code, even within its own file.
-  if(name MATCHES "^(allocate|enforce|ledger|policy|session)$")
-    target_compile_options(tidegate_${name} PRIVATE -fno-semantic-interposition)
-  endif()
+  target_compile_options(tidegate_${name} PRIVATE -fno-semantic-interposition)
   target_include_directories(tidegate_${name} PUBLIC "$<BUILD_INTERFACE:${TIDEGATE_LAYERS}>")
   target_link_libraries(tidegate_${name} PUBLIC ${arg_LINK})
 
