@@ -43,6 +43,20 @@ So tables now come from an arena that is aligned to its size, and the kernel's `
 My first border was 1 Gbps. CUBIC then got 96 to 98% of caps of 20, 100 and 2,000 Mbps as goodput, and 83 to 94% of 5,000, but only 70% of 800: probably because in segments the flow is dense enough for a lane that only drops.
 With the border at 200 Mbps, it got 93 to 96% of 190, 200, 400 and 800. Each figure is one run of 2 s, with one flow or four and no added delay.
 
+## Packets for the router that it forwards
+
+The incoming program cannot know whether a packet for the router's own address will stay. Destination NAT, the end of a tunnel and an address that has been given up all forward it, and at first all such packets passed unbilled: 400% of a cap in the test, which is all that it offers.
+
+| option | verdict |
+| --- | --- |
+| Police them on the way in | No: a full cap or a dead daemon would drop BGP and SSH |
+| Exempt only those that have a listening socket | No: NAT comes before the socket, and container runtimes keep both for one port |
+| Ask the connection tracker | No: it knows nothing of a flow's first packet, nor of tunnels |
+| Pass them with a note, and police those that come out again | Chosen. It needs no guess about what the router will do |
+
+The first three were only reasoned about. The note is an index in `tc_index` into a ring of source addresses, as masquerading may change the source before the exit. The price is a small program on every device.
+IFB devices are left out, because incoming packets go out of them. A device without Ethernet headers gets a second exit program, which adds a header for the TAP.
+
 ## What it costs
 
 [The figures](../docs/performance.md#attached-servers) miss the target, and nothing has been tuned. In one profile, the look-up had 1,305 samples, the main program 1,122, parsing 234, the lanes' rules 183 and the clock 168.
@@ -52,7 +66,8 @@ The first two are short, so I take them to be waiting for memory: a table entry,
 
 | gap | remedy |
 | --- | --- |
-| Packets to the router's own address that it forwards; billing what the router drops; stale own addresses | Police the source after routing too: note its cap on the way in, and charge at the outgoing device |
+| Billing what the router drops | Note the cap of every packet on the way in, and bill at the exit. That needs a note which no tc filter can erase |
+| A tc filter erases the note of an unpaid source | The same. A second program after the operator's filters cannot restore it, as an accepted packet skips that |
 | A reboot | A unit that attaches a closed program before the network starts |
 | A paused virtual machine | A socket filter on the reminders' socket that clears `trusts_clock` |
 | Queues behind the hook | Trace a sample, as [the relay does](kernel-queues.md) |

@@ -153,11 +153,13 @@ def answers(host, address):
     return subprocess.run(ping, capture_output=True).returncode == 0
 
 
-class Attached(unittest.TestCase):
+class RouterTest(unittest.TestCase):
+    program = None  # The path of tidegate.
+
     def lay(self, cap="20Mbps", environment=None):
         scratch = tempfile.TemporaryDirectory()
         self.addCleanup(scratch.cleanup)
-        self.router = AttachedRouter(program, pathlib.Path(scratch.name), environment)
+        self.router = AttachedRouter(self.program, pathlib.Path(scratch.name), environment)
         self.addCleanup(self.router.close)
         if cap:
             self.router.start_server()
@@ -177,6 +179,8 @@ class Attached(unittest.TestCase):
         for flow in flows:
             self.assertTrue(flow.numbers == sorted(flow.numbers), "packets have been overtaken")
 
+
+class Attached(RouterTest):
     def test_caps_marks_and_bills_both_families_in_both_directions(self):
         self.lay()
         for direction, inwards in (("egress", False), ("ingress", True)):
@@ -381,17 +385,6 @@ class Attached(unittest.TestCase):
         self.expect_full_cap(out)
         self.expect_full_cap(back)
 
-    @unittest.expectedFailure
-    def test_known_issue_caps_what_is_translated_from_the_routers_own_address(self):
-        self.lay()
-        run(["nft", "table ip nat { chain in { type nat hook prerouting priority -100; "
-             f"iif lan0 dnat to {OUTSIDE[0]}; }}; }}"], "router")
-        flow = Flow(MEMBERS[0], 2 * CAP)
-        flow.target = (GATEWAYS[0], flow.target[1])
-        with flow:
-            time.sleep(2)
-        self.expect_full_cap(flow)
-
     def test_follows_new_devices_and_addresses(self):
         self.lay()
         run("ip link delete lan0", "router")
@@ -432,5 +425,5 @@ class Attached(unittest.TestCase):
 if __name__ == "__main__":
     enter_own_namespaces()
     skip_without_bpf()
-    program, no_tcx = sys.argv.pop(1), sys.argv.pop(1)
+    RouterTest.program, no_tcx = sys.argv.pop(1), sys.argv.pop(1)
     unittest.main()

@@ -11,15 +11,20 @@
 namespace tidegate::attach {
 namespace {
 
-absl::Status check_stopped(NodeId server) {
-  if (!has_taps(server)) return absl::OkStatus();
-  return absl::FailedPreconditionError(to_string(server) + " is running on this machine: stop it first");
+// A machine has room for one attached server, which puts a program on each of its devices.
+absl::Status check_none_runs(const RegionFile& file) {
+  for (const RegionFile::Server& server : file.servers) {
+    if (has_taps(server.id))
+      return absl::FailedPreconditionError(to_string(server.id) +
+                                           " is running on this machine: stop it first");
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
 
 absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor) {
-  TIDEGATE_TRY(check_stopped(entry.id));
+  TIDEGATE_TRY(check_none_runs(file));
   TIDEGATE_TRY(check_devices(entry.attach));
   TIDEGATE_ASSIGN(const Program program, Program::load());
   TIDEGATE_ASSIGN(Taps taps, Taps::open(program, entry.id));
@@ -59,8 +64,8 @@ absl::Status detach(const RegionFile& file, NodeId self) {
   TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self));
   if (entry.attach.empty())
     return absl::InvalidArgumentError(to_string(self) + " has no `attach` in the configuration file");
-  TIDEGATE_TRY(check_stopped(self));
-  return detach_from(entry.attach);
+  TIDEGATE_TRY(check_none_runs(file));
+  return detach_from_all_devices();
 }
 
 }  // namespace tidegate::attach

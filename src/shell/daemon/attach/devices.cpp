@@ -12,6 +12,7 @@
 #include <sys/ioctl.h>
 
 #include "base/status.h"
+#include "daemon/attach/exits.h"
 #include "daemon/attach/hook.h"
 
 namespace tidegate::attach {
@@ -53,6 +54,19 @@ absl::StatusOr<std::set<OwnAddress>> list_own_addresses() {
   return addresses;
 }
 
+// The hooks of all devices that have no program of tidegate's.
+absl::StatusOr<std::vector<Hook>> list_bare_hooks() {
+  TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
+  std::vector<Hook> hooks;
+  for (const Device& device : devices) {
+    for (const Hook::Side side : kSides) {
+      const Hook hook{device.index, side};
+      if (const auto id = hook.attached_id(); id.ok() && *id == 0) hooks.push_back(hook);
+    }
+  }
+  return hooks;
+}
+
 }  // namespace
 
 absl::Status check_devices(const DeviceNames& names) {
@@ -60,16 +74,16 @@ absl::Status check_devices(const DeviceNames& names) {
   return absl::OkStatus();
 }
 
-absl::Status detach_from(const DeviceNames& names) {
-  for (const std::string& name : names) {
-    const auto device = static_cast<int>(if_nametoindex(name.c_str()));
-    if (device == 0) continue;
+absl::Status detach_from_all_devices() {
+  TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
+  absl::Status result;
+  for (const Device& device : devices) {
     for (const Hook::Side side : kSides) {
-      if (const absl::Status status = Hook{device, side}.detach(); !status.ok())
-        return in_context(name, status);
+      if (const absl::Status status = Hook{device.index, side}.detach(); !status.ok())
+        result.Update(in_context(device.name, status));
     }
   }
-  return absl::OkStatus();
+  return result;
 }
 
 Attachment::Attachment(const Program& program, DeviceNames names)
@@ -110,22 +124,19 @@ absl::Status Attachment::attach_to(const std::string& name) const {
   return absl::OkStatus();
 }
 
+absl::Status Attachment::attach_all() {
+  for (const std::string& name : names_) TIDEGATE_TRY(attach_to(name));
+  return watch_exits(program_);
+}
+
 // A device that an earlier run has policed keeps a program, or its traffic would pass without a cap.
-absl::Status Attachment::attach_all_or_none() const {
-  DeviceNames bare;
-  for (const std::string& name : names_) {
-    TIDEGATE_ASSIGN(const int device, find_device(name));
-    const absl::StatusOr<std::uint32_t> earlier = Hook{device, Hook::Side::kIncoming}.attached_id();
-    if (!earlier.ok()) return in_context(name, earlier.status());
-    if (*earlier == 0) bare.push_back(name);
+absl::Status Attachment::attach_all_or_none() {
+  TIDEGATE_ASSIGN(const std::vector<Hook> bare, list_bare_hooks());
+  absl::Status status = attach_all();
+  if (!status.ok()) {
+    for (const Hook& hook : bare) hook.detach().IgnoreError();
   }
-  for (const std::string& name : names_) {
-    if (absl::Status status = attach_to(name); !status.ok()) {
-      detach_from(bare).IgnoreError();
-      return status;
-    }
-  }
-  return absl::OkStatus();
+  return status;
 }
 
 absl::Status Attachment::publish_own_addresses() {
@@ -152,6 +163,7 @@ void Attachment::follow_changes(const std::stop_token& stop) {
     while (recv(changes_.get(), nullptr, 0, 0) >= 0) continue;
     absl::Status status = publish_own_addresses();
     for (const std::string& name : names_) status.Update(attach_to(name));
+    status.Update(watch_exits(program_));
     if (is_whole_.exchange(status.ok()) == status.ok()) continue;
     status.ok() ? spdlog::info("attached to every device again") : spdlog::error("{}", message_of(status));
   }

@@ -16,8 +16,8 @@ using DeviceNames = std::vector<std::string>;
 // Fails unless each is an Ethernet device of this machine.
 [[nodiscard]] absl::Status check_devices(const DeviceNames& names);
 
-// Removes tidegate's programs from those of the devices that exist.
-[[nodiscard]] absl::Status detach_from(const DeviceNames& names);
+// Removes tidegate's programs from every device of this network namespace.
+[[nodiscard]] absl::Status detach_from_all_devices();
 
 // Attaches the program, again whenever a device is made anew, and tells it the machine's own addresses.
 class Attachment {
@@ -35,7 +35,8 @@ class Attachment {
 
  private:
   [[nodiscard]] absl::Status attach_to(const std::string& name) const;
-  [[nodiscard]] absl::Status attach_all_or_none() const;
+  [[nodiscard]] absl::Status attach_all();
+  [[nodiscard]] absl::Status attach_all_or_none();
   [[nodiscard]] absl::Status publish_own_addresses();
   void follow_changes(const std::stop_token& stop);
 

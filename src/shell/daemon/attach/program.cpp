@@ -79,6 +79,8 @@ absl::Status load_code(Program& program, const Fd& core_map) {
   };
   program.incoming = take("tidegate_in");
   program.outgoing = take("tidegate_out");
+  program.ethernet_exit = take("tidegate_exit");
+  program.ip_exit = take("tidegate_ipexit");
   program.returning = take("tidegate_back");
   return absl::OkStatus();
 }

@@ -21,6 +21,7 @@ inline constexpr std::size_t kKernelCaps = 131'072;
 inline constexpr std::size_t kTableBytes = std::size_t{128} << 20U;
 inline constexpr std::size_t kHandovers = 16'384;
 inline constexpr std::size_t kReleases = 4096;
+inline constexpr std::size_t kUnpaidSources = 16'384;
 
 static_assert(sizeof(AddressIndex) == 9600, "both compilers must lay the table out alike: update the number");
 
@@ -85,7 +86,8 @@ struct Origin {
   std::uint32_t device;
   std::uint32_t mark;
   std::uint32_t priority;
-  Direction direction;  // The member's: what it sends comes in at the device.
+  Direction direction;  // Of the cap that it has to pay.
+  bool is_incoming;     // Otherwise it was going out of the device.
 };
 
 // Describes a packet on its way to the daemon. The frame has the index of this in an extra, outer VLAN tag.
@@ -158,6 +160,10 @@ struct SharedMemory {
   alignas(64) std::atomic<std::uint32_t> next_handover;
   std::array<Handover, kHandovers> handovers;
   std::array<Release, kReleases> releases;
+
+  // The sources of the latest packets for the machine's own addresses. See bpf/unpaid.h.
+  alignas(64) std::atomic<std::uint32_t> next_unpaid_source;
+  std::array<Address, kUnpaidSources> unpaid_sources;
 };
 
 // What only one core writes.

@@ -35,26 +35,42 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
   return false;
 }
 
+// Which cap a packet has to pay, and on which side of its device.
+struct Toll {
+  Direction direction;
+  bool is_incoming;
+};
+
+// A TAP takes only Ethernet frames. The kernel removes the header again when the packet returns to its
+// device.
+[[nodiscard]] inline bool add_ethernet_header(Packet& packet) {
+  const std::uint16_t type = packet.protocol;
+  return call<BPF_FUNC_skb_change_head>(&packet, ETH_HLEN, 0UL) == 0 &&
+         call<BPF_FUNC_skb_store_bytes>(&packet, 2 * ETH_ALEN, &type, sizeof type, 0UL) == 0;
+}
+
 // Returns kDrop if there is no room.
-[[nodiscard]] inline int hand_over(Packet& packet, const Frame& frame, Direction direction, CapId cap,
-                                   bool may_draw) {
+[[nodiscard]] inline int hand_over(Packet& packet, const Frame& frame, Toll toll, CapId cap, bool may_draw) {
   CapState& state = wrapped_at(shared().caps, cap);
   if (!may_follow(state, cap, may_draw)) return kDrop;
   const std::uint32_t index = shared().next_handover.fetch_add(1) % kHandovers;
-  const std::uint8_t link_bytes = frame.ip_offset + (packet.vlan_present != 0 ? 4 : 0);
+  if (frame.ip_offset == 0 && !add_ethernet_header(packet)) return kDrop;
+  const std::uint8_t link_bytes =
+      std::max<std::uint32_t>(frame.ip_offset, ETH_HLEN) + (packet.vlan_present != 0 ? 4 : 0);
   if (call<BPF_FUNC_skb_vlan_push>(&packet, unsigned{htobe16(ETH_P_8021Q)}, index) != 0) return kDrop;
 
   Handover& handover = wrapped_at(shared().handovers, index);
   if (std::uint32_t free = Handover::kFree; !handover.state.compare_exchange_strong(free, Handover::kFilling))
     return kDrop;
   handover.age = 0;
-  handover.packet = {.member = frame.member(direction),
-                     .origin = {packet.ifindex, packet.mark, packet.priority, direction},
-                     .cap = cap,
-                     .length = frame.header.length,
-                     .link_bytes = link_bytes,
-                     .is_offloaded = packet.gso_size != 0,
-                     .markable = frame.header.markable};
+  handover.packet = {
+      .member = frame.member(toll.direction),
+      .origin = {packet.ifindex, packet.mark, packet.priority, toll.direction, toll.is_incoming},
+      .cap = cap,
+      .length = frame.header.length,
+      .link_bytes = link_bytes,
+      .is_offloaded = packet.gso_size != 0,
+      .markable = frame.header.markable};
   ++state.away;
   ++state.unread;
   handover.state.store(Handover::kSent);
@@ -69,13 +85,17 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
       call<BPF_FUNC_skb_vlan_pop>(&packet) != 0)
     return kDrop;
   packet.tc_index = kReleasedBit | index;
-  return call<BPF_FUNC_redirect>(release.origin.device,
-                                 release.origin.direction == Direction::kEgress ? BPF_F_INGRESS : 0UL);
+  return call<BPF_FUNC_redirect>(release.origin.device, release.origin.is_incoming ? BPF_F_INGRESS : 0UL);
+}
+
+[[nodiscard]] inline bool is_released(const Packet& packet) { return (packet.tc_index & kReleasedBit) != 0; }
+[[nodiscard]] inline Release& release_of(const Packet& packet) {
+  return wrapped_at(shared().releases, packet.tc_index);
 }
 
 // At that hook: lets the packet go on, once, if it is in time.
 [[nodiscard]] inline int take_back(Packet& packet, const Frame& frame) {
-  Release& release = wrapped_at(shared().releases, packet.tc_index);
+  Release& release = release_of(packet);
   packet.tc_index = 0;
   std::uint32_t state = release.state.load();
   if (state != Release::kPending) return kDrop;

@@ -9,8 +9,8 @@
 namespace tidegate::attach {
 
 struct Frame {
-  PacketHeader header;  // Its length is the charge for all segments.
-  std::uint32_t ip_offset = ETH_HLEN;
+  PacketHeader header;                 // Its length is the charge for all segments.
+  std::uint32_t ip_offset = ETH_HLEN;  // 0 at a device without Ethernet headers.
   std::uint32_t segments = 1;
   std::uint32_t ip_header_bytes = 0;
   std::uint32_t protocol = 0;  // That follows the IP header.
@@ -95,7 +95,7 @@ inline void charge_segments(Packet& packet, Frame& frame) {
 inline void mark_congestion(Packet& packet, const Frame& frame) {
   std::uint16_t before = 0;
   if (!load(packet, frame.ip_offset, before)) return;
-  const bool is_ipv4 = frame.header.source.family == Family::kIpv4;
+  const bool is_ipv4 = frame.header.destination.family == Family::kIpv4;
   const std::uint16_t after = before | htobe16(is_ipv4 ? 0x03 : 0x30);
   // In IPv4 the two changes cancel out in a sum that the network card has made of the packet.
   call<BPF_FUNC_skb_store_bytes>(&packet, frame.ip_offset, &after, sizeof after,
@@ -112,7 +112,7 @@ inline void mark_congestion(Packet& packet, const Frame& frame) {
   constexpr unsigned kRouting = 43;
   constexpr unsigned kFragment = 44;
   constexpr unsigned kDestinationOptions = 60;
-  return frame.header.source.family == Family::kIpv6 &&
+  return frame.header.destination.family == Family::kIpv6 &&
          (frame.protocol == kHopByHop || frame.protocol == kRouting || frame.protocol == kFragment ||
           frame.protocol == kDestinationOptions);
 }

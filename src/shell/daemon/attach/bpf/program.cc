@@ -5,6 +5,7 @@
 #include "daemon/attach/bpf/core_policer.h"
 #include "daemon/attach/bpf/detour.h"
 #include "daemon/attach/bpf/look_up.h"
+#include "daemon/attach/bpf/unpaid.h"
 
 namespace tidegate::attach {
 
@@ -81,13 +82,13 @@ Outcome decide(CoreMemory& core, Frame& frame, Direction direction) {
   return {static_cast<Verdict>(verdict), may_draw, cap};
 }
 
-int carry_out(Packet& packet, CoreMemory& core, const Frame& frame, Direction direction, Outcome outcome) {
+int carry_out(Packet& packet, CoreMemory& core, const Frame& frame, Toll toll, Outcome outcome) {
   if (outcome.verdict == Verdict::kDrop) {
     core.dropped_packets.add(1);
     return kDrop;
   }
   if (outcome.verdict == Verdict::kHold) {
-    const int action = hand_over(packet, frame, direction, outcome.cap, outcome.may_draw);
+    const int action = hand_over(packet, frame, toll, outcome.cap, outcome.may_draw);
     if (action != kDrop) return action;
     core.overflowed_packets.add(1);
     wrapped_at(core.accounts, outcome.cap).unsent.add(frame.header.length);
@@ -102,38 +103,84 @@ int carry_out(Packet& packet, CoreMemory& core, const Frame& frame, Direction di
 // What the machine sends has come in at no device. Nor have the fragments that it makes of a forwarded IPv6
 // packet, after its firewall has put that together. But those belong to no socket. Their source address
 // proves nothing, as Linux forwards IPv6 packets that claim to be from itself.
-bool is_machines_own(const Packet& packet, const Frame& frame, Direction direction) {
-  if (direction == Direction::kEgress) return is_own(frame.header.destination);
+bool is_sent_by_machine(const Packet& packet, const Frame& frame) {
   return packet.ingress_ifindex == 0 && (packet.sk != nullptr || !may_be_ipv6_fragment(frame));
 }
 
-int police(Packet& packet, Direction direction) {
-  Frame frame;
-  const Content content = static_cast<Content>(parse_frame(&packet, words_of(frame)));
-  if (content == Content::kOther) return kGoOn;
-  if ((packet.tc_index & kReleasedBit) != 0) return take_back(packet, frame);
+[[gnu::always_inline]] int police(Packet& packet, Frame& frame, Toll toll) {
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
-  if (content == Content::kMalformed) {
-    core->malformed_packets.add(1);
-    return kDrop;
-  }
-  if (is_machines_own(packet, frame, direction)) return kGoOn;
 
   // An exchange, so that either the daemon sees this core busy, or this core sees what the daemon has
   // changed.
   const std::uint64_t steps = core->steps.load();
   core->steps.exchange(steps + 1);
-  const int action = carry_out(packet, *core, frame, direction, decide(*core, frame, direction));
+  const int action = carry_out(packet, *core, frame, toll, decide(*core, frame, toll.direction));
   core->steps.store(steps + 2);
   return action;
+}
+
+Content read(Packet& packet, Frame& frame) {
+  return static_cast<Content>(parse_frame(&packet, words_of(frame)));
+}
+
+int pass_unless_malformed(Content content) {
+  if (content != Content::kMalformed) return kGoOn;
+  if (CoreMemory* const core = this_core()) core->malformed_packets.add(1);
+  return kDrop;
+}
+
+int police_incoming(Packet& packet) {
+  Frame frame;
+  if (const Content content = read(packet, frame); content != Content::kIp)
+    return pass_unless_malformed(content);
+  if (is_released(packet)) return take_back(packet, frame);
+  if (is_own(frame.header.destination)) {
+    note_unpaid(packet, frame.header.source);
+    return kGoOn;
+  }
+  packet.tc_index = 0;
+  return police(packet, frame, {Direction::kEgress, /*is_incoming=*/true});
+}
+
+// What every device does with a packet that goes out and has a note.
+[[gnu::always_inline]] int follow_note(Packet& packet, Frame& frame) {
+  if (is_released(packet)) return take_back(packet, frame);
+  frame.header.source = take_unpaid_source(packet);
+  if (stays_on_link(frame.header.destination)) return kGoOn;
+  return police(packet, frame, {Direction::kEgress, /*is_incoming=*/false});
+}
+
+bool has_note(const Packet& packet) { return is_released(packet) || is_unpaid(packet); }
+
+int police_outgoing(Packet& packet) {
+  Frame frame;
+  if (const Content content = read(packet, frame); content != Content::kIp)
+    return pass_unless_malformed(content);
+  if (has_note(packet)) {
+    const bool has_paid_both =
+        is_released(packet) && release_of(packet).origin.direction == Direction::kIngress;
+    if (const int action = follow_note(packet, frame); action != kGoOn || has_paid_both) return action;
+  }
+  if (is_sent_by_machine(packet, frame)) return kGoOn;
+  return police(packet, frame, {Direction::kIngress, /*is_incoming=*/false});
+}
+
+[[gnu::always_inline]] int police_at_exit(Packet& packet, std::uint32_t link_bytes) {
+  if (!has_note(packet)) return kGoOn;
+  Frame frame{.ip_offset = link_bytes};
+  if (const Content content = read(packet, frame); content != Content::kIp)
+    return pass_unless_malformed(content);
+  return follow_note(packet, frame);
 }
 
 }  // namespace
 
 extern "C" {
-[[gnu::section("tc")]] int tidegate_in(Packet* packet) { return police(*packet, Direction::kEgress); }
-[[gnu::section("tc")]] int tidegate_out(Packet* packet) { return police(*packet, Direction::kIngress); }
+[[gnu::section("tc")]] int tidegate_in(Packet* packet) { return police_incoming(*packet); }
+[[gnu::section("tc")]] int tidegate_out(Packet* packet) { return police_outgoing(*packet); }
+[[gnu::section("tc")]] int tidegate_exit(Packet* packet) { return police_at_exit(*packet, ETH_HLEN); }
+[[gnu::section("tc")]] int tidegate_ipexit(Packet* packet) { return police_at_exit(*packet, 0); }
 [[gnu::section("tc")]] int tidegate_back(Packet* packet) { return send_back(*packet); }
 }
 

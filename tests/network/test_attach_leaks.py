@@ -1,0 +1,118 @@
+"""The ways by which a packet might get round an attached server's caps or bills.
+
+Usage: test_attach_leaks.py TIDEGATE_PROGRAM STOPPED_CLOCK_LIBRARY [TEST]
+"""
+import fcntl
+import os
+import select
+import struct
+import sys
+import threading
+import time
+import unittest
+
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
+from network import enter_own_namespaces, made_on, run
+from test_attach import CAP, Flow, RouterTest, answers
+
+TUNSETIFF = 0x400454ca
+IFF_TUN_NO_PI = 0x1001
+
+
+def translated_flow(to, member=MEMBERS[0]):
+    """The member sends it to the router's own address, and it leaves with both addresses changed."""
+    family = "ip6" if ":" in member else "ip"
+    run(["nft", f"table {family} nat {{ "
+         f"chain in {{ type nat hook prerouting priority -100; iif lan0 meta l4proto udp dnat to {to}; }}; "
+         "chain out { type nat hook postrouting priority 100; ct status dnat masquerade; }; }"], "router")
+    flow = Flow(member, 2 * CAP)
+    flow.target = (GATEWAYS[":" in member], flow.target[1])
+    return flow
+
+
+def open_tun(host):
+    tun = made_on(host, lambda: open("/dev/net/tun", "r+b", buffering=0))
+    fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH22x", b"tun0", IFF_TUN_NO_PI))
+    run("ip link set tun0 up txqueuelen 10000", host)
+    return tun
+
+
+class Leaks(RouterTest):
+    def test_caps_what_is_translated_from_the_routers_own_address(self):
+        self.lay()
+        with translated_flow(OUTSIDE[0]) as ipv4, translated_flow(OUTSIDE[1], MEMBERS[1]) as ipv6:
+            time.sleep(2)
+        self.expect_full_cap(ipv4, ipv6)
+        self.expect_bill("egress", ipv4, ipv6)
+
+    def test_a_packet_that_is_translated_to_a_member_pays_both_ends(self):
+        self.lay(cap=None)
+        self.router.write_region(["lan0", "wan0"])
+        self.router.start_server()
+        self.router.tidegate(f"group set acme --cap 20Mbps --members {MEMBERS[0]} --wait")
+        self.router.tidegate(f"group set shop --cap 1Gbps --members {OUTSIDE[0]} --wait")
+        with translated_flow(OUTSIDE[0]) as flow:
+            time.sleep(2)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+        self.assertEqual(self.billed("ingress", "shop"), self.billed("egress"))
+
+    def test_caps_what_is_translated_into_a_new_device_without_ethernet_headers(self):
+        self.lay()
+        with open_tun("router") as near, open_tun("internet") as far:
+            run("ip address add 192.0.2.1/32 dev tun0", "router")
+            run(f"ip route add {OUTSIDE[0]} dev tun0", "router")
+            run("ip route add 192.0.2.1 dev tun0", "internet")
+            flow = translated_flow(OUTSIDE[0])
+
+            def carry():
+                while (ready := select.select([near], [], [], 0.5)[0]) or flow.running:
+                    if ready:
+                        far.write(os.read(near.fileno(), 2000))
+            flow.threads.append(threading.Thread(target=carry))
+            time.sleep(0.5)  # For the daemon to see the device.
+            with flow:
+                time.sleep(2)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+
+    def test_a_stopped_server_forwards_nothing_to_an_address_that_the_router_has_given_up(self):
+        self.lay()
+        flow = Flow(MEMBERS[0], CAP)
+        run(f"ip address add {OUTSIDE[0]}/32 dev lo", "router")
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+        time.sleep(0.2)  # For the daemon to see the address.
+        self.router.nodes["s0"].terminate()
+        self.router.nodes["s0"].wait(30)
+        run(f"ip address delete {OUTSIDE[0]}/32 dev lo", "router")
+        with flow:
+            time.sleep(0.3)
+        self.assertEqual(len(flow.times), 0)
+
+    def test_a_stopped_server_passes_the_routers_own_packets_through_an_ifb_device(self):
+        self.lay(cap=None)
+        run("ip link add ifb7 up type ifb", "router")
+        run("tc qdisc add dev lan0 clsact", "router")
+        run("tc filter add dev lan0 ingress u32 match u32 0 0 action mirred egress redirect dev ifb7",
+            "router")
+        self.router.start_server()
+        self.router.nodes["s0"].terminate()
+        self.router.nodes["s0"].wait(30)
+        self.assertTrue(answers("customer", GATEWAYS[0]))
+
+    @unittest.expectedFailure
+    def test_known_issue_caps_what_is_translated_after_a_tc_filter_has_accepted_it(self):
+        self.lay()
+        run("tc qdisc add dev lan0 clsact", "router")
+        run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
+        with translated_flow(OUTSIDE[0]) as flow:
+            time.sleep(1.2)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program, stopped_clock = sys.argv.pop(1), sys.argv.pop(1)
+    unittest.main()
