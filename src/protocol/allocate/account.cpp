@@ -179,9 +179,12 @@ void Account::update_claims(Instant now) {
     if (!vouched && claim.reach != Reach::kSilent) claim.reach = Reach::kFar;
     // What is stranded will come back, so it makes no flow thin. Nor does unsteady demand.
     const double load = claim.is_steady() ? steady_load.value_or(cap_.offered) : cap_.offered;
-    if (claim.demand.rate > 0)
-      claim.passing =
-          std::max(cap_.fairness.passing(claim.demand) / claim.demand.rate, 1 / std::max(1.0, load));
+    if (const double rate = claim.demand.rate; rate > 0) {
+      // A pool can underestimate a flood, and the chances are then too high. No flow passes over the whole
+      // cap.
+      const double passing = std::max(cap_.fairness.passing(claim.demand), rate / std::max(1.0, load));
+      claim.passing = std::min(passing, std::max(1.0, cap_.bytes_a_second())) / rate;
+    }
     pool_.follow_source(now, claims_.claimant(i), claim);
     if (claim.reach != Reach::kSilent) continue;
     cap_.stranded += ledger_.charged(server);
