@@ -34,6 +34,16 @@ TEST(HolesAfterAFault, LeaveRoomForAChangeOfOwner) {
     ADD_FAILURE() << violation.detail;
 }
 
+// The pool opens with a burst. Its tokens take some milliseconds to be used, which adds to the hole.
+TEST(HolesAfterAPoolOpens, DoNotReturnEverySecond) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Sharers region(64, 3s, seed);
+    region.offer(region.script.add_group("acme", mbps(100)), mbps(120), 1250, server_range(0, 32));
+    region.plan.conditions.delay = 4ms;
+    EXPECT_LT(to_seconds(region.play().slowest_recoveries.at(0).took), 0.5) << seed;
+  }
+}
+
 Plan thin_traffic_after_a_fault(std::uint64_t seed) {
   const std::uint16_t servers = seed % 2 == 0 ? 4 : 18;
   Sharers region(servers, 6s, seed);

@@ -36,12 +36,17 @@ Fit Shaper::fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence
   const double buffer = ahead + rate_ * to_seconds(queue);
   const double reserve = std::min(
       buffer / 2, std::max(short_queue / 4, tuning::kFairLumps * (limits_.lump - tuning::kFullPacket)));
-  // `kept` is how much of the reserve for fair packets this one must leave.
   // Or the last of the guard's room would always go to small packets.
   const auto needed =
       static_cast<std::uint64_t>(std::max<double>(bytes, std::min(limits_.lump, tuning::kFullPacket)));
+  // Random arrivals leave gaps of a few packets anyway, and avoiding those would cost bandwidth.
+  const double gap =
+      tuning::kFewestLumps * std::max<double>({limits_.lump, tuning::kFullPacket, 1.0 * bytes});
+  const double paced = pace_.room(now, meter, rate_, ahead) + gap - static_cast<double>(queued_ - postponed_);
+  const double room = std::min(ahead - backlog, paced + rate_ * to_seconds(held_up));
+  // `kept` is how much of the reserve for fair packets this one must leave.
   const auto fits = [&](double kept, Duration more = {}) {
-    return backlog + kept * reserve <= ahead + rate_ * to_seconds(queue + more) &&
+    return kept * reserve <= room + rate_ * to_seconds(queue + more) &&
            meter.guard_allows(
                now + queue + more + held_up,
                price_.of(queued_ - postponed_ + needed + static_cast<std::uint64_t>(kept * reserve)));
@@ -92,6 +97,7 @@ Instant Shaper::turn(Instant now, const Meter& meter, Place place, std::uint32_t
 
 void Shaper::send(Instant now, std::uint32_t bytes, Duration late) {
   queued_ -= bytes;
+  pace_.spend(bytes);
   sent_until_ = std::max(sent_until_, now) + time_for(bytes, rate_ * (1 + tuning::kRepayment));
   lead_ = std::max(lead(now), std::min(limits_.burst, rate_ * to_seconds(sent_until_ - now)));
   lead_at_ = now;
@@ -101,6 +107,7 @@ void Shaper::send(Instant now, std::uint32_t bytes, Duration late) {
 
 void Shaper::refund(std::uint32_t bytes) {
   drained_ += bytes;
+  pace_.spend(-static_cast<double>(bytes));
   sent_until_ -= time_for(bytes, rate_);
   if (limits_.spread > 0) spread_until_ -= time_for(bytes, limits_.spread);
 }

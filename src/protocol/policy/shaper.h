@@ -4,6 +4,7 @@
 
 #include "enforce/meter.h"
 #include "policy/fairness.h"
+#include "policy/guard_pace.h"
 
 namespace tidegate {
 
@@ -92,7 +93,8 @@ class Shaper {
 
   Limits limits_;
   Price price_;
-  double rate_ = 0;  // Bytes a second.
+  mutable GuardPace pace_;  // Looking at it brings it up to date.
+  double rate_ = 0;         // Bytes a second.
   double joined_ = 0;
   double drained_ = 0;
   Instant drained_at_ = kLongAgo;
