@@ -448,8 +448,11 @@ void FeedClient::ask(Instant now, NodeId source) {
     request.set_batches(batches_);
     const bool behind = !ahead_.empty() || download_ || assembly_.begun();
     const Duration patience = assembly_.begun() ? kChunkPatience : kDeltaPatience;
-    ask_again_ =
-        behind ? now + queue_time() + patience * (1 << std::min(unanswered_, kMaxDoublings)) : kNever;
+    // The answer to an unanswered request may be queued ahead of this one's. A current server cannot wait
+    // for that, as it must turn to another replica in time to keep its lease.
+    const int answers = unanswered_ > 0 && now >= standing_.current_until ? 2 : 1;
+    const Duration queued = std::max(queue_time(), std::min(answers * queue_time(), kLongestChunkTime));
+    ask_again_ = behind ? now + queued + patience * (1 << std::min(unanswered_, kMaxDoublings)) : kNever;
   }
   // A holder that does not deliver is forgotten until it is heard from again.
   if (unanswered_ > 0) ahead_.erase(source);
