@@ -42,7 +42,7 @@ longest recent wait for a renewal, up to L. So a stall or a lossy path lengthens
 190 ms after a server's death at most, on quick paths. It then hands that part to others.
 
 A short lease that has run out never resumes. The server names the next one to the owner, and uses that part again when the name comes back, behind any cuts that the owner
-has made meanwhile. So a lapse on a healthy server costs a round trip, and not its even shares or its tokens. A server that meets a new owner during a lapse gives that part up.
+has made meanwhile. So a lapse on a healthy server costs its large slices and its tokens a round trip, and its even shares nothing. A server that meets a new owner during a lapse gives that part up.
 
 ## Clocks that stand still
 

@@ -66,7 +66,7 @@ Two gaps remain:
 
 - **The owner's death** costs 0.6 to 0.8% of that second at peak (`scripts/bench steady --only leader-kill --simulate`, seed 9410), against a target of 0.25%. A full cap cannot make up for a pause, so
   the loss follows the 80 ms of patience. The target would need about 25 ms, which is no longer than a busy host's stalls.
-- **An owner and a server that die together** stop the pools for 800 ms. Charging the silent server its even share would not help much: it may hold the old owner's tokens, which can be lent for 300 ms and be in debt for 400 ms more.
+- **An owner and a server that die together** stopped the pools for 800 ms, because of the old owner's tokens. [The early opening](early-opening.md) has shortened that.
 
 ## The short lease
 

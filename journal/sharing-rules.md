@@ -21,7 +21,7 @@ Two small parts see to that, in integers. All the rest only proposes: `tidegate 
 - Charges stay within 100.2% of the cap. The rest of the promised 1% is slack for the way to the next hop.
 - A share that has lain idle is handed on with its past, so its receiver starts with savings.
 - Slices are fractions, so a change of cap moves none.
-- A new owner hands out nothing until every server has said what it holds, or has been silent for a lease and its grace. Slices stay in use meanwhile; pools wait.
+- A new owner hands out nothing until every server has said what it holds, or its short lease is over. It [withholds](early-opening.md) what the silent may still use. Slices stay in use meanwhile; pools wait.
 
 ## Who gets a slice
 

@@ -250,6 +250,16 @@ TEST_F(AllowanceStory, AnUnvouchedServerCannotSpendTheEvenShareTwice) {
   EXPECT_EQ(send_all(), 0);
 }
 
+TEST_F(AllowanceStory, AServerCannotOweTwoEvenSharesAfterItsShortLease) {
+  renew(5s, 5s, 2100ms);
+  grant(kEven, now);
+  pass(2s);
+  EXPECT_EQ(send_all(), 250'000);
+  grant(0, now);
+  grant(kEven, now - 1s);
+  EXPECT_EQ(send_all(), 0);
+}
+
 TEST_F(AllowanceStory, ASliceCutFromAHeadlessServerIsNotFreeBeforeItsDebtIsPaid) {
   hold(kEven, 5s, 0s);
   ASSERT_TRUE(send(50'000));

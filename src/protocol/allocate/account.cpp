@@ -34,8 +34,8 @@ void Account::confirm(Instant now, ServerIndex server, Instant free_from) {
   touch();
 }
 
-void Account::forget(Instant now, ServerIndex server) {
-  if (ledger_.is_listed(server)) ledger_.adopt(now, server, 0);
+void Account::forget(Instant now, ServerIndex server, Share default_slice) {
+  if (ledger_.is_listed(server)) ledger_.adopt(now, server, default_slice);
   report(now, server, {.fairness = kStaleFairness});
   claims_.claimant(claim(server)).slice_is_all = false;
 }

@@ -29,20 +29,16 @@ class Account {
   void confirm(Instant now, ServerIndex server, Instant free_from);
   void touch() { has_news_ = true; }
 
-  // A server has greeted. forget() what it held, and then adopt() what it lists.
-  void forget(Instant now, ServerIndex server);
+  // A server has greeted. forget() what it held, and then adopt() what it lists. It holds
+  // `default_slice` of each cap that it does not list.
+  void forget(Instant now, ServerIndex server, Share default_slice);
   void adopt(Instant now, ServerIndex server, const Holding& holding);
 
-  // For a new owner that has heard from all: whether servers that lack the default slice can simply have it.
+  // For a new owner that opens: whether servers that lack the default slice can simply have it.
   [[nodiscard]] bool has_room_for_defaults(Instant now);
 
   // An unlisted server holds less than the default slice, which an earlier owner may have given to others.
   void adopt_short_default(Instant now, ServerIndex server, Share held);
-
-  // Charges what the fleet withholds of every cap. Call it once.
-  void withhold() {
-    ledger_.adopt_debt(fleet_.withheld_until - kWindow, fleet_.withheld, fleet_.withheld_until);
-  }
 
   // Sends a server its terms, if they are not the default ones.
   void restate(Instant now, ServerIndex server);

@@ -17,7 +17,6 @@ Account& Accounts::open(CapId cap) {
   if (!account) {
     account = std::make_unique<Account>(cap, fleet_);
     if (group_of(cap) < limits_.size()) account->set_limits(limits_[group_of(cap)]);
-    if (fleet_.withheld > 0) account->withhold();
   }
   return *account;
 }

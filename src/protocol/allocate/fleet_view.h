@@ -37,10 +37,6 @@ class FleetView {
 
   LedgerTerms terms;
 
-  // Of every cap, for servers that had not greeted when the books were opened, and were still in their grace.
-  Share withheld = 0;
-  Instant withheld_until = kLongAgo;
-
   Duration frame_gap{};        // Between a busy server's batches of asks.
   Duration backlog{};          // For so long frames have lately lain unread, at most...
   Duration lasting_backlog{};  // ...and on average. One stall hardly raises that.

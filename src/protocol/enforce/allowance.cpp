@@ -31,6 +31,11 @@ Instant Allowance::grant(Instant now, const Ladder& ladder, Share slice, Instant
   if (state_ == LeaseState::kHeadless) return unless_cutting(now, std::max(now + debt(now), owed_until_));
   // Without a lease or vouches there is room for one even share, and none for a second that is still in debt.
   if (owed_until_ > ladder.end_of(LeaseState::kLapsed)) since = std::max(since, owed_until_);
+  // A new owner withholds only so much for a silent server once its short lease is over, debts included.
+  const Share kept = std::min(slice, ladder.grace_share);
+  const bool is_too_much = kept + owed(now) > ladder.grace_share + most_owed_beside(ladder.grace_share);
+  if (is_too_much && kept > meter_.share() && owed_until_ > ladder.end_of(LeaseState::kLeased))
+    since = std::max(since, owed_until_);
   const Instant free_from = resize(now, ladder, unless_cutting(now, std::max(since, owed_unseen_until_)));
   return unless_cutting(now, std::max(free_from, owed_unseen_until_));
 }

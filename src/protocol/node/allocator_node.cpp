@@ -330,6 +330,8 @@ void AllocatorNode::tick(Instant now) {
   parts.share_owner_lease(now);
   if (now >= parts.feed.next_deadline()) parts.feed.tick(now);
   if (now >= parts.slices.next_deadline()) parts.slices.tick(now);
+  if (const Duration debt = parts.slices.take_needed_token_debt(); debt > 0s)
+    parts.lease.need_token_debt(now, debt);
 }
 
 Instant AllocatorNode::next_deadline() const {

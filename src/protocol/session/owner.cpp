@@ -3,47 +3,39 @@
 
 #include <algorithm>
 
-#include "lease/timing.h"
 #include "session/shard_agent.h"
 
 namespace tidegate {
 namespace {
 
-// An earlier owner may lend until its mandate ends. No wait for a server that died with it is any longer.
-constexpr Duration kLongestInheritance = kLeaseLength + kGraceLength;
-static_assert(kLongestInheritance > lease::kOwnerLeaseLength + kLongestTokenDebt);
-
-// A server may go by an older roster, but no lease or grace rests on one that lacks an active server.
-Share largest_grace_share(const Region& region) {
-  const auto active = std::ranges::count(region.servers, ServerState::kActive, &RosterEntry::state);
-  return kWholeCap / static_cast<Share>(std::max<std::ptrdiff_t>(1, active));
-}
+// The news of a zone's servers comes one by one. The accounts hear of it together, after this long.
+constexpr Duration kReplanDelay = 10ms;
 
 }  // namespace
 
-Owner::Owner(Instant now, Ballot ballot, Shard shard, const Region& region,
+Owner::Owner(Instant now, const OwnerLease& owner_lease, Shard shard, const Region& region,
              const std::vector<GroupLimits>& limits, Outbox& outbox, OwnerStats& stats, Planner chosen)
-    : ballot_(ballot),
+    : ballot_(owner_lease.ballot),
       shard_(shard),
       roster_version_(region.roster_version),
       outbox_(outbox),
       stats_(stats),
-      inherited_debts_end_(now + at_least(kLongestInheritance)),
-      largest_grace_share_(largest_grace_share(region)),
+      opening_(now, region, owner_lease.inherited_token_debt, terms.withheld),
       accounts_(*this, shard.map, limits),
       tokens_(*this, accounts_) {
   planner = chosen;
   frame_gap = frame_gap_of(region);
-  terms = {.even = even_share(region),
-           .default_slice = default_slice(region),
-           .alone = alone_share(region),
-           .overdrafts_from = now + kOverdraftLength + kOverdraftPause};
+  terms.even = even_share(region);
+  terms.default_slice = default_slice(region);
+  terms.alone = alone_share(region);
+  terms.overdrafts_from = now + kOverdraftLength + kOverdraftPause;
   for (const RosterEntry& entry : region.servers) add_to_roster(entry.id.index);
 }
 
 void Owner::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
   const bool vouched_anew = now >= terms.vouched_until && now < owner_lease.vouched_until;
   terms.vouched_until = std::max(terms.vouched_until, owner_lease.vouched_until);
+  terms.token_debt = owner_lease.token_debt;
   if (vouched_anew) {
     terms.vouched_since = now;
     accounts_.for_each(now, [](Account& account) { account.touch(); });
@@ -90,8 +82,12 @@ bool Owner::follow_roster(Instant now, const Region& region) {
 
 void Owner::tick(Instant now) {
   lasting_backlog = backlog_gauge_.lasting(now);
-  if (!is_open() && now >= open_at_) open(now);
-  if (now > withheld_until + kWindow) withheld = 0;
+  if (!is_open() && now >= opening_.earliest()) open(now);
+  if (is_open()) terms.withheld.forget_before(now - kWindow);
+  if (now >= replan_at_) {
+    replan_at_ = kNever;
+    accounts_.for_each(now, [](Account& account) { account.touch(); });
+  }
   if (is_open()) accounts_.tick(now);
   tokens_.tick(now);
   timers_.run(
@@ -100,8 +96,8 @@ void Owner::tick(Instant now) {
 }
 
 Instant Owner::next_deadline() const {
-  return std::min(
-      {is_open() ? accounts_.next_deadline() : open_at_, tokens_.next_deadline(), timers_.next()});
+  return std::min({is_open() ? accounts_.next_deadline() : opening_.earliest(), replan_at_,
+                   tokens_.next_deadline(), timers_.next()});
 }
 
 void Owner::add_to_roster(ServerIndex server) {
@@ -114,6 +110,7 @@ void Owner::add_to_roster(ServerIndex server) {
 
 void Owner::take_silence(Instant now, const Silence& silence) {
   if (!knows(silence.server)) return;
+  if (opening_.note_lease_end(silence.server, silence.lease_ended_by)) replan_soon(now);
   Peer& peer = peers_[silence.server];
   // A session offered after the proof belongs to a newer lease.
   if (silence.proved_at <= peer.void_through ||
@@ -131,6 +128,7 @@ void Owner::take_silence(Instant now, const Silence& silence) {
 }
 
 void Owner::take_short_silence(Instant now, const Silence& silence) {
+  opening_.note_short_lease_end(silence.server, silence.lease_ended_by);
   if (!knows(silence.server) || !is_open()) return;
   const Peer& peer = peers_[silence.server];
   // A short lease that was named after the proof may be a newer one.
@@ -150,18 +148,31 @@ void Owner::confirm_short_lease(Instant now, ServerIndex server, std::uint64_t s
 
 void Owner::take_greeting(Instant now, ServerIndex server, const wire::Greeting& greeting) {
   Peer& peer = peers_[server];
-  accounts_.for_each_claimed_by(now, server, [&](Account& account) { account.forget(now, server); });
-  for (const Holding& holding : std::exchange(peer.greeting, {}))
-    accounts_.visit(now, holding.report.cap, [&](Account& account) { account.adopt(now, server, holding); });
-  peer.live = peer.has_greeted = true;
+  peer.live = true;
   peer.takes_no_tokens = greeting.takes_no_tokens();
   peer.default_slice = held_share(greeting.default_slice());
+  adopt_holdings(now, server);
   if (greeting.farewell()) {
     // It holds nothing, so it needs no grace. Its stream stays, to acknowledge this.
     peer.stream->acknowledge_by(now);
     return set_gone(now, server, now - at_least(kGraceLength));
   }
-  is_open() ? welcome(now, server) : plan_opening(now);
+  if (is_open()) welcome(now, server);
+}
+
+// A server's first greeting may come after the opening. It then still has its default slices. It may also
+// have listed a large slice before its short lease ended, of which the excess has gone to others since.
+void Owner::adopt_holdings(Instant now, ServerIndex server) {
+  Peer& peer = peers_[server];
+  const bool is_late = is_open() && opening_.awaits(server);
+  accounts_.for_each_claimed_by(
+      now, server, [&](Account& account) { account.forget(now, server, is_late ? peer.default_slice : 0); });
+  for (Holding& holding : std::exchange(peer.greeting, {})) {
+    if (is_late) holding.slice = std::min(holding.slice, opening_.largest_late_slice());
+    accounts_.visit(now, holding.report.cap, [&](Account& account) { account.adopt(now, server, holding); });
+  }
+  opening_.note_greeting(server, is_open() ? now : kLongAgo);
+  if (is_late) replan_soon(now);
 }
 
 void Owner::set_gone(Instant now, ServerIndex server, Instant lease_ended_by) {
@@ -172,44 +183,25 @@ void Owner::set_gone(Instant now, ServerIndex server, Instant lease_ended_by) {
   view.session = 0;
   view.lease_ended_by = lease_ended_by;
   accounts_.for_each_claimed_by(now, server, [&](Account& account) { account.reclaim(now, server); });
-  plan_opening(now);
 }
 
-// A server that never greeted may have held anything until its lease ended, and the even share through its
-// grace. Every cap is charged for that, but only time covers what it may have had of an earlier owner's
-// tokens.
-void Owner::plan_opening(Instant now) {
-  static_assert(kGraceLength >= kLongestTokenDebt, "the wait must cover an earlier owner's tokens too");
-  if (is_open()) return;
-  open_at_ = now;
-  for (const ServerIndex server : roster) {
-    if (peers_[server].has_greeted) continue;
-    const ServerView& view = servers[server];
-    const Instant paid_by =
-        std::clamp(inherited_debts_end_, view.lease_ended_by, view.lease_ended_by + at_least(kGraceLength));
-    open_at_ = std::max(open_at_, view.gone ? paid_by : kNever);
-  }
+void Owner::replan_soon(Instant now) {
+  if (is_open()) replan_at_ = std::min(replan_at_, now + kReplanDelay);
 }
 
 void Owner::open(Instant now) {
   std::vector<ServerIndex> short_of_default;
   for (const ServerIndex server : roster) {
-    const Instant grace_ends = servers[server].lease_ended_by + at_least(kGraceLength);
-    if (!peers_[server].has_greeted && grace_ends > open_at_) {
-      // Every ledger charges it the default slice anyway.
-      withheld = std::min(kWholeCap, withheld + largest_grace_share_ - terms.default_slice);
-      withheld_until = std::max(withheld_until, grace_ends);
-    }
+    if (opening_.awaits(server)) peers_[server].default_slice = terms.default_slice;  // It may have one.
     if (!peers_[server].live || peers_[server].default_slice < terms.default_slice)
       short_of_default.push_back(server);
   }
   accounts_.for_each(now, [&](Account& account) {
-    if (withheld > 0) account.withhold();
-    if (account.has_room_for_defaults(open_at_)) return;
+    if (account.has_room_for_defaults(now)) return;
     for (const ServerIndex server : short_of_default)
       account.adopt_short_default(now, server, peers_[server].default_slice);
   });
-  terms.known_since = open_at_;
+  terms.known_since = now;
   for (const ServerIndex server : roster) {
     if (peers_[server].live) welcome(now, server);
   }

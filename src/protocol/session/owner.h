@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "allocate/accounts.h"
@@ -9,6 +10,7 @@
 #include "lease/terms.h"
 #include "session/backlog_gauge.h"
 #include "session/codec.h"
+#include "session/opening.h"
 #include "wire/outbox.h"
 
 namespace tidegate {
@@ -19,12 +21,11 @@ struct OwnerStats {
 };
 
 // One replica's spell as the owner of one shard, under one ballot. It keeps a session with each server, and
-// stands between those and the accounts. It hands out nothing until every server has said what it holds, or
-// is proved to hold nothing.
+// stands between those and the accounts. It hands out nothing until its Opening allows.
 class Owner final : private FleetView {
  public:
-  Owner(Instant now, Ballot ballot, Shard shard, const Region& region, const std::vector<GroupLimits>& limits,
-        Outbox& outbox, OwnerStats& stats, Planner chosen);
+  Owner(Instant now, const OwnerLease& owner_lease, Shard shard, const Region& region,
+        const std::vector<GroupLimits>& limits, Outbox& outbox, OwnerStats& stats, Planner chosen);
 
   void set_owner_lease(Instant now, const OwnerLease& owner_lease);
 
@@ -34,6 +35,9 @@ class Owner final : private FleetView {
   void receive(Instant now, NodeId from, const wire::SliceMessage& message);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
+
+  // The longest debt that a pool has needed since the last call.
+  [[nodiscard]] Duration take_needed_token_debt() { return std::exchange(terms.needed_token_debt, {}); }
 
   [[nodiscard]] bool is_open() const { return terms.known_since != kNever; }
   [[nodiscard]] Accounts& accounts() { return accounts_; }
@@ -51,7 +55,6 @@ class Owner final : private FleetView {
     std::optional<OrderedStream> stream;
     TokenCodec tokens;
     std::vector<Holding> greeting;
-    bool has_greeted = false;            // In any session.
     Instant void_through = kLongAgo;     // Sessions offered by then belong to a lease that is over.
     Instant short_lease_heard = kNever;  // When it last named one.
     Instant heard_at = kLongAgo;
@@ -80,9 +83,10 @@ class Owner final : private FleetView {
   void take_short_silence(Instant now, const Silence& silence);
   void confirm_short_lease(Instant now, ServerIndex server, std::uint64_t short_lease);
   void take_greeting(Instant now, ServerIndex server, const wire::Greeting& greeting);
+  void adopt_holdings(Instant now, ServerIndex server);
   void set_gone(Instant now, ServerIndex server, Instant lease_ended_by);
-  void plan_opening(Instant now);
   void open(Instant now);
+  void replan_soon(Instant now);
   void welcome(Instant now, ServerIndex server);
 
   // ---- Sessions (owner_sessions.cpp)
@@ -109,9 +113,8 @@ class Owner final : private FleetView {
   Timers<ServerIndex> timers_;
   BacklogGauge backlog_gauge_;
   std::uint32_t sessions_ = 0;
-  Instant open_at_ = kNever;
-  Instant inherited_debts_end_;  // Those of an earlier owner's tokens.
-  Share largest_grace_share_;
+  Opening opening_;
+  Instant replan_at_ = kNever;  // Of every account, because less is withheld than it knows.
   Accounts accounts_;
   TokenServer tokens_;
 

@@ -59,7 +59,6 @@ bool Owner::start_session(Instant now, ServerIndex server, std::int64_t session)
   peer.far_until = kLongAgo;
   servers[server].gone = false;
   servers[server].session = ++sessions_;
-  plan_opening(now);
   return true;
 }
 

@@ -29,8 +29,8 @@ void SliceService::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
   if (owner_lease.ballot > last_ballot_ && now < owner_lease.until) {
     last_ballot_ = owner_lease.ballot;
     for (ShardId shard = 0; shard < shards_.count; ++shard) {
-      owners_.push_back(std::make_unique<Owner>(now, owner_lease.ballot, Shard{shards_, shard}, region_,
-                                                limits_, outbox_, stats_, planner_));
+      owners_.push_back(std::make_unique<Owner>(now, owner_lease, Shard{shards_, shard}, region_, limits_,
+                                                outbox_, stats_, planner_));
     }
   }
   owner_lease_until_ = owner_lease.until;
@@ -64,6 +64,12 @@ Instant SliceService::next_deadline() const {
 
 bool SliceService::allocating() const {
   return !owners_.empty() && std::ranges::all_of(owners_, &Owner::is_open);
+}
+
+Duration SliceService::take_needed_token_debt() {
+  Duration longest{};
+  for (const auto& owner : owners_) longest = std::max(longest, owner->take_needed_token_debt());
+  return longest;
 }
 
 void SliceService::collect_stranded(std::vector<Stranded>& stranded) {

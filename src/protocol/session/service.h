@@ -36,6 +36,9 @@ class SliceService {
     return owners_.empty() ? nullptr : owners_[shards_.shard_of(cap)]->accounts().find(cap);
   }
 
+  // The longest debt that a pool has needed since the last call. The owner lease should come to allow it.
+  [[nodiscard]] Duration take_needed_token_debt();
+
   // Appends the shares that a cap was short of since the last call, because a silent server held them.
   void collect_stranded(std::vector<Stranded>& stranded);
 

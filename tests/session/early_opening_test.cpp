@@ -1,0 +1,146 @@
+// A new owner that opens before it has heard from every server.
+#include "session/session_story.h"
+
+namespace tidegate {
+namespace {
+
+class EarlyOpening : public SessionStory {
+ protected:
+  static constexpr Duration kTokenDebt = 50ms;
+
+  EarlyOpening() { short_lease = 170ms; }
+  void TearDown() override { EXPECT_LE(highest_sum, to_fraction(kLedgerLimit) + 1e-9); }
+
+  void change_owner() {
+    new_owner();
+    owner_lease.inherited_token_debt = kTokenDebt;
+  }
+
+  // The server keeps its lease. The owner cannot hear it, and proves its short lease over.
+  void let_lapse(std::uint16_t index) {
+    servers[index].connected = servers[index].renews_short = false;
+    pass(short_lease);
+    prove_lapsed(index);
+  }
+
+  // Server 0 has been offered `packet`. Now server 1 wants the whole cap.
+  void open_without_server_0(std::uint32_t packet) {
+    servers[0].packet = packet;
+    pass(2s);
+    change_owner();
+    servers[1].packet = 10'000;
+    let_lapse(0);
+    pass(kTokenDebt + 100ms);
+    ASSERT_TRUE(service.allocating());
+  }
+
+  void let_server_0_greet() {
+    servers[0].connected = servers[0].renews_short = true;
+    pass(3s);
+    EXPECT_TRUE(servers[0].agent.ready(now));
+  }
+};
+
+TEST_F(EarlyOpening, WaitsOnlyForTheShortLeaseAndTheDebtOfItsLastToken) {
+  pass(1s);
+  change_owner();
+  let_lapse(0);
+  pass(kTokenDebt - 1ms);
+  EXPECT_FALSE(service.allocating());
+  pass(3ms);
+  EXPECT_TRUE(service.allocating());
+}
+
+TEST_F(EarlyOpening, FreesTheRestAsTheLeaseAndTheGraceEnd) {
+  open_without_server_0(10'000);
+  EXPECT_NEAR(slice(1), 0.6, 0.03);
+  cut_off(0);
+  pass(kLeaseLength);
+  prove_silent(0);
+  pass(kGraceLength - 1ms);
+  EXPECT_NEAR(slice(1), 0.725, 0.03);
+  pass(100ms);
+  EXPECT_GT(slice(1), 0.95);
+}
+
+TEST_F(EarlyOpening, ALateGreetingFreesWhatWasWithheld) {
+  open_without_server_0(10'000);
+  let_server_0_greet();
+  EXPECT_GT(slice(0) + slice(1), 0.95);
+}
+
+// The cap is full when the owner opens, so its ledger lists the silent server.
+TEST_F(EarlyOpening, AServerThatGreetsLateIsChargedItsDefaultSliceUntilItIsCut) {
+  pass(1s);
+  servers[0].connected = false;
+  servers[1].packet = 10'000;
+  open_without_server_0(0);
+  ASSERT_EQ(slice(0), to_fraction(default_slice(region)));
+  on_message = [&](const wire::SliceMessage& message) {
+    if (message.frame().batch().has_greeting()) servers[0].connected = false;
+  };
+  servers[0].connected = true;
+  pass(500ms);
+  EXPECT_GT(slice(1), 0.8);
+}
+
+TEST_F(EarlyOpening, AServerThatGreetsLateWithNothingGetsNoDefaultSliceOfAFullCap) {
+  servers[1].packet = 10'000;
+  pass(2s);
+  cut_off(0);
+  pass(1s);
+  change_owner();
+  prove_lapsed(0);
+  pass(100ms);
+  ASSERT_TRUE(service.allocating());
+  servers[0].renews = true;
+  let_server_0_greet();
+}
+
+TEST_F(EarlyOpening, AGreetingFromBeforeTheLapseBringsNoLargeSliceBack) {
+  servers[0].packet = 10'000;
+  pass(2s);
+  change_owner();
+  servers[1].packet = 10'000;
+  on_message = [&](const wire::SliceMessage& message) {
+    if (message.server() == 0 && message.has_invite()) servers[0].connected = false;
+  };
+  pass(10ms);
+  on_message = nullptr;
+  let_lapse(0);
+  pass(kTokenDebt + 100ms);
+  ASSERT_GT(slice(1), 0.5);
+  let_server_0_greet();
+}
+
+// Three even shares and a half again for their debts leave no room for a fourth server's default slice.
+TEST_F(EarlyOpening, WaitsUntilTheDefaultSlicesFitBesideWhatIsWithheld) {
+  pass(1s);
+  change_owner();
+  for (const std::uint16_t index : {0, 1, 2}) servers[index].connected = false;
+  for (const std::uint16_t index : {0, 1, 2}) let_lapse(index);
+  pass(1s);
+  EXPECT_FALSE(service.allocating());
+}
+
+TEST_F(EarlyOpening, NoTokenIsUsedAfterTheShortLease) {
+  pass(1s);
+  servers[0].renews_short = false;
+  pass(short_lease);
+  servers[0].packet = 10'000;
+  pass(100ms);
+  ASSERT_GT(service.stats().token_entries, 0);
+  EXPECT_EQ(servers[0].policer.gates().open(now, kCap).tokens_paid_by, kLongAgo);
+}
+
+TEST_F(EarlyOpening, AnOwnerLendsNothingBeyondTheDebtThatItHasDeclared) {
+  owner_lease.token_debt = 1us;
+  pass(1s);
+  servers[0].packet = 10'000;
+  pass(100ms);
+  EXPECT_EQ(servers[0].policer.gates().open(now, kCap).tokens_paid_by, kLongAgo);
+  EXPECT_GT(service.take_needed_token_debt(), 1us);
+}
+
+}  // namespace
+}  // namespace tidegate
