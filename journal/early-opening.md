@@ -102,3 +102,19 @@ allocators, only those of the dead one would.
 
 Of 40 new schedules in each family, one missed the floor for huge trains, at 89.3% (`storms` 8340018): 9,000-byte packets between two full caps of 10 Mbps, with no change of owner. It passes with D fixed at 400 ms, which
 also redraws it, so the declared limit is not ruled out as its cause. In 60 storms with the random planner, no second held over 100.2%.
+
+## The headroom of the declared limit
+
+All figures above are with a limit of 1.5 times the longest debt that a pool had needed. Pools on long paths then waited for raises. This is the part of its cap that demand got which hops between servers, over a round trip of 48 ms (`EvenLongPaths.CarryDemandThatHops`):
+
+| limit | mean of 96 seeds | seeds under 90% | the lost zone, on 96 and 1,000 servers |
+| --- | --- | --- | --- |
+| fixed at 400 ms | 91.29% | 12 | 52.9%, 56.2% |
+| 1.5 times the need | 90.96% | 21 | 29.2%, 31.2% |
+| the same, with two of a server's round trips counted as needed | 90.94% | 23 | not run |
+| **1.5 times, and 400 ms after any refusal** | 91.26% | 16 | **29.3%, 32.8%** |
+| three times, with the round trips | 91.33% | 16 | 52.7%, 36.0% |
+
+The row in bold is in force. Its lost zones were run later than the others, with [pacing](bugs/dip-after-a-move.md). The second row failed that test on its own seed, and the last failed `FloorBesideBriefPulses`.
+
+The last row's 52.7% was not traced. Probably one long debt of the seconds before set the limit for all caps. **So a region in which any cap has large trains may see the first row's figures.** That was not measured, and a limit for each cap would avoid it.

@@ -337,8 +337,9 @@ TEST_F(LedgerStory, ThePoolKeepsToTheDeclaredDebtAndSaysWhatItNeeds) {
   terms.token_debt = 50ms;
   ledger.propose_pool(now, kWholeCap, 0, Mode::kStrict);
   EXPECT_TRUE(lend(30ms));
+  EXPECT_EQ(terms.needed_token_debt, 30ms);
   EXPECT_FALSE(lend(30ms));
-  EXPECT_EQ(terms.needed_token_debt, 60ms);
+  EXPECT_EQ(terms.needed_token_debt, kLongestTokenDebt);
   EXPECT_TRUE(lend(20ms));
 }
 

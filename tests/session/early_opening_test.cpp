@@ -133,6 +133,23 @@ TEST_F(EarlyOpening, NoTokenIsUsedAfterTheShortLease) {
   EXPECT_EQ(servers[0].policer.gates().open(now, kCap).tokens_paid_by, kLongAgo);
 }
 
+TEST_F(EarlyOpening, NorIsOneThatWasExtendedForAnotherShard) {
+  on_message = [](wire::SliceMessage& message) {
+    // Each answer is two words. A token's second has its extension, in milliseconds, from bit 12 up.
+    for (int i = 0; i < message.frame().batch().answers_size(); i += 2) {
+      auto& words = *message.mutable_frame()->mutable_batch()->mutable_answers();
+      if ((words[i] & 3U) != 0) words[i + 1] |= 500U << 12U;
+    }
+  };
+  pass(1s);
+  servers[0].renews_short = false;
+  pass(short_lease);
+  servers[0].packet = 10'000;
+  pass(100ms);
+  ASSERT_GT(service.stats().token_entries, 0);
+  EXPECT_EQ(servers[0].policer.gates().open(now, kCap).tokens_paid_by, kLongAgo);
+}
+
 TEST_F(EarlyOpening, AnOwnerLendsNothingBeyondTheDebtThatItHasDeclared) {
   owner_lease.token_debt = 1us;
   pass(1s);

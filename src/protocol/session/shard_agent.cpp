@@ -141,7 +141,7 @@ void ShardAgent::apply(Instant now, const wire::SliceBatch& batch) {
   if (batch.has_too_far()) gates.set_pool_far(shard_.id, batch.too_far());
   session_->tokens.read_answers(now, batch, [&](Answer answer) {
     // A new owner that cannot hear this server reuses the pools once the short lease is over.
-    answer.until = std::min(answer.until, terms_.short_lease_until);
+    answer.until = std::min(answer.until + std::exchange(answer.extension, {}), terms_.short_lease_until);
     policer_.take(now, shard_.id, answer);
   });
 }
