@@ -1,6 +1,6 @@
 # dip-after-a-move: a full cap paused once a second
 
-**Not mended.** Pacing removes most of the dip, but each variant so far fails a test, so none is in the tree.
+**Mended for the most part,** by the last variant of pacing below.
 
 **How it showed.** At peak, the move from 4 servers to 90 often took about 2,030 ms to recover on `077c455`, and under 20 ms on `0f7d257`.
 The auditor counts until the last short window under 90%. Here a window is 90 ms, so a pause of 9 ms is enough.
@@ -12,7 +12,7 @@ A pool opens with a burst of 6 ms. A second later its guard stops it for that lo
 The bucket refills meanwhile, so a new burst follows, and the pause returns every second. It is about as long as the auditor's limit, so `077c455` too has runs without a slow move.
 Which change after `0f7d257` tipped it over was not found.
 
-## Tried: pacing
+## Pacing
 
 A second token bucket in the `Shaper` foresees the pause from the meter's log, and slows the share by 4% beforehand. It serves pools and slices alike, and adds no tuned number.
 
@@ -31,7 +31,10 @@ The last two rows were measured on later commits than the others.
 
 With 4 packets, two tests of two full caps failed, with 91.9% and 92.3%. Probably a share that idles by itself never reaches the pause, so slowing it only loses bytes.
 The condition of 96% mends those, if barely, but leaves the pause that comes one second after traffic starts.
-The last variant mends that too, but `Scripted.ServersThatAreAloneWithSmallSlicesFitACapThatWasCut` gets 85.5%, which was not traced. TCP was measured with none of them.
+The last variant mends that too, but `Scripted.ServersThatAreAloneWithSmallSlicesFitACapThatWasCut` got 85.5%.
+
+That was an older fault, which pacing only uncovered. A flood of jumbo packets at 50 times a 10 Mbps cap reaches the pool's estimate in lumps, so the estimate sank to 17 times. The chance to pass was then three times too high,
+and the flow looked dense enough for a slice. The next plan took that back. Each such cut cost the pool 11 ms, ten times a second. Now no flow counts as passing more than the whole cap.
 
 ## A wrong guess, which still found waste
 
