@@ -251,7 +251,8 @@ Instant Policer::serve_first(Instant now, Queue& queue) {
       drop(ticket, place);
       return now;
     }
-    granted = {};
+    granted.tokens.clear();
+    granted.marked = false;
   }
   packet.marked |= granted.marked;
   const Instant next = try_pay(now, queue.path, packet, granted.tokens);

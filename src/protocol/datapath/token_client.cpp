@@ -105,7 +105,8 @@ std::vector<Ticket> TokenClient::ask(Instant now, ShardId shard, Duration gap, s
     auto run = std::find_if(asks.rbegin(), newest, is_alike);
     if (run == newest || run->token.bytes + packet.length > most) {
       if (asks.size() == first_new + most_asks) break;
-      asks.push_back({.token = {.pays = places}, .is_partial = places != packet.unplaced});
+      asks.emplace_back().token.pays = places;
+      asks.back().is_partial = places != packet.unplaced;
       run = asks.rbegin();
     }
     run->packets.push_back(next);
