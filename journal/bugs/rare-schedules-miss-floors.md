@@ -27,3 +27,5 @@ They were sorted by their plans. None was traced, and no fix was tried.
 | The later ones, not sorted | 15006345, 15205107, 15206646, 15305011, 15305085, 15305202, 15305531, 15305745, 15305956, 15306203, 15306472 and 15306957, down to 82.0% |
 
 **Test.** `FloorKnownIssue.RareSchedulesThatAreNotTraced`.
+
+Any change to what nodes send redraws these schedules. At `ae2a2796`, 15 of 24 that were played again still missed, and four of the test's own had stopped missing. So the test gained two more of the seeds above.

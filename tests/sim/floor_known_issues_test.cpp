@@ -46,8 +46,8 @@ TEST(FloorKnownIssue, RareTwoFullCapsOnAShortPath) {
 }
 
 TEST(FloorKnownIssue, RareSchedulesThatAreNotTraced) {
-  expect_rare_miss("rare-schedules-miss-floors", {15'300'743, 15'301'859, 15'304'830}, "floor");
-  expect_rare_miss("rare-schedules-miss-floors", {15'300'927}, "owed");
+  expect_rare_miss("rare-schedules-miss-floors", {15'300'743, 15'301'859, 15'303'193, 15'304'830}, "floor");
+  expect_rare_miss("rare-schedules-miss-floors", {15'300'927, 15'304'197}, "owed");
   expect_known_miss("rare-schedules-miss-floors", random_plan(15'103'964, Family::kLoads), {"floor"});
   expect_known_miss("rare-schedules-miss-floors", random_plan(15'103'601, Family::kLoads),
                     {"headless floor"});
