@@ -32,9 +32,9 @@ __attribute__((constructor)) static void map_file(void) {
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 int clock_gettime(clockid_t clock, struct timespec* time) {
-  if ((clock != CLOCK_MONOTONIC_RAW && clock != CLOCK_REALTIME) || stop == NULL)
+  if ((clock != CLOCK_MONOTONIC_RAW && clock != CLOCK_REALTIME && clock != CLOCK_TAI) || stop == NULL)
     return (int)syscall(SYS_clock_gettime, clock, time);
-  const int word = clock == CLOCK_REALTIME ? 2 : 1;
+  const int word = clock == CLOCK_MONOTONIC_RAW ? 1 : 2;
   int64_t span = 0;
   do {  // The pause may fall between the two readings.
     span = stop[word];

@@ -5,18 +5,24 @@ Usage: test_attach_leaks.py TIDEGATE_PROGRAM STOPPED_CLOCK_LIBRARY [TEST]
 import fcntl
 import os
 import select
+import signal
+import socket
 import struct
 import sys
+import tempfile
 import threading
 import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
-from network import enter_own_namespaces, made_on, run
-from test_attach import CAP, Flow, RouterTest, answers
+from network import enter_own_namespaces, eventually, made_on, run
+from test_attach import CAP, Flow, RouterTest, answers, socket_pair
 
 TUNSETIFF = 0x400454ca
 IFF_TUN_NO_PI = 0x1001
+
+# Only what set_reminders_apart() looks at: the tags of its two fields, after the frame's header.
+REMINDER = bytes(2) + bytes([0x0a, 2, 0x7a, 0]) + bytes(16)
 
 
 def translated_flow(to, member=MEMBERS[0]):
@@ -109,6 +115,41 @@ class Leaks(RouterTest):
             time.sleep(1.2)
         self.expect_full_cap(flow)
         self.expect_bill("egress", flow)
+
+    def passes_while_stopped(self, member, meanwhile=lambda: None):
+        """Whether the kernel passes one packet by itself, just after the daemon has been stopped."""
+        server = self.router.nodes["s0"]
+        sender, receiver = socket_pair(member, False, socket.SOCK_DGRAM)
+        with sender, receiver:
+            server.send_signal(signal.SIGSTOP)
+            os.waitpid(server.pid, os.WUNTRACED)
+            meanwhile()
+            sender.sendto(b"", receiver.getsockname())
+            arrived = bool(select.select([receiver], [], [], 0.05)[0])
+            server.send_signal(signal.SIGCONT)
+        time.sleep(0.2)
+        return arrived
+
+    def test_the_kernel_passes_nothing_while_a_reminder_is_unread(self):
+        self.lay("unlimited")
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as allocator:
+            def remind():
+                allocator.sendto(REMINDER, ("10.0.0.2", 7400))
+            for _ in range(3):
+                eventually(lambda: self.passes_while_stopped(MEMBERS[0]))
+                self.assertFalse(self.passes_while_stopped(MEMBERS[0], remind))
+
+    def test_the_kernel_passes_nothing_while_its_wall_clock_is_ahead_of_what_the_daemon_saw(self):
+        clocks = self.enterContext(tempfile.NamedTemporaryFile(buffering=0))
+        clocks.write(bytes(24))
+        self.lay("unlimited", {"LD_PRELOAD": stopped_clock, "TIDEGATE_STOPPED_CLOCK": clocks.name})
+        for _ in range(2):
+            eventually(lambda: self.passes_while_stopped(MEMBERS[0]))
+            # The machine's own clock is not the test's to set, so the daemon's goes back instead.
+            os.pwrite(clocks.fileno(), struct.pack("qqq", self.router.nodes["s0"].pid, 0, -10**8), 0)
+            time.sleep(0.5)
+            self.assertFalse(self.passes_while_stopped(MEMBERS[0]))
+            os.pwrite(clocks.fileno(), bytes(24), 0)
 
 
 if __name__ == "__main__":

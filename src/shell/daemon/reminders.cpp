@@ -28,6 +28,12 @@ void Reminders::follow_wall_clock() {
   transport_.flush();
 }
 
+bool Reminders::rule_out_pause(bool has_reminders) {
+  if (has_reminders) transport_.read_reminders();
+  follow_wall_clock();
+  return !in_doubt_ && !(has_reminders && transport_.has_reminders());
+}
+
 bool Reminders::nap_if_in_doubt() const {
   if (!is_in_doubt()) return false;
   std::this_thread::sleep_for(kNap);

@@ -29,6 +29,11 @@ class Reminders {
     if (node_.doubts_clock()) in_doubt_ = true;
   }
 
+  // For an attached server, whose kernel watches the socket itself. On the node's thread, it looks at the
+  // wall clock, reads the reminders if some have come, and returns whether no sign of a pause is left.
+  [[nodiscard]] bool rule_out_pause(bool has_reminders);
+  [[nodiscard]] const Fd& socket() const { return transport_.reminder_socket(); }
+
   // Returns whether the wall clock's jump is still unexplained. Packets had better stay unread meanwhile.
   [[nodiscard]] bool nap_if_in_doubt() const;
 

@@ -7,8 +7,6 @@
 namespace tidegate {
 namespace {
 
-constexpr Duration kHarmlessJump = 5ms;
-
 Duration wall_now() {
   timespec time{};
   clock_gettime(CLOCK_REALTIME, &time);
@@ -39,9 +37,9 @@ bool WallClockWatch::follow(absl::FunctionRef<void()> on_jump) {
 
 bool WallClockWatch::is_ahead(Duration wall) const {
   const Duration passed = wall - wall_.load();
-  if (passed <= kHarmlessJump) return false;
+  if (passed <= kHarmlessWallJump) return false;
   const Duration gained = wall - local_now().time_since_epoch() - lead_.load();
-  return gained > kHarmlessJump + passed / 10;  // adjtimex(2) speeds it by a tenth at most.
+  return gained > kHarmlessWallJump + passed / 10;  // adjtimex(2) speeds it by a tenth at most.
 }
 
 }  // namespace tidegate

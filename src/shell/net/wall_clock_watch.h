@@ -8,6 +8,8 @@
 
 namespace tidegate {
 
+inline constexpr Duration kHarmlessWallJump = 5ms;
+
 // Sees the wall clock jump ahead of local_now(). A hypervisor or a time daemon sets it so after a pause in
 // which the machine's other clocks have stood still.
 class WallClockWatch {

@@ -39,7 +39,9 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   host.count_unread_with(std::bind_front(&KernelCores::hand_in, &kernel));
   TableLoan table(program, host.node().addresses());
   const TapPort port(std::move(taps), host, kernel);
-  kernel.turn(/*trusts_clock=*/true);
+  TIDEGATE_TRY(kernel.watch_reminders(host.reminders().socket()));
+  const auto rule_out_pause = std::bind_front(&Reminders::rule_out_pause, &host.reminders());
+  kernel.turn(rule_out_pause);
 
   // Last, so that a start which fails leaves the devices as they were.
   Attachment attachment(program, entry.attach);
@@ -50,7 +52,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
     host.loop().run_once(due);
     host.node().set_can_send(attachment.is_whole() && port.is_whole());
     host.drive();
-    kernel.turn(!host.node().doubts_clock());
+    kernel.turn(rule_out_pause);
     table.turn();
     if (process.stop_requested()) host.leave();
     due = host.flush();

@@ -1,19 +1,22 @@
 #include "daemon/attach/kernel_cores.h"
 
+#include <sys/socket.h>
+
 #include <thread>
 
+#include "base/status.h"
 #include "net/clock.h"
 
 namespace tidegate::attach {
 namespace {
 
-// When CLOCK_BOOTTIME read 0, by local_now(). It is a little late rather than early.
-Instant read_boot_origin() {
+// When that clock read 0, by local_now(). It is a little late rather than early.
+Instant read_origin(clockid_t clock) {
   for (Duration tolerance = 5us;; tolerance += 1us) {
     const Instant before = local_now();
-    timespec boot{};
-    clock_gettime(CLOCK_BOOTTIME, &boot);
-    if (const Instant after = local_now(); after - before < tolerance) return after - to_duration(boot);
+    timespec reading{};
+    clock_gettime(clock, &reading);
+    if (const Instant after = local_now(); after - before < tolerance) return after - to_duration(reading);
   }
 }
 
@@ -30,10 +33,23 @@ bool GracePeriod::has_ended() const {
   return std::ranges::all_of(busy_, [](const auto& busy) { return busy.first->steps.load() != busy.second; });
 }
 
-void KernelCores::turn(bool trusts_clock) {
-  shared_.trusts_clock = trusts_clock;
+absl::Status KernelCores::watch_reminders(const Fd& socket) const {
+  const int filter = program_.reminder_filter.get();
+  if (setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_BPF, &filter, sizeof filter) != 0)
+    return errno_status("cannot let the kernel watch for reminders");
+  return absl::OkStatus();
+}
+
+// The signs of a pause are noted before the verdict, so the cores go on heeding any that come after it.
+void KernelCores::turn(absl::FunctionRef<bool(bool has_reminders)> trusts_clock) {
+  const std::uint64_t reminders = shared_.reminders_come;
+  const Instant wall_origin = read_origin(CLOCK_TAI);
+  shared_.trusts_clock = trusts_clock(reminders != shared_.reminders_read);
+  if (shared_.trusts_clock) shared_.reminders_read = reminders;
+  shared_.wall_origin = wall_origin;
+
   const Instant now = local_now();
-  shared_.boot_origin = read_boot_origin();
+  shared_.boot_origin = read_origin(CLOCK_BOOTTIME);
   shared_.turned_at = now;
   active_.clear();
   for (CoreMemory& core : program_.cores) {

@@ -28,8 +28,12 @@ class KernelCores : public KernelPath {
  public:
   explicit KernelCores(const Program& program) : program_(program), shared_(*program.shared) {}
 
-  // Call it in every turn, once the reminders have been read. Without that, the cores soon stop spending.
-  void turn(bool trusts_clock);
+  // From now on, the cores pass nothing while a datagram on this socket is unread.
+  [[nodiscard]] absl::Status watch_reminders(const Fd& socket) const;
+
+  // Call it in every turn. Without that, the cores soon stop spending. `trusts_clock` must look at the wall
+  // clock, and also read the reminders if it is told that some have come.
+  void turn(absl::FunctionRef<bool(bool has_reminders)> trusts_clock);
 
   // Sets `counters` to the packets that the kernel has decided or lost, ever.
   void hand_in(PacketCounters& counters) const;

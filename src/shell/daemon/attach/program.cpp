@@ -81,6 +81,7 @@ absl::Status load_code(Program& program, const Fd& core_map) {
   program.outgoing = take("tidegate_out");
   program.ethernet_exit = take("tidegate_exit");
   program.ip_exit = take("tidegate_ipexit");
+  program.reminder_filter = take("tidegate_remind");
   program.returning = take("tidegate_back");
   return absl::OkStatus();
 }

@@ -18,11 +18,12 @@ struct Program {
   // Maps a part of `shared` a second time, in place of what is at `address`.
   void map_over(void* address, std::span<const std::byte> part) const;
 
-  Fd incoming;       // For what comes in at a device that faces the members.
-  Fd outgoing;       // For what goes out there.
-  Fd ethernet_exit;  // For what goes out of any other Ethernet device.
-  Fd ip_exit;        // For what goes out of a device that carries bare IP, such as a tunnel.
-  Fd returning;      // For what the daemon writes to a TAP.
+  Fd incoming;         // For what comes in at a device that faces the members.
+  Fd outgoing;         // For what goes out there.
+  Fd ethernet_exit;    // For what goes out of any other Ethernet device.
+  Fd ip_exit;          // For what goes out of a device that carries bare IP, such as a tunnel.
+  Fd returning;        // For what the daemon writes to a TAP.
+  Fd reminder_filter;  // For the socket that takes the reminders.
 
   Fd shared_map;
   Fd own_address_map;  // A set of OwnAddress.

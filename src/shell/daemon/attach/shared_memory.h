@@ -149,11 +149,14 @@ struct SharedMemory {
   // The control thread writes these in every turn.
   alignas(64) std::atomic<Instant> turned_at;
   std::atomic<Instant> boot_origin;  // When CLOCK_BOOTTIME read 0, by the daemon's clock.
+  std::atomic<Instant> wall_origin;  // The same for CLOCK_TAI, which jumps with the wall clock.
   std::atomic<bool> trusts_clock;
+  std::atomic<std::uint64_t> reminders_read;
   std::atomic<const AddressIndex* const*> index;  // In `table`.
   std::atomic<std::uint64_t>
       blocks_outside_table;  // While there are any, the kernel cannot look addresses up.
 
+  std::atomic<std::uint64_t> reminders_come;  // A filter on their socket counts them.
   std::array<std::uint32_t, kTaps> tap_devices;
   std::array<Published<bool>, 4096> may_be_own;  // By an address's hash. It saves most look-ups in that map.
 
@@ -190,6 +193,7 @@ struct CoreMemory {
   std::atomic<std::uint64_t> steps;  // Odd while the core decides a packet.
   Published<bool> is_lost;           // The look-up in hand has given up.
   std::uint64_t random;
+  Instant wall_checked_at;  // When the core last found that the wall clock had not jumped.
 
   Published<Instant> last_packet;
   Published<std::uint64_t> passed_packets;  // These three leave out what it has handed over.

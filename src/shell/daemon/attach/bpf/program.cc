@@ -5,6 +5,7 @@
 #include "daemon/attach/bpf/core_policer.h"
 #include "daemon/attach/bpf/detour.h"
 #include "daemon/attach/bpf/look_up.h"
+#include "daemon/attach/bpf/pause.h"
 #include "daemon/attach/bpf/unpaid.h"
 
 namespace tidegate::attach {
@@ -39,7 +40,7 @@ struct FrameWords {
 namespace {
 
 // Cores spend nothing once the control thread has not run for this long. That bounds the error of a slewed
-// clock to 2 ms, and the time for which a machine that wakes from a pause goes by its old shares.
+// clock to 2 ms.
 constexpr Duration kLongestSilence = 20ms;
 
 // What this core has found out about one packet.
@@ -57,7 +58,7 @@ Outcome decide(CoreMemory& core, Frame& frame, Direction direction) {
   const Instant latest = clock.latest();
   const Bulletin& bulletin = shared().bulletin;
   core.last_packet.set(clock.now);
-  const bool is_current = shared().trusts_clock.load() && latest < bulletin.serves_until.get() &&
+  const bool is_current = !may_have_paused(core, clock.now) && latest < bulletin.serves_until.get() &&
                           latest < bulletin.uncapped_until.get();
   const bool may_draw = is_current && clock.since_turn < kLongestSilence &&
                         latest < shared().deadlines.until.load() &&
@@ -182,6 +183,7 @@ extern "C" {
 [[gnu::section("tc")]] int tidegate_exit(Packet* packet) { return police_at_exit(*packet, ETH_HLEN); }
 [[gnu::section("tc")]] int tidegate_ipexit(Packet* packet) { return police_at_exit(*packet, 0); }
 [[gnu::section("tc")]] int tidegate_back(Packet* packet) { return send_back(*packet); }
+[[gnu::section("socket")]] int tidegate_remind(Packet* packet) { return count_reminder(*packet); }
 }
 
 }  // namespace tidegate::attach
