@@ -21,7 +21,8 @@ install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
 install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
 install(FILES ${made}/tidegate.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${made}/tidegate.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME tidegate)
-install(FILES packaging/tidegate-server@.service packaging/tidegate-allocator@.service DESTINATION lib/systemd/system)
+install(FILES packaging/tidegate-server@.service packaging/tidegate-allocator@.service packaging/tidegate-barrier@.service
+  DESTINATION lib/systemd/system)
 
 # The manual, and all that it links to, laid out as in the source tree. scripts/check-links finds what is missing.
 install(DIRECTORY docs journal TYPE DOC)
@@ -59,6 +60,7 @@ set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 # The upper bound admits Debian's revisions of that release, and no snapshot such as 0.22.1+git.
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
   "passwd, libraft0 (>= ${TIDEGATE_LIBRAFT_VERSION}), libraft0 (<< ${TIDEGATE_LIBRAFT_VERSION}+)")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS nftables)  # For attached servers.
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst ${PROJECT_SOURCE_DIR}/packaging/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

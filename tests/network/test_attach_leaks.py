@@ -14,7 +14,7 @@ import threading
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, lay_lan, skip_without_bpf
 from network import enter_own_namespaces, eventually, made_on, run
 from test_attach import CAP, Flow, RouterTest, answers, socket_pair
 
@@ -150,6 +150,38 @@ class Leaks(RouterTest):
             time.sleep(0.5)
             self.assertFalse(self.passes_while_stopped(MEMBERS[0]))
             os.pwrite(clocks.fileno(), bytes(24), 0)
+
+    def expect_only_the_routers_own_traffic(self):
+        for member, gateway in zip(MEMBERS, GATEWAYS):
+            eventually(lambda: answers("customer", gateway))
+            with Flow(member, CAP) as out, Flow(member, CAP, inwards=True) as back:
+                time.sleep(0.1)
+            self.assertEqual(len(out.times + back.times), 0)
+
+    def test_forwards_nothing_between_boot_and_the_servers_start(self):
+        self.lay(cap=None)
+        self.router.write_region(['lan" accept'])
+        self.assertIn("cannot match the name", self.router.run_to_end("barrier").stderr)
+        self.router.write_region(["lan0"])
+        run("ip link delete lan0", "router")
+        run(self.router.node_command("barrier"))
+        lay_lan()
+        self.expect_only_the_routers_own_traffic()
+        self.router.start_server()
+        run(self.router.node_command("barrier"))
+        eventually(lambda: answers("customer", OUTSIDE[0]))
+
+    def test_a_device_that_is_made_anew_forwards_nothing_without_the_program(self):
+        self.lay()
+        run("nft flush ruleset", "router")
+        eventually(lambda: "tidegate" in run("nft list tables", "router"), 10)
+        self.router.nodes["s0"].kill()
+        self.router.nodes["s0"].wait()
+        run("ip link delete lan0", "router")
+        lay_lan()
+        self.expect_only_the_routers_own_traffic()
+        run(self.router.node_command("detach"))
+        self.assertTrue(answers("customer", OUTSIDE[0]))
 
 
 if __name__ == "__main__":

@@ -65,6 +65,9 @@ void add_node_commands(CLI::App& app, FindSupervisor find_supervisor) {
   add_node_command(
       app, "server", "Run one forwarding server", Role::kServer,
       [=](const RegionFile& file, NodeId self) { return run_server(file, self, supervisor_of(self).get()); });
+  add_node_command(app, "barrier",
+                   "Keep an attached server's devices from forwarding until it has started, as at boot",
+                   Role::kServer, attach::close_devices);
   add_node_command(app, "detach",
                    "Take a stopped server's programs off its devices, which then forward without caps",
                    Role::kServer, detach);

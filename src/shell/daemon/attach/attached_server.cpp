@@ -21,6 +21,13 @@ absl::Status check_none_runs(const RegionFile& file) {
   return absl::OkStatus();
 }
 
+absl::StatusOr<DeviceNames> attached_names(const RegionFile& file, NodeId self) {
+  TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self));
+  if (entry.attach.empty())
+    return absl::InvalidArgumentError(to_string(self) + " has no `attach` in the configuration file");
+  return entry.attach;
+}
+
 }  // namespace
 
 absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor) {
@@ -62,12 +69,19 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   return absl::OkStatus();
 }
 
+absl::Status close_devices(const RegionFile& file, NodeId self) {
+  TIDEGATE_ASSIGN(const DeviceNames names, attached_names(file, self));
+  if (has_barrier()) return absl::OkStatus();
+  PolicedDevices none;
+  for (const std::string& name : names) none[name] = 0;
+  return set_barrier(none);
+}
+
 absl::Status detach(const RegionFile& file, NodeId self) {
-  TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self));
-  if (entry.attach.empty())
-    return absl::InvalidArgumentError(to_string(self) + " has no `attach` in the configuration file");
+  TIDEGATE_TRY(attached_names(file, self).status());
   TIDEGATE_TRY(check_none_runs(file));
-  return detach_from_all_devices();
+  TIDEGATE_TRY(detach_from_all_devices());
+  return remove_barrier();
 }
 
 }  // namespace tidegate::attach

@@ -11,7 +11,12 @@ namespace tidegate::attach {
 // `entry` is one of the servers in `file`, and its names are replaced by their addresses.
 [[nodiscard]] absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor);
 
-// Removes those programs, so that the machine forwards without caps. The server must not be running.
+// Sees to it that the server's devices forward nothing without its programs, even those that do not exist
+// yet. It is for the machine's start, and changes nothing if the server has run since.
+[[nodiscard]] absl::Status close_devices(const RegionFile& file, NodeId self);
+
+// Removes the programs and the barrier, so that the machine forwards without caps. The server must not be
+// running.
 [[nodiscard]] absl::Status detach(const RegionFile& file, NodeId self);
 
 }  // namespace tidegate::attach

@@ -2,6 +2,7 @@
 
 #include <bpf/bpf.h>
 #include <ifaddrs.h>
+#include <linux/netfilter/nfnetlink.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <net/if_arp.h>
@@ -54,6 +55,22 @@ absl::StatusOr<std::set<OwnAddress>> list_own_addresses() {
   return addresses;
 }
 
+// A socket that is readable after each of the kernel's notices to those netlink groups.
+absl::StatusOr<Fd> subscribe(int protocol, std::uint32_t groups, std::string_view subject) {
+  Fd notices(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, protocol));
+  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = groups};
+  if (!notices || bind(notices.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    return errno_status("cannot watch " + std::string(subject));
+  return notices;
+}
+
+// Returns whether there were any. ENOBUFS stands for some that the kernel had no room for.
+bool discard_notices(const Fd& notices) {
+  bool any = false;
+  while (recv(notices.get(), nullptr, 0, 0) >= 0 || errno == ENOBUFS) any = true;
+  return any;
+}
+
 // The hooks of all devices that have no program of tidegate's.
 absl::StatusOr<std::vector<Hook>> list_bare_hooks() {
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
@@ -89,8 +106,6 @@ absl::Status detach_from_all_devices() {
 Attachment::Attachment(const Program& program, DeviceNames names)
     : program_(program),
       names_(std::move(names)),
-      changes_(required(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE),
-                        "cannot watch the devices")),
       stopped_(required(eventfd(0, EFD_CLOEXEC), "cannot watch the devices")) {}
 
 Attachment::~Attachment() {
@@ -99,10 +114,9 @@ Attachment::~Attachment() {
 }
 
 absl::Status Attachment::start() {
-  const sockaddr_nl groups{.nl_family = AF_NETLINK,
-                           .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR};
-  if (bind(changes_.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups) != 0)
-    return errno_status("cannot watch the devices");
+  TIDEGATE_ASSIGN(changes_, subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR,
+                                      "the devices"));
+  TIDEGATE_ASSIGN(firewall_changes_, subscribe(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1U), "nftables"));
   TIDEGATE_TRY(publish_own_addresses());
   TIDEGATE_TRY(attach_all_or_none());
   is_whole_ = true;
@@ -110,7 +124,7 @@ absl::Status Attachment::start() {
   return absl::OkStatus();
 }
 
-absl::Status Attachment::attach_to(const std::string& name) const {
+absl::Status Attachment::attach_to(const std::string& name) {
   TIDEGATE_ASSIGN(const int device, find_device(name));
   for (const Hook::Side side : kSides) {
     const Hook hook{device, side};
@@ -121,12 +135,21 @@ absl::Status Attachment::attach_to(const std::string& name) const {
   // The older kind of queue takes filters for both sides, and puts them all on the incoming one.
   if (Hook{device, Hook::Side::kIncoming}.attached_id().value_or(0) != id_of(program_.incoming))
     return absl::FailedPreconditionError(name + ": replace its `ingress` qdisc by `clsact`");
+  policed_[name] = device;
+  return absl::OkStatus();
+}
+
+absl::Status Attachment::update_barrier() {
+  if (in_barrier_ == policed_) return absl::OkStatus();
+  TIDEGATE_TRY(set_barrier(policed_));
+  in_barrier_ = policed_;
   return absl::OkStatus();
 }
 
 absl::Status Attachment::attach_all() {
   for (const std::string& name : names_) TIDEGATE_TRY(attach_to(name));
-  return watch_exits(program_);
+  TIDEGATE_TRY(watch_exits(program_));
+  return update_barrier();
 }
 
 // A device that an earlier run has policed keeps a program, or its traffic would pass without a cap.
@@ -158,12 +181,15 @@ absl::Status Attachment::publish_own_addresses() {
 
 void Attachment::follow_changes(const std::stop_token& stop) {
   std::array inputs = {pollfd{.fd = changes_.get(), .events = POLLIN},
+                       pollfd{.fd = firewall_changes_.get(), .events = POLLIN},
                        pollfd{.fd = stopped_.get(), .events = POLLIN}};
   for (; !stop.stop_requested(); poll(inputs.data(), inputs.size(), kCheckGapMs)) {
-    while (recv(changes_.get(), nullptr, 0, 0) >= 0) continue;
+    discard_notices(changes_);
+    if (discard_notices(firewall_changes_) && !has_barrier()) in_barrier_.clear();
     absl::Status status = publish_own_addresses();
     for (const std::string& name : names_) status.Update(attach_to(name));
     status.Update(watch_exits(program_));
+    status.Update(update_barrier());
     if (is_whole_.exchange(status.ok()) == status.ok()) continue;
     status.ok() ? spdlog::info("attached to every device again") : spdlog::error("{}", message_of(status));
   }

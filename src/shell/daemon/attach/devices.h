@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "daemon/attach/barrier.h"
 #include "daemon/attach/program.h"
 
 // The devices that face the members.
@@ -19,7 +20,8 @@ using DeviceNames = std::vector<std::string>;
 // Removes tidegate's programs from every device of this network namespace.
 [[nodiscard]] absl::Status detach_from_all_devices();
 
-// Attaches the program, again whenever a device is made anew, and tells it the machine's own addresses.
+// Attaches the program, again whenever a device is made anew, and then opens the barrier for that device. It
+// also tells the program the machine's own addresses.
 class Attachment {
  public:
   Attachment(const Program& program, DeviceNames names);
@@ -34,7 +36,8 @@ class Attachment {
   [[nodiscard]] bool is_whole() const { return is_whole_; }
 
  private:
-  [[nodiscard]] absl::Status attach_to(const std::string& name) const;
+  [[nodiscard]] absl::Status attach_to(const std::string& name);
+  [[nodiscard]] absl::Status update_barrier();
   [[nodiscard]] absl::Status attach_all();
   [[nodiscard]] absl::Status attach_all_or_none();
   [[nodiscard]] absl::Status publish_own_addresses();
@@ -42,9 +45,12 @@ class Attachment {
 
   const Program& program_;
   DeviceNames names_;
+  PolicedDevices policed_;
+  PolicedDevices in_barrier_;  // Empty if there is none.
   std::set<OwnAddress> own_addresses_;
   std::atomic<bool> is_whole_ = false;
   Fd changes_;  // Readable when a device or an address has changed.
+  Fd firewall_changes_;
   Fd stopped_;
   std::jthread thread_;  // Attaching waits for the kernel's locks, which the control thread must not.
 };
