@@ -3,6 +3,7 @@
 Usage: test_attach_leaks.py TIDEGATE_PROGRAM STOPPED_CLOCK_LIBRARY [TEST]
 """
 import fcntl
+import ipaddress
 import os
 import select
 import signal
@@ -16,7 +17,7 @@ import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, lay_lan, skip_without_bpf
 from network import enter_own_namespaces, eventually, made_on, run
-from test_attach import CAP, Flow, RouterTest, answers, socket_pair
+from test_attach import CAP, LENGTH, SO_RCVBUFFORCE, SO_TIMESTAMPNS, Flow, RouterTest, answers, socket_pair
 
 TUNSETIFF = 0x400454ca
 IFF_TUN_NO_PI = 0x1001
@@ -41,6 +42,30 @@ def open_tun(host):
     fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH22x", b"tun0", IFF_TUN_NO_PI))
     run("ip link set tun0 up txqueuelen 10000", host)
     return tun
+
+
+class WrappedFlow(Flow):
+    """Frames from the customer that have other headers before IP. They are not numbered."""
+
+    def __init__(self, member, ether_type, headers):
+        super().__init__(member, CAP)
+        self.sender.close()
+        self.receiver.close()
+        self.sender, self.receiver = (made_on(host, lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
+                                      for host in ("customer", "internet"))
+        self.sender.bind(("eth0", 0))
+        self.receiver.bind(("eth0", ether_type))
+        self.receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
+        self.receiver.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        self.receiver.settimeout(0.5)
+        addresses = b"".join(ipaddress.ip_address(one).packed for one in (member, OUTSIDE[":" in member]))
+        start = (struct.pack("!IHBB", 6 << 28, LENGTH - 40, socket.IPPROTO_UDP, 64) if ":" in member else
+                 struct.pack("!HHIBBH", 0x4500, LENGTH, 0, 64, socket.IPPROTO_UDP, 0))
+        link = bytes.fromhex(f"020000000002 020000000001 {ether_type:04x} {headers}")
+        self.frame = link + (start + addresses).ljust(LENGTH, b"\0")
+
+    def send(self, _):
+        self.sender.send(self.frame)
 
 
 class Leaks(RouterTest):
@@ -182,6 +207,20 @@ class Leaks(RouterTest):
         self.expect_only_the_routers_own_traffic()
         run(self.router.node_command("detach"))
         self.assertTrue(answers("customer", OUTSIDE[0]))
+
+    def test_polices_ip_inside_mpls_and_pppoe(self):
+        self.lay()
+        run("ip link add bridge0 up type bridge", "router")  # Not every kernel can route these.
+        for device in ("lan0", "wan0"):
+            run(f"ip link set {device} master bridge0", "router")
+        flows = []
+        for member, labels, session in ((MEMBERS[0], "00010140", "1100 0001 057a 0021"),
+                                        (MEMBERS[1], "00010040 00011040 00012140", "1100 0001 0579 57")):
+            with WrappedFlow(member, 0x8847, labels) as mpls, WrappedFlow(member, 0x8864, session) as pppoe:
+                time.sleep(2)
+            self.expect_full_cap(mpls, pppoe)
+            flows += [mpls, pppoe]
+        self.expect_bill("egress", *flows)
 
 
 if __name__ == "__main__":

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <linux/if_ether.h>
-
-#include "daemon/attach/bpf/kernel.h"
+#include "daemon/attach/bpf/link_headers.h"
 #include "packet/octets.h"
 
 // Reads and marks the Ethernet frames that pass an attached device.
@@ -21,10 +19,6 @@ struct Frame {
 };
 
 enum class Content { kIp, kOther, kMalformed };
-
-[[nodiscard]] inline bool load(Packet& packet, std::uint32_t offset, auto& into) {
-  return call<BPF_FUNC_skb_load_bytes>(&packet, offset, &into, sizeof into) == 0;
-}
 
 // The kernel cuts off what follows the stated length. BIG TCP and jumbograms state none.
 inline void set_length(const Packet& packet, Frame& frame, std::uint32_t field, std::uint32_t left_out) {
@@ -76,16 +70,12 @@ inline void charge_segments(Packet& packet, Frame& frame) {
   if (packet.wire_len > frame.header.length + link_bytes) frame.header.length = packet.wire_len - link_bytes;
 }
 
-// A frame with more tags than it reads is malformed, as the kernel would strip and forward it.
 [[nodiscard]] inline Content parse(Packet& packet, Frame& frame) {
-  constexpr unsigned kMostTags = 2;  // Beside one that the kernel has taken out.
-  std::uint16_t type = packet.protocol;
-  for (unsigned tags = 0; type == htobe16(ETH_P_8021Q) || type == htobe16(ETH_P_8021AD); ++tags) {
-    frame.ip_offset += 4;
-    if (tags == kMostTags || !load(packet, frame.ip_offset - 2, type)) return Content::kMalformed;
-  }
-  if (type != htobe16(ETH_P_IP) && type != htobe16(ETH_P_IPV6)) return Content::kOther;
-  if (!(type == htobe16(ETH_P_IP) ? parse_ipv4(packet, frame) : parse_ipv6(packet, frame)))
+  LinkHeaders link(packet, frame.ip_offset);
+  if (!link.skip_all()) return Content::kMalformed;
+  if (link.type() != ETH_P_IP && link.type() != ETH_P_IPV6) return Content::kOther;
+  frame.ip_offset = link.offset();
+  if (!(link.type() == ETH_P_IP ? parse_ipv4(packet, frame) : parse_ipv6(packet, frame)))
     return Content::kMalformed;
   if (packet.gso_size != 0) charge_segments(packet, frame);
   return Content::kIp;
