@@ -15,7 +15,7 @@ import threading
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, OUTSIDE, lay_lan, skip_without_bpf
+from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_lan, skip_without_bpf
 from network import enter_own_namespaces, eventually, made_on, run
 from test_attach import CAP, LENGTH, SO_RCVBUFFORCE, SO_TIMESTAMPNS, Flow, RouterTest, answers, socket_pair
 
@@ -221,6 +221,24 @@ class Leaks(RouterTest):
             self.expect_full_cap(mpls, pppoe)
             flows += [mpls, pppoe]
         self.expect_bill("egress", *flows)
+
+    def test_bills_the_last_traffic_of_a_daemon_that_has_crashed(self):
+        self.lay("10Gbps")
+        self.router.tidegate(f"ceiling set acme {NEIGHBOUR} --cap 20Mbps --wait")  # Its packets have to wait.
+        flows = []
+        for _ in range(2):
+            with Flow(MEMBERS[0], CAP) as direct, Flow(NEIGHBOUR, 2 * CAP) as held:
+                before = LENGTH * sum(len(flow.times) for flow in flows)
+                eventually(lambda: self.billed("egress") > before)
+                # Well after a sample, so that none is on its way to the disk.
+                time.sleep(1 + (0.4 - time.time()) % 1)
+                direct.running = held.running = False
+                time.sleep(0.3)
+                self.router.nodes["s0"].kill()
+                self.router.nodes["s0"].wait()
+            flows += [direct, held]
+            self.router.start_server()
+            self.expect_bill("egress", *flows)
 
 
 if __name__ == "__main__":

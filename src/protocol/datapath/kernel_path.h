@@ -46,6 +46,13 @@ class KernelPath : public KernelCredit {
   // Whether packets are handed over faster than they are taken.
   [[nodiscard]] virtual bool is_crowded() const = 0;
 
+  // These keep, in memory that outlives the daemon, what its successor needs to bill the traffic that was
+  // never collected: whose each slot is, that all of a cap's bytes so far have been collected, and when all
+  // caps' were.
+  virtual void note_owner(GroupId slot, const GroupLimits& limits) = 0;
+  virtual void note_collected(CapId cap) = 0;
+  virtual void note_all_collected(Instant now) = 0;
+
   [[nodiscard]] virtual CapTotals totals(CapId cap) const = 0;
   [[nodiscard]] virtual Totals totals() const = 0;
 };

@@ -29,12 +29,14 @@ void UsageTally::follow_limits(GroupId slot) {
     for (const Direction direction : kDirections) hand_in(cap_id(slot, direction), parked_);
     ceilings_.erase({before.parent, slot});
     if (limits.parent != kNoGroup) ceilings_.emplace(limits.parent, slot);
+    if (kernel_ != nullptr) kernel_->note_owner(slot, limits);
   }
   before = limits;
 }
 
 void UsageTally::collect(Instant now, std::vector<Usage>& usage) {
   gather_all();
+  if (kernel_ != nullptr) kernel_->note_all_collected(now);
   usage.reserve(usage.size() + parked_.size() + pending_.size());
   usage.insert(usage.end(), parked_.begin(), parked_.end());
   parked_.clear();
@@ -97,6 +99,7 @@ void UsageTally::gather_forwarded(CapId from, CapId until) {
     const std::uint64_t bytes = total_forwarded(cap) - forwarded_[cap];
     if (bytes == 0) continue;
     forwarded_[cap] += bytes;
+    if (kernel_ != nullptr) kernel_->note_collected(cap);
     pending_[cap].forwarded += bytes;
     if (const GroupId parent = limits_[group_of(cap)].parent; parent != kNoGroup)
       pending_[cap_id(parent, direction_of(cap))].forwarded += bytes;

@@ -18,7 +18,7 @@ namespace tidegate {
 // no gate.
 class UsageTally {
  public:
-  UsageTally(GateTable& gates, const KernelPath* kernel) : gates_(gates), kernel_(kernel) {}
+  UsageTally(GateTable& gates, KernelPath* kernel) : gates_(gates), kernel_(kernel) {}
 
   void add(const PacketOutcomes& worker) { workers_.push_back(&worker); }
   void add(const OtherEndDrops& other_end_drops) { other_end_drops_.push_back(&other_end_drops); }
@@ -64,7 +64,7 @@ class UsageTally {
   void hand_in(CapId cap, std::vector<Usage>& usage);
 
   GateTable& gates_;
-  const KernelPath* kernel_;  // Null unless the server is attached.
+  KernelPath* kernel_;  // Null unless the server is attached.
   std::vector<const PacketOutcomes*> workers_;
   std::vector<const OtherEndDrops*> other_end_drops_;
 

@@ -108,6 +108,7 @@ void Recorder::set_region(const Region& region, consensus::RegionId of_table,
 }
 
 void Recorder::follow_origin() {
+  if (origin_.has_moved()) inherited_until_ = 0;
   if (resumed_ && origin_.has_moved()) origin_.begin_new_log(running_since_);
   if (!origin_.is_saved()) save(/*durably=*/false);
 }
@@ -245,6 +246,14 @@ void Recorder::note_pause(Instant now, Sample before) {
   clock_.hurry(now);
 }
 
+// Its serials mean nothing in another region. A statement has room for one remainder.
+void Recorder::bill_leftover() {
+  if (leftover_.lines.empty() || !origin_.is_at_home() || statements_.has_remainder()) return;
+  const Leftover leftover = std::exchange(leftover_, {});
+  if (clock_.second_at(leftover.since + 500ms) == inherited_until_ && inherited_until_ <= statements_.until())
+    statements_.add_remainder(inherited_until_, leftover.lines, /*partial=*/true);
+}
+
 void Recorder::record(Instant taken, Sample sample) {
   if (carried_) sample.add_earlier(*std::exchange(carried_, std::nullopt));
   if (!resumed_)
@@ -255,6 +264,7 @@ void Recorder::record(Instant taken, Sample sample) {
     if (!sample.stopping) return;
     sample = {.condition = sample.condition, .stopping = true};
   }
+  bill_leftover();
   const Second now = clock_.second_at(taken);
   const Second interval = interval_of(statements_.until());
   const bool sighted = statements_.has_sightings();

@@ -43,6 +43,15 @@ class Recorder {
   void take_over(PendingSamples samples) { pending_samples_ = std::move(samples); }
   void note_lost_samples() { statements_.note_loss(); }
 
+  // What the last process forwarded between its last sample and its crash.
+  struct Leftover {
+    Instant since = kLongAgo;
+    std::vector<Line> lines;
+  };
+
+  // Bills it to the second of the crash, if the log ends at that sample. That second stays a gap.
+  void take_leftover(Leftover leftover) { leftover_ = std::move(leftover); }
+
   // Whether there is no point in waiting after a planned stop: a majority has booked it, or it knows of none.
   [[nodiscard]] bool may_exit() const;
 
@@ -55,6 +64,7 @@ class Recorder {
   void avoid_booked_second(NodeId replica);
   void file(Instant taken, Sample held);
   void carry_over(Sample sample);
+  void bill_leftover();
   void save(bool durably);
   void record_second(Sample sample);
   [[nodiscard]] Second booked_by_majority() const;
@@ -80,6 +90,9 @@ class Recorder {
   std::minstd_rand random_;
   std::uint64_t roster_version_ = 0;
   Serial newest_serial_ = 0;  // Of the groups that have had traffic.
+  Second inherited_until_ =
+      statements_.until();  // Where the last process's record ends. 0 if that is another region's.
+  Leftover leftover_;
   bool resumed_ = false;
   // It started in an interval's last second, which was stated already. Its first sample belongs to that
   // interval.

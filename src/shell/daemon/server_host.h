@@ -49,6 +49,7 @@ class ServerHost {
   // Sends the node's messages, and returns when serve() is next due.
   Instant flush();
 
+  [[nodiscard]] Monitor& monitor() { return *monitor_; }
   [[nodiscard]] Reminders& reminders() { return *reminders_; }
 
   void leave();

@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "consensus/old_disks/history.h"
 #include "http/router.h"
+#include "packet/verdict.h"
 #include "wire/outbox.h"
 
 namespace tidegate {
@@ -76,6 +77,10 @@ class Monitor {
 
   // A server has just found that its clock may have stood still.
   virtual void note_pause() {}
+
+  // On a server: the process that crashed before this one forwarded that from `since` on, and never sampled
+  // it.
+  virtual void bill_predecessor(Instant /*since*/, const std::vector<Usage>& /*usage*/) {}
 
   // Closes a server's usage record in a planned stop, so that its absence is not marked as a gap. Call it
   // once the node has left, and keep the node's thread running until `done` is called there. That waits for

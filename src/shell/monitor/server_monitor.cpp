@@ -121,6 +121,10 @@ class ServerMonitor final : public Monitor {
         });
   }
 
+  void bill_predecessor(Instant since, const std::vector<Usage>& usage) override {
+    thread_.post([this, since, usage](Instant) { leftover_ = {since, sample_of({.usage = usage}).lines}; });
+  }
+
   // The last sample does not wait for the monitor's thread, which may be on a stuck disk.
   void finish(std::function<void()> done) override {
     thread_.visit_node(
@@ -157,6 +161,8 @@ class ServerMonitor final : public Monitor {
       startup_recorder_ ? recorder->take_over(startup_recorder_->hand_over()) : recorder->note_lost_samples();
       startup_recorder_.reset();
     }
+    if (recorder != nullptr && !leftover_.lines.empty())
+      recorder->take_leftover(std::exchange(leftover_, {}));
     const Instant end = recorder != nullptr ? recorder->interval_end(now) : kNever;
     if (interval_end_.exchange(end) > end) alarm_.post([](Instant) {});
   }
@@ -297,6 +303,7 @@ class ServerMonitor final : public Monitor {
   MonitorThread<ServerNode> alarm_;
   Keeper<telemetry::Recorder> keeper_;
   std::optional<telemetry::StartupRecorder> startup_recorder_;
+  telemetry::Recorder::Leftover leftover_;  // Until there is a recorder.
   ByteTotals totals_;
   Look last_sampled_{.at = kLongAgo};
   Instant last_look_ = kLongAgo;

@@ -43,6 +43,7 @@ class StatementWriter {
 
   // This process forwarded these lines, and more if `partial`, in a second that an earlier one has stated.
   void add_remainder(Second second, std::span<const Line> lines, bool partial);
+  [[nodiscard]] bool has_remainder() const { return remainder_.has_value(); }
 
   // The end of the last statement that is closed.
   [[nodiscard]] Second closed_until() const { return open_.from; }

@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "daemon/attach/devices.h"
+#include "daemon/attach/leftover_usage.h"
 #include "daemon/attach/tap_port.h"
 #include "daemon/process.h"
 
@@ -49,6 +50,8 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   TIDEGATE_TRY(kernel.watch_reminders(host.reminders().socket()));
   const auto rule_out_pause = std::bind_front(&Reminders::rule_out_pause, &host.reminders());
   kernel.turn(rule_out_pause);
+  if (std::optional<LeftoverUsage> leftover = take_leftover_usage())
+    host.monitor().bill_predecessor(program.shared->boot_origin.load() + leftover->since, leftover->usage);
 
   // Last, so that a start which fails leaves the devices as they were.
   Attachment attachment(program, entry.attach);

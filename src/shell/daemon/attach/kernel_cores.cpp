@@ -94,6 +94,29 @@ void KernelCores::take_shadow_packets(absl::FunctionRef<void(const ShadowPacket&
   for (CoreMemory* const core : active_) core->shadows.take_all(take_segments);
 }
 
+void KernelCores::note_owner(GroupId slot, const GroupLimits& limits) {
+  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+    const CapId cap = cap_id(slot, direction);
+    if (cap >= kKernelCaps) return;
+    note_collected(cap);
+    shared_.usage.caps[cap].serial = limits.serial;
+    shared_.usage.caps[cap].parent = limits.parent;
+  }
+}
+
+// The counters are read after the tally has read them. So a crash may lose the packets between the two
+// readings, but bills none twice.
+void KernelCores::note_collected(CapId cap) {
+  if (cap >= kKernelCaps) return;
+  UsageNotes::Cap& notes = shared_.usage.caps[cap];
+  notes.collected = totals(cap).forwarded + notes.released.get();
+}
+
+void KernelCores::note_all_collected(Instant now) {
+  shared_.usage.collected_at = now - shared_.boot_origin.load();
+  shared_.usage.layout = UsageNotes::kLayout;
+}
+
 KernelPath::CapTotals KernelCores::totals(CapId cap) const {
   CapTotals totals;
   if (cap >= kKernelCaps) return totals;

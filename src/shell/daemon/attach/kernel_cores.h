@@ -40,6 +40,7 @@ class KernelCores : public KernelPath {
 
   // For the thread that reads the TAPs.
   void set_crowded(bool is_crowded) { is_crowded_.update(is_crowded); }
+  void count_released(CapId cap, std::uint32_t bytes) { shared_.usage.caps[cap].released.add(bytes); }
 
   void share(Bucket* buckets) override {
     program_.map_over(buckets, std::as_bytes(std::span(shared_.buckets)));
@@ -53,6 +54,9 @@ class KernelCores : public KernelPath {
   std::optional<Instant> heard_by(std::uint64_t recalls) override;
   void take_arrivals(std::vector<Arrival>& arrivals) override;
   void take_shadow_packets(absl::FunctionRef<void(const ShadowPacket&)> take) override;
+  void note_owner(GroupId slot, const GroupLimits& limits) override;
+  void note_collected(CapId cap) override;
+  void note_all_collected(Instant now) override;
   CapTotals totals(CapId cap) const override;
   Totals totals() const override;
 

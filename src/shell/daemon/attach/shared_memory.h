@@ -133,6 +133,23 @@ struct OwnAddress {
   std::uint64_t low;
 };
 
+// What the next daemon needs, beside the cores' counters, to bill the last traffic of one that has crashed.
+struct UsageNotes {
+  // Raise it with any change to SharedMemory or CoreMemory, so that no other release misreads them.
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0001;
+
+  struct Cap {
+    std::uint64_t serial;  // These two are its slot's, as in GroupLimits.
+    GroupId parent;
+    Published<std::uint64_t> released;  // Bytes that have passed by way of the daemon, ever.
+    std::uint64_t collected;            // Of those and of the bytes that the cores have forwarded.
+  };
+
+  std::uint64_t layout;   // 0 before the first collection, and once a successor has taken the rest.
+  Duration collected_at;  // By CLOCK_BOOTTIME.
+  std::array<Cap, kKernelCaps> caps;
+};
+
 struct SharedMemory {
   // The table arena. The daemon maps it at a multiple of its size, so the low bits of a pointer are an
   // offset.
@@ -167,6 +184,8 @@ struct SharedMemory {
   // The sources of the latest packets for the machine's own addresses. See bpf/unpaid.h.
   alignas(64) std::atomic<std::uint32_t> next_unpaid_source;
   std::array<Address, kUnpaidSources> unpaid_sources;
+
+  UsageNotes usage;
 };
 
 // What only one core writes.

@@ -126,6 +126,7 @@ void TapPort::send() {
   for (const Leaving& leaving : leaving_) {
     const bool has_left = leaving.release != nullptr && has_passed(*leaving.release);
     (has_left ? counters_.forwarded : counters_.cancelled).add(1);
+    if (has_left) kernel_.count_released(leaving.packet.cap, leaving.packet.header.length);
     if (!has_left) worker_.count_unsent(leaving.packet.header);
     taps_.finish(leaving.packet);
   }
