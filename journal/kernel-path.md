@@ -57,6 +57,28 @@ The incoming program cannot know whether a packet for the router's own address w
 The first three were only reasoned about. The note is an index in `tc_index` into a ring of source addresses, as masquerading may change the source before the exit. The price is a small program on every device.
 IFB devices are left out, because incoming packets go out of them. A device without Ethernet headers gets a second exit program, which adds a header for the TAP.
 
+## A paused machine
+
+The kernel went by its old share for up to 20 ms after a pause, where a relay sends nothing while a reminder is unread. A shorter deadline would have sent all traffic to the TAP whenever the daemon was a little late.
+Instead a filter on the reminders' socket counts them in shared memory, and the daemon publishes the count that it has read. The filter runs just before the datagram is queued, so the daemon can miss one for a single turn.
+The relay's other sign is a jump of the wall clock. BPF can read `CLOCK_TAI`, and each processor compares that every 100 µs. The tests stop the daemon and give the kernel each sign; no real machine was paused.
+
+## Reboots and new devices
+
+My first plan was a unit that attaches a closed program early. But bonds and VLANs do not exist then, and any program comes some milliseconds after its device. A routing rule can name a missing device, but only on the incoming side.
+An nftables rule can name both sides, and tell a device from its successor by the index. It sits in the forward chain, so it needs no list of own addresses. Its weakness is `flush ruleset`, so the daemon listens for changes of the rule set.
+The daemon runs `nft`, which spares every relay a library. The unit passes `systemd-analyze verify`, and has not been through a real boot.
+
+## Offloaded tunnels
+
+I had assumed that a recent kernel's count of an offloaded packet was enough. A test with TCP in VXLAN was billed 10,630,302 bytes for at least 10,729,613. That is 14 too few for each segment, so the count for incoming packets seems to leave out the Ethernet headers, which the program subtracted all the same.
+Now the program finds the inner IP header by its length field. That needs no list of tunnel formats or ports. It costs an offloaded UDP packet up to 49 short reads, and TCP nothing. Only VXLAN was tried.
+
+## Usage after a crash
+
+The old maps already had each cap's total. They lacked whose cap it was, what had passed by way of the daemon, and how much had been sampled. With those three, the next daemon states the difference as the remainder of the second of the crash, which books take only once.
+It does so only if its log ends exactly at the last sample. Otherwise the disk is old or a sample was lost, and the bytes might go to the wrong interval. To lose nothing, the mark of what was sampled would have to move together with the write to the disk.
+
 ## What it costs
 
 [The figures](../docs/performance.md#attached-servers) miss the target, and nothing has been tuned. In one profile, the look-up had 1,305 samples, the main program 1,122, parsing 234, the lanes' rules 183 and the clock 168.
@@ -68,11 +90,9 @@ The first two are short, so I take them to be waiting for memory: a table entry,
 | --- | --- |
 | Billing what the router drops | Note the cap of every packet on the way in, and bill at the exit. That needs a note which no tc filter can erase |
 | A tc filter erases the note of an unpaid source | The same. A second program after the operator's filters cannot restore it, as an accepted packet skips that |
-| A reboot | A unit that attaches a closed program before the network starts |
-| A paused virtual machine | A socket filter on the reminders' socket that clears `trusts_clock` |
 | Queues behind the hook | Trace a sample, as [the relay does](kernel-queues.md) |
-| MPLS, PPPoE, headers of offloaded tunnels | Parse them |
-| A restart stops traffic; a crash loses the last second's usage | Take over the old maps, which outlive the daemon, and hand the lease on |
+| New ports of a bridge | A second barrier, in the `bridge` family |
+| A restart stops traffic | Take over the old maps, which outlive the daemon, and hand the lease on |
 | `CAP_SYS_ADMIN` | Keep the programs' numbers in the data directory, and replace by number |
 | CPU a packet | Skip `CapState` while no cap has packets away; sweep only caps that the kernel has touched; read and write the TAPs in batches, on several threads |
 | Memory for each processor | Make a processor's map when it first sees a packet |

@@ -46,8 +46,8 @@ def socket_pair(member, inwards, kind):
 class Flow:
     """Numbered UDP packets from or to a member, and the kernel's time of each arrival."""
 
-    def __init__(self, member, bits_per_second, inwards=False, ecn=False):
-        self.sender, self.receiver = socket_pair(member, inwards, socket.SOCK_DGRAM)
+    def __init__(self, member, bits_per_second, inwards=False, ecn=False, sockets=None):
+        self.sender, self.receiver = sockets or socket_pair(member, inwards, socket.SOCK_DGRAM)
         self.receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
         self.receiver.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.receiver.settimeout(0.5)

@@ -17,7 +17,7 @@ import unittest
 
 from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_lan, skip_without_bpf
 from network import enter_own_namespaces, eventually, made_on, run
-from test_attach import CAP, LENGTH, SO_RCVBUFFORCE, SO_TIMESTAMPNS, Flow, RouterTest, answers, socket_pair
+from test_attach import CAP, LENGTH, Flow, RouterTest, answers, socket_on, socket_pair
 
 TUNSETIFF = 0x400454ca
 IFF_TUN_NO_PI = 0x1001
@@ -44,20 +44,21 @@ def open_tun(host):
     return tun
 
 
+def lay_bridge():
+    run("ip link add bridge0 up type bridge", "router")
+    for device in ("lan0", "wan0"):
+        run(f"ip link set {device} master bridge0", "router")
+
+
 class WrappedFlow(Flow):
     """Frames from the customer that have other headers before IP. They are not numbered."""
 
     def __init__(self, member, ether_type, headers):
-        super().__init__(member, CAP)
-        self.sender.close()
-        self.receiver.close()
-        self.sender, self.receiver = (made_on(host, lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
-                                      for host in ("customer", "internet"))
+        super().__init__(member, CAP, sockets=[
+            made_on(host, lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
+            for host in ("customer", "internet")])
         self.sender.bind(("eth0", 0))
         self.receiver.bind(("eth0", ether_type))
-        self.receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
-        self.receiver.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-        self.receiver.settimeout(0.5)
         addresses = b"".join(ipaddress.ip_address(one).packed for one in (member, OUTSIDE[":" in member]))
         start = (struct.pack("!IHBB", 6 << 28, LENGTH - 40, socket.IPPROTO_UDP, 64) if ":" in member else
                  struct.pack("!HHIBBH", 0x4500, LENGTH, 0, 64, socket.IPPROTO_UDP, 0))
@@ -210,9 +211,7 @@ class Leaks(RouterTest):
 
     def test_polices_ip_inside_mpls_and_pppoe(self):
         self.lay()
-        run("ip link add bridge0 up type bridge", "router")  # Not every kernel can route these.
-        for device in ("lan0", "wan0"):
-            run(f"ip link set {device} master bridge0", "router")
+        lay_bridge()  # Not every kernel can route these.
         flows = []
         for member, labels, session in ((MEMBERS[0], "00010140", "1100 0001 057a 0021"),
                                         (MEMBERS[1], "00010040 00011040 00012140", "1100 0001 0579 57")):
@@ -239,6 +238,55 @@ class Leaks(RouterTest):
             flows += [direct, held]
             self.router.start_server()
             self.expect_bill("egress", *flows)
+
+    def test_charges_an_offloaded_tunnel_as_its_segments(self):
+        self.lay("10Gbps")
+        ends = (("customer", OUTSIDE[0], "192.0.2.1"), ("internet", MEMBERS[0], "192.0.2.2"))
+        for host, remote, inner in ends:
+            run(f"ip link add tunnel0 up mtu 1450 type vxlan id 7 dstport 4789 remote {remote}", host)
+            run(f"ip address add {inner}/24 dev tunnel0", host)
+        size = 10_000_000
+        sender, listener = (socket_on(host, inner, socket.SOCK_STREAM) for host, _, inner in ends)
+        with sender, listener:
+            listener.listen()
+            sender.settimeout(30)
+            sender.connect(listener.getsockname())
+            threading.Thread(target=sender.sendall, args=(bytes(size),)).start()
+            with listener.accept()[0] as receiver, receiver.makefile("rb") as reader:
+                receiver.settimeout(30)
+                reader.read(size)
+        self.router.nodes["s0"].terminate()  # It books its last usage.
+        self.router.nodes["s0"].wait(30)
+        self.assertGreaterEqual(self.billed("egress"), size * 1500 // 1398)
+
+    @unittest.expectedFailure
+    def test_known_issue_does_not_bill_what_the_firewall_drops(self):
+        self.lay("10Gbps")
+        run(["nft", "table ip own { chain through { type filter hook forward priority 0; "
+             f"ip saddr {NEIGHBOUR} drop; }}; }}"], "router")
+        with Flow(MEMBERS[0], CAP) as passed, Flow(NEIGHBOUR, CAP):
+            time.sleep(0.2)
+        self.expect_bill("egress", passed)
+
+    @unittest.expectedFailure
+    def test_known_issue_keeps_the_cap_behind_a_queue_that_stalls(self):
+        self.lay()
+        run("tc qdisc add dev lan0 root handle 1: htb default 1", "router")
+        run("tc class add dev lan0 parent 1: classid 1:1 htb rate 1mbit", "router")
+        with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow:
+            time.sleep(0.7)
+            run("tc class change dev lan0 parent 1: classid 1:1 htb rate 1gbit burst 1m", "router")
+            time.sleep(1)
+        self.expect_full_cap(flow)
+
+    @unittest.expectedFailure
+    def test_known_issue_a_new_bridge_port_forwards_nothing_without_the_program(self):
+        self.lay(cap=None)
+        run(self.router.node_command("barrier"))
+        lay_bridge()
+        with WrappedFlow(MEMBERS[0], 0x8847, "00010140") as flow:
+            time.sleep(0.1)
+        self.assertEqual(len(flow.times), 0)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/attach/bpf/link_headers.h"
+#include "daemon/attach/bpf/segment_headers.h"
 #include "packet/octets.h"
 
 // Reads and marks the Ethernet frames that pass an attached device.
@@ -50,18 +51,10 @@ inline void set_length(const Packet& packet, Frame& frame, std::uint32_t field, 
   return true;
 }
 
-// The IP and transport headers, which each segment of an offloaded packet repeats.
-[[nodiscard]] inline std::uint32_t repeated_bytes(Packet& packet, const Frame& frame) {
-  std::uint8_t tcp_words = 0;
-  if (frame.protocol != octets::kTcp ||
-      !load(packet, frame.ip_offset + frame.ip_header_bytes + 12, tcp_words))
-    return frame.ip_header_bytes + octets::kUdpHeaderBytes;
-  return frame.ip_header_bytes + (tcp_words >> 4U) * 4;
-}
-
-// The kernel's own count, where it has made one, also knows IPv6 options and the headers inside a tunnel.
+// The kernel's own count is taken where it is higher, as for a tunnel inside a tunnel.
 inline void charge_segments(Packet& packet, Frame& frame) {
-  const std::uint32_t repeated = repeated_bytes(packet, frame);
+  const std::uint32_t repeated =
+      end_of_headers(packet, {frame.ip_offset + frame.ip_header_bytes, frame.protocol}) - frame.ip_offset;
   if (frame.header.length <= repeated) return;
   frame.segments = packet.gso_segs;
   if (frame.segments == 0) frame.segments = (frame.header.length - repeated - 1) / packet.gso_size + 1;
@@ -98,13 +91,9 @@ inline void mark_congestion(Packet& packet, const Frame& frame) {
 
 // Whether the IPv6 header is followed by a fragment header, or by one of those that may come before that.
 [[nodiscard]] inline bool may_be_ipv6_fragment(const Frame& frame) {
-  constexpr unsigned kHopByHop = 0;
-  constexpr unsigned kRouting = 43;
   constexpr unsigned kFragment = 44;
-  constexpr unsigned kDestinationOptions = 60;
   return frame.header.destination.family == Family::kIpv6 &&
-         (frame.protocol == kHopByHop || frame.protocol == kRouting || frame.protocol == kFragment ||
-          frame.protocol == kDestinationOptions);
+         (frame.protocol == kFragment || is_ipv6_option(frame.protocol));
 }
 
 // Whether no router forwards a packet to this address: a broadcast, or the link's own unicast or multicast.
