@@ -49,6 +49,14 @@ TEST_F(LastSecondTest, AlsoFromAnEmptyDisk) {
   expect_its_bytes_in_that_interval();
 }
 
+TEST_F(LastSecondTest, AnEmptyDiskThatForwardsNothingInItLeavesNoGap) {
+  region.wipe(kS1);
+  region.start(kS1);
+  region.stop_traffic(kS1);
+  region.run(4s);
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
 TEST_F(LastSecondTest, BooksThatCopyThemCountThemOnce) {
   region.kill(kA0);
   region.wipe(kA1);

@@ -345,6 +345,35 @@ TEST_F(RegionCreatedAnewTest, TheOldBytesAreAGapUntilTheyAreAdopted) {
   expect_whole_bills();
 }
 
+TEST_F(RegionCreatedAnewTest, TheGapStaysIfEveryServerIsWipedBeforeTheAdoption) {
+  create_anew();
+  start();
+  for (const NodeId node : {server_id(0), kS1, server_id(2), server_id(3), kA0}) {
+    region.wipe(node);
+    start();
+  }
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    EXPECT_THAT(of_servers(gaps(report(replica))),
+                ElementsAre(Pair(0, Ge(400)), Pair(1, Ge(400)), Pair(2, Ge(400)), Pair(3, Ge(400))));
+  }
+}
+
+class BriefRegionTest : public UsageTest {};
+
+TEST_F(BriefRegionTest, AServerThatWasLostWithItIsAGap) {
+  region.run(3s);
+  const RegionId lost = region.id();
+  for (const std::uint16_t server : {0, 2, 3}) region.stop(server_id(server));
+  for (const NodeId node : {kS1, kA0, kA1, kA2}) region.wipe(node);
+  region.set_id(consensus::new_region_id(1000));
+  start_the_rest();
+  region.name({1, "acme"});
+  region.run(30s);
+  EXPECT_THAT(region.adopt(lost).decided, SizeIs(3));
+  region.run(10s);
+  EXPECT_THAT(of_servers(gaps(report())), ElementsAre(Pair(1, Ge(2))));
+}
+
 TEST_F(RegionCreatedAnewTest, NoGapIsLeftIfTheServersWereBackAtOnce) {
   create_anew(/*pause=*/10ms);
   start();

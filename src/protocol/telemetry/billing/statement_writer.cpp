@@ -100,7 +100,8 @@ void StatementWriter::set_roster(Peers roster) {
 void StatementWriter::add_remainder(Second second, std::span<const Line> lines, bool partial) {
   Tallies tallies;
   add_forwarded(lines, tallies);
-  if (tallies.empty() && !partial) return;
+  // An empty disk states even an empty remainder, which shows that no lost run reached into its first second.
+  if (tallies.empty() && !partial && !first_) return;
   wire::Statement::Remainder& remainder = remainder_.emplace();
   remainder.set_second(second);
   remainder.set_partial(partial);

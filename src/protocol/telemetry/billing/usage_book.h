@@ -78,6 +78,9 @@ class UsageBook {
   // twice.
   void rewind(std::uint16_t server);
 
+  // The server had records from this second on, so each second since then that it does not state is a gap.
+  void expect_statements_from(std::uint16_t server, Second from);
+
   // See telemetry/billing/recovery/sightings.h.
   void note_running(std::uint16_t server, Second second);
 

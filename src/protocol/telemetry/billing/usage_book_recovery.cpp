@@ -38,6 +38,15 @@ void UsageBook::note_all_compared(const wire::Roster& roster, Second now) {
   known_roster_.raise(roster);
 }
 
+void UsageBook::expect_statements_from(std::uint16_t server, Second from) {
+  if (!accounts_.contains(server) || from <= 0) return;
+  ServerAccount account = accounts_.at(server);
+  account.began = std::min(account.began, from);
+  // Otherwise it would count as a newcomer, whose account begins with its first statement.
+  if (account.last().until == 0) account.hearsay = {from + 1};
+  update(server, account);
+}
+
 // A book that knows of an earlier run has put the first second of the new disk in doubt.
 void UsageBook::settle_late_start(std::uint16_t server, Span wait) {
   bool has_run = coverage(interval_of(wait.until)).part(server).doubted[wait.until % kInterval];

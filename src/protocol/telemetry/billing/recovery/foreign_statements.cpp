@@ -41,6 +41,7 @@ ForeignStatements::ForeignStatements(Database& database, ServerLog& log) : datab
     CREATE TABLE IF NOT EXISTS foreign_statements (id INTEGER PRIMARY KEY, region INTEGER, statement BLOB);
     CREATE TABLE IF NOT EXISTS ended_stays (until INTEGER PRIMARY KEY, region INTEGER);
     CREATE TABLE IF NOT EXISTS adoptions (second INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS discards (region INTEGER PRIMARY KEY);
   )");
   summarise();
 }
@@ -88,7 +89,11 @@ void ForeignStatements::adopt(consensus::RegionId region, Second now) {
 }
 
 void ForeignStatements::discard(consensus::RegionId region) {
+  auto transaction = database_.begin();
+  database_.run("INSERT OR IGNORE INTO discards SELECT region FROM foreign_statements WHERE region = ?",
+                region);
   database_.run("DELETE FROM foreign_statements WHERE region = ?", region);
+  transaction.commit();
   summarise();
 }
 
@@ -103,6 +108,10 @@ void ForeignStatements::summarise() {
   for (Rows rows = database_.query("SELECT DISTINCT region FROM foreign_statements ORDER BY region");
        rows.next();)
     *summary.add_kept_aside() = summary_of(database_, rows.integer(0));
+  for (Rows rows =
+           database_.query("SELECT region FROM discards EXCEPT SELECT region FROM foreign_statements");
+       rows.next();)
+    summary.add_kept_aside()->set_region(rows.integer(0));
   summary_ = std::move(summary);
 }
 

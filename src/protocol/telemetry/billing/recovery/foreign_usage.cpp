@@ -31,6 +31,18 @@ std::vector<KeptAside> gone_from(std::vector<KeptAside> before, const std::vecto
   return before;
 }
 
+bool is_discarded(const wire::ForeignUsage::Records& records) { return records.until() == 0; }
+
+wire::ForeignUsage without_discarded(wire::ForeignUsage summary) {
+  auto& all = *summary.mutable_kept_aside();
+  all.erase(std::ranges::remove_if(all, is_discarded).begin(), all.end());
+  return summary;
+}
+
+bool mentions(const wire::ForeignUsage& summary, consensus::RegionId region) {
+  return std::ranges::count(summary.kept_aside(), region, &wire::ForeignUsage::Records::region) > 0;
+}
+
 }  // namespace
 
 ForeignUsage::ForeignUsage(Database& database, UsageBook& book, Gatherer& gatherer)
@@ -44,12 +56,17 @@ ForeignUsage::ForeignUsage(Database& database, UsageBook& book, Gatherer& gather
 
 void ForeignUsage::note(NodeId server, const wire::ForeignUsage& summary) {
   wire::ForeignUsage& known = summaries_[server];
-  const std::string serialized = summary.SerializeAsString();
+  wire::ForeignUsage kept = without_discarded(summary);
+  const std::string serialized = kept.SerializeAsString();
   if (serialized == known.SerializeAsString()) return;
+  // Records that are gone, and were not discarded, have been adopted or were lost with the server's disk.
+  for (const wire::ForeignUsage::Records& records : known.kept_aside()) {
+    if (!mentions(summary, records.region())) book_.expect_statements_from(server.index, records.from());
+  }
   // In this order, a crash in between only makes it rewind once more.
   if (summary.adopted_at() != 0 && summary.adopted_at() != known.adopted_at()) book_.rewind(server.index);
   database_.run("INSERT OR REPLACE INTO foreign_usage VALUES (?, ?)", server.index, Blob{seal(serialized)});
-  known = summary;
+  known = std::move(kept);
 }
 
 ForeignUsage::Holders ForeignUsage::holders(const std::vector<NodeId>& servers) const {

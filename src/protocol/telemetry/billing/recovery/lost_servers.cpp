@@ -14,7 +14,9 @@ void LostHistory::note_statement(const wire::Statement& statement, ServerAccount
   // A new region's servers may start before its allocators, but they get no lease and forward nothing.
   const bool was_in_service =
       !statement.leased().empty() || !statement.tallies().bytes().empty() || statement.stopped();
-  if (statement.from() >= founded || !was_in_service) return;
+  // `founded` errs on the early side, for the sake of this region's own first statements.
+  const Second lost_before = statement.adopted() && founded != 0 ? founded + kFoundingTime : founded;
+  if (statement.from() >= lost_before || !was_in_service) return;
   const Second start = interval_of(statement.from());
   add({start, founded + kFoundingTime});
   // The statements before its oldest one have expired.
