@@ -239,14 +239,25 @@ class OverIpv4(unittest.TestCase):
         self.check_that_all_full_packets_are_refused()
 
     @contextlib.contextmanager
-    def probes_lost(self):
-        rule = f"to {self.CUSTOMER} dport 33434 blackhole"
-        version = "-6" if ":" in self.CUSTOMER else "-4"
-        run(f"ip {version} rule add {rule}", "s0")
+    def firewall(self, host, hook, rule):
+        table = f"table inet wall {{ chain rules {{ type filter hook {hook} priority 0; {rule}; }}; }}"
+        subprocess.run(words_for("nft -f -", host), input=table, text=True, check=True)
         try:
             yield
         finally:
-            run(f"ip {version} rule delete {rule}", "s0")
+            run("nft delete table inet wall", host)
+
+    def probes_lost(self):
+        """To any port. Unlike a VXLAN header, a probe starts with a zero."""
+        return self.firewall("s0", "output", "meta l4proto udp udp dport { 4789, 33434 } @th,64,8 0 drop")
+
+    def test_all_servers_learn_behind_a_firewall_that_passes_only_the_tunnels_port(self):
+        for verdict in "reject", "drop":
+            with self.subTest(verdict), self.firewall(None, "forward", f"udp dport != 4789 {verdict}"):
+                set_mtu("customer", 1372 if verdict == "drop" else 1376)
+                self.check_that_all_full_packets_are_refused()
+                set_mtu("customer", 1500)
+                eventually(lambda: burst(self.full) == 64, 15)
 
     def send_all_through_s0(self):
         hops = [f"nexthop via {self.GATEWAY.format(UPLINKS[server][0])[:-1]}2" for server in SERVERS]

@@ -341,7 +341,7 @@ class StockTunnels(unittest.TestCase):
             send_through_s1(100)
             self.assertIsNotNone(health("s1", "/readyz"))
 
-    def test_known_issue_a_link_that_has_never_stamped_a_packet_hides_its_losses(self):
+    def test_what_goes_to_a_link_that_never_had_a_carrier_is_not_billed(self):
         network.tidegate("group set unstamped --cap 1Gbps --members 100.64.9.9 --wait")
         self.addCleanup(run, "ip link del dark", "s1")
         for step in ["link add dark up type veth", "address add 10.0.30.2/24 dev dark",  # It has no carrier.
@@ -350,9 +350,7 @@ class StockTunnels(unittest.TestCase):
         self.restart_s1_with(next_hop="10.0.30.1:4789")
         send_through_s1(9, size=1400)
         eventually(lambda: egress_of("unstamped")["offered"]["bytes"] == 1400)
-        billed = egress_of("unstamped")["forwarded"]["bytes"]
-        self.assertEqual(billed, 1400, "Make this an ordinary test, and drop it from the known issues.")
-        print("Known issue own-queue-drops-are-billed shows: a dropped packet counts as forwarded")
+        self.assertEqual(egress_of("unstamped")["forwarded"]["bytes"], 0)
 
     def mark_tunnels(self, mark, match=""):
         self.addCleanup(run, "nft delete table ip marks", "s1")

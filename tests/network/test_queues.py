@@ -263,6 +263,42 @@ class Queues(unittest.TestCase):
         eventually(lambda: self.missing_seconds() > before, patience_s=10)
         self.assertGreater(self.egress()["dropped_bytes_by_cause"]["not_sent"], 1000 * SIZE)
 
+    def hide_stamps(self):
+        """Changes each datagram on its way out, as encryption would, so that no stamp is recognised."""
+        self.addCleanup(run, "nft delete table ip scramble", "s1")
+        for step in ["table ip scramble", "chain ip scramble out { type filter hook output priority 0 ; }",
+                     f"rule ip scramble out udp dport {SINK_PORT} @th,128,16 set 0x0202"]:
+            run(f"nft add {step}", "s1")
+
+    def test_a_queue_on_a_link_without_stamps_passes_no_cap(self):
+        self.hide_stamps()
+        self.test_nor_does_a_slow_queue_that_empties_at_once()
+
+    def test_nor_does_a_silent_neighbour_on_a_link_without_stamps(self):
+        self.hide_stamps()
+        self.test_a_next_hop_that_briefly_answers_no_arp_passes_no_cap()
+
+    def test_a_link_without_stamps_has_a_gap_only_once_its_queue_fills(self):
+        self.hide_stamps()
+        self.start("1Gbps")
+        time.sleep(3)  # Until the gap of that restart has closed.
+        before = self.missing_seconds()
+        self.offer(6000, 1).result()
+        self.check_bill(len(self.arrivals()))
+        self.assertEqual(self.missing_seconds(), before)
+        self.shape("4mbit", "pfifo_head_drop limit 5")
+        self.offer(800, 2).result()
+        eventually(lambda: self.missing_seconds() >= before + 2, patience_s=10)
+
+    def test_known_issue_a_link_without_stamps_hides_drops_that_come_with_no_delay(self):
+        self.hide_stamps()
+        self.start("1Gbps")
+        self.shape("1gbit", "blackhole")
+        self.offer(100, 0.2).result()
+        self.assertEqual(self.arrivals(), [])
+        self.check_bill(self.sent)
+        print("Known issue own-queue-drops-are-billed shows: dropped packets count as forwarded")
+
 
 if __name__ == "__main__":
     enter_own_namespaces()

@@ -114,6 +114,15 @@ std::optional<std::size_t> route_mtu(const Fd& socket, const Endpoint& to) {
   return to.is_loopback() ? mtu : overridden_mtu(socket, to).value_or(mtu);
 }
 
+bool lacks_carrier(const Fd& socket, const Endpoint& to) {
+  const std::string route =
+      get_route(Endpoint::of_socket(socket.get()).host(), to.host(), to.scope(), 0).attributes;
+  ifreq device{};
+  return if_indextoname(value_of<std::uint32_t>(find_attribute(route, RTA_OIF)), device.ifr_name) !=
+             nullptr &&
+         ioctl(socket.get(), SIOCGIFFLAGS, &device) == 0 && (device.ifr_flags & IFF_RUNNING) == 0;
+}
+
 int route_type(const Address& to, std::uint32_t device) {
   Address any{};
   any.family = to.family;
@@ -127,20 +136,25 @@ bool forbid_fragments(const Fd& socket, int family) {
                                  set_option(socket, SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE)));
 }
 
-std::optional<sock_extended_err> take_queued_error(const Fd& socket) {
+std::optional<QueuedError> take_queued_error(const Fd& socket) {
   alignas(cmsghdr) std::array<char, 256> control{};
   msghdr report{.msg_control = control.data(), .msg_controllen = control.size()};
   if (recvmsg(socket.get(), &report, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return std::nullopt;
   return error_in(report);
 }
 
-sock_extended_err error_in(msghdr& report) {
+QueuedError error_in(msghdr& report) {
   sock_extended_err error{};
+  Endpoint sender;
   for (cmsghdr* part = CMSG_FIRSTHDR(&report); part != nullptr; part = CMSG_NXTHDR(&report, part)) {
-    if (part->cmsg_type == (part->cmsg_level == SOL_IP ? IP_RECVERR : IPV6_RECVERR))
-      std::memcpy(&error, CMSG_DATA(part), sizeof error);
+    if (part->cmsg_type != (part->cmsg_level == SOL_IP ? IP_RECVERR : IPV6_RECVERR) ||
+        part->cmsg_len < CMSG_LEN(sizeof error))
+      continue;
+    std::memcpy(&error, CMSG_DATA(part), sizeof error);
+    std::memcpy(sender.data(), CMSG_DATA(part) + sizeof error,
+                std::min(part->cmsg_len - CMSG_LEN(sizeof error), sizeof(sockaddr_in6)));
   }
-  return error;
+  return {error, sender};
 }
 
 std::optional<std::size_t> reported_mtu(const sock_extended_err& error) {

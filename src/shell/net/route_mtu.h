@@ -19,6 +19,9 @@ namespace tidegate {
 // out what ICMP errors have taught the kernel, which believes those for ten minutes after a link is mended.
 [[nodiscard]] std::optional<std::size_t> route_mtu(const Fd& socket, const Endpoint& to);
 
+// Whether the device of that route is known to be out of service.
+[[nodiscard]] bool lacks_carrier(const Fd& socket, const Endpoint& to);
+
 // Whether an error says that there is no route, or one of the types unreachable, prohibit and blackhole.
 [[nodiscard]] inline bool means_no_route(int error) {
   return error == ENETUNREACH || error == EHOSTUNREACH || error == EACCES || error == EINVAL;
@@ -32,11 +35,15 @@ namespace tidegate {
 // have taught the kernel does not limit it.
 [[nodiscard]] bool forbid_fragments(const Fd& socket, int family);
 
+struct QueuedError : sock_extended_err {
+  Endpoint sender;  // Of an ICMP error.
+};
+
 // Takes one entry from a socket's error queue, if it has any.
-[[nodiscard]] std::optional<sock_extended_err> take_queued_error(const Fd& socket);
+[[nodiscard]] std::optional<QueuedError> take_queued_error(const Fd& socket);
 
 // The entry in a message that has been read from that queue.
-[[nodiscard]] sock_extended_err error_in(msghdr& report);
+[[nodiscard]] QueuedError error_in(msghdr& report);
 
 // The MTU that such an entry gives, if it is a router's ICMP error about a datagram that was too big.
 [[nodiscard]] std::optional<std::size_t> reported_mtu(const sock_extended_err& error);

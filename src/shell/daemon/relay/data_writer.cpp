@@ -112,7 +112,7 @@ std::size_t DataWriter::send_run(std::span<const Datagram> run, Instant deadline
   const Onward onward = run.front().onward;
   DepartureWatch& watch = watches_[onward.hop];
   const std::size_t untraced = run.size() - watch.choose_traced(run.size());
-  std::size_t taken = untraced > 0 ? hand_over(run.first(untraced), 0, deadline, revoked) : 0;
+  std::size_t taken = untraced > 0 ? send_untraced(run.first(untraced), deadline, revoked) : 0;
   const std::span rest = run.subspan(untraced);
   const std::size_t traced = std::min(rest.size(), watch.room(onward.outlet));
   for (std::size_t first = 0, count = 0; first < traced; first += count) {
@@ -120,6 +120,17 @@ std::size_t DataWriter::send_run(std::span<const Datagram> run, Instant deadline
     taken += send_traced(local_now(), rest.subspan(first, count), deadline, revoked);
   }
   for (const Datagram& surplus : rest.subspan(traced)) unsent_.push_back(surplus);
+  return taken;
+}
+
+std::size_t DataWriter::send_untraced(std::span<const Datagram> run, Instant deadline,
+                                      TimelySender::Revoked revoked) {
+  const Onward onward = run.front().onward;
+  const std::size_t taken = hand_over(run, 0, deadline, revoked);
+  if (taken < run.size() || watches_[onward.hop].has_had_stamps()) return taken;
+  std::size_t bytes = 0;
+  for (const Datagram& datagram : run) bytes += datagram.bytes.size();
+  hops_[onward.hop].outlet(onward.outlet).note_sent(bytes);
   return taken;
 }
 
@@ -136,6 +147,10 @@ std::size_t DataWriter::send_traced(Instant now, std::span<const Datagram> run, 
   const std::size_t taken = hand_over(run, hop.stamps_to_ask_for(), deadline, revoked);
   for (const std::size_t place : sender_.refused()) traces_[place]->fate = Trace::Fate::kRefused;
   for (const auto& late : std::span(traces_).last(sender_.late())) late->fate = Trace::Fate::kRefused;
+  for (const auto& trace : traces_) {
+    if (trace->fate != Trace::Fate::kRefused)
+      trace->memory_before = outlet.note_sent(least_kernel_memory_of(trace->size));
+  }
   const Instant sent_at = local_now();
   for (const auto& trace : traces_) trace->sent_at = sent_at;
 

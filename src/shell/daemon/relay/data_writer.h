@@ -58,6 +58,7 @@ class DataWriter {
   std::size_t send_in_order(std::span<const Datagram> queue, Instant deadline, OwnDeadline own_deadline,
                             TimelySender::Revoked revoked);
   std::size_t send_run(std::span<const Datagram> run, Instant deadline, TimelySender::Revoked revoked);
+  std::size_t send_untraced(std::span<const Datagram> run, Instant deadline, TimelySender::Revoked revoked);
   std::size_t send_traced(Instant now, std::span<const Datagram> run, Instant deadline,
                           TimelySender::Revoked revoked);
   std::size_t hand_over(std::span<const Datagram> run, std::uint32_t stamps, Instant deadline,

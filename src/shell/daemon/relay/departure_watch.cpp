@@ -59,14 +59,12 @@ DepartureWatch::Payer* DepartureWatch::follow(std::size_t outlet, std::shared_pt
   return &added.payer;
 }
 
-void DepartureWatch::note_refusal() {
-  if (stamps_ != Stamps::kNotGiven) traces_all_until_ = now_ + kTracesAllFor;
-}
+void DepartureWatch::note_refusal() { traces_all_until_ = now_ + kTracesAllFor; }
 
 void DepartureWatch::poll(Instant now, std::vector<Outcome>& outcomes) {
   now_ = now;
   std::atomic<bool>& misjudged = hop_.signs().misjudged;
-  if (misjudged.load(std::memory_order_relaxed) && misjudged.exchange(false) && stamps_ != Stamps::kNotGiven)
+  if (misjudged.load(std::memory_order_relaxed) && misjudged.exchange(false) && has_had_stamps())
     outcomes.push_back({.has_left = true, .is_in_doubt = true});
   if (followed_ == 0 || now < polled_at_ + kPollGap) return;
   polled_at_ = now;
@@ -74,7 +72,7 @@ void DepartureWatch::poll(Instant now, std::vector<Outcome>& outcomes) {
   for (std::size_t index = 0; index < outlets_.size(); ++index) {
     OutletState& outlet = outlets_[index];
     if (outlet.followed.empty()) continue;
-    hop_.outlet(index).update_traces();
+    has_had_stamps() ? hop_.outlet(index).update_traces() : hop_.outlet(index).update_traces_by_memory();
     take_outcomes(now, outlet, outcomes);
     oldest_held_ = std::min(oldest_held_, outlet.oldest_held());
   }
@@ -85,9 +83,7 @@ void DepartureWatch::poll(Instant now, std::vector<Outcome>& outcomes) {
 void DepartureWatch::take_outcomes(Instant now, OutletState& outlet, std::vector<Outcome>& outcomes) {
   for (auto& [trace, payer] : outlet.followed) {
     if (trace->fate == Trace::Fate::kHeld) continue;
-    const bool has_left = trace->fate == Trace::Fate::kLeft;
-    if (has_left) note_departure(now, outlet, *trace);
-    outcomes.push_back(has_left ? Outcome{.has_left = true} : judge_unstamped(now, *trace));
+    outcomes.push_back(judge(now, outlet, *trace));
     outcomes.back().payer = std::move(payer);
     trace.reset();
   }
@@ -95,7 +91,7 @@ void DepartureWatch::take_outcomes(Instant now, OutletState& outlet, std::vector
 }
 
 void DepartureWatch::note_departure(Instant now, OutletState& outlet, const Trace& trace) {
-  stamps_ = Stamps::kGiven;
+  if (trace.fate == Trace::Fate::kLeft && !has_had_stamps()) hop_.signs().stamped = true;
   last_departure_ = now;
   vanishing_since_ = kNever;
   outlet.newest_departed = std::max(outlet.newest_departed, trace.begun_at);
@@ -105,13 +101,21 @@ void DepartureWatch::note_departure(Instant now, OutletState& outlet, const Trac
   usual_delay_until_ = now + kDelayIsRememberedFor;
 }
 
+// On a link that has never given a stamp, a drop looks like a departure. The datagram is then billed if the
+// link has a carrier, and the bill is in doubt if it has none, or its queue has lately delayed or refused
+// any.
+DepartureWatch::Outcome DepartureWatch::judge(Instant now, OutletState& outlet, const Trace& trace) {
+  const bool is_stamped = trace.fate == Trace::Fate::kLeft;
+  if (!is_stamped && (has_had_stamps() || trace.fate == Trace::Fate::kDropped))
+    return judge_unstamped(now, trace);
+  if (!is_stamped && hop_.signs().no_carrier) return {.is_in_doubt = true};
+  note_departure(now, outlet, trace);
+  return {.has_left = true, .is_in_doubt = !is_stamped && now < traces_all_until_};
+}
+
 DepartureWatch::Outcome DepartureWatch::judge_unstamped(Instant now, const Trace& trace) {
   Duration vanishing_for{};
   if (trace.fate == Trace::Fate::kVanished) {
-    if (stamps_ != Stamps::kGiven) {
-      stamps_ = Stamps::kNotGiven;
-      return {.has_left = true};
-    }
     vanishing_since_ = std::min(vanishing_since_, trace.begun_at);
     vanishing_for = trace.begun_at - std::max(vanishing_since_, last_departure_);
     if (vanishing_for > kVanishingIsBilledAfter) return {.has_left = true, .is_in_doubt = true};
@@ -122,7 +126,7 @@ DepartureWatch::Outcome DepartureWatch::judge_unstamped(Instant now, const Trace
 }
 
 bool DepartureWatch::is_delayed() const {
-  return stamps_ != Stamps::kNotGiven && oldest_held_ != kNever && polled_at_ - oldest_held_ > kDelayedAfter;
+  return oldest_held_ != kNever && polled_at_ - oldest_held_ > kDelayedAfter;
 }
 
 // A queue that other traffic keeps long has pauses between this thread's datagrams, so one must be overdue

@@ -49,6 +49,8 @@ class DepartureWatch {
   // Appends the outcomes that have become known. Call it for each batch: the other calls go by its time.
   void poll(Instant now, std::vector<Outcome>& outcomes);
 
+  [[nodiscard]] bool has_had_stamps() const { return hop_.signs().stamped.load(std::memory_order_relaxed); }
+
   // Whether the kernel has held a datagram for longer than a working link takes.
   [[nodiscard]] bool is_delayed() const;
 
@@ -71,17 +73,15 @@ class DepartureWatch {
     [[nodiscard]] Instant oldest_held() const;
   };
 
-  enum class Stamps : std::uint8_t { kUntried, kGiven, kNotGiven };
-
   void take_outcomes(Instant now, OutletState& outlet, std::vector<Outcome>& outcomes);
   void note_departure(Instant now, OutletState& outlet, const Trace& trace);
+  [[nodiscard]] Outcome judge(Instant now, OutletState& outlet, const Trace& trace);
   [[nodiscard]] Outcome judge_unstamped(Instant now, const Trace& trace);
   [[nodiscard]] bool has_stood_for(Duration span) const;
 
   const NextHop& hop_;
   std::array<OutletState, NextHop::kOutlets> outlets_;
   std::size_t followed_ = 0;  // In all outlets.
-  Stamps stamps_ = Stamps::kUntried;
 
   Instant now_ = local_now();  // Of the last poll().
   Instant samples_spent_until_ = kLongAgo;

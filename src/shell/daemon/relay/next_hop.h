@@ -39,6 +39,8 @@ class NextHop {
     std::atomic<bool> misjudged = false;   // A datagram that was taken for lost has left after all.
     std::atomic<bool> traced = false;      // See trace().
     std::atomic<bool> unanswered = false;  // The kernel would take datagrams, and send none.
+    std::atomic<bool> stamped = false;     // A datagram has had a transmit timestamp, at any time.
+    std::atomic<bool> no_carrier = false;  // On its route's device. It is followed only until `stamped`.
     std::atomic<std::uint32_t> scope = 0;  // Of the address, as follow_interface() last found it.
 
     std::atomic<std::size_t> path_mtu = kNoMtu;      // Of the narrowest link that the PathProbe knows of.
@@ -60,6 +62,9 @@ class NextHop {
 
   // A link-local address holds its interface's index, which changes if that is created again.
   void follow_interface() const;
+
+  // Updates the sign `no_carrier`.
+  void follow_carrier() const;
 
   // Asks the kernel. None if there is no route, or the address to listen on is gone.
   [[nodiscard]] std::optional<std::size_t> route_mtu() const;

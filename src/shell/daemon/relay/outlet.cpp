@@ -23,6 +23,8 @@ constexpr std::size_t kHeadBytes = 96;
 // A device with several queues may reorder a socket's datagrams by this much while all is well.
 constexpr Duration kUsualReordering = 20ms;
 
+constexpr std::size_t kDescriptorBytes = 512;  // What the kernel keeps about each datagram.
+
 constexpr int kReportsPerRead = 8;
 constexpr int kMostReads = 1024;  // ICMP errors can refill the queue without end.
 
@@ -48,9 +50,10 @@ std::size_t most_memory_in_order(std::span<const std::shared_ptr<Trace>> traces)
 // It has a descriptor, and a buffer with room for headers, whose size is a power of two.
 std::size_t kernel_memory_of(std::size_t datagram_bytes) {
   constexpr std::size_t kHeaderRoom = 512;
-  constexpr std::size_t kDescriptorBytes = 512;
   return std::bit_ceil(datagram_bytes + kHeaderRoom) + kDescriptorBytes;
 }
+
+std::size_t least_kernel_memory_of(std::size_t datagram_bytes) { return datagram_bytes + kDescriptorBytes; }
 
 std::size_t Outlet::held_memory() const {
   int bytes = 0;
@@ -93,6 +96,19 @@ void Outlet::update_traces() {
   }
 }
 
+void Outlet::update_traces_by_memory() {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = local_now();
+  const std::uint64_t sent = sent_memory_;
+  const std::size_t held = held_memory();
+  if (!read_reports()) return;
+  for (const std::shared_ptr<Trace>& trace : traces_) {
+    if (!is_settled(trace) && trace->sent_at.load() < now && trace->memory_before + held < sent)
+      trace->fate = Trace::Fate::kVanished;
+  }
+  std::erase_if(traces_, is_settled);
+}
+
 bool Outlet::take_stamped() {
   if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) std::ignore = read_reports();
   return stamped_.exchange(false);
@@ -114,7 +130,7 @@ bool Outlet::read_reports() {
     const int count =
         recvmmsg(socket_.get(), headers.data(), kReportsPerRead, MSG_ERRQUEUE | MSG_DONTWAIT, nullptr);
     for (int i = 0; i < count; ++i) {
-      const sock_extended_err error = error_in(headers[i].msg_hdr);
+      const QueuedError error = error_in(headers[i].msg_hdr);
       if (const std::optional<std::size_t> mtu = reported_mtu(error)) reported_mtu_ = *mtu;
       if (error.ee_origin != SO_EE_ORIGIN_TIMESTAMPING) continue;
       stamped_ = true;

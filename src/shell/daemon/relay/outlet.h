@@ -17,6 +17,9 @@ namespace tidegate {
 // The most kernel memory that a datagram of this size takes, and that its stamp takes.
 [[nodiscard]] std::size_t kernel_memory_of(std::size_t datagram_bytes);
 
+// The least that it takes, if it is sent by itself as traced ones are.
+[[nodiscard]] std::size_t least_kernel_memory_of(std::size_t datagram_bytes);
+
 // Follows one datagram through the kernel. Its sender asks for a transmit timestamp, which the driver puts in
 // the socket's error queue, with a copy of the packet, when it takes the datagram.
 struct Trace {
@@ -34,7 +37,8 @@ struct Trace {
   Instant begun_at;                       // Before the system call.
   std::atomic<Instant> sent_at = kNever;  // After it. The sender sets this, or else kRefused.
   std::atomic<Fate> fate = Fate::kHeld;
-  bool overtaken = false;  // Guarded by the outlet's mutex.
+  std::uint64_t memory_before = 0;  // What Outlet::note_sent() returned for it. Set before `sent_at`.
+  bool overtaken = false;           // Guarded by the outlet's mutex.
 };
 
 // A socket that datagrams leave from, and the only reader of its error queue. Threads share it, so any of
@@ -56,6 +60,14 @@ class Outlet {
   // Empties the error queue, and sets each fate that has become known.
   void update_traces();
 
+  // Call it after each send, with the least kernel memory that the datagrams which were taken can have.
+  // Returns the total of the earlier calls.
+  std::uint64_t note_sent(std::size_t memory) { return sent_memory_.fetch_add(memory); }
+
+  // For a link that gives no stamps. Takes the kernel to free datagrams in order, and marks as vanished those
+  // that the memory which it still holds is too small to include.
+  void update_traces_by_memory();
+
   // Whether a stamp of any kind has come since the last call. It never waits for another thread.
   [[nodiscard]] bool take_stamped();
 
@@ -68,6 +80,7 @@ class Outlet {
   std::atomic<std::size_t>& reported_mtu_;
   std::atomic<bool>& misjudged_;
   std::atomic<bool> stamped_ = false;
+  std::atomic<std::uint64_t> sent_memory_ = 0;
   std::mutex mutex_;
   std::vector<std::shared_ptr<Trace>> traces_;  // Oldest first.
   std::size_t taken_for_lost_ = 0;

@@ -20,8 +20,11 @@ constexpr std::uint16_t kProbePort = 33'434;
 constexpr Duration kBusyProbeGap = 200ms;
 constexpr Duration kIdleProbeGap = 1s;
 constexpr Duration kReadGap = 10ms;
-constexpr std::size_t kMostScouts = 5;  // So each waits at least a second for its answer.
+constexpr std::size_t kMostScouts = 10;  // So each waits at least a second for its answer.
 constexpr std::size_t kMostLinks = 8;
+
+// Linux answers one probe a second, and an answer may be lost.
+constexpr Duration kBlockedAfter = 3s;
 
 // Routers limit their ICMP errors. So the more rarely a link has answered, the longer it is believed.
 constexpr int kGapsBelieved = 8;
@@ -35,12 +38,11 @@ void PathProbe::drive(Instant now) {
   has_traffic_ |= hop_.signs().taken.load(std::memory_order_relaxed);
   if (now < read_at_ + kReadGap || hop_.address().is_loopback()) return;
   read_at_ = now;
-  const bool busy = has_traffic_ || hop_.signs().path_mtu != NextHop::kNoMtu;
-  if (now >= probed_at_ + (busy ? kBusyProbeGap : kIdleProbeGap)) {
+  if (now >= probed_at_ + (is_busy() ? kBusyProbeGap : kIdleProbeGap)) {
     probed_at_ = now;
-    has_traffic_ = false;
     read_all_answers(now);
     send_probes(now);
+    has_traffic_ = false;
   }
   if (!scouts_.empty()) read_answers(now, scouts_.back());
   publish(now);
@@ -48,8 +50,10 @@ void PathProbe::drive(Instant now) {
 
 void PathProbe::read_answers(Instant now, const Socket& socket) {
   for (std::size_t i = 0; i < kMostLinks; ++i) {
-    const std::optional<sock_extended_err> error = take_queued_error(*socket);
+    const std::optional<QueuedError> error = take_queued_error(socket->socket);
     if (!error) return;
+    if (error->ee_errno != EMSGSIZE && error->sender.host() == hop_.address().host())
+      unanswered_since_ = kNever;
     if (const std::optional<std::size_t> mtu = reported_mtu(*error)) note_link(now, *mtu, socket);
   }
 }
@@ -92,18 +96,25 @@ void PathProbe::send_probes(Instant now) {
   }
   const std::optional<Endpoint> source = sources_.next(now, hop_.address());
   if (!source) return;
-  const int family = source->family();
-  Fd scout = open_udp_sender(*source);
-  if (!scout || !forbid_fragments(scout, family) || !report_send_errors(scout, family)) return;
-  send_probe(scout, size);
-  scouts_.push_back(std::make_shared<const Fd>(std::move(scout)));
+  send_scout(*source, kProbePort, size);
+  unanswered_since_ = std::min(unanswered_since_, now);
+  if (is_busy() && now - unanswered_since_ > kBlockedAfter) send_scout(*source, hop_.address().port(), size);
+}
+
+void PathProbe::send_scout(const Endpoint& source, std::uint16_t port, std::size_t ip_bytes) {
+  Fd socket = open_udp_sender(source);
+  if (!socket || !forbid_fragments(socket, source.family()) || !report_send_errors(socket, source.family()))
+    return;
+  scouts_.push_back(std::make_shared<const Flow>(Flow{std::move(socket), port}));
+  send_probe(*scouts_.back(), ip_bytes);
   if (scouts_.size() > kMostScouts) scouts_.pop_front();
 }
 
-void PathProbe::send_probe(const Fd& socket, std::size_t ip_bytes) const {
-  const Endpoint to = hop_.address().with_port(kProbePort);
+// Zeros are no valid VXLAN header, so a tunnel drops them.
+void PathProbe::send_probe(const Flow& flow, std::size_t ip_bytes) const {
+  const Endpoint to = hop_.address().with_port(flow.port);
   const std::vector<std::byte> zeros(ip_bytes - std::min(ip_bytes, udp_overhead(to)));
-  std::ignore = sendto(socket.get(), zeros.data(), zeros.size(), 0, to.data(), to.size());
+  std::ignore = sendto(flow.socket.get(), zeros.data(), zeros.size(), 0, to.data(), to.size());
 }
 
 void PathProbe::publish(Instant now) const {

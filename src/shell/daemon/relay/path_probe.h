@@ -16,6 +16,9 @@ namespace tidegate {
 // any server. Probes leave from the server's own address. They are as long as the longest datagram that the
 // server would send, so a router that would drop that answers them. A narrow link is probed for as long as it
 // answers, and is forgotten soon after it stops.
+//
+// Probes go to a port where nothing listens, so no tunnel sees them, and the next hop answers those that
+// arrive. If it does not, a firewall may be in their way, and they go to the tunnel's own port too.
 class PathProbe {
  public:
   explicit PathProbe(const NextHop& hop) : hop_(hop) {}
@@ -25,7 +28,11 @@ class PathProbe {
 
  private:
   // Each has a source port of its own, and so keeps to one of the paths that ECMP offers.
-  using Socket = std::shared_ptr<const Fd>;
+  struct Flow {
+    Fd socket;
+    std::uint16_t port = 0;  // Of the next hop.
+  };
+  using Socket = std::shared_ptr<const Flow>;
 
   struct NarrowLink {
     Socket socket;  // Its probes reach the link. Null if only traffic has.
@@ -33,11 +40,13 @@ class PathProbe {
     Instant believed_until = kLongAgo;
   };
 
+  [[nodiscard]] bool is_busy() const { return has_traffic_ || hop_.signs().path_mtu != NextHop::kNoMtu; }
   void read_answers(Instant now, const Socket& socket);
   void note_link(Instant now, std::size_t mtu, const Socket& socket);
   void read_all_answers(Instant now);
   void send_probes(Instant now);
-  void send_probe(const Fd& socket, std::size_t ip_bytes) const;
+  void send_scout(const Endpoint& source, std::uint16_t port, std::size_t ip_bytes);
+  void send_probe(const Flow& flow, std::size_t ip_bytes) const;
   void publish(Instant now) const;
 
   const NextHop& hop_;
@@ -46,7 +55,8 @@ class PathProbe {
   std::deque<Socket> scouts_;                // Each has sent one probe to find new links. The newest is last.
   Instant read_at_ = kLongAgo;
   Instant probed_at_ = kLongAgo;
-  bool has_traffic_ = false;  // Since the last probe.
+  Instant unanswered_since_ = kNever;  // The first probe since the next hop itself last answered one.
+  bool has_traffic_ = false;           // Since the last probe.
 };
 
 }  // namespace tidegate
