@@ -169,6 +169,20 @@ TEST_F(Billing, WhatIsForwardedWithNoTableIsAGap) {
   EXPECT_GT(answer["intervals_with_gaps"], 0);
 }
 
+// Each server tries to load its table and forward under the override within its first second.
+TEST_F(Billing, WhatIsForwardedJustAfterTheFirstTableIsNoGap) {
+  for (int server = 0; server < 3; ++server) {
+    const std::string name = "s" + std::to_string(server);
+    fault({"stop", name});
+    fault({"start", name});
+    ASSERT_TRUE(sink_gets_more_via(server));
+    run({"override", "forward-all", name});
+    ASSERT_TRUE(sink_gets_more_via(server));
+  }
+  let_seconds_end();
+  EXPECT_TRUE(wait_until(kPatience, [&] { return usage(0)["intervals_with_gaps"] == 0; }));
+}
+
 TEST_F(Billing, ServersThatRestartWithoutAMajorityLoseNothing) {
   fault({"kill", "a1-2"});
   ASSERT_TRUE(wait_until(kPatience, [&] {

@@ -18,6 +18,7 @@ struct ServerCounters {
   std::uint64_t unknown_dropped_bytes = 0;
   std::uint64_t out_of_service_packets = 0;  // Dropped before the first lease, or after stopping.
   std::uint64_t unpoliced_packets = 0;       // Forwarded without a look at any cap, by the operator's choice.
+  std::uint64_t unattributed_packets = 0;    // Those of them that may have been billed to no group.
   std::uint64_t billing_doubts = 0;          // Signs that the kernel dropped packets, and not whose.
   std::uint64_t postponed_bytes = 0;         // They wait in the kernel now, and are not yet billed.
   std::uint64_t leases_won = 0;

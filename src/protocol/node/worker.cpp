@@ -84,6 +84,8 @@ void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span
   if (bulletin_.is_open(now)) {
     std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kForward});
     counters_.unpoliced_packets.add(packets.size());
+    counters_.unattributed_packets.add(std::ranges::count_if(
+        charges, [](const Charge& charge) { return (charge.source | charge.destination) == kNoGroup; }));
   } else if (now < bulletin_.serves_until.get()) {
     police(now, packets, charges, decisions);
   } else {

@@ -136,6 +136,7 @@ class Worker {
     Published<std::uint64_t> unknown_dropped_bytes;
     Published<std::uint64_t> out_of_service_packets;
     Published<std::uint64_t> unpoliced_packets;
+    Published<std::uint64_t> unattributed_packets;
     Published<std::uint64_t> billing_doubts;
     Published<std::uint64_t> postponed_bytes;
     Published<Instant> last_packet{kLongAgo};

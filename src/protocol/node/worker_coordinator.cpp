@@ -246,6 +246,7 @@ void WorkerCoordinator::add_counters(ServerCounters& counters) const {
     counters.unknown_passed_packets += kernel.unknown_passed_packets;
     counters.unknown_passed_bytes += kernel.unknown_passed_bytes;
     counters.unpoliced_packets += kernel.unpoliced_packets;
+    counters.unattributed_packets += kernel.unpoliced_packets;
   }
   for (const auto& worker : workers_) {
     const Worker::Counters& own = worker->counters_;
@@ -255,6 +256,7 @@ void WorkerCoordinator::add_counters(ServerCounters& counters) const {
     counters.unknown_dropped_bytes += own.unknown_dropped_bytes.get();
     counters.out_of_service_packets += own.out_of_service_packets.get();
     counters.unpoliced_packets += own.unpoliced_packets.get();
+    counters.unattributed_packets += own.unattributed_packets.get();
     counters.billing_doubts += own.billing_doubts.get();
     counters.postponed_bytes += own.postponed_bytes.get();
   }

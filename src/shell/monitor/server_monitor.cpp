@@ -271,7 +271,7 @@ class ServerMonitor final : public Monitor {
     // An override, or a trial, forwards even before there is a table of groups.
     sample.incomplete =
         last_sampled_.status.applied_version == 0 &&
-        seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
+        seen.status.counters.unattributed_packets > last_sampled_.status.counters.unattributed_packets;
     sample.unconfirmed = seen.status.counters.billing_doubts > last_sampled_.status.counters.billing_doubts;
     // The kernel may send its backlog after the process has ended, and nobody bills it then.
     sample.unconfirmed |= exiting && seen.status.counters.postponed_bytes > 0;
