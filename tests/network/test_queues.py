@@ -3,8 +3,11 @@
 Usage: test_queues.py TIDEGATE_PROGRAM [TEST...]
 """
 import bisect
+import contextlib
+import ipaddress
 import json
 import pathlib
+import random
 import socket
 import struct
 import sys
@@ -304,6 +307,28 @@ class Queues(unittest.TestCase):
         self.assertEqual(self.arrivals(), [])
         self.check_bill(self.sent)
         print("Known issue own-queue-drops-are-billed shows: dropped packets count as forwarded")
+
+    def test_known_issue_writes_that_fill_the_control_link_slow_a_bystander(self):
+        self.start("10Mbps")
+        self.addCleanup(run, "tc qdisc del dev s1 root")
+        run("tc qdisc add dev s1 root tbf rate 2mbit burst 3000 limit 75000")
+        sending = self.offer(1250, 9)
+
+        def write(number):
+            draw = random.Random(number)
+            while not sending.done():
+                members = (ipaddress.ip_address("2001:db8:1::") + draw.getrandbits(64) for _ in range(2000))
+                with contextlib.suppress(AssertionError):  # It may be refused.
+                    network.tidegate(f"group set w{number} --cap 1Gbps --members {' '.join(map(str, members))}")
+
+        time.sleep(1.5)
+        with ThreadPoolExecutor(6) as writers:
+            list(writers.map(write, range(6)))
+        times = self.arrivals()
+        emptiest = min(sum(second <= at - times[0] < second + 1 for at in times) for second in range(1, 8))
+        self.assertLessEqual(fullest_second(times), 1010)
+        if emptiest < 900:
+            print(f"Known issue writes-fill-a-control-link shows: a second held {emptiest / 10}% of the cap")
 
 
 if __name__ == "__main__":
