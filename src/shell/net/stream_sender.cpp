@@ -1,6 +1,6 @@
 #include "net/stream_sender.h"
 
-#include <linux/tcp.h>
+#include <netinet/tcp.h>
 
 #include <array>
 #include <cerrno>
@@ -118,33 +118,7 @@ bool StreamSender::read_challenge(NodeId to, Stream& stream) {
   return stream.challenge.size() <= kChallengeBytes;
 }
 
-// Leases and tokens share a link with the stream, and wait in any queue that TCP builds there. So a stream
-// whose round trip has grown is held below the rate that it has achieved, and is then let go slowly.
-void StreamSender::pace(Stream& stream) {
-  constexpr std::uint32_t kLongestQueueMicros = 8000;
-  constexpr std::uint64_t kLeastSample = 16 << 10;
-  constexpr std::uint64_t kLeastPace = 32 << 10;
-  const Instant now = local_now();
-  if (now < stream.paced_at + 100ms) return;
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (getsockopt(stream.socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return;
-  const std::uint64_t bytes = info.tcpi_bytes_acked - stream.acknowledged_then;
-  const std::uint64_t micros = info.tcpi_busy_time - stream.busy_micros_then;
-  if (bytes < kLeastSample || micros == 0) return;
-  stream.paced_at = now;
-  stream.acknowledged_then = info.tcpi_bytes_acked;
-  stream.busy_micros_then = info.tcpi_busy_time;
-  if (info.tcpi_rtt > info.tcpi_min_rtt + kLongestQueueMicros) {
-    stream.pace = std::max(kLeastPace, std::min(stream.pace, bytes * 1'000'000 / micros) * 3 / 4);
-  } else if (stream.pace < UINT32_MAX) {
-    stream.pace += stream.pace / 32;
-  }
-  setsockopt(stream.socket.get(), SOL_SOCKET, SO_MAX_PACING_RATE, &stream.pace, sizeof stream.pace);
-}
-
 void StreamSender::write(NodeId to, Stream& stream) {
-  if (to.role == Role::kServer) pace(stream);
   std::array<iovec, 256> parts;
   const std::size_t count = std::min(parts.size(), stream.writable_pieces());
   for (std::size_t i = 0; i < count; ++i) {

@@ -43,12 +43,6 @@ class StreamSender {
     std::size_t queued_bytes = 0;
     std::size_t greeting_pieces = 2;  // Those of its length and itself that are still to be written.
 
-    // See pace().
-    std::uint64_t pace = UINT64_MAX;  // Bytes a second.
-    Instant paced_at = kLongAgo;
-    std::uint64_t acknowledged_then = 0;
-    std::uint64_t busy_micros_then = 0;
-
     [[nodiscard]] bool is_proven() const { return challenge.size() == kChallengeBytes; }
     [[nodiscard]] std::size_t writable_pieces() const {
       return is_proven() ? pieces.size() : greeting_pieces;
@@ -61,7 +55,6 @@ class StreamSender {
   void consume(Stream& stream, std::size_t bytes);
   void on_ready(NodeId to);
   [[nodiscard]] bool read_challenge(NodeId to, Stream& stream);
-  static void pace(Stream& stream);
   void write(NodeId to, Stream& stream);
   void drop(NodeId to);
 
