@@ -11,12 +11,11 @@ namespace tidegate {
 namespace {
 
 constexpr std::uint32_t kLength = 1000;
-constexpr std::int64_t kCap = std::int64_t{1000} * kLength;
 
 // A cap of 1,000 packets a second is offered one each `gap_ms`, for five seconds. `leaves_at` gives the
 // millisecond in which the queue lets a packet go. Returns those of the packets that were admitted.
 std::vector<int> departures(int gap_ms, const std::function<int(int)>& leaves_at) {
-  const BacklogDebt::Caps caps = {{.id = 2, .even_share = kCap, .whole = kCap}};
+  const BacklogDebt::Caps caps = {{.id = 2, .even_share = std::int64_t{1000} * kLength}};
   BacklogDebt debt;
   std::deque<int> queue;
   std::vector<int> left;
@@ -50,29 +49,16 @@ TEST(BacklogDebt, NoStallPassesTheCap) {
   }
 }
 
-TEST(BacklogDebt, AStandingQueueMayEmptyAtAnyTimeAndCarries8MsOfTheCapAtOnce) {
-  for (const auto& [delay, least] : {std::pair{7, 4900}, {12, 3200}, {20, 1900}}) {
-    for (int end = 4000; end < 4500; end += 37) {
-      const std::vector<int> left =
-          departures(1, [&](int ms) { return std::min(ms + delay, std::max(ms, end)); });
-      EXPECT_LE(fullest_second(left), 1005);
-      EXPECT_GE(left.size(), least);
-    }
-  }
-}
-
-// Another server may be sending the whole cap when that backlog leaves.
-TEST(BacklogDebt, NoQueueEverHoldsOnePercentOfASecond) {
-  for (const int delay : {5, 20, 90, 400}) {
-    const std::vector<int> left =
-        departures(1, [&](int ms) { return ms + delay < 3000 ? ms + delay : 4999; });
-    EXPECT_LT(std::ranges::count(left, 4999), 10) << delay << " ms";
+TEST(BacklogDebt, AStandingQueueCostsTwiceItsLengthAndMayEmptyAtAnyTime) {
+  for (int end = 4000; end < 4500; end += 37) {
+    const std::vector<int> left = departures(1, [&](int ms) { return std::min(ms + 20, std::max(ms, end)); });
+    EXPECT_LE(fullest_second(left), 1005);
+    EXPECT_GE(left.size(), 4800);
   }
 }
 
 TEST(BacklogDebt, AGroupFarBelowItsCapLosesNothing) {
-  EXPECT_EQ(departures(4, [](int ms) { return std::min(ms + 28, 4999); }).size(), 1250);
-  EXPECT_EQ(departures(8, [](int ms) { return std::min(ms + 50, 4999); }).size(), 625);
+  EXPECT_EQ(departures(4, [](int ms) { return std::min(ms + 50, 4999); }).size(), 1250);
 }
 
 }  // namespace

@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace tidegate {
-namespace {
-
-// A backlog of this much of a cap's traffic may leave on top of a full second.
-constexpr Duration kLongestBacklog = 7ms;
-
-}  // namespace
 
 // The backlogs of all threads together may be 0.25% of a second's cap, which fits in the promised 1%.
 std::int64_t BacklogDebt::Account::free_backlog() const { return even_share / 400; }
@@ -56,15 +50,13 @@ void BacklogDebt::remove(const Caps& caps, std::uint32_t length) {
 
 bool BacklogDebt::admit(const Caps& caps, std::uint32_t length, bool is_stalled) {
   absl::InlinedVector<Account*, 4> accounts;
-  bool admitted = true;
   for (const Cap& cap : caps) {
-    const auto found = accounts_.find(cap.id);
-    if (found == accounts_.end()) continue;
-    const Account& account = *accounts.emplace_back(&found->second);
-    const bool is_full = (is_stalled && account.backlog > account.free_backlog()) ||
-                         (is_delayed_ && account.backlog > cap.whole / (1s / kLongestBacklog));
-    admitted &= !is_full && !account.must_repay(length);
+    if (const auto found = accounts_.find(cap.id); found != accounts_.end())
+      accounts.push_back(&found->second);
   }
+  const bool admitted = std::ranges::none_of(accounts, [&](const Account* account) {
+    return account->must_repay(length) || (is_stalled && account->backlog > account->free_backlog());
+  });
   for (Account* const account : accounts) {
     if (admitted) {
       account->sent += length;

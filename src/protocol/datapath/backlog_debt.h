@@ -16,9 +16,6 @@ namespace tidegate {
 // bytes that the policer has passed. Every second that starts in one half contains all of the next. The
 // discarded bytes have used up their share, so no other server sends in their place.
 //
-// Traffic that has moved to another server repays nothing. So while the queue is slow, a cap's backlog is
-// also held to what the promised 1% has room for.
-//
 // It belongs to one forwarding thread.
 class BacklogDebt {
  public:
@@ -27,7 +24,6 @@ class BacklogDebt {
   struct Cap {
     CapId id = 0;
     std::int64_t even_share = 0;  // Bytes a second: the cap, divided among all threads of all servers.
-    std::int64_t whole = 0;       // Likewise, undivided.
   };
   using Caps = absl::InlinedVector<Cap, 4>;  // Those that are enforced on one packet.
 

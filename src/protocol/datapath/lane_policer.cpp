@@ -108,9 +108,7 @@ BacklogDebt::Caps LanePolicer::enforced_caps(const Charge& charge) const {
   BacklogDebt::Caps caps;
   for (const Stop& stop : route_of(charge)) {
     if (stop.is(LaneTerms::kShadow | LaneTerms::kUncapped)) continue;
-    const double whole = stop.terms->cap_bytes.get();
-    caps.push_back(
-        {stop.cap, static_cast<std::int64_t>(lanes_.even_part() * whole), static_cast<std::int64_t>(whole)});
+    caps.push_back({stop.cap, static_cast<std::int64_t>(lanes_.even_part() * stop.terms->cap_bytes.get())});
   }
   return caps;
 }
