@@ -169,15 +169,17 @@ TEST_F(Billing, WhatIsForwardedWithNoTableIsAGap) {
   EXPECT_GT(answer["intervals_with_gaps"], 0);
 }
 
-// Each server tries to load its table and forward under the override within its first second.
+// A server on trial is ready as soon as it has its table, which is mostly within its first second.
 TEST_F(Billing, WhatIsForwardedJustAfterTheFirstTableIsNoGap) {
-  for (int server = 0; server < 3; ++server) {
-    const std::string name = "s" + std::to_string(server);
+  json file = json::parse(std::ifstream(layout.region_file()));
+  file["trial"] = true;
+  std::ofstream(layout.region_file()) << file;
+  for (std::size_t index = 0; index < 3; ++index) {
+    const std::string name = "s" + std::to_string(index);
     fault({"stop", name});
     fault({"start", name});
-    ASSERT_TRUE(sink_gets_more_via(server));
-    run({"override", "forward-all", name});
-    ASSERT_TRUE(sink_gets_more_via(server));
+    ASSERT_TRUE(wait_until(kPatience, [&] { return cluster->is_ready(server(index).id); }));
+    ASSERT_TRUE(sink_gets_more_via(index));
   }
   let_seconds_end();
   EXPECT_TRUE(wait_until(kPatience, [&] { return usage(0)["intervals_with_gaps"] == 0; }));

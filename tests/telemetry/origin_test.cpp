@@ -361,12 +361,13 @@ TEST_F(RegionCreatedAnewTest, TheGapStaysIfEveryServerIsWipedBeforeTheAdoption) 
 class BriefRegionTest : public UsageTest {};
 
 TEST_F(BriefRegionTest, AServerThatWasLostWithItIsAGap) {
-  region.run(3s);
+  region.run(500ms);  // The fixture has run it for 3 s.
   const RegionId lost = region.id();
   for (const std::uint16_t server : {0, 2, 3}) region.stop(server_id(server));
   for (const NodeId node : {kS1, kA0, kA1, kA2}) region.wipe(node);
+  region.remove_server(kS1);
   region.set_id(consensus::new_region_id(1000));
-  start_the_rest();
+  for (const NodeId node : {server_id(0), server_id(2), server_id(3), kA0, kA1, kA2}) region.start(node);
   region.name({1, "acme"});
   region.run(30s);
   EXPECT_THAT(region.adopt(lost).decided, SizeIs(3));
