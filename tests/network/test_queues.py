@@ -309,11 +309,11 @@ class Queues(unittest.TestCase):
         sending = self.offer(1250, 9)
 
         def write(number):
-            draw = random.Random(number)
+            draw, first = random.Random(number), ipaddress.ip_address("2001:db8:1::")
             while not sending.done():
-                members = (ipaddress.ip_address("2001:db8:1::") + draw.getrandbits(64) for _ in range(2000))
+                members = " ".join(str(first + draw.getrandbits(64)) for _ in range(2000))
                 with contextlib.suppress(AssertionError):  # It may be refused.
-                    network.tidegate(f"group set w{number} --cap 1Gbps --members {' '.join(map(str, members))}")
+                    network.tidegate(f"group set w{number} --cap 1Gbps --members {members}")
 
         time.sleep(1.5)
         with ThreadPoolExecutor(6) as writers:
