@@ -3,6 +3,7 @@
 Usage: test_attach.py TIDEGATE_PROGRAM NO_TCX_LIBRARY [TEST]
 """
 import bisect
+import ctypes
 import itertools
 import json
 import multiprocessing
@@ -18,13 +19,17 @@ import threading
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, AttachedRouter, lay_lan, skip_without_bpf
+from attached_router import (BPF_PROG_TYPE_SCHED_CLS, GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, AttachedRouter,
+                             lay_lan, skip_without_bpf)
 from network import enter_own_namespaces, eventually, made_on, run, words_for
 
 SO_RCVBUFFORCE = 33
 SO_TIMESTAMPNS = 35
 IP_TRANSPARENT = 19
 ETH_P_ALL = 3
+UDP_SEGMENT = 103
+BPF_TCX_INGRESS = 46
+BPF_F_BEFORE = 8
 LENGTH = 1400  # Of each IP packet.
 CAP = 20e6
 STRICT = 1.01
@@ -342,6 +347,37 @@ class Attached(RouterTest):
             time.sleep(1.5)
         self.expect_full_cap(flood, cap=100e6)
         self.expect_bill("egress", flood)
+
+    def test_an_offloaded_flood_leaves_room_for_other_groups_on_the_way_to_the_daemon(self):
+        self.lay()
+        quiet = "100.64.0.9"
+        self.router.tidegate(f"group set quiet --cap 20Mbps --members {quiet} --wait")
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+        sender, receiver = socket_pair(quiet, False, socket.SOCK_DGRAM)
+        with sender, receiver, socket_on("customer", MEMBERS[0], socket.SOCK_DGRAM) as flooder:
+            flooder.setsockopt(socket.SOL_UDP, UDP_SEGMENT, 100)
+            # A paused daemon stands for one that is too slow. The flood has more segments than a TAP holds.
+            self.router.nodes["s0"].send_signal(signal.SIGSTOP)
+            time.sleep(0.03)
+            for _ in range(1000):
+                flooder.sendto(bytes(6000), (OUTSIDE[0], 9))
+            sender.sendto(b"quiet", receiver.getsockname())
+            self.router.nodes["s0"].send_signal(signal.SIGCONT)
+            receiver.settimeout(10)
+            self.assertEqual(receiver.recv(100), b"quiet")
+
+    @unittest.expectedFailure
+    def test_known_issue_caps_what_a_program_in_front_of_its_own_accepts(self):
+        self.lay()
+        libbpf = ctypes.CDLL("libbpf.so.1")
+        accept_all = bytes.fromhex("b700000000000000 9500000000000000")  # return 0
+        other = libbpf.bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, b"other", b"GPL", accept_all, 2, None)
+        if made_on("router", lambda: libbpf.bpf_prog_attach(other, socket.if_nametoindex("lan0"),
+                                                            BPF_TCX_INGRESS, BPF_F_BEFORE)) != 0:
+            self.skipTest("it takes tcx")
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            time.sleep(2)
+        self.expect_full_cap(flow)
 
     def test_a_ceiling_binds_only_its_address(self):
         self.lay("10Gbps")

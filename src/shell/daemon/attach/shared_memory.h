@@ -73,12 +73,12 @@ enum Tap : std::uint8_t { kCuttingTap, kWholeTap, kTaps };
 struct alignas(16) CapState {
   std::atomic<std::uint32_t> recalls;  // Credit that was drawn before the last one is void.
 
-  // Its packets that have been handed over and have not come back, and those of them that are still unread.
-  // Later packets must follow them, to stay in order.
+  // Its packets that have been handed over and have not come back. Later packets must follow them, to stay in
+  // order.
   std::atomic<std::uint32_t> away;
-  std::atomic<std::uint32_t> unread;
-  Published<Tap> tap;           // That they took.
-  Published<bool> is_draining;  // Later packets are dropped instead, until these are back.
+  std::atomic<std::uint32_t> unread;  // The places that they take in the TAP's queue.
+  Published<Tap> tap;                 // That they took.
+  Published<bool> is_draining;        // Later packets are dropped instead, until these are back.
 };
 
 // Where a packet was taken out of the kernel, and what it would lose on its way through a TAP.
@@ -99,6 +99,7 @@ struct alignas(64) Handover {
     Origin origin;
     CapId cap;                // Whose CapState counts it. 0 if the kernel could not tell.
     std::uint32_t length;     // Its charge.
+    std::uint16_t places;     // In the TAP's queue: one for each segment that it is cut into.
     std::uint8_t link_bytes;  // Before its IP header, without the extra tag.
     bool is_offloaded;        // It may arrive as several segments.
     bool markable;

@@ -134,7 +134,7 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
 
 void Taps::note_read(Handover& handover) {
   handover.state = Handover::kRead;
-  --shared_->caps[handover.packet.cap].unread;
+  shared_->caps[handover.packet.cap].unread -= handover.packet.places;
   lately_read_.push_back(&handover);
   if (lately_read_.size() <= kHandoversKept) return;
   lately_read_.front()->state = Handover::kFree;

@@ -5,7 +5,7 @@
 // The way of a packet to the daemon and back.
 namespace tidegate::attach {
 
-// One cap's flood may take only this part of the handovers.
+// One cap's flood may take only this part of the handovers, and as many places in a TAP's queue.
 inline constexpr std::uint32_t kMostUnread = kHandovers / 4;
 
 // A packet that comes back has this bit and the index of its Release in `tc_index`. That field survives a
@@ -18,6 +18,13 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
   // BPF has no floating point, but positive numbers are in the order of their bits.
   const auto bytes = std::bit_cast<std::uint32_t>(wrapped_at(shared().terms, cap).cap_bytes.get());
   return bytes >= std::bit_cast<std::uint32_t>(25e6F) ? kWholeTap : kCuttingTap;
+}
+
+// The places that a packet takes in that TAP's queue. Only TCP can stay whole.
+[[nodiscard]] inline std::uint16_t places_in(Tap tap, const Frame& frame) {
+  return tap == kWholeTap && frame.protocol == octets::kTcp
+             ? 1
+             : std::min(frame.segments, std::uint32_t{kMostUnread});
 }
 
 // A flow that is too fast for the daemon would follow its own packets there for ever. So once its lane is
@@ -68,11 +75,12 @@ struct Toll {
       .origin = {packet.ifindex, packet.mark, packet.priority, toll.direction, toll.is_incoming},
       .cap = cap,
       .length = frame.header.length,
+      .places = places_in(state.tap.get(), frame),
       .link_bytes = link_bytes,
       .is_offloaded = packet.gso_size != 0,
       .markable = frame.header.markable};
   ++state.away;
-  ++state.unread;
+  state.unread += handover.packet.places;
   handover.state.store(Handover::kSent);
   return call<BPF_FUNC_redirect>(wrapped_at(shared().tap_devices, state.tap.get()), 0UL);
 }
