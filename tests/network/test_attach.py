@@ -126,6 +126,18 @@ class TaggedFlow(Flow):
         self.sender.send(self.headers + payload)
 
 
+class OffloadedFlow(Flow):
+    """Reaches the router in large packets, each of which stands for many segments."""
+    SEGMENTS = 44
+
+    def __init__(self, member, bits_per_second):
+        super().__init__(member, bits_per_second / self.SEGMENTS)
+        self.sender.setsockopt(socket.SOL_UDP, UDP_SEGMENT, 8 + len(self.padding))
+
+    def send(self, payload):
+        super().send(payload * self.SEGMENTS)
+
+
 class Flood(Flow):
     """Dense enough for a full cap to keep its lane. Two processes send it, so two cores spend from that."""
 
@@ -347,6 +359,13 @@ class Attached(RouterTest):
             time.sleep(1.5)
         self.expect_full_cap(flood, cap=100e6)
         self.expect_bill("egress", flood)
+
+    def test_offloaded_udp_fills_a_large_cap(self):
+        self.lay("200Mbps")
+        with OffloadedFlow(MEMBERS[0], 600e6) as flow:
+            time.sleep(3)
+        self.expect_full_cap(flow, cap=200e6)
+        self.expect_bill("egress", flow)
 
     def test_an_offloaded_flood_leaves_room_for_other_groups_on_the_way_to_the_daemon(self):
         self.lay()

@@ -31,7 +31,7 @@ struct FrameWords {
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr) return static_cast<int>(Verdict::kDrop);
   const auto& frame = reinterpret_cast<Frame&>(*words);
-  const bool would_be_cut = frame.segments > 1 && tap_for(cap) == kCuttingTap;
+  const bool would_be_cut = places_in(tap_for(cap), frame) > 1;
   return static_cast<int>(
       CorePolicer(*core, Instant{Duration{now_ns}}, may_draw != 0, would_be_cut).police(frame, cap));
 }
