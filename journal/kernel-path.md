@@ -91,6 +91,7 @@ The first two are short, so I take them to be waiting for memory: a table entry,
 | Billing what the router drops | Note the cap of every packet on the way in, and bill at the exit. That needs a note which no tc filter can erase |
 | A tc filter erases the note of an unpaid source | The same. A second program after the operator's filters cannot restore it, as an accepted packet skips that |
 | Queues behind the hook | Trace a sample, as [the relay does](kernel-queues.md) |
+| A program that is later put in front | Load a second copy of ours, attach that first, and then remove the old one. Moving the only copy would leave the device bare for a moment |
 | New ports of a bridge | A second barrier, in the `bridge` family |
 | A restart stops traffic | Take over the old maps, which outlive the daemon, and hand the lease on |
 | `CAP_SYS_ADMIN` | Keep the programs' numbers in the data directory, and replace by number |
