@@ -278,6 +278,8 @@ The nodes exited for two reasons. They looked their names up again after waiting
 
 ### Seen and left
 
+The [blocked probes](path-mtu.md#what-remains) and [both lost gaps](bugs/gaps-that-vanish-or-are-false.md) were fixed later. The [full control link](bugs/writes-fill-a-control-link.md) is open.
+
 - A firewall that rejects MTU probes, with two servers behind one address: about half of the long packets are still sent into the narrow link, and both servers stay ready. The manual says to let probes through.
 - Writes that fill one server's control link slow a bystander there. On a link of 20 Mbps its worst second was 50% of its cap (10% beside other runs), where 0.3.0 gave it nothing for 16 s. At 4 Mbps it was 20% and 0% in two runs, and in the second the server briefly lost its lease.
 - Only a replica that heard a server knows what that server keeps aside. So the gap goes if every server is wiped before anything is adopted.

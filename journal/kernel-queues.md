@@ -58,3 +58,20 @@ One thread on its own core, one flow of 1,250-byte packets over loopback. Old an
 | 50,000 a second into a full head-drop queue, all traced: µs for each of the 33,000 that left | 4.45, 4.48, 4.55 | 19.0, 24.9, 25.8 |
 
 The last row was not profiled. Traced datagrams lose segmentation, and each stamp is compared with the lost datagrams that still wait for their verdict.
+
+## Links without stamps
+
+At first such a link had no protection. A busy socket is never empty, so its unstamped datagrams all looked held, and the watch was turned off.
+Now each outlet keeps a running total of the least memory that its datagrams can take. In a queue that keeps order, a datagram is gone once `SIOCOUTQ` is less than the total sent from it onwards.
+That gives the backlog, but cannot tell a drop from a departure, so any delay or refusal makes a gap. A link without carrier frees datagrams at once, so the server asks for the device's state.
+
+The tests hide the stamps by rewriting each datagram in the firewall. Each figure before is of one run, and each after of two.
+
+| case | before | after |
+| --- | --- | --- |
+| A link of 8 Mbps becomes fast: fullest second | 135.5% | at most 101% |
+| The neighbour is silent for 0.7 s | 108.1% | at most 101% |
+| A full head-drop queue | no gap | a gap |
+| A link that never had a carrier | billed | not billed |
+
+A second of 6,000 packets on a sound link left no gap. Real IPsec, WireGuard and cards were not tried, and the cost was not measured.

@@ -51,4 +51,8 @@ It waits until bytes come a third time, because a flow at its cap resends often,
 
 What is sent between a link's narrowing and the next probe is lost and billed, like any loss beyond the server. In a second run of the first case that was 0.2 s of traffic: 9.79 MB arrived, and 10.13 MB were billed with the fragments' headers.
 
-Where probes are blocked, a server learns only from those ICMP errors about its traffic that reach it. Routers that ration their ICMP errors were not tried, as Linux does not ration these.
+Behind a firewall that passed only the tunnel's port, one of two servers never learned of a narrow link. Now probes that the next hop has not answered for 3 s go to that port too, and both learn.
+The answer must come from the next hop's own address, since a firewall that rejects also says "port unreachable". The first version sent those probes only while traffic was being forwarded.
+A server that refused all its traffic as too big then never probed the link, and took 10 s longer than its peer to see it mended.
+
+Where probes are blocked on both ports, a server learns only from those ICMP errors about its traffic that reach it. Routers that ration their ICMP errors were not tried, as Linux does not ration these.

@@ -7,10 +7,23 @@ Seconds later the link recovers, and its queue empties. The fullest second held 
 
 **Bound.** A server adds nothing to a queue that has stood still for 5 ms, or has held a datagram for 100 ms. So the excess is about a tenth of a second of that server's traffic, once.
 
-**Options, none of them built.**
+**A bound on the backlog was built** in `b7d2100d`, and reverted. While a queue was slow, each thread added no packet of a cap that had 0.7% of a second in it.
+
+| case | without the bound | with it |
+| --- | --- | --- |
+| The case above: fullest second | 110.4%, 110.5% | at most 101% |
+| The same with three threads, each of which has the bound to itself | 110.6% | 102.3% |
+| One server carries a whole cap behind other traffic's queue of 7 ms: part of the cap that passes | | over 98% |
+| The same, 12 ms | | about two thirds |
+| The same, 20 ms | 96% | about 40% |
+
+The first two rows are single runs of real processes. The others are calculated: the bound lets 8 ms of the cap wait at once.
+A backlog is the rate times the delay, so any bound that keeps the 1% costs this much, whether a send buffer or `SIOCOUTQ` sets it. A lasting 40% harms a customer more than one second of 112%.
+
+**Options that were not built.**
 
 | option | what stands against it |
 | --- | --- |
 | Take the datagrams back | Linux has no call for that. They stay queued even if their socket is closed |
-| Let no queue grow beyond 1% of a second | Behind a standing queue of 20 ms, that starves the cap |
-| Keep spending the backlog's share while no packet comes | It would work while the server runs and has its lease, and is the one to try. The policer, the demand that it reports and `explain` all count real packets, and would need a kind of spending that is none of those |
+| Hold packets in the server while the neighbour is unresolved | A queue that stops outright already gets only 5 ms of traffic. The excess needs one that is slow first |
+| Keep spending the backlog's share while no packet comes | It fails if the stall also ends the server's lease, as it will where control traffic shares the link. It would take a fifth of the cap for as long as the queue stands. The policer and `explain` count only real packets |

@@ -28,7 +28,7 @@ In the tester's run, 10.803 MB arrived and 10.822 MB were billed; the rest is `t
 
 **Cost.** More system calls where sizes are mixed. Sending batches of 64 over loopback on a busy machine, three times each in turn, a datagram of mixed sizes took 2.2 to 2.6 µs before and 2.4 to 2.6 µs after. With equal sizes it took 0.71 to 0.78 µs and 0.62 to 0.69 µs.
 
-**Later.** The last three rows of the table, and the bridge below, are now covered by [tracing](../kernel-queues.md), which answers the objection to stamps at the end of this page. A link that has never given a stamp stays open: `test_known_issue_a_link_that_*`. With `ignore_routes_with_linkdown`, the tester's run without carrier was billed exactly.
+**Later.** The last three rows of the table, and the bridge below, are now covered by [tracing](../kernel-queues.md), which answers the objection to stamps at the end of this page. On [a link without stamps](../kernel-queues.md#links-without-stamps), a drop that comes with no delay stays open: `test_known_issue_a_link_without_*`. With `ignore_routes_with_linkdown`, the tester's run without carrier was billed exactly.
 
 An independent tester found a fourth: through a Linux bridge whose port had a full queue, 100 MB were billed and 29.8 MB arrived. From the port itself, or a macvlan, the bill was exact.
 

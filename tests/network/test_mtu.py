@@ -281,6 +281,19 @@ class OverIpv4(unittest.TestCase):
         before = refused()
         eventually(lambda: burst(self.full) == 0 and refused() >= before + 64, 15)
 
+    def test_known_issue_what_a_narrow_link_drops_is_billed_until_an_error_returns(self):
+        def explained():
+            return json.loads(self.tidegate("explain sender --json"))["egress"]
+
+        self.tidegate("group set sender --cap 1Gbps --members 100.64.0.254 --wait")
+        self.addCleanup(self.tidegate, "group delete sender")
+        self.enterContext(self.firewall(None, "forward", "meta l4proto { icmp, icmpv6 } drop"))
+        set_mtu("customer", 1400)
+        self.assertEqual(burst(self.full), 0)
+        eventually(lambda: explained()["offered"]["bytes"] >= 64 * self.full, 20)
+        self.assertGreaterEqual(explained()["forwarded"]["bytes"], self.full, "The known issue is gone.")
+        print("Known issue path-mtu shows: packets that a narrow link dropped count as forwarded")
+
     def test_a_flood_gets_few_errors(self):
         set_mtu("customer", 1400)
         time.sleep(3)
