@@ -301,3 +301,56 @@ This kernel has no `netem` or `fq_codel`. ECMP got no case beyond those of `test
 
 One change was looser: the tests of adoption ignored any gap of the server `unknown`. They now bound it by the time for which the servers were off or starting.
 The deleted tests of the heavy lane have successors in `BusyWriters.*` and `LargeChange.*`, and those of the address rules in `MovedServerTest.*`, `StayingServerTest.*` and `RegionCreatedAnewTest.*`.
+
+## Attached servers, the early opening and shards
+
+The tester had written none of this code. All ran on four shared cores, once each unless a count is given.
+
+### Attached servers, from `56a23827` to `f35d5cc7`
+
+A router in namespaces was judged by a capture on the far side, after segmentation.
+
+| find | before | cause | after |
+| --- | --- | --- | --- |
+| IPv6 fragments with a hop-by-hop header pass an ingress cap | 313%, billed 0 | Fragments that the firewall makes anew name no incoming device, and only a fragment header in first place kept them from counting as the machine's own. It showed only while a capture ran, as the kernel otherwise reuses the old fragments | Billed exactly. The machine's own are now known by their socket, not by a source address that a sender can choose |
+| A TAP is set down or deleted | 0% of a full cap, and still ready | Nobody watched the TAPs | The TAP is checked every 100 ms, and made anew |
+| One group sends 1 Gbps of offloaded UDP in small segments | Another group, at half its cap, lost 36 and 46% | A cap's room on the way to the daemon counted packets, and the shared queue holds segments | It lost 0.6% |
+| Offloaded UDP at two or three times a 200 Mbps cap | 26 to 61% of the cap | A shallow lane dropped 60 KB packets whole, although the daemon would have got them in segments | 99.1 and 99.8% |
+| Another tcx program is put in front, and accepts packets | 307 and 309%, billed 0, and still ready | The server checks that its program is there, not that it is first | A [known issue](../docs/known-issues.md#attached-servers) |
+
+These held, with at most 100.2% in a second and exact bills:
+
+- Other fragments towards a member, jumbo frames, offloaded TCP with segments down to 128 bytes, and offloaded UDP with 808 bytes of IPv6 options.
+- Fragments and offloads through destination NAT; a bridge, its port, a macvlan and its parent as the attached device.
+- Eight cuts of a cap under three senders.
+- Twelve runs of crashes and orderly restarts, alone or two in a row, some with a ceiling, once a crash's last traffic was billed.
+
+Two attached servers under random pauses and kills of every node kept 100.2%, at 20 and 150 Mbps. That build did not yet bill a crash's last traffic, and its bills were 1.2 and 1.6% low.
+
+Two known issues multiply. A member's fragments over a full cap, through a firewall that reassembles them, were billed 12 to 13 times what arrived.
+
+Not traced: one run lost a second of traffic while its only allocator lost its mandate, on a busy host. TCP with 808 bytes of IPv6 options stalled, also when no packet went to the daemon. VLAN devices were not tried, as the kernel lacks them.
+
+A wrong alarm: two servers seemed to pass 253%. The parent of their macvlans had answered ARP, so the traffic came in at a device that was not attached.
+
+### The early opening, at `c6fcfd5d`
+
+The lab played 19 scenarios on 4 to 18 real servers, with four or seven faults each. Up to four of nine servers were cut off with the owner, and went on flooding. Other faults were one-way cuts, slow paths,
+two takeovers in a row, a restarted replica, a server that was removed and added meanwhile, and pauses in which all clocks stood still.
+
+**No second held over 100.2%.** Three of the runs were invalid, as the harness could not keep up. Eight more on the branch before its merge gave the same, with two invalid.
+
+To see whether this could find a leak, a build withheld nothing for silent servers. It passed a scenario with one silent server of four, and gave 105.5% with four of nine, where the real build gave 100.1%. Twelve of the 19 then used three or four of nine.
+
+**The opening does widen [a known leak](../docs/promises.md#where-a-strict-cap-is-passed).** Four of nine servers and the owner were paused with all their clocks, and woke cut off from the rest:
+
+| pause | before the opening (`03e72b42`) | with it |
+| --- | --- | --- |
+| about 0.15 s | 101.5%, in an invalid run | 104.2% |
+| about 0.35 s | 102.3% | 106.5% |
+
+The limits on reminders were only read. They bind in rosters far larger than these.
+
+### Shards
+
+With the random planner, 364 new `storms` and `ceilings` schedules passed, with at most 100.2%. They had 2, 3 or 5 shards and up to three workers, some with stalls. The seeds begin at 77100000, on the opening's branch, and at 77200000 after its merge.
