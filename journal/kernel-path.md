@@ -84,6 +84,10 @@ It does so only if its log ends exactly at the last sample. Otherwise the disk i
 [The figures](../docs/performance.md#attached-servers) miss the target, and nothing has been tuned. In one profile, the look-up had 1,305 samples, the main program 1,122, parsing 234, the lanes' rules 183 and the clock 168.
 The first two are short, so I take them to be waiting for memory: a table entry, a `CapState` and a credit, all in small pages. Over half of the control thread's samples were the kernel clearing the maps at the start.
 
+The safeguards against leaks cost CPU. In three pairs of runs with no cap full, the kernel's part rose from 1,413, 1,303 and 1,546 ns to 1,751, 1,753 and 2,058. In the last pair's profiles, where policing has about 1,200 samples, the barrier has 335 and the exit hook 190. The watch for pauses and the new parsing do not show.
+So the barrier is the thing to make cheaper. The benchmark's router has no other firewall chain, so it also pays for netfilter's hook.
+With one full cap, 1.8 to 9.8% of packets went to the daemon with the safeguards, and 2.4 to 7.6% without. An earlier run had 0.8%, and one on only two cores 25%. I take the spread to be the host's load.
+
 ## What is left
 
 | gap | remedy |
