@@ -189,7 +189,27 @@ void Account::update_claims(Instant now) {
   }
 }
 
+bool Account::count_addresses(Instant now, ServerIndex server, AddressRates& rates) {
+  if (!cap_.fairness.is_crowded()) return false;
+  if (census_ == nullptr) census_ = std::make_unique<Census>();
+  return census_->count(now, server, rates);
+}
+
+// Gives each claim its server's mix of addresses. Returns the mix of the servers that live on the pool.
+const RateMix* Account::consult_census(Instant now) {
+  if (census_ == nullptr) return nullptr;
+  const bool ends = !cap_.fairness.is_crowded() && !cap_.was_full_lately(now);
+  census_->expire(ends ? kNever : now);
+  for (std::size_t i = 0; i < claims_.size(); ++i) claims_[i].demand.mix = census_->mix_of(claims_.server(i));
+  if (ends) {
+    census_.reset();
+    return nullptr;
+  }
+  return census_->sum_of([&](ServerIndex server) { return !claims_.standing(now, server).demand_is_reported; });
+}
+
 Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
+  const RateMix* const pooled_mix = consult_census(now);
   update_claims(now);
   const LedgerTerms& terms = fleet_.terms;
   Share unclaimed = ledger_.unlisted();
@@ -207,6 +227,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
                       .was_full = is_full(),
                       .may_be_full = cap_.was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof};
   pool_.describe(now, situation);
+  situation.pooled.mix = pooled_mix;
   Plan plan = fleet_.planner(situation);
   for (std::size_t i = 0; i < claims_.size() && recoverable_ > 0 && plan.load > tuning::kFullLoad; ++i) {
     const Share held = ledger_.charged(claims_.server(i));

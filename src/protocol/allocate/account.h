@@ -7,6 +7,7 @@
 #include "allocate/claim_table.h"
 #include "allocate/fleet_view.h"
 #include "allocate/pool.h"
+#include "policy/census.h"
 
 namespace tidegate {
 
@@ -26,6 +27,8 @@ class Account {
 
   void set_limits(const GroupLimits& limits);
   void report(Instant now, ServerIndex server, const Report& report);
+  // As Census::count.
+  [[nodiscard]] bool count_addresses(Instant now, ServerIndex server, AddressRates& rates);
   void confirm(Instant now, ServerIndex server, Instant free_from);
   void touch() { has_news_ = true; }
 
@@ -86,6 +89,7 @@ class Account {
   Instant wake_at = kNever;
 
  private:
+  [[nodiscard]] const RateMix* consult_census(Instant now);
   std::size_t claim(ServerIndex server);  // Returns its place.
   void erase_claim(ServerIndex server);
   [[nodiscard]] Plan make_plan(Instant now, std::vector<Stranded>& stranded);
@@ -111,6 +115,7 @@ class Account {
   Share recoverable_ = 0;            // What is stranded on servers that are silent, but not gone.
   Instant surges_until_ = kLongAgo;  // Of any holder.
 
+  std::unique_ptr<Census> census_;  // Only while the cap is crowded, or has lately been.
   Instant fairness_since_ = kLongAgo;
   FairnessVersion version_ = kNoFairness;
   FairnessVersion last_version_ = kNoFairness;

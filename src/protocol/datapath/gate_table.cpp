@@ -142,6 +142,7 @@ Instant GateTable::grant(Instant now, CapId cap, Share slice, Instant since, boo
 void GateTable::advise(Instant now, const Advice& advice) {
   Gate& gate = open(now, advice.cap);
   if (gate.fairness.full) gate.full_at = now;
+  if (advice.fairness.is_crowded() && !gate.fairness.is_crowded()) addresses_.begin(now, gate.cap);
   gate.fairness = advice.fairness;
   gate.fairness_version = advice.version;
   // Advice can outlive its slice. Without one, only asks tell the owner of the demand.
@@ -239,6 +240,7 @@ Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
 }
 
 void GateTable::count_demand(Instant now, Gate& gate, double bytes, MemberKey key, Instant arrived) {
+  if (gate.fairness.is_crowded()) addresses_.keep_up(now, gate.cap);
   gate.offered.add(arrived - collected_at_, bytes);
   if (!gate.demand.add(arrived, bytes, key)) return;
   filter_pulse(now, gate);
@@ -248,6 +250,7 @@ void GateTable::count_demand(Instant now, Gate& gate, double bytes, MemberKey ke
 
 // Silence is judged only when the report is made, so that a server which was stalled reads its packets first.
 void GateTable::tick(Instant now) {
+  addresses_.tick(now);
   silences_.run(
       now, [&](CapId cap) { return find(cap); },
       [&](CapId cap, Gate& gate) {

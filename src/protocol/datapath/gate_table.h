@@ -6,6 +6,7 @@
 
 #include "base/ring.h"
 #include "base/timers.h"
+#include "datapath/address_lists.h"
 #include "datapath/gate.h"
 
 namespace tidegate {
@@ -58,6 +59,9 @@ class GateTable {
   // None if the news has turned out to be none.
   [[nodiscard]] std::optional<Report> next_report(Instant now, ShardId shard);
   [[nodiscard]] Report report(Instant now, CapId cap);
+
+  [[nodiscard]] AddressLists& addresses() { return addresses_; }
+  [[nodiscard]] const AddressLists& addresses() const { return addresses_; }
 
   // ---- For the packet path
 
@@ -140,6 +144,7 @@ class GateTable {
   ShardMap shard_map_;
   std::vector<ShardState> shards_;
   ShardId shard_to_close_ = 0;
+  AddressLists addresses_{shard_map_};
   std::vector<Usage> parked_;  // Of gates that have closed, or changed hands.
   Instant collected_at_{};
 

@@ -44,6 +44,8 @@ void LanePolicer::prefetch(CapId cap) const {
 
 inline const Bucket& LanePolicer::bucket(const Stop& stop) const { return lanes_.buckets()[stop.cap]; }
 
+inline AddressCounts LanePolicer::address_counts() const { return lanes_.address_counts(); }
+
 inline bool LanePolicer::drops_overflow(const Stop& stop) const {
   return lanes_.never_holds() || (may_draw_ && stop.is(LaneTerms::kDrops));
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "datapath/address_counts.h"
 #include "datapath/lane_terms.h"
 #include "enforce/bucket.h"
 #include "packet/header.h"
@@ -37,13 +38,15 @@ struct LaneStop {
   MemberKey key;
   std::uint32_t chance;
   bool refuses;
+  AddressHash address;
 
   [[nodiscard]] static LaneStop at(CapId cap, const LaneTerms& terms) {
-    return {cap, &terms, terms.flags.get(), 0, LaneTerms::kCertain, false};
+    return {cap, &terms, terms.flags.get(), 0, LaneTerms::kCertain, false, 0};
   }
   [[nodiscard]] bool is(std::uint8_t flag) const { return (flags & flag) != 0; }
   void set_key(const PacketHeader& header) {
-    key = key_of(direction_of(cap) == Direction::kEgress ? header.source : header.destination);
+    key = key_of(member_of(header, cap));
+    address = hash_of(member_of(header, cap));
   }
 };
 
@@ -104,7 +107,7 @@ class LaneRules {
     for (auto& stop : route) {
       stop.set_key(header);
       if (!stop.is(LaneTerms::kFull)) continue;
-      stop.chance = stop.terms->chance(stop.key);
+      stop.chance = chance_at(stop);
       chance = std::min(chance, stop.chance);
     }
     if (chance == LaneTerms::kCertain) return Priority::kLight;
@@ -131,7 +134,11 @@ class LaneRules {
       std::uint32_t chance = LaneTerms::kCertain;
       for (const auto& other : route) chance = &other == &stop ? chance : std::min(chance, other.chance);
       const std::uint64_t percent = std::uint64_t{100} * chance;
-      notes.other_demand += percent >= kSurePercent ? length : percent * length / kSurePercent;
+      const auto demand = static_cast<std::uint32_t>(percent >= kSurePercent ? length : percent * length / kSurePercent);
+      if constexpr (kCountsAddresses) {
+        if (stop.terms->sure_rate.get() != 0) std::ignore = core_.address_counts().count(stop.cap, stop.address, demand, roll());
+      }
+      notes.other_demand += demand;
       notes.other_demand -= pays ? length : 0;
       report(now, stop, length);
     }
@@ -160,6 +167,19 @@ class LaneRules {
   }
 
  private:
+  static constexpr bool kCountsAddresses = requires(Core& core) { core.address_counts(); };
+
+  [[nodiscard]] std::uint32_t chance_at(const auto& stop) const {
+    if constexpr (kCountsAddresses) {
+      if (const std::uint64_t sure = stop.terms->sure_rate.get(); sure != 0) {
+        const AddressSlot* const slot = core_.address_counts().find(stop.cap, stop.address);
+        if (const std::uint64_t rate = slot != nullptr ? slot->rate.get() : 0; rate != 0)
+          return static_cast<std::uint32_t>(std::min(sure, rate) * LaneTerms::kCertain / rate);
+      }
+    }
+    return stop.terms->chance(stop.key);
+  }
+
   // From 0 to kCertain, by Knuth's linear congruential generator.
   [[nodiscard]] std::uint32_t roll() {
     std::uint64_t& random = core_.random();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 namespace tidegate {
 namespace {
@@ -311,6 +312,7 @@ void Lanes::publish(const Gate& gate) {
   terms.draw_bytes.update(
       static_cast<std::uint32_t>(std::min(draw, bucket / (tuning::kQuietCreditParts * workers))));
   terms.depth.update(depth);
+  terms.sure_rate.update(static_cast<std::uint64_t>(std::ceil(tuning::kFairPart * gate.fairness.fair_rate)));
   terms.others.update(to_chance(gate.fairness.others));
   for (std::size_t i = 0; i < terms.chances.size(); ++i)
     terms.chances[i].update({gate.fairness.chances[i].key, to_chance(gate.fairness.chances[i].part)});

@@ -32,6 +32,7 @@ class Lanes {
 
   [[nodiscard]] const Buckets& buckets() const { return buckets_; }
   [[nodiscard]] const LaneTerms& terms(CapId cap) const { return terms_[cap]; }
+  [[nodiscard]] AddressCounts address_counts() const { return gates_.addresses().counts(); }
   [[nodiscard]] bool never_holds() const { return options_.never_holds; }
 
   // One worker's part of a cap, if all servers and all their workers shared it evenly.

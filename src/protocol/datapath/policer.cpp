@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "datapath/ask_rules.h"
 
@@ -102,7 +103,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
   for (const Gate* const gate : path) {
     if (has_old_advice(now, *gate)) gates_.advise(now, {.cap = gate->cap});
   }
-  const double excess = classify(now, path, packet);
+  const double excess = classify(now, path, header, packet);
 
   const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;
   const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time(path, kAllPlaces) : 0s;
@@ -150,26 +151,43 @@ bool Policer::fits_slice(Instant now, const Gate& gate, Packet& packet, Duration
   return fit != Fit::kNoRoom;
 }
 
+// The chance that the packet is within its address's fair rate at this cap.
+float Policer::chance_at(Instant now, const Gate& gate, const PacketHeader& header) const {
+  const Fairness& fairness = gate.fairness;
+  const Address& member = member_of(header, gate.cap);
+  if (!fairness.is_crowded()) return fairness.chance(key_of(member));
+  const AddressSlot* const slot = gates_.addresses().counts().find(gate.cap, hash_of(member));
+  if (slot == nullptr) return fairness.others;
+  const float chance = fairness.chance_at(gates_.addresses().least_rate(now, gate.cap, *slot));
+  return slot->rate.get() > 0 ? chance : std::min(chance, fairness.others);
+}
+
 // Gives the packet its priority, and counts it as demand at each cap as far as the others are likely to pass
 // it. Returns its rank among its address's packets, in fair parts: above 1 it is excess.
-double Policer::classify(Instant now, const Path& path, Packet& packet) {
+double Policer::classify(Instant now, const Path& path, const PacketHeader& header, Packet& packet) {
+  std::array<float, kMostCaps> chances{};
+  for (std::size_t i = 0; i < path.size; ++i) chances[i] = chance_at(now, path[i], header);
   float chance = 1;
   bool is_thinned = false;
   for (std::size_t i = 0; i < path.size; ++i) {
     double passing = 1;
     bool is_joint = false;
     Gate& gate = path[i];
-    for (const Gate* const other : path) {
-      if (other == &gate) continue;
-      passing = std::min(passing, other->fairness.passing(packet.key_at(*other)));
-      is_joint |= other->fairness.full && direction_of(other->cap) != direction_of(gate.cap);
+    for (std::size_t other = 0; other < path.size; ++other) {
+      if (other == i) continue;
+      passing = std::min(passing, chances[other] / tuning::kFairPart);
+      is_joint |= path[other].fairness.full && direction_of(path[other].cap) != direction_of(gate.cap);
     }
     // What workers send on a lent slice is not seen here.
     if (is_joint && !gate.allowance.is_lent()) passing = gate.joint.follow(now, passing, gate.demand.lump());
     packet.weights[i] = static_cast<float>(passing);
     gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;
     gates_.count_demand(now, gate, passing * packet.length, packet.key_at(gate));
-    chance = std::min(chance, gate.fairness.chance(packet.key_at(gate)));
+    if (gate.fairness.is_crowded()) {
+      std::ignore = gates_.addresses().counts().count(gate.cap, hash_of(member_of(header, gate.cap)),
+          static_cast<std::uint32_t>(std::ceil(passing * packet.length)), static_cast<std::uint32_t>(draw(random_) * 0x1p16));
+    }
+    chance = std::min(chance, chances[i]);
     is_thinned |= gate.fairness.is_thinning();
   }
   if (chance == 1) {

@@ -102,7 +102,8 @@ class Policer {
   void drop_diverted(Instant now);
   [[nodiscard]] Decision offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header);
   [[nodiscard]] bool fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up) const;
-  [[nodiscard]] double classify(Instant now, const Path& path, Packet& packet);
+  [[nodiscard]] double classify(Instant now, const Path& path, const PacketHeader& header, Packet& packet);
+  [[nodiscard]] float chance_at(Instant now, const Gate& gate, const PacketHeader& header) const;
   [[nodiscard]] Decision hold(Instant now, QueueKey key, const Path& path, const Packet& packet);
 
   // ---- Held packets (departures.cpp)

@@ -12,9 +12,20 @@ namespace tidegate {
 // A hash of a member address. 0 stands for an unknown one.
 using MemberKey = std::uint16_t;
 
+// A longer hash, which tells thousands of addresses apart.
+using AddressHash = std::uint32_t;
+
+// A server lists no more addresses of one cap: see Census.
+inline constexpr std::size_t kMostListedAddresses = 32'768;
+
+inline constexpr std::uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
+
+[[nodiscard]] constexpr AddressHash hash_of(const Address& address) {
+  return static_cast<AddressHash>(((address.high * kGoldenRatio + address.low) * kGoldenRatio) >> 32U);
+}
+
 [[nodiscard]] constexpr MemberKey key_of(const Address& address) {
-  constexpr std::uint64_t kGolden = 0x9e37'79b9'7f4a'7c15;
-  return static_cast<MemberKey>(((address.high * kGolden + address.low) * kGolden) >> 48U) | 1U;
+  return static_cast<MemberKey>(hash_of(address) >> 16U) | 1U;
 }
 
 struct MemberPart {
@@ -33,6 +44,8 @@ using MemberParts = std::array<MemberPart, tuning::kTopMembers>;
   return otherwise;
 }
 
+class RateMix;
+
 // What is offered to one cap in one place.
 struct Demand {
   double rate = 0;  // Bytes a second.
@@ -41,6 +54,7 @@ struct Demand {
   double noise = 0;                    // The standard error of a settled estimate, over the rate.
   MemberParts members{};               // At least these parts of the rate are these addresses'.
   double limit = 0;  // The rate that its packets' other caps let through: see JointLimit. 0 for none.
+  const RateMix* mix = nullptr;  // From the census of a crowded cap. The owner sets it for each plan.
 
   [[nodiscard]] double arrivals() const { return rate / lump; }
 };

@@ -130,6 +130,7 @@ void write(const Advice& advice, wire::SliceAdvice& out) {
   write(advice.fairness.chances, *out.mutable_chances());
   out.set_others(advice.fairness.others);
   out.set_full(advice.fairness.full);
+  out.set_fair_rate(advice.fairness.fair_rate);
   out.set_huge_trains(advice.fairness.huge_trains);
 }
 
@@ -159,7 +160,7 @@ Advice read(const wire::SliceAdvice& in) {
                 .version = static_cast<FairnessVersion>(in.version()),
                 .slice_is_all = in.slice_is_all()};
   if (advice.version != kNoFairness)
-    advice.fairness = {read(in.chances()), within(in.others(), 0, 1), in.full(), in.huge_trains()};
+    advice.fairness = {read(in.chances()), within(in.others(), 0, 1), in.full(), in.huge_trains(), within(in.fair_rate(), 0, 1e15F)};
   return advice;
 }
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "session/census_codec.h"
 #include "session/owner.h"
 
 namespace tidegate {
@@ -79,6 +80,15 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
     accounts_.visit(now, entry.cap(), [&](Account& account) {
       account.report(now, server, read(entry));
       if (entry.has_released_in_us()) account.confirm(now, server, now + micros(entry.released_in_us()));
+    });
+  }
+  for (const wire::AddressRates& entry : batch.address_rates()) {
+    if (!shard_.has(entry.cap())) continue;
+    accounts_.visit(now, entry.cap(), [&](Account& account) {
+      AddressRates rates = read(entry);
+      if (!account.count_addresses(now, server, rates)) return;
+      timers_.wake(server, peer, now + frame_gap);
+      write(rates, *peer.stream, now + frame_gap);
     });
   }
   take_receipts(now, server, batch);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ledger/shares.h"
+#include "session/census_codec.h"
 
 namespace tidegate {
 namespace {
@@ -137,6 +138,9 @@ void ShardAgent::apply(Instant now, const wire::SliceBatch& batch) {
   for (const wire::SliceAdvice& advice : batch.advice()) {
     if (shard_.has(advice.cap())) gates.advise(now, read(advice));
   }
+  for (const wire::AddressRates& rates : batch.address_rates()) {
+    if (shard_.has(rates.cap())) gates.addresses().take(read(rates));
+  }
   if (batch.has_short_lease()) ladder_.confirm_short_lease(now, shard_.id, batch.short_lease());
   if (batch.has_too_far()) gates.set_pool_far(shard_.id, batch.too_far());
   session_->tokens.read_answers(now, batch,
@@ -183,6 +187,7 @@ Instant ShardAgent::news_due() const {
   if (const Instant since = tokens.receipts_since(shard_.id); since != kNever) due = since + frame_gap();
   if (!session_->braked && (tokens.has_asks(shard_.id) || policer_.gates().has_reports(shard_.id)))
     due = std::min(due, next_news_);
+  if (policer_.gates().addresses().has_next(shard_.id)) due = std::min(due, next_news_);
   // News rides on any frame that is leaving.
   return due == kNever ? kNever : std::min(due, session_->stream.next_departure());
 }
@@ -199,6 +204,7 @@ void ShardAgent::add_news(Instant now) {
   const Instant used_by = std::max(tokens.last_use(shard_.id), now - kWindow);
   tokens.take_receipts(shard_.id,
                        [&](const Receipt& receipt) { session_->tokens.write(receipt, used_by, stream); });
+  while (gates.addresses().has_next(shard_.id) && !stream.congested()) write(gates.addresses().next(shard_.id), stream, kLongAgo);
   const std::size_t room = session_->brake.room(now);
   std::size_t asks = 0;
   std::size_t reports = 0;
