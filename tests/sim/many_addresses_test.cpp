@@ -27,7 +27,8 @@ void offer(Sharers& region, const Crowd& crowd) {
   const std::uint64_t equal = mbps(crowd.cap_mbps).bits_per_second / crowd.busy;
   region.offer(group, {std::min<std::uint64_t>(equal / 4, 200'000)}, 100, {1});
   for (std::uint32_t i = 0; i < crowd.busy; ++i) {
-    std::vector<std::uint16_t> servers = server_range(0, crowd.layout == Layout::kOneServer ? 1 : crowd.servers);
+    std::vector<std::uint16_t> servers =
+        server_range(0, crowd.layout == Layout::kOneServer ? 1 : crowd.servers);
     if (crowd.layout == Layout::kHalfSpread && i % 2 == 0) servers = server_range(i / 2 % crowd.servers, 1);
     region.offer(group, {(2 + i % 3) * equal}, 1500, servers);
     region.send_last_row_to_new_member(group);
@@ -41,7 +42,8 @@ TEST_P(ManyAddresses, SpareALightOneAndShareTheRestEqually) {
   region.plan.conditions.workers.count = GetParam().workers;
   offer(region, GetParam());
   const Outcome outcome = simulate(region.plan, {});
-  for (const Violation& violation : outcome.violations) ADD_FAILURE() << violation.check << ": " << violation.detail;
+  for (const Violation& violation : outcome.violations)
+    ADD_FAILURE() << violation.check << ": " << violation.detail;
 
   std::vector<double> received(region.plan.scenario.rows.size());
   double light_sent = 0;
@@ -61,10 +63,13 @@ TEST_P(ManyAddresses, SpareALightOneAndShareTheRestEqually) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AtSlices, ManyAddresses,
-                         testing::Values(Crowd{5, 40, 4, Layout::kSpread}, Crowd{16, 40, 4, Layout::kOneServer},
-                                         Crowd{16, 40, 4, Layout::kHalfSpread}, Crowd{200, 300, 8, Layout::kHalfSpread}));
+                         testing::Values(Crowd{5, 40, 4, Layout::kSpread},
+                                         Crowd{16, 40, 4, Layout::kOneServer},
+                                         Crowd{16, 40, 4, Layout::kHalfSpread},
+                                         Crowd{200, 300, 8, Layout::kHalfSpread}));
 INSTANTIATE_TEST_SUITE_P(AtThePool, ManyAddresses,
-                         testing::Values(Crowd{8, 10, 32, Layout::kSpread}, Crowd{16, 20, 48, Layout::kHalfSpread}));
+                         testing::Values(Crowd{8, 10, 32, Layout::kSpread},
+                                         Crowd{16, 20, 48, Layout::kHalfSpread}));
 INSTANTIATE_TEST_SUITE_P(InLanes, ManyAddresses, testing::Values(Crowd{200, 600, 2, Layout::kHalfSpread, 2}));
 
 }  // namespace

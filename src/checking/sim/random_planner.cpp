@@ -42,7 +42,7 @@ template <typename Number>
                .fairness = {.others = absurd<float>(random, 1),
                             .full = random.chance(0.5),
                             .huge_trains = random.chance(0.5),
-.fair_rate = random.chance(0.5) ? absurd<float>(random, 1e5) : 0},
+                            .fair_rate = random.chance(0.5) ? absurd<float>(random, 1e5) : 0},
                .pool = {.burst = absurd<double>(random, cap),
                         .queue = span(),
                         .lump = absurd<double>(random, cap),

@@ -205,7 +205,8 @@ const RateMix* Account::consult_census(Instant now) {
     census_.reset();
     return nullptr;
   }
-  return census_->sum_of([&](ServerIndex server) { return !claims_.standing(now, server).demand_is_reported; });
+  return census_->sum_of(
+      [&](ServerIndex server) { return !claims_.standing(now, server).demand_is_reported; });
 }
 
 Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {

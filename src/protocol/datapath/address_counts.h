@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "base/published.h"
 #include "base/group.h"
+#include "base/published.h"
 #include "packet/header.h"
 #include "policy/demand.h"
 
@@ -23,7 +23,8 @@ struct AddressSlot {
   Published<std::uint64_t> rate;   // Bytes a second over all servers, as the owner said. 0 until it has.
   std::uint64_t idle_lists;        // For the control thread: lists since the address last had traffic.
 
-  // `random` has 16 bits. A busy address is counted by ever fewer samples, so that cores seldom share a write.
+  // `random` has 16 bits. A busy address is counted by ever fewer samples, so that cores seldom share a
+  // write.
   void count(std::uint32_t length, std::uint32_t random) {
     const std::uint64_t step = std::max<std::uint64_t>(length, bytes.get() >> 10U);
     if (step * random >> 16U < length) bytes.add(step);
@@ -63,7 +64,9 @@ class AddressCounts {
   [[nodiscard]] static constexpr std::uint64_t id_of(CapId cap, AddressHash address) {
     return std::uint64_t{cap} << 32U | address;
   }
-  [[nodiscard]] static constexpr std::size_t scatter(std::uint64_t value) { return value * kGoldenRatio >> 49U; }
+  [[nodiscard]] static constexpr std::size_t scatter(std::uint64_t value) {
+    return value * kGoldenRatio >> 49U;
+  }
 
   [[nodiscard]] AddressSlot* probe(CapId cap, AddressHash address, std::uint64_t wanted) const {
     const std::size_t first = scatter(id_of(cap, address));

@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "base/cap_array.h"
+#include "base/shard_map.h"
 #include "datapath/address_counts.h"
 #include "policy/census.h"
-#include "base/shard_map.h"
 
 namespace tidegate {
 

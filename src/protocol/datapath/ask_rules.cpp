@@ -20,7 +20,8 @@ namespace {
   if (!ask.meets_full_cap) return true;
   // Huge trains leave their part of the pool idle for long, and a dense flow's excess can fill it.
   if (gate.fairness.huge_trains && has_granted_slice(gate)) return true;
-  return ask.excess < (asks_sparingly(gate, ask) ? tuning::kSparingTimesFair : tuning::kAskedTimesFair);
+  const bool is_sparing = asks_sparingly(gate, ask) || gate.fairness.is_crowded();
+  return ask.excess < (is_sparing ? tuning::kSparingTimesFair : tuning::kAskedTimesFair);
 }
 
 // Whether it is time to ask regardless, in case the advice is stale.
@@ -36,6 +37,10 @@ namespace {
 }
 
 }  // namespace
+
+bool yields_slice(Instant now, const Gate& gate, double excess) {
+  return gate.fairness.is_crowded() && excess >= tuning::kSparingTimesFair && !gate.shaper.is_slack(now);
+}
 
 bool decide_to_ask(Instant now, Gate& gate, const Packet& packet, const AskCase& ask) {
   if (is_likely_to_pass(gate, packet, ask)) return true;

@@ -13,6 +13,10 @@ struct AskCase {
   Duration answer_time{};  // Of the pool's owner.
 };
 
+// Whether a packet is so far beyond its address's fair rate that it may use only a slice that is about to
+// idle. Otherwise the addresses that send most would win most of the room that fair packets leave.
+[[nodiscard]] bool yields_slice(Instant now, const Gate& gate, double excess);
+
 // Whether to ask the gate's pool for the packet, rather than drop it. It may spend the gate's `ask_credit`.
 [[nodiscard]] bool decide_to_ask(Instant now, Gate& gate, const Packet& packet, const AskCase& ask);
 

@@ -134,9 +134,11 @@ class LaneRules {
       std::uint32_t chance = LaneTerms::kCertain;
       for (const auto& other : route) chance = &other == &stop ? chance : std::min(chance, other.chance);
       const std::uint64_t percent = std::uint64_t{100} * chance;
-      const auto demand = static_cast<std::uint32_t>(percent >= kSurePercent ? length : percent * length / kSurePercent);
+      const auto demand =
+          static_cast<std::uint32_t>(percent >= kSurePercent ? length : percent * length / kSurePercent);
       if constexpr (kCountsAddresses) {
-        if (stop.terms->sure_rate.get() != 0) std::ignore = core_.address_counts().count(stop.cap, stop.address, demand, roll());
+        if (stop.terms->sure_rate.get() != 0)
+          std::ignore = core_.address_counts().count(stop.cap, stop.address, demand, roll());
       }
       notes.other_demand += demand;
       notes.other_demand -= pays ? length : 0;

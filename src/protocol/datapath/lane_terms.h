@@ -42,7 +42,7 @@ struct alignas(64) LaneTerms {
   Published<std::uint32_t> draw_bytes;    // How much credit to take at once.
   Published<std::uint32_t> report_bytes;  // The least demand that is worth a report.
   Published<Duration> depth;
-  Published<float> cap_bytes;  // A second.
+  Published<float> cap_bytes;          // A second.
   Published<std::uint64_t> sure_rate;  // Of a crowded cap: an address within these bytes a second is light.
   std::array<Published<Chance>, tuning::kTopMembers> chances;
 };

@@ -111,7 +111,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
   Gate* refuser = waited_ > tuning::kLongestHold ? &path[0] : nullptr;
   int refusers = 0;
   for (std::size_t i = 0; i < path.size; ++i) {
-    if (fits_slice(now, path[i], packet, held_up)) continue;
+    if (!yields_slice(now, path[i], excess) && fits_slice(now, path[i], packet, held_up)) continue;
     packet.unplaced |= 1U << i;
     packet.in_burst |= holds_a_burst(path[i]);
     if (decide_to_ask(now, path[i], packet, {meets_full(path), excess, answer_time(path[i])}) &&
@@ -184,8 +184,10 @@ double Policer::classify(Instant now, const Path& path, const PacketHeader& head
     gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;
     gates_.count_demand(now, gate, passing * packet.length, packet.key_at(gate));
     if (gate.fairness.is_crowded()) {
-      std::ignore = gates_.addresses().counts().count(gate.cap, hash_of(member_of(header, gate.cap)),
-          static_cast<std::uint32_t>(std::ceil(passing * packet.length)), static_cast<std::uint32_t>(draw(random_) * 0x1p16));
+      std::ignore =
+          gates_.addresses().counts().count(gate.cap, hash_of(member_of(header, gate.cap)),
+                                            static_cast<std::uint32_t>(std::ceil(passing * packet.length)),
+                                            static_cast<std::uint32_t>(draw(random_) * 0x1p16));
     }
     chance = std::min(chance, chances[i]);
     is_thinned |= gate.fairness.is_thinning();

@@ -4,7 +4,6 @@
 #include <bit>
 
 namespace tidegate {
-static const bool kLocal = std::getenv("TIDEGATE_LOCAL_RATES") != nullptr;  // LOCAL
 
 void RateMix::add(std::uint64_t rate, std::uint64_t overall) {
   Band& band = bands_[std::min<std::size_t>(std::bit_width(overall), bands_.size() - 1)];
@@ -55,7 +54,6 @@ bool Census::count(Instant now, Server server, AddressRates& rates) {
     while (!list.last.empty() && list.last.front().address <= entry.address) remove_first(list.last);
     list.next.push_back(entry);
     entry.rate = overall_[entry.address] += entry.rate;
-    if (kLocal) entry.rate = list.next.back().rate;  // LOCAL
   }
   if (rates.ends_list) end_list(now, list, rates.unrated);
   return is_complete_ && !rates.entries.empty();
@@ -66,8 +64,6 @@ void Census::end_list(Instant now, List& list, double unrated) {
   std::swap(list.last, list.next);
   list.mix = {};
   if (is_complete_) {
-    for (const AddressRates::Entry& entry : list.last) if (kLocal) list.mix.add(entry.rate, entry.rate);  // LOCAL
-    if (!kLocal)  // LOCAL
     for (const AddressRates::Entry& entry : list.last) list.mix.add(entry.rate, overall_.at(entry.address));
     list.mix.add_unrated(unrated);
   }

@@ -50,14 +50,16 @@ using Members = absl::InlinedVector<Member, 8>;
                     .fair_rate = static_cast<float>(std::max(1.0, fair_rate)),
                     .mean_passing = static_cast<float>(std::min(1.0, part))};
   // Addresses without a rate count as one, if that is better for them. So a few newcomers are light at once.
-  if (is_known) fairness.others = std::max(fairness.others, fairness.chance_at(all.unrated() + total - all.rate()));
+  if (is_known)
+    fairness.others = std::max(fairness.others, fairness.chance_at(all.unrated() + total - all.rate()));
   return fairness;
 }
 
 }  // namespace
 
 double Fairness::passing(const Demand& demand) const {
-  if (is_crowded()) return demand.rate * (demand.mix != nullptr ? demand.mix->part_within(fair_rate) : mean_passing);
+  if (is_crowded())
+    return demand.rate * (demand.mix != nullptr ? demand.mix->part_within(fair_rate) : mean_passing);
   double sum = 0;
   double unlisted = 1;
   for (const MemberPart& member : demand.members) {
@@ -118,7 +120,8 @@ Fairness share_fairly(std::span<const Demand> demands, double capacity) {
     if (demand.mix == nullptr && demand.members == MemberParts{}) unnamed -= demand.rate;
   }
   // If all unnamed traffic together is within the fair rate, so is each address in it, and the names suffice.
-  const bool was_crowded = std::ranges::any_of(demands, [](const Demand& demand) { return demand.mix != nullptr; });
+  const bool was_crowded =
+      std::ranges::any_of(demands, [](const Demand& demand) { return demand.mix != nullptr; });
   const bool is_crowded = unnamed > fair_rate * (was_crowded ? tuning::kStillDense : 1);
   return is_crowded ? share_by_census(demands, total, capacity) : fairness;
 }

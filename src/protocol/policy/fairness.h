@@ -31,9 +31,9 @@ struct Fairness {
   bool full = false;
   bool huge_trains = false;
 
-  // Set only on a *crowded* cap, which has more busy addresses than `chances` can name. Its servers learn each
-  // address's rate from the Census, and `others` is for those whose rate they have not heard yet.
-  float fair_rate = 0;  // Bytes a second.
+  // Set only on a *crowded* cap, which has more busy addresses than `chances` can name. Its servers learn
+  // each address's rate from the Census, and `others` is for those whose rate they have not heard yet.
+  float fair_rate = 0;     // Bytes a second.
   float mean_passing = 1;  // The part of all its demand that passes. Only the owner knows it.
 
   bool operator==(const Fairness&) const = default;
@@ -47,7 +47,8 @@ struct Fairness {
   }
 
   [[nodiscard]] bool is_thinning() const {
-    return is_crowded() || others < 1 || std::ranges::any_of(chances, [](MemberPart m) { return m.key != 0 && m.part < 1; });
+    return is_crowded() || others < 1 ||
+           std::ranges::any_of(chances, [](MemberPart m) { return m.key != 0 && m.part < 1; });
   }
 
   // The part of an address's packets that the cap is likely to pass.

@@ -21,10 +21,13 @@ void write(const AddressRates& rates, OrderedStream& stream, Instant due) {
 
 AddressRates read(const wire::AddressRates& in) {
   constexpr float kHighestRate = 1e12F;
-  AddressRates rates{.cap = in.cap(), .ends_list = in.ends_list(), .unrated = within(in.unrated(), 0, kHighestRate)};
-  const int size = std::min({in.addresses_size(), in.rates_size(), static_cast<int>(AddressRates::kMostEntries)});
+  AddressRates rates{
+      .cap = in.cap(), .ends_list = in.ends_list(), .unrated = within(in.unrated(), 0, kHighestRate)};
+  const int size =
+      std::min({in.addresses_size(), in.rates_size(), static_cast<int>(AddressRates::kMostEntries)});
   for (int i = 0; i < size; ++i)
-    rates.entries.push_back({in.addresses(i), static_cast<std::uint64_t>(within(in.rates(i), 0, kHighestRate))});
+    rates.entries.push_back(
+        {in.addresses(i), static_cast<std::uint64_t>(within(in.rates(i), 0, kHighestRate))});
   return rates;
 }
 

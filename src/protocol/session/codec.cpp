@@ -160,7 +160,8 @@ Advice read(const wire::SliceAdvice& in) {
                 .version = static_cast<FairnessVersion>(in.version()),
                 .slice_is_all = in.slice_is_all()};
   if (advice.version != kNoFairness)
-    advice.fairness = {read(in.chances()), within(in.others(), 0, 1), in.full(), in.huge_trains(), within(in.fair_rate(), 0, 1e15F)};
+    advice.fairness = {read(in.chances()), within(in.others(), 0, 1), in.full(), in.huge_trains(),
+                       within(in.fair_rate(), 0, 1e15F)};
   return advice;
 }
 

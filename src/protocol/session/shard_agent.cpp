@@ -204,7 +204,8 @@ void ShardAgent::add_news(Instant now) {
   const Instant used_by = std::max(tokens.last_use(shard_.id), now - kWindow);
   tokens.take_receipts(shard_.id,
                        [&](const Receipt& receipt) { session_->tokens.write(receipt, used_by, stream); });
-  while (gates.addresses().has_next(shard_.id) && !stream.congested()) write(gates.addresses().next(shard_.id), stream, kLongAgo);
+  while (gates.addresses().has_next(shard_.id) && !stream.congested())
+    write(gates.addresses().next(shard_.id), stream, kLongAgo);
   const std::size_t room = session_->brake.room(now);
   std::size_t asks = 0;
   std::size_t reports = 0;
