@@ -16,6 +16,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [thin-slices](thin-slices.md): A server with too little traffic for a slice asks for tokens. **Superseded** by [core](core.md).
 - [tokens](tokens.md): Why tokens were wasted, and what stopped that. **Superseded** by [core](core.md).
 - [two-caps](two-caps.md): How a packet pays two full caps at once. **Superseded** by [core](core.md).
+- [fairness](fairness.md): Fair rates for many busy addresses in one group. Not finished.
 - [shards](shards.md): Several owners, packets between two of them, and what shards cost in datagrams.
 - [lag](lag.md): How long a full cap's queues are. **Superseded** by [core](core.md).
 - [rebalancing](rebalancing.md): When a share is worth moving. **Superseded** by [core](core.md).

@@ -889,3 +889,17 @@ Of 43 reproductions for the core, 41 passed. `fence-chosen-twice` found no leade
 | `57c2af1` | 6003 | | 63,199 | 100.2% | 92.9% | 290 ms | nothing broke |
 | `e1862f2` | 6004 | 30 million | 64,045 | 100.2% | 92.2% | 288 ms | nothing broke |
 | `724fc50` | 6005 | 30 million | 65,125 | 100.2% | 94.7% | 293 ms | nothing broke |
+
+## After 0.3.0: the first changes
+
+Every plan of the outside checker ran once on `c6fcfd5d`, on fresh seeds and a busy machine. It has no attached servers and one shard. No cap was passed, no change was lost and no bill was wrong. Six of the 32 plans broke something, and none was run again or traced.
+
+| plan | what broke |
+| --- | --- |
+| `clocks:8326` | two packets were held for 301 ms |
+| `lossy:8326` | a second of 89.7%, with 20 ms and 4.5% loss on the servers' paths |
+| `threads:8437` | a mean of 74% for 7 s while workers kept stalling, which is [known](bugs/stalls-cost-the-floor.md) |
+| `extremes:8719` | a second of 88.8%, while a server waited 413 ms for a core |
+| `churn_threads:8876`, `mixed:9020` | the floor |
+
+In four more (`thin`, `few`, `storm` and `ghosts`) the checker printed misses that the manual lists.

@@ -74,3 +74,32 @@ Caps that are offered over 110% have 89 to 100% of the shortfall, and lose 0.8 t
 - Raising the bar for a slice from 600 arrivals a second to 2,000 lowered the simulated shortfall of full groups from 0.42 and 0.39% to 0.35 and 0.31%, since fewer shares change hands.
   On a path of 6 ms it raised shortfall, and the median delay from 6 to 10 ms. It was not kept.
 - A pool burst of 10 ms, and no spreading of smooth bursts, each changed shortfall by under 0.03 points and delay at p99 by under 2 ms.
+
+## The final form, against the release
+
+`c6fcfd5d` has the last variant of pacing, and also the [cheaper owner](../cheap-asks.md) and the tracing of kernel queues. Both commits ran alternately on 32 cores that ran nothing else.
+The peak with `move` ran for 24 s, on seeds 918201 to 918203, and every promise held.
+
+| figure | `077c455` | `c6fcfd5d` |
+| --- | --- | --- |
+| the worst recovery from 4 servers to 90, ms | 21, 2,011, 21 | 17, 11, 20 |
+| from 90 to 4 | 42, 55, 78 | 47, 44, **896** |
+| recovery of all groups at p99, s | 2.0, 4.4, 4.5 | 1.0, 3.5, 4.2 |
+| shortfall, % | 0.226, 0.210, 0.205 | 0.218, 0.200, 0.227 |
+| smooth delay at p99, ms | 14, 37, 16 | 13, 43, 16 |
+| the busiest allocator, cores | 1.38, 1.54, 1.47 | 1.31, 1.46, 1.37 |
+| 2,000 full caps of 1 to 5 Mbps on 16 servers: shortfall, % | 4.2, 5.0, 4.6 | 2.7, 3.1, 4.3 |
+| their emptiest second, % | **58, 49, 25** | **74, 72, 51** |
+
+The owner's thread was full in all six runs of the 2,000 caps. Recovery at p99 gained much less than with the earlier variant. That may be because pacing is off while 20 ms of tokens are on their way, but it was not traced.
+
+CUBIC downloads under a cap of 100 Mbps, in Mbps, where one HTB shaper gave 96.5. Each ran for 4 s, on four cores of a busy machine, on seeds 77101 to 77103.
+
+| flows, round trip | `077c455` | `c6fcfd5d` |
+| --- | --- | --- |
+| 1, 0.4 ms | 95.9, 95.2, 95.8 | **93.2, 93.8,** 95.3 |
+| 8, 0.4 ms | 96.2, 95.3, 96.3 | 95.8, 96.1, 96.1 |
+| 1, 21 ms | 79.0, 92.1, 91.8 | 89.7, 89.3, 83.0 |
+| 8, 21 ms | 92.4, 94.9, 95.3 | 93.4, 94.2, 94.0 |
+
+So a lone flow on a short path may have lost 1.5 points. Another address of the group lost pings in 6 of the 12 measurements, at most 1.4% of them, against 1 of 12 before.
