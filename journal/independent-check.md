@@ -900,6 +900,7 @@ Every plan of the outside checker ran once on `c6fcfd5d`, on fresh seeds and a b
 | `lossy:8326` | a second of 89.7%, with 20 ms and 4.5% loss on the servers' paths |
 | `threads:8437` | a mean of 74% for 7 s while workers kept stalling, which is [known](bugs/stalls-cost-the-floor.md) |
 | `extremes:8719` | a second of 88.8%, while a server waited 413 ms for a core |
-| `churn_threads:8876`, `mixed:9020` | the floor |
+| `churn_threads:8876` | a second of 87.5%, with one server on a path of 40 ms |
+| `mixed:9020` | a second of 89.5%, with 24 ms added to the paths |
 
 In four more (`thin`, `few`, `storm` and `ghosts`) the checker printed misses that the manual lists.
