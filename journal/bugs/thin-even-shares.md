@@ -44,4 +44,6 @@ The second checker saw 82% over a stretch of an outage on a starved host, in tra
 | 100 ms | 81% | 81% |
 | 200 ms | 65% | 58% |
 
-Without stalls the whole run got 98% on both, and with them the later commit got up to 0.7 points less. `ThinShare.KnownIssueInTrainsHasNoPoorStretch` keeps the case.
+Without stalls the whole run got 98% on both, and with them the later commit got up to 0.7 points less. `ThinShare.InTrainsHasNoPoorStretch` keeps the case.
+
+`ThinShare.InTrainsHasNoPoorStretch` has passed since the changes that brought [pacing](dip-after-a-move.md), and is now an ordinary test. The other cases still show.

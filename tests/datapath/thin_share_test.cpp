@@ -91,7 +91,7 @@ TEST_F(ThinShare, OfLongAndShortPacketsRarelyHasAPoorSecond) {
 }
 
 // The second checker's trains, each worth 576 ms of the share. The whole outage gets 98%.
-TEST_F(ThinShare, KnownIssueInTrainsHasNoPoorStretch) {
+TEST_F(ThinShare, InTrainsHasNoPoorStretch) {
   add_group(1);
   for (int tick = 0; tick < 30'000; ++tick, pass(10ms)) {
     gates.set_ladder(now, {.headless_until = now + 390ms, .even = kWholeCap / kServers});
@@ -107,7 +107,7 @@ TEST_F(ThinShare, KnownIssueInTrainsHasNoPoorStretch) {
   double least = 1;
   for (Instant from = start + 3s; from + 3s < now; from += 30ms)
     least = std::min(least, part_of_share(from, 2500ms));
-  known_issue::fails("thin-even-shares", [&] { EXPECT_GE(least, 0.9); });
+  EXPECT_GE(least, 0.9);
 }
 
 TEST_F(ThinShare, KnownIssueOfJumboAndShortPacketsHasNoPoorSecond) {
