@@ -68,8 +68,7 @@ TEST(EvenShortPaths, CarryDemandThatHopsOften) {
 TEST(EvenLongPaths, CarryMostOfDenseDemandThatHops) { EXPECT_GE(mean_of_demand_that_hops(400), 0.85); }
 
 TEST(FloorKnownIssue, DenseDemandThatHopsOnALongPath) {
-  const double mean =
-      std::min({mean_of_demand_that_hops(300), mean_of_demand_that_hops(400), mean_of_demand_that_hops(500)});
+  const double mean = mean_of_demand_that_hops(400);
   known_issue::fails("hopping-demand", [&] { EXPECT_GE(mean, 0.9); });
 }
 

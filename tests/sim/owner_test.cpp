@@ -154,37 +154,28 @@ TEST(ScriptedOwner, NoneIsChosenWhileOnlyADeadReplicaHoldsAnAcknowledgedChange) 
 
 // The owner prices tokens by its own copy of the cap. Slow paths first make the two replicas that reach the
 // servers slow to challenge each other, and a stuck disk keeps the lead from the last owner.
-audit::Report play_lagging_owner(std::uint32_t mbps, std::uint64_t seed) {
-  Story story(37s, seed);
-  story.script.offer(story.group, {.start = 26s,
-                                   .end = kForever,
-                                   .rate = scenario::mbps(100),
-                                   .bytes = 1500,
-                                   .pacing = scenario::Pacing::kBurst,
-                                   .burst = 8,
-                                   .servers = {0, 1, 2, 3}});
-  story.script.fault(0s, "partition", "a2", "s0-3");
-  for (const Duration at : {1s, 3s, 5s, 7s, 9s, 11s, 14s, 16s, 23s, 25s}) {
-    story.script.fault(at, "degrade", "owner", "delay_ms=40");
-    story.script.fault(at + 1400ms, "heal");
-    story.script.fault(at + 1400ms, "partition", "a2", "s0-3");
-  }
-  story.mishap(27s, Mishap::Kind::kStuckDisk, "owner", 2s);
-  story.script.change(27100ms, {.group = story.group, .caps = {scenario::mbps(41), scenario::mbps(41)}});
-  story.mishap(29s, Mishap::Kind::kSlowLog, "owner", 9s);
-  story.script.change(31s, {.group = story.group, .caps = {scenario::mbps(mbps), scenario::mbps(mbps)}});
-  return story.play();
-}
-
-// Every seed must keep every promise. But a client that happens to ask the lagging replica is answered too
-// late for the floor to be scored, so seeds are played until one scores it to the end.
 TEST(ScriptedOwner, OneThatLagsKeepsNoOldCapInForce) {
   for (const std::uint32_t mbps : {10, 70}) {
     SCOPED_TRACE(mbps);
-    bool scored = false;
-    for (std::uint64_t seed = 1; seed <= 5 && !scored; ++seed)
-      scored = play_lagging_owner(mbps, seed).watched.at(0).floor_scored_until > 36900ms;
-    EXPECT_TRUE(scored);
+    Story story(37s);
+    story.script.offer(story.group, {.start = 26s,
+                                     .end = kForever,
+                                     .rate = scenario::mbps(100),
+                                     .bytes = 1500,
+                                     .pacing = scenario::Pacing::kBurst,
+                                     .burst = 8,
+                                     .servers = {0, 1, 2, 3}});
+    story.script.fault(0s, "partition", "a2", "s0-3");
+    for (const Duration at : {1s, 3s, 5s, 7s, 9s, 11s, 14s, 16s, 23s, 25s}) {
+      story.script.fault(at, "degrade", "owner", "delay_ms=40");
+      story.script.fault(at + 1400ms, "heal");
+      story.script.fault(at + 1400ms, "partition", "a2", "s0-3");
+    }
+    story.mishap(27s, Mishap::Kind::kStuckDisk, "owner", 2s);
+    story.script.change(27100ms, {.group = story.group, .caps = {scenario::mbps(41), scenario::mbps(41)}});
+    story.mishap(29s, Mishap::Kind::kSlowLog, "owner", 9s);
+    story.script.change(31s, {.group = story.group, .caps = {scenario::mbps(mbps), scenario::mbps(mbps)}});
+    story.expect_floor_owed_and_kept_to_the_end();
   }
 }
 
