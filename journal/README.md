@@ -56,6 +56,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [kernel-path](kernel-path.md): A BPF program polices plain IP, in memory that it shares with the daemon.
 - [address-table](address-table.md): The table that finds an address's group.
 - [workers](workers.md): Packets are policed on many cores without a lock.
+- [whole-batches](whole-batches.md): One call of the library runs a batch, and a missed step is named.
 - [cores](cores.md): A faster packet path, and the first use of several threads. **Partly superseded** by [workers](workers.md).
 - [wake-ups](wake-ups.md): Fewer wake-ups for a server with little traffic.
 - [ordinary-network](ordinary-network.md): ARP, offloads and MTU with stock Linux tunnels.

@@ -46,8 +46,6 @@ tidegate_tunnel frame_source(const struct rte_mbuf* frame) {
 }
 
 void frame_mark(struct rte_mbuf* frame) {
-  const struct datagram datagram = frame_datagram(frame);
-  tidegate_mark_vxlan(datagram.bytes, datagram.size);
   struct rte_ipv4_hdr* ip = ip_of(frame);
   if (ip->type_of_service & RTE_IPV4_HDR_ECN_MASK) ip->type_of_service |= RTE_IPV4_HDR_ECN_CE;
 }

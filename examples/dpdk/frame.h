@@ -28,7 +28,7 @@ struct datagram frame_datagram(const struct rte_mbuf* frame);
 /* The outer source of such a frame. */
 tidegate_tunnel frame_source(const struct rte_mbuf* frame);
 
-/* Sets "congestion experienced" in the inner header, and in the outer one if the tunnel carries ECN. */
+/* Sets "congestion experienced" in the outer header, if the tunnel carries ECN. */
 void frame_mark(struct rte_mbuf* frame);
 
 /* Addresses it to the next hop, by way of the router that it came from. */

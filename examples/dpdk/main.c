@@ -56,9 +56,8 @@ static void stop_workers(struct worker* workers, uint16_t count) {
   rte_eal_mp_wait_lcore();
   for (uint16_t i = 0; i < count; ++i) {
     printf("worker %u: sent %" PRIu64 " held %" PRIu64 " marked %" PRIu64 " dropped %" PRIu64 "\n", i,
-           workers[i].sent, workers[i].waited, workers[i].marked, workers[i].dropped);
+           workers[i].sent, workers[i].most_held, workers[i].marked, workers[i].dropped);
   }
-  rte_free(workers);
 }
 
 int main(int argc, char** argv) {
@@ -86,7 +85,8 @@ int main(int argc, char** argv) {
   struct worker* workers = launch_workers(server, count, addresses);
   control(server, &workers[0]);
   stop_workers(workers, count);
-  tidegate_close(server);
+  tidegate_close(server); /* It frees the packets that are still held, by the workers' callback. */
+  rte_free(workers);
   port_stop();
   return rte_eal_cleanup();
 }

@@ -16,9 +16,7 @@ struct worker {
   atomic_bool stop;
   _Atomic uint64_t overflowed; /* Not reported yet. */
 
-  uint64_t sent, waited, marked, dropped;
-  tidegate_losses losses;                      /* In this batch. */
-  struct rte_mbuf* held[TIDEGATE_MAX_TICKETS]; /* By ticket. */
+  uint64_t sent, most_held, marked, dropped;
 } __rte_cache_aligned;
 /* NOLINTEND(readability-identifier-naming) */
 

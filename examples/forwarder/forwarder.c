@@ -11,14 +11,11 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
-#include <sys/uio.h>
 #include <tidegate/tidegate.h>
 
 static volatile sig_atomic_t stopping;
-static tidegate_server* server;
 static int data_socket;
 static struct sockaddr_in next_hop;
-static struct iovec held[TIDEGATE_MAX_TICKETS];
 
 static void on_signal(int number) { stopping = number; }
 
@@ -27,61 +24,45 @@ static struct sockaddr_in loopback(const char* port) {
       .sin_family = AF_INET, .sin_port = htons(atoi(port)), .sin_addr.s_addr = htonl(INADDR_LOOPBACK)};
 }
 
-static bool send_on(const void* datagram, size_t size) {
-  return sendto(data_socket, datagram, size, MSG_DONTWAIT, (const struct sockaddr*)&next_hop,
-                sizeof next_hop) >= 0;
+static void free_packets(void* context, const tidegate_buffer* buffers, size_t count) {
+  (void)context;
+  for (size_t i = 0; i < count; ++i) free(buffers[i].bytes);
 }
 
-static void forward(const void* datagram, size_t size) {
-  tidegate_packet packet;
-  if (!tidegate_parse_vxlan(datagram, size, &packet)) return;
-  const bool may_leave = tidegate_may_send(server) || tidegate_may_send_late(server, &packet);
-  if (!may_leave || !send_on(datagram, size)) tidegate_unsent(server, &packet, 1);
+static size_t send_packets(void* context, const tidegate_buffer* buffers, size_t count) {
+  size_t sent = 0;
+  while (sent < count && sendto(data_socket, buffers[sent].bytes, buffers[sent].size, MSG_DONTWAIT,
+                                (const struct sockaddr*)&next_hop, sizeof next_hop) >= 0)
+    ++sent;
+  free_packets(context, buffers, sent);
+  return sent;
 }
 
-static void send_released_packets(void) {
-  size_t count = 0;
-  const tidegate_decision* released = tidegate_release(server, &count);
-  for (size_t i = 0; i < count; ++i) {
-    const struct iovec packet = held[released[i].ticket];
-    if (released[i].verdict == TIDEGATE_FORWARD && packet.iov_base) forward(packet.iov_base, packet.iov_len);
-    free(packet.iov_base);
-  }
-}
-
-static bool passes_uncharged(const void* datagram, size_t size, const struct sockaddr_in* sender) {
-  tidegate_tunnel from = {.port = sender->sin_port};
-  memcpy(from.address, &sender->sin_addr, sizeof sender->sin_addr);
-  return tidegate_passes_uncharged(server, datagram, size, &from);
-}
-
-static void police_one_packet(void) {
+/* Returns how many packets it has read: one or none. */
+static size_t receive_packet(tidegate_buffer* buffer) {
   char datagram[9216];
   struct sockaddr_in sender = {0};
   const ssize_t size = recvfrom(data_socket, datagram, sizeof datagram, MSG_DONTWAIT,
                                 (struct sockaddr*)&sender, &(socklen_t){sizeof sender});
-  if (size < 0) return;
-  if (passes_uncharged(datagram, size, &sender)) {
-    send_on(datagram, size);
-    return;
-  }
-  tidegate_packet packet;
-  if (!tidegate_parse_vxlan(datagram, size, &packet)) return;
-
-  tidegate_decision decision;
-  tidegate_admit(server, &packet, 1, &decision);
-  if (decision.verdict == TIDEGATE_FORWARD) forward(datagram, size);
-  if (decision.verdict == TIDEGATE_HOLD) {
-    void* const copy = malloc(size);
-    held[decision.ticket] = (struct iovec){copy ? memcpy(copy, datagram, size) : NULL, size};
-  }
+  void* const copy = size > 0 ? malloc(size) : NULL;
+  if (!copy) return 0;
+  *buffer =
+      (tidegate_buffer){.bytes = memcpy(copy, datagram, size), .size = size, .from.port = sender.sin_port};
+  memcpy(buffer->from.address, &sender.sin_addr, sizeof sender.sin_addr);
+  return 1;
 }
 
-static void wait_for_work(void) {
+static void forward_until_stopped(tidegate_server* server) {
+  const tidegate_data_plane plane = {.format = TIDEGATE_VXLAN, .send = send_packets, .free = free_packets};
   struct pollfd inputs[] = {{.fd = data_socket, .events = POLLIN},
                             {.fd = tidegate_fd(server), .events = POLLIN}};
-  const int64_t timeout = tidegate_timeout_ns(server);
-  ppoll(inputs, 2, &(struct timespec){timeout / 1000000000, timeout % 1000000000}, NULL);
+  while (!tidegate_has_left(server)) {
+    if (stopping) tidegate_leave(server);
+    tidegate_buffer buffer;
+    const size_t count = receive_packet(&buffer);
+    const int64_t timeout = tidegate_run(server, &buffer, count, &plane);
+    ppoll(inputs, 2, &(struct timespec){timeout / 1000000000, timeout % 1000000000}, NULL);
+  }
 }
 
 int main(int argc, char** argv) {
@@ -97,7 +78,7 @@ int main(int argc, char** argv) {
     return 1;
   }
   char error[256];
-  server = tidegate_open(argv[1], argv[2], error, sizeof error);
+  tidegate_server* const server = tidegate_open(argv[1], argv[2], error, sizeof error);
   if (!server) {
     fprintf(stderr, "%s\n", error);
     return 1;
@@ -105,14 +86,7 @@ int main(int argc, char** argv) {
 
   signal(SIGTERM, on_signal);
   signal(SIGINT, on_signal);
-  while (!tidegate_has_left(server)) {
-    wait_for_work();
-    if (stopping) tidegate_leave(server);
-    tidegate_serve(server);
-    send_released_packets();
-    police_one_packet();
-    tidegate_sent(server);
-  }
+  forward_until_stopped(server);
   tidegate_close(server);
   return 0;
 }

@@ -1,13 +1,14 @@
 /* tidegate's policing core and lease client, for a data plane that moves the packets itself.
  *
- * A tidegate_server is one server of a region. Use it from one thread at a time, in this cycle:
+ * A tidegate_server is one server of a region. Give your packets to tidegate_run(), or on several cores to
+ * tidegate_worker_run(), which call you back to send or to free each one. See "Whole batches" at the end.
+ *
+ * A data plane that cannot be called back takes the steps of a batch itself. On one thread, they are:
  *
  *   tidegate_serve()                          when tidegate_fd() is readable or the timeout has passed
  *   tidegate_release(), tidegate_admit()      decide held and new packets
  *   send those that pass, released ones first, while tidegate_may_send()
  *   tidegate_sent()
- *
- * To police on several cores, open it with workers: see the second half of this file.
  *
  * Only tidegate_open(), tidegate_open_with(), tidegate_wait() and tidegate_close() wait for the network or
  * the disk.
@@ -82,6 +83,9 @@ bool tidegate_passes_uncharged(tidegate_server* server, const void* datagram, si
 /* Fills in `packet` from a VXLAN datagram. Returns false if the datagram must be dropped as malformed. */
 bool tidegate_parse_vxlan(const void* datagram, size_t size, tidegate_packet* packet);
 
+/* The same for a plain IPv4 or IPv6 packet. `size` is all of it, but only its first 40 bytes are read. */
+bool tidegate_parse_ip(const void* ip, size_t size, tidegate_packet* packet);
+
 /* Writes one decision for each packet. Keep a packet that gets TIDEGATE_HOLD under its ticket. */
 void tidegate_admit(tidegate_server* server, const tidegate_packet* packets, size_t count,
                     tidegate_decision* decisions);
@@ -109,6 +113,10 @@ void tidegate_sent(tidegate_server* server);
 /* Whether routers should send this server traffic. The health port's /readyz says the same. */
 bool tidegate_ready(const tidegate_server* server);
 
+/* NULL, unless the data plane has left a step out for a second. The server is then not ready, and this
+ * sentence is also in its log and in the answer of /readyz. Any thread may ask. */
+const char* tidegate_missed_duty(const tidegate_server* server);
+
 /* Begins a planned stop. Keep the cycle running until tidegate_has_left(). */
 void tidegate_leave(tidegate_server* server);
 bool tidegate_has_left(const tidegate_server* server);
@@ -118,7 +126,8 @@ bool tidegate_has_left(const tidegate_server* server);
  * A server that is opened with workers has one control thread, which you start and place. It loops over
  * tidegate_wait() and tidegate_serve(), and alone calls tidegate_fd(), tidegate_timeout_ns(),
  * tidegate_ready(), tidegate_leave() and tidegate_has_left(). Nobody calls tidegate_admit(),
- * tidegate_release() or tidegate_sent(). Each packet core has a worker, and repeats this batch:
+ * tidegate_release() or tidegate_sent(). Each packet core has a worker, and repeats tidegate_worker_run(), or
+ * these steps:
  *
  *   now = tidegate_now_ns()
  *   tidegate_worker_release(), tidegate_worker_admit()
@@ -221,6 +230,55 @@ void tidegate_worker_count_losses(tidegate_worker* worker, const tidegate_losses
 /* Marks the IP packet in a VXLAN datagram that tidegate_parse_vxlan() has accepted, and mends its checksum.
  * The outer headers are yours. */
 void tidegate_mark_vxlan(void* datagram, size_t size);
+
+/* The same for a packet that tidegate_parse_ip() has accepted. */
+void tidegate_mark_ip(void* ip, size_t size);
+
+/* ---- Whole batches
+ *
+ * These calls parse, police, hold, mark and bill, and keep each flow's order and every deadline. Do not mix
+ * them with the single steps on one worker. */
+
+/* One packet in your memory. It must stay there, unchanged, until a callback gets it. */
+typedef struct tidegate_buffer {
+  void* bytes; /* Only the first 128 have to lie together. */
+  size_t size;
+  void* handle;         /* Yours, such as an mbuf. */
+  tidegate_tunnel from; /* Only for VXLAN. */
+  bool marked; /* For `send`: the IP packet has been marked as congested, so mark your outer header too. */
+} tidegate_buffer;
+
+typedef enum tidegate_format {
+  TIDEGATE_PLAIN_IP, /* `bytes` starts at the IP header. */
+  TIDEGATE_VXLAN     /* `bytes` is the UDP payload. */
+} tidegate_format;
+
+/* No callback gets more buffers at once. */
+#define TIDEGATE_MAX_BURST 32
+
+/* The callbacks run inside the batch's call, and must neither wait nor call the library. Always give a
+ * worker the same. */
+typedef struct tidegate_data_plane {
+  tidegate_format format;
+  void* context;
+
+  /* Sends the buffers in order, at once, and returns how many have left, which are yours again. The rest go
+   * to `free`, and are not billed. */
+  size_t (*send)(void* context, const tidegate_buffer* buffers, size_t count);
+
+  /* Takes back buffers that are dropped. tidegate_close() calls it for those that are still held. */
+  void (*free)(void* context, const tidegate_buffer* buffers, size_t count);
+} tidegate_data_plane;
+
+/* Takes over any number of new packets, and sends or frees all that are decided, held ones first. Returns the
+ * nanoseconds within which it must run again, even without packets. */
+int64_t tidegate_worker_run(tidegate_worker* worker, const tidegate_buffer* buffers, size_t count,
+                            const tidegate_data_plane* plane);
+
+/* The same for a server without workers. It includes tidegate_serve(), so run it also when tidegate_fd() is
+ * readable. */
+int64_t tidegate_run(tidegate_server* server, const tidegate_buffer* buffers, size_t count,
+                     const tidegate_data_plane* plane);
 
 #ifdef __cplusplus
 }

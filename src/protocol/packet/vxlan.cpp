@@ -23,8 +23,6 @@ constexpr unsigned kEtherServiceVlan = 0x88a8;
 constexpr unsigned kEtherOldServiceVlan = 0x9100;
 constexpr std::size_t kVlanTagBytes = 4;
 constexpr int kMaxVlanTags = 2;
-constexpr std::size_t kMinEthernetPayload = 46;
-constexpr std::size_t kFrameChecksumBytes = 4;  // RFC 7348 leaves it out; some senders do not.
 constexpr std::size_t kArpBytes = 28;
 constexpr unsigned kIcmpv6 = 58;
 constexpr unsigned kNeighbourSolicitation = 135;
@@ -37,46 +35,8 @@ constexpr unsigned kUnroutedHopLimit = 255;
 constexpr unsigned kHopLimit = 64;
 constexpr unsigned kDiscardPort = 9;
 
-// Where the ECN field lies in the second byte of each IP header.
-constexpr std::byte kIpv4Ecn{0x03};
-constexpr std::byte kIpv6Ecn{0x30};
-
 bool is_vlan_tag(unsigned type) {
   return type == kEtherCustomerVlan || type == kEtherServiceVlan || type == kEtherOldServiceVlan;
-}
-
-PacketFault check_length(Bytes ip, std::size_t length) {
-  if (length > ip.size()) return PacketFault::kTruncated;
-  const std::size_t padded = std::max(length, kMinEthernetPayload) + kFrameChecksumBytes;
-  return ip.size() > padded ? PacketFault::kTrailingData : PacketFault::kNone;
-}
-
-// Linux's BIG TCP leaves 0 in a length field that is too small.
-bool is_big_tcp(Bytes ip, unsigned length_field, unsigned protocol) {
-  return length_field == 0 && protocol == kTcp && ip.size() > UINT16_MAX;
-}
-
-PacketFault parse_ipv4(Bytes ip, PacketHeader& header) {
-  if (ip.size() < kIpv4HeaderBytes) return PacketFault::kTruncated;
-  const std::size_t header_bytes = ipv4_header_bytes(ip);
-  header.length = is_big_tcp(ip, read16(ip, 2), read8(ip, 9)) ? ip.size() : read16(ip, 2);
-  if (read8(ip, 0) >> 4U != 4 || header_bytes < kIpv4HeaderBytes || header.length < header_bytes) {
-    return PacketFault::kBadIpHeader;
-  }
-  header.source = load_address(Family::kIpv4, &ip[12]);
-  header.destination = load_address(Family::kIpv4, &ip[16]);
-  header.markable = (ip[1] & kIpv4Ecn) != std::byte{0};
-  return check_length(ip, header.length);
-}
-
-PacketFault parse_ipv6(Bytes ip, PacketHeader& header) {
-  if (ip.size() < kIpv6HeaderBytes) return PacketFault::kTruncated;
-  if (std::to_integer<unsigned>(ip[0]) >> 4U != 6) return PacketFault::kBadIpHeader;
-  header.length = is_big_tcp(ip, read16(ip, 4), read8(ip, 6)) ? ip.size() : kIpv6HeaderBytes + read16(ip, 4);
-  header.source = load_address(Family::kIpv6, &ip[8]);
-  header.destination = load_address(Family::kIpv6, &ip[24]);
-  header.markable = (ip[1] & kIpv6Ecn) != std::byte{0};
-  return check_length(ip, header.length);
 }
 
 // RFC 826: a request or a reply, for IPv4 over Ethernet.
@@ -183,18 +143,7 @@ std::size_t inner_flow_hash(Bytes datagram) {
                       has_ports ? read32(payload, 0) : 0);
 }
 
-void mark_congestion(Writable datagram) {
-  const Writable ip = datagram.subspan(inner_offset(datagram));
-  if (read8(ip, 0) >> 4U == 6) {
-    ip[1] |= kIpv6Ecn;
-    return;
-  }
-  // Updated as in RFC 1624 rather than computed afresh, so that a damaged header stays invalid.
-  const unsigned old_word = read16(ip, 0);
-  ip[1] |= kIpv4Ecn;
-  const unsigned without_word = (~read16(ip, kIpv4ChecksumOffset) & 0xffffU) + (~old_word & 0xffffU);
-  write16(ip, kIpv4ChecksumOffset, ~ones_sum(ip.first(2), without_word));
-}
+void mark_congestion(Writable datagram) { mark_ip_congestion(datagram.subspan(inner_offset(datagram))); }
 
 std::size_t build_vxlan(const PacketHeader& header, std::span<std::byte> buffer) {
   const Family family = header.source.family;

@@ -6,21 +6,10 @@
 #include <optional>
 #include <span>
 
-#include "packet/header.h"
+#include "packet/ip.h"
 
 // VXLAN (RFC 7348): 8 bytes of header, then an Ethernet frame without its checksum.
 namespace tidegate {
-
-// Why a datagram yields no packet to police.
-enum class PacketFault : std::uint8_t {
-  kNone,
-  kTruncated,     // It ends inside a header, or before the length that its IP header gives.
-  kNotVxlan,      // The flag that marks a valid network identifier is clear.
-  kArp,           // It is well-formed ARP for IPv4. The header has the sender's and the target's address.
-  kNotIp,         // The frame carries something else, or has more than two VLAN tags.
-  kBadIpHeader,   // The version or a length makes no sense.
-  kTrailingData,  // More follows the IP packet than Ethernet pads with. It would travel uncharged.
-};
 
 // Reads a UDP payload. `header` is meaningful only on kNone and kArp.
 [[nodiscard]] PacketFault parse_vxlan(std::span<const std::byte> datagram, PacketHeader& header);

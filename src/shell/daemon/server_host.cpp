@@ -94,7 +94,9 @@ absl::Status ServerHost::open_health_port(const std::string& address, const std:
     reply(alive() ? plain_answer(true, "ok") : plain_answer(false, "stuck"));
   };
   const auto readiness = [this, alive](const http::Request&, const http::Reply& reply) {
-    reply(plain_answer(ready_ && alive(), to_string(lease_state_)));
+    const char* const duty = missed_duty_;
+    reply(duty != nullptr ? plain_answer(false, duty)
+                          : plain_answer(ready_ && alive(), to_string(lease_state_)));
   };
   http::Router router;
   router.add({"GET", "/healthz", http::Access::kPublic, health});
@@ -142,6 +144,12 @@ Instant ServerHost::flush() {
   }
   last_flush_.store(now, std::memory_order_relaxed);
   return deadline_;
+}
+
+void ServerHost::set_missed_duty(const char* duty) {
+  if (missed_duty_.exchange(duty) == duty) return;
+  if (duty != nullptr) spdlog::error("{}", duty);
+  node_->set_can_send(duty == nullptr);
 }
 
 void ServerHost::leave() {

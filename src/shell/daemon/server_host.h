@@ -52,6 +52,11 @@ class ServerHost {
   [[nodiscard]] Monitor& monitor() { return *monitor_; }
   [[nodiscard]] Reminders& reminders() { return *reminders_; }
 
+  // For a data plane that embeds the server. Unless it is null, the server is not ready, and gives this
+  // reason. The text must last for ever.
+  void set_missed_duty(const char* duty);
+  [[nodiscard]] const char* missed_duty() const { return missed_duty_; }
+
   void leave();
   [[nodiscard]] bool has_left() const;
 
@@ -100,6 +105,7 @@ class ServerHost {
   std::atomic<Instant> last_flush_ = kLongAgo;
   std::atomic<LeaseState> lease_state_ = LeaseState::kStarting;
   std::atomic<bool> ready_ = false;
+  std::atomic<const char*> missed_duty_ = nullptr;
   std::unique_ptr<http::Server> health_;
 };
 

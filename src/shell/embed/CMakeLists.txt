@@ -1,5 +1,5 @@
 # libtidegate exports the C interface alone, so its users need none of its dependencies' headers.
-add_library(tidegate_library SHARED library.cpp library_log.cpp workers.cpp)
+add_library(tidegate_library SHARED duties.cpp library.cpp library_log.cpp whole_batch.cpp workers.cpp)
 target_link_libraries(tidegate_library PRIVATE tidegate_daemon)
 # mold would also take in archive members that nothing calls, and with them libraft and libcsv.
 target_link_options(tidegate_library PRIVATE -fuse-ld=bfd LINKER:--exclude-libs,ALL LINKER:--as-needed)

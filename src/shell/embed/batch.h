@@ -15,7 +15,7 @@ static_assert(TIDEGATE_FORWARD == static_cast<int>(Verdict::kForward) &&
               TIDEGATE_HOLD == static_cast<int>(Verdict::kHold) &&
               TIDEGATE_MARK == static_cast<int>(Verdict::kMark));
 
-inline constexpr std::size_t kRun = 32;
+inline constexpr std::size_t kRun = TIDEGATE_MAX_BURST;
 
 // An IP header. A packet that costs nothing could not be accounted for.
 inline constexpr std::uint32_t kShortestPacket = 20;
@@ -35,18 +35,21 @@ inline constexpr std::uint32_t kLongestPacket = 1U << 17U;
 }
 
 // The library cannot see what the data plane does with a packet, so it counts those that pass as forwarded.
-inline void hand_over(std::span<const Decision> decisions, tidegate_decision* out, PacketCounters& counters) {
+inline void hand_over(std::span<const Decision> decisions, tidegate_decision* out, tidegate_worker& worker) {
   std::uint64_t passed = 0;
   for (const Decision& decision : decisions) {
     *out++ = {static_cast<tidegate_verdict>(decision.verdict), decision.ticket};
     passed += passes(decision.verdict) ? 1 : 0;
   }
-  counters.forwarded.add(passed);
+  worker.counters.forwarded.add(passed);
+  if (!decisions.empty()) worker.duties->owe(Duties::kEndBatch);
+  if (passed > 0) worker.duties->owe(Duties::kAskDeadline);
+  if (worker.worker.held() > 0) worker.duties->owe(Duties::kRelease);
 }
 
 // Calls `admit(first, headers, decisions)` for each run of packets whose lengths make sense.
 inline void admit_runs(std::span<const tidegate_packet> packets, bool may_mark, tidegate_decision* out,
-                       PacketCounters& counters, const auto& admit) {
+                       tidegate_worker& worker, const auto& admit) {
   std::array<PacketHeader, kRun> headers;
   std::array<Decision, kRun> decisions;
   for (std::size_t first = 0; first < packets.size();) {
@@ -57,14 +60,14 @@ inline void admit_runs(std::span<const tidegate_packet> packets, bool may_mark, 
     }
     if (count == 0) {
       out[first++] = {TIDEGATE_DROP, 0};
-      counters.malformed.add(1);
+      worker.counters.malformed.add(1);
       continue;
     }
     admit(first, std::span<const PacketHeader>(headers).first(count), std::span(decisions).first(count));
-    hand_over(std::span(decisions).first(count), out + first, counters);
+    hand_over(std::span(decisions).first(count), out + first, worker);
     first += count;
   }
-  counters.received.add(packets.size());
+  worker.counters.received.add(packets.size());
 }
 
 }  // namespace tidegate::embed

@@ -5,13 +5,12 @@
 #include <vector>
 
 #include "daemon/server_host.h"
+#include "embed/c_interface.h"
+#include "embed/duties.h"
+#include "embed/held_buffers.h"
 #include "embed/library_log.h"
 #include "node/neighbour_gate.h"
 #include "node/worker.h"
-
-#pragma GCC visibility push(default)
-#include "tidegate/tidegate.h"
-#pragma GCC visibility pop
 
 // What the C interface's handles point to.
 
@@ -19,6 +18,8 @@
 struct alignas(64) tidegate_worker {  // NOLINT(readability-identifier-naming): C's name.
   // When what has passed in this batch must have left. kLongAgo if it may not leave any more.
   [[nodiscard]] tidegate::Instant deadline() const;
+
+  [[nodiscard]] bool may_send_late(const tidegate::PacketHeader& header) const;
 
   // Before the batch ends. A data plane that was never allowed to send has sent nothing.
   void close_books();
@@ -28,7 +29,10 @@ struct alignas(64) tidegate_worker {  // NOLINT(readability-identifier-naming): 
   tidegate::Reminders& reminders;
   tidegate::Instant origin;  // Of the caller's readings of the clock.
   std::unique_ptr<tidegate::NeighbourGate> neighbours = std::make_unique<tidegate::NeighbourGate>(worker);
+  std::unique_ptr<tidegate::embed::Duties> duties = std::make_unique<tidegate::embed::Duties>();
+  std::unique_ptr<tidegate::embed::HeldBuffers> held = std::make_unique<tidegate::embed::HeldBuffers>();
   mutable std::uint64_t waited_for = 0;
+  std::vector<tidegate::Decision> released{};  // Only in the one-thread cycle.
 
   // In this batch.
   bool has_admitted = false;
@@ -40,13 +44,16 @@ struct tidegate_server {  // NOLINT(readability-identifier-naming): C's name.
   tidegate_server(tidegate::NodeId self, const tidegate::ServerHost::Options& options)
       : host(self, options) {}
 
+  // That of the one-thread cycle.
+  [[nodiscard]] tidegate_worker& only_worker() const;
+
+  // On the control thread. The server is not ready while its data plane leaves a duty out.
+  void check_duties();
+
   std::shared_ptr<tidegate::LogThread> log = tidegate::embed::open_log();
   mutable tidegate::ServerHost host;
   tidegate::Instant deadline = tidegate::kLongAgo;
-  std::vector<tidegate_worker> workers;
-
-  // Without workers.
-  std::optional<tidegate_worker> own_worker;
-  std::vector<tidegate::Decision> decisions;
-  std::vector<tidegate_decision> released;
+  tidegate::Instant next_duty_check = tidegate::kLongAgo;
+  mutable std::vector<tidegate_worker> workers;  // Without workers, the cycle's own.
+  std::vector<tidegate_decision> released;       // Only in that cycle.
 };

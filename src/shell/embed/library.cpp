@@ -29,27 +29,46 @@ absl::StatusOr<std::unique_ptr<tidegate_server>> open_server(const char* region_
   auto server =
       std::make_unique<tidegate_server>(*self, ServerHost::Options{options.workers, options.never_hold});
   TIDEGATE_TRY(server->host.start(file, nullptr));
-  const auto worker_at = [&host = server->host](std::uint32_t index) {
-    return tidegate_worker{host.node().worker(index), host.counters(index), host.reminders(), clock_origin()};
-  };
-  for (std::uint32_t i = 0; i < options.workers; ++i) server->workers.push_back(worker_at(i));
-  if (options.workers == 0) server->own_worker.emplace(worker_at(0));
+  ServerHost& host = server->host;
+  for (std::uint32_t i = 0; i < std::max(1U, options.workers); ++i)
+    server->workers.push_back({host.node().worker(i), host.counters(i), host.reminders(), clock_origin()});
   return server;
 } catch (const std::exception& error) {
   return absl::InternalError(error.what());
 }
 
-ServerNode& node_without_workers(const tidegate_server* server) {
-  check(server->workers.empty(), "a server with workers polices through them alone");
-  return server->host.node();
-}
-
-auto& own_worker(auto* server) {
-  check(server->own_worker.has_value(), "a server with workers polices through them alone");
-  return *server->own_worker;
+bool parse_with(const auto& parse, const void* bytes, size_t size, tidegate_packet* packet) {
+  PacketHeader header;
+  if (parse({static_cast<const std::byte*>(bytes), size}, header) != PacketFault::kNone) return false;
+  *packet = {.length = header.length,
+             .is_ipv6 = header.source.family == Family::kIpv6,
+             .ecn_capable = header.markable};
+  store_address(header.source, packet->source);
+  store_address(header.destination, packet->destination);
+  return true;
 }
 
 }  // namespace
+
+tidegate_worker& tidegate_server::only_worker() const {
+  check(!host.has_workers(), "a server with workers polices through them alone");
+  return workers.front();
+}
+
+// A duty counts as missed after a second. That is counted in looks, so a pause of the whole process is none.
+void tidegate_server::check_duties() {
+  constexpr Duration kLookGap = 100ms;
+  constexpr unsigned kLooks = 10;
+  const Instant now = local_now();
+  if (now < next_duty_check) return;
+  next_duty_check = now + kLookGap;
+  const char* missed = nullptr;
+  for (const tidegate_worker& worker : workers) {
+    if (const auto duty = worker.duties->look(kLooks))
+      missed = embed::Duties::describe(*duty, host.has_workers());
+  }
+  host.set_missed_duty(missed);
+}
 
 tidegate_server* tidegate_open(const char* region_file, const char* id, char* error, size_t error_size) {
   return tidegate_open_with(region_file, id, nullptr, error, error_size);
@@ -70,6 +89,7 @@ int tidegate_fd(const tidegate_server* server) { return server->host.loop().desc
 
 void tidegate_serve(tidegate_server* server) {
   server->host.serve(kLongAgo);
+  server->check_duties();
   server->deadline = server->host.flush();
 }
 
@@ -79,63 +99,63 @@ int64_t tidegate_timeout_ns(const tidegate_server* server) {
 }
 
 bool tidegate_parse_vxlan(const void* datagram, size_t size, tidegate_packet* packet) {
-  PacketHeader header;
-  if (parse_vxlan({static_cast<const std::byte*>(datagram), size}, header) != PacketFault::kNone)
-    return false;
-  *packet = {.length = header.length,
-             .is_ipv6 = header.source.family == Family::kIpv6,
-             .ecn_capable = header.markable};
-  store_address(header.source, packet->source);
-  store_address(header.destination, packet->destination);
-  return true;
+  return parse_with(parse_vxlan, datagram, size, packet);
+}
+
+bool tidegate_parse_ip(const void* ip, size_t size, tidegate_packet* packet) {
+  return parse_with(parse_ip, ip, size, packet);
 }
 
 bool tidegate_passes_uncharged(tidegate_server* server, const void* datagram, size_t size,
                                const tidegate_tunnel* from) {
-  return tidegate_worker_passes_uncharged(&own_worker(server), tidegate_now_ns(), datagram, size, from);
+  return tidegate_worker_passes_uncharged(&server->only_worker(), tidegate_now_ns(), datagram, size, from);
 }
 
 void tidegate_admit(tidegate_server* server, const tidegate_packet* packets, size_t count,
                     tidegate_decision* decisions) {
   const Instant now = local_now();
   // Programs from before `ecn_capable` leave anything in its place.
-  embed::admit_runs({packets, count}, false, decisions, server->host.counters(0),
+  embed::admit_runs({packets, count}, false, decisions, server->only_worker(),
                     [&](std::size_t, std::span<const PacketHeader> headers, std::span<Decision> run) {
-                      node_without_workers(server).admit(now, headers, run);
+                      server->host.node().admit(now, headers, run);
                     });
 }
 
 const tidegate_decision* tidegate_release(tidegate_server* server, size_t* count) {
-  server->decisions.clear();
-  node_without_workers(server).release(local_now(), server->decisions);
-  *count = server->decisions.size();
+  tidegate_worker& worker = server->only_worker();
+  worker.duties->fulfil(embed::Duties::kRelease);
+  worker.released.clear();
+  server->host.node().release(local_now(), worker.released);
+  *count = worker.released.size();
   server->released.resize(*count);
-  embed::hand_over(server->decisions, server->released.data(), server->host.counters(0));
+  embed::hand_over(worker.released, server->released.data(), worker);
   return server->released.data();
 }
 
 int64_t tidegate_send_deadline_ns(const tidegate_server* server) {
-  return to_duration(to_boot_time(own_worker(server).deadline())).count();
+  return to_duration(to_boot_time(server->only_worker().deadline())).count();
 }
 
 bool tidegate_may_send(const tidegate_server* server) {
-  return tidegate_worker_may_send(&own_worker(server));
+  return tidegate_worker_may_send(&server->only_worker());
 }
 
 bool tidegate_may_send_late(const tidegate_server* server, const tidegate_packet* packet) {
-  return tidegate_worker_may_send_late(&own_worker(server), packet);
+  return tidegate_worker_may_send_late(&server->only_worker(), packet);
 }
 
 void tidegate_unsent(tidegate_server* server, const tidegate_packet* packets, size_t count) {
-  tidegate_worker_unsent(&own_worker(server), packets, count);
+  tidegate_worker_unsent(&server->only_worker(), packets, count);
 }
 
 void tidegate_sent(tidegate_server* server) {
-  own_worker(server).close_books();
-  node_without_workers(server).sent(local_now());
+  server->only_worker().close_books();
+  server->host.node().sent(local_now());
 }
 
 bool tidegate_ready(const tidegate_server* server) { return server->host.node().ready(local_now()); }
+
+const char* tidegate_missed_duty(const tidegate_server* server) { return server->host.missed_duty(); }
 
 void tidegate_leave(tidegate_server* server) {
   server->host.leave();
@@ -155,3 +175,5 @@ int64_t tidegate_now_ns() { return (local_now() - clock_origin()).count(); }
 void tidegate_mark_vxlan(void* datagram, size_t size) {
   mark_congestion({static_cast<std::byte*>(datagram), size});
 }
+
+void tidegate_mark_ip(void* ip, size_t size) { mark_ip_congestion({static_cast<std::byte*>(ip), size}); }

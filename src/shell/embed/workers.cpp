@@ -32,6 +32,7 @@ void refresh(Worker& worker, std::span<const PacketHeader> headers, std::span<ti
 }  // namespace
 
 Instant tidegate_worker::deadline() const {
+  duties->fulfil(embed::Duties::kAskDeadline);
   const Instant deadline =
       worker.send_deadline([this](Instant until) { return reminders.spin_until_read(until, waited_for); });
   const bool allowed = local_now() < deadline;
@@ -39,19 +40,29 @@ Instant tidegate_worker::deadline() const {
   return allowed ? deadline : kLongAgo;
 }
 
+bool tidegate_worker::may_send_late(const PacketHeader& header) const {
+  duties->fulfil(embed::Duties::kAskDeadline);
+  const auto heed = [this](Instant until) { return reminders.spin_until_read(until, waited_for); };
+  const bool allowed = worker.may_leave_late(local_now(), header, heed);
+  was_allowed |= allowed;
+  return allowed;
+}
+
 void tidegate_worker::close_books() {
+  duties->fulfil(embed::Duties::kEndBatch);
+  worker.held() > 0 ? duties->owe(embed::Duties::kRelease) : duties->fulfil(embed::Duties::kRelease);
   if (was_refused && !was_allowed) worker.count_all_unsent();
   was_allowed = was_refused = false;
 }
 
 tidegate_worker* tidegate_worker_at(tidegate_server* server, uint32_t index) {
-  return index < server->workers.size() ? &server->workers[index] : nullptr;
+  return server->host.has_workers() && index < server->workers.size() ? &server->workers[index] : nullptr;
 }
 
 void tidegate_worker_admit(tidegate_worker* worker, int64_t now_ns, const tidegate_packet* packets,
                            size_t count, tidegate_decision* decisions) {
   worker->has_admitted |= count > 0;
-  embed::admit_runs({packets, count}, true, decisions, worker->counters,
+  embed::admit_runs({packets, count}, true, decisions, *worker,
                     [&](std::size_t, std::span<const PacketHeader> headers, std::span<Decision> run) {
                       worker->worker.admit(worker->origin + Duration{now_ns}, headers, run);
                     });
@@ -69,7 +80,7 @@ void tidegate_worker_admit_known(tidegate_worker* worker, int64_t now_ns, const 
     worker->worker.admit(worker->origin + Duration{now_ns}, headers, std::span(charges).first(known.size()),
                          run);
   };
-  embed::admit_runs({packets, count}, true, decisions, worker->counters, admit);
+  embed::admit_runs({packets, count}, true, decisions, *worker, admit);
 }
 
 bool tidegate_worker_passes_uncharged(tidegate_worker* worker, int64_t now_ns, const void* datagram,
@@ -94,12 +105,13 @@ bool tidegate_worker_passes_uncharged(tidegate_worker* worker, int64_t now_ns, c
 size_t tidegate_worker_release(tidegate_worker* worker, int64_t now_ns, tidegate_decision* released,
                                size_t room) {
   if (worker->worker.held() == 0) return 0;
+  worker->duties->fulfil(embed::Duties::kRelease);
   std::array<Decision, 512> run;
   std::size_t total = 0;
   for (std::size_t count = run.size(); count == run.size() && total < room; total += count) {
     count = worker->worker.release(worker->origin + Duration{now_ns},
                                    std::span(run).first(std::min(room - total, run.size())));
-    embed::hand_over(std::span(run).first(count), released + total, worker->counters);
+    embed::hand_over(std::span(run).first(count), released + total, *worker);
   }
   return total;
 }
@@ -118,15 +130,11 @@ int64_t tidegate_worker_deadline_ns(const tidegate_worker* worker) {
 bool tidegate_worker_may_send(const tidegate_worker* worker) { return worker->deadline() != kLongAgo; }
 
 bool tidegate_worker_may_send_late(const tidegate_worker* worker, const tidegate_packet* packet) {
-  const auto heed = [worker](Instant until) {
-    return worker->reminders.spin_until_read(until, worker->waited_for);
-  };
-  const bool allowed = worker->worker.may_leave_late(local_now(), embed::header_of(*packet, false), heed);
-  worker->was_allowed |= allowed;
-  return allowed;
+  return worker->may_send_late(embed::header_of(*packet, false));
 }
 
 void tidegate_worker_unsent(tidegate_worker* worker, const tidegate_packet* packets, size_t count) {
+  if (count > 0) worker->duties->fulfil(embed::Duties::kAskDeadline);
   for (const tidegate_packet& packet : std::span(packets, count))
     worker->worker.count_unsent(embed::header_of(packet, false));
 }

@@ -1,0 +1,182 @@
+// The calls that run a whole batch, and so take every duty off the data plane but moving the packets.
+#include <boost/container/static_vector.hpp>
+
+#include "embed/batch.h"
+#include "net/clock.h"
+#include "packet/vxlan.h"
+
+namespace tidegate::embed {
+namespace {
+
+// Nothing wakes a worker when the verdict on a held packet is ready.
+constexpr Duration kReleaseGap = 200us;
+constexpr Duration kIdleGap = 1s;
+
+template <typename Item>
+using Run = boost::container::static_vector<Item, kRun>;
+
+class WholeBatch {
+ public:
+  // With a `node`, this is also its control thread.
+  WholeBatch(tidegate_worker& handle, ServerNode* node, const tidegate_data_plane& plane)
+      : handle_(handle), worker_(handle.worker), node_(node), plane_(plane) {}
+
+  // Releases are a batch of their own, so that new packets do not share the short deadline of their tokens.
+  void run(std::span<const tidegate_buffer> buffers) {
+    if (worker_.held() > 0 || node_ != nullptr) {
+      release(local_now());
+      end();
+    }
+    for (std::size_t first = 0; first < buffers.size(); first += kRun)
+      admit(local_now(), buffers.subspan(first, std::min(kRun, buffers.size() - first)));
+    end();
+    worker_.rest();
+  }
+
+ private:
+  void release(Instant now) {
+    handle_.duties->owe(Duties::kEndBatch);
+    handle_.duties->fulfil(Duties::kRelease);
+    if (node_ != nullptr) {
+      handle_.released.clear();
+      node_->release(now, handle_.released);
+      return carry_out_releases(handle_.released);
+    }
+    std::array<Decision, kRun> decisions;
+    for (std::size_t count = kRun; count == kRun;) {
+      count = worker_.release(now, decisions);
+      carry_out_releases(std::span(decisions).first(count));
+    }
+  }
+
+  void carry_out_releases(std::span<const Decision> decisions) {
+    for (const Decision& decision : decisions) {
+      const HeldBuffers::Entry entry = handle_.held->take(decision.ticket);
+      carry_out(entry.buffer, entry.charge, decision);
+    }
+    flush();
+  }
+
+  void admit(Instant now, std::span<const tidegate_buffer> buffers) {
+    handle_.duties->owe(Duties::kEndBatch);
+    std::array<const tidegate_buffer*, kRun> policed{};
+    std::array<PacketHeader, kRun> headers;
+    std::size_t count = 0;
+    for (const tidegate_buffer& buffer : buffers) {
+      if (passes_uncharged(now, buffer)) continue;
+      handle_.counters.received.add(1);
+      if (parse(buffer, headers[count])) {
+        policed[count++] = &buffer;
+      } else {
+        handle_.counters.malformed.add(1);
+        plane_.free(plane_.context, &buffer, 1);
+      }
+    }
+
+    const std::span packets = std::span(headers).first(count);
+    std::array<Charge, kRun> charges;
+    std::array<Decision, kRun> decisions;
+    worker_.classify(packets, std::span(charges).first(count));
+    if (node_ != nullptr) {
+      node_->admit(now, packets, std::span(decisions).first(count));
+    } else {
+      worker_.admit(now, packets, std::span(charges).first(count), std::span(decisions).first(count));
+    }
+    for (std::size_t i = 0; i < count; ++i) carry_out(*policed[i], charges[i], decisions[i]);
+    flush();
+  }
+
+  // Sends ARP and neighbour discovery at once.
+  [[nodiscard]] bool passes_uncharged(Instant now, tidegate_buffer buffer) {
+    if (!is_vxlan() || !tidegate_worker_passes_uncharged(&handle_, (now - handle_.origin).count(),
+                                                         buffer.bytes, buffer.size, &buffer.from))
+      return false;
+    buffer.marked = false;
+    if (plane_.send(plane_.context, &buffer, 1) == 0) plane_.free(plane_.context, &buffer, 1);
+    return true;
+  }
+
+  void carry_out(tidegate_buffer buffer, const Charge& charge, Decision decision) {
+    if (decision.verdict == Verdict::kHold)
+      return handle_.held->keep(decision.ticket, {buffer, charge}, plane_);
+    buffer.marked = decision.verdict == Verdict::kMark;
+    if (buffer.marked) (is_vxlan() ? mark_congestion : mark_ip_congestion)(bytes_of(buffer));
+    if (passes(decision.verdict)) {
+      leaving_.push_back(buffer);
+      charges_.push_back(charge);
+    } else {
+      dropped_.push_back(buffer);
+    }
+    if (leaving_.size() + dropped_.size() == kRun) flush();
+  }
+
+  // It never retries: a packet that leaves after the deadline may use a share that another server now has.
+  void flush() {
+    for (std::size_t first = 0, count = 0; first < leaving_.size(); first += count) {
+      count = worker_.fit_in_one_call({&charges_[first], charges_.size() - first});
+      const bool is_in_time = handle_.deadline() != kLongAgo;
+      if (!is_in_time) count = 1;
+      const bool may_send = is_in_time || handle_.may_send_late(header_of(leaving_[first]));
+      const std::size_t sent =
+          may_send ? std::min(count, plane_.send(plane_.context, &leaving_[first], count)) : 0;
+      handle_.counters.forwarded.add(sent);
+      for (const tidegate_buffer& buffer : std::span(&leaving_[first] + sent, count - sent)) {
+        worker_.count_unsent(header_of(buffer));
+        handle_.counters.cancelled.add(1);
+        dropped_.push_back(buffer);
+      }
+    }
+    if (!dropped_.empty()) plane_.free(plane_.context, dropped_.data(), dropped_.size());
+    leaving_.clear();
+    charges_.clear();
+    dropped_.clear();
+  }
+
+  void end() {
+    handle_.close_books();
+    node_ != nullptr ? node_->sent(local_now()) : worker_.sent(local_now());
+  }
+
+  [[nodiscard]] bool is_vxlan() const { return plane_.format == TIDEGATE_VXLAN; }
+
+  [[nodiscard]] static std::span<std::byte> bytes_of(const tidegate_buffer& buffer) {
+    return {static_cast<std::byte*>(buffer.bytes), buffer.size};
+  }
+
+  [[nodiscard]] bool parse(const tidegate_buffer& buffer, PacketHeader& header) const {
+    return (is_vxlan() ? parse_vxlan : parse_ip)(bytes_of(buffer), header) == PacketFault::kNone &&
+           header.length <= kLongestPacket;
+  }
+
+  // Of a buffer that has been parsed before.
+  [[nodiscard]] PacketHeader header_of(const tidegate_buffer& buffer) const {
+    PacketHeader header;
+    std::ignore = parse(buffer, header);
+    return header;
+  }
+
+  tidegate_worker& handle_;
+  Worker& worker_;
+  ServerNode* node_;
+  const tidegate_data_plane& plane_;
+  Run<tidegate_buffer> leaving_;
+  Run<Charge> charges_;  // Of those.
+  Run<tidegate_buffer> dropped_;
+};
+
+}  // namespace
+}  // namespace tidegate::embed
+
+int64_t tidegate_worker_run(tidegate_worker* worker, const tidegate_buffer* buffers, size_t count,
+                            const tidegate_data_plane* plane) {
+  namespace embed = tidegate::embed;
+  embed::WholeBatch(*worker, nullptr, *plane).run({buffers, count});
+  return (worker->worker.held() > 0 ? embed::kReleaseGap : embed::kIdleGap).count();
+}
+
+int64_t tidegate_run(tidegate_server* server, const tidegate_buffer* buffers, size_t count,
+                     const tidegate_data_plane* plane) {
+  tidegate_serve(server);
+  tidegate::embed::WholeBatch(server->only_worker(), &server->host.node(), *plane).run({buffers, count});
+  return tidegate_timeout_ns(server);
+}
