@@ -55,7 +55,7 @@ class Server : private Outbox {
  private:
   void renew(Instant now) {
     LeaseTerms terms;
-    terms.ballot = kBallot;
+    terms.owners = {{.ballot = kBallot}};
     terms.lease = terms.short_lease = 1;
     terms.lease_until = terms.vouched_until = terms.short_lease_until = now + kLeaseLength;
     agent_.set_lease_terms(now, terms);

@@ -67,8 +67,8 @@ void Server::serve_region(Instant now) {
               .vouched_until = until,
               .short_lease = 1,
               .short_lease_until = until,
-              .ballot = kMaxNodeIndex};
-    owner_.set_owner_lease(now, {.ballot = terms_.ballot, .until = until, .vouched_until = until});
+              .owners = {{.ballot = kMaxNodeIndex}}};
+    owner_.set_owner_lease(now, {.ballot = terms_.owner(0).ballot, .until = until, .vouched_until = until});
   }
   for (const auto& [to, message] : std::exchange(others_mail_, {})) {
     if (to.role == Role::kServer) {

@@ -25,11 +25,11 @@ class Succession : public testing::Test {
   }
 
   // As the last server sees it.
-  [[nodiscard]] Ballot ballot() const { return fleet.server(7).terms().ballot; }
+  [[nodiscard]] Ballot ballot() const { return fleet.server(7).terms().owner(0).ballot; }
 
   Duration until_replaced() {
     const NodeId old = owner_of(ballot());
-    return fleet.run_until([&] { return owner_of(ballot()) != old && fleet.server(7).terms().via; });
+    return fleet.run_until([&] { return owner_of(ballot()) != old && fleet.server(7).terms().owner(0).via; });
   }
 
   void expect_no_lease_lost() const {
@@ -104,7 +104,7 @@ TEST_F(Succession, ABallotWhoseReplicaIsGoneUnseatsTheOwnerOnlyForAMoment) {
   fleet.run(kLeastPatience);
   ASSERT_TRUE(fleet.has_owner_lease(0));
   fleet.heal();
-  EXPECT_LT(fleet.run_until([&] { return ballot() > phantom && fleet.server(7).terms().via; }),
+  EXPECT_LT(fleet.run_until([&] { return ballot() > phantom && fleet.server(7).terms().owner(0).via; }),
             kRollCallGap + 35ms);
 }
 

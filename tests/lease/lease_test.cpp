@@ -101,7 +101,7 @@ TEST_F(Lease, AReplicaThatCannotCatchUpCountsHeartbeatsAfterItsWait) {
   fleet.run(5s);
   EXPECT_EQ(fleet.server(0).leases_won(), 2);
   EXPECT_EQ(fleet.lease_state(0), LeaseState::kLeased);
-  EXPECT_EQ(fleet.server(0).terms().via, kA1);
+  EXPECT_EQ(fleet.server(0).terms().owner(0).via, kA1);
 }
 
 TEST_F(Lease, AServerThatReliesOnSuchAReplicaMustStillHaveTheOwnersConfiguration) {
@@ -278,14 +278,14 @@ TEST_F(Lease, ANewReplicaCountsOnlyOnceItsChangeHasFinished) {
   fleet.start(allocator_id(3));
   fleet.run(1s);
   EXPECT_EQ(fleet.count(LeaseState::kLeased), 4);
-  EXPECT_TRUE(fleet.has_owner_lease(owner_of(fleet.server(0).terms().ballot).index));
+  EXPECT_TRUE(fleet.has_owner_lease(owner_of(fleet.server(0).terms().owner(0).ballot).index));
 }
 
 TEST_F(Lease, AChangeOfOwnerCostsNoLeaseAndReachesServersAtOnce) {
   fleet.kill(kA0);
   fleet.run_until([&] { return fleet.has_owner_lease(1); });
-  EXPECT_LT(fleet.run_until([&] { return fleet.server(0).terms().via == kA1; }), 1ms);
-  EXPECT_EQ(fleet.server(0).terms().ballot, fleet.owner_lease(1).ballot);
+  EXPECT_LT(fleet.run_until([&] { return fleet.server(0).terms().owner(0).via == kA1; }), 1ms);
+  EXPECT_EQ(fleet.server(0).terms().owner(0).ballot, fleet.owner_lease(1).ballot);
   fleet.run(2s);
   EXPECT_EQ(fleet.server(0).leases_won(), 1);
 }
@@ -344,11 +344,11 @@ TEST_F(Lease, SlicesGoThroughARelayThatTalksWithBothEnds) {
   fleet.mute(kS0, kA0);
   fleet.mute(kA1, kA0);
   fleet.run(3 * kLately);
-  EXPECT_EQ(fleet.server(0).terms().via, kA2);
+  EXPECT_EQ(fleet.server(0).terms().owner(0).via, kA2);
   EXPECT_EQ(fleet.server(0).leases_won(), 1);
   fleet.heal();
   fleet.run(2 * kHeartbeatGap);
-  EXPECT_EQ(fleet.server(0).terms().via, kA0);
+  EXPECT_EQ(fleet.server(0).terms().owner(0).via, kA0);
 }
 
 TEST_F(Lease, AServerThatIsCutFromANewOwnerHearsOfItAtOnce) {
@@ -357,7 +357,8 @@ TEST_F(Lease, AServerThatIsCutFromANewOwnerHearsOfItAtOnce) {
   fleet.kill(kA0);
   fleet.run_until([&] { return fleet.has_owner_lease(1); });
   const LeaseTerms& terms = fleet.server(0).terms();
-  EXPECT_LT(fleet.run_until([&] { return owner_of(terms.ballot) == kA1 && terms.via; }), 1ms);
+  EXPECT_LT(fleet.run_until([&] { return owner_of(terms.owner(0).ballot) == kA1 && terms.owner(0).via; }),
+            1ms);
 }
 
 TEST(LeaseAtScale, NineHundredDeadServersAreProvedSilentInSingleDatagrams) {

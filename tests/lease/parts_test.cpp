@@ -33,7 +33,7 @@ TEST(PeerWatch, AnOwnerUnderAKnownNameAtAnotherAddressIsUnknown) {
     wire::RollCallReply reply;
   } outbox;
   ServerContext context{.self = server_id(0), .stamper = {at(0s), 1}, .outbox = outbox};
-  context.terms.ballot = kMaxNodeIndex + 1;
+  context.terms.owners = {{.ballot = kMaxNodeIndex + 1}};
   PeerWatch watch(context);
   watch.set_replicas({.replicas = {{allocator_id(1), "192.0.2.1:7400"}}});
   watch.answer(at(1s), server_id(1), {});

@@ -107,7 +107,7 @@ class SessionStory : public testing::Test, public Outbox {
       if (now >= terms.short_lease_until) ++terms.short_lease;
       terms.short_lease_until = now + short_lease;
     }
-    terms.ballot = owner_lease.ballot;
+    terms.owners = {{.ballot = owner_lease.ballot}};
     server.agent.set_lease_terms(now, terms);
   }
 

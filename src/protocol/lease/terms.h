@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <optional>
 #include <vector>
 
 #include "base/node_id.h"
+#include "base/shard_set.h"
 #include "base/time.h"
 
 namespace tidegate {
@@ -18,9 +21,19 @@ inline constexpr Duration kLongestTokenDebt = 400ms;
 // A server whose clock stops has been sent two reminders by each replica within this time and a round trip.
 inline constexpr Duration kRemindedWithin = 160ms;
 
-// Names one spell of one replica as the owner of the slices. A higher ballot wins, none is used twice, and 0
-// means none.
+// Names one spell of one replica as the owner of some shards. For each shard the highest ballot wins. None is
+// used twice, and 0 means none.
 using Ballot = std::uint64_t;
+
+// Who owns some shards, as far as a server knows, and how to get there.
+struct OwnerRoute {
+  Ballot ballot = 0;  // The highest heard of. Grants under a lower one must be ignored.
+  ShardSet shards = kEveryShard;
+  std::optional<NodeId> via;  // The replica to send slice messages to: the owner, or one that reaches it.
+  Duration round_trip{};  // Of the last heartbeat to that replica. Those never queue behind slice messages.
+
+  bool operator==(const OwnerRoute&) const = default;
+};
 
 // What a server may rely on, on its own clock. This is all that the slices know of leases.
 //
@@ -53,12 +66,18 @@ struct LeaseTerms {
   Instant open_from = kLongAgo;
   Instant open_until = kLongAgo;
 
-  Ballot ballot = 0;          // The highest heard of. Grants under a lower one must be ignored.
-  std::optional<NodeId> via;  // The replica to send slice messages to: the owner, or one that reaches it.
-  Duration round_trip{};  // Of the last heartbeat to that replica. Those never queue behind slice messages.
+  absl::InlinedVector<OwnerRoute, 6> owners;  // No shard is in two.
 
   bool operator==(const LeaseTerms&) const = default;
   [[nodiscard]] bool is_open(Instant now) const { return now < open_until && now >= open_from; }
+
+  // Its ballot is 0 if the server has heard of none.
+  [[nodiscard]] OwnerRoute owner(ShardId shard) const {
+    for (const OwnerRoute& route : owners) {
+      if (route.shards[shard]) return route;
+    }
+    return {};
+  }
 };
 
 // A proof that a server held no lease at `proved_at`, on the owner's clock.
@@ -68,12 +87,13 @@ struct Silence {
   Instant proved_at;
 };
 
-// What the owner may rely on, on its own clock. The owner is any one replica, not always the Raft leader. Its
-// roster is no older than any earlier owner's, but its other configuration may be a little over a second
-// behind.
+// What the owner of some shards may rely on, on its own clock. It is any one replica, not always the Raft
+// leader. Its roster is no older than any earlier owner's, but its other configuration may be a little over a
+// second behind.
 struct OwnerLease {
-  Ballot ballot = 0;         // 0 unless a majority of replicas has promised this replica's ballot.
-  Instant until = kLongAgo;  // The owner does nothing from then on; if it passes, a new ballot follows.
+  Ballot ballot = 0;              // 0 unless a majority of replicas has promised this replica's ballot.
+  ShardSet shards = kEveryShard;  // It says nothing of the others.
+  Instant until = kLongAgo;       // The owner does nothing from then on; if it passes, a new ballot follows.
   Instant vouched_until = kLongAgo;  // Nobody is headless before this.
   std::vector<Silence> silences;     // The newest proof, under this ballot, for each server that has one.
 

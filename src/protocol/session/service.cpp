@@ -10,9 +10,9 @@ bool SliceService::set_region(Instant now, const Region& region) {
   const bool same_roster =
       region.roster_version == region_.roster_version && region.servers.size() == region_.servers.size();
   region_ = region;
-  const auto follows = [&](const auto& owner) { return owner->follow_roster(now, region); };
-  if (same_roster || (!owners_.empty() && std::ranges::all_of(owners_, follows))) return true;
-  owners_.clear();
+  const auto follows = [&](Owner& owner) { return owner.follow_roster(now, region); };
+  if (same_roster || (!owners().empty() && std::ranges::all_of(owners(), follows))) return true;
+  for (Place& place : places_) place.owner.reset();
   return false;
 }
 
@@ -20,21 +20,23 @@ void SliceService::set_limits(Instant now, GroupId group, const GroupLimits& lim
   cover_slot(limits_, group);
   if (limits_[group] == limits) return;
   limits_[group] = limits;
-  if (!owners_.empty())
-    owners_[shards_.shard_of(cap_id(group, Direction::kIngress))]->accounts().limits_changed(now, group);
+  if (const auto& owner = places_[shards_.shard_of(cap_id(group, Direction::kIngress))].owner)
+    owner->accounts().limits_changed(now, group);
 }
 
 void SliceService::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
-  if (owner_lease.ballot != last_ballot_ || now >= owner_lease_until_) owners_.clear();
-  if (owner_lease.ballot > last_ballot_ && now < owner_lease.until) {
-    last_ballot_ = owner_lease.ballot;
-    for (ShardId shard = 0; shard < shards_.count; ++shard) {
-      owners_.push_back(std::make_unique<Owner>(now, owner_lease, Shard{shards_, shard}, region_, limits_,
-                                                outbox_, stats_, planner_));
+  for (ShardId shard = 0; shard < shards_.count; ++shard) {
+    if (!owner_lease.shards[shard]) continue;
+    Place& place = places_[shard];
+    if (owner_lease.ballot != place.last_ballot || now >= place.until) place.owner.reset();
+    if (owner_lease.ballot > place.last_ballot && now < owner_lease.until) {
+      place.last_ballot = owner_lease.ballot;
+      place.owner = std::make_unique<Owner>(now, owner_lease, Shard{shards_, shard}, region_, limits_,
+                                            outbox_, stats_, planner_);
     }
+    place.until = owner_lease.until;
+    if (place.owner) place.owner->set_owner_lease(now, owner_lease);
   }
-  owner_lease_until_ = owner_lease.until;
-  for (const auto& owner : owners_) owner->set_owner_lease(now, owner_lease);
 }
 
 void SliceService::receive(Instant now, NodeId from, const wire::SliceMessage& message) {
@@ -42,8 +44,9 @@ void SliceService::receive(Instant now, NodeId from, const wire::SliceMessage& m
   if (message.server() >= kMaxNodeIndex || (from_server && from.index != message.server())) return;
   const NodeId owner = owner_of(message.channel());
   if (owner == self_) {
-    if (message.shard() < owners_.size() && now < owner_lease_until_)
-      owners_[message.shard()]->receive(now, from, message);
+    if (message.shard() >= places_.size()) return;
+    const Place& place = places_[message.shard()];
+    if (place.owner && now < place.until) place.owner->receive(now, from, message);
   } else if (from_server || from == owner) {
     wire::Envelope envelope;
     *envelope.mutable_slice() = message;
@@ -52,28 +55,30 @@ void SliceService::receive(Instant now, NodeId from, const wire::SliceMessage& m
 }
 
 void SliceService::tick(Instant now) {
-  if (now >= owner_lease_until_) owners_.clear();
-  for (const auto& owner : owners_) owner->tick(now);
+  for (Place& place : places_) {
+    if (now >= place.until) place.owner.reset();
+    if (place.owner) place.owner->tick(now);
+  }
 }
 
 Instant SliceService::next_deadline() const {
   Instant deadline = kNever;
-  for (const auto& owner : owners_) deadline = std::min(deadline, owner->next_deadline());
+  for (Owner& owner : owners()) deadline = std::min(deadline, owner.next_deadline());
   return deadline;
 }
 
 bool SliceService::allocating() const {
-  return !owners_.empty() && std::ranges::all_of(owners_, &Owner::is_open);
+  return !owners().empty() && std::ranges::all_of(owners(), &Owner::is_open);
 }
 
 Duration SliceService::take_needed_token_debt() {
   Duration longest{};
-  for (const auto& owner : owners_) longest = std::max(longest, owner->take_needed_token_debt());
+  for (Owner& owner : owners()) longest = std::max(longest, owner.take_needed_token_debt());
   return longest;
 }
 
 void SliceService::collect_stranded(std::vector<Stranded>& stranded) {
-  for (const auto& owner : owners_) owner->accounts().collect_stranded(stranded);
+  for (Owner& owner : owners()) owner.accounts().collect_stranded(stranded);
 }
 
 }  // namespace tidegate

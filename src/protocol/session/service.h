@@ -2,14 +2,15 @@
 
 #include <cstdint>
 #include <memory>
+#include <ranges>
 #include <vector>
 
 #include "session/owner.h"
 
 namespace tidegate {
 
-// A replica's side of the slices. It owns every shard while it has an owner lease, and passes messages on
-// otherwise.
+// A replica's side of the slices. It owns the shards for which it has an owner lease, and passes on the
+// messages of the others.
 class SliceService {
  public:
   SliceService(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {}
@@ -18,7 +19,10 @@ class SliceService {
   void set_planner(Planner planner) { planner_ = planner; }
 
   // Call it before the first owner lease.
-  void set_shards(ShardMap shards) { shards_ = shards; }
+  void set_shards(ShardMap shards) {
+    shards_ = shards;
+    places_.resize(shards.count);
+  }
 
   // Returns false if an owner could not follow a change of roster. Only a new ballot then brings another.
   [[nodiscard]] bool set_region(Instant now, const Region& region);
@@ -29,11 +33,12 @@ class SliceService {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  // Whether this replica is the owner, and knows enough of what the servers hold to hand out shares.
+  // Whether this replica owns shards, and knows enough of what the servers hold to hand out shares.
   [[nodiscard]] bool allocating() const;
   [[nodiscard]] const OwnerStats& stats() const { return stats_; }
   [[nodiscard]] const Account* account(CapId cap) const {
-    return owners_.empty() ? nullptr : owners_[shards_.shard_of(cap)]->accounts().find(cap);
+    const Place& place = places_[shards_.shard_of(cap)];
+    return place.owner ? place.owner->accounts().find(cap) : nullptr;
   }
 
   // The longest debt that a pool has needed since the last call. The owner lease should come to allow it.
@@ -43,16 +48,25 @@ class SliceService {
   void collect_stranded(std::vector<Stranded>& stranded);
 
  private:
+  struct Place {
+    Ballot last_ballot = 0;
+    Instant until = kLongAgo;
+    std::unique_ptr<Owner> owner;
+  };
+
+  [[nodiscard]] auto owners() const {
+    return places_ | std::views::filter([](const Place& place) { return place.owner != nullptr; }) |
+           std::views::transform([](const Place& place) -> Owner& { return *place.owner; });
+  }
+
   NodeId self_;
   Outbox& outbox_;
   Planner planner_ = plan;
   ShardMap shards_;
   Region region_;
   std::vector<GroupLimits> limits_;  // By GroupId.
-  Ballot last_ballot_ = 0;
-  Instant owner_lease_until_ = kLongAgo;
   OwnerStats stats_;
-  std::vector<std::unique_ptr<Owner>> owners_;  // By shard, or none.
+  std::vector<Place> places_{shards_.count};  // By shard.
 };
 
 }  // namespace tidegate

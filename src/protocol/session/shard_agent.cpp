@@ -1,6 +1,7 @@
 #include "session/shard_agent.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "ledger/shares.h"
 
@@ -29,22 +30,23 @@ void ShardAgent::set_region(const Region& region) {
 }
 
 void ShardAgent::prepare_for(Instant now, const LeaseTerms& terms) {
-  if (terms.lease != terms_.lease || terms.ballot != terms_.ballot) end_session(now);
+  const OwnerRoute last = std::exchange(owner_, terms.owner(shard_.id));
+  if (terms.lease != terms_.lease || owner_.ballot != last.ballot) end_session(now);
   // The owner answers along the route that it last heard from.
-  if (session_ && terms.via != terms_.via) session_->stream.batch(0);
+  if (session_ && owner_.via != last.via) session_->stream.batch(0);
   if (session_ && terms.short_lease != terms_.short_lease)
     session_->stream.batch(kEntryBytes).set_short_lease(terms.short_lease);
 }
 
 void ShardAgent::receive(Instant now, const wire::SliceMessage& message) {
   if (message.server() != self_.index || now >= terms_.lease_until) return;
-  if (message.has_invite() && message.channel() == terms_.ballot) accept(now, message.invite());
-  if (!session_ || !message.has_frame() || message.channel() != channel_of(terms_.ballot, session_->number))
+  if (message.has_invite() && message.channel() == owner_.ballot) accept(now, message.invite());
+  if (!session_ || !message.has_frame() || message.channel() != channel_of(owner_.ballot, session_->number))
     return;
   if (message.frame().acknowledged() >= session_->greeting) session_->greeting = 0;
   session_->stream.receive(now, message.frame(),
                            [&](const wire::SliceBatch& batch, Instant) { apply(now, batch); });
-  session_->brake.set_terms(servers_, terms_.round_trip);
+  session_->brake.set_terms(servers_, owner_.round_trip);
   session_->brake.acknowledge(now, session_->stream.acknowledged());
   session_->stream.set_backlog(session_->brake.backlog());
   session_->braked = session_->brake.room(now) == 0;
@@ -62,7 +64,7 @@ void ShardAgent::tick(Instant now) {
   } else if (now >= next_knock_) {
     first_knock_ = std::min(first_knock_, now);
     next_knock_ = now + std::max(tuning::kKnockGap, frame_gap_);
-    outgoing_.mutable_slice()->set_channel(terms_.ballot);
+    outgoing_.mutable_slice()->set_channel(owner_.ballot);
     outgoing_.mutable_slice()->mutable_knock()->set_lease(terms_.lease);
     send();
   }
@@ -237,10 +239,10 @@ wire::SliceReport& ShardAgent::add(const Report& report) {
 }
 
 void ShardAgent::flush(Instant now) {
-  session_->stream.set_path(terms_.round_trip);
+  session_->stream.set_path(owner_.round_trip);
   session_->stream.flush(now, [&](wire::SliceFrame& frame) {
     wire::SliceMessage& message = *outgoing_.mutable_slice();
-    message.set_channel(channel_of(terms_.ballot, session_->number));
+    message.set_channel(channel_of(owner_.ballot, session_->number));
     greeted() ? frame.clear_session() : frame.set_session(session_->number);
     message.mutable_frame()->Swap(&frame);
     send();
@@ -251,7 +253,7 @@ void ShardAgent::flush(Instant now) {
 void ShardAgent::send() {
   outgoing_.mutable_slice()->set_server(self_.index);
   outgoing_.mutable_slice()->set_shard(shard_.id);
-  if (terms_.ballot != 0) outbox_.send(terms_.via.value_or(owner_of(terms_.ballot)), outgoing_);
+  if (owner_.ballot != 0) outbox_.send(owner_.via.value_or(owner_of(owner_.ballot)), outgoing_);
 }
 
 }  // namespace tidegate

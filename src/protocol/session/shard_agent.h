@@ -98,6 +98,7 @@ class ShardAgent {
   Duration frame_gap_{};
   std::size_t servers_ = 1;
 
+  OwnerRoute owner_;
   std::optional<Session> session_;
   wire::Envelope outgoing_;  // Kept for its memory.
   Instant first_knock_ = kNever;

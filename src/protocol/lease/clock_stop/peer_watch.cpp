@@ -54,8 +54,8 @@ void PeerWatch::answer(Instant now, NodeId peer, const Majority& majority) {
   reply.set_stamp(context_.stamper.stamp(now));
   reply.set_echo(now < majority.overdue_at ? majority.newest.stamp : 0);
   // Every replica that the peer knows may have been replaced, even under the same name.
-  const auto owner = replicas_.find(owner_of(context_.terms.ballot));
-  reply.set_promised(context_.terms.ballot != 0 && owner != replicas_.end() ? owner->second : 0);
+  const auto owner = replicas_.find(owner_of(context_.terms.owner(0).ballot));
+  reply.set_promised(context_.terms.owner(0).ballot != 0 && owner != replicas_.end() ? owner->second : 0);
   reply.set_version(context_.version);
   replies_.send(peer);
 }

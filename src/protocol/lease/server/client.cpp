@@ -44,7 +44,7 @@ void LeaseClient::set_version(Instant now, std::uint64_t version) {
 void LeaseClient::start_over(Instant now) {
   renewer_.revoke(now);
   follow_revocation();
-  context_.version = context_.terms.ballot = 0;
+  context_.version = context_.terms.owners.front().ballot = 0;
   set_region({});
   attestations_.start_over();
   pledge_gate_.start_over();

@@ -19,7 +19,9 @@ LeaseRenewer::LeaseRenewer(Instant now, ServerContext& context, std::uint64_t ra
       renew_from_(now + kServerStartWait),
       pacer_(now, random),
       renewal_wait_(now, 1ms),
-      first_lease_(random / 2 + 1) {}
+      first_lease_(random / 2 + 1) {
+  context.terms.owners.resize(1);
+}
 
 void LeaseRenewer::set_region(const Region& region) {
   Quorum next(region);
@@ -71,7 +73,7 @@ void LeaseRenewer::on_answer(Instant now, NodeId from, const wire::HeartbeatAnsw
     replica_state.named = {answer.version(), *sent};
 
   LeaseTerms& terms = context_.terms;
-  terms.ballot = std::max(terms.ballot, answer.ballot());
+  route().ballot = std::max(route().ballot, answer.ballot());
   terms.vouched_until = std::max(terms.vouched_until, holds_until(*sent, answer.vouched_us()));
   if (answer.counted()) extend_lease(now, *seat, *sent, answer);
   update_renewal();
@@ -201,9 +203,8 @@ void LeaseRenewer::judge_path(Instant now, Instant sent, bool counts, ReplicaSta
 
 void LeaseRenewer::on_takeover(Instant now, NodeId from, const wire::Takeover& takeover) {
   const auto seat = quorum_.seat_of(from);
-  LeaseTerms& terms = context_.terms;
-  if (!seat || takeover.ballot() < terms.ballot) return;
-  terms.ballot = takeover.ballot();
+  if (!seat || takeover.ballot() < route().ballot) return;
+  route().ballot = takeover.ballot();
   replica_states_[*seat].relays = takeover.ballot();
   replica_states_[*seat].relays_as_of = now;
   choose_route(now);
@@ -276,23 +277,22 @@ void LeaseRenewer::update_renewal() {
 // The owner itself, else the relay in use, else any relay. A way that has gone quiet is kept only for want of
 // a better one.
 void LeaseRenewer::choose_route(Instant now) {
-  LeaseTerms& terms = context_.terms;
   std::optional<NodeId> best;
   int best_rank = 0;
   for (std::size_t seat = 0; seat < replica_states_.size(); ++seat) {
     const ReplicaState& replica_state = replica_states_[seat];
-    if (replica_state.relays == 0 || replica_state.relays != terms.ballot) continue;
+    if (replica_state.relays == 0 || replica_state.relays != route().ballot) continue;
     const NodeId replica = quorum_.members()[seat];
     const int rank = 1 + (now - replica_state.heard < kLately ? 4 : 0) +
-                     (replica == owner_of(terms.ballot) ? 2 : 0) + (replica == terms.via ? 1 : 0);
+                     (replica == owner_of(route().ballot) ? 2 : 0) + (replica == route().via ? 1 : 0);
     if (rank > best_rank) {
       best = replica;
       best_rank = rank;
-      terms.round_trip =
+      route().round_trip =
           replica_state.answered == kLongAgo ? 0s : replica_state.heard - replica_state.answered;
     }
   }
-  terms.via = best;
+  route().via = best;
 }
 
 bool LeaseRenewer::hears_majority(Instant now) const {
@@ -327,7 +327,7 @@ void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
   ask_for_reminders(now);
   if (now < next_deadline()) return;
   const LeaseTerms& terms = context_.terms;
-  const bool steady = ready && terms.via && now < std::min(terms.lease_until, terms.vouched_until);
+  const bool steady = ready && route().via && now < std::min(terms.lease_until, terms.vouched_until);
   pacer_.on_beat(now, !steady && !(are_answers_slow() && hears_majority(now)));
   revoked_at_ = met_owner_at_ = kNever;
   // A lease that this process's own stall cut short says nothing about its paths.
@@ -346,7 +346,7 @@ void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
   if (waives) waived_through_ = now;
   wire::Heartbeat& heartbeat = *sender_.message().mutable_heartbeat();
   heartbeat.set_stamp(context_.stamper.stamp(now));
-  heartbeat.set_ballot(terms.ballot);
+  heartbeat.set_ballot(route().ballot);
   heartbeat.set_version(context_.version);
   heartbeat.set_unprepared(context_.unprepared);
   heartbeat.set_renew(asks(now));

@@ -105,6 +105,7 @@ class LeaseRenewer {
 
   [[nodiscard]] bool has_clock_stopped(Instant now, Instant sent, const ReplicaState& replica_state,
                                        const wire::HeartbeatAnswer& answer) const;
+  [[nodiscard]] OwnerRoute& route() { return context_.terms.owners.front(); }
   void follow_majority();
   void ask_for_reminders(Instant now);
   void judge_path(Instant now, Instant sent, bool counts, ReplicaState& replica_state) const;
