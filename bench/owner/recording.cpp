@@ -86,14 +86,16 @@ std::vector<Charge> charges_of(const scenario::Scenario& scenario) {
 
 void count(const Datagram& datagram, Recording& recording) {
   const wire::Envelope message = parse(kOwner, datagram);
-  const wire::SliceBatch& batch = message.slice().frame().batch();
   std::vector<FlatAsk> asks;
-  TokenCodec().read_asks(batch,
-                         [&](AskId, const Ask& ask) { asks.push_back({ask.parts[0].cap, ask.bytes}); });
+  for (const wire::SliceMessage& part : message.slice().messages()) {
+    const wire::SliceBatch& batch = part.frame().batch();
+    TokenCodec().read_asks(batch,
+                           [&](AskId, const Ask& ask) { asks.push_back({ask.parts[0].cap, ask.bytes}); });
+    recording.receipts += batch.receipts_size();
+    recording.reports += batch.reports_size();
+  }
   ++recording.datagrams_in;
   recording.asks += asks.size();
-  recording.receipts += batch.receipts_size();
-  recording.reports += batch.reports_size();
   if (!asks.empty()) recording.batches.push_back(std::move(asks));
 }
 

@@ -41,7 +41,7 @@ void Server::set_cap(Instant now, GroupId group, Rate cap) {
 void Server::serve(Instant now) {
   coordinator_.catch_up(now);
   self_.agent.set_lease_terms(now, terms_);
-  for (const wire::SliceMessage& message : std::exchange(inbox_, {})) self_.agent.receive(now, message);
+  for (const wire::SliceBundle& message : std::exchange(inbox_, {})) self_.agent.receive(now, message);
   coordinator_.take_requests(now, [](const Charge&) {});
   coordinator_.release(now);
   if (now >= self_.agent.next_deadline()) self_.agent.tick(now);

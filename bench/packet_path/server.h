@@ -44,8 +44,8 @@ class Server : private Outbox {
   AddressTable table_;
   WorkerCoordinator coordinator_;
   SliceService owner_{allocator_id(0), *this};
-  std::vector<wire::SliceMessage> inbox_;
-  std::vector<std::pair<NodeId, wire::SliceMessage>> others_mail_;
+  std::vector<wire::SliceBundle> inbox_;
+  std::vector<std::pair<NodeId, wire::SliceBundle>> others_mail_;
   LeaseTerms terms_;
   Instant next_renewal_ = kLongAgo;
   Instant next_collection_ = kLongAgo;

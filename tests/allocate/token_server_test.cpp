@@ -98,7 +98,7 @@ class AccountStory : public testing::Test, public FleetView {
 
   Instant now{100s};
   std::vector<GroupLimits> limits{{}, {.caps = {kCap, kCap}}, {.caps = {kCap, kCap}}};
-  Accounts accounts{*this, ShardMap{}, limits};
+  Accounts accounts{*this, ShardMap{.count = 1}, limits};
   TokenServer tokens{*this, accounts};
   bool confirms_cuts = true;
   bool uses_tokens = true;

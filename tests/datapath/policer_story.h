@@ -26,7 +26,7 @@ class PolicerStory : public testing::Test {
     bool marked = false;
   };
 
-  explicit PolicerStory(ShardMap shards = {}) : policer(0, shards) {
+  explicit PolicerStory(ShardMap shards = {.count = 1}) : policer(0, shards) {
     lease_until(now + 100 * 24h);
     gates.set_pool_far(0, true);
   }

@@ -83,7 +83,7 @@ class WorkerRig {
 
   Instant now{100s};
   AddressTable table;
-  Policer policer;
+  Policer policer{0, {.count = 1}};
   WorkerCoordinator coordinator;
   std::size_t release_room = kMaxHeldPackets;
   std::uint64_t passed_bytes = 0;

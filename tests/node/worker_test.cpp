@@ -71,7 +71,7 @@ class Server {
 
   Instant now{100s};
   AddressTable table;
-  Policer policer;
+  Policer policer{0, {.count = 1}};
   WorkerCoordinator coordinator;
 };
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "ledger/shares.h"
+#include "session/link_end.h"
 #include "support/dice.h"
 
 namespace tidegate {
@@ -17,11 +18,12 @@ constexpr Instant kNow{100s};
 class Codec : public testing::Test {
  protected:
   void deliver(OrderedStream::Deliver take) {
-    sender.flush(kNow, [&](wire::SliceFrame& frame) { receiver.receive(kNow + 1h, frame, take); });
+    for (const wire::SliceBundle& bundle : near.flush(kNow)) far.receive(kNow + 1h, bundle, take);
   }
 
-  OrderedStream sender{1ms};
-  OrderedStream receiver{1ms};
+  LinkEnd near{1ms};
+  LinkEnd far{1ms};
+  OrderedStream& sender = near.stream;
   TokenCodec writer;
   TokenCodec reader;
 };
@@ -72,9 +74,8 @@ TEST_F(Codec, ReceiptsComeInAnyOrderAndShareTheLatestUse) {
 }
 
 TEST_F(Codec, NoTokenOutlivesItsLoan) {
-  receiver.batch(0);
-  receiver.flush(kNow + 1h,
-                 [&](wire::SliceFrame& frame) { sender.receive(kNow, frame, [](const auto&, Instant) {}); });
+  far.stream.batch(0);
+  near.receive(kNow, far.flush(kNow + 1h));
   for (const Answer& answer :
        {Answer{.ask = 3, .fit = Fit::kRoom, .until = kNow + 50ms, .debt = 200ms, .extension = 40ms},
         Answer{.ask = 1, .fit = Fit::kNoRoom, .refuser = 3},

@@ -103,7 +103,7 @@ TEST_F(EarlyOpening, AGreetingFromBeforeTheLapseBringsNoLargeSliceBack) {
   change_owner();
   servers[1].packet = 10'000;
   on_message = [&](const wire::SliceMessage& message) {
-    if (message.server() == 0 && message.has_invite()) servers[0].connected = false;
+    if (passing.server() == 0 && message.has_invite()) servers[0].connected = false;
   };
   pass(10ms);
   on_message = nullptr;

@@ -36,10 +36,13 @@ class OddEntries {
     }
   }
 
-  void spoil(wire::SliceFrame& frame) {
-    if (frame.sequence() != 0) add_to(*frame.mutable_batch());
-    if (dice_.one_in(50)) frame.set_stamp(number());
-    if (dice_.one_in(50)) frame.set_echo(number());
+  void spoil(wire::SliceBundle& bundle) {
+    for (wire::SliceMessage& message : *bundle.mutable_messages()) {
+      if (message.frame().sequence() != 0) add_to(*message.mutable_frame()->mutable_batch());
+    }
+    if (dice_.one_in(50)) bundle.set_stamp(number());
+    if (dice_.one_in(50)) bundle.set_echo(number());
+    if (dice_.one_in(50)) bundle.set_thread(number());
   }
 
  private:
@@ -96,13 +99,11 @@ class OddMessages : public SessionStory, public testing::WithParamInterface<int>
 
 TEST_P(OddMessages, AreSurvivedAndForgottenUnderTheNextLeaseAndOwner) {
   OddEntries odd(GetParam());
-  on_message = [&](wire::SliceMessage& message) {
-    if (message.has_frame()) odd.spoil(*message.mutable_frame());
-  };
+  on_bundle = [&](NodeId, wire::SliceBundle& bundle) { odd.spoil(bundle); };
   servers[0].packet = 10'000;
   servers[1].packet = 400;
   for (int round = 0; round < 3; ++round, new_owner()) pass(1200ms);
-  on_message = nullptr;
+  on_bundle = nullptr;
   for (Server& server : servers) server.renews = false;
   pass(3s);
   new_owner();

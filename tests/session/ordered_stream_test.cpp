@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "session/link_end.h"
 #include "support/dice.h"
 
 namespace tidegate {
@@ -11,53 +12,40 @@ namespace {
 
 constexpr Instant kStart{100s};
 
-std::vector<wire::SliceFrame> flush(OrderedStream& stream, Instant now) {
-  std::vector<wire::SliceFrame> frames;
-  stream.flush(now, [&](wire::SliceFrame& frame) { frames.push_back(frame); });
-  return frames;
-}
-
-int receive(OrderedStream& stream, Instant now, const std::vector<wire::SliceFrame>& frames) {
-  int batches = 0;
-  for (const wire::SliceFrame& frame : frames)
-    stream.receive(now, frame, [&](const auto&, Instant) { ++batches; });
-  return batches;
-}
-
 TEST(OrderedStream, DatesAStampNoEarlierThanItWasMadeAndNoLaterForARepeat) {
   for (const Duration stop : {0ms, 150ms}) {
-    OrderedStream server(1ms);
-    OrderedStream owner(1ms);
-    server.batch(0);
-    std::ignore = flush(server, kStart);
+    LinkEnd server(1ms);
+    LinkEnd owner(1ms);
+    server.stream.batch(0);
+    std::ignore = server.flush(kStart);
     const Instant arrival = kStart + 1h + 100ms + stop;
-    ASSERT_EQ(receive(owner, arrival, flush(server, kStart + 100ms)), 1);
-    EXPECT_GE(owner.passed_by(stamp_of(kStart)), kStart + 1h + stop);
-    EXPECT_LE(owner.passed_by(stamp_of(kStart)), kStart + 1h + stop + 1ms);
-    EXPECT_LE(owner.passed_by(stamp_of(kStart + 1s)), arrival);
+    ASSERT_EQ(owner.receive(arrival, server.flush(kStart + 100ms)), 1);
+    EXPECT_GE(owner.stream.passed_by(stamp_of(kStart)), kStart + 1h + stop);
+    EXPECT_LE(owner.stream.passed_by(stamp_of(kStart)), kStart + 1h + stop + 1ms);
+    EXPECT_LE(owner.stream.passed_by(stamp_of(kStart + 1s)), arrival);
   }
 }
 
 TEST(OrderedStream, DeliversEverythingOnceAndInOrderOverABadPath) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     Dice dice(seed);
-    std::array<OrderedStream, 2> ends{OrderedStream{1ms}, OrderedStream{1ms}};
-    std::multimap<Instant, std::pair<int, wire::SliceFrame>> path;
+    std::array<LinkEnd, 2> ends{LinkEnd{1ms}, LinkEnd{1ms}};
+    std::multimap<Instant, std::pair<int, wire::SliceBundle>> path;
     std::vector<std::uint32_t> received;
     std::uint32_t written = 0;
     for (Instant now = kStart; now < kStart + 30s; now += 1ms) {
       for (std::uint32_t n = dice.one_in(50) ? 400 : dice.below(2); n > 0 && now < kStart + 2s; --n)
-        ends[0].batch(48).add_grants()->set_cap(written++);
+        ends[0].stream.batch(48).add_grants()->set_cap(written++);
       for (const int end : {0, 1}) {
-        for (const wire::SliceFrame& frame : flush(ends[end], now)) {
-          ASSERT_LE(frame.ByteSizeLong(), 1340);
+        for (const wire::SliceBundle& bundle : ends[end].flush(now)) {
+          ASSERT_LE(bundle.ByteSizeLong(), 1390);
           for (std::uint32_t copies = dice.one_in(4) ? 0 : 1 + dice.below(2); copies > 0; --copies)
-            path.emplace(now + dice.between(0s, 30ms), std::pair{1 - end, frame});
+            path.emplace(now + dice.between(0s, 30ms), std::pair{1 - end, bundle});
         }
       }
       for (; !path.empty() && path.begin()->first <= now; path.erase(path.begin())) {
-        const auto& [end, frame] = path.begin()->second;
-        ends[end].receive(now, frame, [&](const wire::SliceBatch& batch, Instant) {
+        const auto& [end, bundle] = path.begin()->second;
+        ends[end].receive(now, bundle, [&](const wire::SliceBatch& batch, Instant) {
           for (const wire::SliceGrant& grant : batch.grants()) received.push_back(grant.cap());
         });
       }
@@ -65,28 +53,28 @@ TEST(OrderedStream, DeliversEverythingOnceAndInOrderOverABadPath) {
     std::vector<std::uint32_t> expected(written);
     std::iota(expected.begin(), expected.end(), 0);
     ASSERT_TRUE(received == expected) << "seed " << seed;
-    EXPECT_TRUE(ends[0].drained());
-    EXPECT_EQ(ends[0].next_deadline(), kNever);
+    EXPECT_TRUE(ends[0].stream.drained());
+    EXPECT_EQ(ends[0].links.next_deadline(), kNever);
   }
 }
 
 // The server's news rides on any frame, and the owner answers it at once and has urgent news of its own.
 TEST(OrderedStream, InALargeRegionAcknowledgementsAndUrgentNewsKeepToTheFrameGap) {
   constexpr Duration kGap = 35ms;
-  OrderedStream server(1ms, kGap);
-  OrderedStream owner(1ms, kGap);
+  LinkEnd server(1ms, kGap);
+  LinkEnd owner(1ms, kGap);
   Instant news_due = kStart;
   std::size_t frames = 0;
   for (Instant now = kStart; now < kStart + 100 * kGap; now += 1ms) {
-    if (now >= std::min(news_due, server.next_departure())) server.batch(0);
-    const std::vector<wire::SliceFrame> asks = flush(server, now);
+    if (now >= std::min(news_due, server.link.next_departure())) server.stream.batch(0);
+    const std::vector<wire::SliceBundle> asks = server.flush(now);
     if (!asks.empty()) news_due = now + kGap;
-    if (receive(owner, now, asks) > 0) owner.acknowledge_by(now);
-    owner.batch(0);
-    const std::vector<wire::SliceFrame> answers = flush(owner, now);
-    receive(server, now, answers);
+    if (owner.receive(now, asks) > 0) owner.stream.acknowledge_by(now);
+    owner.stream.batch(0);
+    const std::vector<wire::SliceBundle> answers = owner.flush(now);
+    server.receive(now, answers);
     frames += asks.size() + answers.size();
-    ASSERT_LT(now, owner.overdue_at());
+    ASSERT_LT(now, owner.stream.overdue_at());
   }
   EXPECT_GE(frames, 200);
   EXPECT_LE(frames, 310);
@@ -94,70 +82,72 @@ TEST(OrderedStream, InALargeRegionAcknowledgementsAndUrgentNewsKeepToTheFrameGap
 
 // Nothing is lost, but the other end reads each frame 60 ms late.
 TEST(OrderedStream, RepeatsLittleToAnEndThatHasFallenBehind) {
-  OrderedStream server(1ms);
-  OrderedStream owner(1ms);
-  std::multimap<Instant, wire::SliceFrame> unread;
-  int repeats = 0;
+  LinkEnd server(1ms);
+  LinkEnd owner(1ms);
+  std::multimap<Instant, wire::SliceBundle> unread;
+  std::ptrdiff_t repeats = 0;
   for (Instant now = kStart; now < kStart + 300ms; now += 1ms) {
-    if (!server.congested() && (now - kStart) % 3ms == 0s) server.batch(0);
-    for (const wire::SliceFrame& frame : flush(server, now)) {
-      repeats += frame.repeated() ? 1 : 0;
-      unread.emplace(now + (now < kStart + 100ms ? 0ms : 60ms), frame);
+    if (!server.stream.congested() && (now - kStart) % 3ms == 0s) server.stream.batch(0);
+    for (const wire::SliceBundle& bundle : server.flush(now)) {
+      repeats +=
+          std::ranges::count_if(bundle.messages(), [](const auto& one) { return one.frame().repeated(); });
+      unread.emplace(now + (now < kStart + 100ms ? 0ms : 60ms), bundle);
     }
     for (; !unread.empty() && unread.begin()->first <= now; unread.erase(unread.begin())) {
-      receive(owner, now, {unread.begin()->second});
-      owner.acknowledge_by(now);
+      owner.receive(now, {unread.begin()->second});
+      owner.stream.acknowledge_by(now);
     }
-    receive(server, now, flush(owner, now));
+    server.receive(now, owner.flush(now));
   }
   EXPECT_LE(repeats, 8);
 }
 
 TEST(OrderedStream, WithoutAnswersItBecomesOverdueAndCongested) {
-  OrderedStream stream(1ms);
-  EXPECT_EQ(stream.overdue_at(), kNever);
-  for (int frame = 0; frame < 1000 && !stream.congested(); ++frame) {
-    stream.batch(0);
-    flush(stream, kStart + frame * 1ms);
+  LinkEnd end(1ms);
+  EXPECT_EQ(end.stream.overdue_at(), kNever);
+  for (int frame = 0; frame < 1000 && !end.stream.congested(); ++frame) {
+    end.stream.batch(0);
+    end.flush(kStart + frame * 1ms);
   }
-  EXPECT_TRUE(stream.congested());
-  EXPECT_LT(stream.overdue_at(), kStart + 100ms);
+  EXPECT_TRUE(end.stream.congested());
+  EXPECT_LT(end.stream.overdue_at(), kStart + 100ms);
 }
 
 TEST(OrderedStream, LearnsTheRoundTripWithoutTheTimeThatAnAnswerWaited) {
-  OrderedStream near(1ms);
-  OrderedStream far(1ms);
+  LinkEnd near(1ms);
+  LinkEnd far(1ms);
   Instant now = kStart;
   for (int i = 0; i < 100; ++i) {
-    near.batch(0);
-    const auto frames = flush(near, now);
-    receive(far, (now += 2ms) + 1h, frames);
-    far.acknowledge_by(now);
-    const auto answers = flush(far, (now += 5ms) + 1h);
-    receive(near, now += 2ms, answers);
+    near.stream.batch(0);
+    const auto frames = near.flush(now);
+    far.receive((now += 2ms) + 1h, frames);
+    far.stream.acknowledge_by(now);
+    const auto answers = far.flush((now += 5ms) + 1h);
+    near.receive(now += 2ms, answers);
   }
-  EXPECT_NEAR(to_seconds(near.round_trip()), 0.004, 0.0003);
+  EXPECT_NEAR(to_seconds(near.stream.round_trip()), 0.004, 0.0003);
 }
 
 // A token's end is given on the server's clock, which may be slow, and whose low bits wrap.
 TEST(OrderedStream, NeverOverstatesTheOtherClock) {
   const Instant sent = instant_at_micros((std::int64_t{1} << 32) - 1000);
-  OrderedStream server(1ms);
-  OrderedStream owner(1ms);
-  server.batch(0);
-  receive(owner, kStart, flush(server, sent));
-  const Instant reading = instant_of(owner.other_clock(kStart + 1s), sent);
+  LinkEnd server(1ms);
+  LinkEnd owner(1ms);
+  server.stream.batch(0);
+  owner.receive(kStart, server.flush(sent));
+  const Instant reading = instant_of(owner.stream.other_clock(kStart + 1s), sent);
   EXPECT_LE(reading, sent + 999ms);
   EXPECT_GT(reading, sent + 998ms);
 }
 
 TEST(OrderedStream, KeepsNothingOfAFrameFromFarAhead) {
-  OrderedStream stream(1ms);
-  std::vector<wire::SliceFrame> frames(1);
-  frames[0].set_sequence(~std::uint64_t{0});
-  frames[0].set_acknowledged(~std::uint64_t{0});
-  EXPECT_EQ(receive(stream, kStart, frames), 0);
-  EXPECT_FALSE(flush(stream, kStart).at(0).gap());
+  LinkEnd end(1ms);
+  std::vector<wire::SliceBundle> frames(1);
+  wire::SliceFrame& far_ahead = *frames[0].add_messages()->mutable_frame();
+  far_ahead.set_sequence(~std::uint64_t{0});
+  far_ahead.set_acknowledged(~std::uint64_t{0});
+  EXPECT_EQ(end.receive(kStart, frames), 0);
+  EXPECT_FALSE(end.flush(kStart).at(0).messages(0).frame().gap());
 }
 
 // One frame every 5 ms each way, over a path of 20 ms.
@@ -166,27 +156,30 @@ class OrderedStreamOnALossyPath : public testing::Test {
   // Of every `period` datagrams towards `far`, the first `lost` are lost.
   void run(Duration length, int lost, int period) {
     for (const Instant end = now + length; now < end; now += 5ms) {
-      far.set_path(path_round_trip);
-      near.batch(0);
-      far.batch(0);
-      const std::vector<wire::SliceFrame> frames = flush(near, now);
-      copies = std::ranges::count(frames, near.last_sequence(), &wire::SliceFrame::sequence);
-      for (const wire::SliceFrame& frame : frames) {
-        if (sent++ % period >= lost) path.emplace(now + 20ms, std::pair{&far, frame});
+      far.link.path().set_clear_round_trip(path_round_trip);
+      near.stream.batch(0);
+      far.stream.batch(0);
+      const std::vector<wire::SliceBundle> frames = near.flush(now);
+      copies = std::ranges::count(frames, near.stream.last_sequence(), [](const auto& bundle) {
+        return bundle.messages().rbegin()->frame().sequence();
+      });
+      for (const wire::SliceBundle& bundle : frames) {
+        if (sent++ % period >= lost) path.emplace(now + 20ms, std::pair{&far, bundle});
       }
-      for (const wire::SliceFrame& frame : flush(far, now)) path.emplace(now + 20ms, std::pair{&near, frame});
+      for (const wire::SliceBundle& bundle : far.flush(now))
+        path.emplace(now + 20ms, std::pair{&near, bundle});
       for (; !path.empty() && path.begin()->first <= now; path.erase(path.begin())) {
-        const auto& [stream, frame] = path.begin()->second;
-        stream->receive(now, frame, [&](const auto&, Instant due) { stalls += due < now - 20ms ? 1 : 0; });
+        const auto& [to, bundle] = path.begin()->second;
+        to->receive(now, bundle, [&](const auto&, Instant due) { stalls += due < now - 20ms ? 1 : 0; });
       }
     }
   }
 
   Duration path_round_trip = 40ms;
-  OrderedStream near{40ms};
-  OrderedStream far{40ms};
+  LinkEnd near{40ms};
+  LinkEnd far{40ms};
   Instant now = kStart;
-  std::multimap<Instant, std::pair<OrderedStream*, wire::SliceFrame>> path;
+  std::multimap<Instant, std::pair<LinkEnd*, wire::SliceBundle>> path;
   int sent = 0;
   int stalls = 0;
   std::ptrdiff_t copies = 0;
@@ -199,7 +192,7 @@ TEST_F(OrderedStreamOnALossyPath, SendsCopiesForAsLongAsThePathLosesAny) {
   EXPECT_GT(std::exchange(stalls, 0), 0);
   run(20s, 1, 25);
   EXPECT_EQ(stalls, 0);
-  EXPECT_FALSE(near.is_failing());
+  EXPECT_FALSE(near.link.path().is_failing());
   run(10s, 0, 1);
   EXPECT_EQ(copies, 1);
 }
@@ -217,13 +210,13 @@ TEST_F(OrderedStreamOnALossyPath, FailsAtBothEndsOnHeavyLossButNotOnOneOutage) {
   run(300ms, 1, 1);
   for (int i = 0; i < 100; ++i) {
     run(10ms, 0, 1);
-    ASSERT_FALSE(near.is_failing() || far.is_failing());
+    ASSERT_FALSE(near.link.path().is_failing() || far.link.path().is_failing());
   }
   run(2s, 1, 7);
-  EXPECT_TRUE(near.is_failing());
-  EXPECT_TRUE(far.is_failing());
+  EXPECT_TRUE(near.link.path().is_failing());
+  EXPECT_TRUE(far.link.path().is_failing());
   run(3s, 0, 1);
-  EXPECT_FALSE(near.is_failing() || far.is_failing());
+  EXPECT_FALSE(near.link.path().is_failing() || far.link.path().is_failing());
 }
 
 TEST(LossGauge, TakesNeitherReorderingNorTheWrapOfNumbersForLoss) {

@@ -5,9 +5,9 @@ namespace {
 
 // A new session numbers its frames from 1 again, so an old frame may bear the very number that is awaited.
 TEST_F(SessionStory, AGrantOfAnEarlierSessionIsIgnoredWhateverItsNumber) {
-  wire::SliceMessage old;
+  wire::SliceBundle old;
   on_message = [&](const wire::SliceMessage& message) {
-    if (message.server() == 0 && message.frame().batch().grants_size() > 0) old = message;
+    if (passing.server() == 0 && message.frame().batch().grants_size() > 0) old = passing;
   };
   servers[0].packet = 10'000;
   pass(500ms);
@@ -18,7 +18,8 @@ TEST_F(SessionStory, AGrantOfAnEarlierSessionIsIgnoredWhateverItsNumber) {
   new_owner();
   pass(100ms);
   for (std::uint64_t sequence = 1; sequence <= 20; ++sequence) {
-    old.mutable_frame()->set_sequence(sequence);
+    for (wire::SliceMessage& message : *old.mutable_messages())
+      message.mutable_frame()->set_sequence(sequence);
     servers[0].agent.receive(now, old);
   }
   pass(5ms);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 
@@ -31,7 +32,7 @@ class SessionStory : public testing::Test, public Outbox {
     std::uint32_t packet = 0;  // Bytes offered at each step; 5,000 are the cap.
   };
 
-  explicit SessionStory(ShardMap shards = {}) : shards_(shards) {
+  explicit SessionStory(ShardMap shards = {.count = 1}) : shards_(shards) {
     service.set_shards(shards);
     for (int i = 0; i < 4; ++i) add_server(ServerState::kActive);
     service.set_limits(now, 1, kLimits);
@@ -74,7 +75,10 @@ class SessionStory : public testing::Test, public Outbox {
   Duration short_lease = kLeaseLength;
   SliceService service{allocator_id(0), *this};
   std::deque<Server> servers;
+  std::function<void(NodeId to, wire::SliceBundle&)> on_bundle;
   std::function<void(wire::SliceMessage&)> on_message;
+  wire::SliceBundle passing;  // The one that those two are given.
+  std::size_t datagrams = 0;
   double highest_sum = 0;  // Of the servers' slices.
 
  private:
@@ -82,12 +86,15 @@ class SessionStory : public testing::Test, public Outbox {
     owner_lease.until = owner_lease.vouched_until = now + kLeaseLength;
     service.set_owner_lease(now, owner_lease);
     for (Server& server : servers) renew(server);
-    for (auto& [to, message] : std::exchange(mail_, {})) {
-      const auto index = static_cast<std::uint16_t>(message.server());
+    for (auto& [to, bundle] : std::exchange(mail_, {})) {
+      passing = std::move(bundle);
+      ++datagrams;
+      const auto index = static_cast<std::uint16_t>(passing.server());
       if (!servers[index].connected) continue;
-      if (on_message) on_message(message);
-      to.role == Role::kServer ? servers[index].agent.receive(now, message)
-                               : service.receive(now, server_id(index), message);
+      if (on_bundle) on_bundle(to, passing);
+      if (on_message) std::ranges::for_each(*passing.mutable_messages(), std::ref(on_message));
+      to.role == Role::kServer ? servers[index].agent.receive(now, passing)
+                               : service.receive(now, server_id(index), passing);
     }
     service.tick(now);
     double sum = 0;
@@ -120,11 +127,11 @@ class SessionStory : public testing::Test, public Outbox {
     std::vector<Decision> released;
     server.policer.release(now, released);
     server.policer.sent(now);
-    server.agent.tick(now);
+    if (now >= server.agent.next_deadline()) server.agent.tick(now);
   }
 
   ShardMap shards_;
-  std::vector<std::pair<NodeId, wire::SliceMessage>> mail_;
+  std::vector<std::pair<NodeId, wire::SliceBundle>> mail_;
 };
 
 }  // namespace tidegate

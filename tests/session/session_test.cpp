@@ -224,9 +224,9 @@ TEST_F(BusySession, ANewcomerGetsNoDefaultSliceOfABusyCap) {
 }
 
 TEST_F(SessionStory, MessagesOfAnEarlierOwnerOrLeaseChangeNothing) {
-  std::vector<wire::SliceMessage> old;
-  on_message = [&](const wire::SliceMessage& message) {
-    if (message.server() == 0) old.push_back(message);
+  std::vector<wire::SliceBundle> old;
+  on_message = [&](const wire::SliceMessage&) {
+    if (passing.server() == 0) old.push_back(passing);
   };
   servers[0].packet = 10'000;
   pass(500ms);
@@ -235,9 +235,9 @@ TEST_F(SessionStory, MessagesOfAnEarlierOwnerOrLeaseChangeNothing) {
   pass(500ms);
   new_owner();
   for (int step = 0; step < 20; ++step, pass(kStep)) {
-    for (const wire::SliceMessage& message : old) {
-      servers[0].agent.receive(now, message);
-      service.receive(now, server_id(0), message);
+    for (const wire::SliceBundle& bundle : old) {
+      servers[0].agent.receive(now, bundle);
+      service.receive(now, server_id(0), bundle);
     }
     ASSERT_EQ(slice(0), 0);
   }

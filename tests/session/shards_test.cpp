@@ -18,8 +18,8 @@ class ShardedSession : public SessionStory {
   }
 
   void cut_server_0_from(ShardId shard) {
-    on_message = [shard](wire::SliceMessage& message) {
-      if (message.server() == 0 && message.shard() == shard) message.clear_body();
+    on_message = [this, shard](wire::SliceMessage& message) {
+      if (passing.server() == 0 && message.shard() == shard) message.clear_body();
     };
   }
 };

@@ -6,6 +6,6 @@
 // All that the simulated processes know of what is inside a slice message.
 namespace tidegate::sim {
 
-void count_entries(const wire::SliceMessage& message, SliceTraffic& traffic);
+void count_entries(const wire::SliceBundle& bundle, SliceTraffic& traffic);
 
 }  // namespace tidegate::sim

@@ -13,8 +13,7 @@ inline constexpr ShardId kMaxShards = 64;
 // Deals the caps among the shards by slot. A cap's gates and ledger outlive the reuse of its slot, so its
 // shard must depend on nothing else.
 struct ShardMap {
-  // All owners share one thread, where more shards only cost more frames (journal/shards.md). The simulator
-  // sets other numbers. Nodes that disagree on it have no sessions with each other.
+  // Nodes that disagree on it have no sessions with each other. The simulator sets other numbers.
   ShardId count = 1;
 
   [[nodiscard]] ShardId shard_of(CapId cap) const { return group_of(cap) % count; }

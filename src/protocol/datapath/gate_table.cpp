@@ -336,7 +336,9 @@ void GateTable::retune(Instant now, Gate& gate) const {
 }
 
 void GateTable::queue_report(Gate& gate) {
-  if (!std::exchange(gate.report_due, true)) shards_[gate.shard].reports_due.push_back(gate.cap);
+  if (std::exchange(gate.report_due, true)) return;
+  shards_[gate.shard].reports_due.push_back(gate.cap);
+  stirred_[gate.shard] = true;
 }
 
 void GateTable::close_some(Instant now, ShardState& shard) {

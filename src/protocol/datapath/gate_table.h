@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ring.h"
+#include "base/shard_set.h"
 #include "base/timers.h"
 #include "datapath/gate.h"
 
@@ -54,6 +55,8 @@ class GateTable {
 
   [[nodiscard]] std::vector<Holding> holdings(Instant now, ShardId shard);
   [[nodiscard]] bool has_reports(ShardId shard) const { return !shards_[shard].reports_due.empty(); }
+  // The shards that have got reports to send since the last call.
+  [[nodiscard]] ShardSet take_stirred() { return std::exchange(stirred_, {}); }
 
   // None if the news has turned out to be none.
   [[nodiscard]] std::optional<Report> next_report(Instant now, ShardId shard);
@@ -139,6 +142,7 @@ class GateTable {
   std::vector<Gate*> by_cap_;
   ShardMap shard_map_;
   std::vector<ShardState> shards_;
+  ShardSet stirred_;
   ShardId shard_to_close_ = 0;
   std::vector<Usage> parked_;  // Of gates that have closed, or changed hands.
   Instant collected_at_{};

@@ -69,6 +69,7 @@ void TokenClient::want(Queue& queue, PathMask places) {
     if (!has(places, i) || queue.asks_due[shard]) continue;
     queue.asks_due[shard] = true;
     sessions_[shard].order.add(queue.asker, queue.key);
+    stirred_[shard] = true;
   }
 }
 
@@ -236,6 +237,7 @@ void TokenClient::land(Spent& spent, Instant time) {
     if (!is_current(id)) continue;
     Session& session = sessions_[id.shard];
     session.receipts.push_back(receipt);
+    stirred_[id.shard] = true;
     session.receipts_since = std::min(session.receipts_since, time);
   }
   spent.receipts.clear();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ring.h"
+#include "base/shard_set.h"
 #include "datapath/ask_order.h"
 #include "enforce/flight.h"
 
@@ -37,6 +38,9 @@ class TokenClient {
   };
 
   TokenClient(Queues& queues, ShardMap shards) : queues_(queues), sessions_(shards.count) {}
+
+  // The shards that have got asks or receipts to send since the last call.
+  [[nodiscard]] ShardSet take_stirred() { return std::exchange(stirred_, {}); }
 
   // ---- Asking
 
@@ -123,6 +127,7 @@ class TokenClient {
   std::vector<Session> sessions_;              // By shard.
   Ring<std::pair<SessionId, AskId>> granted_;  // Roughly in order of expiry.
   Spent spent_;
+  ShardSet stirred_;
 };
 
 }  // namespace tidegate

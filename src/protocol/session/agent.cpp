@@ -3,12 +3,22 @@
 #include <algorithm>
 
 namespace tidegate {
+namespace {
+
+constexpr std::uint32_t kMostThreads = kMaxShards;
+
+}  // namespace
 
 Agent::Agent(NodeId self, Policer& policer, Outbox& outbox, bool never_holds)
-    : gates_(policer.gates()), ladder_(policer.gates()) {
-  for (ShardId shard = 0; shard < gates_.shards().count; ++shard)
-    shards_.emplace_back(Shard{gates_.shards(), shard},
-                         AgentParts{self, never_holds, policer, ladder_, outbox, stats_});
+    : self_(self),
+      policer_(policer),
+      ladder_(policer.gates()),
+      links_(self, 0, outbox),
+      every_shard_(all_shards_of(policer.gates().shards())) {
+  const ShardMap map = policer.gates().shards();
+  for (ShardId shard = 0; shard < map.count; ++shard)
+    shards_.emplace_back(Shard{map, shard},
+                         AgentParts{never_holds, policer, ladder_, links_, stats_, next_knocks_});
 }
 
 void Agent::set_region(Instant now, const Region& region) {
@@ -19,43 +29,74 @@ void Agent::set_region(Instant now, const Region& region) {
 void Agent::set_lease_terms(Instant now, const LeaseTerms& terms) {
   for (ShardAgent& shard : shards_) shard.prepare_for(now, terms);
   ladder_.set_terms(now, terms);
+  review(every_shard_);
 }
 
-void Agent::receive(Instant now, const wire::SliceMessage& message) {
-  if (message.shard() < shards_.size()) shards_[message.shard()].receive(now, message);
+void Agent::receive(Instant now, const wire::SliceBundle& bundle) {
+  if (bundle.server() != self_.index || bundle.thread() >= kMostThreads || now >= ladder_.terms().lease_until)
+    return;
+  ShardSet changed;
+  for (const wire::SliceMessage& message : bundle.messages()) {
+    if (message.shard() >= shards_.size()) continue;
+    shards_[message.shard()].receive(now, bundle, message);
+    changed[message.shard()] = true;
+  }
+  review(changed);
 }
 
 void Agent::tick(Instant now) {
-  for (ShardAgent& shard : shards_) shard.tick(now);
+  const ShardSet due = now >= ladder_.terms().lease_until ? every_shard_ : busy_ | take_stirred();
+  for_each_shard(due, [&](ShardId shard) { shards_[shard].tick(now); });
+  for_each_shard(due, [&](ShardId shard) { shards_[shard].offer_news(now); });
+  links_.flush(now);
+  review(due);
 }
 
 Instant Agent::next_deadline() const {
-  Instant deadline = kNever;
-  for (const ShardAgent& shard : shards_) deadline = std::min(deadline, shard.next_deadline());
-  return deadline;
+  for_each_shard(take_stirred(), [&](ShardId shard) {
+    busy_[shard] = true;
+    deadline_ = std::min(deadline_, shards_[shard].next_deadline());
+  });
+  return std::min(deadline_, links_.next_deadline());
 }
 
 bool Agent::ready(Instant now) const {
-  const LeaseState state = gates_.ladder().state(now);
+  const LeaseState state = policer_.gates().ladder().state(now);
   return state == LeaseState::kHeadless || (ladder_.is_welcomed_by_all() && state != LeaseState::kAlone);
 }
-
-bool Agent::greeted() const { return std::ranges::all_of(shards_, &ShardAgent::greeted); }
 
 void Agent::leave(Instant now) {
   if (ladder_.is_leaving()) return;
   ladder_.leave(now);
   for (ShardAgent& shard : shards_) shard.say_farewell(now);
+  links_.flush(now);
+  review(every_shard_);
 }
 
 void Agent::rejoin(Instant now) {
   if (!ladder_.is_leaving()) return;
   ladder_.rejoin();
   for (ShardAgent& shard : shards_) shard.end_session(now);
+  review(every_shard_);
 }
 
 bool Agent::has_left() const {
   return ladder_.is_leaving() && std::ranges::all_of(shards_, &ShardAgent::has_said_farewell);
+}
+
+// A shard's deadline may also depend on its link, which the others have changed.
+void Agent::review(ShardSet changed) {
+  deadline_ = kNever;
+  for_each_shard(changed | busy_, [&](ShardId shard) {
+    const Instant deadline = shards_[shard].next_deadline();
+    busy_[shard] = deadline != kNever;
+    greeted_[shard] = shards_[shard].greeted();
+    deadline_ = std::min(deadline_, deadline);
+  });
+}
+
+ShardSet Agent::take_stirred() const {
+  return policer_.tokens().take_stirred() | policer_.gates().take_stirred();
 }
 
 }  // namespace tidegate

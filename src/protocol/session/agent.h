@@ -6,7 +6,8 @@
 
 namespace tidegate {
 
-// A server's side of the slices: a session with each shard's owner, and the ladder of safe shares.
+// A server's side of the slices: a session with each shard's owner, and the ladder of safe shares. A
+// shard that has nothing to send costs no time.
 class Agent {
  public:
   // A server that `never_holds` a packet has no use for tokens.
@@ -16,7 +17,7 @@ class Agent {
 
   void set_region(Instant now, const Region& region);
   void set_lease_terms(Instant now, const LeaseTerms& terms);
-  void receive(Instant now, const wire::SliceMessage& message);
+  void receive(Instant now, const wire::SliceBundle& bundle);
   void tick(Instant now);
 
   // Any call on the Policer may bring this forward.
@@ -26,7 +27,7 @@ class Agent {
   [[nodiscard]] bool ready(Instant now) const;
 
   // Whether every owner has acknowledged this lease's greeting.
-  [[nodiscard]] bool greeted() const;
+  [[nodiscard]] bool greeted() const { return greeted_.count() == shards_.size(); }
 
   // Gives up everything, and tells the owners, which reuse it at once.
   void leave(Instant now);
@@ -36,10 +37,24 @@ class Agent {
   [[nodiscard]] const AgentStats& stats() const { return stats_; }
 
  private:
-  const GateTable& gates_;
+  // After any change of the shards in `changed`.
+  void review(ShardSet changed);
+  [[nodiscard]] ShardSet take_stirred() const;
+
+  NodeId self_;
+  Policer& policer_;
   LadderKeeper ladder_;
+  Links links_;
   AgentStats stats_;
+  Instant next_knocks_ = kLongAgo;
   std::deque<ShardAgent> shards_;
+  ShardSet every_shard_;
+  ShardSet greeted_;
+
+  // The shards that have a deadline, and the earliest. next_deadline() adds those that the Policer has
+  // stirred.
+  mutable ShardSet busy_;
+  mutable Instant deadline_ = kNever;
 };
 
 }  // namespace tidegate

@@ -16,7 +16,7 @@ namespace tidegate {
 // No entry but an ask, an answer or a receipt is larger.
 inline constexpr std::size_t kEntryBytes = 96;
 
-// Ties a frame to its ballot and session. owner_of() still holds for it.
+// Ties a frame to its ballot and session.
 [[nodiscard]] std::uint64_t channel_of(Ballot ballot, std::int64_t session);
 
 // A span that surely reaches `time` from any later moment on any clock. Negative for the past.

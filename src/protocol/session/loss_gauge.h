@@ -7,11 +7,17 @@
 
 namespace tidegate {
 
-// The part of a stream's datagrams that its path loses, from the gaps in their numbers.
+// The part of a link's datagrams that its path loses, from the gaps in their numbers.
 class LossGauge {
  public:
   // Numbers count from 1, and wrap round so that two bytes hold one.
   static constexpr std::uint32_t kNumbers = 1U << 14U;
+
+  // Counts no datagram before this one as lost.
+  void start_from(std::uint32_t number) {
+    highest_ = number % kNumbers;
+    seen_ = ~std::uint64_t{0};
+  }
 
   // Returns whether this datagram showed that an earlier one was lost.
   bool count(std::uint32_t number) {

@@ -14,11 +14,11 @@ constexpr Duration kReplanDelay = 10ms;
 }  // namespace
 
 Owner::Owner(Instant now, const OwnerLease& owner_lease, Shard shard, const Region& region,
-             const std::vector<GroupLimits>& limits, Outbox& outbox, OwnerStats& stats, Planner chosen)
+             const std::vector<GroupLimits>& limits, Links& links, OwnerStats& stats, Planner chosen)
     : ballot_(owner_lease.ballot),
       shard_(shard),
       roster_version_(region.roster_version),
-      outbox_(outbox),
+      links_(&links),
       stats_(stats),
       opening_(now, region, owner_lease.inherited_token_debt, terms.withheld),
       accounts_(*this, shard.map, limits),
@@ -81,7 +81,7 @@ bool Owner::follow_roster(Instant now, const Region& region) {
 }
 
 void Owner::tick(Instant now) {
-  lasting_backlog = backlog_gauge_.lasting(now);
+  lasting_backlog = links_->backlog().lasting(now);
   if (!is_open() && now >= opening_.earliest()) open(now);
   if (is_open()) terms.withheld.forget_before(now - kWindow);
   if (now >= replan_at_) {

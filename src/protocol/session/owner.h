@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -8,10 +8,8 @@
 #include "allocate/token_server.h"
 #include "base/region.h"
 #include "lease/terms.h"
-#include "session/backlog_gauge.h"
 #include "session/codec.h"
 #include "session/opening.h"
-#include "wire/outbox.h"
 
 namespace tidegate {
 
@@ -25,16 +23,21 @@ struct OwnerStats {
 class Owner final : private FleetView {
  public:
   Owner(Instant now, const OwnerLease& owner_lease, Shard shard, const Region& region,
-        const std::vector<GroupLimits>& limits, Outbox& outbox, OwnerStats& stats, Planner chosen);
+        const std::vector<GroupLimits>& limits, Links& links, OwnerStats& stats, Planner chosen);
 
   void set_owner_lease(Instant now, const OwnerLease& owner_lease);
 
   // Returns false if only a new owner can take in the new roster.
   [[nodiscard]] bool follow_roster(Instant now, const Region& region);
 
-  void receive(Instant now, NodeId from, const wire::SliceMessage& message);
+  // `message` is one of those in `bundle`. Nothing is sent until the Links are flushed.
+  void receive(Instant now, NodeId from, const wire::SliceBundle& bundle, const wire::SliceMessage& message);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
+
+  // Goes on with all its sessions over other Links, which no other thread may be using. So to change threads,
+  // it moves first to Links that go with it and are never flushed, and from those to the new thread's.
+  void move_to(Links& links);
 
   // The longest debt that a pool has needed since the last call.
   [[nodiscard]] Duration take_needed_token_debt() { return std::exchange(terms.needed_token_debt, {}); }
@@ -48,11 +51,10 @@ class Owner final : private FleetView {
     bool live = false;  // It has greeted in its present session, and is not gone.
     bool too_far = false;
     bool takes_no_tokens = false;
-    NodeId route;  // Where its last message came from.
     Share default_slice = 0;
 
     std::int64_t session = 0;
-    std::optional<OrderedStream> stream;
+    std::unique_ptr<OrderedStream> stream;
     TokenCodec tokens;
     std::vector<Holding> greeting;
     Instant void_through = kLongAgo;     // Sessions offered by then belong to a lease that is over.
@@ -90,7 +92,7 @@ class Owner final : private FleetView {
   void welcome(Instant now, ServerIndex server);
 
   // ---- Sessions (owner_sessions.cpp)
-  void invite(Instant now, NodeId from, const wire::SliceMessage& knock);
+  void invite(Instant now, NodeId from, ServerIndex server, const wire::Knock& knock);
   [[nodiscard]] bool start_session(Instant now, ServerIndex server, std::int64_t session);
   void take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch, Instant due);
   void take_receipts(Instant now, ServerIndex server, const wire::SliceBatch& batch);
@@ -98,6 +100,7 @@ class Owner final : private FleetView {
   void judge_reach(Instant now, ServerIndex server);
   void count_silence(Instant now, ServerIndex server, Duration length);
   void attend(Instant now, ServerIndex server);
+  void watch_for_answer(ServerIndex server, Instant due);
   wire::SliceBatch& batch(ServerIndex server, Instant due);
   void send(Instant now, CapId cap, const Grant& grant) override;
   void send(Instant now, ServerIndex server, const Advice& advice) override;
@@ -106,12 +109,11 @@ class Owner final : private FleetView {
   Ballot ballot_;
   Shard shard_;
   std::uint64_t roster_version_;
-  Outbox& outbox_;
+  Links* links_;
   OwnerStats& stats_;
 
   std::vector<Peer> peers_;  // By index.
   Timers<ServerIndex> timers_;
-  BacklogGauge backlog_gauge_;
   std::uint32_t sessions_ = 0;
   Opening opening_;
   Instant replan_at_ = kNever;  // Of every account, because less is withheld than it knows.
@@ -119,7 +121,6 @@ class Owner final : private FleetView {
   TokenServer tokens_;
 
   // These are kept only for their memory.
-  wire::Envelope outgoing_;
   std::vector<Receipt> receipts_;
   std::vector<std::pair<AskId, Ask>> asks_;
 };

@@ -6,41 +6,47 @@
 
 namespace tidegate {
 
-void Owner::receive(Instant now, NodeId from, const wire::SliceMessage& message) {
-  if (!knows(message.server())) return;
-  const auto server = static_cast<ServerIndex>(message.server());
-  if (message.has_knock() && message.channel() == ballot_) invite(now, from, message);
+void Owner::receive(Instant now, NodeId from, const wire::SliceBundle& bundle,
+                    const wire::SliceMessage& message) {
+  if (!knows(bundle.server())) return;
+  const auto server = static_cast<ServerIndex>(bundle.server());
+  if (message.has_knock() && message.channel() == ballot_) invite(now, from, server, message.knock());
   if (!message.has_frame()) return;
   const wire::SliceFrame& frame = message.frame();
   Peer& peer = peers_[server];
   const std::int64_t session = frame.has_session() ? frame.session() : peer.session;
   if (message.channel() != channel_of(ballot_, session)) return;
   if ((!peer.stream || session != peer.session) && !start_session(now, server, session)) return;
-  peer.route = from;
+  peer.stream->link().set_route(from);
   peer.heard_at = now;
   const bool is_prompt = !peer.is_overdue(now);
   const std::uint64_t acknowledged = peer.stream->acknowledged();
-  peer.stream->receive(
-      now, frame, [&](const wire::SliceBatch& batch, Instant due) { take_batch(now, server, batch, due); });
+  peer.stream->receive(now, bundle, frame, [&](const wire::SliceBatch& batch, Instant due) {
+    take_batch(now, server, batch, due);
+  });
   peer.was_prompt |= is_prompt && peer.stream->acknowledged() > acknowledged;
-  backlog_gauge_.count(now, peer.stream->delay());
   judge_reach(now, server);
-  timers_.wake(server, peer, peer.stream->next_deadline());
+  timers_.wake(server, peer, now + tuning::kOverdue);
+}
+
+void Owner::move_to(Links& links) {
+  links_ = &links;
+  for (const Peer& peer : peers_) {
+    if (peer.stream) peer.stream->move_to(links, links.thread());
+  }
 }
 
 // An invitation changes nothing here. Only a server that holds the named lease now takes it up, so an old or
 // replayed knock does no harm.
-void Owner::invite(Instant now, NodeId from, const wire::SliceMessage& knock) {
-  wire::Envelope envelope;
-  wire::Invite& invite = *envelope.mutable_slice()->mutable_invite();
-  invite.set_lease(knock.knock().lease());
+void Owner::invite(Instant now, NodeId from, ServerIndex server, const wire::Knock& knock) {
+  wire::SliceMessage& message = links_->post(server_id(server), from);
+  message.set_channel(ballot_);
+  message.set_shard(shard_.id);
+  wire::Invite& invite = *message.mutable_invite();
+  invite.set_lease(knock.lease());
   invite.set_session(to_micros(now));
   invite.set_roster_version(roster_version_);
   invite.set_last_shard(shard_.map.count - 1);
-  envelope.mutable_slice()->set_shard(shard_.id);
-  envelope.mutable_slice()->set_channel(ballot_);
-  envelope.mutable_slice()->set_server(knock.server());
-  outbox_.send(from, envelope);
 }
 
 // Until the server has listed what it holds, it is charged as before.
@@ -51,7 +57,11 @@ bool Owner::start_session(Instant now, ServerIndex server, std::int64_t session)
     return false;
   peer.live = peer.too_far = false;
   peer.session = session;
-  peer.stream.emplace(std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue), frame_gap);
+  peer.stream.reset();
+  Link& link =
+      links_->open({server_id(server), links_->thread()},
+                   std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue), frame_gap);
+  peer.stream = std::make_unique<OrderedStream>(link, shard_.id, channel_of(ballot_, session));
   peer.tokens = {};
   peer.greeting.clear();
   peer.was_overdue = false;
@@ -113,10 +123,11 @@ void Owner::take_asks(Instant now, ServerIndex server, const wire::SliceBatch& b
 void Owner::judge_reach(Instant now, ServerIndex server) {
   Peer& peer = peers_[server];
   OrderedStream& stream = *peer.stream;
-  backlog = backlog_gauge_.peak(now);
+  backlog = links_->backlog().peak(now);
   stream.set_backlog(backlog);
   const bool overdue = peer.is_overdue(now);
-  if (peer.late_by > tuning::kLongSilence || stream.is_failing()) peer.shaky_until = now + tuning::kShakyTime;
+  if (peer.late_by > tuning::kLongSilence || stream.link().path().is_failing())
+    peer.shaky_until = now + tuning::kShakyTime;
   if (!overdue && peer.was_overdue) {
     servers[server].answered_again_at = now;
     // A path that has grown longer makes every answer late until the stream has learnt it. That is one
@@ -166,26 +177,23 @@ void Owner::attend(Instant now, ServerIndex server) {
   const Instant probe_at =
       peer.live && now < servers[server].watched_until ? peer.heard_at + tuning::kWatchGap : kNever;
   if (now >= probe_at && peer.stream->drained()) peer.stream->batch(0);
-  peer.stream->flush(now, [&](wire::SliceFrame& frame) {
-    wire::SliceMessage& message = *outgoing_.mutable_slice();
-    message.set_channel(channel_of(ballot_, peer.session));
-    message.set_server(server);
-    message.set_shard(shard_.id);
-    message.mutable_frame()->Swap(&frame);
-    outbox_.send(peer.route, outgoing_);
-    message.mutable_frame()->Swap(&frame);
-  });
-  Instant next = std::min(peer.stream->next_deadline(), now < peer.shaky_until ? peer.shaky_until : kNever);
-  if (now < peer.stream->overdue_at()) next = std::min(next, peer.stream->overdue_at());
+  Instant next = now < peer.shaky_until ? peer.shaky_until : kNever;
+  // A batch that has not left yet cannot be overdue sooner.
+  const Instant overdue_at = std::min(peer.stream->overdue_at(), now + tuning::kOverdue);
+  if (!peer.stream->drained() && now < overdue_at) next = std::min(next, overdue_at);
   if (probe_at != kNever) next = std::min(next, now < probe_at ? probe_at : now + tuning::kWatchGap);
   if (peer.too_far) next = std::min(next, now + tuning::kLongestPlanGap);
   timers_.wake(server, peer, next);
 }
 
+// A batch is due within a frame gap, and may leave at once.
+void Owner::watch_for_answer(ServerIndex server, Instant due) {
+  timers_.wake(server, peers_[server], due + std::max<Duration>(0s, tuning::kOverdue - frame_gap));
+}
+
 wire::SliceBatch& Owner::batch(ServerIndex server, Instant due) {
-  Peer& peer = peers_[server];
-  timers_.wake(server, peer, due);
-  return peer.stream->batch(kEntryBytes, due);
+  watch_for_answer(server, due);
+  return peers_[server].stream->batch(kEntryBytes, due);
 }
 
 void Owner::send(Instant now, CapId cap, const Grant& grant) {
@@ -208,7 +216,7 @@ void Owner::send(Instant now, ServerIndex server, const Advice& advice) {
 void Owner::send(Instant now, ServerIndex server, const Answer& answer) {
   Peer& peer = peers_[server];
   const Instant due = now + frame_gap / 2;
-  timers_.wake(server, peer, due);
+  watch_for_answer(server, due);
   peer.tokens.write(answer, *peer.stream, due);
   ++stats_.token_entries;
 }

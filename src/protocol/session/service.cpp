@@ -31,38 +31,43 @@ void SliceService::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
     if (owner_lease.ballot != place.last_ballot || now >= place.until) place.owner.reset();
     if (owner_lease.ballot > place.last_ballot && now < owner_lease.until) {
       place.last_ballot = owner_lease.ballot;
-      place.owner = std::make_unique<Owner>(now, owner_lease, Shard{shards_, shard}, region_, limits_,
-                                            outbox_, stats_, planner_);
+      place.owner = std::make_unique<Owner>(now, owner_lease, Shard{shards_, shard}, region_, limits_, links_,
+                                            stats_, planner_);
     }
     place.until = owner_lease.until;
     if (place.owner) place.owner->set_owner_lease(now, owner_lease);
   }
 }
 
-void SliceService::receive(Instant now, NodeId from, const wire::SliceMessage& message) {
+void SliceService::receive(Instant now, NodeId from, const wire::SliceBundle& bundle) {
   const bool from_server = from.role == Role::kServer;
-  if (message.server() >= kMaxNodeIndex || (from_server && from.index != message.server())) return;
-  const NodeId owner = owner_of(message.channel());
+  if (std::max(bundle.server(), bundle.owner()) >= kMaxNodeIndex ||
+      (from_server && from.index != bundle.server()))
+    return;
+  const NodeId owner = allocator_id(static_cast<std::uint16_t>(bundle.owner()));
   if (owner == self_) {
-    if (message.shard() >= places_.size()) return;
-    const Place& place = places_[message.shard()];
-    if (place.owner && now < place.until) place.owner->receive(now, from, message);
+    for (const wire::SliceMessage& message : bundle.messages()) {
+      if (message.shard() >= places_.size()) continue;
+      const Place& place = places_[message.shard()];
+      if (place.owner && now < place.until) place.owner->receive(now, from, bundle, message);
+    }
   } else if (from_server || from == owner) {
     wire::Envelope envelope;
-    *envelope.mutable_slice() = message;
-    outbox_.send(from_server ? owner : server_id(static_cast<std::uint16_t>(message.server())), envelope);
+    *envelope.mutable_slice() = bundle;
+    outbox_.send(from_server ? owner : server_id(static_cast<std::uint16_t>(bundle.server())), envelope);
   }
 }
 
 void SliceService::tick(Instant now) {
   for (Place& place : places_) {
     if (now >= place.until) place.owner.reset();
-    if (place.owner) place.owner->tick(now);
+    if (place.owner && now >= place.owner->next_deadline()) place.owner->tick(now);
   }
+  links_.flush(now);
 }
 
 Instant SliceService::next_deadline() const {
-  Instant deadline = kNever;
+  Instant deadline = links_.next_deadline();
   for (Owner& owner : owners()) deadline = std::min(deadline, owner.next_deadline());
   return deadline;
 }

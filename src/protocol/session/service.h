@@ -13,7 +13,7 @@ namespace tidegate {
 // messages of the others.
 class SliceService {
  public:
-  SliceService(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {}
+  SliceService(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox), links_(self, 0, outbox) {}
 
   // For the owners that start from now on. No planner can make one pass a cap.
   void set_planner(Planner planner) { planner_ = planner; }
@@ -29,7 +29,7 @@ class SliceService {
   void set_limits(Instant now, GroupId group, const GroupLimits& limits);
   void set_owner_lease(Instant now, const OwnerLease& owner_lease);
 
-  void receive(Instant now, NodeId from, const wire::SliceMessage& message);
+  void receive(Instant now, NodeId from, const wire::SliceBundle& bundle);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
@@ -61,6 +61,7 @@ class SliceService {
 
   NodeId self_;
   Outbox& outbox_;
+  Links links_;
   Planner planner_ = plan;
   ShardMap shards_;
   Region region_;

@@ -14,13 +14,13 @@ constexpr Duration kConfirmationPoll = 100us;
 
 ShardAgent::ShardAgent(Shard shard, const AgentParts& parts)
     : shard_(shard),
-      self_(parts.self),
       never_holds_(parts.never_holds),
       policer_(parts.policer),
       ladder_(parts.ladder),
       terms_(parts.ladder.terms()),
-      outbox_(parts.outbox),
-      stats_(parts.stats) {}
+      links_(parts.links),
+      stats_(parts.stats),
+      next_knocks_(parts.next_knocks) {}
 
 void ShardAgent::set_region(const Region& region) {
   roster_version_ = region.roster_version;
@@ -32,21 +32,29 @@ void ShardAgent::set_region(const Region& region) {
 void ShardAgent::prepare_for(Instant now, const LeaseTerms& terms) {
   const OwnerRoute last = std::exchange(owner_, terms.owner(shard_.id));
   if (terms.lease != terms_.lease || owner_.ballot != last.ballot) end_session(now);
+  if (!session_) return;
+  follow_route();
   // The owner answers along the route that it last heard from.
-  if (session_ && owner_.via != last.via) session_->stream.batch(0);
-  if (session_ && terms.short_lease != terms_.short_lease)
+  if (owner_.via != last.via) session_->stream.batch(0);
+  if (terms.short_lease != terms_.short_lease)
     session_->stream.batch(kEntryBytes).set_short_lease(terms.short_lease);
 }
 
-void ShardAgent::receive(Instant now, const wire::SliceMessage& message) {
-  if (message.server() != self_.index || now >= terms_.lease_until) return;
-  if (message.has_invite() && message.channel() == owner_.ballot) accept(now, message.invite());
-  if (!session_ || !message.has_frame() || message.channel() != channel_of(owner_.ballot, session_->number))
-    return;
-  if (message.frame().acknowledged() >= session_->greeting) session_->greeting = 0;
-  session_->stream.receive(now, message.frame(),
-                           [&](const wire::SliceBatch& batch, Instant) { apply(now, batch); });
-  session_->brake.set_terms(servers_, owner_.round_trip);
+void ShardAgent::receive(Instant now, const wire::SliceBundle& bundle, const wire::SliceMessage& message) {
+  if (message.has_invite() && message.channel() == owner_.ballot)
+    accept(now, bundle.thread(), message.invite());
+  if (!session_ || !message.has_frame() || message.channel() != session_->stream.channel()) return;
+  OrderedStream& stream = session_->stream;
+  if (bundle.thread() != stream.link().thread()) stream.move_to(links_, bundle.thread());
+  if (message.frame().acknowledged() >= session_->greeting) {
+    session_->greeting = 0;
+    stream.name_session(std::nullopt);
+  }
+  stream.receive(now, bundle, message.frame(),
+                 [&](const wire::SliceBatch& batch, Instant) { apply(now, batch); });
+  // The shards of one thread share its time.
+  session_->brake.set_terms(servers_ * std::max<std::size_t>(1, stream.link().busy_streams()),
+                            owner_.round_trip);
   session_->brake.acknowledge(now, session_->stream.acknowledged());
   session_->stream.set_backlog(session_->brake.backlog());
   session_->braked = session_->brake.room(now) == 0;
@@ -59,20 +67,18 @@ void ShardAgent::tick(Instant now) {
   }
   if (session_) {
     if (now >= session_->confirm_at) confirm(now);
-    if (now >= news_due()) add_news(now);
-    flush(now);
+    offer_news(now);
   } else if (now >= next_knock_) {
-    first_knock_ = std::min(first_knock_, now);
-    next_knock_ = now + std::max(tuning::kKnockGap, frame_gap_);
-    outgoing_.mutable_slice()->set_channel(owner_.ballot);
-    outgoing_.mutable_slice()->mutable_knock()->set_lease(terms_.lease);
-    send();
+    knock(now);
   }
 }
 
+void ShardAgent::offer_news(Instant now) {
+  if (session_ && now >= news_due()) add_news(now);
+}
+
 Instant ShardAgent::next_deadline() const {
-  return session_ ? std::min({news_due(), session_->confirm_at, session_->stream.next_deadline()})
-                  : next_knock_;
+  return session_ ? std::min(news_due(), session_->confirm_at) : next_knock_;
 }
 
 void ShardAgent::say_farewell(Instant now) {
@@ -82,7 +88,6 @@ void ShardAgent::say_farewell(Instant now) {
   session_->unconfirmed_cuts.clear();
   session_->farewell_due = true;
   confirm(now);
-  flush(now);
 }
 
 bool ShardAgent::has_said_farewell() const {
@@ -96,7 +101,18 @@ void ShardAgent::end_session(Instant now) {
   next_knock_ = ladder_.is_leaving() ? kNever : now;
 }
 
-void ShardAgent::accept(Instant now, const wire::Invite& invite) {
+void ShardAgent::knock(Instant now) {
+  first_knock_ = std::min(first_knock_, now);
+  if (now >= next_knocks_) next_knocks_ = now + std::max(tuning::kKnockGap, frame_gap_);
+  next_knock_ = next_knocks_;
+  if (owner_.ballot == 0) return;
+  wire::SliceMessage& message = links_.post(owner_of(owner_.ballot), route());
+  message.set_channel(owner_.ballot);
+  message.set_shard(shard_.id);
+  message.mutable_knock()->set_lease(terms_.lease);
+}
+
+void ShardAgent::accept(Instant now, std::uint32_t thread, const wire::Invite& invite) {
   if (session_ || ladder_.is_leaving() || invite.lease() != terms_.lease ||
       invite.roster_version() != roster_version_)
     return;
@@ -105,10 +121,19 @@ void ShardAgent::accept(Instant now, const wire::Invite& invite) {
   ladder_.meet_owner(now, shard_.id);
   if (!policer_.is_settled(shard_.id)) return;  // The next knock brings another invitation.
   policer_.gates().set_pool_far(shard_.id, never_holds_);
-  session_.emplace(invite.session(),
-                   OrderedStream{std::clamp<Duration>(now - first_knock_, 0s, tuning::kOverdue), frame_gap_});
+  Link& link = links_.open({owner_of(owner_.ballot), thread},
+                           std::clamp<Duration>(now - first_knock_, 0s, tuning::kOverdue), frame_gap_);
+  session_.emplace(link, shard_.id, channel_of(owner_.ballot, invite.session()));
+  session_->stream.name_session(invite.session());
   next_knock_ = kNever;
+  follow_route();
   greet(now);
+}
+
+void ShardAgent::follow_route() {
+  Link& link = session_->stream.link();
+  link.set_route(route());
+  link.path().set_clear_round_trip(owner_.round_trip);
 }
 
 void ShardAgent::greet(Instant now) {
@@ -187,9 +212,9 @@ Instant ShardAgent::news_due() const {
   // Until its receipt comes, a token keeps its pool from being cut. Most find a frame of asks to ride on.
   if (const Instant since = tokens.receipts_since(shard_.id); since != kNever) due = since + frame_gap();
   if (!session_->braked && (tokens.has_asks(shard_.id) || policer_.gates().has_reports(shard_.id)))
-    due = std::min(due, next_news_);
+    due = std::min(due, session_->stream.link().next_news);
   // News rides on any frame that is leaving.
-  return due == kNever ? kNever : std::min(due, session_->stream.next_departure());
+  return due == kNever ? kNever : std::min(due, session_->stream.link().next_departure());
 }
 
 Duration ShardAgent::frame_gap() const {
@@ -227,7 +252,7 @@ void ShardAgent::add_news(Instant now) {
   session_->brake.count(now, stream.last_sequence(), work());
   session_->braked = work() >= room;
 
-  if (stream.next_departure() <= now) next_news_ = now + gap;
+  if (stream.link().next_departure() <= now) stream.link().next_news = now + gap;
   policer_.set_answer_time(shard_.id, stream.slow_round_trip() + gap);
 }
 
@@ -236,24 +261,6 @@ wire::SliceReport& ShardAgent::add(const Report& report) {
   write(report, entry);
   ++stats_.demand_entries;
   return entry;
-}
-
-void ShardAgent::flush(Instant now) {
-  session_->stream.set_path(owner_.round_trip);
-  session_->stream.flush(now, [&](wire::SliceFrame& frame) {
-    wire::SliceMessage& message = *outgoing_.mutable_slice();
-    message.set_channel(channel_of(owner_.ballot, session_->number));
-    greeted() ? frame.clear_session() : frame.set_session(session_->number);
-    message.mutable_frame()->Swap(&frame);
-    send();
-    message.mutable_frame()->Swap(&frame);
-  });
-}
-
-void ShardAgent::send() {
-  outgoing_.mutable_slice()->set_server(self_.index);
-  outgoing_.mutable_slice()->set_shard(shard_.id);
-  if (owner_.ballot != 0) outbox_.send(owner_.via.value_or(owner_of(owner_.ballot)), outgoing_);
 }
 
 }  // namespace tidegate

@@ -7,7 +7,6 @@
 #include "session/ask_brake.h"
 #include "session/codec.h"
 #include "session/ladder_keeper.h"
-#include "wire/outbox.h"
 
 namespace tidegate {
 
@@ -23,12 +22,12 @@ struct AgentStats {
 
 // What the ShardAgents of one server have in common.
 struct AgentParts {
-  NodeId self;
   bool never_holds = false;  // The server holds no packet, and so has no use for tokens.
   Policer& policer;
   LadderKeeper& ladder;
-  Outbox& outbox;
+  Links& links;
   AgentStats& stats;
+  Instant& next_knocks;  // When the shards that have knocked in vain do so again, in one datagram.
 };
 
 // Keeps a server's session with one shard's owner. It carries the Policer's reports and asks there, and gives
@@ -42,8 +41,11 @@ class ShardAgent {
   // Call it just before the LadderKeeper gets these terms.
   void prepare_for(Instant now, const LeaseTerms& terms);
 
-  void receive(Instant now, const wire::SliceMessage& message);
+  // `message` is one of those in `bundle`. Nothing is sent until the Links are flushed.
+  void receive(Instant now, const wire::SliceBundle& bundle, const wire::SliceMessage& message);
   void tick(Instant now);
+  // Adds its news if that is due, or can ride on a datagram that another shard has caused.
+  void offer_news(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
   // Whether the owner has acknowledged this lease's greeting.
@@ -58,7 +60,8 @@ class ShardAgent {
 
  private:
   struct Session {
-    std::int64_t number = 0;
+    Session(Link& link, ShardId shard, std::uint64_t channel) : stream(link, shard, channel) {}
+
     OrderedStream stream;
     TokenCodec tokens;
     AskBrake brake;
@@ -72,7 +75,10 @@ class ShardAgent {
     Instant confirm_at = kNever;
   };
 
-  void accept(Instant now, const wire::Invite& invite);
+  void knock(Instant now);
+  void accept(Instant now, std::uint32_t thread, const wire::Invite& invite);
+  void follow_route();
+  [[nodiscard]] NodeId route() const { return owner_.via.value_or(owner_of(owner_.ballot)); }
   void greet(Instant now);
   void apply(Instant now, const wire::SliceBatch& batch);
   void apply(Instant now, const wire::SliceGrant& grant);
@@ -81,17 +87,15 @@ class ShardAgent {
   [[nodiscard]] Duration frame_gap() const;  // Longer while the owner is behind.
   void add_news(Instant now);
   wire::SliceReport& add(const Report& report);
-  void flush(Instant now);
-  void send();
 
   Shard shard_;
-  NodeId self_;
   bool never_holds_;
   Policer& policer_;
   LadderKeeper& ladder_;
   const LeaseTerms& terms_;  // The LadderKeeper's.
-  Outbox& outbox_;
+  Links& links_;
   AgentStats& stats_;
+  Instant& next_knocks_;
 
   std::optional<std::uint64_t> roster_version_;
   Share default_slice_ = 0;
@@ -100,10 +104,8 @@ class ShardAgent {
 
   OwnerRoute owner_;
   std::optional<Session> session_;
-  wire::Envelope outgoing_;  // Kept for its memory.
   Instant first_knock_ = kNever;
   Instant next_knock_ = kNever;
-  Instant next_news_ = kLongAgo;
 };
 
 }  // namespace tidegate

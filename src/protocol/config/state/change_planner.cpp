@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/shard_map.h"
 #include "config/state/draft.h"
 #include "config/state/members.h"
 #include "config/tables/table_room.h"
@@ -15,7 +16,12 @@ namespace {
 // Slots are reused in rotation among this many spare ones, so that a report about a deleted group is unlikely
 // to find another in its place.
 constexpr std::size_t kSpareSlots = 64;
-static_assert(2 * (kMaxGroupCount + kMaxCommandChanges) + kMaxCommandCeilings + kSpareSlots < kMaxGroups);
+// To stay in its group's column, a ceiling may lie this far beyond the slots in use. That holds a thousand
+// ceilings of one group, and bounds the gaps in all tables that go by slot.
+constexpr std::size_t kCeilingReach = 1'000 * std::size_t{kSlotColumns};
+static_assert(2 * (kMaxGroupCount + kMaxCommandChanges) + kMaxCommandCeilings + kSpareSlots + kCeilingReach <
+              kMaxGroups);
+static_assert(kSlotColumns % ShardMap{}.count == 0);
 
 constexpr std::size_t kMembersPerCarry = 4'000;
 constexpr std::size_t kGroupsPerCarry = 1'000;
@@ -168,12 +174,20 @@ void ChangePlanner::number_ceilings(Group& group) {
       if (ceiling.id == kNoGroup && twin != nullptr && twin->member == ceiling.member)
         ceiling = {ceiling, twin->id, twin->serial};
     }
-    if (ceiling.id == kNoGroup) ceiling = {ceiling, free_slot(), ++plan_.numbering.serial};
+    if (ceiling.id == kNoGroup) {
+      const GroupId slot = rules_ < wire::THIRD_RULES ? free_slot() : free_slot_beside(group.id);
+      ceiling = {ceiling, slot, ++plan_.numbering.serial};
+    }
   }
 }
 
 void ChangePlanner::number(Group& group) {
+  if (rules_ >= wire::THIRD_RULES) number_group(group);
   if (!group.ceilings.empty()) number_ceilings(group);
+  number_group(group);
+}
+
+void ChangePlanner::number_group(Group& group) {
   if (group.id != kNoGroup) return;
   GroupPtr namesake = live_.find(group.name);
   // A staged group may have the serial of one that has been deleted, and so its usage.
@@ -184,16 +198,35 @@ void ChangePlanner::number(Group& group) {
   group.id = namesake ? namesake->id : free_slot();
 }
 
+std::size_t ChangePlanner::slots_in_use() const {
+  return live_.slots_taken() + (stage_ != nullptr ? stage_->catalog.slots_taken() : 0) + given_.size();
+}
+
+bool ChangePlanner::take_slot(GroupId slot) {
+  return slot != kNoGroup && !live_.is_taken(slot) &&
+         (stage_ == nullptr || !stage_->catalog.is_taken(slot)) && given_.insert(slot).second;
+}
+
 GroupId ChangePlanner::free_slot() {
-  const Catalog* staged = stage_ != nullptr ? &stage_->catalog : nullptr;
-  const std::size_t in_use =
-      live_.slots_taken() + (staged != nullptr ? staged->slots_taken() : 0) + given_.size();
+  const std::size_t last = slots_in_use() + kSpareSlots;
   GroupId& slot = plan_.numbering.slot;
   do {
-    slot = slot < in_use + kSpareSlots ? slot + 1 : 1;
-  } while (live_.is_taken(slot) || (staged != nullptr && staged->is_taken(slot)) ||
-           !given_.insert(slot).second);
+    slot = slot < last ? slot + 1 : 1;
+  } while (!take_slot(slot));
   return slot;
+}
+
+// One owner then pays a packet's ceiling and group together. Any other slot works too, but needs two tokens.
+GroupId ChangePlanner::free_slot_beside(GroupId group) {
+  const GroupId column = group % kSlotColumns;
+  const std::size_t rows = (slots_in_use() + kCeilingReach) / kSlotColumns;
+  GroupId& row = plan_.numbering.ceiling_rows.at(column);
+  for (std::size_t tried = 0; tried < rows && !full_columns_[column]; ++tried) {
+    row = row + 1 < rows ? row + 1 : 0;
+    if (const GroupId slot = row * kSlotColumns + column; take_slot(slot)) return slot;
+  }
+  full_columns_[column] = true;
+  return free_slot();
 }
 
 std::vector<Revision> ChangePlanner::mirror(std::span<const Revision> revisions) {

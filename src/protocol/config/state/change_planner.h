@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
+#include <bitset>
 #include <optional>
 #include <vector>
 
@@ -12,9 +14,13 @@
 
 namespace tidegate {
 
-// The slot and the serial that were given out last.
+// Slots stand in rows of this many. Those of one column are in one shard. Saved commands depend on it.
+inline constexpr GroupId kSlotColumns = 24;
+
+// What was given out last.
 struct Numbering {
   GroupId slot = kNoGroup;
+  std::array<GroupId, kSlotColumns> ceiling_rows{};  // By column.
   std::uint64_t serial = 0;
 };
 
@@ -75,7 +81,11 @@ class ChangePlanner {
 
   void number(Group& group);
   void number_ceilings(Group& group);
+  void number_group(Group& group);
+  [[nodiscard]] std::size_t slots_in_use() const;
+  [[nodiscard]] bool take_slot(GroupId slot);  // If it is free.
   [[nodiscard]] GroupId free_slot();
+  [[nodiscard]] GroupId free_slot_beside(GroupId group);
 
   const Catalog& live_;
   const Stage* stage_;
@@ -84,6 +94,7 @@ class ChangePlanner {
   ChangePlan plan_;
   wire::Rules rules_ = kPresentRules;
   absl::flat_hash_set<GroupId> given_;  // Slots that this command has handed out.
+  std::bitset<kSlotColumns> full_columns_;
 };
 
 }  // namespace tidegate

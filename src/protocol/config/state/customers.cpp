@@ -156,6 +156,8 @@ void Customers::expire_stage(Effects& effects) {
 wire::CustomersImage Customers::save() const {
   wire::CustomersImage image;
   image.set_last_slot(numbering_.slot);
+  if (const auto& rows = numbering_.ceiling_rows; rows != Numbering{}.ceiling_rows)
+    image.mutable_last_ceiling_rows()->Add(rows.begin(), rows.end());
   image.set_last_serial(numbering_.serial);
   image.set_first_serial(first_serial_);
   *image.mutable_stage_failure() = stage_failure_;
@@ -175,6 +177,9 @@ std::optional<Refusal> Customers::load(const wire::CustomersImage& image, Catalo
   departures_ = std::move(departures);
   live_ = std::move(live);
   numbering_.slot = image.last_slot();
+  numbering_.ceiling_rows = {};
+  std::copy_n(image.last_ceiling_rows().begin(), std::min<int>(image.last_ceiling_rows_size(), kSlotColumns),
+              numbering_.ceiling_rows.begin());
   numbering_.serial = image.last_serial();
   first_serial_ = image.first_serial();
   stage_failure_ = image.stage_failure();

@@ -1,0 +1,57 @@
+#include "session/bundler.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kTagAndLengthBytes = 3;
+constexpr std::size_t kMostSpareMessages = 1024;
+
+}  // namespace
+
+wire::SliceMessage& Bundler::add_bare() {
+  if (bare_added_ == bare_.size()) bare_.emplace_back();
+  add(bare_[bare_added_++]);
+  return *added_.back();
+}
+
+void Bundler::send(NodeId to, std::uint32_t copies, absl::FunctionRef<void(wire::SliceBundle&)> label) {
+  wire::SliceBundle& bundle = *envelope_.mutable_slice();
+  bundle.Clear();
+  auto& messages = *bundle.mutable_messages();
+  const auto send_datagram = [&] {
+    for (std::uint32_t i = 0; i < copies; ++i) {
+      label(bundle);
+      outbox_.send(to, envelope_);
+    }
+    messages.UnsafeArenaExtractSubrange(0, messages.size(), nullptr);  // They were only lent.
+  };
+  std::size_t bytes = 0;
+  for (wire::SliceMessage* const message : added_) {
+    const std::size_t size = added_.size() == 1 ? 0 : kTagAndLengthBytes + message->ByteSizeLong();
+    if (!messages.empty() && bytes + size > kMessageBytes) {
+      send_datagram();
+      bytes = 0;
+    }
+    messages.UnsafeArenaAddAllocated(message);
+    bytes += size;
+  }
+  if (!messages.empty()) send_datagram();
+  added_.clear();
+  bare_added_ = 0;
+}
+
+std::unique_ptr<wire::SliceMessage> Bundler::borrow() {
+  if (spare_.empty()) return std::make_unique<wire::SliceMessage>();
+  std::unique_ptr<wire::SliceMessage> message = std::move(spare_.back());
+  spare_.pop_back();
+  return message;
+}
+
+void Bundler::give_back(std::unique_ptr<wire::SliceMessage> message) {
+  if (spare_.size() == kMostSpareMessages) return;
+  message->mutable_frame()->mutable_batch()->Clear();
+  message->mutable_frame()->clear_repeated();
+  spare_.push_back(std::move(message));
+}
+
+}  // namespace tidegate

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "wire/outbox.h"
+
+namespace tidegate {
+
+// Packs messages for one node into as few datagrams as hold them, and copies none.
+class Bundler {
+ public:
+  // With the bundle's own fields and the Envelope, this much fits a datagram of 1,400 bytes.
+  static constexpr std::size_t kMessageBytes = 1350;
+
+  explicit Bundler(Outbox& outbox) : outbox_(outbox) {}
+
+  // The message must stay as it is until send().
+  void add(wire::SliceMessage& message) { added_.push_back(&message); }
+
+  // Adds a message whose frame has no batch. Its other fields are those of an earlier use.
+  wire::SliceMessage& add_bare();
+
+  // Sends all that has been added. `label` fills in the rest of each datagram, and of each copy of it.
+  void send(NodeId to, std::uint32_t copies, absl::FunctionRef<void(wire::SliceBundle&)> label);
+
+  // Messages for batches are used again, so that they allocate nothing and are in the processor's cache.
+  [[nodiscard]] std::unique_ptr<wire::SliceMessage> borrow();
+  void give_back(std::unique_ptr<wire::SliceMessage> message);
+
+ private:
+  Outbox& outbox_;
+  std::vector<wire::SliceMessage*> added_;
+  std::deque<wire::SliceMessage> bare_;
+  std::size_t bare_added_ = 0;
+  std::vector<std::unique_ptr<wire::SliceMessage>> spare_;
+  wire::Envelope envelope_;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,86 @@
+#include "session/links.h"
+
+#include <algorithm>
+
+#include "session/ordered_stream.h"
+
+namespace tidegate {
+
+void Link::hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_stream) {
+  if (is_first_of_stream) path_.start_from(now, bundle);
+  if (path_.hear(now, bundle)) links_.backlog_.count(now, path_.delay());
+}
+
+void Link::review() {
+  Instant news = kNever;
+  Instant acknowledgement = kNever;
+  repeat_at_ = kNever;
+  std::erase_if(busy_, [&](OrderedStream* stream) {
+    if (stream->sent_ < OrderedStream::kWindowFrames) news = std::min(news, stream->due_);
+    acknowledgement = std::min(acknowledgement, stream->acknowledge_at_);
+    repeat_at_ = std::min(repeat_at_, stream->repeat_at_);
+    stream->is_busy_ = !stream->drained() || stream->acknowledge_at_ != kNever;
+    return !stream->is_busy_;
+  });
+  const Duration pause = std::max<Duration>(path_.round_trip() / (2 * tuning::kFramesPerRoundTrip),
+                                            (path_.copies() - 1) * frame_gap_);
+  next_departure_ =
+      std::max(std::min(std::max(news, departed_at_ + leeway()), acknowledgement), departed_at_ + pause);
+  links_.wake(*this, std::min(next_departure_, repeat_at_));
+}
+
+void Link::flush(Instant now) {
+  path_.choose_copies(now, leeway() > 0s);
+  std::uint32_t copies = path_.copies();
+  for (OrderedStream* const stream : busy_) {
+    // A new owner's pools wait for the slowest greeting, and the path may not be known yet.
+    if (stream->flush(now, now >= repeat_at_)) copies = std::max(copies, 2U);
+  }
+  links_.bundler_.send(route_, copies, [&](wire::SliceBundle& bundle) {
+    links_.address(name_, bundle);
+    path_.label(now, bundle);
+  });
+  departed_at_ = now;
+  review();
+}
+
+Link& Links::open(Link::Name name, Duration round_trip, Duration frame_gap) {
+  const auto [entry, is_new] = places_.try_emplace(name, links_.size());
+  if (is_new) links_.push_back(std::make_unique<Link>(*this, name, links_.size()));
+  Link& link = *links_[entry->second];
+  link.frame_gap_ = frame_gap;
+  if (link.streams_ == 0) {
+    link.path_ = PathGauge(round_trip);
+    link.departed_at_ = kLongAgo;
+  }
+  return link;
+}
+
+wire::SliceMessage& Links::post(NodeId other, NodeId route) { return posted_[{other, route}].emplace_back(); }
+
+void Links::flush(Instant now) {
+  for (auto& [way, messages] : posted_) {
+    const Link::Name name(way.first, thread_);
+    for (wire::SliceMessage& message : messages) bundler_.add(message);
+    bundler_.send(way.second, 1, [&](wire::SliceBundle& bundle) { address(name, bundle); });
+  }
+  posted_.clear();
+  while (next_deadline() <= now) links_[timers_.top().second]->flush(now);
+}
+
+void Links::address(const Link::Name& name, wire::SliceBundle& bundle) const {
+  const auto& [other, thread] = name;
+  const bool is_server = self_.role == Role::kServer;
+  bundle.set_thread(thread);
+  bundle.set_server(is_server ? self_.index : other.index);
+  bundle.set_owner(is_server ? other.index : self_.index);
+}
+
+// Most deadlines are called off by an acknowledgement, and must wake nobody.
+void Links::wake(Link& link, Instant at) {
+  if (std::exchange(link.wake_at_, at) == at) return;
+  if (at != kNever) timers_.emplace(at, link.place_);
+  while (!timers_.empty() && links_[timers_.top().second]->wake_at_ != timers_.top().first) timers_.pop();
+}
+
+}  // namespace tidegate

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/timers.h"
+#include "session/backlog_gauge.h"
+#include "session/bundler.h"
+#include "session/path_gauge.h"
+
+namespace tidegate {
+
+class Links;
+class OrderedStream;
+
+// One end of all streams between a server and one thread of an allocator. Their frames leave together, in one
+// datagram, and are paced and timed as one. So datagrams are no more for many shards than for one.
+class Link {
+ public:
+  // The other node, and the allocator's thread.
+  using Name = std::pair<NodeId, std::uint32_t>;
+
+  Link(Links& links, Name name, std::size_t place) : links_(links), name_(std::move(name)), place_(place) {}
+
+  [[nodiscard]] std::uint32_t thread() const { return name_.second; }
+
+  // Where to send: the other node, or a replica that passes datagrams on.
+  void set_route(NodeId route) { route_ = route; }
+
+  [[nodiscard]] PathGauge& path() { return path_; }
+  [[nodiscard]] const PathGauge& path() const { return path_; }
+
+  // When a datagram will leave anyway. More would fill a stream's window on a long path, and each is one more
+  // chance of a loss. Copies make them rarer, so that there are at most two in each frame gap.
+  [[nodiscard]] Instant next_departure() const { return next_departure_; }
+
+  // How many streams have something unsent or unacknowledged.
+  [[nodiscard]] std::size_t busy_streams() const { return busy_.size(); }
+
+  // A server's news waits until then, unless a datagram leaves sooner.
+  Instant next_news = kLongAgo;
+
+ private:
+  friend class Links;
+  friend class OrderedStream;
+
+  void hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_stream);
+  void review();  // Due after any change of a busy stream's deadlines.
+  void flush(Instant now);
+  [[nodiscard]] Duration leeway() const { return tuning::leeway(frame_gap_); }
+
+  Links& links_;
+  Name name_;
+  std::size_t place_;
+  NodeId route_ = name_.first;
+  Duration frame_gap_{};
+  PathGauge path_;
+  std::size_t streams_ = 0;
+  std::vector<OrderedStream*> busy_;
+  Instant departed_at_ = kLongAgo;
+  Instant next_departure_ = kNever;
+  Instant repeat_at_ = kNever;
+  Instant wake_at_ = kNever;  // The earlier of those two.
+};
+
+// All links of a server, or of one thread of an allocator. It must outlive their streams. Idle ones cost no
+// time.
+class Links {
+ public:
+  // A server's `thread` is 0.
+  Links(NodeId self, std::uint32_t thread, Outbox& outbox) : self_(self), thread_(thread), bundler_(outbox) {}
+  Links(const Links&) = delete;
+  Links& operator=(const Links&) = delete;
+
+  [[nodiscard]] std::uint32_t thread() const { return thread_; }
+
+  // For a new stream. If the link has no other, it forgets its path, and starts from this `round_trip`.
+  [[nodiscard]] Link& open(Link::Name name, Duration round_trip, Duration frame_gap = {});
+
+  // Adds a message that belongs to no stream. It leaves once, with the next flush().
+  wire::SliceMessage& post(NodeId other, NodeId route);
+
+  // Sends whatever is due.
+  void flush(Instant now);
+  [[nodiscard]] Instant next_deadline() const {
+    if (!posted_.empty()) return kLongAgo;
+    return timers_.empty() ? kNever : timers_.top().first;
+  }
+
+  [[nodiscard]] const BacklogGauge& backlog() const { return backlog_; }
+
+ private:
+  friend class Link;
+  friend class OrderedStream;
+
+  void address(const Link::Name& name, wire::SliceBundle& bundle) const;
+  void wake(Link& link, Instant at);
+
+  NodeId self_;
+  std::uint32_t thread_;
+  Bundler bundler_;
+  BacklogGauge backlog_;
+  std::vector<std::unique_ptr<Link>> links_;
+  std::map<Link::Name, std::size_t> places_;  // In `links_`.
+  TimeQueue<std::size_t> timers_;             // Its top is always that link's `wake_at_`.
+  std::map<std::pair<NodeId, NodeId>, std::vector<wire::SliceMessage>> posted_;  // By other node and route.
+};
+
+}  // namespace tidegate

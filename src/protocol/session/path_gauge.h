@@ -1,0 +1,76 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+#include "session/loss_gauge.h"
+#include "session/stamp.h"
+#include "wire/slice.pb.h"
+
+namespace tidegate {
+
+// What one end of a link knows of the path to the other: its round trip, and how much it loses. Both ends
+// write that on each datagram.
+class PathGauge {
+ public:
+  explicit PathGauge(Duration round_trip = {}) : round_trip_(round_trip), spread_(round_trip / 4) {}
+
+  // The round trip without any backlog. The end that knows it chooses the number of copies for both.
+  void set_clear_round_trip(Duration round_trip) { clear_round_trip_ = round_trip; }
+
+  // The other end may have started its clock and its numbers anew, with this datagram.
+  void start_from(Instant now, const wire::SliceBundle& bundle);
+
+  // Returns false, and does nothing, if this is the datagram that it heard last.
+  bool hear(Instant now, const wire::SliceBundle& bundle);
+
+  // That datagram answers something recent. Clocks drift, so only such a one times the path.
+  void note_answer();
+  void note_loss(Instant now) { lossy_until_ = now + tuning::kLossMemory; }
+
+  // Decides how often the next datagrams are sent. A repeat comes too late for the tokens behind it, so a
+  // path that loses some gets each several times.
+  void choose_copies(Instant now, bool are_frames_rare);
+  [[nodiscard]] std::uint32_t copies() const { return copies_; }
+
+  // Call it once for each datagram, copies included.
+  void label(Instant now, wire::SliceBundle& bundle);
+
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+
+  // Nearly every round trip is shorter.
+  [[nodiscard]] Duration slow_round_trip() const { return round_trip_ + 4 * spread_; }
+
+  // How much longer than the path's recent best the last datagram took, with what it answered.
+  [[nodiscard]] Duration delay() const { return delay_; }
+  [[nodiscard]] Duration last_round_trip() const { return best_round_trip_ + delay_; }
+
+  // Whether the path loses so much, either way, that streams stall in spite of the copies.
+  [[nodiscard]] bool is_failing() const {
+    return std::max(gauge_.loss(), others_lost_ / tuning::kLossDatagrams) > tuning::kFailingLoss;
+  }
+
+ private:
+  void measure_delay(Instant now, Duration round_trip);
+  [[nodiscard]] std::uint32_t lost(Instant now) const;  // See SliceBundle.
+
+  std::optional<Heard> heard_;
+  std::pair<Stamp, std::uint32_t> last_datagram_;  // Its stamp and number.
+  std::optional<Duration> sample_;                 // Its round trip, until that has been counted.
+
+  Duration round_trip_;
+  Duration spread_;
+  Duration best_round_trip_{};
+  Duration delay_{};
+  Instant delay_measured_at_ = kLongAgo;
+  std::optional<Duration> clear_round_trip_;
+
+  LossGauge gauge_;
+  Instant lossy_until_ = kLongAgo;
+  std::uint32_t others_lost_ = 0;
+  std::uint32_t datagrams_ = 0;
+  std::uint32_t copies_ = 1;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,113 @@
+// The frames of many shards share datagrams.
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <limits>
+
+#include "session/link_end.h"
+#include "session/session_story.h"
+
+namespace tidegate {
+namespace {
+
+class ManyStreams : public testing::Test {
+ protected:
+  ManyStreams() {
+    for (ShardId shard = 1; shard <= 8; ++shard) streams.emplace_back(end.link, shard, ~std::uint64_t{0});
+  }
+
+  Instant now{100s};
+  LinkEnd end{1ms};
+  std::deque<OrderedStream> streams;
+};
+
+TEST_F(ManyStreams, WhatIsNotDueYetRidesWithWhatIs) {
+  for (OrderedStream& stream : streams) stream.batch(0, now + 3ms);
+  EXPECT_TRUE(end.flush(now).empty());
+  streams[5].batch(0, now);
+  EXPECT_EQ(end.flush(now).at(0).messages_size(), 8);
+  EXPECT_TRUE(end.flush(now + 3ms).empty());
+}
+
+TEST_F(ManyStreams, FullBatchesStillFitADatagram) {
+  for (OrderedStream& stream : streams) {
+    stream.name_session(std::numeric_limits<std::int64_t>::max());
+    for (std::size_t i = 0; i < 100 * stream.link().busy_streams() + 1; ++i) stream.batch(5).add_asks(~0U);
+  }
+  int words = 0;
+  for (const wire::SliceBundle& bundle : end.flush(now)) {
+    EXPECT_LE(bundle.ByteSizeLong(), 1390);
+    for (const wire::SliceMessage& message : bundle.messages()) words += message.frame().batch().asks_size();
+  }
+  EXPECT_GT(words, 3000);
+}
+
+TEST_F(ManyStreams, ASilentNodeGetsNoMoreRepeatsThanForOne) {
+  const auto repeats = [&](std::size_t count) {
+    for (std::size_t i = 0; i < count; ++i, now += 1ms) {
+      streams[i].batch(0);
+      end.flush(now);
+    }
+    for (const Instant until = now + 100ms; now < until; now += 100us) end.flush(now);
+    std::size_t datagrams = 0;
+    for (const Instant until = now + 1s; now < until; now += 100us) datagrams += end.flush(now).size();
+    return datagrams;
+  };
+  const std::size_t for_one = repeats(1);
+  EXPECT_LE(repeats(8), for_one + 2);
+}
+
+TEST_F(ManyStreams, AStreamThatEndsLeavesNoDeadline) {
+  streams[0].batch(0);
+  end.flush(now);
+  streams.clear();
+  EXPECT_EQ(end.links.next_deadline(), kNever);
+}
+
+TEST_F(ManyStreams, AStreamTakesWhatIsUnacknowledgedToAnotherThread) {
+  streams[0].batch(0).set_short_lease(7);
+  end.flush(now);
+  streams[0].move_to(end.links, 3);
+  const std::vector<wire::SliceBundle> repeats = end.flush(now + 50ms);
+  EXPECT_EQ(repeats.at(0).thread(), 3);
+  EXPECT_EQ(repeats.at(0).messages(0).frame().batch().short_lease(), 7);
+}
+
+class AllShards : public SessionStory {
+ protected:
+  AllShards() : SessionStory({.count = 24}) {}
+};
+
+TEST_F(AllShards, ATakeoverTakesAFewDatagramsForEachServer) {
+  pass(1s);
+  datagrams = 0;
+  new_owner();
+  pass(100ms);
+  ASSERT_TRUE(service.allocating());
+  EXPECT_LE(datagrams, 10 * servers.size());
+}
+
+TEST_F(AllShards, IdleSessionsSendNothingAndHaveNoDeadline) {
+  pass(1s);
+  datagrams = 0;
+  pass(1s);
+  EXPECT_EQ(datagrams, 0);
+  EXPECT_TRUE(servers[0].agent.greeted());
+  EXPECT_EQ(servers[0].agent.next_deadline(), kNever);
+}
+
+TEST_F(AllShards, AServerSendsToTheThreadThatItLastHeard) {
+  pass(1s);
+  std::uint32_t thread = 0;
+  on_bundle = [&](NodeId to, wire::SliceBundle& bundle) {
+    if (to.role == Role::kServer) return bundle.set_thread(5);
+    thread = bundle.thread();
+  };
+  servers[0].packet = 10'000;
+  pass(500ms);
+  EXPECT_EQ(thread, 5);
+  EXPECT_GT(slice(0), 0.9);
+}
+
+}  // namespace
+}  // namespace tidegate
