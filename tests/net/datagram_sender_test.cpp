@@ -10,7 +10,7 @@
 namespace tidegate {
 namespace {
 
-class DatagramSenderTest : public testing::TestWithParam<bool> {
+class DatagramSenderTest : public testing::Test {
  protected:
   std::vector<std::string> receive(std::size_t count) {
     std::vector<std::string> received;
@@ -27,8 +27,8 @@ class DatagramSenderTest : public testing::TestWithParam<bool> {
   Endpoint to_ = Endpoint::of_socket(sink_.get());
 };
 
-TEST_P(DatagramSenderTest, ASmallBatchDoesNotOvertakeALargeOne) {
-  DatagramSender sender(source_, GetParam());
+TEST_F(DatagramSenderTest, ASmallBatchDoesNotOvertakeALargeOne) {
+  DatagramSender sender(source_);
   for (int round = 0; round < 50; ++round) {
     std::vector<std::string> sent;
     for (const int batch : {70, 1, 25, 2}) {
@@ -40,8 +40,8 @@ TEST_P(DatagramSenderTest, ASmallBatchDoesNotOvertakeALargeOne) {
   EXPECT_EQ(sender.take_lost(), 0);
 }
 
-TEST_P(DatagramSenderTest, CountsWhatTheKernelRefusesAndSendsTheRest) {
-  DatagramSender sender(source_, GetParam());
+TEST_F(DatagramSenderTest, CountsWhatTheKernelRefusesAndSendsTheRest) {
+  DatagramSender sender(source_);
   sender.add(to_, std::string(70'000, 'x'));
   for (int i = 0; i < 30; ++i) sender.add(to_, "fits");
   sender.flush();
@@ -49,7 +49,7 @@ TEST_P(DatagramSenderTest, CountsWhatTheKernelRefusesAndSendsTheRest) {
   EXPECT_EQ(sender.take_lost(), 1);
 }
 
-TEST_P(DatagramSenderTest, DeadNeighboursCostALivePeerNothing) {
+TEST_F(DatagramSenderTest, DeadNeighboursCostALivePeerNothing) {
   const OwnNetwork network;
   if (!network) GTEST_SKIP() << OwnNetwork::kNeeds;
   for (const char* step : {"link set lo up", "link add near type veth peer name far", "link set near up",
@@ -59,7 +59,7 @@ TEST_P(DatagramSenderTest, DeadNeighboursCostALivePeerNothing) {
   source_ = *bind_udp(*Endpoint::parse("192.0.2.1:0"));
   sink_ = *bind_udp(*Endpoint::parse("192.0.2.1:0"));
   set_option(source_, SOL_SOCKET, SO_SNDBUF, 212'992);  // What the kernel's default limit grants.
-  DatagramSender sender(source_, GetParam());
+  DatagramSender sender(source_);
   for (int round = 0; round < 100; ++round) {
     for (int dead = 100; dead < 164; ++dead)
       sender.add(*Endpoint::parse("192.0.2." + std::to_string(dead) + ":7400"), std::string(1000, 'x'));
@@ -68,8 +68,6 @@ TEST_P(DatagramSenderTest, DeadNeighboursCostALivePeerNothing) {
     ASSERT_EQ(receive(1).size(), 1) << "round " << round;
   }
 }
-
-INSTANTIATE_TEST_SUITE_P(WithAndWithoutAThread, DatagramSenderTest, testing::Bool());
 
 }  // namespace
 }  // namespace tidegate

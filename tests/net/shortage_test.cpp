@@ -86,18 +86,5 @@ TEST_F(Shortage, ALoopWithoutDescriptorsDoesNotSpin) {
   expect_a_message_over_tcp();
 }
 
-TEST_F(Shortage, ALargeBatchIsSentWithoutAThread) {
-  const Fd socket = *bind_udp(Endpoint::loopback(0));
-  without({SYS_clone, SYS_clone3}, EAGAIN, [&] {
-    DatagramSender sender(socket, /*may_use_thread=*/true);
-    for (int i = 0; i < 40; ++i) sender.add(Endpoint::of_socket(socket.get()), "x");
-    sender.flush();
-    pollfd input{.fd = socket.get(), .events = POLLIN};
-    int count = 0;
-    for (char byte = 0; count < 40 && poll(&input, 1, 5000) == 1; ++count) recv(socket.get(), &byte, 1, 0);
-    EXPECT_EQ(count, 40);
-  });
-}
-
 }  // namespace
 }  // namespace tidegate

@@ -163,6 +163,45 @@ TEST_F(TransportTest, DeliversAReplicasDatagramsBeforeThoseThatServersSentEarlie
   EXPECT_EQ(arrivals[0].from, allocator_id(1));
 }
 
+TEST_F(TransportTest, ASliceMessageComesToTheBranchThatItNames) {
+  std::vector<std::unique_ptr<Transport>> branches;
+  std::optional<unsigned> reached;
+  for (unsigned branch = 0; branch < 3; ++branch) {
+    branches.push_back(right->open_branch(loop, [&, branch](auto&&...) { reached = branch; }).value());
+  }
+  for (const unsigned thread : {0, 1, 2, 7}) {
+    for (const std::size_t bytes : {0, 100, 130, 1300}) {
+      wire::Envelope message;
+      pad(*message.mutable_slice(), bytes);
+      message.mutable_slice()->set_thread(thread);
+      EXPECT_EQ(named_thread(message.SerializeAsString()), thread);
+      reached.reset();
+      left->send(kRight, message);
+      ASSERT_TRUE(run_until([&] {
+        for (const auto& branch : branches) branch->deliver_waiting();
+        return reached.has_value();
+      }));
+      EXPECT_EQ(reached, thread % 3) << bytes;
+    }
+  }
+  left->send(kRight, lease_message());
+  ASSERT_TRUE(receive(1));
+  EXPECT_TRUE(arrivals[0].message.has_lease());
+}
+
+TEST_F(TransportTest, ABranchHasItsTrunkSendWhatFitsNoDatagram) {
+  right->set_address(kLeft, left->address());
+  const std::unique_ptr<Transport> branch = right->open_branch(loop, {}).value();
+  wire::Envelope message;
+  pad(*message.mutable_slice(), 5000);
+  branch->send(kLeft, message);
+  EXPECT_TRUE(run_until([&] {
+    right->flush();
+    left->deliver_waiting();
+    return !arrivals.empty();
+  }));
+}
+
 TEST_F(TransportTest, ReadsAReplicasConnectionInEveryRoundHoweverManyServersWait) {
   constexpr std::size_t kServers = 20;
   std::vector<std::unique_ptr<Transport>> senders;

@@ -1,17 +1,41 @@
 #include "sim/allocator_process.h"
 
+#include "net/frame.h"
 #include "session/service.h"
 #include "sim/random_planner.h"
 
 #include <utility>
 
 namespace tidegate::sim {
+namespace {
+
+// Of restless threads.
+constexpr Duration kLongestCalm = 20ms;
+constexpr Duration kLongestThreadStall = 2ms;
+
+}  // namespace
 
 AllocatorProcess::AllocatorProcess(World& world, Network& network, Identity identity,
                                    std::vector<ReplicaEntry> seeds, consensus::ReplicaOptions options)
     : Process(world, network, std::move(identity), std::move(seeds)),
       disk(world, [this](Step step) { post(std::move(step)); }),
-      options_(std::move(options)) {}
+      options_(std::move(options)) {
+  for (SliceThreadId id = 0; id < world.conditions.slice_threads.count; ++id)
+    cores_.emplace_back(world, *this, id);
+  if (world.conditions.slice_threads.restless) unsettle_now_and_then();
+}
+
+void AllocatorProcess::unsettle_now_and_then() {
+  world().events.call_after(world().up_to(kLongestCalm), [this] {
+    unsettle_now_and_then();
+    const auto any_thread = [this] {
+      return static_cast<SliceThreadId>(world().random.below(cores_.size()));
+    };
+    cores_[any_thread()].stall(world().up_to(kLongestThreadStall));
+    const auto shard = static_cast<ShardId>(world().random.below(world().conditions.shards.count));
+    post([this, shard, thread = any_thread()](Instant now) { node_->slices().move(now, shard, thread); });
+  });
+}
 
 void AllocatorProcess::boot(Instant now, std::uint64_t seed) {
   options_.self = identity().name;
@@ -21,10 +45,24 @@ void AllocatorProcess::boot(Instant now, std::uint64_t seed) {
   options_.bootstrap.reset();
   node_->slices().set_shards(world().conditions.shards);
   if (world().conditions.random_planner) node_->slices().set_planner(random_planner(seed));
+  if (!cores_.empty()) node_->slices().use_threads(*this);
+  for (SliceThreadId id = 0; id < cores_.size(); ++id) cores_[id].start(node_->slices().thread(id));
+}
+
+// The worst order: the shards go on before the node can learn that its clock has stood still.
+void AllocatorProcess::thaw() {
+  for (SliceCore& core : cores_) core.thaw();
+}
+
+bool AllocatorProcess::steer(NodeId from, const std::string& bytes) {
+  if (cores_.empty()) return false;
+  cores_[named_thread(bytes) % cores_.size()].deliver(from, bytes);
+  return true;
 }
 
 void AllocatorProcess::crash() {
   disk.crash();
+  for (SliceCore& core : cores_) core.crash();
   node_.reset();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -7,11 +8,12 @@
 #include "node/allocator_node.h"
 #include "sim/disk.h"
 #include "sim/process.h"
+#include "sim/slice_core.h"
 
 namespace tidegate::sim {
 
-// An allocator replica with its disk.
-class AllocatorProcess final : public Process {
+// An allocator replica with its disk and its slice threads.
+class AllocatorProcess final : public Process, private SliceHost {
  public:
   // `options.bootstrap` is used at the first start only.
   AllocatorProcess(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds,
@@ -43,9 +45,22 @@ class AllocatorProcess final : public Process {
   [[nodiscard]] std::vector<ReplicaEntry> introduced() const override { return node_->introduced(); }
   void observe(Instant now) override;
 
+  void thaw() override;
+  [[nodiscard]] bool steer(NodeId from, const std::string& bytes) override;
+
+  [[nodiscard]] SliceThreadId thread_count() const override {
+    return static_cast<SliceThreadId>(cores_.size());
+  }
+  [[nodiscard]] Outbox& outbox(SliceThreadId thread) override { return cores_[thread]; }
+  void wake_thread(SliceThreadId thread) override { cores_[thread].wake_soon(); }
+  [[nodiscard]] Duration time_used(SliceThreadId thread) const override { return cores_[thread].time_used(); }
+  void flush_node() override {}
+
+  void unsettle_now_and_then();
   void trace_state(Instant now);
 
   consensus::ReplicaOptions options_;
+  std::deque<SliceCore> cores_;
   std::optional<AllocatorNode> node_;
   std::string traced_state_;
 };

@@ -49,6 +49,7 @@ struct Schedules {
   bool random_planner = false;
   Workers workers;
   ShardMap shards;
+  SliceCores slice_threads;
   Duration sink_jitter{};
   std::uint32_t age_minutes = 0;
 
@@ -57,6 +58,7 @@ struct Schedules {
     plan.conditions.random_planner = random_planner;
     plan.conditions.workers = workers;
     plan.conditions.shards = shards;
+    if (slice_threads.count > 0) plan.conditions.slice_threads = slice_threads;
     plan.conditions.sink_jitter = sink_jitter;
     plan.age = age_minutes * 1min;
     return plan;
@@ -127,6 +129,9 @@ std::string options_of(const Schedules& schedules) {
   if (schedules.random_planner) options += " --random-planner";
   if (schedules.shards.count != ShardMap{}.count)
     options += fmt::format(" --shards {}", schedules.shards.count);
+  if (schedules.slice_threads.count > 0)
+    options += fmt::format(" --slice-threads {}", schedules.slice_threads.count);
+  if (schedules.slice_threads.restless) options += " --restless";
   if (workers.count > 0) options += fmt::format(" --workers {}", workers.count);
   if (workers.never_hold) options += " --never-hold";
   if (workers.longest_stall > 0s)
@@ -215,6 +220,14 @@ void add_shards(CLI::App& command, ShardMap& target) {
       ->check(CLI::Range(1U, kMaxShards));
 }
 
+void add_slice_threads(CLI::App& command, SliceCores& target) {
+  CLI::Option* const count =
+      command.add_option("--slice-threads", target.count, "Give each allocator so many cores for its shards")
+          ->check(CLI::Range(1U, kMostSliceThreads));
+  command.add_flag("--restless", target.restless, "Keep moving shards between those, and stall them briefly")
+      ->needs(count);
+}
+
 void add_schedules(CLI::App& command, Schedules& target) {
   command
       .add_option(
@@ -231,6 +244,7 @@ void add_schedules(CLI::App& command, Schedules& target) {
       ->check(CLI::Range(0, 100'000));
   add_workers(command, target.workers);
   add_shards(command, target.shards);
+  add_slice_threads(command, target.slice_threads);
   add_millis(command, "--sink-jitter-ms", target.sink_jitter,
              "Also check the strict cap in seconds that are this much longer");
 }
@@ -252,6 +266,7 @@ void add_run(CLI::App& sim) {
   add_slowdown(command, "server", arguments->conditions.server_code);
   add_workers(command, arguments->conditions.workers);
   add_shards(command, arguments->conditions.shards);
+  add_slice_threads(command, arguments->conditions.slice_threads);
   command.add_flag("--trace", arguments->trace, "Print each fault, and each change in a node's state");
   CLI::Option* const rival = command
                                  .add_option("--rival", arguments->rival_name,

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/time.h"
+#include "session/threads/host.h"
 
 namespace tidegate::sim {
 
@@ -18,6 +19,7 @@ struct Costs {
   std::array<std::uint64_t, kMessageKinds.size()> bytes{};  // With the frame, and IPv4 and UDP headers.
   Duration control_cpu{};
   Duration packet_cpu{};
+  std::array<Duration, kMostSliceThreads> slice_thread_cpu{};  // Of one node. Sums leave it out.
 
   void operator+=(const Costs& other) {
     for (std::size_t kind = 0; kind < kMessageKinds.size(); ++kind) {

@@ -36,6 +36,13 @@ bool is_slice_message(const std::string& bytes) {
 
 }  // namespace
 
+void with_parsed(const std::string& bytes, absl::FunctionRef<void(const wire::Envelope&)> use) {
+  alignas(std::max_align_t) std::array<char, 4096> room;
+  google::protobuf::Arena arena(room.data(), room.size());
+  auto* const message = google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
+  if (message->ParseFromString(bytes)) use(*message);
+}
+
 Process::Process(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds)
     : world_(world), network_(network), identity_(std::move(identity)), seeds_(std::move(seeds)) {
   network_.attach(*this);
@@ -145,6 +152,7 @@ Processor::Lane Process::lane_of(NodeId from, const std::string& bytes) const {
 }
 
 void Process::deliver(NodeId from, const std::string& bytes) {
+  if (is_slice_message(bytes) && steer(from, bytes)) return;
   if (state_ == State::kRunning && processor_) {
     const bool slice = is_slice_message(bytes);
     processor_->add(lane_of(from, bytes), [this, from, bytes, slice] {
@@ -173,19 +181,18 @@ void Process::read_message(NodeId from, const std::string& bytes) {
 }
 
 void Process::handle_message(Instant now, NodeId from, const std::string& bytes) {
-  alignas(std::max_align_t) std::array<char, 4096> room;
-  google::protobuf::Arena arena(room.data(), room.size());
-  auto* const message = google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
-  if (!message->ParseFromString(bytes) || (message->has_feed() && world_.now() < feed_lost_until)) return;
-  if (world_.now() >= log_slow_until || !message->consensus().has_append())
-    return receive(now, from, *message);
-  const Duration delay = std::min(2 * (world_.now() - log_slow_from), log_slow_until - world_.now());
-  world_.events.call_after(delay, [this, from, late = *message] {
-    post([this, from, late](Instant time) { receive(time, from, late); });
+  with_parsed(bytes, [&](const wire::Envelope& message) {
+    if (message.has_feed() && world_.now() < feed_lost_until) return;
+    if (world_.now() >= log_slow_until || !message.consensus().has_append())
+      return receive(now, from, message);
+    const Duration delay = std::min(2 * (world_.now() - log_slow_from), log_slow_until - world_.now());
+    world_.events.call_after(delay, [this, from, message] {
+      post([this, from, message](Instant time) { receive(time, from, message); });
+    });
   });
 }
 
-void Process::send(NodeId to, const wire::Envelope& message) {
+void Process::send_on(Processor* processor, NodeId to, const wire::Envelope& message) {
   if (booted_) learn_routes();
   Station* const station = route(to);
   if (station == nullptr) return;
@@ -193,7 +200,7 @@ void Process::send(NodeId to, const wire::Envelope& message) {
     world_.relayed_spells.insert(relayed.spell());
   message.SerializeToString(&outgoing_);
   const auto kind = static_cast<std::size_t>(message.body_case()) - 1;
-  if (processor_) processor_->count_message(message.has_slice() ? outgoing_.size() : 0);
+  if (processor != nullptr) processor->count_message(message.has_slice() ? outgoing_.size() : 0);
   ++costs.messages.at(kind);
   costs.bytes.at(kind) += kIpAndUdpBytes + kFrameOverhead + outgoing_.size();
   if (message.has_slice()) count_entries(message.slice(), world_.slice_traffic);
@@ -237,9 +244,12 @@ void Process::arm_timer() {
   const Instant deadline = next_deadline();
   if (deadline >= armed_for_) return;
   armed_for_ = deadline;
+  world_.events.wake_at(firing_time(deadline), *this, ++timer_);
+}
+
+TrueTime Process::firing_time(Instant deadline) {
   const TrueTime due = clock_.when(deadline);
-  const Duration lateness = due > world_.now() ? world_.up_to(world_.conditions.timer_lateness) : 0ns;
-  world_.events.wake_at(due + lateness, *this, ++timer_);
+  return due + (due > world_.now() ? world_.up_to(world_.conditions.timer_lateness) : 0ns);
 }
 
 void Process::report_ready() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <cstdint>
 #include <functional>
@@ -16,6 +18,9 @@
 #include "wire/outbox.h"
 
 namespace tidegate::sim {
+
+// Calls `use` unless the bytes are no message.
+void with_parsed(const std::string& bytes, absl::FunctionRef<void(const wire::Envelope&)> use);
 
 // Stands in for a daemon and its machine: the clock, the control socket, the timer and the signals. A
 // subclass holds the shipped node.
@@ -48,6 +53,12 @@ class Process : public Station, protected Outbox, private Sleeper {
 
   void deliver(NodeId from, const std::string& bytes) final;
 
+  // For another of its threads, which runs on `processor` if that is not null.
+  void send_on(Processor* processor, NodeId to, const wire::Envelope& message);
+
+  // When a timer that is set now for `deadline` fires.
+  [[nodiscard]] TrueTime firing_time(Instant deadline);
+
   Costs costs;
   TrueTime feed_lost_until = -kForever;
   TrueTime log_slow_from = -kForever;
@@ -67,6 +78,9 @@ class Process : public Station, protected Outbox, private Sleeper {
 
   // Replicas that it has heard of from its peers, and whose addresses override the region's.
   [[nodiscard]] virtual std::vector<ReplicaEntry> introduced() const { return {}; }
+
+  // Whether a slice message has gone to a thread other than the node's.
+  [[nodiscard]] virtual bool steer(NodeId /*from*/, const std::string& /*bytes*/) { return false; }
 
   // Follows each step of the event loop. It only looks.
   virtual void observe(Instant now) = 0;
@@ -95,7 +109,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   [[nodiscard]] std::vector<NodeId> seed_names() const;
 
  private:
-  void send(NodeId to, const wire::Envelope& message) final;
+  void send(NodeId to, const wire::Envelope& message) final { send_on(processor(), to, message); }
   void wake(std::uint32_t tag) final;
   void stall_now_and_then();
   [[nodiscard]] Processor::Lane lane_of(NodeId from, const std::string& bytes) const;

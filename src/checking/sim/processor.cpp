@@ -34,6 +34,7 @@ void Processor::add(Lane lane, Work work) {
 }
 
 void Processor::wake(std::uint32_t /*tag*/) {
+  if (world_.now() < free_at_) return wake_for_next();  // It has stalled meanwhile.
   busy_ = false;
   const std::optional<Lane> lane = next_lane();
   if (!lane) return;
@@ -50,7 +51,8 @@ void Processor::run(Lane lane, const Work& work) {
   const Duration start = measured ? thread_time() : 0ns;
   work();
   if (measured) cost_ += from_seconds(to_seconds(thread_time() - start) * code_time_.slowdown);
-  free_at_ = world_.now() + cost_;
+  time_used_ += cost_;
+  free_at_ = std::max(free_at_, world_.now() + cost_);
   if (lane == Lane::kTimer) turn_ends_ = free_at_ + kTurnLength;
   if (lane == Lane::kPackets) batch_due_ = free_at_ + kTurnLength;
   wake_for_next();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <deque>
@@ -36,6 +37,11 @@ class Processor final : private Sleeper {
 
   void clear() { lanes_ = {}; }
 
+  // It does nothing for so long, as a thread that the host has set aside.
+  void stall(Duration length) { free_at_ = std::max(free_at_, world_.now() + length); }
+
+  [[nodiscard]] Duration time_used() const { return time_used_; }
+
  private:
   void wake(std::uint32_t tag) override;
   void run(Lane lane, const Work& work);
@@ -47,6 +53,7 @@ class Processor final : private Sleeper {
   std::array<std::deque<Work>, 5> lanes_;
   bool busy_ = false;  // A step is under way, or a wake-up is set.
   Duration cost_{};
+  Duration time_used_{};
   TrueTime free_at_ = -kForever;
   TrueTime turn_ends_ = -kForever;
   TrueTime timer_due_ = -kForever;  // From then on, the timer goes before urgent messages.

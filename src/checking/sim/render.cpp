@@ -61,6 +61,11 @@ ordered_json costs_json(const Outcome& outcome, Duration duration) {
   json["reports_per_second"] = entries_json(outcome.slice_traffic, &SliceTraffic::reports);
   json["token_requests_per_second"] = entries_json(outcome.slice_traffic, &SliceTraffic::token_requests);
   json["allocator_cores"] = cores_json(outcome.allocators, &Costs::control_cpu, seconds);
+  std::vector<Costs> threads;
+  for (const Costs& costs : outcome.allocators) {
+    for (const Duration cpu : costs.slice_thread_cpu) threads.push_back({.control_cpu = cpu});
+  }
+  json["slice_thread_cores"] = cores_json(threads, &Costs::control_cpu, seconds);
   json["server_control_cores"] = cores_json(outcome.servers, &Costs::control_cpu, seconds);
   json["server_packet_cores"] = cores_json(outcome.servers, &Costs::packet_cpu, seconds);
   return json;

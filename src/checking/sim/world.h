@@ -41,6 +41,14 @@ struct Workers {
       false;  // Otherwise each row of traffic is spread over all of them, as many flows are.
 };
 
+// An allocator's slice threads, each on a core of its own. With none, the node's thread runs the shards.
+struct SliceCores {
+  std::uint32_t count = 0;
+
+  // Shards keep moving to random threads, and threads stall for a few milliseconds.
+  bool restless = false;
+};
+
 // How the machines and the network behave while nothing is broken. The defaults resemble loopback.
 struct Conditions {
   Duration delay = 50us;   // Of a control message, one way.
@@ -75,6 +83,7 @@ struct Conditions {
 
   Workers workers;
   ShardMap shards;
+  SliceCores slice_threads;
   CodeTime allocator_code;
   CodeTime server_code;
 

@@ -6,7 +6,6 @@ namespace tidegate {
 namespace {
 
 constexpr std::size_t kMostPlansAtOnce = 64;
-constexpr std::size_t kMostStranded = 20'000;
 
 }  // namespace
 
@@ -16,7 +15,7 @@ Account& Accounts::open(CapId cap) {
   std::unique_ptr<Account>& account = by_index_[index];
   if (!account) {
     account = std::make_unique<Account>(cap, fleet_);
-    if (group_of(cap) < limits_.size()) account->set_limits(limits_[group_of(cap)]);
+    if (group_of(index) < limits_.size()) account->set_limits(limits_[group_of(index)]);
   }
   return *account;
 }
@@ -41,19 +40,14 @@ void Accounts::for_each_claimed_by(Instant now, ServerIndex server, Visit visit)
 
 void Accounts::limits_changed(Instant now, GroupId group) {
   for (const CapId cap : {cap_id(group, Direction::kIngress), cap_id(group, Direction::kEgress)}) {
-    if (find(cap) != nullptr) visit(now, cap, [&](Account& account) { account.set_limits(limits_[group]); });
+    if (find(cap) != nullptr)
+      visit(now, cap, [&](Account& account) { account.set_limits(limits_[place_of(shards_, group)]); });
   }
 }
 
 void Accounts::plan_now(Instant now, Account& account) {
-  std::vector<Stranded> stranded;
-  account.replan(now, stranded);
+  account.replan(now, stranded_);
   schedule(now, account);
-  for (const Stranded& share : stranded) {
-    if (stranded_.size() >= kMostStranded) break;
-    double& fraction = stranded_[{share.cap, share.server}];
-    fraction = std::max(fraction, share.fraction);
-  }
 }
 
 void Accounts::tick(Instant now) {
@@ -61,11 +55,6 @@ void Accounts::tick(Instant now) {
     account.at_rest(now) ? by_index_[shards_.index_in_shard(cap)].reset() : plan_now(now, account);
   };
   timers_.run(now, [&](CapId cap) { return find(cap); }, replan, kMostPlansAtOnce);
-}
-
-void Accounts::collect_stranded(std::vector<Stranded>& stranded) {
-  for (const auto& [key, fraction] : stranded_) stranded.push_back({key.first, key.second, fraction});
-  stranded_.clear();
 }
 
 }  // namespace tidegate

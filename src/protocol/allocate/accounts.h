@@ -2,8 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <map>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "allocate/account.h"
@@ -17,9 +17,14 @@ class Accounts {
  public:
   using Visit = absl::FunctionRef<void(Account&)>;
 
-  // Every cap that is named to it must be of the same shard. `limits` is by GroupId.
+  // Every cap that is named to it must be of the same shard. `limits` is by place_of().
   Accounts(FleetView& fleet, ShardMap shards, const std::vector<GroupLimits>& limits)
       : fleet_(fleet), shards_(shards), limits_(limits) {}
+
+  // Numbers one shard's groups without gaps.
+  [[nodiscard]] static GroupId place_of(ShardMap shards, GroupId group) {
+    return group_of(shards.index_in_shard(cap_id(group, Direction::kIngress)));
+  }
 
   // It stays in place until it is at rest. Call schedule() after giving it news.
   [[nodiscard]] Account& open(CapId cap);
@@ -40,7 +45,8 @@ class Accounts {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return timers_.next(); }
 
-  void collect_stranded(std::vector<Stranded>& stranded);
+  // The shares that a cap was short of since the last call, because a silent server held them.
+  [[nodiscard]] std::vector<Stranded> take_stranded() { return std::exchange(stranded_, {}); }
 
   [[nodiscard]] Account* find(CapId cap) const {
     const CapId index = shards_.index_in_shard(cap);
@@ -53,7 +59,7 @@ class Accounts {
   const std::vector<GroupLimits>& limits_;
   std::vector<std::unique_ptr<Account>> by_index_;
   Timers<CapId> timers_;
-  std::map<std::pair<CapId, ServerIndex>, double> stranded_;
+  std::vector<Stranded> stranded_;
 };
 
 }  // namespace tidegate

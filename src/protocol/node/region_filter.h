@@ -78,6 +78,11 @@ class AllocatorFilter {
   [[nodiscard]] bool admits(Instant now, Standing own, NodeId from, const wire::Envelope& message);
   void stamp(Standing own, wire::Envelope& message) const;
 
+  // What admits() would say of a slice message, for a thread that has only the replica's own stamp.
+  [[nodiscard]] static bool agrees(const wire::Envelope& stamp, const wire::Envelope& message) {
+    return message.region() == consensus::kUnknownRegion || message.region() == stamp.region();
+  }
+
   [[nodiscard]] const absl::Status& failure() const { return failure_; }
   [[nodiscard]] const Strangers& strangers() const { return strangers_; }
 

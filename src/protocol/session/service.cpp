@@ -2,88 +2,166 @@
 
 #include <algorithm>
 
-#include "base/slots.h"
+#include "base/check.h"
 
 namespace tidegate {
 
+SliceService::SliceService(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {
+  own_thread_.emplace(self_, 0, keepers_, outbox_);
+  set_shards({});
+}
+
+void SliceService::set_shards(ShardMap shards) {
+  map_ = shards;
+  keepers_.clear();
+  records_.assign(shards.count, {});
+  for (ShardId shard = 0; shard < shards.count; ++shard)
+    keepers_.emplace_back(Shard{shards, shard}, planner_);
+}
+
+void SliceService::use_threads(SliceHost& host) {
+  host_ = &host;
+  own_thread_.emplace(self_, SliceThread::kRunsNoShards, keepers_, outbox_);
+  for (SliceThreadId id = 0; id < host.thread_count(); ++id)
+    threads_.emplace_back(self_, id, keepers_, host.outbox(id));
+  time_used_.resize(threads_.size());
+  for (ShardKeeper& keeper : keepers_) keeper.mailbox().set_host(&host);
+}
+
+void SliceService::post(Instant now, ShardId shard, ShardMailbox::Content content) {
+  keepers_[shard].mailbox().post(now, std::move(content));
+  own_thread_->enter(now, keepers_[shard]);
+}
+
 bool SliceService::set_region(Instant now, const Region& region) {
-  const bool same_roster =
-      region.roster_version == region_.roster_version && region.servers.size() == region_.servers.size();
-  region_ = region;
-  const auto follows = [&](Owner& owner) { return owner.follow_roster(now, region); };
-  if (same_roster || (!owners().empty() && std::ranges::all_of(owners(), follows))) return true;
-  for (Place& place : places_) place.owner.reset();
-  return false;
+  const bool same_roster = has_same_roster(*region_, region);
+  region_ = std::make_shared<const Region>(region);
+  for (ShardId shard = 0; shard < map_.count; ++shard) post(now, shard, region_);
+  const bool owns = std::ranges::any_of(records_, [](const Record& record) { return record.ballot != 0; });
+  return same_roster || (owns && abandoned().none());
 }
 
 void SliceService::set_limits(Instant now, GroupId group, const GroupLimits& limits) {
-  cover_slot(limits_, group);
-  if (limits_[group] == limits) return;
-  limits_[group] = limits;
-  if (const auto& owner = places_[shards_.shard_of(cap_id(group, Direction::kIngress))].owner)
-    owner->accounts().limits_changed(now, group);
+  ShardKeeper& keeper = keepers_[map_.shard_of(cap_id(group, Direction::kIngress))];
+  keeper.mailbox().post_limits(now, group, limits);
+  own_thread_->enter(now, keeper);
 }
 
 void SliceService::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
-  for (ShardId shard = 0; shard < shards_.count; ++shard) {
+  // A silent server's reminder must be on its way before its share goes to others.
+  if (host_ != nullptr && !(owner_lease.silences.empty() && owner_lease.short_silences.empty()))
+    host_->flush_node();
+  const auto shared = std::make_shared<const OwnerLease>(owner_lease);
+  for (ShardId shard = 0; shard < map_.count; ++shard) {
     if (!owner_lease.shards[shard]) continue;
-    Place& place = places_[shard];
-    if (owner_lease.ballot != place.last_ballot || now >= place.until) place.owner.reset();
-    if (owner_lease.ballot > place.last_ballot && now < owner_lease.until) {
-      place.last_ballot = owner_lease.ballot;
-      place.owner = std::make_unique<Owner>(now, owner_lease, Shard{shards_, shard}, region_, limits_, links_,
-                                            stats_, planner_);
-    }
-    place.until = owner_lease.until;
-    if (place.owner) place.owner->set_owner_lease(now, owner_lease);
+    records_[shard].ballot = owner_lease.ballot;
+    post(now, shard, shared);
   }
+}
+
+ShardSet SliceService::abandoned() const {
+  ShardSet shards;
+  for (ShardId shard = 0; shard < map_.count; ++shard) {
+    const Ballot ballot = records_[shard].ballot;
+    shards[shard] = ballot != 0 && keepers_[shard].figures().abandoned.get() == ballot;
+  }
+  return shards;
 }
 
 void SliceService::receive(Instant now, NodeId from, const wire::SliceBundle& bundle) {
-  const bool from_server = from.role == Role::kServer;
-  if (std::max(bundle.server(), bundle.owner()) >= kMaxNodeIndex ||
-      (from_server && from.index != bundle.server()))
-    return;
-  const NodeId owner = allocator_id(static_cast<std::uint16_t>(bundle.owner()));
-  if (owner == self_) {
-    for (const wire::SliceMessage& message : bundle.messages()) {
-      if (message.shard() >= places_.size()) continue;
-      const Place& place = places_[message.shard()];
-      if (place.owner && now < place.until) place.owner->receive(now, from, bundle, message);
-    }
-  } else if (from_server || from == owner) {
-    wire::Envelope envelope;
-    *envelope.mutable_slice() = bundle;
-    outbox_.send(from_server ? owner : server_id(static_cast<std::uint16_t>(bundle.server())), envelope);
-  }
+  own_thread_->receive(now, from, bundle);
 }
 
 void SliceService::tick(Instant now) {
-  for (Place& place : places_) {
-    if (now >= place.until) place.owner.reset();
-    if (place.owner && now >= place.owner->next_deadline()) place.owner->tick(now);
-  }
-  links_.flush(now);
+  own_thread_->tick(now);
+  if (host_ == nullptr || now < reviewed_at_ + ThreadPlacement::kReviewGap) return;
+  measure(now);
+  place(now);
 }
 
 Instant SliceService::next_deadline() const {
-  Instant deadline = links_.next_deadline();
-  for (Owner& owner : owners()) deadline = std::min(deadline, owner.next_deadline());
-  return deadline;
+  const Instant review = host_ == nullptr ? kNever : reviewed_at_ + ThreadPlacement::kReviewGap;
+  return std::min(review, own_thread_->next_deadline());
+}
+
+// A thread's time is divided among its shards by their messages and entries.
+void SliceService::measure(Instant now) {
+  const double seconds = to_seconds(now - std::exchange(reviewed_at_, now));
+  std::vector<double> work_of_threads(threads_.size());
+  std::vector<double> work_of_shards;
+  std::vector<SliceThreadId> places;
+  for (ShardId shard = 0; shard < map_.count; ++shard) {
+    const ShardKeeper::Figures& figures = keepers_[shard].figures();
+    const std::uint64_t work =
+        figures.messages.get() + figures.slice_entries.get() + figures.token_entries.get();
+    work_of_shards.push_back(static_cast<double>(work - std::exchange(records_[shard].work, work)));
+    places.push_back(keepers_[shard].mailbox().thread());
+    work_of_threads[places.back()] += work_of_shards.back();
+  }
+  std::vector<double> busy_for_work;
+  for (SliceThreadId id = 0; id < threads_.size(); ++id) {
+    const Duration used = host_->time_used(id);
+    const double busy = to_seconds(used - std::exchange(time_used_[id], used)) / seconds;
+    busy_for_work.push_back(busy / std::max(work_of_threads[id], 1.0));
+  }
+  for (ShardId shard = 0; shard < map_.count; ++shard)
+    records_[shard].busy = work_of_shards[shard] * busy_for_work[places[shard]];
+}
+
+void SliceService::place(Instant now) {
+  std::vector<ThreadPlacement::Shard> shards;
+  for (ShardId shard = 0; shard < map_.count; ++shard) {
+    const ShardLoad present = load(now, shard);
+    // A thread that is stuck would look idle, and be given the others' shards.
+    if (present.lag > ThreadPlacement::kReviewGap) return;
+    shards.push_back({present.thread, present.busy, present.owned});
+  }
+  placement_.review(shards, host_->thread_count());
+  for (ShardId shard = 0; shard < map_.count; ++shard) {
+    if (shards[shard].thread != keepers_[shard].mailbox().thread()) move(now, shard, shards[shard].thread);
+  }
+}
+
+void SliceService::move(Instant now, ShardId shard, SliceThreadId thread) {
+  check(thread < threads_.size(), "a shard moves to a thread that exists");
+  post(now, shard, ShardMailbox::Move{thread});
+}
+
+ShardLoad SliceService::load(Instant now, ShardId shard) const {
+  const ShardMailbox& mailbox = keepers_[shard].mailbox();
+  return {.owned = records_[shard].ballot != 0,
+          .thread = mailbox.thread(),
+          .busy = records_[shard].busy,
+          .lag = now - std::min(now, mailbox.waiting_since())};
 }
 
 bool SliceService::allocating() const {
-  return !owners().empty() && std::ranges::all_of(owners(), &Owner::is_open);
+  bool owns = false;
+  for (ShardId shard = 0; shard < map_.count; ++shard) {
+    if (records_[shard].ballot == 0) continue;
+    if (keepers_[shard].figures().open_under.get() != records_[shard].ballot) return false;
+    owns = true;
+  }
+  return owns;
+}
+
+OwnerStats SliceService::stats() const {
+  OwnerStats sum;
+  for (const ShardKeeper& keeper : keepers_) {
+    sum.slice_entries += keeper.figures().slice_entries.get();
+    sum.token_entries += keeper.figures().token_entries.get();
+  }
+  return sum;
 }
 
 Duration SliceService::take_needed_token_debt() {
   Duration longest{};
-  for (Owner& owner : owners()) longest = std::max(longest, owner.take_needed_token_debt());
+  for (ShardKeeper& keeper : keepers_) longest = std::max(longest, keeper.take_needed_token_debt());
   return longest;
 }
 
 void SliceService::collect_stranded(std::vector<Stranded>& stranded) {
-  for (Owner& owner : owners()) owner.accounts().collect_stranded(stranded);
+  for (ShardKeeper& keeper : keepers_) keeper.collect_stranded(stranded);
 }
 
 }  // namespace tidegate

@@ -1,45 +1,68 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
-#include <ranges>
+#include <deque>
+#include <optional>
 #include <vector>
 
-#include "session/owner.h"
+#include "session/threads/placement.h"
+#include "session/threads/slice_thread.h"
 
 namespace tidegate {
 
-// A replica's side of the slices. It owns the shards for which it has an owner lease, and passes on the
-// messages of the others.
+// How one shard fares on this replica.
+struct ShardLoad {
+  bool owned = false;
+  SliceThreadId thread = 0;
+  double busy = 0;  // The part of a core that it has lately used.
+  Duration
+      lag{};  // For how long its thread has left the node's word unread. Milliseconds, unless it is stuck.
+};
+
+// A replica's side of the slices, as the node's thread sees it. It owns the shards for which it has an owner
+// lease, and passes on the messages of the others.
+//
+// The shards run on the threads of a SliceHost, and no call here waits for those. Without a host, they run
+// inside these calls.
 class SliceService {
  public:
-  SliceService(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox), links_(self, 0, outbox) {}
+  SliceService(NodeId self, Outbox& outbox);
 
-  // For the owners that start from now on. No planner can make one pass a cap.
-  void set_planner(Planner planner) { planner_ = planner; }
+  // ---- Call these before any other, and in this order.
+  void set_planner(Planner planner) { planner_ = planner; }  // No planner can make an owner pass a cap.
+  void set_shards(ShardMap shards);
+  void use_threads(SliceHost& host);
 
-  // Call it before the first owner lease.
-  void set_shards(ShardMap shards) {
-    shards_ = shards;
-    places_.resize(shards.count);
-  }
+  // For the host's thread of this number to drive.
+  [[nodiscard]] SliceThread& thread(SliceThreadId id) { return threads_.at(id); }
 
-  // Returns false if an owner could not follow a change of roster. Only a new ballot then brings another.
+  // Returns false if the roster has changed and no owner follows it. A shard on a thread says so only later,
+  // in abandoned().
   [[nodiscard]] bool set_region(Instant now, const Region& region);
   void set_limits(Instant now, GroupId group, const GroupLimits& limits);
   void set_owner_lease(Instant now, const OwnerLease& owner_lease);
 
+  // The shards whose owner could not follow a change of roster. Only a new ballot brings another.
+  [[nodiscard]] ShardSet abandoned() const;
+
+  // For a message that has come to the node's thread.
   void receive(Instant now, NodeId from, const wire::SliceBundle& bundle);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
+  // The service does this by itself, as the load changes. It has no bearing on any cap.
+  void move(Instant now, ShardId shard, SliceThreadId thread);
+
+  [[nodiscard]] ShardMap shards() const { return map_; }
+  [[nodiscard]] ShardLoad load(Instant now, ShardId shard) const;
+  [[nodiscard]] std::size_t thread_count() const { return threads_.size(); }
+
   // Whether this replica owns shards, and knows enough of what the servers hold to hand out shares.
   [[nodiscard]] bool allocating() const;
-  [[nodiscard]] const OwnerStats& stats() const { return stats_; }
-  [[nodiscard]] const Account* account(CapId cap) const {
-    const Place& place = places_[shards_.shard_of(cap)];
-    return place.owner ? place.owner->accounts().find(cap) : nullptr;
-  }
+  [[nodiscard]] OwnerStats stats() const;
+
+  // Null if it has none, or has yet to read a change. No slice thread may be running.
+  [[nodiscard]] const Account* account(CapId cap) const { return keepers_[map_.shard_of(cap)].account(cap); }
 
   // The longest debt that a pool has needed since the last call. The owner lease should come to allow it.
   [[nodiscard]] Duration take_needed_token_debt();
@@ -48,26 +71,31 @@ class SliceService {
   void collect_stranded(std::vector<Stranded>& stranded);
 
  private:
-  struct Place {
-    Ballot last_ballot = 0;
-    Instant until = kLongAgo;
-    std::unique_ptr<Owner> owner;
+  // What the node's thread keeps of a shard.
+  struct Record {
+    Ballot ballot = 0;
+    std::uint64_t work = 0;  // Its messages and entries until the last review.
+    double busy = 0;
   };
 
-  [[nodiscard]] auto owners() const {
-    return places_ | std::views::filter([](const Place& place) { return place.owner != nullptr; }) |
-           std::views::transform([](const Place& place) -> Owner& { return *place.owner; });
-  }
+  void post(Instant now, ShardId shard, ShardMailbox::Content content);
+  void measure(Instant now);
+  void place(Instant now);
 
   NodeId self_;
   Outbox& outbox_;
-  Links links_;
   Planner planner_ = plan;
-  ShardMap shards_;
-  Region region_;
-  std::vector<GroupLimits> limits_;  // By GroupId.
-  OwnerStats stats_;
-  std::vector<Place> places_{shards_.count};  // By shard.
+  ShardMap map_;
+  std::shared_ptr<const Region> region_ = std::make_shared<Region>();
+  std::optional<SliceThread> own_thread_;
+  std::deque<SliceThread> threads_;
+  std::deque<ShardKeeper> keepers_;  // They end before the links that they use.
+  std::vector<Record> records_;
+
+  SliceHost* host_ = nullptr;
+  std::vector<Duration> time_used_;  // By each thread, until the last review.
+  Instant reviewed_at_ = kLongAgo;
+  ThreadPlacement placement_;
 };
 
 }  // namespace tidegate

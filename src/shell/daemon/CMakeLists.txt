@@ -7,6 +7,20 @@ tidegate_component(daemon LINK tidegate_admin tidegate_http tidegate_monitor tid
 tidegate_test_needs_program(daemon)
 tidegate_test_preloads(daemon few_threads)
 
+# The slice threads' tests once more, under the thread sanitizer, where that runs. It watches the code that
+# threads share.
+if(TIDEGATE_TESTS_RACES)
+  set(protocol ${PROJECT_SOURCE_DIR}/src/protocol)
+  file(GLOB_RECURSE sessions CONFIGURE_DEPENDS ${protocol}/session/*.cpp)
+  add_executable(slice_races_test ${sessions} ${protocol}/allocate/accounts.cpp slice_threads.cpp ../net/transport.cpp
+                                  ../net/event_loop.cpp ../net/routes.cpp ${PROJECT_SOURCE_DIR}/tests/daemon/slice_threads_test.cpp)
+  target_include_directories(slice_races_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_options(slice_races_test PRIVATE -fsanitize=thread)
+  target_link_options(slice_races_test PRIVATE -fsanitize=thread)
+  target_link_libraries(slice_races_test PRIVATE tidegate_net tidegate_session GTest::gtest_main)
+  add_test(NAME slice_races COMMAND slice_races_test)
+endif()
+
 # An attached server's program for the kernel. Clang compiles it for BPF, with the same system headers as the
 # rest, and attach/program.cpp embeds it. The kernel accepts it only with calls inlined and short loops unrolled.
 find_program(TIDEGATE_BPF_COMPILER NAMES clang++-19 REQUIRED)

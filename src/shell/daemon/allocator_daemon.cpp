@@ -14,6 +14,8 @@
 #include "daemon/founding.h"
 #include "daemon/process.h"
 #include "daemon/round_pacer.h"
+#include "daemon/slice_threads.h"
+#include "daemon/usable_cores.h"
 #include "monitor/monitor.h"
 #include "net/clock.h"
 #include "net/secrets.h"
@@ -26,12 +28,6 @@ namespace {
 
 constexpr Duration kReviewInterval = 100ms;
 constexpr int kLoopNiceness = -15;
-
-// At peak this saves a third of the leader's CPU time. A message waits for half of it on average.
-constexpr Duration kRoundGap = 750us;
-
-// An owner that rebalances while reports wait acts on old news, and takes its own backlog for slow servers.
-constexpr Duration kLongestDelivery = 10ms;
 
 // Left alone, glibc raises its limits after the first large buffer, and each thread that has made an export
 // or a snapshot keeps up to 64 MB for good.
@@ -80,10 +76,11 @@ class AllocatorDaemon {
   std::optional<ControlPort> control_;
   std::unique_ptr<consensus::Disk> disk_;
   std::optional<AllocatorNode> node_;
+  std::unique_ptr<SliceThreads> slice_threads_;
   std::unique_ptr<Monitor> monitor_;
   std::unique_ptr<AdminService> admin_;
   Instant deadline_ = kLongAgo;
-  RoundPacer pacer_{kRoundGap};
+  RoundPacer pacer_{kAllocatorRoundGap};
 
   std::filesystem::path founding_mark_;  // Empty unless it is still to be removed.
   Instant next_review_ = kLongAgo;
@@ -140,6 +137,8 @@ absl::Status AllocatorDaemon::open_node(const RegionFile& file, bool trust_disk)
   disk_ = std::move(opened.disk);
   node_.emplace(local_now(), options, std::move(opened.contents), *disk_, control_->transport());
   control_->transport().set_stamper(std::bind_front(&AllocatorNode::stamp, &*node_));
+  TIDEGATE_ASSIGN(slice_threads_, SliceThreads::start(control_->transport(), node_->slices(),
+                                                      std::min(usable_cores(), kMostSliceThreads)));
   return absl::OkStatus();
 }
 
@@ -193,7 +192,7 @@ void AllocatorDaemon::post(NodeTask task) {
 void AllocatorDaemon::turn(Instant latest) {
   const std::uint64_t version = node_->applied_version();
   const Instant start = loop_.run_once(std::min(deadline_, latest));
-  control_->drive(*node_, kLongestDelivery);
+  control_->drive(*node_);
   deadline_ = control_->flush(*node_);
   const Instant now = local_now();
   for (const std::string& news : node_->take_news()) spdlog::info(news);
@@ -210,7 +209,8 @@ void AllocatorDaemon::turn(Instant latest) {
 }
 
 NodeCounters AllocatorDaemon::counters() {
-  return control_->with_own_counters({.slice_entries = node_->slices().stats().slice_entries});
+  return control_->with_own_counters({.slice_entries = node_->slices().stats().slice_entries},
+                                     slice_threads_->counters());
 }
 
 void AllocatorDaemon::review(Instant now) {

@@ -77,8 +77,9 @@ void ControlPort::follow_moves() {
   }
 }
 
-NodeCounters ControlPort::with_own_counters(NodeCounters others) const {
-  const TransportCounters& own = transport_->counters();
+NodeCounters ControlPort::with_own_counters(NodeCounters others, TransportCounters branches) const {
+  TransportCounters own = transport_->counters();
+  own += branches;
   others.control_messages_sent = own.messages_sent;
   others.control_bytes_sent = own.bytes_sent;
   others.control_messages_received = own.messages_received;

@@ -31,8 +31,9 @@ class ControlPort {
 
   [[nodiscard]] Transport& transport() const { return *transport_; }
 
-  // `others`, with the counters of control messages and of long turns filled in.
-  [[nodiscard]] NodeCounters with_own_counters(NodeCounters others) const;
+  // `others`, with the counters of control messages and of long turns filled in. `branches` are those of
+  // other threads.
+  [[nodiscard]] NodeCounters with_own_counters(NodeCounters others, TransportCounters branches = {}) const;
 
   // Lines for an operator about nodes of another release or history.
   template <typename Node>
@@ -45,9 +46,9 @@ class ControlPort {
   // Delivers the messages that have waited, and does the node's timed work. Call it after the loop has served
   // the sockets, so that a node that was delayed does not act on the lack of what has in fact come.
   template <typename Node>
-  void drive(Node& node, Duration longest_delivery = kTurnLength) {
+  void drive(Node& node) {
     take_lookups();
-    transport_->deliver_waiting(longest_delivery);
+    transport_->deliver_waiting();
     if (node.region_changes() != region_changes_) {
       region_changes_ = node.region_changes();
       learn_addresses(node.region());

@@ -6,6 +6,10 @@
 
 namespace tidegate {
 
+// For an allocator's threads. At peak it saves a third of their CPU time. A message waits for half of it on
+// average.
+inline constexpr Duration kAllocatorRoundGap = 750us;
+
 // Makes a busy loop gather its work. Being woken costs more than handling a message does, so after a burst of
 // rounds the loop begins one only every `gap`. A quiet loop never waits, nor does one that has fallen behind.
 class RoundPacer {

@@ -12,6 +12,7 @@ constexpr Duration kSilence = 1s;  // Several heartbeats.
 void Routes::list(NodeId node, const Endpoint& address) {
   Candidates& known = nodes_[node];
   if (known.listed == address) return;
+  ++changes_;
   if (known.stated == address) known.stated.reset();
   known = {.listed = address, .stated = known.stated};
 }
@@ -19,6 +20,7 @@ void Routes::list(NodeId node, const Endpoint& address) {
 void Routes::state(NodeId node, const Endpoint& address) {
   Candidates& known = nodes_[node];
   if (known.listed != address) known.stated = address;
+  ++changes_;
 }
 
 bool Routes::hear(Instant now, NodeId node, const Endpoint& source) {
@@ -27,11 +29,16 @@ bool Routes::hear(Instant now, NodeId node, const Endpoint& source) {
   Candidates& known = found->second;
   if (known.listed == source) {
     known.silent_from = now + kSilence;
-    if (known.stated_has_spoken) known.stated.reset();
+    if (known.stated_has_spoken) {
+      known.stated.reset();
+      ++changes_;
+    }
   }
   if (known.stated != source) return false;
   known.stated_has_spoken = true;
-  return now >= known.silent_from && !std::exchange(known.moved, true);
+  if (now < known.silent_from || std::exchange(known.moved, true)) return false;
+  ++changes_;
+  return true;
 }
 
 std::optional<Routes::Route> Routes::find(Instant now, NodeId node) const {
@@ -41,6 +48,14 @@ std::optional<Routes::Route> Routes::find(Instant now, NodeId node) const {
   if (known.stated && (known.moved || !known.listed)) return Route{*known.stated};
   if (!known.listed) return std::nullopt;
   return Route{*known.listed, now >= known.silent_from ? known.stated : std::nullopt};
+}
+
+Routes Routes::settled() const {
+  Routes routes;
+  for (const auto& [node, known] : nodes_) {
+    if (const std::optional<Route> route = find(kLongAgo, node)) routes.list(node, route->address);
+  }
+  return routes;
 }
 
 }  // namespace tidegate

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
 #include "absl/container/flat_hash_map.h"
@@ -29,6 +30,12 @@ class Routes {
 
   [[nodiscard]] std::optional<Route> find(Instant now, NodeId node) const;
 
+  // Routes that list just the address which is in use for each node, for one who hears no heartbeats.
+  [[nodiscard]] Routes settled() const;
+
+  // Rises whenever those may have changed.
+  [[nodiscard]] std::uint64_t changes() const { return changes_; }
+
  private:
   struct Candidates {
     std::optional<Endpoint> listed;
@@ -39,6 +46,7 @@ class Routes {
   };
 
   absl::flat_hash_map<NodeId, Candidates> nodes_;
+  std::uint64_t changes_ = 0;
 };
 
 }  // namespace tidegate

@@ -5,21 +5,6 @@
 #include "base/status.h"
 
 namespace tidegate {
-namespace {
-
-// Sockets must agree to share a port before they bind it.
-absl::StatusOr<Fd> bind_shared(const Endpoint& local, PortUse use) {
-  Fd socket = open_socket(local.family(), SOCK_DGRAM);
-  if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1) ||
-      !set_option(socket, SOL_SOCKET, SO_REUSEADDR, use == PortUse::kReserved) ||
-      bind(socket.get(), local.data(), local.size()) != 0) {
-    return errno_status("cannot share UDP " + local.to_string());
-  }
-  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 0);
-  return socket;
-}
-
-}  // namespace
 
 Fd open_socket(int family, int type) { return Fd(socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
 
@@ -33,6 +18,18 @@ absl::StatusOr<Fd> bind_udp(const Endpoint& local, PortUse use) {
   return socket;
 }
 
+// Sockets must agree to share a port before they bind it.
+absl::StatusOr<Fd> join_udp_group(const Endpoint& local, PortUse use) {
+  Fd socket = open_socket(local.family(), SOCK_DGRAM);
+  if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1) ||
+      !set_option(socket, SOL_SOCKET, SO_REUSEADDR, use == PortUse::kReserved) ||
+      bind(socket.get(), local.data(), local.size()) != 0) {
+    return errno_status("cannot share UDP " + local.to_string());
+  }
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 0);
+  return socket;
+}
+
 absl::StatusOr<std::vector<Fd>> bind_udp_group(const Endpoint& local, std::size_t count, PortUse use) {
   // A socket that does not share fails beside a second server, which those that do would join.
   std::vector<Fd> sockets(1);
@@ -40,7 +37,7 @@ absl::StatusOr<std::vector<Fd>> bind_udp_group(const Endpoint& local, std::size_
   if (count == 1) return sockets;
   const Endpoint bound = Endpoint::of_socket(sockets[0].get());
   for (sockets.clear(); sockets.size() < count;) {
-    TIDEGATE_ASSIGN(Fd socket, bind_shared(bound, use));
+    TIDEGATE_ASSIGN(Fd socket, join_udp_group(bound, use));
     sockets.push_back(std::move(socket));
   }
   return sockets;

@@ -21,6 +21,9 @@ enum class PortUse : std::uint8_t { kExclusive, kReserved };
 [[nodiscard]] absl::StatusOr<std::vector<Fd>> bind_udp_group(const Endpoint& local, std::size_t count,
                                                              PortUse use);
 
+// One more for such a group. It is numbered after the others.
+[[nodiscard]] absl::StatusOr<Fd> join_udp_group(const Endpoint& local, PortUse use);
+
 // A UDP socket that sends from the host of `local`. The kernel picks its port when it first does.
 [[nodiscard]] Fd open_udp_sender(const Endpoint& local);
 

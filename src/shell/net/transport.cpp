@@ -70,15 +70,15 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
       priority_(std::move(priority)),
       incoming_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
       incoming_priority_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
-      sender_(socket_, false),
-      slice_sender_(socket_, options_.self.role == Role::kAllocator),
       stream_sender_(loop, options_.self, options_.keys),
-      stream_listener_(loop, std::move(listener), options_.self, options_.keys,
-                       [this](std::string_view bytes) { return take_frame(bytes, local_now()); }),
       slices_(kMostSliceFrames),
       delayed_(kMostDelayedFrames),
       slow_reminders_(kMostDelayedFrames),
       random_(random_seed()) {
+  if (listener) {
+    stream_listener_.emplace(loop, std::move(listener), options_.self, options_.keys,
+                             [this](std::string_view bytes) { return take_frame(bytes, local_now()); });
+  }
   loop_.watch(socket_, EventLoop::Lane::kUrgent, [this] { read_datagrams(socket_, incoming_); });
   if (priority_) loop_.watch(priority_, EventLoop::Lane::kUrgent, [this] { read_priority(); });
 }
@@ -86,6 +86,58 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
 Transport::~Transport() {
   loop_.forget(socket_);
   if (priority_) loop_.forget(priority_);
+}
+
+// Where the kernel cannot steer datagrams, a branch only sends, from a port of its own.
+absl::StatusOr<std::unique_ptr<Transport>> Transport::open_branch(EventLoop& loop, Receiver receiver) {
+  TIDEGATE_ASSIGN(
+      Fd socket, priority_ ? join_udp_group(address(), options_.port_use) : bind_udp(address().with_port(0)));
+  if (priority_ && !set_replicas_apart(socket_, branches_ + 1))
+    return errno_status("cannot steer datagrams to a slice thread");
+  enlarge_buffers(socket, kSocketBufferBytes);
+  ++branches_;
+  brief_branches();
+  auto branch =
+      std::make_unique<Transport>(loop, options_, std::move(receiver), std::move(socket), Fd(), Fd());
+  branch->trunk_ = this;
+  branch->follow_trunk();
+  return branch;
+}
+
+void Transport::brief_branches() {
+  if (branches_ == 0) return;
+  wire::Envelope present = stamp();
+  if (briefing_ && briefing_->keys == options_.keys && briefed_routes_ == routes_.changes() &&
+      briefing_->stamp.region() == present.region() && briefing_->stamp.led() == present.led())
+    return;
+  briefed_routes_ = routes_.changes();
+  auto briefing =
+      std::make_shared<const Briefing>(Briefing{options_.keys, routes_.settled(), std::move(present)});
+  const std::scoped_lock lock(briefing_mutex_);
+  briefing_.swap(briefing);
+}
+
+void Transport::follow_trunk() {
+  if (trunk_ == nullptr) return;
+  {
+    const std::scoped_lock lock(trunk_->briefing_mutex_);
+    if (briefing_ == trunk_->briefing_) return;
+    briefing_ = trunk_->briefing_;
+  }
+  options_.keys = briefing_->keys;
+  routes_ = briefing_->routes;
+  stamper_ = [this](wire::Envelope& stamp) { stamp = briefing_->stamp; };
+}
+
+void Transport::set_keys(Keyring keys) {
+  options_.keys = std::move(keys);
+  brief_branches();
+}
+
+wire::Envelope Transport::stamp() const {
+  wire::Envelope stamp;
+  if (stamper_) stamper_(stamp);
+  return stamp;
 }
 
 // A reminder is meant to wait in the socket of a paused server, so its path's faults come before that.
@@ -108,14 +160,14 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
     return;
   }
   const Endpoint& address = route->address;
-  wire::Envelope stamp;
-  if (stamper_) stamper_(stamp);
-  std::string frame = seal_frame(options_.keys, options_.self, to, message, kControlVersion, stamp);
+  std::string frame = seal_frame(options_.keys, options_.self, to, message, kControlVersion, stamp());
   const std::size_t size = frame.size();
   if (is_urgent(message) && size <= kLongestDatagram) {
-    if (route->perhaps) queue_datagram(sender_, *route->perhaps, frame);
+    if (route->perhaps) queue_datagram(*route->perhaps, frame);
     counters_.bytes_sent += datagram_cost(address, size);
-    queue_datagram(message.has_slice() ? slice_sender_ : sender_, address, std::move(frame));
+    queue_datagram(address, std::move(frame));
+  } else if (trunk_ != nullptr) {
+    return trunk_->loop_.post([trunk = trunk_, to, message] { trunk->transmit(to, message); });
   } else if (size <= kLongestStreamFrame && stream_sender_.queue(to, address, std::move(frame))) {
     counters_.bytes_sent += stream_cost(address, size);
   } else {
@@ -125,19 +177,21 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
   ++counters_.messages_sent;
 }
 
-void Transport::queue_datagram(DatagramSender& sender, const Endpoint& to, std::string frame) {
-  if (to.family() == options_.listen.family()) return sender.add(to, std::move(frame));
+void Transport::queue_datagram(const Endpoint& to, std::string frame) {
+  if (to.family() == options_.listen.family()) return sender_.add(to, std::move(frame));
   if (!other_family_) other_family_ = open_socket(to.family(), SOCK_DGRAM);
   other_family_sender_.add(to, std::move(frame));
 }
 
 void Transport::flush() {
+  brief_branches();
+  follow_trunk();
   flush_datagrams();
   stream_sender_.flush();
 }
 
 void Transport::flush_datagrams() {
-  for (DatagramSender* const sender : {&sender_, &other_family_sender_, &slice_sender_}) {
+  for (DatagramSender* const sender : {&sender_, &other_family_sender_}) {
     sender->flush();
     counters_.messages_shed += sender->take_lost();
   }
@@ -156,6 +210,7 @@ void Transport::read_priority() {
 }
 
 void Transport::read_datagrams(const Fd& socket, DatagramBatch& batch) {
+  follow_trunk();
   const Instant end = local_now() + kLongestRead;
   for (int round = 0; round < kBatchesPerRound; ++round) {
     const std::span<const std::string_view> datagrams = batch.read(socket);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <random>
 #include <string>
@@ -40,6 +41,14 @@ struct TransportCounters {
   std::uint64_t messages_refused = 0;  // Malformed, unauthenticated or of another version.
   std::uint64_t messages_shed =
       0;  // Lost here, on the way in or out, to a full or stale queue or a missing route.
+
+  void operator+=(const TransportCounters& other) {
+    messages_sent += other.messages_sent;
+    bytes_sent += other.bytes_sent;
+    messages_received += other.messages_received;
+    messages_refused += other.messages_refused;
+    messages_shed += other.messages_shed;
+  }
 };
 
 // Carries one node's control messages. Short lease, slice and election messages are datagrams, because a late
@@ -52,6 +61,10 @@ struct TransportCounters {
 // Some datagrams must neither wait behind the rest nor be lost when those fill the socket: on a server the
 // reminders, and on an allocator what other replicas say. They have a priority socket on the same port, which
 // is read before each batch of the others.
+//
+// An allocator's slice threads each have a *branch* of its transport, the *trunk*. A branch has a socket of
+// its own on the same port, at which it gets the slice messages that name its thread. It has no connections,
+// and takes keys, addresses and the stamp from the trunk.
 class Transport final : public Outbox {
  public:
   using Receiver = std::function<void(Instant now, NodeId from, const wire::Envelope& message)>;
@@ -64,6 +77,10 @@ class Transport final : public Outbox {
             Fd listener);
   ~Transport() override;
 
+  // For the thread of `loop`, which must not run yet. Branches are numbered from 0, and must end before their
+  // trunk.
+  [[nodiscard]] absl::StatusOr<std::unique_ptr<Transport>> open_branch(EventLoop& loop, Receiver receiver);
+
   // The roster's address for a node, and the file's. See net/routes.h.
   void set_address(NodeId node, const Endpoint& address) { routes_.list(node, address); }
   void suggest_address(NodeId node, const Endpoint& address) { routes_.state(node, address); }
@@ -71,15 +88,17 @@ class Transport final : public Outbox {
   // The nodes that have been found at a suggested address instead, since the last call.
   [[nodiscard]] std::vector<std::pair<NodeId, Endpoint>> take_moves() { return std::exchange(moves_, {}); }
 
-  void set_keys(Keyring keys) { options_.keys = std::move(keys); }
+  void set_keys(Keyring keys);
 
   // It is asked for what to add to each message.
   void set_stamper(Stamper stamper) { stamper_ = std::move(stamper); }
+  [[nodiscard]] wire::Envelope stamp() const;
 
   void send(NodeId to, const wire::Envelope& message) override;
 
   // Hands what send() has queued to the kernel. Call it before the loop sleeps.
   void flush();
+  void flush_datagrams();
 
   // Delivers messages that have been kept waiting, for `longest` at most. After each turn of that, it sends
   // what is queued and reads the socket again. Call it after each round of the loop.
@@ -99,6 +118,15 @@ class Transport final : public Outbox {
   [[nodiscard]] Endpoint address() const { return Endpoint::of_socket(socket_.get()); }
 
  private:
+  // What a trunk tells its branches.
+  struct Briefing {
+    Keyring keys;
+    Routes routes;
+    wire::Envelope stamp;
+  };
+
+  void brief_branches();
+  void follow_trunk();
   void transmit(NodeId to, const wire::Envelope& message);
   [[nodiscard]] bool has_priority_input() const;
   void read_priority();
@@ -108,8 +136,7 @@ class Transport final : public Outbox {
   void deliver_for_a_turn();
   void deliver(const Frame& frame);
   [[nodiscard]] bool is_cut(NodeId from, NodeId to) const;
-  void queue_datagram(DatagramSender& sender, const Endpoint& to, std::string frame);
-  void flush_datagrams();
+  void queue_datagram(const Endpoint& to, std::string frame);
 
   EventLoop& loop_;
   TransportOptions options_;
@@ -126,11 +153,16 @@ class Transport final : public Outbox {
   Fd other_family_;  // A socket that is bound to an IPv4 address cannot send to IPv6, nor the reverse.
   DatagramBatch incoming_;
   DatagramBatch incoming_priority_;
-  DatagramSender sender_;
-  DatagramSender slice_sender_;  // Apart, so that no lease waits behind its backlog.
-  DatagramSender other_family_sender_{other_family_, false};
+  DatagramSender sender_{socket_};
+  DatagramSender other_family_sender_{other_family_};
   StreamSender stream_sender_;
-  StreamListener stream_listener_;
+  std::optional<StreamListener> stream_listener_;
+
+  Transport* trunk_ = nullptr;  // Of a branch.
+  unsigned branches_ = 0;       // Of a trunk.
+  std::mutex briefing_mutex_;   // A trunk holds it to replace its briefing, and a branch to read that.
+  std::shared_ptr<const Briefing> briefing_;  // The last that it gave, or took.
+  std::uint64_t briefed_routes_ = 0;
 
   FrameQueue slices_;          // By when each arrived.
   FrameQueue delayed_;         // By when each is due. Only link faults put any here.

@@ -1,0 +1,49 @@
+#include "session/threads/mailbox.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kMostLettersBeforeAStray = 4096;
+
+}  // namespace
+
+void ShardMailbox::post(Instant now, Content content) {
+  std::unique_lock lock(mutex_);
+  if (std::holds_alternative<Stray>(content) && letters_.size() >= kMostLettersBeforeAStray) return;
+  add(std::move(lock), {now, std::move(content)});
+}
+
+void ShardMailbox::post_limits(Instant now, GroupId group, const GroupLimits& limits) {
+  std::unique_lock lock(mutex_);
+  if (Limits* const last = letters_.empty() ? nullptr : std::get_if<Limits>(&letters_.back().content)) {
+    last->emplace_back(group, limits);
+  } else {
+    add(std::move(lock), {now, Limits{{group, limits}}});
+  }
+}
+
+void ShardMailbox::add(std::unique_lock<std::mutex> lock, Letter letter) {
+  letters_.push_back(std::move(letter));
+  if (letters_.size() > 1) return;
+  waiting_since_.set(letters_.front().posted);
+  const SliceThreadId reader = thread();
+  lock.unlock();
+  if (host_ != nullptr) host_->wake_thread(reader);
+}
+
+std::vector<ShardMailbox::Letter> ShardMailbox::take() {
+  const std::scoped_lock lock(mutex_);
+  waiting_since_.set(kNever);
+  return std::exchange(letters_, {});
+}
+
+// Under the lock, so that a letter either wakes the new thread, or is there when this does.
+void ShardMailbox::pass_to(SliceThreadId thread) {
+  {
+    const std::scoped_lock lock(mutex_);
+    thread_.store(thread, std::memory_order_release);
+  }
+  if (host_ != nullptr) host_->wake_thread(thread);
+}
+
+}  // namespace tidegate

@@ -1,0 +1,76 @@
+#include "session/threads/placement.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+namespace tidegate {
+namespace {
+
+// Parts of a core. Shards spread above the first, and are dealt so that each thread stays below the second.
+constexpr double kCrowded = 0.5;
+constexpr double kComfortable = 0.4;
+
+// When all threads are in use, a new deal must promise this much less crowding.
+constexpr double kWorthMoving = 0.8;
+
+// At each review. A peak halves in 1.4 s.
+constexpr double kFade = 0.95;
+
+}  // namespace
+
+void ThreadPlacement::review(std::span<Shard> shards, SliceThreadId threads) {
+  peaks_.resize(shards.size());
+  std::vector<double> loads;
+  std::vector<SliceThreadId> places;
+  for (std::size_t i = 0; i < shards.size(); ++i) {
+    peaks_[i] = std::max(shards[i].busy, peaks_[i] * kFade);
+    loads.push_back(shards[i].busy);
+    places.push_back(shards[i].thread);
+  }
+  Deal best = deal(shards, 1);
+  for (SliceThreadId count = 2; count <= threads && best.crowding > kComfortable; ++count)
+    best = deal(shards, count);
+
+  const Deal present = judge(shards, loads, std::move(places));
+  const bool relieves = present.crowding > kCrowded &&
+                        judge(shards, loads, best.threads).crowding < kWorthMoving * present.crowding;
+  if (!relieves && best.used >= present.used) return;
+  for (std::size_t i = 0; i < shards.size(); ++i) shards[i].thread = best.threads[i];
+}
+
+ThreadPlacement::Deal ThreadPlacement::judge(std::span<const Shard> shards, std::span<const double> loads,
+                                             std::vector<SliceThreadId> threads) {
+  std::array<double, kMostSliceThreads> sums{};
+  std::array<int, kMostSliceThreads> counts{};
+  Deal deal{std::move(threads)};
+  for (std::size_t i = 0; i < shards.size(); ++i) {
+    if (!shards[i].owned) continue;
+    const SliceThreadId thread = deal.threads[i];
+    sums.at(thread) += loads[i];
+    if (++counts.at(thread) == 1) {
+      ++deal.used;
+    } else {
+      deal.crowding = std::max(deal.crowding, sums.at(thread));
+    }
+  }
+  return deal;
+}
+
+// The busiest shard first, each to the thread that has least so far.
+ThreadPlacement::Deal ThreadPlacement::deal(std::span<const Shard> shards, SliceThreadId threads) const {
+  std::vector<std::size_t> order(shards.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](std::size_t shard) { return std::pair(-peaks_[shard], shard); });
+  std::vector<double> sums(threads);
+  std::vector<SliceThreadId> places(shards.size());
+  for (const std::size_t shard : order) {
+    if (!shards[shard].owned) continue;
+    const auto lightest = std::ranges::min_element(sums);
+    *lightest += peaks_[shard];
+    places[shard] = static_cast<SliceThreadId>(lightest - sums.begin());
+  }
+  return judge(shards, peaks_, std::move(places));
+}
+
+}  // namespace tidegate

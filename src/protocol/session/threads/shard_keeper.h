@@ -1,0 +1,85 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/published.h"
+#include "session/owner.h"
+#include "session/threads/mailbox.h"
+
+namespace tidegate {
+
+[[nodiscard]] inline bool has_same_roster(const Region& one, const Region& other) {
+  return one.roster_version == other.roster_version && one.servers.size() == other.servers.size();
+}
+
+// All that an allocator has for one shard: its limits, and its Owner while there is an owner lease. One
+// thread at a time runs it. The others reach it through its mailbox, and read what it publishes.
+//
+// It reads its mail before each step. So it acts under an owner lease only once it has every change that the
+// node had made by then, however late its thread is.
+class ShardKeeper {
+ public:
+  struct Figures {
+    Published<Ballot> open_under;  // The ballot under which it hands out shares, or 0.
+    Published<Ballot> abandoned;   // The last whose Owner could not follow a change of roster.
+    Published<std::uint64_t> slice_entries;
+    Published<std::uint64_t> token_entries;
+    Published<std::uint64_t> messages;  // Received.
+  };
+
+  // `planner` must outlive it.
+  ShardKeeper(Shard shard, const Planner& planner) : shard_(shard), planner_(planner) {}
+
+  // ---- For any thread
+  [[nodiscard]] ShardMailbox& mailbox() { return mailbox_; }
+  [[nodiscard]] const ShardMailbox& mailbox() const { return mailbox_; }
+  [[nodiscard]] const Figures& figures() const { return figures_; }
+  [[nodiscard]] Duration take_needed_token_debt();
+  void collect_stranded(std::vector<Stranded>& stranded);
+
+  // ---- For the thread that its mailbox names
+
+  // Call it before either of the next two, with the thread's links, which must outlive the shard. False if
+  // that has now moved to another thread. It moves `now` on if another thread has told it of a later time.
+  [[nodiscard]] bool read_mail(Instant& now, Links& links);
+  void receive(NodeId from, const wire::SliceBundle& bundle, const wire::SliceMessage& message);
+  void tick();
+  [[nodiscard]] Instant next_deadline() const;
+  [[nodiscard]] const Account* account(CapId cap) const;
+
+ private:
+  void take(Instant posted, const ShardMailbox::Limits& limits);
+  void take(Instant posted, const std::shared_ptr<const Region>& region);
+  void take(Instant posted, const std::shared_ptr<const OwnerLease>& owner_lease);
+  void take(Instant posted, const ShardMailbox::Stray& stray);
+  void take(Instant posted, const ShardMailbox::Move& move);
+  [[nodiscard]] bool may_act() const { return owner_ && now_ < until_; }
+  void publish();
+  void use(Links& links);
+
+  ShardMailbox mailbox_;
+
+  alignas(64) Shard shard_;
+  const Planner& planner_;
+  Links* links_ = nullptr;
+  std::unique_ptr<Links> transit_;  // They hold its sessions on the way between two threads.
+  Instant now_ = kLongAgo;          // Threads read the clock apart, and an Owner's time must never go back.
+  SliceThreadId destination_ = 0;
+  std::shared_ptr<const Region> region_ = std::make_shared<Region>();
+  std::vector<GroupLimits> limits_;  // By place in the shard.
+  Ballot last_ballot_ = 0;
+  Instant until_ = kLongAgo;
+  OwnerStats stats_;
+  std::unique_ptr<Owner> owner_;
+
+  Figures figures_;
+  std::atomic<Duration> needed_token_debt_{};
+  std::mutex stranded_mutex_;
+  std::map<std::pair<CapId, ServerIndex>, double> stranded_;
+};
+
+}  // namespace tidegate
