@@ -83,7 +83,7 @@ TEST_F(ClusterFault, TheOwnerIsReplacedWithoutWaitingForSlowDisks) {
     return std::ranges::any_of(std::array{0, 1, 2}, [&](int index) {
       const NodeId replica = allocator_id(static_cast<std::uint16_t>(index));
       return cluster->report(replica).state == scenario::ProcessState::kRunning &&
-             gauges(replica).owner_ballot != 0;
+             gauges(replica).owned_shards != 0;
     });
   };
   ASSERT_TRUE(wait_until(kPatience, new_owner));

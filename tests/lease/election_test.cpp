@@ -77,7 +77,8 @@ TEST_F(Succession, AnOwnerThatStopsHandsOverAtOnce) {
   fleet.leave(kA0);
   EXPECT_LT(until_replaced(), 5ms);
   EXPECT_TRUE(fleet.replica(0).has_left());
-  EXPECT_THAT(fleet.take_news(0), ElementsAre("no longer owns the slices: a1 has a higher ballot"));
+  EXPECT_THAT(fleet.take_news(0),
+              ElementsAre("no longer owns the slices: a1 has a higher ballot (shards 0)"));
   EXPECT_THAT(fleet.take_news(1), ElementsAre(HasSubstr("a0 is stopping")));
 }
 
@@ -286,17 +287,21 @@ TEST(Election, CountsNoSupportThatWasAskedForAgainstTheLastOwner) {
   struct : Outbox {
     void send(NodeId /*to*/, const wire::Envelope& message) override {
       support.set_echo(message.lease().pre_vote().stamp());
+      support.set_shards(1);
     }
     wire::Support support;  // For the latest pre-vote.
   } voters;
   Instant now{1'000'000'500ns};  // Stamps round it down.
   const Quorum quorum(Fleet({}).region());
   const Stamper stamper(now, 1);
-  OwnerWatch watch(now);
-  Election election(kA2, quorum, watch, stamper, voters);
+  OwnerWatch watch(now, 1);
+  const Lineup lineup(kA2, {1}, quorum);
+  Election election(kA2, quorum, watch, lineup, stamper, voters);
+  Ballots promised;
   const auto pre_vote_against = [&](NodeId owner) {
     now += kRollCallGap;
-    watch.set_ballot(now, kMaxNodeIndex + owner.index, true);
+    promised.raise(kMaxNodeIndex + owner.index, 1);
+    watch.set_ballots(now, promised, true);
     election.tick(now, {.eligible = true});
     return voters.support;
   };

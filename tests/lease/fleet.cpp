@@ -51,7 +51,7 @@ class Fleet::Node final : public Outbox {
   Fleet& fleet_;
 };
 
-Fleet::Fleet(const FleetOptions& options) : random_(options.seed) {
+Fleet::Fleet(const FleetOptions& options) : shards_{options.shards}, random_(options.seed) {
   region_.tolerated_dead = options.tolerated_dead;
   region_.roster_version = 1;
   for (std::uint16_t i = 0; i < options.servers; ++i) region_.servers.push_back({server_id(i)});
@@ -74,7 +74,7 @@ void Fleet::start(NodeId id) {
     started.client = std::make_unique<LeaseClient>(now, id, random_(), blank_disk(), started);
     started.client->set_region(region_);
   } else {
-    started.service = std::make_unique<LeaseService>(now, id, random_(), started);
+    started.service = std::make_unique<LeaseService>(now, id, random_(), shards_, started);
     started.service->set_region(now, region_);
     started.service->set_consensus(now, true, started.leader);
   }
@@ -254,7 +254,12 @@ void Fleet::step() {
 void Fleet::after_event(Node& node) {
   if (!is_running(node.id)) return;
   if (node.client && !checks_waived_) observe_server(node);
-  if (node.service && node.service->take_owner_lease_change() && !checks_waived_) observe_replica(node);
+  if (node.service) {
+    for (const OwnerLease& change : node.service->take_owner_lease_changes()) {
+      if (!checks_waived_ && change.ballot != 0)
+        observe_replica(node, node.service->owner_lease(std::countr_zero(change.shards.to_ullong())));
+    }
+  }
   ASSERT_FALSE(now_ < vouched_until_ && now_ < headless_until_) << "vouched and headless at " << now_.count();
 
   const Instant deadline = node.client ? node.client->next_deadline() : node.service->next_deadline();
@@ -269,6 +274,7 @@ void Fleet::observe_server(const Node& node) {
   vouched_until_ = std::max(vouched_until_, node.true_time(terms.vouched_until));
   headless_until_ = std::max(headless_until_, node.true_time(terms.headless_until));
   if (terms.lease == 0) return;
+  check_fencing(node, terms);
   follow(spells_[node.id.index], terms.lease, node.true_time(terms.lease_until));
   ASSERT_LE(terms.short_lease_until, terms.lease_until);
   // Each process counts its short leases from one.
@@ -278,14 +284,30 @@ void Fleet::observe_server(const Node& node) {
   }
 }
 
+// While an owner lease lasts, no heartbeat that was sent since its start renews a lease without bringing its
+// ballot.
+void Fleet::check_fencing(const Node& node, const LeaseTerms& terms) {
+  if (node.now() >= terms.lease_until) return;
+  const Duration sent = node.true_time(terms.lease_until - at_most(kLeaseLength));
+  for (const auto& [shard, won] : won_) {
+    for (auto later = won.upper_bound(terms.owner(shard).ballot); later != won.end(); ++later) {
+      ASSERT_TRUE(sent <= later->second.from || now_ >= later->second.to)
+          << to_string(node.id) << " has not heard of the owner of shard " << shard;
+    }
+  }
+}
+
 void Fleet::follow(std::vector<Spell>& spells, std::uint64_t lease, Duration until) const {
   if (spells.empty() || spells.back().lease != lease) spells.push_back({lease, now_, kNever - Instant{}});
   ASSERT_TRUE(until == spells.back().to || now_ <= spells.back().to) << "a lease that had run out resumed";
   spells.back().to = until;
 }
 
-void Fleet::observe_replica(const Node& node) {
-  const OwnerLease& owner_lease = node.service->owner_lease();
+void Fleet::observe_replica(const Node& node, const OwnerLease& owner_lease) {
+  for_each_shard(owner_lease.shards, [&](ShardId shard) {
+    Spell& spell = won_[shard].try_emplace(owner_lease.ballot, Spell{.from = now_}).first->second;
+    spell.to = node.true_time(owner_lease.until);
+  });
   vouched_until_ = std::max(vouched_until_, node.true_time(owner_lease.vouched_until));
   check_proofs(node, owner_lease.silences, spells_);
   check_proofs(node, owner_lease.short_silences, short_spells_);
@@ -324,8 +346,13 @@ const LeaseService& Fleet::replica(std::uint16_t index) const { return *node(all
 
 Instant Fleet::clock_of(NodeId id) const { return node(id).now(); }
 
-const OwnerLease& Fleet::owner_lease(std::uint16_t replica) const {
-  return node(allocator_id(replica)).service->owner_lease();
+const OwnerLease& Fleet::owner_lease(std::uint16_t replica, ShardId shard) const {
+  return this->replica(replica).owner_lease(shard);
+}
+
+ShardSet Fleet::owned_shards(std::uint16_t replica) const {
+  const Node& asked = node(allocator_id(replica));
+  return asked.service ? asked.service->owned_shards(asked.now()) : ShardSet{};
 }
 
 bool Fleet::has_owner_lease(std::uint16_t replica) const {

@@ -19,6 +19,7 @@ struct FleetOptions {
   std::uint16_t replicas = 3;
   std::uint32_t tolerated_dead = 0;
   std::uint64_t seed = 1;
+  ShardId shards = 1;
 };
 
 struct Network {
@@ -30,7 +31,7 @@ struct Network {
 };
 
 // The lease protocol alone, for a whole region, on clocks that drift and start again with each process. After
-// every event it checks the protocol's two promises against true time, and fails the test if one is broken.
+// every event it checks the protocol's promises against true time, and fails the test if one is broken.
 class Fleet {
  public:
   explicit Fleet(const FleetOptions& options);
@@ -79,8 +80,9 @@ class Fleet {
   [[nodiscard]] bool is_vouched(std::uint16_t server) const;
   [[nodiscard]] const LeaseService& replica(std::uint16_t index) const;
   [[nodiscard]] Instant clock_of(NodeId id) const;
-  [[nodiscard]] const OwnerLease& owner_lease(std::uint16_t replica) const;
+  [[nodiscard]] const OwnerLease& owner_lease(std::uint16_t replica, ShardId shard = 0) const;
   [[nodiscard]] bool has_owner_lease(std::uint16_t replica) const;
+  [[nodiscard]] ShardSet owned_shards(std::uint16_t replica) const;
   [[nodiscard]] std::vector<std::string> take_news(std::uint16_t replica) const;
 
   // How long ago the server's last lease ended, once the replica has proof of that.
@@ -114,10 +116,12 @@ class Fleet {
   void step();
   void after_event(Node& node);
   void observe_server(const Node& node);
-  void observe_replica(const Node& node);
+  void observe_replica(const Node& node, const OwnerLease& owner_lease);
+  void check_fencing(const Node& node, const LeaseTerms& terms);
   void follow(std::vector<Spell>& spells, std::uint64_t lease, Duration until) const;
   void check_proofs(const Node& node, const std::vector<Silence>& silences, Spells& spells);
 
+  ShardMap shards_;
   Region region_;
   std::mt19937_64 random_;
   Duration now_{};
@@ -130,6 +134,9 @@ class Fleet {
   Duration headless_until_{};
   Spells spells_;
   Spells short_spells_;
+
+  // By shard: each ballot that has been won, and for how long.
+  std::map<ShardId, std::map<Ballot, Spell>> won_;
 };
 
 }  // namespace tidegate::lease

@@ -11,6 +11,7 @@
 #include "lease/server/version_gate.h"
 #include "lease/stamper.h"
 #include "lease/tally.h"
+#include "lease/voter/grantor.h"
 #include "lease/voter/introductions.h"
 
 namespace tidegate::lease {
@@ -40,6 +41,42 @@ TEST(PeerWatch, AnOwnerUnderAKnownNameAtAnotherAddressIsUnknown) {
   EXPECT_FALSE(watch.has_unknown_owner(outbox.reply));
   watch.set_replicas({.replicas = {{allocator_id(1), "192.0.2.2:7400"}}});
   EXPECT_TRUE(watch.has_unknown_owner(outbox.reply));
+}
+
+// The heartbeat that wins the lease is 90 ms late, and the waiver is not.
+TEST(Waiver, DoesNotReachBackToASilenceThatEndedWithTheLeasesHeartbeat) {
+  struct : Outbox {
+    void send(NodeId /*to*/, const wire::Envelope& message) override {
+      if (message.lease().has_roll_call_reply()) reply = message.lease().roll_call_reply();
+    }
+    wire::RollCallReply reply;
+  } outbox;
+  const Roster roster(Region{.servers = {{server_id(0)}}});
+  const Stamper stamper(at(0s), 1);
+  const Stamper servers_stamper(at(0s), 2);
+  Grantor grantor(at(0s), roster, stamper, outbox);
+  grantor.roster_changed();
+  grantor.set_open(true);
+  const auto beat = [&](Instant sent, Instant now, Duration waived) {
+    wire::Heartbeat heartbeat;
+    heartbeat.set_stamp(servers_stamper.stamp(sent));
+    heartbeat.set_echo(stamper.stamp(sent));
+    heartbeat.set_renew(waived == 0s);
+    heartbeat.set_waived_us(to_wire(waived));
+    grantor.on_heartbeat(now, server_id(0), heartbeat);
+  };
+  const auto silent_from = [&](Instant now) {
+    wire::RollCall call;
+    call.set_ballot(kMaxNodeIndex);
+    call.set_shards(1);
+    grantor.on_roll_call(now, allocator_id(0), call, {});
+    return now - micros(outbox.reply.silent_us().at(0));
+  };
+
+  EXPECT_EQ(silent_from(at(1080ms)), at(0s));
+  beat(at(1000ms), at(1090ms), 0s);
+  beat(at(1410ms), at(1410ms), 410ms);
+  EXPECT_EQ(silent_from(at(1420ms)), at(1080ms));
 }
 
 TEST(AttestationSeeker, BelievesOnlyAReplicaThatStaysAVoter) {

@@ -12,7 +12,8 @@ namespace {
 // Draws faults at the scale of the protocol's own timers. The Fleet checks the promises after every event.
 class Saboteur {
  public:
-  explicit Saboteur(std::uint64_t seed) : random_(seed), options_(draw_options()), fleet_(options_) {}
+  Saboteur(std::uint64_t seed, ShardId shards)
+      : random_(seed), options_(draw_options(shards)), fleet_(options_) {}
 
   Fleet& fleet() { return fleet_; }
 
@@ -57,10 +58,10 @@ class Saboteur {
   std::uint16_t below(std::uint16_t limit) { return random_() % limit; }
 
  private:
-  FleetOptions draw_options() {
+  FleetOptions draw_options(ShardId shards) {
     const std::uint16_t servers = 1 + below(6);
     const std::uint16_t replicas = 1 + 2 * below(3);
-    return {servers, replicas, below(std::min<std::uint16_t>(3, servers)), random_()};
+    return {servers, replicas, below(std::min<std::uint16_t>(3, servers)), random_(), shards};
   }
 
   NodeId any_replica() { return allocator_id(below(options_.replicas)); }
@@ -93,12 +94,12 @@ std::uint64_t seed_count() {
   return count == nullptr ? 300 : std::stoull(count);
 }
 
-TEST(RandomFaults, NeverVouchedAndHeadlessAndNoLeaseSpansASilenceProof) {
+void check_random_faults(ShardId shards) {
   std::uint64_t headless_moments = 0;
   std::uint64_t proofs = 0;
   for (std::uint64_t seed = 0; seed < seed_count(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    Saboteur saboteur(seed);
+    Saboteur saboteur(seed, shards);
     Fleet& fleet = saboteur.fleet();
     fleet.run(1500ms);
     for (int fault = 0; fault < 50; ++fault) {
@@ -109,14 +110,20 @@ TEST(RandomFaults, NeverVouchedAndHeadlessAndNoLeaseSpansASilenceProof) {
     fleet.network = {};
     saboteur.repair();
     fleet.run(3s);
-    ASSERT_FALSE(HasFatalFailure());
+    ASSERT_FALSE(testing::Test::HasFatalFailure());
     ASSERT_EQ(fleet.count(LeaseState::kLeased), fleet.region().servers.size());
     ASSERT_TRUE(fleet.is_vouched(0));
+    ShardSet owned;
+    for (const ReplicaEntry& replica : fleet.region().replicas) owned |= fleet.owned_shards(replica.id.index);
+    ASSERT_EQ(owned.count(), shards);
     proofs += fleet.proofs_checked;
   }
   EXPECT_GT(headless_moments, seed_count());
   EXPECT_GT(proofs, seed_count());
 }
+
+TEST(RandomFaults, NeverVouchedAndHeadlessAndNoLeaseSpansASilenceProof) { check_random_faults(1); }
+TEST(RandomFaults, TheSameWithManyShards) { check_random_faults(24); }
 
 }  // namespace
 }  // namespace tidegate::lease

@@ -33,7 +33,7 @@ std::optional<std::uint64_t> bound_on_the_word_of(NodeId attester_id) {
   const NodeId self = allocator_id(0);
   Surroundings outside;
   consensus::Replica replica(start, {.self = self, .seed = 1}, {}, outside, *config, outside);
-  LeaseService leases(start, self, 1, outside);
+  LeaseService leases(start, self, 1, {}, outside);
   Attester attester(self, replica, *config, leases, outside);
   RestartBound bound(start, self, 1, replica, *config, attester, outside);
   bound.tick(start + 200ms);

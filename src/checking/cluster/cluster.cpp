@@ -163,7 +163,7 @@ absl::StatusOr<AppliedFault> LocalCluster::apply(const scenario::Fault& fault) {
 }
 
 scenario::FleetState LocalCluster::fleet_state() const {
-  scenario::FleetState fleet{.leader = leader(), .owner = claimant(&Gauges::owner_ballot)};
+  scenario::FleetState fleet{.leader = leader(), .owner = claimant(&Gauges::owned_shards)};
   for (const NodeId node : memory_->nodes()) {
     (node.role == Role::kServer ? fleet.servers : fleet.allocators).push_back(state(node));
   }
@@ -172,7 +172,8 @@ scenario::FleetState LocalCluster::fleet_state() const {
 
 std::optional<NodeId> LocalCluster::leader() const { return claimant(&Gauges::leader_term); }
 
-// A replica that is cut off goes on claiming its role for a moment, so the highest term or ballot wins.
+// A replica that is cut off goes on claiming its role for a moment, so the highest term, or the most shards,
+// wins.
 std::optional<NodeId> LocalCluster::claimant(std::uint64_t Gauges::* claim) const {
   std::optional<NodeId> holder;
   std::uint64_t highest = 0;

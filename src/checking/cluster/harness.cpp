@@ -33,7 +33,7 @@ void SharedGauges::store(const Gauges& gauges, const NodeCounters& earlier) {
   }
   applied_version_.store(gauges.applied_version, std::memory_order_relaxed);
   leader_term_.store(gauges.leader_term, std::memory_order_relaxed);
-  owner_ballot_.store(gauges.owner_ballot, std::memory_order_relaxed);
+  owned_shards_.store(gauges.owned_shards, std::memory_order_relaxed);
   ready_.store(gauges.ready, std::memory_order_relaxed);
   leased_.store(gauges.leased, std::memory_order_relaxed);
   vouched_.store(gauges.vouched, std::memory_order_relaxed);
@@ -43,7 +43,7 @@ void SharedGauges::store(const Gauges& gauges, const NodeCounters& earlier) {
 Gauges SharedGauges::load() const {
   NodeCounters counters;
   for (std::size_t i = 0; i < counters_.size(); ++i) counters.*kCounters[i] = counters_[i];
-  return {counters, applied_version_, leader_term_, ready_, leased_, vouched_, owner_ballot_};
+  return {counters, applied_version_, leader_term_, ready_, leased_, vouched_, owned_shards_};
 }
 
 void SharedGauges::reset() {

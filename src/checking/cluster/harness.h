@@ -47,7 +47,7 @@ class SharedGauges {
   std::atomic<bool> leased_;
   std::atomic<bool> vouched_;
   std::atomic<bool> live_;
-  std::atomic<std::uint64_t> owner_ballot_;
+  std::atomic<std::uint64_t> owned_shards_;
 };
 
 // The memory that a loopback cluster shares with its nodes. It is the only way to inject a fault into a node,

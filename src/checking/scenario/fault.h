@@ -40,7 +40,7 @@ struct NodeList {
   bool follower = false;   // The lowest-numbered running replica that is not the leader.
   bool followers = false;  // Every running replica that is not the leader.
   bool all = false;        // With `start`, every killed or stopped node; with `resume`, every paused one.
-  bool owner = false;      // Of the slices.
+  bool owner = false;      // Of the most shards, or the first of those.
 
   bool operator==(const NodeList&) const = default;
   [[nodiscard]] bool empty() const { return nodes.empty() && !names_a_role() && !all; }

@@ -1,5 +1,6 @@
 #include "sim/allocator_process.h"
 
+#include "lease/ballots.h"
 #include "net/frame.h"
 #include "session/service.h"
 #include "sim/random_planner.h"
@@ -41,9 +42,8 @@ void AllocatorProcess::boot(Instant now, std::uint64_t seed) {
   options_.self = identity().name;
   options_.seed = seed;
   options_.peers = seed_names();
-  node_.emplace(now, options_, disk.contents, disk, static_cast<Outbox&>(*this));
+  node_.emplace(now, options_, disk.contents, disk, static_cast<Outbox&>(*this), world().conditions.shards);
   options_.bootstrap.reset();
-  node_->slices().set_shards(world().conditions.shards);
   if (world().conditions.random_planner) node_->slices().set_planner(random_planner(seed));
   if (!cores_.empty()) node_->slices().use_threads(*this);
   for (SliceThreadId id = 0; id < cores_.size(); ++id) cores_[id].start(node_->slices().thread(id));
@@ -81,11 +81,12 @@ void AllocatorProcess::observe(Instant now) {
 void AllocatorProcess::trace_state(Instant now) {
   for (const std::string& news : node_->take_news()) world().trace("{} {}", identity().address, news);
   const consensus::ReplicaStatus status = node_->replica().status();
-  const std::string owning = fmt::format(", the owner under {:x}{}", node_->owner_lease().ballot,
+  const ShardSet owned = node_->owned_shards(now);
+  const std::string owning = fmt::format(", the owner of shards {}{}", lease::list_of(owned),
                                          node_->slices().allocating() ? "" : ", waiting for servers");
-  std::string text = fmt::format(
-      "{} in term {}{}{}{}{}", status.phase, status.term, node_->serving(now) ? "" : ", not serving",
-      node_->owner_lease().until > now ? owning : "", status.problem.empty() ? "" : ": ", status.problem);
+  std::string text = fmt::format("{} in term {}{}{}{}{}", status.phase, status.term,
+                                 node_->serving(now) ? "" : ", not serving", owned.any() ? owning : "",
+                                 status.problem.empty() ? "" : ": ", status.problem);
   if (text == traced_state_) return;
   world().trace("{} is {} (log {}, applied {})", identity().address, text, status.last_index,
                 status.applied_index);

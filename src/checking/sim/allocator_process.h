@@ -23,7 +23,7 @@ class AllocatorProcess final : public Process, private SliceHost {
   [[nodiscard]] AllocatorNode* node() { return node_ ? &*node_ : nullptr; }
   [[nodiscard]] bool serving() const { return node_ && node_->serving(now()); }
   [[nodiscard]] bool leads() const { return node_ && node_->replica().is_leader(); }
-  [[nodiscard]] Ballot owner_ballot() const { return node_ ? node_->owner_lease().ballot : 0; }
+  [[nodiscard]] std::size_t owned_shards() const { return node_ ? node_->owned_shards(now()).count() : 0; }
   [[nodiscard]] std::uint64_t leader_term() const { return node_ ? node_->leader_term() : 0; }
 
   Disk disk;

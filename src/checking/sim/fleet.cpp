@@ -129,8 +129,10 @@ scenario::FleetState Fleet::state() const {
       std::ranges::max(seated_allocators_, {}, &AllocatorProcess::leader_term);
   if (leader->leader_term() != 0) fleet.leader = leader->identity().seat;
   const AllocatorProcess* const owner =
-      std::ranges::max(seated_allocators_, {}, &AllocatorProcess::owner_ballot);
-  if (owner->owner_ballot() != 0) fleet.owner = owner->identity().seat;
+      std::ranges::max(seated_allocators_, {}, [](const AllocatorProcess* process) {
+        return std::pair(process->owned_shards(), process->state() == ProcessState::kRunning);
+      });
+  if (owner->owned_shards() != 0) fleet.owner = owner->identity().seat;
   return fleet;
 }
 

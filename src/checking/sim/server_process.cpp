@@ -246,10 +246,12 @@ void ServerProcess::observe(Instant now) {
 void ServerProcess::trace_state(Instant now) {
   const ServerStatus status = node_->status(now);
   const LeaseTerms& terms = node_->terms();
-  std::string text = fmt::format(
-      "{}{}{}, lease {:04x}, ballot {:x} of {}, N={}", to_string(status.lease_state),
-      status.vouched ? ", vouched for" : "", status.ready ? "" : ", not ready", terms.lease & 0xffffU,
-      terms.owner(0).ballot, to_string(owner_of(terms.owner(0).ballot)), region().servers.size());
+  std::string owners;
+  for (const OwnerRoute& route : terms.owners)
+    owners += fmt::format(", ballot {:x} of {}", route.ballot, to_string(owner_of(route.ballot)));
+  std::string text = fmt::format("{}{}{}, lease {:04x}{}, N={}", to_string(status.lease_state),
+                                 status.vouched ? ", vouched for" : "", status.ready ? "" : ", not ready",
+                                 terms.lease & 0xffffU, owners, region().servers.size());
   if (text == traced_state_) return;
   world().trace("{} is {}, at version {}", identity().address, text, status.applied_version);
   traced_state_ = std::move(text);

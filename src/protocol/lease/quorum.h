@@ -22,6 +22,7 @@ class Quorum {
 
   // A replica's place in this list is its seat.
   [[nodiscard]] const std::vector<NodeId>& members() const { return members_; }
+  [[nodiscard]] std::size_t voters() const { return voters_; }  // They have the first seats.
   [[nodiscard]] std::optional<std::size_t> seat_of(NodeId replica) const;
   [[nodiscard]] bool is_voter(NodeId replica) const { return seat_of(replica).value_or(voters_) < voters_; }
   [[nodiscard]] bool is_sole_voter(NodeId replica) const {

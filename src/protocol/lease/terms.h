@@ -66,7 +66,7 @@ struct LeaseTerms {
   Instant open_from = kLongAgo;
   Instant open_until = kLongAgo;
 
-  absl::InlinedVector<OwnerRoute, 6> owners;  // No shard is in two.
+  absl::InlinedVector<OwnerRoute, 6> owners;  // Highest ballot first. No shard is in two.
 
   bool operator==(const LeaseTerms&) const = default;
   [[nodiscard]] bool is_open(Instant now) const { return now < open_until && now >= open_from; }

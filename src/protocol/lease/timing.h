@@ -39,6 +39,10 @@ inline constexpr Duration kMaxAdrift = 2 * kHeartbeatGap;
 // An owner does its work well over round trips up to this.
 inline constexpr Duration kQuickRoundTrip = 50ms;
 
+// A change of owner stops the pools for about four round trips. Up to this one that leaves the floor well
+// alone, so shards may move just to even out the load.
+inline constexpr Duration kCloseRoundTrip = 10ms;
+
 // A server renews only while its configuration is no further behind than this...
 inline constexpr Duration kMaxConfigLag = 1s;
 // ...and it has had a way to an owner within this time, which outlasts a takeover.
@@ -59,6 +63,7 @@ inline constexpr Duration kServerStartWait =
 
 inline constexpr Duration kOwnerLeaseLength = 300ms;
 inline constexpr Duration kRollCallGap = 20ms;
+inline constexpr Duration kPresenceGap = 200ms;
 
 // A replica gives up on an owner that has been out of touch for twice the longest gap that it has seen
 // lately, within these limits. The least outlasts two lost roll calls and a third that is 15 ms late. The

@@ -43,12 +43,12 @@ absl::StatusOr<wire::CommandResult> parse_result(const absl::StatusOr<std::strin
 class AllocatorNode::Parts {
  public:
   Parts(Instant now, const consensus::ReplicaOptions& options, consensus::DiskContents contents,
-        consensus::Disk& disk, Outbox& outbox)
+        consensus::Disk& disk, Outbox& outbox, ShardMap shards)
       : id(options.self),
         disk(disk),
         replica(now, options, std::move(contents), disk, config, outbox),
         feed(config, outbox),
-        lease(now, options.self, options.seed, outbox),
+        lease(now, options.self, options.seed, shards, outbox),
         attester(options.self, replica, config, lease, outbox),
         restart_bound(now, options.self, options.seed, replica, config, attester, outbox),
         slices(options.self, outbox),
@@ -56,6 +56,7 @@ class AllocatorNode::Parts {
         started_unix_ms(options.unix_ms),
         must_fork(options.trust_disk),
         next_fork(options.trust_disk ? now : kNever) {
+    slices.set_shards(shards);
     lease.set_trusts_disk(options.trust_disk);
     lease.set_attester(std::bind_front(&Attester::attest_if_recent, &attester));
   }
@@ -131,7 +132,7 @@ class AllocatorNode::Parts {
   }
 
   void share_owner_lease(Instant now) {
-    if (const auto changed = lease.take_owner_lease_change()) slices.set_owner_lease(now, *changed);
+    for (const OwnerLease& changed : lease.take_owner_lease_changes()) slices.set_owner_lease(now, changed);
   }
 
   // It needs no timer, because it matters only while a leader's beats bring ticks.
@@ -259,8 +260,9 @@ consensus::Bootstrap bootstrap_of(const Region& region, std::int64_t unix_ms) {
 }
 
 AllocatorNode::AllocatorNode(Instant now, const consensus::ReplicaOptions& options,
-                             consensus::DiskContents contents, consensus::Disk& disk, Outbox& outbox)
-    : parts_(std::make_unique<Parts>(now, options, std::move(contents), disk, outbox)) {
+                             consensus::DiskContents contents, consensus::Disk& disk, Outbox& outbox,
+                             ShardMap shards)
+    : parts_(std::make_unique<Parts>(now, options, std::move(contents), disk, outbox, shards)) {
   parts_->follow_consensus(now);
 }
 
@@ -413,7 +415,8 @@ std::uint64_t AllocatorNode::applied_version() const { return parts_->config.ver
 
 FleetStatus AllocatorNode::status(Instant now) const {
   const Parts& parts = *parts_;
-  FleetStatus fleet{parts.id, parts.replica.leader(), parts.lease.owner(now), applied_version()};
+  const lease::Ballots owners = parts.lease.owners(now);
+  FleetStatus fleet{.self = parts.id, .leader = parts.replica.leader(), .version = applied_version()};
   for (const RosterEntry& entry : region().servers) {
     const lease::ServerRecord record = parts.lease.record(entry.id);
     const bool fresh = now - record.heard < kLeaseLength;
@@ -435,8 +438,11 @@ FleetStatus AllocatorNode::status(Instant now) const {
         replica == parts.id ? PeerRecord{now, serving(now), applied_version()} : parts.lease.peer(replica);
     fleet.replicas.push_back({replica, age(now, peer.heard), peer.is_serving(now), peer.version,
                               parts.lease.reach().missed_by(now, replica),
-                              peer.trusts_disk && peer.is_serving(now)});
+                              peer.trusts_disk && peer.is_serving(now), owners.owned_by(replica)});
   }
+  const auto most = std::ranges::max_element(
+      fleet.replicas, {}, [](const FleetReplica& replica) { return replica.shards.count(); });
+  if (most != fleet.replicas.end() && most->shards.any()) fleet.owner = most->id;
   fleet.awaited.assign(reach().awaited().begin(), reach().awaited().end());
   return fleet;
 }
@@ -445,7 +451,7 @@ const consensus::Replica& AllocatorNode::replica() const { return parts_->replic
 
 const lease::Reachability& AllocatorNode::reach() const { return parts_->lease.reach(); }
 
-const OwnerLease& AllocatorNode::owner_lease() const { return parts_->lease.owner_lease(); }
+ShardSet AllocatorNode::owned_shards(Instant now) const { return parts_->lease.owned_shards(now); }
 
 std::vector<std::string> AllocatorNode::take_news() {
   std::vector<std::string> lines;

@@ -38,7 +38,7 @@ class AllocatorNode {
   using Done = consensus::Replica::Done;
 
   AllocatorNode(Instant now, const consensus::ReplicaOptions& options, consensus::DiskContents contents,
-                consensus::Disk& disk, Outbox& outbox);
+                consensus::Disk& disk, Outbox& outbox, ShardMap shards = {});
   ~AllocatorNode();
 
   // Ask before a message goes to this node or to its telemetry, and stamp what either sends. See
@@ -89,9 +89,9 @@ class AllocatorNode {
   [[nodiscard]] FleetStatus status(Instant now) const;
   [[nodiscard]] const consensus::Replica& replica() const;
   [[nodiscard]] const lease::Reachability& reach() const;
-  [[nodiscard]] const OwnerLease& owner_lease() const;
+  [[nodiscard]] ShardSet owned_shards(Instant now) const;
 
-  // For the log: each time since the last call that it has become, or ceased to be, the leader or the owner,
+  // For the log: each time since the last call that it has become, or ceased to be, the leader or an owner,
   // and why.
   [[nodiscard]] std::vector<std::string> take_news();
   [[nodiscard]] SliceService& slices();

@@ -6,6 +6,7 @@
 
 #include "base/lease_state.h"
 #include "base/region.h"
+#include "base/shard_set.h"
 #include "base/time.h"
 #include "lease/outage/override.h"
 
@@ -65,12 +66,13 @@ struct FleetReplica {
   std::uint64_t applied_version = 0;
   std::vector<NodeId> missed;  // Servers that it is out of touch with, and another replica is not.
   bool trusts_disk = false;    // False for this one, which has its own word for that.
+  ShardSet shards;             // That it owns, if this replica is in touch with it.
 };
 
 struct FleetStatus {
   NodeId self;
   std::optional<NodeId> leader;  // Orders configuration changes.
-  std::optional<NodeId> owner;   // Holds a live owner lease over the slices.
+  std::optional<NodeId> owner;   // Owns the most shards, or is the first of those.
   std::uint64_t version = 0;     // Of the configuration that this replica has applied.
   std::vector<FleetServer> servers;
   std::vector<FleetReplica> replicas;

@@ -201,7 +201,7 @@ void AllocatorDaemon::turn(Instant latest) {
                       .applied_version = node_->applied_version(),
                       .leader_term = node_->leader_term(),
                       .ready = node_->serving(now),
-                      .owner_ballot = node_->owner_lease().ballot};
+                      .owned_shards = node_->owned_shards(now).count()};
   process_.publish(gauges);
   // A change takes four rounds or more, and its caller may be waiting to send the next.
   if (gauges.applied_version != version) pacer_.hurry(now);

@@ -14,7 +14,7 @@ struct Gauges {
   bool ready = false;             // A server that routers may use, or an allocator that answers calls.
   bool leased = false;
   bool vouched = false;
-  std::uint64_t owner_ballot = 0;  // Of an allocator that owns the slices; otherwise 0.
+  std::uint64_t owned_shards = 0;  // By an allocator.
 };
 
 }  // namespace tidegate

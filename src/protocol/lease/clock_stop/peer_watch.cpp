@@ -45,8 +45,8 @@ void PeerWatch::set_replicas(const Region& region) {
 }
 
 bool PeerWatch::has_unknown_owner(const wire::RollCallReply& reply) const {
-  const auto is_owner = [&](const auto& replica) { return replica.second == reply.promised(); };
-  return reply.promised() != 0 && std::ranges::none_of(replicas_, is_owner);
+  const auto is_owner = [&](const auto& replica) { return replica.second == reply.owner_digest(); };
+  return reply.owner_digest() != 0 && std::ranges::none_of(replicas_, is_owner);
 }
 
 void PeerWatch::answer(Instant now, NodeId peer, const Majority& majority) {
@@ -54,8 +54,9 @@ void PeerWatch::answer(Instant now, NodeId peer, const Majority& majority) {
   reply.set_stamp(context_.stamper.stamp(now));
   reply.set_echo(now < majority.overdue_at ? majority.newest.stamp : 0);
   // Every replica that the peer knows may have been replaced, even under the same name.
-  const auto owner = replicas_.find(owner_of(context_.terms.owner(0).ballot));
-  reply.set_promised(context_.terms.owner(0).ballot != 0 && owner != replicas_.end() ? owner->second : 0);
+  const auto& owners = context_.terms.owners;
+  const auto owner = owners.empty() ? replicas_.end() : replicas_.find(owner_of(owners.front().ballot));
+  reply.set_owner_digest(owner == replicas_.end() ? 0 : owner->second);
   reply.set_version(context_.version);
   replies_.send(peer);
 }

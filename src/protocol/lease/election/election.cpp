@@ -24,114 +24,159 @@ constexpr Duration kSeenOutdoneFor = 800ms;  // By another replica, which hears 
 constexpr Duration kFirstChallengeGap = 1s;
 constexpr Duration kLongestChallengeGap = 32s;
 
+bool is_far_better(Placement placement, const Office& office) {
+  return 2 * std::uint64_t{office.placement.value_or(0)} < placement;
+}
+
 }  // namespace
 
 void Election::tick(Instant now, const Fitness& fitness) {
   fitness_ = fitness;
+  eligible_since_ = fitness.eligible ? std::min(eligible_since_, now) : kNever;
   deadline_ = kNever;
-  // Support against one owner is none against the next.
-  if (std::exchange(ballot_, watch_.ballot()) != watch_.ballot()) {
-    supported_at_.clear();
-    ballot_since_ = instant_at_micros(to_micros(now));  // Rounded as a stamp is.
+  wishes_.clear();
+  const ShardSet last_wanted = std::exchange(wanted_, {});
+  for (const Office& office : watch_.offices()) {
+    if (fitness.eligible && !covers(fitness.own, office.shards)) find_wishes(now, office);
   }
-  cause_ = find_cause(now);
-  if (cause_ == Cause::kNone) return supported_at_.clear();
-  if (now >= next_pre_vote_) {
+  if (wanted_.none()) return support_of_.clear();
+  if (now >= next_pre_vote_ || !covers(last_wanted, wanted_)) {
     next_pre_vote_ = now + kPreVoteGap;
     wire::PreVote& pre_vote = *pre_votes_.message().mutable_pre_vote();
     pre_vote.set_stamp(stamper_.stamp(now));
     pre_vote.set_placement(fitness.placement);
     pre_vote.set_roster_version(fitness.roster_version);
+    pre_vote.set_shards(wanted_.to_ullong());
     for (const NodeId replica : quorum_.members()) pre_votes_.send(replica);
   }
-  deadline_ = next_pre_vote_;
+  deadline_ = std::min(deadline_, next_pre_vote_);
 }
 
-// Without a cause, it sets the deadline to when there may be one.
-Election::Cause Election::find_cause(Instant now) {
-  const bool outdoing = fitness_.eligible && watch_.is_outdone_by(fitness_.placement);
-  outdoing_since_ = outdoing ? std::min(outdoing_since_, now) : kNever;
-  eligible_since_ = fitness_.eligible ? std::min(eligible_since_, now) : kNever;
-  if (!fitness_.eligible) return Cause::kNone;
-  if (watch_.owner() == self_) return Cause::kOwnBallot;
+void Election::find_wishes(Instant now, const Office& office) {
+  const ShardSet free = office.shards & ~fitness_.own;
+  const auto wish = [&](Cause cause, ShardSet shards) {
+    shards &= free & ~wanted_;
+    if (shards.any()) wishes_.push_back({office.ballot, cause, shards});
+    wanted_ |= shards;
+  };
+  if (office.owner() == self_) return wish(Cause::kOwnBallot, free);
+  wish(Cause::kOffer, office.offered_to(self_));
+  wish(Cause::kVacated,
+       due(now, office, free & office.vacated, std::max(office.vacated_at, eligible_since_)));
+  wish(Cause::kSilence, due(now, office, free, std::max(watch_.vacant_from(now, office), eligible_since_)));
 
-  const Duration wait = fitness_.turn * kTurnGap;
-  const Instant vacancy = std::max(watch_.vacant_from(now), eligible_since_) + wait;
-  if (now >= vacancy) return Cause::kVacancy;
-  const bool far = is_far_better(fitness_.placement);
+  const auto lead = office.leads.find(self_);
+  const bool far = is_far_better(fitness_.placement, office);
   // The pools stop until a new owner has heard from every server, which a small gain is not worth.
-  const Instant challenge =
-      !far && fitness_.has_stragglers
-          ? kNever
-          : std::max(outdoing_since_ + (far ? kFarOutdoneFor : kOutdoneFor) + wait, next_challenge_);
-  if (now >= challenge) return Cause::kPlacement;
-  deadline_ = std::min(vacancy, challenge);
-  return Cause::kNone;
+  if (lead == office.leads.end() || (!far && fitness_.has_stragglers)) return;
+  const Instant outdone_at = std::max(lead->second, eligible_since_) + (far ? kFarOutdoneFor : kOutdoneFor);
+  wish(Cause::kPlacement, due(now, office, free, outdone_at, next_challenge_));
 }
 
-void Election::note_placement(Instant now, NodeId replica, Placement placement) {
-  if (watch_.is_outdone_by(placement)) {
-    leads_.try_emplace(replica, now);
-  } else {
-    leads_.erase(replica);
+// Those of `shards` for which this replica's turn has come, if the first turn comes at `from`. It brings the
+// deadline forward for the others.
+ShardSet Election::due(Instant now, const Office& office, ShardSet shards, Instant from, Instant not_before) {
+  ShardSet found;
+  if (shards.none()) return found;
+  if (now < from) {
+    deadline_ = std::min(deadline_, from);
+    return found;
   }
+  for_each_shard(shards, [&](ShardId shard) {
+    const Instant turn = std::max(from + lineup_.turn(now, shard, office.owner()) * kTurnGap, not_before);
+    found[shard] = now >= turn;
+    if (now < turn) deadline_ = std::min(deadline_, turn);
+  });
+  return found;
 }
 
 // A replica that is cut from the owner takes the office to be vacant, and asks for pre-votes without a
 // challenger's restraint. So its supporters must have that.
-bool Election::is_worth_a_takeover(Instant now, NodeId candidate, Placement placement) const {
-  const auto lead = leads_.find(candidate);
-  if (lead == leads_.end()) return false;
-  return is_far_better(placement) || (!fitness_.has_stragglers && now - lead->second >= kSeenOutdoneFor);
+bool Election::is_worth_a_takeover(Instant now, const Office& office, NodeId candidate,
+                                   Placement placement) const {
+  const auto lead = office.leads.find(candidate);
+  if (lead == office.leads.end()) return false;
+  return is_far_better(placement, office) ||
+         (!fitness_.has_stragglers && now - lead->second >= kSeenOutdoneFor);
 }
 
-void Election::on_pre_vote(Instant now, NodeId from, const wire::PreVote& pre_vote, Ballot promised) {
-  note_placement(now, from, pre_vote.placement());
-  if (watch_.owner() != from && now < watch_.vacant_from(now) &&
-      !is_worth_a_takeover(now, from, pre_vote.placement()))
-    return;
+void Election::on_pre_vote(Instant now, NodeId from, const wire::PreVote& pre_vote, Ballot highest) {
+  ShardSet shards;
+  for (const Office& office : watch_.offices()) {
+    const bool is_open = office.owner() == from || now >= watch_.vacant_from(now, office) ||
+                         is_worth_a_takeover(now, office, from, pre_vote.placement());
+    shards |= is_open ? office.shards : (office.vacated & office.shards) | office.offered_to(from);
+  }
+  shards &= pre_vote.shards();
+  if (shards.none()) return;
   wire::Support& support = *supports_.message().mutable_support();
   support.set_echo(pre_vote.stamp());
-  support.set_promised(promised);
+  support.set_highest(highest);
+  support.set_shards(shards.to_ullong());
   supports_.send(from);
 }
 
 void Election::on_support(Instant now, NodeId from, const wire::Support& support) {
   const auto asked = stamper_.read(now, support.echo());
-  if (!asked || *asked < ballot_since_ || now - *asked >= kOwnerLeaseLength) return;
-  supported_at_[from] = now;
-  highest_ = std::max(highest_, support.promised());
+  if (!asked || now - *asked >= kOwnerLeaseLength || *asked < support_of_[from].asked) return;
+  support_of_[from] = {*asked, now, support.shards()};
+  highest_ = std::max(highest_, support.highest());
+}
+
+ShardSet Election::supported(Instant now, const Office& office, ShardSet shards) const {
+  for_each_shard(shards, [&](ShardId shard) {
+    const auto heard = [&](std::size_t seat) {
+      const auto found = support_of_.find(quorum_.members()[seat]);
+      if (found == support_of_.end()) return kLongAgo;
+      // Support against one owner is none against the next.
+      const Support& support = found->second;
+      return support.shards[shard] && support.asked >= office.since ? support.heard : kLongAgo;
+    };
+    shards[shard] = now < quorum_.latest(heard) + kSupportLife;
+  });
+  return shards;
 }
 
 std::optional<Election::Win> Election::take_win(Instant now) {
-  const auto supported_at = [&](std::size_t seat) {
-    const auto found = supported_at_.find(quorum_.members()[seat]);
-    return found == supported_at_.end() ? kLongAgo : found->second;
-  };
-  if (cause_ == Cause::kNone || now >= quorum_.latest(supported_at) + kSupportLife) return std::nullopt;
-  if (cause_ == Cause::kPlacement) {
+  Win win{.highest = highest_};
+  for (const Wish& wish : wishes_) {
+    const auto office = std::ranges::find(watch_.offices(), wish.against, &Office::ballot);
+    if (office == watch_.offices().end()) continue;
+    const ShardSet shards = supported(now, *office, wish.shards & office->shards);
+    if (shards.none()) continue;
+    if (win.shards.none()) win.reason = explain(now, *office, wish.cause);
+    win.shards |= shards;
+    win.is_challenge |= wish.cause == Cause::kPlacement;
+  }
+  if (win.shards.none()) return std::nullopt;
+  if (win.is_challenge) {
     const Duration gap = std::clamp(2 * challenge_gap_.at(now), kFirstChallengeGap, kLongestChallengeGap);
     challenge_gap_.note(now, gap);
     next_challenge_ = now + gap;
   }
-  Win win{highest_, explain(now), cause_ == Cause::kPlacement};
-  supported_at_.clear();
-  cause_ = Cause::kNone;
-  deadline_ = kNever;
+  wishes_.clear();
+  for (auto& [replica, support] : support_of_) support.shards &= ~win.shards;
   return win;
 }
 
-std::string Election::explain(Instant now) const {
-  const std::optional<NodeId> owner = watch_.owner();
-  if (!owner) return "there was no owner";
-  if (cause_ == Cause::kOwnBallot) return "its own last ballot had ended";
-  if (watch_.is_leaving()) return to_string(*owner) + " is stopping";
-  if (cause_ == Cause::kVacancy)
-    return fmt::format("{} had been out of touch for {} ms", to_string(*owner),
-                       (now - watch_.quiet_since()) / 1ms);
-  if (watch_.placement() == 0) return to_string(*owner) + " reached no server quickly, or lacked changes";
-  return fmt::format("the servers graded their paths to {} at {}, and those to this replica at {}",
-                     to_string(*owner), watch_.placement(), fitness_.placement);
+std::string Election::explain(Instant now, const Office& office, Cause cause) const {
+  if (office.ballot == 0) return "there was no owner";
+  const std::string owner = to_string(owner_of(office.ballot));
+  switch (cause) {
+    case Cause::kOwnBallot:
+      return "its own last ballot had ended";
+    case Cause::kOffer:
+      return owner + " had more than its part";
+    case Cause::kVacated:
+      return owner + (office.vacated.all() ? " is stopping" : " has given them up");
+    case Cause::kSilence:
+      return fmt::format("{} had been out of touch for {} ms", owner, (now - office.quiet_since) / 1ms);
+    case Cause::kPlacement:
+      break;
+  }
+  if (office.placement.value_or(0) == 0) return owner + " reached no server quickly, or lacked changes";
+  return fmt::format("the servers graded their paths to {} at {}, and those to this replica at {}", owner,
+                     office.placement.value_or(0), fitness_.placement);
 }
 
 }  // namespace tidegate::lease

@@ -5,7 +5,9 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "lease/election/lineup.h"
 #include "lease/election/owner_watch.h"
 #include "lease/peak.h"
 #include "lease/quorum.h"
@@ -14,10 +16,10 @@
 
 namespace tidegate::lease {
 
-// Decides when this replica stands for owner. It first asks the others for a pre-vote, as in Raft, because a
-// ballot unseats the owner as soon as one server hears of it. A replica gives its support if it has lost the
-// owner too, or if the candidate is much better placed. Ballots keep two owners safe, so a wrong decision
-// here only costs time.
+// Decides when this replica stands for owner, and of which shards. It first asks the others for a pre-vote,
+// as in Raft, because a ballot unseats an owner as soon as one server hears of it. A replica gives its
+// support for the shards whose owner it has lost too, that their owner offers, or for which the candidate is
+// much better placed. Ballots keep two owners safe, so a wrong decision here only costs time.
 class Election {
  public:
   // What this replica brings to an election.
@@ -25,14 +27,16 @@ class Election {
     bool eligible = false;
     Placement placement = 0;
     std::uint64_t roster_version = 0;
-    int turn = 0;  // How many replicas should be given the chance first.
     bool has_stragglers = false;
+    ShardSet own;  // It already stands for these.
   };
 
-  Election(NodeId self, const Quorum& quorum, const OwnerWatch& watch, const Stamper& stamper, Outbox& outbox)
+  Election(NodeId self, const Quorum& quorum, const OwnerWatch& watch, const Lineup& lineup,
+           const Stamper& stamper, Outbox& outbox)
       : self_(self),
         quorum_(quorum),
         watch_(watch),
+        lineup_(lineup),
         stamper_(stamper),
         pre_votes_(outbox),
         supports_(outbox) {}
@@ -40,45 +44,59 @@ class Election {
   void tick(Instant now, const Fitness& fitness);
   [[nodiscard]] Instant next_deadline() const { return deadline_; }
 
-  void note_placement(Instant now, NodeId replica, Placement placement);
-  void on_pre_vote(Instant now, NodeId from, const wire::PreVote& pre_vote, Ballot promised);
+  // `highest` is the highest ballot that this replica knows of.
+  void on_pre_vote(Instant now, NodeId from, const wire::PreVote& pre_vote, Ballot highest);
   void on_support(Instant now, NodeId from, const wire::Support& support);
 
-  // Once a majority supports it: the ballot to stand above, and why it stands, in words for an operator.
+  // Once a majority supports it for some shards: the ballot to stand above, and why it stands, in words for
+  // an operator.
   struct Win {
+    ShardSet shards;
     Ballot highest = 0;
     std::string reason;
-    bool is_challenge = false;  // The office was not vacant.
+    bool is_challenge = false;  // An owner is unseated that would have gone on.
   };
   [[nodiscard]] std::optional<Win> take_win(Instant now);
 
  private:
-  enum class Cause : std::uint8_t { kNone, kOwnBallot, kVacancy, kPlacement };
+  enum class Cause : std::uint8_t { kOwnBallot, kOffer, kVacated, kSilence, kPlacement };
 
-  [[nodiscard]] Cause find_cause(Instant now);
-  [[nodiscard]] bool is_far_better(Placement placement) const { return 2 * watch_.placement() < placement; }
-  [[nodiscard]] bool is_worth_a_takeover(Instant now, NodeId candidate, Placement placement) const;
-  [[nodiscard]] std::string explain(Instant now) const;
+  struct Wish {
+    Ballot against = 0;
+    Cause cause = Cause::kSilence;
+    ShardSet shards;
+  };
+  struct Support {
+    Instant asked = kLongAgo;
+    Instant heard = kLongAgo;
+    ShardSet shards;
+  };
+
+  void find_wishes(Instant now, const Office& office);
+  [[nodiscard]] ShardSet due(Instant now, const Office& office, ShardSet shards, Instant from,
+                             Instant not_before = kLongAgo);
+  [[nodiscard]] bool is_worth_a_takeover(Instant now, const Office& office, NodeId candidate,
+                                         Placement placement) const;
+  [[nodiscard]] ShardSet supported(Instant now, const Office& office, ShardSet shards) const;
+  [[nodiscard]] std::string explain(Instant now, const Office& office, Cause cause) const;
 
   NodeId self_;
   const Quorum& quorum_;
   const OwnerWatch& watch_;
+  const Lineup& lineup_;
   const Stamper& stamper_;
   Sender pre_votes_;
   Sender supports_;
 
   Fitness fitness_;
-  Cause cause_ = Cause::kNone;
+  std::vector<Wish> wishes_;
+  ShardSet wanted_;  // All of them together.
   Instant deadline_ = kNever;
   Instant next_pre_vote_ = kLongAgo;
-  absl::btree_map<NodeId, Instant> supported_at_;
-  Ballot ballot_ = 0;  // The one that that support is against.
-  Instant ballot_since_ = kLongAgo;
+  absl::btree_map<NodeId, Support> support_of_;
   Ballot highest_ = 0;
-  absl::btree_map<NodeId, Instant> leads_;  // Since when each has outdone the owner, if it does.
 
   Instant eligible_since_ = kNever;
-  Instant outdoing_since_ = kNever;
   Instant next_challenge_ = kLongAgo;
   Peak challenge_gap_{60s};
 };

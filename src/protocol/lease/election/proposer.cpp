@@ -7,15 +7,25 @@
 namespace tidegate::lease {
 namespace {
 
-// A ballot is a counter, random bits and its owner's index. Nothing is kept on disk, so after every replica
-// has restarted, the random bits are what keeps a ballot from being used twice.
-constexpr Ballot kRandomValues = Ballot{1} << 24;
-constexpr Ballot kCounterStep = kRandomValues * kMaxNodeIndex;
-
 // When a rack dies, its servers' leases end at as many different moments.
 constexpr Duration kMinRollCallGap = 2ms;
 
 }  // namespace
+
+Proposer::Proposer(Instant now, const Context& context, Ballot ballot, ShardSet shards)
+    : self_(context.self),
+      roster_(context.roster),
+      stamper_(context.stamper),
+      profile_(context.profile),
+      calls_(context.outbox),
+      ballot_(ballot),
+      stood_at_(now),
+      seconded_(context.quorum.is_sole_voter(context.self)),
+      owner_lease_{.shards = shards},
+      token_debt_(quorum_),
+      next_call_(now) {
+  set_quorum(context.quorum);
+}
 
 void Proposer::set_quorum(const Quorum& quorum) {
   voter_states_ = quorum.reseat(quorum_, voter_states_);
@@ -25,43 +35,24 @@ void Proposer::set_quorum(const Quorum& quorum) {
   short_prover_.reset(quorum_);
 }
 
-void Proposer::stand(Instant now, Ballot highest) {
-  resign();
-  const Ballot counter = std::max(highest, highest_) / kCounterStep + 1;
-  ballot_ = counter * kCounterStep + random_() % kRandomValues * kMaxNodeIndex + self_.index;
-  highest_ = ballot_;
-  seconded_ = quorum_.is_sole_voter(self_);
-  stood_at_ = now;
-  call_soon(now);
+void Proposer::set_offer(Instant now, const Offer& offer) {
+  if (!covers(std::exchange(offer_, offer).shards, offer.shards)) call_soon(now);
 }
 
 void Proposer::call_soon(Instant now) {
-  if (ballot_ != 0) next_call_ = std::min(next_call_, std::max(now, last_call_ + kMinRollCallGap));
+  next_call_ = std::min(next_call_, std::max(now, last_call_ + kMinRollCallGap));
 }
 
 void Proposer::take_leave(Instant now) {
   if (owner_lease_.ballot == 0) return;
-  profile_.leaving = true;
+  leaving_ = true;
   for (std::size_t seat = 0; seat < voter_states_.size(); ++seat) call(now, seat);
-}
-
-void Proposer::resign() {
-  if (ballot_ == 0) return;
-  changed_ |= owner_lease_.ballot != 0;
-  ballot_ = 0;
-  owner_lease_ = {};
-  untold_silences_.clear();
-  untold_short_silences_.clear();
-  token_debt_ = DebtDeclarer(quorum_);
-  std::ranges::fill(voter_states_, VoterState{});
-  prover_.reset(quorum_);
-  short_prover_.reset(quorum_);
-  next_call_ = kNever;
 }
 
 std::optional<OwnerLease> Proposer::take_change() {
   if (!std::exchange(changed_, false)) return std::nullopt;
   return OwnerLease{.ballot = owner_lease_.ballot,
+                    .shards = shards(),
                     .until = owner_lease_.until,
                     .vouched_until = owner_lease_.vouched_until,
                     .silences = std::exchange(untold_silences_, {}),
@@ -107,7 +98,10 @@ void Proposer::call(Instant now, std::size_t seat) {
   call.set_version(profile_.version);
   call.set_roster_version(roster_.version());
   call.set_placement(profile_.placement);
-  call.set_leaving(profile_.leaving);
+  call.set_leaving(profile_.leaving || leaving_);
+  call.set_shards(shards().to_ullong());
+  call.set_offered(offer_.shards.to_ullong());
+  call.set_heir(offer_.heir.index);
   call.set_token_debt_us(to_wire(token_debt_.declared()));
   bound_.write(now, *call.mutable_bound());
   calls_.send(quorum_.members()[seat]);
@@ -117,8 +111,9 @@ void Proposer::on_reply(Instant now, NodeId from, const wire::RollCallReply& rep
   const auto seat = quorum_.seat_of(from);
   const auto asked = stamper_.read(now, reply.echo());
   if (!seat || !asked) return;
-  highest_ = std::max(highest_, reply.promised());
-  if (!reply.confirmed() || reply.promised() != ballot_ || highest_ > ballot_ || has_lapsed(now)) return;
+  if (reply.ballot() != ballot_ || shards().none() || has_lapsed(now)) return;
+  // Shards only become fewer, so every reply that has counted has confirmed all that are left.
+  if (!covers(reply.confirmed(), shards())) return;
 
   VoterState& voter_state = voter_states_[*seat];
   if (*asked >= voter_state.confirmed) voter_state.echo = reply.stamp();

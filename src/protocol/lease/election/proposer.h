@@ -3,10 +3,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
-#include <random>
 #include <utility>
 #include <vector>
 
+#include "lease/election/owner_watch.h"
 #include "lease/election/silence_prover.h"
 #include "lease/election/token_debt.h"
 #include "lease/quorum.h"
@@ -18,32 +18,39 @@
 
 namespace tidegate::lease {
 
-// Wins and keeps the OwnerLease by roll calls to every replica.
+// Wins and keeps the OwnerLease of one ballot, by roll calls to every replica.
 class Proposer {
  public:
-  Proposer(NodeId self, const Roster& roster, const Stamper& stamper, std::uint64_t seed, Outbox& outbox)
-      : self_(self), roster_(roster), stamper_(stamper), random_(seed), calls_(outbox) {}
-
-  void set_quorum(const Quorum& quorum);
-
-  // Gives up any owner lease, and stands with a ballot above `highest` and above all that it has seen.
-  void stand(Instant now, Ballot highest);
-  void resign();
-
-  // What its roll calls say of this replica.
+  // What roll calls say of this replica.
   struct Profile {
     std::uint64_t version = 0;
-    std::uint32_t placement = 0;
+    Placement placement = 0;
     bool leaving = false;
   };
-  void set_profile(const Profile& profile) { profile_ = profile; }
+
+  // What all of a replica's proposers share.
+  struct Context {
+    NodeId self;
+    const Roster& roster;
+    const Quorum& quorum;
+    const Profile& profile;
+    const Stamper& stamper;
+    Outbox& outbox;
+  };
+
+  Proposer(Instant now, const Context& context, Ballot ballot, ShardSet shards);
+
+  void set_quorum(const Quorum& quorum);
+  void drop(ShardSet shards) { owner_lease_.shards &= ~shards; }
+  void set_offer(Instant now, const Offer& offer);
   void call_soon(Instant now);
 
-  // Call it before resign() if this replica will not stand again, so that the others need not wait for it.
+  // Call it before dropping all, if this replica will not stand again, so that the others need not wait.
   void take_leave(Instant now);
 
-  [[nodiscard]] Ballot ballot() const { return ballot_; }  // Zero unless it stands.
-  [[nodiscard]] Ballot highest() const { return highest_; }
+  [[nodiscard]] Ballot ballot() const { return ballot_; }
+  [[nodiscard]] ShardSet shards() const { return owner_lease_.shards; }
+  [[nodiscard]] Instant stood_at() const { return stood_at_; }
 
   // No majority has confirmed its ballot for an owner lease's length.
   [[nodiscard]] bool has_lapsed(Instant now) const;
@@ -80,16 +87,16 @@ class Proposer {
   NodeId self_;
   const Roster& roster_;
   const Stamper& stamper_;
-  std::mt19937_64 random_;
+  const Profile& profile_;
   Sender calls_;
   Quorum quorum_;
 
-  Profile profile_;
-  Ballot ballot_ = 0;
-  Instant stood_at_ = kLongAgo;
-  Ballot highest_ = 0;  // That it has used, or been told of in a reply.
+  Ballot ballot_;
+  Instant stood_at_;
+  Offer offer_;
+  bool leaving_ = false;
   std::vector<VoterState> voter_states_;
-  bool seconded_ = false;  // Another replica has promised `ballot_`, or there is no other.
+  bool seconded_;  // Another replica has promised `ballot_`, or there is no other.
   VersionBound bound_;
   SilenceProver prover_;
   SilenceProver short_prover_{0s};
@@ -101,7 +108,7 @@ class Proposer {
   std::vector<std::uint16_t> lapsed_;
 
   Instant last_call_ = kLongAgo;
-  Instant next_call_ = kNever;
+  Instant next_call_;
 };
 
 }  // namespace tidegate::lease

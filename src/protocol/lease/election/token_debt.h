@@ -4,6 +4,7 @@
 // journal/early-opening.md has the proof.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <vector>
@@ -16,11 +17,12 @@ namespace tidegate::lease {
 // The limit is never lower, so that an ordinary burst waits for no roll call.
 inline constexpr Duration kShortestTokenDebt = 30ms;
 
-// What one replica remembers: the newest declaration in a roll call that it has confirmed.
+// What one replica remembers of one shard: the newest declaration in a roll call that it has confirmed.
 class DeclaredDebt {
  public:
   // `ballot` is no lower than any before. A candidate declares zero, which changes nothing.
   void note(Ballot ballot, std::uint64_t stamp, Duration declared);
+  void raise(Duration debt) { declared_ = std::max(declared_, debt); }
   [[nodiscard]] Duration get() const { return declared_; }
 
  private:
@@ -32,7 +34,6 @@ class DeclaredDebt {
 // The side of a candidate or owner, under one ballot.
 class DebtDeclarer {
  public:
-  DebtDeclarer() = default;
   explicit DebtDeclarer(const Quorum& quorum) : quorum_(quorum), seats_(quorum.members().size()) {}
   void set_quorum(const Quorum& quorum);
 

@@ -44,7 +44,8 @@ void LeaseClient::set_version(Instant now, std::uint64_t version) {
 void LeaseClient::start_over(Instant now) {
   renewer_.revoke(now);
   follow_revocation();
-  context_.version = context_.terms.owners.front().ballot = 0;
+  renewer_.forget_ballots();
+  context_.version = 0;
   set_region({});
   attestations_.start_over();
   pledge_gate_.start_over();

@@ -50,7 +50,7 @@ class LeaseClient {
   // For a planned stop: the lease runs out within L.
   void stop_renewing() { renewer_.stop_renewing(); }
 
-  // Whether the owner under the LeaseTerms' ballot has heard what this server holds.
+  // Whether every owner in the LeaseTerms has heard what this server holds.
   void set_greeted(Instant now, bool greeted);
 
   // Replaces the operator's last word. kTrial stays for good, whatever is set later.

@@ -19,9 +19,7 @@ LeaseRenewer::LeaseRenewer(Instant now, ServerContext& context, std::uint64_t ra
       renew_from_(now + kServerStartWait),
       pacer_(now, random),
       renewal_wait_(now, 1ms),
-      first_lease_(random / 2 + 1) {
-  context.terms.owners.resize(1);
-}
+      first_lease_(random / 2 + 1) {}
 
 void LeaseRenewer::set_region(const Region& region) {
   Quorum next(region);
@@ -61,10 +59,12 @@ void LeaseRenewer::on_answer(Instant now, NodeId from, const wire::HeartbeatAnsw
   replica_state.path.on_answer(age, now - *sent);
   judge_path(now, *sent, answer.version() != 0 || answer.counts_early(), replica_state);
   if (*sent >= replica_state.relays_as_of) {
-    replica_state.relays = answer.relays() ? answer.ballot() : 0;
+    replica_state.relays = {};
+    replica_state.relays.merge(answer.ballots(), answer.relays());
     replica_state.relays_as_of = *sent;
   }
-  if (answer.relays()) owner_reached_ = std::max(owner_reached_, *sent);
+  // One owner will do. Shards that have none soon get one, and their lack must not end every lease.
+  if (answer.relays() != 0) owner_reached_ = std::max(owner_reached_, *sent);
   if (answer.version() != 0) replica_state.current.offer(answer.version(), *sent, context_.version);
   const VersionBound bound = VersionBound::read(*sent, answer.bound());
   bound_.offer(bound.version, bound.as_of, context_.version);
@@ -73,11 +73,11 @@ void LeaseRenewer::on_answer(Instant now, NodeId from, const wire::HeartbeatAnsw
     replica_state.named = {answer.version(), *sent};
 
   LeaseTerms& terms = context_.terms;
-  route().ballot = std::max(route().ballot, answer.ballot());
+  ballots_.merge(answer.ballots());
   terms.vouched_until = std::max(terms.vouched_until, holds_until(*sent, answer.vouched_us()));
   if (answer.counted()) extend_lease(now, *seat, *sent, answer);
   update_renewal();
-  choose_route(now);
+  choose_routes(now);
 }
 
 VersionBound LeaseRenewer::newest_version() const {
@@ -181,6 +181,11 @@ void LeaseRenewer::revoke(Instant now) {
   revoked_at_ = now;
 }
 
+void LeaseRenewer::forget_ballots() {
+  ballots_ = {};
+  context_.terms.owners.clear();
+}
+
 // A lease that will not last does harm: the owner can neither talk to the server nor take its share back. So
 // a new lease needs quick answers, and after a brief one, it needs nearly all of them too.
 void LeaseRenewer::judge_path(Instant now, Instant sent, bool counts, ReplicaState& replica_state) const {
@@ -203,11 +208,12 @@ void LeaseRenewer::judge_path(Instant now, Instant sent, bool counts, ReplicaSta
 
 void LeaseRenewer::on_takeover(Instant now, NodeId from, const wire::Takeover& takeover) {
   const auto seat = quorum_.seat_of(from);
-  if (!seat || takeover.ballot() < route().ballot) return;
-  route().ballot = takeover.ballot();
-  replica_states_[*seat].relays = takeover.ballot();
+  if (!seat) return;
+  ballots_.raise(takeover.ballot(), takeover.shards());
+  if (ballots_.with(takeover.ballot()).none()) return;
+  replica_states_[*seat].relays.raise(takeover.ballot(), takeover.shards());
   replica_states_[*seat].relays_as_of = now;
-  choose_route(now);
+  choose_routes(now);
   if (now >= renew_until_) met_owner_at_ = std::min(met_owner_at_, now);
 }
 
@@ -274,25 +280,35 @@ void LeaseRenewer::update_renewal() {
   renew_until_ = std::min(renew_until_, std::max(adrift_since_ + kMaxAdrift, clean + kLately));
 }
 
+void LeaseRenewer::choose_routes(Instant now) {
+  auto& routes = context_.terms.owners;
+  const auto last_routes = std::exchange(routes, {});
+  for (const Ballots::Entry& entry : ballots_) {
+    const auto* const last = std::ranges::find_if(
+        last_routes, [&](const OwnerRoute& route) { return (route.shards & entry.shards).any(); });
+    OwnerRoute& route = routes.emplace_back(last == last_routes.end() ? OwnerRoute{} : *last);
+    route.ballot = entry.ballot;
+    route.shards = entry.shards;
+    choose_route(now, route);
+  }
+}
+
 // The owner itself, else the relay in use, else any relay. A way that has gone quiet is kept only for want of
 // a better one.
-void LeaseRenewer::choose_route(Instant now) {
-  std::optional<NodeId> best;
+void LeaseRenewer::choose_route(Instant now, OwnerRoute& route) const {
+  const std::optional<NodeId> in_use = std::exchange(route.via, std::nullopt);
   int best_rank = 0;
   for (std::size_t seat = 0; seat < replica_states_.size(); ++seat) {
     const ReplicaState& replica_state = replica_states_[seat];
-    if (replica_state.relays == 0 || replica_state.relays != route().ballot) continue;
+    if (replica_state.relays.with(route.ballot).none()) continue;
     const NodeId replica = quorum_.members()[seat];
     const int rank = 1 + (now - replica_state.heard < kLately ? 4 : 0) +
-                     (replica == owner_of(route().ballot) ? 2 : 0) + (replica == route().via ? 1 : 0);
-    if (rank > best_rank) {
-      best = replica;
-      best_rank = rank;
-      route().round_trip =
-          replica_state.answered == kLongAgo ? 0s : replica_state.heard - replica_state.answered;
-    }
+                     (replica == owner_of(route.ballot) ? 2 : 0) + (replica == in_use ? 1 : 0);
+    if (rank <= best_rank) continue;
+    best_rank = rank;
+    route.via = replica;
+    route.round_trip = replica_state.answered == kLongAgo ? 0s : replica_state.heard - replica_state.answered;
   }
-  route().via = best;
 }
 
 bool LeaseRenewer::hears_majority(Instant now) const {
@@ -327,7 +343,9 @@ void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
   ask_for_reminders(now);
   if (now < next_deadline()) return;
   const LeaseTerms& terms = context_.terms;
-  const bool steady = ready && route().via && now < std::min(terms.lease_until, terms.vouched_until);
+  const bool has_routes =
+      std::ranges::all_of(terms.owners, [](const OwnerRoute& route) { return route.via.has_value(); });
+  const bool steady = ready && has_routes && now < std::min(terms.lease_until, terms.vouched_until);
   pacer_.on_beat(now, !steady && !(are_answers_slow() && hears_majority(now)));
   revoked_at_ = met_owner_at_ = kNever;
   // A lease that this process's own stall cut short says nothing about its paths.
@@ -338,7 +356,7 @@ void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
   follow_majority();
   stop_detector_.step(now);
   note_progress(now);
-  choose_route(now);
+  choose_routes(now);
 
   const bool vouches = now < terms.lease_until && now >= terms.pledged_until;
   const bool waives = now >= terms.lease_until && !asks(now);
@@ -346,7 +364,7 @@ void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
   if (waives) waived_through_ = now;
   wire::Heartbeat& heartbeat = *sender_.message().mutable_heartbeat();
   heartbeat.set_stamp(context_.stamper.stamp(now));
-  heartbeat.set_ballot(route().ballot);
+  ballots_.write(*heartbeat.mutable_ballots());
   heartbeat.set_version(context_.version);
   heartbeat.set_unprepared(context_.unprepared);
   heartbeat.set_renew(asks(now));
@@ -370,6 +388,7 @@ void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
     heartbeat.set_echo(replica_states_[seat].echo);
     heartbeat.set_held_us(to_wire(now - replica_states_[seat].heard));
     heartbeat.set_distant(replica_states_[seat].heard - replica_states_[seat].answered > kQuickRoundTrip);
+    heartbeat.set_close(replica_states_[seat].path.round_trip() <= kCloseRoundTrip);
     heartbeat.set_grade(replica_states_[seat].path.grade(nearest));
     replica_states_[seat].path.on_beat();
     heartbeat.set_address(now - replica_states_[seat].heard > kLately ? address_ : "");

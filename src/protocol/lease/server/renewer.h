@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/lease_state.h"
+#include "lease/ballots.h"
 #include "lease/clock_stop/detector.h"
 #include "lease/fading_peak.h"
 #include "lease/quorum.h"
@@ -55,6 +56,7 @@ class LeaseRenewer {
   [[nodiscard]] bool take_suspicion() { return std::exchange(suspects_stop_, false); }
 
   void revoke(Instant now);
+  void forget_ballots();  // They were those of a lost region.
 
   // Whether it has revoked the LeaseTerms since the last call. Every instant that peers gave is void then.
   [[nodiscard]] bool take_revocation() { return std::exchange(revoked_, false); }
@@ -89,7 +91,7 @@ class LeaseRenewer {
     Instant sound = kLongAgo;  // The path was good enough for a lease then.
     Instant clean = kLongAgo;  // It had answered four heartbeats of five then.
     VersionGate current;       // This server has all the configuration that the replica had by then.
-    Ballot relays = 0;         // The ballot whose owner it reaches, as of `relays_as_of`.
+    Ballots relays;            // Those whose owners it reaches, as of `relays_as_of`.
     Instant relays_as_of = kLongAgo;
     Instant saw_no_stop = kLongAgo;  // Of this server's clock, before then.
     PathGrade path;
@@ -105,7 +107,6 @@ class LeaseRenewer {
 
   [[nodiscard]] bool has_clock_stopped(Instant now, Instant sent, const ReplicaState& replica_state,
                                        const wire::HeartbeatAnswer& answer) const;
-  [[nodiscard]] OwnerRoute& route() { return context_.terms.owners.front(); }
   void follow_majority();
   void ask_for_reminders(Instant now);
   void judge_path(Instant now, Instant sent, bool counts, ReplicaState& replica_state) const;
@@ -115,7 +116,8 @@ class LeaseRenewer {
   [[nodiscard]] bool asks(Instant now) const { return !leaving_ && now >= renew_from_ && now < renew_until_; }
   void note_progress(Instant now);
   void update_renewal();
-  void choose_route(Instant now);
+  void choose_routes(Instant now);
+  void choose_route(Instant now, OwnerRoute& route) const;
   [[nodiscard]] bool are_answers_slow() const { return majority_.round_trip > kQuickRoundTrip; }
   [[nodiscard]] Instant wants_to_hurry_at(Instant soonest) const;
   [[nodiscard]] Instant next_hurry() const;
@@ -128,6 +130,7 @@ class LeaseRenewer {
   std::vector<Count> counts_;
   std::string address_;
   Majority majority_;
+  Ballots ballots_;  // The highest that it has heard of.
 
   VersionGate bound_;  // This server has every change that was acknowledged by then.
   VersionBound owners_bound_;

@@ -14,11 +14,6 @@ constexpr Duration kReportedSilence = kLeaseLength / 2;
 // Keeps a reply within one datagram, so that an owner lease never waits behind a bulk transfer.
 constexpr int kSilencesPerReply = 128;
 
-// A new owner waits for the last server, so one lost notice would hold up the region for a heartbeat.
-// In a large roster, a replica does not repeat them: those of the other replicas must do.
-constexpr int kNotices = 3;
-constexpr std::size_t kMostServersForRepeatedNotices = 200;
-
 // No lease that can still be renewed reaches further back.
 constexpr Duration kLongestCount = 2 * kLeaseLength;
 
@@ -61,7 +56,7 @@ void Grantor::roster_changed() {
 void Grantor::clock_stopped() {
   roster_changed();
   bound_ = {};
-  in_touch_until_ = kLongAgo;
+  promises_.clock_stopped();
 }
 
 void Grantor::tick(Instant now) {
@@ -116,6 +111,8 @@ void Grantor::remind_one(Instant now, NodeId server) {
 }
 
 void Grantor::remind_through_all(Instant now, std::uint16_t server) {
+  // Each of this replica's ballots has a proof of its own.
+  if (now - records_[server].broadcast < 2 * kRollCallGap) return;
   if (!std::exchange(records_[server].awaits_broadcast, true)) lapsed_.push_back(server_id(server));
   broadcast_at_ = std::max(broadcast_at_, now);
 }
@@ -182,7 +179,7 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
   // word.
   const bool behind = version_ < heartbeat.version() && !is_current(now);
   if (!behind && !roster_.contains(from)) return;
-  learn(heartbeat.ballot());
+  promises_.learn(heartbeat.ballots());
   records_.resize(std::max<std::size_t>(records_.size(), from.index + 1));
   ServerRecord& record = records_[from.index];
   const auto echoed = stamper_.read(now, heartbeat.echo());
@@ -217,11 +214,11 @@ void Grantor::answer(Instant now, NodeId to, const wire::Heartbeat& heartbeat, V
   wire::HeartbeatAnswer& answer = *answers_.message().mutable_answer();
   answer.set_echo(heartbeat.stamp());
   answer.set_stamp(stamper_.stamp(now));
-  answer.set_ballot(promised_);
+  promises_.promised().write(*answer.mutable_ballots());
   answer.set_version(open_ ? version_ : 0);
   answer.set_index(index_);
   answer.set_counted(verdict.counts);
-  answer.set_relays(owner(now).has_value());
+  answer.set_relays(promises_.in_touch(now).above(0).to_ullong());
   answer.set_vouched_us(to_wire(vouches_.until() - now));
   answer.set_counts_early(!open_ && verdict.eligible);
   answer.set_counted_for_us(
@@ -245,15 +242,20 @@ void Grantor::count(Instant now, ServerRecord& record, const wire::Heartbeat& he
   if (Stamper::between(record.first_counted, heartbeat.stamp()) > kLongestCount)
     record.first_counted = heartbeat.stamp() - to_micros(kLongestCount);
   record.counted = now;
+  record.waivable_from = record.reported;
   record.short_until = std::max(record.short_until, now + heartbeat.short_lease_ms() * 1ms);
   if (!Stamper::follows(record.newest_counted, heartbeat.stamp())) record.newest_counted = heartbeat.stamp();
 }
 
 // A server that has lost its majority goes on asking for most of a lease's length, in vain. Its word for that
 // frees its shares so much sooner. The word says nothing of the heartbeats that it has sent since.
+//
+// An owner joins silences that overlap. The heartbeat that last renewed the lease may have arrived within the
+// waived time, so the new silence must not reach back to one that was reported before that.
 void Grantor::uncount(Instant now, ServerRecord& record, const wire::Heartbeat& heartbeat) {
   if (!Stamper::follows(heartbeat.stamp(), record.newest_counted)) return;
-  record.counted = std::min(record.counted, now - at_most(micros(heartbeat.waived_us())));
+  const Instant waived_from = now - at_most(micros(heartbeat.waived_us()));
+  record.counted = std::min(record.counted, std::max(waived_from, record.waivable_from));
 }
 
 void Grantor::note(Instant now, Instant echoed, ServerRecord& record, const wire::Heartbeat& heartbeat) {
@@ -263,6 +265,7 @@ void Grantor::note(Instant now, Instant echoed, ServerRecord& record, const wire
   if (!heartbeat.distant()) record.near = echoed;
   record.echoed = echoed;
   record.grade = std::min(kJudgedBeats, heartbeat.grade());
+  record.close = heartbeat.close();
   record.version = heartbeat.version();
   record.prepared_version = record.version - std::min<std::uint64_t>(record.version, heartbeat.unprepared());
   const bool known = heartbeat.lease_state() <= static_cast<std::uint32_t>(LeaseState::kStopped);
@@ -276,48 +279,20 @@ void Grantor::note(Instant now, Instant echoed, ServerRecord& record, const wire
   record.override = {kOverrideModes.at(mode < kOverrideModes.size() ? mode : 0), 1s * heartbeat.override_s()};
 }
 
-void Grantor::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, Ballot own) {
+void Grantor::on_roll_call(Instant now, NodeId from, const wire::RollCall& call, const Ballots& own) {
   if (!open_) return;
   if (const auto echoed = stamper_.read(now, call.echo())) {
     const VersionBound bound = VersionBound::read(*echoed, call.bound());
     if (bound.as_of > bound_.as_of) bound_ = bound;
   }
-  const bool informed = call.ballot() == confirmed_ || is_newest_roster(call.roster_version());
-  const bool confirmed = informed && call.ballot() >= std::max(promised_, own);
-  if (confirmed) promised_ = confirmed_ = call.ballot();
-  if (confirmed) token_debt_.note(call.ballot(), call.stamp(), micros(call.token_debt_us()));
-  if (confirmed && call.version() > owners_version_) {
-    owners_version_ = call.version();
-    owners_roster_version_ = call.roster_version();
-  }
-  if (confirmed && call.in_touch()) {
-    if (std::exchange(in_touch_with_, call.ballot()) != call.ballot()) notices_left_ = kNotices;
-    in_touch_until_ = now + kLately;
-    if (notices_left_ > 0) notify_servers();
-  }
-
   wire::RollCallReply& reply = *replies_.message().mutable_roll_call_reply();
   reply.Clear();
   reply.set_echo(call.stamp());
   reply.set_stamp(stamper_.stamp(now));
   reply.set_version(version_);
-  reply.set_promised(promised_);
-  reply.set_confirmed(confirmed);
-  reply.set_token_debt_us(to_wire(token_debt_.get()));
   reply.set_vouched_us(to_wire(vouches_.until() - now));
-  if (confirmed) send_silences(now, from, reply);
+  if (promises_.on_roll_call(now, call, own, reply)) send_silences(now, from, reply);
   replies_.send(from);
-}
-
-bool Grantor::is_newest_roster(std::uint64_t roster_version) const {
-  return roster_version >= (version_ >= owners_version_ ? roster_.version() : owners_roster_version_);
-}
-
-// Not only the owner does this, since some servers may reach it only through this replica.
-void Grantor::notify_servers() {
-  notices_left_ = roster_.servers().size() > kMostServersForRepeatedNotices ? 0 : notices_left_ - 1;
-  notices_.message().mutable_takeover()->set_ballot(in_touch_with_);
-  for (const NodeId server : roster_.servers()) notices_.send(server);
 }
 
 // Leaves the last of them in `reply`.
@@ -333,6 +308,7 @@ void Grantor::send_silences(Instant now, NodeId to, wire::RollCallReply& reply) 
       reply.clear_silent_us();
       reply.clear_short_lease_ms();
     }
+    records_[server.index].reported = now;
     reply.add_silent_servers(server.index);
     reply.add_silent_us(to_wire(silence));
     const Duration reach = std::min(short_until - (now - silence), kLeaseLength);
@@ -367,9 +343,10 @@ bool Grantor::has_stragglers(Instant now) const {
   });
 }
 
-std::optional<NodeId> Grantor::owner(Instant now) const {
-  if (in_touch_with_ != promised_ || now >= in_touch_until_) return std::nullopt;
-  return owner_of(promised_);
+bool Grantor::is_close_to_all(Instant now) const {
+  return !has_stragglers(now) && std::ranges::all_of(roster_.servers(), [&](NodeId server) {
+    return records_[server.index].close || !records_[server.index].is_leased(now);
+  });
 }
 
 }  // namespace tidegate::lease

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "base/lease_state.h"
-#include "lease/election/token_debt.h"
 #include "lease/outage/override.h"
 #include "lease/roster.h"
 #include "lease/sender.h"
@@ -17,6 +16,7 @@
 #include "lease/tally.h"
 #include "lease/terms.h"
 #include "lease/timing.h"
+#include "lease/voter/promises.h"
 #include "lease/voter/version_bound.h"
 
 namespace tidegate::lease {
@@ -27,6 +27,8 @@ struct ServerRecord {
   Instant awake = kLongAgo;          // It still ran then, by any heartbeat, fresh or not.
   Instant near = kLongAgo;           // The newest stamp that came back over a quick path.
   Instant counted = kLongAgo;        // When the last heartbeat that counted arrived, unless it is waived.
+  Instant reported = kLongAgo;       // When an owner was last told that it is silent.
+  Instant waivable_from = kLongAgo;  // The last such time before a heartbeat that counted.
   Instant short_until = kLongAgo;    // No heartbeat that it counted gives a short lease beyond this.
   Instant echoed = kLongAgo;         // The heartbeat was sent after this.
   std::uint64_t newest_counted = 0;  // The server's stamp, as are the next two.
@@ -42,6 +44,7 @@ struct ServerRecord {
   std::uint64_t version = 0;
   std::uint64_t prepared_version = 0;
   std::uint32_t grade = 0;  // Of its path to this replica.
+  bool close = false;
   LeaseState lease_state = LeaseState::kStarting;
   Duration idle{};
   bool disk_fails = false;
@@ -55,7 +58,7 @@ struct ServerRecord {
   }
 };
 
-// What every replica does: it answers heartbeats, promises ballots, and tells the owner whom it has not
+// What every replica does: it answers heartbeats, promises ballots, and tells the owners whom it has not
 // heard from. All of it is in memory, so it claims nothing about the time before its start.
 class Grantor {
  public:
@@ -65,18 +68,21 @@ class Grantor {
         outbox_(outbox),
         answers_(outbox),
         replies_(outbox),
-        notices_(outbox),
         reminders_(outbox),
         relayed_reminders_(outbox),
         start_(now),
         next_reminder_(now + kRemindAfter),
-        spell_(stamper.stamp(now)) {}
+        spell_(stamper.stamp(now)),
+        promises_(roster, outbox) {}
 
   // Until it is open, it promises no ballot, and speaks for neither the configuration nor the vouches. It
   // counts heartbeats all the same after kLongestStartWait, since a server may have no other majority in
   // reach.
   void set_open(bool open) { open_ = open; }
-  void set_version(std::uint64_t version) { version_ = version; }
+  void set_version(std::uint64_t version) {
+    version_ = version;
+    promises_.set_version(version);
+  }
   void set_index(std::uint64_t index) { index_ = index; }
   void roster_changed();
 
@@ -98,19 +104,13 @@ class Grantor {
 
   void on_reminder_request(Instant now, NodeId from, const wire::ReminderRequest& request);
 
-  // `own` is the ballot that this replica stands with, if any. It confirms no lower one.
-  void on_roll_call(Instant now, NodeId from, const wire::RollCall& call, Ballot own);
+  // `own` are the ballots that this replica stands with. It confirms no lower ones for their shards.
+  void on_roll_call(Instant now, NodeId from, const wire::RollCall& call, const Ballots& own);
 
-  // A new owner must know of every server that an earlier one may have given slices to.
-  [[nodiscard]] bool is_newest_roster(std::uint64_t roster_version) const;
+  [[nodiscard]] Promises& promises() { return promises_; }
+  [[nodiscard]] const Promises& promises() const { return promises_; }
 
-  void learn(Ballot ballot) { promised_ = std::max(promised_, ballot); }
-  [[nodiscard]] Ballot promised() const { return promised_; }
-
-  // The owner that this replica is, or talks with both ways.
-  [[nodiscard]] std::optional<NodeId> owner(Instant now) const;
-
-  // The owner has lately shown that this replica lacks no change, whatever version a server claims.
+  // An owner has lately shown that this replica lacks no change, whatever version a server claims.
   [[nodiscard]] bool is_current(Instant now) const;
 
   [[nodiscard]] bool is_near_most_servers(Instant now) const;
@@ -118,6 +118,9 @@ class Grantor {
 
   // Whether a server that may hold slices would be slow to greet this replica.
   [[nodiscard]] bool has_stragglers(Instant now) const;
+
+  // Whether a change of owner would be over before any floor felt it, as far as this replica's paths go.
+  [[nodiscard]] bool is_close_to_all(Instant now) const;
 
   [[nodiscard]] ServerRecord record(NodeId server) const {
     return server.index < records_.size() ? records_[server.index] : ServerRecord{};
@@ -146,7 +149,6 @@ class Grantor {
   void remind_one(Instant now, NodeId server);
   void broadcast(Instant now);
   void send_relayed_reminders(Instant now, std::size_t messengers);
-  void notify_servers();
   void send_silences(Instant now, NodeId to, wire::RollCallReply& reply);
 
   const Roster& roster_;
@@ -154,7 +156,6 @@ class Grantor {
   Outbox& outbox_;
   Sender answers_;
   Sender replies_;
-  Sender notices_;
   Sender reminders_;
   Sender relayed_reminders_;
   Instant start_;
@@ -176,17 +177,7 @@ class Grantor {
   std::vector<ServerRecord> records_;
   Tally vouches_;
 
-  Ballot promised_ = 0;
-  Ballot confirmed_ = 0;  // The last that it has confirmed, and not merely heard of.
-  DeclaredDebt token_debt_;
-
-  // The newest configuration in any roll call that it has confirmed.
-  std::uint64_t owners_version_ = 0;
-  std::uint64_t owners_roster_version_ = 0;
-
-  Ballot in_touch_with_ = 0;
-  Instant in_touch_until_ = kLongAgo;
-  int notices_left_ = 0;
+  Promises promises_;
 };
 
 }  // namespace tidegate::lease

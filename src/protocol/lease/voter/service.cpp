@@ -10,23 +10,25 @@
 namespace tidegate {
 namespace {
 
-constexpr Duration kPresenceGap = 200ms;
 constexpr Duration kUnreachedAfter = 1s;
 constexpr Duration kHandOverWithin = 100ms;
 
+// Shards that have just changed owner are not offered, so that no second has two changes.
+constexpr Duration kOfferedAfter = 2s;
+
 }  // namespace
 
-bool PeerRecord::is_serving(Instant now) const { return serving && now - heard < 4 * kPresenceGap; }
-
-LeaseService::LeaseService(Instant now, NodeId self, std::uint64_t seed, Outbox& outbox)
+LeaseService::LeaseService(Instant now, NodeId self, std::uint64_t seed, ShardMap shards, Outbox& outbox)
     : self_(self),
       start_(now),
+      all_shards_(all_shards_of(shards)),
       outbox_(self, outbox),
       stamper_(now, lease::scramble(seed)),
       grantor_(now, roster_, stamper_, outbox_),
-      proposer_(self, roster_, stamper_, ~seed, outbox_),
-      watch_(now),
-      election_(self, quorum_, watch_, stamper_, outbox_),
+      offices_({self, roster_, quorum_, profile_, stamper_, outbox_}, ~seed, news_),
+      watch_(now, all_shards_),
+      lineup_(self, shards, quorum_),
+      election_(self, quorum_, watch_, lineup_, stamper_, outbox_),
       next_presence_(now),
       stalls_(now),
       next_placement_(now) {}
@@ -36,22 +38,26 @@ void LeaseService::set_region(Instant now, const Region& region) {
   const bool same_roster =
       old.version() == roster_.version() && old.servers() == roster_.servers() && !quorum_.members().empty();
   quorum_ = lease::Quorum(region);
-  proposer_.set_quorum(quorum_);
   being_removed_ = !region.next_replicas.empty() &&
                    std::ranges::count(region.next_replicas, self_, &ReplicaEntry::id) == 0;
-  if (being_removed_) proposer_.call_soon(now);
+  for (lease::Proposer& proposer : offices_.proposers()) {
+    proposer.set_quorum(quorum_);
+    if (being_removed_) proposer.call_soon(now);
+  }
   if (!same_roster) grantor_.roster_changed();
   settle(now);
 }
 
-void LeaseService::resign(Instant now) {
-  give_up("the roster has changed");
+void LeaseService::resign(Instant now, ShardSet shards) {
+  for (lease::Proposer& proposer : offices_.proposers()) {
+    if ((proposer.shards() & shards).any()) offices_.give_up(proposer, kEveryShard, "the roster has changed");
+  }
   settle(now);
 }
 
 void LeaseService::leave(Instant now) {
   leave_by_ = std::min(leave_by_, now + kHandOverWithin);
-  proposer_.call_soon(now);
+  for (lease::Proposer& proposer : offices_.proposers()) proposer.call_soon(now);
   settle(now);
   announce(now);
 }
@@ -63,10 +69,8 @@ void LeaseService::set_version(std::uint64_t version) {
 }
 
 void LeaseService::set_consensus(Instant now, bool current, std::optional<NodeId> leader) {
-  if (current == current_ && leader == leader_) return;
-  current_ = current;
-  leader_ = leader;
-  settle(now);
+  lineup_.set_leader(leader);
+  if (std::exchange(current_, current) != current) settle(now);
 }
 
 void LeaseService::set_restart_bound(Instant now, std::uint64_t version) {
@@ -104,23 +108,35 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
   if (!quorum_.seat_of(from)) return;
   if (message.has_roll_call()) {
     check_clock(now, message.roll_call().echo(), message.roll_call().held_us());
-    grantor_.on_roll_call(now, from, message.roll_call(), proposer_.ballot());
-    watch_.set_ballot(now, grantor_.promised(), open_);
+    grantor_.on_roll_call(now, from, message.roll_call(), offices_.ballots());
+    watch_.set_ballots(now, grantor_.promises().promised(), open_);
     watch_.on_roll_call(now, message.roll_call());
   }
-  if (message.has_roll_call_reply()) proposer_.on_reply(now, from, message.roll_call_reply());
-  for (const std::uint16_t server : proposer_.take_lapsed()) grantor_.remind_through_all(now, server);
-  if (message.has_pre_vote() && open_ && grantor_.is_newest_roster(message.pre_vote().roster_version()))
-    election_.on_pre_vote(now, from, message.pre_vote(), grantor_.promised());
+  if (message.has_roll_call_reply()) on_roll_call_reply(now, from, message.roll_call_reply());
+  if (const lease::Promises& promises = grantor_.promises();
+      message.has_pre_vote() && open_ && promises.is_newest_roster(message.pre_vote().roster_version())) {
+    watch_.note_placement(now, from, message.pre_vote().placement());
+    election_.on_pre_vote(now, from, message.pre_vote(), promises.promised().highest());
+  }
   if (message.has_support()) election_.on_support(now, from, message.support());
   if (message.has_presence()) {
     const wire::Presence& presence = message.presence();
-    peers_[from] = {now, presence.serving(), presence.version(), presence.placement(),
-                    presence.trusts_disk()};
+    lineup_.note(from, {now, presence.serving(), presence.version(), presence.placement(),
+                        presence.trusts_disk(), presence.takes_offers()});
     lag_.shown(now, presence.version(), version_);
     if (presence.serving()) reach_.note(now, from, presence.unreached(), roster_.servers());
     watch_.on_presence(now, presence);
-    election_.note_placement(now, from, presence.placement());
+    watch_.note_placement(now, from, presence.placement());
+  }
+}
+
+void LeaseService::on_roll_call_reply(Instant now, NodeId from, const wire::RollCallReply& reply) {
+  if (!stamper_.read(now, reply.echo())) return;
+  grantor_.promises().learn(reply.promised());
+  for (lease::Proposer& proposer : offices_.proposers()) {
+    yield_to_higher_ballots(proposer);
+    proposer.on_reply(now, from, reply);
+    for (const std::uint16_t server : proposer.take_lapsed()) grantor_.remind_through_all(now, server);
   }
 }
 
@@ -130,66 +146,104 @@ void LeaseService::check_clock(Instant now, std::uint64_t echo, std::uint32_t he
   if (!echoed || !lease::shows_stopped_clock(now - *echoed, held_us)) return;
   stamper_.void_stamps(now);
   grantor_.clock_stopped();
-  give_up("its clock has stood still");
+  offices_.give_up_all("its clock has stood still");
 }
 
-// Brings the grantor, the election and the proposer in line with whatever has just changed.
+// Brings the grantor, the election and the proposers in line with whatever has just changed.
 void LeaseService::settle(Instant now) {
   const auto deliver_own = [&] {
     outbox_.deliver([&](const wire::LeaseMessage& message) { dispatch(now, self_, message); });
   };
   watch_.step(now);
-  watch_.set_ballot(now, grantor_.promised(), open_);
+  watch_.set_ballots(now, grantor_.promises().promised(), open_);
+  for (const NodeId replica : watch_.take_fallen()) lineup_.note_fall(now, replica);
   open_ = now >= opens_at();
   grantor_.set_open(open_);
   stalls_.note(now);
   if (now >= next_placement_) {
     next_placement_ = now + lease::kRollCallGap;
-    has_stragglers_ = grantor_.has_stragglers(now);
-    placement_ = being_removed_ || lag_.is_behind(now, version_) ? 0 : grantor_.sum_of_grades(now);
-    // A successor would keep the pools still until the stragglers' grace was over. Stalls from before this
-    // replica took office are not worth that.
-    const bool is_spared =
-        has_stragglers_ && proposer_.ballot() != 0 && !stalls_.has_stalled_since(stood_at_);
-    if (!is_spared) placement_ = stalls_.discount(now, placement_);
+    judge_placement(now);
+    make_offers(now);
   }
-  proposer_.set_profile({version_, placement_, being_removed_ || leave_by_ != kNever});
-  review_ballot(now);
+  profile_ = {version_, placement_, being_removed_ || leave_by_ != kNever};
+  for (lease::Proposer& proposer : offices_.proposers()) review(now, proposer);
+  offices_.tidy();
 
-  const bool free = proposer_.ballot() == 0 && leave_by_ == kNever;
-  election_.tick(now, {free && is_eligible(now), placement_, roster_.version(), turn(now), has_stragglers_});
+  const bool eligible = leave_by_ == kNever && is_eligible(now);
+  watch_.note_placement(now, self_, placement_);
+  election_.tick(now,
+                 {eligible, placement_, roster_.version(), has_stragglers_, offices_.ballots().above(0)});
   deliver_own();
   if (std::optional<lease::Election::Win> win = election_.take_win(now)) {
-    proposer_.stand(now, std::max(win->highest, grantor_.promised()));
-    stood_at_ = now;
-    stood_because_ = std::move(win->reason);
+    const Ballot highest = std::max(win->highest, grantor_.promises().promised().highest());
+    offices_.stand(now, win->shards, highest, std::move(win->reason));
     if (win->is_challenge) stalls_.note_challenge(now);
   }
-  proposer_.tick(now);
+  for (lease::Proposer& proposer : offices_.proposers()) proposer.tick(now);
   deliver_own();
-  if (owner_lease().ballot != 0 && !stood_because_.empty())
-    news_.add(fmt::format("owns the slices under ballot {:x}: {}", owner_lease().ballot,
-                          std::exchange(stood_because_, {})));
+  offices_.tidy();
 }
 
-void LeaseService::review_ballot(Instant now) {
-  if (proposer_.ballot() == 0) return;
-  if (const Ballot highest = std::max(grantor_.promised(), proposer_.highest());
-      highest > proposer_.ballot()) {
-    give_up(to_string(owner_of(highest)) + " has a higher ballot");
-  } else if (proposer_.has_lapsed(now)) {
-    give_up("no majority confirmed its mandate in time");
-  } else if (now >= leave_by_) {
-    give_up("it is stopping");
-  } else if (!is_eligible(now)) {
-    proposer_.take_leave(now);
-    give_up("it has been removed, or lacks changes");
+void LeaseService::judge_placement(Instant now) {
+  has_stragglers_ = grantor_.has_stragglers(now);
+  placement_ = being_removed_ || lag_.is_behind(now, version_) ? 0 : grantor_.sum_of_grades(now);
+  // A successor would keep the pools still until the stragglers' grace was over. Stalls from before this
+  // replica took office are not worth that.
+  const bool is_spared = has_stragglers_ && !offices_.proposers().empty() &&
+                         !stalls_.has_stalled_since(offices_.last_stood_at());
+  if (!is_spared) placement_ = stalls_.discount(now, placement_);
+  lineup_.set_placement(placement_);
+  takes_offers_ = is_eligible(now) && !being_removed_ && grantor_.is_close_to_all(now);
+}
+
+// Without a placement, no server has a lease that a change of owner could disturb.
+void LeaseService::make_offers(Instant now) {
+  const lease::Ballots known = owners(now);
+  for (lease::Proposer& proposer : offices_.proposers()) {
+    const bool is_calm = takes_offers_ && (placement_ == 0 || now - proposer.stood_at() >= kOfferedAfter);
+    proposer.set_offer(now, is_calm ? lineup_.offer(now, proposer.shards(), known) : lease::Offer{});
   }
 }
 
-void LeaseService::give_up(std::string_view reason) {
-  if (owner_lease().ballot != 0) news_.add(fmt::format("no longer owns the slices: {}", reason));
-  proposer_.resign();
+void LeaseService::yield_to_higher_ballots(lease::Proposer& proposer) {
+  for (const auto& [ballot, shards] : grantor_.promises().promised()) {
+    if (ballot > proposer.ballot() && (shards & proposer.shards()).any())
+      offices_.give_up(proposer, shards, to_string(owner_of(ballot)) + " has a higher ballot");
+  }
+}
+
+void LeaseService::review(Instant now, lease::Proposer& proposer) {
+  yield_to_higher_ballots(proposer);
+  if (proposer.shards().none()) return;
+  if (proposer.has_lapsed(now)) {
+    offices_.give_up(proposer, kEveryShard, "no majority confirmed its mandate in time");
+  } else if (now >= leave_by_) {
+    offices_.give_up(proposer, kEveryShard, "it is stopping");
+  } else if (!is_eligible(now)) {
+    proposer.take_leave(now);
+    offices_.give_up(proposer, kEveryShard, "it has been removed, or lacks changes");
+  }
+}
+
+const OwnerLease& LeaseService::owner_lease(ShardId shard) const {
+  static const OwnerLease none;
+  const auto has_shard = [&](const lease::Proposer& proposer) { return proposer.shards().test(shard); };
+  const auto proposer = std::ranges::find_if(offices_.proposers(), has_shard);
+  return proposer == offices_.proposers().end() ? none : proposer->owner_lease();
+}
+
+ShardSet LeaseService::owned_shards(Instant now) const {
+  ShardSet shards;
+  for (const lease::Proposer& proposer : offices_.proposers()) {
+    if (now < proposer.owner_lease().until) shards |= proposer.shards();
+  }
+  return shards;
+}
+
+void LeaseService::need_token_debt(Instant now, Duration debt, ShardSet shards) {
+  for (lease::Proposer& proposer : offices_.proposers()) {
+    if ((proposer.shards() & shards).any()) proposer.need_token_debt(now, debt);
+  }
 }
 
 // A replica that is behind would price tokens by old caps. It may also have missed changes to the list of
@@ -197,21 +251,6 @@ void LeaseService::give_up(std::string_view reason) {
 // change must bind, and before a second one of replicas can be made.
 bool LeaseService::is_eligible(Instant now) const {
   return open_ && quorum_.is_voter(self_) && !lag_.is_behind(now, version_);
-}
-
-// The better placed go first. Among equals, the leader does, and then whoever follows the owner in the list.
-int LeaseService::turn(Instant now) const {
-  const std::optional<NodeId> owner = watch_.owner();
-  const auto order = [&](NodeId replica) {
-    const auto after = static_cast<std::uint16_t>(replica.index - (owner ? owner->index : 0));
-    return std::pair(replica != leader_, after);
-  };
-  return static_cast<int>(std::ranges::count_if(quorum_.members(), [&](NodeId replica) {
-    const PeerRecord other = peer(replica);
-    if (replica == self_ || replica == owner || now - other.heard > 2 * kPresenceGap) return false;
-    return lease::outdoes(other.placement, placement_) ||
-           (!lease::outdoes(placement_, other.placement) && order(replica) < order(self_));
-  }));
 }
 
 void LeaseService::tick(Instant now) {
@@ -222,12 +261,13 @@ void LeaseService::tick(Instant now) {
 
 void LeaseService::announce(Instant now) {
   // Without an owner, the order in which replicas stand needs fresh placements.
-  next_presence_ = now + (owner(now) ? kPresenceGap : lease::kRollCallGap);
+  next_presence_ = now + (has_all_owners(now) ? lease::kPresenceGap : lease::kRollCallGap);
   lease::Sender sender(outbox_);
   wire::Presence& presence = *sender.message().mutable_presence();
   presence.set_serving(serving(now));
   presence.set_stamp(stamper_.stamp(now));
   presence.set_version(version_);
+  presence.set_takes_offers(takes_offers_ && leave_by_ == kNever);
   presence.set_trusts_disk(trusts_disk_);
   presence.set_placement(has_caught_up() && leave_by_ == kNever ? placement_ : 0);
   if (presence.serving()) {
@@ -242,13 +282,12 @@ void LeaseService::announce(Instant now) {
 }
 
 Instant LeaseService::next_deadline() const {
-  return std::min({next_presence_, next_placement_, stalls_.next_deadline(), election_.next_deadline(),
-                   grantor_.next_deadline(), proposer_.next_deadline(), open_ ? kNever : opens_at()});
-}
-
-PeerRecord LeaseService::peer(NodeId replica) const {
-  const auto found = peers_.find(replica);
-  return found == peers_.end() ? PeerRecord{} : found->second;
+  Instant deadline =
+      std::min({next_presence_, next_placement_, stalls_.next_deadline(), election_.next_deadline(),
+                grantor_.next_deadline(), open_ ? kNever : opens_at()});
+  for (const lease::Proposer& proposer : offices_.proposers())
+    deadline = std::min(deadline, proposer.next_deadline());
+  return deadline;
 }
 
 }  // namespace tidegate
