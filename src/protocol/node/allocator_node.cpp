@@ -328,7 +328,7 @@ void AllocatorNode::tick(Instant now) {
   parts.follow_consensus(now);
   parts.restart_bound.tick(now);
   parts.share_restart_bound(now);
-  if (parts.slices.abandoned().any()) parts.lease.resign(now);
+  if (const ShardSet shards = parts.slices.abandoned(); shards.any()) parts.lease.resign(now, shards);
   if (now >= parts.lease.next_deadline()) parts.lease.tick(now);
   parts.share_owner_lease(now);
   if (now >= parts.feed.next_deadline()) parts.feed.tick(now);
