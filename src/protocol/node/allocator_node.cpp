@@ -135,12 +135,16 @@ class AllocatorNode::Parts {
     for (const OwnerLease& changed : lease.take_owner_lease_changes()) slices.set_owner_lease(now, changed);
   }
 
-  // It needs no timer, because it matters only while a leader's beats bring ticks.
+  // It needs no timer, because the leases bring a tick every few milliseconds.
   void share_placement(Instant now) {
     if (now < next_placement_check) return;
     next_placement_check = now + kPlacementCheckGap;
     replica.set_well_placed(lease.is_near_most_servers(now));
     share_reach(now);
+    Duration lag{};
+    for (ShardId shard = 0; shard < slices.shards().count; ++shard)
+      lag = std::max(lag, slices.load(now, shard).lag);
+    lease.set_slice_lag(lag);
   }
 
   void save(Instant now, std::string command, Submitted done) {

@@ -174,7 +174,8 @@ std::string Election::explain(Instant now, const Office& office, Cause cause) co
     case Cause::kPlacement:
       break;
   }
-  if (office.placement.value_or(0) == 0) return owner + " reached no server quickly, or lacked changes";
+  if (office.placement.value_or(0) == 0)
+    return owner + " was stuck, reached no server quickly, or lacked changes";
   return fmt::format("the servers graded their paths to {} at {}, and those to this replica at {}", owner,
                      office.placement.value_or(0), fitness_.placement);
 }

@@ -14,7 +14,7 @@
 namespace tidegate::lease {
 
 // How well a replica would serve as an owner: the sum of the servers' grades of their paths to it, less for
-// its own stalls, or zero while its configuration is behind or it is being removed.
+// its own stalls, or zero while its configuration is behind, its threads are stuck, or it is being removed.
 using Placement = std::uint32_t;
 
 // Whether `better` is worth a change of owner. The margins keep a few lost heartbeats from causing one.

@@ -186,14 +186,16 @@ void LeaseService::settle(Instant now) {
 
 void LeaseService::judge_placement(Instant now) {
   has_stragglers_ = grantor_.has_stragglers(now);
-  placement_ = being_removed_ || lag_.is_behind(now, version_) ? 0 : grantor_.sum_of_grades(now);
+  // If every replica's threads are stuck, as after one huge change, none outdoes another, and nothing moves.
+  const bool is_unfit = being_removed_ || lag_.is_behind(now, version_) || slice_lag_ > lease::kLeastPatience;
+  placement_ = is_unfit ? 0 : grantor_.sum_of_grades(now);
   // A successor would keep the pools still until the stragglers' grace was over. Stalls from before this
   // replica took office are not worth that.
   const bool is_spared = has_stragglers_ && !offices_.proposers().empty() &&
                          !stalls_.has_stalled_since(offices_.last_stood_at());
   if (!is_spared) placement_ = stalls_.discount(now, placement_);
   lineup_.set_placement(placement_);
-  takes_offers_ = is_eligible(now) && !being_removed_ && grantor_.is_close_to_all(now);
+  takes_offers_ = is_eligible(now) && !is_unfit && grantor_.is_close_to_all(now);
 }
 
 // Without a placement, no server has a lease that a change of owner could disturb.

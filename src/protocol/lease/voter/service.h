@@ -55,6 +55,9 @@ class LeaseService {
   void set_restart_bound(Instant now, std::uint64_t version);
 
   void receive(Instant now, NodeId from, const wire::LeaseMessage& message);
+
+  // For how long the slowest thread of its shards has been stuck. Other replicas take over if that lasts.
+  void set_slice_lag(Duration lag) { slice_lag_ = lag; }
   void note_other_work(Instant now) { stalls_.note(now); }
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
@@ -126,6 +129,7 @@ class LeaseService {
   Instant next_presence_;
 
   lease::StallMeter stalls_;
+  Duration slice_lag_{};
   lease::Placement placement_ = 0;
   bool has_stragglers_ = false;
   bool takes_offers_ = false;
