@@ -64,7 +64,7 @@ A replica's stopped clock only understates silences, and what it remembers of D 
 
 **Loose mode.** An overdraft is lent as tokens, from the same meter, so the two rules for tokens cover it. A new owner still begins none for 2.4 s.
 
-**Shards.** Each shard's owner has its own sessions, and so its own opening. They share D.
+**Shards.** Each shard's owner has its own sessions, and so its own opening. Those under one ballot share D. [A replica remembers it for each shard](shard-ballots.md#the-debt-of-tokens).
 
 ## Options that were not built
 
@@ -115,6 +115,6 @@ All figures above are with a limit of 1.5 times the longest debt that a pool had
 | **1.5 times, and 400 ms after any refusal** | 91.26% | 16 | **29.3%, 32.8%** |
 | three times, with the round trips | 91.33% | 16 | 52.7%, 36.0% |
 
-The row in bold is in force. Its lost zones were run later than the others, with [pacing](bugs/dip-after-a-move.md). The second row failed that test on its own seed, and the last failed `FloorBesideBriefPulses`.
+The row in bold is in force where a roll call takes over 10 ms, and the second row [elsewhere](shard-ballots.md#what-each-step-gained). Its lost zones were run later than the others, with [pacing](bugs/dip-after-a-move.md). The second row failed that test on its own seed, and the last failed `FloorBesideBriefPulses`.
 
 The last row's 52.7% was not traced. Probably one long debt of the seconds before set the limit for all caps. **So a region in which any cap has large trains may see the first row's figures.** That was not measured, and a limit for each cap would avoid it.

@@ -199,6 +199,18 @@ TEST_F(Shards, GoToAReplicaThatJoins) {
   expect_no_lease_lost();
 }
 
+TEST_F(Shards, GetTheLongestDebtAtOnceOnlyWhereARaiseIsSlow) {
+  const auto limit_after_a_refusal = [&] {
+    fleet.run(4s);
+    fleet.need_token_debt(kA0, 2 * kShortestTokenDebt);
+    fleet.run(100ms);
+    return fleet.owner_lease(0).token_debt;
+  };
+  EXPECT_EQ(limit_after_a_refusal(), 3 * kShortestTokenDebt);
+  fleet.network.delay = 15ms;
+  EXPECT_EQ(limit_after_a_refusal(), kLongestTokenDebt);
+}
+
 class ShardsOfFive : public Shards {
  protected:
   ShardsOfFive() : Shards(5) {}

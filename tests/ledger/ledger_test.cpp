@@ -339,7 +339,7 @@ TEST_F(LedgerStory, ThePoolKeepsToTheDeclaredDebtAndSaysWhatItNeeds) {
   EXPECT_TRUE(lend(30ms));
   EXPECT_EQ(terms.needed_token_debt, 30ms);
   EXPECT_FALSE(lend(30ms));
-  EXPECT_EQ(terms.needed_token_debt, kLongestTokenDebt);
+  EXPECT_EQ(terms.needed_token_debt, 60ms);
   EXPECT_TRUE(lend(20ms));
 }
 

@@ -64,8 +64,6 @@ std::optional<Meter::Reservation> Ledger::try_lend(Instant now, Area cost, Insta
   const Duration debt = pool_.debt(now);
   terms_.needed_token_debt = std::max(terms_.needed_token_debt, debt);
   if (debt <= terms_.token_debt) return loan;
-  // Each raise of the limit takes a round trip, in which the pool stands still. So one raise must do.
-  terms_.needed_token_debt = kLongestTokenDebt;
   pool_.cancel(*loan);
   return std::nullopt;
 }

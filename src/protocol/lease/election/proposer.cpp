@@ -62,6 +62,8 @@ std::optional<OwnerLease> Proposer::take_change() {
 }
 
 void Proposer::need_token_debt(Instant now, Duration debt) {
+  // A pool stands still until its raise is agreed. Where that is slow, one raise must do.
+  if (debt > owner_lease_.token_debt && round_trip_ > kCloseRoundTrip) debt = kLongestTokenDebt;
   if (token_debt_.need(debt)) call_soon(now);
   follow_token_debt();
 }
@@ -138,6 +140,7 @@ Instant Proposer::confirmed_by_majority() const {
 void Proposer::extend_owner_lease(Instant now) {
   const Instant until = confirmed_by_majority() + at_most(kOwnerLeaseLength);
   if (until <= std::max(now, owner_lease_.until)) return;
+  round_trip_ = now - confirmed_by_majority();
   owner_lease_.until = until;
   changed_ = true;
   if (std::exchange(owner_lease_.ballot, ballot_) == ballot_) return;

@@ -96,7 +96,8 @@ class Proposer {
   Offer offer_;
   bool leaving_ = false;
   std::vector<VoterState> voter_states_;
-  bool seconded_;  // Another replica has promised `ballot_`, or there is no other.
+  bool seconded_;          // Another replica has promised `ballot_`, or there is no other.
+  Duration round_trip_{};  // Of the last roll call that a majority confirmed.
   VersionBound bound_;
   SilenceProver prover_;
   SilenceProver short_prover_{0s};
