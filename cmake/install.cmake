@@ -22,7 +22,7 @@ install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
 install(FILES ${made}/tidegate.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${made}/tidegate.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME tidegate)
 install(FILES packaging/tidegate-server@.service packaging/tidegate-allocator@.service packaging/tidegate-barrier@.service
-  DESTINATION lib/systemd/system)
+  packaging/tidegate-attached@.service packaging/run-tidegate-bpf.mount DESTINATION lib/systemd/system)
 
 # The manual, and all that it links to, laid out as in the source tree. scripts/check-links finds what is missing.
 install(DIRECTORY docs journal TYPE DOC)

@@ -33,7 +33,7 @@ So tables now come from an arena that is aligned to its size, and the kernel's `
 
 **Getting past the verifier.** With all code in static functions it gave up after 29 s and 684,000 instructions. Exporting the three large parts, so that each is checked once, still failed, after 12 s and 483,000. Unrolling the loops over a packet's caps as well brought it to 10,400 instructions and 0.1 s a program. Unrolling alone was not tried.
 
-**No pins.** A link dies with its process unless it is pinned, and pins need a BPF file system, which `ip netns exec` hides. A program that is attached without a link belongs to the device, at tcx as at clsact. The price is `CAP_SYS_ADMIN`, to recognise the earlier program by its name.
+**No pins.** A link dies with its process unless it is pinned, and pins need a BPF file system, which `ip netns exec` hides. A program that is attached without a link belongs to the device, at tcx as at clsact. Recognising the earlier program by its name takes `CAP_SYS_ADMIN`, though. So where the unit has mounted such a file system, programs and maps are pinned too, only so that the next daemon can open them. Keeping their numbers in a file would not have done: replacing a program and mapping a map both need a descriptor.
 
 **One end at each hook.** Charging both ends on the way in would charge a packet twice if it crosses two routers, and would miss a destination behind NAT. The price is that a source pays for a packet that the destination's cap then drops.
 
@@ -54,7 +54,7 @@ The incoming program cannot know whether a packet for the router's own address w
 | Ask the connection tracker | No: it knows nothing of a flow's first packet, nor of tunnels |
 | Pass them with a note, and police those that come out again | Chosen. It needs no guess about what the router will do |
 
-The first three were only reasoned about. The note is an index in `tc_index` into a ring of source addresses, as masquerading may change the source before the exit. The price is a small program on every device.
+The first three were only reasoned about. The [note](attached-exits.md) is an index into a ring of source addresses, as masquerading may change the source before the exit. The price is a program on every device.
 IFB devices are left out, because incoming packets go out of them. A device without Ethernet headers gets a second exit program, which adds a header for the TAP.
 
 ## A paused machine
@@ -92,12 +92,10 @@ With one full cap, 1.8 to 9.8% of packets went to the daemon with the safeguards
 
 | gap | remedy |
 | --- | --- |
-| Billing what the router drops | Note the cap of every packet on the way in, and bill at the exit. That needs a note which no tc filter can erase |
-| A tc filter erases the note of an unpaid source | The same. A second program after the operator's filters cannot restore it, as an accepted packet skips that |
-| Queues behind the hook | Trace a sample, as [the relay does](kernel-queues.md) |
-| A program that is later put in front | Load a second copy of ours, attach that first, and then remove the old one. Moving the only copy would leave the device bare for a moment |
-| New ports of a bridge | A second barrier, in the `bridge` family |
+| A program that is later put in front | The kernel holds its lock on all devices while the newcomer is already running, so no daemon can be quicker. An exit could drop packets from an attached device that have no note, but that guards only the incoming side |
+| One stalled class of a queue | Read each class's counters, and learn from traced packets which caps feed it |
+| A new port of a bridge that routes | The bridge's input hook cannot tell the machine's packets from those that it will route. Keep the machine's addresses in a set there |
+| A tunnel's note is erased by a tc filter | Let tunnel devices be attached, and go by the inner address |
 | A restart stops traffic | Take over the old maps, which outlive the daemon, and hand the lease on |
-| `CAP_SYS_ADMIN` | Keep the programs' numbers in the data directory, and replace by number |
 | CPU a packet | Skip `CapState` while no cap has packets away; sweep only caps that the kernel has touched; read and write the TAPs in batches, on several threads |
 | Memory for each processor | Make a processor's map when it first sees a packet |

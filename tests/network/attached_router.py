@@ -8,11 +8,13 @@ import ctypes
 import json
 import os
 import pathlib
+import socket
 import subprocess
 import sys
+import unittest
 import urllib.request
 
-from network import SKIPPED, eventually, run, words_for
+from network import SKIPPED, eventually, made_on, run, words_for
 
 HOSTS = ("customer", "router", "internet")
 MEMBERS = ("100.64.0.2", "2001:db8:1::2")
@@ -20,6 +22,8 @@ NEIGHBOUR = "100.64.0.3"  # A second address of the customer's.
 OUTSIDE = ("198.51.100.2", "2001:db8:2::2")
 GATEWAYS = ("100.64.0.1", "2001:db8:1::1")
 BPF_PROG_TYPE_SCHED_CLS = 3
+BPF_TCX = {"ingress": 46, "egress": 47}
+BPF_F_BEFORE = 8
 
 
 def skip_without_bpf() -> None:
@@ -27,6 +31,20 @@ def skip_without_bpf() -> None:
     if not loads or not os.path.exists("/dev/net/tun"):
         print("skipped: it takes BPF and /dev/net/tun")
         sys.exit(SKIPPED)
+
+
+def put_in_front(side: str, at_tcx: bool = True) -> None:
+    """Attaches a program that accepts every packet to the router's lan0, before all others."""
+    if not at_tcx:
+        run(["tc", "filter", "add", "dev", "lan0", side, "prio", "1", "protocol", "all", "bpf",
+             "bytecode", "1,6 0 0 1"], "router")
+        return
+    libbpf = ctypes.CDLL("libbpf.so.1")
+    accept_all = bytes.fromhex("b700000000000000 9500000000000000")  # return 0
+    other = libbpf.bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, b"other", b"GPL", accept_all, 2, None)
+    if made_on("router", lambda: libbpf.bpf_prog_attach(other, socket.if_nametoindex("lan0"), BPF_TCX[side],
+                                                        BPF_F_BEFORE)) != 0:
+        raise unittest.SkipTest("it takes tcx")
 
 
 def lay_link(device: str, host: str, gateways: tuple[str, str], addresses: tuple[str, str]) -> None:
@@ -47,6 +65,7 @@ class AttachedRouter:
     def __init__(self, program: str, folder: pathlib.Path, environment: dict[str, str] | None = None) -> None:
         self.program, self.folder = program, folder
         self.environment = {**os.environ, **(environment or {})}
+        self.wrapper: list[str] = []  # Words to put before the server's commands.
         self.nodes: dict[str, subprocess.Popen] = {}
         self.lay_links()
         self.write_region(["lan0"])
@@ -76,8 +95,8 @@ class AttachedRouter:
                          "attach": devices}]}))
 
     def node_command(self, verb: str, node: str = "s0") -> list[str]:
-        return words_for([self.program, verb, "--config", self.folder / "region.json", "--id", node],
-                         "router" if node == "s0" else None)
+        words = [self.program, verb, "--config", self.folder / "region.json", "--id", node]
+        return words_for([*self.wrapper, *words], "router") if node == "s0" else words_for(words, None)
 
     def run_to_end(self, verb: str) -> subprocess.CompletedProcess:
         return subprocess.run(self.node_command(verb), env=self.environment, capture_output=True, text=True,

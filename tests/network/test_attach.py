@@ -3,12 +3,12 @@
 Usage: test_attach.py TIDEGATE_PROGRAM NO_TCX_LIBRARY [TEST]
 """
 import bisect
-import ctypes
 import itertools
 import json
 import multiprocessing
 import pathlib
 import random
+import re
 import signal
 import socket
 import struct
@@ -19,8 +19,8 @@ import threading
 import time
 import unittest
 
-from attached_router import (BPF_PROG_TYPE_SCHED_CLS, GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, AttachedRouter,
-                             lay_lan, skip_without_bpf)
+from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, AttachedRouter, lay_lan, put_in_front,
+                             skip_without_bpf)
 from network import enter_own_namespaces, eventually, made_on, run, words_for
 
 SO_RCVBUFFORCE = 33
@@ -28,8 +28,6 @@ SO_TIMESTAMPNS = 35
 IP_TRANSPARENT = 19
 ETH_P_ALL = 3
 UDP_SEGMENT = 103
-BPF_TCX_INGRESS = 46
-BPF_F_BEFORE = 8
 LENGTH = 1400  # Of each IP packet.
 CAP = 20e6
 STRICT = 1.01
@@ -385,15 +383,9 @@ class Attached(RouterTest):
             receiver.settimeout(10)
             self.assertEqual(receiver.recv(100), b"quiet")
 
-    @unittest.expectedFailure
-    def test_known_issue_caps_what_a_program_in_front_of_its_own_accepts(self):
+    def test_caps_what_a_program_in_front_of_its_own_accepts(self):
         self.lay()
-        libbpf = ctypes.CDLL("libbpf.so.1")
-        accept_all = bytes.fromhex("b700000000000000 9500000000000000")  # return 0
-        other = libbpf.bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, b"other", b"GPL", accept_all, 2, None)
-        if made_on("router", lambda: libbpf.bpf_prog_attach(other, socket.if_nametoindex("lan0"),
-                                                            BPF_TCX_INGRESS, BPF_F_BEFORE)) != 0:
-            self.skipTest("it takes tcx")
+        put_in_front("ingress")
         with Flow(MEMBERS[0], 2 * CAP) as flow:
             time.sleep(2)
         self.expect_full_cap(flow)
@@ -472,9 +464,37 @@ class Attached(RouterTest):
             self.router.write_region(["lan0", device])
             self.assertIn(cause, self.router.run_to_end("server").stderr)
             self.assertTrue(answers("customer", OUTSIDE[0]))
-        powerless = self.router.node_command("server")
-        powerless[4:4] = ["setpriv", "--bounding-set", "-all"]
-        self.assertIn("takes root", subprocess.run(powerless, capture_output=True, text=True).stderr)
+        self.router.wrapper = ["setpriv", "--bounding-set", "-all"]
+        self.assertIn("takes root", self.router.run_to_end("server").stderr)
+
+    def test_needs_only_the_capabilities_of_its_unit(self):
+        self.lay(cap=None)
+        unit = (pathlib.Path(__file__).parents[2] / "packaging/tidegate-attached@.service").read_text()
+        granted = re.search("^CapabilityBoundingSet=(.*)", unit, re.MULTILINE)[1].split()
+        self.assertNotIn("CAP_SYS_ADMIN", granted)
+        self.router.wrapper = ["setpriv", "--bounding-set", "-all" + "".join(
+            ",+" + name.removeprefix("CAP_").lower() for name in granted)]
+        self.assertIn("BPF file system", self.router.run_to_end("server").stderr)
+        pins = pathlib.Path("/run/tidegate/bpf")
+        pins.mkdir(parents=True)
+        run(f"mount -t bpf bpf {pins}")
+        self.addCleanup(run, f"umount {pins}")
+
+        self.router.start_server()
+        self.router.tidegate(f"group set acme --cap 20Mbps --members {MEMBERS[0]} --wait")
+        pinned = len(list(pins.glob("*-*")))
+        self.router.nodes["s0"].kill()
+        self.router.nodes["s0"].wait()
+        self.router.start_server()
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            time.sleep(1.5)
+        self.expect_full_cap(flow)
+        self.assertEqual(len(list(pins.glob("*-*"))), pinned)
+        self.router.nodes["s0"].terminate()
+        self.router.nodes["s0"].wait(30)
+        run(self.router.node_command("detach"))
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+        self.assertEqual(list(pins.glob("*-*")), [])
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """The ways by which a packet might get round an attached server's caps or bills.
 
-Usage: test_attach_leaks.py TIDEGATE_PROGRAM STOPPED_CLOCK_LIBRARY [TEST]
+Usage: test_attach_leaks.py TIDEGATE_PROGRAM STOPPED_CLOCK_LIBRARY NO_TCX_LIBRARY [TEST]
 """
 import fcntl
 import ipaddress
@@ -15,9 +15,9 @@ import threading
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_lan, skip_without_bpf
+from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_lan, put_in_front, skip_without_bpf
 from network import enter_own_namespaces, eventually, made_on, run
-from test_attach import CAP, LENGTH, Flow, RouterTest, answers, socket_on, socket_pair
+from test_attach import CAP, LENGTH, STRICT, Flow, RouterTest, answers, fullest_second, socket_on, socket_pair
 
 TUNSETIFF = 0x400454ca
 IFF_TUN_NO_PI = 0x1001
@@ -132,8 +132,7 @@ class Leaks(RouterTest):
         self.router.nodes["s0"].wait(30)
         self.assertTrue(answers("customer", GATEWAYS[0]))
 
-    @unittest.expectedFailure
-    def test_known_issue_caps_what_is_translated_after_a_tc_filter_has_accepted_it(self):
+    def test_caps_what_is_translated_after_a_tc_filter_has_accepted_it(self):
         self.lay()
         run("tc qdisc add dev lan0 clsact", "router")
         run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
@@ -201,6 +200,10 @@ class Leaks(RouterTest):
         self.lay()
         run("nft flush ruleset", "router")
         eventually(lambda: "tidegate" in run("nft list tables", "router"), 10)
+        time.sleep(0.2)
+        restored = run("nft --handle list ruleset", "router")
+        time.sleep(0.3)
+        self.assertEqual(run("nft --handle list ruleset", "router"), restored, "it keeps writing the rules")
         self.router.nodes["s0"].kill()
         self.router.nodes["s0"].wait()
         run("ip link delete lan0", "router")
@@ -259,38 +262,91 @@ class Leaks(RouterTest):
         self.router.nodes["s0"].wait(30)
         self.assertGreaterEqual(self.billed("egress"), size * 1500 // 1398)
 
-    @unittest.expectedFailure
-    def test_known_issue_does_not_bill_what_the_firewall_drops(self):
-        self.lay("10Gbps")
-        run(["nft", "table ip own { chain through { type filter hook forward priority 0; "
-             f"ip saddr {NEIGHBOUR} drop; }}; }}"], "router")
-        with Flow(MEMBERS[0], CAP) as passed, Flow(NEIGHBOUR, CAP):
-            time.sleep(0.2)
-        self.expect_bill("egress", passed)
-
-    @unittest.expectedFailure
-    def test_known_issue_keeps_the_cap_behind_a_queue_that_stalls(self):
-        self.lay()
-        run("tc qdisc add dev lan0 root handle 1: htb default 1", "router")
-        run("tc class add dev lan0 parent 1: classid 1:1 htb rate 1mbit", "router")
-        with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow:
-            time.sleep(0.7)
-            run("tc class change dev lan0 parent 1: classid 1:1 htb rate 1gbit burst 1m", "router")
-            time.sleep(1)
-        self.expect_full_cap(flow)
-
-    @unittest.expectedFailure
-    def test_known_issue_a_new_bridge_port_forwards_nothing_without_the_program(self):
+    def test_a_new_bridge_port_forwards_nothing_without_the_program(self):
         self.lay(cap=None)
         run(self.router.node_command("barrier"))
         lay_bridge()
         with WrappedFlow(MEMBERS[0], 0x8847, "00010140") as flow:
             time.sleep(0.1)
         self.assertEqual(len(flow.times), 0)
+        self.router.start_server()
+        self.router.tidegate(f"group set acme --cap 1Gbps --members {MEMBERS[0]} --wait")
+        with WrappedFlow(MEMBERS[0], 0x8847, "00010140") as flow:
+            time.sleep(0.1)
+        self.assertGreater(len(flow.times), 0)
+
+    @unittest.expectedFailure
+    def test_known_issue_a_new_port_of_a_bridge_that_routes_forwards_nothing_without_the_program(self):
+        self.lay(cap=None)
+        run(self.router.node_command("barrier"))
+        for step in ("address flush dev lan0", "link add bridge0 up type bridge",
+                     "link set lan0 master bridge0", f"address add {GATEWAYS[0]}/24 dev bridge0"):
+            run(f"ip {step}", "router")
+        with Flow(MEMBERS[0], CAP) as flow:
+            time.sleep(0.3)
+        self.assertEqual(len(flow.times), 0)
+
+    def test_forwards_nothing_to_a_device_that_cannot_bill_it(self):
+        self.lay("10Gbps", {"LD_PRELOAD": no_tcx})
+        self.router.nodes["s0"].send_signal(signal.SIGSTOP)
+        run("ip link add second up link wan0 type macvlan", "router")
+        run("tc qdisc add dev second ingress", "router")  # No program can go on its outgoing side now.
+        run(f"ip route add {OUTSIDE[0]} dev second", "router")
+        self.router.nodes["s0"].send_signal(signal.SIGCONT)
+        with Flow(MEMBERS[0], CAP) as flow:
+            time.sleep(1.5)
+            self.assertEqual(len(flow.times), 0)
+            run("tc qdisc delete dev second ingress", "router")
+            eventually(lambda: len(flow.times) > 100)
+        self.expect_bill("egress", flow)
+
+    def test_gets_back_in_front_of_another_program(self):
+        for environment in (None, {"LD_PRELOAD": no_tcx}):
+            with self.subTest(environment):
+                self.lay(environment=environment)
+                for side, inwards in (("ingress", False), ("egress", True)):
+                    put_in_front(side, at_tcx=not environment)
+                    time.sleep(0.1)
+                    with Flow(MEMBERS[0], 2 * CAP, inwards) as flow:
+                        time.sleep(1.5)
+                    self.expect_full_cap(flow)
+                    self.expect_bill("ingress" if inwards else "egress", flow)
+                self.doCleanups()
+
+    @unittest.expectedFailure
+    def test_known_issue_caps_what_a_program_in_front_accepts_while_no_daemon_runs(self):
+        self.lay()
+        self.router.nodes["s0"].send_signal(signal.SIGSTOP)
+        put_in_front("ingress")
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            time.sleep(1)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
+    def expect_cap_on_a_tunnel_that_ends_on_the_router(self):
+        ends = (("customer", GATEWAYS[0], "192.0.2.2"), ("router", MEMBERS[0], "192.0.2.1"))
+        for host, remote, inner in ends:
+            run(f"ip link add tunnel0 up type vxlan id 7 dstport 4789 remote {remote}", host)
+            run(f"ip address add {inner}/24 dev tunnel0", host)
+        run(f"ip route add {OUTSIDE[0]} via 192.0.2.1", "customer")
+        with Flow("192.0.2.2", 2 * CAP) as flow:
+            time.sleep(1.5)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+
+    def test_caps_what_comes_out_of_a_tunnel(self):
+        self.lay()
+        self.expect_cap_on_a_tunnel_that_ends_on_the_router()
+
+    @unittest.expectedFailure
+    def test_known_issue_caps_what_comes_out_of_a_tunnel_after_a_tc_filter_has_accepted_it(self):
+        self.lay()
+        run("tc qdisc add dev lan0 clsact", "router")
+        run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
+        self.expect_cap_on_a_tunnel_that_ends_on_the_router()
 
 
 if __name__ == "__main__":
     enter_own_namespaces()
     skip_without_bpf()
-    RouterTest.program, stopped_clock = sys.argv.pop(1), sys.argv.pop(1)
+    RouterTest.program, stopped_clock, no_tcx = (sys.argv.pop(1) for _ in range(3))
     unittest.main()

@@ -29,6 +29,7 @@ class KernelPath : public KernelCredit {
     std::uint64_t unknown_passed_packets = 0;
     std::uint64_t unknown_passed_bytes = 0;
     std::uint64_t unpoliced_packets = 0;
+    std::uint64_t billing_doubts = 0;
     Instant last_packet = kLongAgo;
   };
 

@@ -247,6 +247,7 @@ void WorkerCoordinator::add_counters(ServerCounters& counters) const {
     counters.unknown_passed_bytes += kernel.unknown_passed_bytes;
     counters.unpoliced_packets += kernel.unpoliced_packets;
     counters.unattributed_packets += kernel.unpoliced_packets;
+    counters.billing_doubts += kernel.billing_doubts;
   }
   for (const auto& worker : workers_) {
     const Worker::Counters& own = worker->counters_;

@@ -13,44 +13,18 @@
 #include <string>
 #include <string_view>
 
+#include "net/netlink.h"
 #include "net/socket.h"
 
 namespace tidegate {
 namespace {
 
-template <typename T>
-std::string bytes_of(const T& value) {
-  return {reinterpret_cast<const char*>(&value), sizeof value};
-}
-
-// Missing bytes read as zeros.
-template <typename T>
-T value_of(std::string_view bytes) {
-  T value{};
-  bytes.copy(reinterpret_cast<char*>(&value), sizeof value);
-  return value;
-}
-
-// The value's size must be a multiple of four.
-std::string attribute(std::uint16_t type, const std::string& value) {
-  return bytes_of(rtattr{static_cast<std::uint16_t>(sizeof(rtattr) + value.size()), type}) + value;
-}
+using netlink::attribute, netlink::bytes_of, netlink::find_attribute, netlink::value_of;
 
 std::string attribute(std::uint16_t type, const Address& address) {
   std::array<std::byte, 16> bytes{};
   store_address(address, bytes.data());
   return attribute(type, bytes_of(bytes).substr(0, address.family == Family::kIpv4 ? 4 : 16));
-}
-
-// Empty if there is none.
-std::string_view find_attribute(std::string_view attributes, std::uint16_t type) {
-  while (true) {
-    const auto header = value_of<rtattr>(attributes);
-    if (header.rta_len < sizeof header || header.rta_len > attributes.size()) return {};
-    if ((header.rta_type & NLA_TYPE_MASK) == type)
-      return attributes.substr(sizeof header, header.rta_len - sizeof header);
-    attributes.remove_prefix(std::min<std::size_t>(RTA_ALIGN(header.rta_len), attributes.size()));
-  }
 }
 
 struct Route {
@@ -66,10 +40,7 @@ Route get_route(const Address& from, const Address& to, std::uint32_t device, un
   const std::string body =
       bytes_of(rtmsg{.rtm_family = family, .rtm_dst_len = bits, .rtm_src_len = bits, .rtm_flags = flags}) +
       attribute(RTA_DST, to) + attribute(RTA_SRC, from) + attribute(RTA_OIF, bytes_of(device));
-  const nlmsghdr header{.nlmsg_len = static_cast<std::uint32_t>(sizeof(nlmsghdr) + body.size()),
-                        .nlmsg_type = RTM_GETROUTE,
-                        .nlmsg_flags = NLM_F_REQUEST};
-  const std::string request = bytes_of(header) + body;
+  const std::string request = netlink::request(RTM_GETROUTE, 0, body);
   const Fd kernel = open_socket(AF_NETLINK, SOCK_DGRAM);  // Protocol 0 is NETLINK_ROUTE.
   if (send(kernel.get(), request.data(), request.size(), 0) < 0) return {};
 

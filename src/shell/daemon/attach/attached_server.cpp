@@ -6,6 +6,8 @@
 #include "base/status.h"
 #include "daemon/attach/devices.h"
 #include "daemon/attach/leftover_usage.h"
+#include "daemon/attach/pins.h"
+#include "daemon/attach/queue_watch.h"
 #include "daemon/attach/tap_port.h"
 #include "daemon/process.h"
 
@@ -34,6 +36,7 @@ absl::StatusOr<DeviceNames> attached_names(const RegionFile& file, NodeId self) 
 absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor) {
   TIDEGATE_TRY(check_none_runs(file));
   TIDEGATE_TRY(check_devices(entry.attach));
+  TIDEGATE_TRY(check_can_open_programs());
   TIDEGATE_ASSIGN(const Program program, Program::load());
   TIDEGATE_ASSIGN(Taps taps, Taps::open(program, entry.id));
   KernelCores kernel(program);
@@ -56,6 +59,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   // Last, so that a start which fails leaves the devices as they were.
   Attachment attachment(program, entry.attach);
   TIDEGATE_TRY(attachment.start());
+  const QueueWatch queues(*program.shared);
   spdlog::info("attached to {}", fmt::join(entry.attach, ", "));
 
   for (Instant due = kLongAgo; !host.has_left();) {
@@ -75,15 +79,17 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
 absl::Status close_devices(const RegionFile& file, NodeId self) {
   TIDEGATE_ASSIGN(const DeviceNames names, attached_names(file, self));
   if (has_barrier()) return absl::OkStatus();
-  PolicedDevices none;
-  for (const std::string& name : names) none[name] = 0;
-  return set_barrier(none);
+  Barrier closed;
+  for (const std::string& name : names) closed.attached[name] = 0;
+  return set_barrier(closed);
 }
 
 absl::Status detach(const RegionFile& file, NodeId self) {
   TIDEGATE_TRY(attached_names(file, self).status());
   TIDEGATE_TRY(check_none_runs(file));
+  TIDEGATE_TRY(check_can_open_programs());
   TIDEGATE_TRY(detach_from_all_devices());
+  unpin_all_but_own();
   return remove_barrier();
 }
 

@@ -1,6 +1,6 @@
 #include "daemon/attach/barrier.h"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -9,6 +9,7 @@
 #include <array>
 #include <cstring>
 
+#include "absl/strings/str_replace.h"
 #include "base/status.h"
 #include "net/fd.h"
 
@@ -16,7 +17,13 @@ namespace tidegate::attach {
 namespace {
 
 // Adding comes first, so that there is always a table to delete.
-constexpr std::string_view kRemoval = "add table inet tidegate; delete table inet tidegate;";
+constexpr const char* kRemoval = "add table FAMILY tidegate; delete table FAMILY tidegate;";
+
+// Routed packets pass the first family's tables, and bridged frames the second's.
+std::string for_both_families(const std::string& commands) {
+  return absl::StrReplaceAll(commands, {{" FAMILY ", " inet "}}) + "\n" +
+         absl::StrReplaceAll(commands, {{" FAMILY ", " bridge "}});
+}
 
 std::string first_line(const Fd& file) {
   std::array<char, 256> text{};
@@ -42,26 +49,35 @@ absl::Status run_nft(std::string commands) {
   int result = 0;
   if (TEMP_FAILURE_RETRY(waitpid(child, &result, 0)) < 0) return errno_status("cannot wait for nft");
   if (result == 0) return absl::OkStatus();
-  return absl::FailedPreconditionError("nft cannot change the table `inet tidegate`: " + first_line(output));
+  return absl::FailedPreconditionError("nft cannot change the tables named `tidegate`: " +
+                                       first_line(output));
 }
 
 }  // namespace
 
-absl::Status set_barrier(const PolicedDevices& devices) {
+absl::Status set_barrier(const Barrier& barrier) {
   std::string rules;
-  for (const auto& [name, index] : devices) {
+  std::set<int> exits = barrier.exits;
+  for (const auto& [name, index] : barrier.attached) {
     if (name.find_first_of("\"*\\") != std::string::npos)
       return absl::InvalidArgumentError("nftables cannot match the name " + name);
-    for (const char* const side : {"iif", "oif"})
-      rules += fmt::format(R"({0} != {1} {0}name "{2}" drop; )", side, index, name);
+    exits.insert(index);
   }
-  return run_nft(fmt::format(
-      "{} table inet tidegate {{ chain barrier {{ type filter hook forward priority raw; {} }}; }}", kRemoval,
-      rules));
+  for (const auto& [name, index] : barrier.attached) {
+    rules += fmt::format(R"(iif != {0} iifname "{1}" drop; oif != {0} oifname "{1}" drop; )", index, name);
+    rules += fmt::format("iif {} oif != {{ {} }} drop; ", index, fmt::join(exits, ","));
+  }
+  return run_nft(for_both_families(fmt::format(
+      "{} table FAMILY tidegate {{ chain barrier {{ type filter hook forward priority -300; {} }}; }}",
+      kRemoval, rules)));
 }
 
-bool has_barrier() { return run_nft("list chain inet tidegate barrier").ok(); }
+// One call of nft can list only one chain.
+bool has_barrier() {
+  return run_nft("list chain inet tidegate barrier").ok() &&
+         run_nft("list chain bridge tidegate barrier").ok();
+}
 
-absl::Status remove_barrier() { return run_nft(std::string(kRemoval)); }
+absl::Status remove_barrier() { return run_nft(for_both_families(kRemoval)); }
 
 }  // namespace tidegate::attach

@@ -9,18 +9,20 @@
 #include <netinet/in.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/eventfd.h>
 #include <sys/ioctl.h>
 
 #include "base/status.h"
-#include "daemon/attach/exits.h"
-#include "daemon/attach/hook.h"
+#include "daemon/attach/pins.h"
+#include "net/clock.h"
 
 namespace tidegate::attach {
 namespace {
 
-// The kernel does not say when somebody removes the program.
-constexpr int kCheckGapMs = 1000;
+// The kernel does not say when somebody removes a program, or puts another in front of it. So the attached
+// devices are looked at this often, or less if there are many, and all the others once in kExitCheckGap.
+constexpr Duration kCheckGap = 4ms;
+constexpr Duration kGapForEachDevice = 200us;
+constexpr Duration kExitCheckGap = 1s;
 
 constexpr std::array kSides = {Hook::Side::kIncoming, Hook::Side::kOutgoing};
 
@@ -78,7 +80,7 @@ absl::StatusOr<std::vector<Hook>> list_bare_hooks() {
   for (const Device& device : devices) {
     for (const Hook::Side side : kSides) {
       const Hook hook{device.index, side};
-      if (const auto id = hook.attached_id(); id.ok() && *id == 0) hooks.push_back(hook);
+      if (const auto program = hook.own_program(); program.ok() && !*program) hooks.push_back(hook);
     }
   }
   return hooks;
@@ -104,51 +106,83 @@ absl::Status detach_from_all_devices() {
 }
 
 Attachment::Attachment(const Program& program, DeviceNames names)
-    : program_(program),
-      names_(std::move(names)),
-      stopped_(required(eventfd(0, EFD_CLOEXEC), "cannot watch the devices")) {}
-
-Attachment::~Attachment() {
-  thread_.request_stop();
-  eventfd_write(stopped_.get(), 1);
-}
+    : program_(program), names_(std::move(names)) {}
 
 absl::Status Attachment::start() {
   TIDEGATE_ASSIGN(changes_, subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR,
                                       "the devices"));
   TIDEGATE_ASSIGN(firewall_changes_, subscribe(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1U), "nftables"));
   TIDEGATE_TRY(publish_own_addresses());
+  TIDEGATE_TRY(program_.pin());
   TIDEGATE_TRY(attach_all_or_none());
+  unpin_all_but_own();
   is_whole_ = true;
   thread_ = std::jthread(std::bind_front(&Attachment::follow_changes, this));
   return absl::OkStatus();
 }
 
+absl::Status Attachment::keep_first(const Hook& hook, const Fd& code, const std::string& name) {
+  if (hook.first_id() == id_of(code)) return absl::OkStatus();
+  const bool is_incoming = hook.side == Hook::Side::kIncoming;
+  const absl::Status status =
+      hook.attach(code, is_incoming ? program_.incoming_stand_in : program_.outgoing_stand_in);
+  const auto policed = wanted_.attached.find(name);
+  if (status.ok() && (wanted_.exits.contains(hook.device) ||
+                      (policed != wanted_.attached.end() && policed->second == hook.device))) {
+    spdlog::warn("{}: the program had been removed, or another put in front: it is first again", name);
+    ++program_.shared->billing_doubts;
+  }
+  return status.ok() ? status : in_context(name, status);
+}
+
 absl::Status Attachment::attach_to(const std::string& name) {
   TIDEGATE_ASSIGN(const int device, find_device(name));
-  for (const Hook::Side side : kSides) {
-    const Hook hook{device, side};
-    const Fd& code = side == Hook::Side::kIncoming ? program_.incoming : program_.outgoing;
-    if (hook.attached_id().value_or(0) == id_of(code)) continue;
-    if (const absl::Status status = hook.attach(code); !status.ok()) return in_context(name, status);
-  }
+  const Hook incoming{device, Hook::Side::kIncoming};
+  TIDEGATE_TRY(keep_first(incoming, program_.incoming, name));
+  TIDEGATE_TRY(keep_first({device, Hook::Side::kOutgoing}, program_.outgoing, name));
   // The older kind of queue takes filters for both sides, and puts them all on the incoming one.
-  if (Hook{device, Hook::Side::kIncoming}.attached_id().value_or(0) != id_of(program_.incoming))
+  if (incoming.first_id() == id_of(program_.outgoing))
     return absl::FailedPreconditionError(name + ": replace its `ingress` qdisc by `clsact`");
-  policed_[name] = device;
+  wanted_.attached[name] = device;
   return absl::OkStatus();
 }
 
+absl::Status Attachment::attach_to_exit(const Device& device, const Fd& code) {
+  const Hook incoming{device.index, Hook::Side::kIncoming};
+  TIDEGATE_TRY(keep_first({device.index, Hook::Side::kOutgoing}, code, device.name));
+  if (incoming.first_id() != id_of(code)) return absl::OkStatus();
+  TIDEGATE_TRY(incoming.detach());
+  return absl::FailedPreconditionError(device.name + ": replace its `ingress` qdisc by `clsact`");
+}
+
+// It tries all devices, and returns the first failure.
+absl::Status Attachment::attach_to_exits() {
+  TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
+  absl::Status result;
+  std::set<int> exits;
+  for (const Device& device : devices) {
+    const Fd* const code = exit_program(program_, device);
+    // A device with a program on its incoming side is attached, or was once, or is one of the TAPs.
+    if (code == nullptr || Hook{device.index, Hook::Side::kIncoming}.own_program().value_or(Fd())) continue;
+    const absl::Status status = attach_to_exit(device, *code);
+    if (status.ok()) exits.insert(device.index);
+    // A device that has just been deleted needs no program.
+    if (!status.ok() && if_nametoindex(device.name.c_str()) != 0) result.Update(status);
+  }
+  wanted_.exits = std::move(exits);
+  return result;
+}
+
 absl::Status Attachment::update_barrier() {
-  if (in_barrier_ == policed_) return absl::OkStatus();
-  TIDEGATE_TRY(set_barrier(policed_));
-  in_barrier_ = policed_;
+  if (in_force_ == wanted_) return absl::OkStatus();
+  TIDEGATE_TRY(set_barrier(wanted_));
+  in_force_ = wanted_;
   return absl::OkStatus();
 }
 
 absl::Status Attachment::attach_all() {
   for (const std::string& name : names_) TIDEGATE_TRY(attach_to(name));
-  TIDEGATE_TRY(watch_exits(program_));
+  TIDEGATE_TRY(attach_to_exits());
   return update_barrier();
 }
 
@@ -179,16 +213,30 @@ absl::Status Attachment::publish_own_addresses() {
   return absl::OkStatus();
 }
 
-void Attachment::follow_changes(const std::stop_token& stop) {
+bool Attachment::is_first_on_attached_devices() const {
+  return std::ranges::all_of(wanted_.attached, [this](const auto& device) {
+    return Hook{device.second, Hook::Side::kIncoming}.first_id() == id_of(program_.incoming) &&
+           Hook{device.second, Hook::Side::kOutgoing}.first_id() == id_of(program_.outgoing);
+  });
+}
+
+void Attachment::wait_for_change(const std::stop_token& stop) {
   std::array inputs = {pollfd{.fd = changes_.get(), .events = POLLIN},
-                       pollfd{.fd = firewall_changes_.get(), .events = POLLIN},
-                       pollfd{.fd = stopped_.get(), .events = POLLIN}};
-  for (; !stop.stop_requested(); poll(inputs.data(), inputs.size(), kCheckGapMs)) {
+                       pollfd{.fd = firewall_changes_.get(), .events = POLLIN}};
+  const timespec gap = to_timespec(kCheckGap + std::ssize(names_) * kGapForEachDevice);
+  for (const Instant end = local_now() + kExitCheckGap; !stop.stop_requested() && local_now() < end;) {
+    if (ppoll(inputs.data(), inputs.size(), &gap, nullptr) != 0) return;
+    if (is_whole_ && !is_first_on_attached_devices()) return;
+  }
+}
+
+void Attachment::follow_changes(const std::stop_token& stop) {
+  for (; !stop.stop_requested(); wait_for_change(stop)) {
     discard_notices(changes_);
-    if (discard_notices(firewall_changes_) && !has_barrier()) in_barrier_.clear();
+    if (discard_notices(firewall_changes_) && !has_barrier()) in_force_ = {};
     absl::Status status = publish_own_addresses();
     for (const std::string& name : names_) status.Update(attach_to(name));
-    status.Update(watch_exits(program_));
+    status.Update(attach_to_exits());
     status.Update(update_barrier());
     if (is_whole_.exchange(status.ok()) == status.ok()) continue;
     status.ok() ? spdlog::info("attached to every device again") : spdlog::error("{}", message_of(status));

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "daemon/attach/barrier.h"
+#include "daemon/attach/exits.h"
+#include "daemon/attach/hook.h"
 #include "daemon/attach/program.h"
 
 // The devices that face the members.
@@ -20,38 +22,42 @@ using DeviceNames = std::vector<std::string>;
 // Removes tidegate's programs from every device of this network namespace.
 [[nodiscard]] absl::Status detach_from_all_devices();
 
-// Attaches the program, again whenever a device is made anew, and then opens the barrier for that device. It
-// also tells the program the machine's own addresses.
+// Attaches the programs to those devices and to all exits, keeps them there and in front of other programs,
+// and opens the barrier for the devices that have them. It also tells them the machine's own addresses. The
+// programs stay when it ends.
 class Attachment {
  public:
   Attachment(const Program& program, DeviceNames names);
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
-  ~Attachment();  // The program stays attached.
 
   // If it fails, the devices that had no program of tidegate's have none afterwards.
   [[nodiscard]] absl::Status start();
 
-  // Whether the program is on every device. Any thread may ask.
+  // Whether the programs are on every device. Any thread may ask.
   [[nodiscard]] bool is_whole() const { return is_whole_; }
 
  private:
+  [[nodiscard]] absl::Status keep_first(const Hook& hook, const Fd& code, const std::string& name);
   [[nodiscard]] absl::Status attach_to(const std::string& name);
+  [[nodiscard]] absl::Status attach_to_exit(const Device& device, const Fd& code);
+  [[nodiscard]] absl::Status attach_to_exits();
   [[nodiscard]] absl::Status update_barrier();
   [[nodiscard]] absl::Status attach_all();
   [[nodiscard]] absl::Status attach_all_or_none();
   [[nodiscard]] absl::Status publish_own_addresses();
+  [[nodiscard]] bool is_first_on_attached_devices() const;
+  void wait_for_change(const std::stop_token& stop);
   void follow_changes(const std::stop_token& stop);
 
   const Program& program_;
   DeviceNames names_;
-  PolicedDevices policed_;
-  PolicedDevices in_barrier_;  // Empty if there is none.
+  Barrier wanted_;
+  Barrier in_force_;  // Empty if there is none.
   std::set<OwnAddress> own_addresses_;
   std::atomic<bool> is_whole_ = false;
   Fd changes_;  // Readable when a device or an address has changed.
   Fd firewall_changes_;
-  Fd stopped_;
   std::jthread thread_;  // Attaching waits for the kernel's locks, which the control thread must not.
 };
 

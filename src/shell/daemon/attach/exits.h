@@ -5,21 +5,23 @@
 
 #include "daemon/attach/program.h"
 
-// The machine's other devices. A packet that came in without paying may leave by any of them: see
-// bpf/unpaid.h.
+// The machine's devices. A member's packet may leave by any of them, and is billed there.
 namespace tidegate::attach {
 
 struct Device {
   std::string name;
   int index = 0;
   unsigned type = 0;  // One of the ARPHRD_ numbers.
+  std::string kind;   // Of a virtual device, such as "vlan" or "bond".
+  int lower = 0;      // The device of this namespace that it sends through, if there is just one.
+  int master = 0;     // The bond or the bridge that it is a part of.
 };
 
 // All devices of this network namespace.
 [[nodiscard]] absl::StatusOr<std::vector<Device>> list_devices();
 
-// Puts an exit program on each device that packets can leave the machine by, unless it is attached or one of
-// the TAPs. It tries all devices, and returns the first failure.
-[[nodiscard]] absl::Status watch_exits(const Program& program);
+// The program for what goes out of a device that is not attached. Null if packets cannot leave the machine by
+// it, or if the program cannot read its headers.
+[[nodiscard]] const Fd* exit_program(const Program& program, const Device& device);
 
 }  // namespace tidegate::attach

@@ -2,11 +2,18 @@
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <linux/pkt_cls.h>
+#include <linux/pkt_sched.h>
+#include <linux/rtnetlink.h>
 
+#include <algorithm>
 #include <array>
 #include <span>
+#include <vector>
 
 #include "base/status.h"
+#include "daemon/attach/pins.h"
+#include "net/netlink.h"
 
 namespace tidegate::attach {
 namespace {
@@ -17,99 +24,154 @@ constexpr int kTcxEgress = 47;
 constexpr std::uint32_t kAttachFirst = 1U << 3U;
 constexpr std::size_t kMostTcxPrograms = 64;
 
-constexpr std::uint32_t kFilterHandle = 0x7467;  // "tg"
+constexpr std::uint32_t kFirstHandle = 0x7467;  // "tg"
 constexpr std::uint32_t kFirstPriority = 1;
 
-bpf_prog_info info_of(const Fd& program) {
-  bpf_prog_info info{};
-  std::uint32_t bytes = sizeof info;
-  bpf_obj_get_info_by_fd(program.get(), &info, &bytes);
-  return info;
+struct Entry {
+  std::uint32_t id = 0;
+  std::uint32_t handle = 0;  // Of its filter, at clsact.
+  Fd own;                    // The program, if it is tidegate's.
+};
+
+// The programs of one hook, in the order in which they run. At clsact they are the filters of the first
+// priority, of which the newest runs first.
+class Chain {
+ public:
+  explicit Chain(const Hook& hook) : hook_(hook) {}
+
+  [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
+
+  [[nodiscard]] absl::Status read_ids() {
+    entries_.clear();
+    std::array<std::uint32_t, kMostTcxPrograms> ids{};
+    std::uint32_t count = ids.size();
+    const int error = bpf_prog_query(hook_.device, tcx_type(), 0, nullptr, ids.data(), &count);
+    has_tcx_ = error != -EINVAL;
+    if (!has_tcx_) return read_filters();
+    if (error != 0) return errno_status("cannot list its BPF programs");
+    for (const std::uint32_t id : std::span(ids).first(count)) entries_.push_back({id});
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] absl::Status read() {
+    TIDEGATE_TRY(read_ids());
+    for (Entry& entry : entries_) entry.own = open_own_program(entry.id);
+    return absl::OkStatus();
+  }
+
+  // In place of the first entry if that is tidegate's, and otherwise before it.
+  [[nodiscard]] absl::Status put_first(const Fd& program) {
+    const Entry* const earlier = !entries_.empty() && entries_.front().own ? &entries_.front() : nullptr;
+    TIDEGATE_TRY(has_tcx_ ? put_at_tcx(program, earlier) : put_at_clsact(program, earlier));
+    return read();
+  }
+
+  [[nodiscard]] absl::Status remove_own(std::size_t from) {
+    for (const Entry& entry : std::span(entries_).subspan(std::min(from, entries_.size()))) {
+      if (!entry.own) continue;
+      const bpf_tc_hook clsact = clsact_hook();
+      const bpf_tc_opts filter = filter_with(entry.handle);
+      if ((has_tcx_ ? bpf_prog_detach2(entry.own.get(), hook_.device, tcx_type())
+                    : bpf_tc_detach(&clsact, &filter)) != 0)
+        return errno_status("cannot detach");
+    }
+    return read();
+  }
+
+ private:
+  [[nodiscard]] bool is_incoming() const { return hook_.side == Hook::Side::kIncoming; }
+  [[nodiscard]] bpf_attach_type tcx_type() const {
+    return static_cast<bpf_attach_type>(is_incoming() ? kTcxIngress : kTcxEgress);
+  }
+
+  // libbpf refuses options whose padding is not zero, so these two sizes end with the last field that is
+  // used.
+  [[nodiscard]] bpf_tc_hook clsact_hook() const {
+    return {.sz = offsetof(bpf_tc_hook, parent),
+            .ifindex = hook_.device,
+            .attach_point = is_incoming() ? BPF_TC_INGRESS : BPF_TC_EGRESS};
+  }
+  [[nodiscard]] static bpf_tc_opts filter_with(std::uint32_t handle) {
+    return {.sz = offsetof(bpf_tc_opts, priority) + sizeof kFirstPriority,
+            .handle = handle,
+            .priority = kFirstPriority};
+  }
+
+  [[nodiscard]] absl::Status read_filters() {
+    using netlink::find_attribute, netlink::value_of;
+    const tcmsg question{
+        .tcm_ifindex = hook_.device,
+        .tcm_parent = TC_H_MAKE(TC_H_CLSACT, is_incoming() ? TC_H_MIN_INGRESS : TC_H_MIN_EGRESS),
+        .tcm_info = kFirstPriority << 16U};
+    return netlink::list(RTM_GETTFILTER, question, [&](const tcmsg& filter, std::string_view attributes) {
+      if (filter.tcm_handle == 0 || netlink::text_of(find_attribute(attributes, TCA_KIND)) != "bpf" ||
+          value_of<std::uint32_t>(find_attribute(attributes, TCA_CHAIN)) != 0)
+        return;
+      const std::string_view id = find_attribute(find_attribute(attributes, TCA_OPTIONS), TCA_BPF_ID);
+      entries_.push_back({value_of<std::uint32_t>(id), filter.tcm_handle});
+    });
+  }
+
+  [[nodiscard]] absl::Status put_at_tcx(const Fd& program, const Entry* earlier) const {
+    const struct bpf_prog_attach_opts options{.sz = sizeof options,
+                                              .flags = earlier != nullptr ? BPF_F_REPLACE : kAttachFirst,
+                                              .replace_prog_fd = earlier != nullptr ? earlier->own.get() : 0};
+    if (bpf_prog_attach_opts(program.get(), hook_.device, tcx_type(), &options) != 0)
+      return errno_status("cannot attach at tcx");
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] absl::Status put_at_clsact(const Fd& program, const Entry* earlier) const {
+    bpf_tc_hook clsact = clsact_hook();
+    if (entries_.empty() && bpf_tc_hook_create(&clsact) != 0 && errno != EEXIST)
+      return errno_status("the kernel has neither tcx nor clsact");
+    std::uint32_t unused = kFirstHandle;
+    while (std::ranges::count(entries_, unused, &Entry::handle) > 0) ++unused;
+    bpf_tc_opts filter = filter_with(earlier != nullptr ? earlier->handle : unused);
+    filter.prog_fd = program.get();
+    filter.flags = BPF_TC_F_REPLACE;
+    if (bpf_tc_attach(&clsact, &filter) == 0) return absl::OkStatus();
+    return errno_status("cannot add a tc filter of priority 1, which filters of other kinds must leave free");
+  }
+
+  Hook hook_;
+  bool has_tcx_ = false;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace
+
+absl::Status Hook::attach(const Fd& program, const Fd& stand_in) const {
+  Chain chain(*this);
+  TIDEGATE_TRY(chain.read());
+  const auto place = std::ranges::find(chain.entries(), id_of(program), &Entry::id);
+  if (place != chain.entries().end() && place != chain.entries().begin()) {
+    // A program can be in a chain only once, and the chain must not be without one meanwhile.
+    if (chain.entries().front().id != id_of(stand_in)) TIDEGATE_TRY(chain.put_first(stand_in));
+    TIDEGATE_TRY(chain.remove_own(1));
+  }
+  if (first_id() != id_of(program)) TIDEGATE_TRY(chain.put_first(program));
+  return chain.remove_own(1);
 }
 
-bpf_attach_type tcx_type(const Hook& hook) {
-  return static_cast<bpf_attach_type>(hook.side == Hook::Side::kIncoming ? kTcxIngress : kTcxEgress);
+std::uint32_t Hook::first_id() const {
+  Chain chain(*this);
+  return chain.read_ids().ok() && !chain.entries().empty() ? chain.entries().front().id : 0;
 }
 
-bool has_tcx(const Hook& hook) {
-  std::uint32_t count = 0;
-  return bpf_prog_query(hook.device, tcx_type(hook), 0, nullptr, nullptr, &count) != -EINVAL;
-}
-
-// No descriptor if tidegate has no program there.
-absl::StatusOr<Fd> find_at_tcx(const Hook& hook) {
-  std::array<std::uint32_t, kMostTcxPrograms> ids{};
-  std::uint32_t count = ids.size();
-  if (bpf_prog_query(hook.device, tcx_type(hook), 0, nullptr, ids.data(), &count) != 0)
-    return errno_status("cannot list its BPF programs");
-  for (const std::uint32_t id : std::span(ids).first(count)) {
-    Fd program(bpf_prog_get_fd_by_id(id));
-    if (!program && errno != ENOENT)
-      return errno_status("cannot look at its BPF programs, which takes CAP_SYS_ADMIN");
-    if (program && std::string_view(info_of(program).name).starts_with("tidegate_")) return program;
+absl::StatusOr<Fd> Hook::own_program() const {
+  Chain chain(*this);
+  TIDEGATE_TRY(chain.read_ids());
+  for (const Entry& entry : chain.entries()) {
+    if (Fd program = open_own_program(entry.id)) return program;
   }
   return Fd();
 }
 
-// libbpf refuses options whose padding is not zero, so these two sizes end with the last field that is used.
-bpf_tc_hook clsact_of(const Hook& hook) {
-  return {.sz = offsetof(bpf_tc_hook, parent),
-          .ifindex = hook.device,
-          .attach_point = hook.side == Hook::Side::kIncoming ? BPF_TC_INGRESS : BPF_TC_EGRESS};
-}
-
-bpf_tc_opts own_filter() {
-  return {.sz = offsetof(bpf_tc_opts, priority) + sizeof kFirstPriority,
-          .handle = kFilterHandle,
-          .priority = kFirstPriority};
-}
-
-absl::Status attach_at_clsact(const Hook& hook, const Fd& program) {
-  bpf_tc_hook clsact = clsact_of(hook);
-  if (bpf_tc_hook_create(&clsact) != 0 && errno != EEXIST)
-    return errno_status("the kernel has neither tcx nor clsact");
-  bpf_tc_opts filter = own_filter();
-  filter.prog_fd = program.get();
-  filter.flags = BPF_TC_F_REPLACE;
-  if (bpf_tc_attach(&clsact, &filter) != 0)
-    return errno_status("cannot add a tc filter of priority 1, which filters of other kinds must leave free");
-  return absl::OkStatus();
-}
-
-}  // namespace
-
-std::uint32_t id_of(const Fd& program) { return info_of(program).id; }
-
-absl::Status Hook::attach(const Fd& program) const {
-  if (!has_tcx(*this)) return attach_at_clsact(*this, program);
-  TIDEGATE_ASSIGN(const Fd earlier, find_at_tcx(*this));
-  const struct bpf_prog_attach_opts options{.sz = sizeof options,
-                                            .flags = earlier ? BPF_F_REPLACE : kAttachFirst,
-                                            .replace_prog_fd = earlier ? earlier.get() : 0};
-  if (bpf_prog_attach_opts(program.get(), device, tcx_type(*this), &options) != 0)
-    return errno_status("cannot attach at tcx");
-  return absl::OkStatus();
-}
-
-absl::StatusOr<std::uint32_t> Hook::attached_id() const {
-  if (has_tcx(*this)) {
-    TIDEGATE_ASSIGN(const Fd program, find_at_tcx(*this));
-    return program ? id_of(program) : 0;
-  }
-  const bpf_tc_hook clsact = clsact_of(*this);
-  bpf_tc_opts filter = own_filter();
-  return bpf_tc_query(&clsact, &filter) == 0 ? filter.prog_id : 0;
-}
-
 absl::Status Hook::detach() const {
-  TIDEGATE_ASSIGN(const std::uint32_t id, attached_id());
-  if (id == 0) return absl::OkStatus();
-  const bpf_tc_hook clsact = clsact_of(*this);
-  const bpf_tc_opts filter = own_filter();
-  const int error = has_tcx(*this)
-                        ? bpf_prog_detach2(Fd(bpf_prog_get_fd_by_id(id)).get(), device, tcx_type(*this))
-                        : bpf_tc_detach(&clsact, &filter);
-  return error == 0 ? absl::OkStatus() : errno_status("cannot detach");
+  Chain chain(*this);
+  TIDEGATE_TRY(chain.read());
+  return chain.remove_own(0);
 }
 
 }  // namespace tidegate::attach

@@ -9,23 +9,25 @@ namespace tidegate::attach {
 
 // The place where a program sees the packets that come in at one device, or those that go out. It is tcx, or
 // clsact before Linux 6.6. Either way the device itself keeps the program and its maps, so they stay when the
-// process ends, with no file system to mount.
+// process ends.
 struct Hook {
   enum class Side : std::uint8_t { kIncoming, kOutgoing };
 
-  // Puts the program before all others, or in one step in place of an earlier one of tidegate's.
-  [[nodiscard]] absl::Status attach(const Fd& program) const;
+  // Puts the program before all others, in one step in place of an earlier one of tidegate's. If it is there
+  // already, but behind another, it is moved, and `stand_in` takes its packets for those few milliseconds.
+  [[nodiscard]] absl::Status attach(const Fd& program, const Fd& stand_in) const;
 
-  // The kernel's number for the program of tidegate's that is attached here, or 0.
-  [[nodiscard]] absl::StatusOr<std::uint32_t> attached_id() const;
+  // The kernel's number for the program that runs first, whoever's it is, or 0.
+  [[nodiscard]] std::uint32_t first_id() const;
 
-  // Removes that program, if there is one, and no other.
+  // No descriptor if tidegate has no program here.
+  [[nodiscard]] absl::StatusOr<Fd> own_program() const;
+
+  // Removes tidegate's programs, and no other.
   [[nodiscard]] absl::Status detach() const;
 
   int device = 0;
   Side side = Side::kIncoming;
 };
-
-[[nodiscard]] std::uint32_t id_of(const Fd& program);
 
 }  // namespace tidegate::attach

@@ -53,7 +53,7 @@ void KernelCores::turn(absl::FunctionRef<bool(bool has_reminders)> trusts_clock)
   shared_.turned_at = now;
   active_.clear();
   for (CoreMemory& core : program_.cores) {
-    if (core.steps.load() != 0) active_.push_back(&core);
+    if (core.steps.load() != 0 || core.departures.get() != 0) active_.push_back(&core);
   }
 }
 
@@ -108,8 +108,7 @@ void KernelCores::note_owner(GroupId slot, const GroupLimits& limits) {
 // readings, but bills none twice.
 void KernelCores::note_collected(CapId cap) {
   if (cap >= kKernelCaps) return;
-  UsageNotes::Cap& notes = shared_.usage.caps[cap];
-  notes.collected = totals(cap).forwarded + notes.released.get();
+  shared_.usage.caps[cap].collected = totals(cap).forwarded;
 }
 
 void KernelCores::note_all_collected(Instant now) {
@@ -140,7 +139,8 @@ std::uint64_t KernelCores::sum(Published<std::uint64_t> CoreMemory::* counter) c
 KernelPath::Totals KernelCores::totals() const {
   Totals totals{.unknown_passed_packets = sum(&CoreMemory::unknown_passed_packets),
                 .unknown_passed_bytes = sum(&CoreMemory::unknown_passed_bytes),
-                .unpoliced_packets = sum(&CoreMemory::unpoliced_packets)};
+                .unpoliced_packets = sum(&CoreMemory::unpoliced_packets),
+                .billing_doubts = shared_.billing_doubts};
   for (const CoreMemory* const core : active_)
     totals.last_packet = std::max(totals.last_packet, core->last_packet.get());
   return totals;

@@ -40,7 +40,6 @@ class KernelCores : public KernelPath {
 
   // For the thread that reads the TAPs.
   void set_crowded(bool is_crowded) { is_crowded_.update(is_crowded); }
-  void count_released(CapId cap, std::uint32_t bytes) { shared_.usage.caps[cap].released.add(bytes); }
 
   void share(Bucket* buckets) override {
     program_.map_over(buckets, std::as_bytes(std::span(shared_.buckets)));

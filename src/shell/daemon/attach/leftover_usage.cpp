@@ -7,6 +7,7 @@
 
 #include "daemon/attach/exits.h"
 #include "daemon/attach/hook.h"
+#include "daemon/attach/pins.h"
 
 namespace tidegate::attach {
 namespace {
@@ -18,24 +19,10 @@ struct Mapping {
   std::span<Item> items;
 };
 
-std::vector<Fd> maps_of(const Fd& program) {
-  std::array<std::uint32_t, 8> ids{};
-  bpf_prog_info info{};
-  info.nr_map_ids = ids.size();
-  info.map_ids = reinterpret_cast<std::uintptr_t>(ids.data());
-  std::uint32_t bytes = sizeof info;
-  bpf_obj_get_info_by_fd(program.get(), &info, &bytes);
-  std::vector<Fd> maps;
-  for (const std::uint32_t id : ids) {
-    if (id != 0) maps.emplace_back(bpf_map_get_fd_by_id(id));
-  }
-  return maps;
-}
-
 // The program's map whose items have that size. It has no items if there is none.
 template <typename Item>
 Mapping<Item> map_array_of(const Fd& program) {
-  for (const Fd& map : maps_of(program)) {
+  for (const Fd& map : open_maps_of(program)) {
     bpf_map_info info{};
     std::uint32_t info_bytes = sizeof info;
     if (bpf_obj_get_info_by_fd(map.get(), &info, &info_bytes) != 0 || info.value_size != sizeof(Item))
@@ -55,7 +42,7 @@ std::vector<Usage> uncollected(const UsageNotes& notes, std::span<const CoreMemo
     const UsageNotes::Cap& note = notes.caps[cap];
     const CapId payer = note.parent == kNoGroup ? cap : cap_id(note.parent, direction_of(cap));
     if (note.serial == 0 || payer >= kKernelCaps) continue;
-    bytes[payer] += note.released.get() - note.collected;
+    bytes[payer] -= note.collected;
     for (const CoreMemory& core : cores) bytes[payer] += core.credits[cap].forwarded.get();
   }
   std::vector<Usage> usage;
@@ -83,9 +70,9 @@ std::optional<LeftoverUsage> take_from(const Fd& program) {
 
 std::optional<LeftoverUsage> take_leftover_usage() {
   for (const Device& device : list_devices().value_or(std::vector<Device>{})) {
-    const std::uint32_t id = Hook{device.index, Hook::Side::kOutgoing}.attached_id().value_or(0);
-    if (id == 0) continue;
-    if (std::optional<LeftoverUsage> found = take_from(Fd(bpf_prog_get_fd_by_id(id)))) return found;
+    const absl::StatusOr<Fd> program = Hook{device.index, Hook::Side::kOutgoing}.own_program();
+    if (!program.ok() || !*program) continue;
+    if (std::optional<LeftoverUsage> found = take_from(*program)) return found;
   }
   return std::nullopt;
 }

@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "base/status.h"
+#include "daemon/attach/pins.h"
 #include "net/secrets.h"
 #include "packet/table_arena.h"
 
@@ -29,7 +30,7 @@ constexpr std::uint32_t kMostOwnAddresses = 65'536;
 absl::Status refusal(std::string_view what) {
   if (errno != EPERM) return errno_status(what);
   return absl::PermissionDeniedError(std::string(what) +
-                                     ": attaching takes root, or CAP_SYS_ADMIN and CAP_NET_ADMIN");
+                                     ": attaching takes root, or CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN");
 }
 
 absl::StatusOr<Fd> make_map(bpf_map_type type, const char* name, std::uint32_t key_bytes,
@@ -60,7 +61,7 @@ int print_program_warnings(libbpf_print_level level, const char* format, va_list
              : 0;
 }
 
-absl::Status load_code(Program& program, const Fd& core_map) {
+absl::Status load_code(Program& program) {
   libbpf_set_print(print_program_warnings);
   const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
       bpf_object__open_mem(tidegate_bpf_start, tidegate_bpf_end - tidegate_bpf_start, nullptr),
@@ -69,7 +70,7 @@ absl::Status load_code(Program& program, const Fd& core_map) {
   const auto use = [&](const char* name, const Fd& map) {
     return bpf_map__reuse_fd(bpf_object__find_map_by_name(object.get(), name), map.get()) == 0;
   };
-  if (!use(".bss", program.shared_map) || !use("cores", core_map) ||
+  if (!use(".bss", program.shared_map) || !use("cores", program.core_map) ||
       !use("own_addresses", program.own_address_map) || bpf_object__load(object.get()) != 0) {
     return refusal("the kernel refuses the BPF program");
   }
@@ -81,6 +82,8 @@ absl::Status load_code(Program& program, const Fd& core_map) {
   program.outgoing = take("tidegate_out");
   program.ethernet_exit = take("tidegate_exit");
   program.ip_exit = take("tidegate_ipexit");
+  program.incoming_stand_in = take("tidegate_no_in");
+  program.outgoing_stand_in = take("tidegate_no_out");
   program.reminder_filter = take("tidegate_remind");
   program.returning = take("tidegate_back");
   return absl::OkStatus();
@@ -94,22 +97,31 @@ absl::StatusOr<Program> Program::load() {
   Program program;
   TIDEGATE_ASSIGN(program.shared_map,
                   make_map(BPF_MAP_TYPE_ARRAY, "tidegate_shared", 4, sizeof(SharedMemory), 1));
-  TIDEGATE_ASSIGN(const Fd core_map,
+  TIDEGATE_ASSIGN(program.core_map,
                   make_map(BPF_MAP_TYPE_ARRAY, "tidegate_cores", 4, sizeof(CoreMemory), cores));
   TIDEGATE_ASSIGN(program.own_address_map,
                   make_map(BPF_MAP_TYPE_HASH, "tidegate_own", sizeof(OwnAddress), 1, kMostOwnAddresses));
-  TIDEGATE_TRY(load_code(program, core_map));
+  TIDEGATE_TRY(load_code(program));
 
   TIDEGATE_ASSIGN(void* const shared, map_memory(program.shared_map, sizeof(SharedMemory), kTableBytes));
   TIDEGATE_ASSIGN(void* const first_core,
-                  map_memory(core_map, cores * sizeof(CoreMemory), alignof(CoreMemory)));
+                  map_memory(program.core_map, cores * sizeof(CoreMemory), alignof(CoreMemory)));
   program.shared = static_cast<SharedMemory*>(shared);
   program.cores = {static_cast<CoreMemory*>(first_core), static_cast<std::size_t>(cores)};
   for (CoreMemory& core : program.cores) core.random = random_seed();
+  program.shared->note_tag = static_cast<std::uint8_t>(id_of(program.incoming));
   std::construct_at(&program.shared->bulletin);
   std::construct_at(&program.shared->deadlines);
   table_arena::open(program.shared->table, program.shared->blocks_outside_table);
   return program;
+}
+
+absl::Status Program::pin() const {
+  for (const Fd* const code :
+       {&incoming, &outgoing, &ethernet_exit, &ip_exit, &incoming_stand_in, &outgoing_stand_in, &returning})
+    TIDEGATE_TRY(pin_program(*code));
+  TIDEGATE_TRY(pin_map(shared_map));
+  return pin_map(core_map);
 }
 
 void Program::map_over(void* address, std::span<const std::byte> part) const {

@@ -15,17 +15,23 @@ struct Program {
   // A process can load only one, before it makes any address table. Its memory is never unmapped.
   [[nodiscard]] static absl::StatusOr<Program> load();
 
+  // Lets a later process open the programs and maps: see pins.h.
+  [[nodiscard]] absl::Status pin() const;
+
   // Maps a part of `shared` a second time, in place of what is at `address`.
   void map_over(void* address, std::span<const std::byte> part) const;
 
-  Fd incoming;         // For what comes in at a device that faces the members.
-  Fd outgoing;         // For what goes out there.
-  Fd ethernet_exit;    // For what goes out of any other Ethernet device.
-  Fd ip_exit;          // For what goes out of a device that carries bare IP, such as a tunnel.
+  Fd incoming;           // For what comes in at a device that faces the members.
+  Fd outgoing;           // For what goes out there.
+  Fd ethernet_exit;      // For what goes out of any other Ethernet device.
+  Fd ip_exit;            // For what goes out of a device that carries bare IP, such as a tunnel.
+  Fd incoming_stand_in;  // These two pass only the machine's own packets.
+  Fd outgoing_stand_in;
   Fd returning;        // For what the daemon writes to a TAP.
   Fd reminder_filter;  // For the socket that takes the reminders.
 
   Fd shared_map;
+  Fd core_map;
   Fd own_address_map;  // A set of OwnAddress.
   SharedMemory* shared = nullptr;
   std::span<CoreMemory> cores;

@@ -22,6 +22,8 @@ inline constexpr std::size_t kTableBytes = std::size_t{128} << 20U;
 inline constexpr std::size_t kHandovers = 16'384;
 inline constexpr std::size_t kReleases = 4096;
 inline constexpr std::size_t kUnpaidSources = 16'384;
+inline constexpr std::size_t kNoteSerials = 128;
+inline constexpr std::size_t kExits = 4096;
 
 static_assert(sizeof(AddressIndex) == 9600, "both compilers must lay the table out alike: update the number");
 
@@ -86,6 +88,7 @@ struct Origin {
   std::uint32_t device;
   std::uint32_t mark;
   std::uint32_t priority;
+  CapId paid_source;    // To be billed too, if it was going out.
   Direction direction;  // Of the cap that it has to pay.
   bool is_incoming;     // Otherwise it was going out of the device.
 };
@@ -117,8 +120,19 @@ struct Release {
 
   std::atomic<std::uint32_t> state;
   bool marks_congestion;
+  CapId cap;  // That it has paid. 0 if the kernel is not to bill it.
   Origin origin;
   Instant deadline;
+};
+
+// What the daemon and the programs tell each other of the queues behind one device's outgoing hook.
+struct ExitState {
+  static constexpr std::uint32_t kWhole = 65'536;
+
+  Published<std::uint16_t> surcharge;   // In parts of kWhole: see QueueSurcharge.
+  Published<bool> is_traced;            // The programs find out for every packet whether it was taken.
+  Published<bool> is_used;              // A member's packet has come since the daemon last looked.
+  std::atomic<std::uint32_t> refusals;  // Traced packets that were not taken, ever.
 };
 
 // The key of the map of the machine's own addresses.
@@ -137,13 +151,12 @@ struct OwnAddress {
 // What the next daemon needs, beside the cores' counters, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or CoreMemory, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0001;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0002;
 
   struct Cap {
     std::uint64_t serial;  // These two are its slot's, as in GroupLimits.
     GroupId parent;
-    Published<std::uint64_t> released;  // Bytes that have passed by way of the daemon, ever.
-    std::uint64_t collected;            // Of those and of the bytes that the cores have forwarded.
+    std::uint64_t collected;  // Of the bytes that the cores have billed.
   };
 
   std::uint64_t layout;   // 0 before the first collection, and once a successor has taken the rest.
@@ -176,13 +189,17 @@ struct SharedMemory {
 
   std::atomic<std::uint64_t> reminders_come;  // A filter on their socket counts them.
   std::array<std::uint32_t, kTaps> tap_devices;
+  std::uint8_t note_tag;  // Tells the notes of this daemon's programs from those of the last.
   std::array<Published<bool>, 4096> may_be_own;  // By an address's hash. It saves most look-ups in that map.
+
+  alignas(64) std::array<ExitState, kExits> exits;  // By the device's index. Some may share one.
+  std::atomic<std::uint64_t> billing_doubts;        // As in ServerCounters.
 
   alignas(64) std::atomic<std::uint32_t> next_handover;
   std::array<Handover, kHandovers> handovers;
   std::array<Release, kReleases> releases;
 
-  // The sources of the latest packets for the machine's own addresses. See bpf/unpaid.h.
+  // The sources of the latest packets for the machine's own addresses. See bpf/notes.h.
   alignas(64) std::atomic<std::uint32_t> next_unpaid_source;
   std::array<Address, kUnpaidSources> unpaid_sources;
 
@@ -204,14 +221,22 @@ struct CoreMemory {
     Drawing drawing;
     LaneNotes notes;
     Published<std::uint64_t> unsent;
+    std::uint32_t surcharge_due;  // In parts of ExitState::kWhole of a packet.
+  };
+  struct Departure {
+    std::uint64_t note;
+    std::uint32_t device;
   };
   struct Shadow {
     ShadowPacket packet;
     std::uint32_t segments;
   };
 
-  std::atomic<std::uint64_t> steps;  // Odd while the core decides a packet.
-  Published<bool> is_lost;           // The look-up in hand has given up.
+  std::atomic<std::uint64_t> steps;     // Odd while the core decides a packet.
+  Published<bool> is_lost;              // The look-up in hand has given up.
+  Published<bool> is_tracing;           // The next packet is the copy of one that has paid.
+  std::uint64_t notes;                  // That it has written for paid packets.
+  Published<std::uint64_t> departures;  // Packets that it has had to bill.
   std::uint64_t random;
   Instant wall_checked_at;  // When the core last found that the wall clock had not jumped.
 
@@ -224,6 +249,7 @@ struct CoreMemory {
   Published<std::uint64_t> unknown_passed_bytes;
   Published<std::uint64_t> unpoliced_packets;
 
+  std::array<Departure, kNoteSerials> last_departures;  // By the note's serial.
   CoreQueue<Arrival, 4096> arrivals;
   CoreQueue<Shadow, 2048> shadows;
   std::array<Credit, kKernelCaps> credits;

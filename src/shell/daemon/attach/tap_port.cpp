@@ -36,6 +36,13 @@ bool has_passed(Release& release) {
   return state == Release::kPassed;
 }
 
+// 0 if the kernel has no counter for it.
+CapId payer_in_kernel(const Charge& charge) {
+  const CapId cap = charge.source != kNoGroup ? cap_id(charge.source, Direction::kEgress)
+                                              : cap_id(charge.destination, Direction::kIngress);
+  return group_of(cap) != kNoGroup && cap < kKernelCaps ? cap : 0;
+}
+
 }  // namespace
 
 TapPort::TapPort(Taps taps, ServerHost& host, KernelCores& kernel)
@@ -118,16 +125,20 @@ Instant TapPort::deadline_of(const TakenPacket& packet) {
   return deadline >= latest || worker_.may_leave_late(now, packet.header, wait) ? latest : deadline;
 }
 
+// The kernel bills a packet as it leaves the machine, so the worker bills only what the kernel cannot.
 void TapPort::send() {
   for (Leaving& leaving : leaving_) {
-    if (!leaving.packet.bytes.empty())
-      leaving.release = &taps_.write(leaving.packet, leaving.marks_congestion, deadline_of(leaving.packet));
+    leaving.charge = worker_.postpone(leaving.packet.header);
+    if (leaving.packet.bytes.empty()) continue;
+    leaving.release = &taps_.write(leaving.packet, payer_in_kernel(leaving.charge), leaving.marks_congestion,
+                                   deadline_of(leaving.packet));
   }
   for (const Leaving& leaving : leaving_) {
     const bool has_left = leaving.release != nullptr && has_passed(*leaving.release);
     (has_left ? counters_.forwarded : counters_.cancelled).add(1);
-    if (has_left) kernel_.count_released(leaving.packet.cap, leaving.packet.header.length);
-    if (!has_left) worker_.count_unsent(leaving.packet.header);
+    const bool kernel_bills = has_left && payer_in_kernel(leaving.charge) != 0;
+    worker_.settle(kernel_bills ? Charge{kNoGroup, kNoGroup, leaving.charge.length} : leaving.charge,
+                   has_left);
     taps_.finish(leaving.packet);
   }
   leaving_.clear();

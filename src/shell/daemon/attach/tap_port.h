@@ -26,6 +26,7 @@ class TapPort {
   struct Leaving {
     TakenPacket packet;
     bool marks_congestion = false;
+    Charge charge;
     Release* release = nullptr;  // Null unless it has been written.
   };
 

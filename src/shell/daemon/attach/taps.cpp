@@ -83,7 +83,7 @@ absl::Status Taps::make(Tap tap) {
   if (ioctl(fd.get(), TUNSETIFF, &request) != 0 || ioctl(fd.get(), TUNSETOFFLOAD, offloads) != 0)
     return errno_status("cannot make the device " + name_of(server_, tap));
   TIDEGATE_ASSIGN(const int device, bring_up(any_socket_, request));
-  TIDEGATE_TRY((Hook{device, Hook::Side::kIncoming}.attach(*returning_)));
+  TIDEGATE_TRY((Hook{device, Hook::Side::kIncoming}.attach(*returning_, Fd())));
   shared_->tap_devices[tap] = device;
   taps_[tap] = std::move(fd);
   return absl::OkStatus();
@@ -141,10 +141,11 @@ void Taps::note_read(Handover& handover) {
   lately_read_.pop_front();
 }
 
-Release& Taps::write(TakenPacket& packet, bool marks_congestion, Instant deadline) {
+Release& Taps::write(TakenPacket& packet, CapId payer, bool marks_congestion, Instant deadline) {
   const std::uint32_t index = next_release_++ % kReleases;
   Release& release = shared_->releases[index];
   release.marks_congestion = marks_congestion;
+  release.cap = payer;
   release.origin = packet.origin;
   release.deadline = deadline;
   release.state = Release::kPending;

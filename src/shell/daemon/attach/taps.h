@@ -38,8 +38,8 @@ class Taps {
   bool read(std::size_t most, std::vector<TakenPacket>& packets);
 
   // Sends a packet back. The kernel drops it unless it reaches its hook by the deadline, and says so in the
-  // result. That is reused after kReleases more calls.
-  [[nodiscard]] Release& write(TakenPacket& packet, bool marks_congestion, Instant deadline);
+  // result, which is reused after kReleases more calls. It bills `payer` if the packet leaves the machine.
+  [[nodiscard]] Release& write(TakenPacket& packet, CapId payer, bool marks_congestion, Instant deadline);
 
   // Call it for each packet, once it has passed its hook or been dropped. Later ones may then overtake it.
   void finish(const TakenPacket& packet) { --shared_->caps[packet.cap].away; }

@@ -46,6 +46,7 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
 struct Toll {
   Direction direction;
   bool is_incoming;
+  CapId paid_source = 0;
 };
 
 // A TAP takes only Ethernet frames. The kernel removes the header again when the packet returns to its
@@ -70,15 +71,15 @@ struct Toll {
   if (std::uint32_t free = Handover::kFree; !handover.state.compare_exchange_strong(free, Handover::kFilling))
     return kDrop;
   handover.age = 0;
-  handover.packet = {
-      .member = frame.member(toll.direction),
-      .origin = {packet.ifindex, packet.mark, packet.priority, toll.direction, toll.is_incoming},
-      .cap = cap,
-      .length = frame.header.length,
-      .places = places_in(state.tap.get(), frame),
-      .link_bytes = link_bytes,
-      .is_offloaded = packet.gso_size != 0,
-      .markable = frame.header.markable};
+  handover.packet = {.member = frame.member(toll.direction),
+                     .origin = {packet.ifindex, packet.mark, packet.priority, toll.paid_source,
+                                toll.direction, toll.is_incoming},
+                     .cap = cap,
+                     .length = frame.header.length,
+                     .places = places_in(state.tap.get(), frame),
+                     .link_bytes = link_bytes,
+                     .is_offloaded = packet.gso_size != 0,
+                     .markable = frame.header.markable};
   ++state.away;
   state.unread += handover.packet.places;
   handover.state.store(Handover::kSent);

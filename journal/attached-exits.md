@@ -1,0 +1,48 @@
+# Where an attached server charges, and where it bills
+
+## The problem
+
+At first one hook did both. Five expected failures showed what that misses. A bill included all that the router dropped afterwards. A stalled queue emptied on top of a full second. A tc filter erased the note by which translated packets paid. A new port of a bridge forwarded without a program. And a program that was put in front took the caps away for good.
+
+## The options
+
+These were only reasoned about. The second was built.
+
+| | charge and bill at the exit | charge at the entry, bill at the exit |
+| --- | --- | --- |
+| The note carries | the source address, as NAT changes it. IPv6 needs a ring | a cap |
+| If the note is lost, or the packet meets no exit program | the cap is passed | the cap holds, and the bill is too low |
+| A flood over its cap costs | routing, and entries in the connection tracker | a look-up |
+| Packets that wait for ARP | are no problem | must pay again |
+| The machine's own addresses | need not be known | must be |
+
+The first is the simpler, and I began by preferring it. But frames that are not plain IP cannot carry a safe note, `bpf_redirect_peer()` skips every exit, and each device of the machine would have had to be guarded as closely as the attached ones. Every such hole would be a hole in the cap.
+
+## The note
+
+| field | why not |
+| --- | --- |
+| The mark | It is the operator's |
+| `tc_index` | Any filter that accepts the packet overwrites it, and it has 16 bits |
+| The priority, the queue number | Routing and tunnels overwrite them |
+| The flow hash | ECMP and the choice of a transmit queue go by it |
+| The connection tracker's entry | Only programs under the GPL may read it |
+
+That left the delivery time: 64 bits that forwarding has kept since Linux 5.18, also through fragments. The kernel allows it only on plain IP, and clears it on local delivery, so tunnels and wrapped frames keep `tc_index`.
+A mirror copies the note too, which would have doubled the bill. So a note has a serial, and each core remembers the device by which its last 128 left.
+
+## Queues
+
+No program runs behind a qdisc, short of tracing the whole kernel. But `bpf_clone_redirect()` returns the qdisc's verdict, so sending a copy tells whether the packet was taken. The head is copied each time, so it is done in full only after a sign of trouble, as [the relay does](kernel-queues.md).
+
+When a packet leaves stays unknown. The relay's rule needs each cap's backlog, and the only safe bound on that is the whole queue: 1,000 packets in a slow class would have stopped every cap under 22 Mbps on that device. The surcharge goes by the age of the oldest byte instead, which is exact for a queue that keeps its order, and too low where one class stalls among busy ones.
+Discarding that part of all packets would have hurt caps with room. Charging it through prices would have touched the tokens too. So the exit picks that part of each cap's packets, and those pay for the rest from the lane, or are dropped.
+
+## A program in front
+
+The kernel sends no notice, so the daemon asks every 4 ms. A program can be in a chain only once. A second copy of ours would have doubled the time to load, and charged twice while both were attached. A stand-in of 600 instructions that passes only the machine's own packets needs neither.
+
+## What failed
+
+With the decision inlined at each of its five uses, the verifier took 1,086,701 instructions and 12 s, and then refused three nested calls for their 528 bytes of stack. With three exported steps that the programs call in turn, it takes 11,400 instructions and 65 ms a program.
+A destructor that ended the core's step crashed clang 19's BPF back end. A plain function does not.

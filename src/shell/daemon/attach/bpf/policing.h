@@ -1,0 +1,176 @@
+#pragma once
+
+#include "daemon/attach/bpf/core_policer.h"
+#include "daemon/attach/bpf/detour.h"
+#include "daemon/attach/bpf/look_up.h"
+#include "daemon/attach/bpf/pause.h"
+
+// Has one end of a packet pay its caps.
+namespace tidegate::attach {
+
+// Cores spend nothing once the control thread has not run for this long. That bounds the error of a slewed
+// clock to 2 ms.
+inline constexpr Duration kLongestSilence = 20ms;
+
+// What this core has found out about one packet.
+struct Outcome {
+  Verdict verdict = Verdict::kHold;  // kHold hands it to the daemon.
+  bool may_draw = false;
+  bool needs_lanes = false;  // They have yet to give the verdict.
+  bool unused = false;
+  CapId cap = 0;  // 0 if it is not known.
+};
+
+// What a program is to return and, with kGoOn, the cap that the packet has paid, if any.
+struct Payment {
+  int action = kDrop;
+  CapId cap = 0;
+};
+
+// The kernel's verifier checks an exported function once, where it would follow any other along every path of
+// its caller. It understands only C's types, so structs go in and out as plain words. All else is inlined.
+// A chain of calls has 512 bytes of stack, so only a program itself may call police_in_lanes().
+extern "C" {
+struct FrameWords {
+  unsigned long words[sizeof(Frame) / sizeof(long)];
+};
+
+[[gnu::noinline]] int parse_frame(__sk_buff* packet, FrameWords* frame) {
+  return static_cast<int>(frame == nullptr ? Content::kMalformed
+                                           : parse(*packet, reinterpret_cast<Frame&>(*frame)));
+}
+
+[[gnu::noinline]] unsigned look_up_slot(unsigned family, unsigned long high, unsigned long low) {
+  CoreMemory* const core = this_core();
+  return core == nullptr ? kUnknownSlot : look_up(*core, {static_cast<Family>(family), high, low});
+}
+
+[[gnu::noinline]] int police_in_lanes(FrameWords* words, unsigned cap, int may_draw) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || words == nullptr) return static_cast<int>(Verdict::kDrop);
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  const bool would_be_cut = places_in(tap_for(cap), frame) > 1;
+  return static_cast<int>(
+      CorePolicer(*core, core->last_packet.get(), may_draw != 0, would_be_cut).police(frame, cap));
+}
+}
+
+namespace {
+
+FrameWords* words_of(Frame& frame) { return reinterpret_cast<FrameWords*>(&frame); }
+
+Content read(Packet& packet, Frame& frame) {
+  return static_cast<Content>(parse_frame(&packet, words_of(frame)));
+}
+
+GroupId slot_of(const Address& member) {
+  return look_up_slot(static_cast<unsigned>(member.family), member.high, member.low);
+}
+
+// The deadlines are read first: a later one says nothing of the table or the credit that was there before it.
+Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, GroupId known_slot) {
+  const Clock clock = Clock::read();
+  const Instant latest = clock.latest();
+  const Bulletin& bulletin = shared().bulletin;
+  core.last_packet.set(clock.now);
+  const bool is_current = !may_have_paused(core, clock.now) && latest < bulletin.serves_until.get() &&
+                          latest < bulletin.uncapped_until.get();
+  const bool may_draw = is_current && clock.since_turn < kLongestSilence &&
+                        latest < shared().deadlines.until.load() &&
+                        latest < shared().deadlines.large_until.load();
+
+  const GroupId slot = known_slot != kNoGroup ? known_slot : slot_of(frame.member(direction));
+  const CapId cap = slot == kUnknownSlot || slot == kNoGroup ? 0 : cap_id(slot, direction);
+  if (slot != kUnknownSlot && bulletin.is_open(latest)) {
+    core.unpoliced_packets.add(1);
+    return {.verdict = Verdict::kForward, .may_draw = may_draw, .cap = cap};
+  }
+  if (slot == kUnknownSlot || (slot == kNoGroup && !is_current)) return {};
+  if (slot == kNoGroup) {
+    core.unknown_passed_packets.add(1);
+    core.unknown_passed_bytes.add(frame.header.length);
+    return {Verdict::kForward};
+  }
+  if (!is_current || wrapped_at(shared().caps, cap).away.load() != 0)
+    return {.may_draw = may_draw, .cap = cap};
+  if (may_draw && try_spend(core, cap, frame.header.length))
+    return {.verdict = Verdict::kForward, .may_draw = may_draw, .cap = cap};
+  return {.may_draw = may_draw, .needs_lanes = true, .cap = cap};
+}
+
+int carry_out(Packet& packet, CoreMemory& core, const Frame& frame, Toll toll, Outcome outcome) {
+  if (outcome.verdict == Verdict::kDrop) {
+    core.dropped_packets.add(1);
+    return kDrop;
+  }
+  if (outcome.verdict == Verdict::kHold) {
+    const int action = hand_over(packet, frame, toll, outcome.cap, outcome.may_draw);
+    if (action != kDrop) return action;
+    core.overflowed_packets.add(1);
+    wrapped_at(core.accounts, outcome.cap).unsent.add(frame.header.length);
+    return kDrop;
+  }
+  mark_congestion(packet, frame);
+  core.passed_packets.add(1);
+  return kGoOn;
+}
+
+}  // namespace
+
+extern "C" {
+[[gnu::noinline]] unsigned long decide_by_credit(FrameWords* words, unsigned direction, unsigned known_slot) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || words == nullptr) return std::bit_cast<unsigned long>(Outcome{Verdict::kDrop});
+  return std::bit_cast<unsigned long>(
+      try_credit(*core, reinterpret_cast<Frame&>(*words), static_cast<Direction>(direction), known_slot));
+}
+
+// For any verdict but kForward.
+[[gnu::noinline]] int drop_hold_or_mark(__sk_buff* packet, FrameWords* words, unsigned long toll,
+                                        unsigned long outcome) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || words == nullptr) return kDrop;
+  return carry_out(*packet, *core, reinterpret_cast<Frame&>(*words), std::bit_cast<Toll>(toll),
+                   std::bit_cast<Outcome>(outcome));
+}
+}
+
+namespace {
+
+// Looks the member up, unless its slot is given. Meanwhile the daemon sees this core busy: see GracePeriod.
+[[gnu::always_inline]] Outcome decide(CoreMemory& core, Frame& frame, Direction direction,
+                                      GroupId known_slot = kNoGroup) {
+  // An exchange, so that either the daemon sees that, or this core sees what the daemon has changed.
+  const std::uint64_t steps = core.steps.load();
+  core.steps.exchange(steps + 1);
+  auto outcome =
+      std::bit_cast<Outcome>(decide_by_credit(words_of(frame), static_cast<unsigned>(direction), known_slot));
+  if (outcome.needs_lanes)
+    outcome.verdict = static_cast<Verdict>(police_in_lanes(words_of(frame), outcome.cap, outcome.may_draw));
+  core.steps.store(steps + 2);
+  return outcome;
+}
+
+[[gnu::always_inline]] Payment police(Packet& packet, CoreMemory& core, Frame& frame, Toll toll) {
+  const Outcome outcome = decide(core, frame, toll.direction);
+  if (outcome.verdict == Verdict::kForward) {
+    core.passed_packets.add(1);
+    return {kGoOn, outcome.cap};
+  }
+  return {drop_hold_or_mark(&packet, words_of(frame), std::bit_cast<unsigned long>(toll),
+                            std::bit_cast<unsigned long>(outcome)),
+          outcome.cap};
+}
+
+// Has a packet that has paid `cap` pay `bytes` more. It cannot wait for that, and must be dropped if it
+// fails.
+[[gnu::always_inline]] bool try_pay_again(CoreMemory& core, Frame& frame, CapId cap, std::uint32_t bytes) {
+  const std::uint32_t length = std::exchange(frame.header.length, bytes);
+  const Verdict verdict = decide(core, frame, direction_of(cap), group_of(cap)).verdict;
+  frame.header.length = length;
+  if (verdict == Verdict::kHold) wrapped_at(core.accounts, cap).unsent.add(length);
+  return passes(verdict);
+}
+
+}  // namespace
+}  // namespace tidegate::attach

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "net/fd.h"
+
+// A daemon must open the programs and maps that an earlier one has left on the devices. Opening one by its
+// number takes CAP_SYS_ADMIN. So if a BPF file system is mounted at /run/tidegate/bpf, each is also *pinned*
+// there under its number, and opening that file takes no privilege.
+namespace tidegate::attach {
+
+// The kernel's number for a program.
+[[nodiscard]] std::uint32_t id_of(const Fd& program);
+
+// Fails unless this process can open tidegate's programs in one of the two ways.
+[[nodiscard]] absl::Status check_can_open_programs();
+
+// Each does nothing if there is no such file system.
+[[nodiscard]] absl::Status pin_program(const Fd& program);
+[[nodiscard]] absl::Status pin_map(const Fd& map);
+void unpin_all_but_own();  // Those that this process has pinned stay.
+
+// No descriptor if that program is gone, or is not tidegate's.
+[[nodiscard]] Fd open_own_program(std::uint32_t id);
+
+// Of a program of tidegate's. It leaves out the ones that it cannot open.
+[[nodiscard]] std::vector<Fd> open_maps_of(const Fd& program);
+
+}  // namespace tidegate::attach

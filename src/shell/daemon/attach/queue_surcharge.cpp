@@ -1,0 +1,43 @@
+#include "daemon/attach/queue_surcharge.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace tidegate::attach {
+namespace {
+
+// A working link keeps packets no longer, and that fits in the 1% by which a strict cap may be passed.
+constexpr double kFreeSeconds = 0.002;
+
+// Something must still enter a slow queue, or nothing would show that it has recovered.
+constexpr double kLargestPart = 15.0 / 16;
+
+}  // namespace
+
+void QueueSurcharge::follow(Instant now, std::uint64_t sent, std::uint64_t backlog) {
+  const Instant since = std::exchange(followed_at_, now);
+  // A queue that has been replaced counts from zero, and one that drops old packets seems to lose some.
+  const double entered = static_cast<double>(sent - std::min(sent, std::exchange(sent_, sent))) +
+                         static_cast<double>(backlog) - static_cast<double>(std::exchange(backlog_, backlog));
+  if (since != kLongAgo && entered > 0) {
+    const Mark last = marks_.back();
+    marks_.push_back({last.entered + entered, last.worth + to_seconds(now - since) * (1 - part())});
+  }
+
+  while (!peaks_.empty() && peaks_.front().at + 1s < now) peaks_.pop_front();
+  const double part = std::min(worth_of_backlog(), kLargestPart);
+  if (part <= kFreeSeconds) return;
+  while (!peaks_.empty() && peaks_.back().part <= part) peaks_.pop_back();
+  peaks_.push_back({now, part});
+}
+
+double QueueSurcharge::worth_of_backlog() {
+  const double oldest = marks_.back().entered - static_cast<double>(backlog_);
+  while (marks_.size() > 1 && marks_[1].entered <= oldest) marks_.pop_front();
+  if (marks_.size() == 1) return 0;
+  const double gone = std::max(0.0, oldest - marks_[0].entered) / (marks_[1].entered - marks_[0].entered);
+  return marks_.back().worth - std::lerp(marks_[0].worth, marks_[1].worth, gone);
+}
+
+}  // namespace tidegate::attach

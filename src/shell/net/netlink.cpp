@@ -1,0 +1,60 @@
+#include "net/netlink.h"
+
+#include <linux/netlink.h>
+#include <linux/rtnetlink.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "net/fd.h"
+
+namespace tidegate::netlink {
+
+std::string attribute(std::uint16_t type, const std::string& value) {
+  return bytes_of(rtattr{static_cast<std::uint16_t>(sizeof(rtattr) + value.size()), type}) + value;
+}
+
+std::string_view find_attribute(std::string_view attributes, std::uint16_t type) {
+  while (true) {
+    const auto header = value_of<rtattr>(attributes);
+    if (header.rta_len < sizeof header || header.rta_len > attributes.size()) return {};
+    if ((header.rta_type & NLA_TYPE_MASK) == type)
+      return attributes.substr(sizeof header, header.rta_len - sizeof header);
+    attributes.remove_prefix(std::min<std::size_t>(RTA_ALIGN(header.rta_len), attributes.size()));
+  }
+}
+
+std::string request(std::uint16_t type, std::uint16_t flags, const std::string& body) {
+  return bytes_of(nlmsghdr{.nlmsg_len = static_cast<std::uint32_t>(sizeof(nlmsghdr) + body.size()),
+                           .nlmsg_type = type,
+                           .nlmsg_flags = static_cast<std::uint16_t>(NLM_F_REQUEST | flags)}) +
+         body;
+}
+
+absl::Status dump(std::uint16_t type, const std::string& body,
+                  absl::FunctionRef<void(std::string_view)> take) {
+  constexpr const char* kWhat = "cannot read a list of the kernel's";
+  const Fd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const std::string question = request(type, NLM_F_DUMP, body);
+  if (!kernel || send(kernel.get(), question.data(), question.size(), 0) < 0) return errno_status(kWhat);
+
+  std::array<char, 32'768> buffer;  // The kernel's datagrams are no longer than this.
+  while (true) {
+    const ssize_t size = TEMP_FAILURE_RETRY(recv(kernel.get(), buffer.data(), buffer.size(), 0));
+    if (size < 0) return errno_status(kWhat);
+    for (std::string_view rest(buffer.data(), size); !rest.empty();) {
+      const auto header = value_of<nlmsghdr>(rest);
+      if (header.nlmsg_len < sizeof header || header.nlmsg_len > rest.size())
+        return absl::DataLossError(kWhat);
+      const std::string_view entry = rest.substr(sizeof header, header.nlmsg_len - sizeof header);
+      if (header.nlmsg_type == NLMSG_DONE || header.nlmsg_type == NLMSG_ERROR)
+        return absl::ErrnoToStatus(-value_of<int>(entry), kWhat);
+      take(entry);
+      rest.remove_prefix(std::min<std::size_t>(NLMSG_ALIGN(header.nlmsg_len), rest.size()));
+    }
+  }
+}
+
+}  // namespace tidegate::netlink

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "absl/functional/function_ref.h"
+#include "absl/status/status.h"
+
+// Messages to and from the kernel's routing socket: see rtnetlink(7).
+namespace tidegate::netlink {
+
+template <typename T>
+[[nodiscard]] std::string bytes_of(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+// Missing bytes read as zeros.
+template <typename T>
+[[nodiscard]] T value_of(std::string_view bytes) {
+  T value{};
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof value);
+  return value;
+}
+
+[[nodiscard]] inline std::string_view text_of(std::string_view bytes) {
+  return bytes.substr(0, bytes.find('\0'));
+}
+
+// The value's size must be a multiple of four.
+[[nodiscard]] std::string attribute(std::uint16_t type, const std::string& value);
+
+// Empty if there is none.
+[[nodiscard]] std::string_view find_attribute(std::string_view attributes, std::uint16_t type);
+
+[[nodiscard]] std::string request(std::uint16_t type, std::uint16_t flags, const std::string& body);
+
+// Asks for a list, such as RTM_GETLINK, and calls `take` with the body of each entry.
+[[nodiscard]] absl::Status dump(std::uint16_t type, const std::string& body,
+                                absl::FunctionRef<void(std::string_view)> take);
+
+// The same for a list whose entries, like the request, are a Header and then attributes.
+template <typename Header>
+[[nodiscard]] absl::Status list(std::uint16_t type, const Header& header, const auto& take) {
+  return dump(type, bytes_of(header), [&](std::string_view entry) {
+    if (entry.size() >= sizeof(Header)) take(value_of<Header>(entry), entry.substr(sizeof(Header)));
+  });
+}
+
+}  // namespace tidegate::netlink

@@ -1,0 +1,190 @@
+"""What becomes of a packet between an attached server's verdict and the wire, and what is billed for it.
+
+Usage: test_attach_exits.py TIDEGATE_PROGRAM [TEST]
+"""
+import json
+import socket
+import sys
+import time
+import unittest
+
+from attached_router import MEMBERS, NEIGHBOUR, OUTSIDE, skip_without_bpf
+from network import enter_own_namespaces, eventually, run
+from test_attach import CAP, LENGTH, STRICT, Flow, RouterTest, fullest_second, socket_pair
+
+
+def slow_down(device, rate):
+    run(f"tc qdisc add dev {device} root handle 1: htb default 1", "router")
+    run(f"tc class add dev {device} parent 1: classid 1:1 htb rate {rate}", "router")
+
+
+def speed_up(device):
+    run(f"tc class change dev {device} parent 1: classid 1:1 htb rate 1gbit burst 1m", "router")
+
+
+def masquerade():
+    run(["nft", "table ip nat { chain out { type nat hook postrouting priority 100; masquerade; }; }"],
+        "router")
+
+
+class Bills(RouterTest):
+    def gap_seconds(self):
+        intervals = json.loads(self.router.tidegate("usage acme --from 1h --json"))["intervals"]
+        return sum(gap["seconds"] for interval in intervals for gap in interval["gaps"])
+
+    def test_does_not_bill_what_the_firewall_drops(self):
+        self.lay("10Gbps")
+        run(["nft", "table ip own { chain through { type filter hook forward priority 0; "
+             f"ip saddr {NEIGHBOUR} drop; }}; }}"], "router")
+        with Flow(MEMBERS[0], CAP) as passed, Flow(NEIGHBOUR, CAP):
+            time.sleep(0.2)
+        self.expect_bill("egress", passed)
+
+    def test_does_not_bill_what_has_waited_for_the_daemon_and_has_no_route(self):
+        self.lay()
+        run(f"ip route add blackhole {OUTSIDE[1]}", "router")
+        with Flow(MEMBERS[0], CAP) as passed, Flow(MEMBERS[1], CAP):
+            time.sleep(1)
+        self.expect_bill("egress", passed)
+
+    def test_does_not_bill_a_source_for_what_a_second_members_cap_drops(self):
+        self.lay(cap=None)
+        self.router.write_region(["lan0", "wan0"])
+        self.router.start_server()
+        self.router.tidegate(f"group set acme --cap 1Gbps --members {MEMBERS[0]} --wait")
+        self.router.tidegate(f"group set shop --cap 20Mbps --members {OUTSIDE[0]} --wait")
+        with Flow(MEMBERS[0], 3 * CAP) as flow:
+            time.sleep(2)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+        self.assertEqual(self.billed("ingress", "shop"), self.billed("egress"))
+
+    def test_does_not_bill_what_a_full_queue_refuses(self):
+        self.lay("10Gbps")
+        for device, direction in (("wan0", "egress"), ("lan0", "ingress")):
+            slow_down(device, "1mbit")
+            with Flow(MEMBERS[0], 4 * CAP, inwards=device == "lan0") as flow:
+                time.sleep(1)
+                speed_up(device)
+                time.sleep(0.3)
+            self.assertLess(len(flow.times), 0.7 * flow.sent)
+            self.expect_bill(direction, flow)
+
+    def test_a_loss_that_it_could_not_trace_is_a_gap(self):
+        self.lay("10Gbps")
+        time.sleep(3)  # Until the gap of the start has closed.
+        before = self.gap_seconds()
+        with Flow(MEMBERS[0], CAP) as flow:
+            time.sleep(1)
+        self.expect_bill("egress", flow)
+        self.assertEqual(self.gap_seconds(), before)
+        run("tc qdisc add dev wan0 root pfifo limit 0", "router")
+        with Flow(MEMBERS[0], CAP) as lost:
+            time.sleep(1)
+        eventually(lambda: self.gap_seconds() > before, 20)
+        self.assertLess(self.billed("egress"), LENGTH * (len(flow.times) + lost.sent / 10))
+
+    @unittest.expectedFailure
+    def test_known_issue_does_not_bill_what_a_queue_takes_and_drops_later(self):
+        self.lay("10Gbps")
+        slow_down("wan0", "1mbit")
+        run("tc qdisc add dev wan0 parent 1:1 pfifo limit 1000", "router")
+        with Flow(MEMBERS[0], CAP) as flow:
+            time.sleep(0.3)
+            run("tc qdisc delete dev wan0 root", "router")
+        self.expect_bill("egress", flow)
+
+    def test_bills_a_mirrored_packet_once(self):
+        self.lay("10Gbps")
+        run("ip link add mirror0 up type veth peer name mirror1", "router")
+        run("ip link set mirror1 up", "router")
+        run("tc qdisc add dev lan0 clsact", "router")
+        run("tc filter add dev lan0 ingress u32 match u32 0 0 action mirred egress mirror dev mirror0",
+            "router")
+        time.sleep(0.5)  # For the daemon to see the device.
+        with Flow(MEMBERS[0], CAP) as flow:
+            time.sleep(0.5)
+        self.expect_bill("egress", flow)
+
+    def test_bills_the_fragments_that_the_firewall_puts_together_and_makes_anew(self):
+        self.lay("10Gbps")
+        run(["nft", "table inet own { chain through { type filter hook forward priority 0; "
+             "ct state new accept; }; }"], "router")
+        size, sent = 4000, 0
+        for member, header in zip(MEMBERS, (20, 48)):
+            sender, receiver = socket_pair(member, False, socket.SOCK_DGRAM)
+            with sender, receiver:
+                sender.sendto(bytes(size), receiver.getsockname())
+                receiver.settimeout(10)
+                self.assertEqual(len(receiver.recv(size)), size)
+            sent += 8 + size + 3 * header
+        eventually(lambda: self.billed("egress") >= sent, 20)
+        self.assertEqual(self.billed("egress"), sent)
+
+
+class Queues(RouterTest):
+    def expect_cap_behind_a_stall(self, device, seconds):
+        slow_down(device, "1mbit")
+        with Flow(MEMBERS[0], 2 * CAP, inwards=device == "lan0") as flow:
+            time.sleep(seconds)
+            speed_up(device)
+            recovered = time.time() + 1
+            time.sleep(2.5)
+        self.expect_full_cap(flow)
+        self.expect_full_cap(flow, since=recovered)
+        self.expect_bill("ingress" if device == "lan0" else "egress", flow)
+        run(f"tc qdisc delete dev {device} root", "router")
+
+    def test_keeps_the_cap_behind_a_queue_that_stalls(self):
+        self.lay()
+        self.expect_cap_behind_a_stall("lan0", 0.7)
+
+    def test_keeps_the_cap_behind_the_queue_of_a_lower_device(self):
+        self.lay()
+        run("ip link add upper up link wan0 type macvlan", "router")
+        run(f"ip route add {OUTSIDE[0]} dev upper", "router")
+        time.sleep(1.5)  # For the daemon to see the device.
+        self.expect_cap_behind_a_stall("wan0", 0.1)
+
+    def test_a_slow_queue_costs_a_cap_with_room_nothing(self):
+        self.lay("10Gbps")
+        slow_down("wan0", "15mbit")
+        with Flow(MEMBERS[0], CAP) as flow:
+            time.sleep(1)
+            speed_up("wan0")
+            time.sleep(1)
+        self.assertGreater(len(flow.times), 0.99 * flow.sent)
+
+    @unittest.expectedFailure
+    def test_known_issue_keeps_the_cap_behind_a_class_that_stalls_while_others_flow(self):
+        self.lay()
+        slow_down("lan0", "1mbit")
+        run("tc class add dev lan0 parent 1: classid 1:2 htb rate 10gbit burst 1m", "router")
+        run("tc filter add dev lan0 parent 1: protocol ipv6 u32 match u32 0 0 classid 1:2", "router")
+        self.router.tidegate(f"group set acme --members {MEMBERS[0]} --wait")
+        with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow, Flow(MEMBERS[1], 5 * CAP, inwards=True):
+            time.sleep(0.5)
+            speed_up("lan0")
+            time.sleep(1.2)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
+    def test_keeps_the_cap_when_packets_have_waited_for_arp(self):
+        self.lay()
+        run("sysctl -w net.ipv4.neigh.wan0.unres_qlen_bytes=10000000", "router")
+        for translate in (lambda: None, masquerade):
+            translate()
+            run("sysctl -w net.ipv4.conf.eth0.arp_ignore=8", "internet")
+            run("ip neighbour flush dev wan0", "router")
+            with Flow(MEMBERS[0], 2 * CAP) as flow:
+                time.sleep(0.5)
+                run("sysctl -w net.ipv4.conf.eth0.arp_ignore=0", "internet")
+                time.sleep(2)
+            self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+            self.assertGreater(fullest_second(flow), 0.8 * CAP)
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program = sys.argv.pop(1)
+    unittest.main()
