@@ -48,3 +48,6 @@ target_link_libraries(rehearsal_bench PRIVATE tidegate_rehearsal)
 find_package(CLI11 REQUIRED)
 add_executable(owner_bench owner/main.cpp owner/limit.cpp owner/owner_rig.cpp owner/recording.cpp)
 target_link_libraries(owner_bench PRIVATE tidegate_session tidegate_net tidegate_scenario CLI11::CLI11)
+
+add_executable(shards_bench shards/main.cpp shards/trial.cpp)
+target_link_libraries(shards_bench PRIVATE tidegate_daemon tidegate_scenario CLI11::CLI11)
