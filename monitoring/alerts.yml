@@ -84,6 +84,15 @@ groups:
           summary: Server {{ $labels.instance }} cannot keep up with its packets.
           runbook: docs/monitoring.md#tidegateserveroverloaded
 
+      - alert: TidegateAllocatorOverloaded
+        expr: max without (thread) (tidegate_allocator_slice_thread_busy_ratio) > 0.85
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: Allocator {{ $labels.instance }} has a slice thread that is nearly full.
+          runbook: docs/monitoring.md#tidegateallocatoroverloaded
+
       - alert: TidegateUsageAtRisk
         expr: |
           increase(tidegate_telemetry_storage_errors_total[5m]) > 0

@@ -65,10 +65,12 @@ int run(int argc, char** argv) {
   app.add_option("--only", only, "The comparisons to make")->check(CLI::IsMember({"threads", "allocators"}));
   app.add_option("--seed", trial.seed, "Of the traffic");
   app.add_option("--servers", trial.servers, "Each is a thread")->check(CLI::Range(1, 1024));
-  CLI::Option* const caps = app.add_option("--caps", trial.caps, "Only play so many caps, once")
-                                ->check(CLI::Range(1U, kMostCaps));
+  CLI::Option* const caps =
+      app.add_option("--caps", trial.caps, "Only play so many caps, once")->check(CLI::Range(1U, kMostCaps));
   app.add_option("--allocators", trial.allocators)->check(CLI::Range(1, 9))->needs(caps);
-  app.add_option("--threads", trial.threads, "Of each")->check(CLI::Range(1U, kMostSliceThreads))->needs(caps);
+  app.add_option("--threads", trial.threads, "Of each")
+      ->check(CLI::Range(1U, kMostSliceThreads))
+      ->needs(caps);
   CLI11_PARSE(app, argc, argv);
   if (trial.caps > 0) return play_and_print(trial).emptiest_second < 0.9 ? 1 : 0;
   const auto with = [&](std::uint16_t allocators, std::uint32_t threads) {

@@ -132,7 +132,8 @@ class Server {
 
   void count(Instant now, GroupId group, const Decision& decision) {
     const Duration judged = now - setting_.start - kWarmUp;
-    if (passes(decision.verdict) && judged >= 0s && judged < kLength - kWarmUp) ++forwarded[group][judged / kBin];
+    if (passes(decision.verdict) && judged >= 0s && judged < kLength - kWarmUp)
+      ++forwarded[group][judged / kBin];
   }
 
   const Setting& setting_;
@@ -161,7 +162,8 @@ struct Allocator {
 
   void renew(Instant now, const OwnerRoute& own) {
     const Instant until = now + kLeaseLength;
-    service.set_owner_lease(now, {.ballot = own.ballot, .shards = own.shards, .until = until, .vouched_until = until});
+    service.set_owner_lease(
+        now, {.ballot = own.ballot, .shards = own.shards, .until = until, .vouched_until = until});
     service.tick(now);
     transport->flush();
   }
@@ -182,7 +184,8 @@ Setting draw_setting(const Trial& trial, scenario::Random& random) {
   }
   for (std::uint16_t index = 0; index < trial.allocators; ++index)
     setting.owners.push_back({.ballot = Ballot{kMaxNodeIndex} + index, .shards = {}, .round_trip = 200us});
-  for (ShardId shard = 0; shard < kShards.count; ++shard) setting.owners[shard % trial.allocators].shards.set(shard);
+  for (ShardId shard = 0; shard < kShards.count; ++shard)
+    setting.owners[shard % trial.allocators].shards.set(shard);
   return setting;
 }
 
@@ -190,13 +193,15 @@ void deal_traffic(const Setting& setting, scenario::Random& random, std::deque<S
   for (GroupId group = 1; group < setting.limits.size(); ++group) {
     const std::uint64_t units = setting.limits[group].caps[0].bits_per_second / kUnit.bits_per_second;
     for (std::size_t i = 0; i < kCarriers; ++i) {
-      std::vector<GroupId>& traffic = servers[random.below(static_cast<std::uint32_t>(servers.size()))].traffic;
+      std::vector<GroupId>& traffic =
+          servers[random.below(static_cast<std::uint32_t>(servers.size()))].traffic;
       traffic.insert(traffic.end(), units, group);
     }
   }
 }
 
-Outcome judge(const Setting& setting, const std::deque<Server>& servers, const std::deque<Allocator>& allocators) {
+Outcome judge(const Setting& setting, const std::deque<Server>& servers,
+              const std::deque<Allocator>& allocators) {
   const double seconds = to_seconds(kLength - kWarmUp);
   Outcome outcome{.emptiest_second = 1};
   for (const Server& server : servers) {
@@ -205,7 +210,8 @@ Outcome judge(const Setting& setting, const std::deque<Server>& servers, const s
   }
   for (GroupId group = 1; group < setting.limits.size(); ++group) {
     Bins sum{};
-    for (const Server& server : servers) std::ranges::transform(sum, server.forwarded[group], sum.begin(), std::plus());
+    for (const Server& server : servers)
+      std::ranges::transform(sum, server.forwarded[group], sum.begin(), std::plus());
     for (const auto* bin = sum.begin(); bin + 1s / kBin <= sum.end(); ++bin) {
       const double bits = 8.0 * kPacketBytes * std::reduce(bin, bin + 1s / kBin);
       const double part = bits / static_cast<double>(setting.limits[group].caps[0].bits_per_second);

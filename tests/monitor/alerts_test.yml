@@ -66,6 +66,17 @@ tests:
         eval_time: 3m
         exp_samples: [{labels: '{alertname="TidegateRegionUnhealthy"}', value: 1}]
 
+  - name: one allocator has a full thread, and another only a busy one
+    interval: 5s
+    input_series:
+      - {series: 'tidegate_allocator_slice_thread_busy_ratio{instance="a0",thread="0"}', values: 0.1x40}
+      - {series: 'tidegate_allocator_slice_thread_busy_ratio{instance="a0",thread="1"}', values: 0.95x40}
+      - {series: 'tidegate_allocator_slice_thread_busy_ratio{instance="a1",thread="0"}', values: 0.6x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="TidegateAllocatorOverloaded",instance="a0"}', value: 1}]
+
   - name: one server in every kind of trouble
     interval: 5s
     input_series:

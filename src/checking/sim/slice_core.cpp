@@ -7,6 +7,7 @@ namespace tidegate::sim {
 
 void SliceCore::start(SliceThread& work) {
   work_ = &work;
+  pacer_ = RoundPacer(kAllocatorRoundGap);
   used_before_ = processor_.time_used();
 }
 
@@ -56,6 +57,7 @@ void SliceCore::wake(std::uint32_t tag) {
   add(Processor::Lane::kTimer, [this](Instant now) {
     work_->tick(now);
     armed_for_ = kNever;
+    processor_.stall(std::max(now, pacer_.next_round(now, work_->next_deadline())) - now);
   });
 }
 

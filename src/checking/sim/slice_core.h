@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "daemon/round_pacer.h"
 #include "session/threads/slice_thread.h"
 #include "sim/process.h"
 
@@ -39,6 +40,7 @@ class SliceCore final : public Outbox, private Sleeper {
   Duration used_before_{};  // Its last start.
   SliceThread* work_ = nullptr;
   std::vector<std::pair<Processor::Lane, Step>> backlog_;  // What came during a pause.
+  RoundPacer pacer_{kAllocatorRoundGap};
   Instant armed_for_ = kNever;
   std::uint32_t timer_ = 0;  // The tag of the one timer event that still counts.
 };

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "admin/allocator_list.h"
@@ -90,6 +91,25 @@ Json describe_servers(const Overview& overview) {
   return servers;
 }
 
+Json numbers_of(ShardSet shards, ShardMap map) {
+  Json numbers = Json::array();
+  for (ShardId shard = 0; shard < map.count; ++shard) {
+    if (shards[shard]) numbers.push_back(shard);
+  }
+  return numbers;
+}
+
+void add_shards(const FleetStatus& fleet, Json& allocator) {
+  const auto found =
+      std::ranges::find(fleet.replicas, parse_node_id(allocator["id"].get<std::string>()), &FleetReplica::id);
+  const FleetReplica replica = found == fleet.replicas.end() ? FleetReplica{} : *found;
+  allocator["shards"] = numbers_of(replica.shards, fleet.shards);
+  Json& threads = allocator["slice_threads"] = Json::array();
+  for (const FleetThread& thread : replica.threads)
+    threads.push_back({{"shards", numbers_of(thread.shards, fleet.shards)},
+                       {"busy", std::round(1000 * thread.busy) / 1000}});
+}
+
 std::vector<std::string> problems_of(const Overview& overview, const Json& allocators, const Json& servers) {
   std::vector<std::string> problems = overview.host_problems;
   const std::string self = to_string(overview.fleet.self);
@@ -172,6 +192,7 @@ Json describe(const Overview& overview) {
   Json allocators = describe_allocators(overview.region, overview.consensus.members, overview.introduced);
   // Only a leader says which replicas are healthy.
   for (Json& allocator : allocators) allocator["health_known"] = overview.fleet.leader.has_value();
+  for (Json& allocator : allocators) add_shards(overview.fleet, allocator);
   const Json servers = describe_servers(overview);
   const std::vector<std::string> problems = problems_of(overview, allocators, servers);
   return {{"healthy", problems.empty()},
@@ -179,6 +200,7 @@ Json describe(const Overview& overview) {
           {"replica", to_string(overview.fleet.self)},
           {"leader", name_or_null(overview.fleet.leader)},
           {"slice_owner", name_or_null(overview.fleet.owner)},
+          {"shards", overview.fleet.shards.count},
           {"version", overview.fleet.version},
           {"groups", overview.groups},
           {"members", overview.members},

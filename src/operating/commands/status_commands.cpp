@@ -12,13 +12,51 @@ namespace {
 
 constexpr std::size_t kServersAlwaysShown = 16;
 
+// Such as "0-7,16".
+std::string as_ranges(const std::vector<int>& numbers) {
+  std::vector<std::string> ranges;
+  for (auto first = numbers.begin(); first != numbers.end();) {
+    auto last = first;
+    while (last + 1 != numbers.end() && last[1] == *last + 1) ++last;
+    ranges.push_back(last == first ? std::to_string(*first) : fmt::format("{}-{}", *first, *last));
+    first = last + 1;
+  }
+  return fmt::format("{}", fmt::join(ranges, ","));
+}
+
+std::string shards_of(const Json& holder) { return as_ranges(holder.value("shards", std::vector<int>{})); }
+
+std::string as_percent(double busy) { return fmt::format("{:.0f}%", 100 * busy); }
+
 TextTable allocator_rows(const Json& status) {
-  TextTable rows{{"ALLOCATOR", "ADDRESS", "STATE", "HEALTHY", "ROLE"}};
+  TextTable rows{{"ALLOCATOR", "ADDRESS", "STATE", "HEALTHY", "ROLE", "SHARDS", "THREADS", "BUSIEST"}};
   for (const Json& allocator : status.at("allocators")) {
     const std::string healthy = allocator.at("healthy") == true ? "yes" : "no";
+    const Json threads = allocator.value("slice_threads", Json::array());
+    std::size_t used = 0;
+    double busiest = 0;
+    for (const Json& thread : threads) {
+      used += thread.at("shards").empty() ? 0 : 1;
+      busiest = std::max(busiest, thread.at("busy").get<double>());
+    }
     rows.push_back({cell(allocator.at("id")), cell(allocator.at("address")), cell(allocator.at("state")),
                     status.at("leader").is_null() ? "unknown" : healthy,
-                    allocator.at("id") == status.at("leader") ? "leader" : ""});
+                    allocator.at("id") == status.at("leader") ? "leader" : "", shards_of(allocator),
+                    used == 0 ? "" : fmt::format("{} of {}", used, threads.size()),
+                    used == 0 ? "" : as_percent(busiest)});
+  }
+  return rows;
+}
+
+TextTable thread_rows(const Json& status) {
+  TextTable rows{{"ALLOCATOR", "THREAD", "SHARDS", "BUSY"}};
+  for (const Json& allocator : status.at("allocators")) {
+    const Json threads = allocator.value("slice_threads", Json::array());
+    for (std::size_t i = 0; i < threads.size(); ++i) {
+      if (threads[i].at("shards").empty()) continue;
+      rows.push_back({cell(allocator.at("id")), std::to_string(i), shards_of(threads[i]),
+                      as_percent(threads[i].at("busy"))});
+    }
   }
   return rows;
 }
@@ -57,11 +95,13 @@ void print_status(const Json& status, bool all) {
     print("On trial: a server without a lease forwards everything.\n");
   print(fmt::format("\n{}\n{}", align_columns(allocator_rows(status)),
                     describe_servers(status.at("servers"), all)));
+  if (all) print("\n" + align_columns(thread_rows(status)));
 }
 
 void add_status(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("status", "Show the health of a region's allocators and servers");
-  const auto* all = command.add_flag("--all")->description("List the healthy servers of a large region too");
+  const auto* all =
+      command.add_flag("--all")->description("Also list slice threads, and a large region's healthy servers");
   const auto* check =
       command.add_flag("--check")->description("Exit with code 1 unless the region is healthy");
   command.callback([all, check, target = add_target_options(command)] {

@@ -15,6 +15,7 @@
 #include "node/loss_guard.h"
 #include "node/region_filter.h"
 #include "node/restart_bound.h"
+#include "node/slice_loads.h"
 #include "node/write_gate.h"
 #include "session/service.h"
 
@@ -140,6 +141,9 @@ class AllocatorNode::Parts {
     if (now < next_placement_check) return;
     next_placement_check = now + kPlacementCheckGap;
     replica.set_well_placed(lease.is_near_most_servers(now));
+    wire::SliceLoad load = SliceLoads::measure(now, slices);
+    slice_loads.note(id, load);
+    lease.set_slice_load(std::move(load));
     share_reach(now);
     Duration lag{};
     for (ShardId shard = 0; shard < slices.shards().count; ++shard)
@@ -226,6 +230,7 @@ class AllocatorNode::Parts {
   Attester attester;
   RestartBound restart_bound;
   SliceService slices;
+  SliceLoads slice_loads;
   AllocatorFilter filter;
   LossGuard loss_guard;
 
@@ -300,6 +305,8 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
   parts.lease.set_index(parts.replica.applied_index());
   if (message.has_lease()) parts.lease.receive(now, from, message.lease());
   if (message.has_slice()) parts.lease.note_other_work(now);
+  if (message.lease().presence().has_slice_load())
+    parts.slice_loads.note(from, message.lease().presence().slice_load());
   if (message.lease().has_attestation_request())
     parts.attester.answer(now, from, message.lease().attestation_request());
   if (message.lease().has_attestation() && from.role == Role::kAllocator) {
@@ -443,7 +450,9 @@ FleetStatus AllocatorNode::status(Instant now) const {
     fleet.replicas.push_back({replica, age(now, peer.heard), peer.is_serving(now), peer.version,
                               parts.lease.reach().missed_by(now, replica),
                               peer.trusts_disk && peer.is_serving(now), owners.owned_by(replica)});
+    parts.slice_loads.describe(fleet.replicas.back());
   }
+  fleet.shards = parts.slices.shards();
   const auto most = std::ranges::max_element(
       fleet.replicas, {}, [](const FleetReplica& replica) { return replica.shards.count(); });
   if (most != fleet.replicas.end() && most->shards.any()) fleet.owner = most->id;

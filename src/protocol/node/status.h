@@ -58,6 +58,12 @@ struct FleetServer {
   bool disk_fails = false;
 };
 
+// One of the threads that a replica may use for slices.
+struct FleetThread {
+  ShardSet shards;
+  double busy = 0;  // The part of a core that those took in the last second or so.
+};
+
 // A replica, as one replica sees it.
 struct FleetReplica {
   NodeId id;
@@ -67,6 +73,7 @@ struct FleetReplica {
   std::vector<NodeId> missed;  // Servers that it is out of touch with, and another replica is not.
   bool trusts_disk = false;    // False for this one, which has its own word for that.
   ShardSet shards;             // That it owns, if this replica is in touch with it.
+  std::vector<FleetThread> threads;
 };
 
 struct FleetStatus {
@@ -77,6 +84,7 @@ struct FleetStatus {
   std::vector<FleetServer> servers;
   std::vector<FleetReplica> replicas;
   std::vector<NodeId> awaited;  // A joining replica gets no vote until it reaches these servers.
+  ShardMap shards;
 };
 
 }  // namespace tidegate

@@ -5,6 +5,11 @@
 #include "base/check.h"
 
 namespace tidegate {
+namespace {
+
+constexpr int kReviewsInMean = 5;
+
+}  // namespace
 
 SliceService::SliceService(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {
   own_thread_.emplace(self_, 0, keepers_, outbox_);
@@ -104,8 +109,11 @@ void SliceService::measure(Instant now) {
     const double busy = to_seconds(used - std::exchange(time_used_[id], used)) / seconds;
     busy_for_work.push_back(busy / std::max(work_of_threads[id], 1.0));
   }
-  for (ShardId shard = 0; shard < map_.count; ++shard)
-    records_[shard].busy = work_of_shards[shard] * busy_for_work[places[shard]];
+  for (ShardId shard = 0; shard < map_.count; ++shard) {
+    Record& record = records_[shard];
+    record.busy = work_of_shards[shard] * busy_for_work[places[shard]];
+    record.mean_busy += (record.busy - record.mean_busy) / kReviewsInMean;
+  }
 }
 
 void SliceService::place(Instant now) {
@@ -114,7 +122,7 @@ void SliceService::place(Instant now) {
     const ShardLoad present = load(now, shard);
     // A thread that is stuck would look idle, and be given the others' shards.
     if (present.lag > ThreadPlacement::kReviewGap) return;
-    shards.push_back({present.thread, present.busy, present.owned});
+    shards.push_back({present.thread, records_[shard].busy, present.owned});
   }
   placement_.review(shards, host_->thread_count());
   for (ShardId shard = 0; shard < map_.count; ++shard) {
@@ -131,7 +139,7 @@ ShardLoad SliceService::load(Instant now, ShardId shard) const {
   const ShardMailbox& mailbox = keepers_[shard].mailbox();
   return {.owned = records_[shard].ballot != 0,
           .thread = mailbox.thread(),
-          .busy = records_[shard].busy,
+          .busy = records_[shard].mean_busy,
           .lag = now - std::min(now, mailbox.waiting_since())};
 }
 

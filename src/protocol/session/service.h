@@ -14,7 +14,7 @@ namespace tidegate {
 struct ShardLoad {
   bool owned = false;
   SliceThreadId thread = 0;
-  double busy = 0;  // The part of a core that it has lately used.
+  double busy = 0;  // The part of a core that it has used in the last second or so.
   Duration
       lag{};  // For how long its thread has left the node's word unread. Milliseconds, unless it is stuck.
 };
@@ -75,7 +75,8 @@ class SliceService {
   struct Record {
     Ballot ballot = 0;
     std::uint64_t work = 0;  // Its messages and entries until the last review.
-    double busy = 0;
+    double busy = 0;         // Since the review before that.
+    double mean_busy = 0;
   };
 
   void post(Instant now, ShardId shard, ShardMailbox::Content content);

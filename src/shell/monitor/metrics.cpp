@@ -152,11 +152,27 @@ void add_packets(Exposition& out, const NodeCounters& counters, const ServerCoun
   out.add(server.out_of_service_packets, {{"cause", "out_of_service"}});
 }
 
+void add_own_shards(Exposition& out, const FleetStatus& fleet) {
+  const auto found = std::ranges::find(fleet.replicas, fleet.self, &FleetReplica::id);
+  const FleetReplica self = found == fleet.replicas.end() ? FleetReplica{} : *found;
+  out.gauge("allocator_shard_owned", "1 if this replica owns the shard.");
+  for (ShardId shard = 0; shard < fleet.shards.count; ++shard)
+    out.add(self.shards.test(shard), {{"shard", std::to_string(shard)}});
+  out.gauge("allocator_slice_thread_shards", "How many of those are on each thread.");
+  for (std::size_t i = 0; i < self.threads.size(); ++i)
+    out.add(self.threads[i].shards.count(), {{"thread", std::to_string(i)}});
+  out.gauge("allocator_slice_thread_busy_ratio",
+            "The part of a core that they used in the last second or so.");
+  for (std::size_t i = 0; i < self.threads.size(); ++i)
+    out.add(self.threads[i].busy, {{"thread", std::to_string(i)}});
+}
+
 void add_fleet(Exposition& out, const FleetStatus& fleet) {
   out.gauge("allocator_leader", "1 if this replica orders configuration changes.")
       .add(fleet.leader == fleet.self);
-  out.gauge("allocator_owner", "1 if this replica owns the slices, which takes a majority.")
+  out.gauge("allocator_owner", "1 if this replica owns the most shards, which takes a majority.")
       .add(fleet.owner == fleet.self);
+  add_own_shards(out, fleet);
   out.gauge("fleet_servers", "Servers in the roster.").add(fleet.servers.size());
   out.gauge("fleet_server_leased", "1 if an active server holds a lease, as far as this replica knows.");
   for (const FleetServer& server : fleet.servers) {

@@ -271,6 +271,7 @@ void LeaseService::announce(Instant now) {
   presence.set_version(version_);
   presence.set_takes_offers(takes_offers_ && leave_by_ == kNever);
   presence.set_trusts_disk(trusts_disk_);
+  if (slice_load_.threads() > 0) *presence.mutable_slice_load() = slice_load_;
   presence.set_placement(has_caught_up() && leave_by_ == kNever ? placement_ : 0);
   if (presence.serving()) {
     std::vector<NodeId> unreached = roster_.servers();

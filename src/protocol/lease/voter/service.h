@@ -59,6 +59,9 @@ class LeaseService {
   // For how long the slowest thread of its shards has been stuck. Other replicas take over if that lasts.
   void set_slice_lag(Duration lag) { slice_lag_ = lag; }
   void note_other_work(Instant now) { stalls_.note(now); }
+
+  // It only passes this on to the other replicas.
+  void set_slice_load(wire::SliceLoad load) { slice_load_ = std::move(load); }
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
@@ -133,6 +136,7 @@ class LeaseService {
   lease::Placement placement_ = 0;
   bool has_stragglers_ = false;
   bool takes_offers_ = false;
+  wire::SliceLoad slice_load_;
   Instant next_placement_;
   Instant leave_by_ = kNever;
 };
