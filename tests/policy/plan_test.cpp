@@ -16,7 +16,8 @@ class PlanStory : public testing::Test {
 
   // `load` is a part of the cap.
   Claim& offer(double load, Reach reach = Reach::kNear) {
-    return claims.emplace_back(Claim{.demand = {.rate = load * cap(), .noise = 0.01}, .reach = reach});
+    return claims.emplace_back(
+        Claim{.demand = {.rate = load * cap(), .noise = 0.01}, .reach = reach, .is_asking = true});
   }
 
   // Carries plans out until they stand.
@@ -67,14 +68,32 @@ TEST_F(PlanStory, AThinFlowGetsNoSliceWhileThePoolIsSwampedHoweverLowTheReports)
   EXPECT_EQ(slice(0), 0);
 }
 
-TEST_F(PlanStory, ThinSlicesOfACapThatWasJustFullLeaveThePoolWhatItIsAskedFor) {
+TEST_F(PlanStory, ThinSlicesGoBackToAPoolThatWasJustFullOrShort) {
   for (int server = 0; server < 5; ++server) offer(0.05).demand.lump = 0.001 * cap();
-  situation.was_full_lately = true;
-  situation.pooled = {.rate = 0.1 * cap()};
-  situation.asked = {.rate = 0.6 * cap()};
-  EXPECT_FALSE(settle().fairness.full);
-  EXPECT_GT(all_slices(), 0);
+  for (bool* const reason : {&situation.was_full_lately, &situation.was_pressed_lately}) {
+    settle();
+    ASSERT_GT(all_slices(), 0.25);
+    *reason = true;
+    EXPECT_FALSE(settle().fairness.full);
+    EXPECT_EQ(all_slices(), 0);
+    *reason = false;
+  }
+}
+
+TEST_F(PlanStory, ThinSlicesLeaveThePoolWhatNoReportExplains) {
+  for (int server = 0; server < 5; ++server) offer(0.05).demand.lump = 0.001 * cap();
+  settle();
+  situation.pooled = {.rate = 0.6 * cap()};
+  settle();
+  EXPECT_GT(all_slices(), 0.25);
   EXPECT_LT(all_slices(), 0.4);
+}
+
+TEST_F(PlanStory, AThinFlowThatHasStoppedAskingGetsNoSlice) {
+  offer(0.05).demand.lump = 0.001 * cap();
+  claims.back().is_asking = false;
+  settle();
+  EXPECT_EQ(slice(0), 0);
 }
 
 TEST_F(PlanStory, AFullCapLosesTheSamePartOnEveryServer) {

@@ -14,11 +14,15 @@ std::uint64_t packets_lost(std::uint16_t servers, std::uint16_t carriers, Rate r
   return totals.sent - totals.received;
 }
 
-TEST(LostMajority, CostsAThinFlowWithASliceNothing) { EXPECT_EQ(packets_lost(3, 1, mbps(1)), 0); }
+TEST(LostMajority, CostsAThinFlowWithASliceNothing) {
+  EXPECT_EQ(packets_lost(3, 1, mbps(1)), 0);
+  EXPECT_EQ(packets_lost(3, 1, mbps(3)), 0);
+  EXPECT_EQ(packets_lost(8, 8, mbps(5)), 0);
+}
 
-// The cap has no room for slices of three times their rates.
+// The cap has no room for the margins that slices need.
 TEST(FloorKnownIssue, PooledFlowsWhenTheMajorityDies) {
-  const std::uint64_t lost = packets_lost(3, 1, mbps(3)) + packets_lost(8, 8, mbps(5));
+  const std::uint64_t lost = packets_lost(8, 8, mbps(9));
   known_issue::fails("pooled-flows-stop", [&] { EXPECT_EQ(lost, 0); });
 }
 

@@ -104,6 +104,7 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   pool_.update_demand(now);
   if (!defaults_stand_ && now > busy_at_ + tuning::kQuietTime) defaults_stand_ = true;
   if (has_claims_aside_) restore_claims(now);
+  if (pressed_) pressed_at_ = now;
   Plan plan = make_plan(now, stranded);
   if (std::exchange(pressed_, false) || plan.needs_defaults) {
     busy_at_ = now;
@@ -143,6 +144,7 @@ bool Account::at_rest(Instant now) const {
 
 void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part) {
   const Standing standing = claims_.standing(now, server);
+  claims_.note_ask(now, server);
   if (pool_.note_ask(now, server, standing, ask, part)) touch();
   // One answer serves all the asks of a frame.
   if (part.fairness == version_ || (server == last_advised_ && now == advised_at_)) return;
@@ -185,6 +187,7 @@ void Account::update_claims(Instant now) {
       const double passing = std::max(cap_.fairness.passing(claim.demand), rate / std::max(1.0, load));
       claim.passing = std::min(passing, std::max(1.0, cap_.bytes_a_second())) / rate;
     }
+    claims_.follow_advance(now, i, fleet_.frame_gap);
     pool_.follow_source(now, claims_.claimant(i), claim);
     if (claim.reach != Reach::kSilent) continue;
     cap_.stranded += ledger_.charged(server);
@@ -206,6 +209,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
                       .least_slice = defaults_stand_ ? terms.default_slice : 0,
                       .largest_slice = now < terms.vouched_until ? kLedgerLimit : terms.even,
                       .churn = churn_.allowance(now, pool_.bridges_long_hole(now)),
+                      .was_pressed_lately = now < pressed_at_ + tuning::kFullMemory,
                       .was_full_lately = cap_.was_full_lately(now),
                       .was_full = is_full(),
                       .may_be_full = cap_.was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof};

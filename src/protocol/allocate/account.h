@@ -116,6 +116,7 @@ class Account {
   bool defaults_stand_ = true;
   bool wants_share_ = false;  // Somebody is waiting for a share to come free.
   Instant advised_at_ = kLongAgo;
+  Instant pressed_at_ = kLongAgo;
   Instant loaded_since_ = kNever;  // To about the cap.
   Instant busy_at_ = kLongAgo;     // Last seen too busy for the default slices.
 };

@@ -18,6 +18,20 @@ Standing ClaimTable::standing(Instant now, ServerIndex server) const {
           .slice_is_all = claimant.slice_is_all};
 }
 
+void ClaimTable::note_ask(Instant now, ServerIndex server) {
+  if (const std::optional<std::size_t> place = find(server)) claimants_[*place].asked_at = now;
+}
+
+void ClaimTable::follow_advance(Instant now, std::size_t place, Duration frame_gap) {
+  Claim& claim = claims_[place];
+  Claimant& claimant = claimants_[place];
+  const double missed = claim.demand.arrivals() * to_seconds(now - claimant.asked_at - frame_gap);
+  claim.is_asking = claim.demand.rate > 0 && missed < tuning::kFallLumps;
+  const bool has_slice = claim.has_own_slice && claim.slice > 0;
+  if (!has_slice) claimant.sliceless_at = now;
+  claim.has_new_slice = has_slice && now < claimant.sliceless_at + tuning::kLongestPlanGap;
+}
+
 void ClaimTable::prefetch(ServerIndex server) const {
   const std::optional<std::size_t> place = find(server);
   if (!place) return;

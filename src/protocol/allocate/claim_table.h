@@ -19,6 +19,8 @@ struct Claimant {
   bool slice_is_all = false;
   bool demand_is_reported = false;  // Its reports count as the cap's demand. Otherwise its asks do.
   double pooled_rate = 0;           // The rate that it last reported while its asks counted.
+  Instant asked_at = kLongAgo;
+  Instant sliceless_at = kLongAgo;  // The last plan that found it without a slice of its own.
   FlowHistory history;
 };
 
@@ -41,7 +43,11 @@ class ClaimTable {
   [[nodiscard]] ServerIndex server(std::size_t place) const { return servers_[place]; }
 
   [[nodiscard]] Standing standing(Instant now, ServerIndex server) const;
+  void note_ask(Instant now, ServerIndex server);
   void prefetch(ServerIndex server) const;
+
+  // Tells a claim whether it is asking, and whether its slice is new. Asks may wait so long for a frame.
+  void follow_advance(Instant now, std::size_t place, Duration frame_gap);
 
   // Returns the place of the server's claim. If it had none, it gets an empty one.
   std::size_t open(ServerIndex server);

@@ -29,7 +29,8 @@ void Pool::follow_source(Instant now, Claimant& claimant, const Claim& claim) {
   const double pooled = std::exchange(claimant.pooled_rate, speaks ? 0 : claim.demand.rate);
   // A hand-over must not keep up the demand of a flow that has ended meanwhile.
   if (!speaks && !spoke) handed_over_ -= std::max(0.0, pooled - claim.demand.rate);
-  if (speaks == spoke || !cap_.was_full_lately(now)) return;
+  // On a cap with room, only a flow that has been given a slice is sure to stop asking.
+  if (speaks == spoke || !(cap_.was_full_lately(now) || (speaks && claim.slice > 0))) return;
   if (speaks && pooled > 0) {
     pooled_.subtract(pooled);
     handed_over_ -= pooled;

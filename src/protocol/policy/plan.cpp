@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "policy/advance.h"
+
 namespace tidegate {
 namespace {
 
@@ -227,45 +229,37 @@ class Division {
         cap_ * to_fraction(situation_.unclaimed + situation_.least_slice * std::ssize(situation_.claims));
     const double needed = dense_ + tuning::kPoolReserve * thin_;
     plan_.needs_defaults = situation_.least_slice > 0 && tuning::kPoolReserve * needed + defaults > capacity_;
-    double spare = std::max(0.0, capacity_ - needed - (plan_.needs_defaults ? 0 : defaults));
-    headroom_ = std::min(tuning::kMostHeadroom, spare / 2 / std::max(1.0, dense_));
-    spare -= headroom_ * dense_;
-    // The pool needs it all on a full cap, or for the next huge train, however low the estimates have sunk.
-    if (plan_.fairness.full || situation_.asked.train > tuning::kHugeLump * cap_) spare = 0;
-    // A flow that gets a slice is then taken off the pool's estimate. If that is too low, slices would swamp
-    // the pool, be cut and come back, and lower it each time.
-    if (situation_.was_full_lately)
-      spare -= tuning::kPoolReserve * std::max(0.0, situation_.asked.rate - thin_);
-
+    const double shared = capacity_ - (plan_.needs_defaults ? 0 : defaults);
+    headroom_ = std::min(tuning::kMostHeadroom, std::max(0.0, shared - needed) / 2 / std::max(1.0, dense_));
     find_stretch();
 
     plan_.slices.resize(situation_.claims.size());
-    absl::InlinedVector<std::size_t, 128> thin;
+    absl::InlinedVector<ThinFlow, 128> thin;
     for (std::size_t i = 0; i < situation_.claims.size(); ++i) {
       const Claim& claim = situation_.claims[i];
       if (claim.reach == Reach::kSilent) {
         plan_.slices[i].share = claim.slice;
       } else if (is_dense(claim, cap_) || claim.reach == Reach::kFar) {
         plan_.slices[i] = dense_slice(claim);
-      } else if (claim.reach == Reach::kNear && claim.demand.rate > 0) {
-        thin.push_back(i);
       } else {
         plan_.slices[i].share = settle(claim, 0, 0);
+        const bool keeps_slice = has_large_slice(claim) && claim.reach == Reach::kNear;
+        if (claim.demand.rate > 0)
+          thin.push_back({&claim, keeps_slice ? bytes_per_second(claim.slice, situation_.cap) : 0});
       }
     }
-    // Slices spare the pool the most work where arrivals are most. One that stands has the benefit of doubt.
-    const auto merit = [&](std::size_t i) {
-      const Claim& claim = situation_.claims[i];
-      return claim.demand.arrivals() / (has_large_slice(claim) ? tuning::kStillDense : 1);
-    };
-    std::ranges::stable_sort(thin, std::greater{}, merit);
-    for (const std::size_t i : thin) {
-      const Claim& claim = situation_.claims[i];
-      const double wanted = tuning::kThinSlice * claim.demand.rate;
-      const bool fits = wanted * (has_large_slice(claim) ? tuning::kStillDense : 1) <= spare;
-      plan_.slices[i].share = settle(claim, fits ? wanted : 0, 1 - tuning::kStillDense);
-      if (fits) spare -= bytes_per_second(plan_.slices[i].share, situation_.cap);
+    if (pool_needs_the_rest()) return;
+    pay_in_advance(situation_, thin, shared - (1 + headroom_) * dense_);
+    for (const ThinFlow& flow : thin) {
+      plan_.slices[flow.claim - situation_.claims.data()].share =
+          settle(*flow.claim, flow.slice, tuning::kFinestChange);
     }
+  }
+
+  // However low the estimates have sunk. The next huge train needs all of it too.
+  [[nodiscard]] bool pool_needs_the_rest() const {
+    return plan_.fairness.full || situation_.was_full_lately || situation_.was_pressed_lately ||
+           situation_.asked.train > tuning::kHugeLump * cap_;
   }
 
   // A share lies idle for two round trips when it changes hands. One that is in use moves only to be fairer
@@ -283,9 +277,10 @@ class Division {
     double rest = capacity;
     for (std::size_t i = 0; i < plan_.slices.size(); ++i) {
       const Claim& claim = situation_.claims[i];
-      // Trains that need the pool's long queue leave a slice idle, however much they offer.
-      const bool uses_slice = claim.reach == Reach::kNear &&
-                              (claim.demand.lump <= tuning::kLumpy * cap_ || is_dense(claim, cap_));
+      // Trains that need the pool's long queue leave a slice idle, however much they offer. On a cap with
+      // room, a thin flow's slice is only an advance, which must come back as soon as the pool is short.
+      const bool uses_slice = is_dense(claim, cap_) || (plan_.fairness.full && claim.reach == Reach::kNear &&
+                                                        claim.demand.lump <= tuning::kLumpy * cap_);
       const bool is_silent = claim.reach == Reach::kSilent;
       moves.push_back({is_silent ? 0 : to_fraction(claim.slice),
                        uses_slice ? std::min(claim.demand.rate, usable(claim.demand)) / cap_ : 0,

@@ -22,10 +22,12 @@ struct Claim {
   Share slice = 0;
   bool has_own_slice = false;  // Rather than the default one.
   Reach reach = Reach::kNear;
-  bool surges = false;        // Its demand has only just leapt, and may be a pulse.
-  bool flaps = false;         // The server keeps falling silent.
-  bool may_hop = false;       // It is young and has no slice, on a cap whose flows keep moving on.
-  bool awaits_slice = false;  // The last plan gave it one, which the pool may still be paying for.
+  bool surges = false;         // Its demand has only just leapt, and may be a pulse.
+  bool flaps = false;          // The server keeps falling silent.
+  bool may_hop = false;        // It is young and has no slice, on a cap whose flows keep moving on.
+  bool awaits_slice = false;   // The last plan gave it one, which the pool may still be paying for.
+  bool is_asking = false;      // Its last ask is as recent as its reported demand would make it.
+  bool has_new_slice = false;  // One that has had no time to save anything.
   Duration round_trip{};
   double passing = 1;  // The part of its demand that the cap has lately had room for.
 
@@ -52,7 +54,8 @@ struct Situation {
   bool huge_trains = false;
   bool swamped =
       false;  // The pool is asked for more than its planned share, and packets wait or are refused.
-  bool has_light = false;  // An address under the fair rate has lately asked the pool.
+  bool has_light = false;           // An address under the fair rate has lately asked the pool.
+  bool was_pressed_lately = false;  // Packets have waited for the pool, though the cap had room.
   bool was_full_lately = false;
   bool was_full = false;
   bool may_be_full = false;  // The load has been high for long enough.

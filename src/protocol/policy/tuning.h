@@ -149,9 +149,12 @@ inline constexpr Duration kHandOver = 50ms;
 inline constexpr double kStillDense = 0.6;
 // On a cap with room, a dense flow's slice exceeds its demand by at most this part.
 inline constexpr double kMostHeadroom = 1;
-// A thin flow's slice is this many times its demand, if the cap has room for that.
-inline constexpr double kThinSlice = 3;
-// The pool keeps this many times all thin demand, which may move faster than its slices.
+// The margins of thin flows' slices take this part of a cap's room. The rest is for what overflows them.
+inline constexpr double kAdvancePart = 2.0 / 3;
+// The limits of such a margin, in swings. One packet in twenty overflows the narrowest, and none the widest.
+inline constexpr double kFewestSwings = 0.5;
+inline constexpr double kMostSwings = 5;
+// Dense flows and default slices leave this many times all thin demand.
 inline constexpr double kPoolReserve = 1.3;
 // The least part of a full cap for all servers that are too far for tokens, and for unsteady demand.
 inline constexpr double kFarPart = 0.03;
