@@ -247,8 +247,7 @@ TEST_F(AccountStory, ASilentServersSliceIsStrandedUntilItsLeaseAndGraceAreOver) 
   set_reach(0, Reach::kSilent);
   report(1, 2);
   pass(200ms);
-  std::vector<Stranded> stranded;
-  accounts.collect_stranded(stranded);
+  const std::vector<Stranded> stranded = accounts.take_stranded();
   EXPECT_GT(stranded.at(0).fraction, 0.9);
   EXPECT_EQ(ledger().overdraft(), 0);
 

@@ -17,7 +17,7 @@ class PlanStory : public testing::Test {
   // `load` is a part of the cap.
   Claim& offer(double load, Reach reach = Reach::kNear) {
     return claims.emplace_back(
-        Claim{.demand = {.rate = load * cap(), .noise = 0.01}, .reach = reach, .is_asking = true});
+        Claim{.demand = {.rate = load * cap(), .noise = 0.01}, .reach = reach, .is_live = true});
   }
 
   // Carries plans out until they stand.
@@ -89,9 +89,9 @@ TEST_F(PlanStory, ThinSlicesLeaveThePoolWhatNoReportExplains) {
   EXPECT_LT(all_slices(), 0.4);
 }
 
-TEST_F(PlanStory, AThinFlowThatHasStoppedAskingGetsNoSlice) {
+TEST_F(PlanStory, AThinFlowThatMayHaveEndedGetsNoSlice) {
   offer(0.05).demand.lump = 0.001 * cap();
-  claims.back().is_asking = false;
+  claims.back().is_live = false;
   settle();
   EXPECT_EQ(slice(0), 0);
 }

@@ -19,6 +19,7 @@ void Account::report(Instant now, ServerIndex server, const Report& report) {
   const std::size_t place = claim(server);
   const double before = std::exchange(claims_[place].demand, report.demand).rate;
   Claimant& claimant = claims_.claimant(place);
+  if (report.demand.rate > before) claimant.live_at = now;
   if (claimant.history.follow(now, {.before = before,
                                     .after = report.demand.rate,
                                     .cap = cap_.bytes_a_second(),

@@ -19,14 +19,17 @@ Standing ClaimTable::standing(Instant now, ServerIndex server) const {
 }
 
 void ClaimTable::note_ask(Instant now, ServerIndex server) {
-  if (const std::optional<std::size_t> place = find(server)) claimants_[*place].asked_at = now;
+  if (const std::optional<std::size_t> place = find(server)) claimants_[*place].live_at = now;
 }
 
 void ClaimTable::follow_advance(Instant now, std::size_t place, Duration frame_gap) {
   Claim& claim = claims_[place];
   Claimant& claimant = claimants_[place];
-  const double missed = claim.demand.arrivals() * to_seconds(now - claimant.asked_at - frame_gap);
-  claim.is_asking = claim.demand.rate > 0 && missed < tuning::kFallLumps;
+  const double missed = claim.demand.arrivals() * to_seconds(now - claimant.live_at - frame_gap);
+  // A flood's first reports are too low, and slices that it had for a moment would leave holes a second
+  // later.
+  const bool is_young = now < claimant.history.began_at() + tuning::kLongestPlanGap;
+  claim.is_live = claim.demand.rate > 0 && !is_young && missed < tuning::kFallLumps;
   const bool has_slice = claim.has_own_slice && claim.slice > 0;
   if (!has_slice) claimant.sliceless_at = now;
   claim.has_new_slice = has_slice && now < claimant.sliceless_at + tuning::kLongestPlanGap;

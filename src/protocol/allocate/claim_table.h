@@ -19,7 +19,7 @@ struct Claimant {
   bool slice_is_all = false;
   bool demand_is_reported = false;  // Its reports count as the cap's demand. Otherwise its asks do.
   double pooled_rate = 0;           // The rate that it last reported while its asks counted.
-  Instant asked_at = kLongAgo;
+  Instant live_at = kLongAgo;       // Its last ask, or report of a rise.
   Instant sliceless_at = kLongAgo;  // The last plan that found it without a slice of its own.
   FlowHistory history;
 };
@@ -46,7 +46,7 @@ class ClaimTable {
   void note_ask(Instant now, ServerIndex server);
   void prefetch(ServerIndex server) const;
 
-  // Tells a claim whether it is asking, and whether its slice is new. Asks may wait so long for a frame.
+  // Tells a claim whether it is live, and whether its slice is new. Asks may wait so long for a frame.
   void follow_advance(Instant now, std::size_t place, Duration frame_gap);
 
   // Returns the place of the server's claim. If it had none, it gets an empty one.

@@ -16,8 +16,8 @@ constexpr double kSpan = to_seconds(tuning::kLongestDebt);
   return swing(flow.claim->demand.rate, flow.claim->demand.lump);
 }
 
-// A report can outlast its flow by a second, and asks cannot.
-[[nodiscard]] bool is_waiting(const ThinFlow& flow) { return flow.slice == 0 && flow.claim->is_asking; }
+// A report can outlast its flow by a second.
+[[nodiscard]] bool is_waiting(const ThinFlow& flow) { return flow.slice == 0 && flow.claim->is_live; }
 
 // What is left of `left` once every thin flow has its mean, and the pool what it must keep.
 [[nodiscard]] double room_in(double left, const Situation& situation, std::span<const ThinFlow> flows) {

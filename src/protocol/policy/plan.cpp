@@ -279,7 +279,8 @@ class Division {
       const Claim& claim = situation_.claims[i];
       // Trains that need the pool's long queue leave a slice idle, however much they offer. On a cap with
       // room, a thin flow's slice is only an advance, which must come back as soon as the pool is short.
-      const bool uses_slice = is_dense(claim, cap_) || (plan_.fairness.full && claim.reach == Reach::kNear &&
+      const bool has_room = !plan_.fairness.full && !situation_.was_full_lately;
+      const bool uses_slice = is_dense(claim, cap_) || (!has_room && claim.reach == Reach::kNear &&
                                                         claim.demand.lump <= tuning::kLumpy * cap_);
       const bool is_silent = claim.reach == Reach::kSilent;
       moves.push_back({is_silent ? 0 : to_fraction(claim.slice),
