@@ -6,6 +6,15 @@
 #include "lease/terms.h"
 
 namespace tidegate {
+namespace {
+
+// `load` is that of its cap, which is full.
+[[nodiscard]] bool has_lulls(const Claim& claim, double load) {
+  const double lull = tuning::kErrors * claim.demand.noise / (claim.slice > 0 ? 1 : tuning::kStillDense);
+  return lull > std::max(tuning::kFairnessChange, load - 1);
+}
+
+}  // namespace
 
 void Account::set_limits(const GroupLimits& limits) {
   cap_.rate = limits.cap(direction_of(cap_.id));
@@ -188,6 +197,7 @@ void Account::update_claims(Instant now) {
       const double passing = std::max(cap_.fairness.passing(claim.demand), rate / std::max(1.0, load));
       claim.passing = std::min(passing, std::max(1.0, cap_.bytes_a_second())) / rate;
     }
+    claim.has_lulls = cap_.was_full_lately(now) && has_lulls(claim, load);
     claims_.follow_advance(now, i, fleet_.frame_gap);
     pool_.follow_source(now, claims_.claimant(i), claim);
     if (claim.reach != Reach::kSilent) continue;
@@ -259,9 +269,12 @@ void Account::judge_moves(Instant now) {
                 from_seconds(trips / std::max(1.0, staying)));
   const bool hops =
       cap_.was_full_lately(now) && hopped > tuning::kHoppingPart * std::max(staying, cap_.bytes_a_second());
-  for (std::size_t i = 0; i < claims_.size(); ++i)
+  for (std::size_t i = 0; i < claims_.size(); ++i) {
+    // A newcomer may have been given a crumb just before the old flow's end showed.
+    const double held = bytes_per_second(ledger_.granted(claims_.server(i)), cap_.rate);
     claims_[i].may_hop = hops && now < claims_.claimant(i).history.began_at() + stay &&
-                         ledger_.granted(claims_.server(i)) == 0;
+                         held <= tuning::kQuietLoad * claims_[i].demand.rate;
+  }
 }
 
 // Gives every server a claim, so that its default slice can be cut like any other.

@@ -28,8 +28,11 @@ namespace {
 [[nodiscard]] bool is_dense(const Claim& claim, double cap) {
   if (claim.demand.rate == 0) return false;  // As most are, once the default slices have been recalled.
   if (claim.may_hop && claim.demand.rate < tuning::kCheapPackets * tuning::kFullPacket) return false;
-  // Trains need the pool's long queue, however dear its tokens are.
-  const Duration round_trip = claim.demand.lump < tuning::kLumpy * cap ? claim.round_trip : 0s;
+  // Trains need the pool's long queue, however dear its tokens are. A token costs the cap its round trip, out
+  // of each second, and a slice with lulls costs about kSpreadLoss.
+  const bool prefers_pool = claim.demand.lump >= tuning::kLumpy * cap ||
+                            (claim.has_lulls && to_seconds(claim.round_trip) < tuning::kSpreadLoss);
+  const Duration round_trip = prefers_pool ? 0s : claim.round_trip;
   const double cheapness =
       to_seconds(tuning::kCheapRoundTrip) / to_seconds(std::max(round_trip, tuning::kCheapRoundTrip));
   // What passes of a flood may be thin too.

@@ -27,6 +27,7 @@ struct Claim {
   bool may_hop = false;        // It is young and has no slice, on a cap whose flows keep moving on.
   bool awaits_slice = false;   // The last plan gave it one, which the pool may still be paying for.
   bool is_live = false;        // Its flow has lasted for a while, and has lately asked or risen.
+  bool has_lulls = false;      // Its cap is only just full, so by chance it often offers less than its part.
   bool has_new_slice = false;  // One that has had no time to save anything.
   Duration round_trip{};
   double passing = 1;  // The part of its demand that the cap has lately had room for.
