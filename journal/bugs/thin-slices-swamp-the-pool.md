@@ -10,7 +10,7 @@ On a cap that was lately full, a flow that gets a slice is taken off the estimat
 
 **Fix.** On such a cap, thin slices leave the pool its reserve over all that it is asked for. Nothing is ever taken off that second measure.
 
-**Tests.** `PlanStory.ThinSlicesOfACapThatWasJustFull*`, and `Sharing.ThinSlicesDoNotKeepSwampingThePoolAfterALull`, whose three stories got 74 to 84% before. Of 800 such stories with a lull of 30 to 130 ms, 4 missed the floor before and none after. The first seed passes on `a0eaa02` with the fix.
+**Tests.** `PlanStory.ThinSlicesGoBackToAPool*`, and `Sharing.ThinSlicesDoNotKeepSwampingThePoolAfterALull`, whose three stories got 74 to 84% before. Of 800 such stories with a lull of 30 to 130 ms, 4 missed the floor before and none after. The first seed passes on `a0eaa02` with the fix.
 
 It also mended an expected failure, now `EvenLongPaths.CarryThinDemandThatHopsEveryTenthOfASecond`: 100 of 100 seeds missed the floor before, and none after.
 

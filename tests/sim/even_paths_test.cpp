@@ -30,8 +30,8 @@ TEST(EvenLongPaths, GiveNoReasonToMoveTheOwner) {
 
 // The flow moves to another server four times a second. The auditor allows 2 s after each move, so this goes
 // by the mean.
-double mean_of_demand_that_hops(std::uint64_t cap_mbps) {
-  Sharers region(8, 8s);
+double mean_of_demand_that_hops(std::uint64_t cap_mbps, std::uint64_t seed = 1) {
+  Sharers region(8, 8s, seed);
   const std::uint32_t group = region.script.add_group("acme", mbps(cap_mbps));
   for (int hop = 0; hop < 24; ++hop) {
     region.offer(group, mbps(cap_mbps * 3 / 2), 1500, {static_cast<std::uint16_t>(hop % 8)});
@@ -43,7 +43,12 @@ double mean_of_demand_that_hops(std::uint64_t cap_mbps) {
   return 1.5 * static_cast<double>(totals.received) / static_cast<double>(totals.sent);
 }
 
-TEST(EvenLongPaths, CarryDemandThatHops) { EXPECT_GE(mean_of_demand_that_hops(100), 0.9); }
+// Single runs scatter by over a point, with the order of the first hops' messages.
+TEST(EvenLongPaths, CarryDemandThatHops) {
+  double sum = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) sum += mean_of_demand_that_hops(100, seed);
+  EXPECT_GE(sum / 10, 0.9);
+}
 
 // Each server's first report of it is far too low, and the correction must not be hidden as a pulse.
 TEST(EvenShortPaths, CarryDemandThatHopsOften) {
