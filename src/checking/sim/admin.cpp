@@ -13,6 +13,7 @@ constexpr Duration kPatience = 1s;
 }  // namespace
 
 void Admin::submit(wire::Command command, Answered answered) {
+  if (command.has_groups()) command.set_rules(kPresentRules);
   if (command.idempotency_key().empty()) command.set_idempotency_key(std::to_string(++keys_));
   call([this, command = std::move(command), answered = std::move(answered)](AllocatorNode& node, Instant now,
                                                                             const Outcome& accept) {
@@ -26,7 +27,9 @@ void Admin::submit(wire::Command command, Answered answered) {
 }
 
 void Admin::import(std::vector<ImportRow> rows, const Answered& answered) {
-  continue_import(std::make_shared<Import>(std::move(rows), ImportMode::kMerge, wire::Command{}), answered);
+  wire::Command stamp;
+  stamp.set_rules(kPresentRules);
+  continue_import(std::make_shared<Import>(std::move(rows), ImportMode::kMerge, stamp), answered);
 }
 
 void Admin::continue_import(const std::shared_ptr<Import>& import, const Answered& answered) {
