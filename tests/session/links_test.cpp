@@ -49,11 +49,13 @@ TEST_F(ManyStreams, ASilentNodeGetsNoMoreRepeatsThanForOne) {
       end.flush(now);
     }
     for (const Instant until = now + 100ms; now < until; now += 100us) end.flush(now);
-    std::size_t datagrams = 0;
-    for (const Instant until = now + 1s; now < until; now += 100us) datagrams += end.flush(now).size();
-    return datagrams;
+    int frames = 0;
+    for (const Instant until = now + 1s; now < until; now += 100us) {
+      for (const wire::SliceBundle& bundle : end.flush(now)) frames += bundle.messages_size();
+    }
+    return frames;
   };
-  const std::size_t for_one = repeats(1);
+  const int for_one = repeats(1);
   EXPECT_LE(repeats(8), for_one + 2);
 }
 
@@ -85,6 +87,19 @@ TEST_F(AllShards, ATakeoverTakesAFewDatagramsForEachServer) {
   pass(100ms);
   ASSERT_TRUE(service.allocating());
   EXPECT_LE(datagrams, 10 * servers.size());
+}
+
+TEST_F(AllShards, ASilentOwnerIsAskedForOneShardAtATimeAndThenForAll) {
+  int knocks = 0;
+  on_message = [&](wire::SliceMessage& message) {
+    knocks += passing.server() == 0 && message.has_knock() ? 1 : 0;
+    message.clear_body();
+  };
+  pass(100ms);
+  EXPECT_LE(knocks, 24 + 10);
+  on_message = nullptr;
+  pass(30ms);
+  EXPECT_TRUE(servers[0].agent.ready(now));
 }
 
 TEST_F(AllShards, IdleSessionsSendNothingAndHaveNoDeadline) {

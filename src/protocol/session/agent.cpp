@@ -18,11 +18,12 @@ Agent::Agent(NodeId self, Policer& policer, Outbox& outbox, bool never_holds)
   const ShardMap map = policer.gates().shards();
   for (ShardId shard = 0; shard < map.count; ++shard)
     shards_.emplace_back(Shard{map, shard},
-                         AgentParts{never_holds, policer, ladder_, links_, stats_, next_knocks_});
+                         AgentParts{never_holds, policer, ladder_, links_, stats_, knocker_});
 }
 
 void Agent::set_region(Instant now, const Region& region) {
   for (ShardAgent& shard : shards_) shard.set_region(region);
+  knocker_.set_gap(frame_gap_of(region));
   ladder_.set_region(now, region);
 }
 
@@ -48,6 +49,7 @@ void Agent::tick(Instant now) {
   const ShardSet due = now >= ladder_.terms().lease_until ? every_shard_ : busy_ | take_stirred();
   for_each_shard(due, [&](ShardId shard) { shards_[shard].tick(now); });
   for_each_shard(due, [&](ShardId shard) { shards_[shard].offer_news(now); });
+  knocker_.tick(now);
   links_.flush(now);
   review(due);
 }
@@ -57,7 +59,7 @@ Instant Agent::next_deadline() const {
     busy_[shard] = true;
     deadline_ = std::min(deadline_, shards_[shard].next_deadline());
   });
-  return std::min(deadline_, links_.next_deadline());
+  return std::min({deadline_, knocker_.next_deadline(), links_.next_deadline()});
 }
 
 bool Agent::ready(Instant now) const {

@@ -46,7 +46,7 @@ class Agent {
   LadderKeeper ladder_;
   Links links_;
   AgentStats stats_;
-  Instant next_knocks_ = kLongAgo;
+  Knocker knocker_{ladder_.terms(), links_};
   std::deque<ShardAgent> shards_;
   ShardSet every_shard_;
   ShardSet greeted_;

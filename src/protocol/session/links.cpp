@@ -7,8 +7,14 @@
 namespace tidegate {
 
 void Link::hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_stream) {
+  heard_at_ = now;
+  next_probe_ = kLongAgo;
   if (is_first_of_stream) path_.start_from(now, bundle);
   if (path_.hear(now, bundle)) links_.backlog_.count(now, path_.delay());
+}
+
+bool Link::has_heard_since_sending(const OrderedStream& stream) const {
+  return stream.sent_ > 0 && stream.outgoing_.front().last_sent < heard_at_;
 }
 
 void Link::review() {
@@ -18,7 +24,8 @@ void Link::review() {
   std::erase_if(busy_, [&](OrderedStream* stream) {
     if (stream->sent_ < OrderedStream::kWindowFrames) news = std::min(news, stream->due_);
     acknowledgement = std::min(acknowledgement, stream->acknowledge_at_);
-    repeat_at_ = std::min(repeat_at_, stream->repeat_at_);
+    repeat_at_ = std::min(
+        repeat_at_, std::max(stream->repeat_at_, has_heard_since_sending(*stream) ? kLongAgo : next_probe_));
     stream->is_busy_ = !stream->drained() || stream->acknowledge_at_ != kNever;
     return !stream->is_busy_;
   });
@@ -32,9 +39,16 @@ void Link::review() {
 void Link::flush(Instant now) {
   path_.choose_copies(now, leeway() > 0s);
   std::uint32_t copies = path_.copies();
+  const OrderedStream* const first = *std::ranges::min_element(busy_, {}, [&](const OrderedStream* stream) {
+    return has_heard_since_sending(*stream) ? kNever : stream->repeat_at_;
+  });
+  const bool probes = now >= std::max(first->repeat_at_, next_probe_);
   for (OrderedStream* const stream : busy_) {
+    const bool is_probe = probes && stream == first;
+    if (is_probe || (now >= stream->repeat_at_ && has_heard_since_sending(*stream))) stream->repeat(now);
+    if (is_probe) next_probe_ = stream->repeat_at_;
     // A new owner's pools wait for the slowest greeting, and the path may not be known yet.
-    if (stream->flush(now, now >= repeat_at_)) copies = std::max(copies, 2U);
+    if (stream->flush(now)) copies = std::max(copies, 2U);
   }
   links_.bundler_.send(route_, copies, [&](wire::SliceBundle& bundle) {
     links_.address(name_, bundle);
@@ -51,7 +65,7 @@ Link& Links::open(Link::Name name, Duration round_trip, Duration frame_gap) {
   link.frame_gap_ = frame_gap;
   if (link.streams_ == 0) {
     link.path_ = PathGauge(round_trip);
-    link.departed_at_ = kLongAgo;
+    link.departed_at_ = link.next_probe_ = kLongAgo;
   }
   return link;
 }

@@ -51,6 +51,7 @@ class Link {
   void hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_stream);
   void review();  // Due after any change of a busy stream's deadlines.
   void flush(Instant now);
+  [[nodiscard]] bool has_heard_since_sending(const OrderedStream& stream) const;
   [[nodiscard]] Duration leeway() const { return tuning::leeway(frame_gap_); }
 
   Links& links_;
@@ -62,6 +63,9 @@ class Link {
   std::size_t streams_ = 0;
   std::vector<OrderedStream*> busy_;
   Instant departed_at_ = kLongAgo;
+  Instant heard_at_ = kLongAgo;
+  // A silent node may be swamped. So one stream at a time repeats to it, and the others wait for its answer.
+  Instant next_probe_ = kLongAgo;
   Instant next_departure_ = kNever;
   Instant repeat_at_ = kNever;
   Instant wake_at_ = kNever;  // The earlier of those two.

@@ -102,33 +102,32 @@ Instant OrderedStream::passed_by(Stamp stamp) const {
   return heard_->at - std::clamp<Duration>(at_most(age), 0s, kOldestStamp);
 }
 
-bool OrderedStream::flush(Instant now, bool link_repeats) {
-  Bundler& bundler = link_->links_.bundler_;
-  bool has_first = false;
-  const auto send = [&](Outgoing& outgoing) {
-    outgoing.last_sent = now;
-    has_first |= outgoing.frame().sequence() == 1;
-    label(*outgoing.message);
-    bundler.add(*outgoing.message);
-  };
-  // Streams that have repeated in vain fall into step, so that a silent node gets one datagram for them all.
-  const bool has_repeated = sent_ > 0 && outgoing_.front().frame().repeated();
-  if (now >= repeat_at_ || (link_repeats && has_repeated)) {
-    // If a repeat has brought no answer either, they may all be waiting to be read.
-    for (std::size_t i = 0; i < std::min(sent_, has_repeated ? 1 : kMostRepeatedFrames); ++i) {
-      outgoing_[i].frame().set_repeated(true);
-      send(outgoing_[i]);
-    }
-    repeat_at_ = now + timeout();
+void OrderedStream::repeat(Instant now) {
+  // If a repeat has brought no answer either, they may all be waiting to be read.
+  const std::size_t most = outgoing_.front().frame().repeated() ? 1 : kMostRepeatedFrames;
+  for (std::size_t i = 0; i < std::min(sent_, most); ++i) {
+    outgoing_[i].frame().set_repeated(true);
+    send(now, outgoing_[i]);
   }
+  repeat_at_ = now + timeout();
+}
+
+bool OrderedStream::flush(Instant now) {
+  const bool has_first = acknowledged() + sent_ == 0 && !drained();
   for (; sent_ < std::min(outgoing_.size(), kWindowFrames); ++sent_) {
     outgoing_[sent_].first_sent = now;
-    send(outgoing_[sent_]);
+    send(now, outgoing_[sent_]);
     repeat_at_ = std::min(repeat_at_, now + timeout());
   }
   if (sent_ == outgoing_.size()) due_ = kNever;
-  if (acknowledge_at_ != kNever) label(bundler.add_bare());
+  if (acknowledge_at_ != kNever) label(link_->links_.bundler_.add_bare());
   return has_first;
+}
+
+void OrderedStream::send(Instant now, Outgoing& outgoing) {
+  outgoing.last_sent = now;
+  label(*outgoing.message);
+  link_->links_.bundler_.add(*outgoing.message);
 }
 
 void OrderedStream::label(wire::SliceMessage& message) {

@@ -79,9 +79,11 @@ class OrderedStream {
     [[nodiscard]] wire::SliceFrame& frame() const { return *message->mutable_frame(); }
   };
 
-  // A datagram is leaving. Adds new batches, repeats and the acknowledgement. Returns whether the stream's
-  // first frame is among them.
-  bool flush(Instant now, bool link_repeats);
+  // These add to the datagram that is leaving: the oldest frames again, and then new batches and the
+  // acknowledgement. flush() returns whether the stream's first frame is among them.
+  void repeat(Instant now);
+  bool flush(Instant now);
+  void send(Instant now, Outgoing& outgoing);
   void label(wire::SliceMessage& message);
   bool acknowledge(Instant now, const wire::SliceFrame& frame);  // Returns whether that is news.
   void leave_link();

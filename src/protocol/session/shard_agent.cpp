@@ -20,7 +20,7 @@ ShardAgent::ShardAgent(Shard shard, const AgentParts& parts)
       terms_(parts.ladder.terms()),
       links_(parts.links),
       stats_(parts.stats),
-      next_knocks_(parts.next_knocks) {}
+      knocker_(parts.knocker) {}
 
 void ShardAgent::set_region(const Region& region) {
   roster_version_ = region.roster_version;
@@ -63,14 +63,10 @@ void ShardAgent::receive(Instant now, const wire::SliceBundle& bundle, const wir
 void ShardAgent::tick(Instant now) {
   if (now >= terms_.lease_until) {
     end_session(now);
-    next_knock_ = kNever;
+    knocker_.forget(shard_.id);
   }
-  if (session_) {
-    if (now >= session_->confirm_at) confirm(now);
-    offer_news(now);
-  } else if (now >= next_knock_) {
-    knock(now);
-  }
+  if (session_ && now >= session_->confirm_at) confirm(now);
+  offer_news(now);
 }
 
 void ShardAgent::offer_news(Instant now) {
@@ -78,11 +74,11 @@ void ShardAgent::offer_news(Instant now) {
 }
 
 Instant ShardAgent::next_deadline() const {
-  return session_ ? std::min(news_due(), session_->confirm_at) : next_knock_;
+  return session_ ? std::min(news_due(), session_->confirm_at) : kNever;
 }
 
 void ShardAgent::say_farewell(Instant now) {
-  next_knock_ = kNever;
+  knocker_.forget(shard_.id);
   if (!session_) return;
   session_->welcomed = false;
   session_->unconfirmed_cuts.clear();
@@ -97,19 +93,7 @@ bool ShardAgent::has_said_farewell() const {
 void ShardAgent::end_session(Instant now) {
   if (session_) policer_.tokens().reset(shard_.id);
   session_.reset();
-  first_knock_ = kNever;
-  next_knock_ = ladder_.is_leaving() ? kNever : now;
-}
-
-void ShardAgent::knock(Instant now) {
-  first_knock_ = std::min(first_knock_, now);
-  if (now >= next_knocks_) next_knocks_ = now + std::max(tuning::kKnockGap, frame_gap_);
-  next_knock_ = next_knocks_;
-  if (owner_.ballot == 0) return;
-  wire::SliceMessage& message = links_.post(owner_of(owner_.ballot), route());
-  message.set_channel(owner_.ballot);
-  message.set_shard(shard_.id);
-  message.mutable_knock()->set_lease(terms_.lease);
+  if (!ladder_.is_leaving()) knocker_.want(now, shard_.id);
 }
 
 void ShardAgent::accept(Instant now, std::uint32_t thread, const wire::Invite& invite) {
@@ -121,18 +105,18 @@ void ShardAgent::accept(Instant now, std::uint32_t thread, const wire::Invite& i
   ladder_.meet_owner(now, shard_.id);
   if (!policer_.is_settled(shard_.id)) return;  // The next knock brings another invitation.
   policer_.gates().set_pool_far(shard_.id, never_holds_);
-  Link& link = links_.open({owner_of(owner_.ballot), thread},
-                           std::clamp<Duration>(now - first_knock_, 0s, tuning::kOverdue), frame_gap_);
+  const Duration round_trip =
+      std::clamp<Duration>(knocker_.note_session(now, shard_.id), 0s, tuning::kOverdue);
+  Link& link = links_.open({owner_of(owner_.ballot), thread}, round_trip, frame_gap_);
   session_.emplace(link, shard_.id, channel_of(owner_.ballot, invite.session()));
   session_->stream.name_session(invite.session());
-  next_knock_ = kNever;
   follow_route();
   greet(now);
 }
 
 void ShardAgent::follow_route() {
   Link& link = session_->stream.link();
-  link.set_route(route());
+  link.set_route(owner_.via.value_or(owner_of(owner_.ballot)));
   link.path().set_clear_round_trip(owner_.round_trip);
 }
 

@@ -6,6 +6,7 @@
 #include "datapath/policer.h"
 #include "session/ask_brake.h"
 #include "session/codec.h"
+#include "session/knocker.h"
 #include "session/ladder_keeper.h"
 
 namespace tidegate {
@@ -27,7 +28,7 @@ struct AgentParts {
   LadderKeeper& ladder;
   Links& links;
   AgentStats& stats;
-  Instant& next_knocks;  // When the shards that have knocked in vain do so again, in one datagram.
+  Knocker& knocker;
 };
 
 // Keeps a server's session with one shard's owner. It carries the Policer's reports and asks there, and gives
@@ -75,10 +76,8 @@ class ShardAgent {
     Instant confirm_at = kNever;
   };
 
-  void knock(Instant now);
   void accept(Instant now, std::uint32_t thread, const wire::Invite& invite);
   void follow_route();
-  [[nodiscard]] NodeId route() const { return owner_.via.value_or(owner_of(owner_.ballot)); }
   void greet(Instant now);
   void apply(Instant now, const wire::SliceBatch& batch);
   void apply(Instant now, const wire::SliceGrant& grant);
@@ -95,7 +94,7 @@ class ShardAgent {
   const LeaseTerms& terms_;  // The LadderKeeper's.
   Links& links_;
   AgentStats& stats_;
-  Instant& next_knocks_;
+  Knocker& knocker_;
 
   std::optional<std::uint64_t> roster_version_;
   Share default_slice_ = 0;
@@ -104,8 +103,6 @@ class ShardAgent {
 
   OwnerRoute owner_;
   std::optional<Session> session_;
-  Instant first_knock_ = kNever;
-  Instant next_knock_ = kNever;
 };
 
 }  // namespace tidegate

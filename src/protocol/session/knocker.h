@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "base/shard_set.h"
+#include "lease/terms.h"
+#include "session/links.h"
+
+namespace tidegate {
+
+// Asks the owners for the sessions that a server lacks. An owner that does not answer may be swamped, so it
+// is asked again for only one shard at a time, and for the others once that has its session.
+class Knocker {
+ public:
+  Knocker(const LeaseTerms& terms, Links& links) : terms_(terms), links_(links) {}
+
+  void set_gap(Duration gap) { gap_ = gap; }
+
+  void want(Instant now, ShardId shard);
+  void forget(ShardId shard);
+
+  // The shard has its session. Returns how long that took.
+  [[nodiscard]] Duration note_session(Instant now, ShardId shard);
+
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const {
+    if (due_.any()) return kLongAgo;
+    return wanted_.any() ? retry_at_ : kNever;
+  }
+
+ private:
+  const LeaseTerms& terms_;
+  Links& links_;
+  Duration gap_{};
+  ShardSet wanted_;
+  ShardSet due_;      // At once.
+  ShardSet retried_;  // Since their owner last answered.
+  Instant retry_at_ = kLongAgo;
+  std::size_t retries_ = 0;
+  std::array<Instant, kMaxShards> wanted_since_{};
+};
+
+}  // namespace tidegate
