@@ -36,11 +36,12 @@ void Pool::note_train(Instant now, const ServerView& view, const Ask& ask, bool 
 }
 
 // An ask that another group's full pool must grant too counts for less, while such asks leave this pool idle.
+// A pool in another shard is not known here, and is taken for such a one.
 double Pool::weight_of(Instant now, const Ask& ask) {
   const auto is_joint = [&](const Ask::Part& other) {
     return direction_of(other.cap) != direction_of(cap_.id) && other.fairness != kNoFairness;
   };
-  if (std::ranges::none_of(ask.parts, is_joint)) return 1;
+  if (!ask.is_partial && std::ranges::none_of(ask.parts, is_joint)) return 1;
   // On a long path any pool idles, since a token costs it a round trip.
   const bool judged = should_be_busy_ && round_trip_ < tuning::kOverdue;
   return joint_.weigh(now, judged ? shaper_.rate() : 0);

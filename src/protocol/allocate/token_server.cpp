@@ -12,6 +12,10 @@ namespace {
 // asks that may wait for longer.
 constexpr CapId kHoldsSlice = ~CapId{0};
 
+// A pool with room lets its token wait this much longer for another shard's. Fetching it again would keep the
+// other token waiting, which a full cap cannot afford.
+constexpr Duration kPatienceWithRoom = 100ms;
+
 // A server also looks silent until its stream has learnt that the path has grown longer. A cap with room can
 // afford the tokens that are lost if it really is.
 [[nodiscard]] bool may_have_tokens(const ServerView& server, std::span<Account* const> pools) {
@@ -234,8 +238,11 @@ Instant TokenServer::try_lend(Instant now, Pools pools, const Waiter& waiter, Du
   const Duration leeway = tuning::leeway(fleet_.frame_gap);
   const Instant usual_end = now + round_trip + tuning::kTokenLife + (waiter.since < now ? leeway : 0s);
   // Another shard's token may have run out while this one was queued, and must then be fetched again.
-  const auto extension =
-      waiter.is_partial ? std::chrono::floor<std::chrono::milliseconds>(round_trip + leeway) : 0ms;
+  auto extension = 0ms;
+  if (waiter.is_partial) {
+    const Duration patience = std::ranges::none_of(pools, &Account::is_full) ? kPatienceWithRoom : 0s;
+    extension = std::chrono::floor<std::chrono::milliseconds>(round_trip + leeway + patience);
+  }
   const Instant until = waiter.is_partial ? usual_end + at_least(extension) : usual_end;
   absl::InlinedVector<Loans::Part, kMostCaps> parts;
   Duration debt{};

@@ -5,6 +5,9 @@
 namespace tidegate {
 namespace {
 
+// Each ask that one shard refuses wastes the other's token for a round trip, so few are made in vain.
+constexpr double kTimesFairBetweenShards = 1.1;
+
 [[nodiscard]] bool has_granted_slice(const Gate& gate) {
   return gate.has_own_slice && gate.shaper.rate() > 0;
 }
@@ -20,6 +23,7 @@ namespace {
   if (!ask.meets_full_cap) return true;
   // Huge trains leave their part of the pool idle for long, and a dense flow's excess can fill it.
   if (gate.fairness.huge_trains && has_granted_slice(gate)) return true;
+  if (ask.has_full_cap_elsewhere) return ask.excess < kTimesFairBetweenShards;
   return ask.excess < (asks_sparingly(gate, ask) ? tuning::kSparingTimesFair : tuning::kAskedTimesFair);
 }
 

@@ -11,6 +11,8 @@ struct AskCase {
   bool meets_full_cap = false;
   double excess = 0;       // Its rank among its address's packets, in fair parts. Above 1 it is excess.
   Duration answer_time{};  // Of the pool's owner.
+  // This cap is full, and so is another of the packet's, in another shard.
+  bool has_full_cap_elsewhere = false;
 };
 
 // Whether to ask the gate's pool for the packet, rather than drop it. It may spend the gate's `ask_credit`.

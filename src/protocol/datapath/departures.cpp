@@ -35,6 +35,13 @@ constexpr Duration kHoleWidth = 3ms + kBurstMargin;
   return 0;
 }
 
+// The places for which it needs a token, and has no ask open.
+[[nodiscard]] PathMask unasked(const HeldPacket& packet) {
+  PathMask places = 0;
+  for (std::size_t i = 0; i < kMostCaps; ++i) places |= packet.asks[i] == 0 ? 1U << i : 0U;
+  return places & packet.unplaced;
+}
+
 // Whether the slice would take a packet from this place within its usual queue, and so much `more`.
 [[nodiscard]] bool has_turn_soon(Instant now, const Gate& gate, Shaper::Place place, std::uint32_t length,
                                  Duration more) {
@@ -110,8 +117,10 @@ Instant Policer::next_deadline() const {
 void Policer::take(Instant now, ShardId shard, const Answer& answer) {
   const TokenClient::Answered answered = tokens_.take(shard, answer);
   for (const Ticket ticket : answered.packets) {
-    const HeldPacket& packet = queues_[ticket];
+    HeldPacket& packet = queues_[ticket];
     Queue& queue = *packet.queue;
+    if (answer.fit != Fit::kNoRoom && packet.due_since > packet.arrived && unasked(packet) != 0)
+      tokens_.renew(now, packet, unasked(packet));
     if (queue.first == ticket) timers_.wake(queue.key, queue, now);
     if (answer.fit != Fit::kNoRoom && queue.paid == kNoTicket &&
         tokens_.granted(packet).places == packet.unplaced) {

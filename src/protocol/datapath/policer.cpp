@@ -27,6 +27,12 @@ namespace {
          bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(tuning::kLongestHold) / 2;
 }
 
+[[nodiscard]] bool is_full_in_two_shards(const Path& path, const Gate& gate) {
+  return gate.fairness.full && std::ranges::any_of(path, [&](const Gate* other) {
+           return other->fairness.full && other->shard != gate.shard;
+         });
+}
+
 }  // namespace
 
 void Policer::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
@@ -113,7 +119,9 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     if (fits_slice(now, path[i], packet, held_up)) continue;
     packet.unplaced |= 1U << i;
     packet.in_burst |= holds_a_burst(path[i]);
-    if (decide_to_ask(now, path[i], packet, {meets_full(path), excess, answer_time(path[i])}) &&
+    if (decide_to_ask(
+            now, path[i], packet,
+            {meets_full(path), excess, answer_time(path[i]), is_full_in_two_shards(path, path[i])}) &&
         gates_.has_pool(path[i]))
       continue;
     refuser = &path[i];

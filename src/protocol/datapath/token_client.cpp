@@ -17,6 +17,13 @@ constexpr double kMostRunBytes = 1 << 28;
   return gate.demand.lump() >= tuning::kLumpy * bytes_per_second(kWholeCap, gate.allowance.cap());
 }
 
+[[nodiscard]] bool has_full(const Path& path, PathMask places) {
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (has(places, i) && path[i].fairness.full) return true;
+  }
+  return false;
+}
+
 [[nodiscard]] double longest_run(const Path& path, bool is_behind) {
   const double part = is_behind ? tuning::kLongestBrakedRun : tuning::kLongestRun;
   double bytes = kMostRunBytes;
@@ -93,6 +100,11 @@ std::vector<Ticket> TokenClient::ask(Instant now, ShardId shard, Duration gap, s
     HeldPacket& packet = queues_[next];
     const PathMask places = packet.unplaced & in_shard;
     if (places == 0 || packet.asks[std::countr_zero(places)] != 0) continue;
+    // A full cap loses the time for which its token lies unused. So one that has run out is fetched again
+    // only when the other shard's has come.
+    if (packet.due_since > packet.arrived && packet.has_asked() && has_full(queue->path, places) &&
+        (granted(packet).places | places) != packet.unplaced)
+      continue;
     if (now > std::max(packet.due_since, turn.behind_since) + tuning::kLongestAskWait) {
       count_unasked(queue->path, packet, places);
       late.push_back(next);
