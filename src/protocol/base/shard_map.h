@@ -13,8 +13,9 @@ inline constexpr ShardId kMaxShards = 64;
 // Deals the caps among the shards by slot. A cap's gates and ledger outlive the reuse of its slot, so its
 // shard must depend on nothing else.
 struct ShardMap {
-  // Nodes that disagree on it have no sessions with each other. The simulator sets other numbers.
-  ShardId count = 1;
+  // This many divide evenly among most numbers of allocators and threads (journal/shards.md). Nodes that
+  // disagree on it have no sessions with each other.
+  ShardId count = 24;
 
   [[nodiscard]] ShardId shard_of(CapId cap) const { return group_of(cap) % count; }
 
