@@ -54,6 +54,20 @@ ordered_json cores_json(const std::vector<Costs>& nodes, Duration Costs::* cpu, 
   return {{"all", cores(total)}, {"busiest", cores(busiest)}};
 }
 
+// An attached server's kernel would hand about as many to its daemon.
+ordered_json held_json(const std::vector<Costs>& servers) {
+  const auto part = [](const Costs& costs) {
+    return static_cast<double>(costs.held_packets) / std::max(1.0, static_cast<double>(costs.packets));
+  };
+  Costs total;
+  double highest = 0;
+  for (const Costs& costs : servers) {
+    total += costs;
+    highest = std::max(highest, part(costs));
+  }
+  return {{"all", part(total)}, {"highest", highest}};
+}
+
 ordered_json costs_json(const Outcome& outcome, Duration duration) {
   const double seconds = to_seconds(duration);
   ordered_json json = traffic_json(outcome, seconds);
@@ -68,6 +82,7 @@ ordered_json costs_json(const Outcome& outcome, Duration duration) {
   json["slice_thread_cores"] = cores_json(threads, &Costs::control_cpu, seconds);
   json["server_control_cores"] = cores_json(outcome.servers, &Costs::control_cpu, seconds);
   json["server_packet_cores"] = cores_json(outcome.servers, &Costs::packet_cpu, seconds);
+  json["part_held_by_workers"] = held_json(outcome.servers);
   return json;
 }
 

@@ -137,8 +137,11 @@ void ServerProcess::begin_batch(std::size_t index) {
     decisions_.resize(std::min(worker.held(), kReleaseRoom));
     decisions_.resize(worker.release(time, decisions_));
     thread.core.release(decisions_);
+    const std::size_t held = worker.held();
+    costs.packets += thread.core.unread();
     thread.core.admit(thread.core.unread(),
                       [&](auto headers, auto decisions) { worker.admit(time, headers, decisions); });
+    costs.held_packets += worker.held() - held;
   }
   thread.is_sending = true;
   if (thread.core.batch_size() == 0 || freezes_with(thread.core)) return end_batch(index);
