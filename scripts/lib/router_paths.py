@@ -115,4 +115,5 @@ class Paths:
                 "htb": lambda: contextlib.nullcontext((self.router_with_htb, None)),
                 "relay": lambda: self.server({"data": f"{RELAY_ADDRESS}:4789", "next_hop": "10.0.2.2:4789"}),
                 "tcx": lambda: self.server(attached),
+                "xdp": lambda: self.server({**attached, "xdp": self.router.devices}),
                 "tcx-nat": lambda: self.masquerade(self.server(attached))}[name]()

@@ -19,7 +19,7 @@ from typing import NamedTuple
 from network import run, words_for
 from router_traffic import MEMBER_RANGES, OUTSIDE_RANGES, ROUTER_MAC
 
-BURST = 128  # Packets, at both devices together. So waking costs the same for each packet at any rate.
+BURST = 96  # Packets at one device. So waking costs the same for each packet at any rate.
 NOBODY = "02:00:00:00:00:99"
 BPF_PROG_TYPE_XDP = 6
 LIBBPF = ctypes.CDLL("libbpf.so.1")
@@ -134,12 +134,13 @@ class Router:
                        sum(outside[device][0] for device in self.devices),
                        sum(sent for name, (_, sent) in inside.items() if name.startswith("tg-")))
 
-    def measure(self, flood: list, senders: int, seconds: float, daemon: int | None) -> Reading:
+    def measure(self, flood: list, senders: int, both_ways: bool, seconds: float,
+                daemon: int | None) -> Reading:
         """`flood` is the program, its file and its rate. Slices settle before the first reading."""
         program, frames, rate = flood
         threads = self.place_threads()
         for device in self.devices:
-            poll_in_bursts(device, BURST * 10 ** 6 // rate, self.host)
+            poll_in_bursts(device, BURST * (2 if both_ways else 1) * 10 ** 6 // rate, self.host)
         floods = [start([program, feeder, frames, rate], [core])
                   for feeder, core in zip(self.feeders[:senders], self.cores.senders)]
         time.sleep(2 if daemon else 0.5)

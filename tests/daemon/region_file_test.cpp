@@ -52,6 +52,21 @@ TEST(RegionFile, AnAttachedServerHasDevicesInPlaceOfARelaysSettings) {
   }
 }
 
+TEST(RegionFile, XdpNeedsAnAttachedDeviceAndAnother) {
+  json text = region_with(2);
+  json& server = text["servers"][0];
+  const auto refusal = [&] { return message_of(parse_region_file(text.dump(), "/").status()); };
+  server["xdp"] = {"lan0", "wan0"};
+  EXPECT_THAT(refusal(), testing::HasSubstr("xdp: it is for a server that has `attach`"));
+  server.erase("data");
+  server["attach"] = {"lan0", "lan1"};
+  EXPECT_THAT(parsed(text).server(server_id(1))->xdp, testing::ElementsAre("lan0", "wan0"));
+  for (const char* const devices : {"[]", "true", R"(["lan0", "lan1"])", R"(["wan0", "wan1"])"}) {
+    server["xdp"] = json::parse(devices);
+    EXPECT_THAT(refusal(), testing::HasSubstr("servers[0]: xdp: ")) << devices;
+  }
+}
+
 TEST(RegionFile, ToleratesOneDeadServerInTwenty) {
   for (const auto& [servers, dead] : {std::pair{4, 0}, {5, 1}, {20, 1}, {21, 2}, {96, 5}}) {
     EXPECT_EQ(parsed(region_with(servers)).tolerated_dead, dead) << servers;

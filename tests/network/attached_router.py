@@ -87,12 +87,13 @@ class AttachedRouter:
         lay_lan()
         lay_link("wan0", "internet", ("198.51.100.1", "2001:db8:2::1"), OUTSIDE)
 
-    def write_region(self, devices: list[str]) -> None:
-        (self.folder / "region.json").write_text(json.dumps({
+    def write_region(self, devices: list[str], **settings) -> None:
+        (self.folder / "new.json").write_text(json.dumps({
             "data_dir": "disks", "min_cap": "10Mbps",
             "allocators": [{"id": "a0", "control": "10.0.0.1:7400", "admin": "127.0.0.1:7443"}],
             "servers": [{"id": "s0", "control": "10.0.0.2:7400", "health": "10.0.0.2:7480",
-                         "attach": devices}]}))
+                         "attach": devices, "threads": 2, **settings}]}))
+        (self.folder / "new.json").rename(self.folder / "region.json")  # The allocator may be reading it.
 
     def node_command(self, verb: str, node: str = "s0") -> list[str]:
         words = [self.program, verb, "--config", self.folder / "region.json", "--id", node]

@@ -326,6 +326,21 @@ class Attached(RouterTest):
             if "10Gbps" in change:
                 self.expect_bill("egress", ipv4, ipv6)
 
+    def test_only_its_own_flow_follows_a_packet_to_the_daemon(self):
+        self.lay("10Gbps")
+        self.assertTrue(all(answers("customer", address) for address in OUTSIDE))
+        for tap in ("tg-s0-whole", "tg-s0-whole1"):
+            run(f"tc qdisc add dev {tap} root pfifo limit 0", "router")
+        with Flow(MEMBERS[0], CAP / 10):  # From the pause on, some of its packets always count as away.
+            self.pause_server(0.1)
+            time.sleep(0.5)
+
+            def another_flow_passes():
+                with Flow(MEMBERS[1], CAP / 10) as other:
+                    time.sleep(0.2)
+                return len(other.times) == other.sent
+            eventually(another_flow_passes, 20)
+
     def test_the_kernel_stops_spending_at_a_cut_and_without_its_daemon(self):
         self.lay("10Gbps")
         with Flow(MEMBERS[0], 3 * CAP) as flow:

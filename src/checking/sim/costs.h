@@ -20,7 +20,7 @@ struct Costs {
   Duration control_cpu{};
   Duration packet_cpu{};
   std::array<Duration, kMostSliceThreads> slice_thread_cpu{};  // Of one node. Sums leave it out.
-  std::uint64_t packets = 0;       // That a server's workers have admitted,
+  std::uint64_t packets = 0;                                   // That a server's workers have admitted,
   std::uint64_t held_packets = 0;  // and of those, the ones that no lane could decide.
 
   void operator+=(const Costs& other) {

@@ -205,7 +205,7 @@ void WorkerCoordinator::land(Instant now) {
 Instant WorkerCoordinator::next_deadline() const {
   if (!threaded_) return workers_.front()->has_releases() ? kLongAgo : lanes_.next_deadline();
   if (behind_) return served_at_;
-  const bool busy = flying_ > 0 || last_packet() + kIdleAfter > served_at_;
+  const bool busy = flying_ > 0 || last_packet_of_workers() + kIdleAfter > served_at_;
   const Duration gap = many_requests_ ? kPressedPoll : busy ? kBusyPoll : kIdlePoll;
   return std::min(served_at_ + gap, lanes_.next_deadline());
 }
@@ -264,7 +264,11 @@ void WorkerCoordinator::add_counters(ServerCounters& counters) const {
 }
 
 Instant WorkerCoordinator::last_packet() const {
-  Instant last = kernel_ == nullptr ? kLongAgo : kernel_->totals().last_packet;
+  return std::max(last_packet_of_workers(), kernel_ == nullptr ? kLongAgo : kernel_->totals().last_packet);
+}
+
+Instant WorkerCoordinator::last_packet_of_workers() const {
+  Instant last = kLongAgo;
   for (const auto& worker : workers_) last = std::max(last, worker->counters_.last_packet.get());
   return last;
 }

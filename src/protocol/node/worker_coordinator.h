@@ -82,6 +82,7 @@ class WorkerCoordinator {
   void note_overflows(Instant now, const Worker::Overflows& overflowed);
   void reply();
   [[nodiscard]] bool serves(Instant now) const;
+  [[nodiscard]] Instant last_packet_of_workers() const;
   void follow_limits(GroupId slot);
 
   Policer& policer_;

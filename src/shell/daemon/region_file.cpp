@@ -73,19 +73,33 @@ class Fields {
   std::string place_;
 };
 
+std::vector<std::string> read_devices(const Fields& node, const char* field) {
+  std::vector<std::string> names;
+  for (const json& device : node.get(field, json::value_t::array, "a list of devices")) {
+    const std::string name = device.is_string() ? device.get<std::string>() : "";
+    if (name.empty() || name.size() >= IFNAMSIZ)
+      node.refuse(field, device.dump() + " is not the name of a device");
+    if (std::ranges::count(names, name) > 0) node.refuse(field, name + " is listed twice");
+    names.push_back(name);
+  }
+  return names;
+}
+
 RegionFile::Server read_attached_server(const json& entry, const Fields& node, NodeId id) {
-  for (const char* const name : {"data", "next_hop", "ingress_next_hop", "threads", "inner_mtu"}) {
+  for (const char* const name : {"data", "next_hop", "ingress_next_hop", "inner_mtu"}) {
     if (entry.contains(name)) node.refuse(name, "it is for relays, and this server has `attach`");
   }
   RegionFile::Server server{.id = id, .control = node.text("control"), .health = node.text("health")};
-  for (const json& device : node.get("attach", json::value_t::array, "a list of devices")) {
-    const std::string name = device.is_string() ? device.get<std::string>() : "";
-    if (name.empty() || name.size() >= IFNAMSIZ)
-      node.refuse("attach", device.dump() + " is not the name of a device");
-    if (std::ranges::count(server.attach, name) > 0) node.refuse("attach", name + " is listed twice");
-    server.attach.push_back(name);
-  }
+  server.threads = node.number("threads", 0, 1, RegionFile::kMostAttachedThreads);
+  server.attach = read_devices(node, "attach");
   if (server.attach.empty()) node.refuse("attach", "at least one device is needed");
+  if (!entry.contains("xdp")) return server;
+  server.xdp = read_devices(node, "xdp");
+  const auto is_attached = [&](const std::string& name) {
+    return std::ranges::count(server.attach, name) > 0;
+  };
+  if (std::ranges::none_of(server.xdp, is_attached) || std::ranges::all_of(server.xdp, is_attached))
+    node.refuse("xdp", "name the devices on both sides: at least one of `attach`, and one other");
   return server;
 }
 
@@ -104,11 +118,12 @@ void read_nodes(const Fields& top, RegionFile& file) {
   for (const json& entry : top.get("servers", json::value_t::array, "a list")) {
     const Fields node(entry, fmt::format("servers[{}]: ", file.servers.size()),
                       {"id", "control", "data", "health", "next_hop", "ingress_next_hop", "threads",
-                       "inner_mtu", "attach"});
+                       "inner_mtu", "attach", "xdp"});
     if (entry.contains("attach")) {
       file.servers.push_back(read_attached_server(entry, node, node.id(Role::kServer, taken)));
       continue;
     }
+    if (entry.contains("xdp")) node.refuse("xdp", "it is for a server that has `attach`");
     file.servers.push_back({node.id(Role::kServer, taken), node.text("control"), node.text("data"),
                             node.text("health"),
                             common_hop.empty() ? node.text("next_hop") : node.text("next_hop", common_hop),

@@ -18,6 +18,8 @@ inline constexpr std::uint32_t kMaxThreads = 64;
 
 // The configuration file that every node of a region starts from. Addresses are HOST:PORT, still unresolved.
 struct RegionFile {
+  static constexpr std::uint32_t kMostAttachedThreads = 8;
+
   struct Allocator {
     NodeId id;
     std::string control;
@@ -32,10 +34,16 @@ struct RegionFile {
     std::string ingress_next_hop;  // Towards the customers. Empty if `next_hop` takes both directions.
     // That forward packets. Eight forwarded 6.8 to 7.3 times as much as one (journal/cores.md, at 3ee6b12).
     // One by default, as each needs a free core. Raise it when one core cannot keep up with the packets.
+    // On an attached server they take the packets that wait, and 0 leaves it to the number of processors.
     std::uint32_t threads = 1;
     std::uint32_t inner_mtu = kSafeInnerMtu;  // What offloaded TCP is cut to.
     // The devices that face the members, on an attached server. It then has no `data` and no next hop.
     std::vector<std::string> attach;
+
+    // The devices between which it forwards in the driver, for a fraction of the CPU (journal/xdp.md). None
+    // by default, as those packets miss the firewall, NAT and queues. Set it on a machine that has none of
+    // them.
+    std::vector<std::string> xdp;
   };
 
   std::filesystem::path data_dir;

@@ -57,4 +57,18 @@ absl::Status dump(std::uint16_t type, const std::string& body,
   }
 }
 
+absl::StatusOr<Fd> subscribe(int protocol, std::uint32_t groups, std::string_view subject) {
+  Fd notices(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, protocol));
+  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = groups};
+  if (!notices || bind(notices.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    return errno_status("cannot watch " + std::string(subject));
+  return notices;
+}
+
+bool discard_notices(const Fd& notices) {
+  bool any = false;
+  while (recv(notices.get(), nullptr, 0, 0) >= 0 || errno == ENOBUFS) any = true;
+  return any;
+}
+
 }  // namespace tidegate::netlink

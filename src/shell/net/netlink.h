@@ -5,7 +5,8 @@
 #include <string_view>
 
 #include "absl/functional/function_ref.h"
-#include "absl/status/status.h"
+#include "absl/status/statusor.h"
+#include "net/fd.h"
 
 // Messages to and from the kernel's routing socket: see rtnetlink(7).
 namespace tidegate::netlink {
@@ -46,5 +47,11 @@ template <typename Header>
     if (entry.size() >= sizeof(Header)) take(value_of<Header>(entry), entry.substr(sizeof(Header)));
   });
 }
+
+// A socket that is readable after each of the kernel's notices to those groups, of which each has a bit.
+[[nodiscard]] absl::StatusOr<Fd> subscribe(int protocol, std::uint32_t groups, std::string_view subject);
+
+// Returns whether there were any, also if the kernel had no room for them.
+bool discard_notices(const Fd& notices);
 
 }  // namespace tidegate::netlink

@@ -1,13 +1,17 @@
 #include "daemon/attach/attached_server.h"
 
 #include <fmt/ranges.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
+
+#include <deque>
 
 #include "base/status.h"
 #include "daemon/attach/devices.h"
 #include "daemon/attach/leftover_usage.h"
 #include "daemon/attach/pins.h"
 #include "daemon/attach/queue_watch.h"
+#include "daemon/attach/route_copier.h"
 #include "daemon/attach/tap_port.h"
 #include "daemon/process.h"
 
@@ -31,6 +35,18 @@ absl::StatusOr<DeviceNames> attached_names(const RegionFile& file, NodeId self) 
   return entry.attach;
 }
 
+// A packet that waits costs as much as four that the kernel forwards. So one thread for eight processors
+// carries 3% of what those can.
+std::uint32_t count_threads(const RegionFile::Server& entry) {
+  static_assert(RegionFile::kMostAttachedThreads == kMostTapThreads);
+  constexpr std::uint32_t kProcessorsForEach = 8;
+  cpu_set_t processors{};
+  sched_getaffinity(0, sizeof processors, &processors);
+  const std::uint32_t wanted =
+      entry.threads != 0 ? entry.threads : CPU_COUNT(&processors) / kProcessorsForEach;
+  return std::clamp<std::uint32_t>(wanted, 1, kMostTapThreads);
+}
+
 }  // namespace
 
 absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor) {
@@ -38,33 +54,42 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   TIDEGATE_TRY(check_devices(entry.attach));
   TIDEGATE_TRY(check_can_open_programs());
   TIDEGATE_ASSIGN(const Program program, Program::load());
-  TIDEGATE_ASSIGN(Taps taps, Taps::open(program, entry.id));
+  const std::uint32_t threads = program.shared->tap_threads = count_threads(entry);
+  std::vector<Taps> taps;
+  while (taps.size() < threads) {
+    TIDEGATE_ASSIGN(Taps more, Taps::open(program, entry.id, taps.size()));
+    taps.push_back(std::move(more));
+  }
   KernelCores kernel(program);
 
   // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
   std::optional<Process> outliving;
-  ServerHost host(entry.id, {.workers = 1, .kernel = &kernel});
+  ServerHost host(entry.id, {.workers = threads, .kernel = &kernel});
   Process& process = outliving.emplace(host.loop(), entry.id, supervisor);
   if (!process.wait_for_own_names({&entry.control, &entry.health})) return absl::OkStatus();
   TIDEGATE_TRY(host.start(file, process.faults()));
   host.count_unread_with(std::bind_front(&KernelCores::hand_in, &kernel));
   TableLoan table(program, host.node().addresses());
-  const TapPort port(std::move(taps), host, kernel);
+  std::deque<TapPort> ports;
+  for (Taps& own : taps) ports.emplace_back(std::move(own), host, kernel);
   TIDEGATE_TRY(kernel.watch_reminders(host.reminders().socket()));
   const auto rule_out_pause = std::bind_front(&Reminders::rule_out_pause, &host.reminders());
   kernel.turn(rule_out_pause);
   if (std::optional<LeftoverUsage> leftover = take_leftover_usage())
     host.monitor().bill_predecessor(program.shared->boot_origin.load() + leftover->since, leftover->usage);
 
+  RouteCopier routes(program, entry.xdp);
+  TIDEGATE_TRY(routes.start());
+
   // Last, so that a start which fails leaves the devices as they were.
-  Attachment attachment(program, entry.attach);
+  Attachment attachment(program, entry.attach, entry.xdp);
   TIDEGATE_TRY(attachment.start());
   const QueueWatch queues(*program.shared);
   spdlog::info("attached to {}", fmt::join(entry.attach, ", "));
 
   for (Instant due = kLongAgo; !host.has_left();) {
     host.loop().run_once(due);
-    host.node().set_can_send(attachment.is_whole() && port.is_whole());
+    host.node().set_can_send(attachment.is_whole() && std::ranges::all_of(ports, &TapPort::is_whole));
     host.drive();
     kernel.turn(rule_out_pause);
     table.turn();

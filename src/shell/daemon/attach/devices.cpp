@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "daemon/attach/pins.h"
 #include "net/clock.h"
+#include "net/netlink.h"
 
 namespace tidegate::attach {
 namespace {
@@ -57,22 +58,6 @@ absl::StatusOr<std::set<OwnAddress>> list_own_addresses() {
   return addresses;
 }
 
-// A socket that is readable after each of the kernel's notices to those netlink groups.
-absl::StatusOr<Fd> subscribe(int protocol, std::uint32_t groups, std::string_view subject) {
-  Fd notices(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, protocol));
-  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = groups};
-  if (!notices || bind(notices.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
-    return errno_status("cannot watch " + std::string(subject));
-  return notices;
-}
-
-// Returns whether there were any. ENOBUFS stands for some that the kernel had no room for.
-bool discard_notices(const Fd& notices) {
-  bool any = false;
-  while (recv(notices.get(), nullptr, 0, 0) >= 0 || errno == ENOBUFS) any = true;
-  return any;
-}
-
 // The hooks of all devices that have no program of tidegate's.
 absl::StatusOr<std::vector<Hook>> list_bare_hooks() {
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
@@ -97,6 +82,8 @@ absl::Status detach_from_all_devices() {
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
   absl::Status result;
   for (const Device& device : devices) {
+    if (const absl::Status status = detach_xdp(device.index); !status.ok())
+      result.Update(in_context(device.name, status));
     for (const Hook::Side side : kSides) {
       if (const absl::Status status = Hook{device.index, side}.detach(); !status.ok())
         result.Update(in_context(device.name, status));
@@ -105,13 +92,15 @@ absl::Status detach_from_all_devices() {
   return result;
 }
 
-Attachment::Attachment(const Program& program, DeviceNames names)
-    : program_(program), names_(std::move(names)) {}
+Attachment::Attachment(const Program& program, DeviceNames names, DeviceNames xdp_names)
+    : program_(program), names_(std::move(names)), xdp_(program, std::move(xdp_names), names_) {}
 
 absl::Status Attachment::start() {
-  TIDEGATE_ASSIGN(changes_, subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR,
-                                      "the devices"));
-  TIDEGATE_ASSIGN(firewall_changes_, subscribe(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1U), "nftables"));
+  TIDEGATE_ASSIGN(changes_,
+                  netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR,
+                                     "the devices"));
+  TIDEGATE_ASSIGN(firewall_changes_,
+                  netlink::subscribe(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1U), "nftables"));
   TIDEGATE_TRY(publish_own_addresses());
   TIDEGATE_TRY(program_.pin());
   TIDEGATE_TRY(attach_all_or_none());
@@ -183,6 +172,8 @@ absl::Status Attachment::update_barrier() {
 absl::Status Attachment::attach_all() {
   for (const std::string& name : names_) TIDEGATE_TRY(attach_to(name));
   TIDEGATE_TRY(attach_to_exits());
+  TIDEGATE_TRY(xdp_.update());
+  TIDEGATE_TRY(xdp_.detach_others());
   return update_barrier();
 }
 
@@ -191,6 +182,7 @@ absl::Status Attachment::attach_all_or_none() {
   TIDEGATE_ASSIGN(const std::vector<Hook> bare, list_bare_hooks());
   absl::Status status = attach_all();
   if (!status.ok()) {
+    xdp_.detach_all();
     for (const Hook& hook : bare) hook.detach().IgnoreError();
   }
   return status;
@@ -232,11 +224,12 @@ void Attachment::wait_for_change(const std::stop_token& stop) {
 
 void Attachment::follow_changes(const std::stop_token& stop) {
   for (; !stop.stop_requested(); wait_for_change(stop)) {
-    discard_notices(changes_);
-    if (discard_notices(firewall_changes_) && !has_barrier()) in_force_ = {};
+    netlink::discard_notices(changes_);
+    if (netlink::discard_notices(firewall_changes_) && !has_barrier()) in_force_ = {};
     absl::Status status = publish_own_addresses();
     for (const std::string& name : names_) status.Update(attach_to(name));
     status.Update(attach_to_exits());
+    status.Update(xdp_.update());
     status.Update(update_barrier());
     if (is_whole_.exchange(status.ok()) == status.ok()) continue;
     status.ok() ? spdlog::info("attached to every device again") : spdlog::error("{}", message_of(status));

@@ -10,6 +10,7 @@
 #include "daemon/attach/exits.h"
 #include "daemon/attach/hook.h"
 #include "daemon/attach/program.h"
+#include "daemon/attach/xdp_ports.h"
 
 // The devices that face the members.
 namespace tidegate::attach {
@@ -27,7 +28,7 @@ using DeviceNames = std::vector<std::string>;
 // programs stay when it ends.
 class Attachment {
  public:
-  Attachment(const Program& program, DeviceNames names);
+  Attachment(const Program& program, DeviceNames names, DeviceNames xdp_names);
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
 
@@ -52,6 +53,7 @@ class Attachment {
 
   const Program& program_;
   DeviceNames names_;
+  XdpPorts xdp_;
   Barrier wanted_;
   Barrier in_force_;  // Empty if there is none.
   std::set<OwnAddress> own_addresses_;

@@ -120,9 +120,11 @@ KernelPath::CapTotals KernelCores::totals(CapId cap) const {
   CapTotals totals;
   if (cap >= kKernelCaps) return totals;
   for (const CoreMemory* const core : active_) {
+    const CoreMemory::Credit& credit = core->credits[cap];
+    totals.spent += credit.spent.get();
+    totals.forwarded += credit.forwarded.get();
+    if (!credit.has_losses.get()) continue;
     const CoreMemory::Account& account = core->accounts[cap];
-    totals.spent += core->credits[cap].spent.get();
-    totals.forwarded += core->credits[cap].forwarded.get();
     totals.dropped += account.notes.counts.dropped_bytes.get();
     totals.marked += account.notes.counts.marked_bytes.get();
     totals.unsent += account.unsent.get();

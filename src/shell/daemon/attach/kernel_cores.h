@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <vector>
@@ -38,8 +39,8 @@ class KernelCores : public KernelPath {
   // Sets `counters` to the packets that the kernel has decided or lost, ever.
   void hand_in(PacketCounters& counters) const;
 
-  // For the thread that reads the TAPs.
-  void set_crowded(bool is_crowded) { is_crowded_.update(is_crowded); }
+  // For the threads that read the TAPs.
+  void set_crowded(std::uint32_t thread, bool is_crowded) { is_crowded_.at(thread).update(is_crowded); }
 
   void share(Bucket* buckets) override {
     program_.map_over(buckets, std::as_bytes(std::span(shared_.buckets)));
@@ -48,7 +49,7 @@ class KernelCores : public KernelPath {
   CreditDeadlines& deadlines() override { return shared_.deadlines; }
   Bulletin& bulletin() override { return shared_.bulletin; }
   std::size_t cores() const override { return program_.cores.size(); }
-  bool is_crowded() const override { return is_crowded_.get(); }
+  bool is_crowded() const override { return std::ranges::any_of(is_crowded_, &Published<bool>::get); }
   void recall(CapId cap) override;
   std::optional<Instant> heard_by(std::uint64_t recalls) override;
   void take_arrivals(std::vector<Arrival>& arrivals) override;
@@ -65,7 +66,7 @@ class KernelCores : public KernelPath {
   const Program& program_;
   SharedMemory& shared_;
   std::vector<CoreMemory*> active_;  // Those that had seen a packet by the last turn.
-  Published<bool> is_crowded_;
+  std::array<Published<bool>, kMostTapThreads> is_crowded_;
 
   std::uint64_t recalls_ = 0;
   std::uint64_t heard_ = 0;    // So many recalls came before a grace period that has ended,

@@ -71,7 +71,8 @@ absl::Status load_code(Program& program) {
     return bpf_map__reuse_fd(bpf_object__find_map_by_name(object.get(), name), map.get()) == 0;
   };
   if (!use(".bss", program.shared_map) || !use("cores", program.core_map) ||
-      !use("own_addresses", program.own_address_map) || bpf_object__load(object.get()) != 0) {
+      !use("own_addresses", program.own_address_map) || !use("routes", program.route_map) ||
+      bpf_object__load(object.get()) != 0) {
     return refusal("the kernel refuses the BPF program");
   }
   const auto take = [&](const char* name) {
@@ -85,6 +86,7 @@ absl::Status load_code(Program& program) {
   program.incoming_stand_in = take("tidegate_no_in");
   program.outgoing_stand_in = take("tidegate_no_out");
   program.reminder_filter = take("tidegate_remind");
+  program.early = take("tidegate_xdp");
   program.returning = take("tidegate_back");
   return absl::OkStatus();
 }
@@ -101,6 +103,9 @@ absl::StatusOr<Program> Program::load() {
                   make_map(BPF_MAP_TYPE_ARRAY, "tidegate_cores", 4, sizeof(CoreMemory), cores));
   TIDEGATE_ASSIGN(program.own_address_map,
                   make_map(BPF_MAP_TYPE_HASH, "tidegate_own", sizeof(OwnAddress), 1, kMostOwnAddresses));
+  // With room for old and new routes while they change.
+  TIDEGATE_ASSIGN(program.route_map, make_map(BPF_MAP_TYPE_LPM_TRIE, "tidegate_routes", sizeof(XdpRoute::Key),
+                                              sizeof(XdpRoute), 4 * kXdpRoutes));
   TIDEGATE_TRY(load_code(program));
 
   TIDEGATE_ASSIGN(void* const shared, map_memory(program.shared_map, sizeof(SharedMemory), kTableBytes));

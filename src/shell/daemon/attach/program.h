@@ -27,12 +27,14 @@ struct Program {
   Fd ip_exit;            // For what goes out of a device that carries bare IP, such as a tunnel.
   Fd incoming_stand_in;  // These two pass only the machine's own packets.
   Fd outgoing_stand_in;
+  Fd early;            // For a device's driver.
   Fd returning;        // For what the daemon writes to a TAP.
   Fd reminder_filter;  // For the socket that takes the reminders.
 
   Fd shared_map;
   Fd core_map;
   Fd own_address_map;  // A set of OwnAddress.
+  Fd route_map;        // Of XdpRoute.
   SharedMemory* shared = nullptr;
   std::span<CoreMemory> cores;
 };

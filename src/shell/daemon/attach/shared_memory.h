@@ -19,11 +19,13 @@ namespace tidegate::attach {
 inline constexpr std::size_t kKernelCaps = 131'072;
 
 inline constexpr std::size_t kTableBytes = std::size_t{128} << 20U;
-inline constexpr std::size_t kHandovers = 16'384;
-inline constexpr std::size_t kReleases = 4096;
+inline constexpr std::size_t kMostTapThreads = 8;
+inline constexpr std::size_t kHandovers = 16'384;  // These two are for each of them.
+inline constexpr std::size_t kReleases = 2048;
 inline constexpr std::size_t kUnpaidSources = 16'384;
 inline constexpr std::size_t kNoteSerials = 128;
 inline constexpr std::size_t kExits = 4096;
+inline constexpr std::size_t kXdpRoutes = 65'536;  // Of each family.
 
 static_assert(sizeof(AddressIndex) == 9600, "both compilers must lay the table out alike: update the number");
 
@@ -71,13 +73,13 @@ class CoreQueue {
 // the first, as a small cap cannot pass 64 KB at once. The second takes them whole, which is far cheaper.
 enum Tap : std::uint8_t { kCuttingTap, kWholeTap, kTaps };
 
+using FlowHash = std::uint16_t;
+
 // What the daemon and all cores know of one cap, beside its lane.
 struct alignas(16) CapState {
   std::atomic<std::uint32_t> recalls;  // Credit that was drawn before the last one is void.
 
-  // Its packets that have been handed over and have not come back. Later packets must follow them, to stay in
-  // order.
-  std::atomic<std::uint32_t> away;
+  std::atomic<std::uint32_t> away;    // Its packets that have been handed over and have not come back.
   std::atomic<std::uint32_t> unread;  // The places that they take in the TAP's queue.
   Published<Tap> tap;                 // That they took.
   Published<bool> is_draining;        // Later packets are dropped instead, until these are back.
@@ -100,8 +102,9 @@ struct alignas(64) Handover {
   struct Packet {
     Address member;  // Its source or its destination, by the direction.
     Origin origin;
-    CapId cap;                // Whose CapState counts it. 0 if the kernel could not tell.
-    std::uint32_t length;     // Its charge.
+    CapId cap;             // Whose CapState counts it. 0 if the kernel could not tell.
+    std::uint32_t length;  // Its charge.
+    FlowHash flow;
     std::uint16_t places;     // In the TAP's queue: one for each segment that it is cut into.
     std::uint8_t link_bytes;  // Before its IP header, without the extra tag.
     bool is_offloaded;        // It may arrive as several segments.
@@ -135,6 +138,13 @@ struct ExitState {
   std::atomic<std::uint32_t> refusals;  // Traced packets that were not taken, ever.
 };
 
+// The way to one of the daemon's threads. A flow always takes the same.
+struct Detour {
+  std::array<std::uint32_t, kTaps> tap_devices;
+  alignas(64) std::atomic<std::uint32_t> next_handover;
+  std::array<Handover, kHandovers> handovers;
+};
+
 // The key of the map of the machine's own addresses.
 struct OwnAddress {
   explicit OwnAddress(const Address& address)
@@ -151,7 +161,7 @@ struct OwnAddress {
 // What the next daemon needs, beside the cores' counters, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or CoreMemory, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0002;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0003;
 
   struct Cap {
     std::uint64_t serial;  // These two are its slot's, as in GroupLimits.
@@ -164,7 +174,52 @@ struct UsageNotes {
   std::array<Cap, kKernelCaps> caps;
 };
 
+// A device at which the program forwards in the driver.
+struct XdpPort {
+  std::atomic<std::uint32_t> device;  // Its index, or 0. It is written last.
+  Published<bool> faces_members;
+  Published<std::uint32_t> mtu;
+  Published<std::uint64_t> address;  // Its six bytes, and two of zero.
+};
+
+// Where that program sends the packets for one prefix.
+struct XdpRoute {
+  static constexpr std::size_t kMostHops = 16;
+  using LinkAddress = std::array<std::uint16_t, 3>;
+
+  // As the kernel's tries take it: a length, and the bits that it counts.
+  struct Key {
+    explicit Key(const Prefix& prefix)
+        : length(32 + prefix.length),
+          family(static_cast<std::uint32_t>(prefix.base.family)),
+          address{htobe64(prefix.base.family == Family::kIpv4 ? prefix.base.low << 32U : prefix.base.high),
+                  htobe64(prefix.base.family == Family::kIpv4 ? 0 : prefix.base.low)} {}
+
+    std::uint32_t length;
+    std::uint32_t family;
+    std::array<std::uint64_t, 2> address;
+  };
+
+  struct Hop {
+    std::uint32_t device = 0;  // With none, the kernel forwards the packet.
+    LinkAddress address{};
+
+    bool operator==(const Hop&) const = default;
+  };
+
+  std::uint32_t count = 0;  // A flow takes one of the first so many hops, or with none, the first.
+  std::array<Hop, kMostHops> hops{};
+
+  bool operator==(const XdpRoute&) const = default;
+};
+
 struct SharedMemory {
+  // Counts packets that go to the daemon, or that have come back.
+  void add_away(CapId cap, FlowHash flow, int packets) {
+    wrapped_at(caps, cap).away += packets;
+    wrapped_at(flows_away, flow) += packets;
+  }
+
   // The table arena. The daemon maps it at a multiple of its size, so the low bits of a pointer are an
   // offset.
   std::array<std::byte, kTableBytes> table;
@@ -173,6 +228,10 @@ struct SharedMemory {
   std::array<Bucket, kKernelCaps> buckets;
   std::array<LaneTerms, kKernelCaps> terms;
   std::array<CapState, kKernelCaps> caps;
+
+  // Later packets of a flow must follow those that are away, to stay in order. If all of a cap's did, a busy
+  // cap would never find the moment to come back.
+  std::array<std::atomic<std::uint32_t>, 65'536> flows_away;
 
   Bulletin bulletin;
   CreditDeadlines deadlines;
@@ -188,16 +247,16 @@ struct SharedMemory {
       blocks_outside_table;  // While there are any, the kernel cannot look addresses up.
 
   std::atomic<std::uint64_t> reminders_come;  // A filter on their socket counts them.
-  std::array<std::uint32_t, kTaps> tap_devices;
+  std::uint32_t tap_threads;
   std::uint8_t note_tag;  // Tells the notes of this daemon's programs from those of the last.
   std::array<Published<bool>, 4096> may_be_own;  // By an address's hash. It saves most look-ups in that map.
 
-  alignas(64) std::array<ExitState, kExits> exits;  // By the device's index. Some may share one.
-  std::atomic<std::uint64_t> billing_doubts;        // As in ServerCounters.
+  alignas(64) std::array<XdpPort, kExits> xdp_ports;  // By the device's index.
+  alignas(64) std::array<ExitState, kExits> exits;    // By the device's index. Some may share one.
+  std::atomic<std::uint64_t> billing_doubts;          // As in ServerCounters.
 
-  alignas(64) std::atomic<std::uint32_t> next_handover;
-  std::array<Handover, kHandovers> handovers;
-  std::array<Release, kReleases> releases;
+  std::array<Detour, kMostTapThreads> detours;
+  std::array<Release, kMostTapThreads * kReleases> releases;
 
   // The sources of the latest packets for the machine's own addresses. See bpf/notes.h.
   alignas(64) std::atomic<std::uint32_t> next_unpaid_source;
@@ -209,13 +268,14 @@ struct SharedMemory {
 // What only one core writes.
 struct CoreMemory {
   // All that most packets touch.
-  struct Credit {
+  struct alignas(32) Credit {
     static constexpr std::uint32_t kSetAside = 1;  // Each packet must go by the lane's rules.
 
     Published<std::uint64_t> spent;  // These two are as in KernelPath::CapTotals.
     Published<std::uint64_t> forwarded;
     std::uint32_t left;
-    std::uint32_t tag;  // Twice the cap's recalls when it was drawn, plus kSetAside.
+    std::uint32_t tag;           // Twice the cap's recalls when it was drawn, plus kSetAside.
+    Published<bool> has_losses;  // Its Account has counted bytes. Otherwise the daemon need not read that.
   };
   struct Account {
     Drawing drawing;
@@ -238,6 +298,11 @@ struct CoreMemory {
   std::uint64_t notes;                  // That it has written for paid packets.
   Published<std::uint64_t> departures;  // Packets that it has had to bill.
   std::uint64_t random;
+
+  // A bit for each flow whose packet the XDP program has left to the one at tcx, which has not seen it yet.
+  // Later packets go that way too, or they would overtake it.
+  std::uint64_t climbing_flows;
+
   Instant wall_checked_at;  // When the core last found that the wall clock had not jumped.
 
   Published<Instant> last_packet;

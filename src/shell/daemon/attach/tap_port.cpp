@@ -49,8 +49,8 @@ TapPort::TapPort(Taps taps, ServerHost& host, KernelCores& kernel)
     : taps_(std::move(taps)),
       host_(host),
       kernel_(kernel),
-      worker_(host.node().worker(0)),
-      counters_(host.counters(0)),
+      worker_(host.node().worker(taps_.thread())),
+      counters_(host.counters(taps_.thread())),
       thread_(std::bind_front(&TapPort::run, this)) {}
 
 void TapPort::run(const std::stop_token& stop) {
@@ -67,7 +67,7 @@ void TapPort::run(const std::stop_token& stop) {
     const bool emptied = taps_.read(kMostRead, arrived_);
     const Instant now = local_now();
     if (emptied) emptied_at = now;
-    kernel_.set_crowded(now > emptied_at + kCrowdedAfter);
+    kernel_.set_crowded(taps_.thread(), now > emptied_at + kCrowdedAfter);
     if (emptied && now >= next_loss_check) {
       counters_.overflowed.add(taps_.forget_lost());
       next_loss_check = now + kLossCheckGap;

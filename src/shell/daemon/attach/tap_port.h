@@ -11,8 +11,8 @@
 
 namespace tidegate::attach {
 
-// A thread that gives the packets which the kernel hands over to the host's worker, and sends back those that
-// pass.
+// A thread that gives the packets which the kernel hands over to one of the host's workers, and sends back
+// those that pass.
 class TapPort {
  public:
   TapPort(Taps taps, ServerHost& host, KernelCores& kernel);

@@ -31,8 +31,9 @@ constexpr std::size_t kHandoversKept = 1024;
 // A core may be interrupted between describing a packet and queueing it.
 constexpr std::uint32_t kLooksUntilLost = 2;
 
-std::string name_of(NodeId server, Tap tap) {
-  return fmt::format("tg-{}-{}", to_string(server), tap == kWholeTap ? "whole" : "cut");
+std::string name_of(NodeId server, std::uint32_t thread, Tap tap) {
+  return fmt::format("tg-{}-{}{}", to_string(server), tap == kWholeTap ? "whole" : "cut",
+                     thread == 0 ? "" : std::to_string(thread));
 }
 
 // Returns the device's index.
@@ -48,16 +49,18 @@ absl::StatusOr<int> bring_up(const Fd& any, ifreq request) {
 
 }  // namespace
 
-bool has_taps(NodeId server) { return if_nametoindex(name_of(server, kCuttingTap).c_str()) != 0; }
+bool has_taps(NodeId server) { return if_nametoindex(name_of(server, 0, kCuttingTap).c_str()) != 0; }
 
-Taps::Taps(const Program& program, NodeId server)
+Taps::Taps(const Program& program, NodeId server, std::uint32_t thread)
     : shared_(program.shared),
       returning_(&program.returning),
       server_(server),
+      thread_(thread),
+      detour_(&shared_->detours.at(thread)),
       any_socket_(required(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot watch the TAP devices")) {}
 
-absl::StatusOr<Taps> Taps::open(const Program& program, NodeId server) {
-  Taps taps(program, server);
+absl::StatusOr<Taps> Taps::open(const Program& program, NodeId server, std::uint32_t thread) {
+  Taps taps(program, server, thread);
   for (const Tap tap : {kCuttingTap, kWholeTap}) TIDEGATE_TRY(taps.make(tap));
   return taps;
 }
@@ -65,8 +68,9 @@ absl::StatusOr<Taps> Taps::open(const Program& program, NodeId server) {
 absl::Status Taps::restore() {
   absl::Status status;
   for (const Tap tap : {kCuttingTap, kWholeTap}) {
-    if (taps_[tap] && is_up(name_of(server_, tap))) continue;
-    if (taps_[tap]) spdlog::warn("{} was set down or deleted: making it anew", name_of(server_, tap));
+    if (taps_[tap] && is_up(name_of(server_, thread_, tap))) continue;
+    if (taps_[tap])
+      spdlog::warn("{} was set down or deleted: making it anew", name_of(server_, thread_, tap));
     status.Update(make(tap));
   }
   return status;
@@ -77,14 +81,14 @@ absl::Status Taps::make(Tap tap) {
   Fd fd(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   if (!fd) return errno_status("cannot open /dev/net/tun");
   ifreq request{};
-  name_of(server_, tap).copy(request.ifr_name, IFNAMSIZ - 1);
+  name_of(server_, thread_, tap).copy(request.ifr_name, IFNAMSIZ - 1);
   request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
   const unsigned offloads = TUN_F_CSUM | (tap == kWholeTap ? TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN : 0);
   if (ioctl(fd.get(), TUNSETIFF, &request) != 0 || ioctl(fd.get(), TUNSETOFFLOAD, offloads) != 0)
-    return errno_status("cannot make the device " + name_of(server_, tap));
+    return errno_status("cannot make the device " + name_of(server_, thread_, tap));
   TIDEGATE_ASSIGN(const int device, bring_up(any_socket_, request));
   TIDEGATE_TRY((Hook{device, Hook::Side::kIncoming}.attach(*returning_, Fd())));
-  shared_->tap_devices[tap] = device;
+  detour_->tap_devices[tap] = device;
   taps_[tap] = std::move(fd);
   return absl::OkStatus();
 }
@@ -115,21 +119,21 @@ bool Taps::read(std::size_t most, std::vector<TakenPacket>& packets) {
 std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> bytes) {
   if (bytes.size() < kTagOffset + kTagBytes || octets::read16(bytes, kTagOffset) != ETH_P_8021Q)
     return std::nullopt;
-  Handover& handover = wrapped_at(shared_->handovers, octets::read16(bytes, kTagIndexOffset));
+  Handover& handover = wrapped_at(detour_->handovers, octets::read16(bytes, kTagIndexOffset));
   const std::uint32_t state = handover.state.load();
   if (state != Handover::kSent && state != Handover::kRead) return std::nullopt;
   const Handover::Packet& packet = handover.packet;
   if (state == Handover::kSent) {
     note_read(handover);
   } else {
-    ++shared_->caps[packet.cap].away;  // The kernel has counted only the first segment.
+    shared_->add_away(packet.cap, packet.flow, 1);  // The kernel has counted only the first segment.
   }
 
   PacketHeader header{kNoAddress, kNoAddress, packet.length, packet.markable};
   (packet.origin.direction == Direction::kEgress ? header.source : header.destination) = packet.member;
   if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0)
     header.length = bytes.size() - kVirtioHeaderBytes - kTagBytes - packet.link_bytes;
-  return TakenPacket{{bytes.begin(), bytes.end()}, header, packet.origin, packet.cap, tap};
+  return TakenPacket{{bytes.begin(), bytes.end()}, header, packet.origin, packet.cap, packet.flow, tap};
 }
 
 void Taps::note_read(Handover& handover) {
@@ -142,7 +146,7 @@ void Taps::note_read(Handover& handover) {
 }
 
 Release& Taps::write(TakenPacket& packet, CapId payer, bool marks_congestion, Instant deadline) {
-  const std::uint32_t index = next_release_++ % kReleases;
+  const std::uint32_t index = thread_ * kReleases + next_release_++ % kReleases;
   Release& release = shared_->releases[index];
   release.marks_congestion = marks_congestion;
   release.cap = payer;
@@ -157,10 +161,10 @@ Release& Taps::write(TakenPacket& packet, CapId payer, bool marks_congestion, In
 
 std::size_t Taps::forget_lost() {
   std::size_t lost = 0;
-  for (Handover& handover : shared_->handovers) {
+  for (Handover& handover : detour_->handovers) {
     if (handover.state.load() != Handover::kSent || ++handover.age < kLooksUntilLost) continue;
     note_read(handover);
-    --shared_->caps[handover.packet.cap].away;
+    shared_->add_away(handover.packet.cap, handover.packet.flow, -1);
     ++lost;
   }
   return lost;

@@ -17,6 +17,7 @@ struct TakenPacket {
   PacketHeader header;           // The end that is not the member's is kNoAddress.
   Origin origin{};
   CapId cap = 0;
+  FlowHash flow = 0;
   Tap tap = kCuttingTap;
 };
 
@@ -27,11 +28,12 @@ struct TakenPacket {
 // with the process, and the kernel then drops what it would hand over. For one thread.
 class Taps {
  public:
-  [[nodiscard]] static absl::StatusOr<Taps> open(const Program& program, NodeId server);
+  [[nodiscard]] static absl::StatusOr<Taps> open(const Program& program, NodeId server, std::uint32_t thread);
 
   // Makes a device anew if somebody has set it down or deleted it. Otherwise it waits for no lock.
   [[nodiscard]] absl::Status restore();
 
+  [[nodiscard]] std::uint32_t thread() const { return thread_; }
   [[nodiscard]] const std::array<Fd, kTaps>& descriptors() const { return taps_; }
 
   // Appends up to `most` packets from each TAP. Returns whether that has emptied both.
@@ -42,14 +44,14 @@ class Taps {
   [[nodiscard]] Release& write(TakenPacket& packet, CapId payer, bool marks_congestion, Instant deadline);
 
   // Call it for each packet, once it has passed its hook or been dropped. Later ones may then overtake it.
-  void finish(const TakenPacket& packet) { --shared_->caps[packet.cap].away; }
+  void finish(const TakenPacket& packet) { shared_->add_away(packet.cap, packet.flow, -1); }
 
   // Gives up on the packets that the kernel has lost on their way here, and returns how many. Call it several
   // times a second, when read() has emptied the TAPs.
   [[nodiscard]] std::size_t forget_lost();
 
  private:
-  Taps(const Program& program, NodeId server);
+  Taps(const Program& program, NodeId server, std::uint32_t thread);
 
   [[nodiscard]] absl::Status make(Tap tap);
   [[nodiscard]] bool is_up(const std::string& name) const;
@@ -59,6 +61,8 @@ class Taps {
   SharedMemory* shared_;
   const Fd* returning_;  // The program that sends packets back.
   NodeId server_;
+  std::uint32_t thread_;
+  Detour* detour_;
   Fd any_socket_;  // For asking about devices.
   std::array<Fd, kTaps> taps_;
   std::vector<std::byte> buffer_ = std::vector<std::byte>(std::size_t{128} << 10U);

@@ -14,6 +14,11 @@ inline void take(CoreMemory::Credit& credit, std::uint32_t length) {
   credit.spent.add(length);
 }
 
+inline void count_unsent(CoreMemory& core, CapId cap, std::uint32_t length) {
+  wrapped_at(core.credits, cap).has_losses.set(true);
+  wrapped_at(core.accounts, cap).unsent.add(length);
+}
+
 // The usual case: pays from credit in hand that is not set aside.
 [[nodiscard]] inline bool try_spend(CoreMemory& core, CapId cap, std::uint32_t length) {
   CoreMemory::Credit& credit = wrapped_at(core.credits, cap);
@@ -108,6 +113,7 @@ class CorePolicer {
     const LaneRuling ruling = LaneRules(*this).police(now_, frame.header, route);
     bool is_enforced = false;
     for (const Stop& stop : route) {
+      if (stop.refuses || ruling.verdict == Verdict::kMark) credit(stop).has_losses.set(true);
       if (stop.has_drawn) keep_credit(stop, stop.terms->draw_bytes.get());
       is_enforced |= !stop.is(LaneTerms::kShadow | LaneTerms::kUncapped);
     }

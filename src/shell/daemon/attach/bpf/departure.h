@@ -54,8 +54,8 @@ bool is_copy_accepted(Packet& packet, CoreMemory& core) {
   const bool is_traced = exit.is_traced.get() || core.departures.get() % kTraceGap == 0;
   if (is_traced && !is_copy_accepted(packet, core)) {
     ++exit.refusals;
-    wrapped_at(core.accounts, payers.source).unsent.add(frame.header.length);
-    wrapped_at(core.accounts, payers.destination).unsent.add(frame.header.length);
+    count_unsent(core, payers.source, frame.header.length);
+    count_unsent(core, payers.destination, frame.header.length);
     return kDrop;
   }
   bill(core, payers.source, frame.header.length);

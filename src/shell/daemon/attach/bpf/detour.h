@@ -27,6 +27,13 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
              : std::min(frame.segments, std::uint32_t{kMostUnread});
 }
 
+// Whether an earlier packet of its flow is at the daemon. That may be one whose cap the kernel could not
+// tell.
+[[nodiscard]] inline bool must_follow(const Frame& frame, CapId cap) {
+  return (wrapped_at(shared().caps, cap).away.load() | shared().caps[0].away.load()) != 0 &&
+         wrapped_at(shared().flows_away, frame.flow(direction_of(cap))).load() != 0;
+}
+
 // A flow that is too fast for the daemon would follow its own packets there for ever. So once its lane is
 // open, it loses what comes until those are back.
 [[nodiscard]] inline bool may_follow(CapState& state, CapId cap, bool may_draw) {
@@ -61,13 +68,15 @@ struct Toll {
 [[nodiscard]] inline int hand_over(Packet& packet, const Frame& frame, Toll toll, CapId cap, bool may_draw) {
   CapState& state = wrapped_at(shared().caps, cap);
   if (!may_follow(state, cap, may_draw)) return kDrop;
-  const std::uint32_t index = shared().next_handover.fetch_add(1) % kHandovers;
+  const FlowHash flow = frame.flow(toll.direction);
+  Detour& detour = wrapped_at(shared().detours, flow * shared().tap_threads >> 16U);
+  const std::uint32_t index = detour.next_handover.fetch_add(1) % kHandovers;
   if (frame.ip_offset == 0 && !add_ethernet_header(packet)) return kDrop;
   const std::uint8_t link_bytes =
       std::max<std::uint32_t>(frame.ip_offset, ETH_HLEN) + (packet.vlan_present != 0 ? 4 : 0);
   if (call<BPF_FUNC_skb_vlan_push>(&packet, unsigned{htobe16(ETH_P_8021Q)}, index) != 0) return kDrop;
 
-  Handover& handover = wrapped_at(shared().handovers, index);
+  Handover& handover = wrapped_at(detour.handovers, index);
   if (std::uint32_t free = Handover::kFree; !handover.state.compare_exchange_strong(free, Handover::kFilling))
     return kDrop;
   handover.age = 0;
@@ -76,19 +85,20 @@ struct Toll {
                                 toll.direction, toll.is_incoming},
                      .cap = cap,
                      .length = frame.header.length,
+                     .flow = flow,
                      .places = places_in(state.tap.get(), frame),
                      .link_bytes = link_bytes,
                      .is_offloaded = packet.gso_size != 0,
                      .markable = frame.header.markable};
-  ++state.away;
+  shared().add_away(cap, flow, 1);
   state.unread += handover.packet.places;
   handover.state.store(Handover::kSent);
-  return call<BPF_FUNC_redirect>(wrapped_at(shared().tap_devices, state.tap.get()), 0UL);
+  return call<BPF_FUNC_redirect>(wrapped_at(detour.tap_devices, state.tap.get()), 0UL);
 }
 
 // Sends a packet that the daemon has written to a TAP back to the hook that it came from.
 [[nodiscard]] inline int send_back(Packet& packet) {
-  const std::uint32_t index = packet.vlan_tci % kReleases;
+  const std::uint32_t index = packet.vlan_tci % (kMostTapThreads * kReleases);
   const Release& release = wrapped_at(shared().releases, index);
   if (packet.vlan_present == 0 || release.state.load() != Release::kPending ||
       call<BPF_FUNC_skb_vlan_pop>(&packet) != 0)

@@ -17,39 +17,84 @@ struct Frame {
   [[nodiscard]] Address member(Direction direction) const {
     return direction == Direction::kEgress ? header.source : header.destination;
   }
+
+  // By the addresses alone, so that fragments keep their place too.
+  [[nodiscard]] FlowHash flow(Direction direction) const {
+    const std::uint64_t source = scramble(header.source.high ^ header.source.low);
+    return (scramble(source ^ header.destination.high ^ header.destination.low) >> 48U) +
+           static_cast<unsigned>(direction);
+  }
 };
 
 enum class Content { kIp, kOther, kMalformed };
 
 // The kernel cuts off what follows the stated length. BIG TCP and jumbograms state none.
-inline void set_length(const Packet& packet, Frame& frame, std::uint32_t field, std::uint32_t left_out) {
-  const std::uint32_t present = packet.len - frame.ip_offset;
+inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field, std::uint32_t left_out) {
   frame.header.length = field == 0 ? present : std::min(field + left_out, present);
 }
 
-[[nodiscard]] inline bool parse_ipv4(Packet& packet, Frame& frame) {
+// `load` fills in an array with the start of the IP packet, of which `present` bytes are there.
+[[nodiscard]] inline bool parse_ipv4(const auto& load, std::uint32_t present, Frame& frame) {
   alignas(8) std::array<std::byte, octets::kIpv4HeaderBytes> ip;
-  if (!load(packet, frame.ip_offset, ip)) return false;
+  if (!load(ip)) return false;
   frame.header.source = load_address(Family::kIpv4, &ip[12]);
   frame.header.destination = load_address(Family::kIpv4, &ip[16]);
   frame.header.markable = (octets::read8(ip, 1) & 0x03U) != 0;
   frame.ip_header_bytes = octets::ipv4_header_bytes(ip);
   frame.protocol = octets::read8(ip, 9);
-  set_length(packet, frame, octets::read16(ip, 2), 0);
+  set_length(frame, present, octets::read16(ip, 2), 0);
   return frame.header.length >= ip.size();
 }
 
-[[nodiscard]] inline bool parse_ipv6(Packet& packet, Frame& frame) {
+[[nodiscard]] inline bool parse_ipv6(const auto& load, std::uint32_t present, Frame& frame) {
   alignas(8) std::array<std::byte, octets::kIpv6HeaderBytes> ip;
-  if (!load(packet, frame.ip_offset, ip)) return false;
+  if (!load(ip)) return false;
   frame.header.source = load_address(Family::kIpv6, &ip[8]);
   frame.header.destination = load_address(Family::kIpv6, &ip[24]);
   frame.header.markable = (octets::read8(ip, 1) & 0x30U) != 0;
   frame.ip_header_bytes = ip.size();
   frame.protocol = octets::read8(ip, 6);
-  set_length(packet, frame, octets::read16(ip, 4), ip.size());
+  set_length(frame, present, octets::read16(ip, 4), ip.size());
   return true;
 }
+
+// ---- Most frames are *plain*: an IP header follows the Ethernet header, and both can be read in place. That
+// needs none of the kernel's helpers, each of which costs as much as all the parsing.
+
+[[nodiscard]] inline std::byte* start_of(const auto& context) {
+  return reinterpret_cast<std::byte*>(std::uintptr_t{context.data});
+}
+
+[[nodiscard]] inline bool has_bytes(const auto& context, const std::byte* from, std::uint64_t count) {
+  // The verifier knows this very comparison, so the compiler must not turn it into another.
+  const std::byte* end = from + count;
+  asm volatile("" : "+r"(end));
+  return end <= reinterpret_cast<const std::byte*>(std::uintptr_t{context.data_end});
+}
+
+[[nodiscard]] inline bool has_plain_headers(const auto& context, const std::byte* ethernet) {
+  return has_bytes(context, ethernet, ETH_HLEN + octets::kIpv6HeaderBytes);
+}
+
+// Requires has_plain_headers(). Returns false if it is not IP, or malformed.
+[[nodiscard]] inline bool parse_plain(const std::byte* ethernet, std::uint16_t type, std::uint32_t present,
+                                      Frame& frame) {
+  const auto load = [words = reinterpret_cast<const std::uint32_t*>(ethernet + ETH_HLEN)](auto& into) {
+#pragma unroll
+    for (unsigned i = 0; i < sizeof into / 4; ++i) reinterpret_cast<std::uint32_t*>(&into)[i] = words[i];
+    return true;
+  };
+  if (type == ETH_P_IP) return parse_ipv4(load, present, frame);
+  return type == ETH_P_IPV6 && parse_ipv6(load, present, frame);
+}
+
+[[nodiscard]] inline bool try_parse_plain(const Packet& packet, Frame& frame) {
+  const std::byte* const ethernet = start_of(packet);
+  return frame.ip_offset == ETH_HLEN && packet.gso_size == 0 && has_plain_headers(packet, ethernet) &&
+         parse_plain(ethernet, be16toh(packet.protocol), packet.len - ETH_HLEN, frame);
+}
+
+// ---- Any frame
 
 // The kernel's own count is taken where it is higher, as for a tunnel inside a tunnel.
 inline void charge_segments(Packet& packet, Frame& frame) {
@@ -68,18 +113,23 @@ inline void charge_segments(Packet& packet, Frame& frame) {
   if (!link.skip_all()) return Content::kMalformed;
   if (link.type() != ETH_P_IP && link.type() != ETH_P_IPV6) return Content::kOther;
   frame.ip_offset = link.offset();
-  if (!(link.type() == ETH_P_IP ? parse_ipv4(packet, frame) : parse_ipv6(packet, frame)))
+  const auto load_ip = [&](auto& into) { return load(packet, frame.ip_offset, into); };
+  const std::uint32_t present = packet.len - frame.ip_offset;
+  if (!(link.type() == ETH_P_IP ? parse_ipv4(load_ip, present, frame) : parse_ipv6(load_ip, present, frame)))
     return Content::kMalformed;
   if (packet.gso_size != 0) charge_segments(packet, frame);
   return Content::kIp;
 }
 
-// Sets "congestion experienced" in a markable packet.
+// "Congestion experienced", in the first two bytes of an IP header.
+[[nodiscard]] inline std::uint16_t congestion_bits(bool is_ipv4) { return htobe16(is_ipv4 ? 0x03 : 0x30); }
+
+// Sets that in a markable packet.
 inline void mark_congestion(Packet& packet, const Frame& frame) {
   std::uint16_t before = 0;
   if (!load(packet, frame.ip_offset, before)) return;
   const bool is_ipv4 = frame.header.destination.family == Family::kIpv4;
-  const std::uint16_t after = before | htobe16(is_ipv4 ? 0x03 : 0x30);
+  const std::uint16_t after = before | congestion_bits(is_ipv4);
   // In IPv4 the two changes cancel out in a sum that the network card has made of the packet.
   call<BPF_FUNC_skb_store_bytes>(&packet, frame.ip_offset, &after, sizeof after,
                                  is_ipv4 ? 0UL : BPF_F_RECOMPUTE_CSUM);

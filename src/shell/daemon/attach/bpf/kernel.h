@@ -6,7 +6,7 @@
 
 // The program's maps and the kernel's helpers. libbpf's own header for these is not valid C++.
 
-// The daemon makes the three maps, and puts them in place of these. libbpf wants a type for each all the
+// The daemon makes the maps, and puts them in place of these. libbpf wants a type for each all the
 // same.
 extern "C" {
 alignas(64) char shared_bytes[sizeof(tidegate::attach::SharedMemory)];
@@ -16,6 +16,9 @@ alignas(64) char shared_bytes[sizeof(tidegate::attach::SharedMemory)];
 [[gnu::section(".maps")]] struct OwnMap {
   int (*type)[BPF_MAP_TYPE_HASH];
 } own_addresses;
+[[gnu::section(".maps")]] struct RouteMap {
+  int (*type)[BPF_MAP_TYPE_LPM_TRIE];
+} routes;
 }
 
 namespace tidegate::attach {

@@ -60,6 +60,7 @@ namespace {
 FrameWords* words_of(Frame& frame) { return reinterpret_cast<FrameWords*>(&frame); }
 
 Content read(Packet& packet, Frame& frame) {
+  if (try_parse_plain(packet, frame)) return Content::kIp;
   return static_cast<Content>(parse_frame(&packet, words_of(frame)));
 }
 
@@ -91,8 +92,7 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
     core.unknown_passed_bytes.add(frame.header.length);
     return {Verdict::kForward};
   }
-  if (!is_current || wrapped_at(shared().caps, cap).away.load() != 0)
-    return {.may_draw = may_draw, .cap = cap};
+  if (!is_current || must_follow(frame, cap)) return {.may_draw = may_draw, .cap = cap};
   if (may_draw && try_spend(core, cap, frame.header.length))
     return {.verdict = Verdict::kForward, .may_draw = may_draw, .cap = cap};
   return {.may_draw = may_draw, .needs_lanes = true, .cap = cap};
@@ -107,7 +107,7 @@ int carry_out(Packet& packet, CoreMemory& core, const Frame& frame, Toll toll, O
     const int action = hand_over(packet, frame, toll, outcome.cap, outcome.may_draw);
     if (action != kDrop) return action;
     core.overflowed_packets.add(1);
-    wrapped_at(core.accounts, outcome.cap).unsent.add(frame.header.length);
+    count_unsent(core, outcome.cap, frame.header.length);
     return kDrop;
   }
   mark_congestion(packet, frame);
@@ -151,7 +151,13 @@ namespace {
   return outcome;
 }
 
+// See CoreMemory::climbing_flows.
+std::uint64_t climbing_bit(const Frame& frame, Direction direction) {
+  return std::uint64_t{1} << frame.flow(direction) % 64U;
+}
+
 [[gnu::always_inline]] Payment police(Packet& packet, CoreMemory& core, Frame& frame, Toll toll) {
+  if (core.climbing_flows != 0) core.climbing_flows &= ~climbing_bit(frame, toll.direction);
   const Outcome outcome = decide(core, frame, toll.direction);
   if (outcome.verdict == Verdict::kForward) {
     core.passed_packets.add(1);
@@ -168,7 +174,7 @@ namespace {
   const std::uint32_t length = std::exchange(frame.header.length, bytes);
   const Verdict verdict = decide(core, frame, direction_of(cap), group_of(cap)).verdict;
   frame.header.length = length;
-  if (verdict == Verdict::kHold) wrapped_at(core.accounts, cap).unsent.add(length);
+  if (verdict == Verdict::kHold) count_unsent(core, cap, length);
   return passes(verdict);
 }
 

@@ -5,6 +5,7 @@
 // Both are billed only as the packet leaves the machine, by whichever device.
 #include "daemon/attach/bpf/departure.h"
 #include "daemon/attach/bpf/notes.h"
+#include "daemon/attach/bpf/xdp.h"
 
 namespace tidegate::attach {
 namespace {
@@ -137,6 +138,7 @@ extern "C" {
 [[gnu::section("tc")]] int tidegate_no_in(Packet* packet) { return stop_incoming(*packet); }
 [[gnu::section("tc")]] int tidegate_no_out(Packet* packet) { return stop_outgoing(*packet); }
 [[gnu::section("tc")]] int tidegate_back(Packet* packet) { return send_back(*packet); }
+[[gnu::section("xdp.frags")]] int tidegate_xdp(xdp_md* context) { return police_early(*context); }
 [[gnu::section("socket")]] int tidegate_remind(Packet* packet) { return count_reminder(*packet); }
 }
 

@@ -1,0 +1,127 @@
+#pragma once
+
+#include "daemon/attach/bpf/departure.h"
+
+// Polices and forwards the usual packets in the driver, before the kernel has done any work for them. Every
+// other packet *climbs*: it goes on unchanged and unpaid, to the programs at tcx and the kernel's own path.
+namespace tidegate::attach {
+namespace {
+
+constexpr std::size_t kTimeToLiveOffset = 8;
+constexpr std::size_t kHopLimitOffset = 7;
+
+// An Ethernet header's two addresses and its type.
+struct Ethernet {
+  XdpRoute::LinkAddress destination;
+  XdpRoute::LinkAddress source;
+  std::uint16_t type;
+};
+
+// The ones' complement sum of an IPv4 header without options, which is the same in either byte order.
+std::uint16_t header_sum(const std::byte* ip) {
+  const auto* const words = reinterpret_cast<const std::uint32_t*>(ip);
+  std::uint64_t sum = std::uint64_t{words[0]} + words[1] + words[2] + words[3] + words[4];
+  sum = (sum & 0xffffU) + (sum >> 16U);
+  sum = (sum & 0xffffU) + (sum >> 16U);
+  return sum + (sum >> 16U);
+}
+
+bool is_ipv4(const Frame& frame) { return frame.header.source.family == Family::kIpv4; }
+
+// The kernel drops packets from the others: unspecified, loopback, multicast, link-local and its own.
+bool is_usual_source(const Address& source) {
+  const unsigned first = source.family == Family::kIpv4 ? source.low >> 24U : source.high >> 56U;
+  const bool is_special = source.family == Family::kIpv4 ? first == 127 || first >= 224 : first == 0xff;
+  return first != 0 && !is_special && !is_own(source);
+}
+
+// Whether it is for this port, and is whole and sound plain IP without options, which a router only passes
+// on.
+bool read_usual(const xdp_md& context, const XdpPort& port, Frame& frame) {
+  constexpr std::uint32_t kLongest = 16'383;  // More than a driver puts in one buffer.
+  constexpr std::uint32_t kLeastPayload = ETH_ZLEN - ETH_HLEN;
+  const std::byte* const start = start_of(context);
+  if (!has_plain_headers(context, start)) return false;
+  const auto& ethernet = *reinterpret_cast<const Ethernet*>(start);
+  const auto& [first, second, third] = ethernet.destination;
+  if (std::bit_cast<std::uint64_t>(std::array<std::uint16_t, 4>{first, second, third}) !=
+          port.address.get() ||
+      !parse_plain(start, be16toh(ethernet.type), UINT32_MAX, frame))
+    return false;
+
+  const octets::Bytes ip(start + ETH_HLEN, octets::kIpv6HeaderBytes);
+  const bool is_sound = is_ipv4(frame)
+                            ? octets::read8(ip, 0) == 0x45 && octets::read8(ip, kTimeToLiveOffset) > 1 &&
+                                  header_sum(ip.data()) == 0xffff
+                            : octets::read8(ip, 0) >> 4U == 6 && octets::read8(ip, kHopLimitOffset) > 1 &&
+                                  !is_ipv6_option(frame.protocol);
+  const std::uint32_t length = frame.header.length;
+  return is_sound && length <= kLongest && has_bytes(context, ip.data(), length) &&
+         !has_bytes(context, ip.data(), std::max(length, kLeastPayload) + 1) &&
+         is_usual_source(frame.header.source);
+}
+
+XdpRoute::Hop next_hop(const Frame& frame) {
+  const XdpRoute::Key key(
+      Prefix{frame.header.destination, is_ipv4(frame) ? std::uint8_t{32} : std::uint8_t{128}});
+  XdpRoute* const route = call<BPF_FUNC_map_lookup_elem, XdpRoute*>(&routes, &key);
+  if (route == nullptr) return {};
+  return wrapped_at(route->hops, frame.flow(Direction::kIngress) * route->count >> 16U);
+}
+
+int send(const xdp_md& context, const Frame& frame, const XdpRoute::Hop& hop, bool marks_congestion) {
+  std::byte* const start = start_of(context);
+  if (!has_plain_headers(context, start)) return XDP_ABORTED;  // It has them, but the verifier has forgotten.
+  const auto own =
+      std::bit_cast<std::array<std::uint16_t, 4>>(wrapped_at(shared().xdp_ports, hop.device).address.get());
+  auto& ethernet = *reinterpret_cast<Ethernet*>(start);
+  ethernet.destination = hop.address;
+  ethernet.source = {own[0], own[1], own[2]};
+
+  auto* const ip = reinterpret_cast<std::uint8_t*>(start + ETH_HLEN);
+  if (marks_congestion) *reinterpret_cast<std::uint16_t*>(ip) |= congestion_bits(is_ipv4(frame));
+  if (is_ipv4(frame)) {
+    auto& checksum = *reinterpret_cast<std::uint16_t*>(ip + octets::kIpv4ChecksumOffset);
+    --ip[kTimeToLiveOffset];
+    checksum = 0;
+    checksum = ~header_sum(start + ETH_HLEN);
+  } else {
+    --ip[kHopLimitOffset];
+  }
+  return call<BPF_FUNC_redirect>(hop.device, 0UL);
+}
+
+// Only a packet with one end to pay here stays in the driver: one that had paid its source could not climb.
+int police_early(const xdp_md& context) {
+  CoreMemory* const core = this_core();
+  const std::uint32_t entered_at = context.ingress_ifindex;
+  const XdpPort& entry = wrapped_at(shared().xdp_ports, entered_at);
+  Frame frame;
+  if (core == nullptr || entry.device.load() != entered_at || !read_usual(context, entry, frame))
+    return XDP_PASS;
+  const XdpRoute::Hop hop = next_hop(frame);
+  const XdpPort& exit = wrapped_at(shared().xdp_ports, hop.device);
+  const bool is_from_member = entry.faces_members.get();
+  if (hop.device == 0 || exit.device.load() != hop.device || exit.faces_members.get() == is_from_member ||
+      frame.header.length > exit.mtu.get())
+    return XDP_PASS;
+
+  const Direction direction = is_from_member ? Direction::kEgress : Direction::kIngress;
+  if (core->climbing_flows != 0 && (core->climbing_flows & climbing_bit(frame, direction)) != 0)
+    return XDP_PASS;
+  const Outcome outcome = decide(*core, frame, direction);
+  if (outcome.verdict == Verdict::kHold) {
+    core->climbing_flows |= climbing_bit(frame, direction);
+    return XDP_PASS;
+  }
+  if (outcome.verdict == Verdict::kDrop) {
+    core->dropped_packets.add(1);
+    return XDP_DROP;
+  }
+  core->passed_packets.add(1);
+  bill(*core, outcome.cap, frame.header.length);
+  return send(context, frame, hop, outcome.verdict == Verdict::kMark);
+}
+
+}  // namespace
+}  // namespace tidegate::attach

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "daemon/attach/program.h"
+
+namespace tidegate::attach {
+
+// A thread that keeps the XDP program's routes as the kernel's are. The kernel drops some routes without a
+// notice of its own, so after any notice it reads them all again.
+class RouteCopier {
+ public:
+  RouteCopier(const Program& program, std::vector<std::string> devices);
+  RouteCopier(const RouteCopier&) = delete;
+  RouteCopier& operator=(const RouteCopier&) = delete;
+
+  // It makes the first copy at once.
+  [[nodiscard]] absl::Status start();
+
+ private:
+  struct Copy {
+    std::map<Prefix, XdpRoute> routes;
+    absl::Status obstacle;  // Why there are none.
+  };
+
+  void run(const std::stop_token& stop);
+  void refresh(Family family);
+  [[nodiscard]] absl::Status write(Copy& copy, const std::map<Prefix, XdpRoute>& wanted) const;
+
+  const Program& program_;
+  std::vector<std::string> devices_;
+  std::array<Copy, 2> copies_;  // IPv4's, then IPv6's.
+  Fd changes_;
+  std::jthread thread_;
+};
+
+}  // namespace tidegate::attach

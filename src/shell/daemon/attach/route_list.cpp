@@ -1,0 +1,218 @@
+#include "daemon/attach/route_list.h"
+
+#include <fmt/core.h>
+#include <linux/fib_rules.h>
+#include <linux/neighbour.h>
+#include <linux/rtnetlink.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <fstream>
+#include <optional>
+#include <set>
+
+#include "base/status.h"
+#include "net/fd.h"
+#include "net/netlink.h"
+
+namespace tidegate::attach {
+namespace {
+
+using netlink::find_attribute;
+using netlink::value_of;
+
+// No router forwards to these by its routes: they are unspecified, loopback, link-local or multicast.
+constexpr std::array kSpecial = {"0.0.0.0/8", "127.0.0.0/8", "169.254.0.0/16", "224.0.0.0/3",
+                                 "::/8",      "fe80::/10",   "ff00::/8"};
+
+struct Hop {
+  std::uint32_t device = 0;
+  std::optional<Address> gateway;  // None if the destination is itself the neighbour.
+};
+
+struct Route {
+  std::uint32_t metric = 0;
+  std::vector<Hop> hops;  // Each as often as its weight. None if it is left to the kernel.
+};
+
+struct Known {
+  XdpRoute::LinkAddress bytes{};
+  bool is_stale = false;
+};
+
+std::uint8_t number_of(Family family) { return family == Family::kIpv4 ? AF_INET : AF_INET6; }
+
+// Missing bytes read as zeros, as for a default route.
+Address address_of(Family family, std::string_view bytes) {
+  return load_address(family, value_of<std::array<char, 16>>(bytes).data());
+}
+
+int setting(std::string_view family, std::string_view device, std::string_view name) {
+  int value = 0;
+  std::ifstream(fmt::format("/proc/sys/net/{}/conf/{}/{}", family, device, name)) >> value;
+  return value;
+}
+
+absl::Status check_settings(Family family, const std::vector<std::string>& devices) {
+  for (const std::string& device : devices) {
+    if (family == Family::kIpv4 ? setting("ipv4", device, "forwarding") == 0
+                                : setting("ipv6", "all", "forwarding") == 0)
+      return absl::FailedPreconditionError("forwarding is off at " + device);
+    if (family == Family::kIpv4 &&
+        std::max(setting("ipv4", "all", "rp_filter"), setting("ipv4", device, "rp_filter")) == 1)
+      return absl::FailedPreconditionError("rp_filter is strict at " + device);
+  }
+  return absl::OkStatus();
+}
+
+// The kernel starts with a rule for each of its three tables, and marks those as its own.
+absl::Status check_rules(Family family) {
+  bool has_main = false;
+  bool has_others = false;
+  const auto take = [&](const fib_rule_hdr& rule, std::string_view attributes) {
+    has_main |= rule.table == RT_TABLE_MAIN;
+    has_others |= value_of<std::uint8_t>(find_attribute(attributes, FRA_PROTOCOL)) != RTPROT_KERNEL ||
+                  rule.table < RT_TABLE_DEFAULT;
+  };
+  TIDEGATE_TRY(netlink::list(RTM_GETRULE, fib_rule_hdr{.family = number_of(family)}, take));
+  return has_main && !has_others ? absl::OkStatus()
+                                 : absl::FailedPreconditionError("the machine has routing rules of its own");
+}
+
+// A hop that the program cannot use has no device.
+Hop hop_of(Family family, std::uint32_t device, unsigned flags, std::string_view attributes) {
+  if ((flags & (RTNH_F_DEAD | RTNH_F_LINKDOWN)) != 0 || !find_attribute(attributes, RTA_ENCAP).empty())
+    return {};
+  if (const std::string_view via = find_attribute(attributes, RTA_VIA); via.size() > sizeof(sa_family_t)) {
+    const Family its_family = value_of<sa_family_t>(via) == AF_INET ? Family::kIpv4 : Family::kIpv6;
+    return {device, address_of(its_family, via.substr(sizeof(sa_family_t)))};
+  }
+  const std::string_view gateway = find_attribute(attributes, RTA_GATEWAY);
+  return {device, gateway.empty() ? std::nullopt : std::optional(address_of(family, gateway))};
+}
+
+std::vector<Hop> hops_of(Family family, const rtmsg& route, std::string_view attributes) {
+  if (route.rtm_type != RTN_UNICAST ||
+      !find_attribute(find_attribute(attributes, RTA_METRICS), RTAX_MTU).empty())
+    return {};
+  std::string_view rest = find_attribute(attributes, RTA_MULTIPATH);
+  if (rest.empty())
+    return {hop_of(family, value_of<std::uint32_t>(find_attribute(attributes, RTA_OIF)), route.rtm_flags,
+                   attributes)};
+  std::vector<Hop> hops;
+  for (rtnexthop next{}; (next = value_of<rtnexthop>(rest)).rtnh_len >= sizeof next;
+       rest.remove_prefix(std::min<std::size_t>(RTNH_ALIGN(next.rtnh_len), rest.size()))) {
+    const std::string_view own = rest.substr(0, next.rtnh_len).substr(sizeof next);
+    hops.insert(hops.end(), next.rtnh_hops + 1, hop_of(family, next.rtnh_ifindex, next.rtnh_flags, own));
+  }
+  return hops.size() <= XdpRoute::kMostHops ? hops : std::vector<Hop>();
+}
+
+// The best route of each prefix. The machine's own addresses, the special ones, and routes for some sources
+// or classes of service only, all take their whole prefix from the others.
+absl::StatusOr<std::map<Prefix, Route>> read_routes(Family family) {
+  std::map<Prefix, Route> routes;
+  std::set<Prefix> reserved;
+  for (const char* const text : kSpecial) {
+    if (const Prefix prefix = parse_prefix(text).value(); prefix.base.family == family)
+      reserved.insert(prefix);
+  }
+  const auto take = [&](const rtmsg& route, std::string_view attributes) {
+    if (route.rtm_table < RT_TABLE_MAIN || (route.rtm_flags & RTM_F_CLONED) != 0 ||
+        routes.size() > kXdpRoutes)
+      return;
+    const Prefix prefix{address_of(family, find_attribute(attributes, RTA_DST)), route.rtm_dst_len};
+    if (route.rtm_table == RT_TABLE_LOCAL || route.rtm_tos != 0 || route.rtm_src_len != 0)
+      return void(reserved.insert(prefix));
+    const auto metric = value_of<std::uint32_t>(find_attribute(attributes, RTA_PRIORITY));
+    if (const auto known = routes.find(prefix); known == routes.end() || metric < known->second.metric)
+      routes[prefix] = {metric, hops_of(family, route, attributes)};
+  };
+  TIDEGATE_TRY(netlink::list(RTM_GETROUTE, rtmsg{.rtm_family = number_of(family)}, take));
+  if (routes.size() + reserved.size() > kXdpRoutes)
+    return absl::ResourceExhaustedError(fmt::format("the machine has over {} routes", kXdpRoutes));
+  for (const Prefix& prefix : reserved) {
+    for (auto in = routes.lower_bound(prefix); in != routes.end() && prefix.contains(in->first.base);)
+      in = routes.erase(in);
+    routes[prefix] = {};
+  }
+  return routes;
+}
+
+absl::StatusOr<std::map<Neighbour, Known>> read_neighbours() {
+  constexpr unsigned kKnown = NUD_PERMANENT | NUD_REACHABLE | NUD_STALE | NUD_DELAY | NUD_PROBE;
+  std::map<Neighbour, Known> neighbours;
+  const auto take = [&](const ndmsg& entry, std::string_view attributes) {
+    const std::string_view link = find_attribute(attributes, NDA_LLADDR);
+    if ((entry.ndm_state & kKnown) == 0 || link.size() != sizeof(XdpRoute::LinkAddress)) return;
+    const Family family = entry.ndm_family == AF_INET ? Family::kIpv4 : Family::kIpv6;
+    neighbours[{static_cast<std::uint32_t>(entry.ndm_ifindex),
+                address_of(family, find_attribute(attributes, NDA_DST))}] = {
+        value_of<XdpRoute::LinkAddress>(link), entry.ndm_state == NUD_STALE};
+  };
+  TIDEGATE_TRY(netlink::list(RTM_GETNEIGH, ndmsg{}, take));
+  return neighbours;
+}
+
+Prefix prefix_of(const Address& address, unsigned length) {
+  Prefix prefix{address, static_cast<std::uint8_t>(length)};
+  prefix.base = Address::of(address.family, address.value() & ~prefix.host_mask());
+  return prefix;
+}
+
+// Whether the route to a neighbour's own address leads straight to it.
+bool is_on_link(const std::map<Prefix, Route>& routes, const Neighbour& neighbour, int address_bits) {
+  for (int length = address_bits; length >= 0; --length) {
+    const auto found = routes.find(prefix_of(neighbour.address, length));
+    if (found == routes.end()) continue;
+    const std::vector<Hop>& hops = found->second.hops;
+    return hops.size() == 1 && !hops[0].gateway && hops[0].device == neighbour.device;
+  }
+  return false;
+}
+
+}  // namespace
+
+absl::StatusOr<RouteList> list_routes(Family family, const std::vector<std::string>& devices) {
+  TIDEGATE_TRY(check_settings(family, devices));
+  TIDEGATE_TRY(check_rules(family));
+  TIDEGATE_ASSIGN(const auto routes, read_routes(family));
+  TIDEGATE_ASSIGN(const auto neighbours, read_neighbours());
+
+  std::set<Neighbour> stale;
+  const auto resolve = [&](const Neighbour& neighbour) {
+    const auto found = neighbours.find(neighbour);
+    if (found == neighbours.end()) return XdpRoute::Hop{};
+    if (found->second.is_stale) stale.insert(neighbour);
+    return XdpRoute::Hop{neighbour.device, found->second.bytes};
+  };
+  RouteList list;
+  for (const auto& [prefix, route] : routes) {
+    XdpRoute& copy = list.routes[prefix];
+    for (const Hop& hop : route.hops)
+      copy.hops.at(copy.count++) = hop.gateway ? resolve({hop.device, *hop.gateway}) : XdpRoute::Hop{};
+  }
+  // A neighbour that finds no room is still reached, by way of the kernel.
+  const std::uint8_t bits = family == Family::kIpv4 ? 32 : 128;
+  for (const auto& [neighbour, link] : neighbours) {
+    if (neighbour.address.family == family && list.routes.size() < kXdpRoutes &&
+        is_on_link(routes, neighbour, bits))
+      list.routes[{neighbour.address, bits}] = {.count = 1, .hops = {resolve(neighbour)}};
+  }
+  list.stale.assign(stale.begin(), stale.end());
+  return list;
+}
+
+void probe(const Neighbour& neighbour) {
+  const ndmsg entry{.ndm_family = number_of(neighbour.address.family),
+                    .ndm_ifindex = static_cast<int>(neighbour.device),
+                    .ndm_flags = NTF_USE};
+  std::string address(neighbour.address.family == Family::kIpv4 ? 4 : 16, '\0');
+  store_address(neighbour.address, address.data());
+  const std::string request =
+      netlink::request(RTM_NEWNEIGH, 0, netlink::bytes_of(entry) + netlink::attribute(NDA_DST, address));
+  const Fd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_ROUTE));
+  send(kernel.get(), request.data(), request.size(), 0);
+}
+
+}  // namespace tidegate::attach

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/address.h"
+#include "daemon/attach/shared_memory.h"
+
+// Reads the kernel's routes and neighbours, and says what the XDP program is to do with each prefix. All that
+// is not plainly "send it to this neighbour" is left to the kernel.
+namespace tidegate::attach {
+
+struct Neighbour {
+  std::uint32_t device = 0;
+  Address address;
+
+  auto operator<=>(const Neighbour&) const = default;
+};
+
+struct RouteList {
+  std::map<Prefix, XdpRoute> routes;  // The longest that holds a destination counts.
+  std::vector<Neighbour> stale;       // In use, but the kernel has not heard from them lately.
+};
+
+// For packets that come in at those devices. Fails, and says why, if the kernel would go by more than the
+// destinations in its main table.
+[[nodiscard]] absl::StatusOr<RouteList> list_routes(Family family, const std::vector<std::string>& devices);
+
+// Has the kernel ask whether the neighbour is still there, as it does by itself only for its own traffic.
+void probe(const Neighbour& neighbour);
+
+}  // namespace tidegate::attach

@@ -1,0 +1,214 @@
+"""An attached server that forwards at XDP: the same caps and bills as at tcx, and the kernel's routes.
+
+Usage: test_attach_xdp.py TIDEGATE_PROGRAM [TEST]
+"""
+import json
+import socket
+import struct
+import subprocess
+import sys
+import time
+import unittest
+
+import test_attach
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
+from network import enter_own_namespaces, eventually, made_on, run, words_for
+from test_attach import CAP, LENGTH, Flow, RouterTest, answers, socket_on
+
+DEVICES = ["lan0", "wan0"]
+FAR = ("203.0.113.7", "2001:db8:7::7")  # Beyond the internet's own link.
+
+
+def as_on_a_wire(host, device="eth0"):
+    """A veth device then finishes its checksums, and takes the frames that XDP sends."""
+    run(f"ethtool -K {device} tx off gro on", host)
+
+
+def forwarded_by_kernel():
+    counters = json.loads(run("nstat -asjz IpForwDatagrams Ip6OutForwDatagrams", "router"))
+    return sum(counters["kernel"].values())
+
+
+def has_xdp(device):
+    return "xdp" in json.loads(run(f"ip -json link show {device}", "router"))[0]
+
+
+class XdpTest(RouterTest):
+    def lay(self, cap="20Mbps", environment=None):
+        super().lay(None, environment)
+        for host in ("customer", "internet"):
+            as_on_a_wire(host)
+        self.router.write_region(["lan0"], xdp=DEVICES)
+        if cap:
+            self.router.start_server()
+            self.router.tidegate(f"group set acme --cap {cap} --members 100.64.0.2/31 2001:db8:1::/64 --wait")
+
+    def path_to(self, address, member=None, size=1000):
+        """Who forwards a few packets from a member: "driver", "kernel", or None if they are lost."""
+        with (socket_on("customer", member or MEMBERS[":" in address], socket.SOCK_DGRAM) as sender,
+              socket_on("internet", address, socket.SOCK_DGRAM) as receiver):
+            receiver.settimeout(0.3)
+            before = forwarded_by_kernel()
+            try:
+                for _ in range(5):
+                    sender.sendto(bytes(size), receiver.getsockname())
+                    receiver.recv(1)
+            except OSError:
+                return None
+            return {0: "driver", 5: "kernel"}.get(forwarded_by_kernel() - before, "both")
+
+    def expect_path(self, address, path, **options):
+        eventually(lambda: self.path_to(address, **options) == path, 20)
+
+
+class SameAsAtTcx(XdpTest):
+    pause_server = test_attach.Attached.pause_server
+    test_caps_and_bills = test_attach.Attached.test_caps_marks_and_bills_both_families_in_both_directions
+    test_tagged_frames = test_attach.Attached.test_polices_tagged_frames
+    test_a_cut = test_attach.Attached.test_the_kernel_stops_spending_at_a_cut_and_without_its_daemon
+    test_a_full_cap = test_attach.Attached.test_the_kernel_keeps_a_full_cap_by_itself
+    test_a_ceiling = test_attach.Attached.test_a_ceiling_binds_only_its_address
+    test_what_need_not_wait = test_attach.Attached.test_the_kernel_decides_what_need_not_wait
+
+    def test_keeps_the_cap_whatever_happens_to_the_daemon(self):
+        self.lay()
+        test_attach.Attached.expect_cap_whatever_happens_to_the_daemon(self)
+        self.assertFalse(any(map(has_xdp, DEVICES)))
+
+
+class InTheDriver(XdpTest):
+    def test_forwards_and_bills_both_families_in_both_directions(self):
+        self.lay("10Gbps")
+        for address in OUTSIDE:
+            self.expect_path(address, "driver")
+        self.router.tidegate("group delete acme")
+        self.router.tidegate("group set beta --cap 10Gbps --members 100.64.0.2 2001:db8:1::/64 --wait")
+        for direction, inwards in (("egress", False), ("ingress", True)):
+            before = forwarded_by_kernel()
+            with Flow(MEMBERS[0], CAP, inwards) as ipv4, Flow(MEMBERS[1], CAP, inwards) as ipv6:
+                time.sleep(1)
+            self.assertLess(forwarded_by_kernel() - before, ipv4.sent / 2)
+            arrived = LENGTH * len(ipv4.times + ipv6.times)
+            eventually(lambda: self.billed(direction, "beta") >= arrived, 20)
+            self.assertEqual(self.billed(direction, "beta"), arrived)
+
+    def test_follows_the_kernels_routes(self):
+        self.lay("10Gbps")
+        for far, near, length in zip(FAR, OUTSIDE, (32, 128)):
+            run(f"ip address add {far} dev lo", "internet")
+            self.expect_path(far, None)
+            wide = f"{far.rstrip('7')}0/{length - 8}"
+            for change, path in ((f"route add {wide} via {near} metric 9", "driver"),
+                                 (f"route add blackhole {far}", None),
+                                 (f"route replace {far} via {near} mtu 1400", "kernel"),
+                                 (f"route delete {far}", "driver"),
+                                 (f"route add unreachable {wide} metric 8", None),
+                                 (f"route delete unreachable {wide} metric 8", "driver"),
+                                 (f"address add {far} dev lo", None),
+                                 (f"address delete {far}/{length} dev lo", "driver"),
+                                 (f"rule add from {MEMBERS[':' in far]} table 7", "kernel"),
+                                 (f"rule delete from {MEMBERS[':' in far]} table 7", "driver")):
+                with self.subTest(change):
+                    run(f"ip -{6 if ':' in far else 4} {change}", "router")
+                    self.expect_path(far, path)
+        for setting, path in (("conf.lan0.rp_filter=1", "kernel"), ("conf.lan0.rp_filter=0", "driver"),
+                              ("ip_forward=0", None)):
+            run(f"sysctl -w net.ipv4.{setting}", "router")
+            self.expect_path(FAR[0], path)
+
+    def test_spreads_flows_over_equal_routes(self):
+        self.lay("10Gbps")
+        run("ip link add second link eth0 up type macvlan", "internet")
+        run("ip address add 198.51.100.3/24 dev second", "internet")
+        run("sysctl -w net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.rp_filter=0", "internet")
+        run("ip route add local 203.0.113.0/24 dev lo", "internet")
+        run(f"ip route add 203.0.113.0/24 nexthop via {OUTSIDE[0]} nexthop via 198.51.100.3", "router")
+        self.assertTrue(answers("router", OUTSIDE[0]) and answers("router", "198.51.100.3"))
+
+        def through_second():
+            link = json.loads(run("ip -json -stats link show second", "internet"))[0]
+            return link["stats64"]["rx"]["packets"]
+        self.expect_path(FAR[0], "driver")
+        before = through_second()
+        for last in range(1, 21):
+            self.assertIsNotNone(self.path_to(f"203.0.113.{last}"))
+        self.assertTrue(10 <= through_second() - before <= 90)
+
+    def test_finds_a_neighbour_that_has_changed_its_address(self):
+        self.lay("10Gbps")
+        for setting in ("base_reachable_time_ms=500", "retrans_time_ms=100", "delay_first_probe_time=1"):
+            run(f"sysctl -w net.ipv4.neigh.wan0.{setting}", "router")
+        self.expect_path(OUTSIDE[0], "driver")
+        run("ip link set eth0 address 02:00:00:00:00:77", "internet")
+        self.expect_path(OUTSIDE[0], "driver")
+
+    def test_leaves_errors_to_the_kernel(self):
+        self.lay("10Gbps")
+        run("ip link set wan0 mtu 1300", "router")
+        for address, errors in zip(OUTSIDE, (("Time to live", "Frag needed"), ("Hop limit", "too big"))):
+            self.expect_path(address, "driver")
+            self.assertIn("ttl=63", run(f"ping -c 1 {address}", "customer"))
+            for options, error in zip(("-t 1", "-M do -s 1400"), errors):
+                ping = words_for(f"ping -c 1 -W 1 {options} {address}", "customer")
+                self.assertIn(error, subprocess.run(ping, capture_output=True, text=True).stdout)
+
+    def test_forwards_no_frame_that_the_kernel_would_not(self):
+        self.lay("10Gbps")
+        self.expect_path(OUTSIDE[0], "driver")
+        router = json.loads(run("ip -json link show lan0", "router"))[0]["address"].replace(":", "")
+        sender = made_on("customer", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
+        self.addCleanup(sender.close)
+        sender.bind(("eth0", 0))
+        capture = self.enterContext(made_on("internet", lambda: socket.socket(
+            socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800))))
+        capture.settimeout(0.2)
+
+        def arriving_bytes(to=router, source=MEMBERS[0], damage=0, length=100, size=100):
+            ip = bytearray(struct.pack("!HHIBBH4s4s", 0x4500, length, 0, 64, 253, 0, socket.inet_aton(source),
+                                       socket.inet_aton(OUTSIDE[0])))
+            struct.pack_into("!H", ip, 10, -int.from_bytes(ip, "big") % 0xffff ^ damage)
+            sender.send(bytes.fromhex(to + "020000000001 0800") + ip.ljust(size, b"\0"))
+            try:
+                return len(capture.recv(2000))
+            except TimeoutError:
+                return None
+        self.assertEqual(arriving_bytes(), 100)
+        self.assertEqual(arriving_bytes(size=1000), 100, "what follows the packet would travel uncharged")
+        for fault in ({"to": "020000000099"}, {"damage": 1}, {"length": 101}, {"source": "224.0.0.9"},
+                      {"source": "127.0.0.1"}, {"source": GATEWAYS[0]}):
+            self.assertIsNone(arriving_bytes(**fault), fault)
+
+    @unittest.expectedFailure
+    def test_known_issue_does_not_bill_what_the_outgoing_driver_refuses(self):
+        self.lay("10Gbps")
+        run("ethtool -K eth0 gro off", "internet")
+        self.assertTrue(answers("router", OUTSIDE[0]))
+        with Flow(MEMBERS[0], CAP) as flow:
+            time.sleep(1)
+        time.sleep(3)
+        self.assertEqual(self.billed("egress"), LENGTH * len(flow.times))
+
+    def test_a_failed_start_names_the_device_and_attaches_nothing(self):
+        self.lay(None)
+        run("ip link add bridge0 type bridge", "router")
+        for device, cause in (("wan9", "No such device"), ("bridge0", "its driver refuses")):
+            self.router.write_region(["lan0"], xdp=[*DEVICES, device])
+            self.assertRegex(self.router.run_to_end("server").stderr, f"{device}: .*{cause}")
+            self.assertFalse(any(map(has_xdp, DEVICES)))
+            self.assertTrue(answers("customer", OUTSIDE[0]))
+
+    def test_a_start_without_xdp_removes_that_of_the_last_run(self):
+        self.lay()
+        self.router.nodes["s0"].kill()
+        self.router.nodes["s0"].wait()
+        self.assertTrue(all(map(has_xdp, DEVICES)))
+        self.router.write_region(["lan0"])
+        self.router.start_server()
+        self.assertFalse(any(map(has_xdp, DEVICES)))
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program = sys.argv.pop(1)
+    unittest.main()
