@@ -1,4 +1,6 @@
 // What a book learns about a server's beginning from another replica's book.
+#include <random>
+
 #include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
@@ -17,6 +19,19 @@ TEST(AdoptionTest, AnIntervalOutranksAGuessAtAServersBeginning) {
   theirs.mutable_tallies();
   book.adopt(FakeRegion::kStart, theirs);
   EXPECT_EQ(book.accounts().at(4).began, FakeRegion::kStart + 250);
+}
+
+TEST(AdoptionTest, ACoverageKeepsEverySecondOnTheWire) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 300; ++round) {
+    Coverage coverage;
+    for (Second second = 0, length = 0; second < kInterval; second += length) {
+      length = std::min<Second>(1 + random() % 70, kInterval - second);
+      const Span span{FakeRegion::kStart + second, FakeRegion::kStart + second + length};
+      ASSERT_TRUE(coverage.admit(4, {.span = span, .idle = random() % 2 == 0}));
+    }
+    ASSERT_EQ(Coverage(coverage.to_wire()), coverage);
+  }
 }
 
 TEST(AdoptionTest, AnIntervalShowsTheSecondInWhichAServerBegan) {

@@ -113,7 +113,10 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
   survive(complain_, [&] {
     if (message.has_question()) {
       if (from.role == Role::kServer && !message.question().has_time()) return;
-      send_answer(outbox_, from, message.call(), answer(now, message.question()));
+      wire::Answer reply = answer(now, message.question());
+      // Only replicas wait for those, and the list may name the whole roster.
+      if (from.role == Role::kServer) reply.mutable_time()->clear_latecomers();
+      send_answer(outbox_, from, message.call(), std::move(reply));
     } else if (message.call() != 0) {
       gatherer_.receive(now, from, message);
       region_ids_.learn(message.answer().inventory());

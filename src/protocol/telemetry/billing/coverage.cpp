@@ -1,6 +1,7 @@
 #include "telemetry/billing/coverage.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/node_id.h"
 #include "telemetry/storage/seal.h"
@@ -19,10 +20,14 @@ Seconds from_edges(const Edges& edges) {
   return seconds;
 }
 
+// Each booking does this five times for every server, so it takes 64 seconds at a time.
 void add_edges(const Seconds& seconds, Edges& edges) {
-  for (std::uint32_t second = 0; second <= kInterval; ++second) {
-    if ((second < kInterval && seconds[second]) != (edges.size() % 2 == 1)) edges.Add(second);
+  Seconds changes = seconds ^ (seconds << 1U);
+  for (std::uint32_t first = 0; changes.any(); first += 64, changes >>= 64U) {
+    for (std::uint64_t word = (changes & Seconds(UINT64_MAX)).to_ullong(); word != 0; word &= word - 1)
+      edges.Add(first + std::countr_zero(word));
   }
+  if (seconds[kInterval - 1]) edges.Add(kInterval);
 }
 
 Second count(const Seconds& seconds) { return static_cast<Second>(seconds.count()); }
@@ -195,10 +200,9 @@ void Coverage::learn(const Coverage& other) {
 }
 
 // Earlier releases stored only the count of covered seconds, which two different books can have in common.
-std::int64_t Coverage::digest() const {
+std::int64_t Coverage::digest(wire::Coverage columns) const {
   Second recorded = 0;
   for (const auto& [server, part] : parts_) recorded += count(part.recorded);
-  wire::Coverage columns = to_wire();
   columns.clear_stopped();  // Books do not exchange it.
   return recorded + std::int64_t{checksum_of(columns.SerializeAsString())} * (std::int64_t{1} << 24U);
 }

@@ -68,7 +68,9 @@ class Coverage {
   void succeed(const Coverage& replaced);
 
   // Differs between two books if one of them can take something from the other.
-  [[nodiscard]] std::int64_t digest() const;
+  [[nodiscard]] std::int64_t digest() const { return digest(to_wire()); }
+  [[nodiscard]] std::int64_t digest(
+      wire::Coverage columns) const;  // For a caller that has to_wire() at hand.
 
   struct Part {
     Second reached = 0;  // From the interval's start.

@@ -186,9 +186,10 @@ bool UsageBook::merge(const wire::Spare& spare) {
 bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
                      const std::function<bool(ServerAccount&, Coverage&)>& admit) {
   if (!is_well_formed(statement)) return false;
+  std::map<Second, Coverage> stored;
   std::map<Second, Coverage> coverages;
   const auto coverage_of = [&](Second start) -> Coverage& {
-    if (!coverages.contains(start)) coverages[start] = coverage(start);
+    if (!coverages.contains(start)) coverages[start] = stored[start] = coverage(start);
     return coverages[start];
   };
   ServerAccounts accounts = accounts_;
@@ -217,16 +218,12 @@ bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
     add_bytes(earlier, statement.remainder().tallies());
   store(lost);
   for (const auto& [changed, covered] : coverages) {
-    if (covered != coverage(changed)) store(changed, covered);
+    if (covered != stored[changed]) store(changed, covered);
   }
   for (const auto& [changed, account] : accounts) {
     if (!accounts_.contains(changed) || account != accounts_.at(changed)) store(changed, account);
   }
-  if (sightings != sightings_) {
-    database_.run("DELETE FROM sightings");
-    for (const auto& [seen, second] : sightings)
-      database_.run("INSERT INTO sightings VALUES (?, ?)", seen, second);
-  }
+  store(sightings);
   transaction.commit();
   accounts_ = std::move(accounts);
   sightings_ = std::move(sightings);
@@ -417,8 +414,20 @@ void UsageBook::add_tallies(Second start, const Tallies& more) {
 }
 
 void UsageBook::store(Second start, const Coverage& coverage) {
-  database_.run("INSERT OR REPLACE INTO intervals VALUES (?, ?, ?)", start, coverage.digest(),
-                Blob{seal(coverage.to_wire().SerializeAsString())});
+  wire::Coverage columns = coverage.to_wire();
+  const std::string stored = seal(columns.SerializeAsString());
+  database_.run("INSERT OR REPLACE INTO intervals VALUES (?, ?, ?)", start,
+                coverage.digest(std::move(columns)), Blob{stored});
+}
+
+void UsageBook::store(const Sightings& sightings) {
+  const auto for_each_extra = [this](const Sightings& these, const Sightings& others, const char* sql) {
+    std::vector<Sightings::value_type> extra;
+    std::ranges::set_difference(these, others, std::back_inserter(extra));
+    for (const auto& [server, second] : extra) database_.run(sql, server, second);
+  };
+  for_each_extra(sightings_, sightings, "DELETE FROM sightings WHERE server = ? AND second = ?");
+  for_each_extra(sightings, sightings_, "INSERT OR IGNORE INTO sightings VALUES (?, ?)");
 }
 
 void UsageBook::store(std::uint16_t server, const ServerAccount& account) {

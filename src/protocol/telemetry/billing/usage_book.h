@@ -156,6 +156,7 @@ class UsageBook {
   void update(std::uint16_t server, const ServerAccount& account);
   void add_tallies(Second start, const Tallies& more);
   void store(const LostHistory& lost);
+  void store(const Sightings& sightings);
   void store(Second start, const Coverage& coverage);
   void store(std::uint16_t server, const ServerAccount& account);
 

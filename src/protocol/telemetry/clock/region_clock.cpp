@@ -76,7 +76,7 @@ void RegionClock::set_region(const Region& region) {
   servers_.clear();
   for (const ReplicaEntry& replica : region.replicas) replicas_.push_back(replica.id);
   for (const RosterEntry& server : region.servers) servers_.push_back(server.id);
-  std::erase_if(latecomers_, [this](NodeId server) { return std::ranges::count(servers_, server) == 0; });
+  std::erase_if(latecomers_, [this](NodeId server) { return !std::ranges::binary_search(servers_, server); });
   if (next_round_ == kNever && !replicas_.empty()) next_round_ = kLongAgo;
 }
 
