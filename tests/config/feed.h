@@ -166,8 +166,8 @@ class Feed : public testing::Test {
     bytes_sent += message.ByteSizeLong();
     longest_message = std::max(longest_message, message.ByteSizeLong());
     pieces_from[from] += message.has_piece() ? 1 : 0;
-    chunks_sent += message.has_chunk() ? 1 : 0;
-    chunks_from[from] += message.has_chunk() ? 1 : 0;
+    chunks_sent += message.chunk().delta().empty() ? 0 : 1;
+    chunks_from[from] += message.chunk().delta().empty() ? 0 : 1;
     if (cut_off.contains(from) || cut_off.contains(to)) return;
     for (auto copies = faulty ? (random.below(5) + 2) / 3 : 1; copies > 0; --copies) {
       in_flight_.emplace(

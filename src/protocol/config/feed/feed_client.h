@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <algorithm>
 #include <cstdint>
 #include <map>
@@ -14,6 +12,8 @@
 #include "base/time.h"
 #include "config/feed/delta_log.h"
 #include "config/feed/delta_queue.h"
+#include "config/feed/feed_patience.h"
+#include "config/feed/feed_sources.h"
 #include "config/feed/table_lender.h"
 #include "config/tables/server_tables.h"
 #include "wire/outbox.h"
@@ -64,7 +64,7 @@ class FeedClient {
 
   // Whether its last snapshot was a replica's, and took so long that much may have changed meanwhile. That
   // is forgotten once the server is current.
-  [[nodiscard]] bool was_load_slow() const { return was_load_slow_; }
+  [[nodiscard]] bool was_load_slow() const { return patience_.was_load_slow(); }
 
   // Like version(), but an import's steps count only once they are in the staged table, and an
   // announcement only once the live one has room.
@@ -90,6 +90,7 @@ class FeedClient {
     std::optional<NodeId> lender;  // The one peer that may send chunks.
     std::uint32_t next_index = 0;
     Instant first_came = kNever;
+    bool waits_for_place = false;  // See DownloadQueue.
     bool has_last = false;
     // A snapshot may be of any age when it is whole. So it then waits in `unapplied_`, as an empty first
     // delta, and takes in those after it before it goes into force.
@@ -112,15 +113,16 @@ class FeedClient {
   void top_up();
   void resume(Instant now, NodeId source);
   void ask(Instant now, NodeId source);
+  void ask_for_deltas(Instant now, NodeId source);
+  void ask_for_chunk(Instant now, NodeId source);
+  void on_queued(Instant now, NodeId from);
   void try_own_replica(NodeId source, wire::Envelope& request);
   void advanced(Instant now, NodeId source);
   void give_up_chunks();
   void widen_requests();
   void note_repeat(Instant now, std::size_t bytes);
-  void limit_patience(Instant now);
   [[nodiscard]] bool can_read_batch() const;
   void read_batches(Instant now);
-  [[nodiscard]] Duration queue_time() const;
   [[nodiscard]] bool is_snapshot_queued() const {
     return download_ && download_->turn == Download::Turn::kQueued;
   }
@@ -129,13 +131,10 @@ class FeedClient {
   }
   [[nodiscard]] ConfigVersion fetched() const { return before_queue() + unapplied_.gathered(); }
   [[nodiscard]] bool sends_chunks(NodeId node) const;
-  [[nodiscard]] std::vector<NodeId> replicas() const;
   [[nodiscard]] NodeId next_source() const;
 
-  NodeId self_;
-  std::vector<NodeId> seeds_;
-  std::vector<NodeId> peers_;
-  std::size_t next_peer_;
+  FeedSources sources_;
+  FeedPatience patience_;
   Outbox& outbox_;
   Offload offload_;
   Offload urgent_;
@@ -151,9 +150,6 @@ class FeedClient {
       0;  // The version that a snapshot is to bring in place of deltas, until it is current.
   DeltaAssembly assembly_;  // Of the one after fetched().
   std::optional<Download> download_;
-  bool was_load_slow_ = false;
-  std::size_t repeated_bytes_ = 0;  // Of deltas that have lately come twice.
-  Instant last_repeat_ = kLongAgo;
 
   // How many batches it asks for at once. That grows with each whole answer, and is one again after a
   // request has timed out, since the answer may then come twice.
@@ -166,13 +162,11 @@ class FeedClient {
   std::size_t batch_weight_ = 0;  // What has been written to the live table since the last batch was read.
   Instant rest_until_ = kLongAgo;
 
-  std::optional<NodeId> source_;                  // Whom it asked last.
-  absl::btree_map<NodeId, ConfigVersion> ahead_;  // Who is known to hold a newer version.
+  std::optional<NodeId> source_;  // Whom it asked last.
   Instant ask_again_ = kLongAgo;
   Instant source_heard_ = kLongAgo;  // Or asked.
   int unanswered_ = 0;
   Instant chunk_asked_at_ = kNever;  // When the chunk that it lacks was first asked for.
-  Duration chunk_time_{};
 
   // Nothing is asked for until the tables have caught up with what has come, and then of this node.
   std::optional<NodeId> resume_from_;

@@ -27,15 +27,24 @@ constexpr std::size_t kMostKeptBytes = std::size_t{128} << 20U;
 void FeedService::receive(Instant now, NodeId from, const wire::FeedMessage& message) {
   if (machine_.version() == 0) return;
   if (message.has_chunk_request()) {
-    waiting_.erase(from);
-    send_chunk(now, from, message.chunk_request());
+    on_chunk_request(now, from, message.chunk_request());
   } else if (message.has_delta_request()) {
     const wire::DeltaRequest& request = message.delta_request();
+    downloads_.release(from);
     waiting_[from] = request;
     // One that has missed only what the coming round holds can wait for it.
     if (request.after() < std::min(answered_version_, machine_.version()) && go_on_at_ == kNever)
       go_on_at_ = now;
   }
+}
+
+void FeedService::on_chunk_request(Instant now, NodeId from, const wire::ChunkRequest& request) {
+  waiting_.erase(from);
+  if (machine_.version() < request.at_least()) return;
+  if (downloads_.admit(now, from, request)) return send_chunk(now, from, request);
+  wire::Envelope please_wait;
+  please_wait.mutable_feed()->mutable_chunk();
+  outbox_.send(from, please_wait);
 }
 
 void FeedService::tick(Instant now) {
@@ -51,6 +60,7 @@ void FeedService::tick(Instant now) {
     in_round_ &= more;
     next_round_ = std::max(next_round_, now + kPauseInRound);
   }
+  while (const auto admitted = downloads_.take(now)) send_chunk(now, admitted->first, admitted->second);
   if (!seeking_.empty() && now >= seek_at_) {
     const auto first = seeking_.extract(seeking_.begin());
     send_chunk(now, first.key(), first.mapped());
@@ -62,6 +72,7 @@ void FeedService::tick(Instant now) {
 
 Instant FeedService::next_deadline() const {
   Instant deadline = go_on_at_ == kNever && answered_version_ != machine_.version() ? next_round_ : go_on_at_;
+  deadline = std::min(deadline, downloads_.next_deadline());
   if (!seeking_.empty()) deadline = std::min(deadline, seek_at_);
   for (const Offered& offered : offered_)
     deadline = std::min(deadline, offered.last_used + kSnapshotIdleLifetime);
@@ -92,7 +103,6 @@ bool FeedService::answer_some() {
 }
 
 void FeedService::send_chunk(Instant now, NodeId to, const wire::ChunkRequest& request) {
-  if (machine_.version() < request.at_least()) return;
   const auto resumed = std::ranges::find(offered_, request.version(),
                                          [](const Offered& offered) { return offered.snapshot.version(); });
   if (request.or_nothing() && resumed == offered_.end() && machine_.version() != request.version()) return;

@@ -6,6 +6,7 @@
 
 #include "base/node_id.h"
 #include "base/time.h"
+#include "config/feed/download_queue.h"
 #include "config/feed/table_snapshot.h"
 #include "config/state/machine.h"
 #include "wire/outbox.h"
@@ -32,6 +33,7 @@ class FeedService {
   };
 
   [[nodiscard]] bool answer_some();
+  void on_chunk_request(Instant now, NodeId from, const wire::ChunkRequest& request);
   void send_chunk(Instant now, NodeId to, const wire::ChunkRequest& request);
   [[nodiscard]] std::size_t kept_bytes() const;
   Offered& recent_snapshot(Instant now, ConfigVersion at_least);
@@ -39,6 +41,7 @@ class FeedService {
   const ConfigMachine& machine_;
   Outbox& outbox_;
   absl::btree_map<NodeId, wire::DeltaRequest> waiting_;
+  DownloadQueue downloads_;
   absl::btree_map<NodeId, wire::ChunkRequest> seeking_;  // For chunks whose place is still being found.
   Instant seek_at_ = kLongAgo;
   ConfigVersion answered_version_ = 0;

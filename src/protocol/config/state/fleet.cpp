@@ -5,6 +5,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
 #include "base/excerpt.h"
 #include "base/units.h"
@@ -38,6 +40,11 @@ std::vector<ReplicaEntry> to_replicas(const NodeSpecs& specs) {
   for (const auto& spec : specs)
     replicas.push_back({node_id(Role::kAllocator, spec.index()), spec.address()});
   return replicas;
+}
+
+const RosterEntry* find_server(const Region& region, NodeId id) {
+  const auto found = std::ranges::lower_bound(region.servers, id, {}, &RosterEntry::id);
+  return found != region.servers.end() && found->id == id ? &*found : nullptr;
 }
 
 std::string names_of(const std::vector<ReplicaEntry>& replicas) {
@@ -141,8 +148,8 @@ const char* step_name(wire::ServerChange::Step step) {
 std::optional<Refusal> adopt(Region next, std::string summary, Fleet& fleet, Effects& effects) {
   if (auto refusal = check_region(next)) return refusal;
   if (next == fleet.region) return std::nullopt;
+  *effects.delta.mutable_region() = region_delta(fleet.region, next);
   fleet = {std::move(next), effects.version};
-  *effects.delta.mutable_region() = to_spec(fleet.region);
   effects.update.region_changed = true;
   effects.notes.push_back({"", std::move(summary)});
   return std::nullopt;
@@ -181,6 +188,27 @@ Region to_region(const wire::RegionSpec& spec) {
   }
   std::ranges::sort(region.servers, {}, &RosterEntry::id);
   return region;
+}
+
+wire::RegionSpec region_delta(const Region& before, const Region& after) {
+  Region changed = after;
+  std::erase_if(changed.servers, [&](const RosterEntry& server) {
+    const RosterEntry* const earlier = find_server(before, server.id);
+    return earlier != nullptr && *earlier == server;
+  });
+  for (const RosterEntry& server : before.servers) {
+    if (find_server(after, server.id) == nullptr) changed.servers.push_back({.id = server.id});
+  }
+  return to_spec(changed);
+}
+
+Region apply_region_delta(const Region& before, const wire::RegionSpec& delta) {
+  Region after = to_region(delta);
+  const std::vector<RosterEntry> changed = std::exchange(after.servers, {});
+  std::ranges::set_union(changed, before.servers, std::back_inserter(after.servers), {}, &RosterEntry::id,
+                         &RosterEntry::id);
+  std::erase_if(after.servers, [](const RosterEntry& server) { return server.address.empty(); });
+  return after;
 }
 
 std::optional<Refusal> check_region(const Region& region) {

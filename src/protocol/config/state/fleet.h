@@ -12,6 +12,10 @@ namespace tidegate {
 [[nodiscard]] wire::RegionSpec to_spec(const Region& region);
 [[nodiscard]] Region to_region(const wire::RegionSpec& spec);
 
+// As to_spec(after), but it lists only the servers that differ, and those that have gone without an address.
+[[nodiscard]] wire::RegionSpec region_delta(const Region& before, const Region& after);
+[[nodiscard]] Region apply_region_delta(const Region& before, const wire::RegionSpec& delta);
+
 // What must hold of every Region.
 [[nodiscard]] std::optional<Refusal> check_region(const Region& region);
 

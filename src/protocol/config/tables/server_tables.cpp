@@ -30,7 +30,7 @@ SnapshotLoad::SnapshotLoad(Offload live, Offload staged)
       staged_(std::make_unique<TableBuilder>(std::move(staged))) {}
 
 void SnapshotLoad::add(wire::Delta delta, ConfigUpdate& update) {
-  if (delta.has_region()) region_ = to_region(delta.region());
+  if (delta.has_region()) region_ = apply_region_delta(region_, delta.region());
   if (delta.has_live()) live_->add(delta.version(), std::move(*delta.mutable_live()), update);
   if (delta.stage_end() == wire::Delta::COMMIT) std::swap(live_, staged_);
   follow_stage(delta, staged_, staged_offload_, update);
@@ -89,7 +89,7 @@ bool ServerTables::prepare(wire::Delta& delta, ConfigUpdate& update) {
 }
 
 void ServerTables::apply(wire::Delta delta, ConfigUpdate& update) {
-  if (delta.has_region()) set_region(to_region(delta.region()), update);
+  if (delta.has_region()) set_region(apply_region_delta(region_, delta.region()), update);
   if (heavy_) {
     live_->close_slots(*std::exchange(heavy_, nullptr), &update);
     heavy_begun_ = false;
