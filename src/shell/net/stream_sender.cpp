@@ -1,6 +1,8 @@
 #include "net/stream_sender.h"
 
-#include <netinet/tcp.h>
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <cerrno>
@@ -118,16 +120,35 @@ bool StreamSender::read_challenge(NodeId to, Stream& stream) {
   return stream.challenge.size() <= kChallengeBytes;
 }
 
+std::size_t StreamSender::room_in(Stream& stream) {
+  const Instant now = local_now();
+  if (const std::size_t room = stream.window.room(now); room >= stream.queued_bytes) return room;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  int unacknowledged = 0;
+  if (getsockopt(stream.socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+      ioctl(stream.socket.get(), SIOCOUTQ, &unacknowledged) != 0)
+    return SIZE_MAX;
+  stream.window.observe(now, {.unacknowledged = static_cast<std::size_t>(unacknowledged),
+                              .segment_bytes = info.tcpi_snd_mss,
+                              .least_round_trip = micros(std::min(info.tcpi_min_rtt, info.tcpi_rtt))});
+  return stream.window.room(now);
+}
+
 void StreamSender::write(NodeId to, Stream& stream) {
+  std::size_t room = to.role == Role::kServer && stream.is_proven() ? room_in(stream) : SIZE_MAX;
   std::array<iovec, 256> parts;
-  const std::size_t count = std::min(parts.size(), stream.writable_pieces());
-  for (std::size_t i = 0; i < count; ++i) {
-    const std::size_t skip = i == 0 ? stream.written : 0;
-    parts[i] = {.iov_base = stream.pieces[i].data() + skip, .iov_len = stream.pieces[i].size() - skip};
+  std::size_t count = 0;
+  for (; count < std::min(parts.size(), stream.writable_pieces()) && room > 0; ++count) {
+    const std::size_t skip = count == 0 ? stream.written : 0;
+    const std::size_t length = std::min(stream.pieces[count].size() - skip, room);
+    parts[count] = {.iov_base = stream.pieces[count].data() + skip, .iov_len = length};
+    room -= length;
   }
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = count};
   if (const ssize_t written = sendmsg(stream.socket.get(), &message, MSG_NOSIGNAL); written >= 0) {
     consume(stream, written);
+    stream.window.note_written(written, stream.queued_bytes > 0);
   } else if (errno != EAGAIN) {
     drop(to);
     return;
@@ -136,6 +157,7 @@ void StreamSender::write(NodeId to, Stream& stream) {
     stream.blocked = blocked;
     loop_.change(stream.socket, blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   }
+  if (stream.blocked && room == 0) loop_.rest(stream.socket);  // No event tells of acknowledgements.
 }
 
 void StreamSender::drop(NodeId to) {

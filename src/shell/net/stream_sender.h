@@ -11,6 +11,7 @@
 #include "net/endpoint.h"
 #include "net/event_loop.h"
 #include "net/keyring.h"
+#include "net/send_window.h"
 
 namespace tidegate {
 
@@ -42,6 +43,7 @@ class StreamSender {
     std::size_t written = 0;  // Of the first piece.
     std::size_t queued_bytes = 0;
     std::size_t greeting_pieces = 2;  // Those of its length and itself that are still to be written.
+    SendWindow window;
 
     [[nodiscard]] bool is_proven() const { return challenge.size() == kChallengeBytes; }
     [[nodiscard]] std::size_t writable_pieces() const {
@@ -55,6 +57,7 @@ class StreamSender {
   void consume(Stream& stream, std::size_t bytes);
   void on_ready(NodeId to);
   [[nodiscard]] bool read_challenge(NodeId to, Stream& stream);
+  [[nodiscard]] static std::size_t room_in(Stream& stream);
   void write(NodeId to, Stream& stream);
   void drop(NodeId to);
 
