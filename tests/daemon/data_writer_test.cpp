@@ -47,10 +47,9 @@ TEST(DataWriter, HeedsADeadGatewayAsSoonAsTheServerIsNotReady) {
   std::vector<NextHop> hops;
   hops.push_back(NextHop::open(Endpoint::loopback(0), Endpoint::of_socket(sink.get()), 1 << 20).value());
   DataWriter writer(hops);
-  const Instant now = local_now();
   for (const bool unanswered : {false, true, false}) {
     hops[0].signs().unanswered = unanswered;
-    writer.follow_mtu(now);
+    writer.follow_mtu();
     EXPECT_EQ(writer.has_route(0), !unanswered);
   }
 }

@@ -48,5 +48,22 @@ TEST_F(ReadPacerTest, LengthensTheGapOnlyWhileCoresAreScarce) {
   EXPECT_EQ(play(500ms, 200us, 1, 90us), ReadPacer::kUsualGap);
 }
 
+TEST_F(ReadPacerTest, RestsOnlyWhileCoresAreScarceAndPacketsKeepComing) {
+  play(1s, 4ms, 1, 140us);
+  EXPECT_EQ(pacer_.rest_until(now_), kLongAgo);
+  play(1s, 4ms, 1, 1ms);
+  EXPECT_EQ(pacer_.rest_until(now_), now_ + ReadPacer::kLongestRest);
+  EXPECT_EQ(pacer_.rest_until(now_ + 100ms), kLongAgo);
+  play(5s, 100ms, 1, 1ms);
+  EXPECT_EQ(pacer_.rest_until(now_), kLongAgo);
+}
+
+TEST_F(ReadPacerTest, ARestGathersOnlyAFewPackets) {
+  play(1s, 1ms, 1, 1ms);
+  EXPECT_NEAR(to_seconds(pacer_.rest_until(now_) - now_), 0.004, 0.0005);
+  play(5ms, 2us, 1, 1ms);
+  EXPECT_EQ(pacer_.rest_until(now_), kLongAgo);
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -42,7 +42,7 @@ absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile&
       std::unique_ptr<Transport> transport,
       Transport::open(loop, {self, listen, *std::move(keys), port_use(faults), faults}, std::move(receiver)));
 
-  ControlPort port(std::move(transport), std::move(key_file));
+  ControlPort port(loop, std::move(transport), std::move(key_file));
   port.stated_limits_ = file.stated_limits;
   port.look_up_nodes(file);
   return port;

@@ -68,13 +68,13 @@ class ControlPort {
   template <typename Node>
   [[nodiscard]] Instant flush(const Node& node) {
     transport_->flush();
-    turns_.end_turn(local_now());
+    turns_.end_turn(local_now() - loop_->time_asleep());
     return std::min(node.next_deadline(), transport_->next_deadline());
   }
 
  private:
-  ControlPort(std::unique_ptr<Transport> transport, http::WatchedFile key_file)
-      : transport_(std::move(transport)), key_file_(std::move(key_file)) {}
+  ControlPort(const EventLoop& loop, std::unique_ptr<Transport> transport, http::WatchedFile key_file)
+      : loop_(&loop), transport_(std::move(transport)), key_file_(std::move(key_file)) {}
 
   void look_up_nodes(const RegionFile& file);
   void take_lookups();
@@ -85,6 +85,7 @@ class ControlPort {
   void reload_keys(Instant now);
   void log_problems(std::vector<std::string> problems);
 
+  const EventLoop* loop_;
   std::unique_ptr<Transport> transport_;
   http::WatchedFile key_file_;
   std::optional<NameLookups> lookups_;

@@ -37,6 +37,7 @@ void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, DataP
   bool watched = false;
   bool readable = false;
   Instant due = kLongAgo;
+  Instant woke = kLongAgo;
   while (!host.has_left()) {
     const Instant next_read = port.next_read();
     if (watched != (next_read == kNever)) {
@@ -47,9 +48,14 @@ void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, DataP
         host.loop().forget(inlet);
       }
     }
-    const Instant now = local_now();
+    Instant now = local_now();
+    if (const Instant rested = port.rest_until(woke); now < std::min(due, rested)) {
+      host.loop().sleep_until(rested);
+      now = local_now();
+      port.note_oversleep(now - rested);
+    }
     const Instant alarm = watched || due <= now ? due : next_read;
-    const Instant woke = host.loop().run_once(alarm);
+    woke = host.loop().run_once(alarm);
     if (now < alarm && alarm <= woke) port.note_oversleep(woke - alarm);
     if (std::exchange(readable, false) || !watched) port.serve();
     due = end_round(process, host, hops, &port);

@@ -11,7 +11,7 @@ namespace tidegate {
 // costs a system call, so short turns are measured together, and a turn may seem up to kGrain too long.
 class TurnMeter {
  public:
-  // Call it on the loop's thread.
+  // Call it on the loop's thread, with a clock that stands still while the loop sleeps.
   void end_turn(Instant now) {
     if (now < read_at_ + kGrain) return;
     timespec reading{};

@@ -7,6 +7,7 @@
 #include <array>
 #include <cerrno>
 #include <span>
+#include <thread>
 #include <utility>
 
 #include "net/clock.h"
@@ -90,11 +91,19 @@ void EventLoop::post(Handler task) {
 
 Instant EventLoop::run_once(Instant deadline) {
   std::array<epoll_event, 16> events;
-  const int count = wait_for_events(urgent_, events, std::min(deadline, next_retry_) - local_now());
+  const Instant now = local_now();
+  const int count = wait_for_events(urgent_, events, std::min(deadline, next_retry_) - now);
   const Instant woke = local_now();
+  time_asleep_ += woke - now;
   for (int i = 0; i < count; ++i) dispatch(events[i].data.fd);
   if (woke >= next_retry_) serve_unwatched();
   return woke;
+}
+
+void EventLoop::sleep_until(Instant time) {
+  const Instant now = local_now();
+  std::this_thread::sleep_for(time - now);
+  time_asleep_ += local_now() - now;
 }
 
 void EventLoop::dispatch(int fd) {

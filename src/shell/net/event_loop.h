@@ -43,6 +43,12 @@ class EventLoop {
   // Sleeps until something is ready or `deadline` has come, and serves one round. Returns when it woke.
   Instant run_once(Instant deadline);
 
+  // Sleeps until then, whatever becomes ready.
+  void sleep_until(Instant time);
+
+  // For how long those two have waited, in all.
+  [[nodiscard]] Duration time_asleep() const { return time_asleep_; }
+
   // Readable whenever run_once() has something to serve, for a caller that sleeps in a loop of its own.
   [[nodiscard]] int descriptor() const { return urgent_.get(); }
 
@@ -67,6 +73,7 @@ class EventLoop {
   std::vector<Watch> watches_;
   std::set<int> unwatched_;  // Those of `watches_` that the kernel does not have.
   Instant next_retry_ = kNever;
+  Duration time_asleep_{};
 
   std::mutex tasks_mutex_;
   std::deque<Handler> tasks_;

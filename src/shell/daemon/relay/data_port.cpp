@@ -46,7 +46,7 @@ Instant DataPort::send_released(Instant now) {
 }
 
 Instant DataPort::read() {
-  writer_.follow_mtu(local_now());
+  writer_.follow_mtu();
   const std::size_t received = reader_.read(writer_.longest_datagram());
   const Instant now = local_now();
   pacer_.note_read(now, received);

@@ -23,6 +23,9 @@ class DataPort {
 
   // When to serve the socket again; kNever if that should wait until it is readable.
   [[nodiscard]] Instant next_read() const { return reader_.was_full() ? kLongAgo : pacer_.next_read(); }
+  [[nodiscard]] Instant rest_until(Instant woke) const {
+    return reader_.was_full() ? kLongAgo : pacer_.rest_until(woke);
+  }
   void note_oversleep(Duration by) { pacer_.note_oversleep(by); }
 
   // Handles what is waiting in the socket, for kTurnLength at

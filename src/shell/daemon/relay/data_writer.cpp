@@ -43,9 +43,7 @@ DataWriter::DataWriter(const std::vector<NextHop>& hops)
       routed_(hops.size()),
       queues_(hops.size() * NextHop::kOutlets) {}
 
-void DataWriter::follow_mtu(Instant now) {
-  if (now < next_mtu_check_) return;
-  next_mtu_check_ = now + NextHop::kRouteCheckGap;
+void DataWriter::follow_mtu() {
   for (std::size_t hop = 0; hop < hops_.size(); ++hop) {
     const std::optional<std::size_t> longest = hops_[hop].longest_datagram();
     routed_[hop] = longest.has_value();

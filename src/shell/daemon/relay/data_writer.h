@@ -19,7 +19,7 @@ class DataWriter {
   explicit DataWriter(const std::vector<NextHop>& hops);
 
   // Keeps the next three in step with the routes. Call it for each batch.
-  void follow_mtu(Instant now);
+  void follow_mtu();
   [[nodiscard]] bool has_route(std::size_t hop) const {
     return routed_[hop] && !hops_[hop].signs().unanswered;
   }
@@ -70,7 +70,6 @@ class DataWriter {
   TimelySender sender_;
   std::vector<std::size_t> longest_;  // By hop.
   std::vector<bool> routed_;
-  Instant next_mtu_check_ = kLongAgo;
   std::vector<Datagram> unsent_;
   std::vector<Unconfirmed> unconfirmed_;
   std::vector<DepartureWatch::Outcome> outcomes_;

@@ -34,6 +34,7 @@ bool HopWatch::can_send(Instant now) {
   for (Watched& watched : hops_) {
     const NextHop& hop = watched.hop;
     hop.follow_interface();
+    hop.follow_route();
     hop.follow_carrier();
     hop.signs().unanswered = !hop.address().is_loopback() && is_stuck(now, watched);
     if (!hop.longest_datagram()) {

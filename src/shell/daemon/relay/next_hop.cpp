@@ -62,6 +62,7 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
   hop.unbound_ = open_udp_sender(any);
   if (!hop.unbound_) return errno_status("cannot open a socket for " + address.to_string());
   refuse_input(hop.unbound_);
+  hop.follow_route();
   return hop;
 }
 
@@ -151,9 +152,9 @@ std::optional<std::size_t> NextHop::route_mtu() const {
 }
 
 std::optional<std::size_t> NextHop::longest_datagram() const {
-  const std::optional<std::size_t> mtu = route_mtu();
-  if (!mtu) return std::nullopt;
-  return std::min(*mtu, signs_->path_mtu.load()) - udp_overhead(address_);
+  const std::size_t mtu = signs_->route_mtu;
+  if (mtu == 0) return std::nullopt;
+  return std::min(mtu, signs_->path_mtu.load()) - udp_overhead(address_);
 }
 
 }  // namespace tidegate

@@ -43,6 +43,7 @@ class NextHop {
     std::atomic<bool> no_carrier = false;  // On its route's device. It is followed only until `stamped`.
     std::atomic<std::uint32_t> scope = 0;  // Of the address, as follow_interface() last found it.
 
+    std::atomic<std::size_t> route_mtu = kNoMtu;     // As follow_route() last found it, or 0 for no route.
     std::atomic<std::size_t> path_mtu = kNoMtu;      // Of the narrowest link that the PathProbe knows of.
     std::atomic<std::size_t> reported_mtu = kNoMtu;  // From an ICMP error about traffic, for the PathProbe.
   };
@@ -69,8 +70,11 @@ class NextHop {
   // Asks the kernel. None if there is no route, or the address to listen on is gone.
   [[nodiscard]] std::optional<std::size_t> route_mtu() const;
 
-  // Likewise, the longest UDP payload that fits both the route and the path beyond it. A longer one cannot be
-  // sent, as RFC 7348 forbids fragments.
+  // Updates the sign `route_mtu`. That takes a dozen system calls, so the HopWatch does it for all threads.
+  void follow_route() const { signs_->route_mtu = route_mtu().value_or(0); }
+
+  // By the signs, the longest UDP payload that fits both the route and the path beyond it. A longer one
+  // cannot be sent, as RFC 7348 forbids fragments. None if there is no route.
   [[nodiscard]] std::optional<std::size_t> longest_datagram() const;
 
   // Sends an empty datagram, which no tunnel accepts. Returns false if this machine refuses it, unless a

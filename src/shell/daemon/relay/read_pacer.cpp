@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "policy/tuning.h"
+
 namespace tidegate {
 namespace {
 
@@ -13,7 +15,18 @@ constexpr std::int64_t kPacketsWorthWaking = 16;
 
 constexpr Duration kTimerSlack = 50us;  // Linux lets any sleep run this long over.
 constexpr int kGapPerWait = 10;
-constexpr int kOversleepsAveraged = 16;
+constexpr int kSamplesAveraged = 16;
+
+// An idle core of a virtual machine may take this long to wake.
+constexpr Duration kHarmlessOversleep = 150us;
+constexpr int kRestPerWait = 40;
+
+// A rest gathers no more packets than the smallest buffer of a share takes. More would look like a train, and
+// wait in a queue.
+constexpr double kMostPacketsPerRest = tuning::kFewestLumps;
+
+// A rest that is mostly followed by nothing to do adds a wake-up.
+constexpr int kMostRestsPerPacket = 3;
 
 }  // namespace
 
@@ -22,6 +35,11 @@ void ReadPacer::note_read(Instant now, std::size_t packets) {
   packets_ += static_cast<std::int64_t>(packets);
   ++reads_;
   fruitful_reads_ += packets > 0 ? 1 : 0;
+  if (packets > 0) {
+    spacing_ += (now - std::max(last_packet_, now - 1s) - spacing_) / kSamplesAveraged;
+    packets_per_read_ += (static_cast<double>(packets) - packets_per_read_) / kSamplesAveraged;
+    last_packet_ = now;
+  }
   if (now < reviewed_at_ + kReviewSpan && packets_ < kReviewPackets) return;
   if (reviewed_at_ != kLongAgo) review(now - reviewed_at_);
   reviewed_at_ = now;
@@ -30,7 +48,15 @@ void ReadPacer::note_read(Instant now, std::size_t packets) {
 
 // One long stall says little about the next wake-up.
 void ReadPacer::note_oversleep(Duration by) {
-  oversleep_ += (std::min(by, kLongestGap) - oversleep_) / kOversleepsAveraged;
+  oversleep_ += (std::min(by, kLongestGap) - oversleep_) / kSamplesAveraged;
+}
+
+Instant ReadPacer::rest_until(Instant woke) const {
+  const Duration rest =
+      std::min({kRestPerWait * (oversleep_ - kHarmlessOversleep), kLongestRest,
+                from_seconds(to_seconds(spacing_) * kMostPacketsPerRest / packets_per_read_)});
+  const Duration sparse = kMostRestsPerPacket * rest;
+  return rest > 2 * kUsualGap && spacing_ < sparse && woke < last_packet_ + sparse ? woke + rest : kLongAgo;
 }
 
 // Pacing begins once it would save wake-ups, and ends once most of its reads find nothing. Reads count rather

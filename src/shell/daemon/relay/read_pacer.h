@@ -12,11 +12,13 @@ namespace tidegate {
 // as soon as a packet comes.
 //
 // Where threads wait for a core, packets are delayed anyway, and every wake-up adds to the wait. The reads
-// are then spaced further apart.
+// are then spaced further apart. A thread with few packets then also *rests*: for some milliseconds after it
+// has woken, it wakes for no packet, message or timer.
 class ReadPacer {
  public:
   static constexpr Duration kUsualGap = 500us;
   static constexpr Duration kLongestGap = 3ms;
+  static constexpr Duration kLongestRest = 10ms;
 
   void note_read(Instant now, std::size_t packets);
 
@@ -26,6 +28,9 @@ class ReadPacer {
   // kNever while the socket should be watched instead.
   [[nodiscard]] Instant next_read() const { return paced() ? last_read_ + gap_ : kNever; }
 
+  // The end of the rest of a thread that woke at `woke`.
+  [[nodiscard]] Instant rest_until(Instant woke) const;
+
  private:
   [[nodiscard]] bool paced() const { return gap_ > 0s; }
   void review(Duration span);
@@ -33,6 +38,11 @@ class ReadPacer {
   Duration gap_{};
   Duration oversleep_{};  // A moving average.
   Instant last_read_;
+
+  // Of the reads that found a packet: the last, and moving averages of their spacing and of what they found.
+  Instant last_packet_ = kLongAgo;
+  Duration spacing_ = 1s;
+  double packets_per_read_ = 1;
 
   // Since the last review.
   Instant reviewed_at_ = kLongAgo;
