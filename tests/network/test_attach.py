@@ -3,9 +3,11 @@
 Usage: test_attach.py TIDEGATE_PROGRAM NO_TCX_LIBRARY [TEST]
 """
 import bisect
+import ctypes
 import itertools
 import json
 import multiprocessing
+import os
 import pathlib
 import random
 import re
@@ -340,6 +342,23 @@ class Attached(RouterTest):
                     time.sleep(0.2)
                 return len(other.times) == other.sent
             eventually(another_flow_passes, 20)
+
+    def test_the_kernel_goes_on_while_the_control_thread_is_busy(self):
+        self.lay("10Gbps")
+        ptrace, control_thread = ctypes.CDLL(None).ptrace, self.router.nodes["s0"].pid
+        seize, interrupt, detach = 0x4206, 0x4207, 17
+
+        def goes_on():
+            time.sleep(0.3)
+            before = self.router.handed_over()
+            for verb in (seize, interrupt):
+                self.assertEqual(ptrace(verb, control_thread, None, None), 0)
+            os.waitpid(control_thread, 0)
+            time.sleep(0.05)
+            ptrace(detach, control_thread, None, None)
+            return self.router.handed_over() - before < 10
+        with Flow(MEMBERS[0], CAP):
+            eventually(goes_on, 20)
 
     def test_the_kernel_stops_spending_at_a_cut_and_without_its_daemon(self):
         self.lay("10Gbps")

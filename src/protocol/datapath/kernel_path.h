@@ -30,6 +30,7 @@ class KernelPath : public KernelCredit {
     std::uint64_t unknown_passed_bytes = 0;
     std::uint64_t unpoliced_packets = 0;
     std::uint64_t billing_doubts = 0;
+    std::uint64_t lost_packets = 0;  // Later calls of totals(cap) have all their bytes as unsent.
     Instant last_packet = kLongAgo;
   };
 

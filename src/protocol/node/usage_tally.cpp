@@ -73,7 +73,7 @@ UsageTally::Losses UsageTally::total_losses(CapId cap) const {
 }
 
 std::uint64_t UsageTally::total_lost_packets() const {
-  std::uint64_t total = 0;
+  std::uint64_t total = kernel_ != nullptr ? kernel_->totals().lost_packets : 0;
   for (const PacketOutcomes* const worker : workers_) total += worker->lost_packets();
   for (const OtherEndDrops* const counts : other_end_drops_) total += counts->packets();
   return total;
@@ -83,9 +83,8 @@ void UsageTally::gather_all() {
   const CapId from = first_cap(1);
   const CapId until = first_cap(static_cast<GroupId>(limits_.size()));
   gather_forwarded(from, until);
-  // The kernel counts its losses only by cap.
   const std::uint64_t before = std::exchange(lost_packets_, total_lost_packets());
-  if (lost_packets_ == before && kernel_ == nullptr) return;
+  if (lost_packets_ == before) return;
   for (CapId cap = from; cap < until; ++cap) gather_losses(cap);
 }
 

@@ -48,13 +48,19 @@ void KernelCores::turn(absl::FunctionRef<bool(bool has_reminders)> trusts_clock)
   if (shared_.trusts_clock) shared_.reminders_read = reminders;
   shared_.wall_origin = wall_origin;
 
-  const Instant now = local_now();
-  shared_.boot_origin = read_origin(CLOCK_BOOTTIME);
-  shared_.turned_at = now;
+  follow_clock();
   active_.clear();
   for (CoreMemory& core : program_.cores) {
     if (core.steps.load() != 0 || core.departures.get() != 0) active_.push_back(&core);
   }
+}
+
+void KernelCores::follow_clock() {
+  const std::unique_lock lock(clock_mutex_, std::try_to_lock);
+  if (!lock) return;
+  const Instant now = local_now();
+  shared_.boot_origin = read_origin(CLOCK_BOOTTIME);
+  shared_.turned_at = now;
 }
 
 void KernelCores::recall(CapId cap) {
@@ -143,8 +149,10 @@ KernelPath::Totals KernelCores::totals() const {
                 .unknown_passed_bytes = sum(&CoreMemory::unknown_passed_bytes),
                 .unpoliced_packets = sum(&CoreMemory::unpoliced_packets),
                 .billing_doubts = shared_.billing_doubts};
-  for (const CoreMemory* const core : active_)
+  for (const CoreMemory* const core : active_) {
     totals.last_packet = std::max(totals.last_packet, core->last_packet.get());
+    totals.lost_packets += core->unsent_packets.load();
+  }
   return totals;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -27,14 +28,20 @@ class GracePeriod {
 // The control thread's side of the memory that it shares with the kernel.
 class KernelCores : public KernelPath {
  public:
-  explicit KernelCores(const Program& program) : program_(program), shared_(*program.shared) {}
+  explicit KernelCores(const Program& program) : program_(program), shared_(*program.shared) {
+    follow_clock();
+  }
 
   // From now on, the cores pass nothing while a datagram on this socket is unread.
   [[nodiscard]] absl::Status watch_reminders(const Fd& socket) const;
 
-  // Call it in every turn. Without that, the cores soon stop spending. `trusts_clock` must look at the wall
+  // Call it in every turn. `trusts_clock` must look at the wall
   // clock, and also read the reminders if it is told that some have come.
   void turn(absl::FunctionRef<bool(bool has_reminders)> trusts_clock);
+
+  // The part of a turn without which the cores stop spending. Any thread may call it, so that they go on
+  // while the control thread is busy, as a relay's workers do.
+  void follow_clock();
 
   // Sets `counters` to the packets that the kernel has decided or lost, ever.
   void hand_in(PacketCounters& counters) const;
@@ -67,6 +74,8 @@ class KernelCores : public KernelPath {
   SharedMemory& shared_;
   std::vector<CoreMemory*> active_;  // Those that had seen a packet by the last turn.
   std::array<Published<bool>, kMostTapThreads> is_crowded_;
+
+  std::mutex clock_mutex_;
 
   std::uint64_t recalls_ = 0;
   std::uint64_t heard_ = 0;    // So many recalls came before a grace period that has ended,

@@ -236,7 +236,7 @@ struct SharedMemory {
   Bulletin bulletin;
   CreditDeadlines deadlines;
 
-  // The control thread writes these in every turn.
+  // The control thread writes these in every turn, and other threads the first two as well.
   alignas(64) std::atomic<Instant> turned_at;
   std::atomic<Instant> boot_origin;  // When CLOCK_BOOTTIME read 0, by the daemon's clock.
   std::atomic<Instant> wall_origin;  // The same for CLOCK_TAI, which jumps with the wall clock.
@@ -313,6 +313,7 @@ struct CoreMemory {
   Published<std::uint64_t> unknown_passed_packets;
   Published<std::uint64_t> unknown_passed_bytes;
   Published<std::uint64_t> unpoliced_packets;
+  std::atomic<std::uint64_t> unsent_packets;  // It rises after their bytes have been counted.
 
   std::array<Departure, kNoteSerials> last_departures;  // By the note's serial.
   CoreQueue<Arrival, 4096> arrivals;

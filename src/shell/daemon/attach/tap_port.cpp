@@ -58,6 +58,7 @@ void TapPort::run(const std::stop_token& stop) {
   Instant emptied_at = local_now();
   Instant next_loss_check = kLongAgo;
   Instant next_device_check = kLongAgo;
+  Instant next_clock_check = kLongAgo;
   while (!stop.stop_requested()) {
     if (host_.reminders().nap_if_in_doubt()) continue;
     // A batch of their own, so that new packets do not share the short deadline of their tokens.
@@ -71,6 +72,10 @@ void TapPort::run(const std::stop_token& stop) {
     if (emptied && now >= next_loss_check) {
       counters_.overflowed.add(taps_.forget_lost());
       next_loss_check = now + kLossCheckGap;
+    }
+    if (now >= next_clock_check) {
+      kernel_.follow_clock();
+      next_clock_check = now + Worker::kIdleBatchGap;
     }
     admit(now);
     send();

@@ -17,6 +17,7 @@ inline void take(CoreMemory::Credit& credit, std::uint32_t length) {
 inline void count_unsent(CoreMemory& core, CapId cap, std::uint32_t length) {
   wrapped_at(core.credits, cap).has_losses.set(true);
   wrapped_at(core.accounts, cap).unsent.add(length);
+  core.unsent_packets.store(core.unsent_packets.load() + 1, std::memory_order_release);
 }
 
 // The usual case: pays from credit in hand that is not set aside.

@@ -8,7 +8,7 @@
 // Has one end of a packet pay its caps.
 namespace tidegate::attach {
 
-// Cores spend nothing once the control thread has not run for this long. That bounds the error of a slewed
+// Cores spend nothing once the daemon has not run for this long. That bounds the error of a slewed
 // clock to 2 ms.
 inline constexpr Duration kLongestSilence = 20ms;
 
