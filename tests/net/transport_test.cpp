@@ -164,10 +164,10 @@ TEST_F(TransportTest, DeliversAReplicasDatagramsBeforeThoseThatServersSentEarlie
 }
 
 TEST_F(TransportTest, ASliceMessageComesToTheBranchThatItNames) {
-  std::vector<std::unique_ptr<Transport>> branches;
+  std::vector<std::unique_ptr<Transport>> branches(3);
   std::optional<unsigned> reached;
   for (unsigned branch = 0; branch < 3; ++branch) {
-    branches.push_back(right->open_branch(loop, [&, branch](auto&&...) { reached = branch; }).value());
+    branches[branch] = right->open_branch(loop, [&, branch](auto&&...) { reached = branch; }).value();
   }
   for (const unsigned thread : {0, 1, 2, 7}) {
     for (const std::size_t bytes : {0, 100, 130, 1300}) {

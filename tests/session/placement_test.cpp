@@ -53,14 +53,14 @@ TEST_F(Placement, ShardsSpreadNoFurtherThanTheyMust) {
   EXPECT_EQ(used(), 2);
 }
 
-TEST_F(Placement, ASurgeReachesAllThreadsInTwoReviews) {
-  pass(2 * ThreadPlacement::kReviewGap, even(24, 6));
+TEST_F(Placement, ASurgeReachesAllThreadsInOneReview) {
+  pass(ThreadPlacement::kReviewGap, even(24, 6));
   EXPECT_EQ(used(), 8);
 }
 
 TEST_F(Placement, ShardsGatherAgainButOnlyAfterSeconds) {
   pass(1s, even(24, 3));
-  pass(3s, even(24, 0.2));
+  pass(2s, even(24, 0.2));
   EXPECT_GT(used(), 1);
   pass(2s, even(24, 0.2));
   EXPECT_EQ(used(), 1);
@@ -79,13 +79,13 @@ TEST_F(Placement, NoSteadyLoadKeepsShardsMoving) {
     for (int tenths = 1; tenths < 90; ++tenths) {
       placement = {};
       shards.clear();
-      std::vector<double> demands;
-      for (int i = 0; i < 8; ++i) demands.push_back(tenths * (5 + i) / 680.0);
+      std::vector<double> demands(8);
+      for (int i = 0; i < 8; ++i) demands[i] = tenths * (5 + i) / 680.0;
       pass(5s, demands);
       moves = 0;
       pass(5s, demands);
       ASSERT_EQ(moves, 0) << tenths << " tenths of a core on " << threads;
-      ASSERT_TRUE(busiest <= 0.5 || used() == threads || std::ranges::max(demands) > 0.4) << tenths;
+      ASSERT_TRUE(busiest <= 0.5 || used() == threads || std::ranges::max(demands) > 0.5) << tenths;
     }
   }
 }

@@ -7,9 +7,9 @@
 namespace tidegate {
 namespace {
 
-// Parts of a core. Shards spread above the first, and are dealt so that each thread stays below the second.
+// Parts of a core. A thread above the second may be hiding any amount of work.
 constexpr double kCrowded = 0.5;
-constexpr double kComfortable = 0.4;
+constexpr double kFull = 0.9;
 
 // When all threads are in use, a new deal must promise this much less crowding.
 constexpr double kWorthMoving = 0.8;
@@ -28,11 +28,11 @@ void ThreadPlacement::review(std::span<Shard> shards, SliceThreadId threads) {
     loads.push_back(shards[i].busy);
     places.push_back(shards[i].thread);
   }
-  Deal best = deal(shards, 1);
-  for (SliceThreadId count = 2; count <= threads && best.crowding > kComfortable; ++count)
-    best = deal(shards, count);
-
   const Deal present = judge(shards, loads, std::move(places));
+  SliceThreadId count = present.crowding > kFull ? threads : 1;
+  Deal best = deal(shards, count);
+  while (count < threads && best.crowding > kCrowded) best = deal(shards, ++count);
+
   const bool relieves = present.crowding > kCrowded &&
                         judge(shards, loads, best.threads).crowding < kWorthMoving * present.crowding;
   if (!relieves && best.used >= present.used) return;
