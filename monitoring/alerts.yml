@@ -85,7 +85,7 @@ groups:
           runbook: docs/monitoring.md#tidegateserveroverloaded
 
       - alert: TidegateAllocatorOverloaded
-        expr: max without (thread) (tidegate_allocator_slice_thread_busy_ratio) > 0.85
+        expr: max without (thread) (tidegate_allocator_slice_thread_busy_ratio) > 0.95
         for: 1m
         labels:
           severity: warning

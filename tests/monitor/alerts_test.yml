@@ -70,8 +70,8 @@ tests:
     interval: 5s
     input_series:
       - {series: 'tidegate_allocator_slice_thread_busy_ratio{instance="a0",thread="0"}', values: 0.1x40}
-      - {series: 'tidegate_allocator_slice_thread_busy_ratio{instance="a0",thread="1"}', values: 0.95x40}
-      - {series: 'tidegate_allocator_slice_thread_busy_ratio{instance="a1",thread="0"}', values: 0.6x40}
+      - {series: 'tidegate_allocator_slice_thread_busy_ratio{instance="a0",thread="1"}', values: 0.99x40}
+      - {series: 'tidegate_allocator_slice_thread_busy_ratio{instance="a1",thread="0"}', values: 0.9x40}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 3m

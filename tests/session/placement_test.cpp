@@ -17,7 +17,7 @@ class Placement : public testing::Test {
       std::vector<double> sums(threads);
       for (std::size_t i = 0; i < shards.size(); ++i) sums.at(shards[i].thread) += demands[i];
       for (std::size_t i = 0; i < shards.size(); ++i)
-        shards[i].busy = demands[i] / std::max(1.0, sums[shards[i].thread]);
+        shards[i].work = demands[i] / std::max(1.0, sums[shards[i].thread]);
       busiest = std::ranges::max(sums);
       const std::vector<ThreadPlacement::Shard> before = shards;
       placement.review(shards, threads);
@@ -49,7 +49,7 @@ TEST_F(Placement, UnderHalfACoreAllShardsShareAThread) {
 }
 
 TEST_F(Placement, ShardsSpreadNoFurtherThanTheyMust) {
-  pass(10s, even(24, 0.7));
+  pass(10s, even(24, 0.6));
   EXPECT_EQ(used(), 2);
 }
 

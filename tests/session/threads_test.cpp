@@ -33,14 +33,16 @@ class ShardThreads : public SessionStory, private SliceHost {
       pass(kStep);
       for (SliceThreadId id = 0; id < kThreads; ++id) {
         if (!stuck.at(id) && service.thread(id).next_deadline() <= now) service.thread(id).tick(now);
-        used.at(id) += from_seconds(to_seconds(kStep) * busy.at(id));
+        used.at(id).time += from_seconds(to_seconds(kStep) * busy.at(id));
+        used.at(id).datagrams += datagrams_each_step;
       }
     }
   }
 
   std::array<bool, kThreads> stuck{};
   std::array<double, kThreads> busy{};
-  std::array<Duration, kThreads> used{};
+  std::array<ThreadUsage, kThreads> used{};
+  std::uint64_t datagrams_each_step = 0;
   int knocks = 0;
   int flushes = 0;
   SliceThreadId named = 0;  // By the last datagram for kShard.
@@ -49,7 +51,7 @@ class ShardThreads : public SessionStory, private SliceHost {
   [[nodiscard]] SliceThreadId thread_count() const override { return kThreads; }
   [[nodiscard]] Outbox& outbox(SliceThreadId /*thread*/) override { return *this; }
   void wake_thread(SliceThreadId /*thread*/) override {}
-  [[nodiscard]] Duration time_used(SliceThreadId thread) const override { return used.at(thread); }
+  [[nodiscard]] ThreadUsage usage(SliceThreadId thread) const override { return used.at(thread); }
   void flush_node() override { ++flushes; }
 };
 
@@ -83,6 +85,17 @@ TEST_F(ShardThreads, ABusyShardGetsAThreadToItselfWhileItIsBusy) {
   busy[0] = 0;
   run(5s);
   EXPECT_TRUE(shares_a_thread());
+}
+
+TEST_F(ShardThreads, TimeThatGoesToDatagramsSpreadsNoShards) {
+  busy[0] = 0.8;
+  datagrams_each_step = 28;  // 56,000 a second, as from any number of busy servers.
+  for (int round = 0; round < 100; ++round) {
+    std::swap(servers[0].packet, servers[1].packet);
+    run(20ms);
+    ASSERT_EQ(service.load(now, kShard).thread, service.load(now, 0).thread);
+  }
+  EXPECT_NEAR(service.load(now, kShard).busy, 0.8, 0.1);
 }
 
 TEST_F(ShardThreads, AStuckThreadShowsInTheLagOfItsShardsAlone) {

@@ -17,7 +17,7 @@ std::vector<Violation> play_full_caps(std::uint32_t threads) {
                  server_range(0, 8));
   region.plan.conditions.shards = kShards;
   region.plan.conditions.slice_threads.count = threads;
-  region.plan.conditions.allocator_code = {.step = 1us, .message = 5us, .slice_byte = 10us};
+  region.plan.conditions.allocator_code = {.step = 1us, .message = 5us, .slice_byte = 5us};
   return simulate(region.plan, {}).violations;
 }
 

@@ -9,6 +9,7 @@ void SliceCore::start(SliceThread& work) {
   work_ = &work;
   pacer_ = RoundPacer(kAllocatorRoundGap);
   used_before_ = processor_.time_used();
+  datagrams_ = 0;
 }
 
 void SliceCore::crash() {
@@ -25,9 +26,15 @@ void SliceCore::thaw() {
 
 void SliceCore::deliver(NodeId from, const std::string& bytes) {
   add(Processor::Lane::kOrdinary, [this, from, bytes](Instant now) {
+    ++datagrams_;
     processor_.count_message(bytes.size());
     with_parsed(bytes, [&](const wire::Envelope& message) { work_->receive(now, from, message.slice()); });
   });
+}
+
+void SliceCore::send(NodeId to, const wire::Envelope& message) {
+  ++datagrams_;
+  process_.send_on(&processor_, to, message);
 }
 
 void SliceCore::add(Processor::Lane lane, Step step) {

@@ -23,12 +23,12 @@ class SliceCore final : public Outbox, private Sleeper {
   void deliver(NodeId from, const std::string& bytes);
   void wake_soon() { arm_timer(kLongAgo); }
   void stall(Duration length) { processor_.stall(length); }
-  [[nodiscard]] Duration time_used() const { return processor_.time_used() - used_before_; }
+  [[nodiscard]] ThreadUsage usage() const { return {processor_.time_used() - used_before_, datagrams_}; }
 
  private:
   using Step = std::function<void(Instant now)>;
 
-  void send(NodeId to, const wire::Envelope& message) override { process_.send_on(&processor_, to, message); }
+  void send(NodeId to, const wire::Envelope& message) override;
   void wake(std::uint32_t tag) override;
   void arm_timer(Instant deadline);
   void add(Processor::Lane lane, Step step);
@@ -38,6 +38,7 @@ class SliceCore final : public Outbox, private Sleeper {
   SliceThreadId id_;
   Processor processor_;
   Duration used_before_{};  // Its last start.
+  std::uint64_t datagrams_ = 0;
   SliceThread* work_ = nullptr;
   std::vector<std::pair<Processor::Lane, Step>> backlog_;  // What came during a pause.
   RoundPacer pacer_{kAllocatorRoundGap};

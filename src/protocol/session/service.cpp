@@ -29,7 +29,7 @@ void SliceService::use_threads(SliceHost& host) {
   own_thread_.emplace(self_, SliceThread::kRunsNoShards, keepers_, outbox_);
   for (SliceThreadId id = 0; id < host.thread_count(); ++id)
     threads_.emplace_back(self_, id, keepers_, host.outbox(id));
-  time_used_.resize(threads_.size());
+  usages_.resize(threads_.size());
   for (ShardKeeper& keeper : keepers_) keeper.mailbox().set_host(&host);
 }
 
@@ -92,27 +92,28 @@ Instant SliceService::next_deadline() const {
 // A thread's time is divided among its shards by their messages and entries.
 void SliceService::measure(Instant now) {
   const double seconds = to_seconds(now - std::exchange(reviewed_at_, now));
-  std::vector<double> work_of_threads(threads_.size());
-  std::vector<double> work_of_shards;
-  std::vector<SliceThreadId> places;
+  std::vector<ThreadUsage> used(threads_.size());
+  for (SliceThreadId id = 0; id < threads_.size(); ++id) {
+    const ThreadUsage before = std::exchange(usages_[id], host_->usage(id));
+    used[id] = {usages_[id].time - before.time, usages_[id].datagrams - before.datagrams};
+  }
+  std::vector<double> thread_entries(threads_.size());
+  std::vector<std::pair<SliceThreadId, double>> shard_entries(map_.count);
   for (ShardId shard = 0; shard < map_.count; ++shard) {
     const ShardKeeper::Figures& figures = keepers_[shard].figures();
-    const std::uint64_t work =
+    const std::uint64_t total =
         figures.messages.get() + figures.slice_entries.get() + figures.token_entries.get();
-    work_of_shards.push_back(static_cast<double>(work - std::exchange(records_[shard].work, work)));
-    places.push_back(keepers_[shard].mailbox().thread());
-    work_of_threads[places.back()] += work_of_shards.back();
-  }
-  std::vector<double> busy_for_work;
-  for (SliceThreadId id = 0; id < threads_.size(); ++id) {
-    const Duration used = host_->time_used(id);
-    const double busy = to_seconds(used - std::exchange(time_used_[id], used)) / seconds;
-    busy_for_work.push_back(busy / std::max(work_of_threads[id], 1.0));
+    const SliceThreadId thread = keepers_[shard].mailbox().thread();
+    const auto entries = static_cast<double>(total - std::exchange(records_[shard].entries, total));
+    shard_entries[shard] = {thread, entries};
+    thread_entries[thread] += entries;
   }
   for (ShardId shard = 0; shard < map_.count; ++shard) {
+    const auto [thread, entries] = shard_entries[shard];
+    const double part = entries / std::max(thread_entries[thread], 1.0) / seconds;
     Record& record = records_[shard];
-    record.busy = work_of_shards[shard] * busy_for_work[places[shard]];
-    record.mean_busy += (record.busy - record.mean_busy) / kReviewsInMean;
+    record.work = part * to_seconds(ThreadPlacement::work_in(used[thread]));
+    record.busy += (part * to_seconds(used[thread].time) - record.busy) / kReviewsInMean;
   }
 }
 
@@ -122,7 +123,7 @@ void SliceService::place(Instant now) {
     const ShardLoad present = load(now, shard);
     // A thread that is stuck would look idle, and be given the others' shards.
     if (present.lag > ThreadPlacement::kReviewGap) return;
-    shards.push_back({present.thread, records_[shard].busy, present.owned});
+    shards.push_back({present.thread, records_[shard].work, present.owned});
   }
   placement_.review(shards, host_->thread_count());
   for (ShardId shard = 0; shard < map_.count; ++shard) {
@@ -139,7 +140,7 @@ ShardLoad SliceService::load(Instant now, ShardId shard) const {
   const ShardMailbox& mailbox = keepers_[shard].mailbox();
   return {.owned = records_[shard].ballot != 0,
           .thread = mailbox.thread(),
-          .busy = records_[shard].mean_busy,
+          .busy = records_[shard].busy,
           .lag = now - std::min(now, mailbox.waiting_since())};
 }
 

@@ -74,9 +74,9 @@ class SliceService {
   // What the node's thread keeps of a shard.
   struct Record {
     Ballot ballot = 0;
-    std::uint64_t work = 0;  // Its messages and entries until the last review.
-    double busy = 0;         // Since the review before that.
-    double mean_busy = 0;
+    std::uint64_t entries = 0;  // And messages, until the last review.
+    double work = 0;            // See ThreadPlacement.
+    double busy = 0;            // See ShardLoad.
   };
 
   void post(Instant now, ShardId shard, ShardMailbox::Content content);
@@ -94,7 +94,7 @@ class SliceService {
   std::vector<Record> records_;
 
   SliceHost* host_ = nullptr;
-  std::vector<Duration> time_used_;  // By each thread, until the last review.
+  std::vector<ThreadUsage> usages_;  // Of each thread, until the last review.
   Instant reviewed_at_ = kLongAgo;
   ThreadPlacement placement_;
 };

@@ -49,10 +49,11 @@ class SliceThreads::Thread {
 
   [[nodiscard]] Outbox& outbox() const { return *transport_; }
 
-  [[nodiscard]] Duration time_used() const {
+  [[nodiscard]] ThreadUsage usage() const {
     timespec used{};
     clock_gettime(cpu_clock_, &used);
-    return to_duration(used);
+    const TransportCounters messages = counters();
+    return {to_duration(used), messages.messages_sent + messages.messages_received};
   }
 
   [[nodiscard]] TransportCounters counters() const {
@@ -118,6 +119,6 @@ TransportCounters SliceThreads::counters() const {
 SliceThreadId SliceThreads::thread_count() const { return static_cast<SliceThreadId>(threads_.size()); }
 Outbox& SliceThreads::outbox(SliceThreadId thread) { return threads_[thread]->outbox(); }
 void SliceThreads::wake_thread(SliceThreadId thread) { threads_[thread]->wake(); }
-Duration SliceThreads::time_used(SliceThreadId thread) const { return threads_[thread]->time_used(); }
+ThreadUsage SliceThreads::usage(SliceThreadId thread) const { return threads_[thread]->usage(); }
 
 }  // namespace tidegate

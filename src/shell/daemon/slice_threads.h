@@ -29,7 +29,7 @@ class SliceThreads final : private SliceHost {
   [[nodiscard]] SliceThreadId thread_count() const override;
   [[nodiscard]] Outbox& outbox(SliceThreadId thread) override;
   void wake_thread(SliceThreadId thread) override;
-  [[nodiscard]] Duration time_used(SliceThreadId thread) const override;
+  [[nodiscard]] ThreadUsage usage(SliceThreadId thread) const override;
   void flush_node() override { trunk_.flush_datagrams(); }
 
   Transport& trunk_;

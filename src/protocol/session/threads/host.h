@@ -11,6 +11,12 @@ namespace tidegate {
 using SliceThreadId = std::uint32_t;
 inline constexpr SliceThreadId kMostSliceThreads = 8;
 
+// Since the thread's start.
+struct ThreadUsage {
+  Duration time{};              // On a processor.
+  std::uint64_t datagrams = 0;  // Sent and received.
+};
+
 // Whoever runs an allocator's slice threads: the daemon, or the simulator.
 class SliceHost {
  public:
@@ -24,8 +30,7 @@ class SliceHost {
   // Makes the thread look at its next deadline again soon. Any thread may call it.
   virtual void wake_thread(SliceThreadId thread) = 0;
 
-  // The processor time that the thread has used since its start.
-  [[nodiscard]] virtual Duration time_used(SliceThreadId thread) const = 0;
+  [[nodiscard]] virtual ThreadUsage usage(SliceThreadId thread) const = 0;
 
   // Sends at once what the node's own thread has put in its outbox.
   virtual void flush_node() = 0;

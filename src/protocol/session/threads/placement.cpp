@@ -9,7 +9,11 @@ namespace {
 
 // Parts of a core. A thread above the second may be hiding any amount of work.
 constexpr double kCrowded = 0.5;
-constexpr double kFull = 0.9;
+constexpr double kFull = 0.7;
+
+// Sent or received, as measured over loopback. Where it is less, a thread's time still passes no more than
+// 0.9 cores before it counts as crowded.
+constexpr Duration kDatagramCost = 7us;
 
 // When all threads are in use, a new deal must promise this much less crowding.
 constexpr double kWorthMoving = 0.8;
@@ -19,13 +23,17 @@ constexpr double kFade = 0.95;
 
 }  // namespace
 
+Duration ThreadPlacement::work_in(const ThreadUsage& usage) {
+  return std::max<Duration>(0s, usage.time - static_cast<std::int64_t>(usage.datagrams) * kDatagramCost);
+}
+
 void ThreadPlacement::review(std::span<Shard> shards, SliceThreadId threads) {
   peaks_.resize(shards.size());
   std::vector<double> loads;
   std::vector<SliceThreadId> places;
   for (std::size_t i = 0; i < shards.size(); ++i) {
-    peaks_[i] = std::max(shards[i].busy, peaks_[i] * kFade);
-    loads.push_back(shards[i].busy);
+    peaks_[i] = std::max(shards[i].work, peaks_[i] * kFade);
+    loads.push_back(shards[i].work);
     places.push_back(shards[i].thread);
   }
   const Deal present = judge(shards, loads, std::move(places));

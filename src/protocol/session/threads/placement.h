@@ -8,18 +8,22 @@
 
 namespace tidegate {
 
-// Chooses a thread for each of an allocator's shards. A server sends a datagram to each thread in use, and a
-// datagram costs more than the asks in it. So shards share as few threads as their load allows. They spread
-// as soon as a thread passes half a core, and gather again over seconds. See journal/shard-threads.md.
+// Chooses a thread for each of an allocator's shards. Each thread in use trades datagrams with every server,
+// which can take a third of a core however few shards it has. So only the rest of its time counts as *work*
+// that spreading would divide, and shards share as few threads as their work allows. They spread as soon as a
+// thread's passes half a core, and gather again over seconds. See journal/shard-threads.md.
 class ThreadPlacement {
  public:
   static constexpr Duration kReviewGap = 100ms;
 
   struct Shard {
     SliceThreadId thread = 0;
-    double busy = 0;  // The part of a core that it has used since the last review.
+    double work = 0;  // As a part of a core, since the last review.
     bool owned = false;
   };
+
+  // How much of a thread's time was work.
+  [[nodiscard]] static Duration work_in(const ThreadUsage& usage);
 
   // Call it every kReviewGap with all shards. It changes the threads of those that should move.
   void review(std::span<Shard> shards, SliceThreadId threads);
