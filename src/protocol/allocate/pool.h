@@ -5,6 +5,7 @@
 #include "allocate/fleet_view.h"
 #include "allocate/hole_bridge.h"
 #include "allocate/leap_filter.h"
+#include "allocate/sole_carrier.h"
 #include "policy/joint_weight.h"
 
 namespace tidegate {
@@ -17,14 +18,18 @@ class Pool {
 
   // ---- Asks (pool_asks.cpp)
 
+  // Call it first for each ask. Returns whether a plan must come before the answer, as another server has had
+  // the cap to itself.
+  [[nodiscard]] bool note_asker(Instant now, ServerIndex server);
+
   // Counts an ask as demand. Returns whether that calls for a new plan.
   [[nodiscard]] bool note_ask(Instant now, ServerIndex server, const Standing& standing, const Ask& ask,
                               const Ask::Part& part);
   [[nodiscard]] Fit fit(Instant now, ServerIndex server, const Standing& standing, const Ask& ask);
 
   [[nodiscard]] Shaper& shaper() { return shaper_; }
-  [[nodiscard]] Duration longest_wait() const {
-    return cap_.is_full() ? shaper_.limits().queue + tuning::kLightQueue : tuning::kLongestHold;
+  [[nodiscard]] Duration longest_wait(Instant now) const {
+    return cap_.is_full() && !awaits_share(now) ? shaper_.limits().queue + tuning::kLightQueue : tuning::kLongestHold;
   }
   void send(Instant now, std::uint32_t bytes, Duration late) {
     shaper_.send(now, bytes, late);
@@ -35,6 +40,9 @@ class Pool {
 
   // Takes silence up to `now` into account.
   void update_demand(Instant now);
+
+  // Marks the claim, if any, that has the cap to itself.
+  void find_sole_carrier(Instant now, ClaimTable& claims);
 
   // A flow is measured either by its reports or by its asks. It takes its demand along when that changes, or
   // a full cap would count it twice, or not at all, until the pool's estimate has followed.
@@ -62,6 +70,9 @@ class Pool {
   [[nodiscard]] double weight_of(Instant now, const Ask& ask);
   [[nodiscard]] Fit fit_full_cap(Instant now, Reach reach, const Standing& standing, const Ask& ask,
                                  Duration queue);
+  [[nodiscard]] bool awaits_share(Instant now) const {
+    return now < recalled_until_ && ledger_.pool_share() < planned_share_ / 2;
+  }
   [[nodiscard]] bool has_light(Instant now) const { return now < light_asked_at_ + tuning::kLightMemory; }
   [[nodiscard]] bool has_huge_trains(Instant now) const;
   [[nodiscard]] bool judge_swamped(Instant now);
@@ -92,6 +103,9 @@ class Pool {
 
   Instant long_waits_until_ = kLongAgo;  // The queue for huge trains has been served by then.
   Instant swamped_since_ = kNever;
+  SoleCarrier carrier_;
+  bool has_sole_carrier_ = false;
+  Instant recalled_until_ = kLongAgo;  // Such a server's slice should be back in the pool by then.
   LeapFilter leaps_;
   HoleBridge bridge_;
 };

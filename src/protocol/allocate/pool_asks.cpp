@@ -5,6 +5,12 @@
 
 namespace tidegate {
 
+bool Pool::note_asker(Instant now, ServerIndex server) {
+  if (!carrier_.note(now, server) || !has_sole_carrier_) return false;
+  recalled_until_ = now + fleet_.servers[server].round_trip + 2 * tuning::kLongestBurst;
+  return true;
+}
+
 bool Pool::note_ask(Instant now, ServerIndex server, const Standing& standing, const Ask& ask,
                     const Ask::Part& part) {
   if (ask.precedence.priority == Priority::kLight) light_asked_at_ = now;
@@ -53,12 +59,16 @@ Fit Pool::fit(Instant now, ServerIndex server, const Standing& standing, const A
   // dropped now.
   const bool is_backlog = ask.age > 0s && !cap_.was_full_lately(now);
   if (is_backlog) backlog_at_ = now;
-  Duration queue = is_backlog ? tuning::kLongestHold : shaper_.limits().queue;
+  Duration queue = is_backlog || awaits_share(now) ? tuning::kLongestHold : shaper_.limits().queue;
   // The server must still be holding the packet when its token comes.
   const Duration hold = cap_.fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestHold;
   queue = std::min(queue,
                    hold - ask.age - std::min(view.round_trip, tuning::kFarRoundTrip) - tuning::kTimerSlack);
   if (queue < 0s) return Fit::kNoRoom;
+  if (awaits_share(now)) {
+    const Duration wait = shaper_.wait(now, bytes_per_second(planned_share_, cap_.rate));
+    return wait <= std::min(queue, tuning::kShortQueue) ? Fit::kRoom : Fit::kNoRoom;
+  }
   if (cap_.is_full()) return fit_full_cap(now, view.reach, standing, ask, queue);
   // On a cap with room, the pool can count on getting the share that it lacks.
   const double capacity = bytes_per_second(kLedgerLimit - cap_.stranded + ledger_.overdraft(), cap_.rate);
@@ -87,6 +97,7 @@ Fit Pool::fit_full_cap(Instant now, Reach reach, const Standing& standing, const
        !ledger_.pool().guard_allows(now, cap_.price.of(ask.bytes + tuning::kLightBytes))))
     return Fit::kNoRoom;
   const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
+  if (fit == Fit::kNoRoom) shaper_.note_refusal(now);
   if (fit == Fit::kNoRoom && reach == Reach::kNear && !shaky) refused_at_ = now;
   return fit;
 }

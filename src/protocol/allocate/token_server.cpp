@@ -48,7 +48,8 @@ void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask)
   PoolList pools;
   for (const Ask::Part& part : ask.parts) {
     pools.push_back(&accounts_.open(part.cap));
-    if (!pools.back()->has_plan()) accounts_.plan_now(now, *pools.back());
+    Account& account = *pools.back();
+    if (account.pool().note_asker(now, server) || !account.has_plan()) accounts_.plan_now(now, account);
   }
   for (std::size_t i = 0; i < pools.size(); ++i) pools[i]->note_ask(now, server, ask, ask.parts[i]);
   Waiter waiter{.key = {fleet_.servers[server].session, id},
@@ -120,7 +121,7 @@ AskQueue* TokenServer::find_queue(const QueueKey& key) {
 // Refuses the ask unless every pool has room for it.
 void TokenServer::admit(Instant now, Pools pools, const Ask& ask, Waiter& waiter) {
   for (std::size_t i = 0; i < pools.size(); ++i) {
-    waiter.deadline = std::max(waiter.deadline, now + pools[i]->pool().longest_wait());
+    waiter.deadline = std::max(waiter.deadline, now + pools[i]->pool().longest_wait(now));
     waiter.fit = std::min(waiter.fit, pools[i]->fit(now, waiter.server, ask));
     if (waiter.fit == Fit::kNoRoom)
       return fleet_.send(now, waiter.server,

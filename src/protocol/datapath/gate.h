@@ -61,6 +61,7 @@ struct Gate {
   Instant full_at = kLongAgo;        // When advice that it is full was last replaced.
   Instant asked_at = kLongAgo;
   Instant tokens_paid_by = kLongAgo;
+  Instant joined_at = kLongAgo;  // When a packet last paid another cap too.
 
   // Since usage was last collected.
   std::uint64_t forwarded_bytes = 0;
@@ -69,6 +70,13 @@ struct Gate {
   double waited_byte_seconds = 0;
   Duration longest_wait{};
   Profile offered;
+
+  [[nodiscard]] bool pays_other_caps(Instant now) const { return now < joined_at + tuning::kSharedMemory; }
+
+  // Whether the slice stands in for the cap's pool, which then has nothing to give.
+  [[nodiscard]] bool has_whole_cap() const {
+    return slice_is_all && allowance.meter().share() >= to_share(tuning::kWellUsed);
+  }
 };
 
 // A set of places in a Path.

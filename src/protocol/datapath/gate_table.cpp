@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/slots.h"
 #include "datapath/lanes.h"
+#include "policy/busy_limits.h"
 
 namespace tidegate {
 namespace {
@@ -53,6 +54,7 @@ void filter_pulse(Instant now, Gate& gate) {
   if (std::abs(rate - told) > std::max(tolerance, doubt * rate)) return true;
   if (told == 0) return false;
   if (has_new_limit(now, gate, slice)) return true;
+  if (gate.pays_other_caps(now) != gate.told.pays_other_caps) return true;
   // The first trains are taken for smaller ones, and must not keep the slice that this got them.
   const double lumps = gate.demand.lump() / gate.told.lump;
   if (doubt > tuning::kMemberChange)
@@ -62,6 +64,19 @@ void filter_pulse(Instant now, Gate& gate) {
          std::ranges::any_of(gate.demand.demand().members, [&](const MemberPart& member) {
            return std::abs(member.part - part_of(gate.told.members, member.key, 0)) > tuning::kMemberChange;
          });
+}
+
+// The slice gets the burst and the queue that the pool would have for the same traffic.
+void stand_in_for_pool(Instant now, const Gate& gate, Limits& limits) {
+  const double rate = gate.shaper.rate();
+  const Duration for_tcp = from_seconds(tuning::kMostLumps * tuning::kFullPacket / std::max(1.0, rate));
+  limits.queue = std::max(limits.queue, std::min(for_tcp, tuning::kShortQueue));
+  if (const Demand demand = gate.demand.demand(); needs_queue(demand, rate)) {
+    limits = queueing_limits(demand, rate, gate.shaper.regret(now), /*huge_trains=*/false);
+    limits.burst = std::min(limits.burst, rate * to_seconds(tuning::kLongestBurst));
+    limits.most_ahead = tuning::kLongestBurst;
+  }
+  if (!gate.fairness.full && now > gate.full_at + tuning::kFullMemory) limits.queue = tuning::kLongestQueue;
 }
 
 // A packet counts as offered when its fate is known. So the last to come, which are still held, open the next
@@ -146,7 +161,7 @@ void GateTable::advise(Instant now, const Advice& advice) {
   gate.fairness_version = advice.version;
   // Advice can outlive its slice. Without one, only asks tell the owner of the demand.
   gate.slice_is_all = advice.slice_is_all && gate.allowance.slice() > 0;
-  if (lanes_ != nullptr) lanes_->review(now, gate);
+  retune(now, gate);
 }
 
 bool GateTable::is_cutting(ShardId shard) const {
@@ -233,6 +248,7 @@ Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
   gate.told = has_demand ? gate.demand.demand() : Demand{};
   gate.told_error = static_cast<float>(gate.demand.error());
   gate.told.limit = gate.joint.rate(now, gate.told.rate);
+  gate.told.pays_other_caps = gate.pays_other_caps(now);
   // A deadline in the past would look like a stall.
   if (gate.told.rate > 0) silences_.wake(gate.cap, gate, std::max(now, gate.demand.silent_at()));
   return {gate.cap, gate.told, gate.fairness_version};
@@ -329,9 +345,11 @@ void GateTable::retune(Instant now, Gate& gate) const {
       : !has_pool(gate) && now < gate.overloaded_at + tuning::kOverloadMemory
           ? tuning::kPacedLumps * gate.demand.lump()
           : lumps;
-  gate.shaper.set_limits({burst + rate * to_seconds(tuning::kSliceBurst), queue, 0, 0,
-                          tuning::kLongestCatchUp,
-                          is_leased(state_) ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt});
+  Limits limits{burst + rate * to_seconds(tuning::kSliceBurst), queue, 0, 0, tuning::kLongestCatchUp,
+                is_leased(state_) ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt};
+  if (gate.has_whole_cap() && has_pool(gate) && !gate.pays_other_caps(now))
+    stand_in_for_pool(now, gate, limits);
+  gate.shaper.set_limits(limits);
   if (lanes_ != nullptr) lanes_->review(now, gate);
 }
 

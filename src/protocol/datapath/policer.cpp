@@ -128,6 +128,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     ++refusers;
   }
   if (refuser != nullptr) {
+    refuser->shaper.note_refusal(now);
     if (refusers == 1) refuser->joint.count(packet.length);
     if (gates_.has_pool(*refuser)) count_unasked(path, packet, packet.unplaced);
     count_drop(key, path, packet, *refuser, false);
@@ -174,6 +175,7 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
     }
     // What workers send on a lent slice is not seen here.
     if (is_joint && !gate.allowance.is_lent()) passing = gate.joint.follow(now, passing, gate.demand.lump());
+    if (path.size > 1) gate.joined_at = now;
     packet.weights[i] = static_cast<float>(passing);
     gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;
     gates_.count_demand(now, gate, passing * packet.length, packet.key_at(gate));

@@ -1,6 +1,7 @@
 #include "datapath/queues.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 namespace tidegate {
@@ -31,7 +32,9 @@ void Queues::close_if_empty(const Queue& queue) {
 }
 
 void Queues::for_each(absl::FunctionRef<void(Queue&)> visit) {
-  for (auto& [key, queue] : queues_) visit(queue);
+  std::map<QueueKey, Queue*> in_order;  // The table's own order differs from run to run.
+  for (auto& [key, queue] : queues_) in_order.emplace(key, &queue);
+  for (const auto& [key, queue] : in_order) visit(*queue);
 }
 
 Ticket Queues::push(Queue& queue, const Packet& packet) {

@@ -1,10 +1,10 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <bit>
 #include <bitset>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -52,6 +52,10 @@ struct QueueKey {
   bool is_shadow = false;
 
   auto operator<=>(const QueueKey&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const QueueKey& key) {
+    return Hash::combine(std::move(hash), key.source, key.destination, key.is_shadow);
+  }
 };
 
 struct Queue {
@@ -115,7 +119,7 @@ class Queues {
   [[nodiscard]] std::vector<Ticket> surplus();
 
  private:
-  std::map<QueueKey, Queue> queues_;
+  absl::node_hash_map<QueueKey, Queue> queues_;
   std::vector<HeldPacket> packets_;  // By ticket.
   std::vector<Ticket> free_;
   std::vector<Ticket> removed_;

@@ -73,6 +73,7 @@ Instant DemandEstimator::silent_at() const {
 Demand DemandEstimator::demand() const {
   Demand demand{.rate = rate_, .lump = lump_, .train = train_};
   if (rate_ <= 0) return demand;
+  demand.scatter = scatter_;
   demand.noise = std::sqrt(lasting_scatter() / (rate_ * memory_seconds()));
   for (std::size_t i = 0; i < members_.size(); ++i) {
     if (members_[i].part > 0) demand.members[i] = {members_[i].key, members_[i].part / member_bytes_};

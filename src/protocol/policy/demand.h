@@ -41,6 +41,8 @@ struct Demand {
   double noise = 0;                    // The standard error of a settled estimate, over the rate.
   MemberParts members{};               // At least these parts of the rate are these addresses'.
   double limit = 0;  // The rate that its packets' other caps let through: see JointLimit. 0 for none.
+  bool pays_other_caps = false;  // Some of its packets have lately.
+  double scatter = 0;  // See DemandEstimator. It is not reported.
 
   [[nodiscard]] double arrivals() const { return rate / lump; }
 };

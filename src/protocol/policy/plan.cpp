@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "policy/advance.h"
+#include "policy/busy_limits.h"
 
 namespace tidegate {
 namespace {
@@ -24,9 +25,11 @@ namespace {
 // What it could send, if this cap had room for all.
 [[nodiscard]] double usable(const Demand& demand) { return demand.limit > 0 ? demand.limit : demand.rate; }
 
-// Only a dense flow shows its end quickly enough to be given a slice of a cap without room.
+// Only a dense flow shows its end quickly enough to be given a slice of a cap without room. One that is alone
+// need not show it: the first ask of another server takes its slice away.
 [[nodiscard]] bool is_dense(const Claim& claim, double cap) {
   if (claim.demand.rate == 0) return false;  // As most are, once the default slices have been recalled.
+  if (claim.is_alone) return true;
   if (claim.may_hop && claim.demand.rate < tuning::kCheapPackets * tuning::kFullPacket) return false;
   // Trains need the pool's long queue, however dear its tokens are. A token costs the cap its round trip, out
   // of each second, and a slice with lulls costs about kSpreadLoss.
@@ -40,26 +43,6 @@ namespace {
       std::max(tuning::kFewestDenseArrivals / claim.passing, tuning::kDenseArrivals * cheapness) *
       (has_large_slice(claim) || claim.awaits_slice ? tuning::kStillDense : 1);
   return claim.reach == Reach::kNear && claim.demand.arrivals() >= bar;
-}
-
-[[nodiscard]] Limits busy_pool(const Demand& asked, double share, double cap, const Fairness& fairness,
-                               Duration round_trip) {
-  const double batches = share * to_seconds(tuning::kPoolBurst);
-
-  const double buffer =
-      std::max(buffer_for(asked.rate, asked.lump, share), tuning::kFewestLumps * asked.train);
-  // A token counts for a round trip longer than a second, and so keeps that much of a burst out of some
-  // second.
-  const double spread =
-      std::max(tuning::kSpreadLoss / to_seconds(round_trip + tuning::kPoolQueue), 1.2) * cap;
-  if (asked.train < tuning::kLumpy * cap) return {buffer + batches, tuning::kPoolQueue, asked.train, spread};
-  const Duration longest = fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestQueue;
-  // A pause is lost for good unless the pool catches up, and with little overload there are many.
-  const double catching_up = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * asked.train);
-  return {catching_up + batches,
-          std::min(longest,
-                   from_seconds(std::min(2 * buffer, tuning::kMostHeldBytes / 3.0) / std::max(1.0, share))),
-          asked.train, std::min(spread, 3 * cap), tuning::kLongestBurst};
 }
 
 class Division {
@@ -181,7 +164,7 @@ class Division {
       // A pool that has just opened has only the servers' reports to go by.
       Demand asked = situation_.asked;
       if (asked.rate == 0) asked.rate = thin_;
-      pool = busy_pool(asked, share, cap_, plan_.fairness, situation_.round_trip);
+      pool = busy_pool(asked, share, cap_, situation_.regret, plan_.fairness.huge_trains, situation_.round_trip);
     } else {
       pool.burst = tuning::kMostLumps * situation_.asked.lump + cap_ * to_seconds(tuning::kPoolBurst);
     }
@@ -358,6 +341,8 @@ class Division {
     const double margin = std::clamp(tuning::kErrors * claim.demand.noise - overload, 0.0, 0.5);
     const bool is_tight =
         plan_.fairness.full || (plan_.load > tuning::kNoLongerFull && situation_.least_slice == 0);
+    if (claim.is_alone && situation_.overdraft == 0 && (is_tight || situation_.was_full_lately))
+      return {settle(claim, cap_ * (to_fraction(situation_.capacity) - tuning::kLeastPool), 0), true};
     const bool is_all = is_tight && (is_fast(claim) || margin < tuning::kFinestChange) &&
                         thin_ < tuning::kFinestChange * capacity_ && situation_.overdraft == 0;
     if (is_all)

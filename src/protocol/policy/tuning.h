@@ -143,6 +143,8 @@ inline constexpr double kDenseArrivals = 600;
 // `kFewestDenseArrivals`.
 inline constexpr double kFewestDenseArrivals = 100;
 inline constexpr Duration kCheapRoundTrip = 5ms;
+// A cap is shared for this long after a second server has had traffic. Otherwise it is its one server's.
+inline constexpr Duration kSharedMemory = 3s;
 // The pool takes this long to measure a flow whose slice has been cut.
 inline constexpr Duration kHandOver = 50ms;
 // A flow keeps a slice or a lane down to this part of what it needs to get one.
@@ -214,6 +216,9 @@ inline constexpr double kHarmlessHole = 0.04;
 inline constexpr double kBridgedHole = 1.5;
 // The burst that causes a hole has ended after this long.
 inline constexpr Duration kHoleAge = 300ms;
+// Lumps that are queued may wait this long, and longer for this long after their share has lain idle.
+inline constexpr Duration kShortQueue = 18ms;
+inline constexpr Duration kRegretMemory = 8s;
 // A pool's longest queue, unless its trains are huge.
 inline constexpr Duration kLongestQueue = 240ms;
 // The longest that a packet or a burst may take to pay for. A share cannot move while it is in debt.

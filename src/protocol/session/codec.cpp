@@ -111,6 +111,7 @@ void write(const Report& report, wire::SliceReport& out) {
   out.set_lump(static_cast<std::uint32_t>(report.demand.lump));
   out.set_noise_thousandths(static_cast<std::uint32_t>(std::min(1.0, report.demand.noise) * 1000));
   out.set_limit(static_cast<float>(report.demand.limit));
+  out.set_pays_other_caps(report.demand.pays_other_caps);
   write(report.demand.members, *out.mutable_members());
 }
 
@@ -138,7 +139,7 @@ Report read(const wire::SliceReport& in) {
   return {in.cap(),
           {within(in.rate(), 0, kHighestRate), std::max<double>(1, in.lump()), std::max<double>(1, in.lump()),
            std::min(1.0, in.noise_thousandths() / 1000.0), read(in.members()),
-           within(in.limit(), 0, kHighestRate)},
+           within(in.limit(), 0, kHighestRate), in.pays_other_caps()},
           static_cast<FairnessVersion>(in.fairness())};
 }
 
