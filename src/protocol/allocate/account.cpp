@@ -181,7 +181,7 @@ void Account::update_claims(Instant now) {
   cap_.stranded = recoverable_ = 0;
   const std::optional<double> steady_load = judge_steadiness(now);
   judge_moves(now);
-  pool_.find_sole_carrier(now, claims_);
+  pool_.find_sole_carrier(now, claims_, vouched && !defaults_stand_);
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     const ServerIndex server = claims_.server(i);
     Claim& claim = claims_[i];

@@ -3,8 +3,6 @@
 
 #include <algorithm>
 
-#include "policy/knob.h"
-
 namespace tidegate {
 namespace {
 
@@ -27,17 +25,20 @@ void Pool::update_demand(Instant now) {
 
 // Huge trains need the long hold, which only an ask brings. And a packet that waited long at a slice would
 // lose its other caps' tokens.
-void Pool::find_sole_carrier(Instant now, ClaimTable& claims) {
+void Pool::find_sole_carrier(Instant now, ClaimTable& claims, bool may_give_all) {
   for (std::size_t i = 0; i < claims.size(); ++i) {
     if (claims[i].demand.rate > 0) carrier_.note(now, claims.server(i));
   }
   has_sole_carrier_ = false;
   for (std::size_t i = 0; i < claims.size(); ++i) {
     Claim& claim = claims[i];
-    claim.is_alone = KNOB(LONE, 1) > 0 && claim.demand.rate > 0 && carrier_.is(now, claims.server(i)) &&
-                     fleet_.servers[claims.server(i)].reach == Reach::kNear && !fleet_.servers[claims.server(i)].lapsed && now < fleet_.terms.vouched_until &&
-                     !claim.demand.pays_other_caps && !has_huge_trains(now) &&
-                     claim.demand.lump < tuning::kHugeLump * cap_.bytes_a_second();
+    const ServerView& view = fleet_.servers[claims.server(i)];
+    // A thin flow's silence is often only a pause.
+    const bool has_traffic = claim.demand.rate > 0 || (claim.is_alone && cap_.was_full_lately(now));
+    claim.is_alone = may_give_all && has_traffic && may_be_thin(claim.demand.arrivals()) &&
+                     carrier_.is(now, claims.server(i)) && view.reach == Reach::kNear && !view.lapsed &&
+                     !claim.demand.pays_other_caps &&
+                     claim.demand.lump < tuning::kHugeLump * cap_.bytes_a_second() && !has_huge_trains(now);
     has_sole_carrier_ |= claim.is_alone;
   }
 }
@@ -71,7 +72,7 @@ void Pool::describe(Instant now, Situation& situation) {
                           .is_full = cap_.is_full()});
   if (has_sole_carrier_) situation.pooled = {};  // It is what is left of that server's own asks.
   situation.asked = asked_.demand();
-  situation.regret = shaper_.regret(now);
+  situation.evenness = evenness_;
   situation.round_trip = round_trip_;
   situation.huge_trains = has_huge_trains(now);
   situation.swamped = judge_swamped(now);

@@ -6,6 +6,7 @@
 #include "allocate/hole_bridge.h"
 #include "allocate/leap_filter.h"
 #include "allocate/sole_carrier.h"
+#include "policy/evenness.h"
 #include "policy/joint_weight.h"
 
 namespace tidegate {
@@ -29,7 +30,8 @@ class Pool {
 
   [[nodiscard]] Shaper& shaper() { return shaper_; }
   [[nodiscard]] Duration longest_wait(Instant now) const {
-    return cap_.is_full() && !awaits_share(now) ? shaper_.limits().queue + tuning::kLightQueue : tuning::kLongestHold;
+    return cap_.is_full() && !awaits_share(now) ? shaper_.limits().queue + tuning::kLightQueue
+                                                : tuning::kLongestHold;
   }
   void send(Instant now, std::uint32_t bytes, Duration late) {
     shaper_.send(now, bytes, late);
@@ -42,7 +44,7 @@ class Pool {
   void update_demand(Instant now);
 
   // Marks the claim, if any, that has the cap to itself.
-  void find_sole_carrier(Instant now, ClaimTable& claims);
+  void find_sole_carrier(Instant now, ClaimTable& claims, bool may_give_all);
 
   // A flow is measured either by its reports or by its asks. It takes its demand along when that changes, or
   // a full cap would count it twice, or not at all, until the pool's estimate has followed.
@@ -103,6 +105,7 @@ class Pool {
 
   Instant long_waits_until_ = kLongAgo;  // The queue for huge trains has been served by then.
   Instant swamped_since_ = kNever;
+  Evenness evenness_;
   SoleCarrier carrier_;
   bool has_sole_carrier_ = false;
   Instant recalled_until_ = kLongAgo;  // Such a server's slice should be back in the pool by then.

@@ -25,6 +25,7 @@ bool Pool::note_ask(Instant now, ServerIndex server, const Standing& standing, c
   if (part.demand == 0 || ask.due == kLongAgo || ask.due <= due - tuning::kOverdue / 2 - round_trip_)
     return false;
   asked_.add(due, ask.bytes, 0, arrives);
+  evenness_.add(due, ask.bytes, asked_.lump(), shaper_.rate());
   if (standing.demand_is_reported || standing.surges) return false;
   const std::uint32_t restarts = pooled_.restarts();
   pooled_.add(due, weight_of(now, ask) * part.demand, part.key, arrives);
@@ -97,7 +98,6 @@ Fit Pool::fit_full_cap(Instant now, Reach reach, const Standing& standing, const
        !ledger_.pool().guard_allows(now, cap_.price.of(ask.bytes + tuning::kLightBytes))))
     return Fit::kNoRoom;
   const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
-  if (fit == Fit::kNoRoom) shaper_.note_refusal(now);
   if (fit == Fit::kNoRoom && reach == Reach::kNear && !shaky) refused_at_ = now;
   return fit;
 }

@@ -42,7 +42,8 @@ constexpr double kTimesFairBetweenShards = 1.1;
 }  // namespace
 
 bool decide_to_ask(Instant now, Gate& gate, const Packet& packet, const AskCase& ask) {
-  if (gate.has_whole_cap() && gate.allowance.slice() >= kWholeCap) return false;
+  // The pool has nothing. But such a slice shrinks as its lease ends, and the packet may then fit.
+  if (gate.has_whole_cap() && (ask.slice_ends || gate.allowance.slice() >= kWholeCap)) return ask.slice_ends;
   if (is_likely_to_pass(gate, packet, ask)) return true;
   if (gate.ask_credit <= 0) return is_probe_due(now, gate, ask);
   gate.ask_credit -= packet.length;

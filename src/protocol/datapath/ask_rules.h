@@ -13,6 +13,7 @@ struct AskCase {
   Duration answer_time{};  // Of the pool's owner.
   // This cap is full, and so is another of the packet's, in another shard.
   bool has_full_cap_elsewhere = false;
+  bool slice_ends = false;  // Before it would have paid for the packet.
 };
 
 // Whether to ask the gate's pool for the packet, rather than drop it. It may spend the gate's `ask_credit`.

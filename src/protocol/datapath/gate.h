@@ -3,6 +3,7 @@
 #include "base/shard_map.h"
 #include "enforce/allowance.h"
 #include "packet/verdict.h"
+#include "policy/evenness.h"
 #include "policy/joint_limit.h"
 #include "policy/messages.h"
 #include "policy/pulse_filter.h"
@@ -47,6 +48,7 @@ struct Gate {
   LaneState lane;
 
   DemandEstimator demand;
+  Evenness evenness;
   PulseFilter pulse;
   JointLimit joint;
   Demand told;                   // What the owner last heard.
@@ -75,7 +77,8 @@ struct Gate {
 
   // Whether the slice stands in for the cap's pool, which then has nothing to give.
   [[nodiscard]] bool has_whole_cap() const {
-    return slice_is_all && allowance.meter().share() >= to_share(tuning::kWellUsed);
+    return slice_is_all && allowance.meter().share() >= to_share(tuning::kWellUsed) &&
+           may_be_thin(demand.rate() / demand.lump());
   }
 };
 

@@ -69,14 +69,19 @@ void filter_pulse(Instant now, Gate& gate) {
 // The slice gets the burst and the queue that the pool would have for the same traffic.
 void stand_in_for_pool(Instant now, const Gate& gate, Limits& limits) {
   const double rate = gate.shaper.rate();
+  const double longest_burst = rate * to_seconds(tuning::kLongestBurst);
   const Duration for_tcp = from_seconds(tuning::kMostLumps * tuning::kFullPacket / std::max(1.0, rate));
   limits.queue = std::max(limits.queue, std::min(for_tcp, tuning::kShortQueue));
   if (const Demand demand = gate.demand.demand(); needs_queue(demand, rate)) {
-    limits = queueing_limits(demand, rate, gate.shaper.regret(now), /*huge_trains=*/false);
-    limits.burst = std::min(limits.burst, rate * to_seconds(tuning::kLongestBurst));
+    limits = queueing_limits(demand, rate, tuning::kLongestQueue);
+    limits.queue = needed_queue(limits.queue, demand, gate.evenness, rate);
+    limits.burst = std::min(limits.burst, longest_burst);
     limits.most_ahead = tuning::kLongestBurst;
   }
-  if (!gate.fairness.full && now > gate.full_at + tuning::kFullMemory) limits.queue = tuning::kLongestQueue;
+  if (gate.fairness.full || now < gate.full_at + tuning::kFullMemory) return;
+  limits.burst = std::max(limits.burst, std::min(tuning::kMostLumps * gate.demand.lump(), longest_burst));
+  limits.queue = std::max(limits.queue,
+                          std::min(from_seconds(tuning::kLongestBurstBytes / rate), tuning::kLongestQueue));
 }
 
 // A packet counts as offered when its fate is known. So the last to come, which are still held, open the next
@@ -256,6 +261,7 @@ Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
 
 void GateTable::count_demand(Instant now, Gate& gate, double bytes, MemberKey key, Instant arrived) {
   gate.offered.add(arrived - collected_at_, bytes);
+  gate.evenness.add(arrived, bytes, gate.demand.lump(), gate.shaper.rate());
   if (!gate.demand.add(arrived, bytes, key)) return;
   filter_pulse(now, gate);
   retune(now, gate);
@@ -345,7 +351,11 @@ void GateTable::retune(Instant now, Gate& gate) const {
       : !has_pool(gate) && now < gate.overloaded_at + tuning::kOverloadMemory
           ? tuning::kPacedLumps * gate.demand.lump()
           : lumps;
-  Limits limits{burst + rate * to_seconds(tuning::kSliceBurst), queue, 0, 0, tuning::kLongestCatchUp,
+  Limits limits{burst + rate * to_seconds(tuning::kSliceBurst),
+                queue,
+                0,
+                0,
+                tuning::kLongestCatchUp,
                 is_leased(state_) ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt};
   if (gate.has_whole_cap() && has_pool(gate) && !gate.pays_other_caps(now))
     stand_in_for_pool(now, gate, limits);

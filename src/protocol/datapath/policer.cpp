@@ -119,16 +119,15 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     if (fits_slice(now, path[i], packet, held_up)) continue;
     packet.unplaced |= 1U << i;
     packet.in_burst |= holds_a_burst(path[i]);
-    if (decide_to_ask(
-            now, path[i], packet,
-            {meets_full(path), excess, answer_time(path[i]), is_full_in_two_shards(path, path[i])}) &&
+    if (decide_to_ask(now, path[i], packet,
+                      {meets_full(path), excess, answer_time(path[i]), is_full_in_two_shards(path, path[i]),
+                       gates_.needs_pool(now, path[i], packet.length)}) &&
         gates_.has_pool(path[i]))
       continue;
     refuser = &path[i];
     ++refusers;
   }
   if (refuser != nullptr) {
-    refuser->shaper.note_refusal(now);
     if (refusers == 1) refuser->joint.count(packet.length);
     if (gates_.has_pool(*refuser)) count_unasked(path, packet, packet.unplaced);
     count_drop(key, path, packet, *refuser, false);

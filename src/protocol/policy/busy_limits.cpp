@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "policy/knob.h"
-
 namespace tidegate {
 namespace {
 
@@ -14,35 +12,43 @@ namespace {
 
 }  // namespace
 
-// Paced packets and TCP keep a share busy with far less, and would only fill a long queue. So it starts
-// short, and grows as far as pauses have shown that it must.
-Limits queueing_limits(const Demand& demand, double share, Duration regret, bool huge_trains) {
-  const auto time_for = [&](double bytes) { return from_seconds(bytes / std::max(1.0, share)); };
+Limits queueing_limits(const Demand& demand, double share, Duration longest_queue) {
   const double buffer = random_buffer(demand, share);
-  Duration queue = time_for(std::min(2 * buffer, tuning::kMostHeldBytes / 3.0));
-  if (!huge_trains) {
-    const Duration shortest = std::max(
-        tuning::kShortQueue, time_for(std::max(KNOB(QP, 3) * tuning::kFullPacket, std::max(KNOB(QT, 1.5) * demand.train, KNOB(SC, 0) * buffer * std::max(0.0, demand.scatter / demand.lump - KNOB(SC0, 0))))));
-    queue = std::min({queue, shortest + static_cast<int>(KNOB(GAIN, 4)) * regret, tuning::kLongestQueue});
-  }
   // A pause is lost for good unless the share catches up, and with little overload there are many.
-  return {.burst = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * demand.train) +
-                   share * to_seconds(tuning::kPoolBurst),
-          .queue = std::min(queue, tuning::kLongestHugeHold),
+  const double catching_up = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * demand.train);
+  const double queued = std::min(2 * buffer, tuning::kMostHeldBytes / 3.0);
+  return {.burst = catching_up + share * to_seconds(tuning::kPoolBurst),
+          .queue = std::min(longest_queue, from_seconds(queued / std::max(1.0, share))),
           .lump = demand.train,
           .catch_up = tuning::kLongestBurst};
 }
 
-Limits busy_pool(const Demand& asked, double share, double cap, Duration regret, bool huge_trains,
+Duration needed_queue(Duration queue, const Demand& demand, const Evenness& evenness, double share) {
+  // Even gaps show sooner than even stretches do.
+  const double randomness =
+      std::min(evenness.randomness(), tuning::kRandomMargin * demand.scatter / demand.lump);
+  const auto time_for = [&](double bytes) { return from_seconds(bytes / std::max(1.0, share)); };
+  const double bytes = std::max(tuning::kRandomMargin * randomness * 2 * random_buffer(demand, share),
+                                (tuning::kFewestLumps - 1) * tuning::kFullPacket);
+  return std::max(std::min(queue, std::max(tuning::kShortQueue, time_for(bytes))),
+                  std::min(time_for(evenness.longest_lull()), tuning::kLongestQueue));
+}
+
+Limits busy_pool(const Demand& asked, const Evenness& evenness, double share, double cap, bool huge_trains,
                  Duration round_trip) {
   // A token counts for a round trip longer than a second, and so keeps that much of a burst out of some
   // second.
-  const double spread = std::max(tuning::kSpreadLoss / to_seconds(round_trip + tuning::kPoolQueue), 1.2) * cap;
+  const double spread =
+      std::max(tuning::kSpreadLoss / to_seconds(round_trip + tuning::kPoolQueue), 1.2) * cap;
   if (!needs_queue(asked, cap))
     return {random_buffer(asked, share) + share * to_seconds(tuning::kPoolBurst), tuning::kPoolQueue,
             asked.train, spread};
-  Limits limits = queueing_limits(asked, share, regret, huge_trains);
+  Limits limits =
+      queueing_limits(asked, share, huge_trains ? tuning::kLongestHugeHold : tuning::kLongestQueue);
   limits.spread = std::min(spread, 3 * cap);
+  // However regular they are, long trains need all of it to get over the hole that a fault leaves.
+  if (!huge_trains && asked.train <= tuning::kFewestLumps * tuning::kFullPacket)
+    limits.queue = needed_queue(limits.queue, asked, evenness, share);
   return limits;
 }
 

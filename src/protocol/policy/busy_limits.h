@@ -1,5 +1,6 @@
 #pragma once
 
+#include "policy/evenness.h"
 #include "policy/shaper.h"
 
 // The burst and the queue of a share that all of a busy cap's thin traffic goes through: its pool, or the
@@ -12,11 +13,16 @@ namespace tidegate {
   return demand.train >= tuning::kLumpy * cap;
 }
 
-// For such traffic. `regret` is the shaper's.
-[[nodiscard]] Limits queueing_limits(const Demand& demand, double share, Duration regret, bool huge_trains);
+// For such traffic, if it comes at random times.
+[[nodiscard]] Limits queueing_limits(const Demand& demand, double share, Duration longest_queue);
+
+// What it needs in place of that `queue`. Paced packets and TCP keep a share busy with far less, and would
+// only fill it.
+[[nodiscard]] Duration needed_queue(Duration queue, const Demand& demand, const Evenness& evenness,
+                                    double share);
 
 // `round_trip` is to the servers that ask.
-[[nodiscard]] Limits busy_pool(const Demand& asked, double share, double cap, Duration regret, bool huge_trains,
-                               Duration round_trip);
+[[nodiscard]] Limits busy_pool(const Demand& asked, const Evenness& evenness, double share, double cap,
+                               bool huge_trains, Duration round_trip);
 
 }  // namespace tidegate

@@ -41,11 +41,16 @@ struct Demand {
   double noise = 0;                    // The standard error of a settled estimate, over the rate.
   MemberParts members{};               // At least these parts of the rate are these addresses'.
   double limit = 0;  // The rate that its packets' other caps let through: see JointLimit. 0 for none.
-  bool pays_other_caps = false;  // Some of its packets have lately.
-  double scatter = 0;  // See DemandEstimator. It is not reported.
+  bool pays_other_caps = false;          // Some of its packets have lately.
+  double scatter = tuning::kFullPacket;  // See DemandEstimator. It is not reported.
 
   [[nodiscard]] double arrivals() const { return rate / lump; }
 };
+
+// Whether a flow with so many arrivals a second cannot be sure of a slice for being dense.
+[[nodiscard]] constexpr bool may_be_thin(double arrivals) {
+  return arrivals * tuning::kStillDense < tuning::kDenseArrivals;
+}
 
 // A moving average, which starts afresh when two CUSUM tests find that the rate has doubled or has gone.
 class DemandEstimator {

@@ -28,8 +28,8 @@ namespace {
 // Only a dense flow shows its end quickly enough to be given a slice of a cap without room. One that is alone
 // need not show it: the first ask of another server takes its slice away.
 [[nodiscard]] bool is_dense(const Claim& claim, double cap) {
-  if (claim.demand.rate == 0) return false;  // As most are, once the default slices have been recalled.
   if (claim.is_alone) return true;
+  if (claim.demand.rate == 0) return false;  // As most are, once the default slices have been recalled.
   if (claim.may_hop && claim.demand.rate < tuning::kCheapPackets * tuning::kFullPacket) return false;
   // Trains need the pool's long queue, however dear its tokens are. A token costs the cap its round trip, out
   // of each second, and a slice with lulls costs about kSpreadLoss.
@@ -133,7 +133,9 @@ class Division {
 
   // Demand that another cap thins is only an estimate. A pool that is swamped is a fact.
   void judge_load(double lendable) {
-    const double doubt = situation_.pooled.noise * situation_.pooled.rate / std::max(1.0, lendable);
+    const auto alone = std::ranges::find_if(situation_.claims, &Claim::is_alone);
+    const Demand& thin = alone != situation_.claims.end() ? alone->demand : situation_.pooled;
+    const double doubt = thin.noise * thin.rate / std::max(1.0, lendable);
     plan_.is_loaded = plan_.load + doubt >= tuning::kFullLoad || situation_.swamped;
     const bool stays_full =
         plan_.load + tuning::kErrors * doubt > tuning::kNoLongerFull || situation_.swamped;
@@ -164,7 +166,8 @@ class Division {
       // A pool that has just opened has only the servers' reports to go by.
       Demand asked = situation_.asked;
       if (asked.rate == 0) asked.rate = thin_;
-      pool = busy_pool(asked, share, cap_, situation_.regret, plan_.fairness.huge_trains, situation_.round_trip);
+      pool = busy_pool(asked, situation_.evenness, share, cap_, plan_.fairness.huge_trains,
+                       situation_.round_trip);
     } else {
       pool.burst = tuning::kMostLumps * situation_.asked.lump + cap_ * to_seconds(tuning::kPoolBurst);
     }
@@ -341,8 +344,10 @@ class Division {
     const double margin = std::clamp(tuning::kErrors * claim.demand.noise - overload, 0.0, 0.5);
     const bool is_tight =
         plan_.fairness.full || (plan_.load > tuning::kNoLongerFull && situation_.least_slice == 0);
-    if (claim.is_alone && situation_.overdraft == 0 && (is_tight || situation_.was_full_lately))
-      return {settle(claim, cap_ * (to_fraction(situation_.capacity) - tuning::kLeastPool), 0), true};
+    // A thin flow would keep neither a part of the cap nor the pool beside it busy.
+    if (claim.is_alone)
+      return {settle(claim, cap_ * (to_fraction(situation_.capacity) - tuning::kLeastPool), 0),
+              situation_.overdraft == 0};
     const bool is_all = is_tight && (is_fast(claim) || margin < tuning::kFinestChange) &&
                         thin_ < tuning::kFinestChange * capacity_ && situation_.overdraft == 0;
     if (is_all)

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "policy/evenness.h"
 #include "policy/shaper.h"
 
 namespace tidegate {
@@ -29,7 +30,7 @@ struct Claim {
   bool is_live = false;        // Its flow has lasted for a while, and has lately asked or risen.
   bool has_lulls = false;      // Its cap is only just full, so by chance it often offers less than its part.
   bool has_new_slice = false;  // One that has had no time to save anything.
-  bool is_alone = false;      // No other server has traffic, and its packets pay no other cap.
+  bool is_alone = false;       // It is thin, but no other server has traffic, and it pays no other cap.
   Duration round_trip{};
   double passing = 1;  // The part of its demand that the cap has lately had room for.
 
@@ -52,7 +53,7 @@ struct Situation {
   Share least_slice = 0;    // The default slice while those stand, and otherwise 0.
   Share largest_slice = 0;  // That a server can use.
   Duration round_trip{};    // To the servers that ask.
-  Duration regret{};        // Of the pool's shaper.
+  Evenness evenness;        // Of the asks.
   double churn = 0;         // Seconds of the cap that may now be lost to moving shares that are in use.
   bool huge_trains = false;
   bool swamped =

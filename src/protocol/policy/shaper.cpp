@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "policy/knob.h"
-
 namespace tidegate {
 namespace {
 
@@ -65,7 +63,6 @@ Duration Shaper::wait(Instant now, double rate) const {
 }
 
 Shaper::Place Shaper::join(Instant now, std::uint32_t bytes) {
-  if (queued_ == 0) regret_.note_arrival(now);
   drained_ = drained(now);
   drained_at_ = now;
   if (queued_ == 0) joined_ -= std::exchange(drained_, 0);  // Keeps the numbers exact.
@@ -104,7 +101,6 @@ void Shaper::send(Instant now, std::uint32_t bytes, Duration late) {
   sent_until_ = std::max(sent_until_, now) + time_for(bytes, rate_ * (1 + tuning::kRepayment));
   lead_ = std::max(lead(now), std::min(limits_.burst, rate_ * to_seconds(sent_until_ - now)));
   lead_at_ = now;
-  regret_.note_busy(std::min(sent_until_, now + time_for(KNOB(LEAD, 100) * std::max<double>(bytes, limits_.lump), rate_)));
   if (limits_.spread > 0)
     spread_until_ = std::max(spread_until_, now - late) + time_for(bytes, limits_.spread);
 }

@@ -5,7 +5,6 @@
 #include "enforce/meter.h"
 #include "policy/fairness.h"
 #include "policy/guard_pace.h"
-#include "policy/regret.h"
 
 namespace tidegate {
 
@@ -57,8 +56,6 @@ class Shaper {
   [[nodiscard]] Duration wait(Instant now, double rate) const;
 
   Place join(Instant now, std::uint32_t bytes);
-  void note_refusal(Instant now) { regret_.note_refusal(now); }
-  [[nodiscard]] Duration regret(Instant now) const { return regret_.at(now); }
 
   // Bytes that have joined but wait far longer for another cap take none of the share's time before then.
   void postpone(std::uint32_t bytes) {
@@ -97,7 +94,6 @@ class Shaper {
   Limits limits_;
   Price price_;
   mutable GuardPace pace_;  // Looking at it brings it up to date.
-  Regret regret_;
   double rate_ = 0;         // Bytes a second.
   double joined_ = 0;
   double drained_ = 0;

@@ -216,9 +216,10 @@ inline constexpr double kHarmlessHole = 0.04;
 inline constexpr double kBridgedHole = 1.5;
 // The burst that causes a hole has ended after this long.
 inline constexpr Duration kHoleAge = 300ms;
-// Lumps that are queued may wait this long, and longer for this long after their share has lain idle.
+// Lumps that are queued may wait this long. Those that come at random times get a longer queue: all of it
+// once their randomness, times this margin, is 1.
 inline constexpr Duration kShortQueue = 18ms;
-inline constexpr Duration kRegretMemory = 8s;
+inline constexpr double kRandomMargin = 2;
 // A pool's longest queue, unless its trains are huge.
 inline constexpr Duration kLongestQueue = 240ms;
 // The longest that a packet or a burst may take to pay for. A share cannot move while it is in debt.
