@@ -2,6 +2,7 @@
 
 Usage: test_attach_xdp.py TIDEGATE_PROGRAM [TEST]
 """
+import ctypes
 import json
 import socket
 import struct
@@ -187,6 +188,15 @@ class InTheDriver(XdpTest):
             time.sleep(1)
         time.sleep(3)
         self.assertEqual(self.billed("egress"), LENGTH * len(flow.times))
+
+    def test_the_kernel_accepts_the_types_of_the_programs(self):
+        """It refuses them if a function is neither inlined nor exported, and then verifies slowly."""
+        self.lay()
+        number = json.loads(run("ip -json link show lan0", "router"))[0]["xdp"]["prog"]["id"]
+        libbpf, info = ctypes.CDLL("libbpf.so.1"), ctypes.create_string_buffer(132)  # Up to `btf_id`.
+        size = ctypes.byref(ctypes.c_uint(len(info)))
+        self.assertEqual(libbpf.bpf_obj_get_info_by_fd(libbpf.bpf_prog_get_fd_by_id(number), info, size), 0)
+        self.assertNotEqual(info.raw[-4:], bytes(4))
 
     def test_a_failed_start_names_the_device_and_attaches_nothing(self):
         self.lay(None)
