@@ -56,6 +56,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [kernel-queues](kernel-queues.md): Datagrams are traced through the kernel, so that its queues break no cap or bill.
 - [kernel-path](kernel-path.md): A BPF program polices plain IP, in memory that it shares with the daemon.
 - [attached-exits](attached-exits.md): An attached server charges at the entry, and bills at the exit by a note in the packet.
+- [handover](handover.md): A server that stops in order leaves its debts to the next process, which need not wait.
 - [address-table](address-table.md): The table that finds an address's group.
 - [workers](workers.md): Packets are policed on many cores without a lock.
 - [whole-batches](whole-batches.md): One call of the library runs a batch, and a missed step is named.

@@ -96,6 +96,5 @@ With one full cap, 1.8 to 9.8% of packets went to the daemon with the safeguards
 | One stalled class of a queue | Read each class's counters, and learn from traced packets which caps feed it |
 | A new port of a bridge that routes | The bridge's input hook cannot tell the machine's packets from those that it will route. Keep the machine's addresses in a set there |
 | A tunnel's note is erased by a tc filter | Let tunnel devices be attached, and go by the inner address |
-| A restart stops traffic | Take over the old maps, which outlive the daemon, and hand the lease on |
 | CPU a packet | Skip `CapState` while no cap has packets away; sweep only caps that the kernel has touched; read and write the TAPs in batches, on several threads |
 | Memory for each processor | Make a processor's map when it first sees a packet |

@@ -8,6 +8,7 @@ import ctypes
 import json
 import os
 import pathlib
+import random
 import socket
 import subprocess
 import sys
@@ -107,6 +108,26 @@ class AttachedRouter:
         self.nodes["s0"] = subprocess.Popen(self.node_command("server"), env=self.environment)
         eventually(lambda: self.nodes["s0"].poll() is not None or self.is_leased())
         assert self.nodes["s0"].poll() is None, "the server has ended"
+
+    def replace_server(self) -> None:
+        """Starts a second process, which takes over."""
+        old = self.nodes["s0"]
+        self.nodes["s0"] = subprocess.Popen(self.node_command("server"), env=self.environment)
+        try:
+            assert old.wait(60) == 0
+        finally:
+            old.kill()
+        eventually(self.is_leased)
+
+    def import_crowd(self, groups: int) -> None:
+        """Each has 50 members, scattered over 11.0.0.0/10."""
+        numbers = iter(random.Random(groups).sample(range(11 << 24, (11 << 24) + (1 << 22)), 50 * groups))
+        with open(self.folder / "crowd.csv", "w") as file:
+            print("name,mode,ingress_cap,egress_cap,members", file=file)
+            for group in range(groups):
+                members = " ".join(socket.inet_ntoa(next(numbers).to_bytes(4, "big")) for _ in range(50))
+                print(f"crowd{group},strict,10Gbps,10Gbps,{members}", file=file)
+        self.tidegate(f"import {self.folder / 'crowd.csv'} --wait")
 
     @staticmethod
     def is_leased() -> bool:

@@ -234,6 +234,7 @@ void Process::finish_step(Instant now) {
   observe(now);
   if (stopping_ && has_stopped(now)) {
     world_.trace("{} has stopped", identity_.address);
+    end_stop(now);
     kill();
   } else {
     arm_timer();

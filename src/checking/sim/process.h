@@ -73,6 +73,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   [[nodiscard]] virtual Instant next_deadline() const = 0;
   virtual void begin_stop(Instant now) = 0;
   [[nodiscard]] virtual bool has_stopped(Instant now) const = 0;
+  virtual void end_stop(Instant /*now*/) {}
   [[nodiscard]] virtual const Region& region() const = 0;
   [[nodiscard]] virtual std::uint64_t region_changes() const = 0;
 

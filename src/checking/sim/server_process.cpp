@@ -39,6 +39,14 @@ void ServerProcess::boot(Instant now, std::uint64_t seed) {
                               .never_hold = workers.never_hold,
                               .shards = world().conditions.shards},
                 static_cast<Outbox&>(*this));
+  if (const auto handover = std::exchange(handover_, std::nullopt))
+    node_->inherit(now, *handover, world().now() - stopped_at_);
+}
+
+void ServerProcess::end_stop(Instant now) {
+  handover_ = node_->hand_over(now);
+  if (handover_) world().trace("{} leaves a handover", identity().address);
+  stopped_at_ = world().now();
 }
 
 void ServerProcess::crash() {

@@ -57,6 +57,7 @@ class ServerProcess final : public Process {
   [[nodiscard]] Instant next_deadline() const override { return node_->next_deadline(); }
   void begin_stop(Instant now) override { node_->leave(now); }
   [[nodiscard]] bool has_stopped(Instant now) const override { return node_->has_left(now); }
+  void end_stop(Instant now) override;
   [[nodiscard]] const Region& region() const override { return node_->region(); }
   [[nodiscard]] std::uint64_t region_changes() const override { return node_->region_changes(); }
   void observe(Instant now) override;
@@ -83,6 +84,8 @@ class ServerProcess final : public Process {
 
   Observer stepped_;
   std::optional<ServerNode> node_;
+  std::optional<std::string> handover_;  // Of the last process, which stopped at `stopped_at_`.
+  TrueTime stopped_at_{};
   bool pause_in_batch_ = false;
   bool pauses_machine_ = false;  // That pause stops its clock too.
   bool in_doubt_ = false;        // Of its clock.

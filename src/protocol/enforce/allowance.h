@@ -39,6 +39,12 @@ class Allowance {
   [[nodiscard]] Share owed(Instant now) const { return cutting_ || now < owed_until_ ? owed_ : 0; }
   [[nodiscard]] Instant owed_until() const { return owed_until_; }
 
+  // Takes on such a debt from the server's last process. Call it before the first share.
+  void inherit_debt(Share owed, Instant until) {
+    owed_ = owed;
+    owed_until_ = owed_unseen_until_ = until;
+  }
+
   // Whether another thread may still be sending on what was given up. Then owed_until() is not known yet.
   [[nodiscard]] bool is_cutting() const { return cutting_; }
 

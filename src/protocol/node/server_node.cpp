@@ -5,6 +5,7 @@
 #include "config/feed/feed_client.h"
 #include "consensus/old_disks/witness.h"
 #include "lease/server/client.h"
+#include "node/handover.h"
 #include "node/region_filter.h"
 #include "node/withheld_raises.h"
 #include "node/worker_coordinator.h"
@@ -21,8 +22,10 @@ constexpr Duration kTablePatience = 3s;
 
 class ServerNode::Parts {
  public:
-  Parts(Instant now, const ServerOptions& options, Outbox& outbox)
-      : id(options.id),
+  Parts(Instant now, ServerOptions given, Outbox& given_outbox)
+      : options(std::move(given)),
+        outbox(given_outbox),
+        id(options.id),
         feed(options.id, options.seeds, options.seed, outbox, options.offload, options.offload_urgently,
              [this](Instant at) { apply_limits(at); }),
         witness(options.seed, options.disk, outbox),
@@ -38,6 +41,10 @@ class ServerNode::Parts {
         slices(options.id, policer, outbox, options.never_hold),
         threaded(options.workers > 0),
         started(now) {
+    start_lease(now);
+  }
+
+  void start_lease(Instant now) {
     lease.set_seeds(now, options.seeds, witness.region() != consensus::kUnknownRegion);
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
     post_bulletin(now);
@@ -85,6 +92,31 @@ class ServerNode::Parts {
     applied_version = feed.version();
     lease.set_version(now, applied_version);
     release_raises(now);
+    take_up_inheritance(now);
+  }
+
+  [[nodiscard]] TableInForce table_in_force() const { return {filter.region(), applied_version}; }
+
+  void take_up_inheritance(Instant now) {
+    if (lease.terms().lease == 0 && inheritance.try_take_up(now, table_in_force(), policer.gates()))
+      lease.end_start_wait(now);
+  }
+
+  [[nodiscard]] Instant lease_deadline() const { return has_handed_over ? kNever : lease.next_deadline(); }
+
+  // These two have read the disk, and have timed their waits, while the last process could still change that
+  // and make promises. Nothing points into them, so they can be made anew in place.
+  void take_over(Instant now) {
+    std::destroy_at(&witness);
+    std::construct_at(&witness, options.seed, options.disk, outbox);
+    std::destroy_at(&lease);
+    std::construct_at(&lease, now, id, options.seed, options.disk, outbox);
+    started = now;
+    start_lease(now);
+    if (applied_version == 0) return;
+    lease.set_region(feed.region());
+    lease.doubt_table(now);
+    lease.set_version(now, applied_version);
   }
 
   void brief_feed(Instant now) {
@@ -162,6 +194,8 @@ class ServerNode::Parts {
     }
   }
 
+  ServerOptions options;
+  Outbox& outbox;
   NodeId id;
   FeedClient feed;
   consensus::Witness witness;
@@ -171,6 +205,7 @@ class ServerNode::Parts {
   WithheldRaises raises{policer.gates()};
   WorkerCoordinator coordinator;
   Agent slices;
+  Inheritance inheritance;
   bool threaded;
   Instant started;
 
@@ -179,6 +214,7 @@ class ServerNode::Parts {
   bool region_changed = false;  // Since `applied_version`.
   LeaseTerms shared_terms;
   bool leaving = false;
+  bool has_handed_over = false;  // The next process would not know of a later pledge.
   bool drained = false;
   bool in_doubt = false;  // Of its clock. No packet may leave, so a verdict would only waste what it spends.
   bool ready_before_doubt = false;
@@ -217,6 +253,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
   if (parts.threaded) parts.coordinator.land(now);
   switch (message.body_case()) {
     case wire::Envelope::kLease:
+      if (parts.has_handed_over) break;
       parts.lease.receive(now, from, message.lease());
       if (parts.lease.take_suspicion()) std::ignore = judge_clock(now, true);
       if (const auto version = parts.lease.version_in(message.lease()); version != 0)
@@ -246,7 +283,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
 void ServerNode::tick(Instant now) {
   Parts& parts = *parts_;
   if (parts.threaded && !parts.in_doubt) serve_workers(now);
-  if (now >= parts.lease.next_deadline()) {
+  if (now >= parts.lease_deadline()) {
     parts.lease.set_prepared_version(parts.feed.prepared_version());
     parts.lease.set_disk_fails(!parts.can_store || parts.witness.is_disk_broken(now));
     parts.lease.set_idle(
@@ -275,7 +312,7 @@ Instant ServerNode::next_deadline() const {
   const Instant packets =
       parts.in_doubt ? kNever : std::min(parts.policer.next_deadline(), parts.coordinator.next_deadline());
   return std::min(
-      {parts.lease.next_deadline(), parts.feed.next_deadline(), parts.slices.next_deadline(), packets});
+      {parts.lease_deadline(), parts.feed.next_deadline(), parts.slices.next_deadline(), packets});
 }
 
 Worker& ServerNode::worker(std::size_t index) { return parts_->coordinator.worker(index); }
@@ -341,6 +378,22 @@ void ServerNode::leave(Instant now) {
 bool ServerNode::has_left(Instant now) const {
   return parts_->leaving && (now >= terms().lease_until || parts_->slices.has_left());
 }
+
+std::optional<std::string> ServerNode::hand_over(Instant now) {
+  Parts& parts = *parts_;
+  if (!has_left(now) || !parts.lease.can_hand_over(now)) return std::nullopt;
+  std::optional<std::string> handover =
+      write_handover(now, parts.table_in_force(), parts.options.shards, parts.policer);
+  parts.has_handed_over = handover.has_value();
+  return handover;
+}
+
+void ServerNode::inherit(Instant now, const std::string& handover, Duration age) {
+  parts_->inheritance.receive(now, handover, age);
+  parts_->take_up_inheritance(now);
+}
+
+void ServerNode::take_over(Instant now) { parts_->take_over(now); }
 
 const Region& ServerNode::region() const { return parts_->feed.region(); }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -104,6 +105,17 @@ class ServerNode {
   // has_left(), which comes within a lease's length whatever the network does.
   void leave(Instant now);
   [[nodiscard]] bool has_left(Instant now) const;
+
+  // Once it has left: what lets the next process skip the wait at its start, if anything can. See handover.h.
+  // After giving that, it takes no more part in leases.
+  [[nodiscard]] std::optional<std::string> hand_over(Instant now);
+
+  // For that process, before its first message. Each handover may be given to one process only.
+  void inherit(Instant now, const std::string& handover, Duration age);
+
+  // A node may be made while the server's last process still runs, to load its table, if it sends and gets
+  // only the feed's messages. Call this when that process has ended. It starts anew in all but the table.
+  void take_over(Instant now);
 
   // Has no servers and no replicas before the first configuration. The count rises whenever it changes.
   [[nodiscard]] const Region& region() const;

@@ -6,6 +6,7 @@
 #include "daemon/disk_post.h"
 #include "net/clock.h"
 #include "net/secrets.h"
+#include "store/handover_file.h"
 #include "store/record_files.h"
 
 namespace tidegate {
@@ -33,7 +34,28 @@ absl::Status ServerHost::start(const RegionFile& file, const Faults* faults) {
   TIDEGATE_TRY(make_private_directory(file.directory_of(self_)));
   TIDEGATE_ASSIGN(control_,
                   ControlPort::open(loop_, file, self_, faults, std::bind_front(&ServerHost::receive, this)));
-  disk_ = store::open_server_disk(file.directory_of(self_), self_, {self_, entry.control},
+  outbox_.present = &control_->transport();
+  node_ ? node_->take_over(local_now()) : make_node(file, faults);
+  directory_ = file.directory_of(self_);
+  if (const auto handover = store::take_handover(directory_))
+    node_->inherit(local_now(), handover->bytes, handover->age);
+  reminders_.emplace(control_->transport(), *node_, has_workers());
+  control_->transport().set_stamper(std::bind_front(&ServerNode::stamp, &*node_));
+  start_monitor(file);
+  TIDEGATE_TRY(open_health_port(entry.health, file.key_file));
+  if (file.trial) spdlog::warn("the region is on trial: without a lease this server forwards everything");
+  spdlog::info("started: control {}, health {}", entry.control, health_->url());
+  return absl::OkStatus();
+}
+
+ServerNode& ServerHost::stand_by(const RegionFile& file, Outbox& outbox) {
+  outbox_.present = &outbox;
+  make_node(file, /*faults=*/nullptr);
+  return *node_;
+}
+
+void ServerHost::make_node(const RegionFile& file, const Faults* faults) {
+  disk_ = store::open_server_disk(file.directory_of(self_), self_, {self_, file.server(self_)->control},
                                   disk_post(loop_, faults, self_));
   node_.emplace(local_now(),
                 ServerOptions{.id = self_,
@@ -47,14 +69,7 @@ absl::Status ServerHost::start(const RegionFile& file, const Faults* faults) {
                               .workers = options_.workers,
                               .never_hold = options_.never_hold,
                               .kernel = options_.kernel},
-                control_->transport());
-  reminders_.emplace(control_->transport(), *node_, has_workers());
-  control_->transport().set_stamper(std::bind_front(&ServerNode::stamp, &*node_));
-  start_monitor(file);
-  TIDEGATE_TRY(open_health_port(entry.health, file.key_file));
-  if (file.trial) spdlog::warn("the region is on trial: without a lease this server forwards everything");
-  spdlog::info("started: control {}, health {}", entry.control, health_->url());
-  return absl::OkStatus();
+                outbox_);
 }
 
 NodeVisitor ServerHost::visitor() {
@@ -115,6 +130,7 @@ absl::Status ServerHost::open_health_port(const std::string& address, const std:
 void ServerHost::receive(Instant now, NodeId from, const wire::Envelope& message) {
   if (!node_->admits(now, from, message)) return;
   if (message.has_telemetry()) return monitor_->receive(from, message.telemetry());
+  if (message.has_feed() && copy_feed_) copy_feed_(from, message);
   node_->receive(now, from, message);
   reminders_->follow_node();
 }
@@ -132,8 +148,10 @@ Instant ServerHost::flush() {
   if (now >= next_unread_count_) count_unread(now);
   node_->set_can_store(monitor_->can_store(now));
   if (leaving_) deadline_ = std::min(deadline_, now + kLeavingPoll);
-  if (leaving_ && node_->has_left(now) && !std::exchange(finishing_, true))
+  if (leaving_ && node_->has_left(now) && !std::exchange(finishing_, true)) {
+    if (const auto handover = node_->hand_over(now)) store::leave_handover(directory_, *handover);
     monitor_->finish([this] { has_left_ = true; });
+  }
   const std::uint64_t revocations = status_.counters.revocations;
   status_ = node_->status(now);
   if (status_.counters.revocations != revocations) monitor_->note_pause();
@@ -160,6 +178,13 @@ void ServerHost::leave() {
 }
 
 bool ServerHost::has_left() const { return has_left_; }
+
+void ServerHost::let_go() {
+  health_.reset();
+  monitor_.reset();
+  disk_.reset();
+  control_.reset();
+}
 
 Gauges ServerHost::gauges() const {
   Gauges gauges{.counters = control_->with_own_counters({}),

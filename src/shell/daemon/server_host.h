@@ -36,6 +36,16 @@ class ServerHost {
   // `faults` is null outside a loopback cluster.
   [[nodiscard]] absl::Status start(const RegionFile& file, const Faults* faults);
 
+  // May come before start(), while the server's last process still runs. The caller drives the node until
+  // then, as ServerNode::take_over() says, and `outbox` takes its messages.
+  ServerNode& stand_by(const RegionFile& file, Outbox& outbox);
+
+  // That process's side: it gets each message of the feed, and sends those of its successor.
+  void copy_feed_to(std::function<void(NodeId from, const wire::Envelope&)> take) {
+    copy_feed_ = std::move(take);
+  }
+  [[nodiscard]] Outbox& outbox() { return outbox_; }
+
   // Sleeps until `latest` at most, then serves the sockets and the timers. Afterwards take the node's
   // released packets, unless it has workers, and then call flush().
   void serve(Instant latest);
@@ -60,6 +70,9 @@ class ServerHost {
   void leave();
   [[nodiscard]] bool has_left() const;
 
+  // Once it has left: closes its ports and files, as the rest takes long to free. Only destroy it afterwards.
+  void let_go();
+
   [[nodiscard]] EventLoop& loop() { return loop_; }
   [[nodiscard]] ServerNode& node() { return *node_; }
 
@@ -73,6 +86,13 @@ class ServerHost {
   void count_unread_with(std::function<void(PacketCounters&)> count) { count_unread_ = std::move(count); }
 
  private:
+  struct OutboxSwitch final : Outbox {
+    void send(NodeId to, const wire::Envelope& message) override { present->send(to, message); }
+
+    Outbox* present = nullptr;
+  };
+
+  void make_node(const RegionFile& file, const Faults* faults);
   void count_unread(Instant now);
   [[nodiscard]] Instant last_stalled(Instant now) const;
   void start_monitor(const RegionFile& file);
@@ -89,6 +109,9 @@ class ServerHost {
   Instant stall_ended_ = kLongAgo;
   EventLoop loop_;
   std::optional<ControlPort> control_;
+  OutboxSwitch outbox_;
+  std::function<void(NodeId, const wire::Envelope&)> copy_feed_;
+  std::filesystem::path directory_;
   std::optional<Reminders> reminders_;
   std::optional<BackgroundThread> table_thread_;
   std::optional<BackgroundThread> change_thread_;  // The lease ends if a change takes it a second.

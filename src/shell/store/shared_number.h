@@ -4,11 +4,11 @@
 #include <string>
 
 #include "base/node_id.h"
+#include "store/shared_file.h"
 
 namespace tidegate::store {
 
-// A number in POSIX shared memory, which outlives the process but not the machine's boot. Zero takes no room.
-// No call waits for a disk. Trouble is logged, and leaves zero.
+// A number in a SharedFile. Zero takes no room. Trouble is logged, and leaves zero.
 class SharedNumber {
  public:
   // For the server that listens on `address` in this network namespace, whatever its data directory.
@@ -18,7 +18,7 @@ class SharedNumber {
   void set(std::uint64_t number) const;
 
  private:
-  std::string name_;
+  SharedFile file_;
 };
 
 }  // namespace tidegate::store

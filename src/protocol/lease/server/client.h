@@ -50,6 +50,15 @@ class LeaseClient {
   // For a planned stop: the lease runs out within L.
   void stop_renewing() { renewer_.stop_renewing(); }
 
+  // Whether the server's next process may win a lease and vouch at once, if this one says no more. It still
+  // waits before it pledges, so this one's vouches hold.
+  [[nodiscard]] bool can_hand_over(Instant now) const {
+    return now < terms().lease_until && now >= std::max(terms().pledged_until, renewer_.waivers_end());
+  }
+
+  // For that next process.
+  void end_start_wait(Instant now) { renewer_.end_start_wait(now); }
+
   // Whether every owner in the LeaseTerms has heard what this server holds.
   void set_greeted(Instant now, bool greeted);
 

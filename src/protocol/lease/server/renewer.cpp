@@ -38,6 +38,12 @@ void LeaseRenewer::version_changed() {
   update_renewal();
 }
 
+void LeaseRenewer::end_start_wait(Instant now) {
+  renew_from_ = std::min(renew_from_, now);
+  extra_beat_at_ = now;
+  awaits_first_ask_ = true;
+}
+
 void LeaseRenewer::on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& answer) {
   const auto seat = quorum_.seat_of(from);
   const auto sent = context_.stamper.read(now, answer.echo());
@@ -77,6 +83,7 @@ void LeaseRenewer::on_answer(Instant now, NodeId from, const wire::HeartbeatAnsw
   terms.vouched_until = std::max(terms.vouched_until, holds_until(*sent, answer.vouched_us()));
   if (answer.counted()) extend_lease(now, *seat, *sent, answer);
   update_renewal();
+  if (asks(now) && std::exchange(awaits_first_ask_, false)) extra_beat_at_ = now;
   choose_routes(now);
 }
 
@@ -178,7 +185,7 @@ void LeaseRenewer::revoke(Instant now) {
   revoked_ = true;
   doubted_at_.reset();
   update_renewal();
-  revoked_at_ = now;
+  extra_beat_at_ = now;
 }
 
 void LeaseRenewer::forget_ballots() {
@@ -336,7 +343,7 @@ Instant LeaseRenewer::next_hurry() const {
 }
 
 Instant LeaseRenewer::next_deadline() const {
-  return std::min({pacer_.next_beat(), revoked_at_, next_hurry(), doubted_at_ ? next_question_ : kNever});
+  return std::min({pacer_.next_beat(), extra_beat_at_, next_hurry(), doubted_at_ ? next_question_ : kNever});
 }
 
 void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
@@ -347,7 +354,7 @@ void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
       std::ranges::all_of(terms.owners, [](const OwnerRoute& route) { return route.via.has_value(); });
   const bool steady = ready && has_routes && now < std::min(terms.lease_until, terms.vouched_until);
   pacer_.on_beat(now, !steady && !(are_answers_slow() && hears_majority(now)));
-  revoked_at_ = met_owner_at_ = kNever;
+  extra_beat_at_ = met_owner_at_ = kNever;
   // A lease that this process's own stall cut short says nothing about its paths.
   if (now - last_beat_ > kLowLease) lease_won_ = kLongAgo;
   last_beat_ = now;

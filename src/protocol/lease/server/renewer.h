@@ -42,6 +42,12 @@ class LeaseRenewer {
   void version_changed();
 
   void stop_renewing() { leaving_ = true; }
+  void end_start_wait(Instant now);
+
+  // By then no replica counts a heartbeat from before this process's last waiver. Until then, a late copy of
+  // the two could waive the next process's heartbeats.
+  [[nodiscard]] Instant waivers_end() const { return waived_through_ + at_least(kEchoLife); }
+
   void set_greeted(Instant now, bool greeted);
 
   void on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& answer);
@@ -141,6 +147,7 @@ class LeaseRenewer {
   Instant adrift_since_ = kNever;  // It has asked since then, and lacks a lease that the owner knows of.
   bool greeted_ = true;
   bool leaving_ = false;
+  bool awaits_first_ask_ = false;  // It has skipped its wait, and asks for a lease as soon as it may.
   bool revoked_ = false;
   bool suspects_stop_ = false;
   std::optional<Instant> doubted_at_;  // Its clock may have stood still before then.
@@ -149,8 +156,8 @@ class LeaseRenewer {
 
   std::deque<Instant> beats_;  // The last few, oldest first.
   HeartbeatPacer pacer_;
-  Instant revoked_at_ = kNever;    // Since the last heartbeat. The next is due at once.
-  Instant met_owner_at_ = kNever;  // Since the last heartbeat, while it could not ask for a lease.
+  Instant extra_beat_at_ = kNever;  // For a heartbeat that cannot wait for its turn.
+  Instant met_owner_at_ = kNever;   // Since the last heartbeat, while it could not ask for a lease.
   Instant last_beat_ = kLongAgo;
   Instant lease_won_ = kLongAgo;
   Instant renewed_at_ = kNever;  // When the last heartbeat that renewed the lease was sent.

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <deque>
+#include <future>
 
 #include "base/status.h"
 #include "daemon/attach/devices.h"
@@ -12,8 +13,11 @@
 #include "daemon/attach/pins.h"
 #include "daemon/attach/queue_watch.h"
 #include "daemon/attach/route_copier.h"
+#include "daemon/attach/succession.h"
 #include "daemon/attach/tap_port.h"
 #include "daemon/process.h"
+#include "net/clock.h"
+#include "store/handover_file.h"
 
 namespace tidegate::attach {
 namespace {
@@ -47,48 +51,30 @@ std::uint32_t count_threads(const RegionFile::Server& entry) {
   return std::clamp<std::uint32_t>(wanted, 1, kMostTapThreads);
 }
 
-}  // namespace
-
-absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor) {
-  TIDEGATE_TRY(check_none_runs(file));
-  TIDEGATE_TRY(check_devices(entry.attach));
-  TIDEGATE_TRY(check_can_open_programs());
-  TIDEGATE_ASSIGN(const Program program, Program::load());
-  const std::uint32_t threads = program.shared->tap_threads = count_threads(entry);
-  std::vector<Taps> taps;
-  while (taps.size() < threads) {
-    TIDEGATE_ASSIGN(Taps more, Taps::open(program, entry.id, taps.size()));
-    taps.push_back(std::move(more));
-  }
-  KernelCores kernel(program);
-
-  // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
-  std::optional<Process> outliving;
-  ServerHost host(entry.id, {.workers = threads, .kernel = &kernel});
-  Process& process = outliving.emplace(host.loop(), entry.id, supervisor);
-  if (!process.wait_for_own_names({&entry.control, &entry.health})) return absl::OkStatus();
-  TIDEGATE_TRY(host.start(file, process.faults()));
+// Polices until the host has left.
+absl::Status serve(const RegionFile::Server& entry, const Program& program, std::vector<Taps>& taps,
+                   KernelCores& kernel, ServerHost& host, Process& process) {
   host.count_unread_with(std::bind_front(&KernelCores::hand_in, &kernel));
   TableLoan table(program, host.node().addresses());
   std::deque<TapPort> ports;
-  for (Taps& own : taps) ports.emplace_back(std::move(own), host, kernel);
+  for (Taps& own : taps) ports.emplace_back(own, host, kernel);
   TIDEGATE_TRY(kernel.watch_reminders(host.reminders().socket()));
   const auto rule_out_pause = std::bind_front(&Reminders::rule_out_pause, &host.reminders());
   kernel.turn(rule_out_pause);
   if (std::optional<LeftoverUsage> leftover = take_leftover_usage())
     host.monitor().bill_predecessor(program.shared->boot_origin.load() + leftover->since, leftover->usage);
 
-  RouteCopier routes(program, entry.xdp);
-  TIDEGATE_TRY(routes.start());
-
-  // Last, so that a start which fails leaves the devices as they were.
+  // Last, so that a start which fails leaves the devices as they were. The node wins its lease meanwhile.
   Attachment attachment(program, entry.attach, entry.xdp);
-  TIDEGATE_TRY(attachment.start());
+  std::future<absl::Status> attaching = std::async(std::launch::async, &Attachment::start, &attachment);
   const QueueWatch queues(*program.shared);
-  spdlog::info("attached to {}", fmt::join(entry.attach, ", "));
 
   for (Instant due = kLongAgo; !host.has_left();) {
     host.loop().run_once(due);
+    if (attaching.valid() && attaching.wait_for(0s) == std::future_status::ready) {
+      TIDEGATE_TRY(attaching.get());
+      spdlog::info("attached to {}", fmt::join(entry.attach, ", "));
+    }
     host.node().set_can_send(attachment.is_whole() && std::ranges::all_of(ports, &TapPort::is_whole));
     host.drive();
     kernel.turn(rule_out_pause);
@@ -97,6 +83,51 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
     due = host.flush();
     process.publish(host.gauges());
   }
+  program.shared->usage.layout = 0;  // It has left nothing for the next daemon to bill.
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor) {
+  const std::filesystem::path directory = file.directory_of(entry.id);
+  Predecessor predecessor(directory);
+  if (!predecessor.exists()) TIDEGATE_TRY(check_none_runs(file));
+  // It would be too old once the programs are loaded.
+  const std::optional<store::TakenHandover> handover = store::take_handover(directory);
+  const std::string tap_prefix = unused_tap_prefix(entry.id);
+  TIDEGATE_TRY(check_devices(entry.attach));
+  TIDEGATE_TRY(check_can_open_programs());
+  TIDEGATE_ASSIGN(const Program program, Program::load());
+  const std::uint32_t threads = program.shared->tap_threads = count_threads(entry);
+  std::vector<Taps> taps;
+  while (taps.size() < threads) {
+    TIDEGATE_ASSIGN(Taps more, Taps::open(program, tap_prefix, taps.size()));
+    taps.push_back(std::move(more));
+  }
+  KernelCores kernel(program);
+
+  // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
+  std::optional<Process> outliving;
+  Fd successor;  // It starts when this closes.
+  ServerHost host(entry.id, {.workers = threads, .kernel = &kernel});
+  Process& process = outliving.emplace(host.loop(), entry.id, supervisor);
+  if (!process.wait_for_own_names({&entry.control, &entry.health})) return absl::OkStatus();
+  RouteCopier routes(program, entry.xdp);
+  TIDEGATE_TRY(routes.start());
+  if (predecessor.exists()) {
+    TIDEGATE_ASSIGN(const bool is_replaced, predecessor.replace(file, host, process));
+    if (!is_replaced) return absl::OkStatus();
+  }
+  TIDEGATE_TRY(host.start(file, process.faults()));
+  if (handover) host.node().inherit(local_now(), handover->bytes, handover->age);
+  {
+    SuccessorPort successor_port(host, successor);
+    TIDEGATE_TRY(successor_port.open(directory));
+    TIDEGATE_TRY(serve(entry, program, taps, kernel, host, process));
+  }
+  host.let_go();
+  successor = Fd();
   spdlog::info("stopped; the devices stay attached until `tidegate detach`");
   return absl::OkStatus();
 }

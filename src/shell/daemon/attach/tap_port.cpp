@@ -45,8 +45,8 @@ CapId payer_in_kernel(const Charge& charge) {
 
 }  // namespace
 
-TapPort::TapPort(Taps taps, ServerHost& host, KernelCores& kernel)
-    : taps_(std::move(taps)),
+TapPort::TapPort(Taps& taps, ServerHost& host, KernelCores& kernel)
+    : taps_(taps),
       host_(host),
       kernel_(kernel),
       worker_(host.node().worker(taps_.thread())),

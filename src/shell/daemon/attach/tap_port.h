@@ -15,7 +15,7 @@ namespace tidegate::attach {
 // those that pass.
 class TapPort {
  public:
-  TapPort(Taps taps, ServerHost& host, KernelCores& kernel);
+  TapPort(Taps& taps, ServerHost& host, KernelCores& kernel);
   TapPort(const TapPort&) = delete;
   TapPort& operator=(const TapPort&) = delete;
 
@@ -39,7 +39,7 @@ class TapPort {
   [[nodiscard]] Instant deadline_of(const TakenPacket& packet);
   void sleep();
 
-  Taps taps_;
+  Taps& taps_;
   std::atomic<bool> is_whole_ = true;
   ServerHost& host_;
   KernelCores& kernel_;

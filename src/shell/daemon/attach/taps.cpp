@@ -31,8 +31,8 @@ constexpr std::size_t kHandoversKept = 1024;
 // A core may be interrupted between describing a packet and queueing it.
 constexpr std::uint32_t kLooksUntilLost = 2;
 
-std::string name_of(NodeId server, std::uint32_t thread, Tap tap) {
-  return fmt::format("tg-{}-{}{}", to_string(server), tap == kWholeTap ? "whole" : "cut",
+std::string name_of(const std::string& prefix, std::uint32_t thread, Tap tap) {
+  return fmt::format("{}{}{}", prefix, tap == kWholeTap ? "whole" : "cut",
                      thread == 0 ? "" : std::to_string(thread));
 }
 
@@ -47,20 +47,33 @@ absl::StatusOr<int> bring_up(const Fd& any, ifreq request) {
   return request.ifr_ifindex;
 }
 
+std::array<std::string, 2> prefixes_of(NodeId server) {
+  return {"tg-" + to_string(server) + "-", "tg-" + to_string(server) + "_"};
+}
+
+bool is_in_use(const std::string& prefix) {
+  return if_nametoindex(name_of(prefix, 0, kCuttingTap).c_str()) != 0;
+}
+
 }  // namespace
 
-bool has_taps(NodeId server) { return if_nametoindex(name_of(server, 0, kCuttingTap).c_str()) != 0; }
+bool has_taps(NodeId server) { return std::ranges::any_of(prefixes_of(server), is_in_use); }
 
-Taps::Taps(const Program& program, NodeId server, std::uint32_t thread)
+std::string unused_tap_prefix(NodeId server) {
+  const auto [first, second] = prefixes_of(server);
+  return is_in_use(first) ? second : first;
+}
+
+Taps::Taps(const Program& program, std::string prefix, std::uint32_t thread)
     : shared_(program.shared),
       returning_(&program.returning),
-      server_(server),
+      prefix_(std::move(prefix)),
       thread_(thread),
       detour_(&shared_->detours.at(thread)),
       any_socket_(required(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot watch the TAP devices")) {}
 
-absl::StatusOr<Taps> Taps::open(const Program& program, NodeId server, std::uint32_t thread) {
-  Taps taps(program, server, thread);
+absl::StatusOr<Taps> Taps::open(const Program& program, std::string prefix, std::uint32_t thread) {
+  Taps taps(program, std::move(prefix), thread);
   for (const Tap tap : {kCuttingTap, kWholeTap}) TIDEGATE_TRY(taps.make(tap));
   return taps;
 }
@@ -68,9 +81,9 @@ absl::StatusOr<Taps> Taps::open(const Program& program, NodeId server, std::uint
 absl::Status Taps::restore() {
   absl::Status status;
   for (const Tap tap : {kCuttingTap, kWholeTap}) {
-    if (taps_[tap] && is_up(name_of(server_, thread_, tap))) continue;
+    if (taps_[tap] && is_up(name_of(prefix_, thread_, tap))) continue;
     if (taps_[tap])
-      spdlog::warn("{} was set down or deleted: making it anew", name_of(server_, thread_, tap));
+      spdlog::warn("{} was set down or deleted: making it anew", name_of(prefix_, thread_, tap));
     status.Update(make(tap));
   }
   return status;
@@ -81,11 +94,11 @@ absl::Status Taps::make(Tap tap) {
   Fd fd(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   if (!fd) return errno_status("cannot open /dev/net/tun");
   ifreq request{};
-  name_of(server_, thread_, tap).copy(request.ifr_name, IFNAMSIZ - 1);
+  name_of(prefix_, thread_, tap).copy(request.ifr_name, IFNAMSIZ - 1);
   request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
   const unsigned offloads = TUN_F_CSUM | (tap == kWholeTap ? TUN_F_TSO4 | TUN_F_TSO6 | TUN_F_TSO_ECN : 0);
   if (ioctl(fd.get(), TUNSETIFF, &request) != 0 || ioctl(fd.get(), TUNSETOFFLOAD, offloads) != 0)
-    return errno_status("cannot make the device " + name_of(server_, thread_, tap));
+    return errno_status("cannot make the device " + name_of(prefix_, thread_, tap));
   TIDEGATE_ASSIGN(const int device, bring_up(any_socket_, request));
   TIDEGATE_TRY((Hook{device, Hook::Side::kIncoming}.attach(*returning_, Fd())));
   detour_->tap_devices[tap] = device;

@@ -24,11 +24,15 @@ struct TakenPacket {
 // Whether that server's daemon runs in this network namespace.
 [[nodiscard]] bool has_taps(NodeId server);
 
+// How the names of its devices are to begin. A daemon that takes over cannot use those of the running one.
+[[nodiscard]] std::string unused_tap_prefix(NodeId server);
+
 // The daemon's end of the way out of the kernel and back. The kernel's end is bpf/detour.h. The devices go
 // with the process, and the kernel then drops what it would hand over. For one thread.
 class Taps {
  public:
-  [[nodiscard]] static absl::StatusOr<Taps> open(const Program& program, NodeId server, std::uint32_t thread);
+  [[nodiscard]] static absl::StatusOr<Taps> open(const Program& program, std::string prefix,
+                                                 std::uint32_t thread);
 
   // Makes a device anew if somebody has set it down or deleted it. Otherwise it waits for no lock.
   [[nodiscard]] absl::Status restore();
@@ -51,7 +55,7 @@ class Taps {
   [[nodiscard]] std::size_t forget_lost();
 
  private:
-  Taps(const Program& program, NodeId server, std::uint32_t thread);
+  Taps(const Program& program, std::string prefix, std::uint32_t thread);
 
   [[nodiscard]] absl::Status make(Tap tap);
   [[nodiscard]] bool is_up(const std::string& name) const;
@@ -60,7 +64,7 @@ class Taps {
 
   SharedMemory* shared_;
   const Fd* returning_;  // The program that sends packets back.
-  NodeId server_;
+  std::string prefix_;
   std::uint32_t thread_;
   Detour* detour_;
   Fd any_socket_;  // For asking about devices.

@@ -1,0 +1,47 @@
+# Restarting a server without the wait
+
+## The problem
+
+A router may have no standby, and a restart of its attached server stopped all capped traffic for about 3.5 s. One second of that was the wait of every server that starts. The rest was clearing the maps, verifying the programs and loading the table. The target is 200 ms.
+
+## What the wait is for
+
+| the last process may have | after a handover |
+| --- | --- |
+| Vouched | Nothing changes: the new one still waits 1.3 s before it pledges, or until its own, later vouches end |
+| Pledged | It hands nothing over until its pledges are over, and afterwards takes no more part in leases |
+| Waived heartbeats | The same, for an echo's life. A late copy of a counted heartbeat and then of a waiver could otherwise make a replica forget the new process's heartbeats |
+| Used its shares in the last second | No share has savings from before the lease under which it is held |
+| Sent traffic that a slice or a pool is still paying for | The handover lists those debts, and the new process holds them as its own |
+| Had a version that others count on | The new one asks for no early lease until it has that version. The wait had ensured this only by being as long as a table may lag |
+| Run on another machine | A handover is good for one second, in which no other process can have won a lease |
+
+That puts the new process where the old one would be after giving up its lease, which the owners already handle. So no message has changed, and nothing rests on the farewell having arrived.
+
+## The options
+
+The first three were only reasoned about.
+
+| option | verdict |
+| --- | --- |
+| Pass on the lease itself, with its slices, sessions and meters | No gap at all, but every field of the policer becomes a format between releases |
+| Have the owner remember the debts from the farewell | A new owner would learn nothing of them from the new process |
+| Wait for the longest debt | One slow flow of jumbo packets holds up all caps for up to 400 ms |
+| A new lease, with the debts | Chosen |
+
+The handover lies in shared memory and is removed as it is read, since a disk could bring it back after its successor has crashed. All servers write one, so relays and the library gain too.
+
+## Overlapping the two processes
+
+A handover alone left 0.8 to 1.0 s at best, and over 2 s on a busy machine. So a new attached process does all that is slow while the old one still forwards. It cannot have the control port yet, so the old one passes the feed's messages both ways. Its witness and its lease client are then made anew, as they had read a disk that the old one was still writing.
+I decided against leaving a caretaker behind at every stop, which would have made a plain stop and start as quick: a server that was stopped would have gone on forwarding.
+
+With 30,000 groups and 1.5 million members, on three cores that also ran the allocator and the traffic, the longest time without a packet of a full cap was:
+
+| step | ms |
+| --- | --- |
+| The overlap as first written | 302, 390 |
+| The devices are attached while the lease is being won, and an orderly stop spares its successor the search for unbilled usage | 204, 244; then 218, 343 |
+| The ports are closed before the rest is freed. `io_destroy()` alone waited 60 to 120 ms for the kernel | 115, 157, 189 |
+
+I had blamed that last wait on freeing the table. What is left is mostly passes over all 60,000 gates: three as the old process leaves, and five as the new one climbs its ladder. [The manual](../docs/performance.md#attached-servers) has today's figures.

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+
+#include "daemon/process.h"
+#include "daemon/server_host.h"
+
+// A server that is started while it already runs takes over from that process. The two talk through a socket
+// in the server's directory. The old one goes on forwarding, and passes the feed on, until the new one has
+// loaded its programs and its table. Only then is it asked to stop.
+namespace tidegate::attach {
+
+// The new process's end.
+class Predecessor final : public Outbox {
+ public:
+  explicit Predecessor(const std::filesystem::path& directory);
+
+  // Whether the server was running when this was made.
+  [[nodiscard]] bool exists() const { return static_cast<bool>(socket_); }
+
+  // Returns once that process has let go of the server's ports and files. Returns false, and leaves it
+  // running, if this one is stopped first.
+  [[nodiscard]] absl::StatusOr<bool> replace(const RegionFile& file, ServerHost& host, Process& process);
+
+  void send(NodeId to, const wire::Envelope& message) override;
+
+ private:
+  Fd socket_;
+};
+
+// The old process's end.
+class SuccessorPort {
+ public:
+  // `successor` is its connection. Close that only after the host has ended.
+  SuccessorPort(ServerHost& host, Fd& successor);
+  SuccessorPort(const SuccessorPort&) = delete;
+  SuccessorPort& operator=(const SuccessorPort&) = delete;
+  ~SuccessorPort();
+
+  [[nodiscard]] absl::Status open(const std::filesystem::path& directory);
+
+ private:
+  void accept();
+  void read();
+  void pass_on(NodeId from, const wire::Envelope& message);
+
+  ServerHost& host_;
+  Fd listener_;
+  Fd& successor_;
+};
+
+}  // namespace tidegate::attach

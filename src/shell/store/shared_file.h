@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace tidegate::store {
+
+// Bytes in POSIX shared memory, which outlive the process but not the machine's boot. No call waits for a
+// disk.
+class SharedFile {
+ public:
+  // The same name in another network namespace is another file.
+  explicit SharedFile(const std::string& name);
+
+  [[nodiscard]] std::optional<std::string> read() const;
+
+  // Trouble is logged, and leaves no file.
+  void write(std::string_view bytes) const;
+
+  // Returns whether this call removed it.
+  bool remove() const;  // NOLINT(modernize-use-nodiscard): most callers only want it gone.
+
+ private:
+  std::string name_;
+};
+
+}  // namespace tidegate::store

@@ -1,0 +1,98 @@
+"""A new daemon takes over from a running attached server.
+
+Usage: test_attach_handover.py TIDEGATE_PROGRAM [TEST]
+"""
+import itertools
+import signal
+import socket
+import subprocess
+import sys
+import time
+import unittest
+
+from attached_router import MEMBERS, OUTSIDE, skip_without_bpf
+from network import enter_own_namespaces, eventually, run
+from test_attach import CAP, LENGTH, Flow, RouterTest, answers
+
+START_WAIT = 1.0
+
+
+def longest_gap(flow, since=0.0):
+    """In seconds."""
+    return max(later - at for at, later in itertools.pairwise(flow.times) if later > since)
+
+
+class Handover(RouterTest):
+    def test_keeps_the_cap_and_the_bill_and_spares_the_wait(self):
+        self.lay()
+        self.router.tidegate(f"group set acme --members {MEMBERS[0]} --wait")
+        self.router.tidegate(f"group set shop --cap 10Gbps --members {MEMBERS[1]} --wait")
+        with Flow(MEMBERS[0], 2 * CAP) as full, Flow(MEMBERS[1], CAP, inwards=True) as roomy:
+            for _ in range(3):
+                time.sleep(1.2)
+                self.router.replace_server()
+            time.sleep(1.2)
+        self.expect_full_cap(full)
+        self.expect_bill("egress", full)
+        eventually(lambda: self.billed("ingress", "shop") >= LENGTH * len(roomy.times), 20)
+        self.assertEqual(self.billed("ingress", "shop"), LENGTH * len(roomy.times))
+        self.assertLess(max(longest_gap(full), longest_gap(roomy)), START_WAIT)
+
+        with Flow(MEMBERS[1], CAP) as flow:
+            time.sleep(0.2)
+            self.router.nodes["s0"].kill()
+            self.router.nodes["s0"].wait()
+            self.router.start_server()
+            time.sleep(0.3)
+        self.assertGreater(longest_gap(flow), START_WAIT, "after a crash, nothing has been handed over")
+
+    def test_follows_changes_while_it_loads_its_table(self):
+        self.lay("10Gbps")
+        self.router.import_crowd(groups=3000)
+        old = self.router.nodes["s0"]
+        self.router.nodes["s0"] = subprocess.Popen(self.router.node_command("server"))
+        self.addCleanup(old.kill)
+        for cap in itertools.count(1000):
+            self.router.tidegate(f"group set acme --cap {cap}Mbps --wait")
+            if old.poll() is not None:
+                break
+        self.router.tidegate("group set acme --cap 20Mbps --wait")
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            time.sleep(2)
+        self.expect_full_cap(flow)
+
+    def test_a_successor_that_fails_or_is_stopped_leaves_the_server_running(self):
+        self.lay()
+        self.router.write_region(["lan9"])
+        self.assertIn("No such device", self.router.run_to_end("server").stderr)
+        self.router.write_region(["lan0"])
+        self.router.nodes["a0"].send_signal(signal.SIGSTOP)  # So it cannot load a table.
+        with subprocess.Popen(self.router.node_command("server"), stderr=subprocess.PIPE, text=True) as new:
+            self.assertIn("running already", new.stderr.readline())
+            time.sleep(0.3)
+            new.terminate()
+            self.assertEqual(new.wait(30), 0)
+        self.router.nodes["a0"].send_signal(signal.SIGCONT)
+        eventually(lambda: answers("customer", OUTSIDE[0]))
+        self.assertIsNone(self.router.nodes["s0"].poll())
+        self.router.replace_server()
+
+    def test_tells_systemd_of_its_process_and_is_seen_to_run(self):
+        self.lay()
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+            systemd.bind(str(self.router.folder / "notify"))
+            systemd.settimeout(10)
+            self.router.environment["NOTIFY_SOCKET"] = systemd.getsockname()
+            self.router.replace_server()
+            self.assertEqual(systemd.recv(100).decode(), f"MAINPID={self.router.nodes['s0'].pid}")
+        self.assertIn("stop it first", self.router.run_to_end("detach").stderr)
+        self.router.nodes["s0"].terminate()
+        self.router.nodes["s0"].wait(30)
+        run(self.router.node_command("detach"))
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program = sys.argv.pop(1)
+    unittest.main()

@@ -1,0 +1,136 @@
+#include "node/handover.h"
+
+#include "node/small_region.h"
+#include "packet/header.h"
+
+namespace tidegate::test {
+namespace {
+
+constexpr CapId kCap = cap_id(1, Direction::kEgress);
+
+class HandoverTest : public SmallRegion {
+ protected:
+  HandoverTest() {
+    found();
+    EXPECT_TRUE(save(put("acme", "10.0.0.1", 10 * kMbps)).ok());
+    run(2s);
+  }
+
+  ServerNode& s0() { return *s(0).server; }
+
+  // Stops s0 in order, and starts it again. Returns what it has handed over.
+  std::optional<std::string> restart() {
+    s0().leave(now);
+    while (!s0().has_left(now)) run(kStep);
+    std::optional<std::string> handover = s0().hand_over(now);
+    start({servers[0]});
+    return handover;
+  }
+
+  Duration time_until_leased() {
+    const Instant began = now;
+    while (now >= s0().terms().lease_until && now < began + 5s) run(kStep);
+    return now - began;
+  }
+
+  void send_jumbo_packet() {
+    const PacketHeader packet{.source = {Family::kIpv4, 0, 0x0a00'0001}, .length = 9000};
+    Decision decision;
+    s0().admit(now, {&packet, 1}, {&decision, 1});
+    s0().sent(now);
+    ASSERT_EQ(decision.verdict, Verdict::kForward);
+  }
+
+  void cut_off_allocators() {
+    filter = [](NodeId from, NodeId to, const wire::Envelope&) { return from.role == to.role; };
+  }
+};
+
+TEST_F(HandoverTest, TheNextProcessHasALeaseAtOnce) {
+  const std::string handover = restart().value();
+  s0().inherit(now, handover, 0s);
+  EXPECT_LT(time_until_leased(), 10ms);
+}
+
+TEST_F(HandoverTest, OneThatIsOldDamagedOrFromAnotherRegionIsIgnored) {
+  wire::Handover foreign;
+  const std::string handover = restart().value();
+  ASSERT_TRUE(foreign.ParseFromString(handover));
+  foreign.set_region(foreign.region() + 1);
+  for (const auto& [bytes, age] : {std::pair<std::string, Duration>{handover, 1s},
+                                   {"\xff", 0s},
+                                   {"", 0s},
+                                   {foreign.SerializeAsString(), 0s}}) {
+    start({servers[0]});
+    s0().inherit(now, bytes, age);
+    EXPECT_GE(time_until_leased(), 1s);
+  }
+}
+
+TEST_F(HandoverTest, NoLeaseComesEarlyOnATableOlderThanTheLastProcessHad) {
+  wire::Handover handover;
+  ASSERT_TRUE(handover.ParseFromString(restart().value()));
+  handover.set_version(handover.version() + 1);
+  s0().inherit(now, handover.SerializeAsString(), 0s);
+  run(300ms);
+  EXPECT_EQ(s0().terms().lease, 0);
+  ASSERT_TRUE(save(put("shop", "10.0.0.2")).ok());
+  EXPECT_LT(time_until_leased(), 100ms);
+}
+
+TEST_F(HandoverTest, AShareBeginsOnlyOnceTheLastProcessHasPaidItsDebt) {
+  for (int i = 0; i < 2; ++i) send_jumbo_packet();
+  const Instant paid_at = s0().policer().gates().find(kCap)->allowance.meter().paid_until();
+  const std::string handover = restart().value();
+  s0().inherit(now, handover, 0s);
+  while (!s0().ready(now)) run(kStep);
+  ASSERT_LT(now, paid_at);
+  const Gate* const gate = s0().policer().gates().find(kCap);
+  ASSERT_NE(gate, nullptr);
+  EXPECT_GT(gate->allowance.owed(now), 0);
+  run(paid_at - now);
+  EXPECT_GE(gate->allowance.meter().raised_at(), paid_at);
+}
+
+TEST_F(HandoverTest, AProcessWithoutALeaseHandsNothingOver) {
+  cut_off_allocators();
+  run(2s);
+  ASSERT_EQ(s0().status(now).lease_state, LeaseState::kHeadless);
+  EXPECT_EQ(restart(), std::nullopt);
+}
+
+TEST_F(HandoverTest, NorDoesOneThatHasJustPledgedOrWaived) {
+  cut_off_allocators();
+  run(2s);
+  filter = nullptr;
+  ASSERT_LT(time_until_leased(), 1s);
+  ASSERT_LT(now, s0().terms().pledged_until);
+  EXPECT_EQ(restart(), std::nullopt);
+}
+
+// It may stay for long, waiting for its disk.
+TEST_F(HandoverTest, AProcessThatHasHandedOverNeverPledges) {
+  s0().leave(now);
+  while (!s0().has_left(now)) run(kStep);
+  ASSERT_NE(s0().hand_over(now), std::nullopt);
+  cut_off_allocators();
+  run(2s);
+  EXPECT_EQ(s0().terms().pledged_until, kLongAgo);
+}
+
+TEST_F(HandoverTest, ANodeThatHasStoodByWaitsFromWhenItTakesOver) {
+  filter = [this](NodeId from, NodeId to, const wire::Envelope& message) {
+    return (from != servers[0] && to != servers[0]) || message.has_feed();
+  };
+  start({servers[0]});
+  run(3s);
+  ASSERT_GT(s0().status(now).applied_version, 0);
+  filter = nullptr;
+  s0().take_over(now);
+  const Duration wait = time_until_leased();
+  EXPECT_GE(wait, 1s);
+  EXPECT_LT(wait, 1100ms);
+}
+
+}  // namespace
+}  // namespace tidegate::test
