@@ -46,7 +46,7 @@ void Loans::close(Instant now, std::uint32_t place, bool used, Instant used_by) 
       account->ledger().settle(now, reservation, used_by);
     } else {
       account->ledger().cancel(now, reservation);
-      account->shaper().refund(entries_[place].bytes);
+      account->pool().refund(entries_[place].bytes);
     }
   }
 }

@@ -38,6 +38,12 @@ class Pool {
     joint_.count_sent(bytes);
   }
 
+  // A token has come back unused, as when another shard has refused its packet.
+  void refund(std::uint32_t bytes) {
+    shaper_.refund(bytes);
+    joint_.count_unused(bytes);
+  }
+
   // ---- Plans (pool.cpp), in the order of their calls
 
   // Takes silence up to `now` into account.

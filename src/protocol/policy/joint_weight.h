@@ -11,6 +11,7 @@ namespace tidegate {
 class JointWeight {
  public:
   void count_sent(std::uint32_t bytes) { sent_ += bytes; }
+  void count_unused(std::uint32_t bytes) { sent_ -= bytes; }
 
   // `rate` is the pool's, in bytes a second, or 0 if it need not be busy.
   [[nodiscard]] double weigh(Instant now, double rate);
