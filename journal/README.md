@@ -18,7 +18,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [tokens](tokens.md): Why tokens were wasted, and what stopped that. **Superseded** by [core](core.md).
 - [two-caps](two-caps.md): How a packet pays two full caps at once. **Superseded** by [core](core.md).
 - [fairness](fairness.md): Fair rates for many busy addresses in one group. Not finished.
-- [shards](shards.md): Several owners, packets between two of them, and what shards cost in datagrams.
+- [shards](shards.md): Several owners, packets between two of them, and how 24 shards came to cost what three do.
 - [lag](lag.md): How long a full cap's queues are. **Superseded** by [core](core.md).
 - [rebalancing](rebalancing.md): When a share is worth moving. **Superseded** by [core](core.md).
 - [mass-rejoin](mass-rejoin.md): How an overloaded owner recovers when many servers return. **Superseded** by [core](core.md).

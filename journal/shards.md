@@ -5,7 +5,7 @@
 One thread of one allocator answers every ask. It manages about 220,000 a second, which is the brief's peak, and 2,000 small full caps make over twice that.
 [An earlier attempt](sharding.md) put helper threads behind one thread that kept all sessions, and that thread became the limit. So this time the whole `Owner` is copied.
 
-This page covers the first step: several owners on one thread and under one ballot, in the simulator. Real regions still have one shard.
+The first half of this page covers several owners on one thread and under one ballot, in the simulator. [The second](#24-shards-at-the-cost-of-three) covers what made 24 the default.
 
 ## What is kept for each shard
 
@@ -75,19 +75,75 @@ The brief's peak for 8 s, on 96 servers (seed 610001, one run each, on a busy ma
 Sharing is as good with 24 shards as with one. But there are 197,000 asks a second in every row, so with many shards nearly each ask has a datagram of its own, and its answer another.
 The table leaves out the kernel's time for a datagram, which is more than the owner's for an ask. **A shard, port and session for each thread would spend much of the new threads on datagrams.**
 
-## What follows from that
+## 24 shards at the cost of three
 
-These are plans, and none is measured.
+The unit that moves between machines and threads should be small, and 24 divides evenly among most numbers of both. So shards had to stop costing datagrams.
 
-- Keep shards few, since they are the unit that moves between machines. One for each allocator costs 2.4 times the datagrams.
-- Within a machine, keep one datagram for each server. Give threads the servers, so that reading, checking, decoding and sending run side by side, and let each lock a shard only to apply a batch.
-  If that lock is the limit, put several shards' frames into one datagram.
-- `Agent::next_deadline()` and `tick()` walk all shards, which is part of the servers' cost above.
-- A ceiling's slot is not yet chosen to fall in its group's shard, so its packets may ask two.
-- A run of packets shares one token, which is charged whole if any of them uses it. Between two shards some may be refused, so a receipt should say how many bytes were used.
+### Links
+
+| design | for | against |
+| --- | --- | --- |
+| One ordered stream for each server and thread, with all shards' batches in it (not built) | no sequence number or acknowledgement for each shard | a shard that moves or changes its ballot would have to be cut out of a live stream, and one lost frame stalls all shards |
+| **A stream for each shard, and a `Link` that paces, times and packs them** (`24febbac`) | sessions and their proofs stay as they were, and a shard takes its streams to another thread | about 21 bytes for each frame |
+
+The link has all that is a property of the path: round trip, loss, copies and pacing. Two things stay with the stream.
+The other end's clock, which bounds a token's life, must not come from an earlier run of that node. And "overdue" would make one dead session look like a dead server.
+
+The brief's peak for 8 s on 96 servers, seed 610002, simulated, one run each. CPU times are from a busy machine, on which the same packet code took 2.3 to 3.6 cores, so only large differences count.
+
+| | shards | shortfall | smooth p99 | datagrams a second | their bytes | owners, cores | servers' control, cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| one allocator, no links | 1 | 0.118% | 8.1 ms | 71,000 | 7.9 MB | 0.52 | 1.17 |
+| | 24 | 0.113% | 8.1 ms | 373,000 | 31.8 MB | 1.24 | 2.69 |
+| one allocator, links | 1 | 0.118% | 8.1 ms | 71,000 | 8.1 MB | 0.62 | 1.36 |
+| | 24 | 0.116% | 8.1 ms | 71,000 | 16.4 MB | 1.08 | 1.85 |
+| three allocators, links, and 105,000 asks a second in place of 181,000 | 1 | 0.119% | 8.1 ms | 70,000 | 7.2 MB | 0.48 | 0.94 |
+| | 3 | 0.115% | 8.1 ms | 138,000 | 12.8 MB | 0.72 | 1.21 |
+| | **24** | 0.115% | 8.1 ms | 137,000 | 15.0 MB | 0.76 | 1.12 |
+| the same, with a frame gap of 2 ms in place of 3.4 | 24 | 0.110% | 6.7 ms | 172,000 | 17.8 MB | | |
+| the same, with 1 ms | 24 | 0.105% | 5.6 ms | 220,000 | 21.3 MB | | |
+
+The frame gap is still 35 µs for each server. A shorter one buys delay with datagrams, and was not measured on 1,000 servers, where it would matter most.
+
+### A slow owner never opened
+
+With links alone, an owner whose code is eight times too slow never opened 24 shards for 96 servers, though it opened 8. Each server knocked for all 24 every 10 ms, and repeated all 24 greetings as often.
+Now a silent node is asked for one shard at a time, and for the rest once it answers. The mean rate of a full cap went from 44% to 97%, and the bytes towards the owner from 13.9 MB to 2.3 MB, against 2.5 MB with one shard.
+Knocks and repeats were changed together, so what each gains is not known.
+
+Letting an acknowledgement wait half of its time before it rides on a datagram gained nothing there, and was dropped.
+
+### Ceilings
+
+Slots stand in rows of 24, and a new ceiling takes the next free one in its group's column. It may lie up to 24,000 slots beyond those in use, and after that takes any. That bounds the tables that go by slot.
+Each column has its own cursor, in the snapshot. With one shared cursor, either groups would crowd into one column or a deleted ceiling's slot would be reused at once.
+
+### Packets between two shards, again
+
+The random pairs above counted only misses of 90%, which hid a steady loss. These are the emptiest seconds of five tests of two caps, as rough means of 6 to 20 seeds. Each row adds to the one above.
+
+| | thin flow, two full caps, 40 ms | beside the sender's trains | one cap has room | jumbo packets leave a pool idle | most jumbo packets refused |
+| --- | --- | --- | --- | --- | --- |
+| (one shard) | 94.1 | 96.3 | 97.1 | 95.3 | 96.6 |
+| 24 shards | 92.4 | 91.0 | 94.5 | 95.0 | |
+| A partial ask counts for less while its pool idles, as a joint one does | 92.4 | 91.0 | | 96.0 | |
+| A token of a cap with room lives 100 ms longer | 92.5 | 90.8 | 96.1 | 96.2 | |
+| A full cap's token that ran out is fetched again only when the other has come | 92.4 | 93.8 | 96.1 | 95.5 | |
+| Two full caps in two shards ask for 1.1 times the fair packets | 92.9 | 93.3 | 96.1 | 96.9 | 92.7 |
+| **A token that comes back unused counts as idle time** | 93.0 | 93.3 | 96.7 | 97.4 | 95.4 |
+
+The last row and the last column were measured after thin flows of caps with room got slices in advance, which may explain the gain in the third column.
+
+Letting smooth packets skip the other shard's queue mended the second case (95.7) and broke the fourth (89.3). Dropping a packet whose token ran out gave 92.5 and 92.5.
+
+On new seeds from 32000000, none of 96 `shapes`, 40 `ceilings`, 30 `loads` and 30 `storms` failed, with 24 shards or with one. That is too few to show a small difference.
+
+A run of packets still shares one token, which is charged whole if any of them uses it.
 
 ## Wrong guesses
 
 - That asking the fuller cap first would waste the fewest tokens. It does, but its token lived 30 ms and the second ask took as long. Whole flows of trains stopped.
 - That two pools which refuse independently would starve a shared flow. On short paths they lose 0.1 to 0.2 points more than one pool. A likely reason is that the server draws a packet's priority once for all its caps, so both refuse the same packets.
 - That the first 240 cases showed parity. On new ones the same code had 7 misses against 3.
+- That equal counts of misses meant equal sharing. Two shards were 2 to 5 points worse in the emptiest second, and mostly still above 90%.
+- That the simulator would give ceilings their new slots by itself. Its commands asked for the oldest rules.

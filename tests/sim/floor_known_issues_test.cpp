@@ -112,7 +112,8 @@ TEST(FloorKnownIssue, HugeTrains) {
 TEST(FloorKnownIssue, ACeilingBesideHugeTrains) {
   double least = 1;
   std::set<std::uint64_t> missed;
-  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+  for (const std::uint64_t seed :
+       {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 79}) {
     Sharers region(24, 7s, seed);
     const std::uint32_t group = region.script.add_group("acme", mbps(21));
     region.offer_trains(group, mbps(6), 1500, 172, server_range(0, 12));
