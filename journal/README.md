@@ -19,6 +19,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [two-caps](two-caps.md): How a packet pays two full caps at once. **Superseded** by [core](core.md).
 - [fairness](fairness.md): Fair rates for many busy addresses in one group. Not finished.
 - [shards](shards.md): Several owners, packets between two of them, and how 24 shards came to cost what three do.
+- [shard-ballots](shard-ballots.md): Each shard has its own ballot, and how the shards are spread over the allocators.
 - [lag](lag.md): How long a full cap's queues are. **Superseded** by [core](core.md).
 - [rebalancing](rebalancing.md): When a share is worth moving. **Superseded** by [core](core.md).
 - [mass-rejoin](mass-rejoin.md): How an overloaded owner recovers when many servers return. **Superseded** by [core](core.md).
@@ -29,8 +30,9 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [leases](leases.md): A majority of allocators renews one short lease for each server. **Partly superseded** by [core](core.md).
 - [overload](overload.md): Why lost leases fed a storm of messages, and the limit that each remedy now has.
 - [lease-rules](lease-rules.md): The detailed rules of leases, each with its reason.
-- [owner](owner.md): The owner is elected apart from the Raft leader, and without a disk.
+- [owner](owner.md): The owner is elected apart from the Raft leader, and without a disk. **Partly superseded** by [shard-ballots](shard-ballots.md).
 - [safe-share](safe-share.md): A server without a lease takes cap ÷ N only on proof from its peers.
+- [zones](zones.md): Quorums that tolerate a dead zone, and changing a region's limits in two steps.
 - [outages](outages.md): Restarts and uncapped traffic while allocators have no majority.
 - [outage-proofs](outage-proofs.md): What a server must prove during such an outage.
 - [slow-disks](slow-disks.md): How a restarted replica takes part in leases when disks are slow.

@@ -15,7 +15,8 @@ const Keyring& keys() {
 }
 
 Region region_of(const scenario::Scenario& scenario) {
-  Region region{.min_cap = Rate{1'000'000}, .roster_version = 1};
+  Region region{.roster_version = 1};
+  region.min_cap = Rate{1'000'000};
   for (ServerIndex server = 0; server < scenario.servers; ++server)
     region.servers.push_back({server_id(server)});
   return region;

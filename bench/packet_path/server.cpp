@@ -14,7 +14,7 @@ Server::Server(Instant now, const Traffic& traffic, std::size_t workers)
       coordinator_(now, self_.policer, table_,
                    {.workers = workers, .lanes = {.threaded = true}, .sample_talkers = true}) {
   const Instant start = now - 2s;
-  Region region{.max_servers = kServers};
+  Region region{{.max_servers = kServers}};
   for (std::uint16_t i = 0; i < kServers; ++i) {
     if (i > 0) members_.emplace_back(i, static_cast<Outbox&>(*this));
     region.servers.push_back({.id = server_id(i), .state = ServerState::kActive});

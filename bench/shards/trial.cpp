@@ -175,7 +175,8 @@ struct Allocator {
 
 // Caps run from 2 to 10 Mbps, and most are small.
 Setting draw_setting(const Trial& trial, scenario::Random& random) {
-  Setting setting{.region = {.min_cap = kUnit, .roster_version = 1}, .limits = {GroupLimits{}}};
+  Setting setting{.region = {.roster_version = 1}, .limits = {GroupLimits{}}};
+  setting.region.min_cap = kUnit;
   for (std::uint16_t server = 0; server < trial.servers; ++server)
     setting.region.servers.push_back({server_id(server)});
   for (GroupId group = 1; group <= trial.caps; ++group) {

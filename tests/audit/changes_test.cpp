@@ -61,7 +61,7 @@ TEST(Changes, AnUnansweredChangeAllowsEitherSettingForGood) {
 TEST(Changes, AnOldCapStandsOnlyWhileKOrFewerServersAreReachable) {
   for (const std::uint32_t tolerated_dead : {0U, 1U}) {
     PlantedRun run;
-    run.history.tolerated_dead = tolerated_dead;
+    run.history.tolerances = {{tolerated_dead}};
     run.fault(1s, "partition", "s1-3");
     run.cap_change(2s, run.add_busy_group(), mbps(10));
     std::array<Limiter, 4> servers;

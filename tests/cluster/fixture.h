@@ -18,6 +18,7 @@ class RunningCluster : public testing::Test {
     auto started = Cluster::up({.dir = layout.dir,
                                 .next_hops = {sink.address()},
                                 .tolerated_dead = tolerated_dead,
+                                .zones = zones,
                                 .program = TIDEGATE_PROGRAM});
     ASSERT_TRUE(started.ok()) << started.status();
     cluster = *std::move(started);
@@ -58,7 +59,8 @@ class RunningCluster : public testing::Test {
   }
   [[nodiscard]] Gauges gauges(NodeId node) const { return cluster->report(node).gauges; }
 
-  std::optional<std::uint32_t> tolerated_dead;  // A fixture's constructor may set it.
+  std::optional<std::string> tolerated_dead;  // A fixture's constructor may set these.
+  std::uint16_t zones = 0;
   ScratchDir scratch;
   ClusterLayout layout{scratch.path()};
   Sink sink;

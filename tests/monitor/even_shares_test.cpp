@@ -11,7 +11,7 @@ using testing::Not;
 
 class TooFewServers : public StatusPage {
  protected:
-  TooFewServers() { tolerated_dead = 1; }
+  TooFewServers() { tolerated_dead = "1"; }
 };
 
 TEST_F(TooFewServers, EveryCapIsSaidToBeHeldToEvenShares) {

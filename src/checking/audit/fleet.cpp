@@ -104,24 +104,25 @@ void replay(Network network, const std::vector<Step>& steps, Observe observe) {
   observe(network, Span{from, kAlways.until});
 }
 
-void observe_surely(const Network& network, Span span, std::uint32_t tolerated_dead, Fleet& fleet) {
+void observe_surely(const Network& network, Span span, const History& history, Fleet& fleet) {
   const std::size_t servers = fleet.servers.size();
-  std::size_t prompt = 0;
+  std::vector<bool> prompt(servers);
   for (std::size_t s = 0; s < servers; ++s) {
     if (network.works(s)) fleet.servers[s].running.add(span);
     if (network.reaches_majority(s)) fleet.servers[s].reachable.add(span);
     if (network.reaches_majority_promptly(s)) {
       fleet.servers[s].prompt.add(span);
-      ++prompt;
+      prompt[s] = true;
     }
   }
-  if (prompt <= tolerated_dead) {
+  if (!history.can_vouch(prompt)) {
     fleet.few_prompt.add(span);
   } else if (network.replicas_have_majority()) {
     fleet.floor_owed.add(span);
   }
-  for (std::size_t s = 0; prompt == 0 && s < servers; ++s) {
-    if (network.can_pledge(s) && network.pledges_in_reach(s) + tolerated_dead >= servers)
+  if (std::ranges::count(prompt, true) > 0) return;
+  for (std::size_t s = 0; s < servers; ++s) {
+    if (network.can_pledge(s) && history.can_pledge(network.pledges_in_reach(s)))
       fleet.servers[s].headless.add(span);
   }
 }
@@ -210,7 +211,7 @@ Fleet replay_fleet(const scenario::Scenario& scenario, const History& history) {
   fleet.servers.resize(scenario.servers);
   replay(Network(scenario.servers, scenario.allocators, false), steps_of(history, false, fleet.disturbances),
          [&](const Network& network, Span span) {
-           observe_surely(network, span, history.tolerated_dead, fleet);
+           observe_surely(network, span, history, fleet);
            observe_lapses(network, span, fleet);
          });
   add_disturbances(history, fleet.disturbances);

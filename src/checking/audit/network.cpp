@@ -103,11 +103,11 @@ bool Network::replicas_have_majority() const {
   return count_replicas([&](std::size_t replica) { return reaches_majority_promptly(replica); }) > 0;
 }
 
-std::size_t Network::pledges_in_reach(std::size_t node) const {
-  std::size_t count = 0;
+std::vector<bool> Network::pledges_in_reach(std::size_t node) const {
+  std::vector<bool> pledges(servers_);
   for (std::size_t server = 0; server < servers_; ++server)
-    count += can_pledge(server) && linked_promptly(node, server) ? 1 : 0;
-  return count;
+    pledges[server] = can_pledge(server) && linked_promptly(node, server);
+  return pledges;
 }
 
 }  // namespace tidegate::audit

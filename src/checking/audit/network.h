@@ -38,7 +38,7 @@ class Network {
   [[nodiscard]] bool can_pledge(std::size_t server) const {
     return works(server) && process(server).has_table;
   }
-  [[nodiscard]] std::size_t pledges_in_reach(std::size_t node) const;  // Its own included.
+  [[nodiscard]] std::vector<bool> pledges_in_reach(std::size_t node) const;  // By server, its own included.
 
  private:
   void apply_to_process(const scenario::ResolvedFault& fault, Process& process) const;

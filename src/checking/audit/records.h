@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "audit/tolerance.h"
 #include "base/address.h"
 #include "base/group.h"
 #include "base/node_id.h"
@@ -112,7 +113,8 @@ struct RosterRecord {
 
 // All that happened besides packets. Each list is in the order of its first time.
 struct History {
-  std::uint32_t tolerated_dead = 0;  // K.
+  // Every one that the region has had. Only what they all promise is owed.
+  std::vector<Tolerance> tolerances{{}};
   std::vector<FaultRecord> faults;
   std::vector<ReadyRecord> readies;
   std::vector<ChangeRecord> changes;
@@ -122,6 +124,13 @@ struct History {
 
   // How much longer one packet may take from a server to the sink than another. Zero on one machine.
   Duration path_jitter{};
+
+  [[nodiscard]] bool can_vouch(const std::vector<bool>& servers) const {
+    return std::ranges::all_of(tolerances, [&](Tolerance each) { return each.can_vouch(servers); });
+  }
+  [[nodiscard]] bool can_pledge(const std::vector<bool>& servers) const {
+    return std::ranges::all_of(tolerances, [&](Tolerance each) { return each.can_pledge(servers); });
+  }
 
   // How far apart two packets' times may be that are really the same, if several hosts took them. No verdict
   // allows for it.

@@ -28,7 +28,8 @@ struct ClusterOptions {
   std::string data_ip = "127.0.0.1";   // Where the data ports listen. All other ports are on 127.0.0.1.
   std::uint32_t threads = 1;           // That forward packets in each server.
   Rate min_cap{10'000'000};
-  std::optional<std::uint32_t> tolerated_dead;       // K. By default it follows from `servers`.
+  std::optional<std::string> tolerated_dead;  // K, or "zone". By default it follows from `servers`.
+  std::uint16_t zones = 0;
   std::filesystem::path program = "/proc/self/exe";  // The `tidegate` that keeps the nodes.
 };
 
@@ -47,7 +48,7 @@ struct ClusterManifest {
   };
 
   std::string token;
-  std::uint32_t tolerated_dead = 0;
+  std::uint32_t tolerated_dead = 0;  // In each zone, if a whole one may be dead too.
   std::vector<Allocator> allocators;
   std::vector<Server> servers;
 };

@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <absl/strings/numbers.h>
 #include <fstream>
+
 #include <nlohmann/json.hpp>
 
 #include "base/status.h"
@@ -10,6 +12,7 @@
 #include "daemon/founding.h"
 #include "daemon/region_file.h"
 #include "net/secrets.h"
+#include "scenario/zones.h"
 
 namespace tidegate {
 namespace {
@@ -20,15 +23,23 @@ constexpr const char* kLoopback = "127.0.0.1";
 
 absl::StatusOr<Json> describe_region(const ClusterOptions& options, PortReservations& ports) {
   Json region = {{"data_dir", ClusterLayout{}.disks()}, {"min_cap", to_string(options.min_cap)}};
-  if (options.tolerated_dead) region["tolerated_dead"] = *options.tolerated_dead;
+  if (std::uint32_t count = 0; options.tolerated_dead) {
+    const bool is_number = absl::SimpleAtoi(*options.tolerated_dead, &count);
+    region["tolerated_dead"] = is_number ? Json(count) : Json(*options.tolerated_dead);
+  }
+  const auto describe_node = [&](NodeId id) {
+    Json node = {{"id", to_string(id)}};
+    if (options.zones != 0) node["zone"] = scenario::zone_name(id, options.servers, options.zones);
+    return node;
+  };
   for (std::uint16_t i = 0; i < options.allocators; ++i) {
-    Json node = {{"id", to_string(allocator_id(i))}};
+    Json node = describe_node(allocator_id(i));
     TIDEGATE_ASSIGN(node["control"], ports.reserve(kLoopback));
     TIDEGATE_ASSIGN(node["admin"], ports.reserve(kLoopback));
     region["allocators"].push_back(std::move(node));
   }
   for (std::uint16_t i = 0; i < options.servers; ++i) {
-    Json node = {{"id", to_string(server_id(i))}};
+    Json node = describe_node(server_id(i));
     TIDEGATE_ASSIGN(node["control"], ports.reserve(kLoopback));
     TIDEGATE_ASSIGN(node["data"], ports.reserve(options.data_ip));
     TIDEGATE_ASSIGN(node["health"], ports.reserve(kLoopback));
@@ -39,8 +50,8 @@ absl::StatusOr<Json> describe_region(const ClusterOptions& options, PortReservat
   return region;
 }
 
-Json describe_cluster(const RegionFile& file, const std::string& token) {
-  Json cluster = {{"token", token}, {"tolerated_dead", file.tolerated_dead}};
+Json describe_cluster(const RegionFile& file, const Region& region, const std::string& token) {
+  Json cluster = {{"token", token}, {"tolerated_dead", region.tolerated_dead}};
   const std::string scheme = file.tls_certificate_file.empty() ? "http://" : "https://";
   for (const RegionFile::Allocator& node : file.allocators) {
     cluster["allocators"].push_back(
@@ -79,6 +90,7 @@ std::string encode_options(const ClusterOptions& options) {
                  {"next_hops", options.next_hops},
                  {"data_ip", options.data_ip},
                  {"threads", options.threads},
+                 {"zones", options.zones},
                  {"min_cap", options.min_cap.bits_per_second}};
   if (options.tolerated_dead) fields["tolerated_dead"] = *options.tolerated_dead;
   return fields.dump();
@@ -92,9 +104,9 @@ ClusterOptions decode_options(std::string_view text) {
                          .next_hops = fields.at("next_hops"),
                          .data_ip = fields.at("data_ip"),
                          .threads = fields.at("threads"),
-                         .min_cap = {fields.at("min_cap")}};
-  if (fields.contains("tolerated_dead"))
-    options.tolerated_dead = fields["tolerated_dead"].get<std::uint32_t>();
+                         .min_cap = {fields.at("min_cap")},
+                         .zones = fields.at("zones")};
+  if (fields.contains("tolerated_dead")) options.tolerated_dead = fields["tolerated_dead"].get<std::string>();
   return options;
 }
 
@@ -115,7 +127,8 @@ absl::Status write_region(const RegionFile& file, const std::string& text, const
   TIDEGATE_TRY(write_private_file(file.token_file, token + "\n"));
   for (const NodeId allocator : file.allocator_ids())
     TIDEGATE_TRY(prepare_founding(file, allocator).status());
-  return write_private_file(layout.manifest(), describe_cluster(file, token).dump(2) + "\n");
+  TIDEGATE_ASSIGN(const Region region, founding_region(file));
+  return write_private_file(layout.manifest(), describe_cluster(file, region, token).dump(2) + "\n");
 }
 
 absl::StatusOr<ClusterManifest> read_manifest(const ClusterLayout& layout) {

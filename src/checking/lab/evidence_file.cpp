@@ -83,7 +83,26 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReadyRecord, at, node)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeRecord, event, sent, acknowledged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReadRecord, asked, answered, group, limits, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DoubtRecord, node, from, until)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, tolerated_dead, faults, readies, changes, reads, doubts)
+
+// The lab changes no limit, so it has one tolerance.
+void to_json(nlohmann::json& json, const History& history) {
+  json = {{"tolerated_dead", history.tolerances.front().dead},
+          {"counted_zones", history.tolerances.front().zones},
+          {"faults", history.faults},
+          {"readies", history.readies},
+          {"changes", history.changes},
+          {"reads", history.reads},
+          {"doubts", history.doubts}};
+}
+
+void from_json(const nlohmann::json& json, History& history) {
+  history.tolerances = {{json.at("tolerated_dead"), json.value<std::uint16_t>("counted_zones", 0)}};
+  json.at("faults").get_to(history.faults);
+  json.at("readies").get_to(history.readies);
+  json.at("changes").get_to(history.changes);
+  json.at("reads").get_to(history.reads);
+  json.at("doubts").get_to(history.doubts);
+}
 }  // namespace audit
 
 namespace lab {

@@ -40,12 +40,15 @@ absl::StatusOr<std::unique_ptr<Site>> start_local_site(const scenario::Scenario&
   Site::Access access{.sink_for_each_server = true};
   TIDEGATE_ASSIGN(access.sinks, Sinks::open(Endpoint::loopback(0), scenario.servers));
   ClusterOptions options{.dir = dir, .servers = scenario.servers, .allocators = scenario.allocators};
+  options.zones = scenario.zones;
+  if (scenario.tolerates_zone) options.tolerated_dead = "zone";
   options.min_cap = lowest_cap(scenario, options.min_cap);
   for (std::size_t i = 0; i < access.sinks->size(); ++i)
     options.next_hops.push_back(access.sinks->address(i));
   TIDEGATE_ASSIGN(std::unique_ptr<Cluster> cluster, Cluster::up(options));
   TIDEGATE_ASSIGN(access.api, local_cluster_options(dir));
-  access.tolerated_dead = cluster->manifest().tolerated_dead;
+  access.tolerance = {cluster->manifest().tolerated_dead,
+                      scenario.tolerates_zone ? scenario.zones : std::uint16_t{0}};
   for (const ClusterManifest::Server& server : cluster->manifest().servers) {
     TIDEGATE_ASSIGN(access.servers.emplace_back(), Endpoint::parse(server.data));
   }

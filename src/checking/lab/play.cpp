@@ -52,7 +52,7 @@ Evidence play(const scenario::Scenario& scenario, Site& site, Traffic& traffic, 
   changes.finish();
   if (evidence.costs) evidence.costs->crashes = observer.crashes();
   evidence.history = notebook.history();
-  evidence.history.tolerated_dead = site.access().tolerated_dead;
+  evidence.history.tolerances = {site.access().tolerance};
   notebook.add_complaints(evidence);
   return evidence;
 }

@@ -168,7 +168,12 @@ absl::StatusOr<std::unique_ptr<Site>> open_remote_site(const scenario::Scenario&
   TIDEGATE_ASSIGN(nlohmann::json status, status_once_founded(client));
   if (status["servers"].size() != scenario.servers)
     return invalid("the region's roster has {} servers, not {}", status["servers"].size(), scenario.servers);
-  access.tolerated_dead = status.value("tolerated_dead", 0U);
+  const nlohmann::json& zones = status["counted_zones"];
+  if (!zones.is_null() && (!scenario.tolerates_zone || zones["names"].size() != scenario.zones))
+    return invalid(R"(the scenario needs the region's "zones": {}, and "tolerated_dead": "zone")",
+                   zones["names"].size());
+  access.tolerance = zones.is_null() ? audit::Tolerance{status.value("tolerated_dead", 0U)}
+                                     : audit::Tolerance{zones["tolerated_dead"], scenario.zones};
   return std::make_unique<RemoteSite>(std::move(access), std::move(client), options, scenario.allocators);
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "audit/tolerance.h"
 #include "client/api_client.h"
 #include "cluster/cluster.h"
 #include "lab/sinks.h"
@@ -22,7 +23,7 @@ class Site {
   struct Access {
     std::vector<Endpoint> servers;  // Their data ports, by number.
     ClientOptions api;
-    std::uint32_t tolerated_dead = 0;
+    audit::Tolerance tolerance;
     bool sink_for_each_server = false;  // Sink socket i hears from server i alone.
     std::unique_ptr<Sinks> sinks;       // Null if taps take the packets.
   };

@@ -9,6 +9,7 @@
 #include "csv/groups_file.h"
 #include "scenario/tables.h"
 #include "scenario/words.h"
+#include "scenario/zones.h"
 
 namespace tidegate::scenario {
 namespace {
@@ -52,6 +53,13 @@ Problems read_settings(std::string_view bytes, Scenario& scenario) {
   scenario.allocators = static_cast<std::uint16_t>(number("allocators", 1, kMostAllocators));
   scenario.duration = std::chrono::milliseconds{number("duration_ms", 1, kLongestRun / 1ms)};
   if (json.contains("seed")) scenario.seed = number("seed", 0, std::numeric_limits<std::uint64_t>::max());
+  if (json.contains("zones")) {
+    const std::uint16_t most = std::clamp<std::uint16_t>(scenario.servers, 1, kMostZones);
+    scenario.zones = static_cast<std::uint16_t>(number("zones", 1, most));
+  }
+  scenario.tolerates_zone = json.contains("tolerated_dead");
+  if (scenario.tolerates_zone && (json["tolerated_dead"] != "zone" || scenario.zones < 3))
+    refuse("tolerated_dead", R"("zone", with three zones or more)");
   if (const auto watch = json.find("watch"); watch != json.end()) {
     const bool names = watch->is_array() && std::ranges::all_of(*watch, &nlohmann::json::is_string);
     if (names) watch->get_to(scenario.watched);
@@ -81,6 +89,8 @@ std::string write_settings(const Scenario& scenario) {
                                  {"duration_ms", scenario.duration / 1ms},
                                  {"seed", scenario.seed}};
   if (!scenario.watched.empty()) json["watch"] = scenario.watched;
+  if (scenario.zones != 0) json["zones"] = scenario.zones;
+  if (scenario.tolerates_zone) json["tolerated_dead"] = "zone";
   return json.dump() + "\n";
 }
 

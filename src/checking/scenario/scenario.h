@@ -79,6 +79,8 @@ struct Scenario {
   std::vector<Row> rows;             // Whatever lies past `duration` is not sent.
   std::vector<Event> events;         // Sorted by time.
   std::vector<std::string> watched;  // Groups whose figures a report gives one by one.
+  std::uint16_t zones = 0;
+  bool tolerates_zone = false;
 
   bool operator==(const Scenario&) const = default;
 };

@@ -42,7 +42,8 @@ struct RunArguments {
 const std::map<std::string, Family> kFamilies{{"storms", Family::kStorms},
                                               {"loads", Family::kLoads},
                                               {"ceilings", Family::kCeilings},
-                                              {"shapes", Family::kShapes}};
+                                              {"shapes", Family::kShapes},
+                                              {"zones", Family::kZones}};
 
 struct Schedules {
   std::string family = "storms";
@@ -233,7 +234,8 @@ void add_schedules(CLI::App& command, Schedules& target) {
       .add_option(
           "--family", target.family,
           "storms: many faults. loads: hard traffic, with few faults or none. ceilings: addresses with "
-          "ceilings, through one storm. shapes: plain cases that once missed the floor")
+          "ceilings, through one storm. shapes: plain cases that once missed the floor. zones: storms on "
+          "zones, while the limits change")
       ->capture_default_str()
       ->check(CLI::IsMember(kFamilies));
   command.add_flag("--random-planner", target.random_planner,

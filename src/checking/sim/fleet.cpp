@@ -3,6 +3,9 @@
 
 #include <algorithm>
 #include <utility>
+#include "base/check.h"
+#include "config/state/region_limits.h"
+#include "scenario/zones.h"
 
 namespace tidegate::sim {
 namespace {
@@ -22,11 +25,11 @@ Fleet::Fleet(World& world, const Plan& plan, ServerProcess::Observer server_step
       seated_servers_(plan.scenario.servers),
       seated_allocators_(plan.scenario.allocators),
       shut_(plan.scenario.servers) {
-  world_.history.tolerated_dead = plan.tolerated_dead;
   for (std::uint16_t i = 0; i < plan.scenario.allocators; ++i) {
     seeds_.push_back({allocator_id(i), to_string(allocator_id(i))});
   }
   const Region region = founding_region();
+  world_.history.tolerances = {{region.tolerated_dead, static_cast<std::uint16_t>(region.zones.size())}};
   for (const ReplicaEntry& entry : region.replicas) {
     give_seat(add_allocator({entry.id, entry.id, entry.address}, region));
   }
@@ -38,13 +41,19 @@ Fleet::Fleet(World& world, const Plan& plan, ServerProcess::Observer server_step
 }
 
 Region Fleet::founding_region() const {
-  Region region{.max_servers = plan_.max_servers, .tolerated_dead = plan_.tolerated_dead};
+  Region region{{.max_servers = plan_.max_servers, .tolerated_dead = plan_.tolerated_dead}};
   region.min_cap = lowest_cap(plan_.scenario, region.min_cap);
   for (std::uint16_t i = 0; i < plan_.scenario.servers; ++i) {
-    region.servers.push_back({.id = server_id(i), .address = to_string(server_id(i))});
+    region.servers.push_back(
+        {.id = server_id(i), .address = to_string(server_id(i)), .zone = zone_of(server_id(i))});
   }
+  if (plan_.scenario.tolerates_zone) check(!tolerate_a_zone(region, region), "the scenario has three zones");
   region.replicas = seeds_;
   return region;
+}
+
+std::string Fleet::zone_of(NodeId seat) const {
+  return scenario::zone_name(seat, plan_.scenario.servers, plan_.scenario.zones);
 }
 
 // An address is the node's name, with a mark for each earlier process that had it.

@@ -49,9 +49,11 @@ class Fleet {
   // Faults do not start a server while its seat is shut.
   void shut_seat(NodeId seat, bool shut) { shut_[seat.index] = shut; }
 
+  [[nodiscard]] Region founding_region() const;
+  [[nodiscard]] std::string zone_of(NodeId seat) const;
+
  private:
   [[nodiscard]] Identity new_identity(NodeId name, NodeId seat) const;
-  [[nodiscard]] Region founding_region() const;
   AllocatorProcess& add_allocator(Identity identity, const std::optional<Region>& founding);
   void slow_disks(const scenario::ResolvedFault& fault);
   void resume_paused(const std::vector<NodeId>& seats);

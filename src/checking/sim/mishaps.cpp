@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+#include "config/state/region_limits.h"
 #include "sim/event_player.h"
 
 namespace tidegate::sim {
@@ -25,6 +27,8 @@ void set_nodes(const std::vector<ReplicaEntry>& replicas,
 }  // namespace
 
 void Mishaps::start() {
+  for (const NewLimits& limits : plan_.new_limits)
+    world_.events.call_at(limits.at, [this, &limits] { change_limits(limits); });
   for (const Mishap& mishap : plan_.mishaps) {
     const auto act = [this, &mishap](std::optional<scenario::ResolvedFault> resolved) {
       if (resolved) begin(mishap, resolved->target);
@@ -148,12 +152,38 @@ void Mishaps::change_server(NodeId seat, wire::ServerChange::Step step, Then the
   wire::Command command;
   command.mutable_server()->set_step(step);
   command.mutable_server()->set_index(seat.index);
+  command.mutable_server()->set_zone(fleet_.zone_of(seat));
   if (step == wire::ServerChange::ADD)
     command.mutable_server()->set_address(fleet_.server(seat.index).identity().address);
   admin_.submit(std::move(command), [this, then = std::move(then)](const wire::CommandResult& result) {
     const absl::Status status = to_status(result);
     if (!status.ok()) world_.report({"refused call", status.ToString(), world_.now()});
     then();
+  });
+}
+
+void Mishaps::change_limits(const NewLimits& limits) {
+  ++unfinished_;
+  Region wanted = fleet_.founding_region();
+  wire::Command command;
+  wire::LimitsChange& change = *command.mutable_limits();
+  change.set_min_cap(
+      std::max(kLowestCap.bits_per_second, wanted.min_cap.bits_per_second / limits.min_cap_divisor));
+  change.set_max_servers(limits.max_servers);
+  if (limits.tolerated_dead) {
+    change.set_tolerated_dead(*limits.tolerated_dead);
+    world_.history.tolerances.push_back({*limits.tolerated_dead});
+  } else {
+    change.set_tolerates_zone(true);
+    check(!tolerate_a_zone(wanted, wanted), "the scenario has three zones");
+    world_.history.tolerances.push_back({wanted.tolerated_dead, plan_.scenario.zones});
+  }
+  world_.trace("MISHAP new limits: min_cap {}, max_servers {}, tolerated_dead {}", change.min_cap(),
+               change.max_servers(), limits.tolerated_dead ? std::to_string(*limits.tolerated_dead) : "zone");
+  admin_.submit(std::move(command), [this](const wire::CommandResult& result) {
+    if (const absl::Status status = to_status(result); !status.ok())
+      world_.report({"refused call", status.ToString(), world_.now()});
+    when_region([](const Region& region) { return !region.next_limits; }, [this] { --unfinished_; });
   });
 }
 

@@ -37,6 +37,8 @@ class Mishaps {
   void rejoin_server(NodeId seat);
   void change_server(NodeId seat, wire::ServerChange::Step step, Then then);
 
+  void change_limits(const NewLimits& limits);
+
   void replace_replica(NodeId seat);
   void doubt_all_once_struck(NodeId seat, const std::shared_ptr<Then>& end_doubt);  // Until that is null.
   void change_replicas(const std::function<void(Replicas&)>& edit, const Then& then);

@@ -44,6 +44,14 @@ struct Owed {
   TrueTime from{};
 };
 
+// An operator's change of the region's limits. One that comes before the last is complete replaces it.
+struct NewLimits {
+  TrueTime at{};
+  std::uint32_t min_cap_divisor = 1;  // Of the founding minimum.
+  std::uint32_t max_servers = 0;
+  std::optional<std::uint32_t> tolerated_dead;  // Or else a zone.
+};
+
 // Everything that decides a simulation.
 struct Plan {
   scenario::Scenario scenario;
@@ -53,6 +61,7 @@ struct Plan {
 
   std::uint32_t tolerated_dead = 0;
   std::uint32_t max_servers = Region{}.max_servers;
+  std::vector<NewLimits> new_limits;
   std::optional<std::size_t>
       snapshot_bytes;  // The replicas snapshot this often, and ship pieces of this size.
 

@@ -132,9 +132,32 @@ Plan shapes_plan(std::uint64_t seed) {
   return plan;
 }
 
+Plan zones_plan(std::uint64_t seed) {
+  Plan plan = storms_plan(seed);
+  Random random(seed, 6);
+  scenario::Scenario& scenario = plan.scenario;
+  scenario.zones = static_cast<std::uint16_t>(3 + random.below(std::min(3, scenario.servers - 2)));
+  // Such a storm removes up to half of the servers, which other limits might refuse.
+  const auto drains = [](const Mishap& mishap) {
+    return mishap.kind == Mishap::Kind::kDrainServers || mishap.kind == Mishap::Kind::kDeclareOff;
+  };
+  const bool keeps_all = std::ranges::none_of(plan.mishaps, drains);
+  scenario.tolerates_zone = keeps_all && random.chance(0.5);
+  for (std::uint32_t count = random.below(4); count > 0; --count) {
+    NewLimits& limits = plan.new_limits.emplace_back();
+    const TrueTime fault = scenario.events[random.below(scenario.events.size())].at;
+    limits.at = std::clamp<TrueTime>(fault - 1ms * random.below(3000), 0s, scenario.duration - 5s);
+    limits.min_cap_divisor = one_of(random, {1U, 10U});
+    limits.max_servers = one_of<std::uint32_t>(random, {scenario.servers, 1024});
+    if (!keeps_all || random.chance(0.6)) limits.tolerated_dead = random.below(scenario.servers / 2U);
+  }
+  return plan;
+}
+
 }  // namespace
 
 Plan random_plan(std::uint64_t seed, Family family) {
+  if (family == Family::kZones) return zones_plan(seed);
   if (family == Family::kShapes) return shapes_plan(seed);
   if (family == Family::kCeilings) return ceilings_plan(seed);
   return family == Family::kStorms ? storms_plan(seed) : loads_plan(seed);

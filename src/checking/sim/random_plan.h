@@ -23,6 +23,8 @@ enum class Family : std::uint8_t {
   // Plain cases that once missed the floor, with random numbers. A seed's shape is its remainder by
   // kShapeCount.
   kShapes,
+  // Storms on a region in zones, whose limits change meanwhile. Half begin by tolerating a dead zone.
+  kZones,
 };
 
 // A region, its traffic and its faults. It ends with every fault repaired, unless it says otherwise.

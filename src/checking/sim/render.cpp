@@ -138,6 +138,9 @@ std::string to_string(const Plan& plan) {
       plan.scenario.servers, plan.max_servers, plan.tolerated_dead, plan.scenario.allocators,
       to_seconds(plan.scenario.duration), plan.callers, to_micros(usual.delay), to_micros(usual.jitter),
       usual.loss, usual.duplicates, to_micros(usual.timer_lateness), to_micros(usual.disk_latency));
+  if (plan.scenario.zones != 0)
+    text += fmt::format("{} zones{}\n", plan.scenario.zones,
+                        plan.scenario.tolerates_zone ? ", which count in place of K" : "");
   text += to_string("an allocator", usual.allocator_code) + to_string("a server", usual.server_code);
   for (const scenario::Group& group : plan.scenario.groups) {
     text +=

@@ -4,6 +4,7 @@
 
 #include "audit/terms.h"
 #include "datapath/policer.h"
+#include "lease/server_quorum.h"
 #include "session/service.h"
 
 namespace tidegate::sim {
@@ -60,14 +61,20 @@ bool VersionCheck::is_in_touch(const ServerProcess& server, std::uint64_t versio
          2 * std::ranges::count_if(fleet_.allocators(), could_tell) > std::ssize(fleet_.allocators());
 }
 
-// A version counts once K + 1 servers have held it from one sample to the next, which is time to sync a disk.
+// A version counts once enough servers to vouch have held it from one sample to the next, which is time to
+// sync a disk.
 void VersionCheck::note_spread() {
   if (samples_.size() < 2) return;
   std::vector<std::uint64_t> held;
   std::ranges::transform(samples_[0].applied, samples_[1].applied, std::back_inserter(held),
                          std::ranges::min);
-  std::ranges::sort(held, std::greater{});
-  samples_[0].spread = std::max(samples_[1].spread, held.at(world_.history.tolerated_dead));
+  samples_[0].spread = samples_[1].spread;
+  for (const std::uint64_t version : held) {
+    if (version <= samples_[0].spread) continue;
+    std::vector<bool> holders;
+    for (const std::uint64_t other : held) holders.push_back(other >= version);
+    if (world_.history.can_vouch(holders)) samples_[0].spread = version;
+  }
 }
 
 void VersionCheck::check_caps(AllocatorProcess& replica) {
@@ -175,13 +182,14 @@ void VersionCheck::check(const ServerProcess& server) {
   }
   if (status.lease_state != LeaseState::kHeadless) return;
   if (const std::uint64_t spread = samples_[kHeadlessLag].spread; status.applied_version < spread) {
-    complain(fmt::format("K + 1 servers had version {} over a second ago", spread));
+    complain(fmt::format("enough servers to vouch had version {} over a second ago", spread));
   }
   const Region& region = server.node()->region();
-  const auto ahead = std::ranges::count_if(region.servers, [&](const RosterEntry& entry) {
+  const auto is_ahead = [&](const RosterEntry& entry) {
     return samples_[kHeadlessLag].applied[entry.id.index] > status.applied_version;
-  });
-  if (ahead > region.tolerated_dead) complain(fmt::format("{} servers had a later one a second ago", ahead));
+  };
+  if (lease::are_enough_to_vouch(region, is_ahead))
+    complain("enough servers to vouch had a later one a second ago");
 }
 
 }  // namespace tidegate::sim

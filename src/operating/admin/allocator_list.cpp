@@ -27,6 +27,8 @@ Json describe_allocators(const Region& region, const std::vector<consensus::Memb
                           {"address", entry.address},
                           {"state", leaving ? "leaving" : (active ? "active" : "joining")},
                           {"healthy", member != members.end() && member->healthy}});
+    if (region.replica_zones.contains(entry.id))
+      allocators.back()["zone"] = region.replica_zones.at(entry.id);
   }
   return allocators;
 }

@@ -26,45 +26,53 @@ absl::StatusOr<NodeId> node_in(const Request& request, Role role) {
       fmt::format("id: {} is not a name like {}", excerpt(text), to_string(NodeId{role, 3})));
 }
 
+struct Newcomer {
+  std::string address;
+  std::string zone;
+};
+
 // Resolved here, as no node's loop may wait for DNS.
-absl::StatusOr<std::string> address_in(const Request& request) {
+absl::StatusOr<Newcomer> newcomer_in(const Request& request) {
   TIDEGATE_ASSIGN(const Json body, parse_json_object(request.body));
-  if (body.size() != 1 || !body.contains("address") || !body["address"].is_string()) {
+  if (body.size() != 1 + body.count("zone") || !body.contains("address") || !body["address"].is_string()) {
     return absl::InvalidArgumentError(
-        R"(address: the body must be {"address": "HOST:PORT"}, the node's control port)");
+        R"(address: the body must be {"address": "HOST:PORT"}, the node's control port, and may have a "zone")");
   }
+  if (body.contains("zone") && !body["zone"].is_string())
+    return absl::InvalidArgumentError("zone: must be a string");
   const auto endpoint = Endpoint::resolve_destination(body["address"].get<std::string>());
   if (!endpoint.ok()) return in_context("address", absl::InvalidArgumentError(endpoint.status().message()));
-  return endpoint->to_string();
+  return Newcomer{endpoint->to_string(), body.value("zone", "")};
 }
 
 absl::Status step_server(const NodeLink& link, const Request& request, wire::ServerChange::Step step,
-                         const std::string& address, const Reply& reply) {
+                         const Newcomer& newcomer, const Reply& reply) {
   TIDEGATE_ASSIGN(const NodeId id, node_in(request, Role::kServer));
   TIDEGATE_ASSIGN(wire::Command command, command_for(request));
   command.mutable_server()->set_step(step);
   command.mutable_server()->set_index(id.index);
-  command.mutable_server()->set_address(address);
+  command.mutable_server()->set_address(newcomer.address);
+  command.mutable_server()->set_zone(newcomer.zone);
   save(link, std::move(command), reply);
   return absl::OkStatus();
 }
 
 absl::Status add_server(const NodeLink& link, const Request& request, const Reply& reply) {
-  TIDEGATE_ASSIGN(const std::string address, address_in(request));
-  return step_server(link, request, wire::ServerChange::ADD, address, reply);
+  TIDEGATE_ASSIGN(const Newcomer newcomer, newcomer_in(request));
+  return step_server(link, request, wire::ServerChange::ADD, newcomer, reply);
 }
 
 absl::Status drain_server(const NodeLink& link, const Request& request, const Reply& reply) {
-  return step_server(link, request, wire::ServerChange::DRAIN, "", reply);
+  return step_server(link, request, wire::ServerChange::DRAIN, {}, reply);
 }
 
 absl::Status cordon_server(const NodeLink& link, const Request& request, const Reply& reply) {
   TIDEGATE_TRY(check_no_body(request));
-  return step_server(link, request, wire::ServerChange::CORDON, "", reply);
+  return step_server(link, request, wire::ServerChange::CORDON, {}, reply);
 }
 
 absl::Status uncordon_server(const NodeLink& link, const Request& request, const Reply& reply) {
-  return step_server(link, request, wire::ServerChange::UNCORDON, "", reply);
+  return step_server(link, request, wire::ServerChange::UNCORDON, {}, reply);
 }
 
 // A server that runs on, uncounted, would add its share to everyone's cap. One that is heard is surely
@@ -85,7 +93,7 @@ absl::Status remove_server(const NodeLink& link, const Request& request, const R
   TIDEGATE_ASSIGN(const wire::Command stamp, command_for(request));
   link.read(reply, [=](Instant now, AllocatorNode& node) {
     absl::Status status = check_silent(node.status(now), id);
-    if (status.ok()) status = step_server(link, request, wire::ServerChange::MARK_STOPPED, "", reply);
+    if (status.ok()) status = step_server(link, request, wire::ServerChange::MARK_STOPPED, {}, reply);
     if (!status.ok()) refuse(link, stamp, status, reply);
   });
   return absl::OkStatus();
@@ -146,9 +154,9 @@ absl::Status check_reach(Instant now, const AllocatorNode& node, const std::vect
 // Whether a replica may go, given those that would remain.
 using MayLeave = std::function<absl::Status(NodeId leaver, const std::vector<NodeId>& remaining)>;
 
-absl::Status plan_replicas(Instant now, const AllocatorNode& node, NodeId id, const std::string& address,
+absl::Status plan_replicas(Instant now, const AllocatorNode& node, NodeId id, const Newcomer& newcomer,
                            const MayLeave& may_leave, wire::ReplicaChange& change) {
-  TIDEGATE_ASSIGN(const std::vector<ReplicaEntry> next, replicas_with(node.region(), id, address));
+  TIDEGATE_ASSIGN(const std::vector<ReplicaEntry> next, replicas_with(node.region(), id, newcomer.address));
   std::vector<NodeId> ids(next.size());
   std::ranges::transform(next, ids.begin(), &ReplicaEntry::id);
   if (const absl::Status safe = node.check_replica_change(now, ids); !safe.ok()) {
@@ -160,27 +168,30 @@ absl::Status plan_replicas(Instant now, const AllocatorNode& node, NodeId id, co
   }
   fill(*change.mutable_replicas(), node.region().replicas);
   fill(*change.mutable_next_replicas(), next);
+  for (wire::NodeSpec& spec : *change.mutable_next_replicas()) {
+    if (spec.index() == id.index) spec.set_zone(newcomer.zone);
+  }
   change.set_if_region_version(node.config().region_version());
   return absl::OkStatus();
 }
 
 // Answers once the change has begun. The leader completes it when the newcomer has caught up.
-absl::Status change_replicas(const NodeLink& link, const Request& request, const std::string& address,
+absl::Status change_replicas(const NodeLink& link, const Request& request, const Newcomer& newcomer,
                              const MayLeave& may_leave, const Reply& reply) {
   TIDEGATE_ASSIGN(const NodeId id, node_in(request, Role::kAllocator));
   TIDEGATE_ASSIGN(const wire::Command stamp, command_for(request));
   link.read(reply, [=](Instant now, AllocatorNode& node) {
     wire::Command command = stamp;
     const absl::Status planned =
-        plan_replicas(now, node, id, address, may_leave, *command.mutable_replicas());
+        plan_replicas(now, node, id, newcomer, may_leave, *command.mutable_replicas());
     planned.ok() ? save(link, std::move(command), reply) : refuse(link, stamp, planned, reply);
   });
   return absl::OkStatus();
 }
 
 absl::Status add_allocator(const NodeLink& link, const Request& request, const Reply& reply) {
-  TIDEGATE_ASSIGN(const std::string address, address_in(request));
-  return change_replicas(link, request, address, nullptr, reply);
+  TIDEGATE_ASSIGN(const Newcomer newcomer, newcomer_in(request));
+  return change_replicas(link, request, newcomer, nullptr, reply);
 }
 
 absl::Status remove_allocator(const RemovalCheck& check, const NodeLink& link, const Request& request,
@@ -189,7 +200,7 @@ absl::Status remove_allocator(const RemovalCheck& check, const NodeLink& link, c
   const MayLeave may_leave = [check, powered_off](NodeId leaver, const std::vector<NodeId>& remaining) {
     return check(leaver, remaining, powered_off);
   };
-  return change_replicas(link, request, "", may_leave, reply);
+  return change_replicas(link, request, {}, may_leave, reply);
 }
 
 }  // namespace

@@ -20,4 +20,6 @@ void add_status_routes(http::Router& router, const NodeLink& link, HostProblems 
 [[nodiscard]] wire::GroupSpec spec_of(const GroupDefinition& group);
 [[nodiscard]] GroupDefinition definition_of(const Group& group);
 
+void add_limits_routes(http::Router& router, const NodeLink& link);
+
 }  // namespace tidegate::admin

@@ -9,6 +9,7 @@
 #include "admin/routes.h"
 #include "base/status.h"
 #include "config/state/machine.h"
+#include "config/state/region_limits.h"
 #include "consensus/replica.h"
 #include "node/allocator_node.h"
 #include "node/fleet_health.h"
@@ -65,12 +66,30 @@ std::string_view lease_name(const FleetStatus& fleet, const FleetServer& server)
   return may_be_well_unheard(fleet, server.id) ? "unknown" : "silent";
 }
 
+// Such as "3 servers", or "2 servers in each of 2 zones".
+std::string vouchers_needed(const RegionLimits& limits, std::string_view noun) {
+  const std::string zones = fmt::format(" in each of {} zones", limits.zones.size() / 2 + 1);
+  return fmt::format("{} {}{}", limits.tolerated_dead + 1, noun, limits.zones.empty() ? "" : zones);
+}
+
 std::string even_shares_problem(const Overview& overview) {
+  std::vector<std::string> needed;
+  for (const RegionLimits& limits : overview.region.obeyed_limits())
+    needed.push_back(vouchers_needed(limits, "servers"));
   return fmt::format(
       "every cap is held to even shares, so each server forwards at most 1/{} of it; that ends when {} "
-      "servers have a lease (now {})",
-      overview.region.servers.size(), overview.region.tolerated_dead + 1,
+      "have a lease (now {})",
+      overview.region.servers.size(), fmt::join(needed, " and "),
       std::ranges::count_if(overview.fleet.servers, &FleetServer::leased));
+}
+
+Json describe_limits(const RegionLimits& limits) {
+  const bool by_zone = !limits.zones.empty();
+  return {{"min_cap", limits.min_cap.bits_per_second},
+          {"max_servers", limits.max_servers},
+          {"tolerated_dead", by_zone ? Json("zone") : Json(limits.tolerated_dead)},
+          {"counted_zones",
+           by_zone ? Json{{"names", limits.zones}, {"tolerated_dead", limits.tolerated_dead}} : Json()}};
 }
 
 Json describe_servers(const Overview& overview) {
@@ -87,6 +106,7 @@ Json describe_servers(const Overview& overview) {
                        {"override_s", server.override.left / 1s},
                        {"applied_version", server.applied_version},
                        {"last_heard_ms", millis_or_null(server.last_heard)}});
+    if (!entry.zone.empty()) servers.back()["zone"] = entry.zone;
   }
   return servers;
 }
@@ -128,10 +148,10 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   const std::size_t staying = std::ranges::count_if(overview.region.servers, [](const RosterEntry& server) {
     return server.state != ServerState::kLeaving;
   });
-  if (!allocators.empty() && staying <= overview.region.tolerated_dead) {
-    problems.push_back(
-        fmt::format("the region needs {} or more servers that are not leaving, and has {}; add one",
-                    overview.region.tolerated_dead + 1, staying));
+  if (!allocators.empty() && !do_enough_stay(overview.region, overview.region.coming_limits())) {
+    problems.push_back(fmt::format("the region needs {} that are not leaving, and has {}; add one",
+                                   vouchers_needed(overview.region.coming_limits(), "or more servers"),
+                                   staying));
   }
   const auto has_state = [&servers](std::string_view state) {
     return std::ranges::any_of(servers, [&](const Json& server) { return server["state"] == state; });
@@ -171,6 +191,10 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   name_those(servers, "unknown, as they are not heard by " + self, is_unknown);
   name_those(servers, "without a lease",
              [&](const Json& node) { return node["lease"] != "leased" && !is_unknown(node); });
+  if (overview.region.next_limits) {
+    name_those(servers, "the change of limits waits until these have a lease, or are removed",
+               [](const Json& node) { return node["lease"] != "leased"; });
+  }
   name_any(servers, "silent while joining or draining; start them, or remove them with --powered-off",
            [&](const Json& node) {
              return (node["state"] == "joining" || node["state"] == "draining") && node["lease"] == "silent";
@@ -195,21 +219,22 @@ Json describe(const Overview& overview) {
   for (Json& allocator : allocators) add_shards(overview.fleet, allocator);
   const Json servers = describe_servers(overview);
   const std::vector<std::string> problems = problems_of(overview, allocators, servers);
-  return {{"healthy", problems.empty()},
-          {"problems", problems},
-          {"replica", to_string(overview.fleet.self)},
-          {"leader", name_or_null(overview.fleet.leader)},
-          {"slice_owner", name_or_null(overview.fleet.owner)},
-          {"shards", overview.fleet.shards.count},
-          {"version", overview.fleet.version},
-          {"groups", overview.groups},
-          {"members", overview.members},
-          {"min_cap", overview.region.min_cap.bits_per_second},
-          {"max_servers", overview.region.max_servers},
-          {"tolerated_dead", overview.region.tolerated_dead},
-          {"even_shares", is_held_to_even_shares(overview.fleet, overview.region)},
-          {"allocators", allocators},
-          {"servers", servers}};
+  Json status = {{"healthy", problems.empty()},
+                 {"problems", problems},
+                 {"replica", to_string(overview.fleet.self)},
+                 {"leader", name_or_null(overview.fleet.leader)},
+                 {"slice_owner", name_or_null(overview.fleet.owner)},
+                 {"shards", overview.fleet.shards.count},
+                 {"version", overview.fleet.version},
+                 {"groups", overview.groups},
+                 {"members", overview.members},
+                 {"even_shares", is_held_to_even_shares(overview.fleet, overview.region)},
+                 {"allocators", allocators},
+                 {"servers", servers}};
+  status.update(describe_limits(overview.region));
+  status["next_limits"] =
+      overview.region.next_limits ? describe_limits(*overview.region.next_limits) : Json();
+  return status;
 }
 
 absl::Status get_status(const HostProblems& host_problems, const NodeLink& link, const Request& /*request*/,

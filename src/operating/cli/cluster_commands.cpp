@@ -13,6 +13,7 @@
 #include "cluster/keeper.h"
 #include "cluster/layout.h"
 #include "daemon/region_file.h"
+#include "scenario/zones.h"
 
 namespace tidegate {
 namespace {
@@ -42,8 +43,13 @@ void add_up(CLI::App& parent) {
       ->capture_default_str();
   command.add_option("--min-cap", arguments->min_cap, "The lowest cap that a group may have")
       ->capture_default_str();
-  command.add_option("--tolerated-dead", options.tolerated_dead,
-                     "How many dead servers leave the rest their even share when the allocators are lost");
+  command
+      .add_option("--tolerated-dead", options.tolerated_dead,
+                  "How many dead servers leave the rest their even share when the allocators are lost")
+      ->type_name("COUNT|zone");
+  command
+      .add_option("--zones", options.zones, "Deal the servers into so many runs, and the allocators in turn")
+      ->check(CLI::Range(std::uint16_t{1}, scenario::kMostZones));
   command.add_option("--data-ip", options.data_ip, "Where the data ports listen")->capture_default_str();
   on_run(command, [arguments]() -> absl::Status {
     ClusterOptions& chosen = arguments->options;

@@ -34,17 +34,6 @@ absl::StatusOr<bool> read_flag(const Json& value) {
   return value.get<bool>();
 }
 
-absl::StatusOr<Rate> read_cap(const Json& value) {
-  if (value.is_string()) return parse_cap(value.get_ref<const std::string&>());
-  if (value.is_number_unsigned()) return parse_cap(value.dump());
-  if (value.is_number_float()) {  // Such as 2e8.
-    const auto number = value.get<double>();
-    if (number >= 0 && number < 0x1p53 && std::trunc(number) == number)
-      return Rate{static_cast<std::uint64_t>(number)};
-  }
-  return wrong_type(R"(a whole number of bits a second, a rate such as "200Mbps" or "unlimited")", value);
-}
-
 absl::StatusOr<std::vector<Prefix>> read_members(const Json& value) {
   if (!value.is_array()) return wrong_type("a list of addresses and prefixes", value);
   std::vector<Prefix> members;
@@ -178,6 +167,17 @@ class BodyGuard {
 };
 
 }  // namespace
+
+absl::StatusOr<Rate> read_cap(const Json& value) {
+  if (value.is_string()) return parse_cap(value.get_ref<const std::string&>());
+  if (value.is_number_unsigned()) return parse_cap(value.dump());
+  if (value.is_number_float()) {  // Such as 2e8.
+    const auto number = value.get<double>();
+    if (number >= 0 && number < 0x1p53 && std::trunc(number) == number)
+      return Rate{static_cast<std::uint64_t>(number)};
+  }
+  return wrong_type(R"(a whole number of bits a second, a rate such as "200Mbps" or "unlimited")", value);
+}
 
 absl::StatusOr<Json> parse_json_object(std::string_view text) {
   BodyGuard guard;

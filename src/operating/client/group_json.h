@@ -16,6 +16,9 @@ using Json = nlohmann::ordered_json;
 // fields are refused before they can cost memory or hide a value.
 [[nodiscard]] absl::StatusOr<Json> parse_json_object(std::string_view text);
 
+// From bits a second, or from text with a unit.
+[[nodiscard]] absl::StatusOr<Rate> read_cap(const Json& value);
+
 // One line. Bytes that are not UTF-8 are replaced.
 [[nodiscard]] std::string to_text(const Json& json);
 

@@ -37,6 +37,7 @@ struct Arguments {
   std::string node;
   std::string old_node;
   std::string address;
+  std::string zone;
   bool powered_off = false;
   bool wait = false;
   double idle_s = 2;
@@ -105,7 +106,8 @@ class FleetChange {
       saved = send(removing(old_id));
     }
     left_to_do_ = alive ? "remove " + to_string(old_id)
-                        : fmt::format("add {} {}", to_string(new_id), arguments_.address);
+                        : fmt::format("add {} {}{}", to_string(new_id), arguments_.address,
+                                      arguments_.zone.empty() ? "" : " --zone " + arguments_.zone);
     try {
       see_through(alive ? new_id : old_id, or_fail(std::move(saved)), alive ? kActive : kRemoved);
     } catch (const CLI::RuntimeError&) {
@@ -120,7 +122,9 @@ class FleetChange {
 
  private:
   [[nodiscard]] http::Request adding(NodeId id) const {
-    return {.method = "PUT", .path = path_of(id), .body = to_text({{"address", arguments_.address}})};
+    Json body = {{"address", arguments_.address}};
+    if (!arguments_.zone.empty()) body["zone"] = arguments_.zone;
+    return {.method = "PUT", .path = path_of(id), .body = to_text(body)};
   }
 
   [[nodiscard]] http::Request removing(NodeId id) const {
@@ -283,11 +287,7 @@ class FleetChange {
 };
 
 void add_common_options(CLI::App& command, Arguments& arguments) {
-  command
-      .add_option("--wait-timeout", arguments.wait_s,
-                  "Exit with code 4 if it is not complete by then (default 60)")
-      ->type_name("SECONDS")
-      ->check(CLI::Range(0.0, 86400.0).description(""));
+  add_wait_timeout(command, arguments.wait_s);
   arguments.target = add_target_options(command);
 }
 
@@ -304,6 +304,7 @@ void add_add(CLI::App& fleet) {
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("node", arguments->node, "Its name, such as s96 or a3")->required();
   command.add_option("address", arguments->address, "Its control port")->type_name("HOST:PORT")->required();
+  command.add_option("--zone", arguments->zone, "Its failure domain");
   add_common_options(command, *arguments);
   command.callback([arguments] { FleetChange(*arguments).add(node_named(arguments->node)); });
 }
@@ -352,6 +353,7 @@ void add_replace(CLI::App& fleet) {
   command.add_option("address", arguments->address, "The new one's control port")
       ->type_name("HOST:PORT")
       ->required();
+  command.add_option("--zone", arguments->zone, "The new one's failure domain");
   add_powered_off(command, *arguments);
   add_common_options(command, *arguments);
   command.callback([arguments] {
@@ -363,12 +365,15 @@ void add_replace(CLI::App& fleet) {
 
 void add_fleet_commands(CLI::App& app) {
   CLI::App& fleet =
-      *app.add_subcommand("fleet", "Add, cordon, drain, remove and replace nodes")->require_subcommand(1);
+      *app.add_subcommand("fleet",
+                          "Add, cordon, drain, remove and replace nodes, and set their zones and limits")
+           ->require_subcommand(1);
   add_add(fleet);
   add_cordon(fleet);
   add_uncordon(fleet);
   add_remove(fleet);
   add_replace(fleet);
+  add_limits_commands(fleet);
 }
 
 }  // namespace tidegate::commands

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "commands/families.h"
@@ -80,6 +81,30 @@ std::string describe_servers(const Json& servers, bool all) {
   return align_columns(rows) + fmt::format("The other {} are leased and ready; --all lists them.\n", hidden);
 }
 
+// Empty unless zones are named.
+std::string describe_zones(const Json& status) {
+  struct Zone {
+    int servers = 0;
+    int ready = 0;
+    std::vector<std::string> allocators;
+  };
+  std::map<std::string, Zone> zones;
+  for (const Json& server : status.at("servers")) {
+    Zone& zone = zones[server.value("zone", "")];
+    ++zone.servers;
+    zone.ready += server.at("ready") == true ? 1 : 0;
+  }
+  for (const Json& allocator : status.at("allocators"))
+    zones[allocator.value("zone", "")].allocators.push_back(cell(allocator.at("id")));
+  if (zones.size() == zones.count("")) return "";
+  TextTable rows{{"ZONE", "SERVERS", "READY", "ALLOCATORS"}};
+  for (const auto& [name, zone] : zones) {
+    rows.push_back({name.empty() ? "(none)" : printable(name), std::to_string(zone.servers),
+                    std::to_string(zone.ready), fmt::format("{}", fmt::join(zone.allocators, " "))});
+  }
+  return align_columns(rows) + "\n";
+}
+
 std::string counted(const Json& count, std::string_view noun) {
   return fmt::format("{} {}{}", cell(count), noun, count == 1 ? "" : "s");
 }
@@ -93,7 +118,7 @@ void print_status(const Json& status, bool all) {
   const auto on_trial = [](const Json& server) { return server.value("override", "") == "trial"; };
   if (std::ranges::any_of(status.at("servers"), on_trial))
     print("On trial: a server without a lease forwards everything.\n");
-  print(fmt::format("\n{}\n{}", align_columns(allocator_rows(status)),
+  print(fmt::format("\n{}\n{}{}", align_columns(allocator_rows(status)), describe_zones(status),
                     describe_servers(status.at("servers"), all)));
   if (all) print("\n" + align_columns(thread_rows(status)));
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/region.h"
+#include "lease/server_quorum.h"
 
 namespace tidegate::lease {
 
@@ -27,16 +28,24 @@ class Roster {
   [[nodiscard]] bool contains(NodeId node) const { return state_of(node).has_value(); }
   [[nodiscard]] bool is_active(NodeId node) const { return state_of(node) == ServerState::kActive; }
 
-  // K + 1 and N - K. Any two such sets share a server, and no server vouches and pledges at once.
-  [[nodiscard]] std::size_t vouches_needed() const { return tolerated_dead_ + 1; }
-  [[nodiscard]] std::size_t pledges_needed() const {
-    return servers_.size() > tolerated_dead_ ? servers_.size() - tolerated_dead_ : 1;
-  }
+  [[nodiscard]] std::uint64_t limits_version() const { return limits_version_; }
+
+  // With nothing counted yet.
+  [[nodiscard]] const ServerQuorum& vouches() const { return vouches_; }
+  [[nodiscard]] const ServerQuorum& pledges() const { return pledges_; }
+
+  // The zones of which one may be dead, or else the whole roster. So many more may be dead in each.
+  [[nodiscard]] const std::vector<std::vector<NodeId>>& groups() const { return groups_; }
+  [[nodiscard]] std::size_t tolerated_dead() const { return tolerated_dead_; }
 
  private:
   std::vector<NodeId> servers_;
   std::vector<std::optional<ServerState>> states_;
   std::uint64_t version_ = 0;
+  std::uint64_t limits_version_ = 0;
+  ServerQuorum vouches_;
+  ServerQuorum pledges_;
+  std::vector<std::vector<NodeId>> groups_;
   std::size_t tolerated_dead_ = 0;
 };
 

@@ -29,9 +29,14 @@ inline constexpr double kAlonePart = 0.05;
   return static_cast<Share>(even_share(region) * kDefaultPart);
 }
 
-// The most that the alone rate is of any cap.
+// The most that the alone rate is of any cap. While the limits change, a server goes by the lower...
 [[nodiscard]] inline Share alone_share(const Region& region) {
-  return to_share(kAlonePart / region.max_servers);
+  return to_share(kAlonePart / std::max(region.max_servers, region.coming_limits().max_servers));
+}
+
+// ...and an owner keeps back the higher.
+[[nodiscard]] inline Share kept_alone_share(const Region& region) {
+  return to_share(kAlonePart / std::min(region.max_servers, region.coming_limits().max_servers));
 }
 
 }  // namespace tidegate

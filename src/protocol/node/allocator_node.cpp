@@ -183,11 +183,11 @@ class AllocatorNode::Parts {
 
   void keep_roster(Instant now) {
     next_roster_check = now + kRosterCheckGap;
-    const auto step = roster_keeper.next_step(now, lease);
-    if (!step) return;
     wire::Command command;
+    if (const auto step = roster_keeper.next_limits_step(now, lease)) *command.mutable_limits() = *step;
+    if (const auto step = roster_keeper.next_step(now, lease)) *command.mutable_server() = *step;
+    if (command.body_case() == wire::Command::BODY_NOT_SET) return;
     command.set_actor(to_string(id));
-    *command.mutable_server() = *step;
     roster_step_in_flight = true;
     // A step that failed is still due at the next check.
     submit(now, command, [this](Instant, const auto&) { roster_step_in_flight = false; });
@@ -368,7 +368,7 @@ void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
     done(now, absl::UnavailableError("this allocator has not yet seen the last change of the fleet"));
   } else if (command.has_replicas() && now < parts_->replicas_settle) {
     parts_->held_changes.emplace_back(command, std::move(done));
-  } else if (command.has_server() || command.has_replicas()) {
+  } else if (command.has_server() || command.has_replicas() || command.has_limits() || command.has_zone()) {
     // These never wait for the servers, so that an operator can drain one that holds up the rest.
     parts_->submit(now, command, std::move(done));
   } else {

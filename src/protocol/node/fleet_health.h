@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lease/server_quorum.h"
 #include "node/status.h"
 
 // What `tidegate status` and the status page both conclude from one replica's view of the fleet.
@@ -14,11 +15,15 @@ namespace tidegate {
   return !fleet.owner || (self != fleet.replicas.end() && std::ranges::count(self->missed, server) > 0);
 }
 
-// A slice above the even share needs vouches from K + 1 leased servers. With fewer, those that are left keep
+// A slice above the even share needs vouches from enough leased servers. With fewer, those that are left keep
 // their leases, but each forwards at most cap / N.
 [[nodiscard]] inline bool is_held_to_even_shares(const FleetStatus& fleet, const Region& region) {
-  const std::size_t leased = std::ranges::count_if(fleet.servers, &FleetServer::leased);
-  return leased > 0 && leased <= region.tolerated_dead &&
+  const auto is_leased = [&](const RosterEntry& entry) {
+    const auto server = std::ranges::lower_bound(fleet.servers, entry.id, {}, &FleetServer::id);
+    return server != fleet.servers.end() && server->id == entry.id && server->leased;
+  };
+  return std::ranges::any_of(fleet.servers, &FleetServer::leased) &&
+         !lease::are_enough_to_vouch(region, is_leased) &&
          std::ranges::none_of(fleet.servers, &FleetServer::vouched);
 }
 

@@ -8,10 +8,11 @@ namespace tidegate {
 
 void LadderKeeper::set_region(Instant now, const Region& region) {
   ladder_.even = even_share(region);
-  ladder_.alone = alone_share(region);
-  ladder_.min_cap = region.min_cap;
+  alone_ = alone_share(region);
+  ladder_.min_cap = std::min(region.min_cap, region.coming_limits().min_cap);
   for (ShardId shard = 0; shard < owners_.size(); ++shard) {
     owners_[shard].even = std::min(owners_[shard].even, ladder_.even);
+    owners_[shard].alone = std::min(owners_[shard].alone, alone_);
     // A lower default is safe at once. A higher one must come from the owner.
     if (gates_.default_slice(shard) > default_slice(region))
       gates_.set_default_slice(now, shard, default_slice(region), now);
@@ -33,6 +34,7 @@ void LadderKeeper::meet_owner(Instant now, ShardId shard) {
   // An earlier owner may have given that part to others, and this one would confirm it.
   gates_.forfeit_lapsed(now, shard);
   owners_[shard].even = ladder_.even;
+  owners_[shard].alone = alone_;
   update(now);
 }
 
@@ -65,6 +67,7 @@ void LadderKeeper::update(Instant now) {
   const auto has_confirmed = [&](const OwnersView& owner) { return owner.short_lease == terms_.short_lease; };
   if (std::ranges::all_of(owners_, has_confirmed)) ladder_.short_lease_until = terms_.short_lease_until;
   ladder_.grace_share = std::ranges::min(owners_, {}, &OwnersView::even).even;
+  ladder_.alone = std::ranges::min(owners_, {}, &OwnersView::alone).alone;
   ladder_.vouched_until = terms_.vouched_until;
   ladder_.headless_until = terms_.headless_until;
   gates_.set_ladder(now, leaving_ ? Ladder{} : ladder_);

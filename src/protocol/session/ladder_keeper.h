@@ -39,6 +39,7 @@ class LadderKeeper {
   struct OwnersView {
     std::uint64_t short_lease = 0;  // The last that it has confirmed.
     Share even = 0;                 // No more than the even share by its roster.
+    Share alone = 0;                // No more than it keeps back for this server.
     bool has_welcomed = false;      // Under `held_lease_`. An earlier owner's welcome counts too.
   };
 
@@ -49,6 +50,7 @@ class LadderKeeper {
   std::vector<OwnersView> owners_;  // By shard.
   LeaseTerms terms_;
   Ladder ladder_;
+  Share alone_ = 0;               // By the newest limits.
   std::uint64_t held_lease_ = 0;  // The lease under which the slices were granted.
   bool leaving_ = false;
 };

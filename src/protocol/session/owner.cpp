@@ -27,7 +27,7 @@ Owner::Owner(Instant now, const OwnerLease& owner_lease, Shard shard, const Regi
   frame_gap = frame_gap_of(region);
   terms.even = even_share(region);
   terms.default_slice = default_slice(region);
-  terms.alone = alone_share(region);
+  terms.alone = kept_alone_share(region);
   terms.overdrafts_from = now + kOverdraftLength + kOverdraftPause;
   for (const RosterEntry& entry : region.servers) add_to_roster(entry.id.index);
 }
@@ -64,6 +64,7 @@ bool Owner::follow_roster(Instant now, const Region& region) {
   roster_version_ = region.roster_version;
   frame_gap = frame_gap_of(region);
   terms.even = std::max(terms.even, even_share(region));
+  terms.alone = std::max(terms.alone, kept_alone_share(region));
   for (const ServerIndex server : leavers) {
     accounts_.for_each(now, [&](Account& account) { account.dismiss(now, server); });
     std::erase(roster, server);

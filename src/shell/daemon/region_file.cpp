@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "config/state/fleet.h"
+#include "config/state/region_limits.h"
 #include "net/endpoint.h"
 #include "net/fd.h"
 
@@ -61,6 +62,15 @@ class Fields {
     return value;
   }
 
+  std::string zone() const {
+    std::string name = text("zone", "");
+    if (const std::optional<Refusal> refusal = check_zone_name(name))
+      refuse("zone", "it " + refusal->message);
+    return name;
+  }
+
+  bool has_text(const char* name) const { return object_.contains(name) && object_[name].is_string(); }
+
   NodeId id(Role role, std::set<NodeId>& taken) const {
     const std::optional<NodeId> id = parse_node_id(text("id"));
     if (!id || id->role != role) refuse("id", "it must be a name such as " + to_string(NodeId{role, 0}));
@@ -92,6 +102,7 @@ RegionFile::Server read_attached_server(const json& entry, const Fields& node, N
   RegionFile::Server server{.id = id, .control = node.text("control"), .health = node.text("health")};
   server.threads = node.number("threads", 0, 1, RegionFile::kMostAttachedThreads);
   server.attach = read_devices(node, "attach");
+  server.zone = node.zone();
   if (server.attach.empty()) node.refuse("attach", "at least one device is needed");
   if (!entry.contains("xdp")) return server;
   server.xdp = read_devices(node, "xdp");
@@ -107,8 +118,9 @@ void read_nodes(const Fields& top, RegionFile& file) {
   std::set<NodeId> taken;
   for (const json& entry : top.get("allocators", json::value_t::array, "a list")) {
     const Fields node(entry, fmt::format("allocators[{}]: ", file.allocators.size()),
-                      {"id", "control", "admin"});
-    file.allocators.push_back({node.id(Role::kAllocator, taken), node.text("control"), node.text("admin")});
+                      {"id", "control", "admin", "zone"});
+    file.allocators.push_back(
+        {node.id(Role::kAllocator, taken), node.text("control"), node.text("admin"), node.zone()});
   }
   if (file.allocators.empty()) top.refuse("allocators", "at least one is needed");
 
@@ -118,7 +130,7 @@ void read_nodes(const Fields& top, RegionFile& file) {
   for (const json& entry : top.get("servers", json::value_t::array, "a list")) {
     const Fields node(entry, fmt::format("servers[{}]: ", file.servers.size()),
                       {"id", "control", "data", "health", "next_hop", "ingress_next_hop", "threads",
-                       "inner_mtu", "attach", "xdp"});
+                       "inner_mtu", "attach", "xdp", "zone"});
     if (entry.contains("attach")) {
       file.servers.push_back(read_attached_server(entry, node, node.id(Role::kServer, taken)));
       continue;
@@ -130,6 +142,7 @@ void read_nodes(const Fields& top, RegionFile& file) {
                             node.text("ingress_next_hop", top.text("ingress_next_hop", "")),
                             node.number("threads", common_threads, 1, kMaxThreads),
                             node.number("inner_mtu", common_mtu, kLeastInnerMtu, UINT16_MAX)});
+    file.servers.back().zone = node.zone();
   }
   if (file.servers.empty()) top.refuse("servers", "at least one is needed");
 }
@@ -144,15 +157,19 @@ void read_limits(const Fields& top, RegionFile& file) {
   const std::size_t servers = file.servers.size();
   file.max_servers =
       top.number("max_servers", std::max<std::size_t>(Region{}.max_servers, servers), servers, kMaxNodeIndex);
+  file.tolerates_zone = top.has_text("tolerated_dead");
+  if (file.tolerates_zone && top.text("tolerated_dead") != "zone")
+    top.refuse("tolerated_dead", R"(it must be a whole number, or "zone")");
+  if (file.tolerates_zone) return;
   // The file of a node that joins need not list every server. A founder's is checked against its roster.
   file.tolerated_dead =
       top.number("tolerated_dead", default_tolerated_dead(servers), 0, file.max_servers - 1);
 }
 
-std::map<std::string, std::string> fixed_limits(const auto& region) {
+std::map<std::string, std::string> limits_as_text(const auto& region, std::string tolerance) {
   return {{"min_cap", to_string(region.min_cap)},
           {"max_servers", std::to_string(region.max_servers)},
-          {"tolerated_dead", std::to_string(region.tolerated_dead)}};
+          {"tolerated_dead", std::move(tolerance)}};
 }
 
 RegionFile read_file(const json& document, const std::filesystem::path& folder) {
@@ -172,7 +189,8 @@ RegionFile read_file(const json& document, const std::filesystem::path& folder) 
   file.trial = top.flag("trial");
   read_nodes(top, file);
   read_limits(top, file);
-  file.stated_limits = fixed_limits(file);
+  file.stated_limits =
+      limits_as_text(file, file.tolerates_zone ? "zone" : std::to_string(file.tolerated_dead));
   std::erase_if(file.stated_limits, [&](const auto& limit) { return !document.contains(limit.first); });
   return file;
 }
@@ -251,25 +269,30 @@ absl::StatusOr<RegionFile> load_region_file(const std::filesystem::path& path) {
 
 std::vector<std::string> ignored_limits(const std::map<std::string, std::string>& stated,
                                         const Region& region) {
-  const auto in_force = fixed_limits(region);
+  const auto in_force = limits_as_text(region, tolerance_of(region));
   std::vector<std::string> warnings;
   for (const auto& [name, value] : stated) {
     if (value == in_force.at(name)) continue;
     warnings.push_back(fmt::format(
-        "ignoring {} {} in the configuration file: it was fixed at {} when the region was created", name,
-        value, in_force.at(name)));
+        "ignoring {} {} in the configuration file: the region has {}, which `tidegate fleet limits` changes",
+        name, value, in_force.at(name)));
   }
   return warnings;
 }
 
 absl::StatusOr<Region> founding_region(const RegionFile& file) {
-  Region region{
-      .min_cap = file.min_cap, .max_servers = file.max_servers, .tolerated_dead = file.tolerated_dead};
+  Region region{{file.min_cap, file.max_servers, file.tolerated_dead}};
   TIDEGATE_TRY(add_resolved(file.servers, region.servers));
   TIDEGATE_TRY(add_resolved(file.allocators, region.replicas));
   for (const RegionFile::Server& server : file.servers) TIDEGATE_TRY(check_next_hops(server));
-  if (const std::optional<Refusal> refusal = check_new_region(region))
-    return absl::InvalidArgumentError(refusal->field + ": " + refusal->message);
+  for (const RegionFile::Server& server : file.servers)
+    std::ranges::lower_bound(region.servers, server.id, {}, &RosterEntry::id)->zone = server.zone;
+  for (const RegionFile::Allocator& allocator : file.allocators) {
+    if (!allocator.zone.empty()) region.replica_zones[allocator.id] = allocator.zone;
+  }
+  std::optional<Refusal> refusal = file.tolerates_zone ? tolerate_a_zone(region, region) : std::nullopt;
+  if (!refusal) refusal = check_new_region(region);
+  if (refusal) return absl::InvalidArgumentError(refusal->field + ": " + refusal->message);
   return region;
 }
 

@@ -24,6 +24,7 @@ struct RegionFile {
     NodeId id;
     std::string control;
     std::string admin;
+    std::string zone;
   };
   struct Server {
     NodeId id;
@@ -39,6 +40,7 @@ struct RegionFile {
     std::uint32_t inner_mtu = kSafeInnerMtu;  // What offloaded TCP is cut to.
     // The devices that face the members, on an attached server. It then has no `data` and no next hop.
     std::vector<std::string> attach;
+    std::string zone;
 
     // The devices between which it forwards in the driver, for a fraction of the CPU (journal/xdp.md). None
     // by default, as those packets miss the firewall, NAT and queues. Set it on a machine that has none of
@@ -64,6 +66,7 @@ struct RegionFile {
   Rate min_cap;
   std::uint32_t max_servers = 0;
   std::uint32_t tolerated_dead = 0;
+  bool tolerates_zone = false;                       // In place of that.
   std::map<std::string, std::string> stated_limits;  // Those of the three that the file gives, by name.
 
   std::vector<Allocator> allocators;

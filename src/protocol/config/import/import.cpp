@@ -88,7 +88,7 @@ ImportPreview preview_rows(const ConfigView& current, const std::vector<ImportRo
     const std::string& name = rows[row].name;
     auto refusal =
         first_rows.at(name) == row
-            ? preview_row(rows[row], befores[row], current.region.min_cap, claim, size, preview)
+            ? preview_row(rows[row], befores[row], current.region.lowest_allowed_cap(), claim, size, preview)
             : Refusal{.field = "name", .message = "an earlier row has the same name", .group = name};
     if (refusal) preview.faults.push_back({row, *std::move(refusal)});
   }

@@ -10,6 +10,7 @@
 
 #include "base/excerpt.h"
 #include "base/units.h"
+#include "config/state/region_limits.h"
 
 namespace tidegate {
 namespace {
@@ -45,6 +46,35 @@ std::vector<ReplicaEntry> to_replicas(const NodeSpecs& specs) {
 const RosterEntry* find_server(const Region& region, NodeId id) {
   const auto found = std::ranges::lower_bound(region.servers, id, {}, &RosterEntry::id);
   return found != region.servers.end() && found->id == id ? &*found : nullptr;
+}
+
+void note_zones(const NodeSpecs& replicas, Region& region) {
+  for (const wire::NodeSpec& node : replicas) {
+    if (!node.zone().empty()) region.replica_zones[node_id(Role::kAllocator, node.index())] = node.zone();
+  }
+}
+
+bool has_replica(const Region& region, NodeId id) {
+  return std::ranges::count(region.replicas, id, &ReplicaEntry::id) > 0 ||
+         std::ranges::count(region.next_replicas, id, &ReplicaEntry::id) > 0;
+}
+
+void write_limits(const RegionLimits& limits, wire::RegionSpec& spec) {
+  spec.set_min_cap(limits.min_cap.bits_per_second);
+  spec.set_max_servers(limits.max_servers);
+  spec.set_tolerated_dead(limits.tolerated_dead);
+  spec.mutable_zones()->Assign(limits.zones.begin(), limits.zones.end());
+}
+
+RegionLimits to_limits(const wire::RegionSpec& spec) {
+  return {{spec.min_cap()},
+          spec.max_servers(),
+          spec.tolerated_dead(),
+          {spec.zones().begin(), spec.zones().end()}};
+}
+
+bool counts_zones(const Region& region) {
+  return !region.zones.empty() || !region.coming_limits().zones.empty();
 }
 
 std::string names_of(const std::vector<ReplicaEntry>& replicas) {
@@ -93,7 +123,11 @@ std::optional<Refusal> take_step(const wire::ServerChange& change, Region& regio
     return Refusal{.code = code, .message = fmt::format("{} {}", to_string(id), cause)};
   };
   if (change.step() == wire::ServerChange::ADD) {
-    region.servers.insert(server, {id, change.address(), ServerState::kJoining});
+    if (change.zone().empty() && counts_zones(region))
+      return Refusal{.field = "zone", .message = "a server needs one while tolerated_dead is `zone`"};
+    region.servers.insert(
+        server,
+        {.id = id, .address = change.address(), .state = ServerState::kJoining, .zone = change.zone()});
     ++region.roster_version;
     return std::nullopt;
   }
@@ -126,17 +160,20 @@ std::optional<Refusal> take_step(const wire::ServerChange& change, Region& regio
 }
 
 // A server that has begun to leave cannot come back, and stays in the roster until check_region() lets it go.
-std::optional<Refusal> check_enough_stay(const Region& before, const Region& after) {
-  const auto staying = [](const Region& region) -> std::size_t {
-    return std::ranges::count_if(
-        region.servers, [](const RosterEntry& server) { return server.state != ServerState::kLeaving; });
+// It goes by the coming limits, as a change to lower ones may have to wait for the removal of dead servers.
+std::optional<Refusal> check_enough_stay(const wire::ServerChange& change, const Region& before,
+                                         const Region& after) {
+  const auto is_staying = [&](const Region& region) {
+    return std::ranges::any_of(region.servers, [&](const RosterEntry& server) {
+      return server.id.index == change.index() && server.state != ServerState::kLeaving;
+    });
   };
-  if (staying(after) >= staying(before) || staying(after) > after.tolerated_dead) return std::nullopt;
-  return Refusal{
-      .code = absl::StatusCode::kAborted,
-      .message = fmt::format(
-          "a region keeps at least one server more than the {} that may be dead; add another first",
-          after.tolerated_dead)};
+  const RegionLimits& limits = after.coming_limits();
+  if (!is_staying(before) || is_staying(after) || do_enough_stay(after, limits)) return std::nullopt;
+  return Refusal{.code = absl::StatusCode::kAborted,
+                 .message = fmt::format(
+                     "{} at least one server more than the {} that may be dead; add another first",
+                     limits.zones.empty() ? "a region keeps" : "most zones keep", limits.tolerated_dead)};
 }
 
 const char* step_name(wire::ServerChange::Step step) {
@@ -159,32 +196,40 @@ std::optional<Refusal> adopt(Region next, std::string summary, Fleet& fleet, Eff
 
 wire::RegionSpec to_spec(const Region& region) {
   wire::RegionSpec spec;
-  spec.set_min_cap(region.min_cap.bits_per_second);
-  spec.set_max_servers(region.max_servers);
-  spec.set_tolerated_dead(region.tolerated_dead);
+  write_limits(region, spec);
+  if (region.next_limits) write_limits(*region.next_limits, *spec.mutable_next_limits());
+  spec.set_limits_version(region.limits_version);
   spec.set_roster_version(region.roster_version);
   for (const RosterEntry& server : region.servers) {
     wire::NodeSpec& node = add_node(server, *spec.mutable_servers());
     node.set_state(static_cast<std::uint32_t>(server.state));
     node.set_stopped(server.stopped);
     node.set_cordoned(server.cordoned);
+    node.set_zone(server.zone);
   }
-  for (const ReplicaEntry& replica : region.replicas) add_node(replica, *spec.mutable_replicas());
-  for (const ReplicaEntry& replica : region.next_replicas) add_node(replica, *spec.mutable_next_replicas());
+  const auto add_replica = [&region](const ReplicaEntry& replica, NodeSpecs& specs) {
+    wire::NodeSpec& node = add_node(replica, specs);
+    if (region.replica_zones.contains(replica.id)) node.set_zone(region.replica_zones.at(replica.id));
+  };
+  for (const ReplicaEntry& replica : region.replicas) add_replica(replica, *spec.mutable_replicas());
+  for (const ReplicaEntry& replica : region.next_replicas)
+    add_replica(replica, *spec.mutable_next_replicas());
   return spec;
 }
 
 Region to_region(const wire::RegionSpec& spec) {
-  Region region{.min_cap = {spec.min_cap()},
-                .max_servers = spec.max_servers(),
-                .tolerated_dead = spec.tolerated_dead(),
+  Region region{.limits_version = spec.limits_version(),
                 .roster_version = spec.roster_version(),
                 .replicas = to_replicas(spec.replicas()),
                 .next_replicas = to_replicas(spec.next_replicas())};
+  static_cast<RegionLimits&>(region) = to_limits(spec);
+  if (spec.has_next_limits()) region.next_limits = to_limits(spec.next_limits());
+  note_zones(spec.replicas(), region);
+  note_zones(spec.next_replicas(), region);
   for (const wire::NodeSpec& node : spec.servers()) {
     const std::uint32_t state = std::min(node.state(), static_cast<std::uint32_t>(ServerState::kLeaving));
     region.servers.push_back({node_id(Role::kServer, node.index()), node.address(),
-                              static_cast<ServerState>(state), node.stopped(), node.cordoned()});
+                              static_cast<ServerState>(state), node.stopped(), node.cordoned(), node.zone()});
   }
   std::ranges::sort(region.servers, {}, &RosterEntry::id);
   return region;
@@ -212,26 +257,18 @@ Region apply_region_delta(const Region& before, const wire::RegionSpec& delta) {
 }
 
 std::optional<Refusal> check_region(const Region& region) {
-  if (region.min_cap < kLowestCap || region.min_cap > kHighestCap) {
-    return Refusal{
-        .field = "min_cap",
-        .message = fmt::format("must be from {} to {}", to_string(kLowestCap), to_string(kHighestCap))};
-  }
-  if (region.max_servers == 0 || region.max_servers > kMaxNodeIndex) {
-    return Refusal{.field = "max_servers", .message = fmt::format("must be from 1 to {}", kMaxNodeIndex)};
-  }
   absl::btree_map<std::string, NodeId> owners;
   if (auto refusal = check_nodes(region.replicas, owners)) return refusal;
   if (auto refusal = check_nodes(region.next_replicas, owners)) return refusal;
   if (auto refusal = check_nodes(region.servers, owners)) return refusal;
-  if (region.servers.size() > region.max_servers) {
-    return Refusal{absl::StatusCode::kResourceExhausted, "servers",
-                   fmt::format("this region was created for at most {} servers", region.max_servers)};
+  for (const RegionLimits& limits : region.obeyed_limits()) {
+    if (auto refusal = check_limits(region, limits)) return refusal;
   }
-  if (region.tolerated_dead > 0 && region.servers.size() <= region.tolerated_dead) {
-    return Refusal{
-        absl::StatusCode::kAborted, "servers",
-        fmt::format("the roster must keep more servers than the {} that may be dead", region.tolerated_dead)};
+  for (const RosterEntry& server : region.servers) {
+    if (auto refusal = check_zone_name(server.zone)) return refusal;
+  }
+  for (const auto& [replica, zone] : region.replica_zones) {
+    if (auto refusal = check_zone_name(zone)) return refusal;
   }
   if (region.replicas.empty() ||
       std::max(region.replicas.size(), region.next_replicas.size()) > kMaxReplicas) {
@@ -260,7 +297,7 @@ std::optional<Refusal> Fleet::change(const wire::ServerChange& change, Effects& 
   Region next = region;
   if (auto refusal = take_step(change, next)) return refusal;
   if (effects.rules != wire::FIRST_RULES) {
-    if (auto refusal = check_enough_stay(region, next)) return refusal;
+    if (auto refusal = check_enough_stay(change, region, next)) return refusal;
     if (auto refusal = change.step() == wire::ServerChange::ADD ? check_new_region(next) : std::nullopt)
       return refusal;
   }
@@ -278,8 +315,51 @@ std::optional<Refusal> Fleet::change(const wire::ReplicaChange& change, Effects&
   if (!finishes && next.replicas != region.replicas) {
     return Refusal{absl::StatusCode::kAborted, "replicas", "the allocators have changed in the meantime"};
   }
+  note_zones(change.next_replicas(), next);
+  std::erase_if(next.replica_zones, [&](const auto& zone) { return !has_replica(next, zone.first); });
   std::string summary = "allocators " + names_of(next.replicas);
   if (!next.next_replicas.empty()) summary += " changing to " + names_of(next.next_replicas);
+  return adopt(std::move(next), std::move(summary), *this, effects);
+}
+
+std::optional<Refusal> Fleet::change(const wire::ZoneChange& change, Effects& effects) {
+  if (change.zone().empty()) return Refusal{.field = "zone", .message = "it needs a name"};
+  const auto not_found = [](NodeId id) {
+    return Refusal{absl::StatusCode::kNotFound, "nodes", to_string(id) + " is not in the region"};
+  };
+  Region next = region;
+  for (const std::uint32_t index : change.servers()) {
+    const NodeId id = node_id(Role::kServer, index);
+    const auto server = std::ranges::lower_bound(next.servers, id, {}, &RosterEntry::id);
+    if (server == next.servers.end() || server->id != id) return not_found(id);
+    // Nodes that disagreed on it would count quorums that need not meet.
+    if (std::exchange(server->zone, change.zone()) != change.zone() && counts_zones(region)) {
+      return Refusal{
+          absl::StatusCode::kAborted, "nodes",
+          to_string(id) +
+              " cannot change its zone while tolerated_dead is `zone`; remove it and add it again"};
+    }
+  }
+  for (const std::uint32_t index : change.replicas()) {
+    const NodeId id = node_id(Role::kAllocator, index);
+    if (!has_replica(next, id)) return not_found(id);
+    next.replica_zones[id] = change.zone();
+  }
+  return adopt(std::move(next),
+               fmt::format("{} servers and {} allocators placed in zone {}", change.servers_size(),
+                           change.replicas_size(), change.zone()),
+               *this, effects);
+}
+
+std::optional<Refusal> Fleet::change(const wire::LimitsChange& change, const Catalog& groups,
+                                     Effects& effects) {
+  if (auto refusal = check_version(change, version)) return refusal;
+  Region next = region;
+  if (auto refusal = change_limits(change, groups, next)) return refusal;
+  const RegionLimits& limits = next.coming_limits();
+  std::string summary = fmt::format("limits {}: min_cap {}, max_servers {}, tolerated_dead {}",
+                                    next.next_limits ? "changing to" : "in force", to_string(limits.min_cap),
+                                    limits.max_servers, tolerance_of(limits));
   return adopt(std::move(next), std::move(summary), *this, effects);
 }
 

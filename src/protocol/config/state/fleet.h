@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/region.h"
+#include "config/state/catalog.h"
 #include "config/state/effects.h"
 #include "config/state/refusal.h"
 #include "wire/config.pb.h"
@@ -30,6 +31,9 @@ struct Fleet {
   [[nodiscard]] std::optional<Refusal> create(const wire::RegionSpec& spec, Effects& effects);
   [[nodiscard]] std::optional<Refusal> change(const wire::ServerChange& change, Effects& effects);
   [[nodiscard]] std::optional<Refusal> change(const wire::ReplicaChange& change, Effects& effects);
+  [[nodiscard]] std::optional<Refusal> change(const wire::ZoneChange& change, Effects& effects);
+  [[nodiscard]] std::optional<Refusal> change(const wire::LimitsChange& change, const Catalog& groups,
+                                              Effects& effects);
 };
 
 }  // namespace tidegate

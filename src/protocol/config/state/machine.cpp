@@ -67,7 +67,7 @@ wire::CommandResult overtaken() {
 }
 
 ChangePlanner planner_for(const ConfigState& state) {
-  return state.customers.planner(state.fleet.region.min_cap, state.version + 1);
+  return state.customers.planner(state.fleet.region.lowest_allowed_cap(), state.version + 1);
 }
 
 // All the work that grows with the command, freeing it included.
@@ -104,6 +104,13 @@ std::optional<Refusal> dispatch(const wire::Command& command, ChangePlan plan, C
       return state.fleet.change(command.server(), effects);
     case wire::Command::kReplicas:
       return state.fleet.change(command.replicas(), effects);
+    case wire::Command::kZone:
+      return state.fleet.change(command.zone(), effects);
+    case wire::Command::kLimits:
+      if (Rate{command.limits().min_cap()} > state.fleet.region.lowest_allowed_cap() &&
+          state.customers.stage_progress().stage != 0)
+        return Refusal{absl::StatusCode::kAborted, "min_cap", "it cannot rise during an import"};
+      return state.fleet.change(command.limits(), state.customers.live(), effects);
     case wire::Command::kGroups:
       return state.customers.change(std::move(plan), effects);
     case wire::Command::kStage:

@@ -17,7 +17,7 @@ void Collector::roster_changed() {
   answered_.resize(pledges_.size(), kLongAgo);
   waiting_.clear();
   next_poll_ = kLongAgo;
-  tally_ = Tally(context_.roster.pledges_needed());
+  tally_ = context_.roster.pledges();
 }
 
 void Collector::version_changed(Instant now) {

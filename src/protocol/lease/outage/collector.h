@@ -9,7 +9,7 @@
 #include "lease/sender.h"
 #include "lease/server/server_context.h"
 #include "lease/server/version_gate.h"
-#include "lease/tally.h"
+#include "lease/server_quorum.h"
 #include "lease/timing.h"
 
 namespace tidegate::lease {
@@ -42,7 +42,7 @@ class Collector {
   std::vector<VersionGate> pledges_;  // By server.
   std::vector<Instant> answered_;  // Likewise: when the last poll that it answered was sent, plus any rest.
   std::uint64_t newest_version_ = 0;  // Among the pledges.
-  Tally tally_;
+  ServerQuorum tally_;
   std::uint64_t spell_ = 0;                         // See wire::Reminder.
   absl::btree_map<NodeId, std::uint64_t> waiting_;  // The stamps of askers that were told "not yet".
   Peak wanted_length_{3 * kPledgeGap};

@@ -20,19 +20,31 @@ constexpr Duration kAging = kPledgeGap * 3 / 2;
 // Where nearly every pledge is needed, nearly every poll loses one.
 constexpr Duration kLostPoll = kPledgeGap;
 
-}  // namespace
-
-// There are more candidates than servers that may be dead. Those of one window lie far apart in the roster,
-// because neighbours tend to fail together.
-void ProofSeeker::roster_changed() {
-  const std::vector<NodeId>& servers = context_.roster.servers();
-  const std::size_t count =
-      std::min(servers.size(), std::max(kMinCandidates, context_.roster.vouches_needed() + kWindow));
+// Those of one window lie far apart in the roster, because neighbours tend to fail together.
+std::vector<NodeId> spread_out(const std::vector<NodeId>& servers, std::size_t count) {
+  count = std::min(count, servers.size());
   const std::size_t windows = (count + kWindow - 1) / kWindow;
-  candidates_.clear();
+  std::vector<NodeId> picked;
   for (std::size_t window = 0; window < windows; ++window) {
     for (std::size_t i = window; i < count; i += windows)
-      candidates_.push_back(servers[i * servers.size() / count]);
+      picked.push_back(servers[i * servers.size() / count]);
+  }
+  return picked;
+}
+
+}  // namespace
+
+// There are more candidates than servers that may be dead, and the zones take turns.
+void ProofSeeker::roster_changed() {
+  const Roster& roster = context_.roster;
+  const std::size_t count = std::max(kMinCandidates, roster.tolerated_dead() + 1 + kWindow);
+  std::vector<std::vector<NodeId>> picked;
+  for (const std::vector<NodeId>& group : roster.groups()) picked.push_back(spread_out(group, count));
+  candidates_.clear();
+  for (std::size_t turn = 0; turn < count; ++turn) {
+    for (const std::vector<NodeId>& group : picked) {
+      if (turn < group.size()) candidates_.push_back(group[turn]);
+    }
   }
   proof_ = {};
   favourite_.reset();

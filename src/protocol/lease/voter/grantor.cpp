@@ -50,7 +50,7 @@ Duration lateness(Instant now, const ServerRecord& record, std::uint64_t stamp) 
 
 void Grantor::roster_changed() {
   records_.resize(std::max(records_.size(), roster_.index_limit()));
-  vouches_ = Tally(roster_.vouches_needed());
+  vouches_ = roster_.vouches();
 }
 
 void Grantor::clock_stopped() {
@@ -198,7 +198,8 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
     record.best_stamp = heartbeat.stamp();
     record.best_stamp_heard = now;
   }
-  if (fresh && open_ && roster_.is_active(from))
+  // By limits that this replica has yet to hear of, its count might be too low.
+  if (fresh && open_ && roster_.is_active(from) && heartbeat.limits_version() <= roster_.limits_version())
     add_vouch(now, from.index, holds_until(*echoed, heartbeat.vouch_us()));
   counts ? count(now, record, heartbeat) : uncount(now, record, heartbeat);
 

@@ -12,8 +12,8 @@
 #include "lease/outage/override.h"
 #include "lease/roster.h"
 #include "lease/sender.h"
+#include "lease/server_quorum.h"
 #include "lease/stamper.h"
-#include "lease/tally.h"
 #include "lease/terms.h"
 #include "lease/timing.h"
 #include "lease/voter/promises.h"
@@ -175,7 +175,7 @@ class Grantor {
   // By server. It never shrinks: a server that leaves and returns must not look silent for longer than it
   // was.
   std::vector<ServerRecord> records_;
-  Tally vouches_;
+  ServerQuorum vouches_;
 
   Promises promises_;
 };

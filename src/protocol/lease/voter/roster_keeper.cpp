@@ -5,15 +5,28 @@
 #include "lease/timing.h"
 
 namespace tidegate {
+namespace {
+
+bool may_be_forwarding(const RosterEntry& server) {
+  return server.state != ServerState::kJoining && !server.stopped;
+}
+
+bool has_applied(Instant now, const lease::ServerRecord& record, std::uint64_t version) {
+  return record.is_leased(now) && record.version >= version && !record.outage_on_disk;
+}
+
+}  // namespace
 
 void RosterKeeper::set_region(Instant now, const Region& region, std::uint64_t region_version) {
-  tolerated_dead_ = region.tolerated_dead;
+  if (region.limits_version != region_.limits_version) {
+    limits_since_version_ = region_version;
+    obeying_.clear();
+    limits_due_ = kNever;
+  }
+  region_ = region;
   region_version_ = region_version;
-  servers_ = region.servers;
-  incumbents_.clear();
   absl::btree_map<NodeId, Mover> movers;
   for (const RosterEntry& entry : region.servers) {
-    if (entry.state != ServerState::kJoining && !entry.stopped) incumbents_.push_back(entry.id);
     if (entry.state == ServerState::kActive) continue;
     const auto known = movers_.find(entry.id);
     movers[entry.id] = known != movers_.end() && known->second.entry == entry
@@ -37,6 +50,21 @@ std::optional<wire::ServerChange> RosterKeeper::next_step(Instant now, const Lea
   return change;
 }
 
+std::optional<wire::LimitsChange> RosterKeeper::next_limits_step(Instant now, const LeaseService& leases) {
+  if (!region_.next_limits) return std::nullopt;
+  bool all_obey = true;
+  for (const RosterEntry& server : region_.servers) {
+    if (has_applied(now, leases.record(server.id), limits_since_version_)) obeying_.insert(server.id);
+    all_obey &= !may_be_forwarding(server) || obeying_.contains(server.id);
+  }
+  limits_due_ = all_obey ? std::min(limits_due_, now + lease::kSettleTime) : kNever;
+  if (now < limits_due_) return std::nullopt;
+  wire::LimitsChange change;
+  change.set_finish(true);
+  change.set_if_region_version(region_version_);
+  return change;
+}
+
 std::optional<wire::ServerChange::Step> RosterKeeper::step_for(Instant now, const LeaseService& leases,
                                                                Mover& mover) const {
   if (mover.entry.state == ServerState::kJoining) {
@@ -46,8 +74,8 @@ std::optional<wire::ServerChange::Step> RosterKeeper::step_for(Instant now, cons
     return now >= mover.due ? std::optional(wire::ServerChange::ADMIT) : std::nullopt;
   }
   if (mover.entry.stopped) {
-    if (tolerated_dead_ > 0 && servers_.size() <= tolerated_dead_ + 1)
-      return std::nullopt;  // It would be refused.
+    const std::size_t dead = std::max(region_.tolerated_dead, region_.coming_limits().tolerated_dead);
+    if (dead > 0 && region_.servers.size() <= dead + 1) return std::nullopt;  // It would be refused.
     const bool waits =
         now < mover.due || (now < mover.due + lease::kSettleTime && a_lease_is_ending(now, leases));
     return waits ? std::nullopt : std::optional(wire::ServerChange::REMOVE);
@@ -59,7 +87,7 @@ std::optional<wire::ServerChange::Step> RosterKeeper::step_for(Instant now, cons
 
 // A removal then takes a new ballot, whose owner would have to sit out that lease and its grace.
 bool RosterKeeper::a_lease_is_ending(Instant now, const LeaseService& leases) const {
-  return std::ranges::any_of(servers_, [&](const RosterEntry& entry) {
+  return std::ranges::any_of(region_.servers, [&](const RosterEntry& entry) {
     const Duration silence = now - leases.record(entry.id).counted;
     return silence < at_least(kLeaseLength + kGraceLength) &&
            (silence > lease::kLately || entry.state == ServerState::kLeaving);
@@ -67,11 +95,13 @@ bool RosterKeeper::a_lease_is_ending(Instant now, const LeaseService& leases) co
 }
 
 bool RosterKeeper::fleet_has_applied(Instant now, const LeaseService& leases, std::uint64_t version) const {
-  const std::size_t applied = std::ranges::count_if(incumbents_, [&](NodeId server) {
-    const lease::ServerRecord record = leases.record(server);
-    return record.is_leased(now) && record.version >= version && !record.outage_on_disk;
-  });
-  return applied >= std::min<std::size_t>(tolerated_dead_ + 1, incumbents_.size());
+  const auto counts = [&](const RosterEntry& server) {
+    return may_be_forwarding(server) && has_applied(now, leases.record(server.id), version);
+  };
+  const auto is_awaited = [&](const RosterEntry& server) {
+    return may_be_forwarding(server) && !counts(server);
+  };
+  return lease::are_enough_to_vouch(region_, counts) || std::ranges::none_of(region_.servers, is_awaited);
 }
 
 }  // namespace tidegate

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <cstdint>
 #include <optional>
@@ -11,21 +12,25 @@
 
 namespace tidegate {
 
-// Takes joining and leaving servers through the steps that follow an operator's command. It runs on the
-// leader, and a new leader starts every wait afresh.
+// Takes joining and leaving servers, and new limits, through the steps that follow an operator's command. It
+// runs on the leader, and a new leader starts every wait afresh.
 //
 // A newcomer is admitted once no server can still be using the larger even share of the smaller roster.
-// That takes K + 1 leased servers on the new roster, which leaves too few to pledge under the old one, and
-// then time for the others' leases and pledges to end. A leaver is removed only well after it has stopped,
-// because the even share rises when it goes.
+// That takes enough leased servers on the new roster to vouch, which leaves too few to pledge under the old
+// one, and then time for the others' leases and pledges to end. A leaver is removed only well after it has
+// stopped, because the even share rises when it goes.
+//
+// The old limits end only once every server that may be forwarding has obeyed the new ones too, as one that
+// is cut off keeps the alone rate of its limits for good.
 class RosterKeeper {
  public:
   // `region_version` is the configuration version at which `region` came about.
   void set_region(Instant now, const Region& region, std::uint64_t region_version);
   void forget() { *this = {}; }
 
-  [[nodiscard]] bool has_work() const { return !movers_.empty(); }
+  [[nodiscard]] bool has_work() const { return !movers_.empty() || region_.next_limits; }
   [[nodiscard]] std::optional<wire::ServerChange> next_step(Instant now, const LeaseService& leases);
+  [[nodiscard]] std::optional<wire::LimitsChange> next_limits_step(Instant now, const LeaseService& leases);
 
  private:
   struct Mover {
@@ -39,11 +44,13 @@ class RosterKeeper {
   [[nodiscard]] std::optional<wire::ServerChange::Step> step_for(Instant now, const LeaseService& leases,
                                                                  Mover& mover) const;
 
-  std::vector<RosterEntry> servers_;
-  std::vector<NodeId> incumbents_;  // The servers that may be forwarding.
-  std::uint32_t tolerated_dead_ = 0;
+  Region region_;
   std::uint64_t region_version_ = 0;
   absl::btree_map<NodeId, Mover> movers_;
+
+  std::uint64_t limits_since_version_ = 0;
+  absl::btree_set<NodeId> obeying_;  // Seen with a lease at that version or later.
+  Instant limits_due_ = kNever;
 };
 
 }  // namespace tidegate
