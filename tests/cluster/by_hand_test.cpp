@@ -30,7 +30,7 @@ TEST_F(ByHand, ARegionIsCreatedOnceAndOnlyOnRequest) {
   EXPECT_FALSE(api(2s).put_group(group_with_cap(Rate{10'000'000})).ok());
 }
 
-TEST_F(ByHand, NodesNameTheEditsOfFixedLimitsThatTheyIgnore) {
+TEST_F(ByHand, NodesNameTheEditsOfLimitsThatTheyIgnore) {
   ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
   {
     const Program founder(command("allocator", "a0"));
@@ -47,7 +47,7 @@ TEST_F(ByHand, NodesNameTheEditsOfFixedLimitsThatTheyIgnore) {
     node->signal(SIGTERM);
     EXPECT_THAT(
         node->finish().output,
-        testing::AllOf(HasSubstr("min_cap 20Mbps in the configuration file: it was fixed at 10Mbps"),
+        testing::AllOf(HasSubstr("min_cap 20Mbps in the configuration file: the region has 10Mbps"),
                        HasSubstr("ignoring max_servers 8"), testing::Not(HasSubstr("tolerated_dead"))));
   }
 }
