@@ -37,6 +37,7 @@ endforeach()
 add_custom_command(OUTPUT ${bpf_object} DEPENDS ${bpf_folder}/program.cc DEPFILE ${bpf_object}.d
   COMMAND ${TIDEGATE_BPF_COMPILER} -target bpf -mcpu=v3 -std=c++20 -O2 -g -fstandalone-debug -DNDEBUG -Wall -Wextra -Wno-missing-field-initializers
           -fno-strict-aliasing -mllvm -inline-threshold=100000 -mllvm -unroll-threshold=100000 -mllvm -unroll-full-max-count=4
+          -mllvm -inline-cold-callsite-threshold=100000
           -D_GNU_SOURCE -D__${CMAKE_SYSTEM_PROCESSOR}__ ${bpf_includes} -include ${bpf_folder}/prelude.h
           -MD -MF ${bpf_object}.d -c ${bpf_folder}/program.cc -o ${bpf_object})
 set_source_files_properties(attach/program.cpp PROPERTIES

@@ -18,7 +18,7 @@ struct Ethernet {
 };
 
 // The ones' complement sum of an IPv4 header without options, which is the same in either byte order.
-[[gnu::always_inline]] std::uint16_t header_sum(const std::byte* ip) {
+std::uint16_t header_sum(const std::byte* ip) {
   const auto* const words = reinterpret_cast<const std::uint32_t*>(ip);
   std::uint64_t sum = std::uint64_t{words[0]} + words[1] + words[2] + words[3] + words[4];
   sum = (sum & 0xffffU) + (sum >> 16U);
@@ -29,7 +29,7 @@ struct Ethernet {
 bool is_ipv4(const Frame& frame) { return frame.header.source.family == Family::kIpv4; }
 
 // The kernel drops packets from the others: unspecified, loopback, multicast, link-local and its own.
-[[gnu::always_inline]] bool is_usual_source(const Address& source) {
+bool is_usual_source(const Address& source) {
   const unsigned first = source.family == Family::kIpv4 ? source.low >> 24U : source.high >> 56U;
   const bool is_special = source.family == Family::kIpv4 ? first == 127 || first >= 224 : first == 0xff;
   return first != 0 && !is_special && !is_own(source);
@@ -69,8 +69,7 @@ XdpRoute::Hop next_hop(const Frame& frame) {
   return wrapped_at(route->hops, frame.flow(Direction::kIngress) * route->count >> 16U);
 }
 
-[[gnu::always_inline]] int send(const xdp_md& context, const Frame& frame, const XdpRoute::Hop& hop,
-                                bool marks_congestion) {
+int send(const xdp_md& context, const Frame& frame, const XdpRoute::Hop& hop, bool marks_congestion) {
   std::byte* const start = start_of(context);
   if (!has_plain_headers(context, start)) return XDP_ABORTED;  // It has them, but the verifier has forgotten.
   const auto own =
