@@ -43,7 +43,6 @@ class SendWindowTest : public testing::Test {
 };
 
 TEST_F(SendWindowTest, KeepsASlowLinkBusyAndItsQueueShort) {
-  play(100ms, 500, 0ms);
   const Outcome outcome = play(1s, 500, 0ms);
   EXPECT_GT(outcome.use, 0.99);
   EXPECT_LT(outcome.longest_queue, 12);
@@ -66,7 +65,7 @@ TEST_F(SendWindowTest, ForgetsAFastLinkWhileItIsNotFilled) {
   window_.observe(now_, {0, 1448, 0ms});
   window_.note_written(0, /*has_more=*/false);
   EXPECT_GT(window_.room(now_), 1'000'000U);
-  EXPECT_LT(window_.room(now_ + 15s), 20'000U);
+  EXPECT_LT(window_.room(now_ + 15s), 5'000U);
 }
 
 }  // namespace

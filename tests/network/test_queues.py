@@ -302,7 +302,7 @@ class Queues(unittest.TestCase):
         self.check_bill(self.sent)
         print("Known issue own-queue-drops-are-billed shows: dropped packets count as forwarded")
 
-    def test_known_issue_writes_that_fill_the_control_link_slow_a_bystander(self):
+    def test_writes_that_fill_the_control_link_spare_a_bystander(self):
         self.start("10Mbps")
         self.addCleanup(run, "tc qdisc del dev s1 root")
         run("tc qdisc add dev s1 root tbf rate 2mbit burst 3000 limit 75000")
@@ -321,8 +321,7 @@ class Queues(unittest.TestCase):
         times = self.arrivals()
         emptiest = min(sum(second <= at - times[0] < second + 1 for at in times) for second in range(1, 8))
         self.assertLessEqual(fullest_second(times), 1010)
-        if emptiest < 900:
-            print(f"Known issue writes-fill-a-control-link shows: a second held {emptiest / 10}% of the cap")
+        self.assertGreaterEqual(emptiest, 900)
 
 
 if __name__ == "__main__":

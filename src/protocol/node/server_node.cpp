@@ -342,6 +342,8 @@ bool ServerNode::ready(Instant now) const {
          (parts.lease.is_active() && parts.slices.ready(now));
 }
 
+void ServerNode::note_message_arriving(Instant at) { parts_->feed.note_answer_arriving(at); }
+
 void ServerNode::set_can_send(bool can_send) { parts_->can_send = can_send; }
 
 void ServerNode::set_can_store(bool can_store) { parts_->can_store = can_store; }

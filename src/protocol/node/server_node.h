@@ -92,6 +92,9 @@ class ServerNode {
   // Whether its usage reaches its disk. It only tells the replicas, for `status`.
   void set_can_store(bool can_store);
 
+  // A part of a long message came at that time, and the rest is on its way.
+  void note_message_arriving(Instant at);
+
   // The operator's switch. It lasts no longer than the process.
   void set_override(Instant now, const Override& override);
 

@@ -53,6 +53,7 @@ class ServerHost {
   // serve() for a caller that has run the loop itself.
   void drive() {
     reminders_->answer();
+    node_->note_message_arriving(control_->transport().frame_arriving_at());
     control_->drive(*node_);
   }
 

@@ -27,9 +27,8 @@ class SendWindow {
   void note_written(std::size_t bytes, bool has_more);
 
  private:
-  static constexpr std::size_t kFirstLimit = std::size_t{16} << 10U;
-
-  std::size_t limit_ = kFirstLimit;
+  std::size_t limit_ = 0;
+  std::size_t first_limit_ = 0;  // For a path whose speed is not known.
   Instant limit_set_at_ = kLongAgo;
   std::size_t unacknowledged_ = 0;  // At most.
 

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "net/challenge.h"
+#include "net/clock.h"
 #include "net/crowd.h"
 #include "net/frame.h"
 
@@ -18,6 +19,9 @@ constexpr std::size_t kMaxSilentStrangers = 256;
 constexpr std::size_t kMaxStrangersOfOneName = 32;
 constexpr std::size_t kBlockBytes = std::size_t{64} << 10;
 constexpr std::size_t kLengthBytes = 4;
+
+// A server must give up on a source in half the time for which it may be behind.
+constexpr Duration kLongestArrival = 500ms;
 
 std::size_t announced_length(std::string_view bytes) {
   std::uint32_t length = 0;
@@ -67,13 +71,17 @@ void StreamListener::read(Serial serial) {
     drop(serial);
     return;
   }
+  const Instant now = local_now();
+  if (stream.partial.empty()) stream.partial_since = now;
   stream.partial.append(block_.data(), count);
   std::string_view rest = stream.partial;
-  if (!take_frames(serial, stream, rest)) {
-    drop(serial);
-  } else if (rest.size() < stream.partial.size()) {
+  if (!take_frames(serial, stream, rest)) return drop(serial);
+  if (rest.size() < stream.partial.size()) {
     std::string(rest).swap(stream.partial);  // Also gives back the room that a long frame took.
+    stream.partial_since = now;
   }
+  const bool is_arriving = !stream.partial.empty() && now < stream.partial_since + kLongestArrival;
+  if (stream.proven) frame_arriving_at_ = is_arriving ? now : kLongAgo;
 }
 
 bool StreamListener::take_frames(Serial serial, Stream& stream, std::string_view& bytes) {

@@ -32,6 +32,9 @@ class StreamListener {
   StreamListener& operator=(const StreamListener&) = delete;
   ~StreamListener();
 
+  // When a part of a frame last came, if the rest is still awaited and it began only moments ago.
+  [[nodiscard]] Instant frame_arriving_at() const { return frame_arriving_at_; }
+
  private:
   using Serial = std::uint64_t;
 
@@ -42,6 +45,7 @@ class StreamListener {
     std::string challenge;
     bool proven = false;
     std::string partial;  // The start of a frame, from its length on.
+    Instant partial_since;
   };
 
   void accept_one();
@@ -61,6 +65,7 @@ class StreamListener {
   FrameHandler handler_;
   std::string block_;
   Serial next_serial_ = 0;
+  Instant frame_arriving_at_ = kLongAgo;
   std::map<Serial, Stream> streams_;
   std::map<std::optional<NodeId>, std::set<Serial>> strangers_;  // By whom they claim to be.
   std::map<NodeId, Serial> by_sender_;  // A sender's newly proven connection replaces its old one.

@@ -114,6 +114,9 @@ class Transport final : public Outbox {
   [[nodiscard]] const Fd& reminder_socket() const { return priority_; }
 
   [[nodiscard]] const TransportCounters& counters() const { return counters_; }
+  [[nodiscard]] Instant frame_arriving_at() const {
+    return stream_listener_ ? stream_listener_->frame_arriving_at() : kLongAgo;
+  }
   [[nodiscard]] const VersionWatch& versions() const { return versions_; }
   [[nodiscard]] Endpoint address() const { return Endpoint::of_socket(socket_.get()); }
 

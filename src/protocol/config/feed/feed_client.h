@@ -39,6 +39,11 @@ class FeedClient {
   // Call it with every version that a replica or a peer server says that it has.
   void heard_of(Instant now, NodeId holder, ConfigVersion version);
 
+  // A part of what may be its answer came at that time. To ask again would only put a copy behind it.
+  void note_answer_arriving(Instant at) {
+    if (at != kLongAgo) ask_again_ = std::max(ask_again_, at + FeedPatience::kForChunk);
+  }
+
   // How the server stands, which says what it may go by while it catches up. See DeltaQueue.
   struct Standing {
     Instant current_until = kNever;  // From then on its table may have lacked a change for long.
