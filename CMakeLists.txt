@@ -43,6 +43,9 @@ if(BUILD_TESTING)
   add_test(NAME network_attach_xdp COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_attach_xdp.py $<TARGET_FILE:tidegate>)
   add_test(NAME network_attach_handover
     COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_attach_handover.py $<TARGET_FILE:tidegate>)
+  add_library(slewed_clock MODULE tests/network/slewed_clock.c)
+  add_test(NAME network_attach_faults
+    COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_attach_faults.py $<TARGET_FILE:tidegate> $<TARGET_FILE:slewed_clock>)
   add_test(NAME network_attach_region COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_attach_region.py $<TARGET_FILE:tidegate>)
 
   find_package(PkgConfig REQUIRED)
@@ -54,6 +57,6 @@ if(BUILD_TESTING)
   endif()
   add_test(NAME dpdk
     COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_dpdk.py $<TARGET_FILE:tidegate> ${dpdk_forwarder})
-  set_tests_properties(network network_attach network_attach_leaks network_attach_exits network_attach_handover
+  set_tests_properties(network network_attach network_attach_leaks network_attach_exits network_attach_faults network_attach_handover
     network_attach_region network_attach_xdp network_customers network_mtu network_queues network_names dpdk PROPERTIES SKIP_RETURN_CODE 77)
 endif()

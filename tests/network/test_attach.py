@@ -185,6 +185,16 @@ class RouterTest(unittest.TestCase):
     def billed(self, direction, group="acme"):
         return json.loads(self.router.tidegate(f"usage {group} --from 1h --json"))[direction]["bytes"]
 
+    def pause_server(self, seconds):
+        self.router.nodes["s0"].send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        self.router.nodes["s0"].send_signal(signal.SIGCONT)
+
+    def kernel_decides(self, flow):
+        handed_over, arrived = self.router.handed_over(), len(flow.times)
+        time.sleep(0.2)
+        return self.router.handed_over() - handed_over < (len(flow.times) - arrived) / 2
+
     def expect_bill(self, direction, *flows):
         arrived = LENGTH * sum(len(flow.times) for flow in flows)
         eventually(lambda: self.billed(direction) >= arrived, 20)
@@ -266,11 +276,6 @@ class Attached(RouterTest):
         for direction in ("egress", "ingress"):
             eventually(lambda: self.billed(direction) >= least, 20)
             self.assertLess(self.billed(direction), 1.15 * least)
-
-    def pause_server(self, seconds):
-        self.router.nodes["s0"].send_signal(signal.SIGSTOP)
-        time.sleep(seconds)
-        self.router.nodes["s0"].send_signal(signal.SIGCONT)
 
     def expect_cap_whatever_happens_to_the_daemon(self):
         server = self.router.nodes["s0"]
@@ -381,11 +386,7 @@ class Attached(RouterTest):
     def test_the_kernel_keeps_a_full_cap_by_itself(self):
         self.lay("100Mbps")
         with Flood(MEMBERS[0]) as flood:
-            def kernel_decides():
-                handed_over, arrived = self.router.handed_over(), len(flood.times)
-                time.sleep(0.2)
-                return self.router.handed_over() - handed_over < (len(flood.times) - arrived) / 2
-            eventually(kernel_decides)
+            eventually(lambda: self.kernel_decides(flood))
             time.sleep(1.5)
             self.pause_server(0.3)
             time.sleep(1.5)

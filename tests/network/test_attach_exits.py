@@ -94,6 +94,18 @@ class Bills(RouterTest):
             run("tc qdisc delete dev wan0 root", "router")
         self.expect_bill("egress", flow)
 
+    def test_names_the_top_talkers_of_what_the_kernel_decides(self):
+        self.lay("10Gbps")
+        with Flow(MEMBERS[1], 3 * CAP) as heavy, Flow(NEIGHBOUR, CAP) as light:
+            time.sleep(3)
+        self.expect_bill("egress", heavy, light)
+        self.assertLess(self.router.handed_over(), light.sent / 10)
+        answer = json.loads(self.router.tidegate("explain acme --json"))["egress"]
+        self.assertEqual([one["address"] for one in answer["top_talkers"]], [MEMBERS[1], NEIGHBOUR])
+        for talker, flow in zip(answer["top_talkers"], (heavy, light)):
+            self.assertAlmostEqual(talker["forwarded_bps"] / answer["forwarded"]["mean_bps"],
+                                   len(flow.times) / len(heavy.times + light.times), delta=0.1)
+
     def test_bills_a_mirrored_packet_once(self):
         self.lay("10Gbps")
         run("ip link add mirror0 up type veth peer name mirror1", "router")

@@ -11,6 +11,8 @@
 
 namespace tidegate {
 
+struct Talk;
+
 // The control thread's view of the cores that police packets inside the kernel, on an attached server. They
 // serve themselves from the lanes as workers do, and hand all other packets to a worker.
 class KernelPath : public KernelCredit {
@@ -44,6 +46,9 @@ class KernelPath : public KernelCredit {
   // These hand over what the cores have reported since the last call. The first appends.
   virtual void take_arrivals(std::vector<Arrival>& arrivals) = 0;
   virtual void take_shadow_packets(absl::FunctionRef<void(const ShadowPacket&)> take) = 0;
+
+  // Appends the packets that the cores have sampled since the last call. Call it about once a second.
+  virtual void collect_talks(std::vector<Talk>& talks) = 0;
 
   // Whether packets are handed over faster than they are taken.
   [[nodiscard]] virtual bool is_crowded() const = 0;

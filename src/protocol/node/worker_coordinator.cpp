@@ -235,6 +235,7 @@ void WorkerCoordinator::collect_usage(Instant now, std::vector<Usage>& usage) {
 }
 
 void WorkerCoordinator::collect_talks(std::vector<Talk>& talks) {
+  if (kernel_ != nullptr) kernel_->collect_talks(talks);
   for (const auto& worker : workers_) {
     if (worker->talkers_) worker->talkers_->drain(talks);
   }

@@ -53,6 +53,8 @@ void KernelCores::turn(absl::FunctionRef<bool(bool has_reminders)> trusts_clock)
   for (CoreMemory& core : program_.cores) {
     if (core.steps.load() != 0 || core.departures.get() != 0) active_.push_back(&core);
   }
+  for (CoreMemory* const core : active_)
+    core->talks.take_all(std::bind_front(&KernelTalkers::take, &talkers_));
 }
 
 void KernelCores::follow_clock() {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "daemon/attach/kernel_talkers.h"
 #include "daemon/attach/program.h"
 #include "daemon/packet_counters.h"
 #include "datapath/kernel_path.h"
@@ -61,6 +62,7 @@ class KernelCores : public KernelPath {
   std::optional<Instant> heard_by(std::uint64_t recalls) override;
   void take_arrivals(std::vector<Arrival>& arrivals) override;
   void take_shadow_packets(absl::FunctionRef<void(const ShadowPacket&)> take) override;
+  void collect_talks(std::vector<Talk>& talks) override { talkers_.collect(talks); }
   void note_owner(GroupId slot, const GroupLimits& limits) override;
   void note_collected(CapId cap) override;
   void note_all_collected(Instant now) override;
@@ -72,6 +74,7 @@ class KernelCores : public KernelPath {
 
   const Program& program_;
   SharedMemory& shared_;
+  KernelTalkers talkers_{shared_};
   std::vector<CoreMemory*> active_;  // Those that had seen a packet by the last turn.
   std::array<Published<bool>, kMostTapThreads> is_crowded_;
 

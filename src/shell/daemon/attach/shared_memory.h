@@ -24,6 +24,7 @@ inline constexpr std::size_t kHandovers = 16'384;  // These two are for each of 
 inline constexpr std::size_t kReleases = 2048;
 inline constexpr std::size_t kUnpaidSources = 16'384;
 inline constexpr std::size_t kNoteSerials = 128;
+inline constexpr std::size_t kTalkOdds = 1024;
 inline constexpr std::size_t kExits = 4096;
 inline constexpr std::size_t kXdpRoutes = 65'536;  // Of each family.
 
@@ -161,7 +162,7 @@ struct OwnAddress {
 // What the next daemon needs, beside the cores' counters, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or CoreMemory, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0003;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0004;
 
   struct Cap {
     std::uint64_t serial;  // These two are its slot's, as in GroupLimits.
@@ -251,6 +252,9 @@ struct SharedMemory {
   std::uint8_t note_tag;  // Tells the notes of this daemon's programs from those of the last.
   std::array<Published<bool>, 4096> may_be_own;  // By an address's hash. It saves most look-ups in that map.
 
+  // By cap, of which many share one. The cores sample one packet in two to that power, for `explain`.
+  alignas(64) std::array<Published<std::uint8_t>, kTalkOdds> talk_odds;
+
   alignas(64) std::array<XdpPort, kExits> xdp_ports;  // By the device's index.
   alignas(64) std::array<ExitState, kExits> exits;    // By the device's index. Some may share one.
   std::atomic<std::uint64_t> billing_doubts;          // As in ServerCounters.
@@ -287,6 +291,13 @@ struct CoreMemory {
     std::uint64_t note;
     std::uint32_t device;
   };
+  struct TalkSample {
+    Address member;
+    CapId cap;
+    std::uint32_t length;
+    std::uint8_t odds;
+    bool passed;
+  };
   struct Shadow {
     ShadowPacket packet;
     std::uint32_t segments;
@@ -298,6 +309,7 @@ struct CoreMemory {
   std::uint64_t notes;                  // That it has written for paid packets.
   Published<std::uint64_t> departures;  // Packets that it has had to bill.
   std::uint64_t random;
+  std::uint64_t decisions;
 
   // A bit for each flow whose packet the XDP program has left to the one at tcx, which has not seen it yet.
   // Later packets go that way too, or they would overtake it.
@@ -318,6 +330,7 @@ struct CoreMemory {
   std::array<Departure, kNoteSerials> last_departures;  // By the note's serial.
   CoreQueue<Arrival, 4096> arrivals;
   CoreQueue<Shadow, 2048> shadows;
+  CoreQueue<TalkSample, 1024> talks;
   std::array<Credit, kKernelCaps> credits;
   std::array<Account, kKernelCaps> accounts;
 };

@@ -125,6 +125,17 @@ extern "C" {
       try_credit(*core, reinterpret_cast<Frame&>(*words), static_cast<Direction>(direction), known_slot));
 }
 
+[[gnu::noinline]] int report_talk(FrameWords* words, unsigned cap, unsigned odds, int passed) {
+  CoreMemory* const core = this_core();
+  CoreMemory::TalkSample* const next = core == nullptr ? nullptr : core->talks.next();
+  if (next == nullptr || words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  *next = {unmapped(frame.member(direction_of(cap))), cap, frame.header.length,
+           static_cast<std::uint8_t>(odds), passed != 0};
+  core->talks.push();
+  return 0;
+}
+
 // For any verdict but kForward.
 [[gnu::noinline]] int drop_hold_or_mark(__sk_buff* packet, FrameWords* words, unsigned long toll,
                                         unsigned long outcome) {
@@ -137,6 +148,14 @@ extern "C" {
 
 namespace {
 
+// A packet that goes to the daemon is sampled there.
+[[gnu::always_inline]] void sample_talk(CoreMemory& core, Frame& frame, Outcome outcome) {
+  const unsigned odds = wrapped_at(shared().talk_odds, outcome.cap).get();
+  if (scramble(++core.decisions) >> 32U << odds >> 32U == 0 && outcome.cap != 0 &&
+      outcome.verdict != Verdict::kHold)
+    report_talk(words_of(frame), outcome.cap, odds, passes(outcome.verdict));
+}
+
 // Looks the member up, unless its slot is given. Meanwhile the daemon sees this core busy: see GracePeriod.
 [[gnu::always_inline]] Outcome decide(CoreMemory& core, Frame& frame, Direction direction,
                                       GroupId known_slot = kNoGroup) {
@@ -148,6 +167,7 @@ namespace {
   if (outcome.needs_lanes)
     outcome.verdict = static_cast<Verdict>(police_in_lanes(words_of(frame), outcome.cap, outcome.may_draw));
   core.steps.store(steps + 2);
+  if (known_slot == kNoGroup) sample_talk(core, frame, outcome);
   return outcome;
 }
 
