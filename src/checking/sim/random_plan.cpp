@@ -147,7 +147,7 @@ Plan zones_plan(std::uint64_t seed) {
     NewLimits& limits = plan.new_limits.emplace_back();
     const TrueTime fault = scenario.events[random.below(scenario.events.size())].at;
     limits.at = std::clamp<TrueTime>(fault - 1ms * random.below(3000), 0s, scenario.duration - 5s);
-    limits.min_cap_divisor = one_of(random, {1U, 10U});
+    limits.min_cap_divisor = plan.import_at ? 1 : one_of(random, {1U, 10U});  // No raise during an import.
     limits.max_servers = one_of<std::uint32_t>(random, {scenario.servers, 1024});
     if (!keeps_all || random.chance(0.6)) limits.tolerated_dead = random.below(scenario.servers / 2U);
   }
