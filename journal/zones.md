@@ -47,4 +47,7 @@ At first a rise of the alone rate made every shard take a new ballot. Two of the
 
 ## Not done
 
-A region that restarts with only two zones of three still waits for [its witnesses](old-disks.md).
+A region that restarts with only two zones of three still waits for [its witnesses](old-disks.md). With today's promises it must. A change may be on the missing replica, on one that has returned on an old disk, and on half of the witnesses:
+the missing third, and a sixth that are on old disks too. A quarter may be, so the two zones cannot rule that out.
+
+Either promise could give way. If a change needed three fifths of the witnesses while a replica is down, a start would need 65% of them. But changes would then stop with half of the servers and a replica dead, so that could only come with `zone`. It is not built.

@@ -71,8 +71,8 @@ void VersionCheck::note_spread() {
   samples_[0].spread = samples_[1].spread;
   for (const std::uint64_t version : held) {
     if (version <= samples_[0].spread) continue;
-    std::vector<bool> holders;
-    for (const std::uint64_t other : held) holders.push_back(other >= version);
+    std::vector<bool> holders(held.size());
+    for (std::size_t server = 0; server < held.size(); ++server) holders[server] = held[server] >= version;
     if (world_.history.can_vouch(holders)) samples_[0].spread = version;
   }
 }
