@@ -28,14 +28,15 @@ struct Case {
   std::optional<Rate> hot_cap;  // Then every packet is for one group.
   bool times_calls = false;     // Caps and members then change all the time.
   Work work = Work::kPolice;
+  std::optional<Rate> every_cap;
 };
 
-constexpr std::array kCases = {Case{"uniform"},
-                               Case{"one-group", kHighestCap},
-                               Case{"one-full-group", Rate{10'000'000'000}},
-                               Case{"changes", std::nullopt, true},
-                               Case{.name = "look-up-only", .work = Work::kLookUp},
-                               Case{.name = "cached-look-up", .work = Work::kLookUpOneBatch}};
+constexpr std::array kCases = {
+    Case{"uniform"}, Case{"one-group", kHighestCap}, Case{"one-full-group", Rate{10'000'000'000}},
+    // Each default slice is about 10 Mbps.
+    Case{.name = "thin-slices", .every_cap = Rate{2'000'000'000}}, Case{"changes", std::nullopt, true},
+    Case{.name = "look-up-only", .work = Work::kLookUp},
+    Case{.name = "cached-look-up", .work = Work::kLookUpOneBatch}};
 
 struct alignas(64) Tally {
   std::uint64_t packets = 0;
@@ -119,6 +120,7 @@ Tally run(const Traffic& traffic, const Case& kind, std::size_t workers) {
 
 void report(const Case& kind, std::span<const std::size_t> counts) {
   Traffic traffic = generate({});
+  if (kind.every_cap) std::ranges::fill(traffic.caps, *kind.every_cap);
   if (kind.hot_cap) {
     traffic.caps[1] = *kind.hot_cap;
     for (std::size_t i = 0; i < traffic.packets.size(); ++i) {

@@ -121,7 +121,7 @@ void change_at_random(Server& server, Dice& dice, std::size_t rarity) {
     server.grant(dice.pick({0, near, near, any, any, any}),
                  server.now + dice.pick({0ms, 0ms, 20ms, -5ms, -1500ms}));
   }
-  if (dice.one_in(rarity / 4)) std::ignore = server.lend(dice.pick({2ms, 6ms, 16ms}));
+  if (dice.one_in(rarity / 4)) std::ignore = server.lend(dice.pick({2ms, 6ms, 16ms, 64ms, 250ms}));
   if (dice.one_in(rarity) && server.allowance.is_lent()) server.allowance.take_back(server.now);
   if (dice.one_in(2)) server.control();
 }
@@ -163,8 +163,7 @@ TEST(Bucket, NoWindowPassesTheAreaOwned) {
 }
 
 // One change in steady, greedy traffic, with a pause or a stall near it. Any slip then shows in some window.
-void play_one_change(Server& server, Dice& dice) {
-  const Duration depth = dice.pick({2ms, 16ms});
+void play_one_change(Server& server, Dice& dice, Duration depth) {
   server.grant(dice.pick({kEven, kWholeCap / 2}), kStart - 2s);
   if (!dice.one_in(4)) std::ignore = server.lend(depth);
   const int change_at = 1100;
@@ -205,9 +204,64 @@ TEST(Bucket, NoWindowPassesTheAreaOwnedAroundOneChange) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     Dice dice(seed);
     Server server(2);
-    play_one_change(server, dice);
+    play_one_change(server, dice, dice.pick({2ms, 16ms}));
     ASSERT_TRUE(every_window_is_covered(server.spent, server.owned)) << "seed " << seed;
   }
+}
+
+TEST(SlowBucket, NoWindowPassesTheAreaOwnedAroundOneChange) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Dice dice(seed);
+    Server server(2);
+    play_one_change(server, dice, dice.pick({64ms, 250ms}));
+    ASSERT_TRUE(every_window_is_covered(server.spent, server.owned)) << "seed " << seed;
+  }
+}
+
+// Senders fill the bucket as its share runs out, and leave at once or at the last moment.
+TEST(SlowBucket, IsPaidOffBeforeItsShareEnds) {
+  std::size_t in_long_debt = 0;
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
+    Dice dice(seed);
+    Server server(2);
+    const Share share = dice.pick({kEven, 2 * kEven});
+    server.ladder.short_lease_until = server.now + 170ms;
+    server.follow();
+    server.grant(share, kStart - 2s);
+    ASSERT_TRUE(server.lend(250ms));
+    const Instant end = share > kEven ? server.ladder.short_lease_until : server.ladder.lease_until;
+    server.now = end - dice.between(1ms, 170ms);
+    for (Sender& sender : server.senders) {
+      const std::uint32_t draw = dice.pick({0U, 10'000'000U});
+      for (int packets = dice.pick({0, 1, 5, 100}); packets > 0 && server.admit(sender, 1'000'000, draw);)
+        --packets;
+      if (dice.one_in(2)) server.send(sender);
+    }
+    for (; server.now < end; server.now += 1ms) {
+      for (Sender& sender : server.senders) {
+        if (!sender.in_batch && sender.worker_credit && server.now + 18ms >= end)
+          server.admit(sender, 1'000'000);
+        const Instant deadline =
+            sender.worker_credit ? sender.worker_credit->deadline() : sender.flight.deadline();
+        if (server.now + 1ms < deadline || server.send(sender) == 0) continue;
+        ASSERT_LE(server.buckets[kId].paid_until(), end) << "seed " << seed;
+        in_long_debt += server.buckets[kId].debt(server.now) > kDeepestBucket ? 1 : 0;
+      }
+    }
+    if (!server.spent.empty()) ASSERT_LE(server.buckets[kId].paid_until(), end) << "seed " << seed;
+  }
+  EXPECT_GT(in_long_debt, 100);
+}
+
+TEST(SlowBucket, ItsDebtDoesNotHoldUpARaise) {
+  Server server(1);
+  server.grant(kEven / 100, kStart - 2s);
+  ASSERT_TRUE(server.lend(250ms));
+  while (server.admit(server.senders[1], 1500)) {
+  }
+  server.send(server.senders[1]);
+  server.grant(kWholeCap, server.now - 1s);
+  EXPECT_TRUE(server.admit(server.senders[0], 1'000'000));
 }
 
 TEST(Bucket, AnyOneWorkerCanUseTheWholeShare) {

@@ -180,7 +180,7 @@ class LaneRules {
     if (in_hand && !stop.is(LaneTerms::kFull)) return Fit::kRoom;
 
     LaneNotes& notes = core_.notes(stop);
-    Duration limit = kDeepestBucket;
+    Duration limit = kDeepestSlowBucket;
     Fit fit = Fit::kRoom;
     if (stop.is(LaneTerms::kFull)) {
       const Duration eighth{stop.terms->depth.get().count() >> 3U};

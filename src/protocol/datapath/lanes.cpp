@@ -10,6 +10,9 @@ constexpr Duration kRecallPoll = 100us;
 constexpr Duration kRetryGap = 4ms;
 constexpr std::size_t kMostOpenedAtOnce = 1024;
 
+// A short lease that is renewed in time always has more than this left.
+constexpr Duration kDeepestLargeLane = 64ms;
+
 // No deadline stops a thread that freezes inside a system call. This much of a cap's second is left for all
 // such calls of a region, of the 1% by which a strict cap may be passed.
 constexpr double kCallSlack = 0.0055;
@@ -48,6 +51,11 @@ constexpr GroupId kMostGroupsOpenedAhead = 131'072;
 [[nodiscard]] Duration roomy_depth(const Gate& gate) {
   const double seconds = tuning::kRoomyLaneBytes / std::max(tuning::kRoomyLaneBytes, rate_of(gate));
   return std::clamp(from_seconds(seconds), tuning::kShallowestRoomyLane, kDeepestBucket);
+}
+
+// Whether an ordinary bucket would hold too few packets.
+[[nodiscard]] bool is_thin(const Gate& gate) {
+  return rate_of(gate) * to_seconds(kDeepestBucket) < tuning::kSmallestLaneBytes;
 }
 
 [[nodiscard]] std::uint16_t to_chance(float chance) {
@@ -189,10 +197,29 @@ bool Lanes::wants_shallow(Instant now, const Gate& gate) const {
          (is_flood(gate) && !stays_deep && gate.demand.rate() > tight * rate_of(gate));
 }
 
+// A slice above the even share must have paid its debt when its short lease ends.
+Duration Lanes::slow_depth(const Gate& gate) const {
+  const bool is_large = gate.allowance.meter().share() > gates_.ladder().grace_share;
+  return std::min(
+      from_seconds(tuning::kSmallestLaneBytes / std::max(tuning::kSmallestLaneBytes, rate_of(gate))),
+      is_large ? kDeepestLargeLane : kDeepestSlowBucket);
+}
+
+// An overflow costs a slow lane its savings, so it must have so much room that random arrivals hardly ever
+// cause one. One thread alone would gain nothing by it.
+bool Lanes::has_slow_room(const Gate& gate) const {
+  if (!options_.threaded || gate.fairness.full || !gates_.has_pool(gate)) return false;
+  const double seconds = to_seconds(slow_depth(gate));
+  const double spare = (rate_of(gate) / (1 + seconds) - gate.demand.rate()) * seconds;
+  return spare >=
+         tuning::kFewestLumps * gate.demand.lump() * (gate.allowance.is_lent() ? tuning::kStillDense : 1);
+}
+
 bool Lanes::has_room(Instant now, const Gate& gate) const {
   const double rate = rate_of(gate);
   const double depth = rate * to_seconds(roomy_depth(gate));
-  if (depth < tuning::kSmallestLaneBytes) return false;
+  const bool is_slow = gate.allowance.is_lent() ? gate.allowance.is_lent_slowly() : is_thin(gate);
+  if (is_slow ? !has_slow_room(gate) : is_thin(gate)) return false;
   // Packets that are deferred for another cap's sake draw from the bucket too, and no worker sees them
   // overflow.
   const Bucket& bucket = buckets_[gate.cap];
@@ -200,7 +227,7 @@ bool Lanes::has_room(Instant now, const Gate& gate) const {
     return !gate.lane.shallow && (gate.held_bytes == 0 || bucket.backlog(now) < bucket.depth() * 3 / 4);
   if (!keeps_gates() && gate.demand.last_arrival() + kWindow < now) return false;
   return gate.held_bytes == 0 && gate.demand.rate() < tuning::kLaneLoad * rate &&
-         tuning::kLaneLumps * gate.demand.lump() < depth;
+         (is_slow || tuning::kLaneLumps * gate.demand.lump() < depth);
 }
 
 // A lane that both drops and lies idle is too shallow for its trains, or for its workers' stalls. One stall
@@ -244,6 +271,7 @@ void Lanes::review(Instant now, Gate& gate) {
     gate.lane.unsettled_at = now;
   if (allowance.is_lent() && gate.lane.shallow) check_depth(now, gate);
   const bool shallow = wants_shallow(now, gate);
+  if (allowance.is_lent_slowly() && is_flood(gate)) close(now, gate);
   const bool wanted = shallow || options_.never_holds || is_flood(gate) || has_room(now, gate);
   if (allowance.is_lent() && (!wanted || shallow != gate.lane.shallow)) close(now, gate);
   if (!allowance.is_lent() && wanted && !allowance.price().is_void() && allowance.meter().share() > 0) {
@@ -260,6 +288,7 @@ void Lanes::open(Instant now, Gate& gate) {
   gate.lane.checked_at = kLongAgo;
   if (options_.never_holds) depth = kDeepestBucket;
   const bool must = options_.never_holds || is_flood(gate);
+  if (!must && !gate.lane.shallow && is_thin(gate)) depth = slow_depth(gate);
   Duration least_room = depth / 2;
   if (gate.lane.shallow) least_room = -kDeepestBucket;
   if (must) least_room = -kWindow;

@@ -13,7 +13,8 @@ namespace tidegate {
 // cap without one has its packets passed to the control thread's Policer.
 //
 // A slice with room gets a deep bucket, and loses it when that overflows. A dense flow of a full cap gets a
-// shallow one, since depth costs rate, and workers drop what overflows. Thin slices get none.
+// shallow one, since depth costs rate, and workers drop what overflows. A thin slice gets a slow
+// bucket if it has plenty of room, and otherwise none.
 class Lanes {
  public:
   struct Options {
@@ -82,6 +83,8 @@ class Lanes {
   [[nodiscard]] Totals count(CapId cap) const;
   [[nodiscard]] bool is_flood(const Gate& gate) const;
   [[nodiscard]] bool needs_no_queue(Instant now, const Gate& gate) const;
+  [[nodiscard]] Duration slow_depth(const Gate& gate) const;
+  [[nodiscard]] bool has_slow_room(const Gate& gate) const;
   [[nodiscard]] bool has_room(Instant now, const Gate& gate) const;
   [[nodiscard]] bool wants_shallow(Instant now, const Gate& gate) const;
   void open(Instant now, Gate& gate);

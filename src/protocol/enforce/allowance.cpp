@@ -66,6 +66,8 @@ Instant Allowance::resize(Instant now, const Ladder& ladder, Instant since) {
   const Share share = ladder.usable(state_, slice_, cap_);
   const Share was_small = std::exchange(small_share_, ladder.grace_share);
   if (is_lent() && (loan_.share > small_share_) != (loan_.share > was_small)) narrow(now, loan_.share);
+  // The meter pays a debt sooner with a larger share. A bucket would keep all of that waiting for as long.
+  if (share > meter_.share() && is_lent_slowly()) take_back(now);
   if (share > meter_.share()) meter_.raise(now, share, since, ladder.held_until(state_, share));
   if (share >= meter_.share()) {
     widen(now);

@@ -61,7 +61,10 @@ class Allowance {
   void take_back(Instant now);
   [[nodiscard]] bool is_lent() const { return loan_.buckets != nullptr; }
 
-  // Whether the share is lent to a bucket that could not take such a packet even if it were empty.
+  [[nodiscard]] bool is_lent_slowly() const { return is_lent() && loan_.bucket().is_slow(); }
+
+  // Whether the share is lent to an ordinary bucket that could not take such a packet even if it were empty.
+  // A slow one is taken back instead.
   [[nodiscard]] bool is_too_long(std::uint32_t length) const;
 
   // Passes on a raise, once it has begun.
@@ -86,6 +89,7 @@ class Allowance {
     Meter::Reservation reservation;
     Bucket::Generation generation = 0;  // Of the bucket that paid, if one did.
     Duration cost{};
+    Duration margin{};  // It must leave this long before the share ends, for the bucket to drain.
   };
 
   [[nodiscard]] std::optional<Payment> try_pay(Instant now, std::uint32_t length, Instant held_until);
@@ -101,7 +105,7 @@ class Allowance {
     return cutting_ ? std::max(time, now + kWindow) : time;
   }
   [[nodiscard]] Duration debt(Instant now) const {
-    return meter_.debt(now) + (is_lent() ? kDeepestBucket : 0s);
+    return meter_.debt(now) + (is_lent() ? std::max(kDeepestBucket, loan_.bucket().depth()) : 0s);
   }
 
   // Returns from when what was cut is free; kLongAgo if nothing was, or if is_cutting().

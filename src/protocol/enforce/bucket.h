@@ -8,8 +8,17 @@
 
 namespace tidegate {
 
-// No bucket is deeper, so no debt of one reaches further ahead.
+// Credit ends this long before its share does, so an ordinary bucket is no deeper.
 inline constexpr Duration kDeepestBucket = 16ms;
+
+// A thin share takes longer than that to pay for a few packets, and gets a *slow* bucket. Each draw from one
+// must see for itself that it is paid off in time, and leaves no credit for a later batch.
+inline constexpr Duration kDeepestSlowBucket = 250ms;
+
+// The backlog that is sure to be paid off, if all of it has left by `leaves_by` and credit ends at `until`.
+[[nodiscard]] constexpr Duration longest_backlog(Instant leaves_by, Instant until) {
+  return kDeepestBucket + std::min(std::max(until, leaves_by) - leaves_by, kDeepestSlowBucket);
+}
 
 // A leaky bucket that threads draw from without a lock. It counts in time: what a share needs to pay.
 //
@@ -31,6 +40,7 @@ class alignas(64) Bucket {
   [[nodiscard]] static bool is_open(Generation generation) { return generation % 2 != 0; }
 
   [[nodiscard]] Duration depth() const { return depth_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool is_slow() const { return depth() > kDeepestBucket; }
 
   // Nanoseconds a byte, with kPriceBits after the point. It is odd if the share is *large*: more than a
   // server keeps when its short lease runs out.
@@ -51,10 +61,10 @@ class alignas(64) Bucket {
 
   // How long the bucket takes to drain, if all that is open leaves now.
   [[nodiscard]] Duration backlog(Instant now) const {
-    const Duration open =
-        open_of(state_.load());  // First: settle() adds to the debt before it takes from this.
+    const Duration open = unsettled();  // First: settle() adds to the debt before it takes from this.
     return debt(now) + open;
   }
+  [[nodiscard]] Duration unsettled() const { return open_of(state_.load()); }
 
   // Refuses if the backlog would pass `limit`, or the depth.
   [[nodiscard]] bool try_draw(Generation generation, Instant now, Duration cost, Duration limit) {
@@ -103,7 +113,7 @@ class alignas(64) Bucket {
   [[nodiscard]] Duration debt(Instant now) const { return std::max(paid_until(), now) - now; }
 
  private:
-  static constexpr unsigned kOpenBits = 32;  // 4 s, where each thread adds at most the depth.
+  static constexpr unsigned kOpenBits = 32;  // 4 s.
 
   [[nodiscard]] static Generation generation_of(std::uint64_t state) { return state >> kOpenBits; }
   [[nodiscard]] static Duration open_of(std::uint64_t state) {
@@ -122,6 +132,7 @@ class alignas(64) Bucket {
   bool add_open(Generation generation, Duration amount) {
     std::uint64_t state = state_.load();
     for (unsigned tries = 0; generation_of(state) == generation && may_retry(tries); ++tries) {
+      if (generation_of(state + amount.count()) != generation) return false;
       if (state_.compare_exchange_weak(state, state + amount.count())) return true;
     }
     return false;

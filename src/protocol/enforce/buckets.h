@@ -17,6 +17,9 @@ namespace tidegate {
 class Allowance;
 class WorkerCredit;
 
+// Nothing is drawn that would leave its batch less time than this.
+inline constexpr Duration kShortestBatch = 5ms;
+
 struct alignas(64) CreditDeadlines {
   std::atomic<Instant> until{kLongAgo};        // Credit is good for packets that leave before this.
   std::atomic<Instant> large_until{kLongAgo};  // The same for large shares.
@@ -77,6 +80,7 @@ class Buckets {
     Meter::Reservation cover;  // Stands in its meter for what workers may still send.
     Bucket::Generation generation = 0;
     bool closes = false;
+    Duration longest_backlog{};  // Of that bucket.
   };
 
   CapArray<Bucket> buckets_;

@@ -24,7 +24,7 @@ bool Flight::try_spend(Instant now, const Ladder& ladder, std::span<Allowance* c
         payments_.back().payer->cancel(payments_.back().payment);
       return false;
     }
-    payments_.push_back({&cap, *payment, held_until - (cap.is_lent() ? kDeepestBucket : 0s)});
+    payments_.push_back({&cap, *payment, held_until});
   }
   for (Token* const token : tokens) {
     token->bytes -= length;
@@ -35,8 +35,11 @@ bool Flight::try_spend(Instant now, const Ladder& ladder, std::span<Allowance* c
 
 Instant Flight::deadline() const {
   Instant deadline = tokens_until_;
-  for (const Payment& payment : payments_)
-    deadline = std::min(deadline, payment.held_until - payment.payer->meter_.reserved_time());
+  for (const Payment& payment : payments_) {
+    const Duration margin = payment.payment.margin;
+    deadline = std::min(deadline, margin > 0s ? payment.held_until - margin
+                                              : payment.held_until - payment.payer->meter_.reserved_time());
+  }
   return deadline;
 }
 

@@ -18,7 +18,7 @@ Bucket::Tariff Allowance::tariff(Share share, Duration depth) const {
 }
 
 bool Allowance::try_lend(Instant now, Buckets& buckets, CapId cap, Duration depth, Duration least_room) {
-  check(depth <= kDeepestBucket && !is_lent(), "a share is lent once, to a bucket that drains in time");
+  check(depth <= kDeepestSlowBucket && !is_lent(), "a share is lent once, to a bucket that drains in time");
   const Share share = meter_.share();
   if (share == 0 || covers_ > 0 || meter_.raised_at() > now) return false;
   const auto spare = static_cast<Share>(area(share, depth) / (kWindow + depth).count());
@@ -41,12 +41,15 @@ bool Allowance::try_lend(Instant now, Buckets& buckets, CapId cap, Duration dept
 }
 
 bool Allowance::is_too_long(std::uint32_t length) const {
-  return is_lent() && loan_.bucket().tariff().cost_of(length) > loan_.bucket().depth();
+  return is_lent() && !is_lent_slowly() && loan_.bucket().tariff().cost_of(length) > loan_.bucket().depth();
 }
 
 void Allowance::take_back(Instant now) {
   const Duration open = loan_.bucket().close();
-  meter_.void_savings(std::max(loan_.bucket().paid_until(), meter_.paid_until()));
+  // A slow bucket's debt becomes the meter's, so that a raise shortens it.
+  const Duration debt = is_lent_slowly() ? loan_.bucket().debt(now) : 0s;
+  meter_.void_savings(std::max(loan_.bucket().paid_until() - debt, meter_.paid_until()));
+  if (debt > 0s) meter_.settle(meter_.cover(area(loan_.share, debt)), now);
   postponed_.earliest = std::max(postponed_.earliest, loan_.bucket().paid_until());
   const Loan loan = std::exchange(loan_, {});
   if (open > 0ns) recall(now, loan, area(loan.share, open), true);
@@ -71,8 +74,8 @@ void Allowance::narrow(Instant now, Share share) {
 void Allowance::recall(Instant now, const Loan& loan, Area open, bool closes) {
   Buckets& buckets = *loan.buckets;
   buckets.recall(loan.cap);
-  buckets.pending_.push_back(
-      {buckets.recalls_.load(), this, meter_.cover(open + 1), loan.generation, closes});
+  buckets.pending_.push_back({buckets.recalls_.load(), this, meter_.cover(open + 1), loan.generation, closes,
+                              std::max(kDeepestBucket, loan.bucket().depth())});
   ++covers_;
   if (closes) buckets.conclude(now);
 }
@@ -83,19 +86,22 @@ void Allowance::conclude(const Buckets::Pending& recall, Instant left_by) {
     meter_.settle(recall.cover, left_by);
   } else {
     const bool same_bucket = loan_.generation == recall.generation;
-    meter_.uncover(recall.cover, left_by + (same_bucket ? loan_.bucket().backlog(left_by) : kDeepestBucket));
+    meter_.uncover(recall.cover,
+                   left_by + (same_bucket ? loan_.bucket().backlog(left_by) : recall.longest_backlog));
   }
   date_cuts();
 }
 
 std::optional<Allowance::Payment> Allowance::try_pay(Instant now, std::uint32_t length, Instant held_until) {
+  if (is_lent_slowly() && loan_.bucket().tariff().cost_of(length) > loan_.bucket().depth()) take_back(now);
   Payment payment{.generation = loan_.generation};
   if (is_lent()) {
     Bucket& bucket = loan_.bucket();
     payment.cost = bucket.tariff().cost_of(length);
-    if (now + kDeepestBucket >= held_until ||
-        !bucket.try_draw(loan_.generation, now, payment.cost, bucket.depth()))
+    const Duration limit = longest_backlog(now + kShortestBatch, held_until - kDeepestBucket);
+    if (now + kDeepestBucket >= held_until || !bucket.try_draw(loan_.generation, now, payment.cost, limit))
       return std::nullopt;
+    payment.margin = std::max(kDeepestBucket, bucket.unsettled());
     payment.reservation = meter_.cover(price_.of(length));
   } else {
     const std::optional<Meter::Reservation> reservation =

@@ -8,7 +8,6 @@ namespace {
 // More would make a batch long. All credit is then void, and is given back as each cap's packets come.
 constexpr std::uint64_t kMostRecallsRead = 256;
 
-constexpr Duration kShortestBatch = 5ms;
 constexpr Duration kLongestBatch = 400ms;  // No recall waits longer for a worker that has stalled.
 
 constexpr std::uint32_t kWaivedBytes = 1U << 31U;
@@ -21,8 +20,8 @@ WorkerCredit::WorkerCredit(Buckets& buckets) : buckets_(buckets) { buckets.worke
 // either this batch reads the recall, or the recall waits for this batch.
 bool WorkerCredit::begin(Instant now) {
   revocations_ = buckets_.revocations_.load();
-  until_ = std::min(buckets_.deadlines_.until.load(), now + kLongestBatch);
-  const Instant large_until = buckets_.deadlines_.large_until.load();
+  until_ = small_until_ = std::min(buckets_.deadlines_.until.load(), now + kLongestBatch);
+  const Instant large_until = large_until_ = buckets_.deadlines_.large_until.load();
   // One large share must not leave the others' packets too little time.
   const bool large = now + kShortestBatch < large_until || large_until >= until_;
   if (std::exchange(may_draw_large_, large) && !large) void_credit();
@@ -66,11 +65,15 @@ bool WorkerCredit::try_draw(Instant now, CapId cap, std::uint32_t length, std::u
     loan.generation = bucket.generation();
   }
   if (!std::exchange(loan.listed, true)) loan.next = std::exchange(to_settle_, cap);
-  loan.most_kept = bytes;
-  bytes = std::max(bytes, length);
+  const bool is_slow = bucket.is_slow();
+  loan.most_kept = is_slow ? 0 : bytes;
+  bytes = std::max(loan.most_kept, length);
   const Bucket::Tariff tariff = bucket.tariff();
   if (tariff.is_large() && !may_draw_large_) return false;
+  const Instant ends = tariff.is_large() ? large_until_ : small_until_;
+  limit = std::min(limit, is_slow ? longest_backlog(now + kShortestBatch, ends) : kDeepestBucket);
   if (!loan.try_add(bucket, now, bytes, limit, tariff)) return false;
+  if (is_slow) until_ = std::min(until_, ends - std::max(0ns, bucket.unsettled() - kDeepestBucket));
   credit.left += bytes;
   credit.tag = epoch_ | (set_aside ? kSetAside : 0);
   return true;

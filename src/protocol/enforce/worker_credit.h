@@ -117,7 +117,9 @@ class WorkerCredit {
   CapArray<Loan> loans_;
   std::uint32_t epoch_ = 2;  // Even. Changing it voids all credit at once.
   CapId to_settle_ = kEndOfList;
-  Instant until_ = kLongAgo;
+  Instant until_ = kLongAgo;        // Of the batch in hand.
+  Instant small_until_ = kLongAgo;  // Of credit, as it was when the batch began.
+  Instant large_until_ = kLongAgo;
   bool may_draw_large_ = false;
   std::uint64_t revocations_ = 0;
 

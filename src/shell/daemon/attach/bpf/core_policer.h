@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/attach/bpf/frame.h"
+#include "daemon/attach/bpf/pause.h"
 
 namespace tidegate::attach {
 
@@ -35,6 +36,7 @@ class CorePolicer {
   struct Stop : LaneStop {
     std::uint32_t tag;  // Read before the terms, so that what is drawn on old terms counts as recalled.
     bool has_drawn;
+    std::uint32_t most_kept;  // Of what it has drawn.
   };
 
   // If the daemon would get the packet in segments, some of those may fit where the whole does not.
@@ -71,10 +73,18 @@ class CorePolicer {
   [[nodiscard]] bool try_draw(Instant now, Stop& stop, std::uint32_t length, Duration limit, bool set_aside) {
     stop.has_drawn = true;
     if (is_recalled(stop)) keep_credit(stop, 0);
-    const std::uint32_t bytes = std::max(length, stop.terms->draw_bytes.get());
+    // Before the bucket, as a later deadline says nothing of an earlier one.
+    const Instant small_until = shared().deadlines.until.load();
+    const Instant large_until = shared().deadlines.large_until.load();
     Drawing& drawing = account(stop).drawing;
     if (drawing.bytes == 0) drawing.generation = bucket(stop).generation();
-    if (!drawing.try_add(bucket(stop), now, bytes, limit, bucket(stop).tariff())) return false;
+    const Bucket::Tariff tariff = bucket(stop).tariff();
+    const bool is_slow = bucket(stop).is_slow();
+    stop.most_kept = is_slow ? 0 : stop.terms->draw_bytes.get();
+    const std::uint32_t bytes = std::max(length, stop.most_kept);
+    const Instant ends = tariff.is_large() ? large_until : small_until;
+    limit = std::min(limit, is_slow ? longest_backlog(Clock::read().latest(), ends) : kDeepestBucket);
+    if (!drawing.try_add(bucket(stop), now, bytes, limit, tariff)) return false;
     credit(stop).left += bytes;
     credit(stop).tag = stop.tag | (set_aside ? CoreMemory::Credit::kSetAside : 0);
     return true;
@@ -98,7 +108,7 @@ class CorePolicer {
  private:
   [[nodiscard]] static Stop stop_at(CapId cap) {
     const std::uint32_t tag = present_tag(cap);
-    return {LaneStop::at(cap, wrapped_at(shared().terms, cap)), tag, false};
+    return {LaneStop::at(cap, wrapped_at(shared().terms, cap)), tag, false, 0};
   }
 
   [[nodiscard]] CoreMemory::Credit& credit(const Stop& stop) { return wrapped_at(core_.credits, stop.cap); }
@@ -115,7 +125,7 @@ class CorePolicer {
     bool is_enforced = false;
     for (const Stop& stop : route) {
       if (stop.refuses || ruling.verdict == Verdict::kMark) credit(stop).has_losses.set(true);
-      if (stop.has_drawn) keep_credit(stop, stop.terms->draw_bytes.get());
+      if (stop.has_drawn) keep_credit(stop, stop.most_kept);
       is_enforced |= !stop.is(LaneTerms::kShadow | LaneTerms::kUncapped);
     }
     if (ruling.verdict != Verdict::kHold || is_enforced) return ruling.verdict;
