@@ -292,7 +292,9 @@ void Lanes::open(Instant now, Gate& gate) {
   Duration least_room = depth / 2;
   if (gate.lane.shallow) least_room = -kDeepestBucket;
   if (must) least_room = -kWindow;
-  const bool rests = !must && !gate.lane.shallow && now < gate.lane.closed_at + tuning::kLaneRest;
+  // A lane that overflowed would again, unless its slice has grown since.
+  const bool rests = !must && !gate.lane.shallow && now < gate.lane.closed_at + tuning::kLaneRest &&
+                     gate.raised_at <= gate.lane.closed_at;
   // A try reads the meter's whole log.
   if (!rests && (must || now >= gate.lane.tried_at + kRetryGap)) {
     gate.lane.tried_at = now;
