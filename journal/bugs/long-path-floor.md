@@ -40,4 +40,4 @@ Two full caps that shared a flow still got as little as 79%. With a round trip o
 
 A path that grows by 24 to 40 ms under one full flow also left a second of 84 to 86% in 2 of 100 new cases, as many as before. They were not traced.
 
-Four thin flows at 1.1 times a cap of 10 Mbps, on 20 ms paths, get slices of about their demand, which idle between packets. After a fault, 1 of 300 runs of `HolesAfterAFault`'s story had a second of 88%: `FloorKnownIssue.ThinSlicesOfACapThatIsOnlyJustFull`.
+Four thin flows at 1.1 times a cap of 10 Mbps, on 20 ms paths, got slices of about their demand, which idled between packets. They now [stay with the pool](../pay-in-advance.md#flows-that-only-just-fill-a-cap): `FloorOfACapThatIsOnlyJustFull.*`.

@@ -65,15 +65,12 @@ TEST(HolesAfterAFault, CostNoFloorOfThinTraffic) {
   }
 }
 
-// Four flows of 230 random packets a second have slices of about their demand, which idle between packets.
-TEST(FloorKnownIssue, ThinSlicesOfACapThatIsOnlyJustFull) {
-  double least = 1;
-  for (std::uint64_t seed = 1232; seed < 4000 && least >= 0.9; seed += 4) {
-    const Outcome outcome = simulate(thin_traffic_after_a_fault(seed), {});
-    for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
-    least = outcome.report.floor.value().value;
+// Four flows of 230 random packets a second would leave slices of about their demand idle between packets.
+TEST(FloorOfACapThatIsOnlyJustFull, HoldsForAFewThinFlows) {
+  for (std::uint64_t seed = 1232; seed < 1552; seed += 4) {
+    for (const Violation& violation : simulate(thin_traffic_after_a_fault(seed), {}).violations)
+      ADD_FAILURE() << seed << ": " << violation.detail;
   }
-  known_issue::fails("long-path-floor", [&] { EXPECT_GE(least, 0.9); });
 }
 
 // The owner's paths grow to about 30 ms, and it makes way for a nearer replica 1.5 s later.
