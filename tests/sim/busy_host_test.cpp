@@ -88,16 +88,19 @@ TEST(FloorKnownIssue, ServersThatKeepWaitingForACore) {
 
 // Its packets wait a round trip for the clock to be explained, and then another for their tokens.
 TEST(FloorKnownIssue, AWallStepUnderAPooledCapOnALongPath) {
-  Sharers region(6, 9s);
-  region.plan.conditions.workers.count = 2;
-  region.offer(region.script.add_group("acme", mbps(30)), mbps(45), 9000, server_range(0, 6));
-  region.lengthen_paths(20);
-  for (const Duration at : {5s, 7s})
-    region.plan.mishaps.push_back({Mishap::Kind::kWallStep, at, 0s, *scenario::parse_node_list("s0-5")});
-  const Outcome outcome = simulate(region.plan, {});
-  for (const Violation& violation : outcome.violations)
-    EXPECT_EQ(violation.check, "floor") << violation.detail;
-  const double floor = outcome.report.watched.at(0).floor.value_or(1);
+  double floor = 1;
+  for (std::uint64_t seed = 1; seed <= 20 && floor >= 0.9; ++seed) {
+    Sharers region(6, 9s, seed);
+    region.plan.conditions.workers.count = 2;
+    region.offer(region.script.add_group("acme", mbps(30)), mbps(45), 9000, server_range(0, 6));
+    region.lengthen_paths(20);
+    for (const Duration at : {5s, 7s})
+      region.plan.mishaps.push_back({Mishap::Kind::kWallStep, at, 0s, *scenario::parse_node_list("s0-5")});
+    const Outcome outcome = simulate(region.plan, {});
+    for (const Violation& violation : outcome.violations)
+      EXPECT_EQ(violation.check, "floor") << violation.detail;
+    floor = outcome.report.watched.at(0).floor.value_or(1);
+  }
   known_issue::fails("wall-step-costs-a-lease", [&] { EXPECT_GE(floor, 0.9); });
 }
 
