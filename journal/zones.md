@@ -37,6 +37,7 @@ for good, and owners would stop keeping that back. One rule for all three limits
 That nearly made a deadlock: with more than N − K dead, the last could not be removed, and K could not fall. A server may now be declared off if the *coming* limits allow it.
 
 A replica may be far behind and still hear servers. It would count vouches by limits that are two steps old, and any one replica's word is enough for a server. So a heartbeat names its limits' version, and a replica counts no vouch from a later one.
+While zones count, a server's removal raises that version too, as it [may come back in another zone](bugs/server-returns-in-another-zone.md).
 
 ## Checks
 

@@ -106,6 +106,18 @@ TEST_F(Limits, AZoneIsToleratedOnlyAmongThreeAndNoServerThenChangesItsZone) {
   EXPECT_THAT(step(wire::ServerChange::MARK_STOPPED, 1), HasSubstr("most zones keep"));
 }
 
+// Replicas count no vouch under a later version than their own: NewLimits.AreNotVouchedFor* shows that.
+TEST_F(Limits, AServerComesBackInAnotherZoneOnlyUnderALaterVersionOfThem) {
+  for (const std::uint32_t server : {0, 1, 2}) ASSERT_EQ(place(server, std::to_string(server)), "");
+  ASSERT_EQ(tolerate_a_zone(), "");
+  finish();
+  const std::uint64_t before = region().limits_version;
+  for (const auto next :
+       {wire::ServerChange::MARK_STOPPED, wire::ServerChange::REMOVE, wire::ServerChange::ADD})
+    ASSERT_EQ(step(next, 0, "1"), "");
+  EXPECT_GT(region().limits_version, before);
+}
+
 TEST_F(Limits, AChangeThatIsUnderWayAndTheZonesAreSaved) {
   for (const std::uint32_t server : {0, 1, 2}) ASSERT_EQ(place(server, std::to_string(server)), "");
   ASSERT_EQ(run([](auto& command) {

@@ -152,6 +152,8 @@ std::optional<Refusal> take_step(const wire::ServerChange& change, Region& regio
     case wire::ServerChange::REMOVE:
       if (!server->stopped) return refuse(absl::StatusCode::kAborted, "may still be forwarding");
       region.servers.erase(server);
+      // It may come back in another zone. A replica that missed this must not count it in the old one.
+      if (counts_zones(region)) ++region.limits_version;
       ++region.roster_version;
       return std::nullopt;
     default:
