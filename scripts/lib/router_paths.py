@@ -31,6 +31,7 @@ class Paths:
     def __init__(self, program: str, folder: pathlib.Path, traffic: Traffic, cores: Cores) -> None:
         self.program, self.folder, self.traffic, self.cores = program, folder, traffic, cores
         self.router = Router(cores)
+        self.frames = None  # The file that the next path is to get first.
         self.log = (folder / "log").open("w")
         run("ip link set lo up")
         run(f"ip link add control up type veth peer name control netns {self.router.host}")
@@ -94,11 +95,12 @@ class Paths:
 
     @functools.cached_property
     def router_with_htb(self) -> Router:
-        """One class for each cap, which nftables picks."""
+        """One class for each cap with traffic, which nftables picks. Adding one makes the kernel walk all."""
         router = Router(self.cores)
-        for device in router.devices:
+        for device, inwards in zip(router.devices, (True, False)):
             classes = (f"class add dev {device} parent 1: classid 1:{group + 1:x} htb rate {cap}bit "
-                       "quantum 1600 burst 256k cburst 256k" for group, cap in enumerate(self.traffic.caps))
+                       "quantum 1600 burst 256k cburst 256k" for group, cap in enumerate(self.traffic.caps)
+                       if (group, inwards) in self.traffic.caps_in[self.frames])
             feed(router, "tc -batch -", [f"qdisc add dev {device} root handle 1: htb", *classes])
         feed(router, "nft -f -", [
             "table ip caps {", self.member_map("classes", "classid", lambda group: f"1:{group + 1:x}"),

@@ -42,6 +42,7 @@ class Traffic:
         self.folder = folder
         self.offsets = random.sample(range(1 << 22), GROUPS * MEMBERS_EACH)
         self.caps, self.full_groups = [], {}
+        self.caps_in = {}  # For each file of frames, its groups, with whether the packets are for them.
         for rate, size in itertools.product(rates, (LARGE, SMALL)):
             count = max(1, rate // 4 // size)
             self.full_groups[rate, size] = range(len(self.caps), len(self.caps) + count)
@@ -92,6 +93,7 @@ class Traffic:
             return file
         case = CASES[name]
         flows = list(self.flows(case, rate, NAT_FLOWS if form == "nat" else FRAMES, form != "nat"))
+        self.caps_in[file] = {(group, inwards) for group, _, inwards in flows}
         tunnel = [ipaddress.ip_address(address).packed for address in ("10.0.1.2", RELAY_ADDRESS)]
         with file.open("wb") as records:
             for flow in random.choices(flows, k=FRAMES) if form == "nat" else flows:
