@@ -19,6 +19,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [two-caps](two-caps.md): How a packet pays two full caps at once. **Superseded** by [core](core.md).
 - [fairness](fairness.md): Fair rates for many busy addresses in one group. Not finished.
 - [shards](shards.md): Several owners, packets between two of them, and how 24 shards came to cost what three do.
+- [shard-threads](shard-threads.md): Shards run on as few of an allocator's threads as their work allows, and why not on more.
 - [shard-ballots](shard-ballots.md): Each shard has its own ballot, and how the shards are spread over the allocators.
 - [lag](lag.md): How long a full cap's queues are. **Superseded** by [core](core.md).
 - [rebalancing](rebalancing.md): When a share is worth moving. **Superseded** by [core](core.md).

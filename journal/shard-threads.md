@@ -1,0 +1,89 @@
+# Shards on an allocator's threads
+
+## The problem
+
+All of an allocator's shards ran on the one thread that also renews leases and runs Raft. That thread answers about 600,000 asks a second, and while it is full, every lease waits behind it.
+[Helper threads behind one session thread](sharding.md) had been tried, and that thread became the limit.
+
+## The design
+
+**A shard is an actor.** `ShardKeeper` holds its limits, its `Owner` and a mailbox. The node's thread only posts letters: limits, the roster, owner leases and moves. The shard reads its mail before each step.
+
+- The mailbox belongs to the shard, and not to a thread, so the order of letters holds through a move with no further protocol.
+- A renewal comes after every change that the node had made by then. However late its thread is, an owner acts only under a lease whose limits it has read.
+- Each shard keeps only its own limits, so a million groups are held once.
+- The age of the oldest unread letter shows a stuck thread. An owner gets a renewal every 20 ms, so no heartbeat is needed.
+
+| also considered, and not built | why not |
+| --- | --- |
+| A lock for each shard, which the node's thread takes to tell it things | A stuck or busy slice thread would hold up leases |
+| A port for each thread | Firewalls would have to change |
+| A new ballot for each move | Shards move just when the allocator is overloaded, and every server would then have to greet again |
+
+**The kernel steers.** The first field of a bundle names a thread, and a classic BPF program picks that thread's socket among those that share the control port. Servers echo the number that they last heard.
+A message at the wrong thread goes into the shard's mailbox, so the number is only a hint, and a kernel without such programs still works.
+
+The thread that used to send large batches of slice frames is gone. What it gained by itself was not measured again.
+
+Three orders were implicit on one thread, and needed thought:
+
+| on one thread | now |
+| --- | --- |
+| An owner ended when its lease was seen to have run out | It only stops acting. Whether a renewal was in time is judged by when the node posted it. Otherwise a stall would end the owner while the node kept its ballot, and nobody would divide those caps |
+| A silent server's reminder left before the grant that reused its share | The node flushes its datagrams before it posts a silence |
+| After a paused machine woke, heartbeats were read before slice messages | They race. Such an owner is like one that is cut off, which servers and the next owner already allow for. The simulator wakes slice threads first, and has shown no leak, but this is an argument and not a test of its own |
+
+## When to spread
+
+`scripts/bench shards` has real threads and sockets, and 20 servers. With one thread:
+
+| asks a second | 150,000 | 305,000 | 590,000 |
+| --- | --- | --- | --- |
+| cores, in two runs | 0.58, 0.66 | 0.87, 0.80 | 1.00, 1.00 |
+
+So an ask costs under 2 µs, and **a thread in use costs 0.3 cores or more before its first ask.** The frame gap is 35 µs for each server, so busy servers send each thread 28,000 datagrams a second, however many they are, and get as many back.
+The servers pay for those too.
+
+The first rule spread shards when a thread passed half a core (`22317f80`). The second first takes 7 µs off for each datagram (`a646d11e`). Each ran alternately with the same commit held to one slice thread for each allocator, three times, on real processes and one machine of 32 cores.
+The case is 2,000 full caps of 1 to 5 Mbps on 16 servers, which made 600,000 asks a second.
+
+| three allocators | shortfall, % | emptiest second, % | allocators' CPU, s | servers' CPU, s |
+| --- | --- | --- | --- | --- |
+| one thread each | 0.66, 0.60, 0.50 | **81.8**, 94.8, 94.8 | 23 to 24 | 85 to 89 |
+| spread at half a core | **1.33**, 0.61, **1.34** | **87.6, 89.0, 76.8** | 56 to 61 | 113 to 117 |
+| one thread each, in the second series | 0.58, 0.48, 0.52 | 94.8, 95.5, 93.8 | 23 to 24 | 84 to 88 |
+| **spread at half a core besides datagrams** | 0.49, 0.50, 0.46 | 96.0, 95.8, 95.8 | 35 | 100 to 101 |
+
+The first rule fed on itself: each new thread brought its own datagrams, passed half a core, and spread again. On one machine that took cores from the servers. At the reference region's peak it raised the allocators' CPU by about 40%, and the second rule by 7 to 11%. Neither changed the peak's shortfall by more than runs differ.
+
+The price is that a thread may reach 0.8 or 0.9 cores before it spreads. **The target of half a core for the busiest thread is given up** wherever servers are busy enough to send a frame in every gap. Only rarer frames could meet it.
+
+Most of the gain on this case comes from having three allocators, and a thread that does nothing else. Release 0.3.0 had a shortfall of 1.0% at best, and missed the floor.
+
+A full thread may hide any amount of work. Spreading by the measured load took two or three reviews of 100 ms to reach eight threads, so such a thread's shards now go to all threads at once, and gather afterwards.
+
+## Capacity
+
+The most asks a second at which every cap kept its floor, by `scripts/bench shards` on 32 cores:
+
+| | few | many | ratio | target |
+| --- | --- | --- | --- | --- |
+| 8 threads against 1, seed 3411001 | 588,000 | 3,610,000 | 6.1 | 6 |
+| the same, seed 3412001 | 596,000 | 3,028,000 | **5.1** | 6 |
+| 6 allocators of one thread against 3, seed 3411001 | 1,696,000 | 2,920,000 | **1.72** | 1.8 |
+
+In each larger case the busiest of the 20 server threads was at 0.93 to 0.95 of a core too, and at the next step it was full or nearly so. So these ratios are partly the benchmark machine's limit. The search's steps are 8 to 12% apart.
+
+## Faults
+
+100 new schedules of each family (from 34110000), with shards on the node's thread, and then on four threads with a random move every 10 ms and stalls of up to 2 ms. No cap was passed.
+
+| failed | `storms` | `loads` | `ceilings` | `shapes` |
+| --- | --- | --- | --- | --- |
+| on the node's thread | 2 | 2 | 0 | 0 |
+| on restless threads | 1 of those | the same 2 | 0 | 0 |
+
+## Wrong guesses
+
+- That a thread's CPU time shows its headroom. A thread at 0.87 cores took twice the asks, because its rounds grew longer and its datagrams fewer.
+- That the simulator would show the cost of spreading. It gives every thread and server a core of its own, so there the first rule looked good: 0.7% against 2.5%, with all shards on one allocator. Its 2.7 cores against 0.9 were the warning.
