@@ -15,12 +15,13 @@ So: a program at tcx decides what it can, and a TAP takes the rest to an ordinar
 | part | size | written by | holds |
 | --- | --- | --- | --- |
 | `table` | 128 MB | the daemon | its own address tables, live and staged |
-| `buckets`, `terms` | 8 MB each | both; the daemon | the first 131,072 items of the lanes' arrays, mapped over them |
-| `caps` | 2 MB | both | a count of recalls, and of packets that are at the daemon |
+| `buckets`, `terms` | 64 MB each | both; the daemon | the first 1,048,576 items of the lanes' arrays, mapped over them |
+| `caps` | 16 MB | both | a count of recalls, and of packets that are at the daemon |
 | `bulletin`, `deadlines` | | the daemon | the very objects that workers read, so no copy can lag |
 | the clock | | the daemon, each turn | the offset from `CLOCK_BOOTTIME`, and when it was taken |
 | `handovers`, `releases` | 1 MB | both | a note for each packet on its way out or back |
-| `CoreMemory` | 13 MB a processor | that processor | credit, counters, demand reports, shadow packets |
+| `CoreMemory` | 0.4 MB a processor | that processor | counters, demand reports, shadow packets, samples of talkers |
+| `CapPage` | 1 MB a processor for 8,192 caps | that processor | credit, and each cap's counters |
 
 `KernelPath` is all that the protocol code knows of this. A recall raises the cap's count, which voids credit, and is complete after a grace period: each processor's step counter is odd while it decides a packet. The same grace period guards the freeing of old tables.
 
@@ -56,6 +57,9 @@ The incoming program cannot know whether a packet for the router's own address w
 
 The first three were only reasoned about. The [note](attached-exits.md) is an index into a ring of source addresses, as masquerading may change the source before the exit. The price is a program on every device.
 IFB devices are left out, because incoming packets go out of them. A device without Ethernet headers gets a second exit program, which adds a header for the TAP.
+
+**Pages for the processors.** At first each processor had 15 MB for 65,535 groups, and later groups went to the daemon. Sizing the maps at the start would need a setting, as the table comes only afterwards, and making a processor's map at its first packet saves nothing on a busy router.
+So a thread adds a page for all processors as slots come into use. With 32 processors, a small region now takes 370 MB and one of 30,000 groups 590, where both took about 650. With four processors they take more than before: 335 and 360 MB, against 230.
 
 ## A paused machine
 
@@ -97,4 +101,4 @@ With one full cap, 1.8 to 9.8% of packets went to the daemon with the safeguards
 | A new port of a bridge that routes | The bridge's input hook cannot tell the machine's packets from those that it will route. Keep the machine's addresses in a set there |
 | A tunnel's note is erased by a tc filter | Let tunnel devices be attached, and go by the inner address |
 | CPU a packet | Skip `CapState` while no cap has packets away; sweep only caps that the kernel has touched; read and write the TAPs in batches, on several threads |
-| Memory for each processor | Make a processor's map when it first sees a packet |
+| The lanes' arrays take 170 MB however few groups there are | Page them too. A page must then be mapped over the daemon's array before its first slot is used, so the control thread would have to make it |

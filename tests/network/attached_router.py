@@ -119,13 +119,13 @@ class AttachedRouter:
             old.kill()
         eventually(self.is_leased)
 
-    def import_crowd(self, groups: int) -> None:
-        """Each has 50 members, scattered over 11.0.0.0/10."""
-        numbers = iter(random.Random(groups).sample(range(11 << 24, (11 << 24) + (1 << 22)), 50 * groups))
+    def import_crowd(self, groups: int, size: int = 50) -> None:
+        """Their members are scattered over 11.0.0.0/10."""
+        numbers = iter(random.Random(groups).sample(range(11 << 24, (11 << 24) + (1 << 22)), size * groups))
         with open(self.folder / "crowd.csv", "w") as file:
             print("name,mode,ingress_cap,egress_cap,members", file=file)
             for group in range(groups):
-                members = " ".join(socket.inet_ntoa(next(numbers).to_bytes(4, "big")) for _ in range(50))
+                members = " ".join(socket.inet_ntoa(next(numbers).to_bytes(4, "big")) for _ in range(size))
                 print(f"crowd{group},strict,10Gbps,10Gbps,{members}", file=file)
         self.tidegate(f"import {self.folder / 'crowd.csv'} --wait")
 

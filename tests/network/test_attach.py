@@ -35,10 +35,10 @@ CAP = 20e6
 STRICT = 1.01
 
 
-def socket_on(host, address, kind):
+def socket_on(host, address, kind, port=0):
     made = made_on(host, lambda: socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET, kind))
     made.setsockopt(socket.SOL_IP, IP_TRANSPARENT, 1)
-    made.bind((address, 0))
+    made.bind((address, port))
     return made
 
 
@@ -514,6 +514,14 @@ class Attached(RouterTest):
         pins.mkdir(parents=True)
         run(f"mount -t bpf bpf {pins}")
         self.addCleanup(run, f"umount {pins}")
+
+        with socket_on("router", "10.0.0.2", socket.SOCK_STREAM, port=7400) as in_the_way:
+            in_the_way.listen()
+            left = set()
+            for _ in range(2):
+                self.assertIn("in use", self.router.run_to_end("server").stderr)
+                left.add(len(list(pins.glob("*-*"))))
+            self.assertEqual(len(left), 1, "failed starts leave more and more behind")
 
         self.router.start_server()
         self.router.tidegate(f"group set acme --cap 20Mbps --members {MEMBERS[0]} --wait")

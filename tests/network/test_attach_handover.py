@@ -61,6 +61,26 @@ class Handover(RouterTest):
             time.sleep(2)
         self.expect_full_cap(flow)
 
+    def test_the_kernel_polices_and_bills_the_last_of_very_many_groups(self):
+        self.lay(cap=None)
+        self.router.start_server()
+        self.router.import_crowd(groups=70_000, size=1)
+        self.router.tidegate(f"group set acme --cap 10Gbps --members {MEMBERS[0]} --wait")
+        with Flow(MEMBERS[0], CAP) as first:
+            eventually(lambda: self.kernel_decides(first))
+            self.router.replace_server()
+            eventually(lambda: self.kernel_decides(first))
+        self.expect_bill("egress", first)
+        with Flow(MEMBERS[0], CAP) as last:
+            # Well after a sample, so that none is on its way to the disk.
+            time.sleep(1 + (0.5 - time.time()) % 1)
+            last.running = False
+            time.sleep(0.1)
+            self.router.nodes["s0"].kill()
+            self.router.nodes["s0"].wait()
+        self.router.start_server()
+        self.expect_bill("egress", first, last)
+
     def test_a_successor_that_fails_or_is_stopped_leaves_the_server_running(self):
         self.lay()
         self.router.write_region(["lan9"])

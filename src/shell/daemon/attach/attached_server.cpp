@@ -98,6 +98,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   const std::string tap_prefix = unused_tap_prefix(entry.id);
   TIDEGATE_TRY(check_devices(entry.attach));
   TIDEGATE_TRY(check_can_open_programs());
+  if (!predecessor.exists()) unpin_unused();  // Or starts that keep failing would fill the memory.
   TIDEGATE_ASSIGN(const Program program, Program::load());
   const std::uint32_t threads = program.shared->tap_threads = count_threads(entry);
   std::vector<Taps> taps;
@@ -116,7 +117,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   RouteCopier routes(program, entry.xdp);
   TIDEGATE_TRY(routes.start());
   if (predecessor.exists()) {
-    TIDEGATE_ASSIGN(const bool is_replaced, predecessor.replace(file, host, process));
+    TIDEGATE_ASSIGN(const bool is_replaced, predecessor.replace(file, host, process, kernel));
     if (!is_replaced) return absl::OkStatus();
   }
   TIDEGATE_TRY(host.start(file, process.faults()));
@@ -145,7 +146,7 @@ absl::Status detach(const RegionFile& file, NodeId self) {
   TIDEGATE_TRY(check_none_runs(file));
   TIDEGATE_TRY(check_can_open_programs());
   TIDEGATE_TRY(detach_from_all_devices());
-  unpin_all_but_own();
+  unpin_unused();
   return remove_barrier();
 }
 

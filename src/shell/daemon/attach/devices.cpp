@@ -92,6 +92,20 @@ absl::Status detach_from_all_devices() {
   return result;
 }
 
+void unpin_unused() {
+  const absl::StatusOr<std::vector<Device>> devices = list_devices();
+  if (!devices.ok()) return;
+  std::vector<Fd> used;
+  for (const Device& device : *devices) {
+    if (device.name.starts_with("tg-")) continue;  // A TAP goes with its daemon.
+    for (const Hook::Side side : kSides) {
+      if (Fd program = Hook{device.index, side}.own_program().value_or(Fd()))
+        used.push_back(std::move(program));
+    }
+  }
+  unpin_all_but(used);
+}
+
 Attachment::Attachment(const Program& program, DeviceNames names, DeviceNames xdp_names)
     : program_(program), names_(std::move(names)), xdp_(program, std::move(xdp_names), names_) {}
 
@@ -104,7 +118,7 @@ absl::Status Attachment::start() {
   TIDEGATE_TRY(publish_own_addresses());
   TIDEGATE_TRY(program_.pin());
   TIDEGATE_TRY(attach_all_or_none());
-  unpin_all_but_own();
+  unpin_unused();
   is_whole_ = true;
   thread_ = std::jthread(std::bind_front(&Attachment::follow_changes, this));
   return absl::OkStatus();

@@ -23,6 +23,9 @@ using DeviceNames = std::vector<std::string>;
 // Removes tidegate's programs from every device of this network namespace.
 [[nodiscard]] absl::Status detach_from_all_devices();
 
+// Frees the programs and maps of earlier daemons, as far as no device has them any more.
+void unpin_unused();
+
 // Attaches the programs to those devices and to all exits, keeps them there and in front of other programs,
 // and opens the barrier for the devices that have them. It also tells them the machine's own addresses. The
 // programs stay when it ends.

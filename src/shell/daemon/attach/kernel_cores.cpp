@@ -103,6 +103,8 @@ void KernelCores::take_shadow_packets(absl::FunctionRef<void(const ShadowPacket&
 }
 
 void KernelCores::note_owner(GroupId slot, const GroupLimits& limits) {
+  // Well ahead, so that a region which grows bit by bit always has its next page in time.
+  pages_.want(cap_id(slot, Direction::kEgress) + CapPage::kCaps / 8);
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
     const CapId cap = cap_id(slot, direction);
     if (cap >= kKernelCaps) return;
@@ -126,13 +128,14 @@ void KernelCores::note_all_collected(Instant now) {
 
 KernelPath::CapTotals KernelCores::totals(CapId cap) const {
   CapTotals totals;
-  if (cap >= kKernelCaps) return totals;
+  const std::span<const CapPage> pages = pages_.of(cap);
+  if (pages.empty()) return totals;
   for (const CoreMemory* const core : active_) {
-    const CoreMemory::Credit& credit = core->credits[cap];
+    const CapPage::Credit& credit = pages[core->number].credits[cap % CapPage::kCaps];
     totals.spent += credit.spent.get();
     totals.forwarded += credit.forwarded.get();
     if (!credit.has_losses.get()) continue;
-    const CoreMemory::Account& account = core->accounts[cap];
+    const CapPage::Account& account = pages[core->number].accounts[cap % CapPage::kCaps];
     totals.dropped += account.notes.counts.dropped_bytes.get();
     totals.marked += account.notes.counts.marked_bytes.get();
     totals.unsent += account.unsent.get();

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "daemon/attach/cap_pages.h"
 #include "daemon/attach/kernel_talkers.h"
 #include "daemon/attach/program.h"
 #include "daemon/packet_counters.h"
@@ -47,7 +48,11 @@ class KernelCores : public KernelPath {
   // Sets `counters` to the packets that the kernel has decided or lost, ever.
   void hand_in(PacketCounters& counters) const;
 
+  // Whether the cores have their memory for all caps so far.
+  [[nodiscard]] bool is_prepared() const { return pages_.is_idle(); }
+
   // For the threads that read the TAPs.
+  [[nodiscard]] bool can_bill(CapId cap) const { return !pages_.of(cap).empty(); }
   void set_crowded(std::uint32_t thread, bool is_crowded) { is_crowded_.at(thread).update(is_crowded); }
 
   void share(Bucket* buckets) override {
@@ -74,6 +79,7 @@ class KernelCores : public KernelPath {
 
   const Program& program_;
   SharedMemory& shared_;
+  CapPages pages_{program_};
   KernelTalkers talkers_{shared_};
   std::vector<CoreMemory*> active_;  // Those that had seen a packet by the last turn.
   std::array<Published<bool>, kMostTapThreads> is_crowded_;

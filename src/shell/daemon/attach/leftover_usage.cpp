@@ -19,31 +19,46 @@ struct Mapping {
   std::span<Item> items;
 };
 
-// The program's map whose items have that size. It has no items if there is none.
-template <typename Item>
-Mapping<Item> map_array_of(const Fd& program) {
-  for (const Fd& map : open_maps_of(program)) {
-    bpf_map_info info{};
-    std::uint32_t info_bytes = sizeof info;
-    if (bpf_obj_get_info_by_fd(map.get(), &info, &info_bytes) != 0 || info.value_size != sizeof(Item))
-      continue;
-    const std::size_t bytes = info.max_entries * sizeof(Item);
-    void* const memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, map.get(), 0);
-    if (memory == MAP_FAILED) continue;
-    return {{memory, [bytes](void* start) { munmap(start, bytes); }},
-            {static_cast<Item*>(memory), info.max_entries}};
-  }
-  return {};
+bpf_map_info info_of(const Fd& map) {
+  bpf_map_info info{};
+  std::uint32_t bytes = sizeof info;
+  bpf_obj_get_info_by_fd(map.get(), &info, &bytes);
+  return info;
 }
 
-std::vector<Usage> uncollected(const UsageNotes& notes, std::span<const CoreMemory> cores) {
+// It has no items unless the map's have that size.
+template <typename Item>
+Mapping<Item> map_array(const Fd& map) {
+  const bpf_map_info info = info_of(map);
+  if (info.value_size != sizeof(Item)) return {};
+  const std::size_t bytes = info.max_entries * sizeof(Item);
+  void* const memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, map.get(), 0);
+  if (memory == MAP_FAILED) return {};
+  return {{memory, [bytes](void* start) { munmap(start, bytes); }},
+          {static_cast<Item*>(memory), info.max_entries}};
+}
+
+// By cap, the bytes that all cores have ever billed.
+std::vector<std::uint64_t> read_pages(const Fd& page_map) {
+  std::vector<std::uint64_t> billed;
+  for (const std::uint32_t id : inner_maps_of(page_map)) {
+    const Mapping<CapPage> pages = map_array<CapPage>(open_map(id));
+    if (pages.items.empty()) break;
+    billed.resize(billed.size() + CapPage::kCaps);
+    for (CapPage& page : pages.items) {
+      for (CapId cap = billed.size() - CapPage::kCaps; cap < billed.size(); ++cap)
+        billed[cap] += page.credit(cap).forwarded.get();
+    }
+  }
+  return billed;
+}
+
+std::vector<Usage> uncollected(const UsageNotes& notes, const std::vector<std::uint64_t>& billed) {
   std::vector<std::uint64_t> bytes(kKernelCaps);
-  for (CapId cap = 0; cap < kKernelCaps; ++cap) {
+  for (CapId cap = 0; cap < billed.size(); ++cap) {
     const UsageNotes::Cap& note = notes.caps[cap];
     const CapId payer = note.parent == kNoGroup ? cap : cap_id(note.parent, direction_of(cap));
-    if (note.serial == 0 || payer >= kKernelCaps) continue;
-    bytes[payer] -= note.collected;
-    for (const CoreMemory& core : cores) bytes[payer] += core.credits[cap].forwarded.get();
+    if (note.serial != 0 && payer < kKernelCaps) bytes[payer] += billed[cap] - note.collected;
   }
   std::vector<Usage> usage;
   for (CapId cap = 0; cap < kKernelCaps; ++cap) {
@@ -55,15 +70,19 @@ std::vector<Usage> uncollected(const UsageNotes& notes, std::span<const CoreMemo
 }
 
 std::optional<LeftoverUsage> take_from(const Fd& program) {
-  const Mapping<SharedMemory> mapping = map_array_of<SharedMemory>(program);
-  const Mapping<CoreMemory> cores = map_array_of<CoreMemory>(program);
-  if (mapping.items.empty() || cores.items.empty()) return std::nullopt;
+  Mapping<SharedMemory> mapping;
+  Fd page_map;
+  for (Fd& map : open_maps_of(program)) {
+    if (mapping.items.empty()) mapping = map_array<SharedMemory>(map);
+    if (info_of(map).type == BPF_MAP_TYPE_ARRAY_OF_MAPS) page_map = std::move(map);
+  }
+  if (mapping.items.empty() || !page_map) return std::nullopt;
   SharedMemory& shared = mapping.items.front();
   if (shared.usage.layout != UsageNotes::kLayout) return std::nullopt;
   shared.usage.layout = 0;
   // Under an override or a trial the kernel has forwarded on, and nobody knows in which intervals.
   if (shared.bulletin.open_until.load() > shared.turned_at.load()) return std::nullopt;
-  return LeftoverUsage{shared.usage.collected_at, uncollected(shared.usage, cores.items)};
+  return LeftoverUsage{shared.usage.collected_at, uncollected(shared.usage, read_pages(page_map))};
 }
 
 }  // namespace

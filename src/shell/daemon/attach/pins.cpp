@@ -7,6 +7,7 @@
 
 #include <array>
 #include <filesystem>
+#include <mutex>
 #include <set>
 
 namespace tidegate::attach {
@@ -22,9 +23,14 @@ bool has_folder() {
 std::string program_path(std::uint32_t id) { return fmt::format("{}/program-{}", kFolder, id); }
 std::string map_path(std::uint32_t id) { return fmt::format("{}/map-{}", kFolder, id); }
 
-std::set<std::string>& own_pins() {
-  static std::set<std::string> paths;
-  return paths;
+struct OwnPins {
+  std::mutex mutex;
+  std::set<std::string> paths;
+};
+
+OwnPins& own_pins() {
+  static OwnPins pins;
+  return pins;
 }
 
 template <typename Info>
@@ -36,8 +42,9 @@ Info info_of(const Fd& object, Info info = {}) {
 
 absl::Status pin(const Fd& object, const std::string& path) {
   if (!has_folder()) return absl::OkStatus();
+  const std::scoped_lock lock(own_pins().mutex);
   if (bpf_obj_pin(object.get(), path.c_str()) != 0) return errno_status("cannot make " + path);
-  own_pins().insert(path);
+  own_pins().paths.insert(path);
   return absl::OkStatus();
 }
 
@@ -55,12 +62,22 @@ absl::Status check_can_open_programs() {
 absl::Status pin_program(const Fd& program) { return pin(program, program_path(id_of(program))); }
 absl::Status pin_map(const Fd& map) { return pin(map, map_path(info_of<bpf_map_info>(map).id)); }
 
-void unpin_all_but_own() {
+void unpin_all_but(const std::vector<Fd>& programs) {
   if (!has_folder()) return;
+  std::set<std::string> kept;
+  for (const Fd& program : programs) {
+    if (!kept.insert(program_path(id_of(program))).second) continue;
+    for (const Fd& map : open_maps_of(program)) {
+      kept.insert(map_path(info_of<bpf_map_info>(map).id));
+      for (const std::uint32_t id : inner_maps_of(map)) kept.insert(map_path(id));
+    }
+  }
+  const std::scoped_lock lock(own_pins().mutex);
+  kept.insert(own_pins().paths.begin(), own_pins().paths.end());
   std::error_code ignored;
   for (const auto& file : std::filesystem::directory_iterator(kFolder, ignored)) {
     const std::string name = file.path().filename();
-    if ((name.starts_with("program-") || name.starts_with("map-")) && !own_pins().contains(file.path()))
+    if ((name.starts_with("program-") || name.starts_with("map-")) && !kept.contains(file.path()))
       std::filesystem::remove(file.path(), ignored);
   }
 }
@@ -73,6 +90,19 @@ Fd open_own_program(std::uint32_t id) {
   return {};
 }
 
+Fd open_map(std::uint32_t id) {
+  Fd map(bpf_obj_get(map_path(id).c_str()));
+  return map ? std::move(map) : Fd(bpf_map_get_fd_by_id(id));
+}
+
+std::vector<std::uint32_t> inner_maps_of(const Fd& map) {
+  std::vector<std::uint32_t> ids;
+  if (info_of<bpf_map_info>(map).type != BPF_MAP_TYPE_ARRAY_OF_MAPS) return ids;
+  for (std::uint32_t index = 0, id = 0; bpf_map_lookup_elem(map.get(), &index, &id) == 0; ++index)
+    ids.push_back(id);
+  return ids;
+}
+
 std::vector<Fd> open_maps_of(const Fd& program) {
   std::array<std::uint32_t, 8> ids{};
   bpf_prog_info question{};
@@ -81,9 +111,7 @@ std::vector<Fd> open_maps_of(const Fd& program) {
   info_of(program, question);
   std::vector<Fd> maps;
   for (const std::uint32_t id : ids) {
-    Fd map(bpf_obj_get(map_path(id).c_str()));
-    if (!map) map = Fd(bpf_map_get_fd_by_id(id));
-    if (map) maps.push_back(std::move(map));
+    if (Fd map = open_map(id)) maps.push_back(std::move(map));
   }
   return maps;
 }

@@ -20,10 +20,17 @@ namespace tidegate::attach {
 // Each does nothing if there is no such file system.
 [[nodiscard]] absl::Status pin_program(const Fd& program);
 [[nodiscard]] absl::Status pin_map(const Fd& map);
-void unpin_all_but_own();  // Those that this process has pinned stay.
+
+// Removes all pins but those that this process has made, and those of these programs and their maps.
+void unpin_all_but(const std::vector<Fd>& programs);
 
 // No descriptor if that program is gone, or is not tidegate's.
 [[nodiscard]] Fd open_own_program(std::uint32_t id);
+
+[[nodiscard]] Fd open_map(std::uint32_t id);
+
+// The numbers of the maps in an array of maps, up to the first gap.
+[[nodiscard]] std::vector<std::uint32_t> inner_maps_of(const Fd& map);
 
 // Of a program of tidegate's. It leaves out the ones that it cannot open.
 [[nodiscard]] std::vector<Fd> open_maps_of(const Fd& program);

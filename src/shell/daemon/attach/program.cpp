@@ -42,6 +42,20 @@ absl::StatusOr<Fd> make_map(bpf_map_type type, const char* name, std::uint32_t k
   return map;
 }
 
+absl::StatusOr<Fd> make_page(std::size_t cores) {
+  return make_map(BPF_MAP_TYPE_ARRAY, "tidegate_page", 4, sizeof(CapPage), cores);
+}
+
+// The kernel learns the pages' shape from a sample.
+absl::StatusOr<Fd> make_page_map(std::size_t cores) {
+  TIDEGATE_ASSIGN(const Fd sample, make_page(cores));
+  const bpf_map_create_opts options{.sz = sizeof options,
+                                    .inner_map_fd = static_cast<std::uint32_t>(sample.get())};
+  Fd map(bpf_map_create(BPF_MAP_TYPE_ARRAY_OF_MAPS, "tidegate_pages", 4, 4, kCapPages, &options));
+  if (!map) return refusal("cannot make a BPF map");
+  return map;
+}
+
 // At a multiple of `alignment`.
 absl::StatusOr<void*> map_memory(const Fd& map, std::size_t bytes, std::size_t alignment) {
   std::size_t space = bytes + alignment;
@@ -71,8 +85,8 @@ absl::Status load_code(Program& program) {
     return bpf_map__reuse_fd(bpf_object__find_map_by_name(object.get(), name), map.get()) == 0;
   };
   if (!use(".bss", program.shared_map) || !use("cores", program.core_map) ||
-      !use("own_addresses", program.own_address_map) || !use("routes", program.route_map) ||
-      bpf_object__load(object.get()) != 0) {
+      !use("cap_pages", program.page_map) || !use("own_addresses", program.own_address_map) ||
+      !use("routes", program.route_map) || bpf_object__load(object.get()) != 0) {
     return refusal("the kernel refuses the BPF program");
   }
   const auto take = [&](const char* name) {
@@ -101,6 +115,7 @@ absl::StatusOr<Program> Program::load() {
                   make_map(BPF_MAP_TYPE_ARRAY, "tidegate_shared", 4, sizeof(SharedMemory), 1));
   TIDEGATE_ASSIGN(program.core_map,
                   make_map(BPF_MAP_TYPE_ARRAY, "tidegate_cores", 4, sizeof(CoreMemory), cores));
+  TIDEGATE_ASSIGN(program.page_map, make_page_map(cores));
   TIDEGATE_ASSIGN(program.own_address_map,
                   make_map(BPF_MAP_TYPE_HASH, "tidegate_own", sizeof(OwnAddress), 1, kMostOwnAddresses));
   // With room for old and new routes while they change.
@@ -113,7 +128,12 @@ absl::StatusOr<Program> Program::load() {
                   map_memory(program.core_map, cores * sizeof(CoreMemory), alignof(CoreMemory)));
   program.shared = static_cast<SharedMemory*>(shared);
   program.cores = {static_cast<CoreMemory*>(first_core), static_cast<std::size_t>(cores)};
-  for (CoreMemory& core : program.cores) core.random = random_seed();
+  for (std::uint32_t number = 0; number < program.cores.size(); ++number) {
+    program.cores[number].number = number;
+    program.cores[number].random = random_seed();
+  }
+  TIDEGATE_ASSIGN(program.first_page, program.add_page(0));
+  program.shared->paged_caps = CapPage::kCaps;
   program.shared->note_tag = static_cast<std::uint8_t>(id_of(program.incoming));
   std::construct_at(&program.shared->bulletin);
   std::construct_at(&program.shared->deadlines);
@@ -126,7 +146,17 @@ absl::Status Program::pin() const {
        {&incoming, &outgoing, &ethernet_exit, &ip_exit, &incoming_stand_in, &outgoing_stand_in, &returning})
     TIDEGATE_TRY(pin_program(*code));
   TIDEGATE_TRY(pin_map(shared_map));
-  return pin_map(core_map);
+  return pin_map(page_map);
+}
+
+absl::StatusOr<std::span<const CapPage>> Program::add_page(std::uint32_t index) const {
+  TIDEGATE_ASSIGN(const Fd page, make_page(cores.size()));
+  TIDEGATE_TRY(pin_map(page));
+  const int descriptor = page.get();
+  if (bpf_map_update_elem(page_map.get(), &index, &descriptor, BPF_ANY) != 0)
+    return errno_status("cannot give the programs more memory");
+  TIDEGATE_ASSIGN(void* const first, map_memory(page, cores.size() * sizeof(CapPage), alignof(CapPage)));
+  return std::span(static_cast<const CapPage*>(first), cores.size());
 }
 
 void Program::map_over(void* address, std::span<const std::byte> part) const {

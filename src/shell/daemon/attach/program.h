@@ -18,6 +18,9 @@ struct Program {
   // Lets a later process open the programs and maps: see pins.h.
   [[nodiscard]] absl::Status pin() const;
 
+  // Makes a page for each core, and gives those to the programs. Any one thread may call it.
+  [[nodiscard]] absl::StatusOr<std::span<const CapPage>> add_page(std::uint32_t index) const;
+
   // Maps a part of `shared` a second time, in place of what is at `address`.
   void map_over(void* address, std::span<const std::byte> part) const;
 
@@ -33,10 +36,12 @@ struct Program {
 
   Fd shared_map;
   Fd core_map;
+  Fd page_map;         // Of arrays that each have a CapPage for every core.
   Fd own_address_map;  // A set of OwnAddress.
   Fd route_map;        // Of XdpRoute.
   SharedMemory* shared = nullptr;
   std::span<CoreMemory> cores;
+  std::span<const CapPage> first_page;
 };
 
 }  // namespace tidegate::attach

@@ -15,8 +15,8 @@
 // file, and all of it starts as zero bytes. docs/attaching.md describes the path of a packet.
 namespace tidegate::attach {
 
-// The kernel decides the caps of the first 65,536 slots. It hands the packets of all others to the daemon.
-inline constexpr std::size_t kKernelCaps = 131'072;
+// The kernel decides the caps of the first 524,288 slots. It hands the packets of all others to the daemon.
+inline constexpr std::size_t kKernelCaps = 1'048'576;
 
 inline constexpr std::size_t kTableBytes = std::size_t{128} << 20U;
 inline constexpr std::size_t kMostTapThreads = 8;
@@ -161,8 +161,8 @@ struct OwnAddress {
 
 // What the next daemon needs, beside the cores' counters, to bill the last traffic of one that has crashed.
 struct UsageNotes {
-  // Raise it with any change to SharedMemory or CoreMemory, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0004;
+  // Raise it with any change to SharedMemory or CapPage, so that no other release misreads them.
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0005;
 
   struct Cap {
     std::uint64_t serial;  // These two are its slot's, as in GroupLimits.
@@ -248,6 +248,7 @@ struct SharedMemory {
       blocks_outside_table;  // While there are any, the kernel cannot look addresses up.
 
   std::atomic<std::uint64_t> reminders_come;  // A filter on their socket counts them.
+  std::atomic<std::uint32_t> paged_caps;      // The cores have a CapPage for each cap below this.
   std::uint32_t tap_threads;
   std::uint8_t note_tag;  // Tells the notes of this daemon's programs from those of the last.
   std::array<Published<bool>, 4096> may_be_own;  // By an address's hash. It saves most look-ups in that map.
@@ -269,8 +270,10 @@ struct SharedMemory {
   UsageNotes usage;
 };
 
-// What only one core writes.
-struct CoreMemory {
+// What one core keeps of so many caps in a row. A machine has only the pages that its region needs.
+struct CapPage {
+  static constexpr std::size_t kCaps = 8192;
+
   // All that most packets touch.
   struct alignas(32) Credit {
     static constexpr std::uint32_t kSetAside = 1;  // Each packet must go by the lane's rules.
@@ -287,6 +290,18 @@ struct CoreMemory {
     Published<std::uint64_t> unsent;
     std::uint32_t surcharge_due;  // In parts of ExitState::kWhole of a packet.
   };
+
+  [[nodiscard]] Credit& credit(CapId cap) { return wrapped_at(credits, cap); }
+  [[nodiscard]] Account& account(CapId cap) { return wrapped_at(accounts, cap); }
+
+  std::array<Credit, kCaps> credits;
+  std::array<Account, kCaps> accounts;
+};
+
+inline constexpr std::size_t kCapPages = kKernelCaps / CapPage::kCaps;
+
+// All else that only one core writes.
+struct CoreMemory {
   struct Departure {
     std::uint64_t note;
     std::uint32_t device;
@@ -303,7 +318,8 @@ struct CoreMemory {
     std::uint32_t segments;
   };
 
-  std::atomic<std::uint64_t> steps;     // Odd while the core decides a packet.
+  std::atomic<std::uint64_t> steps;  // Odd while the core decides a packet.
+  std::uint32_t number;
   Published<bool> is_lost;              // The look-up in hand has given up.
   Published<bool> is_tracing;           // The next packet is the copy of one that has paid.
   std::uint64_t notes;                  // That it has written for paid packets.
@@ -331,8 +347,6 @@ struct CoreMemory {
   CoreQueue<Arrival, 4096> arrivals;
   CoreQueue<Shadow, 2048> shadows;
   CoreQueue<TalkSample, 1024> talks;
-  std::array<Credit, kKernelCaps> credits;
-  std::array<Account, kKernelCaps> accounts;
 };
 
 }  // namespace tidegate::attach

@@ -91,7 +91,8 @@ Predecessor::Predecessor(const std::filesystem::path& directory) : socket_(open_
 
 void Predecessor::send(NodeId to, const wire::Envelope& message) { write_feed(socket_, to, message); }
 
-absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, ServerHost& host, Process& process) {
+absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, ServerHost& host, Process& process,
+                                          const KernelCores& kernel) {
   spdlog::info("it is running already: loading the table, to take over");
   ServerNode& node = host.stand_by(file, *this);
   bool is_there = true;
@@ -109,7 +110,9 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, ServerHost& ho
     const Instant now = local_now();
     if (now >= node.next_deadline()) node.tick(now);
     // A node that is still preparing its caps is due again at once.
-    if (has_asked || node.status(now).applied_version == 0 || node.next_deadline() <= now) continue;
+    if (has_asked || node.status(now).applied_version == 0 || node.next_deadline() <= now ||
+        !kernel.is_prepared())
+      continue;
     become_main_process();
     has_asked = write(socket_, {.kind = Header::kStop});
   }

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "daemon/attach/kernel_cores.h"
 #include "daemon/process.h"
 #include "daemon/server_host.h"
 
@@ -20,7 +21,8 @@ class Predecessor final : public Outbox {
 
   // Returns once that process has let go of the server's ports and files. Returns false, and leaves it
   // running, if this one is stopped first.
-  [[nodiscard]] absl::StatusOr<bool> replace(const RegionFile& file, ServerHost& host, Process& process);
+  [[nodiscard]] absl::StatusOr<bool> replace(const RegionFile& file, ServerHost& host, Process& process,
+                                             const KernelCores& kernel);
 
   void send(NodeId to, const wire::Envelope& message) override;
 

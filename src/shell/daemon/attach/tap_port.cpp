@@ -37,10 +37,10 @@ bool has_passed(Release& release) {
 }
 
 // 0 if the kernel has no counter for it.
-CapId payer_in_kernel(const Charge& charge) {
+CapId payer_in(const KernelCores& kernel, const Charge& charge) {
   const CapId cap = charge.source != kNoGroup ? cap_id(charge.source, Direction::kEgress)
                                               : cap_id(charge.destination, Direction::kIngress);
-  return group_of(cap) != kNoGroup && cap < kKernelCaps ? cap : 0;
+  return group_of(cap) != kNoGroup && kernel.can_bill(cap) ? cap : 0;
 }
 
 }  // namespace
@@ -135,13 +135,13 @@ void TapPort::send() {
   for (Leaving& leaving : leaving_) {
     leaving.charge = worker_.postpone(leaving.packet.header);
     if (leaving.packet.bytes.empty()) continue;
-    leaving.release = &taps_.write(leaving.packet, payer_in_kernel(leaving.charge), leaving.marks_congestion,
-                                   deadline_of(leaving.packet));
+    leaving.release = &taps_.write(leaving.packet, payer_in(kernel_, leaving.charge),
+                                   leaving.marks_congestion, deadline_of(leaving.packet));
   }
   for (const Leaving& leaving : leaving_) {
     const bool has_left = leaving.release != nullptr && has_passed(*leaving.release);
     (has_left ? counters_.forwarded : counters_.cancelled).add(1);
-    const bool kernel_bills = has_left && payer_in_kernel(leaving.charge) != 0;
+    const bool kernel_bills = has_left && leaving.release->cap != 0;
     worker_.settle(kernel_bills ? Charge{kNoGroup, kNoGroup, leaving.charge.length} : leaving.charge,
                    has_left);
     taps_.finish(leaving.packet);

@@ -10,20 +10,24 @@ namespace tidegate::attach {
   return 2 * wrapped_at(shared().caps, cap).recalls.load();
 }
 
-inline void take(CoreMemory::Credit& credit, std::uint32_t length) {
+inline void take(CapPage::Credit& credit, std::uint32_t length) {
   credit.left -= length;
   credit.spent.add(length);
 }
 
 inline void count_unsent(CoreMemory& core, CapId cap, std::uint32_t length) {
-  wrapped_at(core.credits, cap).has_losses.set(true);
-  wrapped_at(core.accounts, cap).unsent.add(length);
+  CapPage* const page = page_of(core, cap);
+  if (page == nullptr) return;
+  page->credit(cap).has_losses.set(true);
+  page->account(cap).unsent.add(length);
   core.unsent_packets.store(core.unsent_packets.load() + 1, std::memory_order_release);
 }
 
 // The usual case: pays from credit in hand that is not set aside.
 [[nodiscard]] inline bool try_spend(CoreMemory& core, CapId cap, std::uint32_t length) {
-  CoreMemory::Credit& credit = wrapped_at(core.credits, cap);
+  CapPage* const page = page_of(core, cap);
+  if (page == nullptr) return false;
+  CapPage::Credit& credit = page->credit(cap);
   if (credit.tag != present_tag(cap) || credit.left < length) return false;
   take(credit, length);
   return true;
@@ -37,6 +41,7 @@ class CorePolicer {
     std::uint32_t tag;  // Read before the terms, so that what is drawn on old terms counts as recalled.
     bool has_drawn;
     std::uint32_t most_kept;  // Of what it has drawn.
+    CapPage* page;
   };
 
   // If the daemon would get the packet in segments, some of those may fit where the whole does not.
@@ -86,7 +91,7 @@ class CorePolicer {
     limit = std::min(limit, is_slow ? longest_backlog(Clock::read().latest(), ends) : kDeepestBucket);
     if (!drawing.try_add(bucket(stop), now, bytes, limit, tariff)) return false;
     credit(stop).left += bytes;
-    credit(stop).tag = stop.tag | (set_aside ? CoreMemory::Credit::kSetAside : 0);
+    credit(stop).tag = stop.tag | (set_aside ? CapPage::Credit::kSetAside : 0);
     return true;
   }
 
@@ -94,7 +99,7 @@ class CorePolicer {
   void waive(const Stop& stop, bool set_aside) {
     account(stop).drawing = {};
     credit(stop).left = UINT32_MAX;
-    credit(stop).tag = stop.tag | (set_aside ? CoreMemory::Credit::kSetAside : 0);
+    credit(stop).tag = stop.tag | (set_aside ? CapPage::Credit::kSetAside : 0);
   }
 
   [[nodiscard]] bool try_report(const Arrival& arrival) {
@@ -106,21 +111,19 @@ class CorePolicer {
   }
 
  private:
-  [[nodiscard]] static Stop stop_at(CapId cap) {
+  [[nodiscard]] Stop stop_at(CapId cap) {
     const std::uint32_t tag = present_tag(cap);
-    return {LaneStop::at(cap, wrapped_at(shared().terms, cap)), tag, false, 0};
+    return {LaneStop::at(cap, wrapped_at(shared().terms, cap)), tag, false, 0, page_of(core_, cap)};
   }
 
-  [[nodiscard]] CoreMemory::Credit& credit(const Stop& stop) { return wrapped_at(core_.credits, stop.cap); }
-  [[nodiscard]] CoreMemory::Account& account(const Stop& stop) {
-    return wrapped_at(core_.accounts, stop.cap);
-  }
+  [[nodiscard]] static CapPage::Credit& credit(const Stop& stop) { return stop.page->credit(stop.cap); }
+  [[nodiscard]] static CapPage::Account& account(const Stop& stop) { return stop.page->account(stop.cap); }
   [[nodiscard]] bool is_recalled(const Stop& stop) {
-    return (credit(stop).tag & ~CoreMemory::Credit::kSetAside) != stop.tag;
+    return (credit(stop).tag & ~CapPage::Credit::kSetAside) != stop.tag;
   }
 
   [[nodiscard]] Verdict police_along(const Frame& frame, auto route) {
-    if (route.back().cap >= kKernelCaps) return Verdict::kHold;
+    if (route.front().page == nullptr || route.back().page == nullptr) return Verdict::kHold;
     const LaneRuling ruling = LaneRules(*this).police(now_, frame.header, route);
     bool is_enforced = false;
     for (const Stop& stop : route) {

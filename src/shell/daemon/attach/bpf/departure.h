@@ -16,14 +16,16 @@ struct Payers {
 };
 
 void bill(CoreMemory& core, CapId cap, std::uint32_t length) {
-  wrapped_at(core.credits, cap).forwarded.add(length);
+  if (cap == 0) return;
+  if (CapPage* const page = page_of(core, cap)) page->credit(cap).forwarded.add(length);
 }
 
 // See ExitState::surcharge. That part of a cap's packets is picked, and either pays for all or is dropped. So
 // a cap with room loses nothing.
 [[gnu::always_inline]] bool pays_surcharge(CoreMemory& core, Frame& frame, CapId cap, std::uint32_t part) {
-  if (cap == 0) return true;
-  std::uint32_t& due = wrapped_at(core.accounts, cap).surcharge_due;
+  CapPage* const page = page_of(core, cap);
+  if (cap == 0 || page == nullptr) return true;
+  std::uint32_t& due = page->account(cap).surcharge_due;
   due += part;
   if (due < ExitState::kWhole) return true;
   due -= ExitState::kWhole;

@@ -13,6 +13,9 @@ alignas(64) char shared_bytes[sizeof(tidegate::attach::SharedMemory)];
 [[gnu::section(".maps")]] struct CoreMap {
   int (*type)[BPF_MAP_TYPE_ARRAY];
 } cores;
+[[gnu::section(".maps")]] struct PageMap {
+  int (*type)[BPF_MAP_TYPE_ARRAY_OF_MAPS];
+} cap_pages;
 [[gnu::section(".maps")]] struct OwnMap {
   int (*type)[BPF_MAP_TYPE_HASH];
 } own_addresses;
@@ -39,6 +42,14 @@ Result call(Arguments... arguments) {
 [[nodiscard]] inline CoreMemory* this_core() {
   const auto number = call<BPF_FUNC_get_smp_processor_id, std::uint32_t>();
   return call<BPF_FUNC_map_lookup_elem, CoreMemory*>(&cores, &number);
+}
+
+// Null only for a cap that look_up() does not give yet.
+[[nodiscard]] inline CapPage* page_of(CoreMemory& core, CapId cap) {
+  const std::uint32_t index = cap / CapPage::kCaps;
+  void* const of_all_cores = call<BPF_FUNC_map_lookup_elem, void*>(&cap_pages, &index);
+  return of_all_cores == nullptr ? nullptr
+                                 : call<BPF_FUNC_map_lookup_elem, CapPage*>(of_all_cores, &core.number);
 }
 
 // The daemon's clock, as far as the kernel can tell it. BPF has only clocks that a time daemon may slew by a

@@ -30,7 +30,7 @@ inline constexpr GroupId kUnknownSlot = kKernelCaps / 2;
   core.is_lost.set(false);
   const GroupId slot = observe(*index)->slot_of(unmapped(address));
   if (core.is_lost.get() || shared().blocks_outside_table.load() != 0) return kUnknownSlot;
-  return slot < kUnknownSlot ? slot : kUnknownSlot;
+  return slot < shared().paged_caps.load() / 2 ? slot : kUnknownSlot;
 }
 
 }  // namespace attach
