@@ -31,6 +31,10 @@ The first is the simpler, and I began by preferring it. But frames that are not 
 That left the delivery time: 64 bits that forwarding has kept since Linux 5.18, also through fragments. The kernel allows it only on plain IP, and clears it on local delivery, so tunnels and wrapped frames keep `tc_index`.
 A mirror copies the note too, which would have doubled the bill. So a note has a serial, and each core remembers the device by which its last 128 left.
 
+## Fragments
+
+A router that tracks connections keeps a fragment until the rest of its datagram comes, and the whole then carries only the last one's note. So a member could pay for 4 MB of first fragments, and release them with a few bytes each on top of a full second. A test that stored 0.7 MB passed a cap of 20 Mbps by 19%. Fragments now come in unpaid, and pay as they leave.
+
 ## Queues
 
 No program runs behind a qdisc, short of tracing the whole kernel. But `bpf_clone_redirect()` returns the qdisc's verdict, so sending a copy tells whether the packet was taken. The head is copied each time, so it is done in full only after a sign of trouble, as [the relay does](kernel-queues.md).

@@ -4,13 +4,16 @@ Usage: test_attach_exits.py TIDEGATE_PROGRAM [TEST]
 """
 import json
 import socket
+import struct
 import sys
 import time
 import unittest
 
 from attached_router import MEMBERS, NEIGHBOUR, OUTSIDE, skip_without_bpf
-from network import enter_own_namespaces, eventually, run
+from network import enter_own_namespaces, eventually, made_on, run
 from test_attach import CAP, LENGTH, STRICT, Flow, RouterTest, fullest_second, socket_pair
+
+MORE_FRAGMENTS = 0x2000
 
 
 def slow_down(device, rate):
@@ -193,6 +196,29 @@ class Queues(RouterTest):
                 time.sleep(2)
             self.assertLessEqual(fullest_second(flow), STRICT * CAP)
             self.assertGreater(fullest_second(flow), 0.8 * CAP)
+
+    def test_keeps_the_cap_when_fragments_have_waited_for_the_rest_of_their_datagram(self):
+        self.lay()
+        masquerade()  # The router then puts fragments together.
+        flow = Flow(MEMBERS[0], 2 * CAP)
+        ends = socket.inet_aton(MEMBERS[0]) + socket.inet_aton(OUTSIDE[0])
+        datagram = struct.pack("!HHHH", 9, flow.target[1], LENGTH - 20, 0).ljust(LENGTH - 20, b"\0")
+        raw = made_on("customer", lambda: socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW))
+        with raw:
+            def send_fragments(flags_and_offset, part, gap):
+                for number in range(1, 500):
+                    header = struct.pack("!HHHHBBH", 0x4500, 0, number, flags_and_offset, 64,
+                                         socket.IPPROTO_UDP, 0)
+                    raw.sendto(header + ends + part, (OUTSIDE[0], 0))
+                    time.sleep(gap)
+            run("sysctl -w net.ipv4.ipfrag_max_dist=0", "router")
+            send_fragments(MORE_FRAGMENTS, datagram[:1376], 0.001)
+            with flow:
+                time.sleep(1.2)
+                send_fragments(1376 // 8, datagram[1376:], 0.0005)
+                time.sleep(1)
+        self.assertGreater(flow.numbers.count(0), 1)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
 
 if __name__ == "__main__":

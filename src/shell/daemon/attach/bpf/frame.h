@@ -7,12 +7,15 @@
 // Reads and marks the Ethernet frames that pass an attached device.
 namespace tidegate::attach {
 
+// IPv6's number for a fragment header.
+inline constexpr std::uint32_t kFragment = 44;
+
 struct Frame {
   PacketHeader header;                 // Its length is the charge for all segments.
   std::uint32_t ip_offset = ETH_HLEN;  // 0 at a device without Ethernet headers.
   std::uint32_t segments = 1;
   std::uint32_t ip_header_bytes = 0;
-  std::uint32_t protocol = 0;  // That follows the IP header.
+  std::uint32_t protocol = 0;  // That follows the IP header. kFragment for a fragment of IPv4 too.
 
   [[nodiscard]] Address member(Direction direction) const {
     return direction == Direction::kEgress ? header.source : header.destination;
@@ -41,7 +44,7 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
   frame.header.destination = load_address(Family::kIpv4, &ip[16]);
   frame.header.markable = (octets::read8(ip, 1) & 0x03U) != 0;
   frame.ip_header_bytes = octets::ipv4_header_bytes(ip);
-  frame.protocol = octets::read8(ip, 9);
+  frame.protocol = (octets::read16(ip, 6) & 0x3fffU) != 0 ? kFragment : octets::read8(ip, 9);
   set_length(frame, present, octets::read16(ip, 2), 0);
   return frame.header.length >= ip.size();
 }
@@ -139,11 +142,10 @@ inline void mark_congestion(Packet& packet, const Frame& frame) {
   }
 }
 
-// Whether the IPv6 header is followed by a fragment header, or by one of those that may come before that.
-[[nodiscard]] inline bool may_be_ipv6_fragment(const Frame& frame) {
-  constexpr unsigned kFragment = 44;
-  return frame.header.destination.family == Family::kIpv6 &&
-         (frame.protocol == kFragment || is_ipv6_option(frame.protocol));
+// In IPv6, other headers may come before the fragment header.
+[[nodiscard]] inline bool may_be_fragment(const Frame& frame) {
+  return frame.protocol == kFragment ||
+         (frame.header.destination.family == Family::kIpv6 && is_ipv6_option(frame.protocol));
 }
 
 // Whether no router forwards a packet to this address: a broadcast, or the link's own unicast or multicast.

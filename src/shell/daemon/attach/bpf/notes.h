@@ -15,7 +15,8 @@ class Note {
   }
 
   // It was for one of the machine's own addresses, so it has not paid. The machine may forward it all the
-  // same: after destination NAT, out of a tunnel, or because it has given the address up.
+  // same: after destination NAT, out of a tunnel, or because it has given the address up. Fragments have not
+  // paid either.
   [[nodiscard]] static Note unpaid(const Address& source) {
     const std::uint32_t number = shared().next_unpaid_source.fetch_add(1);
     wrapped_at(shared().unpaid_sources, number) = source;

@@ -38,6 +38,8 @@ int police_incoming(Packet& packet) {
     return pass_unpaid(packet, frame);
   } else {
     packet.tc_index = 0;
+    // The firewall may keep a fragment for as long as its sender likes, so it pays as it leaves.
+    if (may_be_fragment(frame) && Note::unpaid(frame.header.source).try_put_on(packet)) return kGoOn;
     payment = police(packet, *core, frame, {Direction::kEgress, /*is_incoming=*/true});
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;
@@ -51,7 +53,9 @@ int police_incoming(Packet& packet) {
 // packet, after its firewall has put that together. But those belong to no socket. Their source address
 // proves nothing, as Linux forwards IPv6 packets that claim to be from itself.
 bool is_sent_by_machine(const Packet& packet, const Frame& frame) {
-  return packet.ingress_ifindex == 0 && (packet.sk != nullptr || !may_be_ipv6_fragment(frame));
+  return packet.ingress_ifindex == 0 &&
+         (packet.sk != nullptr || frame.header.destination.family == Family::kIpv4 ||
+          !may_be_fragment(frame));
 }
 
 // Whether the packet has already left by another device, as when it is mirrored, or flooded by a bridge.
