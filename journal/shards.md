@@ -103,14 +103,14 @@ The brief's peak for 8 s on 96 servers, seed 610002, simulated, one run each. CP
 | the same, with a frame gap of 2 ms in place of 3.4 | 24 | 0.110% | 6.7 ms | 172,000 | 17.8 MB | | |
 | the same, with 1 ms | 24 | 0.105% | 5.6 ms | 220,000 | 21.3 MB | | |
 
-The frame gap is still 35 µs for each server. A shorter one buys delay with datagrams, and most of all in a large region. This is 2 s of 2 Gbps on 1,000 servers, with 10,000 groups and 24 shards (seed 610003, one run each):
+The frame gap was then 35 µs for each server. A shorter one buys delay with datagrams, and most of all in a large region. This is 2 s of 2 Gbps on 1,000 servers, with 10,000 groups and 24 shards (seed 610003, one run each):
 
 | frame gap | shortfall | smooth p99 | datagrams a second |
 | --- | --- | --- | --- |
-| 35 ms, as today | 0.55% | 59 ms | 179,000 |
+| 35 ms | 0.55% | 59 ms | 179,000 |
 | 4 ms | 0.15% | 7.8 ms | 481,000 |
 
-Code took no time in those runs. At 8 µs a datagram, the shorter gap would need 1.3 cores on each of three allocators for datagrams alone, so it waits for a run on real ones.
+Code took no time in those runs. At 8 µs a datagram, the shorter gap would need 1.3 cores on each of three allocators for datagrams alone, and the gap [now follows the round trip](frame-gap.md).
 
 ### A slow owner never opened
 

@@ -29,6 +29,13 @@ TEST_F(ManyStreams, WhatIsNotDueYetRidesWithWhatIs) {
   EXPECT_TRUE(end.flush(now + 3ms).empty());
 }
 
+TEST(FrameGap, FollowsTheRoundTripUpToTheRegionsLongest) {
+  EXPECT_EQ(LinkEnd(200us, 35ms).link.frame_gap(), 4ms);
+  EXPECT_EQ(LinkEnd(3ms, 35ms).link.frame_gap(), 12ms);
+  EXPECT_EQ(LinkEnd(20ms, 35ms).link.frame_gap(), 35ms);
+  EXPECT_EQ(LinkEnd(20ms, 1ms).link.frame_gap(), 1ms);
+}
+
 TEST_F(ManyStreams, FullBatchesStillFitADatagram) {
   for (OrderedStream& stream : streams) {
     stream.name_session(std::numeric_limits<std::int64_t>::max());

@@ -18,6 +18,12 @@ TEST(BetweenTwoShards, TrainsKeepTheFloorOnALongPath) {
   }
 }
 
+TEST(LargeRoster, AddsLittleDelayOnAQuickPath) {
+  Sharers region(400, 2s);
+  region.offer(region.script.add_group("acme", mbps(20)), mbps(30), 1250, server_range(0, 400));
+  EXPECT_LT(region.play().delays.by_class[audit::kSmooth].p99, 12ms);
+}
+
 TEST(BetweenTwoShards, TwoFullCapsLoseLittleMoreThanInOne) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     SCOPED_TRACE(seed);

@@ -30,14 +30,14 @@ void Link::review() {
     return !stream->is_busy_;
   });
   const Duration pause = std::max<Duration>(path_.round_trip() / (2 * tuning::kFramesPerRoundTrip),
-                                            (path_.copies() - 1) * frame_gap_);
+                                            (path_.copies() - 1) * frame_gap());
   next_departure_ =
       std::max(std::min(std::max(news, departed_at_ + leeway()), acknowledgement), departed_at_ + pause);
   links_.wake(*this, std::min(next_departure_, repeat_at_));
 }
 
 void Link::flush(Instant now) {
-  path_.choose_copies(now, leeway() > 0s);
+  path_.choose_copies(now, longest_leeway() > 0s);
   std::uint32_t copies = path_.copies();
   const OrderedStream* const first = *std::ranges::min_element(busy_, {}, [&](const OrderedStream* stream) {
     return has_heard_since_sending(*stream) ? kNever : stream->repeat_at_;
@@ -58,11 +58,11 @@ void Link::flush(Instant now) {
   review();
 }
 
-Link& Links::open(Link::Name name, Duration round_trip, Duration frame_gap) {
+Link& Links::open(Link::Name name, Duration round_trip, Duration longest_gap) {
   const auto [entry, is_new] = places_.try_emplace(name, links_.size());
   if (is_new) links_.push_back(std::make_unique<Link>(*this, name, links_.size()));
   Link& link = *links_[entry->second];
-  link.frame_gap_ = frame_gap;
+  link.longest_gap_ = longest_gap;
   if (link.streams_ == 0) {
     link.path_ = PathGauge(round_trip);
     link.departed_at_ = link.next_probe_ = kLongAgo;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -13,6 +14,15 @@
 #include "session/path_gauge.h"
 
 namespace tidegate {
+
+// How often a busy server sends news. A large region's longest gap spares its owners, and costs every token that
+// much delay. It is needed only once an owner or a server is short of CPU, which shows in the round trip. See
+// journal/frame-gap.md.
+[[nodiscard]] constexpr Duration frame_gap_for(Duration round_trip, Duration longest_gap) {
+  constexpr Duration kGapOnQuickPath = 4ms;
+  constexpr int kRoundTripsPerGap = 4;
+  return std::min(longest_gap, std::max(kGapOnQuickPath, kRoundTripsPerGap * round_trip));
+}
 
 class Links;
 class OrderedStream;
@@ -34,6 +44,8 @@ class Link {
   [[nodiscard]] PathGauge& path() { return path_; }
   [[nodiscard]] const PathGauge& path() const { return path_; }
 
+  [[nodiscard]] Duration frame_gap() const { return frame_gap_for(path_.round_trip(), longest_gap_); }
+
   // When a datagram will leave anyway. More would fill a stream's window on a long path, and each is one more
   // chance of a loss. Copies make them rarer, so that there are at most two in each frame gap.
   [[nodiscard]] Instant next_departure() const { return next_departure_; }
@@ -52,13 +64,15 @@ class Link {
   void review();  // Due after any change of a busy stream's deadlines.
   void flush(Instant now);
   [[nodiscard]] bool has_heard_since_sending(const OrderedStream& stream) const;
-  [[nodiscard]] Duration leeway() const { return tuning::leeway(frame_gap_); }
+  [[nodiscard]] Duration leeway() const { return tuning::leeway(frame_gap()); }
+  // The other end may judge the round trip differently, so timeouts allow for this.
+  [[nodiscard]] Duration longest_leeway() const { return tuning::leeway(longest_gap_); }
 
   Links& links_;
   Name name_;
   std::size_t place_;
   NodeId route_ = name_.first;
-  Duration frame_gap_{};
+  Duration longest_gap_{};
   PathGauge path_;
   std::size_t streams_ = 0;
   std::vector<OrderedStream*> busy_;
@@ -83,7 +97,7 @@ class Links {
   [[nodiscard]] std::uint32_t thread() const { return thread_; }
 
   // For a new stream. If the link has no other, it forgets its path, and starts from this `round_trip`.
-  [[nodiscard]] Link& open(Link::Name name, Duration round_trip, Duration frame_gap = {});
+  [[nodiscard]] Link& open(Link::Name name, Duration round_trip, Duration longest_gap = {});
 
   // Adds a message that belongs to no stream. It leaves once, with the next flush().
   wire::SliceMessage& post(NodeId other, NodeId route);

@@ -24,7 +24,7 @@ OrderedStream::~OrderedStream() { leave_link(); }
 
 void OrderedStream::move_to(Links& links, std::uint32_t thread) {
   leave_link();
-  Link& next = links.open({link_->name_.first, thread}, round_trip(), link_->frame_gap_);
+  Link& next = links.open({link_->name_.first, thread}, round_trip(), link_->longest_gap_);
   if (next.streams_++ == 0) {
     next.route_ = link_->route_;
     next.path_ = link_->path_;
@@ -94,7 +94,7 @@ void OrderedStream::receive(Instant now, const wire::SliceBundle& bundle, const 
 
 Instant OrderedStream::overdue_at() const {
   if (sent_ == 0) return kNever;
-  return outgoing_.front().first_sent + slow_round_trip() + link_->leeway() + backlog_ + tuning::kOverdue;
+  return outgoing_.front().first_sent + slow_round_trip() + link_->longest_leeway() + backlog_ + tuning::kOverdue;
 }
 
 Instant OrderedStream::passed_by(Stamp stamp) const {
@@ -170,7 +170,7 @@ void OrderedStream::tell_link() {
 Duration OrderedStream::timeout() const {
   // The mean follows a backlog too slowly.
   const Duration round_trip = std::max(slow_round_trip(), link_->path().last_round_trip());
-  return std::min(round_trip + tuning::kAcknowledgementDelay * 3 / 2, kLongestTimeout) + link_->leeway() +
+  return std::min(round_trip + tuning::kAcknowledgementDelay * 3 / 2, kLongestTimeout) + link_->longest_leeway() +
          backlog_;
 }
 

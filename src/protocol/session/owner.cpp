@@ -24,7 +24,7 @@ Owner::Owner(Instant now, const OwnerLease& owner_lease, Shard shard, const Regi
       accounts_(*this, shard.map, limits),
       tokens_(*this, accounts_) {
   planner = chosen;
-  frame_gap = frame_gap_of(region);
+  frame_gap = longest_frame_gap_ = frame_gap_of(region);
   terms.even = even_share(region);
   terms.default_slice = default_slice(region);
   terms.alone = kept_alone_share(region);
@@ -62,7 +62,7 @@ bool Owner::follow_roster(Instant now, const Region& region) {
     return false;
 
   roster_version_ = region.roster_version;
-  frame_gap = frame_gap_of(region);
+  longest_frame_gap_ = frame_gap_of(region);
   terms.even = std::max(terms.even, even_share(region));
   terms.alone = std::max(terms.alone, kept_alone_share(region));
   for (const ServerIndex server : leavers) {

@@ -116,6 +116,7 @@ class Owner final : private FleetView {
   Timers<ServerIndex> timers_;
   std::uint32_t sessions_ = 0;
   Opening opening_;
+  Duration longest_frame_gap_{};
   Instant replan_at_ = kNever;  // Of every account, because less is withheld than it knows.
   Accounts accounts_;
   TokenServer tokens_;

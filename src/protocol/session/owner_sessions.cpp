@@ -60,7 +60,7 @@ bool Owner::start_session(Instant now, ServerIndex server, std::int64_t session)
   peer.stream.reset();
   Link& link =
       links_->open({server_id(server), links_->thread()},
-                   std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue), frame_gap);
+                   std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue), longest_frame_gap_);
   peer.stream = std::make_unique<OrderedStream>(link, shard_.id, channel_of(ballot_, session));
   peer.tokens = {};
   peer.greeting.clear();
@@ -150,6 +150,8 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   Reach reach = now < peer.shaky_until ? Reach::kShaky : Reach::kNear;
   if (too_far) reach = Reach::kFar;
   if (overdue || !serving) reach = Reach::kSilent;
+  constexpr int kLinksAveraged = 64;
+  frame_gap += (stream.link().frame_gap() - frame_gap) / kLinksAveraged;
   servers[server].usual_round_trip = stream.round_trip();
   servers[server].round_trip = stream.slow_round_trip();
   if (std::exchange(servers[server].reach, reach) != reach)

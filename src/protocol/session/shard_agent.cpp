@@ -202,7 +202,7 @@ Instant ShardAgent::news_due() const {
 }
 
 Duration ShardAgent::frame_gap() const {
-  return std::max(frame_gap_, session_->brake.backlog() / tuning::kFramesPerBacklog);
+  return std::max(session_->stream.link().frame_gap(), session_->brake.backlog() / tuning::kFramesPerBacklog);
 }
 
 void ShardAgent::add_news(Instant now) {

@@ -11,7 +11,7 @@
 
 namespace tidegate {
 
-// How often a server sends news, so that an owner gets the same number of frames whatever the region's size.
+// The longest gap between a server's news. With it, an owner gets as many frames whatever the region's size.
 [[nodiscard]] inline Duration frame_gap_of(const Region& region) {
   return std::max(tuning::kShortestFrameGap, tuning::kFrameGapPerServer * std::ssize(region.servers));
 }
