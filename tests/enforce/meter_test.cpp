@@ -1,6 +1,7 @@
 #include "enforce/meter.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "support/area_record.h"
 #include "support/dice.h"
@@ -243,6 +244,21 @@ TEST(Price, NoMeterCanPayWithoutACapOrForAbsurdSizes) {
   EXPECT_GT(Price(Rate{}).of(1), most);
   EXPECT_GT(Price(kUnlimited).of(1), most);
   EXPECT_GT(Price(kLowestCap).of(~std::uint64_t{0}), most);
+}
+
+TEST(Meter, GivesBackTheMemoryOfABusySecond) {
+  const auto heap_bytes = [] { return static_cast<std::int64_t>(mallinfo2().uordblks); };
+  std::vector<Meter> meters(50);
+  const auto spend = [&](Instant now) {
+    for (Meter& meter : meters)
+      meter.settle(meter.try_reserve(now, whole_cap_for(100us), now, now + 1s).value(), now);
+  };
+  for (Meter& meter : meters) meter.raise(kStart, kWholeCap, kStart - 1s, kStart + 1s);
+  const std::int64_t idle = heap_bytes();
+  for (Instant now = kStart; now < kStart + 1s; now += 1ms) spend(now);
+  const std::int64_t busy = heap_bytes() - idle;
+  for (Instant now = kStart + 1s; now < kStart + 3s; now += 100ms) spend(now);
+  EXPECT_LE(heap_bytes() - idle, busy / 8);
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ TEST(BetweenTwoShards, TrainsKeepTheFloorOnALongPath) {
   }
 }
 
-TEST(LargeRoster, AddsLittleDelayOnAQuickPath) {
+TEST(FrameGap, AddsLittleDelayInALargeRosterOnAQuickPath) {
   Sharers region(400, 2s);
   region.offer(region.script.add_group("acme", mbps(20)), mbps(30), 1250, server_range(0, 400));
   EXPECT_LT(region.play().delays.by_class[audit::kSmooth].p99, 12ms);

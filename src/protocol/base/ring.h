@@ -1,13 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <vector>
 
 namespace tidegate {
 
-// A queue with indexing that takes no memory until it is used, and allocates only to grow. A server keeps
-// tens of thousands of these, and an empty std::deque costs over 500 bytes.
+// A queue with indexing that takes no memory until it is used, and allocates only to grow or to trim(). A
+// server keeps tens of thousands of these, and an empty std::deque costs over 500 bytes.
 template <typename T, typename Slots = std::vector<T>>
 class Ring {
  public:
@@ -20,7 +21,7 @@ class Ring {
   T& back() { return (*this)[size_ - 1]; }
 
   void push_back(const T& value) {
-    if (size_ == slots_.size()) grow();
+    if (size_ == slots_.size()) move_to(slots_.size() * 2);
     (*this)[size_++] = value;
   }
 
@@ -31,11 +32,19 @@ class Ring {
 
   void clear() { size_ = 0; }
 
+  // Gives back most of the memory, if it has become far too much.
+  void trim() {
+    if (slots_.size() > kSlack * std::max(size_, kFewestSlots)) move_to(std::bit_ceil(2 * size_));
+  }
+
  private:
-  void grow() {
-    Slots larger(std::max<std::size_t>({4, Slots().capacity(), slots_.size() * 2}));
-    for (std::uint32_t i = 0; i < size_; ++i) larger[i] = (*this)[i];
-    slots_ = std::move(larger);
+  static constexpr std::uint32_t kFewestSlots = 4;
+  static constexpr std::size_t kSlack = 8;
+
+  void move_to(std::size_t count) {
+    Slots next(std::max<std::size_t>({kFewestSlots, Slots().capacity(), count}));
+    for (std::uint32_t i = 0; i < size_; ++i) next[i] = (*this)[i];
+    slots_.swap(next);
     head_ = 0;
   }
 

@@ -256,6 +256,7 @@ void Meter::forget_before(Instant start) {
     if (summed_.entries > 0) summed_ = {summed_.entries - 1, summed_.cost - log_.front().cost};
     log_.pop_front();
   }
+  log_.trim();  // Otherwise every cap would keep the memory of its busiest second.
   if (raises_.empty()) return;
   const auto old =
       std::ranges::remove_if(raises_, [start](const Raise& raise) { return raise.since <= start; });

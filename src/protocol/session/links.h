@@ -15,9 +15,9 @@
 
 namespace tidegate {
 
-// How often a busy server sends news. A large region's longest gap spares its owners, and costs every token that
-// much delay. It is needed only once an owner or a server is short of CPU, which shows in the round trip. See
-// journal/frame-gap.md.
+// How often a busy server sends news. A large region's longest gap spares its owners, and costs every token
+// that much delay. It is needed only once an owner or a server is short of CPU, which shows in the round
+// trip. See journal/frame-gap.md.
 [[nodiscard]] constexpr Duration frame_gap_for(Duration round_trip, Duration longest_gap) {
   constexpr Duration kGapOnQuickPath = 4ms;
   constexpr int kRoundTripsPerGap = 4;

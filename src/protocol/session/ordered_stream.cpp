@@ -94,7 +94,8 @@ void OrderedStream::receive(Instant now, const wire::SliceBundle& bundle, const 
 
 Instant OrderedStream::overdue_at() const {
   if (sent_ == 0) return kNever;
-  return outgoing_.front().first_sent + slow_round_trip() + link_->longest_leeway() + backlog_ + tuning::kOverdue;
+  return outgoing_.front().first_sent + slow_round_trip() + link_->longest_leeway() + backlog_ +
+         tuning::kOverdue;
 }
 
 Instant OrderedStream::passed_by(Stamp stamp) const {
@@ -170,8 +171,8 @@ void OrderedStream::tell_link() {
 Duration OrderedStream::timeout() const {
   // The mean follows a backlog too slowly.
   const Duration round_trip = std::max(slow_round_trip(), link_->path().last_round_trip());
-  return std::min(round_trip + tuning::kAcknowledgementDelay * 3 / 2, kLongestTimeout) + link_->longest_leeway() +
-         backlog_;
+  return std::min(round_trip + tuning::kAcknowledgementDelay * 3 / 2, kLongestTimeout) +
+         link_->longest_leeway() + backlog_;
 }
 
 }  // namespace tidegate
