@@ -21,6 +21,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [shards](shards.md): Several owners, packets between two of them, and how 24 shards came to cost what three do.
 - [shard-threads](shard-threads.md): Shards run on as few of an allocator's threads as their work allows, and why not on more.
 - [shard-ballots](shard-ballots.md): Each shard has its own ballot, and how the shards are spread over the allocators.
+- [frame-gap](frame-gap.md): A large region sends news quickly, unless the round trip shows that CPU is short.
 - [lag](lag.md): How long a full cap's queues are. **Superseded** by [core](core.md).
 - [rebalancing](rebalancing.md): When a share is worth moving. **Superseded** by [core](core.md).
 - [mass-rejoin](mass-rejoin.md): How an overloaded owner recovers when many servers return. **Superseded** by [core](core.md).
@@ -30,6 +31,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 
 - [leases](leases.md): A majority of allocators renews one short lease for each server. **Partly superseded** by [core](core.md).
 - [overload](overload.md): Why lost leases fed a storm of messages, and the limit that each remedy now has.
+- [thousand-servers](thousand-servers.md): What fills a machine that runs 1,000 servers, and why a sparse server rests.
 - [lease-rules](lease-rules.md): The detailed rules of leases, each with its reason.
 - [owner](owner.md): The owner is elected apart from the Raft leader, and without a disk. **Partly superseded** by [shard-ballots](shard-ballots.md).
 - [safe-share](safe-share.md): A server without a lease takes cap ÷ N only on proof from its peers.
@@ -46,6 +48,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [old-disks](old-disks.md): Servers act as witnesses, so that a replica's old disk loses no change.
 - [storage-rules](storage-rules.md): The detailed rules of witnesses, elections and files.
 - [config-feed](config-feed.md): How servers are sent the configuration, and the options that lost.
+- [roster-deltas](roster-deltas.md): Changes of the roster are deltas, and servers load the table in turn.
 - [spreading-changes](spreading-changes.md): The steps by which one change reaches the servers.
 - [write-back-pressure](write-back-pressure.md): Writes keep to the pace at which servers apply them.
 - [heavy-changes](heavy-changes.md): Large changes are prepared off the event loops.
@@ -65,6 +68,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [whole-batches](whole-batches.md): One call of the library runs a batch, and a missed step is named.
 - [cores](cores.md): A faster packet path, and the first use of several threads. **Partly superseded** by [workers](workers.md).
 - [wake-ups](wake-ups.md): Fewer wake-ups for a server with little traffic.
+- [server-memory](server-memory.md): Why a server's memory kept growing.
 - [ordinary-network](ordinary-network.md): ARP, offloads and MTU with stock Linux tunnels.
 - [path-mtu](path-mtu.md): Probing the path to a next hop, and telling senders of its MTU.
 

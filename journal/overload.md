@@ -59,7 +59,7 @@ At six times the daemon's cost, the old code missed the floor after both pauses 
 | allocators' CPU | 151, 114, 126 s | 146, 134, 152 s |
 
 The machine was full in all six runs, and kept single processes waiting for 2 to 6 s. All but the last run of `350574c3` were invalid for that reason. The strict cap held in all, and the floor in none.
-So the control traffic no longer doubles, but **leases are still lost**. The reminders explain how a full machine got worse, and not what fills it. That is not traced: the allocators took 30 s in an earlier run of `0f7d257`.
+So the control traffic no longer doubles, but **leases are still lost**. The reminders explain how a full machine got worse, and not what fills it. [Profiles later showed](thousand-servers.md) that to be billing and wake-ups.
 
 ## What it costs
 
@@ -83,4 +83,6 @@ That wait ended at 80 ms, just as a fourth roll call was due, so it never outlas
 
 - A third of 1,000 servers that go dark still cost their peers one relayed reminder each for every dead server. That is spread over all of them, and ends by itself.
 - In an outage a collector polls every server 20 times a second, and each server calls its neighbour 25 to 50 times a second.
-- Each change of the fleet sends the whole roster to every server.
+- Each allocator that owns shards has its own reminder passed on by every peer, so three owners send three.
+
+The roster and the table [no longer go to all servers at once](roster-deltas.md).

@@ -27,3 +27,4 @@ A backlog is the rate times the delay, so any bound that keeps the 1% costs this
 | Take the datagrams back | Linux has no call for that. They stay queued even if their socket is closed |
 | Hold packets in the server while the neighbour is unresolved | A queue that stops outright already gets only 5 ms of traffic. The excess needs one that is slow first |
 | Keep spending the backlog's share while no packet comes | It fails if the stall also ends the server's lease, as it will where control traffic shares the link. It would take a fifth of the cap for as long as the queue stands. The policer and `explain` count only real packets |
+| Send with `MSG_ZEROCOPY` while the queue is slow, and clear the VXLAN flags of what it holds once it stalls, so that the next hop drops them | Linux copies anyway on a device without scatter-gather and checksum offload. A queue that is slow and never stalls would still pass the cap. Each buffer must outlive the card's use of it, or other memory would be sent |
