@@ -26,4 +26,7 @@ Two other designs were weighed on paper. The server could ask for fewer batches,
 
 **What it costs.** A stream that has been quiet takes a few round trips to reach a fast link's rate, as after any slow start. Each allocator's stream has a window of its own, so three that send at once queue three times as much. That was not measured.
 
+**A change to the test.** It once gave 87.8% on a full machine, with no lease lost. In six more runs, the longest gaps in what arrived matched stalls of up to 56 ms in the test's own sender, whose process was also formatting addresses.
+The writers' lists are now made beforehand. The link, the load and the limit are the same. Six runs, three at a time on three busy cores, then gave 97 to 99%.
+
 **Tests.** `test_writes_that_fill_the_control_link_spare_a_bystander` in `tests/network`, and `SendWindowTest.*`.

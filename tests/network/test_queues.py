@@ -5,6 +5,7 @@ Usage: test_queues.py TIDEGATE_PROGRAM [TEST...]
 import bisect
 import contextlib
 import ipaddress
+import itertools
 import json
 import pathlib
 import random
@@ -306,12 +307,17 @@ class Queues(unittest.TestCase):
         self.start("10Mbps")
         self.addCleanup(run, "tc qdisc del dev s1 root")
         run("tc qdisc add dev s1 root tbf rate 2mbit burst 3000 limit 75000")
+
+        def lists_of(number):
+            draw, first = random.Random(number), ipaddress.ip_address("2001:db8:1::")
+            return [" ".join(str(first + draw.getrandbits(64)) for _ in range(2000)) for _ in range(10)]
+
+        # Made beforehand, as the interpreter's lock would stop the thread that sends the packets meanwhile.
+        lists = [lists_of(number) for number in range(6)]
         sending = self.offer(1250, 9)
 
         def write(number):
-            draw, first = random.Random(number), ipaddress.ip_address("2001:db8:1::")
-            while not sending.done():
-                members = " ".join(str(first + draw.getrandbits(64)) for _ in range(2000))
+            for members in itertools.takewhile(lambda _: not sending.done(), itertools.cycle(lists[number])):
                 with contextlib.suppress(AssertionError):  # It may be refused.
                     network.tidegate(f"group set w{number} --cap 1Gbps --members {members}")
 
