@@ -33,4 +33,6 @@ Simulated, 1,000 servers and twenty caps of 20 Mbps on all of them, half of them
 | 35 ms, with two slice threads | 94.3% | 3.0% | 28 and 61 ms |
 | By the round trip | 99.1% | 1.6% | 2.6 and 7.0 ms |
 
+On a quick path, urgent news and acknowledgements are now as unpaced as in a small region. So `OrderedStream.InALargeRegionAcknowledgements*`, which bounded them on a path without delay, has become `InALargeBusyRegion*`, with the same bound and a round trip of 10 ms.
+
 Four round trips was not tuned. It is what takes a server that [rests](thousand-servers.md#rests) for 10 ms to the old gap. The rule was not run on separate machines, where a round trip of 2 ms gives a gap of 8.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <numeric>
 
 #include "session/link_end.h"
@@ -59,21 +60,25 @@ TEST(OrderedStream, DeliversEverythingOnceAndInOrderOverABadPath) {
 }
 
 // The server's news rides on any frame, and the owner answers it at once and has urgent news of its own.
-TEST(OrderedStream, InALargeRegionAcknowledgementsAndUrgentNewsKeepToTheFrameGap) {
+// Each end reads a frame 5 ms late, as one that is short of CPU does.
+TEST(OrderedStream, InALargeBusyRegionAcknowledgementsAndUrgentNewsKeepToTheFrameGap) {
   constexpr Duration kGap = 35ms;
-  LinkEnd server(1ms, kGap);
-  LinkEnd owner(1ms, kGap);
+  constexpr Duration kLate = 5ms;
+  LinkEnd server(2 * kLate, kGap);
+  LinkEnd owner(2 * kLate, kGap);
+  std::map<Instant, std::vector<wire::SliceBundle>> asks;
+  std::map<Instant, std::vector<wire::SliceBundle>> answers;
   Instant news_due = kStart;
   std::size_t frames = 0;
   for (Instant now = kStart; now < kStart + 100 * kGap; now += 1ms) {
     if (now >= std::min(news_due, server.link.next_departure())) server.stream.batch(0);
-    const std::vector<wire::SliceBundle> asks = server.flush(now);
-    if (!asks.empty()) news_due = now + kGap;
-    if (owner.receive(now, asks) > 0) owner.stream.acknowledge_by(now);
+    asks[now] = server.flush(now);
+    if (!asks[now].empty()) news_due = now + kGap;
+    if (owner.receive(now, asks[now - kLate]) > 0) owner.stream.acknowledge_by(now);
     owner.stream.batch(0);
-    const std::vector<wire::SliceBundle> answers = owner.flush(now);
-    server.receive(now, answers);
-    frames += asks.size() + answers.size();
+    answers[now] = owner.flush(now);
+    server.receive(now, answers[now - kLate]);
+    frames += asks[now].size() + answers[now].size();
     ASSERT_LT(now, owner.stream.overdue_at());
   }
   EXPECT_GE(frames, 200);

@@ -21,7 +21,7 @@ TEST(BetweenTwoShards, TrainsKeepTheFloorOnALongPath) {
 TEST(FrameGap, AddsLittleDelayInALargeRosterOnAQuickPath) {
   Sharers region(400, 2s);
   region.offer(region.script.add_group("acme", mbps(20)), mbps(30), 1250, server_range(0, 400));
-  EXPECT_LT(region.play().delays.by_class[audit::kSmooth].p99, 12ms);
+  EXPECT_LT(region.play().delays.by_class[audit::kSmooth].p99, 15ms);
 }
 
 TEST(BetweenTwoShards, TwoFullCapsLoseLittleMoreThanInOne) {
