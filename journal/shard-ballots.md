@@ -52,6 +52,11 @@ The owner makes the offer, and the heir does not claim, because a replica that k
 A change of owner stops the pools for about four round trips. That is nothing within a data centre, but [a takeover over 30 ms misses the floor](bugs/owner-change-floor.md). So offers are made only while every server is within 10 ms.
 A region with longer paths keeps an uneven deal until the next fault. A hand-over without a gap would end that, and was not built.
 
+Even on a quick path, the first hand-overs missed the floor in five of 4,000 `storms`. A full pool that has once lent a burst stays in debt for good, by 86 ms in seed 1670, and a new owner must wait that out, since it lacks the last second's log.
+After a fault that is excused, but a hand-over is nobody's fault. So an owner now gives its pools 4 s of notice, in which they pay back 2% of their rate. Waiting for a moment without debts was the other option, but among thousands of caps it would never come.
+
+A sixth seed showed that a replica's pause between challenges also held up its taking of the same owner's second ballot. Those now count as one challenge.
+
 ## What each step gained
 
 Simulated, with code that takes no time. The figure is the shortfall of the second after the fault.
@@ -66,9 +71,10 @@ Simulated, with code that takes no time. The figure is the shortfall of the seco
 With the shards spread, two seeds of three opened their pools after 570 ms and not 200. One refusal in the first second of traffic had raised the limit on debts to 400 ms, for 2.4 s. That jump was added for long paths, where each raise
 stops a pool for a round trip. Now it is made only there. A shard's neighbours under the same ballot still share the limit, so one cap with huge trains slows their opening.
 
-With 24 shards, 300 new `storms` and 120 new `shapes` from 32000000 had no failure.
+The returns of shards in these runs came without notice. With 24 shards, 300 new `storms` and 120 new `shapes` from 32000000 had no failure.
 
 ## Wrong guesses
 
 - That the old lease tests would pass with many shards or find a bug in the new code. They found [an old one](bugs/waiver-joins-two-silences.md), since more ballots make more proofs.
+- That 300 schedules without a failure showed hand-overs to be harmless. One in 800 missed.
 - That a server must know every ballot that was ever won. After all replicas have restarted, nobody does, and that is harmless once its owner lease is over.

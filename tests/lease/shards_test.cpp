@@ -115,8 +115,8 @@ TEST_F(Shards, ReturnToAReplicaThatIsBackAndNoOthersMove) {
   fleet.run(1s);
   fleet.start(kA0);
   const Duration took = until_owned({8, 8, 8});
-  EXPECT_GT(took, 2s);
-  EXPECT_LT(took, 4s);
+  EXPECT_GT(took, 6s);
+  EXPECT_LT(took, 8s);
   EXPECT_THAT(fleet.take_news(0), Each(HasSubstr("had more than its part")));
   fleet.run(1s);
   const std::vector<Ballot> after = ballots();
@@ -139,7 +139,7 @@ TEST_F(Shards, ReturnLaterEachTimeToAReplicaThatKeepsDying) {
     fleet.run(200ms);
     fleet.start(kA1);
     const Duration took = until_owned({8, 8, 8}, 60s);
-    EXPECT_GT(took, 2 * last);
+    EXPECT_GT(took, last + 5s);
     EXPECT_LT(took, 60s);
     last = took;
   }
@@ -151,8 +151,33 @@ TEST_F(Shards, LeaveAReplicaOnASlowPathAndReturnWhenItIsMended) {
   fleet.run(30s);
   EXPECT_THAT(counts(), ElementsAre(12, 0, 12));
   fleet.set_delay_of(kA1, 0s);
-  EXPECT_LT(until_owned({8, 8, 8}), 4s);
+  EXPECT_LT(until_owned({8, 8, 8}), 8s);
   expect_no_lease_lost();
+}
+
+TEST_F(Shards, AreGivenNoticeBeforeTheyMove) {
+  fleet.kill(kA0);
+  fleet.run(1s);
+  fleet.start(kA0);
+  fleet.run_until([&] { return fleet.owner_lease(1, 0).is_moving; });
+  EXPECT_FALSE(fleet.owner_lease(1, 8).is_moving);
+  EXPECT_GT(until_owned({8, 8, 8}), 3s);
+}
+
+TEST_F(Shards, OfEveryBallotLeaveAReplicaOnASlowPathTogether) {
+  for (const NodeId replica : {kA1, kA0}) {
+    fleet.kill(replica);
+    fleet.run(1s);
+    fleet.start(replica);
+    until_owned({8, 8, 8});
+  }
+  fleet.kill(kA2);
+  fleet.run(1s);
+  fleet.start(kA2);
+  fleet.run(2s);
+  fleet.set_delay_of(kA0, 30ms);
+  fleet.run_until([&] { return counts()[0] < 12; });
+  EXPECT_LT(fleet.run_until([&] { return counts()[0] == 0; }), 200ms);
 }
 
 TEST_F(Shards, StayWhereTheyAreIfAMoveWouldCostTheFloor) {
@@ -195,7 +220,7 @@ TEST_F(Shards, GoToAReplicaThatJoins) {
   region.replicas.push_back({allocator_id(3)});
   fleet.set_region(region);
   fleet.start(allocator_id(3));
-  EXPECT_LT(until_owned({6, 6, 6, 6}), 10s);
+  EXPECT_LT(until_owned({6, 6, 6, 6}, 20s), 20s);
   expect_no_lease_lost();
 }
 
@@ -224,7 +249,7 @@ TEST_F(ShardsOfFive, AllHaveOwnersSoonAfterTwoReplicasDieAtOnce) {
     return (fleet.owned_shards(2) | fleet.owned_shards(3) | fleet.owned_shards(4)).count() == kShards;
   };
   EXPECT_LT(fleet.run_until(are_all_owned), kLeastPatience + 35ms);
-  fleet.run(10s);
+  fleet.run(20s);
   EXPECT_LE(std::ranges::max(counts()), 10);
   expect_no_lease_lost();
 }

@@ -37,6 +37,7 @@ class FleetView {
 
   LedgerTerms terms;
 
+  bool is_moving = false;      // As in the OwnerLease.
   Duration frame_gap{};        // Between a busy server's batches of asks.
   Duration backlog{};          // For so long frames have lately lain unread, at most...
   Duration lasting_backlog{};  // ...and on average. One stall hardly raises that.

@@ -92,7 +92,10 @@ void Pool::follow(Instant now, const Plan& plan, Share share, std::span<const Cl
   };
   should_be_busy_ = plan.fairness.full && share > to_share(2 * tuning::kSmallPool) &&
                     std::ranges::any_of(claims, is_thinned);
-  shaper_.follow(now, ledger_.pool(), cap_.rate, bridge_.has_old_debt(now, ledger_.pool()));
+  const Meter& meter = ledger_.pool();
+  const bool repays =
+      fleet_.is_moving ? meter.debt(now) > meter.reserved_time() : bridge_.has_old_debt(now, meter);
+  shaper_.follow(now, meter, cap_.rate, repays);
   Limits limits = plan.pool;
   // A backlog is no demand, so its cap may only seem to have room. Its burst would return as a hole.
   if (!plan.fairness.full && !has_huge_trains(now) && now < backlog_at_ + tuning::kLongestHold &&

@@ -105,6 +105,9 @@ struct OwnerLease {
   // The longest that a pool may take to pay for a token, from its use: under this owner, and earlier ones.
   Duration token_debt = kLongestTokenDebt;
   Duration inherited_token_debt = kLongestTokenDebt;
+
+  // The shards are soon to be offered to another replica, which would have to wait out their pools' debts.
+  bool is_moving = false;
 };
 
 [[nodiscard]] constexpr NodeId owner_of(Ballot ballot) {

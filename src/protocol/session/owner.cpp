@@ -36,6 +36,7 @@ void Owner::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
   const bool vouched_anew = now >= terms.vouched_until && now < owner_lease.vouched_until;
   terms.vouched_until = std::max(terms.vouched_until, owner_lease.vouched_until);
   terms.token_debt = owner_lease.token_debt;
+  is_moving = owner_lease.is_moving;
   if (vouched_anew) {
     terms.vouched_since = now;
     accounts_.for_each(now, [](Account& account) { account.touch(); });

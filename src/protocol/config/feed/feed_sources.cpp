@@ -25,12 +25,12 @@ ConfigVersion FeedSources::version_of(NodeId holder) const {
   return found == ahead_.end() ? 0 : found->second;
 }
 
-// Those known to be ahead in turn, replicas before peers. Failing that, every replica in turn, with each
-// server starting at a different one.
+// Those known to be ahead in turn. Replicas come first, but not for long: without a majority, one may attest
+// a version that it cannot apply. Failing those, every replica in turn, with each server starting at another.
 NodeId FeedSources::next(const Region* region, std::optional<NodeId> last, int unanswered) const {
   if (region != nullptr && !ahead_.empty()) {
     const auto first_replica = ahead_.lower_bound(allocator_id(0));
-    const auto first = first_replica == ahead_.end() ? ahead_.begin() : first_replica;
+    const auto first = first_replica == ahead_.end() || unanswered > 1 ? ahead_.begin() : first_replica;
     const auto count = std::distance(first, ahead_.end());
     const auto holder = [&](int turn) { return std::next(first, (self_.index + turn) % count)->first; };
     return holder(unanswered > 0 && holder(unanswered) == last ? unanswered + 1 : unanswered);

@@ -70,7 +70,9 @@ void Election::find_wishes(Instant now, const Office& office) {
   // The pools stop until a new owner has heard from every server, which a small gain is not worth.
   if (lead == office.leads.end() || (!far && fitness_.has_stragglers)) return;
   const Instant outdone_at = std::max(lead->second, eligible_since_) + (far ? kFarOutdoneFor : kOutdoneFor);
-  wish(Cause::kPlacement, due(now, office, free, outdone_at, next_challenge_));
+  // An owner with several ballots is unseated from them one by one, which makes one challenge.
+  const bool goes_on = office.owner() == challenged_ && office.since < challenged_at_;
+  wish(Cause::kPlacement, due(now, office, free, outdone_at, goes_on ? kLongAgo : next_challenge_));
 }
 
 // Those of `shards` for which this replica's turn has come, if the first turn comes at `from`. It brings the
@@ -146,10 +148,13 @@ std::optional<Election::Win> Election::take_win(Instant now) {
     if (shards.none()) continue;
     if (win.shards.none()) win.reason = explain(now, *office, wish.cause);
     win.shards |= shards;
-    win.is_challenge |= wish.cause == Cause::kPlacement;
+    if (wish.cause != Cause::kPlacement) continue;
+    win.is_challenge = true;
+    challenged_ = office->owner();
   }
   if (win.shards.none()) return std::nullopt;
-  if (win.is_challenge) {
+  if (win.is_challenge) challenged_at_ = now;
+  if (win.is_challenge && now >= next_challenge_) {
     const Duration gap = std::clamp(2 * challenge_gap_.at(now), kFirstChallengeGap, kLongestChallengeGap);
     challenge_gap_.note(now, gap);
     next_challenge_ = now + gap;

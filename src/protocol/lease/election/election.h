@@ -97,6 +97,8 @@ class Election {
   Ballot highest_ = 0;
 
   Instant eligible_since_ = kNever;
+  std::optional<NodeId> challenged_;  // The last owner that it unseated for a better placement, and when.
+  Instant challenged_at_ = kLongAgo;
   Instant next_challenge_ = kLongAgo;
   Peak challenge_gap_{60s};
 };

@@ -35,8 +35,13 @@ void Proposer::set_quorum(const Quorum& quorum) {
   short_prover_.reset(quorum_);
 }
 
-void Proposer::set_offer(Instant now, const Offer& offer) {
-  if (!covers(std::exchange(offer_, offer).shards, offer.shards)) call_soon(now);
+void Proposer::plan_offer(Instant now, const Offer& offer, Duration notice) {
+  const bool is_moving = offer.shards.any();
+  offer_planned_at_ = is_moving ? std::min(offer_planned_at_, now) : kNever;
+  if (owner_lease_.ballot != 0 && std::exchange(owner_lease_.is_moving, is_moving) != is_moving)
+    changed_ = true;
+  const Offer last = std::exchange(offer_, now - notice >= offer_planned_at_ ? offer : Offer{});
+  if (!covers(last.shards, offer_.shards)) call_soon(now);
 }
 
 void Proposer::call_soon(Instant now) {
@@ -58,7 +63,8 @@ std::optional<OwnerLease> Proposer::take_change() {
                     .silences = std::exchange(untold_silences_, {}),
                     .short_silences = std::exchange(untold_short_silences_, {}),
                     .token_debt = owner_lease_.token_debt,
-                    .inherited_token_debt = owner_lease_.inherited_token_debt};
+                    .inherited_token_debt = owner_lease_.inherited_token_debt,
+                    .is_moving = owner_lease_.is_moving};
 }
 
 void Proposer::need_token_debt(Instant now, Duration debt) {

@@ -42,7 +42,9 @@ class Proposer {
 
   void set_quorum(const Quorum& quorum);
   void drop(ShardSet shards) { owner_lease_.shards &= ~shards; }
-  void set_offer(Instant now, const Offer& offer);
+
+  // Call it again and again. The offer goes out once it has stood for `notice`.
+  void plan_offer(Instant now, const Offer& offer, Duration notice);
   void call_soon(Instant now);
 
   // Call it before dropping all, if this replica will not stand again, so that the others need not wait.
@@ -50,7 +52,6 @@ class Proposer {
 
   [[nodiscard]] Ballot ballot() const { return ballot_; }
   [[nodiscard]] ShardSet shards() const { return owner_lease_.shards; }
-  [[nodiscard]] Instant stood_at() const { return stood_at_; }
 
   // No majority has confirmed its ballot for an owner lease's length.
   [[nodiscard]] bool has_lapsed(Instant now) const;
@@ -94,6 +95,7 @@ class Proposer {
   Ballot ballot_;
   Instant stood_at_;
   Offer offer_;
+  Instant offer_planned_at_ = kNever;
   bool leaving_ = false;
   std::vector<VoterState> voter_states_;
   bool seconded_;          // Another replica has promised `ballot_`, or there is no other.

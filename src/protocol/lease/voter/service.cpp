@@ -13,8 +13,9 @@ namespace {
 constexpr Duration kUnreachedAfter = 1s;
 constexpr Duration kHandOverWithin = 100ms;
 
-// Shards that have just changed owner are not offered, so that no second has two changes.
-constexpr Duration kOfferedAfter = 2s;
+// A full pool may owe up to 100 ms for an earlier burst, which its next owner would have to wait out. This
+// gives it time to pay most of that back.
+constexpr Duration kNoticeOfOffer = 4s;
 
 }  // namespace
 
@@ -202,8 +203,8 @@ void LeaseService::judge_placement(Instant now) {
 void LeaseService::make_offers(Instant now) {
   const lease::Ballots known = owners(now);
   for (lease::Proposer& proposer : offices_.proposers()) {
-    const bool is_calm = takes_offers_ && (placement_ == 0 || now - proposer.stood_at() >= kOfferedAfter);
-    proposer.set_offer(now, is_calm ? lineup_.offer(now, proposer.shards(), known) : lease::Offer{});
+    proposer.plan_offer(now, takes_offers_ ? lineup_.offer(now, proposer.shards(), known) : lease::Offer{},
+                        placement_ == 0 ? 0s : kNoticeOfOffer);
   }
 }
 
