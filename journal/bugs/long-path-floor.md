@@ -41,3 +41,7 @@ Two full caps that shared a flow still got as little as 79%. With a round trip o
 A path that grows by 24 to 40 ms under one full flow also left a second of 84 to 86% in 2 of 100 new cases, as many as before. They were not traced.
 
 Four thin flows at 1.1 times a cap of 10 Mbps, on 20 ms paths, got slices of about their demand, which idled between packets. They now [stay with the pool](../pay-in-advance.md#flows-that-only-just-fill-a-cap): `FloorOfACapThatIsOnlyJustFull.*`.
+
+A full cap that went from its pool to its sole carrier, 3 s after the other servers had fallen silent, lay idle for two round trips. Real and simulated seconds fell to 74%.
+Of 288 simulated caps whose traffic moved once, 39 missed the floor with 10 ms each way and 2% loss, and 52 with 24 ms. Before sole carriers, 1 and 4 did.
+Now a full cap makes that move only on a short path, and 1 and 4 miss again: `SoleCarrier.KeepsItsFloorOnALongPath*`.

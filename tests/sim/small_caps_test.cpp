@@ -27,6 +27,8 @@ TEST(SoleCarrier, AsksForNextToNothing) {
   }
   region.offer(region.script.add_group("random", mbps(2)), mbps(4), 1500, {5});
   EXPECT_LT(asks_in_second(region, 2), 10);  // Of 2,900 packets.
+  region.plan.conditions.delay = 10ms;
+  EXPECT_LT(asks_in_second(region, 2), 10);
 }
 
 TEST(SoleCarrier, SharesWithTheFirstPacketOfAnotherServer) {
@@ -55,6 +57,19 @@ TEST(SoleCarrier, CostsAFlowThatMovesNextToNothing) {
   region.last_row().start = 3s;
   region.plan.owed = {{region.script.member(group, 0), 0.94 * 250'000, 2s}};
   EXPECT_EQ(asks_in_second(region, 7), 0);
+}
+
+TEST(SoleCarrier, KeepsItsFloorOnALongPathOnceTheOthersHaveFallenSilent) {
+  Sharers region(8, 9s);
+  region.plan.conditions.delay = 24ms;
+  for (std::uint16_t server = 0; server < 8; ++server) {
+    const std::uint32_t group = region.script.add_group(fmt::format("g{}", server), mbps(10));
+    region.offer(group, mbps(3), 9000, server_range(0, 8));
+    region.last_row().end = 3s;
+    region.offer(group, mbps(15), 9000, {server});
+    region.last_row().start = 3s;
+  }
+  std::ignore = region.play();
 }
 
 // They count as random for their first second.

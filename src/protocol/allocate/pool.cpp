@@ -35,7 +35,10 @@ void Pool::find_sole_carrier(Instant now, ClaimTable& claims, bool may_give_all)
     const ServerView& view = fleet_.servers[claims.server(i)];
     // A thin flow's silence is often only a pause.
     const bool has_traffic = claim.demand.rate > 0 || (claim.is_alone && cap_.was_full_lately(now));
-    claim.is_alone = may_give_all && has_traffic && may_be_thin(claim.demand.arrivals()) &&
+    // The cap lies idle while it changes hands, which on a long path would cost a full one its floor.
+    const bool may_move =
+        claim.is_alone || view.usual_round_trip <= tuning::kCheapRoundTrip || !cap_.was_full_lately(now);
+    claim.is_alone = may_give_all && may_move && has_traffic && may_be_thin(claim.demand.arrivals()) &&
                      carrier_.is(now, claims.server(i)) && view.reach == Reach::kNear && !view.lapsed &&
                      !claim.demand.pays_other_caps &&
                      claim.demand.lump < tuning::kHugeLump * cap_.bytes_a_second() && !has_huge_trains(now);
