@@ -79,6 +79,11 @@ So the control traffic no longer doubles, but **leases are still lost**. The rem
 `OneOwnerAfterAnother.*` came out at 89.98% after these changes. Over 16 seeds the old code gave 89.97 to 90.41% and the new 89.94 to 90.43%, so it had always been on the edge. Nearly all of the loss is the wait before a replica gives up on the owner.
 That wait ended at 80 ms, just as a fourth roll call was due, so it never outlasted a third lost one. It is now 75 ms.
 
+## After shards
+
+With 24 shards and the [frame gap](frame-gap.md) of 35 ms, `--allocator-slowdown 1` on a very busy machine, and one core for each simulated allocator, 1,000 servers did not keep the floor after a pause of 0.5 s or a hand-over of shards.
+At 4 Gbps that one core never caught up, and the shards kept changing hands. With the gap that follows the round trip, the light case held with four slice threads and the same slowdown. The case at 4 Gbps held with no time charged for code, and was not run again with it.
+
 ## Still open
 
 - A third of 1,000 servers that go dark still cost their peers one relayed reminder each for every dead server. That is spread over all of them, and ends by itself.
