@@ -3,6 +3,7 @@
 Usage: test_attach_leaks.py TIDEGATE_PROGRAM STOPPED_CLOCK_LIBRARY NO_TCX_LIBRARY [TEST]
 """
 import fcntl
+import functools
 import ipaddress
 import os
 import select
@@ -121,6 +122,16 @@ class Leaks(RouterTest):
             time.sleep(0.3)
         self.assertEqual(len(flow.times), 0)
 
+    def test_a_stopped_server_passes_packets_for_an_address_that_the_router_gets_later(self):
+        self.lay()
+        self.router.nodes["s0"].terminate()
+        self.router.nodes["s0"].wait(30)
+        run("ip address add 192.0.2.1/32 dev lo", "router")
+        time.sleep(1)
+        with Flow(MEMBERS[0], CAP) as flow:
+            run("ping -c 1 -i 0.01 -w 10 192.0.2.1", "customer")
+        self.assertEqual(len(flow.times), 0)
+
     def test_a_stopped_server_passes_the_routers_own_packets_through_an_ifb_device(self):
         self.lay(cap=None)
         run("ip link add ifb7 up type ifb", "router")
@@ -228,7 +239,8 @@ class Leaks(RouterTest):
         self.lay("10Gbps")
         self.router.tidegate(f"ceiling set acme {NEIGHBOUR} --cap 20Mbps --wait")  # Its packets have to wait.
         flows = []
-        for _ in range(2):
+        detach = functools.partial(run, self.router.node_command("detach"))
+        for bill_it in (self.router.start_server, self.router.start_server, detach):
             with Flow(MEMBERS[0], CAP) as direct, Flow(NEIGHBOUR, 2 * CAP) as held:
                 before = LENGTH * sum(len(flow.times) for flow in flows)
                 eventually(lambda: self.billed("egress") > before)
@@ -239,7 +251,7 @@ class Leaks(RouterTest):
                 self.router.nodes["s0"].kill()
                 self.router.nodes["s0"].wait()
             flows += [direct, held]
-            self.router.start_server()
+            bill_it()
             self.expect_bill("egress", *flows)
 
     def test_charges_an_offloaded_tunnel_as_its_segments(self):

@@ -62,7 +62,7 @@ absl::Status serve(const RegionFile::Server& entry, const Program& program, std:
   const auto rule_out_pause = std::bind_front(&Reminders::rule_out_pause, &host.reminders());
   kernel.turn(rule_out_pause);
   if (std::optional<LeftoverUsage> leftover = take_leftover_usage())
-    host.monitor().bill_predecessor(program.shared->boot_origin.load() + leftover->since, leftover->usage);
+    host.monitor().bill_predecessor(leftover->since, leftover->usage);
 
   // Last, so that a start which fails leaves the devices as they were. The node wins its lease meanwhile.
   Attachment attachment(program, entry.attach, entry.xdp);
@@ -145,9 +145,15 @@ absl::Status detach(const RegionFile& file, NodeId self) {
   TIDEGATE_TRY(attached_names(file, self).status());
   TIDEGATE_TRY(check_none_runs(file));
   TIDEGATE_TRY(check_can_open_programs());
+  const std::optional<LeftoverUsage> leftover = take_leftover_usage();
   TIDEGATE_TRY(detach_from_all_devices());
   unpin_unused();
-  return remove_barrier();
+  TIDEGATE_TRY(remove_barrier());
+  // Last, as somebody who detaches a crashed server wants traffic to flow again at once.
+  if (!leftover || leftover->usage.empty()) return absl::OkStatus();
+  if (const absl::Status status = book(file, self, *leftover); !status.ok())
+    spdlog::warn("its last second of usage may be lost: {}", message_of(status));
+  return absl::OkStatus();
 }
 
 }  // namespace tidegate::attach

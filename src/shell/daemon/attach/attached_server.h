@@ -16,7 +16,7 @@ namespace tidegate::attach {
 [[nodiscard]] absl::Status close_devices(const RegionFile& file, NodeId self);
 
 // Removes the programs and the barrier, so that the machine forwards without caps. The server must not be
-// running.
+// running. If it has crashed, this books its last usage.
 [[nodiscard]] absl::Status detach(const RegionFile& file, NodeId self);
 
 }  // namespace tidegate::attach

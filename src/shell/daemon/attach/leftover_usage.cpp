@@ -2,15 +2,23 @@
 
 #include <bpf/bpf.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <memory>
 
+#include "absl/cleanup/cleanup.h"
+#include "base/status.h"
 #include "daemon/attach/exits.h"
 #include "daemon/attach/hook.h"
 #include "daemon/attach/pins.h"
+#include "daemon/process.h"
+#include "daemon/server_host.h"
 
 namespace tidegate::attach {
 namespace {
+
+constexpr Duration kBookingPatience = 10s;
 
 // The items of a BPF array, for as long as this lives.
 template <typename Item>
@@ -82,7 +90,10 @@ std::optional<LeftoverUsage> take_from(const Fd& program) {
   shared.usage.layout = 0;
   // Under an override or a trial the kernel has forwarded on, and nobody knows in which intervals.
   if (shared.bulletin.open_until.load() > shared.turned_at.load()) return std::nullopt;
-  return LeftoverUsage{shared.usage.collected_at, uncollected(shared.usage, read_pages(page_map))};
+  timespec boot_time{};
+  clock_gettime(CLOCK_BOOTTIME, &boot_time);
+  return LeftoverUsage{local_now() - to_duration(boot_time) + shared.usage.collected_at,
+                       uncollected(shared.usage, read_pages(page_map))};
 }
 
 }  // namespace
@@ -94,6 +105,29 @@ std::optional<LeftoverUsage> take_leftover_usage() {
     if (std::optional<LeftoverUsage> found = take_from(*program)) return found;
   }
   return std::nullopt;
+}
+
+absl::Status book(const RegionFile& file, NodeId self, const LeftoverUsage& leftover) {
+  // As the directory's owner, or the service could not read the files that this writes there.
+  const uid_t user = geteuid();
+  struct stat directory{};
+  if (stat(file.directory_of(self).c_str(), &directory) != 0 || seteuid(directory.st_uid) != 0)
+    return errno_status("cannot use " + file.directory_of(self).string());
+  const absl::Cleanup restore = [user] { std::ignore = seteuid(user); };
+
+  std::optional<Process> outliving;  // The host's threads use its log.
+  ServerHost host(self, {});
+  const Process& process = outliving.emplace(host.loop(), self, nullptr);
+  TIDEGATE_TRY(host.start(file, nullptr));
+  host.node().set_can_send(false);
+  host.monitor().bill_predecessor(leftover.since, leftover.usage);
+  bool was_leased = false;  // By then it knows the region and its time.
+  for (const Instant end = local_now() + kBookingPatience; !host.has_left(); host.flush()) {
+    host.serve(kNever);
+    was_leased |= host.gauges().leased;
+    if (was_leased || process.stop_requested() || local_now() >= end) host.leave();
+  }
+  return was_leased ? absl::OkStatus() : absl::UnavailableError("the allocators gave it no lease");
 }
 
 }  // namespace tidegate::attach

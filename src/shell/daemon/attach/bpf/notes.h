@@ -14,9 +14,8 @@ class Note {
     return Note(tag() | (serial % kNoteSerials) << kSerialAt | (tick() % kTicks) << kTickAt | cap);
   }
 
-  // It was for one of the machine's own addresses, so it has not paid. The machine may forward it all the
-  // same: after destination NAT, out of a tunnel, or because it has given the address up. Fragments have not
-  // paid either.
+  // It has not paid, most often because it is for one of the machine's own addresses. The machine may forward
+  // it all the same: after destination NAT, out of a tunnel, or because it has given the address up.
   [[nodiscard]] static Note unpaid(const Address& source) {
     const std::uint32_t number = shared().next_unpaid_source.fetch_add(1);
     wrapped_at(shared().unpaid_sources, number) = source;

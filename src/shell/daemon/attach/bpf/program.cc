@@ -23,6 +23,12 @@ int pass_unpaid(Packet& packet, const Frame& frame) {
   return kGoOn;
 }
 
+// The firewall may keep a fragment for as long as its sender likes. And without a daemon, the machine may
+// have addresses that the program does not know of.
+bool pays_at_exit(const CoreMemory& core, const Frame& frame) {
+  return may_be_fragment(frame) || core.last_packet.get() > shared().turned_at.load() + 1s;
+}
+
 int police_incoming(Packet& packet) {
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
@@ -38,8 +44,7 @@ int police_incoming(Packet& packet) {
     return pass_unpaid(packet, frame);
   } else {
     packet.tc_index = 0;
-    // The firewall may keep a fragment for as long as its sender likes, so it pays as it leaves.
-    if (may_be_fragment(frame) && Note::unpaid(frame.header.source).try_put_on(packet)) return kGoOn;
+    if (pays_at_exit(*core, frame) && Note::unpaid(frame.header.source).try_put_on(packet)) return kGoOn;
     payment = police(packet, *core, frame, {Direction::kEgress, /*is_incoming=*/true});
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;
