@@ -13,19 +13,22 @@ namespace {
 constexpr double kShare = 10'000;  // Bytes a millisecond.
 
 // A full cap before a queue that sends `link(millisecond)` bytes at most. Returns what left in each.
-std::vector<double> run(int milliseconds, const auto& link) {
+std::vector<double> run(int milliseconds, const auto& link, int look_gap = 5) {
   QueueSurcharge surcharge;
   std::vector<double> left;
   double sent = 0;
   double backlog = 0;
+  std::uint32_t stops = 0;
   for (int i = 0; i < milliseconds; ++i) {
-    if (i % 5 == 0)
-      surcharge.follow(Instant{i * 1ms}, static_cast<std::uint64_t>(sent),
-                       static_cast<std::uint64_t>(backlog));
+    if (i % look_gap == 0) {
+      surcharge.follow(Instant{i * 1ms},
+                       {static_cast<std::uint64_t>(sent), static_cast<std::uint64_t>(backlog), stops});
+    }
     backlog += kShare * (1 - surcharge.part());
     left.push_back(std::min(backlog, link(i)));
     backlog -= left.back();
     sent += left.back();
+    stops += backlog > 0 ? 1 : 0;
   }
   return left;
 }
@@ -54,9 +57,18 @@ TEST(QueueSurcharge, AStallCostsAboutItsLengthAndEndsASecondLater) {
   EXPECT_DOUBLE_EQ(second_from(left, 1570), 1);
 }
 
+TEST(QueueSurcharge, LateLooksThatMissAStallOrItsEndPassNoCap) {
+  for (const int end : {535, 590}) {
+    const std::vector<double> left =
+        run(2000, [&](int now) { return now >= 505 && now < end ? 0 : 1e9; }, 50);
+    for (std::size_t start = 0; start < 1000; ++start) ASSERT_LE(second_from(left, start), 1.005) << end;
+  }
+}
+
 TEST(QueueSurcharge, AShortQueueIsFree) {
   QueueSurcharge surcharge;
-  for (std::uint64_t i = 0; i < 100; ++i) surcharge.follow(Instant{i * 5ms}, i * 50'000, i == 0 ? 0 : 10'000);
+  for (std::uint64_t i = 0; i < 100; ++i)
+    surcharge.follow(Instant{i * 5ms}, {i * 50'000, i == 0 ? 0U : 10'000, static_cast<std::uint32_t>(i)});
   EXPECT_EQ(surcharge.part(), 0);
 }
 

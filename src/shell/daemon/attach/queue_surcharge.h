@@ -14,8 +14,14 @@ namespace tidegate::attach {
 // is enough that every cap gives up a tenth of its share for the next second. That part is the *surcharge*.
 class QueueSurcharge {
  public:
-  // `sent` is the bytes that have ever left the queue. Call it every few milliseconds.
-  void follow(Instant now, std::uint64_t sent, std::uint64_t backlog);
+  struct Counts {
+    std::uint64_t sent = 0;  // Bytes that have ever left the queue.
+    std::uint64_t backlog = 0;
+    std::uint32_t stops = 0;  // How often a shaper or the driver has ever held it up.
+  };
+
+  // Call it every few milliseconds.
+  void follow(Instant now, Counts counts);
 
   // From 0 to just under 1.
   [[nodiscard]] double part() const { return peaks_.empty() ? 0 : peaks_.front().part; }
@@ -33,8 +39,8 @@ class QueueSurcharge {
   [[nodiscard]] double worth_of_backlog();
 
   Instant followed_at_ = kLongAgo;
-  std::uint64_t sent_ = 0;
-  std::uint64_t backlog_ = 0;
+  Counts counts_;
+  double worth_ = 0;           // Of that backlog.
   std::deque<Mark> marks_{1};  // Back to before the oldest byte in the queue.
   std::deque<Peak> peaks_;     // Of the last second, the highest first.
 };

@@ -1,5 +1,6 @@
 #include "daemon/attach/queue_watch.h"
 
+#include <linux/gen_stats.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
 
@@ -32,8 +33,8 @@ void QueueWatch::run(const std::stop_token& stop) {
       read_devices();
       devices_due = now + kDeviceGap;
     }
-    const auto qdiscs = static_cast<std::int64_t>(read_queues(now));
-    publish(now);
+    const auto qdiscs = static_cast<std::int64_t>(read_queues());
+    publish(local_now());
     std::this_thread::sleep_for(kLookGap + qdiscs * kGapForEachQdisc);
   }
 }
@@ -65,7 +66,7 @@ void QueueWatch::read_devices() {
 }
 
 // Returns how many qdiscs there are. A device's root counts for all that are below it.
-std::size_t QueueWatch::read_queues(Instant now) {
+std::size_t QueueWatch::read_queues() {
   std::size_t qdiscs = 0;
   std::map<int, Queue> present;
   const auto take = [&](const tcmsg& qdisc, std::string_view attributes) {
@@ -75,7 +76,10 @@ std::size_t QueueWatch::read_queues(Instant now) {
     auto known = queues_.extract(qdisc.tcm_ifindex);
     Queue& queue = known ? present.insert(std::move(known)).position->second
                          : present[qdisc.tcm_ifindex] = Queue{.drops = counts.drops};
-    queue.surcharge.follow(now, counts.bytes, counts.backlog);
+    const auto more = netlink::value_of<gnet_stats_queue>(
+        netlink::find_attribute(netlink::find_attribute(attributes, TCA_STATS2), TCA_STATS_QUEUE));
+    // The time is read only now, as the list may have waited long for the kernel's lock.
+    queue.surcharge.follow(local_now(), {counts.bytes, counts.backlog, more.overlimits + more.requeues});
     queue.new_drops = counts.drops - std::min(counts.drops, std::exchange(queue.drops, counts.drops));
   };
   if (!netlink::list(RTM_GETQDISC, tcmsg{}, take).ok()) present.merge(queues_);

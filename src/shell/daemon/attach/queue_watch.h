@@ -30,7 +30,7 @@ class QueueWatch {
 
   void run(const std::stop_token& stop);
   void read_devices();
-  [[nodiscard]] std::size_t read_queues(Instant now);
+  [[nodiscard]] std::size_t read_queues();
   void publish(Instant now);
   void account_for(std::int64_t drops, std::int64_t refusals);
 

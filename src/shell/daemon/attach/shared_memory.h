@@ -162,7 +162,7 @@ struct OwnAddress {
 // What the next daemon needs, beside the cores' counters, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or CapPage, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0005;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0006;
 
   struct Cap {
     std::uint64_t serial;  // These two are its slot's, as in GroupLimits.
@@ -260,6 +260,10 @@ struct SharedMemory {
   alignas(64) std::array<ExitState, kExits> exits;    // By the device's index. Some may share one.
   std::atomic<std::uint64_t> billing_doubts;          // As in ServerCounters.
 
+  // By cap, in parts of ExitState::kWhole of a packet. If each core counted for itself, each could leave one
+  // packet unpaid.
+  std::array<std::atomic<std::uint32_t>, 65'536> surcharges_due;
+
   std::array<Detour, kMostTapThreads> detours;
   std::array<Release, kMostTapThreads * kReleases> releases;
 
@@ -288,7 +292,6 @@ struct CapPage {
     Drawing drawing;
     LaneNotes notes;
     Published<std::uint64_t> unsent;
-    std::uint32_t surcharge_due;  // In parts of ExitState::kWhole of a packet.
   };
 
   [[nodiscard]] Credit& credit(CapId cap) { return wrapped_at(credits, cap); }

@@ -23,12 +23,9 @@ void bill(CoreMemory& core, CapId cap, std::uint32_t length) {
 // See ExitState::surcharge. That part of a cap's packets is picked, and either pays for all or is dropped. So
 // a cap with room loses nothing.
 [[gnu::always_inline]] bool pays_surcharge(CoreMemory& core, Frame& frame, CapId cap, std::uint32_t part) {
-  CapPage* const page = page_of(core, cap);
-  if (cap == 0 || page == nullptr) return true;
-  std::uint32_t& due = page->account(cap).surcharge_due;
-  due += part;
-  if (due < ExitState::kWhole) return true;
-  due -= ExitState::kWhole;
+  if (cap == 0) return true;
+  const std::uint32_t due = wrapped_at(shared().surcharges_due, cap).fetch_add(part) % ExitState::kWhole;
+  if (due + part < ExitState::kWhole) return true;
   const std::uint64_t bytes =
       std::uint64_t{frame.header.length} * ExitState::kWhole / (ExitState::kWhole - part);
   return try_pay_again(core, frame, cap, bytes);
