@@ -42,6 +42,8 @@ No program runs behind a qdisc, short of tracing the whole kernel. But `bpf_clon
 When a packet leaves stays unknown. The relay's rule needs each cap's backlog, and the only safe bound on that is the whole queue: 1,000 packets in a slow class would have stopped every cap under 22 Mbps on that device. The surcharge goes by the age of the oldest byte instead, which is exact for a queue that keeps its order, and too low where one class stalls among busy ones.
 Discarding that part of all packets would have hurt caps with room. Charging it through prices would have touched the tokens too. So the exit picks that part of each cap's packets, and those pay for the rest from the lane, or are dropped.
 
+The first version passed on a quiet machine, and let 101.6% through while the whole suite ran. I blamed late looks at the queue, and the part of a packet that each core had yet to pick. Both were real, but mending them left 7 of 18 stalls over 101% under six busy loops, the worst at 105.7%. The packets showed the cause: a share that has lain idle sends about 20 ms ahead of its rate, so the queue held more than its age. The surcharge now adds for such a burst.
+
 ## A program in front
 
 The kernel sends no notice, so the daemon asks every 4 ms. A program can be in a chain only once. A second copy of ours would have doubled the time to load, and charged twice while both were attached. A stand-in of 600 instructions that passes only the machine's own packets needs neither.

@@ -13,7 +13,7 @@ namespace {
 constexpr double kShare = 10'000;  // Bytes a millisecond.
 
 // A full cap before a queue that sends `link(millisecond)` bytes at most. Returns what left in each.
-std::vector<double> run(int milliseconds, const auto& link, int look_gap = 5) {
+std::vector<double> run(int milliseconds, const auto& link, int look_gap = 5, int burst_at = -1) {
   QueueSurcharge surcharge;
   std::vector<double> left;
   double sent = 0;
@@ -24,7 +24,7 @@ std::vector<double> run(int milliseconds, const auto& link, int look_gap = 5) {
       surcharge.follow(Instant{i * 1ms},
                        {static_cast<std::uint64_t>(sent), static_cast<std::uint64_t>(backlog), stops});
     }
-    backlog += kShare * (1 - surcharge.part());
+    backlog += (i == burst_at ? 21 : 1) * kShare * (1 - surcharge.part());
     left.push_back(std::min(backlog, link(i)));
     backlog -= left.back();
     sent += left.back();
@@ -51,9 +51,9 @@ TEST(QueueSurcharge, NoSecondPassesTheCapWhateverTheLinkDoes) {
   }
 }
 
-TEST(QueueSurcharge, AStallCostsAboutItsLengthAndEndsASecondLater) {
+TEST(QueueSurcharge, AStallCostsAboutTwiceItsLengthAndEndsASecondLater) {
   const std::vector<double> left = run(3000, [](int now) { return now >= 500 && now < 550 ? 0 : 1e9; });
-  EXPECT_GT(second_from(left, 560), 0.94);
+  EXPECT_GT(second_from(left, 560), 0.89);
   EXPECT_DOUBLE_EQ(second_from(left, 1570), 1);
 }
 
@@ -63,6 +63,12 @@ TEST(QueueSurcharge, LateLooksThatMissAStallOrItsEndPassNoCap) {
         run(2000, [&](int now) { return now >= 505 && now < end ? 0 : 1e9; }, 50);
     for (std::size_t start = 0; start < 1000; ++start) ASSERT_LE(second_from(left, start), 1.005) << end;
   }
+}
+
+TEST(QueueSurcharge, PaysForABurstThatWentIntoTheStall) {
+  const std::vector<double> left =
+      run(2000, [](int now) { return now >= 500 && now < 600 ? 0 : 1e9; }, 5, 500);
+  EXPECT_LE(second_from(left, 600), 1.005);
 }
 
 TEST(QueueSurcharge, AShortQueueIsFree) {

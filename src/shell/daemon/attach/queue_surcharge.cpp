@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "policy/tuning.h"
+
 namespace tidegate::attach {
 namespace {
 
@@ -34,8 +36,12 @@ void QueueSurcharge::follow(Instant now, Counts counts) {
   worth_ = worth_of_backlog();
 
   while (!peaks_.empty() && peaks_.front().at + 1s < now) peaks_.pop_front();
-  const double part = std::min(std::max(worth_, unseen), kLargestPart);
-  if (part <= kFreeSeconds) return;
+  const double worth = std::max(worth_, unseen);
+  if (worth <= kFreeSeconds) return;
+  // A share that has lain idle runs ahead of its rate. Charging for all of that at once would cost a full cap
+  // a twentieth for the briefest delay.
+  const double burst = std::min(2 * worth, to_seconds(tuning::kLongestBurst));
+  const double part = std::min(worth + burst, kLargestPart);
   while (!peaks_.empty() && peaks_.back().part <= part) peaks_.pop_back();
   peaks_.push_back({now, part});
 }

@@ -10,8 +10,9 @@ namespace tidegate::attach {
 // Keeps caps when a device's queue holds packets that have paid, and then lets them go at once.
 //
 // What leaves in a second is what paid in it, plus the queue's backlog at its start. The queue is taken to
-// keep its order. So if its packets came over 100 ms, no cap has more there than 100 ms of its share, and it
-// is enough that every cap gives up a tenth of its share for the next second. That part is the *surcharge*.
+// keep its order. So if its packets came over 100 ms, no cap has more there than 100 ms of its share and one
+// burst, and it is enough that every cap gives up that part of its share for the next second: the
+// *surcharge*.
 class QueueSurcharge {
  public:
   struct Counts {
