@@ -7,7 +7,8 @@
 namespace tidegate {
 namespace {
 
-constexpr int kReviewsInMean = 5;
+constexpr int kReviewsInMean = 25;
+constexpr Duration kStuckAfter = 100ms;
 
 }  // namespace
 
@@ -122,7 +123,7 @@ void SliceService::place(Instant now) {
   for (ShardId shard = 0; shard < map_.count; ++shard) {
     const ShardLoad present = load(now, shard);
     // A thread that is stuck would look idle, and be given the others' shards.
-    if (present.lag > ThreadPlacement::kReviewGap) return;
+    if (present.lag > kStuckAfter) return;
     shards.push_back({present.thread, records_[shard].work, present.owned});
   }
   placement_.review(shards, host_->thread_count());

@@ -19,7 +19,9 @@ constexpr Duration kDatagramCost = 7us;
 constexpr double kWorthMoving = 0.8;
 
 // At each review. A peak halves in 1.4 s.
-constexpr double kFade = 0.95;
+constexpr double kFade = 0.99;
+
+constexpr int kReviewsInMean = 5;
 
 }  // namespace
 
@@ -28,21 +30,26 @@ Duration ThreadPlacement::work_in(const ThreadUsage& usage) {
 }
 
 void ThreadPlacement::review(std::span<Shard> shards, SliceThreadId threads) {
+  means_.resize(shards.size());
   peaks_.resize(shards.size());
-  std::vector<double> loads;
-  std::vector<SliceThreadId> places;
+  std::vector<double> latest(shards.size());
+  std::vector<SliceThreadId> places(shards.size());
+  std::ranges::transform(shards, latest.begin(), &Shard::work);
+  std::ranges::transform(shards, places.begin(), &Shard::thread);
+  const bool is_full = judge(shards, latest, places).crowding > kFull;
+  std::vector<double> expected(shards.size());
   for (std::size_t i = 0; i < shards.size(); ++i) {
-    peaks_[i] = std::max(shards[i].work, peaks_[i] * kFade);
-    loads.push_back(shards[i].work);
-    places.push_back(shards[i].thread);
+    means_[i] += (latest[i] - means_[i]) / (is_full ? 1 : kReviewsInMean);
+    peaks_[i] = std::max(means_[i], peaks_[i] * kFade);
+    expected[i] = std::max(latest[i], peaks_[i]);
   }
-  const Deal present = judge(shards, loads, std::move(places));
-  SliceThreadId count = present.crowding > kFull ? threads : 1;
-  Deal best = deal(shards, count);
-  while (count < threads && best.crowding > kCrowded) best = deal(shards, ++count);
+  SliceThreadId count = is_full ? threads : 1;
+  Deal best = deal(shards, expected, count);
+  while (count < threads && best.crowding > kCrowded) best = deal(shards, expected, ++count);
 
+  const Deal present = judge(shards, means_, std::move(places));
   const bool relieves = present.crowding > kCrowded &&
-                        judge(shards, loads, best.threads).crowding < kWorthMoving * present.crowding;
+                        judge(shards, means_, best.threads).crowding < kWorthMoving * present.crowding;
   if (!relieves && best.used >= present.used) return;
   for (std::size_t i = 0; i < shards.size(); ++i) shards[i].thread = best.threads[i];
 }
@@ -66,19 +73,20 @@ ThreadPlacement::Deal ThreadPlacement::judge(std::span<const Shard> shards, std:
 }
 
 // The busiest shard first, each to the thread that has least so far.
-ThreadPlacement::Deal ThreadPlacement::deal(std::span<const Shard> shards, SliceThreadId threads) const {
+ThreadPlacement::Deal ThreadPlacement::deal(std::span<const Shard> shards, std::span<const double> loads,
+                                            SliceThreadId threads) {
   std::vector<std::size_t> order(shards.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, [&](std::size_t shard) { return std::pair(-peaks_[shard], shard); });
+  std::ranges::sort(order, {}, [&](std::size_t shard) { return std::pair(-loads[shard], shard); });
   std::vector<double> sums(threads);
   std::vector<SliceThreadId> places(shards.size());
   for (const std::size_t shard : order) {
     if (!shards[shard].owned) continue;
     const auto lightest = std::ranges::min_element(sums);
-    *lightest += peaks_[shard];
+    *lightest += loads[shard];
     places[shard] = static_cast<SliceThreadId>(lightest - sums.begin());
   }
-  return judge(shards, peaks_, std::move(places));
+  return judge(shards, loads, std::move(places));
 }
 
 }  // namespace tidegate

@@ -14,7 +14,7 @@ namespace tidegate {
 // thread's passes half a core, and gather again over seconds. See journal/shard-threads.md.
 class ThreadPlacement {
  public:
-  static constexpr Duration kReviewGap = 100ms;
+  static constexpr Duration kReviewGap = 20ms;
 
   struct Shard {
     SliceThreadId thread = 0;
@@ -37,9 +37,12 @@ class ThreadPlacement {
 
   [[nodiscard]] static Deal judge(std::span<const Shard> shards, std::span<const double> loads,
                                   std::vector<SliceThreadId> threads);
-  [[nodiscard]] Deal deal(std::span<const Shard> shards, SliceThreadId threads) const;
+  [[nodiscard]] static Deal deal(std::span<const Shard> shards, std::span<const double> loads,
+                                 SliceThreadId threads);
 
-  std::vector<double> peaks_;  // Each shard's load. It rises at once, and falls slowly.
+  // Of each shard's work.
+  std::vector<double> means_;
+  std::vector<double> peaks_;  // Of the means. They fall slowly.
 };
 
 }  // namespace tidegate
