@@ -53,7 +53,8 @@ A change of owner stops the pools for about four round trips. That is nothing wi
 A region with longer paths keeps an uneven deal until the next fault. A hand-over without a gap would end that, and was not built.
 
 Even on a quick path, the first hand-overs missed the floor in five of 4,000 `storms`. A full pool that has once lent a burst stays in debt for good, by 86 ms in seed 1670, and a new owner must wait that out, since it lacks the last second's log.
-After a fault that is excused, but a hand-over is nobody's fault. So an owner now gives its pools 4 s of notice, in which they pay back 2% of their rate. Waiting for a moment without debts was the other option, but among thousands of caps it would never come.
+After a fault that is excused, but a hand-over is nobody's fault. So an owner now gives its pools 4 s of notice, in which they pay back 2% of their rate. That still missed seed 271, whose cap had filled a second before. So the offer also waits for a moment without long debts.
+Among thousands of caps that may never come, so it goes ahead after 30 s, and such a cap may then miss its floor.
 
 A sixth seed showed that a replica's pause between challenges also held up its taking of the same owner's second ballot. Those now count as one challenge.
 

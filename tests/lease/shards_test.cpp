@@ -164,6 +164,19 @@ TEST_F(Shards, AreGivenNoticeBeforeTheyMove) {
   EXPECT_GT(until_owned({8, 8, 8}), 3s);
 }
 
+TEST_F(Shards, WaitForLongDebtsButNotForEver) {
+  fleet.kill(kA0);
+  fleet.run(1s);
+  fleet.start(kA0);
+  Duration took{};
+  for (; took < 60s && counts()[0] == 0; took += 100ms) {
+    for (const NodeId owner : {kA1, kA2}) fleet.need_token_debt(owner, 100ms);
+    fleet.run(100ms);
+  }
+  EXPECT_GT(took, 30s);
+  EXPECT_LT(took, 35s);
+}
+
 TEST_F(Shards, OfEveryBallotLeaveAReplicaOnASlowPathTogether) {
   for (const NodeId replica : {kA1, kA0}) {
     fleet.kill(replica);

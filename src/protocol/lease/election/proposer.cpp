@@ -10,6 +10,12 @@ namespace {
 // When a rack dies, its servers' leases end at as many different moments.
 constexpr Duration kMinRollCallGap = 2ms;
 
+// A full pool may owe 100 ms for an earlier burst, which its next owner would have to wait out. So an offer
+// waits until no pool has owed much for a moment. Among thousands of caps that moment may never come.
+constexpr Duration kShortestNotice = 4s;
+constexpr Duration kLongestNotice = 30s;
+constexpr Duration kDebtsShortFor = 200ms;
+
 }  // namespace
 
 Proposer::Proposer(Instant now, const Context& context, Ballot ballot, ShardSet shards)
@@ -35,12 +41,13 @@ void Proposer::set_quorum(const Quorum& quorum) {
   short_prover_.reset(quorum_);
 }
 
-void Proposer::plan_offer(Instant now, const Offer& offer, Duration notice) {
+void Proposer::plan_offer(Instant now, const Offer& offer, bool is_idle) {
   const bool is_moving = offer.shards.any();
   offer_planned_at_ = is_moving ? std::min(offer_planned_at_, now) : kNever;
   if (owner_lease_.ballot != 0 && std::exchange(owner_lease_.is_moving, is_moving) != is_moving)
     changed_ = true;
-  const Offer last = std::exchange(offer_, now - notice >= offer_planned_at_ ? offer : Offer{});
+  const Duration notice = now - long_debt_at_ < kDebtsShortFor ? kLongestNotice : kShortestNotice;
+  const Offer last = std::exchange(offer_, is_idle || now - notice >= offer_planned_at_ ? offer : Offer{});
   if (!covers(last.shards, offer_.shards)) call_soon(now);
 }
 
@@ -68,6 +75,7 @@ std::optional<OwnerLease> Proposer::take_change() {
 }
 
 void Proposer::need_token_debt(Instant now, Duration debt) {
+  if (debt > kShortestTokenDebt) long_debt_at_ = now;
   // A pool stands still until its raise is agreed. Where that is slow, one raise must do.
   if (debt > owner_lease_.token_debt && round_trip_ > kCloseRoundTrip) debt = kLongestTokenDebt;
   if (token_debt_.need(debt)) call_soon(now);

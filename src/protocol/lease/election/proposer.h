@@ -43,8 +43,8 @@ class Proposer {
   void set_quorum(const Quorum& quorum);
   void drop(ShardSet shards) { owner_lease_.shards &= ~shards; }
 
-  // Call it again and again. The offer goes out once it has stood for `notice`.
-  void plan_offer(Instant now, const Offer& offer, Duration notice);
+  // Call it again and again. Unless the region `is_idle`, the offer waits for the pools to repay their debts.
+  void plan_offer(Instant now, const Offer& offer, bool is_idle);
   void call_soon(Instant now);
 
   // Call it before dropping all, if this replica will not stand again, so that the others need not wait.
@@ -96,6 +96,7 @@ class Proposer {
   Instant stood_at_;
   Offer offer_;
   Instant offer_planned_at_ = kNever;
+  Instant long_debt_at_ = kLongAgo;  // When a pool last needed more than the shortest limit.
   bool leaving_ = false;
   std::vector<VoterState> voter_states_;
   bool seconded_;          // Another replica has promised `ballot_`, or there is no other.

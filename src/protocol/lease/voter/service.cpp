@@ -13,10 +13,6 @@ namespace {
 constexpr Duration kUnreachedAfter = 1s;
 constexpr Duration kHandOverWithin = 100ms;
 
-// A full pool may owe up to 100 ms for an earlier burst, which its next owner would have to wait out. This
-// gives it time to pay most of that back.
-constexpr Duration kNoticeOfOffer = 4s;
-
 }  // namespace
 
 LeaseService::LeaseService(Instant now, NodeId self, std::uint64_t seed, ShardMap shards, Outbox& outbox)
@@ -204,7 +200,7 @@ void LeaseService::make_offers(Instant now) {
   const lease::Ballots known = owners(now);
   for (lease::Proposer& proposer : offices_.proposers()) {
     proposer.plan_offer(now, takes_offers_ ? lineup_.offer(now, proposer.shards(), known) : lease::Offer{},
-                        placement_ == 0 ? 0s : kNoticeOfOffer);
+                        placement_ == 0);
   }
 }
 
