@@ -233,7 +233,9 @@ class Division {
       } else {
         plan_.slices[i].share = settle(claim, 0, 0);
         const bool keeps_slice = has_large_slice(claim) && claim.reach == Reach::kNear;
-        if (claim.demand.rate > 0)
+        // A packet that overflows would wait a long round trip behind others, and lose its other cap's token.
+        const bool delays_others = claim.demand.pays_other_caps && claim.round_trip > tuning::kCheapRoundTrip;
+        if (claim.demand.rate > 0 && !delays_others)
           thin.push_back({&claim, keeps_slice ? bytes_per_second(claim.slice, situation_.cap) : 0});
       }
     }
