@@ -253,6 +253,40 @@ TEST(SlowBucket, IsPaidOffBeforeItsShareEnds) {
   EXPECT_GT(in_long_debt, 100);
 }
 
+// A batch whose deadline had passed before it began would lose the packets of all caps.
+TEST(SlowBucket, LeavesEachBatchTimeToLeave) {
+  for (const std::size_t place : {0, 1}) {
+    Server server(1);
+    server.grant(kEven, kStart - 2s);
+    ASSERT_TRUE(server.lend(250ms));
+    server.ladder.grace_until = server.ladder.lease_until;
+    server.now = server.ladder.lease_until - 100ms;
+    Sender& sender = server.senders[place];
+    while (server.admit(sender, 1'000'000)) {
+    }
+    EXPECT_GT(server.send(sender), 0);
+  }
+}
+
+TEST(SlowBucket, LeavesNoCreditForALaterBatch) {
+  Server server(1);
+  server.grant(kEven, kStart - 2s);
+  ASSERT_TRUE(server.lend(250ms));
+  ASSERT_TRUE(server.admit(server.senders[1], 1000, 100'000));
+  server.send(server.senders[1]);
+  EXPECT_FALSE(server.senders[1].worker_credit->has(kId, 1));
+}
+
+TEST(SlowBucket, RefusesAFlightThatItCouldNotPayInTime) {
+  Server server(0);
+  server.grant(2 * kEven, kStart - 2s);
+  ASSERT_TRUE(server.lend(250ms));
+  const Instant end = server.ladder.short_lease_until;
+  server.now = end - 50ms;
+  for (int i = 0; i < 100 && server.admit(server.senders[0], 1'000'000); ++i) server.send(server.senders[0]);
+  EXPECT_LE(server.buckets[kId].paid_until(), end);
+}
+
 TEST(SlowBucket, ItsDebtDoesNotHoldUpARaise) {
   Server server(1);
   server.grant(kEven / 100, kStart - 2s);

@@ -89,6 +89,18 @@ TEST_F(PlanStory, ThinSlicesLeaveThePoolWhatNoReportExplains) {
   EXPECT_LT(all_slices(), 0.4);
 }
 
+TEST_F(PlanStory, AThinFlowThatPaysAnotherCapGetsASliceOnlyOnAShortPath) {
+  for (const Duration round_trip : {1ms, 20ms}) {
+    Claim& claim = offer(0.05);
+    claim.demand.lump = 0.001 * cap();
+    claim.demand.pays_other_caps = true;
+    claim.round_trip = round_trip;
+  }
+  settle();
+  EXPECT_GT(slice(0), 0.05);
+  EXPECT_EQ(slice(1), 0);
+}
+
 TEST_F(PlanStory, AThinFlowThatMayHaveEndedGetsNoSlice) {
   offer(0.05).demand.lump = 0.001 * cap();
   claims.back().is_live = false;
