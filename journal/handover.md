@@ -14,6 +14,7 @@ A router may have no standby, and a restart of its attached server stopped all c
 | Used its shares in the last second | No share has savings from before the lease under which it is held |
 | Sent traffic that a slice or a pool is still paying for | The handover lists those debts, and the new process holds them as its own |
 | Had a version that others count on | The new one asks for no early lease until it has that version. The wait had ensured this only by being as long as a table may lag |
+| Stated a whole second of usage at its stop | A process that has run for under a second hands nothing over. Two restarts a second had put the record 5 s ahead of the clock, and a bill then lacked 187 kB, with a gap |
 | Run on another machine | A handover is good for one second, in which no other process can have won a lease |
 
 That puts the new process where the old one would be after giving up its lease, which the owners already handle. So no message has changed, and nothing rests on the farewell having arrived.

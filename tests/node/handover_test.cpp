@@ -99,6 +99,14 @@ TEST_F(HandoverTest, AProcessWithoutALeaseHandsNothingOver) {
   EXPECT_EQ(restart(), std::nullopt);
 }
 
+TEST_F(HandoverTest, NorDoesOneThatHasRunForUnderASecond) {
+  const std::string handover = restart().value();
+  s0().inherit(now, handover, 0s);
+  run(900ms);
+  ASSERT_LT(now, s0().terms().lease_until);
+  EXPECT_EQ(restart(), std::nullopt);
+}
+
 TEST_F(HandoverTest, NorDoesOneThatHasJustPledgedOrWaived) {
   cut_off_allocators();
   run(2s);

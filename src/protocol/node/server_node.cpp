@@ -5,6 +5,7 @@
 #include "config/feed/feed_client.h"
 #include "consensus/old_disks/witness.h"
 #include "lease/server/client.h"
+#include "lease/timing.h"
 #include "node/handover.h"
 #include "node/region_filter.h"
 #include "node/withheld_raises.h"
@@ -384,6 +385,8 @@ bool ServerNode::has_left(Instant now) const {
 std::optional<std::string> ServerNode::hand_over(Instant now) {
   Parts& parts = *parts_;
   if (!has_left(now) || !parts.lease.can_hand_over(now)) return std::nullopt;
+  // Each stop states a whole second of usage, so quicker ones would run ahead of what can be billed.
+  if (now < parts.started + lease::kServerStartWait) return std::nullopt;
   std::optional<std::string> handover =
       write_handover(now, parts.table_in_force(), parts.options.shards, parts.policer);
   parts.has_handed_over = handover.has_value();
