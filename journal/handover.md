@@ -45,4 +45,5 @@ With 30,000 groups and 1.5 million members, on three cores that also ran the all
 | The devices are attached while the lease is being won, and an orderly stop spares its successor the search for unbilled usage | 204, 244; then 218, 343 |
 | The ports are closed before the rest is freed. `io_destroy()` alone waited 60 to 120 ms for the kernel | 115, 157, 189 |
 
-I had blamed that last wait on freeing the table. What is left is mostly passes over all 60,000 gates: three as the old process leaves, and five as the new one climbs its ladder. [The manual](../docs/performance.md#attached-servers) has today's figures.
+Sending the first two heartbeats at once, and not in their turns, then cut the wait for a lease from 20 to 50 ms to 5.
+I had blamed the wait in `io_destroy()` on freeing the table. What is left is mostly passes over all 60,000 gates: three as the old process leaves, and five as the new one climbs its ladder. [The manual](../docs/performance.md#restarting-an-attached-server) has today's figures.

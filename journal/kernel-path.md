@@ -80,7 +80,7 @@ Now the program finds the inner IP header by its length field. That needs no lis
 
 ## Usage after a crash
 
-The old maps already had each cap's total. They lacked whose cap it was, what had passed by way of the daemon, and how much had been sampled. With those three, the next daemon states the difference as the remainder of the second of the crash, which books take only once.
+The old maps already had each cap's total. They lacked whose cap it was, and how much had been sampled. With those two, the next daemon states the difference as the remainder of the second of the crash, which books take only once.
 It does so only if its log ends exactly at the last sample. Otherwise the disk is old or a sample was lost, and the bytes might go to the wrong interval. To lose nothing, the mark of what was sampled would have to move together with the write to the disk.
 
 ## What it costs
