@@ -58,6 +58,9 @@ Among thousands of caps that may never come, so it goes ahead after 30 s, and su
 
 A sixth seed showed that a replica's pause between challenges also held up its taking of the same owner's second ballot. Those now count as one challenge.
 
+Most owners are now followers of the Raft leader. One that the leader could not hear got no entries, and gave up its shards a second after the next write, whenever that came. Beside one server on a bad path, six stories of six then missed the floor, down to 81%.
+Now such a follower fetches from another, as a restarted one does. The first version fetched any amount, and doubled the bytes on slow links. So it asks only if under 64 KiB are missing, and still gives up its shards beyond that.
+
 ## What each step gained
 
 Simulated, with code that takes no time. The figure is the shortfall of the second after the fault.

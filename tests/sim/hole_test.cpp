@@ -73,6 +73,22 @@ TEST(FloorOfACapThatIsOnlyJustFull, HoldsForAFewThinFlows) {
   }
 }
 
+// a0 starts late, so another leads, and it then gets its shards. A change of owner would wait for s15.
+TEST(AnOwnerThatTheLeaderCannotHear, GetsChangesFromAnotherReplicaAndKeepsTheFloor) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Sharers region(16, 19s, seed);
+    scenario::Script& script = region.script;
+    const std::uint32_t group = script.add_group("acme", mbps(10));
+    region.offer_trains(group, mbps(26), 4000, 1, server_range(0, 15));
+    script.fault(0s, "partition", "a0");
+    script.fault(1500ms, "heal");
+    script.fault(12s, "mute", "a0", "leader");
+    script.fault(12s, "degrade", "s15", "delay_ms=12 jitter_ms=43 loss=0.3");
+    script.change(15s, {.group = script.add_group("other", mbps(10)), .caps = {mbps(30), mbps(30)}});
+    for (const Violation& violation : simulate(region.plan, {}).violations) ADD_FAILURE() << violation.detail;
+  }
+}
+
 // The owner's paths grow to about 30 ms, and it makes way for a nearer replica 1.5 s later.
 TEST(FloorKnownIssue, AChallengeOnALongPath) {
   double least = 1;

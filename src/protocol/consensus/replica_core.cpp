@@ -242,13 +242,18 @@ void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Mess
       break;
     case Message::kListing:
       addresses_.on_listing(message.listing(), machine_.region(), applier_.applied());
-      if (catches_up_alone()) catch_up_.on_peer(now, from, message.listing().applied());
+      if (catches_up_alone()) {
+        catch_up_.on_peer(now, from, message.listing().applied());
+      } else if (allocator_id(from) != leader()) {
+        catch_up_.on_fellow_follower(now, from, message.listing().applied());
+      }
       break;
     case Message::kCatchUpAsk:
       catch_up_.on_ask(from, message.catch_up_ask());
       break;
     case Message::kCatchUpAnswer:
-      if (catches_up_alone() && catch_up_.on_answer(now, from, message.catch_up_answer()) &&
+      if ((catches_up_alone() || catch_up_.was_left_behind()) &&
+          catch_up_.on_answer(now, from, message.catch_up_answer()) && catches_up_alone() &&
           applier_.can_install())
         receiver_.on_offer(now, from);
       break;
