@@ -3,19 +3,10 @@
 #include <algorithm>
 
 #include "allocate/bounded_plan.h"
+#include "allocate/claim_judge.h"
 #include "lease/terms.h"
 
 namespace tidegate {
-namespace {
-
-// `load` is that of its cap, which is full.
-[[nodiscard]] bool has_lulls(const Claim& claim, double load) {
-  const double lull = tuning::kErrors * claim.demand.noise / (claim.slice > 0 ? 1 : tuning::kStillDense);
-  return lull > std::max(tuning::kFairnessChange, load - 1);
-}
-
-}  // namespace
-
 void Account::set_limits(const GroupLimits& limits) {
   cap_.rate = limits.cap(direction_of(cap_.id));
   if (cap_.rate == kUnlimited) cap_.rate = {};
@@ -56,21 +47,15 @@ void Account::adopt(Instant now, ServerIndex server, const Holding& holding) {
   if (holding.tokens_paid_by > now && now < fleet_.terms.known_since)
     ledger_.adopt_pool_debt(holding.tokens_paid_by);
   if (holding.has_own_slice) ledger_.adopt(now, server, holding.slice);
-  if (holding.has_own_slice && holding.slice < fleet_.terms.default_slice) {
-    defaults_stand_ = false;
-    busy_at_ = now;
-  }
+  if (holding.has_own_slice && holding.slice < fleet_.terms.default_slice) defaults_.recall(now);
   report(now, server, holding.report);
 }
 
 bool Account::has_room_for_defaults(Instant now) {
   double demand = 0;
   for (const Claim& claim : claims_.all()) demand += claim.demand.rate;
-  if (demand > bytes_per_second(to_share(kDefaultPart), cap_.rate)) {
-    defaults_stand_ = false;
-    busy_at_ = now;
-  }
-  return defaults_stand_ && ledger_.fits(now);
+  if (demand > bytes_per_second(to_share(kDefaultPart), cap_.rate)) defaults_.recall(now);
+  return defaults_.stand() && ledger_.fits(now);
 }
 
 void Account::adopt_short_default(Instant now, ServerIndex server, Share held) {
@@ -112,16 +97,12 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   has_news_ = false;
   cap_.planned_at = now;
   pool_.update_demand(now);
-  if (!defaults_stand_ && now > busy_at_ + tuning::kQuietTime) defaults_stand_ = true;
-  if (has_claims_aside_) restore_claims(now);
+  defaults_.prepare(now, claims_, fleet_);
   if (pressed_) pressed_at_ = now;
   Plan plan = make_plan(now, stranded);
-  if (std::exchange(pressed_, false) || plan.needs_defaults) {
-    busy_at_ = now;
-    defaults_stand_ = false;
-  }
-  if (plan.load > tuning::kQuietLoad) busy_at_ = now;
-  if (!defaults_stand_ && ledger_.unlisted() > 0) {
+  if (std::exchange(pressed_, false) || plan.needs_defaults) defaults_.recall(now);
+  defaults_.note_load(now, plan.load);
+  if (!defaults_.stand() && ledger_.unlisted() > 0) {
     recall_defaults(now);
     plan = make_plan(now, stranded);
   }
@@ -132,11 +113,12 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   churn_.spend(now, plan.churn);
   carry_out(now, plan);
   advise(now, plan);
-  defaults_stand_ ? retire_idle(now) : set_empty_claims_aside(now);
+  defaults_.stand() ? retire_idle(now) : defaults_.set_empty_claims_aside(now, claims_, ledger_, fleet_);
 }
 
 Instant Account::next_plan(Instant now) const {
-  const std::ptrdiff_t servers = has_claims_aside_ ? std::ssize(fleet_.roster) : std::ssize(claims_);
+  const std::ptrdiff_t servers =
+      defaults_.has_claims_aside() ? std::ssize(fleet_.roster) : std::ssize(claims_);
   const Duration gap = std::max({tuning::kShortestPlanGap, tuning::kPlanTimePerServer * servers,
                                  tuning::kPlanGapBacklogs * fleet_.lasting_backlog});
   if (has_news_) return cap_.planned_at + gap;
@@ -175,40 +157,8 @@ void Account::erase_claim(ServerIndex server) {
   claims_.erase(server);
 }
 
-// Gives the claims what the ledger and the fleet now know of their servers.
-void Account::update_claims(Instant now) {
-  const bool vouched = now < fleet_.terms.vouched_until;
-  cap_.stranded = recoverable_ = 0;
-  const std::optional<double> steady_load = judge_steadiness(now);
-  judge_moves(now);
-  pool_.find_sole_carrier(now, claims_, vouched && !defaults_stand_);
-  for (std::size_t i = 0; i < claims_.size(); ++i) {
-    const ServerIndex server = claims_.server(i);
-    Claim& claim = claims_[i];
-    claim.slice = ledger_.granted(server);
-    claim.has_own_slice = ledger_.is_listed(server);
-    claim.reach = fleet_.servers[server].lapsed ? Reach::kSilent : fleet_.servers[server].reach;
-    claim.round_trip = fleet_.servers[server].usual_round_trip + tuning::leeway(fleet_.frame_gap);
-    if (!vouched && claim.reach != Reach::kSilent) claim.reach = Reach::kFar;
-    // What is stranded will come back, so it makes no flow thin. Nor does unsteady demand.
-    const double load = claim.is_steady() ? steady_load.value_or(cap_.offered) : cap_.offered;
-    if (const double rate = claim.demand.rate; rate > 0) {
-      // A pool can underestimate a flood, and the chances are then too high. No flow passes over the whole
-      // cap.
-      const double passing = std::max(cap_.fairness.passing(claim.demand), rate / std::max(1.0, load));
-      claim.passing = std::min(passing, std::max(1.0, cap_.bytes_a_second())) / rate;
-    }
-    claim.has_lulls = cap_.was_full_lately(now) && has_lulls(claim, load);
-    claims_.follow_advance(now, i, fleet_.frame_gap);
-    pool_.follow_source(now, claims_.claimant(i), claim);
-    if (claim.reach != Reach::kSilent) continue;
-    cap_.stranded += ledger_.charged(server);
-    if (!fleet_.servers[server].gone) recoverable_ += ledger_.charged(server);
-  }
-}
-
 Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
-  update_claims(now);
+  recoverable_ = ClaimJudge(cap_, claims_, pool_, churn_, ledger_, fleet_).update(now, defaults_.stand());
   const LedgerTerms& terms = fleet_.terms;
   Share unclaimed = ledger_.unlisted();
   for (const Claim& claim : claims_.all()) unclaimed -= claim.has_own_slice ? 0 : terms.default_slice;
@@ -217,8 +167,8 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
                       .capacity = std::max(0, kLedgerLimit - cap_.stranded),
                       .pool = ledger_.pool_share(),
                       .overdraft = ledger_.overdraft(),
-                      .unclaimed = defaults_stand_ ? unclaimed : 0,
-                      .least_slice = defaults_stand_ ? terms.default_slice : 0,
+                      .unclaimed = defaults_.stand() ? unclaimed : 0,
+                      .least_slice = defaults_.stand() ? terms.default_slice : 0,
                       .largest_slice = now < terms.vouched_until ? kLedgerLimit : terms.even,
                       .churn = churn_.allowance(now, pool_.bridges_long_hole(now)),
                       .was_pressed_lately = now < pressed_at_ + tuning::kFullMemory,
@@ -233,49 +183,6 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
       stranded.push_back({cap_.id, claims_.server(i), to_fraction(held)});
   }
   return bounded(std::move(plan), claims_.size());
-}
-
-// Returns the steady claims' demand over the cap, unless that is all of it.
-std::optional<double> Account::judge_steadiness(Instant now) {
-  double steady = 0;
-  double unsteady = 0;
-  for (std::size_t i = 0; i < claims_.size(); ++i) {
-    Claim& claim = claims_[i];
-    claim.surges = claims_.claimant(i).history.surges(now);
-    claim.flaps = now < fleet_.servers[claims_.server(i)].flaps_until;
-    (claim.is_steady() ? steady : unsteady) += claim.demand.rate;
-  }
-  // With room, or nobody to protect, asks are the better measure of a server that flaps.
-  if (steady == 0 || !cap_.was_full_lately(now)) {
-    for (Claim& claim : claims_.all()) claim.flaps = false;
-  }
-  if (unsteady == 0 || steady == 0) return std::nullopt;
-  return steady / std::max(1.0, cap_.bytes_a_second());
-}
-
-// Demand that keeps moving on, before a slice has paid for its move, is better served by the pool.
-void Account::judge_moves(Instant now) {
-  double hopped = 0;
-  double staying = 0;
-  double trips = 0;
-  Duration stay{};
-  for (std::size_t i = 0; i < claims_.size(); ++i) {
-    const FlowHistory::Hop hop = claims_.claimant(i).history.hop(now);
-    hopped += hop.rate;
-    stay = std::max(stay, hop.stay);
-    staying += claims_[i].demand.rate;
-    trips += claims_[i].demand.rate * to_seconds(fleet_.servers[claims_.server(i)].usual_round_trip);
-  }
-  churn_.follow(now, is_full() && cap_.offered > tuning::kFullLoad, cap_.was_full_lately(now),
-                from_seconds(trips / std::max(1.0, staying)));
-  const bool hops =
-      cap_.was_full_lately(now) && hopped > tuning::kHoppingPart * std::max(staying, cap_.bytes_a_second());
-  for (std::size_t i = 0; i < claims_.size(); ++i) {
-    // A newcomer may have been given a crumb just before the old flow's end showed.
-    const double held = bytes_per_second(ledger_.granted(claims_.server(i)), cap_.rate);
-    claims_[i].may_hop = hops && now < claims_.claimant(i).history.began_at() + stay &&
-                         held <= tuning::kQuietLoad * claims_[i].demand.rate;
-  }
 }
 
 // Gives every server a claim, so that its default slice can be cut like any other.
@@ -362,30 +269,6 @@ void Account::retire_idle(Instant now) {
     if (grant && !view.gone) fleet_.send(now, cap_.id, *grant);
     if (!ledger_.is_listed(server)) erase_claim(server);
   }
-}
-
-// Recalling the default slices gives every server a claim, though a small cap's traffic is on only a few. The
-// claims of servers that hold and want nothing change no plan, so they are left out.
-void Account::set_empty_claims_aside(Instant now) {
-  if (ledger_.unlisted() > 0) return;
-  for (std::size_t i = claims_.size(); i-- > 0;) {
-    const Claim& claim = claims_[i];
-    const ServerIndex server = claims_.server(i);
-    if (claim.demand.rate > 0 || claim.slice > 0 || claim.awaits_slice || ledger_.charged(server) > 0)
-      continue;
-    if (now < fleet_.servers[server].flaps_until || !claims_.claimant(i).history.is_spent(now)) continue;
-    claims_.set_aside(i);
-    has_claims_aside_ = true;
-  }
-}
-
-// An empty claim matters again when its default slice is to return, or when its server flaps, which changes
-// how its asks count.
-void Account::restore_claims(Instant now) {
-  for (const ServerIndex server : fleet_.roster) {
-    if (defaults_stand_ || now < fleet_.servers[server].flaps_until) claims_.open(server);
-  }
-  has_claims_aside_ = !defaults_stand_;
 }
 
 }  // namespace tidegate

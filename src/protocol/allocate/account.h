@@ -5,6 +5,7 @@
 #include "allocate/ask_queue.h"
 #include "allocate/churn_budget.h"
 #include "allocate/claim_table.h"
+#include "allocate/default_slices.h"
 #include "allocate/fleet_view.h"
 #include "allocate/pool.h"
 
@@ -85,16 +86,11 @@ class Account {
   std::size_t claim(ServerIndex server);  // Returns its place.
   void erase_claim(ServerIndex server);
   [[nodiscard]] Plan make_plan(Instant now, std::vector<Stranded>& stranded);
-  void update_claims(Instant now);
-  [[nodiscard]] std::optional<double> judge_steadiness(Instant now);
-  void judge_moves(Instant now);
   void recall_defaults(Instant now);
   void carry_out(Instant now, const Plan& plan);
   void advise(Instant now, const Plan& plan);
   void advise(Instant now, ServerIndex server, bool slice_is_all);
   void retire_idle(Instant now);
-  void set_empty_claims_aside(Instant now);
-  void restore_claims(Instant now);
 
   CapState cap_;
   Mode mode_ = Mode::kStrict;
@@ -103,7 +99,7 @@ class Account {
   Pool pool_;
   ClaimTable claims_;  // Each server that the ledger lists has one, unless that is set aside.
   ChurnBudget churn_;
-  bool has_claims_aside_ = false;
+  DefaultSlices defaults_;
   Share recoverable_ = 0;            // What is stranded on servers that are silent, but not gone.
   Instant surges_until_ = kLongAgo;  // Of any holder.
 
@@ -113,12 +109,10 @@ class Account {
   ServerIndex last_advised_ = 0;
   bool has_news_ = true;
   bool pressed_ = false;
-  bool defaults_stand_ = true;
   bool wants_share_ = false;  // Somebody is waiting for a share to come free.
   Instant advised_at_ = kLongAgo;
   Instant pressed_at_ = kLongAgo;
   Instant loaded_since_ = kNever;  // To about the cap.
-  Instant busy_at_ = kLongAgo;     // Last seen too busy for the default slices.
 };
 
 }  // namespace tidegate
