@@ -60,7 +60,24 @@ The price is that a thread may reach 0.8 or 0.9 cores before it spreads. **The t
 
 Most of the gain on this case comes from having three allocators, and a thread that does nothing else. Release 0.3.0 had a shortfall of 1.0% at best, and missed the floor.
 
-A full thread may hide any amount of work. Spreading by the measured load took two or three reviews of 100 ms to reach eight threads, so such a thread's shards now go to all threads at once, and gather afterwards.
+## How fast to spread
+
+A full thread may hide any amount of work. Spreading by the measured load took two or three reviews to reach eight threads, so such a thread's shards go to all threads at once, and gather afterwards.
+
+With a review every 100 ms, most of the loss in large cases was still in the first second, when all traffic starts at once. So reviews come every 20 ms. Only a full thread acts on one review; all else goes by the mean of five.
+Simulated on three allocators of eight cores, with code time charged, at `c854ab67`:
+
+| | review | shortfall | of the first second | emptiest second | busiest thread, in its own code |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 full caps on 96 servers, 8 s | 100 ms | 2.36% | 14.2% | 92.4% | 0.44 |
+| | **20 ms** | 1.20% | 5.6% | 93.6% | 0.47 |
+| 1,000 servers at peak with 60,000 members, 6 s | 100 ms, two runs | 1.64, 1.70% | 7.5, 7.9% | **89.8**, 93.4% | 0.37, 0.36 |
+| | **20 ms** | 1.05% | 3.9% | 90.4% | 0.37 |
+| | if code took no time | 0.68% | 2.1% | 94.7% | |
+
+Both miss their targets, of 0.5% and 0.25%. The 10,000 caps make over a million grants and a million reports in their first second. The 1,000 servers still had a frame gap of 35 ms, and lose 0.2 to 0.6% in later seconds with free code too.
+
+**The 20 ms review was not compared on a whole real region.** In `shards_bench` on three busy cores, shards stayed on one thread at 178,000 asks a second, and took two at 268,000.
 
 ## Capacity
 
@@ -82,6 +99,9 @@ In each larger case the busiest of the 20 server threads was at 0.93 to 0.95 of 
 | --- | --- | --- | --- | --- |
 | on the node's thread | 2 | 2 | 0 | 0 |
 | on restless threads | 1 of those | the same 2 | 0 | 0 |
+
+The test `slice_races` runs real threads and sockets under the thread sanitizer, while shards move and owners change. The whole program also ran under it once, for 14 s, with an allocator killed and another stopped. It reported no race.
+That region was far too slow to keep any floor.
 
 ## Wrong guesses
 
