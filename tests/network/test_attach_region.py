@@ -105,6 +105,8 @@ class Region:
     def close(self):
         for node in self.nodes:
             self.kill(node)
+        for device in ("control", "second"):  # They would go with the namespaces, but only some time later.
+            run(f"ip link delete {device}")
         for host in (*HOSTS, "router2"):
             run(f"ip netns delete {host}")
 
