@@ -33,7 +33,7 @@ A server reports a cap's demand, drops included, when that has changed by more t
 | a server's traffic | on a cap with room | on a full cap |
 | --- | --- | --- |
 | *Dense*: hundreds of arrivals a second or more. A train is one arrival | A slice of its demand and some headroom | A slice of its fair part |
-| *Thin*: fewer | A generous slice while there is room for that; otherwise the pool | The pool, since a thin slice would idle between packets |
+| *Thin*: fewer | A slice [in advance](pay-in-advance.md) while there is room for that; otherwise the pool | The pool, since a thin slice would idle between packets |
 | Of a server too far from the owner for tokens | A slice | A slice of what the others cannot fill, or of a small part that all such servers share |
 | Of a server that was lately silent, or loses many frames | The pool | What the others leave of the pool |
 
