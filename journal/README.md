@@ -61,6 +61,8 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [packet-path](packet-path.md): Each step of the packet path, and its speed.
 - [kernel-queues](kernel-queues.md): Datagrams are traced through the kernel, so that its queues break no cap or bill.
 - [kernel-path](kernel-path.md): A BPF program polices plain IP, in memory that it shares with the daemon.
+- [kernel-speed](kernel-speed.md): Where an attached server's CPU goes, and what sends packets to its daemon.
+- [xdp](xdp.md): The usual packets are forwarded in the driver, by a copy of the kernel's routes.
 - [attached-exits](attached-exits.md): An attached server charges at the entry, and bills at the exit by a note in the packet.
 - [handover](handover.md): A server that stops in order leaves its debts to the next process, which need not wait.
 - [address-table](address-table.md): The table that finds an address's group.

@@ -3,6 +3,7 @@ import ipaddress
 import itertools
 import pathlib
 import random
+import statistics
 import struct
 from typing import Iterator, NamedTuple
 
@@ -12,18 +13,23 @@ LENGTHS = [64] * 7 + [576] * 4 + [1500]
 MEMBER_RANGES, OUTSIDE_RANGES = ("100.64.0.0/10", "2001:db8:9::/48"), ("198.18.0.0/15", "2001:db8:2::/48")
 ROUTER_MAC, RELAY_ADDRESS = "02:00:00:00:00:01", "10.0.1.1"
 OVERLOAD = 1.25  # What a full cap is offered.
-ROOMY, ROOMY_CAP = range(2000, GROUPS), 10 ** 10
-LARGE, SMALL = 62_500, 5_000  # About so many packets a second for each full cap.
+ROOMY, ROOMY_CAP = range(3000, GROUPS), 10 ** 10
+
+
+class FullCaps(NamedTuple):
+    part: float  # Of all packets.
+    each: int  # About so many packets a second go to each.
 
 
 class Case(NamedTuple):
-    full: int = 0  # A quarter of the packets go to full caps of this size.
+    full: FullCaps | None = None
     ipv6: bool = False
     roomy: range = ROOMY  # These groups get the rest, by Zipf's law.
 
 
+LARGE, SMALL, ALL = FullCaps(0.25, 62_500), FullCaps(0.25, 5_000), FullCaps(1, 10 ** 9)
 CASES = {"mixed": Case(LARGE), "roomy": Case(), "small-caps": Case(SMALL), "ipv6": Case(LARGE, ipv6=True),
-         "one-group": Case(roomy=ROOMY[:1])}
+         "one-group": Case(roomy=ROOMY[:1]), "one-full-cap": Case(ALL)}
 
 
 def ipv4_header(source: bytes, destination: bytes, length: int) -> bytes:
@@ -43,10 +49,10 @@ class Traffic:
         self.offsets = random.sample(range(1 << 22), GROUPS * MEMBERS_EACH)
         self.caps, self.full_groups = [], {}
         self.caps_in = {}  # For each file of frames, its groups, with whether the packets are for them.
-        for rate, size in itertools.product(rates, (LARGE, SMALL)):
-            count = max(1, rate // 4 // size)
-            self.full_groups[rate, size] = range(len(self.caps), len(self.caps) + count)
-            self.caps += [round(rate / 4 / count * 8 * sum(LENGTHS) / len(LENGTHS) / OVERLOAD)] * count
+        for rate, full in itertools.product(rates, (LARGE, SMALL, ALL)):
+            count = max(1, int(rate * full.part / full.each))
+            self.full_groups[rate, full] = range(len(self.caps), len(self.caps) + count)
+            self.caps += [round(rate * full.part / count * 8 * statistics.mean(LENGTHS) / OVERLOAD)] * count
         assert len(self.caps) <= ROOMY.start, "the rate is too high"
         self.caps += [ROOMY_CAP] * (GROUPS - len(self.caps))
 
@@ -66,7 +72,7 @@ class Traffic:
         weights = list(itertools.accumulate(1 / (rank + 1) for rank in range(len(case.roomy))))
         for group in random.choices(case.roomy, cum_weights=weights, k=count):
             inwards = random.random() < 0.5
-            if full and random.random() < 0.25:
+            if full and random.random() < case.full.part:
                 group = random.choice(full)
                 inwards = group % 2 == 1
             yield group, random.randrange(MEMBERS_EACH), inwards and both_ways

@@ -1,0 +1,70 @@
+# What an attached server costs
+
+## The problem
+
+Policing at tcx took 2.1 to 2.3 times the CPU of plain forwarding with no cap full, and 3.5 with one. The target is 1.35. [The current figures](../docs/performance.md#attached-servers) say how far it has come.
+
+## Measuring
+
+The first benchmark took the difference of two sends, as veth does the router's work inside the sender's system call. That cannot time XDP or a relay.
+Now threads of the kernel take the router's packets in, on their own core, and their CPU time is read exactly.
+
+| sender | packets a second from one core |
+| --- | --- |
+| `sendmmsg()` on a packet socket | 0.42 million, in bursts so short that waking was a tenth of the router's time |
+| A packet socket's ring | 0.22 million: veth copies the ring's pages |
+| AF_XDP, copying, with timers that gather bursts | at least 0.44 million, which fills the router's core |
+
+The machine had no hardware counters, so cache misses could not be counted. I compared one hot group with 30,000 instead.
+Its kernel guards every return against speculation, so a profile is flat, at about 20 ns for each function. **Calls are what costs there,** and plain forwarding takes twice as long as on the study's machine.
+
+## Where the time goes
+
+Nanoseconds that tcx adds to about 2,000, from profiles on a busy host at 280,000 packets a second:
+
+| part | ns | why |
+| --- | --- | --- |
+| The barrier | 260 | Netfilter's hook and six calls, on average |
+| The programs | 140 to 260 | Three helpers for a member's packet (the clock, and writing and clearing the note), the clock alone for one to a member, and two calls of our own. The rest is a wait for the header, which the kernel has just changed |
+| The clock | 40 | |
+| Waits for memory | 250 | The table's entry, then the credit. BPF has neither huge pages nor a prefetch |
+| The daemon, with no packet | 300 to 400 | A tenth of a core at any rate: waking about 1,700 times a second, and collecting usage. At 6.4 million packets a second that is 16 ns |
+
+The study's prototype had no barrier, no exit program and no daemon. The first two close leaks and keep bills right, so they stay.
+
+## What each change gained
+
+| change | before | after |
+| --- | --- | --- |
+| Only a packet's own flow follows it to the daemon | 4.6, 12 and 30% of packets went there with no cap full, in runs with a stall | 0.9 and 2.6% |
+| The TAPs' threads also keep the kernel's clock | After 20 ms of a busy control thread, every packet went there | None does |
+| The usage sweep skips counters that were never used | 46 to 52 ms a second for 32 cores, in a model of the loop | 12 to 13 ms |
+| Plain frames are parsed in place | The programs had 10.4 to 11.8% of the samples | 6.7 to 9.9% |
+| The control thread looks every millisecond, not every 0.4, while only the kernel has packets | The daemon took 414 to 501 ns | 263 to 439 |
+| A lane's rest ends when its slice grows | 4.4% of the simulated peak was held | 3.4% |
+
+The first three are one story. The sweep stalled the control thread once a second, the kernel handed everything over, and a busy cap then never had a moment with no packet away.
+I had planned to sweep only the caps that the kernel touched. With uneven traffic each core still touches most cache lines in a second, so that would have cost a store for each packet and saved little.
+
+## What failed, or was not worth it
+
+- **Reading the hop count by bytes.** Samples pile up on the load of the word that the kernel has just written, so I blamed store forwarding. Three pairs of runs showed no change: the line is on its way from the sender's core.
+- **TAPs in batches.** A packet that waits costs 10 to 14 µs, of which entering and leaving the system calls is about a tenth. The rest is copying, cache misses and routing it alone. I did not build it. Several threads raise the limit instead.
+- **A coarse clock.** It would save 40 ns, and let credit be spent for some ticks after its deadline.
+- **No barrier while the daemon runs.** A new device would forward without caps until the daemon noticed. Rules for each pair of devices would save about 50 ns, only on small routers.
+- **Three functions that the compiler left out of line,** as their calls looked cold, made the kernel refuse the program's types. It still loaded, and only a profile without names showed it. A test now does.
+
+## Packets that go to the daemon
+
+The simulator counts what workers hold, at true rates, on 96 servers with a part of the peak's groups. The first two runs had 5.2 and 5.7%, against a target of 1%. Three kinds make that up:
+
+| kind | remedy |
+| --- | --- |
+| A heavy flow arrives, overflows the default slice once, and its lane rests for 100 ms | Done for caps with room. For full caps, 20 ms gave 2.6% in place of 3.4%, and none gave 3.2%. That was one seed, and the wait protects packets between two full caps, so it stays |
+| A full cap has under 25,000 packets a second on a server | None: those need the queue |
+| A dense flow has 93 to 100% of its slice, so it suits neither kind of lane | See below |
+
+Counting every flow over 100,000 packets a second as a flood, which always has a lane, took three seeds from 4.2, 16.1 and 4.8% to 2.9, 2.4 and 3.8%.
+But it lost 0.04 to 0.09% of the bytes under the cap, where there had been no loss. An attached server already does that once its TAPs are crowded, so I left it.
+
+One stall of its traffic also sends a full cap back to the queue for 5 s. That is for TCP's sake, and is why some runs of the benchmark cost far more than their median.
