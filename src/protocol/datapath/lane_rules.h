@@ -83,8 +83,10 @@ class LaneRules {
         if (enforced) ruling.verdict = Verdict::kDrop;
       } else {
         defers = true;
+        // Not by an index, at which Linux 6.1 would lose track of the stack.
         if (core_.may_draw() && Bucket::is_open(core_.bucket(stop).generation()))
-          ruling.overflowed[stop.cap % 2] = stop.cap;
+          ruling.overflowed = stop.cap % 2 == 0 ? LaneOverflows{stop.cap, ruling.overflowed[1]}
+                                                : LaneOverflows{ruling.overflowed[0], stop.cap};
       }
     }
     if (defers && ruling.verdict != Verdict::kDrop) {

@@ -33,6 +33,35 @@ inline void count_unsent(CoreMemory& core, CapId cap, std::uint32_t length) {
   return true;
 }
 
+// These two retry in loops. They are exported, as Linux 6.12 gives up if it must check those at each use.
+extern "C" {
+// Adds to what the core has drawn from the cap's bucket. Returns 0 if that has no room.
+[[gnu::noinline]] int add_to_drawing(unsigned cap, long now_ns, unsigned bytes, long limit_ns,
+                                     unsigned long price) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return 0;
+  CapPage* const page = page_of(*core, cap);
+  return page != nullptr &&
+         page->account(cap).drawing.try_add(wrapped_at(shared().buckets, cap), Instant{Duration{now_ns}},
+                                            bytes, Duration{limit_ns}, {price});
+}
+
+// Settles what the core has spent, and gives back all of the rest but `most`. The verifier wants a result.
+[[gnu::noinline]] int settle_drawing(unsigned cap, long now_ns, unsigned most) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return 0;
+  CapPage* const page = page_of(*core, cap);
+  if (page == nullptr) return 0;
+  Bucket& bucket = wrapped_at(shared().buckets, cap);
+  Drawing& drawing = page->account(cap).drawing;
+  std::uint32_t& left = page->credit(cap).left;
+  drawing.settle(bucket, left, Instant{Duration{now_ns}});
+  if (left > most) left = most;
+  drawing.give_back(bucket, left);
+  return 1;
+}
+}
+
 // Decides any other packet by the LaneRules, as a LanePolicer does for a worker. Each packet is a batch of
 // its own, which leaves at once.
 class CorePolicer {
@@ -89,7 +118,8 @@ class CorePolicer {
     const std::uint32_t bytes = std::max(length, stop.most_kept);
     const Instant ends = tariff.is_large() ? large_until : small_until;
     limit = std::min(limit, is_slow ? longest_backlog(Clock::read().latest(), ends) : kDeepestBucket);
-    if (!drawing.try_add(bucket(stop), now, bytes, limit, tariff)) return false;
+    if (add_to_drawing(stop.cap, now.time_since_epoch().count(), bytes, limit.count(), tariff.price) == 0)
+      return false;
     credit(stop).left += bytes;
     credit(stop).tag = stop.tag | (set_aside ? CapPage::Credit::kSetAside : 0);
     return true;
@@ -136,13 +166,8 @@ class CorePolicer {
     return Verdict::kForward;
   }
 
-  // Settles what has been spent, and gives back all of the rest but `most`.
   void keep_credit(const Stop& stop, std::uint32_t most) {
-    Drawing& drawing = account(stop).drawing;
-    std::uint32_t& left = credit(stop).left;
-    drawing.settle(bucket(stop), left, now_);
-    if (left > most) left = most;
-    drawing.give_back(bucket(stop), left);
+    settle_drawing(stop.cap, now_.time_since_epoch().count(), most);
   }
 
   // A packet that no cap is enforced on never waits. The control thread judges it afterwards.

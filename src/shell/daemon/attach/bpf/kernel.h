@@ -40,7 +40,8 @@ Result call(Arguments... arguments) {
 [[nodiscard]] inline SharedMemory& shared() { return *reinterpret_cast<SharedMemory*>(shared_bytes); }
 
 [[nodiscard]] inline CoreMemory* this_core() {
-  const auto number = call<BPF_FUNC_get_smp_processor_id, std::uint32_t>();
+  // It fills a word of the stack, as older verifiers forget a loop's counter that shares one with it.
+  alignas(8) const std::array<std::uint32_t, 2> number{call<BPF_FUNC_get_smp_processor_id, std::uint32_t>()};
   return call<BPF_FUNC_map_lookup_elem, CoreMemory*>(&cores, &number);
 }
 
