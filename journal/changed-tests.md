@@ -144,3 +144,6 @@ An independent tester judged those as strict as before, but for the held click, 
 `DoubtedTable.IsPledgedForIf*` asked for a pledge that [passed a cap](bugs/catch-up-replays-lifted-cap.md). Its successor forbids that pledge, and asks for the peer's even share a second later. The wait that is left is an expected failure.
 An independent tester judged the old test wrong and its successor as strict, and the same of the reshaped `LostRunTest.OneThatStartsAsTheSecond*`, both by reading.
 The tester noted that the successor, like `DoubtedTable.GivesAnEvenShareOnce*`, still asked for the end of a doubt that passed a cap. It now forbids a pledge for 10 s, until the replica is gone, and the other is an expected failure with its assertion unchanged. Nobody else checked this last change.
+
+Two expected failures stopped showing once the shards were spread. `AnOwnerThatStallsOnceASecond` now runs with one shard, as the allocator with the most shards need not own its cap.
+In `RareSchedulesThatAreNotTraced`, `loads` 15103964 is still played, but need not miss.

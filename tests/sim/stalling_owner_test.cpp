@@ -99,6 +99,7 @@ TEST(StallingOwner, IsNotReplacedForOlderStallsWhileServersAreHardToReach) {
 // The stalls come with the office, so no takeover ends them.
 TEST(FloorKnownIssue, AnOwnerThatStallsOnceASecond) {
   Sharers region(8, 10s);
+  region.plan.conditions.shards = {1};  // So that `owner` is always this cap's.
   region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 1250, server_range(0, 8));
   for (Duration at = 1s; at < 10s; at += 1s) {
     region.script.fault(at, "pause", "owner");
