@@ -33,21 +33,39 @@ inline void count_unsent(CoreMemory& core, CapId cap, std::uint32_t length) {
   return true;
 }
 
-// These two retry in loops. They are exported, as Linux 6.12 gives up if it must check those at each use.
+struct Draw {
+  std::uint32_t most_kept;  // Of the credit, after this packet.
+  std::uint32_t bytes;      // 0 if there was no room.
+};
+
+// These two retry in loops. They are exported, as older verifiers give up if they must check those at each
+// use.
 extern "C" {
-// Adds to what the core has drawn from the cap's bucket. Returns 0 if that has no room.
-[[gnu::noinline]] int add_to_drawing(unsigned cap, long now_ns, unsigned bytes, long limit_ns,
-                                     unsigned long price) {
+// Draws that length, or the credit that a core may keep if that is more, if the cap's bucket has room.
+[[gnu::noinline]] unsigned long draw_credit(unsigned cap, unsigned length, long limit_ns) {
   CoreMemory* const core = this_core();
   if (core == nullptr) return 0;
   CapPage* const page = page_of(*core, cap);
-  return page != nullptr &&
-         page->account(cap).drawing.try_add(wrapped_at(shared().buckets, cap), Instant{Duration{now_ns}},
-                                            bytes, Duration{limit_ns}, {price});
+  if (page == nullptr) return 0;
+  // Before the bucket, as a later deadline says nothing of an earlier one.
+  const Instant small_until = shared().deadlines.until.load();
+  const Instant large_until = shared().deadlines.large_until.load();
+  Bucket& bucket = wrapped_at(shared().buckets, cap);
+  Drawing& drawing = page->account(cap).drawing;
+  if (drawing.bytes == 0) drawing.generation = bucket.generation();
+  const Bucket::Tariff tariff = bucket.tariff();
+  const bool is_slow = bucket.is_slow();
+  const Instant ends = tariff.is_large() ? large_until : small_until;
+  const Duration limit =
+      std::min(Duration{limit_ns}, is_slow ? longest_backlog(Clock::read().latest(), ends) : kDeepestBucket);
+  const std::uint32_t most_kept = is_slow ? 0 : wrapped_at(shared().terms, cap).draw_bytes.get();
+  const std::uint32_t bytes = std::max(length, most_kept);
+  const bool has_room = drawing.try_add(bucket, core->last_packet.get(), bytes, limit, tariff);
+  return std::bit_cast<unsigned long>(Draw{most_kept, has_room ? bytes : 0});
 }
 
 // Settles what the core has spent, and gives back all of the rest but `most`. The verifier wants a result.
-[[gnu::noinline]] int settle_drawing(unsigned cap, long now_ns, unsigned most) {
+[[gnu::noinline]] int settle_drawing(unsigned cap, unsigned most) {
   CoreMemory* const core = this_core();
   if (core == nullptr) return 0;
   CapPage* const page = page_of(*core, cap);
@@ -55,7 +73,7 @@ extern "C" {
   Bucket& bucket = wrapped_at(shared().buckets, cap);
   Drawing& drawing = page->account(cap).drawing;
   std::uint32_t& left = page->credit(cap).left;
-  drawing.settle(bucket, left, Instant{Duration{now_ns}});
+  drawing.settle(bucket, left, core->last_packet.get());
   if (left > most) left = most;
   drawing.give_back(bucket, left);
   return 1;
@@ -104,23 +122,14 @@ class CorePolicer {
     return static_cast<std::uint64_t>(now_.time_since_epoch().count()) / tuning::kLaneReport.count();
   }
 
-  [[nodiscard]] bool try_draw(Instant now, Stop& stop, std::uint32_t length, Duration limit, bool set_aside) {
+  [[nodiscard]] bool try_draw(Instant /*now*/, Stop& stop, std::uint32_t length, Duration limit,
+                              bool set_aside) {
     stop.has_drawn = true;
     if (is_recalled(stop)) keep_credit(stop, 0);
-    // Before the bucket, as a later deadline says nothing of an earlier one.
-    const Instant small_until = shared().deadlines.until.load();
-    const Instant large_until = shared().deadlines.large_until.load();
-    Drawing& drawing = account(stop).drawing;
-    if (drawing.bytes == 0) drawing.generation = bucket(stop).generation();
-    const Bucket::Tariff tariff = bucket(stop).tariff();
-    const bool is_slow = bucket(stop).is_slow();
-    stop.most_kept = is_slow ? 0 : stop.terms->draw_bytes.get();
-    const std::uint32_t bytes = std::max(length, stop.most_kept);
-    const Instant ends = tariff.is_large() ? large_until : small_until;
-    limit = std::min(limit, is_slow ? longest_backlog(Clock::read().latest(), ends) : kDeepestBucket);
-    if (add_to_drawing(stop.cap, now.time_since_epoch().count(), bytes, limit.count(), tariff.price) == 0)
-      return false;
-    credit(stop).left += bytes;
+    const auto draw = std::bit_cast<Draw>(draw_credit(stop.cap, length, limit.count()));
+    stop.most_kept = draw.most_kept;
+    if (draw.bytes == 0) return false;
+    credit(stop).left += draw.bytes;
     credit(stop).tag = stop.tag | (set_aside ? CapPage::Credit::kSetAside : 0);
     return true;
   }
@@ -166,9 +175,7 @@ class CorePolicer {
     return Verdict::kForward;
   }
 
-  void keep_credit(const Stop& stop, std::uint32_t most) {
-    settle_drawing(stop.cap, now_.time_since_epoch().count(), most);
-  }
+  static void keep_credit(const Stop& stop, std::uint32_t most) { settle_drawing(stop.cap, most); }
 
   // A packet that no cap is enforced on never waits. The control thread judges it afterwards.
   void report_shadow(const Frame& frame, CapId cap, LaneOverflows overflowed) {
