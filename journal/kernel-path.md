@@ -85,7 +85,7 @@ It does so only if its log ends exactly at the last sample. Otherwise the disk i
 
 ## What it costs
 
-[The figures](../docs/performance.md#attached-servers) miss the target, and nothing has been tuned. In one profile, the look-up had 1,305 samples, the main program 1,122, parsing 234, the lanes' rules 183 and the clock 168.
+This section is from before [the tuning](kernel-speed.md). In one profile, the look-up had 1,305 samples, the main program 1,122, parsing 234, the lanes' rules 183 and the clock 168.
 The first two are short, so I take them to be waiting for memory: a table entry, a `CapState` and a credit, all in small pages. Over half of the control thread's samples were the kernel clearing the maps at the start.
 
 The safeguards against leaks cost CPU. In three pairs of runs with no cap full, the kernel's part rose from 1,413, 1,303 and 1,546 ns to 1,751, 1,753 and 2,058. In the last pair's profiles, where policing has about 1,200 samples, the barrier has 335 and the exit hook 190. The watch for pauses and the new parsing do not show.
@@ -100,5 +100,5 @@ With one full cap, 1.8 to 9.8% of packets went to the daemon with the safeguards
 | One stalled class of a queue | Read each class's counters, and learn from traced packets which caps feed it |
 | A new port of a bridge that routes | The bridge's input hook cannot tell the machine's packets from those that it will route. Keep the machine's addresses in a set there |
 | A tunnel's note is erased by a tc filter | Let tunnel devices be attached, and go by the inner address |
-| CPU a packet | Skip `CapState` while no cap has packets away; sweep only caps that the kernel has touched; read and write the TAPs in batches, on several threads |
+| CPU a packet | See [kernel-speed](kernel-speed.md) |
 | The lanes' arrays take 170 MB however few groups there are | Page them too. A page must then be mapped over the daemon's array before its first slot is used, so the control thread would have to make it |

@@ -46,6 +46,29 @@ The study's prototype had no barrier, no exit program and no daemon. The first t
 The first three are one story. The sweep stalled the control thread once a second, the kernel handed everything over, and a busy cap then never had a moment with no packet away.
 I had planned to sweep only the caps that the kernel touched. With uneven traffic each core still touches most cache lines in a second, so that would have cost a store for each packet and saved little.
 
+All together, with the new exit programs, in three alternating runs on a busy host:
+
+| tcx ÷ plain | before | after |
+| --- | --- | --- |
+| A quarter on a full cap | 1.57, 4.07 and 4.09, and in the last two a fifth to a third of the packets were lost | 1.88, 1.61 and 1.78, with at most 1% lost |
+| No cap full | 1.40, 1.60 and 2.08 | 1.72, 1.34 and 1.55 |
+| Small full caps | 3.65, 3.31 and 3.52, with 15 to 22% lost | 2.86, 2.78 and 3.46, with 1 to 3% lost |
+
+So the bad runs are gone, and a good one costs about the same: the exits took what the tuning gave.
+
+## Older kernels
+
+All of this ran on Linux 7.3. On the first other machine, with 6.18, the verifier refused the program. Debian's 6.1 and 6.12, in an emulator with nothing but a loader, showed four causes:
+
+| refusal | cause | remedy |
+| --- | --- | --- |
+| An endless loop | A loop's counter shared a word of the stack with a map's key | The key fills its word |
+| Over a million steps | The buckets' retries, inlined at each use | Two more exported functions |
+| A bad read of the stack, on 6.1 | A write at a variable index | Choose between two whole values |
+| 544 bytes of stack, on 6.1 | It rounds each frame up to 32 | Fewer values are kept across calls. The deepest chain now has exactly the 512 allowed |
+
+The first and the last hang on how the compiler lays the stack out, and no test loads the program on those kernels. So any edit may bring them back.
+
 ## What failed, or was not worth it
 
 - **Reading the hop count by bytes.** Samples pile up on the load of the word that the kernel has just written, so I blamed store forwarding. Three pairs of runs showed no change: the line is on its way from the sender's core.
