@@ -75,6 +75,16 @@ The reference region's servers then do not rest, and still take about 27 µs a p
 Each server then trades datagrams with three allocators in place of one. That took the control traffic from 10 to 19 MB/s and the allocators from 2.2 to 3.8 cores, and filled the machine again: 665 leases lost, and a shortfall of 8%.
 A [shorter frame gap](frame-gap.md) made it worse.
 
+With the gap that follows the round trip, on `6d745f3f` and new seeds, **the machine is still full and the targets are missed**:
+
+| seed | leases lost | shortfall | smooth delay, p99 | emptiest second | with rests of up to 16 ms: leases lost; shortfall |
+| --- | --- | --- | --- | --- | --- |
+| 770501 | 149 | 3.9% | 197 ms | 53% | 784; 8.5% |
+| 770502, invalid | 77 | 5.2% | 279 ms | 32% | 66; 3.9% |
+| 770503, invalid | 399 | 7.1% | 250 ms | 23% | not run |
+
+Longer rests did not help, and are not in. The allocators take 6 cores in the first two seconds of traffic, and about 3.7 later. The first floors break at 1 s, as soon as they are owed.
+
 ## Wrong guesses
 
 - That reminders or pledges filled the machine. The number of datagrams was about the same on both commits.
@@ -82,5 +92,6 @@ A [shorter frame gap](frame-gap.md) made it worse.
 
 ## What is left
 
+- Fewer datagrams for each server when shards lie on three allocators. One owner gave the only run that lost no lease.
 - The lab reads the waits of all 15 threads of every server ten times a second, which probably takes most of a core. Its figure for the longest stall is their sum.
 - Linux shares cores between sessions first, and all servers are in one. Whether that is why some wait for long while cores are idle was not traced.
