@@ -147,3 +147,35 @@ The tester noted that the successor, like `DoubtedTable.GivesAnEvenShareOnce*`, 
 
 Two expected failures stopped showing once the shards were spread. `AnOwnerThatStallsOnceASecond` now runs with one shard, as the allocator with the most shards need not own its cap.
 In `RareSchedulesThatAreNotTraced`, `loads` 15103964 is still played, but need not miss.
+
+## Shards, zones and handovers
+
+A model that wrote none of them read the changes to existing tests from `24293fc6` to `28ade99e`. Only the first row rests on new runs.
+
+### Looser
+
+| test | what had changed | verdict |
+| --- | --- | --- |
+| `EvenLongPaths.CarryDemandThatHops` | The mean of ten seeds in place of one | It hides single runs. In a copy of its scene, 2 of 20 seeds were under 90% before and 5 are now, the worst at 88.9%. The mean went from 91.5 to 91.1%, which is within the scatter. Kept, as one seed proved less |
+| `QueueSurcharge.AStallCosts*` | A stall of 50 ms may cost 11% of a second, not 6% | The price of closing a leak, which has two new tests. That second may now be just under the floor |
+| `FloorKnownIssue.RareSchedulesThatAreNotTraced` | One seed need no longer miss | It may still break only the floor, and the others must show the issue |
+| `FloorKnownIssue.AnOwnerThatStallsOnceASecond` | One shard | It no longer plays the default layout |
+| `Shards.Return*`, `Shards.GoToAReplicaThatJoins` and two more | Shards may take 4 to 10 s longer to even out | They follow the new notice. The limits on a takeover after a death are unchanged |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `FloorKnownIssue.ACeilingBesideHugeTrains` has one more seed | Stricter: still four misses at most, and the new seed uses one |
+| `FloorKnownIssue.AWallStepUnderAPooledCap*` tries up to 20 seeds | As strict: each may break only the floor |
+| `AccountStory.APartialAsksTokenIsReserved*` expects 150 ms, not 50 | As strict: the reservation is still checked against the extension, at both ends |
+| The stream's bound is 1,390 bytes, not 1,340 | As strict: it now measures a whole bundle, and a datagram takes 1,400 |
+| `OrderedStream.InALargeBusyRegion*` reads its frames late | The same limits. A quick path now has a shorter gap, and tests of its own |
+| `SessionStory` ticks an agent only when it is due | Stricter: a missing deadline now shows |
+| `LedgerStory.ThePoolKeepsToTheDeclaredDebt*` expects 60 ms | As strict: the refusals are the same, and the jump on long paths is checked in `tests/lease/shards_test.cpp` |
+| `FloorKnownIssue.PooledFlowsWhenTheMajorityDies` has a fuller cap | Stricter: both old workloads must now lose nothing |
+| Thin flows that only just fill a cap are a plain test, on the first 80 of its seeds | Stricter |
+| `PlanStory.ThinSlices*` | Stricter: a pool that was just full takes back all thin slices. The old bound has a test of its own |
+| Fixtures that script one stream name one shard | The same checks. The random faults also run with 24, and check fencing |
+| `test_writes_that_fill_the_control_link*` makes its lists beforehand | Stricter: it asserts the floor, which it only printed |
+| Tests of the datagram sender's thread are gone | So is that thread |

@@ -904,3 +904,33 @@ Every plan of the outside checker ran once on `c6fcfd5d`, on fresh seeds and a b
 | `mixed:9020` | a second of 89.5%, with 24 ms added to the paths |
 
 In four more (`thin`, `few`, `storm` and `ghosts`) the checker printed misses that the manual lists.
+
+## Shards, zones and handovers
+
+A model that wrote none of them tested what was new from `24293fc6` to `28ade99e`, with new plans for the outside checker, on four cores. Most regions had one busy group in each of the 24 shards.
+
+| found | how | state |
+| --- | --- | --- |
+| [A strict cap passed by 7.2%](bugs/server-returns-in-another-zone.md), after a server had come back in another zone | By reading, then on real processes. Two simpler histories passed no cap | Fixed. The same history then had 100.1% |
+| [Seconds of 74 to 89%](bugs/long-path-floor.md) as a full cap went to its sole carrier on a long path | On real processes, then in a simulated sweep beside the old code | Fixed |
+| [Slices in advance cost another cap its floor](bugs/long-path-floor.md) on long paths | In such a sweep | Back to the old rate of 3 in 100, which is a known issue |
+| [Two orderly restarts a second](handover.md) lost 0.36% of a bill, with a gap | On real processes | Fixed. The same run was then exact |
+
+| plan | what it plays | runs |
+| --- | --- | --- |
+| `shards` | Three or five allocators are killed, paused, frozen and cut, also as shards come to them. Their slice threads stall | One held. One held packets for 371 ms, and one had seconds of 62 to 90%, both while builds starved the nodes |
+| `cores` | Allocators restart on one, two and four cores, and two are replaced. A server leaves and joins | Held. A first run ended at a fault of the plan |
+| `behind` | An owner is cut from the leader under writes, and another replica fails or loses its disk | Held |
+| `sudden` | Caps with room fill, move or are cut, on three kinds of path | Two runs before the fix had seconds of 83 to 88%. After it, one held, and one had 84 to 90% on two starved cores |
+| `sudden_faults` | The same with several workers, under stalls, stopped clocks and restarts | Held |
+| `quick`, `tight` | Servers restart by handover, many times, beside restarting allocators | No cap was passed. One run held three packets for 313 ms. While restarts kept coming, some caps had no second of 90% for up to 4.7 s |
+| `limits` | The limits change, and zones are cut off or die in the middle | No cap was passed. Traffic fell only with more than K servers dead and no majority, or with one server left |
+| `upgrade` | Today's programs take the disks of `077c455`, at once and one by one | Both held, with exact bills |
+
+About 50 bad calls to the limits and zones got a clear answer. A backup with a cap under the new minimum is refused whole. A change of limits outlasts a restart of all allocators.
+Simulated sweeps of cut caps, of a sole carrier that gets company, and of an allocator's restart missed no floor in 1,152 cases.
+No flaw was found by reading in the ballots, the handover's debts, or a follower's fetching from another.
+
+**Left as it is.** Under `zone`, every server of one of three zones may be removed, and `status` still says healthy. The region then tolerates no dead zone.
+
+**Not tried.** Shards that move between real threads, which takes more load than four cores give; attached servers; the library's handover.

@@ -45,3 +45,6 @@ Four thin flows at 1.1 times a cap of 10 Mbps, on 20 ms paths, got slices of abo
 A full cap that went from its pool to its sole carrier, 3 s after the other servers had fallen silent, lay idle for two round trips. Real and simulated seconds fell to 74%.
 Of 288 simulated caps whose traffic moved once, 39 missed the floor with 10 ms each way and 2% loss, and 52 with 24 ms. Before sole carriers, 1 and 4 did.
 Now a full cap makes that move only on a short path, and 1 and 4 miss again: `SoleCarrier.KeepsItsFloorOnALongPath*`.
+
+**Also open.** The second cap need not be full. Of 720 simulated caps of 10 or 20 Mbps whose packets came from a group with room, on those two paths, 20 missed the floor at `24293fc6`. With slices paid in advance 36 did, down to 72%, and 39 in one shard.
+A distant flow that pays another cap now gets no such slice, and 20 miss again, down to 76%. Those were not traced: `FloorKnownIssue.AFullCapWhosePacketsPay*`.

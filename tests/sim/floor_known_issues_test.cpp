@@ -70,6 +70,23 @@ TEST(FloorKnownIssue, JumboPacketsBetweenTwoFullCapsOnALongPath) {
   known_issue::fails("long-path-floor", [&] { EXPECT_GE(least, 0.9); });
 }
 
+// The sender's cap is never half full.
+TEST(FloorKnownIssue, AFullCapWhosePacketsPayOneWithRoomOnALongPath) {
+  double least = 1;
+  for (std::uint64_t seed = 1; seed <= 200 && least >= 0.9; ++seed) {
+    Sharers region(8, 9s, seed);
+    region.plan.conditions.delay = 24ms;
+    const std::uint32_t receiver = region.script.add_group("receiver", mbps(20));
+    const std::uint32_t sender = region.script.add_group("sender", mbps(60));
+    region.offer_trains(receiver, mbps(29), 9000, 3, {0, 1});
+    region.send_last_row_from(sender);
+    const Outcome outcome = simulate(region.plan, {});
+    for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
+    least = outcome.report.floor.value().value;
+  }
+  known_issue::fails("long-path-floor", [&] { EXPECT_GE(least, 0.9); });
+}
+
 // The flow has a thin slice of each cap on several servers, and both must have room at once.
 TEST(FloorKnownIssue, PulsesOnAThinFlowBetweenTwoFullCaps) {
   double least = 1;
