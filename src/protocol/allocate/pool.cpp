@@ -35,9 +35,11 @@ void Pool::find_sole_carrier(Instant now, ClaimTable& claims, bool may_give_all)
     const ServerView& view = fleet_.servers[claims.server(i)];
     // A thin flow's silence is often only a pause.
     const bool has_traffic = claim.demand.rate > 0 || (claim.is_alone && cap_.was_full_lately(now));
-    // The cap lies idle while it changes hands, which on a long path would cost a full one its floor.
-    const bool may_move =
-        claim.is_alone || view.usual_round_trip <= tuning::kCheapRoundTrip || !cap_.was_full_lately(now);
+    // The cap lies idle while it changes hands, for two round trips and until the pool's debt is paid. If
+    // either is long, that would cost a full one its floor.
+    const bool is_quick = view.usual_round_trip <= tuning::kCheapRoundTrip &&
+                          ledger_.pool().debt(now) <= tuning::kLongestBurst + tuning::kCheapRoundTrip;
+    const bool may_move = claim.is_alone || is_quick || !cap_.was_full_lately(now);
     claim.is_alone = may_give_all && may_move && has_traffic && may_be_thin(claim.demand.arrivals()) &&
                      carrier_.is(now, claims.server(i)) && view.reach == Reach::kNear && !view.lapsed &&
                      !claim.demand.pays_other_caps &&
