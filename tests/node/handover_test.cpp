@@ -1,5 +1,6 @@
 #include "node/handover.h"
 
+#include "lease/timing.h"
 #include "node/small_region.h"
 #include "packet/header.h"
 
@@ -107,13 +108,26 @@ TEST_F(HandoverTest, NorDoesOneThatHasRunForUnderASecond) {
   EXPECT_EQ(restart(), std::nullopt);
 }
 
-TEST_F(HandoverTest, NorDoesOneThatHasJustPledgedOrWaived) {
+TEST_F(HandoverTest, NorDoesOneThatHasJustPledged) {
   cut_off_allocators();
   run(2s);
   filter = nullptr;
   ASSERT_LT(time_until_leased(), 1s);
   ASSERT_LT(now, s0().terms().pledged_until);
   EXPECT_EQ(restart(), std::nullopt);
+}
+
+// A process waives its heartbeats all through the wait at its start.
+TEST_F(HandoverTest, NorDoesOneThatHasJustWaived) {
+  start({servers[0]});
+  ASSERT_GE(time_until_leased(), lease::kServerStartWait);
+  run(lease::kEchoLife / 2);
+  ASSERT_EQ(s0().terms().pledged_until, kLongAgo);
+  EXPECT_EQ(restart(), std::nullopt);
+
+  time_until_leased();
+  run(lease::kEchoLife + 10ms);
+  EXPECT_NE(restart(), std::nullopt);
 }
 
 // It may stay for long, waiting for its disk.
