@@ -9,10 +9,11 @@ import sys
 import time
 import unittest
 
-from attached_router import MEMBERS, NEIGHBOUR, OUTSIDE, skip_without_bpf
+from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, skip_without_bpf
 from network import enter_own_namespaces, eventually, made_on, run
-from test_attach import CAP, LENGTH, STRICT, Flow, RouterTest, fullest_second, socket_pair
+from test_attach import CAP, LENGTH, STRICT, Flow, RouterTest, fullest_second, socket_on, socket_pair
 
+IP_MTU_DISCOVER = 10
 MORE_FRAGMENTS = 0x2000
 
 
@@ -95,6 +96,18 @@ class Bills(RouterTest):
         with Flow(MEMBERS[0], CAP) as flow:
             time.sleep(0.3)
             run("tc qdisc delete dev wan0 root", "router")
+        self.expect_bill("egress", flow)
+
+    @unittest.expectedFailure
+    def test_known_issue_bills_all_when_a_successor_crashes_in_its_first_second(self):
+        self.lay("10Gbps")
+        time.sleep(1.5)
+        with Flow(MEMBERS[0], CAP) as flow:
+            self.router.replace_server()
+            time.sleep(0.1)
+            self.router.nodes["s0"].kill()
+            self.router.nodes["s0"].wait()
+        self.router.start_server()
         self.expect_bill("egress", flow)
 
     def test_names_the_top_talkers_of_what_the_kernel_decides(self):
@@ -183,6 +196,27 @@ class Queues(RouterTest):
             time.sleep(1.2)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
+    @unittest.expectedFailure
+    def test_known_issue_keeps_the_cap_behind_a_queue_that_filled_under_the_last_daemon(self):
+        self.lay()
+        slow_down("wan0", "1mbit")
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            time.sleep(1.5)
+            self.router.replace_server()
+            speed_up("wan0")
+            time.sleep(1.5)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
+    @unittest.expectedFailure
+    def test_known_issue_charges_the_headers_of_the_fragments_that_the_router_makes(self):
+        self.lay()
+        run("ip link set wan0 mtu 576", "router")  # Each packet then leaves in three.
+        flow = Flow(MEMBERS[0], 2 * CAP)
+        flow.sender.setsockopt(socket.SOL_IP, IP_MTU_DISCOVER, 0)
+        with flow:
+            time.sleep(2.5)
+        self.assertLessEqual(fullest_second(flow) * (LENGTH + 2 * 20) / LENGTH, STRICT * CAP)
+
     def test_keeps_the_cap_when_packets_have_waited_for_arp(self):
         self.lay()
         run("sysctl -w net.ipv4.neigh.wan0.unres_qlen_bytes=10000000", "router")
@@ -219,6 +253,42 @@ class Queues(RouterTest):
                 time.sleep(1)
         self.assertGreater(flow.numbers.count(0), 1)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
+
+class UpperDevice(RouterTest):
+    """A second member is behind a device that is stacked on lan0, as a VLAN is on its trunk."""
+    SECOND = "100.64.7.2"
+
+    def flow_between_members(self):
+        self.lay("10Gbps")
+        run("ip netns add second")
+        self.addCleanup(run, "ip netns delete second")
+        run("ip link add upper up link lan0 type macvlan", "router")
+        run("ip address add 100.64.7.1/24 dev upper", "router")
+        run("ip link add upper link eth0 netns second type macvlan", "customer")
+        run("ip link set upper up", "second")
+        run(f"ip address add {self.SECOND}/24 dev upper", "second")
+        self.router.tidegate(f"group set shop --cap 20Mbps --members {self.SECOND} --wait")
+        time.sleep(1.5)  # For the daemon to see the device.
+        return Flow(MEMBERS[0], 3 * CAP, sockets=[socket_on("customer", MEMBERS[0], socket.SOCK_DGRAM),
+                                                  socket_on("second", self.SECOND, socket.SOCK_DGRAM)])
+
+    @unittest.expectedFailure
+    def test_known_issue_a_traced_packet_pays_its_destinations_cap(self):
+        flow = self.flow_between_members()
+        run("tc qdisc add dev lan0 root tbf rate 100mbit burst 20k latency 50ms", "router")
+        with flow, socket_on("router", GATEWAYS[0], socket.SOCK_DGRAM) as own:
+            time.sleep(1)
+            for _ in range(90):  # A moment's queue, after which all packets are traced.
+                own.sendto(bytes(LENGTH), (MEMBERS[0], 9))
+            time.sleep(1.5)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
+    @unittest.expectedFailure
+    def test_known_issue_does_not_bill_a_source_for_what_the_cap_below_drops(self):
+        with self.flow_between_members() as flow:
+            time.sleep(1)
+        self.expect_bill("egress", flow)
 
 
 if __name__ == "__main__":

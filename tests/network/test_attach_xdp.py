@@ -189,6 +189,22 @@ class InTheDriver(XdpTest):
         time.sleep(3)
         self.assertEqual(self.billed("egress"), LENGTH * len(flow.times))
 
+    @unittest.expectedFailure
+    def test_known_issue_a_successor_with_a_wrong_device_leaves_the_server_running(self):
+        self.lay()
+        self.router.write_region(["lan0"], xdp=[*DEVICES, "wan9"])
+        self.assertIn("No such device", self.router.run_to_end("server").stderr)
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+
+    @unittest.expectedFailure
+    def test_known_issue_forwards_nothing_in_clear_that_ipsec_is_to_encrypt(self):
+        self.lay("10Gbps")
+        self.expect_path(OUTSIDE[0], "driver")
+        run(f"ip xfrm policy add src {MEMBERS[0]} dst {OUTSIDE[0]} dir out "
+            f"tmpl src 198.51.100.1 dst {OUTSIDE[0]} proto esp mode tunnel", "router")
+        time.sleep(1)
+        self.assertIsNone(self.path_to(OUTSIDE[0]), "without a key, the kernel drops them")
+
     def test_the_kernel_accepts_the_types_of_the_programs(self):
         """It refuses them if a function is neither inlined nor exported, and then verifies slowly."""
         self.lay()

@@ -113,6 +113,7 @@ TEST_F(HandoverTest, NorDoesOneThatHasJustPledged) {
   run(2s);
   filter = nullptr;
   ASSERT_LT(time_until_leased(), 1s);
+  run(lease::kEchoLife + kStep);  // Or its waivers alone would forbid it.
   ASSERT_LT(now, s0().terms().pledged_until);
   EXPECT_EQ(restart(), std::nullopt);
 }
