@@ -54,7 +54,7 @@ All together, with the new exit programs, in three alternating runs on a busy ho
 | No cap full | 1.40, 1.60 and 2.08 | 1.72, 1.34 and 1.55 |
 | Small full caps | 3.65, 3.31 and 3.52, with 15 to 22% lost | 2.86, 2.78 and 3.46, with 1 to 3% lost |
 
-So the bad runs are gone, and a good one costs about the same: the exits took what the tuning gave.
+So the worst runs are gone there, and a good one costs about the same: the exits took what the tuning gave. A second machine still had bad runs, in which a full cap went to the daemon. I did not trace them.
 
 ## Older kernels
 
@@ -90,4 +90,4 @@ The simulator counts what workers hold, at true rates, on 96 servers with a part
 Counting every flow over 100,000 packets a second as a flood, which always has a lane, took three seeds from 4.2, 16.1 and 4.8% to 2.9, 2.4 and 3.8%.
 But it lost 0.04 to 0.09% of the bytes under the cap, where there had been no loss. An attached server already does that once its TAPs are crowded, so I left it.
 
-One stall of its traffic also sends a full cap back to the queue for 5 s. That is for TCP's sake, and is why some runs of the benchmark cost far more than their median.
+One stall of its traffic also sends a full cap back to the queue for 5 s. That is for TCP's sake, and is probably why some runs of the benchmark cost far more than their median.
