@@ -97,6 +97,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   const std::optional<store::TakenHandover> handover = store::take_handover(directory);
   const std::string tap_prefix = unused_tap_prefix(entry.id);
   TIDEGATE_TRY(check_devices(entry.attach));
+  TIDEGATE_TRY(check_devices(entry.xdp));
   TIDEGATE_TRY(check_can_open_programs());
   if (!predecessor.exists()) unpin_unused();  // Or starts that keep failing would fill the memory.
   TIDEGATE_ASSIGN(const Program program, Program::load());

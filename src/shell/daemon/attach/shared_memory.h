@@ -323,10 +323,10 @@ struct CoreMemory {
 
   std::atomic<std::uint64_t> steps;  // Odd while the core decides a packet.
   std::uint32_t number;
-  Published<bool> is_lost;              // The look-up in hand has given up.
-  Published<bool> is_tracing;           // The next packet is the copy of one that has paid.
-  std::uint64_t notes;                  // That it has written for paid packets.
-  Published<std::uint64_t> departures;  // Packets that it has had to bill.
+  Published<bool> is_lost;                 // The look-up in hand has given up.
+  Published<std::uint32_t> traced_device;  // Its next packet is the copy of one that has paid. 0 is none.
+  std::uint64_t notes;                     // That it has written for paid packets.
+  Published<std::uint64_t> departures;     // Packets that it has had to bill.
   std::uint64_t random;
   std::uint64_t decisions;
 

@@ -32,11 +32,13 @@ void bill(CoreMemory& core, CapId cap, std::uint32_t length) {
 }
 
 // A program does not learn what becomes of a packet that it passes, but it does for a copy that it sends.
-// The copy comes by this hook again, before the call returns.
+// The copy comes by this hook again, before the call returns. It may go on to a device below, where it has
+// yet to pay.
 bool is_copy_accepted(Packet& packet, CoreMemory& core) {
-  core.is_tracing.set(true);
+  const std::uint32_t above = core.traced_device.get();
+  core.traced_device.set(packet.ifindex);
   const long result = call<BPF_FUNC_clone_redirect>(&packet, packet.ifindex, 0UL);
-  core.is_tracing.set(false);
+  core.traced_device.set(above);
   return result == 0;
 }
 

@@ -95,7 +95,7 @@ template <bool kFacesMembers>
   if (!kFacesMembers && !is_released(packet) && !Note::is_on(packet)) return kGoOn;
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
-  if (kFacesMembers && core->is_tracing.get()) return kGoOn;
+  if (kFacesMembers && core->traced_device.get() == packet.ifindex) return kGoOn;
   Frame frame{.ip_offset = link_bytes};
   if (const Content content = read(packet, frame); content != Content::kIp) {
     if (Note::is_on(packet)) std::ignore = Note::take_from(packet);
