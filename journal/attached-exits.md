@@ -52,3 +52,5 @@ The kernel sends no notice, so the daemon asks every 4 ms. A program can be in a
 
 With the decision inlined at each of its five uses, the verifier took 1,086,701 instructions and 12 s, and then refused three nested calls for their 528 bytes of stack. With three exported steps that the programs call in turn, it takes 11,400 instructions and 65 ms a program.
 A destructor that ended the core's step crashed clang 19's BPF back end. A plain function does not.
+
+An independent tester found that a traced copy passed an attached device *below* its exit unpaid: 806% of a cap, over a macvlan. The core had noted only that it was tracing. It now notes the device.

@@ -100,12 +100,10 @@ With one full cap, 1.8 to 9.8% of packets went to the daemon with the safeguards
 | One stalled class of a queue | Read each class's counters, and learn from traced packets which caps feed it |
 | A new port of a bridge that routes | The bridge's input hook cannot tell the machine's packets from those that it will route. Keep the machine's addresses in a set there |
 | A tunnel's note is erased by a tc filter | Let tunnel devices be attached, and go by the inner address |
-| A traced copy passes the attached device below its exit unpaid: 806% of a cap, over a macvlan | Note which device is tracing, and not just that the core is |
-| The source is billed at that upper exit: 25.0 MB for 3.2 MB that arrived | Leave the note on a packet whose device is stacked on an attached one |
+| The source is billed at an exit that is stacked on an attached device: 25.0 MB for 3.2 MB that arrived | Leave the note on a packet whose device is stacked on an attached one |
 | A new daemon values the backlog that it finds at nothing: 120 to 131% of a cap | Take the last daemon's surcharge over, or begin with the largest on a queue that has a backlog |
 | The router's own fragments | Have each but the first pay for its header at the exit |
 | A crash in a successor's first second | Its counters are marked as readable only at its first sample: mark them at the start |
-| A wrong device in `xdp` is found after the old daemon has stopped | Check those devices first, as for `attach` |
 | XDP ignores IPsec policies, and a device's own MTU for IPv6 | Leave a family to the kernel while it has a policy, and read that MTU |
 | CPU a packet | See [kernel-speed](kernel-speed.md) |
 | The lanes' arrays take 170 MB however few groups there are | Page them too. A page must then be mapped over the daemon's array before its first slot is used, so the control thread would have to make it |

@@ -273,8 +273,7 @@ class UpperDevice(RouterTest):
         return Flow(MEMBERS[0], 3 * CAP, sockets=[socket_on("customer", MEMBERS[0], socket.SOCK_DGRAM),
                                                   socket_on("second", self.SECOND, socket.SOCK_DGRAM)])
 
-    @unittest.expectedFailure
-    def test_known_issue_a_traced_packet_pays_its_destinations_cap(self):
+    def test_a_traced_packet_pays_its_destinations_cap(self):
         flow = self.flow_between_members()
         run("tc qdisc add dev lan0 root tbf rate 100mbit burst 20k latency 50ms", "router")
         with flow, socket_on("router", GATEWAYS[0], socket.SOCK_DGRAM) as own:

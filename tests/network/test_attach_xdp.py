@@ -189,8 +189,7 @@ class InTheDriver(XdpTest):
         time.sleep(3)
         self.assertEqual(self.billed("egress"), LENGTH * len(flow.times))
 
-    @unittest.expectedFailure
-    def test_known_issue_a_successor_with_a_wrong_device_leaves_the_server_running(self):
+    def test_a_successor_with_a_wrong_device_leaves_the_server_running(self):
         self.lay()
         self.router.write_region(["lan0"], xdp=[*DEVICES, "wan9"])
         self.assertIn("No such device", self.router.run_to_end("server").stderr)

@@ -35,10 +35,9 @@ void bill(CoreMemory& core, CapId cap, std::uint32_t length) {
 // The copy comes by this hook again, before the call returns. It may go on to a device below, where it has
 // yet to pay.
 bool is_copy_accepted(Packet& packet, CoreMemory& core) {
-  const std::uint32_t above = core.traced_device.get();
   core.traced_device.set(packet.ifindex);
   const long result = call<BPF_FUNC_clone_redirect>(&packet, packet.ifindex, 0UL);
-  core.traced_device.set(above);
+  core.traced_device.set(0);
   return result == 0;
 }
 
