@@ -196,6 +196,14 @@ class InTheDriver(XdpTest):
         self.assertTrue(answers("customer", OUTSIDE[0]))
 
     @unittest.expectedFailure
+    def test_known_issue_a_successor_that_a_driver_refuses_leaves_the_server_running(self):
+        self.lay()
+        run("ip link add bridge0 type bridge", "router")
+        self.router.write_region(["lan0"], xdp=[*DEVICES, "bridge0"])
+        self.assertIn("its driver refuses", self.router.run_to_end("server").stderr)
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+
+    @unittest.expectedFailure
     def test_known_issue_forwards_nothing_in_clear_that_ipsec_is_to_encrypt(self):
         self.lay("10Gbps")
         self.expect_path(OUTSIDE[0], "driver")
