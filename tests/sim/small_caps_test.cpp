@@ -114,5 +114,23 @@ TEST(SmallFullCaps, KeepTheirLongQueueAndTheirFloorUnderRandomPackets) {
   region.expect_floor_above(0.92);
 }
 
+// Each server has a packet every 10 ms or less often, and would ask for nearly all of them.
+TEST(ThinFlood, AsksLittleMoreThanTwiceWhatCanPass) {
+  Sharers region(96, 4s);
+  region.offer(region.script.add_group("acme", mbps(5)), mbps(100), 1500, server_range(0, 96));
+  EXPECT_LT(asks_in_second(region, 2), 3.5 * 417);
+}
+
+TEST(ThinFlood, LeavesNoServerDroppingTheTrafficThatOutlastsIt) {
+  Sharers region(48, 4s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(10));
+  region.offer(group, mbps(250), 1500, server_range(0, 48));
+  region.last_row().end = 2s;
+  region.offer(group, mbps(4), 1500, server_range(0, 48));
+  region.last_row().pacing = Pacing::kEven;
+  region.plan.owed = {{region.script.member(group, 0), 0.97 * 500'000, 3100ms}};
+  std::ignore = region.play();
+}
+
 }  // namespace
 }  // namespace tidegate::sim

@@ -138,10 +138,12 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
   const Standing standing = claims_.standing(now, server);
   claims_.note_ask(now, server);
   if (pool_.note_ask(now, server, standing, ask, part)) touch();
+  listeners_.count_ask();
   // One answer serves all the asks of a frame.
   if (part.fairness == version_ || (server == last_advised_ && now == advised_at_)) return;
   last_advised_ = server;
   advised_at_ = now;
+  listeners_.add(server);
   advise(now, server, standing.slice_is_all);
 }
 
@@ -199,13 +201,16 @@ void Account::carry_out(Instant now, const Plan& plan) {
     const std::optional<Grant> grant = ledger_.propose(now, claims_.server(i), plan.slices[i].share);
     if (grant) fleet_.send(now, cap_.id, *grant);
   };
+  const auto watch = [&](ServerIndex server, Instant next_plan) {
+    fleet_.servers[server].watched_until = std::max(fleet_.servers[server].watched_until, next_plan);
+  };
   std::int64_t rest = kLedgerLimit - ledger_.unlisted();
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     const ServerIndex server = claims_.server(i);
     if (claims_[i].reach != Reach::kSilent && plan.slices[i].share < claims_[i].slice) propose(i);
     claims_[i].awaits_slice = claims_[i].slice == 0 && plan.slices[i].share > 0;
     if (plan.fairness.full && plan.slices[i].share > to_share(tuning::kWatchedSlice))
-      fleet_.servers[server].watched_until = now + 2 * tuning::kLongestPlanGap;
+      watch(server, now + (claims_[i].is_alone ? 3 * kWindow : 2 * tuning::kLongestPlanGap));
     const Share planned = claims_[i].reach == Reach::kSilent ? ledger_.charged(server) : plan.slices[i].share;
     rest -= planned - (ledger_.is_listed(server) ? 0 : fleet_.terms.default_slice);
   }
@@ -230,12 +235,17 @@ void Account::advise(Instant now, const Plan& plan) {
   // New chances go to every server that asks, and stale ones cost little but fairness.
   const bool can_wait = plan.fairness.full == is_full() &&
                         plan.fairness.huge_trains == cap_.fairness.huge_trains &&
-                        now < fairness_since_ + tuning::kAdviceGapBacklogs * fleet_.lasting_backlog;
+                        (now < fairness_since_ + tuning::kAdviceGapBacklogs * fleet_.lasting_backlog ||
+                         listeners_.can_wait(now, plan.load));
   if (!can_wait && plan.fairness.differs_from(cap_.fairness)) {
     fairness_since_ = now;
     cap_.fairness = plan.fairness;
     last_version_ = last_version_ % (kStaleFairness - 1) + 1;
     version_ = cap_.fairness == Fairness{} ? kNoFairness : last_version_;
+    listeners_.follow(now, plan.load, [&](ServerIndex server) {
+      if (fleet_.servers[server].session != 0)
+        advise(now, server, claims_.standing(now, server).slice_is_all);
+    });
   }
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     Claimant& claimant = claims_.claimant(i);

@@ -7,6 +7,7 @@
 #include "allocate/claim_table.h"
 #include "allocate/default_slices.h"
 #include "allocate/fleet_view.h"
+#include "allocate/listeners.h"
 #include "allocate/pool.h"
 
 namespace tidegate {
@@ -104,6 +105,7 @@ class Account {
   Instant surges_until_ = kLongAgo;  // Of any holder.
 
   Instant fairness_since_ = kLongAgo;
+  Listeners listeners_;
   FairnessVersion version_ = kNoFairness;
   FairnessVersion last_version_ = kNoFairness;
   ServerIndex last_advised_ = 0;

@@ -116,6 +116,8 @@ Instant Pool::next_plan(bool advised) const {
   for (const Instant end : {handed_over_until_, leaps_.proved_at()}) {
     if (cap_.planned_at < end) next = std::min(next, end);
   }
+  // Only a report or an ask can change the plan for a full cap that one server has to itself.
+  if (has_sole_carrier_ && cap_.is_full() && cap_.offered > 1) return next;
   if (advised || pooled_.rate() > tuning::kQuietLoad * cap_.bytes_a_second())
     next = std::min({next, cap_.planned_at + tuning::kLongestPlanGap, pooled_.silent_at()});
   return next;

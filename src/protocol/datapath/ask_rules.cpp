@@ -31,11 +31,9 @@ constexpr double kTimesFairBetweenShards = 1.1;
 [[nodiscard]] bool is_probe_due(Instant now, const Gate& gate, const AskCase& ask) {
   // Such a slice has next to no pool behind it, and could not catch up after a long wait for an answer.
   if (gate.slice_is_all && ask.answer_time > tuning::kLongestCatchUp / 2) return false;
-  Duration gap = tuning::kThinAskGap;
-  if (asks_sparingly(gate, ask)) {
-    gap = tuning::kAskAnyway;
-    if (gate.shaper.rate() > 0) gap = std::max(gap, tuning::kAnswersPerProbe * ask.answer_time);
-  }
+  // The owner tells a server without a slice once its advice is much too strict, if it was this owner's.
+  Duration gap = gate.fairness_version == kStaleFairness ? tuning::kAskAnyway : tuning::kAdviceLife;
+  if (has_granted_slice(gate)) gap = std::max(tuning::kAskAnyway, tuning::kAnswersPerProbe * ask.answer_time);
   return now >= gate.asked_at + gap;
 }
 

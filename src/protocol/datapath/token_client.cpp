@@ -25,7 +25,7 @@ constexpr double kMostRunBytes = 1 << 28;
 }
 
 [[nodiscard]] double longest_run(const Path& path, bool is_behind) {
-  const double part = is_behind ? tuning::kLongestBrakedRun : tuning::kLongestRun;
+  const double part = is_behind ? tuning::kLongestLateRun : tuning::kLongestRun;
   double bytes = kMostRunBytes;
   for (const Gate* const gate : path) {
     const double cap = bytes_per_second(kWholeCap, gate->allowance.cap());

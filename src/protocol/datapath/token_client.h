@@ -48,7 +48,7 @@ class TokenClient {
   void want(Queue& queue, PathMask places);
   [[nodiscard]] bool has_asks(ShardId shard) const { return !sessions_[shard].order.empty(); }
 
-  // Makes the asks of the queue whose turn it is: a few, or a part of the `room` that the brake leaves.
+  // Makes the asks of the queue whose turn it is: a few, or a part of the `room` that the AskWindow leaves.
   // Packets that are well over `gap` old are a backlog, and count as demand only if their own group held them
   // up. Returns those that it has held up for too long, which must be dropped.
   [[nodiscard]] std::vector<Ticket> ask(Instant now, ShardId shard, Duration gap, std::size_t room,

@@ -67,18 +67,16 @@ inline constexpr double kSwing = 5.0 / 3;
 inline constexpr double kAskedTimesFair = 2.5;
 // The same limit for a server that has a slice, or a slow owner.
 inline constexpr double kSparingTimesFair = 1.4;
-// Such a server asks beyond that limit this often, in case its advice is stale.
+// A server with a slice asks beyond that limit this often, in case its advice is stale.
 inline constexpr Duration kAskAnyway = 50ms;
 // A slice stands still behind each such ask, so they are at least this many answer times apart.
 inline constexpr int kAnswersPerProbe = 10;
-// Other servers ask beyond their limit this often.
-inline constexpr Duration kThinAskGap = 5ms;
 // Each excess packet that a pool grants earns credit to ask for this many more.
 inline constexpr double kCreditGain = 2;
 // That credit is bounded by this many packets, or this much of the cap if that is more.
 inline constexpr double kMostCreditPackets = 8;
 inline constexpr Duration kLongestCredit = 10ms;
-// A server without a slice forgets that a cap is full after this long without traffic.
+// One without a slice does so this often, and forgets that a cap is full after this long without traffic.
 inline constexpr Duration kAdviceLife = 1s;
 // A cap is full once it has been offered this part of itself for this long. A move counts traffic twice for
 // less time than that.
@@ -349,27 +347,21 @@ inline constexpr Duration kWatchGap = 60ms;
 inline constexpr Duration kFlapSilence = 60ms;
 inline constexpr Duration kFlapMemory = 3s;
 
-// ---- The brake on asks
+// ---- The window on asks
 
-// A region's most asks on their way to an owner that has no backlog.
-inline constexpr double kMostOpenAsks = 262'144;
-// That bound halves for each `kAskHalving` of backlog, down to `kFewestOpenAsks`.
-inline constexpr Duration kAskHalving = 4ms;
-inline constexpr double kFewestOpenAsks = 1024;
-// A path with this round trip doubles the bound.
+// A region's most asks on their way to one of the owners' threads, beyond those that it has lately taken.
+inline constexpr double kOpenAsks = 1024;
+// A path with this round trip doubles that.
 inline constexpr Duration kUsualBacklog = 10ms;
-// The backlog is averaged over this many round trips, each of which counts for at most this.
-inline constexpr int kBacklogRounds = 6;
-inline constexpr Duration kLongestBacklogSample = 100ms;
-// The average takes this many times its own length to fall.
-inline constexpr int kBrakeRelease = 25;
+// Those that it has taken count for this long, besides a frame gap and two round trips.
+inline constexpr Duration kAskMemory = 3ms;
 // What a report and a frame cost the owner, in asks.
 inline constexpr std::size_t kAsksForReport = 3;
 inline constexpr std::size_t kAsksForFrame = 8;
 // A server sends this many frames in the time of the backlog.
 inline constexpr int kFramesPerBacklog = 2;
 // One ask of a group that is behind covers at most this part of a second's cap.
-inline constexpr double kLongestBrakedRun = 0.0025;
+inline constexpr double kLongestLateRun = 0.0025;
 // Such a group loses the packets that have waited this long for an ask.
 inline constexpr Duration kLongestAskWait = 80ms;
 

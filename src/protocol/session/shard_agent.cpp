@@ -53,11 +53,11 @@ void ShardAgent::receive(Instant now, const wire::SliceBundle& bundle, const wir
   stream.receive(now, bundle, message.frame(),
                  [&](const wire::SliceBatch& batch, Instant) { apply(now, batch); });
   // The shards of one thread share its time.
-  session_->brake.set_terms(servers_ * std::max<std::size_t>(1, stream.link().busy_streams()),
-                            owner_.round_trip);
-  session_->brake.acknowledge(now, session_->stream.acknowledged());
-  session_->stream.set_backlog(session_->brake.backlog());
-  session_->braked = session_->brake.room(now) == 0;
+  session_->window.set_terms(servers_ * std::max<std::size_t>(1, stream.link().busy_streams()),
+                             owner_.round_trip, frame_gap_);
+  stream.set_backlog(backlog());
+  session_->window.acknowledge(now, stream.acknowledged());
+  session_->window_is_full = session_->window.room(now) == 0;
 }
 
 void ShardAgent::tick(Instant now) {
@@ -195,14 +195,19 @@ Instant ShardAgent::news_due() const {
   Instant due = kNever;
   // Until its receipt comes, a token keeps its pool from being cut. Most find a frame of asks to ride on.
   if (const Instant since = tokens.receipts_since(shard_.id); since != kNever) due = since + frame_gap();
-  if (!session_->braked && (tokens.has_asks(shard_.id) || policer_.gates().has_reports(shard_.id)))
+  if (!session_->window_is_full && (tokens.has_asks(shard_.id) || policer_.gates().has_reports(shard_.id)))
     due = std::min(due, session_->stream.link().next_news);
   // News rides on any frame that is leaving.
   return due == kNever ? kNever : std::min(due, session_->stream.link().next_departure());
 }
 
+// How much longer a frame takes than a heartbeat, which no slice message holds up.
+Duration ShardAgent::backlog() const {
+  return std::max<Duration>(0s, session_->stream.round_trip() - owner_.round_trip);
+}
+
 Duration ShardAgent::frame_gap() const {
-  return std::max(session_->stream.link().frame_gap(), session_->brake.backlog() / tuning::kFramesPerBacklog);
+  return std::max(session_->stream.link().frame_gap(), backlog() / tuning::kFramesPerBacklog);
 }
 
 void ShardAgent::add_news(Instant now) {
@@ -213,7 +218,7 @@ void ShardAgent::add_news(Instant now) {
   const Instant used_by = std::max(tokens.last_use(shard_.id), now - kWindow);
   tokens.take_receipts(shard_.id,
                        [&](const Receipt& receipt) { session_->tokens.write(receipt, used_by, stream); });
-  const std::size_t room = session_->brake.room(now);
+  const std::size_t room = session_->window.room(now);
   std::size_t asks = 0;
   std::size_t reports = 0;
   const auto work = [&] { return asks + tuning::kAsksForReport * reports; };
@@ -233,8 +238,8 @@ void ShardAgent::add_news(Instant now) {
     for (const Ticket ticket : late) policer_.evict(now, ticket);
   }
   stats_.token_requests += asks;
-  session_->brake.count(now, stream.last_sequence(), work());
-  session_->braked = work() >= room;
+  session_->window.count(stream.last_sequence(), work());
+  session_->window_is_full = work() >= room;
 
   if (stream.link().next_departure() <= now) stream.link().next_news = now + gap;
   policer_.set_answer_time(shard_.id, stream.slow_round_trip() + gap);

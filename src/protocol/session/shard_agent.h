@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "datapath/policer.h"
-#include "session/ask_brake.h"
+#include "session/ask_window.h"
 #include "session/codec.h"
 #include "session/knocker.h"
 #include "session/ladder_keeper.h"
@@ -65,9 +65,9 @@ class ShardAgent {
 
     OrderedStream stream;
     TokenCodec tokens;
-    AskBrake brake;
-    bool braked = false;         // No ask or report may be made before the next acknowledgement.
-    std::uint64_t greeting = 0;  // Its last frame, until that is acknowledged.
+    AskWindow window;
+    bool window_is_full = false;  // No ask or report may be made before the next acknowledgement.
+    std::uint64_t greeting = 0;   // Its last frame, until that is acknowledged.
     bool welcomed = false;
 
     // These wait until no other thread can be sending on what was given up.
@@ -83,6 +83,7 @@ class ShardAgent {
   void apply(Instant now, const wire::SliceGrant& grant);
   void confirm(Instant now);
   [[nodiscard]] Instant news_due() const;
+  [[nodiscard]] Duration backlog() const;
   [[nodiscard]] Duration frame_gap() const;  // Longer while the owner is behind.
   void add_news(Instant now);
   wire::SliceReport& add(const Report& report);
