@@ -166,6 +166,18 @@ TEST_F(AccountStory, ATokenThatIsGivenBackCostsNothingAndOneWithoutAReceiptCount
   EXPECT_FALSE(ledger().pool().guard_allows(answers.at(id).until + 1s, all));
 }
 
+TEST_F(AccountStory, ARunIsChargedForThePacketsThatUsedIt) {
+  uses_tokens = false;
+  give_receipt(0, {ask(0, {kFirst, kSecond}, 3 * kPacket), true, 2 * kPacket}, now);
+  for (const CapId cap : {kFirst, kSecond}) {
+    const Area rest = area(ledger(cap).pool().share(), kWindow) - accounts.open(cap).cost(kPacket);
+    EXPECT_TRUE(ledger(cap).pool().guard_allows(now, rest));
+    EXPECT_FALSE(ledger(cap).pool().guard_allows(now, rest + 1));
+  }
+  give_receipt(0, {ask(0, {kFirst}), true, 5 * kPacket}, now);
+  EXPECT_EQ(ledger().pool().reserved_time(), 0s);
+}
+
 TEST_F(AccountStory, ATokenCountsFromItsReceiptOrFromWhenAStoppedClockWouldShow) {
   uses_tokens = false;
   for (const bool has_receipt : {true, false}) {

@@ -103,6 +103,9 @@ TEST_F(PoolStory, AsksForEverMoreWhileAPoolTakesWhatItsAdviceCallsExcess) {
     }
     return (bytes - before) / 1000;
   };
+  EXPECT_LT(passed_in(990, Fit::kNoRoom), 1);
+  EXPECT_LT(asked, 10) << "it goes by the advice for a second";
+  passed_in(20, Fit::kRoom);
   EXPECT_GT(passed_in(100, Fit::kRoom), 90);
   const AskId before = asked;
   passed_in(100, Fit::kNoRoom);
@@ -159,6 +162,18 @@ TEST_F(PoolStory, TokensThatComeOutOfOrderOrTwicePayTheirOwnPacketsInOrder) {
   ASSERT_EQ(log.size(), 2);
   EXPECT_EQ(log[0].number, 0);
   EXPECT_EQ(log[1].number, 1);
+}
+
+TEST_F(PoolStory, AReceiptSaysHowMuchOfARunWasNotUsed) {
+  for (int i = 0; i < 3; ++i) offer({.destination = 1, .length = 80});
+  ASSERT_EQ(take_asks().at(0).bytes, 240);
+  policer.evict(now, 1);
+  lend(1, 5ms);
+  pass(1ms);
+  EXPECT_EQ(bytes, 160);
+  std::vector<std::uint32_t> left;
+  policer.tokens().take_receipts(0, [&](const Receipt& one) { left.push_back(one.left); });
+  EXPECT_EQ(left, std::vector<std::uint32_t>{80});
 }
 
 TEST_F(PoolStory, ATokenThatHasRunOutPaysNothingAndIsGivenBack) {

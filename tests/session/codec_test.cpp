@@ -62,13 +62,15 @@ TEST_F(Codec, AsksArriveWholeAndAreNumberedInOrder) {
 }
 
 TEST_F(Codec, ReceiptsComeInAnyOrderAndShareTheLatestUse) {
-  using Receipts = std::vector<std::pair<AskId, bool>>;
-  const Receipts sent{{5, true}, {2, false}, {900'000, true}, {3, true}};
-  for (const auto& [ask, used] : sent) writer.write(Receipt{ask, used}, kNow - 10us * ask, sender);
+  using Receipts = std::vector<std::tuple<AskId, bool, std::uint32_t>>;
+  const Receipts sent{{5, true, 0}, {2, false, 0}, {900'000, true, 1500}, {3, true, 0}};
+  for (const auto& [ask, used, left] : sent)
+    writer.write(Receipt{ask, used, left}, kNow - 10us * ask, sender);
   Receipts received;
   deliver([&](const wire::SliceBatch& batch, Instant) {
     EXPECT_EQ(batch.receipts_used_by(), stamp_of(kNow - 20us));
-    reader.read_receipts(batch, [&](const Receipt& one) { received.emplace_back(one.ask, one.used); });
+    reader.read_receipts(batch,
+                         [&](const Receipt& one) { received.emplace_back(one.ask, one.used, one.left); });
   });
   EXPECT_EQ(received, sent);
 }

@@ -20,12 +20,12 @@ void Loans::take(Instant now, std::uint32_t session, std::span<const Receipt> re
     if (loan == open_.end()) continue;
     const std::uint32_t place = loan->second - removed_;
     open_.erase(loan);
-    closing_.emplace_back(place, receipt.used);
+    closing_.emplace_back(place, receipt);
     prefetch_object(entries_[place]);
   }
-  for (const auto& [place, used] : closing_) prefetch_object(ledger_at(place));
-  for (const auto& [place, used] : closing_) ledger_at(place).pool().prefetch_settle();
-  for (const auto& [place, used] : closing_) close(now, place, used, used_by);
+  for (const auto& [place, receipt] : closing_) prefetch_object(ledger_at(place));
+  for (const auto& [place, receipt] : closing_) ledger_at(place).pool().prefetch_settle();
+  for (const auto& [place, receipt] : closing_) close(now, place, receipt, used_by);
 }
 
 void Loans::tick(Instant now) {
@@ -34,20 +34,24 @@ void Loans::tick(Instant now) {
     if (first.open_parts == 0) continue;
     if (now < first.expires_at) return;
     open_.erase(first.key);
-    close(now, 0, true, now);
+    close(now, 0, {.used = true}, now);
   }
 }
 
-void Loans::close(Instant now, std::uint32_t place, bool used, Instant used_by) {
+void Loans::close(Instant now, std::uint32_t place, const Receipt& receipt, Instant used_by) {
   const std::uint32_t parts = std::exchange(entries_[place].open_parts, 0);
+  const std::uint32_t bytes = entries_[place].bytes;
+  const std::uint32_t left = receipt.used ? std::min(receipt.left, bytes - 1) : bytes;
   for (std::uint32_t i = 0; i < parts; ++i) {
-    const auto [account, reservation] = entries_[place + i].part;
-    if (used) {
-      account->ledger().settle(now, reservation, used_by);
-    } else {
-      account->ledger().cancel(now, reservation);
-      account->pool().refund(entries_[place].bytes);
+    auto [account, reservation] = entries_[place + i].part;
+    if (left > 0) {
+      // It rounds down, so that what was used is never charged short.
+      const auto unused = static_cast<Area>(static_cast<__int128>(reservation.cost) * left / bytes);
+      reservation.cost -= unused;
+      account->ledger().cancel(now, {unused, reservation.cuts});
+      account->shaper().refund(left);
     }
+    if (receipt.used) account->ledger().settle(now, reservation, used_by);
   }
 }
 

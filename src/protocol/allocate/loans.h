@@ -39,12 +39,12 @@ class Loans {
         0;  // How many entries the loan has. Zero in all but the first, and once it is closed.
   };
 
-  void close(Instant now, std::uint32_t place, bool used, Instant used_by);
+  void close(Instant now, std::uint32_t place, const Receipt& receipt, Instant used_by);
 
   Ring<Entry> entries_;                              // In the order of lending, and so roughly of expiry.
   std::uint32_t removed_ = 0;                        // From the front of `entries_`, ever. It may wrap round.
   absl::flat_hash_map<AskKey, std::uint32_t> open_;  // The place of a loan's first entry, plus `removed_`.
-  std::vector<std::pair<std::uint32_t, bool>> closing_;  // Kept for its memory.
+  std::vector<std::pair<std::uint32_t, Receipt>> closing_;  // Kept for its memory.
 };
 
 }  // namespace tidegate

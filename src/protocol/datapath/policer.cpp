@@ -33,6 +33,18 @@ namespace {
          });
 }
 
+// Books the packet at each slice that has room for it. The other caps' pools will be asked.
+void take_places(Instant now, const Path& path, Packet& packet) {
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (has(packet.unplaced, i)) {
+      packet.in_train &= path[i].asked_at >= path[i].demand.last_arrival();
+      path[i].asked_at = now;
+    } else {
+      packet.places[i] = path[i].shaper.join(now, packet.length);
+    }
+  }
+}
+
 }  // namespace
 
 void Policer::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
@@ -99,57 +111,59 @@ Duration Policer::answer_time(const Path& path, PathMask places) const {
 
 Decision Policer::offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header) {
   if (path.size == 0) return {Verdict::kForward};
-  Packet packet{.arrived = now,
-                .unread = std::max(waited_, stalls_.time_unread(now)),
-                .length = header.length,
-                .precedence = {.markable = header.markable && !key.is_shadow},
-                .after_stall = now < std::max(stalls_.backlog_until(), workers_backlog_until_),
-                .keys = {key_of(header.destination), key_of(header.source)}};
+  Packet packet = describe(now, header, key.is_shadow);
   for (const Gate* const gate : path) {
     if (has_old_advice(now, *gate)) gates_.advise(now, {.cap = gate->cap});
   }
   const double excess = classify(now, path, packet);
-
   const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;
   const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time(path, kAllPlaces) : 0s;
-
-  Gate* refuser = waited_ > tuning::kLongestHold ? &path[0] : nullptr;
-  int refusers = 0;
-  for (std::size_t i = 0; i < path.size; ++i) {
-    if (fits_slice(now, path[i], packet, held_up)) continue;
-    packet.unplaced |= 1U << i;
-    packet.in_burst |= holds_a_burst(path[i]);
-    if (decide_to_ask(now, path[i], packet,
-                      {meets_full(path), excess, answer_time(path[i]), is_full_in_two_shards(path, path[i]),
-                       gates_.needs_pool(now, path[i], packet.length)}) &&
-        gates_.has_pool(path[i]))
-      continue;
-    refuser = &path[i];
-    ++refusers;
-  }
-  if (refuser != nullptr) {
-    if (refusers == 1) refuser->joint.count(packet.length);
-    if (gates_.has_pool(*refuser)) count_unasked(path, packet, packet.unplaced);
-    count_drop(key, path, packet, *refuser, false);
-    return {Verdict::kDrop};
-  }
-
-  for (std::size_t i = 0; i < path.size; ++i) {
-    if (has(packet.unplaced, i)) {
-      packet.in_train &= path[i].asked_at >= path[i].demand.last_arrival();
-      path[i].asked_at = now;
-    } else {
-      packet.places[i] = path[i].shaper.join(now, packet.length);
-    }
-  }
+  const PathMask refusers = choose_payers(now, path, packet, excess, held_up);
+  if (refusers != 0 || waited_ > tuning::kLongestHold) return refuse(key, path, packet, refusers);
+  take_places(now, path, packet);
   if (queue == nullptr && packet.unplaced == 0 && try_pay(now, path, packet, {}) == now)
     return {packet.marked ? Verdict::kMark : Verdict::kForward};
   return hold(now, key, path, packet);
 }
 
+Packet Policer::describe(Instant now, const PacketHeader& header, bool is_shadow) const {
+  return {.arrived = now,
+          .unread = std::max(waited_, stalls_.time_unread(now)),
+          .length = header.length,
+          .precedence = {.markable = header.markable && !is_shadow},
+          .after_stall = now < std::max(stalls_.backlog_until(), workers_backlog_until_),
+          .keys = {key_of(header.destination), key_of(header.source)}};
+}
+
+// Notes in the packet which caps' slices have no room for it. Returns those whose pools are not worth asking
+// either.
+PathMask Policer::choose_payers(Instant now, const Path& path, Packet& packet, double excess,
+                                Duration held_up) {
+  PathMask refusers = 0;
+  for (std::size_t i = 0; i < path.size; ++i) {
+    Gate& gate = path[i];
+    const bool slice_ends = gates_.needs_pool(now, gate, packet.length);
+    if (!slice_ends && fits_slice(now, gate, packet, held_up)) continue;
+    packet.unplaced |= 1U << i;
+    packet.in_burst |= holds_a_burst(gate);
+    const AskCase ask{meets_full(path), excess, answer_time(gate), is_full_in_two_shards(path, gate),
+                      slice_ends};
+    if (!decide_to_ask(now, gate, packet, ask) || !gates_.has_pool(gate)) refusers |= 1U << i;
+  }
+  return refusers;
+}
+
+// The last of the `refusers` counts the drop, or the first cap if the packet is only too old.
+Decision Policer::refuse(QueueKey key, const Path& path, const Packet& packet, PathMask refusers) {
+  Gate& refuser = path[std::bit_width(refusers | 1U) - 1];
+  if (std::has_single_bit(refusers)) refuser.joint.count(packet.length);
+  if (gates_.has_pool(refuser)) count_unasked(path, packet, packet.unplaced);
+  count_drop(key, path, packet, refuser, false);
+  return {Verdict::kDrop};
+}
+
 // Marks the packet if it only just fits. It is `held_up` for so long anyway, behind packets that need tokens.
-bool Policer::fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up) const {
-  if (gates_.needs_pool(now, gate, packet.length)) return false;
+bool Policer::fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up) {
   // A slice that overflows is no sign of congestion while its cap has room.
   const Precedence precedence{packet.precedence.priority, packet.precedence.markable && gate.fairness.full};
   const Fit fit = gate.shaper.fit(now, gate.allowance.meter(), packet.length, precedence,

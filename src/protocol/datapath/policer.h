@@ -101,7 +101,11 @@ class Policer {
   void keep_up(Instant now);
   void drop_diverted(Instant now);
   [[nodiscard]] Decision offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header);
-  [[nodiscard]] bool fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up) const;
+  [[nodiscard]] Packet describe(Instant now, const PacketHeader& header, bool is_shadow) const;
+  [[nodiscard]] PathMask choose_payers(Instant now, const Path& path, Packet& packet, double excess,
+                                       Duration held_up);
+  [[nodiscard]] Decision refuse(QueueKey key, const Path& path, const Packet& packet, PathMask refusers);
+  [[nodiscard]] static bool fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up);
   [[nodiscard]] double classify(Instant now, const Path& path, Packet& packet);
   [[nodiscard]] Decision hold(Instant now, QueueKey key, const Path& path, const Packet& packet);
 

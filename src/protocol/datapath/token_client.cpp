@@ -287,7 +287,8 @@ void TokenClient::close_if_done(ShardId shard, AskId id) {
   // A receipt that comes before the answer withdraws the ask. Any token that crosses it is ignored.
   const bool withdraws = !std::exchange(ask.answered, true);
   if (withdraws || ask.fit != Fit::kNoRoom)
-    spent_.receipts.emplace_back(SessionId{shard, session.resets}, Receipt{id, ask.used});
+    spent_.receipts.emplace_back(SessionId{shard, session.resets},
+                                 Receipt{id, ask.used, ask.used ? ask.token.bytes : 0});
   for (; !session.asks.empty() && session.asks.front().answered && session.asks.front().waiting == 0;
        ++session.first_ask)
     session.asks.pop_front();

@@ -75,6 +75,8 @@ struct Answer {
 struct Receipt {
   AskId ask = 0;
   bool used = false;
+  std::uint32_t left =
+      0;  // Bytes of a used one that paid for nothing, as some packets of its run were dropped.
 };
 
 }  // namespace tidegate

@@ -8,9 +8,10 @@
 namespace tidegate {
 
 void AskWindow::set_terms(std::size_t senders, Duration path, Duration frame_gap) {
-  // Asks that are still on the wire are no load yet.
-  const double on_the_way = 1 + to_seconds(path) / to_seconds(tuning::kUsualBacklog);
-  least_ = tuning::kOpenAsks * on_the_way / static_cast<double>(senders);
+  // Asks that are still on the wire are no load yet, and a frame on a long path must not hold up the next.
+  const double on_the_way = to_seconds(path) / to_seconds(tuning::kUsualBacklog);
+  least_ = tuning::kOpenAsks * (1 + on_the_way) / static_cast<double>(senders) +
+           on_the_way * tuning::kAsksForFrame;
   memory_ = tuning::kAskMemory + 2 * path + frame_gap;
 }
 

@@ -4,7 +4,7 @@
 //            is_partial:1, bytes, [age in ms], and for each part:
 //            has_demand:1 has_fairness:1 cap, [demand], [fairness version, member key]
 //   answer   fit:2 step, and then the refusing part, or debt:12 extension, both in milliseconds
-//   receipt  used:1 step
+//   receipt  used:1 has_left:1 step, [bytes left]
 //
 // Asks are numbered as they come. A step leads from the last number of its list to this one, in zigzag code.
 #include "session/codec.h"
@@ -183,10 +183,12 @@ void TokenCodec::write(const Ask& ask, OrderedStream& stream) {
 }
 
 void TokenCodec::write(const Receipt& receipt, Instant used_by, OrderedStream& stream) {
-  wire::SliceBatch& batch = stream.batch(kWordBytes);
+  wire::SliceBatch& batch = stream.batch(2 * kWordBytes);
   if (!batch.has_receipts_used_by() || instant_of(batch.receipts_used_by(), used_by) < used_by)
     batch.set_receipts_used_by(stamp_of(used_by));
-  batch.add_receipts(step(last_receipt_, receipt.ask) << 1U | (receipt.used ? 1U : 0U));
+  batch.add_receipts(step(last_receipt_, receipt.ask) << 2U | (receipt.left > 0 ? 2U : 0U) |
+                     (receipt.used ? 1U : 0U));
+  if (receipt.left > 0) batch.add_receipts(receipt.left);
 }
 
 // A batch's tokens all end with its first.
@@ -207,8 +209,10 @@ void TokenCodec::read_asks(const wire::SliceBatch& batch, absl::FunctionRef<void
 }
 
 void TokenCodec::read_receipts(const wire::SliceBatch& batch, absl::FunctionRef<void(const Receipt&)> take) {
-  for (const std::uint32_t word : batch.receipts())
-    take({take_step(last_receipt_, word >> 1U), (word & 1U) != 0});
+  for (WordReader words(batch.receipts()); !words.done();) {
+    const std::uint32_t head = words.next();
+    take({take_step(last_receipt_, head >> 2U), (head & 1U) != 0, (head & 2U) != 0 ? words.next() : 0});
+  }
 }
 
 void TokenCodec::read_answers(Instant now, const wire::SliceBatch& batch,

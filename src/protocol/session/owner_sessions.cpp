@@ -92,8 +92,8 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
   }
   take_receipts(now, server, batch);
   take_asks(now, server, batch, due);
-  // The answers leave at once, with whatever else is waiting.
-  if (!batch.asks().empty()) peer.stream->acknowledge_by(now);
+  // The answers leave at once, with whatever else is waiting. Reports too fill the server's AskWindow.
+  if (!batch.asks().empty() || !batch.reports().empty()) peer.stream->acknowledge_by(now);
 }
 
 void Owner::take_receipts(Instant now, ServerIndex server, const wire::SliceBatch& batch) {
