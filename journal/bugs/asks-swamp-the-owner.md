@@ -19,7 +19,9 @@
 
 `leeway()` stays, but only to space out the frames of regions of over 228 servers. A brake would find that spacing only by keeping the owner saturated.
 
-**Tests.** `SwampedOwner.*`, `AskTurns.*`, `Brake.*`, `BacklogGauge.*`, `OrderedStream.RepeatsLittleToAnEndThatHasFallenBehind`, and two shapes of the `shapes` family.
+`AskWindow` has since [replaced the brake](../asks-by-frame.md#what-overload-still-needs).
+
+**Tests.** `SwampedOwner.*`, `AskTurns.*`, `Window.*`, `BacklogGauge.*`, `OrderedStream.RepeatsLittleToAnEndThatHasFallenBehind`, and two shapes of the `shapes` family.
 
 **Cost.** The group that causes the overload waits up to 80 ms longer for tokens, and may miss its own floor. Its caps' advice can be a second old.
 
