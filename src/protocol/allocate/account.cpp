@@ -138,7 +138,6 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
   const Standing standing = claims_.standing(now, server);
   claims_.note_ask(now, server);
   if (pool_.note_ask(now, server, standing, ask, part)) touch();
-  listeners_.count_ask();
   // One answer serves all the asks of a frame.
   if (part.fairness == version_ || (server == last_advised_ && now == advised_at_)) return;
   last_advised_ = server;
@@ -235,14 +234,13 @@ void Account::advise(Instant now, const Plan& plan) {
   // New chances go to every server that asks, and stale ones cost little but fairness.
   const bool can_wait = plan.fairness.full == is_full() &&
                         plan.fairness.huge_trains == cap_.fairness.huge_trains &&
-                        (now < fairness_since_ + tuning::kAdviceGapBacklogs * fleet_.lasting_backlog ||
-                         listeners_.can_wait(now, plan.load));
+                        now < fairness_since_ + tuning::kAdviceGapBacklogs * fleet_.lasting_backlog;
   if (!can_wait && plan.fairness.differs_from(cap_.fairness)) {
     fairness_since_ = now;
     cap_.fairness = plan.fairness;
     last_version_ = last_version_ % (kStaleFairness - 1) + 1;
     version_ = cap_.fairness == Fairness{} ? kNoFairness : last_version_;
-    listeners_.follow(now, plan.load, [&](ServerIndex server) {
+    listeners_.follow(plan.load, [&](ServerIndex server) {
       if (fleet_.servers[server].session != 0)
         advise(now, server, claims_.standing(now, server).slice_is_all);
     });
