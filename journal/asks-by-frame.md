@@ -62,12 +62,12 @@ The owner now remembers who has had its advice (`Listeners`), and tells them all
 | --- | --- | --- | --- |
 | before | 88,600 | 4,300 | 0.79% |
 | ask regardless every 100 ms | 35,200 | 5,200 | 0.96% |
-| every second | 28,200 | 8,000 | 1.04% |
-| **the same, and small changes of advice wait for four asks for each server told** | 28,200 | 6,300 | 1.07% |
+| **every second** | 28,200 | 8,000 | 1.04% |
+| the same, and small changes of advice wait for four asks for each server told | 28,200 | 6,300 | 1.07% |
 | the same without credit for granted excess | 25,400 | 6,300 | 1.11% |
 | the same, asking for 1.8 times the cap in place of 2.25 | 24,800 | 6,700 | 1.33% |
 
-The added shortfall is the flooded groups' own, and most of it comes in the 50 ms after a flood has ended.
+The last three rows all hold back small changes. That saved no asks and was taken out again, but the overload figures below still include it. The added shortfall is the flooded groups' own, and most of it comes in the 50 ms after a flood has ended.
 
 ## What overload still needs
 
