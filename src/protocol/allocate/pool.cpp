@@ -117,7 +117,8 @@ Instant Pool::next_plan(bool advised) const {
     if (cap_.planned_at < end) next = std::min(next, end);
   }
   // Only a report or an ask can change the plan for a full cap that one server has to itself.
-  if (has_sole_carrier_ && cap_.is_full() && cap_.offered > 1) return next;
+  const bool has_moved = has_sole_carrier_ && planned_share_ <= to_share(2 * tuning::kLeastPool);
+  if (has_moved && cap_.is_full() && cap_.offered > 1) return next;
   if (advised || pooled_.rate() > tuning::kQuietLoad * cap_.bytes_a_second())
     next = std::min({next, cap_.planned_at + tuning::kLongestPlanGap, pooled_.silent_at()});
   return next;
