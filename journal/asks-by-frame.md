@@ -94,6 +94,20 @@ With 60 floods and an owner six times as slow, no design kept any floor.
 
 A receipt now says how many bytes of a run were not used, and the pool gets those back. Its gain was not measured by itself.
 
+## The result
+
+One run each, on new seeds. The owner's code took no simulated time, so these show the policy and not the capacity.
+
+| | shortfall | emptiest second | asks a second |
+| --- | --- | --- | --- |
+| 2,000 full caps on 16 servers, before (another seed) | 0.36% | 96.2% | 600,000 |
+| with sole carriers and short queues | 0.39% | 96.2% | 269,000 |
+| with pushed advice too | 0.40% | 96.5% | 246,000 |
+| 10,000 on 96 servers, for 4 s | 0.44% | 94.8% | |
+| 1,000 floods of 3 to 25 times their caps, on 96 servers, for 2 s | 3.1% | 94.8% | |
+
+Beside those floods a full bystander's emptiest second was 98.9%, and groups under their caps lost nothing.
+
 ## What was not built
 
 With 24 shards on one thread, nearly each ask has a frame of its own, and about two fifths of the owner's time goes on frames: batches, their sizes, acknowledgements. The visits to an account are no longer most of it.
