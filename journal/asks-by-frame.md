@@ -120,3 +120,5 @@ With 24 shards on one thread, nearly each ask has a frame of its own, and about 
 
 - That the owner's accounts were the largest cost of an ask. The servers spent twice as much, and a tree of queues alone took 9% of the whole simulation. It is a hash table now.
 - That a report could wait 8 ms for its acknowledgement. In a small window it holds up the asks behind it.
+
+A full cap also stays with its pool while that owes over 55 ms. The slice would have to wait for that debt, which left `storms` 1431 a second of 89.9%.
