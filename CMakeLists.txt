@@ -59,4 +59,9 @@ if(BUILD_TESTING)
     COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_dpdk.py $<TARGET_FILE:tidegate> ${dpdk_forwarder})
   set_tests_properties(network network_attach network_attach_leaks network_attach_exits network_attach_faults network_attach_handover
     network_attach_region network_attach_xdp network_customers network_mtu network_queues network_names dpdk PROPERTIES SKIP_RETURN_CODE 77)
+
+  # Each runs several daemons and times their packets, which a starved host would falsify.
+  get_directory_property(network_tests TESTS)
+  list(FILTER network_tests INCLUDE REGEX "^network")
+  set_tests_properties(${network_tests} PROPERTIES PROCESSORS 3)
 endif()

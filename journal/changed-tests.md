@@ -146,7 +146,9 @@ An independent tester judged the old test wrong and its successor as strict, and
 The tester noted that the successor, like `DoubtedTable.GivesAnEvenShareOnce*`, still asked for the end of a doubt that passed a cap. It now forbids a pledge for 10 s, until the replica is gone, and the other is an expected failure with its assertion unchanged. Nobody else checked this last change.
 
 Two expected failures stopped showing once the shards were spread. `AnOwnerThatStallsOnceASecond` now runs with one shard, as the allocator with the most shards need not own its cap.
-In `RareSchedulesThatAreNotTraced`, `loads` 15103964 is still played, but need not miss.
+In `RareSchedulesThatAreNotTraced`, five seeds are still played, but need not miss.
+
+The tests in network namespaces now count as three cores each in `ctest`. Beside all other suites at once, five of them had failed once each in two runs. Their limits are unchanged.
 
 ## Shards, zones and handovers
 

@@ -77,6 +77,22 @@ stops a pool for a round trip. Now it is made only there. A shard's neighbours u
 
 The returns of shards in these runs came without notice. With 24 shards, 300 new `storms` and 120 new `shapes` from 32000000 had no failure.
 
+## Real processes
+
+`24293fc6` has one owner. `c3664641` has spread shards on threads, slices in advance and fewer asks. They ran in turn on 32 cores, on the same three new seeds.
+
+| | `24293fc6` | `c3664641` |
+| --- | --- | --- |
+| Peak: shortfall | 0.25, 0.25, 0.21% | 0.26, 0.19, 0.19% |
+| smooth delay, p99 | 14, 30, 17 ms | 49, 19, 48 ms |
+| loss under the cap | 0.002 to 0.006% | 0.011 to 0.021% |
+| control messages a second | 59,000 to 64,000 | 104,000 to 156,000 |
+| 2,000 small full caps: shortfall | 2.1 to 2.6% | 0.49 to 0.52% |
+| the emptiest second | 53 to 78% | 93.6 to 95.8% |
+| seconds that the machine waited for its host, both cases together | 13, 4, 2 | 35, 1, 27 |
+
+So the peak's delay follows the host's noise here, and these runs cannot compare it. The loss under the cap is higher in all three, and is not traced.
+
 ## Wrong guesses
 
 - That the old lease tests would pass with many shards or find a bug in the new code. They found [an old one](bugs/waiver-joins-two-silences.md), since more ballots make more proofs.

@@ -46,11 +46,15 @@ TEST(FloorKnownIssue, RareTwoFullCapsOnAShortPath) {
 }
 
 TEST(FloorKnownIssue, RareSchedulesThatAreNotTraced) {
-  expect_rare_miss("rare-schedules-miss-floors", {15'300'743, 15'301'859, 15'303'193, 15'304'830}, "floor");
   expect_rare_miss("rare-schedules-miss-floors", {15'300'927, 15'304'197}, "owed");
-  // This one has missed before, and may again.
-  for (const Violation& violation : simulate(random_plan(15'103'964, Family::kLoads), {}).violations)
-    EXPECT_EQ(violation.check, "floor") << violation.detail;
+  // These have missed before, and may again.
+  std::vector<Plan> plans{random_plan(15'103'964, Family::kLoads)};
+  for (const std::uint64_t seed : {15'300'743, 15'301'859, 15'303'193, 15'304'830})
+    plans.push_back(random_plan(seed, Family::kShapes));
+  for (const Plan& plan : plans) {
+    for (const Violation& violation : simulate(plan, {}).violations)
+      EXPECT_EQ(violation.check, "floor") << violation.detail;
+  }
   expect_known_miss("rare-schedules-miss-floors", random_plan(15'103'601, Family::kLoads),
                     {"headless floor"});
 }

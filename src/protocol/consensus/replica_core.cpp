@@ -244,7 +244,7 @@ void Replica::Core::receive_from_replica(Instant now, NodeIndex from, const Mess
       addresses_.on_listing(message.listing(), machine_.region(), applier_.applied());
       if (catches_up_alone()) {
         catch_up_.on_peer(now, from, message.listing().applied());
-      } else if (allocator_id(from) != leader()) {
+      } else if (allocator_id(from) != leader() && log_.disk_status().ok()) {
         catch_up_.on_fellow_follower(now, from, message.listing().applied());
       }
       break;

@@ -149,7 +149,9 @@ Instant ServerHost::flush() {
   node_->set_can_store(monitor_->can_store(now));
   if (leaving_) deadline_ = std::min(deadline_, now + kLeavingPoll);
   if (leaving_ && node_->has_left(now) && !std::exchange(finishing_, true)) {
-    if (const auto handover = node_->hand_over(now)) store::leave_handover(directory_, *handover);
+    // A relay's successor needs its wait, to make its run known before it forwards: see journal/handover.md.
+    if (const auto handover = options_.kernel != nullptr ? node_->hand_over(now) : std::nullopt)
+      store::leave_handover(directory_, *handover);
     monitor_->finish([this] { has_left_ = true; });
   }
   const std::uint64_t revocations = status_.counters.revocations;
