@@ -393,6 +393,16 @@ class Attached(RouterTest):
         self.expect_full_cap(flood, cap=100e6)
         self.expect_bill("egress", flood)
 
+    def test_the_kernel_spares_a_quiet_address_beside_a_flood(self):
+        self.lay("100Mbps")
+        with Flood(MEMBERS[0]) as flood:
+            eventually(lambda: self.kernel_decides(flood))
+            with Flow(MEMBERS[1], 2e6) as quiet:
+                eventually(lambda: self.kernel_decides(flood))
+                time.sleep(2)
+        self.assertGreater(len(quiet.times), 0.95 * quiet.sent)
+        self.expect_full_cap(flood, quiet, cap=100e6)
+
     def test_offloaded_udp_fills_a_large_cap(self):
         self.lay("200Mbps")
         with OffloadedFlow(MEMBERS[0], 600e6) as flow:
