@@ -148,7 +148,8 @@ The tester noted that the successor, like `DoubtedTable.GivesAnEvenShareOnce*`, 
 Two expected failures stopped showing once the shards were spread. `AnOwnerThatStallsOnceASecond` now runs with one shard, as the allocator with the most shards need not own its cap.
 In `RareSchedulesThatAreNotTraced`, five seeds are still played, but need not miss.
 
-The tests in network namespaces now count as three cores each in `ctest`. Beside all other suites at once, five of them had failed once each in two runs. Their limits are unchanged.
+The tests in network namespaces now count as three cores each in `ctest`. Beside all other suites at once, five of them had failed once each in two runs. That was not enough, as two failed again, so CI now runs them before the others. Their limits are unchanged.
+Whether the load starves their senders or shows a fault of the product is not traced, and the known issues list both failures.
 
 ## Shards, zones and handovers
 
