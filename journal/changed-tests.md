@@ -149,7 +149,7 @@ Two expected failures stopped showing once the shards were spread. `AnOwnerThatS
 In `RareSchedulesThatAreNotTraced`, five seeds are still played, but need not miss.
 
 The tests in network namespaces now count as three cores each in `ctest`. Beside all other suites at once, five of them had failed once each in two runs. That was not enough, as two failed again, so CI now runs them before the others. Their limits are unchanged.
-Whether the load starves their senders or shows a fault of the product is not traced, and the known issues list both failures.
+The raised cap that was never filled was the test's own fault: its six senders shared one Python process, and sent 1,450 to 1,950 of their 2,140 packets a second, nearly all of which arrived. Each now has a process. The other failures are not traced, and are among the known issues.
 
 ## Shards, zones and handovers
 

@@ -7,6 +7,7 @@ Usage: test_attach_faults.py TIDEGATE_PROGRAM SLEWED_CLOCK_LIBRARY [TEST]
 import bisect
 import json
 import os
+import multiprocessing
 import pathlib
 import signal
 import socket
@@ -38,8 +39,23 @@ def steer_by_mark():
     run("sysctl -w net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.lan0.rp_filter=0", "router2")
 
 
+class OwnProcessFlow(Flow):
+    """Six senders in one Python process reach only three quarters of their rates."""
+
+    def __enter__(self):
+        self.threads = self.threads[1:]
+        self.process = multiprocessing.Process(target=self.send_all, daemon=True)
+        self.process.start()
+        return super().__enter__()
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.join()
+        super().__exit__()
+
+
 def flows_through_both(member, bits_per_second, inwards=False):
-    flows = [Flow(member, bits_per_second, inwards) for _ in range(2)]
+    flows = [OwnProcessFlow(member, bits_per_second, inwards) for _ in range(2)]
     for mark, flow in enumerate(flows, 1):
         flow.sender.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, mark)
     return flows
