@@ -28,25 +28,24 @@ include(cmake/install.cmake)
 if(BUILD_TESTING)
   add_subdirectory(tests/fuzz)
   add_test(NAME promises COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/promises/test_doctored.py)
-  add_test(NAME network COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_network.py $<TARGET_FILE:tidegate>)
-  add_test(NAME network_customers COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_customers.py $<TARGET_FILE:tidegate>)
-  add_test(NAME network_mtu COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_mtu.py $<TARGET_FILE:tidegate>)
-  add_test(NAME network_queues COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_queues.py $<TARGET_FILE:tidegate>)
-  add_test(NAME network_names COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_names.py $<TARGET_FILE:tidegate>)
+
+  # Runs tests/network/test_SCRIPT.py on the program and on the libraries that follow. It times the packets of
+  # several daemons, which a starved host would falsify.
+  function(tidegate_network_test script)
+    string(REPLACE network_network network name network_${script})
+    list(TRANSFORM ARGN REPLACE ".+" "$<TARGET_FILE:\\0>")
+    add_test(NAME ${name} COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_${script}.py $<TARGET_FILE:tidegate> ${ARGN})
+    set_tests_properties(${name} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 3)
+  endfunction()
   add_library(no_tcx MODULE tests/network/no_tcx.c)
-  add_test(NAME network_attach
-    COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_attach.py $<TARGET_FILE:tidegate> $<TARGET_FILE:no_tcx>)
-  add_test(NAME network_attach_leaks
-    COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_attach_leaks.py $<TARGET_FILE:tidegate> $<TARGET_FILE:stopped_clock>
-            $<TARGET_FILE:no_tcx>)
-  add_test(NAME network_attach_exits COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_attach_exits.py $<TARGET_FILE:tidegate>)
-  add_test(NAME network_attach_xdp COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_attach_xdp.py $<TARGET_FILE:tidegate>)
-  add_test(NAME network_attach_handover
-    COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_attach_handover.py $<TARGET_FILE:tidegate>)
   add_library(slewed_clock MODULE tests/network/slewed_clock.c)
-  add_test(NAME network_attach_faults
-    COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_attach_faults.py $<TARGET_FILE:tidegate> $<TARGET_FILE:slewed_clock>)
-  add_test(NAME network_attach_region COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_attach_region.py $<TARGET_FILE:tidegate>)
+  foreach(script network customers mtu queues names attach attach_exits attach_handover attach_queues attach_region attach_xdp)
+    tidegate_network_test(${script})
+  endforeach()
+  tidegate_network_test(attach_faults slewed_clock)
+  tidegate_network_test(attach_kernel no_tcx)
+  tidegate_network_test(attach_leaks stopped_clock no_tcx)
+  tidegate_network_test(attach_setup no_tcx)
 
   find_package(PkgConfig REQUIRED)
   pkg_check_modules(Dpdk QUIET libdpdk)
@@ -57,11 +56,5 @@ if(BUILD_TESTING)
   endif()
   add_test(NAME dpdk
     COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_dpdk.py $<TARGET_FILE:tidegate> ${dpdk_forwarder})
-  set_tests_properties(network network_attach network_attach_leaks network_attach_exits network_attach_faults network_attach_handover
-    network_attach_region network_attach_xdp network_customers network_mtu network_queues network_names dpdk PROPERTIES SKIP_RETURN_CODE 77)
-
-  # Each runs several daemons and times their packets, which a starved host would falsify.
-  get_directory_property(network_tests TESTS)
-  list(FILTER network_tests INCLUDE REGEX "^network")
-  set_tests_properties(${network_tests} PROPERTIES PROCESSORS 3)
+  set_tests_properties(dpdk PROPERTIES SKIP_RETURN_CODE 77)
 endif()

@@ -62,6 +62,20 @@ def lay_lan() -> None:
     run(f"ip address add {NEIGHBOUR}/24 dev eth0", "customer")
 
 
+def slow_down(device, rate):
+    run(f"tc qdisc add dev {device} root handle 1: htb default 1", "router")
+    run(f"tc class add dev {device} parent 1: classid 1:1 htb rate {rate}", "router")
+
+
+def speed_up(device):
+    run(f"tc class change dev {device} parent 1: classid 1:1 htb rate 1gbit burst 1m", "router")
+
+
+def masquerade():
+    run(["nft", "table ip nat { chain out { type nat hook postrouting priority 100; masquerade; }; }"],
+        "router")
+
+
 class AttachedRouter:
     def __init__(self, program: str, folder: pathlib.Path, environment: dict[str, str] | None = None) -> None:
         self.program, self.folder = program, folder

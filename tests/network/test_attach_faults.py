@@ -19,8 +19,9 @@ from contextlib import ExitStack, contextmanager
 from unittest import mock
 
 from attached_router import MEMBERS, skip_without_bpf
+from flows import CAP, LENGTH, STRICT, Flood, Flow, fullest_second
 from network import enter_own_namespaces, eventually, run
-from test_attach import CAP, LENGTH, STRICT, Flood, Flow, RouterTest, fullest_second
+from router_test import RouterTest
 from test_attach_region import ALLOCATORS, SERVERS, Region
 
 LOOSE_MEMBER = "100.64.0.77"

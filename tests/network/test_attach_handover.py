@@ -11,8 +11,9 @@ import time
 import unittest
 
 from attached_router import MEMBERS, OUTSIDE, skip_without_bpf
+from flows import CAP, LENGTH, Flow, answers
 from network import enter_own_namespaces, eventually, run
-from test_attach import CAP, LENGTH, Flow, RouterTest, answers
+from router_test import RouterTest
 
 START_WAIT = 1.0
 

@@ -17,8 +17,9 @@ import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_lan, put_in_front, skip_without_bpf
+from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on, socket_pair
 from network import enter_own_namespaces, eventually, made_on, run
-from test_attach import CAP, LENGTH, STRICT, Flow, RouterTest, answers, fullest_second, socket_on, socket_pair
+from router_test import RouterTest
 
 TUNSETIFF = 0x400454ca
 IFF_TUN_NO_PI = 0x1001

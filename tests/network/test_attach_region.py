@@ -19,8 +19,9 @@ import unittest
 from contextlib import ExitStack
 
 from attached_router import GATEWAYS, HOSTS, MEMBERS, OUTSIDE, AttachedRouter, skip_without_bpf
+from flows import CAP, LENGTH, Flow, fullest_second
 from network import enter_own_namespaces, eventually, run, words_for
-from test_attach import CAP, LENGTH, Flow, RouterTest, fullest_second
+from router_test import RouterTest
 
 ALLOCATORS = ("a0", "a1", "a2")
 SERVERS = {"s0": "router", "s1": "router2", "s2": None}

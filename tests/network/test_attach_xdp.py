@@ -12,9 +12,11 @@ import time
 import unittest
 
 import test_attach
+import test_attach_kernel
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
+from flows import CAP, LENGTH, Flow, answers, socket_on
 from network import enter_own_namespaces, eventually, made_on, run, words_for
-from test_attach import CAP, LENGTH, Flow, RouterTest, answers, socket_on
+from router_test import RouterTest
 
 DEVICES = ["lan0", "wan0"]
 FAR = ("203.0.113.7", "2001:db8:7::7")  # Beyond the internet's own link.
@@ -63,17 +65,16 @@ class XdpTest(RouterTest):
 
 
 class SameAsAtTcx(XdpTest):
-    pause_server = test_attach.Attached.pause_server
-    test_caps_and_bills = test_attach.Attached.test_caps_marks_and_bills_both_families_in_both_directions
-    test_tagged_frames = test_attach.Attached.test_polices_tagged_frames
-    test_a_cut = test_attach.Attached.test_the_kernel_stops_spending_at_a_cut_and_without_its_daemon
-    test_a_full_cap = test_attach.Attached.test_the_kernel_keeps_a_full_cap_by_itself
-    test_a_ceiling = test_attach.Attached.test_a_ceiling_binds_only_its_address
-    test_what_need_not_wait = test_attach.Attached.test_the_kernel_decides_what_need_not_wait
+    test_caps_and_bills = test_attach.Packets.test_caps_marks_and_bills_both_families_in_both_directions
+    test_tagged_frames = test_attach.Packets.test_polices_tagged_frames
+    test_a_cut = test_attach_kernel.Kernel.test_the_kernel_stops_spending_at_a_cut_and_without_its_daemon
+    test_a_full_cap = test_attach_kernel.Kernel.test_the_kernel_keeps_a_full_cap_by_itself
+    test_a_ceiling = test_attach.Packets.test_a_ceiling_binds_only_its_address
+    test_what_need_not_wait = test_attach_kernel.Kernel.test_the_kernel_decides_what_need_not_wait
 
     def test_keeps_the_cap_whatever_happens_to_the_daemon(self):
         self.lay()
-        test_attach.Attached.expect_cap_whatever_happens_to_the_daemon(self)
+        test_attach_kernel.Kernel.expect_cap_whatever_happens_to_the_daemon(self)
         self.assertFalse(any(map(has_xdp, DEVICES)))
 
 

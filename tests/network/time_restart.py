@@ -8,8 +8,8 @@ import tempfile
 import time
 
 from attached_router import MEMBERS, AttachedRouter, skip_without_bpf
+from flows import CAP, Flow
 from network import enter_own_namespaces
-from test_attach import CAP, Flow
 from test_attach_handover import longest_gap
 
 

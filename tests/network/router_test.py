@@ -1,0 +1,48 @@
+"""What the tests of an attached router share."""
+import json
+import pathlib
+import signal
+import tempfile
+import time
+import unittest
+
+from attached_router import AttachedRouter
+from flows import CAP, LENGTH, STRICT, fullest_second
+from network import eventually
+
+
+class RouterTest(unittest.TestCase):
+    program = None  # The path of tidegate.
+
+    def lay(self, cap="20Mbps", environment=None):
+        scratch = tempfile.TemporaryDirectory()
+        self.addCleanup(scratch.cleanup)
+        self.router = AttachedRouter(self.program, pathlib.Path(scratch.name), environment)
+        self.addCleanup(self.router.close)
+        if cap:
+            self.router.start_server()
+            self.router.tidegate(f"group set acme --cap {cap} --members 100.64.0.2/31 2001:db8:1::/64 --wait")
+
+    def billed(self, direction, group="acme"):
+        return json.loads(self.router.tidegate(f"usage {group} --from 1h --json"))[direction]["bytes"]
+
+    def pause_server(self, seconds):
+        self.router.nodes["s0"].send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        self.router.nodes["s0"].send_signal(signal.SIGCONT)
+
+    def kernel_decides(self, flow):
+        handed_over, arrived = self.router.handed_over(), len(flow.times)
+        time.sleep(0.2)
+        return self.router.handed_over() - handed_over < (len(flow.times) - arrived) / 2
+
+    def expect_bill(self, direction, *flows):
+        arrived = LENGTH * sum(len(flow.times) for flow in flows)
+        eventually(lambda: self.billed(direction) >= arrived, 20)
+        self.assertEqual(self.billed(direction), arrived)
+
+    def expect_full_cap(self, *flows, cap=CAP, since=0.0):
+        self.assertLessEqual(fullest_second(*flows, since=since), STRICT * cap)
+        self.assertGreater(fullest_second(*flows, since=since), 0.8 * cap)
+        for flow in flows:
+            self.assertTrue(flow.numbers == sorted(flow.numbers), "packets have been overtaken")

@@ -1,0 +1,129 @@
+"""Packets that wait inside an attached router after they have paid.
+
+Usage: test_attach_queues.py TIDEGATE_PROGRAM [TEST]
+"""
+import socket
+import struct
+import sys
+import time
+import unittest
+
+from attached_router import MEMBERS, OUTSIDE, masquerade, skip_without_bpf, slow_down, speed_up
+from flows import CAP, LENGTH, STRICT, Flow, fullest_second
+from network import enter_own_namespaces, made_on, run
+from router_test import RouterTest
+
+IP_MTU_DISCOVER = 10
+MORE_FRAGMENTS = 0x2000
+
+
+class Queues(RouterTest):
+    def expect_cap_behind_a_stall(self, device, seconds):
+        slow_down(device, "1mbit")
+        with Flow(MEMBERS[0], 2 * CAP, inwards=device == "lan0") as flow:
+            time.sleep(seconds)
+            speed_up(device)
+            recovered = time.time() + 1
+            time.sleep(2.5)
+        self.expect_full_cap(flow)
+        self.expect_full_cap(flow, since=recovered)
+        self.expect_bill("ingress" if device == "lan0" else "egress", flow)
+        run(f"tc qdisc delete dev {device} root", "router")
+
+    def test_keeps_the_cap_behind_a_queue_that_stalls(self):
+        self.lay()
+        self.expect_cap_behind_a_stall("lan0", 0.7)
+
+    def test_keeps_the_cap_behind_the_queue_of_a_lower_device(self):
+        self.lay()
+        run("ip link add upper up link wan0 type macvlan", "router")
+        run(f"ip route add {OUTSIDE[0]} dev upper", "router")
+        time.sleep(1.5)  # For the daemon to see the device.
+        self.expect_cap_behind_a_stall("wan0", 0.1)
+
+    def test_a_slow_queue_costs_a_cap_with_room_nothing(self):
+        self.lay("10Gbps")
+        slow_down("wan0", "15mbit")
+        with Flow(MEMBERS[0], CAP) as flow:
+            time.sleep(1)
+            speed_up("wan0")
+            time.sleep(1)
+        self.assertGreater(len(flow.times), 0.99 * flow.sent)
+
+    @unittest.expectedFailure
+    def test_known_issue_keeps_the_cap_behind_a_class_that_stalls_while_others_flow(self):
+        self.lay()
+        slow_down("lan0", "1mbit")
+        run("tc class add dev lan0 parent 1: classid 1:2 htb rate 10gbit burst 1m", "router")
+        run("tc filter add dev lan0 parent 1: protocol ipv6 u32 match u32 0 0 classid 1:2", "router")
+        self.router.tidegate(f"group set acme --members {MEMBERS[0]} --wait")
+        with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow, Flow(MEMBERS[1], 5 * CAP, inwards=True):
+            time.sleep(0.5)
+            speed_up("lan0")
+            time.sleep(1.2)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
+    @unittest.expectedFailure
+    def test_known_issue_keeps_the_cap_behind_a_queue_that_filled_under_the_last_daemon(self):
+        self.lay()
+        slow_down("wan0", "1mbit")
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            time.sleep(1.5)
+            self.router.replace_server()
+            speed_up("wan0")
+            time.sleep(1.5)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
+    @unittest.expectedFailure
+    def test_known_issue_charges_the_headers_of_the_fragments_that_the_router_makes(self):
+        self.lay()
+        run("ip link set wan0 mtu 576", "router")  # Each packet then leaves in three.
+        flow = Flow(MEMBERS[0], 2 * CAP)
+        flow.sender.setsockopt(socket.SOL_IP, IP_MTU_DISCOVER, 0)
+        with flow:
+            time.sleep(2.5)
+        self.assertLessEqual(fullest_second(flow) * (LENGTH + 2 * 20) / LENGTH, STRICT * CAP)
+
+    def test_keeps_the_cap_when_packets_have_waited_for_arp(self):
+        self.lay()
+        run("sysctl -w net.ipv4.neigh.wan0.unres_qlen_bytes=10000000", "router")
+        for translate in (lambda: None, masquerade):
+            translate()
+            run("sysctl -w net.ipv4.conf.eth0.arp_ignore=8", "internet")
+            run("ip neighbour flush dev wan0", "router")
+            with Flow(MEMBERS[0], 2 * CAP) as flow:
+                time.sleep(0.5)
+                run("sysctl -w net.ipv4.conf.eth0.arp_ignore=0", "internet")
+                time.sleep(2)
+            self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+            self.assertGreater(fullest_second(flow), 0.8 * CAP)
+
+    def test_keeps_the_cap_when_fragments_have_waited_for_the_rest_of_their_datagram(self):
+        self.lay()
+        masquerade()  # The router then puts fragments together.
+        flow = Flow(MEMBERS[0], 2 * CAP)
+        ends = socket.inet_aton(MEMBERS[0]) + socket.inet_aton(OUTSIDE[0])
+        datagram = struct.pack("!HHHH", 9, flow.target[1], LENGTH - 20, 0).ljust(LENGTH - 20, b"\0")
+        raw = made_on("customer", lambda: socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW))
+        with raw:
+            def send_fragments(flags_and_offset, part, gap):
+                for number in range(1, 500):
+                    header = struct.pack("!HHHHBBH", 0x4500, 0, number, flags_and_offset, 64,
+                                         socket.IPPROTO_UDP, 0)
+                    raw.sendto(header + ends + part, (OUTSIDE[0], 0))
+                    time.sleep(gap)
+            run("sysctl -w net.ipv4.ipfrag_max_dist=0", "router")
+            send_fragments(MORE_FRAGMENTS, datagram[:1376], 0.001)
+            with flow:
+                time.sleep(1.2)
+                send_fragments(1376 // 8, datagram[1376:], 0.0005)
+                time.sleep(1)
+        self.assertGreater(flow.numbers.count(0), 1)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program = sys.argv.pop(1)
+    unittest.main()
