@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "base/group.h"
+#include "base/level.h"
 #include "base/node_id.h"
+#include "base/outage_policy.h"
 
 namespace tidegate {
 
@@ -66,6 +68,9 @@ struct Region : RegionLimits {
   std::vector<ReplicaEntry> replicas;
   std::vector<ReplicaEntry> next_replicas;
   std::map<NodeId, std::string> replica_zones;  // Only for operators.
+
+  Level level = kFirstLevel;  // At which nodes speak and write. It only rises.
+  OutagePolicy outage_policy = OutagePolicy::kStop;
 
   bool operator==(const Region&) const = default;
 

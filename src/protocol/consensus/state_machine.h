@@ -45,6 +45,10 @@ class StateMachine {
     return {.finish = [this, command] { return apply(command); }};
   }
 
+  // Not OK once it has been given a command that this program does not know. That changed nothing, and has no
+  // result. Other replicas may have applied it, so this one must apply no more.
+  [[nodiscard]] virtual absl::Status failure() const { return absl::OkStatus(); }
+
   // A finished command may leave work that no reader can tell is missing. settle() does about `most` of it,
   // in units of cost, and returns how much.
   [[nodiscard]] virtual bool settled() const { return true; }

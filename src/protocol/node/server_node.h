@@ -56,6 +56,10 @@ class ServerNode {
   void stamp(wire::Envelope& message) const;
   [[nodiscard]] std::vector<std::string> problems(Instant now) const;
 
+  // Not OK once the region has a level that this program does not know. The node then takes no message, and
+  // is never ready.
+  [[nodiscard]] const absl::Status& failure() const;
+
   // The region of its table. Before it has heard any node, the one in which its disk last ran, if any.
   [[nodiscard]] consensus::RegionId expected_region() const;
 
@@ -103,6 +107,11 @@ class ServerNode {
 
   // What that last returned. A reminder can raise the doubt too, so ask after each message.
   [[nodiscard]] bool doubts_clock() const;
+
+  // May come before leave(): the server is no longer ready, and forwards what routers still send. It is worth
+  // driving until withdrawn_at(), which moves with each packet, up to a few seconds from now.
+  void withdraw(Instant now);
+  [[nodiscard]] Instant withdrawn_at(Instant now) const;  // kNever before withdraw().
 
   // Begins a planned stop: the server stops forwarding and hands its slices back. Keep driving it until
   // has_left(), which comes within a lease's length whatever the network does.

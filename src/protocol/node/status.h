@@ -28,6 +28,7 @@ struct ServerCounters {
   std::uint64_t demand_entries = 0;
   std::uint64_t token_requests = 0;
   std::uint64_t refused_messages = 0;  // Control messages of no known kind.
+  Duration outage_policy_time{};       // For which it has gone by the region's outage policy.
 };
 
 // A server, as it sees itself.
@@ -40,6 +41,7 @@ struct ServerStatus {
   Override override;
   std::uint64_t applied_version = 0;
   ServerCounters counters;
+  OutagePolicy policy_in_use = OutagePolicy::kStop;
 };
 
 // A server, as one replica sees it.
@@ -56,6 +58,8 @@ struct FleetServer {
   Override override;
   Duration idle{};  // How long it has been cordoned with no packet arriving.
   bool disk_fails = false;
+  OutagePolicy policy_in_use = OutagePolicy::kStop;
+  std::optional<Level> newest_level;  // That its program knows, if it has been heard lately.
 };
 
 // One of the threads that a replica may use for slices.
@@ -74,6 +78,7 @@ struct FleetReplica {
   bool trusts_disk = false;    // False for this one, which has its own word for that.
   ShardSet shards;             // That it owns, if this replica is in touch with it.
   std::vector<FleetThread> threads;
+  std::optional<Level> newest_level;  // As a server's.
 };
 
 struct FleetStatus {

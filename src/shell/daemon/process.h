@@ -23,6 +23,7 @@ class Process {
 
   // Whether SIGTERM or SIGINT has come.
   [[nodiscard]] bool stop_requested() const { return stop_requested_; }
+  [[nodiscard]] bool stop_requested_again() const { return stop_requested_again_; }
 
   // Before the node starts: waits while the resolver is unavailable for any of these HOST:PORT names, and
   // replaces each by its address, as a second lookup could fail. Returns false if a stop is requested
@@ -41,6 +42,7 @@ class Process {
   EventLoop& loop_;
   Fd signals_;
   bool stop_requested_ = false;
+  bool stop_requested_again_ = false;
   Supervisor* supervisor_;
   std::shared_ptr<LogQueue> log_ = std::make_shared<LogQueue>();
   LogThread log_thread_;

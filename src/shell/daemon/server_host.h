@@ -20,6 +20,8 @@
 
 namespace tidegate {
 
+class Process;
+
 // All of a forwarding server but its packets: the node, its control port and its health port. `tidegate
 // server` adds a data port to it, and the C library lets a provider add its own.
 class ServerHost {
@@ -67,6 +69,12 @@ class ServerHost {
   // reason. The text must last for ever.
   void set_missed_duty(const char* duty);
   [[nodiscard]] const char* missed_duty() const { return missed_duty_; }
+
+  // A planned stop that loses no packet: fails readiness, and leaves once the traffic has.
+  void withdraw();
+
+  // For a daemon. The first stop signal withdraws. A second one, or the node's failure, leaves at once.
+  void obey(const Process& process);
 
   void leave();
   [[nodiscard]] bool has_left() const;
@@ -129,6 +137,8 @@ class ServerHost {
   std::atomic<Instant> last_flush_ = kLongAgo;
   std::atomic<LeaseState> lease_state_ = LeaseState::kStarting;
   std::atomic<bool> ready_ = false;
+  std::atomic<bool> withdrawing_ = false;
+  std::atomic<bool> has_failed_ = false;  // The node's failure() does not change after this.
   std::atomic<const char*> missed_duty_ = nullptr;
   std::unique_ptr<http::Server> health_;
 };

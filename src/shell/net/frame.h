@@ -17,8 +17,8 @@ namespace tidegate {
 //
 //   version (3 bits), sender (13 bits), Envelope, tag (8 bytes)
 //
-// The tag covers the receiver's name too. The version is that of the whole control format: raise it with any
-// change that a node of the last release could misread. Keep the layout, so that each can name the other.
+// The tag covers the receiver's name too. Nodes refuse any other version, so it stays as it is: formats
+// change by levels (docs/levels.md).
 inline constexpr unsigned kControlVersion = 5;
 
 inline constexpr std::size_t kFrameOverhead = 2 + Keyring::kShortTagBytes;
@@ -26,8 +26,8 @@ inline constexpr std::size_t kFrameOverhead = 2 + Keyring::kShortTagBytes;
 // A connection opens with an empty frame, which is no longer than this in any version.
 inline constexpr std::size_t kLongestGreeting = 5 + Keyring::kTagBytes;
 
-// Envelope's `region` and `led`.
-inline constexpr std::size_t kLongestStamp = 7;
+// Envelope's `region`, `led` and `level`.
+inline constexpr std::size_t kLongestStamp = 9;
 
 // Stamped and in a frame, with UDP and IPv6, it fits 1,500 bytes.
 inline constexpr std::size_t kLongestDatagramPayload = 1400;

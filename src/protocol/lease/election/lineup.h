@@ -20,6 +20,7 @@ struct PeerRecord {
   lease::Placement placement = 0;
   bool trusts_disk = false;
   bool takes_offers = false;
+  Level newest_level = kFirstLevel;
 
   [[nodiscard]] bool is_serving(Instant now) const;
 };

@@ -10,6 +10,7 @@
 #include "lease/outage/override.h"
 #include "lease/outage/pledge_gate.h"
 #include "lease/outage/proof_seeker.h"
+#include "lease/outage/standing_policy.h"
 #include "lease/server/renewer.h"
 
 namespace tidegate {
@@ -92,6 +93,11 @@ class LeaseClient {
 
   // It can forward only what has no cap, and no server that it knows of can do better.
   [[nodiscard]] bool is_last_resort(Instant now) const;
+  [[nodiscard]] const lease::StandingPolicy& policy() const { return policy_; }
+
+  // A peer has lately shown that it hears a majority of the replicas.
+  [[nodiscard]] bool has_connected_peer(Instant now) const;
+
   [[nodiscard]] bool is_active() const { return context_.roster.is_active(context_.self); }
   [[nodiscard]] std::uint64_t leases_won() const { return renewer_.leases_won(); }
   [[nodiscard]] std::uint64_t revocations() const { return revocations_; }
@@ -120,6 +126,7 @@ class LeaseClient {
   lease::ProofSeeker seeker_;
   lease::AttestationSeeker attestations_;
   lease::PledgeGate pledge_gate_;
+  lease::StandingPolicy policy_;
   lease::Sender pledges_;
 
   std::uint64_t revocations_ = 0;
@@ -129,6 +136,7 @@ class LeaseClient {
   OverrideMode override_mode_ = OverrideMode::kNone;
   Instant override_until_ = kLongAgo;
   Instant proves_anew_by_ = kLongAgo;
+  Instant connected_peer_heard_ = kLongAgo;
 };
 
 }  // namespace tidegate

@@ -24,6 +24,7 @@ struct ServerContext {
   bool disk_fails = false;           // Likewise.
   bool wants_attestation = false;    // Likewise.
   Override override;                 // Likewise.
+  OutagePolicy policy_in_use{};      // Likewise.
   std::uint64_t outage_version = 0;  // See wire::PledgeRequest.
   LeaseTerms terms;
 

@@ -52,6 +52,8 @@ struct ServerRecord {
   bool vouched = false;
   bool outage_on_disk = false;
   Override override;
+  OutagePolicy policy_in_use = OutagePolicy::kStop;
+  Level newest_level = kFirstLevel;
 
   [[nodiscard]] bool is_leased(Instant now) const {
     return lease_state == LeaseState::kLeased && now - heard < kLeaseLength;
