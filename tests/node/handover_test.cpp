@@ -35,7 +35,7 @@ class HandoverTest : public SmallRegion {
   }
 
   void send_jumbo_packet() {
-    const PacketHeader packet{.source = {Family::kIpv4, 0, 0x0a00'0001}, .length = 9000};
+    const PacketHeader packet{.source = Address::ipv4(0x0a00'0001), .length = 9000};
     Decision decision;
     s0().admit(now, {&packet, 1}, {&decision, 1});
     s0().sent(now);

@@ -40,6 +40,7 @@ struct GroupEdit {
   std::vector<Prefix> move;  // These leave whichever groups hold them, in the same change.
   std::vector<Prefix> remove_ceilings;
   std::vector<Ceiling> set_ceilings;  // A cap of zero stays as it is, or is unlimited in a new ceiling.
+  std::optional<bool> is_protected;
 };
 
 // An idempotency key that no other call has.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,6 +18,7 @@ struct GroupDefinition {
   GroupLimits limits;
   std::vector<Prefix> members;
   std::vector<Ceiling> ceilings;
+  std::optional<bool> is_protected;  // From deletion. Unless it is stated, a group stays as it is.
 
   bool operator==(const GroupDefinition&) const = default;
 };

@@ -11,6 +11,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/scope.h"
+
 namespace tidegate {
 
 enum class Family : std::uint8_t { kIpv4, kIpv6 };
@@ -19,26 +21,29 @@ enum class Family : std::uint8_t { kIpv4, kIpv6 };
 
 __extension__ using Uint128 = unsigned __int128;
 
-// An IP address as a number. Every IPv4 address sorts before every IPv6 address.
+// An IP address as a number. Every IPv4 address sorts before every IPv6 address. Each scope is a space of its
+// own: its addresses equal none of another's, and lie in none of another's prefixes.
 struct Address {
   Family family = Family::kIpv4;
+  Scope scope;
   std::uint64_t high = 0;  // Zero for IPv4.
   std::uint64_t low = 0;
 
-  [[nodiscard]] static constexpr Address ipv4(std::uint32_t value) { return {Family::kIpv4, 0, value}; }
+  [[nodiscard]] static constexpr Address ipv4(std::uint32_t value) { return {Family::kIpv4, {}, 0, value}; }
   [[nodiscard]] static constexpr Address ipv6(std::uint64_t high, std::uint64_t low) {
-    return {Family::kIpv6, high, low};
+    return {Family::kIpv6, {}, high, low};
   }
-  [[nodiscard]] static constexpr Address of(Family family, Uint128 value) {
-    return {family, static_cast<std::uint64_t>(value >> 64U), static_cast<std::uint64_t>(value)};
+  [[nodiscard]] static constexpr Address of(Family family, Uint128 value, Scope scope = {}) {
+    return {family, scope, static_cast<std::uint64_t>(value >> 64U), static_cast<std::uint64_t>(value)};
   }
   [[nodiscard]] constexpr Uint128 value() const { return Uint128{high} << 64U | low; }
+  [[nodiscard]] constexpr Address in(Scope other) const { return {family, other, high, low}; }
 
   auto operator<=>(const Address&) const = default;
 
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const Address& address) {  // NOLINT(readability-identifier-naming)
-    return Hash::combine(std::move(hash), address.family, address.high, address.low);
+    return Hash::combine(std::move(hash), address.family, address.scope.bits(), address.high, address.low);
   }
 };
 
@@ -57,10 +62,12 @@ struct Prefix {
     return host_bits() == 128 ? ~Uint128{0} : (Uint128{1} << host_bits()) - 1;
   }
   [[nodiscard]] constexpr Address last() const {
-    return Address::of(base.family, base.value() | host_mask());
+    return Address::of(base.family, base.value() | host_mask(), base.scope);
   }
+  [[nodiscard]] constexpr Prefix in(Scope other) const { return {base.in(other), length, spelled_length}; }
   [[nodiscard]] constexpr bool contains(const Address& address) const {
-    return address.family == base.family && (address.value() & ~host_mask()) == base.value();
+    return address.family == base.family && address.scope == base.scope &&
+           (address.value() & ~host_mask()) == base.value();
   }
   [[nodiscard]] constexpr bool contains(const Prefix& other) const {
     return length <= other.length && contains(other.base);
@@ -86,7 +93,8 @@ struct Prefix {
 
 // The IPv4 form of what is mapped. Anything else stays as it is.
 [[nodiscard]] constexpr Address unmapped(const Address& address) {
-  return is_mapped(address) ? Address::ipv4(static_cast<std::uint32_t>(address.low)) : address;
+  return is_mapped(address) ? Address::ipv4(static_cast<std::uint32_t>(address.low)).in(address.scope)
+                            : address;
 }
 [[nodiscard]] constexpr Prefix unmapped(const Prefix& prefix) {
   if (!is_mapped(prefix.base)) return prefix;
@@ -98,6 +106,9 @@ struct Prefix {
 
 // Reads `100.64.0.1`, `100.64.8.0/24` or `2001:db8:1::/64`. Bits set past the length are an error.
 [[nodiscard]] absl::StatusOr<Prefix> parse_prefix(std::string_view text);
+
+// The same with a scope: `100.64.8.0/24@7` is on VXLAN network 7, and `default:100.64.0.0/10` is a default.
+[[nodiscard]] absl::StatusOr<Prefix> parse_member(std::string_view text);
 
 // IPv6 comes out in the short lower-case form of RFC 5952.
 [[nodiscard]] std::string to_string(const Address& address);

@@ -14,7 +14,7 @@ namespace tidegate {
 // An error quotes the text and gives the cause; the caller adds the field's name.
 [[nodiscard]] absl::StatusOr<Rate> parse_rate(std::string_view text);
 
-// The same, or the word `unlimited`.
+// The same, or the word `unlimited` or `blocked`.
 [[nodiscard]] absl::StatusOr<Rate> parse_cap(std::string_view text);
 
 // Exact, in the largest unit that needs at most three decimals. parse_cap() reads it back unchanged.

@@ -22,7 +22,7 @@ namespace tidegate {
 using ConfigVersion = std::uint64_t;
 
 // What the API's commands ask for.
-inline constexpr wire::Rules kPresentRules = wire::THIRD_RULES;
+inline constexpr wire::Rules kPresentRules = wire::FOURTH_RULES;
 
 // In place of a time, for a stage or an upload that no wall clock ends.
 inline constexpr std::int64_t kUntimed = INT64_MAX;
@@ -60,6 +60,7 @@ struct Group {
   std::string packed_members;  // As they were given. A group's own members may overlap.
   std::string packed_cover;  // Empty if the members are their own cover. Kept so that an edit need not sort.
   bool has_mapped_members = false;      // See mapped_members.h.
+  bool is_protected = false;            // From deletion.
   std::vector<PlacedCeiling> ceilings;  // Sorted, disjoint, and each wholly among the members.
 
   [[nodiscard]] std::vector<Prefix> members() const;
@@ -105,11 +106,21 @@ using GroupSlots = PagedVector<Group>;
 
 [[nodiscard]] std::vector<GroupPtr> sorted_by_name(const GroupSlots& groups);
 
+[[nodiscard]] Mode mode_of(const auto& message) {
+  if (message.exempt()) return Mode::kExempt;
+  return message.loose() ? Mode::kLoose : Mode::kStrict;
+}
+
+void write_mode(Mode mode, auto& message) {
+  message.set_loose(mode == Mode::kLoose);
+  message.set_exempt(mode == Mode::kExempt);
+}
+
 // For wire::GroupSpec and wire::GroupEdit, which name these fields alike.
 template <typename Message>
 [[nodiscard]] GroupLimits limits_of(const Message& message, std::uint64_t serial = 0) {
   return {.caps = {Rate{message.ingress_cap()}, Rate{message.egress_cap()}},
-          .mode = message.loose() ? Mode::kLoose : Mode::kStrict,
+          .mode = mode_of(message),
           .shadow = message.shadow(),
           .serial = serial};
 }
@@ -118,7 +129,7 @@ template <typename Message>
 void write_limits(const GroupLimits& limits, Message& message) {
   message.set_ingress_cap(limits.cap(Direction::kIngress).bits_per_second);
   message.set_egress_cap(limits.cap(Direction::kEgress).bits_per_second);
-  message.set_loose(limits.mode == Mode::kLoose);
+  write_mode(limits.mode, message);
   message.set_shadow(limits.shadow);
 }
 

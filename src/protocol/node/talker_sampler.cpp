@@ -96,11 +96,13 @@ void TalkerSampler::draw(std::size_t countdown) {
 
 void TalkerSampler::drain(std::vector<Talk>& talks) {
   ring_.consume_all([&](const Sample& sample) {
-    talks.push_back(
-        {.cap = sample.cap,
-         .address = {sample.ipv6 ? Family::kIpv6 : Family::kIpv4, sample.address_high, sample.address_low},
-         .bytes = sample.bytes,
-         .passed = sample.passed != 0});
+    talks.push_back({.cap = sample.cap,
+                     .address = {sample.ipv6 ? Family::kIpv6 : Family::kIpv4,
+                                 {},
+                                 sample.address_high,
+                                 sample.address_low},
+                     .bytes = sample.bytes,
+                     .passed = sample.passed != 0});
   });
 }
 

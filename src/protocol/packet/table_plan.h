@@ -21,11 +21,16 @@ inline constexpr std::uint32_t kDenseMembers = 12'288;
 }
 
 // Entries that are about to be added to the hash tables: by family, then single addresses and larger blocks.
+// Those four come for plain members first, and then for the other ranks.
 struct TableRoom {
-  std::array<std::size_t, 4> entries{};
+  std::array<std::size_t, std::size_t{4} * Scope::kRanks> entries{};
+
+  [[nodiscard]] static std::size_t first_of(std::size_t rank) { return 4 * (rank ^ Scope::kPlain); }
 
   void add(const Prefix& member, unsigned stride = kBlockStride) {
-    entries[(member.base.family == Family::kIpv6 ? 2 : 0) + (member.host_bits() >= stride ? 1 : 0)] +=
+    const Scope scope = member.base.scope;
+    const bool has_long_key = member.base.family == Family::kIpv6 || scope.has_network();
+    entries[first_of(scope.rank()) + (has_long_key ? 2 : 0) + (member.host_bits() >= stride ? 1 : 0)] +=
         std::size_t{1} << (member.host_bits() % stride);
   }
 };
@@ -36,6 +41,7 @@ struct TablePlan {
   std::vector<std::uint16_t> dense_ranges;  // The top halves of the /16s that are to be arrays.
   std::uint32_t hashed_ipv4 = 0;            // Single addresses outside those.
   std::uint32_t hashed_ipv6 = 0;
+  std::uint32_t on_networks = 0;  // Single addresses that name a network. The others leave them out.
 };
 
 // Counts the single addresses among a table's members. Wider prefixes are left to find room as they come.
@@ -51,6 +57,7 @@ class TableCensus {
 
   absl::flat_hash_map<std::uint16_t, std::uint32_t> ipv4_;  // By /16.
   std::uint32_t ipv6_ = 0;
+  std::uint32_t on_networks_ = 0;
 };
 
 }  // namespace tidegate

@@ -81,6 +81,8 @@ struct Line {
 
   Profile::Packed profile = 0;  // Of the offered bytes. It means nothing in a sum over servers or seconds.
 
+  std::uint64_t blocked = 0;  // Of the bytes dropped over the cap, those from while it was blocked.
+
   bool operator==(const Line&) const = default;
   [[nodiscard]] std::uint64_t all_dropped() const;
   [[nodiscard]] std::uint64_t passed() const;  // What enforcing lets through, in shadow mode too.

@@ -347,6 +347,14 @@ std::vector<GroupPtr> ConfigMachine::holders_of(const Prefix& prefix) const {
   return state_->customers.live().holders_of(prefix);
 }
 
+Prefix ConfigMachine::as_held(const Prefix& prefix) const {
+  for (std::size_t rank = prefix.base.scope.rank(); rank < Scope::kRanks; ++rank) {
+    const std::optional<Scope> scope = prefix.base.scope.at_rank(rank);
+    if (scope && !holders_of(prefix.in(*scope)).empty()) return prefix.in(*scope);
+  }
+  return prefix;
+}
+
 GroupLimits ConfigMachine::limits(GroupId id) const { return state_->customers.live().outline(id).limits; }
 
 GroupPtr ConfigMachine::find(const Address& address) const {

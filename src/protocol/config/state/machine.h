@@ -71,6 +71,9 @@ class ConfigMachine final : public consensus::StateMachine {
   // The first two groups that have addresses in the prefix, judging by its first thousand members.
   [[nodiscard]] std::vector<GroupPtr> holders_of(const Prefix& prefix) const;
 
+  // The prefix in the scope of the members that its packets go by. Unchanged if there are none.
+  [[nodiscard]] Prefix as_held(const Prefix& prefix) const;
+
   // Caps of zero if there is none.
   [[nodiscard]] GroupLimits limits(GroupId id) const;
 

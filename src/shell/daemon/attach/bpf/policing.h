@@ -42,7 +42,7 @@ struct FrameWords {
 
 [[gnu::noinline]] unsigned look_up_slot(unsigned family, unsigned long high, unsigned long low) {
   CoreMemory* const core = this_core();
-  return core == nullptr ? kUnknownSlot : look_up(*core, {static_cast<Family>(family), high, low});
+  return core == nullptr ? kUnknownSlot : look_up(*core, {static_cast<Family>(family), {}, high, low});
 }
 
 [[gnu::noinline]] int police_in_lanes(FrameWords* words, unsigned cap, int may_draw) {
