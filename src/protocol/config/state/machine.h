@@ -51,6 +51,7 @@ class ConfigMachine final : public consensus::StateMachine {
 
   std::string apply(std::string_view command) override;
   [[nodiscard]] Application begin(std::string_view command) override;
+  [[nodiscard]] absl::Status failure() const override { return failure_; }
   [[nodiscard]] bool settled() const override;
   std::size_t settle(std::size_t most) override;
   [[nodiscard]] std::unique_ptr<Image> capture() override;
@@ -121,6 +122,7 @@ class ConfigMachine final : public consensus::StateMachine {
   std::shared_ptr<ConfigState> state_;  // Shared with a command that is being prepared.
   DeltaLog deltas_;
   ConfigUpdate update_;
+  absl::Status failure_;
 };
 
 // The first command of a region's log. Given a time, it makes serials leap, as fork_command() does.
