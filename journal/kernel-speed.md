@@ -67,7 +67,8 @@ All of this ran on Linux 7.3. On the first other machine, with 6.18, the verifie
 | A bad read of the stack, on 6.1 | A write at a variable index | Choose between two whole values |
 | 544 bytes of stack, on 6.1 | It rounds each frame up to 32 | Fewer values are kept across calls. The deepest chain now has exactly the 512 allowed |
 
-The first and the last hang on how the compiler lays the stack out, and no test loads the program on those kernels. So any edit may bring them back.
+The first and the last hang on how the compiler lays the stack out, so any edit may bring them back. The test `bpf_limits` adds up the stack as 6.1 does, from the object file.
+Only a real verifier shows the others. `scripts/load-on-kernel` boots one, and is not in the suite, as it needs a kernel's image.
 
 ## What failed, or was not worth it
 

@@ -42,3 +42,9 @@ add_custom_command(OUTPUT ${bpf_object} DEPENDS ${bpf_folder}/program.cc DEPFILE
           -MD -MF ${bpf_object}.d -c ${bpf_folder}/program.cc -o ${bpf_object})
 set_source_files_properties(attach/program.cpp PROPERTIES
   OBJECT_DEPENDS ${bpf_object} COMPILE_DEFINITIONS TIDEGATE_BPF_OBJECT="${bpf_object}")
+
+if(BUILD_TESTING)
+  add_test(NAME bpf_limits COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_bpf_limits.py ${bpf_object})
+  add_executable(load_programs ${PROJECT_SOURCE_DIR}/tests/network/load_programs.cpp)
+  target_link_libraries(load_programs PRIVATE tidegate_daemon)
+endif()
