@@ -55,4 +55,8 @@ Behind a firewall that passed only the tunnel's port, one of two servers never l
 The answer must come from the next hop's own address, since a firewall that rejects also says "port unreachable". The first version sent those probes only while traffic was being forwarded.
 A server that refused all its traffic as too big then never probed the link, and took 10 s longer than its peer to see it mended.
 
+That firewall's test then failed in two runs of the whole suite, and never alone. I suspected Linux's limits on ICMP, or a starved server. The cause was two constants: a link that traffic finds is believed for 2 s, and the probes changed port only after 3 s.
+The test swaps one firewall for another, and on a busy machine a probe could get its answer in between, which began those 3 s again. A test that waits for an answer and then raises the firewall failed at its first run.
+Now such a link sends probes to the tunnel's port at once. A longer belief would also have done, but would slow every repair.
+
 Where probes are blocked on both ports, a server learns only from those ICMP errors about its traffic that reach it. Routers that ration their ICMP errors were not tried, as Linux does not ration these.

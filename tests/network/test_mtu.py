@@ -264,6 +264,18 @@ class OverIpv4(unittest.TestCase):
         ip(None, f"route replace {self.ANYCAST} {hops[0]}")
         self.addCleanup(ip, None, f"route replace {self.ANYCAST} {' '.join(hops)}")
 
+    def test_a_link_that_traffic_found_behind_a_new_firewall_is_kept(self):
+        self.send_all_through_s0()
+        answered = self.probes_answered()
+        eventually(lambda: self.probes_answered() > answered)
+        with self.firewall(None, "forward", "udp dport != 4789 drop"):
+            set_mtu("customer", 1368)
+            self.check_that_all_full_packets_are_refused()
+
+    @staticmethod
+    def probes_answered():
+        return counter("s0", "IcmpInDestUnreachs") + counter("s0", "Icmp6InDestUnreachs")
+
     def test_a_link_that_only_traffic_found_is_probed_until_it_is_mended(self):
         self.send_all_through_s0()
         with self.probes_lost():

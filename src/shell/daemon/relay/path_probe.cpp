@@ -89,8 +89,11 @@ void PathProbe::read_all_answers(Instant now) {
 void PathProbe::send_probes(Instant now) {
   std::size_t size = hop_.route_mtu().value_or(NextHop::kNoMtu);
   if (size >= UINT16_MAX) return;  // There is no route, or the next hop is on this machine.
+  bool has_missed_link = false;
   for (const auto& [mtu, link] : std::views::reverse(links_)) {
-    if (mtu >= size || now >= link.believed_until || !link.socket) continue;
+    if (mtu >= size || now >= link.believed_until) continue;
+    has_missed_link = !link.socket;
+    if (has_missed_link) continue;
     send_probe(*link.socket, size);
     size = mtu;
   }
@@ -98,7 +101,9 @@ void PathProbe::send_probes(Instant now) {
   if (!source) return;
   send_scout(*source, kProbePort, size);
   unanswered_since_ = std::min(unanswered_since_, now);
-  if (is_busy() && now - unanswered_since_ > kBlockedAfter) send_scout(*source, hop_.address().port(), size);
+  // A link that only traffic has found would be forgotten before the next hop's silence shows a firewall.
+  if (has_missed_link || (is_busy() && now - unanswered_since_ > kBlockedAfter))
+    send_scout(*source, hop_.address().port(), size);
 }
 
 void PathProbe::send_scout(const Endpoint& source, std::uint16_t port, std::size_t ip_bytes) {

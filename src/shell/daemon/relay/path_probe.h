@@ -18,7 +18,8 @@ namespace tidegate {
 // answers, and is forgotten soon after it stops.
 //
 // Probes go to a port where nothing listens, so no tunnel sees them, and the next hop answers those that
-// arrive. If it does not, a firewall may be in their way, and they go to the tunnel's own port too.
+// arrive. If it does not, or if traffic finds a link that they have not, a firewall may be in their way. They
+// then go to the tunnel's own port too.
 class PathProbe {
  public:
   explicit PathProbe(const NextHop& hop) : hop_(hop) {}
