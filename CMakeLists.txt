@@ -27,6 +27,7 @@ add_subdirectory(bench EXCLUDE_FROM_ALL)
 include(cmake/install.cmake)
 if(BUILD_TESTING)
   add_subdirectory(tests/fuzz)
+  add_subdirectory(tests/upgrade)
   add_test(NAME promises COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/promises/test_doctored.py)
 
   # Runs tests/network/test_SCRIPT.py on the program and on the libraries that follow. It times the packets of
@@ -45,7 +46,9 @@ if(BUILD_TESTING)
   tidegate_network_test(attach_faults slewed_clock)
   tidegate_network_test(attach_kernel no_tcx)
   tidegate_network_test(attach_leaks stopped_clock no_tcx)
+  tidegate_network_test(attach_operations tidegate-next)
   tidegate_network_test(attach_setup no_tcx)
+  tidegate_network_test(bird)
 
   find_package(PkgConfig REQUIRED)
   pkg_check_modules(Dpdk QUIET libdpdk)

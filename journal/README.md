@@ -42,9 +42,12 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [slow-disks](slow-disks.md): How a restarted replica takes part in leases when disks are slow.
 - [pauses](pauses.md): An admitted packet has a deadline, in case the process is paused before it is sent.
 - [stopped-clocks](stopped-clocks.md): Reminders tell a paused virtual machine that its clock has stood still.
+- [outage-policy](outage-policy.md): When a server goes by the region's standing policy, when it is ready, and why those seconds are gaps.
+- [planned-stop](planned-stop.md): A server fails readiness before it stops forwarding, and how BIRD follows that.
 
 ## Configuration and storage
 
+- [levels](levels.md): Rolling upgrades: how nodes learn the level, and how a replica finds fields that it does not know.
 - [consensus](consensus.md): The replicated log is libraft, driven without IO.
 - [old-disks](old-disks.md): Servers act as witnesses, so that a replica's old disk loses no change.
 - [storage-rules](storage-rules.md): The detailed rules of witnesses, elections and files.

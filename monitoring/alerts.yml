@@ -35,6 +35,14 @@ groups:
           summary: "{{ $value }} server(s) are under the override {{ $labels.mode }}, so caps may leak."
           runbook: docs/monitoring.md#tidegateoverrideon
 
+      - alert: TidegateOutagePolicyInUse
+        expr: count by (region, policy) (tidegate_server_outage_policy_in_use == 1)
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} server(s) forward by the outage policy {{ $labels.policy }}, so caps may leak."
+          runbook: docs/monitoring.md#tidegateoutagepolicyinuse
+
       - alert: TidegateDropsBelowCap
         expr: |
           sum by (region) (rate(tidegate_server_dropped_bytes_total{cause!="over_cap"}[1m]))

@@ -40,7 +40,7 @@ static void control(tidegate_server* server, struct worker* reporter) {
   int64_t next_stats = tidegate_now_ns();
   while (!tidegate_has_left(server)) {
     tidegate_wait(server);
-    if (atomic_exchange(&stopping, false)) tidegate_leave(server);
+    if (atomic_exchange(&stopping, false)) tidegate_withdraw(server);
     tidegate_serve(server);
     if (tidegate_now_ns() < next_stats) continue;
     next_stats = tidegate_now_ns() + kStatsIntervalNs;

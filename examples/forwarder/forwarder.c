@@ -57,7 +57,7 @@ static void forward_until_stopped(tidegate_server* server) {
   struct pollfd inputs[] = {{.fd = data_socket, .events = POLLIN},
                             {.fd = tidegate_fd(server), .events = POLLIN}};
   while (!tidegate_has_left(server)) {
-    if (stopping) tidegate_leave(server);
+    if (stopping) tidegate_withdraw(server);
     tidegate_buffer buffer;
     const size_t count = receive_packet(&buffer);
     const int64_t timeout = tidegate_run(server, &buffer, count, &plane);

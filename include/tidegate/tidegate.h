@@ -117,7 +117,14 @@ bool tidegate_ready(const tidegate_server* server);
  * sentence is also in its log and in the answer of /readyz. Any thread may ask. */
 const char* tidegate_missed_duty(const tidegate_server* server);
 
-/* Begins a planned stop. Keep the cycle running until tidegate_has_left(). */
+/* Whether the region has been upgraded to a level that this library does not know. The server is then never
+ * ready again, and says why in its log and in the answer of /readyz. */
+bool tidegate_is_too_old(const tidegate_server* server);
+
+/* Each begins a planned stop. tidegate_leave() stops forwarding at once. tidegate_withdraw() first fails
+ * readiness, and leaves once no packet has come for 1 s, or after 5 s. Either may be repeated, and
+ * tidegate_leave() cuts the other short. Keep the cycle running until tidegate_has_left(). */
+void tidegate_withdraw(tidegate_server* server);
 void tidegate_leave(tidegate_server* server);
 bool tidegate_has_left(const tidegate_server* server);
 
@@ -125,9 +132,9 @@ bool tidegate_has_left(const tidegate_server* server);
  *
  * A server that is opened with workers has one control thread, which you start and place. It loops over
  * tidegate_wait() and tidegate_serve(), and alone calls tidegate_fd(), tidegate_timeout_ns(),
- * tidegate_ready(), tidegate_leave() and tidegate_has_left(). Nobody calls tidegate_admit(),
- * tidegate_release() or tidegate_sent(). Each packet core has a worker, and repeats tidegate_worker_run(), or
- * these steps:
+ * tidegate_ready(), tidegate_is_too_old(), tidegate_withdraw(), tidegate_leave() and tidegate_has_left().
+ * Nobody calls tidegate_admit(), tidegate_release() or tidegate_sent(). Each packet core has a worker, and
+ * repeats tidegate_worker_run(), or these steps:
  *
  *   now = tidegate_now_ns()
  *   tidegate_worker_release(), tidegate_worker_admit()

@@ -55,6 +55,17 @@ tests:
         exp_samples: [{labels: '{alertname="TidegateOverrideOn",mode="forward-all"}', value: 1}]
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 60s, exp_samples: []}
 
+  - name: the outage policy raises an alert while a server uses it
+    interval: 5s
+    input_series:
+      - {series: 'tidegate_server_outage_policy_in_use{instance="s0",policy="even-shares"}', values: 1x5 0x10}
+      - {series: 'tidegate_server_outage_policy_in_use{instance="s0",policy="pass-uncapped"}', values: 0x15}
+    promql_expr_test:
+      - expr: count by (alertname, policy) (ALERTS{alertstate="firing"})
+        eval_time: 10s
+        exp_samples: [{labels: '{alertname="TidegateOutagePolicyInUse",policy="even-shares"}', value: 1}]
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 60s, exp_samples: []}
+
   - name: a problem of status raises an alert if it lasts, on whichever replica shows it
     interval: 5s
     input_series:

@@ -56,8 +56,7 @@ def play(options: argparse.Namespace, region: dict, sink: socket.socket, fault_c
         raise OSError(f'the region did not answer: {status} {fleet}')
     record = records.Record(len(servers), len(region['allocators']), fleet['tolerated_dead'], 0, 0,
                             one_host=bool(fault_command), held_back=workload.HELD_BACK)
-    basic = bool(options.upgrade_from)
-    admin.create_groups(first, record, basic)
+    admin.create_groups(first, record)
     record.start = time.time() + 2
     record.end = record.start + options.seconds
     record.flows = workload.flows(len(servers), record.start, options.seconds, rng)
@@ -78,7 +77,7 @@ def play(options: argparse.Namespace, region: dict, sink: socket.socket, fault_c
                for i in range(6)]
     moments = [record.start + at for at in moments]
     threads.append(threading.Thread(target=admin.change_groups, daemon=True,
-                                    args=(client('changes'), record, moments, basic)))
+                                    args=(client('changes'), record, moments)))
     for thread in threads:
         thread.start()
     injector = faults.Injector(fault_command, partial(install, options), clocks, client, record, fleet)
@@ -129,7 +128,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument('--whole', action='store_true', help='each part and a random run, side by side')
     parser.add_argument('--servers', type=int, default=8, choices=range(3, 129), metavar='3..128')
     parser.add_argument('--program', default=str(Path(__file__).resolve().parents[2] / 'build/bin/tidegate'))
-    parser.add_argument('--upgrade-from', metavar='PROGRAM', help='roll from one of another control format')
+    parser.add_argument('--upgrade-from', metavar='PROGRAM', help='roll from that release, back, and again')
     parser.add_argument('--region', type=Path, help='the cluster.json of a test region that already runs')
     parser.add_argument('--sink', type=address, help="with --region: HOST:PORT, the servers' next hop")
     parser.add_argument('--again', action='store_true', help='check the record in the folder; run nothing')

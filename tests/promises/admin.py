@@ -11,7 +11,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from record import NEVER, UNLIMITED, Call, Change, Record, rate
-from workload import CEILINGS, EGRESS_CAPS, GROUPS, LARGE_MEMBER, MBPS, ROAMER, WIDE
+from workload import CEILINGS, EGRESS_CAPS, GROUPS, LARGE_MEMBER, MBPS, ROAMER
 
 PATIENCE = 15
 
@@ -97,33 +97,29 @@ def set_ceiling(client: Client, record: Record, member: str, cap: int) -> None:
                   '/v1/groups/roofed')
 
 
-def create_groups(client: Client, record: Record, basic: bool) -> None:
-    """A `basic` run has neither ceilings nor unlimited caps."""
+def create_groups(client: Client, record: Record) -> None:
     # An earlier run may have left the roaming address in another group, which must let go of it first.
     for name, (cap, mode, members) in sorted(GROUPS.items(), key=lambda item: ROAMER in item[1][2]):
-        cap = min(cap, WIDE) if basic else cap
         change = Change(time.time(), NEVER, name, cap, mode, egress_cap=EGRESS_CAPS.get(name, 0))
         client.change('PUT', record, change, settings(cap, mode, change.egress_cap) | {'members': members})
         record.changes += [Change(0, 0, name, address=member) for member in members]
-    for member, cap in {} if basic else CEILINGS.items():
+    for member, cap in CEILINGS.items():
         set_ceiling(client, record, member, cap)
         record.changes.append(Change(0, 0, f'roofed/{member}', address=member))
     if any(change.acked == NEVER for change in record.changes):
         raise OSError(f'the groups could not be created: {record.errors}')
 
 
-def change_groups(client: Client, record: Record, moments: list[float], basic: bool) -> None:
+def change_groups(client: Client, record: Record, moments: list[float]) -> None:
     """At each moment, changes one group's cap and one ceiling, and moves one address."""
     caps = itertools.cycle([(10 * MBPS, 'strict'), (30 * MBPS, 'strict'), (12 * MBPS, 'strict'),
-                            (25 * MBPS, 'loose'), (20 * MBPS, 'strict'),
-                            (WIDE if basic else UNLIMITED, 'strict')])
+                            (25 * MBPS, 'loose'), (20 * MBPS, 'strict'), (UNLIMITED, 'strict')])
     ceilings = itertools.cycle([14 * MBPS, 10 * MBPS])
     homes = itertools.cycle(['wide', 'narrow'])
     for at, (cap, mode), ceiling, home in zip(moments, caps, ceilings, homes):
         time.sleep(max(0, at - time.time()))
         client.change('PATCH', record, Change(time.time(), NEVER, 'cut', cap, mode), settings(cap, mode))
-        if not basic:
-            set_ceiling(client, record, next(iter(CEILINGS)), ceiling)
+        set_ceiling(client, record, next(iter(CEILINGS)), ceiling)
         client.change('PATCH', record, Change(time.time(), NEVER, home, address=ROAMER),
                       {'move_members': [ROAMER]})
 

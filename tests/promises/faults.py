@@ -87,7 +87,7 @@ def scripts(servers: int) -> dict[str, list[Episode]]:
 
 def rolling(servers: int) -> list[Episode]:
     """An upgrade, allocators first, with faults while the versions are mixed. Then the way back, and
-    the upgrade that the manual gives: every node at once.
+    the upgrade once more, servers first, to its end.
     """
     def restarts(nodes: Iterable[str]) -> list[Episode]:
         return [[('stop', node), ('start', node)] for node in nodes]
@@ -105,7 +105,7 @@ def rolling(servers: int) -> list[Episode]:
         [('partition', f's0 {names[-1]}'), HOLD, *HEAL],
         *restarts(batches[half:]),
         [HOLD, ('install', 'old')], *restarts(batches), *restarts(allocators),
-        [('install', 'new'), ('stop', 'allocators servers'), *START, HOLD],
+        [('install', 'new')], *restarts(batches), *restarts(allocators), [('finish',), HOLD],
     ]
 
 
@@ -200,7 +200,12 @@ class Injector:
     def apply(self, action: str, target: str = '', value: str = '') -> None:
         if action == 'install':
             self.install(target)
-            self.record.faults.append(Fault(time.time(), time.time(), action, value=target))
+            return
+        if action == 'finish':  # It is no fault, and excuses nothing.
+            self.client.give_up = time.time() + PATIENCE
+            status, answer, _ = self.client.call('POST', '/v1/upgrade/finish')
+            if status != 200:
+                self.record.errors.append(f'the upgrade did not finish: {status} {answer}')
             return
         if action == 'write':
             self.writer.submit(write_large, self.patient_client, self.record, target)

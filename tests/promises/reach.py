@@ -25,7 +25,7 @@ class World:
     veterans: set[str] = field(default_factory=set)
     # The replica that led as the majority was lost, while it runs.
     survivor: str = ''
-    # Replicas on an old or empty disk, or rolled back, that have not yet had all the others to catch up from.
+    # Replicas on an old or empty disk that have not yet had all the others to catch up from.
     stale: set[str] = field(default_factory=set)
     # Servers that were told to leave the roster, and those that were added and have not yet forwarded.
     drained: set[str] = field(default_factory=set)
@@ -34,9 +34,6 @@ class World:
     slow_disks: set[str] = field(default_factory=set)
     lost: set[tuple[str, str]] = field(default_factory=set)
     slow: list[tuple[str, float, float]] = field(default_factory=list)
-    # In an upgrade: whether nodes now start from the new program, and those that did. The others refuse them.
-    new_installed: bool = False
-    upgraded: set[str] = field(default_factory=set)
 
     def apply(self, fault: Fault) -> None:
         action, nodes = fault.action, set(fault.nodes)
@@ -47,10 +44,6 @@ class World:
         if action in ('kill', 'stop'):
             self.down |= nodes
         if action in ('start', 'wipe', 'rewind'):
-            started = nodes & self.down if action == 'start' else nodes
-            if not self.new_installed:
-                self.stale |= {node for node in started & self.upgraded if node[0] == 'a'}
-            self.upgraded = self.upgraded | started if self.new_installed else self.upgraded - started
             self.down -= nodes
             self.starting |= {node for node in nodes if node[0] == 's'}
             self.unleased |= {node for node in nodes if node[0] == 's'}
@@ -59,8 +52,6 @@ class World:
             self.recorded -= nodes
         if action in ('kill', 'wipe', 'rewind', 'resume'):
             self.paused -= nodes
-        if action == 'install':
-            self.new_installed = fault.value == 'new'
         if action == 'ready':
             self.starting -= nodes
         if action in ('drain', 'remove'):
@@ -101,17 +92,15 @@ class World:
                 and all(self.prompt(peer, self.survivor) for peer in peers))
 
     def replicas_whole(self) -> bool:
-        going_back = self.upgraded and not self.new_installed
         troubled = self.down | self.paused | self.slow_disks | {node for node, _, _ in self.slow}
-        return not (going_back or any(node[0] == 'a' for node in troubled)
+        return not (any(node[0] == 'a' for node in troubled)
                     or any(one[0] == other[0] == 'a' for one, other in self.lost))
 
     def runs(self, node: str) -> bool:
         return node not in self.down and node not in self.paused
 
     def hears(self, listener: str, speaker: str) -> bool:
-        return (self.runs(listener) and self.runs(speaker) and (speaker, listener) not in self.lost
-                and (listener in self.upgraded) == (speaker in self.upgraded))
+        return self.runs(listener) and self.runs(speaker) and (speaker, listener) not in self.lost
 
     def linked(self, one: str, other: str) -> bool:
         return self.hears(one, other) and self.hears(other, one)

@@ -119,6 +119,8 @@ void FaultRun::cut(bool both_ways) {
 
 absl::Status FaultRun::stop() {
   signal_targets(ProcessState::kDown, SIGTERM);
+  // No router takes a local server's traffic away, so a second signal ends its wait for that.
+  signal_targets(ProcessState::kDown, SIGINT);
   signal_targets(ProcessState::kDown, SIGCONT);
   return wait_until_gone(targets());
 }

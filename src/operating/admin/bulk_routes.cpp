@@ -31,6 +31,8 @@ struct Load {
   ImportMode mode = ImportMode::kMerge;
   bool allow_mass_delete = false;
   std::optional<ConfigVersion> backup_version;
+  Level level = kFirstLevel;  // A backup's, as is the next.
+  std::optional<OutagePolicy> outage_policy;
 };
 
 absl::StatusOr<Load> read_csv(const Request& request) {
@@ -60,7 +62,9 @@ absl::StatusOr<Load> read_backup(const Request& request) {
   return Load{.rows = rows_of(view->groups),
               .mode = ImportMode::kReplace,
               .allow_mass_delete = true,
-              .backup_version = view->version};
+              .backup_version = view->version,
+              .level = view->region.level,
+              .outage_policy = view->region.outage_policy};
 }
 
 void add_faults(Load& load, const ImportPreview& preview) {
@@ -136,6 +140,17 @@ http::Response response_to(const wire::CommandResult& result) {
   return json_response(answer);
 }
 
+// It follows a restore's groups, under a key of its own, so that a repeat of the call completes it.
+absl::Status restore_policy(OutagePolicy policy, const NodeLink& link, const Request& request) {
+  TIDEGATE_ASSIGN(wire::Command command, command_for(request));
+  if (!command.idempotency_key().empty()) command.mutable_idempotency_key()->append("/policy");
+  command.set_outage_policy(static_cast<std::uint32_t>(policy));
+  const auto start = [command](Instant now, AllocatorNode& node, const auto& finish) {
+    node.submit(now, command, [finish](Instant, auto result) { finish(std::move(result)); });
+  };
+  return outcome_of(link.await<wire::CommandResult>(start));
+}
+
 // Runs one import or restore at a time, which bounds the memory that they take.
 class Loader {
  public:
@@ -152,7 +167,11 @@ class Loader {
     progress_.phase = "checking";
     TIDEGATE_ASSIGN(Load load, read(request));
     progress_.groups = load.rows.size();
+    const OutagePolicy policy = load.outage_policy.value_or(OutagePolicy::kStop);
     TIDEGATE_ASSIGN(http::Response response, apply(std::move(load), link, request));
+    TIDEGATE_ASSIGN(const bool dry_run, query_flag(request, "dry_run"));
+    if (!dry_run && Json::parse(response.body).contains("outage_policy"))
+      TIDEGATE_TRY(restore_policy(policy, link, request));
     reply(std::move(response));
     return absl::OkStatus();
   }
@@ -172,6 +191,11 @@ class Loader {
       TIDEGATE_ASSIGN(const auto first, earlier_result(link, stamp.idempotency_key()));
       if (first) return response_to(*first);
     }
+    if (load.level > view.region.level) {
+      return absl::AbortedError(
+          fmt::format("backup: it is at level {}, and the region at {}; finish the upgrade first", load.level,
+                      view.region.level));
+    }
     // The group of an unreadable line would keep its present members, and feign overlaps with other lines.
     const bool readable = load.problems.empty();
     keep_identities(view, load.rows);
@@ -186,6 +210,8 @@ class Loader {
     }
 
     Json answer = describe(load, preview, dry_run);
+    if (load.outage_policy && *load.outage_policy != view.region.outage_policy)
+      answer["outage_policy"] = to_string(*load.outage_policy);
     const absl::Status allowed = check_deletions(load, preview);
     if (dry_run) {
       if (!allowed.ok()) answer["warning"] = message_of(allowed);

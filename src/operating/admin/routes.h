@@ -21,5 +21,7 @@ void add_status_routes(http::Router& router, const NodeLink& link, HostProblems 
 [[nodiscard]] GroupDefinition definition_of(const Group& group);
 
 void add_limits_routes(http::Router& router, const NodeLink& link);
+void add_upgrade_routes(http::Router& router, const NodeLink& link);
+void add_outage_policy_routes(http::Router& router, const NodeLink& link);
 
 }  // namespace tidegate::admin

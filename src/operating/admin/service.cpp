@@ -40,6 +40,8 @@ class RunningService final : public AdminService {
     add_routes(router);
     admin::add_fleet_routes(router, link_, std::move(check_removal));
     admin::add_limits_routes(router, link_);
+    admin::add_upgrade_routes(router, link_);
+    admin::add_outage_policy_routes(router, link_);
     admin::add_status_routes(router, link_, std::move(host_problems));
     options.threads = std::max(options.threads, kHttpThreads);
     options.authenticate = [this](std::string_view secret) { return tokens_.authenticate(secret); };

@@ -13,6 +13,7 @@
 #include "consensus/replica.h"
 #include "node/allocator_node.h"
 #include "node/fleet_health.h"
+#include "node/upgrade.h"
 
 namespace tidegate::admin {
 namespace {
@@ -104,6 +105,7 @@ Json describe_servers(const Overview& overview) {
                        {"idle_ms", server.idle / 1ms},
                        {"override", to_string(server.override.mode)},
                        {"override_s", server.override.left / 1s},
+                       {"policy_in_use", to_string(server.policy_in_use)},
                        {"applied_version", server.applied_version},
                        {"last_heard_ms", millis_or_null(server.last_heard)}});
     if (!entry.zone.empty()) servers.back()["zone"] = entry.zone;
@@ -209,6 +211,8 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
     name_those(servers, fmt::format("caps may leak under the override {}", to_string(mode)),
                [name = std::string(to_string(mode))](const Json& node) { return node["override"] == name; });
   }
+  name_those(servers, "forwarding by the outage policy, so caps may leak",
+             [](const Json& node) { return node["policy_in_use"] != "stop"; });
   return problems;
 }
 
@@ -226,6 +230,9 @@ Json describe(const Overview& overview) {
                  {"slice_owner", name_or_null(overview.fleet.owner)},
                  {"shards", overview.fleet.shards.count},
                  {"version", overview.fleet.version},
+                 {"level", overview.region.level},
+                 {"upgrade", Upgrade(overview.fleet, overview.region).state()},
+                 {"outage_policy", to_string(overview.region.outage_policy)},
                  {"groups", overview.groups},
                  {"members", overview.members},
                  {"even_shares", is_held_to_even_shares(overview.fleet, overview.region)},

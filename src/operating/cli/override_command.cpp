@@ -95,7 +95,7 @@ Json visit_all(const std::vector<RegionFile::Server>& servers, const std::option
 
 std::string describe(const Json& answers) {
   using commands::cell;
-  TextTable rows{{"SERVER", "OVERRIDE", "LAPSES IN", "LEASE", "READY", "VERSION"}};
+  TextTable rows{{"SERVER", "OVERRIDE", "LAPSES IN", "LEASE", "READY", "VERSION", "POLICY IN USE"}};
   std::string errors;
   for (Json answer : answers) {
     if (answer.contains("error")) {
@@ -104,7 +104,8 @@ std::string describe(const Json& answers) {
     }
     rows.push_back({cell(answer["server"]), cell(answer["mode"]),
                     answer["seconds"] == 0 ? "" : cell(answer["seconds"]) + " s", cell(answer["lease"]),
-                    answer["ready"] == true ? "yes" : "no", cell(answer["applied_version"])});
+                    answer["ready"] == true ? "yes" : "no", cell(answer["applied_version"]),
+                    answer["policy_in_use"] == "stop" ? "" : cell(answer["policy_in_use"])});
   }
   return (rows.size() > 1 ? align_columns(rows) : "") + errors;
 }

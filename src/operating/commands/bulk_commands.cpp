@@ -76,8 +76,11 @@ http::Response send_showing_progress(ApiClient& client, http::Request request) {
 }
 
 std::string counts_of(const Json& answer) {
-  return fmt::format("{} created, {} changed, {} deleted, {} unchanged", cell(answer.at("created")),
-                     cell(answer.at("changed")), cell(answer.at("deleted")), cell(answer.at("unchanged")));
+  return fmt::format("{} created, {} changed, {} deleted, {} unchanged{}", cell(answer.at("created")),
+                     cell(answer.at("changed")), cell(answer.at("deleted")), cell(answer.at("unchanged")),
+                     answer.contains("outage_policy")
+                         ? "; the outage policy goes back to " + printable(cell(answer["outage_policy"]))
+                         : "");
 }
 
 void print_differences(const Json& answer, bool all) {

@@ -10,6 +10,8 @@ void add_bulk_commands(CLI::App& app);      // import, export, backup, restore
 void add_fleet_commands(CLI::App& app);     // fleet
 void add_limits_commands(CLI::App& fleet);  // fleet limits, fleet zone
 void add_token_commands(CLI::App& app);     // token
+void add_upgrade_commands(CLI::App& app);
+void add_outage_policy_command(CLI::App& app);
 void add_explain_command(CLI::App& app);
 void add_usage_command(CLI::App& app);
 void add_foreign_usage_commands(CLI::App& app);

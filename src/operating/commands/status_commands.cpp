@@ -115,6 +115,14 @@ void print_status(const Json& status, bool all) {
                     printable(cell(status.at("replica"))), counted(status.at("groups"), "group"),
                     counted(status.at("members"), "member"), cell(status.at("version"))));
   for (const Json& problem : status.at("problems")) print(fmt::format("  {}\n", printable(cell(problem))));
+  if (status.value("upgrade", "finished") != "finished") {
+    print(fmt::format("An upgrade from level {} is {}: see `tidegate upgrade status`.\n",
+                      cell(status.at("level")),
+                      status["upgrade"] == "ready" ? "ready to finish" : "under way"));
+  }
+  if (const std::string policy = status.value("outage_policy", "stop"); policy != "stop")
+    print(fmt::format("The outage policy is {}: `tidegate outage-policy` says what that waives.\n",
+                      printable(policy)));
   const auto on_trial = [](const Json& server) { return server.value("override", "") == "trial"; };
   if (std::ranges::any_of(status.at("servers"), on_trial))
     print("On trial: a server without a lease forwards everything.\n");

@@ -42,6 +42,7 @@ void Applier::tick(Instant now) {
 Instant Applier::next_deadline() const { return to_restore_ || can_apply() ? kLongAgo : snapshot_due_at(); }
 
 bool Applier::can_apply() const {
+  if (!failure_.ok()) return false;
   if (!machine_.settled()) return true;
   return open_ ? !open_->preparing : applied_ >= log_.snapshot().index && applied_ < log_.stable();
 }
@@ -86,7 +87,12 @@ std::size_t Applier::apply_next_command() {
     return 0;
   }
   const StateMachine::Application application = *std::exchange(open_->application, std::nullopt);
-  calls_.on_applied(applied_ + 1, item, application.finish());
+  std::string result = application.finish();
+  if (const absl::Status unknown = machine_.failure(); !unknown.ok()) {
+    failure_ = in_context(absl::StrCat("cannot apply entry ", applied_ + 1, " of the log"), unknown);
+    return 0;
+  }
+  calls_.on_applied(applied_ + 1, item, std::move(result));
   ++open_->next;
   return item.command().size() + application.cost;
 }
@@ -178,7 +184,8 @@ void Applier::decode(Blob snapshot, bool from_disk) {
       return;
     }
     if (!status.ok()) {
-      (from_disk ? failure_ : save_status_) =
+      // Another replica may send a sound one, but none that this program is too old for.
+      (from_disk || absl::IsFailedPrecondition(status) ? failure_ : save_status_) =
           absl::DataLossError(absl::StrCat("cannot load a snapshot: ", status.message()));
     }
     disk_.dispose(std::make_shared<Decoding>(std::move(*decoding)));

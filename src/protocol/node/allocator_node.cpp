@@ -18,6 +18,8 @@
 #include "node/slice_loads.h"
 #include "node/write_gate.h"
 #include "session/service.h"
+#include "wire/levels.h"
+#include "wire/schema.h"
 
 namespace tidegate {
 namespace {
@@ -233,6 +235,7 @@ class AllocatorNode::Parts {
   SliceLoads slice_loads;
   AllocatorFilter filter;
   LossGuard loss_guard;
+  absl::Status too_old;  // For the level that another node has shown.
 
   // After a start on a trusted disk, servers may be ahead of the log, and must be made to load it afresh.
   std::int64_t started_unix_ms;
@@ -278,11 +281,14 @@ AllocatorNode::AllocatorNode(Instant now, const consensus::ReplicaOptions& optio
 AllocatorNode::~AllocatorNode() = default;
 
 bool AllocatorNode::admits(Instant now, NodeId from, const wire::Envelope& message) {
-  return parts_->filter.admits(now, parts_->standing(), from, message);
+  if (!parts_->filter.admits(now, parts_->standing(), from, message)) return false;
+  parts_->too_old.Update(check_level_known("the region", message.level()));
+  return parts_->too_old.ok();
 }
 
 void AllocatorNode::stamp(wire::Envelope& message) const {
   parts_->filter.stamp(parts_->standing(), message);
+  message.set_level(level_to_wire(region().level));
 }
 
 std::vector<std::string> AllocatorNode::problems(Instant now) const {
@@ -292,6 +298,7 @@ std::vector<std::string> AllocatorNode::problems(Instant now) const {
 }
 
 const absl::Status& AllocatorNode::failure() const {
+  if (!parts_->too_old.ok()) return parts_->too_old;
   return parts_->filter.failure().ok() ? parts_->replica.failure() : parts_->filter.failure();
 }
 
@@ -361,6 +368,7 @@ Instant AllocatorNode::next_deadline() const {
 void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
   parts_->follow_consensus(now);
   if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) return done(now, loss);
+  fit_to_level(region().level, command);
   // A change that came first would be numbered as one that was given up.
   if (parts_->must_fork) parts_->fork(now);
   // A replica that has not seen the last change of the list cannot tell how long ago that was.
@@ -368,7 +376,8 @@ void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
     done(now, absl::UnavailableError("this allocator has not yet seen the last change of the fleet"));
   } else if (command.has_replicas() && now < parts_->replicas_settle) {
     parts_->held_changes.emplace_back(command, std::move(done));
-  } else if (command.has_server() || command.has_replicas() || command.has_limits() || command.has_zone()) {
+  } else if (command.has_server() || command.has_replicas() || command.has_limits() || command.has_zone() ||
+             command.has_raise_level() || command.has_outage_policy()) {
     // These never wait for the servers, so that an operator can drain one that holds up the rest.
     parts_->submit(now, command, std::move(done));
   } else {
@@ -442,7 +451,9 @@ FleetStatus AllocatorNode::status(Instant now) const {
                              .prepared_version = record.prepared_version,
                              .override = fresh ? record.override : Override{},
                              .idle = record.idle,
-                             .disk_fails = fresh && record.disk_fails});
+                             .disk_fails = fresh && record.disk_fails,
+                             .policy_in_use = fresh ? record.policy_in_use : OutagePolicy::kStop,
+                             .newest_level = fresh ? std::optional(record.newest_level) : std::nullopt});
   }
   for (const NodeId replica : parts.lease.replicas()) {
     const PeerRecord peer =
@@ -450,6 +461,8 @@ FleetStatus AllocatorNode::status(Instant now) const {
     fleet.replicas.push_back({replica, age(now, peer.heard), peer.is_serving(now), peer.version,
                               parts.lease.reach().missed_by(now, replica),
                               peer.trusts_disk && peer.is_serving(now), owners.owned_by(replica)});
+    if (now < peer.heard + kSilentAfter)
+      fleet.replicas.back().newest_level = replica == parts.id ? newest_level() : peer.newest_level;
     parts.slice_loads.describe(fleet.replicas.back());
   }
   fleet.shards = parts.slices.shards();

@@ -11,6 +11,7 @@
 #include "node/withheld_raises.h"
 #include "node/worker_coordinator.h"
 #include "session/agent.h"
+#include "wire/schema.h"
 
 namespace tidegate {
 namespace {
@@ -18,6 +19,11 @@ namespace {
 // Only the table says whether a server is cordoned or drained. One that can forward without it, as on trial,
 // waits this long for it before it calls itself ready.
 constexpr Duration kTablePatience = 3s;
+
+// A server that withdraws takes its traffic to have left after a pause this long. Routers that check it once
+// a second, and act on the third failure, have time to spare before it stops in any case.
+constexpr Duration kTrafficGoneAfter = 1s;
+constexpr Duration kLongestWithdrawal = 5s;
 
 }  // namespace
 
@@ -224,6 +230,8 @@ class ServerNode::Parts {
   bool can_store = true;
   bool cordoned = false;
   Instant cordoned_at;
+  Instant withdrawn_by = kNever;
+  absl::Status too_old;  // For the level that another node has shown.
   ServerCounters counters;
 };
 
@@ -237,11 +245,18 @@ bool ServerNode::admits(Instant now, NodeId from, const wire::Envelope& message)
     if (parts_->filter.is_table_lost()) parts_->start_over(now);
     return false;
   }
+  parts_->too_old.Update(check_level_known("the region", message.level()));
+  if (!parts_->too_old.ok()) return false;
   parts_->witness.set_region(parts_->filter.region());
   return true;
 }
 
-void ServerNode::stamp(wire::Envelope& message) const { parts_->filter.stamp(message); }
+void ServerNode::stamp(wire::Envelope& message) const {
+  parts_->filter.stamp(message);
+  if (parts_->feed.loaded()) message.set_level(level_to_wire(region().level));
+}
+
+const absl::Status& ServerNode::failure() const { return parts_->too_old; }
 
 consensus::RegionId ServerNode::expected_region() const { return parts_->filter.region(); }
 
@@ -334,13 +349,20 @@ void ServerNode::sent(Instant now) { parts_->coordinator.sent_here(now); }
 
 bool ServerNode::ready(Instant now) const {
   const Parts& parts = *parts_;
-  if (parts.cordoned || !parts.can_send) return false;
+  if (parts.cordoned || !parts.can_send || parts.withdrawn_by != kNever || !parts.too_old.ok()) return false;
   // Its packets are only waiting, and a time daemon may have stepped every other server's clock too.
   if (parts.in_doubt && !parts.leaving) return parts.ready_before_doubt;
   if (!parts.forwards(now) || (parts.applied_version == 0 && now < parts.started + kTablePatience))
     return false;
-  return terms().is_open(now) || parts.lease.is_last_resort(now) ||
-         (parts.lease.is_active() && parts.slices.ready(now));
+  if (terms().is_open(now) || parts.lease.is_last_resort(now)) return true;
+  // With a policy, an outage of the whole region must withdraw no route, even for a moment. But routers
+  // should prefer a server that keeps every promise.
+  const bool has_policy =
+      region().outage_policy != OutagePolicy::kStop && parts.lease.override(now).mode == OverrideMode::kNone;
+  if (has_policy && (parts.lease.policy().in_use(now) != OutagePolicy::kStop ||
+                     parts.lease_state(now) == LeaseState::kAlone))
+    return now < terms().uncapped_until && !parts.lease.has_connected_peer(now);
+  return parts.lease.is_active() && parts.slices.ready(now);
 }
 
 void ServerNode::note_message_arriving(Instant at) { parts_->feed.note_answer_arriving(at); }
@@ -369,6 +391,17 @@ bool ServerNode::judge_clock(Instant now, bool wall_clock_jumped) {
 }
 
 bool ServerNode::doubts_clock() const { return parts_->in_doubt; }
+
+void ServerNode::withdraw(Instant now) {
+  parts_->withdrawn_by = std::min(parts_->withdrawn_by, now + kLongestWithdrawal);
+}
+
+Instant ServerNode::withdrawn_at(Instant now) const {
+  const Parts& parts = *parts_;
+  if (parts.withdrawn_by == kNever) return kNever;
+  if (!parts.forwards(now)) return now;
+  return std::min(parts.withdrawn_by, parts.coordinator.last_packet() + kTrafficGoneAfter);
+}
 
 void ServerNode::leave(Instant now) {
   if (std::exchange(parts_->leaving, true)) return;
@@ -412,7 +445,9 @@ ServerStatus ServerNode::status(Instant now) const {
                       .current = now < terms().uncapped_until,
                       .override = parts_->lease.override(now),
                       .applied_version = parts_->applied_version,
-                      .counters = parts_->counters};
+                      .counters = parts_->counters,
+                      .policy_in_use = parts_->lease.policy().in_use(now)};
+  status.counters.outage_policy_time = parts_->lease.policy().time_in_use(now);
   parts_->coordinator.add_counters(status.counters);
   const std::uint64_t won = parts_->lease.leases_won();
   status.counters.demand_entries = parts_->slices.stats().demand_entries;

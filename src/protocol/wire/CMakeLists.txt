@@ -10,5 +10,9 @@ foreach(proto IN LISTS protos)
 endforeach()
 add_custom_command(OUTPUT ${generated} DEPENDS ${protos}
   COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src/protocol --cpp_out=${generated_root} ${protos})
-target_sources(tidegate_wire PRIVATE ${generated})
+set(descriptors ${generated_root}/wire/descriptors)
+add_custom_command(OUTPUT ${descriptors}.inc BYPRODUCTS ${descriptors}.pb DEPENDS ${protos}
+  COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src/protocol --descriptor_set_out=${descriptors}.pb ${protos}
+  COMMAND ${CMAKE_COMMAND} -DFROM=${descriptors}.pb -DTO=${descriptors}.inc -P ${PROJECT_SOURCE_DIR}/cmake/embed.cmake)
+target_sources(tidegate_wire PRIVATE ${generated} ${descriptors}.inc)
 target_include_directories(tidegate_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${generated_root}>)

@@ -72,6 +72,7 @@ class Switch {
                          {"mode", to_string(status.override.mode)},
                          {"seconds", std::chrono::ceil<std::chrono::seconds>(status.override.left).count()},
                          {"lease", to_string(status.lease_state)},
+                         {"policy_in_use", to_string(status.policy_in_use)},
                          {"ready", status.ready},
                          {"applied_version", status.applied_version},
                          {"challenge", std::to_string(challenges_.stamp(now))}};

@@ -12,6 +12,7 @@
 
 #include <csignal>
 #include <span>
+#include <utility>
 
 #include "daemon/name_lookups.h"
 #include "net/clock.h"
@@ -78,7 +79,7 @@ Process::Process(EventLoop& loop, NodeId self, Supervisor* supervisor)
     const int number = take_signal(signals_);
     if (number == SIGHUP)
       spdlog::info("SIGHUP ignored: keys and tokens reload by themselves, other settings at a restart");
-    stop_requested_ |= number == SIGTERM || number == SIGINT;
+    if (number == SIGTERM || number == SIGINT) stop_requested_again_ = std::exchange(stop_requested_, true);
   });
 }
 

@@ -14,6 +14,7 @@
 #include "config/state/region_limits.h"
 #include "net/endpoint.h"
 #include "net/fd.h"
+#include "wire/levels.h"
 
 namespace tidegate {
 namespace {
@@ -282,6 +283,7 @@ std::vector<std::string> ignored_limits(const std::map<std::string, std::string>
 
 absl::StatusOr<Region> founding_region(const RegionFile& file) {
   Region region{{file.min_cap, file.max_servers, file.tolerated_dead}};
+  region.level = newest_level();
   TIDEGATE_TRY(add_resolved(file.servers, region.servers));
   TIDEGATE_TRY(add_resolved(file.allocators, region.replicas));
   for (const RegionFile::Server& server : file.servers) TIDEGATE_TRY(check_next_hops(server));

@@ -21,7 +21,7 @@ namespace {
 Instant end_round(Process& process, ServerHost& host, HopWatch& hops, DataPort* port) {
   host.node().set_can_send(hops.can_send(local_now()));
   host.drive();
-  if (process.stop_requested()) host.leave();
+  host.obey(process);
   if (port != nullptr) port->send_released(local_now());
   const Instant due = host.flush();
   process.publish(host.gauges());
@@ -70,7 +70,7 @@ bool resolve_next_hops(Process& process, ServerHost& host, RegionFile::Server& e
   const auto addresses = wait_for_resolver(names, [&] {
     host.node().set_can_send(false);
     host.serve(local_now() + kResolverPoll);
-    if (process.stop_requested()) host.leave();
+    host.obey(process);
     host.flush();
     process.publish(host.gauges());
     return !host.has_left();
@@ -94,7 +94,7 @@ absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervi
   Process& process = outliving.emplace(host.loop(), self, supervisor);
   if (!process.wait_for_own_names({&entry.control, &entry.health, &entry.data})) return absl::OkStatus();
   TIDEGATE_TRY(host.start(resolved, process.faults()));
-  if (!resolve_next_hops(process, host, entry)) return absl::OkStatus();
+  if (!resolve_next_hops(process, host, entry)) return host.node().failure();
   TIDEGATE_ASSIGN(const std::vector<DataSocket> sockets,
                   open_data_sockets(entry, port_use(process.faults())));
 
@@ -108,6 +108,7 @@ absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervi
     DataPort port(sockets[0], host, 0);
     run_on_one_thread(process, host, hops, port, sockets[0].inlet);
   }
+  TIDEGATE_TRY(host.node().failure());
   spdlog::info("stopped");
   return absl::OkStatus();
 }

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "daemon/disk_post.h"
+#include "daemon/process.h"
 #include "net/clock.h"
 #include "net/secrets.h"
 #include "store/handover_file.h"
@@ -109,6 +110,8 @@ absl::Status ServerHost::open_health_port(const std::string& address, const std:
     reply(alive() ? plain_answer(true, "ok") : plain_answer(false, "stuck"));
   };
   const auto readiness = [this, alive](const http::Request&, const http::Reply& reply) {
+    if (has_failed_) return reply(plain_answer(false, message_of(node_->failure())));
+    if (withdrawing_) return reply(plain_answer(false, "stopping"));
     const char* const duty = missed_duty_;
     reply(duty != nullptr ? plain_answer(false, duty)
                           : plain_answer(ready_ && alive(), to_string(lease_state_)));
@@ -141,6 +144,10 @@ void ServerHost::serve(Instant latest) {
 }
 
 Instant ServerHost::flush() {
+  if (withdrawing_) {
+    if (const Instant now = local_now(); now >= node_->withdrawn_at(now)) leave();
+  }
+  if (!node_->failure().ok() && !has_failed_.exchange(true)) spdlog::error(message_of(node_->failure()));
   const Instant next_deadline = control_->flush(*node_);
   const Instant now = local_now();
   stall_ended_ = last_stalled(now);
@@ -170,6 +177,17 @@ void ServerHost::set_missed_duty(const char* duty) {
   if (missed_duty_.exchange(duty) == duty) return;
   if (duty != nullptr) spdlog::error("{}", duty);
   node_->set_can_send(duty == nullptr);
+}
+
+void ServerHost::withdraw() {
+  if (withdrawing_.exchange(true)) return;
+  spdlog::info("stopping: no longer ready, and forwarding until the traffic has left");
+  node_->withdraw(local_now());
+}
+
+void ServerHost::obey(const Process& process) {
+  if (process.stop_requested()) withdraw();
+  if (process.stop_requested_again() || has_failed_) leave();
 }
 
 void ServerHost::leave() {

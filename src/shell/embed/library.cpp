@@ -157,6 +157,13 @@ bool tidegate_ready(const tidegate_server* server) { return server->host.node().
 
 const char* tidegate_missed_duty(const tidegate_server* server) { return server->host.missed_duty(); }
 
+bool tidegate_is_too_old(const tidegate_server* server) { return !server->host.node().failure().ok(); }
+
+void tidegate_withdraw(tidegate_server* server) {
+  server->host.withdraw();
+  server->deadline = server->host.flush();
+}
+
 void tidegate_leave(tidegate_server* server) {
   server->host.leave();
   server->deadline = server->host.flush();

@@ -239,6 +239,11 @@ http::Response render_metrics(const ServerMetrics& metrics) {
     out.add(mode == status.override.mode, {{"mode", std::string(to_string(mode))}});
   out.gauge("server_override_seconds", "How long until the override lapses.")
       .add(to_seconds(status.override.left));
+  out.gauge("server_outage_policy_in_use", "1 while the server forwards by this policy, without proof.");
+  for (const OutagePolicy policy : {OutagePolicy::kPassUncapped, OutagePolicy::kEvenShares})
+    out.add(policy == status.policy_in_use, {{"policy", std::string(to_string(policy))}});
+  out.counter("server_outage_policy_seconds_total", "For how long it has forwarded by the outage policy.")
+      .add(to_seconds(status.counters.outage_policy_time));
   out.counter("server_leases_lost_total", "Leases that ran out.").add(status.counters.leases_lost);
   out.counter("server_demand_entries_total", "Demand entries reported.").add(metrics.counters.demand_entries);
   out.counter("server_token_requests_total", "Requests for tokens.").add(metrics.counters.token_requests);

@@ -202,6 +202,8 @@ wire::RegionSpec to_spec(const Region& region) {
   if (region.next_limits) write_limits(*region.next_limits, *spec.mutable_next_limits());
   spec.set_limits_version(region.limits_version);
   spec.set_roster_version(region.roster_version);
+  spec.set_level(level_to_wire(region.level));
+  spec.set_outage_policy(static_cast<std::uint32_t>(region.outage_policy));
   for (const RosterEntry& server : region.servers) {
     wire::NodeSpec& node = add_node(server, *spec.mutable_servers());
     node.set_state(static_cast<std::uint32_t>(server.state));
@@ -223,7 +225,9 @@ Region to_region(const wire::RegionSpec& spec) {
   Region region{.limits_version = spec.limits_version(),
                 .roster_version = spec.roster_version(),
                 .replicas = to_replicas(spec.replicas()),
-                .next_replicas = to_replicas(spec.next_replicas())};
+                .next_replicas = to_replicas(spec.next_replicas()),
+                .level = level_from_wire(spec.level()),
+                .outage_policy = outage_policy_from_wire(spec.outage_policy())};
   static_cast<RegionLimits&>(region) = to_limits(spec);
   if (spec.has_next_limits()) region.next_limits = to_limits(spec.next_limits());
   note_zones(spec.replicas(), region);
@@ -363,6 +367,20 @@ std::optional<Refusal> Fleet::change(const wire::LimitsChange& change, const Cat
                                     next.next_limits ? "changing to" : "in force", to_string(limits.min_cap),
                                     limits.max_servers, tolerance_of(limits));
   return adopt(std::move(next), std::move(summary), *this, effects);
+}
+
+std::optional<Refusal> Fleet::raise_level(Level level, Effects& effects) {
+  Region next = region;
+  next.level = std::max(region.level, level);
+  return adopt(std::move(next), fmt::format("level {} -> {}", region.level, level), *this, effects);
+}
+
+std::optional<Refusal> Fleet::set_outage_policy(OutagePolicy policy, Effects& effects) {
+  Region next = region;
+  next.outage_policy = policy;
+  return adopt(std::move(next),
+               fmt::format("outage policy {} -> {}", to_string(region.outage_policy), to_string(policy)),
+               *this, effects);
 }
 
 }  // namespace tidegate

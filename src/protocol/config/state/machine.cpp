@@ -4,12 +4,13 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <climits>
 #include <utility>
 
 #include "base/status.h"
 #include "config/state/mapped_members.h"
 #include "config/state/state.h"
+#include "wire/levels.h"
+#include "wire/schema.h"
 
 namespace tidegate {
 
@@ -17,6 +18,7 @@ struct PlannedCommand {
   wire::Command command;  // Once planned, it lacks its lists of groups.
   ChangePlan plan;
   std::uint64_t fingerprint = 0;
+  absl::Status unknown;  // Not OK if its parts, once joined, are for a newer program.
 };
 
 namespace {
@@ -83,6 +85,14 @@ consensus::StateMachine::Application answer_with(wire::CommandResult result) {
   return {.finish = [result = std::move(result)] { return result.SerializeAsString(); }};
 }
 
+// The error is FailedPrecondition if the command is for a newer program.
+absl::StatusOr<wire::Command> read_known_command(std::string_view bytes) {
+  TIDEGATE_ASSIGN(wire::Command command, read_command(bytes));
+  TIDEGATE_TRY(
+      check_level_known("the region", std::max(command.raise_level(), command.create_region().level())));
+  return command;
+}
+
 void fork(ConfigState& state, Effects& effects) {
   if (effects.unix_ms == 0) {
     effects.version += kUntimedLeap;
@@ -106,6 +116,10 @@ std::optional<Refusal> dispatch(const wire::Command& command, ChangePlan plan, C
       return state.fleet.change(command.replicas(), effects);
     case wire::Command::kZone:
       return state.fleet.change(command.zone(), effects);
+    case wire::Command::kRaiseLevel:
+      return state.fleet.raise_level(command.raise_level(), effects);
+    case wire::Command::kOutagePolicy:
+      return state.fleet.set_outage_policy(outage_policy_from_wire(command.outage_policy()), effects);
     case wire::Command::kLimits:
       if (Rate{command.limits().min_cap()} > state.fleet.region.lowest_allowed_cap() &&
           state.customers.stage_progress().stage != 0)
@@ -242,10 +256,11 @@ std::string ConfigMachine::apply(std::string_view command) {
 }
 
 ConfigMachine::Application ConfigMachine::begin(std::string_view command) {
+  absl::StatusOr<wire::Command> read = read_known_command(command);
+  if (absl::IsFailedPrecondition(read.status())) failure_.Update(read.status());
+  if (!read.ok()) return answer_with(to_result({.message = message_of(read.status())}));
   const auto planned = std::make_shared<PlannedCommand>();
-  if (command.size() > INT_MAX ||
-      !planned->command.ParseFromArray(command.data(), static_cast<int>(command.size())))
-    return answer_with(to_result({.message = "the command is malformed"}));
+  planned->command = *std::move(read);
   if (is_overtaken(planned->command, *state_)) return answer_with(overtaken());
   if (planned->command.has_join()) return begin_joined(planned);
   if (planned->command.has_part()) {
@@ -275,8 +290,11 @@ ConfigMachine::Application ConfigMachine::begin_joined(const std::shared_ptr<Pla
     return answer_with(std::move(result));
   }
   const auto prepare = [planned, upload, parts = std::move(parts), state = state_] {
-    std::optional<wire::Command> whole = join_command(upload, parts);
-    if (!whole) return;  // The joiner is then refused as an unknown command.
+    const std::optional<std::string> bytes = join_command(upload, parts);
+    if (!bytes) return;  // The joiner is then refused.
+    absl::StatusOr<wire::Command> whole = read_known_command(*bytes);
+    if (absl::IsFailedPrecondition(whole.status())) planned->unknown = whole.status();
+    if (!whole.ok()) return;
     if (planned->command.has_after_heavy_version())
       whole->set_after_heavy_version(planned->command.after_heavy_version());
     whole->set_announce(planned->command.announce());
@@ -284,6 +302,8 @@ ConfigMachine::Application ConfigMachine::begin_joined(const std::shared_ptr<Pla
     plan_command(*state, *planned);
   };
   const auto finish = [this, planned, upload] {
+    failure_.Update(planned->unknown);
+    if (!planned->unknown.ok()) return std::string();
     update_.heavy = true;
     const wire::CommandResult result = enact(*planned);
     if (!result.announced()) state_->uploads.erase(upload);
@@ -305,8 +325,10 @@ bool ConfigMachine::is_heavy(const wire::Command& command) const {
 std::unique_ptr<ConfigMachine::Image> ConfigMachine::capture() { return capture_state(*state_); }
 
 absl::StatusOr<std::unique_ptr<ConfigMachine::Decoded>> ConfigMachine::decode(std::string_view bytes) const {
+  TIDEGATE_TRY(check_all_known("ConfigImage", bytes));
   auto state = decode_state(bytes);
   if (!state.ok()) return state.status();
+  TIDEGATE_TRY(check_level_known("it", (*state)->fleet.region.level));
   auto decoded = std::make_unique<DecodedState>();
   decoded->state = *std::move(state);
   return decoded;

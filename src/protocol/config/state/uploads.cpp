@@ -33,15 +33,13 @@ CutCommand cut_command(const wire::Command& command, NodeId replica) {
   return cut;
 }
 
-std::optional<wire::Command> join_command(const wire::Upload& upload,
-                                          const std::vector<consensus::Blob>& parts) {
+std::optional<std::string> join_command(const wire::Upload& upload,
+                                        const std::vector<consensus::Blob>& parts) {
   std::string bytes;
   bytes.reserve(parts.size() * kCommandPartBytes);
   for (const consensus::Blob& part : parts) bytes += *part;
-  wire::Command command;
-  if (XXH3_64bits(bytes.data(), bytes.size()) != upload.checksum() || !command.ParseFromString(bytes))
-    return std::nullopt;
-  return command;
+  if (XXH3_64bits(bytes.data(), bytes.size()) != upload.checksum()) return std::nullopt;
+  return bytes;
 }
 
 void Uploads::add(wire::CommandPart part) {

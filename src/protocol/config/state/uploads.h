@@ -30,8 +30,8 @@ struct CutCommand {
 [[nodiscard]] CutCommand cut_command(const wire::Command& command, NodeId replica);
 
 // Empty unless the parts are those that `upload` names.
-[[nodiscard]] std::optional<wire::Command> join_command(const wire::Upload& upload,
-                                                        const std::vector<consensus::Blob>& parts);
+[[nodiscard]] std::optional<std::string> join_command(const wire::Upload& upload,
+                                                      const std::vector<consensus::Blob>& parts);
 
 // The parts in the replicated state. Each replica has one upload at a time. A copy shares their bytes.
 class Uploads {

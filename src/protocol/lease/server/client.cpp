@@ -23,6 +23,7 @@ void LeaseClient::set_region(const Region& region) {
   renewer_.set_region(region);
   watch_.set_replicas(region);
   attestations_.set_region(region);
+  policy_.set(region.outage_policy);
   if (!same_roster) forget_pledges();
 }
 
@@ -82,10 +83,18 @@ void LeaseClient::settle(Instant now) {
     terms.headless_until =
         std::max(terms.headless_until, std::min(override_until_, now + lease::kLongestPledge));
   }
+  const Instant even_share_until = std::max(terms.lease_until + kGraceLength, context_.proved_headless_until);
+  policy_.update(now, {.wants_lease = is_active() && now >= terms.lease_until,
+                       .earlier_process_done =
+                           terms.lease == 0 ? pledge_gate_.seeks_from() + lease::kPledgeLength : kLongAgo,
+                       .uncapped_until = std::max(even_share_until, current_until()),
+                       .even_share_until = even_share_until});
+  context_.policy_in_use = policy_.in_use(now);
+  terms.headless_until = std::max(terms.headless_until, policy_.even_share_until());
   has_had_even_share_ |= now < terms.headless_until;
-  terms.uncapped_until =
-      is_active() ? std::max({terms.lease_until + kGraceLength, terms.headless_until, current_until()})
-                  : kLongAgo;
+  terms.uncapped_until = is_active() ? std::max({terms.lease_until + kGraceLength, terms.headless_until,
+                                                 current_until(), policy_.uncapped_until()})
+                                     : kLongAgo;
 
   // Full service begins only once the owner knows of the lease.
   if (greeted_ || now < terms.open_from) terms.open_from = std::min(terms.lease_until, terms.vouched_until);
@@ -114,6 +123,7 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
   if (message.reminder().wants_reply() || message.has_roll_call())
     watch_.answer(now, from, renewer_.majority());
   if (message.has_roll_call_reply()) watch_.on_reply(now, from, message.roll_call_reply());
+  if (message.roll_call_reply().echo() != 0) connected_peer_heard_ = now;
   if (message.has_pledge_request()) {
     now >= std::max(seeks_from(), pledge_gate_.pledges_from()) ? pledge(now, from, message.pledge_request())
                                                                : decline(now, from, message.pledge_request());
@@ -241,6 +251,8 @@ bool LeaseClient::is_last_resort(Instant now) const {
          (context_.terms.lease != 0 ||
           now - lease::kPledgeLength >= std::max(pledge_gate_.seeks_from(), pledge_gate_.pledges_from()));
 }
+
+bool LeaseClient::has_connected_peer(Instant now) const { return now < connected_peer_heard_ + kLeaseLength; }
 
 std::uint64_t LeaseClient::version_in(const wire::LeaseMessage& message) const {
   if (message.has_answer())

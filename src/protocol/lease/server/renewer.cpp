@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "lease/timing.h"
+#include "wire/levels.h"
 
 namespace tidegate::lease {
 namespace {
@@ -385,6 +386,8 @@ void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
   heartbeat.set_disk_fails(context_.disk_fails);
   heartbeat.set_override_mode(static_cast<std::uint32_t>(context_.override.mode));
   heartbeat.set_override_s(static_cast<std::uint32_t>(context_.override.left / 1s));
+  heartbeat.set_policy_in_use(static_cast<std::uint32_t>(context_.policy_in_use));
+  heartbeat.set_newest_level(level_to_wire(newest_level()));
   heartbeat.set_idle_ms(std::min<Duration>(context_.idle, 24h) / 1ms);
   heartbeat.set_vouched(now < terms.vouched_until);
   heartbeat.set_wants_attestation(context_.wants_attestation);

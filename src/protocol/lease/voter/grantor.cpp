@@ -276,6 +276,8 @@ void Grantor::note(Instant now, Instant echoed, ServerRecord& record, const wire
   record.ready = heartbeat.ready();
   record.vouched = heartbeat.vouched();
   record.outage_on_disk = heartbeat.outage_on_disk();
+  record.policy_in_use = outage_policy_from_wire(heartbeat.policy_in_use());
+  record.newest_level = level_from_wire(heartbeat.newest_level());
   const std::size_t mode = heartbeat.override_mode();
   record.override = {kOverrideModes.at(mode < kOverrideModes.size() ? mode : 0), 1s * heartbeat.override_s()};
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "lease/timing.h"
+#include "wire/levels.h"
 
 namespace tidegate {
 namespace {
@@ -118,8 +119,9 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
   if (message.has_support()) election_.on_support(now, from, message.support());
   if (message.has_presence()) {
     const wire::Presence& presence = message.presence();
-    lineup_.note(from, {now, presence.serving(), presence.version(), presence.placement(),
-                        presence.trusts_disk(), presence.takes_offers()});
+    lineup_.note(from,
+                 {now, presence.serving(), presence.version(), presence.placement(), presence.trusts_disk(),
+                  presence.takes_offers(), level_from_wire(presence.newest_level())});
     lag_.shown(now, presence.version(), version_);
     if (presence.serving()) reach_.note(now, from, presence.unreached(), roster_.servers());
     watch_.on_presence(now, presence);
@@ -268,6 +270,7 @@ void LeaseService::announce(Instant now) {
   presence.set_version(version_);
   presence.set_takes_offers(takes_offers_ && leave_by_ == kNever);
   presence.set_trusts_disk(trusts_disk_);
+  presence.set_newest_level(level_to_wire(newest_level()));
   if (slice_load_.threads() > 0) *presence.mutable_slice_load() = slice_load_;
   presence.set_placement(has_caught_up() && leave_by_ == kNever ? placement_ : 0);
   if (presence.serving()) {

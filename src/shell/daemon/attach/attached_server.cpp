@@ -79,12 +79,12 @@ absl::Status serve(const RegionFile::Server& entry, const Program& program, std:
     host.drive();
     kernel.turn(rule_out_pause);
     table.turn();
-    if (process.stop_requested()) host.leave();
+    host.obey(process);
     due = host.flush();
     process.publish(host.gauges());
   }
   program.shared->usage.layout = 0;  // It has left nothing for the next daemon to bill.
-  return absl::OkStatus();
+  return host.node().failure();
 }
 
 }  // namespace

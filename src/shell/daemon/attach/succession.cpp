@@ -105,7 +105,7 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, ServerHost& ho
   host.loop().watch(socket_, EventLoop::Lane::kUrgent, [&] { is_there = read_one(socket_, take); });
 
   bool has_asked = false;
-  while (is_there && !is_other_release && (has_asked || !process.stop_requested())) {
+  while (is_there && !is_other_release && node.failure().ok() && (has_asked || !process.stop_requested())) {
     host.loop().run_once(node.next_deadline());
     const Instant now = local_now();
     if (now >= node.next_deadline()) node.tick(now);
@@ -119,6 +119,7 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, ServerHost& ho
   host.loop().forget(socket_);
   if (is_other_release)
     return absl::FailedPreconditionError("the running server speaks another control protocol: stop it first");
+  TIDEGATE_TRY(node.failure());
   return !is_there;
 }
 
