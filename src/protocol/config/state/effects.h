@@ -18,6 +18,7 @@ struct Effects {
     std::string group;
     std::string summary;
     bool any_group = false;
+    std::string event;  // What the summary says of groups, as a serialized wire::Event.
   };
 
   ConfigVersion version = 0;
