@@ -2,6 +2,7 @@
 
 Usage: test_attach_queues.py TIDEGATE_PROGRAM [TEST]
 """
+import os
 import socket
 import struct
 import sys
@@ -9,8 +10,8 @@ import time
 import unittest
 
 from attached_router import MEMBERS, OUTSIDE, masquerade, skip_without_bpf, slow_down, speed_up
-from flows import CAP, LENGTH, STRICT, Flow, fullest_second
-from network import enter_own_namespaces, made_on, run
+from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second
+from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
 IP_MTU_DISCOVER = 10
@@ -97,6 +98,22 @@ class Queues(RouterTest):
                 time.sleep(2)
             self.assertLessEqual(fullest_second(flow), STRICT * CAP)
             self.assertGreater(fullest_second(flow), 0.8 * CAP)
+
+    def test_a_packet_that_has_waited_for_arp_is_not_overtaken(self):
+        cores = os.sched_getaffinity(0)
+        self.addCleanup(os.sched_setaffinity, 0, cores)
+        os.sched_setaffinity(0, {max(cores)})  # On two, the kernel itself lets new packets pass those.
+        self.lay()
+        run("sysctl -w net.ipv4.neigh.wan0.unres_qlen_bytes=10000000", "router")
+        run("sysctl -w net.ipv4.conf.eth0.arp_ignore=8", "internet")
+        for rate in 0.9 * CAP, 1.1 * CAP, 2 * CAP:
+            for host in "router", "internet":
+                run("ip neighbour flush 198.51.100.0/24", host)
+            with Flow(MEMBERS[0], rate) as flow:
+                eventually(lambda: flow.sent > 1000)
+                answers("internet", "198.51.100.1")  # Its own request tells the router where it is.
+                eventually(lambda: len(flow.numbers) > 300)
+            self.assertTrue(flow.numbers == sorted(flow.numbers), rate)
 
     def test_keeps_the_cap_when_fragments_have_waited_for_the_rest_of_their_datagram(self):
         self.lay()

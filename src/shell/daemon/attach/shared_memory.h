@@ -233,6 +233,7 @@ struct SharedMemory {
   // Later packets of a flow must follow those that are away, to stay in order. If all of a cap's did, a busy
   // cap would never find the moment to come back.
   std::array<std::atomic<std::uint32_t>, 65'536> flows_away;
+  std::array<Published<bool>, 65'536> flows_paying_again;  // The last of those that are away went for that.
 
   Bulletin bulletin;
   CreditDeadlines deadlines;
@@ -345,6 +346,9 @@ struct CoreMemory {
   Published<std::uint64_t> unknown_passed_bytes;
   Published<std::uint64_t> unpoliced_packets;
   std::atomic<std::uint64_t> unsent_packets;  // It rises after their bytes have been counted.
+
+  std::array<std::uint64_t, 16> frame;                      // See new_frame().
+  std::array<Published<std::uint32_t>, kExits> xdp_frames;  // Given to each of the XdpPorts, ever.
 
   std::array<Departure, kNoteSerials> last_departures;  // By the note's serial.
   CoreQueue<Arrival, 4096> arrivals;

@@ -51,15 +51,16 @@ bool is_copy_accepted(Packet& packet, CoreMemory& core) {
                      pays_surcharge(core, frame, payers.destination, part)))
     return kDrop;
 
+  const std::uint32_t length = frame.header.length;  // A copy overwrites the frame.
   const bool is_traced = exit.is_traced.get() || core.departures.get() % kTraceGap == 0;
   if (is_traced && !is_copy_accepted(packet, core)) {
     ++exit.refusals;
-    count_unsent(core, payers.source, frame.header.length);
-    count_unsent(core, payers.destination, frame.header.length);
+    count_unsent(core, payers.source, length);
+    count_unsent(core, payers.destination, length);
     return kDrop;
   }
-  bill(core, payers.source, frame.header.length);
-  bill(core, payers.destination, frame.header.length);
+  bill(core, payers.source, length);
+  bill(core, payers.destination, length);
   return is_traced ? kDrop : kGoOn;
 }
 

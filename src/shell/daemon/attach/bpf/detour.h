@@ -34,6 +34,12 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
          wrapped_at(shared().flows_away, frame.flow(direction_of(cap))).load() != 0;
 }
 
+// Whether its flow has packets at the daemon, of which the last is, or is not, paying a second time.
+[[nodiscard]] inline bool is_behind(const Frame& frame, CapId cap, bool paying_again) {
+  return must_follow(frame, cap) &&
+         wrapped_at(shared().flows_paying_again, frame.flow(direction_of(cap))).get() == paying_again;
+}
+
 // A flow that is too fast for the daemon would follow its own packets there for ever. So once its lane is
 // open, it loses what comes until those are back.
 [[nodiscard]] inline bool may_follow(CapState& state, CapId cap, bool may_draw) {
@@ -52,7 +58,8 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
 // Which cap a packet has to pay, and on which side of its device.
 struct Toll {
   Direction direction;
-  bool is_incoming;
+  bool is_incoming = false;
+  bool pays_again = false;
   CapId paid_source = 0;
 };
 
@@ -90,6 +97,7 @@ struct Toll {
                      .link_bytes = link_bytes,
                      .is_offloaded = packet.gso_size != 0,
                      .markable = frame.header.markable};
+  wrapped_at(shared().flows_paying_again, flow).update(toll.pays_again);
   shared().add_away(cap, flow, 1);
   state.unread += handover.packet.places;
   handover.state.store(Handover::kSent);

@@ -57,6 +57,12 @@ struct FrameWords {
 
 namespace {
 
+// It is kept off the stack, which is scarce. So it lasts only until this core runs a program again.
+Frame& new_frame(CoreMemory& core) {
+  static_assert(sizeof(Frame) <= sizeof core.frame);
+  return *std::construct_at(reinterpret_cast<Frame*>(&core.frame));
+}
+
 FrameWords* words_of(Frame& frame) { return reinterpret_cast<FrameWords*>(&frame); }
 
 Content read(Packet& packet, Frame& frame) {

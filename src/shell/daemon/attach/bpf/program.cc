@@ -32,7 +32,7 @@ bool pays_at_exit(const CoreMemory& core, const Frame& frame) {
 int police_incoming(Packet& packet) {
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
-  Frame frame;
+  Frame& frame = new_frame(*core);
   if (const Content content = read(packet, frame); content != Content::kIp)
     return pass_unless_malformed(*core, content);
 
@@ -71,8 +71,13 @@ bool is_second_copy(const Packet& packet, CoreMemory& core, Note note) {
   return false;
 }
 
-// Packets that have waited leave together, on top of those that pay meanwhile. So they pay again. Only one
-// that NAT has left its address can wait for the daemon.
+// Whether a packet that is to pay again can go to the daemon for that. NAT must have left it its address, and
+// no packet of its flow that has come in since may be ahead of it there.
+bool can_wait_again(const Frame& frame, CapId cap) {
+  return !is_behind(frame, cap, /*paying_again=*/false) && slot_of(frame.header.source) == group_of(cap);
+}
+
+// Packets that have waited leave together, on top of those that pay meanwhile. So they pay again.
 [[gnu::always_inline]] Payment follow_note(Packet& packet, CoreMemory& core, Frame& frame) {
   const Note note = Note::take_from(packet);
   if (stays_on_link(frame.header.destination)) return {kGoOn};
@@ -81,12 +86,12 @@ bool is_second_copy(const Packet& packet, CoreMemory& core, Note note) {
     frame.header.source = note.unpaid_source();
   } else if (is_second_copy(packet, core, note)) {
     return {kGoOn};
-  } else if (!note.is_late()) {
+  } else if (!note.is_late() && !is_behind(frame, note.cap(), /*paying_again=*/true)) {
     return {kGoOn, note.cap()};
-  } else if (slot_of(frame.header.source) != group_of(note.cap())) {
+  } else if (!can_wait_again(frame, note.cap())) {
     return {try_pay_again(core, frame, note.cap(), frame.header.length) ? kGoOn : kDrop, note.cap()};
   }
-  return police(packet, core, frame, {Direction::kEgress, /*is_incoming=*/false});
+  return police(packet, core, frame, {.direction = Direction::kEgress, .pays_again = !note.is_unpaid()});
 }
 
 // A device that faces the members has every forwarded packet pay its destination's cap.
@@ -96,7 +101,8 @@ template <bool kFacesMembers>
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
   if (kFacesMembers && core->traced_device.get() == packet.ifindex) return kGoOn;
-  Frame frame{.ip_offset = link_bytes};
+  Frame& frame = new_frame(*core);
+  frame.ip_offset = link_bytes;
   if (const Content content = read(packet, frame); content != Content::kIp) {
     if (Note::is_on(packet)) std::ignore = Note::take_from(packet);
     return pass_unless_malformed(*core, content);
@@ -117,7 +123,7 @@ template <bool kFacesMembers>
   }
   if (destination_must_pay) {
     const Payment payment =
-        police(packet, *core, frame, {Direction::kIngress, /*is_incoming=*/false, payers.source});
+        police(packet, *core, frame, {.direction = Direction::kIngress, .paid_source = payers.source});
     if (payment.action != kGoOn) return payment.action;
     payers.destination = payment.cap;
   }

@@ -96,9 +96,9 @@ int police_early(const xdp_md& context) {
   CoreMemory* const core = this_core();
   const std::uint32_t entered_at = context.ingress_ifindex;
   const XdpPort& entry = wrapped_at(shared().xdp_ports, entered_at);
-  Frame frame;
-  if (core == nullptr || entry.device.load() != entered_at || !read_usual(context, entry, frame))
-    return XDP_PASS;
+  if (core == nullptr || entry.device.load() != entered_at) return XDP_PASS;
+  Frame& frame = new_frame(*core);
+  if (!read_usual(context, entry, frame)) return XDP_PASS;
   const XdpRoute::Hop hop = next_hop(frame);
   const XdpPort& exit = wrapped_at(shared().xdp_ports, hop.device);
   const bool is_from_member = entry.faces_members.get();
@@ -119,6 +119,7 @@ int police_early(const xdp_md& context) {
     return XDP_DROP;
   }
   core->passed_packets.add(1);
+  wrapped_at(core->xdp_frames, hop.device).add(1);
   bill(*core, outcome.cap, frame.header.length);
   return send(context, frame, hop, outcome.verdict == Verdict::kMark);
 }
