@@ -54,3 +54,12 @@ With the decision inlined at each of its five uses, the verifier took 1,086,701 
 A destructor that ended the core's step crashed clang 19's BPF back end. A plain function does not.
 
 An independent tester found that a traced copy passed an attached device *below* its exit unpaid: 806% of a cap, over a macvlan. The core had noted only that it was tracing. It now notes the device.
+
+## Packets that were overtaken
+
+Under load, tests twice saw a flow out of order. I suspected veth's queue for each core, and the way back from the TAPs. But 120 flows of 3 s on three crowded cores, with and without a server, showed nothing.
+
+The code had one way: a packet that is two ticks late at its exit pays again, and went to the back of the daemon's queue for that. Holding packets up for ARP showed it at the first try.
+A packet need not have waited at all, as the kernel's ticks can jump on a busy virtual machine. A loop that read the coarse clock saw it move by two ticks within 20 µs once in 32 s. The two failures left no details, so that they were this is likely, and not proved.
+
+Now a late packet may wait only behind other late ones, and those after it follow it there. Never letting it wait would be simpler, but would lose an idle cap's first packets to a slow answer to ARP.

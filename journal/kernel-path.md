@@ -104,6 +104,5 @@ With one full cap, 1.8 to 9.8% of packets went to the daemon with the safeguards
 | A new daemon values the backlog that it finds at nothing: 120 to 131% of a cap | Take the last daemon's surcharge over, or begin with the largest on a queue that has a backlog |
 | The router's own fragments | Have each but the first pay for its header at the exit |
 | A crash in a successor's first second | Its counters are marked as readable only at its first sample: mark them at the start |
-| XDP ignores IPsec policies, and a device's own MTU for IPv6 | Leave a family to the kernel while it has a policy, and read that MTU |
 | CPU a packet | See [kernel-speed](kernel-speed.md) |
 | The lanes' arrays take 170 MB however few groups there are | Page them too. A page must then be mapped over the daemon's array before its first slot is used, so the control thread would have to make it |

@@ -70,6 +70,8 @@ All of this ran on Linux 7.3. On the first other machine, with 6.18, the verifie
 The first and the last hang on how the compiler lays the stack out, so any edit may bring them back. The test `bpf_limits` adds up the stack as 6.1 does, from the object file.
 Only a real verifier shows the others. `scripts/load-on-kernel` boots one, and is not in the suite, as it needs a kernel's image.
 
+The parsed frame has since moved from the stack to the core's memory, which took the deepest chain from 512 bytes to 448. Turning off the compiler's hoisting, common subexpressions, scheduling or partial redundancy elimination gained no byte.
+
 ## What failed, or was not worth it
 
 - **Reading the hop count by bytes.** Samples pile up on the load of the word that the kernel has just written, so I blamed store forwarding. Three pairs of runs showed no change: the line is on its way from the sender's core.

@@ -29,6 +29,23 @@ That version never ran, so it has no figures and no commit.
 The copy lists only what is plainly "send it to this neighbour". Every other route is an entry that sends the packet up, so a gap in my understanding should cost CPU and not a wrong route.
 The kernel sees none of the traffic, so it would never notice that a stale neighbour has gone. The daemon has it probe those.
 
+## What the kernel would have done
+
+At first the manual only warned that XDP skips the firewall and IPsec. A test then showed packets leaving in clear under a policy that should encrypt them, and a warning is no fix.
+So I went along the kernel's way for a forwarded packet: tc, bridges and bonds, netfilter, the source check, IPsec, the MTU and the qdisc. Each is now an *obstacle*, which empties the copy of the routes.
+
+| option | verdict |
+| --- | --- |
+| Copy IPsec's selectors into the trie, and keep XDP for the rest | Only reasoned about. It would repeat the kernel's matching, and does nothing for firewalls |
+| Ask netfilter for its hooks, which shows every kind of firewall at once | Kernels may be built without that request, as the one at hand was |
+| Refuse to start | It misses what is added later, and tcx can carry the traffic anyway |
+| Any policy, rule, filter or shaper leaves the whole family to the kernel | Chosen |
+
+A driver's refusal comes only at the end of the batch, to a tracepoint, which would see the whole machine. I had planned to watch `tx_dropped`, but veth counts only the frames for which its ring is full.
+So the program also counts what it gives each device, and the daemon compares that with `tx_packets`. A gap alone would leave a black hole in place, so XDP rests too.
+
+Only a trial shows whether a driver takes the program. A successor now makes that trial before it asks the old process to end.
+
 ## What it costs
 
 [The figures](../docs/performance.md#attached-servers). In one profile of 5,186 samples, the program had 2,077, the driver 751, waking its thread about 980, freeing frames 290 and the trie 104.
@@ -38,6 +55,6 @@ The program is short, so I take its part to be three waits for memory, one after
 
 | gap | remedy |
 | --- | --- |
-| A frame that the outgoing driver refuses is billed | The result comes only at the end of the batch, to a tracepoint. Watch each driver's own counter, and mark the second as a gap |
+| Refused frames are billed until XDP rests, as a gap | Hold each batch's bills until the tracepoint gives its result |
 | VLAN tags | Parse one tag, and give each hop its tag |
 | Real network cards | None was at hand |

@@ -26,6 +26,10 @@ class RouterTest(unittest.TestCase):
     def billed(self, direction, group="acme"):
         return json.loads(self.router.tidegate(f"usage {group} --from 1h --json"))[direction]["bytes"]
 
+    def gap_seconds(self):
+        intervals = json.loads(self.router.tidegate("usage acme --from 1h --json"))["intervals"]
+        return sum(gap["seconds"] for interval in intervals for gap in interval["gaps"])
+
     def pause_server(self, seconds):
         self.router.nodes["s0"].send_signal(signal.SIGSTOP)
         time.sleep(seconds)

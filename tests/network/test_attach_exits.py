@@ -15,10 +15,6 @@ from router_test import RouterTest
 
 
 class Bills(RouterTest):
-    def gap_seconds(self):
-        intervals = json.loads(self.router.tidegate("usage acme --from 1h --json"))["intervals"]
-        return sum(gap["seconds"] for interval in intervals for gap in interval["gaps"])
-
     def test_does_not_bill_what_the_firewall_drops(self):
         self.lay("10Gbps")
         run(["nft", "table ip own { chain through { type filter hook forward priority 0; "

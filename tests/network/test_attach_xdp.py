@@ -41,6 +41,8 @@ class XdpTest(RouterTest):
         super().lay(None, environment)
         for host in ("customer", "internet"):
             as_on_a_wire(host)
+        for device in "all", *DEVICES:  # A new namespace has the host's setting.
+            run(f"sysctl -w net.ipv4.conf.{device}.rp_filter=0", "router")
         self.router.write_region(["lan0"], xdp=DEVICES)
         if cap:
             self.router.start_server()
@@ -180,15 +182,15 @@ class InTheDriver(XdpTest):
                       {"source": "127.0.0.1"}, {"source": GATEWAYS[0]}):
             self.assertIsNone(arriving_bytes(**fault), fault)
 
-    @unittest.expectedFailure
-    def test_known_issue_does_not_bill_what_the_outgoing_driver_refuses(self):
+    def test_frames_that_the_outgoing_driver_refuses_are_a_gap_and_the_kernel_takes_over(self):
         self.lay("10Gbps")
+        self.expect_path(OUTSIDE[0], "driver")
+        eventually(lambda: self.billed("egress") > 0, 20)
+        before = self.gap_seconds()
         run("ethtool -K eth0 gro off", "internet")
-        self.assertTrue(answers("router", OUTSIDE[0]))
         with Flow(MEMBERS[0], CAP) as flow:
-            time.sleep(1)
-        time.sleep(3)
-        self.assertEqual(self.billed("egress"), LENGTH * len(flow.times))
+            eventually(lambda: len(flow.times) > flow.sent / 2 > 1000, 20)
+        eventually(lambda: self.gap_seconds() > before, 20)
 
     def test_a_successor_with_a_wrong_device_leaves_the_server_running(self):
         self.lay()
@@ -196,22 +198,54 @@ class InTheDriver(XdpTest):
         self.assertIn("No such device", self.router.run_to_end("server").stderr)
         self.assertTrue(answers("customer", OUTSIDE[0]))
 
-    @unittest.expectedFailure
-    def test_known_issue_a_successor_that_a_driver_refuses_leaves_the_server_running(self):
+    def test_a_successor_that_a_driver_refuses_leaves_the_server_running(self):
         self.lay()
         run("ip link add bridge0 type bridge", "router")
         self.router.write_region(["lan0"], xdp=[*DEVICES, "bridge0"])
         self.assertIn("its driver refuses", self.router.run_to_end("server").stderr)
         self.assertTrue(answers("customer", OUTSIDE[0]))
 
-    @unittest.expectedFailure
-    def test_known_issue_forwards_nothing_in_clear_that_ipsec_is_to_encrypt(self):
+    def expect_paths_after(self, address, *steps):
+        self.expect_path(address, "driver")
+        for change, path in steps:
+            with self.subTest(change):
+                run(change, "router")
+                self.expect_path(address, path)
+
+    def test_forwards_nothing_in_clear_that_ipsec_is_to_encrypt(self):
+        """Without a key, the kernel drops those packets."""
         self.lay("10Gbps")
-        self.expect_path(OUTSIDE[0], "driver")
-        run(f"ip xfrm policy add src {MEMBERS[0]} dst {OUTSIDE[0]} dir out "
-            f"tmpl src 198.51.100.1 dst {OUTSIDE[0]} proto esp mode tunnel", "router")
-        time.sleep(1)
-        self.assertIsNone(self.path_to(OUTSIDE[0]), "without a key, the kernel drops them")
+        for member, address in zip(MEMBERS, OUTSIDE):
+            self.expect_paths_after(
+                address,
+                (f"ip xfrm policy add src {member} dst {address} dir out "
+                 f"tmpl src 198.51.100.1 dst {OUTSIDE[0]} proto esp mode tunnel", None),
+                ("ip xfrm policy flush", "driver"),
+                ("ip xfrm policy setdefault fwd block", None),
+                ("ip xfrm policy setdefault fwd accept", "driver"))
+
+    def test_skips_no_firewall_filter_or_shaper(self):
+        self.lay("10Gbps")
+        run("nft table inet own { chain in { type filter hook input priority 0; counter; }; "
+            "chain through { type filter hook forward priority 0; }; }", "router")
+        run("tc qdisc add dev wan0 clsact", "router")
+        self.expect_paths_after(
+            OUTSIDE[0],
+            ("nft add rule inet own through counter", "kernel"),
+            ("nft flush chain inet own through", "driver"),
+            ("nft chain inet own through { policy drop; }", None),
+            ("nft delete table inet own", "driver"),
+            (["tc", "filter", "add", "dev", "wan0", "ingress", "bpf", "bytecode", "1,6 0 0 1"], "kernel"),
+            ("tc filter delete dev wan0 ingress", "driver"),
+            ("tc qdisc add dev wan0 root tbf rate 1gbit burst 100k limit 1m", "kernel"),
+            ("tc qdisc delete dev wan0 root", "driver"))
+
+    def test_skips_no_check_of_sources_or_sizes(self):
+        self.lay("10Gbps")
+        self.expect_paths_after(OUTSIDE[0], ("sysctl -w net.ipv4.conf.lan0.rp_filter=2", "kernel"),
+                                (f"ip route add default via {OUTSIDE[0]}", "driver"),
+                                (f"ip route add blackhole {MEMBERS[0]}", None))
+        self.expect_paths_after(OUTSIDE[1], ("sysctl -w net.ipv6.conf.wan0.mtu=1400", "kernel"))
 
     def test_the_kernel_accepts_the_types_of_the_programs(self):
         """It refuses them if a function is neither inlined nor exported, and then verifies slowly."""

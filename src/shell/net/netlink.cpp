@@ -12,6 +12,8 @@
 
 namespace tidegate::netlink {
 
+std::uint8_t number_of(Family family) { return family == Family::kIpv4 ? AF_INET : AF_INET6; }
+
 std::string attribute(std::uint16_t type, const std::string& value) {
   return bytes_of(rtattr{static_cast<std::uint16_t>(sizeof(rtattr) + value.size()), type}) + value;
 }
@@ -33,11 +35,12 @@ std::string request(std::uint16_t type, std::uint16_t flags, const std::string& 
          body;
 }
 
-absl::Status dump(std::uint16_t type, const std::string& body,
-                  absl::FunctionRef<void(std::string_view)> take) {
+absl::Status dump(std::uint16_t type, const std::string& body, absl::FunctionRef<void(std::string_view)> take,
+                  int protocol) {
   constexpr const char* kWhat = "cannot read a list of the kernel's";
-  const Fd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_ROUTE));
-  const std::string question = request(type, NLM_F_DUMP, body);
+  const Fd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, protocol));
+  // A request that has a single answer is ended only by its acknowledgement.
+  const std::string question = request(type, NLM_F_DUMP | NLM_F_ACK, body);
   if (!kernel || send(kernel.get(), question.data(), question.size(), 0) < 0) return errno_status(kWhat);
 
   std::array<char, 32'768> buffer;  // The kernel's datagrams are no longer than this.

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <linux/netlink.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
+#include "base/address.h"
 #include "net/fd.h"
 
 // Messages to and from the kernel's routing socket: see rtnetlink(7).
@@ -28,6 +31,9 @@ template <typename T>
   return bytes.substr(0, bytes.find('\0'));
 }
 
+// AF_INET or AF_INET6.
+[[nodiscard]] std::uint8_t number_of(Family family);
+
 // The value's size must be a multiple of four.
 [[nodiscard]] std::string attribute(std::uint16_t type, const std::string& value);
 
@@ -38,7 +44,7 @@ template <typename T>
 
 // Asks for a list, such as RTM_GETLINK, and calls `take` with the body of each entry.
 [[nodiscard]] absl::Status dump(std::uint16_t type, const std::string& body,
-                                absl::FunctionRef<void(std::string_view)> take);
+                                absl::FunctionRef<void(std::string_view)> take, int protocol = NETLINK_ROUTE);
 
 // The same for a list whose entries, like the request, are a Header and then attributes.
 template <typename Header>

@@ -101,6 +101,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   TIDEGATE_TRY(check_can_open_programs());
   if (!predecessor.exists()) unpin_unused();  // Or starts that keep failing would fill the memory.
   TIDEGATE_ASSIGN(const Program program, Program::load());
+  if (predecessor.exists()) TIDEGATE_TRY(check_xdp(program, entry.xdp));
   const std::uint32_t threads = program.shared->tap_threads = count_threads(entry);
   std::vector<Taps> taps;
   while (taps.size() < threads) {

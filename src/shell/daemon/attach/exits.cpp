@@ -19,6 +19,7 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
       .type = header.ifi_type,
       .kind = std::string(text_of(find_attribute(find_attribute(attributes, IFLA_LINKINFO), IFLA_INFO_KIND))),
       .master = value_of<int>(find_attribute(attributes, IFLA_MASTER))};
+  device.mtu = value_of<int>(find_attribute(attributes, IFLA_MTU));
   // A veth's link is its other end.
   if (device.kind != "veth" && find_attribute(attributes, IFLA_LINK_NETNSID).empty())
     device.lower = value_of<int>(find_attribute(attributes, IFLA_LINK));

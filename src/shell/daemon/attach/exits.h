@@ -15,6 +15,7 @@ struct Device {
   std::string kind;   // Of a virtual device, such as "vlan" or "bond".
   int lower = 0;      // The device of this namespace that it sends through, if there is just one.
   int master = 0;     // The bond or the bridge that it is a part of.
+  int mtu = 0;
 };
 
 // All devices of this network namespace.

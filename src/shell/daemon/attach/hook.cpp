@@ -26,6 +26,7 @@ constexpr std::size_t kMostTcxPrograms = 64;
 
 constexpr std::uint32_t kFirstHandle = 0x7467;  // "tg"
 constexpr std::uint32_t kFirstPriority = 1;
+constexpr std::uint32_t kAnyPriority = 0;
 
 struct Entry {
   std::uint32_t id = 0;
@@ -57,6 +58,14 @@ class Chain {
     TIDEGATE_TRY(read_ids());
     for (Entry& entry : entries_) entry.own = open_own_program(entry.id);
     return absl::OkStatus();
+  }
+
+  [[nodiscard]] absl::StatusOr<std::size_t> count_all() {
+    TIDEGATE_TRY(read_ids());
+    std::size_t count = has_tcx_ ? entries_.size() : 0;
+    const auto take = [&](const tcmsg& filter, std::string_view) { count += filter.tcm_handle != 0 ? 1 : 0; };
+    TIDEGATE_TRY(netlink::list(RTM_GETTFILTER, filters_of(kAnyPriority), take));
+    return count;
   }
 
   // In place of the first entry if that is tidegate's, and otherwise before it.
@@ -97,12 +106,15 @@ class Chain {
             .priority = kFirstPriority};
   }
 
+  [[nodiscard]] tcmsg filters_of(std::uint32_t priority) const {
+    return {.tcm_ifindex = hook_.device,
+            .tcm_parent = TC_H_MAKE(TC_H_CLSACT, is_incoming() ? TC_H_MIN_INGRESS : TC_H_MIN_EGRESS),
+            .tcm_info = priority << 16U};
+  }
+
   [[nodiscard]] absl::Status read_filters() {
     using netlink::find_attribute, netlink::value_of;
-    const tcmsg question{
-        .tcm_ifindex = hook_.device,
-        .tcm_parent = TC_H_MAKE(TC_H_CLSACT, is_incoming() ? TC_H_MIN_INGRESS : TC_H_MIN_EGRESS),
-        .tcm_info = kFirstPriority << 16U};
+    const tcmsg question = filters_of(kFirstPriority);
     return netlink::list(RTM_GETTFILTER, question, [&](const tcmsg& filter, std::string_view attributes) {
       if (filter.tcm_handle == 0 || netlink::text_of(find_attribute(attributes, TCA_KIND)) != "bpf" ||
           value_of<std::uint32_t>(find_attribute(attributes, TCA_CHAIN)) != 0)
@@ -158,6 +170,8 @@ std::uint32_t Hook::first_id() const {
   Chain chain(*this);
   return chain.read_ids().ok() && !chain.entries().empty() ? chain.entries().front().id : 0;
 }
+
+absl::StatusOr<std::size_t> Hook::count_all() const { return Chain(*this).count_all(); }
 
 absl::StatusOr<Fd> Hook::own_program() const {
   Chain chain(*this);

@@ -20,6 +20,9 @@ struct Hook {
   // The kernel's number for the program that runs first, whoever's it is, or 0.
   [[nodiscard]] std::uint32_t first_id() const;
 
+  // How many programs and tc filters there are, whoever's they are.
+  [[nodiscard]] absl::StatusOr<std::size_t> count_all() const;
+
   // No descriptor if tidegate has no program here.
   [[nodiscard]] absl::StatusOr<Fd> own_program() const;
 

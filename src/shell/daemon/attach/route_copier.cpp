@@ -1,7 +1,9 @@
 #include "daemon/attach/route_copier.h"
 
 #include <bpf/bpf.h>
+#include <linux/netfilter/nfnetlink.h>
 #include <linux/rtnetlink.h>
+#include <linux/xfrm.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -9,6 +11,7 @@
 
 #include "base/status.h"
 #include "daemon/attach/route_list.h"
+#include "daemon/attach/xdp_obstacles.h"
 #include "net/clock.h"
 #include "net/netlink.h"
 
@@ -29,45 +32,63 @@ constexpr std::uint32_t groups(std::initializer_list<unsigned> numbers) {
 }  // namespace
 
 RouteCopier::RouteCopier(const Program& program, std::vector<std::string> devices)
-    : program_(program), devices_(std::move(devices)) {}
+    : program_(program), devices_(std::move(devices)), drivers_(program) {}
 
 absl::Status RouteCopier::start() {
   if (devices_.empty()) return absl::OkStatus();
   constexpr std::uint32_t kGroups =
       groups({RTNLGRP_LINK, RTNLGRP_NEIGH, RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV4_RULE,
               RTNLGRP_IPV4_NETCONF, RTNLGRP_IPV6_IFADDR, RTNLGRP_IPV6_ROUTE, RTNLGRP_IPV6_RULE,
-              RTNLGRP_IPV6_NETCONF, RTNLGRP_NEXTHOP});
-  TIDEGATE_ASSIGN(changes_, netlink::subscribe(NETLINK_ROUTE, kGroups, "the routes"));
-  for (const Family family : {Family::kIpv4, Family::kIpv6}) refresh(family);
+              RTNLGRP_IPV6_NETCONF, RTNLGRP_NEXTHOP, RTNLGRP_TC});
+  TIDEGATE_ASSIGN(changes_[0], netlink::subscribe(NETLINK_ROUTE, kGroups, "the routes"));
+  TIDEGATE_ASSIGN(changes_[1], netlink::subscribe(NETLINK_NETFILTER, groups({NFNLGRP_NFTABLES}), "nftables"));
+  changes_[2] = netlink::subscribe(NETLINK_XFRM, groups({XFRMNLGRP_POLICY}), "IPsec").value_or(Fd());
+  for (const Family family : {Family::kIpv4, Family::kIpv6}) refresh(family, /*has_changed=*/true);
   thread_ = std::jthread(std::bind_front(&RouteCopier::run, this));
   return absl::OkStatus();
 }
 
-// A notice may come a moment before its change is whole, so one more copy follows once all is quiet.
+// A notice may come a moment before its change is whole, so one more copy follows once all is quiet. Some
+// obstacles give no notice, so it also looks for those whenever it looks at the drivers.
 void RouteCopier::run(const std::stop_token& stop) {
+  std::vector<pollfd> inputs(changes_.size());
+  std::ranges::transform(changes_, inputs.begin(),
+                         [](const Fd& notices) { return pollfd{.fd = notices.get(), .events = POLLIN}; });
   bool has_changed = false;
-  for (pollfd input{.fd = changes_.get(), .events = POLLIN}; !stop.stop_requested();) {
-    poll(&input, 1, kStopCheckMs);
-    const bool had_changed = std::exchange(has_changed, netlink::discard_notices(changes_));
-    if (!has_changed && !had_changed) continue;
+  for (Instant next_look = kLongAgo; !stop.stop_requested();) {
+    poll(inputs.data(), inputs.size(), kStopCheckMs);
+    const bool had_changed =
+        std::exchange(has_changed, std::ranges::count_if(changes_, netlink::discard_notices) > 0);
     const Instant start = local_now();
-    for (const Family family : {Family::kIpv4, Family::kIpv6}) refresh(family);
+    if (start >= next_look) {
+      losses_ = drivers_.look(start);
+      next_look = local_now() + DriverWatch::kLookGap;
+    } else if (!has_changed && !had_changed) {
+      continue;
+    }
+    for (const Family family : {Family::kIpv4, Family::kIpv6}) refresh(family, has_changed || had_changed);
     for (const Instant end = local_now() + kRests * (local_now() - start);
          !stop.stop_requested() && local_now() < end;)
       std::this_thread::sleep_for(std::min<Duration>(end - local_now(), kStopCheckMs * 1ms));
   }
 }
 
-void RouteCopier::refresh(Family family) {
+absl::Status RouteCopier::copy_routes(Copy& copy, Family family) const {
+  TIDEGATE_ASSIGN(const RouteList list,
+                  list_routes(family, family == Family::kIpv4 && checks_sources(devices_)));
+  TIDEGATE_TRY(write(copy, list.routes));
+  std::ranges::for_each(list.stale, probe);
+  return absl::OkStatus();
+}
+
+void RouteCopier::refresh(Family family, bool has_changed) {
   Copy& copy = copies_.at(family == Family::kIpv4 ? 0 : 1);
-  const absl::StatusOr<RouteList> list = list_routes(family, devices_);
-  const absl::Status status = list.ok() ? write(copy, list->routes) : list.status();
-  if (status.ok()) {
-    std::ranges::for_each(list->stale, probe);
-  } else {
-    write(copy, {}).IgnoreError();
-  }
-  if (std::exchange(copy.obstacle, status) == status) return;
+  absl::Status status = losses_.ok() ? check_no_obstacle(family, devices_) : losses_;
+  const bool had_obstacle = std::exchange(copy.has_obstacle, !status.ok());
+  if (status.ok() && !has_changed && !had_obstacle) return;
+  if (status.ok()) status = copy_routes(copy, family);
+  if (!status.ok()) write(copy, {}).IgnoreError();
+  if (std::exchange(copy.failure, status) == status) return;
   const char* const name = family == Family::kIpv4 ? "IPv4" : "IPv6";
   status.ok() ? spdlog::info("XDP forwards {} again", name)
               : spdlog::warn("XDP leaves all {} to the kernel: {}", name, message_of(status));

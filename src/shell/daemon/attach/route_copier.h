@@ -6,12 +6,14 @@
 #include <thread>
 #include <vector>
 
+#include "daemon/attach/driver_watch.h"
 #include "daemon/attach/program.h"
 
 namespace tidegate::attach {
 
 // A thread that keeps the XDP program's routes as the kernel's are. The kernel drops some routes without a
-// notice of its own, so after any notice it reads them all again.
+// notice of its own, so after any notice it reads them all again. It takes them all away while XDP must leave
+// packets to the kernel.
 class RouteCopier {
  public:
   RouteCopier(const Program& program, std::vector<std::string> devices);
@@ -24,17 +26,21 @@ class RouteCopier {
  private:
   struct Copy {
     std::map<Prefix, XdpRoute> routes;
-    absl::Status obstacle;  // Why there are none.
+    absl::Status failure;  // Why there are none.
+    bool has_obstacle = false;
   };
 
   void run(const std::stop_token& stop);
-  void refresh(Family family);
+  void refresh(Family family, bool has_changed);
+  [[nodiscard]] absl::Status copy_routes(Copy& copy, Family family) const;
   [[nodiscard]] absl::Status write(Copy& copy, const std::map<Prefix, XdpRoute>& wanted) const;
 
   const Program& program_;
   std::vector<std::string> devices_;
   std::array<Copy, 2> copies_;  // IPv4's, then IPv6's.
-  Fd changes_;
+  DriverWatch drivers_;
+  absl::Status losses_;        // As that last found.
+  std::array<Fd, 3> changes_;  // Of the routes and devices, the firewall, and IPsec if the kernel has it.
   std::jthread thread_;
 };
 

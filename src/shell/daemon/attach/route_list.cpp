@@ -1,13 +1,11 @@
 #include "daemon/attach/route_list.h"
 
 #include <fmt/core.h>
-#include <linux/fib_rules.h>
 #include <linux/neighbour.h>
 #include <linux/rtnetlink.h>
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <fstream>
 #include <optional>
 #include <set>
 
@@ -19,6 +17,7 @@ namespace tidegate::attach {
 namespace {
 
 using netlink::find_attribute;
+using netlink::number_of;
 using netlink::value_of;
 
 // No router forwards to these by its routes: they are unspecified, loopback, link-local or multicast.
@@ -33,6 +32,7 @@ struct Hop {
 struct Route {
   std::uint32_t metric = 0;
   std::vector<Hop> hops;  // Each as often as its weight. None if it is left to the kernel.
+  bool is_dead_end = false;
 };
 
 struct Known {
@@ -40,43 +40,9 @@ struct Known {
   bool is_stale = false;
 };
 
-std::uint8_t number_of(Family family) { return family == Family::kIpv4 ? AF_INET : AF_INET6; }
-
 // Missing bytes read as zeros, as for a default route.
 Address address_of(Family family, std::string_view bytes) {
   return load_address(family, value_of<std::array<char, 16>>(bytes).data());
-}
-
-int setting(std::string_view family, std::string_view device, std::string_view name) {
-  int value = 0;
-  std::ifstream(fmt::format("/proc/sys/net/{}/conf/{}/{}", family, device, name)) >> value;
-  return value;
-}
-
-absl::Status check_settings(Family family, const std::vector<std::string>& devices) {
-  for (const std::string& device : devices) {
-    if (family == Family::kIpv4 ? setting("ipv4", device, "forwarding") == 0
-                                : setting("ipv6", "all", "forwarding") == 0)
-      return absl::FailedPreconditionError("forwarding is off at " + device);
-    if (family == Family::kIpv4 &&
-        std::max(setting("ipv4", "all", "rp_filter"), setting("ipv4", device, "rp_filter")) == 1)
-      return absl::FailedPreconditionError("rp_filter is strict at " + device);
-  }
-  return absl::OkStatus();
-}
-
-// The kernel starts with a rule for each of its three tables, and marks those as its own.
-absl::Status check_rules(Family family) {
-  bool has_main = false;
-  bool has_others = false;
-  const auto take = [&](const fib_rule_hdr& rule, std::string_view attributes) {
-    has_main |= rule.table == RT_TABLE_MAIN;
-    has_others |= value_of<std::uint8_t>(find_attribute(attributes, FRA_PROTOCOL)) != RTPROT_KERNEL ||
-                  rule.table < RT_TABLE_DEFAULT;
-  };
-  TIDEGATE_TRY(netlink::list(RTM_GETRULE, fib_rule_hdr{.family = number_of(family)}, take));
-  return has_main && !has_others ? absl::OkStatus()
-                                 : absl::FailedPreconditionError("the machine has routing rules of its own");
 }
 
 // A hop that the program cannot use has no device.
@@ -126,7 +92,7 @@ absl::StatusOr<std::map<Prefix, Route>> read_routes(Family family) {
       return void(reserved.insert(prefix));
     const auto metric = value_of<std::uint32_t>(find_attribute(attributes, RTA_PRIORITY));
     if (const auto known = routes.find(prefix); known == routes.end() || metric < known->second.metric)
-      routes[prefix] = {metric, hops_of(family, route, attributes)};
+      routes[prefix] = {metric, hops_of(family, route, attributes), route.rtm_type != RTN_UNICAST};
   };
   TIDEGATE_TRY(netlink::list(RTM_GETROUTE, rtmsg{.rtm_family = number_of(family)}, take));
   if (routes.size() + reserved.size() > kXdpRoutes)
@@ -171,12 +137,17 @@ bool is_on_link(const std::map<Prefix, Route>& routes, const Neighbour& neighbou
   return false;
 }
 
+bool reach_all(const std::map<Prefix, Route>& routes) {
+  return routes.begin()->first.length == 0 &&
+         std::ranges::none_of(routes, [](const auto& entry) { return entry.second.is_dead_end; });
+}
+
 }  // namespace
 
-absl::StatusOr<RouteList> list_routes(Family family, const std::vector<std::string>& devices) {
-  TIDEGATE_TRY(check_settings(family, devices));
-  TIDEGATE_TRY(check_rules(family));
+absl::StatusOr<RouteList> list_routes(Family family, bool checks_sources) {
   TIDEGATE_ASSIGN(const auto routes, read_routes(family));
+  if (checks_sources && !reach_all(routes))
+    return absl::FailedPreconditionError("rp_filter is loose, and some sources have no route");
   TIDEGATE_ASSIGN(const auto neighbours, read_neighbours());
 
   std::set<Neighbour> stale;

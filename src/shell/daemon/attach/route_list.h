@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <string>
 #include <utility>
 #include <vector>
 
@@ -25,9 +24,8 @@ struct RouteList {
   std::vector<Neighbour> stale;       // In use, but the kernel has not heard from them lately.
 };
 
-// For packets that come in at those devices. Fails, and says why, if the kernel would go by more than the
-// destinations in its main table.
-[[nodiscard]] absl::StatusOr<RouteList> list_routes(Family family, const std::vector<std::string>& devices);
+// Fails, and says why, if there are too many, or if the kernel `checks_sources` and would refuse some.
+[[nodiscard]] absl::StatusOr<RouteList> list_routes(Family family, bool checks_sources);
 
 // Has the kernel ask whether the neighbour is still there, as it does by itself only for its own traffic.
 void probe(const Neighbour& neighbour);

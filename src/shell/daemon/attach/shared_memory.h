@@ -162,7 +162,7 @@ struct OwnAddress {
 // What the next daemon needs, beside the cores' counters, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or CapPage, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0006;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0007;
 
   struct Cap {
     std::uint64_t serial;  // These two are its slot's, as in GroupLimits.

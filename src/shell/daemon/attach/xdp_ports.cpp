@@ -52,7 +52,23 @@ absl::Status attach_xdp(int device, const Fd& code) {
                                                    : errno_status("its driver refuses the XDP program");
 }
 
+// Only a trial tells. Meanwhile the program passes every packet up, as it knows of no port.
+absl::Status try_xdp(int device, const Fd& code) {
+  TIDEGATE_ASSIGN(const Present present, find_present(device));
+  if (present.is_own) return absl::OkStatus();
+  TIDEGATE_TRY(attach_xdp(device, code));
+  return detach_xdp(device);
+}
+
 }  // namespace
+
+absl::Status check_xdp(const Program& program, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    const absl::Status status = try_xdp(static_cast<int>(if_nametoindex(name.c_str())), program.early);
+    if (!status.ok()) return in_context(name, status);
+  }
+  return absl::OkStatus();
+}
 
 absl::Status detach_xdp(int device) {
   TIDEGATE_ASSIGN(const Present present, find_present(device));

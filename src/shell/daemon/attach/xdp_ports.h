@@ -12,6 +12,9 @@ namespace tidegate::attach {
 // Removes tidegate's XDP program from the device, if it has one.
 [[nodiscard]] absl::Status detach_xdp(int device);
 
+// Fails unless each device would take the program. It leaves them all as they were.
+[[nodiscard]] absl::Status check_xdp(const Program& program, const std::vector<std::string>& names);
+
 class XdpPorts {
  public:
   XdpPorts(const Program& program, std::vector<std::string> names, std::vector<std::string> facing_members)

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "base/address.h"
+
+// XDP goes by a packet's destination alone. An *obstacle* is anything else that the kernel would do to it.
+namespace tidegate::attach {
+
+// Fails, and names the obstacle, unless all can be ruled out for packets between those devices.
+[[nodiscard]] absl::Status check_no_obstacle(Family family, const std::vector<std::string>& devices);
+
+// Whether any of them drops IPv4 packets whose source has no route.
+[[nodiscard]] bool checks_sources(const std::vector<std::string>& devices);
+
+}  // namespace tidegate::attach
