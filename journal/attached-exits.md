@@ -63,3 +63,6 @@ The code had one way: a packet that is two ticks late at its exit pays again, an
 A packet need not have waited at all, as the kernel's ticks can jump on a busy virtual machine. A loop that read the coarse clock saw it move by two ticks within 20 µs once in 32 s. The two failures left no details, so that they were this is likely, and not proved.
 
 Now a late packet may wait only behind other late ones, and those after it follow it there. Never letting it wait would be simpler, but would lose an idle cap's first packets to a slow answer to ARP.
+
+The rule that keeps order also made a test fail on crowded cores. A packet that paid a surcharge was told to follow its flow to the daemon, could not wait, and was dropped, although it was ahead of all those.
+Behind a slow queue, a pause of 0.1 s cost a cap with room 37 packets of 3,769, and one of 0.3 s 212 of 4,148. Without that rule for second payments they cost 0 and 4. Those are probably released before the control thread has woken.

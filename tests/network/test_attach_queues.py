@@ -51,6 +51,19 @@ class Queues(RouterTest):
             time.sleep(1)
         self.assertGreater(len(flow.times), 0.99 * flow.sent)
 
+    def test_a_packet_can_pay_the_surcharge_while_later_ones_are_at_the_daemon(self):
+        """It cannot if it is released before the control thread has woken, so some pauses do lose packets."""
+        def pause_loses_nothing():
+            slow_down("wan0", "15mbit")
+            with Flow(MEMBERS[0], CAP) as flow:
+                eventually(lambda: flow.sent - len(flow.times) > 200)
+                self.pause_server(0.07)
+                speed_up("wan0")
+            run("tc qdisc delete dev wan0 root", "router")
+            return len(flow.times) == flow.sent
+        self.lay("10Gbps")
+        eventually(pause_loses_nothing)
+
     @unittest.expectedFailure
     def test_known_issue_keeps_the_cap_behind_a_class_that_stalls_while_others_flow(self):
         self.lay()

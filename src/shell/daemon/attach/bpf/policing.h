@@ -98,7 +98,9 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
     core.unknown_passed_bytes.add(frame.header.length);
     return {Verdict::kForward};
   }
-  if (!is_current || must_follow(frame, cap)) return {.may_draw = may_draw, .cap = cap};
+  // A packet whose slot is known pays a second time, and is ahead of those that are at the daemon.
+  if (!is_current || (known_slot == kNoGroup && must_follow(frame, cap)))
+    return {.may_draw = may_draw, .cap = cap};
   if (may_draw && try_spend(core, cap, frame.header.length))
     return {.verdict = Verdict::kForward, .may_draw = may_draw, .cap = cap};
   return {.may_draw = may_draw, .needs_lanes = true, .cap = cap};
