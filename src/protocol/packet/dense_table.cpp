@@ -1,5 +1,7 @@
 #include "packet/dense_table.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace tidegate {
@@ -11,7 +13,8 @@ void DenseTable::add_page(const Prefix& range) {
   }
   if (unused_pages_.empty()) {
     auto* const slab = static_cast<Word*>(slabs_.emplace_back(kSlabBytes).data());
-    for (std::size_t offset = 0; offset + kPageWords <= kSlabBytes / sizeof(Word); offset += kPageWords) {
+    *slab = 0;  // So the thread that prepares a table is the one to wait for its huge pages.
+    for (std::size_t offset = 0; offset < kSlabBytes / sizeof(Word); offset += kPageWords) {
       check(members_.size() <= UINT16_MAX, "the limit on members keeps pages few");
       unused_pages_.push_back(static_cast<std::uint16_t>(members_.size()));
       index_->pages[members_.size()] = slab + offset;
@@ -34,6 +37,20 @@ void DenseTable::set(const Prefix& prefix, GroupId group) {
   publish(index_->directory[prefix.base.low >> 16U], 0);
   freed_pages_.raise();
   unused_pages_.push_back(page);
+}
+
+std::optional<Address> DenseTable::first_member(std::uint64_t from, std::uint64_t until) const {
+  while (index_ != nullptr && from < until) {
+    const std::uint64_t page_end = std::min<std::uint64_t>(until, (from | (kPageAddresses - 1)) + 1);
+    const std::uint16_t page = index_->directory[from >> 16U];
+    while (page != 0 && from < page_end) {
+      const Word rest = index_->pages[page][word_of(from)] >> shift_of(from);
+      if ((rest & kEntryMask) != 0) return Address::ipv4(static_cast<std::uint32_t>(from));
+      from += rest != 0 ? 1 : kWordEntries - shift_of(from) / kEntryBits;
+    }
+    from = page_end;
+  }
+  return std::nullopt;
 }
 
 std::vector<std::uint16_t> DenseTable::ranges() const {

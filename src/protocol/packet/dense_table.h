@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -43,6 +44,9 @@ class DenseTable {
   // The table must hold the prefix. A page goes once its last address is set to kNoGroup.
   void set(const Prefix& prefix, GroupId group);
 
+  // The lowest of these IPv4 addresses that is in a group. Only for the thread that updates the table.
+  [[nodiscard]] std::optional<Address> first_member(std::uint64_t from, std::uint64_t until) const;
+
   // The top halves of the /16s that have a page with members in it.
   [[nodiscard]] std::vector<std::uint16_t> ranges() const;
 
@@ -54,7 +58,7 @@ class DenseTable {
   static constexpr Word kEntryMask = (Word{1} << kEntryBits) - 1;
   static constexpr std::uint32_t kWordEntries = 3;
   static constexpr std::size_t kPageWords = (kPageAddresses + kWordEntries - 1) / kWordEntries;
-  static constexpr std::size_t kSlabBytes = std::size_t{2} << 20U;  // A huge page.
+  static constexpr std::size_t kSlabBytes = 12 * kPageWords * sizeof(Word);  // A huge page and 64 bytes.
   static_assert(kMaxGroups <= kEntryMask);
 
   struct Index {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "config/feed/table_shape.h"
+#include "config/state/change_planner.h"
 #include "config/state/member_index.h"
 #include "config/state/revision.h"
 #include "consensus/old_disks/history.h"
@@ -19,6 +20,8 @@ namespace {
 constexpr std::size_t kStepBytes = 20'000;
 constexpr std::size_t kCeilingBytes = 40;
 constexpr std::size_t kStepGroups = 500;
+
+constexpr std::size_t kMostFaults = 10'000;
 
 // Finds every fault, where the state machine stops at the first. Each group is known by a number: its place
 // in `owners_`.
@@ -42,17 +45,36 @@ class OverlapFinder {
 // Is given each group of the outcome, with its cover.
 using Claim = std::function<std::optional<Refusal>(const std::string& name, std::span<const Prefix> cover)>;
 
+// What the limits count.
+struct Sizes {
+  RegionSize outcome;
+  std::size_t old_and_new_slots = 0;
+
+  [[nodiscard]] std::optional<Refusal> check() const {
+    if (!outcome.fits()) return region_full();
+    return old_and_new_slots > kMaxOldAndNewSlots ? std::optional(too_many_replaced()) : std::nullopt;
+  }
+};
+
+std::size_t new_slots(const GroupPtr& before, const Group& after) {
+  if (!before) return 1 + after.ceilings.size();
+  return std::ranges::count_if(after.ceilings, [&](const Ceiling& ceiling) {
+    const Ceiling* const twin = before->ceiling_over(ceiling.member);
+    return twin == nullptr || twin->member != ceiling.member;
+  });
+}
+
 std::optional<Refusal> preview_row(const ImportRow& row, const GroupPtr& before, Rate min_cap,
-                                   const Claim& claim, RegionSize& size, ImportPreview& preview) {
+                                   const Claim& claim, Sizes& sizes, ImportPreview& preview) {
   auto after =
       std::make_shared<Group>(Group{.name = row.name, .limits = before ? before->limits : GroupLimits{}});
   if (row.serial != 0) after->limits.serial = row.serial;
   std::vector<Prefix> cover;
   if (auto refusal = fill_group(row.spec, min_cap, *after, cover)) return refusal;
   if (auto refusal = claim(row.name, cover)) return refusal;
-  const bool fitted = size.fits();
-  size.add(*after);
-  if (fitted && !size.fits()) return region_full();
+  sizes.outcome.add(*after);
+  sizes.old_and_new_slots += new_slots(before, *after);
+  if (auto refusal = sizes.check()) return refusal;
   if (before && before->is_like(*after)) {
     ++preview.unchanged;
   } else {
@@ -69,26 +91,28 @@ ImportPreview preview_rows(const ConfigView& current, const std::vector<ImportRo
     preview.faults.push_back({kMaxGroupCount, region_full()});
     return preview;
   }
-  absl::flat_hash_map<std::string, std::size_t> first_rows;
+  absl::flat_hash_map<std::string_view, std::size_t> first_rows(rows.size());
   for (std::size_t row = 0; row < rows.size(); ++row) first_rows.try_emplace(rows[row].name, row);
 
-  RegionSize size;  // Of the outcome.
+  Sizes sizes;
   std::vector<GroupPtr> befores(rows.size());
   for (const GroupPtr& group : sorted_by_name(current.groups)) {
+    sizes.old_and_new_slots += 1 + group->ceilings.size();
     if (const auto named = first_rows.find(group->name); named != first_rows.end()) {
       befores[named->second] = group;
     } else if (mode == ImportMode::kReplace) {
       preview.deleted.push_back({group->name, summarize({group, nullptr})});
     } else {
       claim(group->name, group->cover());
-      size.add(*group);
+      sizes.outcome.add(*group);
     }
   }
-  for (std::size_t row = 0; row < rows.size(); ++row) {
+  for (std::size_t row = 0; row < rows.size() && !sizes.check() && preview.faults.size() < kMostFaults;
+       ++row) {
     const std::string& name = rows[row].name;
     auto refusal =
         first_rows.at(name) == row
-            ? preview_row(rows[row], befores[row], current.region.lowest_allowed_cap(), claim, size, preview)
+            ? preview_row(rows[row], befores[row], current.region.lowest_allowed_cap(), claim, sizes, preview)
             : Refusal{.field = "name", .message = "an earlier row has the same name", .group = name};
     if (refusal) preview.faults.push_back({row, *std::move(refusal)});
   }
@@ -112,9 +136,9 @@ ImportPreview preview_import(const ConfigView& current, const std::vector<Import
         return std::nullopt;
       });
   preview.plan = members.census().plan();
-  if (!members.sort()) return preview;
-  members = {};
-  return preview_rows(current, rows, mode, std::bind_front(&OverlapFinder::add, OverlapFinder()));
+  if (MemberIndex index; !std::exchange(members, {}).build(index)) return preview;
+  OverlapFinder finder;
+  return preview_rows(current, rows, mode, std::bind_front(&OverlapFinder::add, &finder));
 }
 
 Import::Import(std::vector<ImportRow> rows, ImportMode mode, wire::Command stamp, TablePlan plan,

@@ -36,7 +36,7 @@ struct ImportPreview {
     std::string summary;
   };
 
-  std::vector<Fault> faults;  // In order of row. The import would be refused unless it is empty.
+  std::vector<Fault> faults;  // The first ones, by row. With any, the import would be refused.
   std::vector<Difference> created;
   std::vector<Difference> changed;
   std::vector<Difference> deleted;

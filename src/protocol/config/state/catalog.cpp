@@ -135,13 +135,23 @@ void Catalog::put(GroupId id, GroupPtr group) {
   if (group && group->has_mapped_members) with_mapped_members_.insert(id);
   ceiling_count_ += ceilings_in(group) - ceilings_in(before);
   compare_ceilings(before.get(), group.get(), [&](const PlacedCeiling* was, const PlacedCeiling* is) {
-    is == nullptr ? outlines_.set(was->id, {}) : outlines_.set(is->id, {group->limits_of(*is)});
+    is == nullptr ? set_outline(was->id, std::nullopt) : set_outline(is->id, Outline{group->limits_of(*is)});
   });
-  outlines_.set(id, group ? Outline{group->limits, group->version} : Outline{});
+  set_outline(id, group ? std::optional(Outline{group->limits, group->version}) : std::nullopt);
   slots_.set(id, std::move(group));
 }
 
-std::optional<Refusal> Catalog::check_room(std::span<const Revision> revisions) const {
+void Catalog::set_outline(GroupId id, const std::optional<Outline>& outline) {
+  outlines_.set(id, outline.value_or(Outline{}));
+  if (id >= free_.size()) free_.resize(extent(), true);
+  free_[id] = !outline;
+}
+
+GroupId Catalog::first_free(GroupId from) const {
+  return is_taken(from) ? static_cast<GroupId>(std::min(free_.find_next(from), free_.size())) : from;
+}
+
+RegionSize Catalog::size_after(std::span<const Revision> revisions) const {
   std::size_t groups = slots_taken();
   std::size_t members = member_count_;
   for (const Revision& revision : revisions) {
@@ -149,7 +159,11 @@ std::optional<Refusal> Catalog::check_room(std::span<const Revision> revisions) 
     groups += ceilings_in(revision.after) - ceilings_in(revision.before);
     members += members_in(revision.after) - members_in(revision.before);
   }
-  if (RegionSize{groups, members}.fits()) return std::nullopt;
+  return {groups, members};
+}
+
+std::optional<Refusal> Catalog::check_room(std::span<const Revision> revisions) const {
+  if (size_after(revisions).fits()) return std::nullopt;
   return region_full();
 }
 
@@ -157,6 +171,7 @@ std::optional<Refusal> Catalog::check_against_index(std::span<const Revision> re
   absl::flat_hash_map<GroupId, std::span<const Prefix>> leaving;
   for (const Revision& revision : revisions) {
     if (!revision.removed.empty()) leaving[revision.before->id] = revision.removed;
+    for (const Prefix& member : revision.added) index_.prefetch(member);
   }
   const auto stays = [&](const MemberIndex::Entry& entry) {
     const auto found = leaving.find(entry.group);
@@ -188,12 +203,11 @@ std::optional<Refusal> Catalog::Loader::add(GroupPtr group, std::span<const Pref
 }
 
 std::optional<Refusal> Catalog::Loader::finish(Catalog& into) && {
-  if (const auto clash = index_.sort()) {
+  if (const auto clash = std::move(index_).build(catalog_.index_)) {
     const auto& [held, member] = *clash;
     return overlap(member.prefix, catalog_.find(member.group)->name, held.prefix,
                    catalog_.find(held.group)->name);
   }
-  catalog_.index_ = std::move(index_).build();
   into = std::move(catalog_);
   return std::nullopt;
 }

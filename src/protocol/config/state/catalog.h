@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <boost/dynamic_bitset.hpp>
 #include <cstddef>
 #include <deque>
 #include <optional>
@@ -34,6 +35,9 @@ class Catalog {
     PagedArray<Outline> outlines;
   };
 
+  Catalog() = default;
+  explicit Catalog(const TablePlan& plan) : index_(plan) {}  // An empty one, with room for such members.
+
   // The same groups, but with `version` for each that differs from its slot's in `live`. It copies those, and
   // only reads here, so it can run on another thread.
   [[nodiscard]] Stamped stamp(const Catalog& live, ConfigVersion version) const;
@@ -56,11 +60,12 @@ class Catalog {
   [[nodiscard]] TablePlan table_plan() const { return index_.census().plan(); }
   [[nodiscard]] std::size_t group_count() const { return names_.size(); }
   [[nodiscard]] std::size_t slots_taken() const { return names_.size() + ceiling_count_; }
-  [[nodiscard]] bool is_taken(GroupId id) const {
-    return slots_[id] || outline(id).limits.parent != kNoGroup;
-  }
+  [[nodiscard]] bool is_taken(GroupId id) const { return id < free_.size() && !free_[id]; }
+  [[nodiscard]] GroupId first_free(GroupId from) const;
   [[nodiscard]] std::size_t member_count() const { return member_count_; }
   [[nodiscard]] const absl::btree_set<GroupId>& with_mapped_members() const { return with_mapped_members_; }
+
+  [[nodiscard]] RegionSize size_after(std::span<const Revision> revisions) const;
 
   // Whether the revisions can be made together. Each is of a different group, starts from that group as it
   // stands here, and keeps its slot or takes a free one. Only while settled.
@@ -79,11 +84,13 @@ class Catalog {
   };
 
   void put(GroupId id, GroupPtr group);
+  void set_outline(GroupId id, const std::optional<Outline>& outline);
   [[nodiscard]] std::optional<Refusal> check_room(std::span<const Revision> revisions) const;
   [[nodiscard]] std::optional<Refusal> check_against_index(std::span<const Revision> revisions) const;
 
   GroupSlots slots_;
   PagedArray<Outline> outlines_;  // By GroupId.
+  boost::dynamic_bitset<> free_;  // Likewise. All slots past its end are free.
   absl::btree_map<std::string, GroupId, std::less<>> names_;
   absl::btree_set<GroupId> with_mapped_members_;
   MemberIndex index_;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/shard_map.h"
+#include "config/feed/table_shape.h"
 #include "config/state/draft.h"
 #include "config/state/members.h"
 #include "config/tables/table_room.h"
@@ -19,9 +20,11 @@ constexpr std::size_t kSpareSlots = 64;
 // To stay in its group's column, a ceiling may lie this far beyond the slots in use. That holds a thousand
 // ceilings of one group, and bounds the gaps in all tables that go by slot.
 constexpr std::size_t kCeilingReach = 1'000 * std::size_t{kSlotColumns};
-static_assert(2 * (kMaxGroupCount + kMaxCommandChanges) + kMaxCommandCeilings + kSpareSlots + kCeilingReach <
-              kMaxGroups);
+static_assert(kMaxGroupCount < kMaxOldAndNewSlots && kMaxOldAndNewSlots < kMaxGroups);
 static_assert(kSlotColumns % ShardMap{}.count == 0);
+
+// The limit on groups and ceilings before THIRD_RULES. A saved command that it refused must stay refused.
+constexpr std::size_t kEarlierGroupCount = 450'000;
 
 constexpr std::size_t kMembersPerCarry = 4'000;
 constexpr std::size_t kGroupsPerCarry = 1'000;
@@ -80,11 +83,21 @@ void note_import(std::string_view kind, const Catalog& live, const Catalog& next
 
 }  // namespace
 
+Refusal too_many_replaced() {
+  return {.code = absl::StatusCode::kResourceExhausted,
+          .message =
+              fmt::format("the region's groups and ceilings, with those that an import creates, may number "
+                          "at most {}; delete some of the old ones first",
+                          kMaxOldAndNewSlots)};
+}
+
 bool ChangePlanner::is_staging(const wire::Command& command) const {
   return stage_ != nullptr && command.has_stage() && command.stage().stage() == stage_->id;
 }
 
 std::size_t ChangePlanner::weigh(const wire::Command& command) const {
+  if (command.stage().has_begin())
+    return std::size_t{kDenseMembers} * command.stage().begin().shape().dense_ranges_size();
   if (!is_staging(command)) return weigh(command.groups());
   if (command.stage().commit())
     return live_.extent() + stage_->catalog.extent() + live_.member_count() + stage_->catalog.member_count();
@@ -130,11 +143,16 @@ std::size_t ChangePlanner::weight_of_group(std::string_view name) const {
 ChangePlan ChangePlanner::plan(const wire::Command& command) && {
   rules_ = command.rules();
   if (command.has_groups()) plan_.refusal = change(command.groups());
+  if (command.stage().has_begin())
+    plan_.empty_stage = std::make_unique<Catalog>(to_plan(command.stage().begin().shape()));
   if (is_staging(command)) plan_.refusal = advance(command.stage());
   return std::move(plan_);
 }
 
 std::optional<Refusal> ChangePlanner::amend(const Catalog& catalog, std::vector<Revision> revisions) {
+  if (out_of_slots_) return too_many_replaced();
+  if (rules_ < wire::THIRD_RULES && catalog.size_after(revisions).slots > kEarlierGroupCount)
+    return region_full();
   if (auto refusal = catalog.check(revisions); refusal || revisions.empty()) return refusal;
   const bool live = &catalog == &live_;
   wire::Delta delta;
@@ -208,18 +226,21 @@ bool ChangePlanner::take_slot(GroupId slot) {
 }
 
 GroupId ChangePlanner::free_slot() {
-  const std::size_t last = slots_in_use() + kSpareSlots;
+  const auto last = static_cast<GroupId>(std::min<std::size_t>(slots_in_use() + kSpareSlots, kMaxGroups - 1));
   GroupId& slot = plan_.numbering.slot;
-  do {
-    slot = slot < last ? slot + 1 : 1;
-  } while (!take_slot(slot));
-  return slot;
+  for (int laps = 0; !out_of_slots_; out_of_slots_ = laps > 1) {
+    laps += slot < last ? 0 : 1;
+    slot = live_.first_free(slot < last ? slot + 1 : 1);
+    slot = std::min(stage_ != nullptr ? stage_->catalog.first_free(slot) : slot, last);
+    if (take_slot(slot)) return slot;
+  }
+  return kNoGroup;
 }
 
 // One owner then pays a packet's ceiling and group together. Any other slot works too, but needs two tokens.
 GroupId ChangePlanner::free_slot_beside(GroupId group) {
   const GroupId column = group % kSlotColumns;
-  const std::size_t rows = (slots_in_use() + kCeilingReach) / kSlotColumns;
+  const std::size_t rows = std::min<std::size_t>(slots_in_use() + kCeilingReach, kMaxGroups) / kSlotColumns;
   GroupId& row = plan_.numbering.ceiling_rows.at(column);
   for (std::size_t tried = 0; tried < rows && !full_columns_[column]; ++tried) {
     row = row + 1 < rows ? row + 1 : 0;
@@ -301,7 +322,9 @@ std::optional<Refusal> ChangePlanner::carry() {
 }
 
 std::optional<Refusal> ChangePlanner::commit(const wire::StageStep& step) {
-  if (!stage_->replace && stage_->carried_below != kMaxGroups) {
+  // An earlier release, whose snapshot this stage may be from, had a lower kMaxGroups.
+  const std::size_t end = std::clamp<std::size_t>(live_.slots().extent(), 1, kMaxGroups);
+  if (!stage_->replace && stage_->carried_below < end) {
     return out_of_order("the other groups have not all been carried over");
   }
   const Differences differences = compare(live_, stage_->catalog, plan_.switched);

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <bitset>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -16,6 +17,11 @@ namespace tidegate {
 
 // Slots stand in rows of this many. Those of one column are in one shard. Saved commands depend on it.
 inline constexpr GroupId kSlotColumns = 24;
+
+// Until an import takes effect, the groups and ceilings that it deletes have slots beside those that it
+// creates.
+inline constexpr std::size_t kMaxOldAndNewSlots = 2'000'000;
+[[nodiscard]] Refusal too_many_replaced();
 
 // What was given out last.
 struct Numbering {
@@ -41,8 +47,9 @@ struct ChangePlan {
   std::optional<Refusal> stage_conflict;  // Why a live change ends the stage.
   std::vector<Departure> departures;
   std::vector<Effects::Note> notes;
-  GroupId walked_below = 0;       // After a step that carries.
-  std::vector<GroupId> switched;  // The slots whose limits a commit changes.
+  std::unique_ptr<Catalog> empty_stage;  // For a step that begins one.
+  GroupId walked_below = 0;              // After a step that carries.
+  std::vector<GroupId> switched;         // The slots whose limits a commit changes.
   std::optional<wire::ImportCounts> counts;
   std::optional<Catalog::Stamped> stamped;  // The staged groups as a commit makes them live.
 };
@@ -84,7 +91,7 @@ class ChangePlanner {
   void number_group(Group& group);
   [[nodiscard]] std::size_t slots_in_use() const;
   [[nodiscard]] bool take_slot(GroupId slot);  // If it is free.
-  [[nodiscard]] GroupId free_slot();
+  [[nodiscard]] GroupId free_slot();           // If there is none, it sets `out_of_slots_`.
   [[nodiscard]] GroupId free_slot_beside(GroupId group);
 
   const Catalog& live_;
@@ -95,6 +102,7 @@ class ChangePlanner {
   wire::Rules rules_ = kPresentRules;
   absl::flat_hash_set<GroupId> given_;  // Slots that this command has handed out.
   std::bitset<kSlotColumns> full_columns_;
+  bool out_of_slots_ = false;
 };
 
 }  // namespace tidegate

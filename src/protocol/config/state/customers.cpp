@@ -67,7 +67,7 @@ void Customers::take_records(ChangePlan& plan, Effects& effects) {
 }
 
 std::optional<Refusal> Customers::step(const wire::StageStep& step, ChangePlan plan, Effects& effects) {
-  if (step.has_begin()) return begin(step.begin(), effects);
+  if (step.has_begin()) return begin(step.begin(), std::move(*plan.empty_stage), effects);
   if (step.abort()) {
     discard_stage(step.stage(), effects);
     return std::nullopt;
@@ -89,7 +89,8 @@ std::optional<Refusal> Customers::step(const wire::StageStep& step, ChangePlan p
   return out_of_order("the import is no longer staged: another began, or it was idle for too long");
 }
 
-std::optional<Refusal> Customers::begin(const wire::StageStep::Begin& begin, Effects& effects) {
+std::optional<Refusal> Customers::begin(const wire::StageStep::Begin& begin, Catalog empty,
+                                        Effects& effects) {
   if (begin.reserve_from() != 0 && numbering_.serial >= begin.reserve_from())
     return out_of_order("a group was created while the backup was read; try again");
   numbering_.serial = std::max(numbering_.serial, begin.reserve_through());
@@ -97,6 +98,7 @@ std::optional<Refusal> Customers::begin(const wire::StageStep::Begin& begin, Eff
   stage_ = Stage{.id = effects.version,
                  .replace = begin.replace(),
                  .last_step_unix_ms = time_of_step(effects),
+                 .catalog = std::move(empty),
                  .source = begin.source()};
   if (begin.has_shape()) *effects.delta.mutable_next_stage() = begin.shape();
   return std::nullopt;

@@ -51,7 +51,8 @@ class Customers {
                                             Departures departures);
 
  private:
-  [[nodiscard]] std::optional<Refusal> begin(const wire::StageStep::Begin& begin, Effects& effects);
+  [[nodiscard]] std::optional<Refusal> begin(const wire::StageStep::Begin& begin, Catalog empty,
+                                             Effects& effects);
   void advance(const wire::StageStep& step, ChangePlan plan, Effects& effects);
   void commit(ChangePlan& plan, Effects& effects);
   void revise_stage(ChangePlan::Amendment amendment, Effects& effects);

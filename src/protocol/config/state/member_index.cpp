@@ -28,13 +28,48 @@ MemberIndex::Entry entry_of(const Item& item) {
   return {prefix, item.second.group};
 }
 
+bool may_meet_arrays(const Prefix& prefix) { return prefix.base.family == Family::kIpv4; }
+
+bool is_any(const MemberIndex::Entry& /*entry*/) { return true; }
+
 }  // namespace
 
+MemberIndex::MemberIndex(const TablePlan& plan) {
+  for (const std::uint32_t top : plan.dense_ranges) {
+    const Prefix range{Address::ipv4(top << 16U), DenseTable::kPageLength};
+    if (!dense_.holds(range)) dense_.add_page(range);
+  }
+}
+
+bool MemberIndex::is_dense(const Prefix& prefix) const {
+  return may_meet_arrays(prefix) && prefix.host_bits() == 0 && dense_.holds(prefix);
+}
+
+void MemberIndex::prefetch(const Prefix& prefix) const {
+  if (is_dense(prefix)) dense_.prefetch(prefix);
+}
+
+std::optional<MemberIndex::Entry> MemberIndex::first_dense(
+    std::uint64_t from, std::uint64_t until, absl::FunctionRef<bool(const Entry&)> wanted) const {
+  while (const std::optional<Address> member = dense_.first_member(from, until)) {
+    const Entry entry{Prefix::single(*member), dense_.find(*member) - 1};
+    if (wanted(entry)) return entry;
+    from = member->low + 1;
+  }
+  return std::nullopt;
+}
+
 std::optional<MemberIndex::Entry> MemberIndex::insert(const Prefix& prefix, GroupId group) {
+  if (may_meet_arrays(prefix) && dense_.first_member(prefix.base.low, prefix.last().low + 1))
+    return first_overlapping(prefix, is_any);
   const auto insert_into = [&](auto& map) -> std::optional<Entry> {
     const auto next = map.lower_bound(key_in(map, prefix.base));
     if (next != map.end() && entry_of(*next).prefix.overlaps(prefix)) return entry_of(*next);
-    map.try_emplace(next, key_in(map, prefix.last()), Owner{group, prefix.length});
+    if (is_dense(prefix)) {
+      dense_.set(prefix, group + 1);
+    } else {
+      map.try_emplace(next, key_in(map, prefix.last()), Owner{group, prefix.length});
+    }
     census_.add(prefix);
     return std::nullopt;
   };
@@ -43,7 +78,9 @@ std::optional<MemberIndex::Entry> MemberIndex::insert(const Prefix& prefix, Grou
 
 void MemberIndex::erase(const Prefix& prefix) {
   census_.remove(prefix);
-  if (prefix.base.family == Family::kIpv4) {
+  if (is_dense(prefix)) {
+    dense_.set(prefix, kNoGroup);
+  } else if (prefix.base.family == Family::kIpv4) {
     ipv4_.erase(key_in(ipv4_, prefix.last()));
   } else {
     ipv6_.erase(key_in(ipv6_, prefix.last()));
@@ -61,13 +98,20 @@ std::vector<MemberIndex::Entry> MemberIndex::overlapping(const Prefix& prefix, s
 
 std::optional<MemberIndex::Entry> MemberIndex::first_overlapping(
     const Prefix& prefix, absl::FunctionRef<bool(const Entry&)> wanted) const {
+  // The arrays are searched in the gaps between the tree's entries.
+  std::uint64_t searched = prefix.base.low;
+  const auto search_arrays = [&](std::uint64_t until) -> std::optional<Entry> {
+    if (!may_meet_arrays(prefix) || until <= searched) return std::nullopt;
+    return first_dense(std::exchange(searched, until), until, wanted);
+  };
   const auto search = [&](const auto& map) -> std::optional<Entry> {
     for (auto item = map.lower_bound(key_in(map, prefix.base)); item != map.end(); ++item) {
       const Entry entry = entry_of(*item);
       if (!entry.prefix.overlaps(prefix)) break;
+      if (const auto earlier = search_arrays(entry.prefix.base.low)) return earlier;
       if (wanted(entry)) return entry;
     }
-    return std::nullopt;
+    return search_arrays(prefix.last().low + 1);
   };
   return prefix.base.family == Family::kIpv4 ? search(ipv4_) : search(ipv6_);
 }
@@ -98,14 +142,36 @@ std::optional<std::pair<MemberIndex::Entry, MemberIndex::Entry>> MemberIndex::Bu
   return clash ? clash : sort_items(ipv6_);
 }
 
-MemberIndex MemberIndex::Builder::build() && {
-  MemberIndex index;
-  for (const auto& [key, owner] : std::exchange(ipv4_, {}))
-    index.ipv4_.try_emplace(index.ipv4_.end(), key, owner);
-  for (const auto& [key, owner] : std::exchange(ipv6_, {}))
-    index.ipv6_.try_emplace(index.ipv6_.end(), key, owner);
+std::optional<std::pair<MemberIndex::Entry, MemberIndex::Entry>> MemberIndex::Builder::build(
+    MemberIndex& into) && {
+  constexpr std::size_t kLookAhead = 32;
+  MemberIndex index(census_.plan());
+  const auto last_of = [&](std::size_t place) { return Prefix::single(Address::ipv4(ipv4_[place].first)); };
+  std::size_t left = 0;
+  for (std::size_t i = 0; i < ipv4_.size(); ++i) {
+    if (i + kLookAhead < ipv4_.size()) index.prefetch(last_of(i + kLookAhead));
+    const Prefix single = last_of(i);
+    const Owner owner = ipv4_[i].second;
+    if (owner.length != single.length || !index.is_dense(single)) {
+      ipv4_[left++] = ipv4_[i];
+    } else if (const GroupId held = index.dense_.find(single.base); held != kNoGroup) {
+      return std::pair(Entry{single, held - 1}, Entry{single, owner.group});
+    } else {
+      index.dense_.set(single, owner.group + 1);
+    }
+  }
+  ipv4_.resize(left);
+  if (auto clash = sort()) return clash;
+  for (const auto& item : std::exchange(ipv4_, {})) {
+    const Entry entry = entry_of(item);
+    if (const auto inside = index.first_dense(entry.prefix.base.low, entry.prefix.last().low + 1, is_any))
+      return std::pair(*inside, entry);
+    index.ipv4_.insert(index.ipv4_.end(), item);
+  }
+  for (const auto& item : std::exchange(ipv6_, {})) index.ipv6_.insert(index.ipv6_.end(), item);
   index.census_ = std::move(census_);
-  return index;
+  into = std::move(index);
+  return std::nullopt;
 }
 
 }  // namespace tidegate

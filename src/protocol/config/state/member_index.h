@@ -11,12 +11,17 @@
 
 #include "base/address.h"
 #include "base/group.h"
+#include "packet/dense_table.h"
 #include "packet/table_plan.h"
 
 namespace tidegate {
 
 // Disjoint prefixes in order, each with its group. Unlike the servers' AddressTable, it can say what overlaps
-// a prefix. It takes about 12 bytes for an IPv4 member and 32 for IPv6.
+// a prefix.
+//
+// Its trees take about 12 bytes for an IPv4 member and 32 for IPv6, and a search of a large one waits for
+// memory several times. So the single addresses of the /16s that were planned to be dense are in arrays
+// instead.
 class MemberIndex {
  public:
   struct Entry {
@@ -25,6 +30,12 @@ class MemberIndex {
   };
 
   class Builder;
+
+  MemberIndex() = default;
+  explicit MemberIndex(const TablePlan& plan);  // A large plan takes too long for an event loop.
+
+  // Starts reading what a search for the prefix will need.
+  void prefetch(const Prefix& prefix) const;
 
   // Changes nothing if the prefix overlaps an entry, and returns that entry.
   std::optional<Entry> insert(const Prefix& prefix, GroupId group);
@@ -45,6 +56,12 @@ class MemberIndex {
     std::uint32_t length : 8;
   };
 
+  [[nodiscard]] bool is_dense(const Prefix& prefix) const;
+  [[nodiscard]] std::optional<Entry> first_dense(std::uint64_t from, std::uint64_t until,
+                                                 absl::FunctionRef<bool(const Entry&)> wanted) const;
+
+  DenseTable dense_;  // It has each group plus one, as callers may number groups from 0.
+
   // Keyed by each prefix's last address, so that lower_bound() of an address finds what holds it.
   absl::btree_map<std::uint32_t, Owner> ipv4_;
   absl::btree_map<std::pair<std::uint64_t, std::uint64_t>, Owner> ipv6_;
@@ -60,8 +77,8 @@ class MemberIndex::Builder {
   // Two entries that overlap, if there are any.
   [[nodiscard]] std::optional<std::pair<Entry, Entry>> sort();
 
-  // Once sort() has found none.
-  [[nodiscard]] MemberIndex build() &&;
+  // The same, and if there are none it makes the index.
+  [[nodiscard]] std::optional<std::pair<Entry, Entry>> build(MemberIndex& into) &&;
 
  private:
   std::vector<std::pair<std::uint32_t, Owner>> ipv4_;

@@ -1,6 +1,7 @@
 #include "config/state/state.h"
 
 #include <fmt/core.h>
+#include <google/protobuf/arena.h>
 
 #include <climits>
 
@@ -10,6 +11,7 @@ namespace tidegate {
 namespace {
 
 constexpr std::uint32_t kImageFormat = 1;
+constexpr std::size_t kArenaBlockBytes = std::size_t{8} << 20U;
 
 void append_groups(const GroupSlots& groups, bool staged, std::string& bytes) {
   wire::ConfigImage part;
@@ -142,7 +144,11 @@ std::unique_ptr<consensus::StateMachine::Image> capture_state(const ConfigState&
 }
 
 absl::StatusOr<std::unique_ptr<ConfigState>> decode_state(std::string_view bytes) {
-  wire::ConfigImage image;
+  // In an arena, so that it leaves no holes among the groups when it is freed.
+  google::protobuf::ArenaOptions options;
+  options.max_block_size = kArenaBlockBytes;
+  google::protobuf::Arena arena(options);
+  wire::ConfigImage& image = *google::protobuf::Arena::CreateMessage<wire::ConfigImage>(&arena);
   if (bytes.size() > INT_MAX || !image.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return absl::DataLossError("the saved configuration is malformed");
   }
