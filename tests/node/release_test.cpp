@@ -1,4 +1,4 @@
-// A region that release 0.2.0 left on its disks, started with today's programs.
+// A region that an earlier release left on its disks, started with today's programs.
 
 #include <gmock/gmock.h>
 
@@ -10,9 +10,11 @@
 namespace tidegate {
 namespace {
 
-TEST_F(ByHand, ARegionOfTheSecondReleaseResumesWithItsGroups) {
+class ReleasedRegion : public ByHand, public testing::WithParamInterface<std::string> {};
+
+TEST_P(ReleasedRegion, ResumesWithItsGroups) {
   ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
-  const std::filesystem::path released = TIDEGATE_SOURCE_DIR "/tests/fixtures/release-0.2.0";
+  const std::filesystem::path released = TIDEGATE_SOURCE_DIR "/tests/fixtures/release-" + GetParam();
   std::filesystem::remove_all(scratch.path() / "disks/a0");
   for (const char* node : {"a0", "s0"})
     std::filesystem::copy(released / node, scratch.path() / "disks" / node);
@@ -30,6 +32,8 @@ TEST_F(ByHand, ARegionOfTheSecondReleaseResumesWithItsGroups) {
     return nlohmann::json::parse(listed = api(5s).get("/v1/foreign-usage").value_or("{}")) == none;
   })) << listed;
 }
+
+INSTANTIATE_TEST_SUITE_P(, ReleasedRegion, testing::Values("0.2.0", "0.3.0"));
 
 }  // namespace
 }  // namespace tidegate

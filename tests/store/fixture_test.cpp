@@ -161,26 +161,36 @@ TEST(Fixtures, ALogWithAPlannedImportOpensWhole) {
   expect_released_groups(Solo(scratch.path(), std::nullopt).machine.view());
 }
 
-void expect_groups_of_the_second_release(const ConfigView& view) {
+// Each with the serial that it gave bolt.
+constexpr std::array<std::pair<const char*, std::uint64_t>, 2> kLaterReleases{
+    {{"release-0.2.0", 4}, {"release-0.3.0", 117'927'157'235'717}}};
+
+void expect_groups_of_a_later_release(const ConfigView& view, std::uint64_t serial) {
   EXPECT_THAT(lines_of(view),
               testing::ElementsAre("acme strict 200Mbps 200Mbps 100.64.0.1 100.64.8.0/24 2001:db8:1::/48 "
                                    "100.64.0.1=20Mbps/20Mbps 100.64.8.0/26=30Mbps/unlimited",
                                    "bolt loose unlimited 50Mbps 100.65.0.0/24",
                                    "cove strict shadow 400Gbps 400Gbps 100.66.0.1"));
-  EXPECT_EQ(sorted_by_name(view.groups).at(1)->limits.serial, 4) << "its usage is kept under this";
+  EXPECT_EQ(sorted_by_name(view.groups).at(1)->limits.serial, serial) << "its usage is kept under this";
 }
 
-TEST(Fixtures, TheDataDirectoryOfTheSecondReleaseOpensWholeAndTakesChanges) {
-  const ScratchDir scratch;
-  fs::copy(fixtures() / "release-0.2.0/a0", scratch.path());
-  Solo solo(scratch.path(), std::nullopt);
-  expect_groups_of_the_second_release(solo.machine.view());
-  EXPECT_EQ(solo.execute(put_group(kGroups)), 0);
+TEST(Fixtures, TheDataDirectoriesOfLaterReleasesOpenWholeAndTakeChanges) {
+  for (const auto& [release, serial] : kLaterReleases) {
+    SCOPED_TRACE(release);
+    const ScratchDir scratch;
+    fs::copy(fixtures() / release / "a0", scratch.path());
+    Solo solo(scratch.path(), std::nullopt);
+    expect_groups_of_a_later_release(solo.machine.view(), serial);
+    EXPECT_EQ(solo.execute(put_group(kGroups)), 0);
+  }
 }
 
-TEST(Fixtures, TheBackupOfTheSecondReleaseOpens) {
-  const std::string backup = contents_of(fixtures() / "release-0.2.0/backup");
-  expect_groups_of_the_second_release(read_image(consensus::open_backup(backup).value()).value());
+TEST(Fixtures, TheBackupsOfLaterReleasesOpen) {
+  for (const auto& [release, serial] : kLaterReleases) {
+    SCOPED_TRACE(release);
+    const std::string backup = contents_of(fixtures() / release / "backup");
+    expect_groups_of_a_later_release(read_image(consensus::open_backup(backup).value()).value(), serial);
+  }
 }
 
 // Run with --gtest_also_run_disabled_tests to write the fixtures of this version into the current directory.

@@ -1,4 +1,4 @@
-// The telemetry that release 0.2.0 wrote. The README beside it says how.
+// The telemetry that releases 0.2.0 and 0.3.0 wrote. The README beside it says how.
 
 #include <gmock/gmock.h>
 
@@ -14,23 +14,32 @@ namespace {
 using testing::ElementsAre;
 using testing::Pair;
 
-class SecondRelease : public testing::Test {
+struct Release {
+  std::string folder;
+  Serial acme;
+  Serial bolt;
+
+  friend std::ostream& operator<<(std::ostream& out, const Release& release) { return out << release.folder; }
+};
+
+class ReleasedTelemetry : public testing::TestWithParam<Release> {
  protected:
   Database open(const char* node) {
-    std::filesystem::copy(std::filesystem::path(TIDEGATE_SOURCE_DIR) / "tests/fixtures/release-0.2.0" / node,
-                          scratch.path());
+    std::filesystem::copy(
+        std::filesystem::path(TIDEGATE_SOURCE_DIR) / "tests/fixtures" / GetParam().folder / node,
+        scratch.path());
     return Database(scratch.path() / "telemetry.db");
   }
 
   static void expect_all_usage(const Tallies& tallies) {
-    EXPECT_THAT(tallies, ElementsAre(Pair(key_of(1, Direction::kIngress), 250'000),
-                                     Pair(key_of(4, Direction::kEgress), 125'000)));
+    EXPECT_THAT(tallies, ElementsAre(Pair(key_of(GetParam().acme, Direction::kIngress), 250'000),
+                                     Pair(key_of(GetParam().bolt, Direction::kEgress), 125'000)));
   }
 
   ScratchDir scratch;
 };
 
-TEST_F(SecondRelease, AServersStatementsOpenWhole) {
+TEST_P(ReleasedTelemetry, AServersStatementsOpenWhole) {
   Database database = open("s0");
   ServerLog log(database);
   Tallies tallies;
@@ -40,7 +49,7 @@ TEST_F(SecondRelease, AServersStatementsOpenWhole) {
   expect_all_usage(tallies);
 }
 
-TEST_F(SecondRelease, AReplicasBookOpensWhole) {
+TEST_P(ReleasedTelemetry, AReplicasBookOpensWhole) {
   Database database = open("a0");
   UsageBook book(database);
   EXPECT_TRUE(book.is_whole());
@@ -51,7 +60,7 @@ TEST_F(SecondRelease, AReplicasBookOpensWhole) {
   expect_all_usage(tallies);
 }
 
-TEST_F(SecondRelease, AReplicasLogOfMembersOpensWholeAndTakesSettings) {
+TEST_P(ReleasedTelemetry, AReplicasLogOfMembersOpensWholeAndTakesSettings) {
   Database database = open("a0");
   MembershipLog members(database);
   constexpr Second kLater = 4'000'000'000;
@@ -60,10 +69,15 @@ TEST_F(SecondRelease, AReplicasLogOfMembersOpensWholeAndTakesSettings) {
   question.set_until(kLater);
   EXPECT_EQ(members.answer(question).holder().name(), "bolt");
 
-  const MemberChange change{.serial = 4, .name = "bolt", .former = GroupLimits{.serial = 4}};
-  members.append(database.integer("SELECT max(second) FROM member_changes"), 9, {&change, 1});
+  const MemberChange change{
+      .serial = GetParam().bolt, .name = "bolt", .former = GroupLimits{.serial = GetParam().bolt}};
+  members.append(database.integer("SELECT max(second) FROM member_changes"), 99, {&change, 1});
   EXPECT_EQ(members.answer(question).holder().settings_size(), 1);
 }
+
+INSTANTIATE_TEST_SUITE_P(, ReleasedTelemetry,
+                         testing::Values(Release{"release-0.2.0", 1, 4},
+                                         Release{"release-0.3.0", 117'927'157'235'713, 117'927'157'235'717}));
 
 }  // namespace
 }  // namespace tidegate::telemetry
