@@ -1,9 +1,8 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 
-#include "base/cap_array.h"
+#include "base/cap_marks.h"
 #include "base/published.h"
 
 namespace tidegate {
@@ -15,14 +14,17 @@ class OtherEndDrops {
   void count(CapId bystander, CapId blamed, std::uint32_t length) {
     entries_[bystander].blamed.set(group_of(blamed));
     entries_[bystander].bytes.add(length);
-    packets_.store(packets() + 1, std::memory_order_release);
+    has_any_.update(true);
+    marks_.mark(bystander);
   }
 
-  // How many it has ever counted. Later calls of bytes() include all of these.
-  [[nodiscard]] std::uint64_t packets() const { return packets_.load(std::memory_order_acquire); }
+  // Where bytes() has risen.
+  [[nodiscard]] const CapMarks& marks() const { return marks_; }
 
   // Ever.
-  [[nodiscard]] std::uint64_t bytes(CapId cap) const { return packets() > 0 ? entries_[cap].bytes.get() : 0; }
+  [[nodiscard]] std::uint64_t bytes(CapId cap) const {
+    return has_any_.get() ? entries_[cap].bytes.get() : 0;
+  }
 
   // The slot that refused the last of them.
   [[nodiscard]] GroupId blamed(CapId cap) const { return entries_[cap].blamed.get(); }
@@ -34,7 +36,8 @@ class OtherEndDrops {
   };
 
   CapArray<Entry> entries_;
-  alignas(64) std::atomic<std::uint64_t> packets_ = 0;
+  CapMarks marks_;
+  alignas(64) Published<bool> has_any_;  // Until then, nobody maps the pages of `entries_`.
 };
 
 }  // namespace tidegate

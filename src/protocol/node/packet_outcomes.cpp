@@ -68,6 +68,8 @@ void PacketOutcomes::count_forwarded(std::span<const Charge> charges) {
   for (const Charge& charge : charges) {
     forwarded_[cap_id(charge.source, Direction::kEgress)].add(charge.length);
     forwarded_[cap_id(charge.destination, Direction::kIngress)].add(charge.length);
+    forwarded_marks_.mark(cap_id(charge.source, Direction::kEgress));
+    forwarded_marks_.mark(cap_id(charge.destination, Direction::kIngress));
     between += is_between_groups(charge) ? charge.length : 0;
   }
   forwarded_between_.add(between);
@@ -78,11 +80,13 @@ void PacketOutcomes::lose(const Charge& charge, Loss loss) {
   if (charge.source != kNoGroup)
     (losses_[cap_id(charge.source, Direction::kEgress)].*loss).add(charge.length);
   (losses_[cap_id(charge.destination, Direction::kIngress)].*loss).add(charge.length);
-  lost_packets_.store(lost_packets() + 1, std::memory_order_release);
+  has_lost_.update(true);
+  loss_marks_.mark(cap_id(charge.source, Direction::kEgress));
+  loss_marks_.mark(cap_id(charge.destination, Direction::kIngress));
 }
 
 PacketOutcomes::Losses<std::uint64_t> PacketOutcomes::losses(CapId cap) const {
-  if (lost_packets() == 0) return {};
+  if (!has_lost_.get()) return {};
   return {losses_[cap].too_big.get(), losses_[cap].unsent.get(), losses_[cap].unknown.get()};
 }
 

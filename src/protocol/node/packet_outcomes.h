@@ -1,11 +1,10 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
 
-#include "base/cap_array.h"
+#include "base/cap_marks.h"
 #include "base/published.h"
 #include "packet/verdict.h"
 
@@ -55,8 +54,9 @@ class PacketOutcomes {
   [[nodiscard]] Losses<std::uint64_t> losses(CapId cap) const;
   void populate(CapId cap) { forwarded_.populate(cap); }
 
-  // How many packets it has ever lost. Later calls of losses() include all of these.
-  [[nodiscard]] std::uint64_t lost_packets() const { return lost_packets_.load(std::memory_order_acquire); }
+  // Where those counts have risen.
+  [[nodiscard]] const CapMarks& forwarded_marks() const { return forwarded_marks_; }
+  [[nodiscard]] const CapMarks& loss_marks() const { return loss_marks_; }
 
  private:
   void count_forwarded(std::span<const Charge> charges);
@@ -70,7 +70,9 @@ class PacketOutcomes {
   CapArray<Published<std::uint64_t>> forwarded_;
   CapArray<Losses<Published<std::uint64_t>>> losses_;
   Published<std::uint64_t> forwarded_between_;
-  alignas(64) std::atomic<std::uint64_t> lost_packets_ = 0;
+  CapMarks forwarded_marks_;
+  CapMarks loss_marks_;
+  alignas(64) Published<bool> has_lost_;  // Until then, nobody maps the pages of `losses_`.
 };
 
 }  // namespace tidegate

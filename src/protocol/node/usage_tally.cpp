@@ -72,20 +72,22 @@ UsageTally::Losses UsageTally::total_losses(CapId cap) const {
   return total;
 }
 
-std::uint64_t UsageTally::total_lost_packets() const {
-  std::uint64_t total = kernel_ != nullptr ? kernel_->totals().lost_packets : 0;
-  for (const PacketOutcomes* const worker : workers_) total += worker->lost_packets();
-  for (const OtherEndDrops* const counts : other_end_drops_) total += counts->packets();
-  return total;
-}
-
 void UsageTally::gather_all() {
   const CapId from = first_cap(1);
   const CapId until = first_cap(static_cast<GroupId>(limits_.size()));
-  gather_forwarded(from, until);
-  const std::uint64_t before = std::exchange(lost_packets_, total_lost_packets());
-  if (lost_packets_ == before) return;
-  for (CapId cap = from; cap < until; ++cap) gather_losses(cap);
+  const auto forwarded = [this](CapId first, CapId end) { gather_forwarded(first, end); };
+  const auto losses = [this](CapId first, CapId end) {
+    for (CapId cap = first; cap < end; ++cap) gather_losses(cap);
+  };
+  for (const PacketOutcomes* const worker : workers_) {
+    worker->forwarded_marks().take(from, until, forwarded);
+    worker->loss_marks().take(from, until, losses);
+  }
+  for (const OtherEndDrops* const counts : other_end_drops_) counts->marks().take(from, until, losses);
+  if (kernel_ == nullptr) return;
+  forwarded(from, until);
+  const std::uint64_t lost = kernel_->totals().lost_packets;
+  if (std::exchange(lost_in_kernel_, lost) != lost) losses(from, until);
 }
 
 void UsageTally::gather(GroupId slot) {

@@ -51,7 +51,6 @@ class UsageTally {
   // The totals of all threads, ever.
   [[nodiscard]] std::uint64_t total_forwarded(CapId cap) const;
   [[nodiscard]] Losses total_losses(CapId cap) const;
-  [[nodiscard]] std::uint64_t total_lost_packets() const;
 
   // These add to `pending_` what those totals have gained.
   void gather_all();
@@ -75,7 +74,7 @@ class UsageTally {
   // The totals, as last read. Losses are kept apart because most caps never have any, and so take no memory.
   CapArray<std::uint64_t> forwarded_;
   CapArray<Losses> losses_;
-  std::uint64_t lost_packets_ = 0;
+  std::uint64_t lost_in_kernel_ = 0;  // Packets.
 
   absl::btree_map<CapId, Bytes> pending_;  // Not handed in yet. A group's include its ceilings'.
   std::vector<Usage> parked_;              // Of slots whose limits have changed.
