@@ -284,6 +284,10 @@ class AllocatorMonitor final : public Monitor {
     look([this, subject, span, reply](Instant later) mutable {
       if (const absl::Status status = horizon(later).status(); !status.ok())
         return reply(http::error_response(status));
+      if (groups_.unnamed() > 0) {
+        return reply(http::error_response(absl::UnavailableError(
+            fmt::format("this replica has yet to enter {} groups in its books", groups_.unnamed()))));
+      }
       if (subject.name) subject.present = groups_.serial_of(*subject.name);
       subject.last_given = groups_.last_serial();
       keeper_.core()->usage(later, subject, span,
@@ -327,7 +331,9 @@ class AllocatorMonitor final : public Monitor {
     if (keeper_.core() != nullptr && std::exchange(has_old_disk_, false)) keeper_.core()->note_old_disk();
     if (now < next_look_) return std::min(deadline, next_look_);
     next_look_ = kNever;
-    look([this](Instant later) { next_look_ = later + kLookInterval; });
+    look([this](Instant later) {
+      next_look_ = groups_.unnamed() > 0 ? later + kLookInterval / 10 : later + kLookInterval;
+    });
     return deadline;
   }
 

@@ -47,7 +47,7 @@ std::vector<CeilingChange> compare_ceilings(std::span<const PlacedCeiling> befor
 }
 
 // Of one slot.
-void compare(const GroupPtr& before, const GroupPtr& after, std::vector<MemberChange>& changes) {
+void compare(const GroupPtr& before, const GroupPtr& after, std::deque<MemberChange>& changes) {
   if (!is_same_group(before, after)) {
     if (before) {
       changes.push_back(change_of(*before, false, std::string(before->disjoint()), ""));
@@ -70,49 +70,79 @@ void compare(const GroupPtr& before, const GroupPtr& after, std::vector<MemberCh
   if (members_differ || change.former) changes.push_back(std::move(change));
 }
 
+std::uint32_t hash_of(const std::string& name) {
+  return static_cast<std::uint32_t>(std::hash<std::string>{}(name));
+}
+
+// A million names take many seconds to store, during which the hub must still answer.
+bool name_some(std::deque<telemetry::NamedGroup>& groups, telemetry::Hub& hub) {
+  constexpr std::ptrdiff_t kMostAtOnce = 50'000;
+  const auto end = groups.begin() + std::min(std::ssize(groups), kMostAtOnce);
+  if (!hub.name_groups(std::vector(groups.begin(), end))) return false;
+  groups.erase(groups.begin(), end);
+  return true;
+}
+
 }  // namespace
 
 void GroupWatch::observe(Instant now, std::optional<ConfigView> view, bool serving, telemetry::Hub& hub) {
+  name_some(unnamed_, hub);
   if (view) {
     if (!tell_changes(now, *view, hub)) return;
+    index(view->groups);
     groups_ = std::move(view->groups);
     version_ = view->version;
     last_serial_ = view->last_serial;
   }
   if (!serving || version_ == 0) return;
   if (!following_) following_ = hub.begin_member_changes(now, version_);
-  if (now >= next_sweep_ && hub.keep_only(now, serials(false))) next_sweep_ = now + kSweepInterval;
+  if (now >= next_sweep_ && unnamed_.empty() && hub.keep_only(now, serials()))
+    next_sweep_ = now + kSweepInterval;
 }
 
 bool GroupWatch::tell_changes(Instant now, const ConfigView& view, telemetry::Hub& hub) {
-  std::vector<telemetry::NamedGroup> fresh;
-  std::vector<MemberChange> changes;
-  for (std::size_t slot = 0; slot < std::max(view.groups.extent(), groups_.extent()); ++slot) {
+  std::deque<telemetry::NamedGroup> fresh;
+  std::deque<MemberChange> changes;
+  groups_.for_each_difference(view.groups, [&](std::size_t slot) {
     const GroupPtr& before = groups_[slot];
     const GroupPtr& after = view.groups[slot];
-    if (before == after) continue;
     if (after && !is_same_group(before, after)) fresh.push_back({after->limits.serial, after->name});
     if (following_) compare(before, after, changes);
-  }
-  const bool named = hub.name_groups(fresh);
-  following_ = following_ && named && hub.note_member_changes(now, view.version, changes);
+    while (changes.size() > telemetry::MembershipLog::kMostRows) changes.pop_front();
+  });
+  const bool named = name_some(fresh, hub);
+  if (named) std::ranges::move(fresh, std::back_inserter(unnamed_));
+  const std::vector last(std::make_move_iterator(changes.begin()), std::make_move_iterator(changes.end()));
+  following_ = following_ && named && hub.note_member_changes(now, view.version, last);
   return named;
 }
 
-Serials GroupWatch::in_shadow() const { return serials(true); }
+// A restore can give a serial another slot, so all that leave go first.
+void GroupWatch::index(const GroupSlots& next) {
+  groups_.for_each_difference(next, [&](std::size_t slot) {
+    if (groups_[slot] && !in_shadow_.empty()) in_shadow_.erase(groups_[slot]->limits.serial);
+  });
+  name_hashes_.resize(next.extent());
+  groups_.for_each_difference(next, [&](std::size_t slot) {
+    if (!next[slot]) return;
+    name_hashes_[slot] = hash_of(next[slot]->name);
+    if (next[slot]->limits.shadow) in_shadow_.insert(next[slot]->limits.serial);
+  });
+}
 
-Serials GroupWatch::serials(bool only_in_shadow) const {
-  Serials serials;
+Serials GroupWatch::serials() const {
+  Serials serials(groups_.extent());
   for (std::size_t slot = 0; slot < groups_.extent(); ++slot) {
-    const GroupPtr& group = groups_[slot];
-    if (group && (group->limits.shadow || !only_in_shadow)) serials.insert(group->limits.serial);
+    if (groups_[slot]) serials.insert(groups_[slot]->limits.serial);
   }
   return serials;
 }
 
 std::optional<telemetry::Serial> GroupWatch::serial_of(const std::string& name) const {
-  for (std::size_t slot = 0; slot < groups_.extent(); ++slot) {
-    if (groups_[slot] && groups_[slot]->name == name) return groups_[slot]->limits.serial;
+  const std::uint32_t hash = hash_of(name);
+  for (std::size_t slot = 0; slot < name_hashes_.size(); ++slot) {
+    if (name_hashes_[slot] == hash && groups_[slot] && groups_[slot]->name == name)
+      return groups_[slot]->limits.serial;
   }
   return std::nullopt;
 }

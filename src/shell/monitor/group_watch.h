@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "config/state/machine.h"
 #include "monitor/answers.h"
@@ -19,15 +21,22 @@ class GroupWatch {
   // `view` is given if it is of another version. While a replica is not `serving` it replays old changes.
   void observe(Instant now, std::optional<ConfigView> view, bool serving, telemetry::Hub& hub);
 
+  // How many groups the hub has yet to be told the names of. Each observe() tells it some.
+  [[nodiscard]] std::size_t unnamed() const { return unnamed_.size(); }
+
   [[nodiscard]] telemetry::Serial last_serial() const { return last_serial_; }
-  [[nodiscard]] Serials in_shadow() const;
+  [[nodiscard]] const Serials& in_shadow() const { return in_shadow_; }
   [[nodiscard]] std::optional<telemetry::Serial> serial_of(const std::string& name) const;
 
  private:
   [[nodiscard]] bool tell_changes(Instant now, const ConfigView& view, telemetry::Hub& hub);
-  [[nodiscard]] Serials serials(bool only_in_shadow) const;
+  [[nodiscard]] Serials serials() const;
+  void index(const GroupSlots& next);
 
   GroupSlots groups_;
+  std::vector<std::uint32_t> name_hashes_;  // By slot, so that a search by name visits few groups.
+  Serials in_shadow_;
+  std::deque<telemetry::NamedGroup> unnamed_;
   ConfigVersion version_ = 0;
   telemetry::Serial last_serial_ = 0;
   bool following_ = false;  // The hub has every change of membership since it was told that the log begins.

@@ -92,6 +92,7 @@ void UsageBook::discard_name(Serial serial) {
 }
 
 void UsageBook::name(std::span<const NamedGroup> groups) {
+  const Database::BulkWork bulk(database_, groups.size());
   auto transaction = database_.begin();
   for (const NamedGroup& group : groups) {
     const bool is_stored = database_.integer(

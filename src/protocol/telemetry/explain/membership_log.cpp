@@ -13,8 +13,8 @@ namespace tidegate::telemetry {
 namespace {
 
 // A row's position is the size of all rows so far, so the oldest can be cut by size without a scan.
-constexpr std::int64_t kMaxBytes = std::int64_t{64} << 20;
 constexpr std::int64_t kBytesPerRow = 256;
+constexpr std::int64_t kMaxBytes = kBytesPerRow * (MembershipLog::kMostRows - 1);
 
 constexpr Serial kBeginning = 0;              // In place of a group's.
 constexpr std::int64_t kFoundingVersion = 1;  // It has no groups.

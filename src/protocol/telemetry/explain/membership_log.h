@@ -27,6 +27,9 @@ struct MemberChange {
 // group an address was in at an earlier time, and with what settings. Throws StorageError.
 class MembershipLog {
  public:
+  // Of a longer list of changes, it would keep only the last.
+  static constexpr std::size_t kMostRows = 262'144;
+
   explicit MembershipLog(Database& database);
 
   // Says that changes before this version may be missing, as they are after a restart.

@@ -7,6 +7,7 @@ namespace tidegate::telemetry {
 namespace {
 
 constexpr int kFormatVersion = 1;
+constexpr const char* kUsualCache = "PRAGMA cache_size = -1024";  // In KiB.
 
 }  // namespace
 
@@ -37,7 +38,8 @@ Database::Database(const std::filesystem::path& path)
   // With exclusive locking there is no shared-memory file, which could fault on a full disk.
   sqlite_.exec(
       "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"
-      "PRAGMA cache_size = -1024; PRAGMA journal_size_limit = 8000000");
+      "PRAGMA journal_size_limit = 8000000");
+  sqlite_.exec(kUsualCache);
   const std::int64_t version = integer("PRAGMA user_version");
   if (version == 0) {
     sqlite_.exec(fmt::format("PRAGMA user_version = {}", kFormatVersion));
@@ -45,6 +47,17 @@ Database::Database(const std::filesystem::path& path)
     throw StorageError(
         fmt::format("it has format {}, and this program reads format {}", version, kFormatVersion));
   }
+}
+
+Database::BulkWork::BulkWork(Database& database, std::size_t rows) {
+  constexpr std::size_t kFewRows = 1'000;
+  if (rows <= kFewRows) return;
+  enlarged_ = &database.sqlite_;
+  enlarged_->exec("PRAGMA cache_size = -131072");
+}
+
+Database::BulkWork::~BulkWork() {
+  if (enlarged_ != nullptr) enlarged_->tryExec(kUsualCache);
 }
 
 void Database::claim_for(NodeId owner) {

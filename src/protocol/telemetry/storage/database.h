@@ -62,6 +62,18 @@ class Database {
   // Reads a whole table, and throws if its rows are out of order or cannot be read.
   void check_structure(const char* table);
 
+  // While it lives, the cache is large enough for so many scattered rows to be written once each.
+  class BulkWork {
+   public:
+    BulkWork(Database& database, std::size_t rows);
+    ~BulkWork();
+    BulkWork(const BulkWork&) = delete;
+    BulkWork& operator=(const BulkWork&) = delete;
+
+   private:
+    SQLite::Database* enlarged_ = nullptr;
+  };
+
   void define(const char* schema) { sqlite_.exec(schema); }
   [[nodiscard]] SQLite::Transaction begin() { return SQLite::Transaction(sqlite_); }
   [[nodiscard]] std::int64_t used_bytes();
