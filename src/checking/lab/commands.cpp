@@ -171,7 +171,7 @@ void add_generate(CLI::App& parent) {
   app.add_option("--allocators", workload.allocators, "Allocator replicas")
       ->check(CLI::Range(1, int{kMaxClusterAllocators}));
   app.add_option("--groups", workload.groups, "Groups, besides those that cases add")
-      ->check(CLI::Range(0, 900'000));
+      ->check(CLI::Range(0, 1'200'000));
   app.add_option("--members", options->members, "Addresses and prefixes in all; by default 50 for each group")
       ->check(CLI::Range(0, 50'000'000));
   app.add_option("--rate", options->rate, "What those groups are offered in all");

@@ -65,7 +65,7 @@ void add_rehearse(CLI::App& parent) {
       app.add_option("--servers", workload.servers, "Forwarding servers")
           ->check(CLI::Range(4, int{kMaxClusterServers})),
       app.add_option("--groups", workload.groups, "Groups, with 50 addresses each on average")
-          ->check(CLI::Range(1, 900'000)),
+          ->check(CLI::Range(1, 1'200'000)),
       app.add_option("--cap-scale", workload.cap_scale, "Caps run from 10 to 400 Mbps times this")
           ->check(CLI::Range(1, 1000)),
       app.add_option("--seed", workload.seed, "Equal options and seeds give equal traffic")};

@@ -28,7 +28,7 @@ inline constexpr wire::Rules kPresentRules = wire::FOURTH_RULES;
 inline constexpr std::int64_t kUntimed = INT64_MAX;
 
 // A prefix counts as one member.
-inline constexpr std::size_t kMaxGroupCount = 450'000;  // Ceilings included.
+inline constexpr std::size_t kMaxGroupCount = 1'200'000;  // Ceilings included.
 inline constexpr std::size_t kMaxRegionMembers = 25'000'000;
 inline constexpr std::size_t kMaxGroupMembers = 200'000;
 inline constexpr std::size_t kMaxGroupCeilings = 10'000;

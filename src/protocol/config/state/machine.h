@@ -113,6 +113,9 @@ class ConfigMachine final : public consensus::StateMachine {
   // Call it after anything that may have applied or restored, or it grows without bound.
   [[nodiscard]] ConfigUpdate take_update();
 
+  // As ConfigUpdate::apply_some(), for the update that is to be taken next.
+  [[nodiscard]] bool apply_some_of_update(const auto& set) { return update_.apply_some(*this, set); }
+
   [[nodiscard]] const DeltaLog& deltas() const { return deltas_; }
 
  private:

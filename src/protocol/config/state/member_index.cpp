@@ -11,11 +11,15 @@ using Ipv6Key = std::pair<std::uint64_t, std::uint64_t>;
 
 Address address_of(std::uint32_t key) { return Address::ipv4(key); }
 Address address_of(const Ipv6Key& key) { return Address::ipv6(key.first, key.second); }
+Address address_of(const Address& key) { return key; }
 
-template <typename Map>
-typename Map::key_type key_in(const Map&, const Address& address) {
-  if constexpr (std::is_same_v<typename Map::key_type, Ipv6Key>) {
-    return {address.high, address.low};
+template <typename Items>
+auto key_in(const Items& /*items*/, const Address& address) {
+  using Key = std::remove_const_t<typename Items::value_type::first_type>;
+  if constexpr (std::is_same_v<Key, Address>) {
+    return address;
+  } else if constexpr (std::is_same_v<Key, Ipv6Key>) {
+    return Ipv6Key{address.high, address.low};
   } else {
     return static_cast<std::uint32_t>(address.low);
   }
@@ -24,11 +28,13 @@ typename Map::key_type key_in(const Map&, const Address& address) {
 template <typename Item>
 MemberIndex::Entry entry_of(const Item& item) {
   Prefix prefix{address_of(item.first), static_cast<std::uint8_t>(item.second.length)};
-  prefix.base = Address::of(prefix.base.family, prefix.base.value() & ~prefix.host_mask());
+  prefix.base = Address::of(prefix.base.family, prefix.base.value() & ~prefix.host_mask(), prefix.base.scope);
   return {prefix, item.second.group};
 }
 
-bool may_meet_arrays(const Prefix& prefix) { return prefix.base.family == Family::kIpv4; }
+bool may_meet_arrays(const Prefix& prefix) {
+  return prefix.base.family == Family::kIpv4 && prefix.base.scope.is_plain();
+}
 
 bool is_any(const MemberIndex::Entry& /*entry*/) { return true; }
 
@@ -73,17 +79,15 @@ std::optional<MemberIndex::Entry> MemberIndex::insert(const Prefix& prefix, Grou
     census_.add(prefix);
     return std::nullopt;
   };
-  return prefix.base.family == Family::kIpv4 ? insert_into(ipv4_) : insert_into(ipv6_);
+  return with_part(*this, prefix.base, insert_into);
 }
 
 void MemberIndex::erase(const Prefix& prefix) {
   census_.remove(prefix);
   if (is_dense(prefix)) {
     dense_.set(prefix, kNoGroup);
-  } else if (prefix.base.family == Family::kIpv4) {
-    ipv4_.erase(key_in(ipv4_, prefix.last()));
   } else {
-    ipv6_.erase(key_in(ipv6_, prefix.last()));
+    with_part(*this, prefix.base, [&](auto& map) { map.erase(key_in(map, prefix.last())); });
   }
 }
 
@@ -113,18 +117,15 @@ std::optional<MemberIndex::Entry> MemberIndex::first_overlapping(
     }
     return search_arrays(prefix.last().low + 1);
   };
-  return prefix.base.family == Family::kIpv4 ? search(ipv4_) : search(ipv6_);
+  return with_part(*this, prefix.base, search);
 }
 
 void MemberIndex::Builder::add(std::span<const Prefix> prefixes, GroupId group) {
   for (const Prefix& prefix : prefixes) {
     census_.add(prefix);
-    const Address last = prefix.last();
-    if (last.family == Family::kIpv4) {
-      ipv4_.emplace_back(static_cast<std::uint32_t>(last.low), Owner{group, prefix.length});
-    } else {
-      ipv6_.emplace_back(Ipv6Key{last.high, last.low}, Owner{group, prefix.length});
-    }
+    with_part(*this, prefix.base, [&](auto& items) {
+      items.emplace_back(key_in(items, prefix.last()), Owner{group, prefix.length});
+    });
   }
 }
 
@@ -138,8 +139,9 @@ std::optional<std::pair<MemberIndex::Entry, MemberIndex::Entry>> MemberIndex::Bu
     if (clash == items.end()) return std::nullopt;
     return std::pair(entry_of(clash[0]), entry_of(clash[1]));
   };
-  const auto clash = sort_items(ipv4_);
-  return clash ? clash : sort_items(ipv6_);
+  if (auto clash = sort_items(ipv4_)) return clash;
+  if (auto clash = sort_items(ipv6_)) return clash;
+  return sort_items(scoped_);
 }
 
 std::optional<std::pair<MemberIndex::Entry, MemberIndex::Entry>> MemberIndex::Builder::build(
@@ -169,6 +171,7 @@ std::optional<std::pair<MemberIndex::Entry, MemberIndex::Entry>> MemberIndex::Bu
     index.ipv4_.insert(index.ipv4_.end(), item);
   }
   for (const auto& item : std::exchange(ipv6_, {})) index.ipv6_.insert(index.ipv6_.end(), item);
+  for (const auto& item : std::exchange(scoped_, {})) index.scoped_.insert(index.scoped_.end(), item);
   index.census_ = std::move(census_);
   into = std::move(index);
   return std::nullopt;

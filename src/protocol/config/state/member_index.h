@@ -56,6 +56,12 @@ class MemberIndex {
     std::uint32_t length : 8;
   };
 
+  // Calls `use` with the tree of an index, or the list of a builder, that the address belongs in.
+  static auto with_part(auto& whole, const Address& address, const auto& use) {
+    if (!address.scope.is_plain()) return use(whole.scoped_);
+    return address.family == Family::kIpv4 ? use(whole.ipv4_) : use(whole.ipv6_);
+  }
+
   [[nodiscard]] bool is_dense(const Prefix& prefix) const;
   [[nodiscard]] std::optional<Entry> first_dense(std::uint64_t from, std::uint64_t until,
                                                  absl::FunctionRef<bool(const Entry&)> wanted) const;
@@ -65,6 +71,7 @@ class MemberIndex {
   // Keyed by each prefix's last address, so that lower_bound() of an address finds what holds it.
   absl::btree_map<std::uint32_t, Owner> ipv4_;
   absl::btree_map<std::pair<std::uint64_t, std::uint64_t>, Owner> ipv6_;
+  absl::btree_map<Address, Owner> scoped_;  // Those of either family whose scope is not plain.
   TableCensus census_;
 };
 
@@ -81,8 +88,11 @@ class MemberIndex::Builder {
   [[nodiscard]] std::optional<std::pair<Entry, Entry>> build(MemberIndex& into) &&;
 
  private:
+  friend class MemberIndex;
+
   std::vector<std::pair<std::uint32_t, Owner>> ipv4_;
   std::vector<std::pair<std::pair<std::uint64_t, std::uint64_t>, Owner>> ipv6_;
+  std::vector<std::pair<Address, Owner>> scoped_;
   TableCensus census_;
 };
 

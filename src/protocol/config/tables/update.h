@@ -29,17 +29,29 @@ class ConfigUpdate {
   void mark_switched(GroupId id) {
     if (id >= switched_.size()) switched_.resize(2 * std::size_t{id});
     switched_[id] = true;
+    next_switched_ = 1;
   }
 
   // Says that a switch will use the slots up to this one, so that room can be made for them a little at a
   // time.
   void expect_slot(GroupId id) { expected_slot_ = std::max(expected_slot_, id); }
 
+  // Does the first millisecond or so of apply(), if that would take longer. False if it has done nothing.
+  [[nodiscard]] bool apply_some(const auto& source, const auto& set) {
+    constexpr GroupId kSlotsAtOnce = 8'192;
+    if (region_changed || switched_.size() <= next_switched_ + kSlotsAtOnce) return false;
+    for (const auto& [id, limits] : std::exchange(limits_, {})) set(id, limits);
+    for (const GroupId end = next_switched_ + kSlotsAtOnce; next_switched_ < end; ++next_switched_) {
+      if (switched_[next_switched_]) set(next_switched_, source.limits(next_switched_));
+    }
+    return true;
+  }
+
   // Calls `set(id, limits)` for each change, in order. It may also repeat a slot's present limits.
   // `source.limits(id)` must give those.
   void apply(const auto& source, const auto& set) const {
     for (const auto& [id, limits] : limits_) set(id, limits);
-    for (GroupId id = 1; id < switched_.size(); ++id) {
+    for (GroupId id = next_switched_; id < switched_.size(); ++id) {
       if (switched_[id]) set(id, source.limits(id));
     }
     if (expected_slot_ != kNoGroup && source.limits(expected_slot_) == GroupLimits{})
@@ -49,6 +61,7 @@ class ConfigUpdate {
  private:
   std::vector<std::pair<GroupId, GroupLimits>> limits_;
   std::vector<bool> switched_;  // By GroupId.
+  GroupId next_switched_ = 1;   // Those below have been applied.
   GroupId expected_slot_ = kNoGroup;
 };
 

@@ -40,6 +40,7 @@ void ShardKeeper::use(Links& links) {
 }
 
 void ShardKeeper::take(Instant /*posted*/, const ShardMailbox::Limits& limits) {
+  limits_.reserve(Accounts::place_of(shard_.map, kMaxGroups) + 1);  // Moving them would hold up the asks.
   for (const auto& [group, limit] : limits) {
     const GroupId place = Accounts::place_of(shard_.map, group);
     if (place >= limits_.size()) limits_.resize(place + 1);
