@@ -56,6 +56,25 @@ All together, with the new exit programs, in three alternating runs on a busy ho
 
 So the worst runs are gone there, and a good one costs about the same: the exits took what the tuning gave. A second machine still had bad runs, in which a full cap went to the daemon. I did not trace them.
 
+## What remains
+
+One profile of the mixed case near `b6ab0873`, in nanoseconds for each packet. Plain forwarding took 2,240 in that run.
+
+| part | tcx | XDP | what the samples show |
+| --- | --- | --- | --- |
+| The daemon | 410 | 460 | Half is the control thread. The usage sweep has 56, and no function over 55 |
+| The look-up | 180 | 180 | 86% are on one instruction, which I take for the load of the table's entry |
+| The credit and the deadlines | 115 | 115 | Half are on one instruction |
+| The rest of the programs, the clock and the trie | 240 | 230 | |
+| The barrier | 190 | none | `nft_do_chain()` has 114 |
+| veth, freeing frames and waking | as in plain forwarding | about 650 | |
+
+The target leaves tcx 780, and it takes 1,140: without the daemon's part, which does not grow with the rate, it would just fit. A tenth of the relay is about 1,050, of which the driver takes 650 before the program has run.
+I found nothing to gain over 50 by itself, and changed nothing. A load cannot stand in for a prefetch, as it holds up the instructions behind it.
+
+Three alternating runs before and after the checks of order and of lost frames showed no cost above the noise. tcx ÷ plain went from 1.86, 1.85 and 1.78 to 1.93, 1.42 and 1.61, and relay ÷ XDP from 5.96, 4.64 and 5.98 to 4.44, 8.29 and 4.62.
+In the three runs under 5, and only in those, 3 to 5% of the packets went to the daemon, which doubled its part. That is the largest gain left: see [below](#packets-that-go-to-the-daemon).
+
 ## Older kernels
 
 All of this ran on Linux 7.3. On the first other machine, with 6.18, the verifier refused the program. Debian's 6.1 and 6.12, in an emulator with nothing but a loader, showed four causes:

@@ -56,5 +56,6 @@ The program is short, so I take its part to be three waits for memory, one after
 | gap | remedy |
 | --- | --- |
 | Refused frames are billed until XDP rests, as a gap | Hold each batch's bills until the tracepoint gives its result |
+| A redirected frame leaves only at the end of its batch, so later packets that go up in that batch might overtake it. This is reasoned, and was never seen | None without a way to flush |
 | VLAN tags | Parse one tag, and give each hop its tag |
 | Real network cards | None was at hand |
