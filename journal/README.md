@@ -18,7 +18,8 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [thin-slices](thin-slices.md): A server with too little traffic for a slice asks for tokens. **Superseded** by [core](core.md).
 - [tokens](tokens.md): Why tokens were wasted, and what stopped that. **Superseded** by [core](core.md).
 - [two-caps](two-caps.md): How a packet pays two full caps at once. **Superseded** by [core](core.md).
-- [fairness](fairness.md): Fair rates for many busy addresses in one group. Not finished. A third design, with a queue for TCP, is in `1d28acfa` to `48eca4ec`: it met most targets, and has yet to pass the whole simulator.
+- [fairness](fairness.md): Servers list their addresses' rates, and each address earns credit at one fair rate.
+- [tcp](tcp.md): TCP gets a queue, its queue counts as demand, and sparse flows pass it.
 - [shards](shards.md): Several owners, packets between two of them, and how 24 shards came to cost what three do.
 - [shard-threads](shard-threads.md): Shards run on as few of an allocator's threads as their work allows, and why not on more.
 - [shard-ballots](shard-ballots.md): Each shard has its own ballot, and how the shards are spread over the allocators.

@@ -7,25 +7,29 @@ Each host has a tunnel to every server and one straight to the gateway, whose wa
 """
 import collections
 import contextlib
+import functools
 import json
 import os
 import pathlib
+import random
 import select
 import socket
 import subprocess
 import sys
 import tempfile
 import time
-from typing import Iterator, Sequence
+from typing import Iterable, Iterator, NamedTuple, Sequence
 
 PEER_LINK, MIDDLE_LEFT, MIDDLE_RIGHT, CUSTOMER_LINK = "10.0.1.1", "10.0.1.2", "10.0.2.2", "10.0.2.1"
 RELAY_LINK, MIDDLE_FAR = "10.0.3.1", "10.0.3.2"
-PEER, LOADED, BYSTANDER = "198.51.100.7", "100.64.0.1", "100.64.0.2"  # The last two are one group's.
+PEER, LOADED, BYSTANDER = "198.51.100.7", "100.64.0.1", "100.64.0.2"
+MEMBERS = "100.64.0.0/16"  # Of the one group.
 GATEWAY, GATEWAY_ETHERNET = "169.254.0.1", "02:00:00:00:00:01"
 GATEWAY_PORT, ADMIN_PORT = 4789, 7443  # Server i takes data on the gateway's port + 1 + i.
 IP_BYTES, FRAME_BYTES = 1500, 1514  # A full packet as tidegate counts it, and as tc does.
 SHAPER_QUEUE_SECONDS, SHAPER_BURST_SECONDS = 0.02, 0.002
 FLOOD_BYTES, UDP_HEADER_BYTES, DISCARD_PORT = 1400, 28, 9
+IP_PKTINFO = 8
 
 
 class Namespace:
@@ -60,8 +64,8 @@ class Namespace:
             finally:
                 child.kill()
 
-    def start(self, *words: object) -> None:
-        self.cleanup.enter_context(self.running(*words))
+    def start(self, *words: object) -> subprocess.Popen:
+        return self.cleanup.enter_context(self.running(*words))
 
     def add_tunnel(self, device: str, port: int, remote: str = "") -> None:
         """Without a remote end it is the gateway's. Servers forward nothing but IP, so there is no ARP."""
@@ -101,7 +105,8 @@ class Testbed:
         self.customer.shell(f"ip route add 10.0.0.0/16 via {MIDDLE_RIGHT}")
         for address in (LOADED, BYSTANDER):
             self.customer.shell(f"ip address add {address}/32 dev lo")
-            self.middle.shell(f"ip route add {address} via {CUSTOMER_LINK}")
+        self.customer.shell(f"ip route add local {MEMBERS} dev lo")
+        self.middle.shell(f"ip route add {MEMBERS} via {CUSTOMER_LINK}")
         for tunnel, port in zip(["direct", *self.tunnels], self.ports):
             self.peer.add_tunnel(tunnel, port, MIDDLE_LEFT)
             self.customer.add_tunnel(tunnel, port, MIDDLE_LEFT)
@@ -111,7 +116,7 @@ class Testbed:
         folder = pathlib.Path(self.cleanup.enter_context(tempfile.TemporaryDirectory()))
         config = folder / "region.json"
         region = {
-            "data_dir": "disks", "min_cap": "10Mbps", "next_hop": f"{MIDDLE_LEFT}:{GATEWAY_PORT}",
+            "data_dir": "disks", "min_cap": "1Mbps", "next_hop": f"{MIDDLE_LEFT}:{GATEWAY_PORT}",
             "allocators": [{"id": f"a{i}", "control": f"127.0.0.1:{7400 + i}",
                             "admin": f"127.0.0.1:{ADMIN_PORT + i}"} for i in range(3)],
             "servers": [{"id": f"s{i}", "control": f"127.0.0.1:{8000 + i}",
@@ -119,37 +124,45 @@ class Testbed:
                         for i, port in enumerate(self.ports[1:])]}
         config.write_text(json.dumps(region))
         self.middle.run(program, "init", "--config", config, "--id", "a0")
-        for role in ("allocator", "server"):
-            for node in region[role + "s"]:
-                self.middle.start(program, role, "--config", config, "--id", node["id"])
-        self.middle.run(program, "group", "set", "customer", "--cap", f"{self.mbps}Mbps", "--mode", mode,
-                        "--members", LOADED, BYSTANDER, "--wait", "--timeout", 30,
-                        "--endpoint", f"http://127.0.0.1:{ADMIN_PORT}", "--token-file", folder / "tokens")
+        self.processes = {node["id"]: self.middle.start(program, role, "--config", config, "--id", node["id"])
+                          for role in ("allocator", "server") for node in region[role + "s"]}
+        self.set_group = functools.partial(
+            self.middle.run, program, "group", "set", "customer", "--mode", mode, "--members", MEMBERS,
+            "--wait", "--timeout", 30, "--endpoint", f"http://127.0.0.1:{ADMIN_PORT}",
+            "--token-file", folder / "tokens")
+        self.set_caps(self.mbps)
         time.sleep(2)  # A server waits for a second before its first lease.
+
+    def set_caps(self, upload_mbps: float) -> None:
+        self.set_group("--ingress-cap", f"{self.mbps}Mbps", "--egress-cap", f"{upload_mbps:g}Mbps")
 
     def route(self, tunnels: Sequence[str]) -> None:
         """Both ways."""
-        self.peer.route(LOADED, tunnels)
-        self.peer.route(BYSTANDER, tunnels)
+        self.peer.route(MEMBERS, tunnels)
         self.customer.route(PEER, tunnels)
 
-    @contextlib.contextmanager
-    def shaper(self, class_for_each_address: bool) -> Iterator[None]:
-        """Takes the region out of the path, and puts HTB in it."""
-        rate = round(self.mbps * 1e6 / 8 * FRAME_BYTES / IP_BYTES)
+    def add_htb(self, device: str, mbps: float, classes: Sequence[str]) -> None:
+        """Each class takes the packets for some addresses, and has a queue of its own."""
+        rate = round(mbps * 1e6 / 8 * FRAME_BYTES / IP_BYTES)
         burst = max(2 * FRAME_BYTES, round(rate * SHAPER_BURST_SECONDS))
         ceiling = f"ceil {rate}bps burst {burst} cburst {burst} quantum {FRAME_BYTES}"
-        classes = [LOADED, BYSTANDER] if class_for_each_address else [f"{LOADED}/30"]
-        self.route(["direct"])
-        self.middle.shell("tc qdisc add dev right root handle 1: htb",
-                          f"tc class add dev right parent 1: classid 1:1 htb rate {rate}bps {ceiling}")
+        self.middle.shell(f"tc qdisc add dev {device} root handle 1: htb",
+                          f"tc class add dev {device} parent 1: classid 1:1 htb rate {rate}bps {ceiling}")
         for i, match in enumerate(classes, 2):
             self.middle.shell(
-                f"tc class add dev right parent 1:1 classid 1:{i} htb rate {rate // 100}bps {ceiling}",
-                f"tc qdisc add dev right parent 1:{i} bfifo limit {rate * SHAPER_QUEUE_SECONDS:.0f}",
-                f"tc filter add dev right parent 1: protocol ip u32 match ip dst {match} flowid 1:{i}")
+                f"tc class add dev {device} parent 1:1 classid 1:{i} htb rate {rate // 1000}bps {ceiling}",
+                f"tc qdisc add dev {device} parent 1:{i} bfifo limit {rate * SHAPER_QUEUE_SECONDS:.0f}",
+                f"tc filter add dev {device} parent 1: protocol ip u32 match ip dst {match} flowid 1:{i}")
+
+    @contextlib.contextmanager
+    def shaper(self, classes: Sequence[str] = (MEMBERS,), mbps: float = 0,
+               upload_mbps: float = 0) -> Iterator[None]:
+        """Takes the region out of the path, and puts HTB in it."""
+        self.route(["direct"])
+        self.add_htb("right", mbps or self.mbps, classes)
+        self.add_htb("left", upload_mbps or self.mbps, [PEER])
         yield
-        self.middle.shell("tc qdisc delete dev right root")
+        self.middle.shell("tc qdisc delete dev right root", "tc qdisc delete dev left root")
         self.route(self.tunnels)
 
     @contextlib.contextmanager
@@ -171,6 +184,21 @@ class Testbed:
         """UDP from the peer to the loaded address, split equally over the tunnels."""
         return self.peer.running(sys.executable, __file__, "flood", mbps, seconds, *tunnels)
 
+    def crowd(self, seconds: float, senders: Sequence["Sender"]) -> list[float]:
+        """Sends UDP at random times. Returns the Mbps that each address received after the first 2 s."""
+        counter = (sys.executable, __file__, "count", seconds)
+        with self.customer.running(*counter, output=subprocess.PIPE) as sink:
+            time.sleep(0.5)
+            self.peer.run(sys.executable, __file__, "crowd", seconds, json.dumps(senders))
+            received = json.loads(sink.communicate()[0])
+        return [received.get(sender.address, 0) for sender in senders]
+
+
+class Sender(NamedTuple):
+    address: str
+    mbps: float
+    tunnels: Sequence[str]
+
 
 def relay(delay_seconds: str, *ports: str) -> None:
     sockets = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in ports]
@@ -187,18 +215,47 @@ def relay(delay_seconds: str, *ports: str) -> None:
             waiting.append((time.monotonic() + float(delay_seconds), each, each.recv(2048)))
 
 
-def flood(mbps: str, seconds: str, *tunnels: str) -> None:
-    sockets = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in tunnels]
-    for each, tunnel in zip(sockets, tunnels):
-        each.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, tunnel.encode())
-        each.bind((PEER, 0))
-    payload, gap = bytes(FLOOD_BYTES - UDP_HEADER_BYTES), 8e-6 * FLOOD_BYTES / float(mbps)
-    start = time.monotonic()
-    for number in range(int(float(seconds) / gap)):
-        if (early := start + number * gap - time.monotonic()) > 0:
+def socket_on(tunnel: str) -> socket.socket:
+    opened = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    opened.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, tunnel.encode())
+    opened.bind((PEER, 0))
+    return opened
+
+
+def send(plan: Iterable[tuple[float, socket.socket, str]]) -> None:
+    payload, start = bytes(FLOOD_BYTES - UDP_HEADER_BYTES), time.monotonic()
+    for at, each, address in plan:
+        if (early := start + at - time.monotonic()) > 0:
             time.sleep(early)
-        sockets[number % len(sockets)].sendto(payload, (LOADED, DISCARD_PORT))
+        each.sendto(payload, (address, DISCARD_PORT))
+
+
+def flood(mbps: str, seconds: str, *tunnels: str) -> None:
+    sockets, gap = [socket_on(tunnel) for tunnel in tunnels], 8e-6 * FLOOD_BYTES / float(mbps)
+    send((i * gap, sockets[i % len(sockets)], LOADED) for i in range(int(float(seconds) / gap)))
+
+
+def crowd(seconds: str, senders: str) -> None:
+    socket_of = functools.cache(socket_on)
+    plan = [(random.uniform(0, float(seconds)), socket_of(random.choice(tunnels)), address)
+            for address, mbps, tunnels in json.loads(senders)
+            for _ in range(int(float(seconds) * mbps / (8e-6 * FLOOD_BYTES)))]
+    send(sorted(plan, key=lambda packet: packet[0]))
+
+
+def count(seconds: str) -> None:
+    sink = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    sink.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+    sink.setsockopt(socket.IPPROTO_IP, IP_PKTINFO, 1)
+    sink.bind(("0.0.0.0", DISCARD_PORT))
+    sink.recv(1)
+    start, packets = time.monotonic(), collections.Counter[str]()
+    while select.select([sink], [], [], 0.5)[0]:
+        address = socket.inet_ntoa(sink.recvmsg(1, 64)[1][0][2][8:12])
+        packets[address] += 2 <= time.monotonic() - start < float(seconds)
+    packet_mbps = 8e-6 * FLOOD_BYTES / (float(seconds) - 2)
+    print(json.dumps({address: number * packet_mbps for address, number in packets.items()}))
 
 
 if __name__ == "__main__":
-    {"relay": relay, "flood": flood}[sys.argv[1]](*sys.argv[2:])
+    {"relay": relay, "flood": flood, "crowd": crowd, "count": count}[sys.argv[1]](*sys.argv[2:])

@@ -39,6 +39,7 @@ class AccountStory : public testing::Test, public FleetView {
   void send(Instant, CapId cap, const Grant& grant) override {
     if (grant.is_cut) cuts.emplace_back(cap, grant.server);
   }
+  void send(Instant /*now*/, ServerIndex /*server*/, const AddressList& /*answer*/) override {}
   void send(Instant, ServerIndex, const Advice& advice) override { last_advice = advice; }
   void send(Instant, ServerIndex server, const Answer& answer) override {
     EXPECT_TRUE(answers.emplace(answer.ask, answer).second) << "an ask has one answer";

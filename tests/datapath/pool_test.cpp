@@ -61,7 +61,7 @@ TEST_F(PoolStory, ARefusalDropsThePacketAndIsCountedAtThePoolThatRefused) {
 TEST_F(PoolStory, ExcessThatIsNotAskedForIsCountedAtTheFullCapAndNotAtOneWithRoom) {
   add_group(3, kTenMegabits, {.parent = 2});
   offer({1, 3, 1000});
-  gates.advise(now, {.cap = in(3), .version = 1, .fairness = {.others = 0.01, .full = true}});
+  gates.advise(now, {.cap = in(3), .version = 1, .fairness = {.chance = 0.01, .full = true}});
   for (int i = 0; i < 100; ++i) offer({1, 3, 1000});
   EXPECT_GT(usage_of(in(3)).dropped_bytes[static_cast<std::size_t>(DropCause::kOverCap)], 90'000);
   EXPECT_EQ(dropped_by(in(2)), 0);
@@ -71,7 +71,7 @@ TEST_F(PoolStory, ExcessThatIsNotAskedForIsCountedAtTheFullCapAndNotAtOneWithRoo
 TEST_F(PoolStory, OfTwoFullCapsTheOneThatRanksAPacketAsExcessCountsItsDrop) {
   add_group(3, kTenMegabits, {.parent = 2});
   offer({.destination = 3, .length = 1000});
-  gates.advise(now, {.cap = in(3), .version = 1, .fairness = {.others = 0.01, .full = true}});
+  gates.advise(now, {.cap = in(3), .version = 1, .fairness = {.chance = 0.01, .full = true}});
   gates.advise(now, {.cap = in(2), .version = 1, .fairness = {.full = true}});
   for (int i = 0; i < 100; ++i) offer({.destination = 3, .length = 1000});
   EXPECT_GT(dropped_by(in(3)), 90'000);
@@ -80,7 +80,7 @@ TEST_F(PoolStory, OfTwoFullCapsTheOneThatRanksAPacketAsExcessCountsItsDrop) {
 
 TEST_F(PoolStory, ATrainAfterASilenceIsNotDroppedBecauseTheCapOnceWasFull) {
   offer({.destination = 1, .length = 1000});
-  gates.advise(now, {.cap = in(1), .version = 1, .fairness = {.others = 0.01, .full = true}});
+  gates.advise(now, {.cap = in(1), .version = 1, .fairness = {.chance = 0.01, .full = true}});
   pass(2s);
   for (int i = 0; i < 10; ++i) EXPECT_EQ(offer({.destination = 1, .length = 1000}), Verdict::kHold);
 }
@@ -92,7 +92,7 @@ TEST_F(PoolStory, AServerWithoutASliceAsksThoughItWasToldThatItsSliceIsAll) {
 
 TEST_F(PoolStory, AsksForEverMoreWhileAPoolTakesWhatItsAdviceCallsExcess) {
   offer({.destination = 1, .length = 1000});
-  gates.advise(now, {.cap = in(1), .version = 1, .fairness = {.others = 0.001, .full = true}});
+  gates.advise(now, {.cap = in(1), .version = 1, .fairness = {.chance = 0.001, .full = true}});
   AskId asked = 0;
   const auto passed_in = [&](int packets, Fit fit) {
     const double before = bytes;

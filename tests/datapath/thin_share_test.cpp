@@ -45,7 +45,7 @@ class ThinShare : public PolicerStory {
     for (Flow& flow : flows) flow.next = now;
     for (Instant poll = now; poll < start + 1s * kSeconds; poll += 50ms) {
       gates.set_ladder(now, {.headless_until = now + 390ms, .even = kWholeCap / kServers});
-      if (poll == start + 1s) gates.advise(now, {out(2), 1, {.others = 0.6F, .full = true}});
+      if (poll == start + 1s) gates.advise(now, {out(2), 1, {.chance = 0.6F, .full = true}});
       for (;;) {
         Flow& flow = *std::ranges::min_element(flows, {}, &Flow::next);
         run_until(std::min(flow.next, poll + 50ms));

@@ -126,6 +126,16 @@ class Kernel(RouterTest):
         self.assertGreater(fullest_second(flow), STRICT * CAP)
         self.assertEqual(fullest_second(flow, since=killed + 0.2), 0)
 
+    def test_the_kernel_spares_a_quiet_address_beside_a_flood(self):
+        self.lay("100Mbps")
+        with Flood(MEMBERS[0]) as flood:
+            eventually(lambda: self.kernel_decides(flood))
+            with Flow(MEMBERS[1], 2e6) as quiet:
+                eventually(lambda: self.kernel_decides(flood))
+                time.sleep(2)
+        self.assertGreater(len(quiet.times), 0.95 * quiet.sent)
+        self.expect_full_cap(flood, quiet, cap=100e6)
+
     def test_the_kernel_keeps_a_full_cap_by_itself(self):
         self.lay("100Mbps")
         with Flood(MEMBERS[0]) as flood:

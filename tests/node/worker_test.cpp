@@ -209,9 +209,7 @@ TEST(Worker, KeepsAFlowInOrderAsItsLaneClosesAndOpens) {
 
 TEST(Worker, DropsAFullCapsExcessByItselfAndSparesALightAddress) {
   Server server(1);
-  Fairness fairness{.full = true};
-  fairness.chances[0] = {key_of(packet_to(1, 0).destination), 0.43F};
-  server.make_full(fairness);
+  server.make_full({.chance = 0.43F, .fair_rate = 240e6, .full = true});
   std::vector packets(50, packet_to(1, 1000));
   packets.push_back(packet_to(1, 1000, 2));
   Plane plane(server.coordinator.worker(0));
@@ -235,9 +233,7 @@ TEST(Worker, DropsAFullCapsExcessByItselfAndSparesALightAddress) {
 TEST(Worker, PassesLongPacketsBesideAFloodOfShortOnesOnAThinSlice) {
   for (const auto& [lags, cut_after] : {std::pair(false, 0ms), {true, 0ms}, {false, 200ms}, {true, 200ms}}) {
     Server server(1);
-    Fairness fairness{.full = true};
-    fairness.chances[0] = {key_of(packet_to(1, 0).destination), 0.06F};
-    server.make_full(fairness);
+    server.make_full({.chance = 0.06F, .fair_rate = 260e3, .full = true});
     Plane plane(server.coordinator.worker(0));
     const auto flood = [&](Duration span) { play(server, plane, span, std::vector(5, packet_to(1, 64))); };
     if (lags) make_control_lag(server, plane);
@@ -258,9 +254,7 @@ TEST(Worker, PassesLongPacketsBesideAFloodOfShortOnesOnAThinSlice) {
 TEST(Worker, DoesNotIdleBehindAHeldPacketThatItsLaneCannotTake) {
   Server server(1);
   server.gates().set_pool_far(0, true);  // So that the queue outlasts the opening of the lane.
-  Fairness fairness{.full = true};
-  fairness.chances[0] = {key_of(packet_to(1, 0).destination), 0.06F};
-  server.make_full(fairness);
+  server.make_full({.chance = 0.06F, .fair_rate = 260e3, .full = true});
   std::ignore = server.gates().grant(server.now, kIn, kWholeCap / 3000, server.now, false);
   Plane plane(server.coordinator.worker(0));
   const std::vector flood(5, packet_to(1, 64));
@@ -275,7 +269,7 @@ TEST(Worker, DoesNotIdleBehindAHeldPacketThatItsLaneCannotTake) {
 
 TEST(Worker, ThatBeginsToStallGetsItsQueueBack) {
   Server server(1);
-  server.make_full({.others = 0.45F, .full = true});
+  server.make_full({.chance = 0.45F, .full = true});
   Plane plane(server.coordinator.worker(0));
   play(server, plane, 300ms, std::vector(50, packet_to(1, 1000)));
   ASSERT_TRUE(server.gates().find(kIn)->allowance.is_lent());
@@ -369,7 +363,7 @@ TEST(Worker, HoldsNoMoreThanItsTicketsWhileTheControlThreadIsAway) {
 TEST(Worker, ThreadsKeepTheBoundAndTheOrderWhileSharesAndTablesChange) {
   constexpr std::size_t kWorkers = 3;
   Server server(kWorkers);
-  server.make_full({.others = 0.2F, .full = true});
+  server.make_full({.chance = 0.2F, .full = true});
   std::atomic<Instant> time = server.now;
   std::atomic<std::uint64_t> batches = 0;
   std::deque<Plane> planes;
@@ -395,7 +389,7 @@ TEST(Worker, ThreadsKeepTheBoundAndTheOrderWhileSharesAndTablesChange) {
       std::ignore = server.gates().grant(server.now, kIn, dice.pick({kEven, kEven / 10 * 9}),
                                          server.now + 500ms * dice.one_in(20), false);
     if (dice.one_in(800))
-      server.gates().advise(server.now, {kIn, 1, {.others = 0.2F, .full = true}, !dice.one_in(4)});
+      server.gates().advise(server.now, {kIn, 1, {.chance = 0.2F, .full = true}, !dice.one_in(4)});
     if (step % 100 == 0) std::ignore = server.usage_of(kIn);
     server.table.insert(Prefix::single(Address::ipv4(0x0b000000 + step * 77)), 4);
     while (batches == before) std::this_thread::yield();

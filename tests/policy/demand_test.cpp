@@ -14,7 +14,7 @@ class DemandStory : public testing::Test {
   void offer_evenly(double per_second, Duration span, int train = 1) {
     for (const Instant end = now + span; now < end;) {
       now += from_seconds(1 / per_second);
-      for (int i = 0; i < train; ++i) estimator.add(now + i * 1us, kBytes, 1);
+      for (int i = 0; i < train; ++i) estimator.add(now + i * 1us, kBytes);
     }
   }
 
@@ -40,7 +40,7 @@ TEST_F(DemandStory, KnowsAFloodFromNothingWithinTwoMilliseconds) {
 
 TEST_F(DemandStory, JitterInASteadyFlowLeavesLittleDoubtOfItsRate) {
   Dice dice(1);
-  for (int i = 0; i < 4000; ++i) estimator.add(now + i * 700us + 1us * dice.below(300), 70 * kBytes, 1);
+  for (int i = 0; i < 4000; ++i) estimator.add(now + i * 700us + 1us * dice.below(300), 70 * kBytes);
   EXPECT_LT(estimator.demand().noise, 0.015);
   EXPECT_NEAR(packets_per_second(), 100'000, 1500);
 }
@@ -54,7 +54,7 @@ TEST_F(DemandStory, ATrainIsOneArrival) {
 TEST_F(DemandStory, AStallAndItsBacklogAreNeitherASurgeNorATrain) {
   offer_evenly(2000, 2s);
   now += 20ms;
-  for (int i = 0; i < 40; ++i) estimator.add(now, kBytes, 1);
+  for (int i = 0; i < 40; ++i) estimator.add(now, kBytes);
   offer_evenly(2000, 5ms);
   EXPECT_NEAR(packets_per_second(), 2000, 400);
   EXPECT_LT(estimator.lump(), 4 * kBytes);
@@ -90,20 +90,11 @@ TEST_F(DemandStory, RandomArrivalsSeldomLookLikeAChangeAndStayWithinTheStatedErr
   int outside = 0;
   for (int i = 0; i < kArrivals; ++i) {
     estimator.update(now += dice.gap(500));
-    estimator.add(now, kBytes, 1);
+    estimator.add(now, kBytes);
     outside += std::abs(packets_per_second() - 500) > 4 * estimator.error() * packets_per_second() ? 1 : 0;
   }
   EXPECT_LT(estimator.restarts(), kArrivals / 500);
   EXPECT_LT(outside, kArrivals / 20);
-}
-
-TEST_F(DemandStory, FindsABusyAddressInACrowdAndNeverOverstatesIt) {
-  Dice dice(1);
-  for (int i = 0; i < 5000; ++i)
-    estimator.add(now += 1ms, kBytes, static_cast<MemberKey>(i % 5 < 3 ? 1 : 3 + 2 * dice.below(1000)));
-  const float part = part_of(estimator.demand().members, 1, 0);
-  EXPECT_GT(part, 0.4);
-  EXPECT_LT(part, 0.61);
 }
 
 }  // namespace

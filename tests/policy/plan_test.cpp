@@ -146,8 +146,9 @@ TEST_F(PlanStory, FastFlowsOfANearlyFullCapShareAllOfIt) {
 }
 
 TEST_F(PlanStory, ALightAddressLeavesNoShareUnusedInThePool) {
-  offer(0.2).demand.members[0] = {1, 1};
-  offer(2).demand.members[0] = {3, 1};
+  const std::array one_address{AddressBand{.part = 1, .addresses = 1}};
+  offer(0.2).demand.bands = one_address;
+  offer(2).demand.bands = one_address;
   settle();
   EXPECT_GE(slice(0), 0.2);
   EXPECT_NEAR(all_slices(), 1, 0.005);
@@ -181,6 +182,17 @@ TEST_F(PlanStory, ThinFlowsOfAFullCapShareThePool) {
   EXPECT_EQ(all_slices(), 0);
   EXPECT_GE(plan.pool.burst, 1500);
   EXPECT_LE(plan.pool.queue, 10ms);
+}
+
+TEST_F(PlanStory, AFarServerWhoseSendersHaveBackedOffKeepsASliceToComeBackOn) {
+  situation.default_slice = kWholeCap / 16;
+  offer(0, Reach::kFar);
+  settle();
+  EXPECT_NEAR(slice(0), 1.0 / 16, 1e-6);
+  offer(2);
+  situation.was_full_lately = true;
+  settle();
+  EXPECT_EQ(slice(0), 0);
 }
 
 TEST_F(PlanStory, OnlyHugeTrainsMayWaitLongerThanThePromise) {

@@ -29,11 +29,11 @@ class Codec : public testing::Test {
 };
 
 auto fields_of(const Ask& ask) {
-  std::vector<std::tuple<CapId, std::uint32_t, int, int>> parts;
+  std::vector<std::tuple<CapId, std::uint32_t, int>> parts;
   parts.reserve(ask.parts.size());
-  for (const Ask::Part& part : ask.parts) parts.emplace_back(part.cap, part.demand, part.fairness, part.key);
-  return std::tuple(parts, ask.bytes, ask.precedence.priority, ask.precedence.markable, ask.in_train,
-                    ask.after_stall);
+  for (const Ask::Part& part : ask.parts) parts.emplace_back(part.cap, part.demand, part.fairness);
+  return std::tuple(parts, ask.bytes, ask.precedence.priority, ask.precedence.markable, ask.precedence.is_tcp,
+                    ask.in_train, ask.after_stall);
 }
 
 TEST_F(Codec, AsksArriveWholeAndAreNumberedInOrder) {
@@ -41,13 +41,12 @@ TEST_F(Codec, AsksArriveWholeAndAreNumberedInOrder) {
   std::vector<Ask> asks(500);
   for (Ask& ask : asks) {
     ask.bytes = 1 + dice.below(1 << 28);
-    ask.precedence = {static_cast<Priority>(dice.below(3)), dice.one_in(2)};
+    ask.precedence = {static_cast<Priority>(dice.below(3)), dice.one_in(2), dice.one_in(2)};
     ask.in_train = dice.one_in(2);
     ask.after_stall = dice.one_in(2);
     for (std::uint32_t part = dice.below(kMostCaps) + 1; part > 0; --part) {
       const auto version = dice.pick<FairnessVersion>({kNoFairness, 1, kStaleFairness});
-      ask.parts.push_back({dice.below(2 * kMaxGroups), dice.pick({0U, ask.bytes, 1U << 28U}), version,
-                           static_cast<MemberKey>(version == kNoFairness ? 0 : dice.below(65536))});
+      ask.parts.push_back({dice.below(2 * kMaxGroups), dice.pick({0U, ask.bytes, 1U << 28U}), version});
     }
     TokenCodec::write(ask, sender);
   }
@@ -107,7 +106,7 @@ TEST_F(Codec, ATokenWithoutAnEndIsWorthNothing) {
 }
 
 TEST_F(Codec, AHoldingKeepsItsSharesAndItsDebtsLastNoLess) {
-  const Holding holding{.report = {7, {.rate = 1e9, .lump = 9000, .noise = 0.25, .members = {{{3, 0.5}}}}, 9},
+  const Holding holding{.report = {7, {.rate = 1e9, .lump = 9000, .noise = 0.25}, 9},
                         .has_own_slice = true,
                         .owed = 12'345,
                         .owed_until = kNow + 200ms + 1ns,
@@ -123,16 +122,34 @@ TEST_F(Codec, AHoldingKeepsItsSharesAndItsDebtsLastNoLess) {
   const Demand& demand = copy.report.demand;
   EXPECT_EQ(std::tie(copy.report.cap, copy.report.fairness), std::tuple(7, 9));
   EXPECT_EQ(std::tie(demand.rate, demand.lump, demand.noise), std::tuple(1e9, 9000, 0.25));
-  EXPECT_EQ(demand.members, holding.report.demand.members);
 }
 
 TEST_F(Codec, AdviceArrivesWhole) {
-  const Advice advice{7, 3, {.chances = {{{5, 0.125}, {9, 1}}}, .others = 0.5, .full = true}, true};
+  const Advice advice{7, 3, {.chance = 0.5, .fair_rate = 1e6, .is_shared = true, .full = true}, true};
   wire::SliceAdvice entry;
   write(advice, entry);
   const Advice copy = read(entry);
   EXPECT_EQ(std::tie(copy.cap, copy.version, copy.slice_is_all), std::tuple(7, 3, true));
   EXPECT_EQ(copy.fairness, advice.fairness);
+}
+
+TEST_F(Codec, AListOfAddressesArrivesWholeInPiecesThatFitADatagram) {
+  for (const std::uint32_t length : {0, 1, 100, 101, 1234}) {
+    AddressList list{.cap = 7};
+    for (std::uint32_t i = 0; i < length; ++i) list.entries.push_back({~i, static_cast<float>(i)});
+    std::deque<wire::SliceBatch> batches;
+    write(list, [&](std::size_t) -> auto& { return batches.emplace_back(); });
+    std::vector<AddressList::Entry> entries;
+    for (const wire::SliceBatch& batch : batches) {
+      EXPECT_LT(batch.ByteSizeLong(), 1000);
+      const AddressList piece = read(batch.addresses(0));
+      EXPECT_EQ(piece.is_first_piece, &batch == &batches.front());
+      EXPECT_EQ(piece.is_last_piece, &batch == &batches.back());
+      entries.insert(entries.end(), piece.entries.begin(), piece.entries.end());
+    }
+    EXPECT_FALSE(batches.empty());
+    EXPECT_EQ(entries, list.entries);
+  }
 }
 
 TEST_F(Codec, TimesRoundToTheSafeSide) {
@@ -155,12 +172,15 @@ TEST_F(Codec, FiguresOutOfRangeAreBroughtWithinIt) {
   for (const float odd : {NAN, INFINITY, -1.0F}) {
     wire::SliceReport entry;
     entry.set_rate(odd);
-    for (int i = 1; i < 20; ++i) entry.mutable_members()->add_keys(i);
-    entry.mutable_members()->add_parts(odd);
     const Demand demand = read(entry).demand;
     EXPECT_TRUE(std::isfinite(demand.rate) && demand.rate >= 0 && demand.lump > 0);
-    EXPECT_TRUE(demand.members[0].part > 0 && demand.members[0].part <= 1);
-    EXPECT_EQ(demand.members[1], MemberPart{});
+
+    wire::AddressRates piece;
+    for (int i = 1; i < 20; ++i) piece.add_keys(i);
+    piece.add_rates(odd);
+    const AddressList list = read(piece);
+    ASSERT_EQ(list.entries.size(), 1);
+    EXPECT_TRUE(std::isfinite(list.entries[0].rate) && list.entries[0].rate >= 0);
   }
 }
 

@@ -30,6 +30,7 @@ class OddEntries {
     if (dice_.one_in(40)) batch.set_too_far(dice_.one_in(4));
     if (dice_.one_in(10)) fill(*batch.add_grants());
     if (dice_.one_in(10)) fill(*batch.add_advice());
+    if (dice_.one_in(4)) fill(*batch.add_addresses());
     if (dice_.one_in(40)) {
       batch.mutable_welcome()->set_default_slice(number());
       batch.mutable_welcome()->set_age_us(number());
@@ -53,10 +54,13 @@ class OddEntries {
   std::uint32_t cap() { return dice_.pick({0U, 2U, 2U, 2U, 3U, 9U, 2 * kMaxGroups}); }
   float figure() { return dice_.pick({0.0F, 1e-30F, 0.5F, 1e7F, 1e30F, -1.0F, NAN, INFINITY}); }
 
-  void fill(wire::MemberParts& members) {
+  void fill(wire::AddressRates& piece) {
+    piece.set_cap(cap());
+    piece.set_follows(dice_.one_in(4));
+    piece.set_is_followed(dice_.one_in(4));
     while (!dice_.one_in(3)) {
-      members.add_keys(number());
-      members.add_parts(figure());
+      piece.add_keys(number());
+      piece.add_rates(figure());
     }
   }
   void fill(wire::SliceReport& report) {
@@ -65,7 +69,6 @@ class OddEntries {
     report.set_lump(number());
     report.set_noise_thousandths(number());
     report.set_fairness(number());
-    fill(*report.mutable_members());
     if (dice_.one_in(4)) report.set_released_in_us(static_cast<std::int32_t>(number()));
   }
   void fill(wire::SliceHolding& holding) {
@@ -85,8 +88,9 @@ class OddEntries {
   void fill(wire::SliceAdvice& advice) {
     advice.set_cap(cap());
     advice.set_version(number());
-    fill(*advice.mutable_chances());
-    advice.set_others(figure());
+    advice.set_chance(figure());
+    advice.set_fair_rate(figure());
+    advice.set_is_shared(dice_.one_in(2));
     advice.set_full(dice_.one_in(2));
     advice.set_huge_trains(dice_.one_in(2));
     advice.set_slice_is_all(dice_.one_in(2));

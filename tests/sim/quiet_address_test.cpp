@@ -1,6 +1,5 @@
 // A flood at one address must spare a quiet one in its group.
 #include "sim/sharing_story.h"
-#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -44,8 +43,7 @@ INSTANTIATE_TEST_SUITE_P(OnOtherServers, QuietAddress,
                                          Neighbours{40, 80, {100'000}, 1500, {1, 2, 3}},
                                          Neighbours{10, 90, {400'000}, 1500, {1, 2, 3}}));
 
-// A cap tells only four busy addresses apart, and thins all the others alike.
-TEST(QuietAddressKnownIssue, BesideEightBusyOnes) {
+TEST(QuietAddressInACrowd, KeepsItsTrafficBesideEightBusyOnes) {
   Sharers region(4, 6s);
   const std::uint32_t visitor = region.script.add_group("visitor", mbps(100));
   const std::uint32_t group = region.script.add_group("acme", mbps(40));
@@ -57,7 +55,7 @@ TEST(QuietAddressKnownIssue, BesideEightBusyOnes) {
   const audit::Report report = region.play();
   const auto quiet = std::ranges::find(report.watched, "visitor", &audit::Watched::group);
   ASSERT_NE(quiet, report.watched.end());
-  known_issue::fails("fairness", [&] { EXPECT_GT(quiet->mean_rate, 0.95 * 0.01); });
+  EXPECT_GT(quiet->mean_rate, 0.95 * 0.01);
 }
 
 }  // namespace

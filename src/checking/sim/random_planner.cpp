@@ -39,7 +39,8 @@ template <typename Number>
   CapPlan plan{.needs_defaults = random.chance(0.5),
                .load = absurd<double>(random, 1),
                .is_loaded = random.chance(0.5),
-               .fairness = {.others = absurd<float>(random, 1),
+               .fairness = {.chance = absurd<float>(random, 1),
+                            .fair_rate = absurd<float>(random, cap),
                             .full = random.chance(0.5),
                             .huge_trains = random.chance(0.5)},
                .pool = {.burst = absurd<double>(random, cap),
@@ -48,8 +49,6 @@ template <typename Number>
                         .spread = absurd<double>(random, cap),
                         .catch_up = span(),
                         .debt = span()}};
-  for (MemberPart& member : plan.fairness.chances)
-    member = {situation.pooled.members.at(random.below(tuning::kTopMembers)).key, absurd<float>(random, 1)};
   plan.slices.resize(random.chance(0.1) ? random.below(200) : situation.claims.size());
   for (CapPlan::Slice& slice : plan.slices) slice = {absurd<Share>(random, kWholeCap), random.chance(0.5)};
   return plan;

@@ -95,6 +95,7 @@ Outcome Simulation::run(const audit::AuditOptions& audit_options) {
     for (const Owed& owed : plan_.owed) check_owed(owed, plan_.scenario, world_);
   }
   outcome_.violations = world_.violations();
+  outcome_.packets = std::move(world_.packets);
   outcome_.steps = world_.events.steps();
   outcome_.faults = count_faults();
   outcome_.admin_calls = callers_.calls();

@@ -17,6 +17,7 @@ inline constexpr std::string_view kHugeTrainsCheck = "floor-huge-trains";
 struct Outcome {
   audit::Report report;
   std::vector<Violation> violations;  // The broken promises of the report, and every other check that failed.
+  std::vector<audit::PacketRecord> packets;
 
   // From the start of traffic to its end.
   std::vector<Costs> servers;

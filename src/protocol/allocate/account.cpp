@@ -30,6 +30,22 @@ void Account::report(Instant now, ServerIndex server, const Report& report) {
   touch();
 }
 
+void Account::count_addresses(Instant now, ServerIndex server, const AddressList& piece) {
+  for (const AddressList::Entry& entry : piece.entries) {
+    const MemberKey before = std::exchange(last_listed_, entry.key);
+    if (before != 0 && before != entry.key) shared_until_ = now + tuning::kAddressMemory;
+  }
+  if (now >= shared_until_) return;
+  if (census_ == nullptr) {
+    census_ = std::make_unique<Census>();
+    touch();
+  }
+  const std::optional<Census::Counted> counted = census_->count(now, server, piece);
+  if (!counted) return;
+  fleet_.send(now, server, counted->answer);
+  if (counted->is_news && claims_.standing(now, server).demand_is_reported) touch();
+}
+
 void Account::confirm(Instant now, ServerIndex server, Instant free_from) {
   ledger_.confirm(now, server, free_from);
   touch();
@@ -108,6 +124,8 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   }
   // Servers must go on holding the packets that the long queue has taken in, though the trains have ended.
   plan.fairness.huge_trains |= pool_.judge_long_waits(now);
+  if (plan.fairness == Fairness{}) census_.reset();
+  plan.fairness.is_shared = plan.fairness != Fairness{} && now < shared_until_;
   loaded_since_ = plan.is_loaded ? std::min(loaded_since_, now) : kNever;
   if (plan.fairness.full || is_full()) cap_.full_at = now;
   churn_.spend(now, plan.churn);
@@ -158,7 +176,18 @@ void Account::erase_claim(ServerIndex server) {
   claims_.erase(server);
 }
 
+void Account::update_census(Instant now) {
+  if (now >= shared_until_) census_.reset();
+  if (census_ != nullptr)
+    census_->expire(now, [&](ServerIndex server) { return fleet_.servers[server].reach == Reach::kSilent; });
+  for (std::size_t i = 0; i < claims_.size(); ++i) {
+    claims_[i].demand.bands =
+        census_ == nullptr ? std::span<const AddressBand>() : census_->bands_of(claims_.server(i));
+  }
+}
+
 Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
+  update_census(now);
   recoverable_ = ClaimJudge(cap_, claims_, pool_, churn_, ledger_, fleet_).update(now, defaults_.stand());
   const LedgerTerms& terms = fleet_.terms;
   Share unclaimed = ledger_.unlisted();
@@ -169,6 +198,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
                       .pool = ledger_.pool_share(),
                       .overdraft = ledger_.overdraft(),
                       .unclaimed = defaults_.stand() ? unclaimed : 0,
+                      .default_slice = terms.default_slice,
                       .least_slice = defaults_.stand() ? terms.default_slice : 0,
                       .largest_slice = now < terms.vouched_until ? kLedgerLimit : terms.even,
                       .churn = churn_.allowance(now, pool_.bridges_long_hole(now)),
@@ -177,6 +207,13 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
                       .was_full = is_full(),
                       .may_be_full = cap_.was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof};
   pool_.describe(now, situation);
+  if (census_ != nullptr) {
+    const auto is_pooled = [&](ServerIndex server) {
+      return fleet_.servers[server].reach != Reach::kFar && !claims_.standing(now, server).demand_is_reported;
+    };
+    situation.pooled.bands = census_->bands_of_all(
+        is_pooled, pool_.discounts_asks(now) ? std::optional(situation.pooled.rate) : std::nullopt);
+  }
   Plan plan = fleet_.planner(situation);
   for (std::size_t i = 0; i < claims_.size() && recoverable_ > 0 && plan.load > tuning::kFullLoad; ++i) {
     const Share held = ledger_.charged(claims_.server(i));
@@ -233,6 +270,7 @@ void Account::carry_out(Instant now, const Plan& plan) {
 void Account::advise(Instant now, const Plan& plan) {
   // New chances go to every server that asks, and stale ones cost little but fairness.
   const bool can_wait = plan.fairness.full == is_full() &&
+                        plan.fairness.is_shared == cap_.fairness.is_shared &&
                         plan.fairness.huge_trains == cap_.fairness.huge_trains &&
                         now < fairness_since_ + tuning::kAdviceGapBacklogs * fleet_.lasting_backlog;
   if (!can_wait && plan.fairness.differs_from(cap_.fairness)) {

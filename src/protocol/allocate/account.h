@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "allocate/ask_queue.h"
+#include "allocate/census.h"
 #include "allocate/churn_budget.h"
 #include "allocate/claim_table.h"
 #include "allocate/default_slices.h"
@@ -28,6 +30,7 @@ class Account {
 
   void set_limits(const GroupLimits& limits);
   void report(Instant now, ServerIndex server, const Report& report);
+  void count_addresses(Instant now, ServerIndex server, const AddressList& piece);
   void confirm(Instant now, ServerIndex server, Instant free_from);
   void touch() { has_news_ = true; }
 
@@ -87,6 +90,7 @@ class Account {
   std::size_t claim(ServerIndex server);  // Returns its place.
   void erase_claim(ServerIndex server);
   [[nodiscard]] Plan make_plan(Instant now, std::vector<Stranded>& stranded);
+  void update_census(Instant now);
   void recall_defaults(Instant now);
   void carry_out(Instant now, const Plan& plan);
   void advise(Instant now, const Plan& plan);
@@ -103,6 +107,10 @@ class Account {
   DefaultSlices defaults_;
   Share recoverable_ = 0;            // What is stranded on servers that are silent, but not gone.
   Instant surges_until_ = kLongAgo;  // Of any holder.
+
+  std::unique_ptr<Census> census_;  // Only while the cap is busy, and has several addresses.
+  MemberKey last_listed_ = 0;
+  Instant shared_until_ = kLongAgo;
 
   Instant fairness_since_ = kLongAgo;
   Listeners listeners_;

@@ -33,6 +33,7 @@ class FleetView {
   virtual ~FleetView() = default;
   virtual void send(Instant now, CapId cap, const Grant& grant) = 0;
   virtual void send(Instant now, ServerIndex server, const Advice& advice) = 0;
+  virtual void send(Instant now, ServerIndex server, const AddressList& answer) = 0;
   virtual void send(Instant now, ServerIndex server, const Answer& answer) = 0;
 
   LedgerTerms terms;

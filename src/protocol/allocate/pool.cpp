@@ -76,6 +76,7 @@ void Pool::describe(Instant now, Situation& situation) {
                           .cap = cap_.bytes_a_second(),
                           .is_full = cap_.is_full()});
   if (has_sole_carrier_) situation.pooled = {};  // It is what is left of that server's own asks.
+  situation.pooled.rate *= tcp_.pressure();
   situation.asked = asked_.demand();
   situation.evenness = evenness_;
   situation.round_trip = round_trip_;
@@ -102,6 +103,8 @@ void Pool::follow(Instant now, const Plan& plan, Share share, std::span<const Cl
       fleet_.is_moving ? meter.debt(now) > meter.reserved_time() : bridge_.has_old_debt(now, meter);
   shaper_.follow(now, meter, cap_.rate, repays);
   Limits limits = plan.pool;
+  limits.is_crowded = plan.fairness.is_shared && 3 * plan.fairness.fair_rate < cap_.bytes_a_second();
+  if (cap_.was_full_lately(now)) tcp_.adapt(limits, shaper_.rate(), cap_.bytes_a_second());
   // A backlog is no demand, so its cap may only seem to have room. Its burst would return as a hole.
   if (!plan.fairness.full && !has_huge_trains(now) && now < backlog_at_ + tuning::kLongestHold &&
       shaper_.wait(now, shaper_.rate()) > 2 * tuning::kLongestBurst) {

@@ -8,6 +8,7 @@
 #include "allocate/sole_carrier.h"
 #include "policy/evenness.h"
 #include "policy/joint_weight.h"
+#include "policy/tcp_gauge.h"
 
 namespace tidegate {
 
@@ -58,6 +59,7 @@ class Pool {
 
   // Fills in the pool's part of a situation, which must have its claims already.
   void describe(Instant now, Situation& situation);
+  [[nodiscard]] bool discounts_asks(Instant now) const { return now < discounted_at_ + tuning::kUseCheck; }
   [[nodiscard]] bool bridges_long_hole(Instant now) const { return bridge_.is_long(now); }
 
   // Whether packets that the long queue for huge trains has taken in may still be waiting.
@@ -91,6 +93,7 @@ class Pool {
   const FleetView& fleet_;
 
   Shaper shaper_;
+  TcpGauge tcp_;
   JointWeight joint_;  // Of asks that another group's pool must grant too.
   Share planned_share_ = 0;
   ServerIndex last_asker_ = 0;
@@ -105,6 +108,7 @@ class Pool {
   Instant refused_at_ = kLongAgo;  // The last refusal of a server that is near.
   Instant backlog_at_ = kLongAgo;  // The last ask for a backlog, on a cap with room.
   Instant light_asked_at_ = kLongAgo;
+  Instant discounted_at_ = kLongAgo;  // The last ask that counted for less than its demand.
   Instant unreported_at_ = kLongAgo;  // The last ask for bytes that no report counts in full.
   double train_bytes_ = 0;
   std::array<Instant, 3> huge_at_{kLongAgo, kLongAgo, kLongAgo};  // The last huge trains, oldest first.

@@ -14,6 +14,7 @@ bool Pool::note_asker(Instant now, ServerIndex server) {
 bool Pool::note_ask(Instant now, ServerIndex server, const Standing& standing, const Ask& ask,
                     const Ask::Part& part) {
   if (ask.precedence.priority == Priority::kLight) light_asked_at_ = now;
+  tcp_.count(now, ask.bytes, ask.precedence.is_tcp, shaper_);
   if (!standing.demand_is_reported || (ask.age == 0s && part.demand < ask.bytes)) unreported_at_ = now;
   const bool arrives = std::exchange(last_asker_, server) != server || !ask.in_train;
   if (arrives) round_trip_ += (fleet_.servers[server].round_trip - round_trip_) / 8;
@@ -24,11 +25,13 @@ bool Pool::note_ask(Instant now, ServerIndex server, const Standing& standing, c
   const Instant due = std::clamp(ask.due, std::min(now, asked_.last_arrival()), now);
   if (part.demand == 0 || ask.due == kLongAgo || ask.due <= due - tuning::kOverdue / 2 - round_trip_)
     return false;
-  asked_.add(due, ask.bytes, 0, arrives);
+  asked_.add(due, ask.bytes, arrives);
   evenness_.add(due, ask.bytes, asked_.lump(), shaper_.rate());
   if (standing.demand_is_reported || standing.surges) return false;
   const std::uint32_t restarts = pooled_.restarts();
-  pooled_.add(due, weight_of(now, ask) * part.demand, part.key, arrives);
+  const double weight = weight_of(now, ask);
+  if (weight < 1) discounted_at_ = now;
+  pooled_.add(due, weight * part.demand, arrives);
   return pooled_.restarts() != restarts || now > cap_.planned_at + tuning::kLongestPlanGap;
 }
 

@@ -170,6 +170,7 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet,
     if (!has(packet.unplaced, i)) gate.shaper.send(now, packet.length);
     gate.joint.count(packet.length);
     gate.forwarded_bytes += packet.length;
+    if (gate.addresses != nullptr) gate.addresses->count_passed(packet.key_at(gate), packet.length);
     if (packet.marked) gate.marked_bytes += packet.length;
     if (waited == 0s || is_shadow(&gate)) continue;
     gate.waited_byte_seconds += to_seconds(waited) * packet.length;
@@ -377,12 +378,9 @@ void Policer::finish(Ticket ticket, Verdict verdict) {
 // Only one cap counts a drop: the others were neither charged for the packet nor short. An excess packet is
 // turned away early by every cap on its path, so it counts at the full one that gave it the least chance.
 void Policer::count_drop(QueueKey key, const Path& path, const Packet& packet, Gate& refuser, bool for_room) {
-  const auto chance = [&](const Gate* gate) {
-    return gate->fairness.full ? gate->fairness.chance(packet.key_at(*gate)) : 1;
-  };
-  Gate* const strictest = *std::ranges::min_element(path, {}, chance);
+  Gate& strictest = path[packet.strictest];
   const bool is_excess = packet.precedence.priority == Priority::kExcess && gates_.has_pool(refuser);
-  Gate& blamed = is_excess && chance(strictest) < chance(&refuser) ? *strictest : refuser;
+  Gate& blamed = is_excess && strictest.fairness.full ? strictest : refuser;
   // A cap that has been enforced or deleted since would count a shadow packet as a real one.
   if (key.is_shadow && !gates_.limits(group_of(blamed.cap)).shadow) return;
   blamed.dropped_bytes[static_cast<std::size_t>(gates_.drop_cause(blamed, for_room))] += packet.length;

@@ -1,12 +1,16 @@
 #pragma once
 
+#include <memory>
+
 #include "base/shard_map.h"
+#include "datapath/address_shares.h"
 #include "enforce/allowance.h"
 #include "packet/verdict.h"
 #include "policy/evenness.h"
 #include "policy/joint_limit.h"
 #include "policy/messages.h"
 #include "policy/pulse_filter.h"
+#include "policy/tcp_gauge.h"
 
 namespace tidegate {
 
@@ -39,23 +43,26 @@ struct Gate {
   bool has_own_slice = false;  // Rather than the default one.
   bool slice_is_all = false;   // See Advice.
   bool report_due = false;
+  bool list_due = false;  // Of its addresses. It goes with the report.
   FairnessVersion fairness_version = kNoFairness;
   std::uint64_t held_bytes = 0;
 
   Allowance allowance;
   Shaper shaper;
   Fairness fairness;
+  std::unique_ptr<AddressShares> addresses;  // Only while it has advice.
+  MemberKey last_key = 0;                    // Of the Policer's last packet.
   LaneState lane;
 
   DemandEstimator demand;
   Evenness evenness;
+  TcpGauge tcp;
   PulseFilter pulse;
   JointLimit joint;
   Demand told;                   // What the owner last heard.
   float told_error = 0;          // Of its rate.
   Instant wake_at = kNever;      // To look for silence.
   double unasked_demand = 0;     // Bytes dropped without an ask since the last one.
-  MemberKey unasked_key = 0;     // Of the last of them.
   double ask_credit = 0;         // Bytes that may be asked for beyond the advice, as the pool has shown room.
   Instant raised_at = kLongAgo;  // When the slice last grew.
   Instant cut_at = kLongAgo;

@@ -38,7 +38,7 @@ void filter_pulse(Instant now, Gate& gate) {
 // Whether the owner would plan differently if it knew.
 [[nodiscard]] bool has_news(Instant now, const Gate& gate) {
   if (gate.pulse.is_holding(now)) return false;
-  const double rate = gate.demand.rate();
+  const double rate = gate.demand.rate() * gate.tcp.pressure();
   const double told = gate.told.rate;
   const double slice = bytes_per_second(gate.allowance.slice(), gate.allowance.cap());
   if (!gate.has_own_slice && told == 0 && rate < tuning::kDefaultSliceUse * slice) return false;
@@ -57,13 +57,9 @@ void filter_pulse(Instant now, Gate& gate) {
   if (gate.pays_other_caps(now) != gate.told.pays_other_caps) return true;
   // The first trains are taken for smaller ones, and must not keep the slice that this got them.
   const double lumps = gate.demand.lump() / gate.told.lump;
-  if (doubt > tuning::kMemberChange)
+  if (doubt > tuning::kRoughEstimate)
     return lumps > 2 && gate.has_own_slice && slice > 0 && gate.fairness.full;
-  if (lumps > 2 || lumps < 0.5) return true;
-  return gate.fairness_version != kNoFairness &&
-         std::ranges::any_of(gate.demand.demand().members, [&](const MemberPart& member) {
-           return std::abs(member.part - part_of(gate.told.members, member.key, 0)) > tuning::kMemberChange;
-         });
+  return lumps > 2 || lumps < 0.5;
 }
 
 // The slice gets the burst and the queue that the pool would have for the same traffic.
@@ -162,11 +158,39 @@ Instant GateTable::grant(Instant now, CapId cap, Share slice, Instant since, boo
 void GateTable::advise(Instant now, const Advice& advice) {
   Gate& gate = open(now, advice.cap);
   if (gate.fairness.full) gate.full_at = now;
-  gate.fairness = advice.fairness;
+  advise_addresses(now, gate, std::exchange(gate.fairness, advice.fairness).is_shared);
   gate.fairness_version = advice.version;
   // Advice can outlive its slice. Without one, only asks tell the owner of the demand.
   gate.slice_is_all = advice.slice_is_all && gate.allowance.slice() > 0;
   retune(now, gate);
+}
+
+// The owner must hear of an address that was here before the advice, as its next packet may be a long time
+// coming. And once a cap is no longer shared, it has forgotten all but one.
+void GateTable::advise_addresses(Instant now, Gate& gate, bool was_shared) {
+  if (was_shared && !gate.fairness.is_shared) gate.addresses.reset();
+  if (gate.fairness == Fairness{}) return gate.addresses.reset();
+  const bool is_new = gate.addresses == nullptr;
+  if (is_new) gate.addresses = std::make_unique<AddressShares>(now, gate.cap, address_room_);
+  gate.addresses->advise(now, gate.fairness);
+  if (is_new && !was_shared && gate.last_key != 0) std::ignore = gate.addresses->odds(now, gate.last_key);
+  schedule_list(now, gate);
+}
+
+void GateTable::take_answer(Instant now, const AddressList& answer) {
+  const Gate* const gate = find(answer.cap);
+  if (gate != nullptr && gate->addresses != nullptr) gate->addresses->take_answer(now, answer);
+}
+
+Odds GateTable::odds(Instant now, Gate& gate, MemberKey key) {
+  if (gate.addresses == nullptr) return {};
+  const Odds odds = gate.addresses->odds(now, key);
+  schedule_list(now, gate);
+  return odds;
+}
+
+void GateTable::schedule_list(Instant now, const Gate& gate) {
+  listings_.wake(gate.cap, *gate.addresses, std::max(now, gate.addresses->due()));
 }
 
 bool GateTable::is_cutting(ShardId shard) const {
@@ -212,6 +236,7 @@ std::vector<Holding> GateTable::holdings(Instant now, ShardId shard) {
   for (const auto& gate : shards_[shard].gates) {
     gate->slice_is_all = false;
     if (gate->fairness_version != kNoFairness) gate->fairness_version = kStaleFairness;
+    if (gate->addresses != nullptr) gate->addresses->relist(now);
     const Allowance& allowance = gate->allowance;
     // However rough, these figures tell the owner which caps had better not start on default slices.
     gate->demand.update(now);
@@ -230,16 +255,22 @@ std::vector<Holding> GateTable::holdings(Instant now, ShardId shard) {
   return holdings;
 }
 
-std::optional<Report> GateTable::next_report(Instant now, ShardId shard) {
+GateTable::News GateTable::next_report(Instant now, ShardId shard) {
   Ring<CapId>& due = shards_[shard].reports_due;
   Gate* const gate = find(due.front());
   due.pop_front();
   gate->report_due = false;
+  News news;
+  if (std::exchange(gate->list_due, false) && gate->addresses != nullptr)
+    news.addresses = gate->addresses->list(now);
   gate->demand.update(now);
   filter_pulse(now, *gate);
-  if (has_news(now, *gate)) return report(now, gate->cap);
-  if (gate->told.rate > 0) silences_.wake(gate->cap, *gate, gate->demand.silent_at());
-  return std::nullopt;
+  if (has_news(now, *gate)) {
+    news.report = report(now, gate->cap);
+  } else if (gate->told.rate > 0) {
+    silences_.wake(gate->cap, *gate, gate->demand.silent_at());
+  }
+  return news;
 }
 
 Report GateTable::report(Instant now, CapId cap) {
@@ -250,7 +281,13 @@ Report GateTable::report(Instant now, CapId cap) {
 }
 
 Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
+  const double before = gate.told.rate;
   gate.told = has_demand ? gate.demand.demand() : Demand{};
+  gate.told.rate *= gate.tcp.pressure();
+  // However unevenly TCP sends, it keeps a slice busy, and would leave a margin in the pool idle.
+  if (gate.tcp.is_mostly_tcp()) gate.told.noise = 0;
+  if (gate.addresses != nullptr && std::max(before, gate.told.rate) > 2 * std::min(before, gate.told.rate))
+    gate.addresses->hurry(now);
   gate.told_error = static_cast<float>(gate.demand.error());
   gate.told.limit = gate.joint.rate(now, gate.told.rate);
   gate.told.pays_other_caps = gate.pays_other_caps(now);
@@ -259,10 +296,10 @@ Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
   return {gate.cap, gate.told, gate.fairness_version};
 }
 
-void GateTable::count_demand(Instant now, Gate& gate, double bytes, MemberKey key, Instant arrived) {
+void GateTable::count_demand(Instant now, Gate& gate, double bytes, Instant arrived) {
   gate.offered.add(arrived - collected_at_, bytes);
   gate.evenness.add(arrived, bytes, gate.demand.lump(), gate.shaper.rate());
-  if (!gate.demand.add(arrived, bytes, key)) return;
+  if (!gate.demand.add(arrived, bytes)) return;
   filter_pulse(now, gate);
   retune(now, gate);
   if (!gate.report_due && has_news(now, gate)) queue_report(gate);
@@ -276,6 +313,17 @@ void GateTable::tick(Instant now) {
         if (gate.told.rate == 0) return;
         const Instant silent_at = gate.demand.silent_at();
         now < silent_at&& silent_at != kNever ? silences_.wake(cap, gate, silent_at) : queue_report(gate);
+      });
+  listings_.run(
+      now, [&](CapId cap) { return find(cap) == nullptr ? nullptr : find(cap)->addresses.get(); },
+      [&](CapId cap, AddressShares& addresses) {
+        Gate& gate = *find(cap);
+        if (now >= addresses.due()) {
+          addresses.tend(now);
+          gate.list_due = true;
+          queue_report(gate);
+        }
+        schedule_list(now, gate);
       });
   if (++shard_to_close_ == shards_.size()) shard_to_close_ = 0;
   close_some(now, shards_[shard_to_close_]);
@@ -351,14 +399,17 @@ void GateTable::retune(Instant now, Gate& gate) const {
       : !has_pool(gate) && now < gate.overloaded_at + tuning::kOverloadMemory
           ? tuning::kPacedLumps * gate.demand.lump()
           : lumps;
-  Limits limits{burst + rate * to_seconds(tuning::kSliceBurst),
-                queue,
-                0,
-                0,
-                tuning::kLongestCatchUp,
-                is_leased(state_) ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt};
+  Limits limits{.burst = burst + rate * to_seconds(tuning::kSliceBurst),
+                .queue = queue,
+                .catch_up = tuning::kLongestCatchUp,
+                .debt = is_leased(state_) ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt};
   if (gate.has_whole_cap() && has_pool(gate) && !gate.pays_other_caps(now))
     stand_in_for_pool(now, gate, limits);
+  if (!has_pool(gate)) {
+    gate.tcp.adapt(limits, rate, rate);
+  } else if (gate.fairness.full || gate.has_whole_cap() || now < gate.full_at + tuning::kFullMemory) {
+    gate.tcp.adapt(limits, rate, cap);
+  }
   gate.shaper.set_limits(limits);
   if (lanes_ != nullptr) lanes_->review(now, gate);
 }

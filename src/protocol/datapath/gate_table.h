@@ -40,6 +40,7 @@ class GateTable {
   // Returns from when whatever was given up is free for others.
   Instant grant(Instant now, CapId cap, Share slice, Instant since, bool is_default);
   void advise(Instant now, const Advice& advice);
+  void take_answer(Instant now, const AddressList& answer);
   void set_pool_far(ShardId shard, bool far) { shards_[shard].pool_far = far; }
 
   // Gives up every slice, the default included.
@@ -58,8 +59,12 @@ class GateTable {
   // The shards that have got reports to send since the last call.
   [[nodiscard]] ShardSet take_stirred() { return std::exchange(stirred_, {}); }
 
-  // None if the news has turned out to be none.
-  [[nodiscard]] std::optional<Report> next_report(Instant now, ShardId shard);
+  // Of one cap. It may turn out to be none.
+  struct News {
+    std::optional<Report> report;
+    std::optional<AddressList> addresses;
+  };
+  [[nodiscard]] News next_report(Instant now, ShardId shard);
   [[nodiscard]] Report report(Instant now, CapId cap);
 
   // ---- For the packet path
@@ -70,17 +75,18 @@ class GateTable {
     return gate != nullptr ? *gate : create(now, cap);
   }
 
-  void count_demand(Instant now, Gate& gate, double bytes, MemberKey key) {
-    count_demand(now, gate, bytes, key, now);
-  }
-  void count_demand(Instant now, Gate& gate, double bytes, MemberKey key, Instant arrived);
+  void count_demand(Instant now, Gate& gate, double bytes, Instant arrived);
+
+  // Call it before the gate's `addresses` count anything of the key.
+  [[nodiscard]] Odds odds(Instant now, Gate& gate, MemberKey key);
+  [[nodiscard]] AddressChances& address_chances() const { return address_room_.chances(); }
 
   // Whether some packets have come to pay other caps since the last call.
   [[nodiscard]] bool take_path_change() { return std::exchange(paths_changed_, false); }
 
   // Looks for silence, and closes gates that are at rest.
   void tick(Instant now);
-  [[nodiscard]] Instant next_deadline() const { return silences_.next(); }
+  [[nodiscard]] Instant next_deadline() const { return std::min(silences_.next(), listings_.next()); }
 
   // Whether what overflows a slice can be asked for, now or once there is an owner again.
   [[nodiscard]] bool has_pool(const Gate& gate) const {
@@ -134,10 +140,13 @@ class GateTable {
   void follow_ladder(Instant now);
   void retune(Instant now, Gate& gate) const;
   Report tell(Instant now, Gate& gate, bool has_demand);
+  void advise_addresses(Instant now, Gate& gate, bool was_shared);
+  void schedule_list(Instant now, const Gate& gate);
   void queue_report(Gate& gate);
   void close_some(Instant now, ShardState& shard);
   void take_usage(Gate& gate, std::vector<Usage>& usage, bool with_profile = false) const;
 
+  AddressRoom address_room_;            // It outlives the gates.
   std::vector<GroupLimits> limits_{1};  // By GroupId.
   std::vector<Gate*> by_cap_;
   ShardMap shard_map_;
@@ -154,6 +163,7 @@ class GateTable {
 
   Lanes* lanes_ = nullptr;
   Timers<CapId> silences_;
+  Timers<CapId> listings_;
 };
 
 }  // namespace tidegate

@@ -38,6 +38,7 @@ class KernelPath : public KernelCredit {
 
   using KernelCredit::share;
   virtual void share(LaneTerms* terms) = 0;
+  virtual void share(AddressChances* chances) = 0;
   [[nodiscard]] virtual Bulletin& bulletin() = 0;
 
   // How many may each hold credit.

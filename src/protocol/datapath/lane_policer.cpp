@@ -44,6 +44,8 @@ void LanePolicer::prefetch(CapId cap) const {
 
 inline const Bucket& LanePolicer::bucket(const Stop& stop) const { return lanes_.buckets()[stop.cap]; }
 
+inline const AddressChances& LanePolicer::chances() const { return lanes_.chances(); }
+
 inline bool LanePolicer::drops_overflow(const Stop& stop) const {
   return lanes_.never_holds() || (may_draw_ && stop.is(LaneTerms::kDrops));
 }
@@ -114,11 +116,10 @@ BacklogDebt::Caps LanePolicer::enforced_caps(const Charge& charge) const {
 }
 
 void LanePolicer::start_waiting(Instant now, const PacketHeader& header, const Charge& charge) {
-  for (Stop& stop : route_of(charge)) {
+  for (const Stop& stop : route_of(charge)) {
     if (stop.is(LaneTerms::kUncapped)) continue;
-    stop.set_key(header);
-    notes_[stop.cap].other_demand += header.length;
-    rules().report(now, stop, header.length);
+    notes_[stop.cap].other_demand += charge.length;
+    rules().report(now, stop, header);
   }
 }
 
@@ -131,7 +132,7 @@ void LanePolicer::refuse(Instant now, const PacketHeader& header, const Charge& 
   std::ignore = rules().classify(header, route);
   const bool full = meets_full_lane(charge);
   for (Stop& stop : route) stop.refuses = !full || stop.is(LaneTerms::kFull);
-  rules().book(now, route, header.length, verdict);
+  rules().book(now, route, header, verdict);
 }
 
 void LanePolicer::populate(CapId cap) {

@@ -84,6 +84,7 @@ class LanePolicer {
   // ---- For those rules
 
   [[nodiscard]] const Bucket& bucket(const Stop& stop) const;
+  [[nodiscard]] const AddressChances& chances() const;
   [[nodiscard]] LaneNotes& notes(const Stop& stop) { return notes_[stop.cap]; }
   [[nodiscard]] bool drops_overflow(const Stop& stop) const;
   [[nodiscard]] bool has_credit(const Stop& stop, std::uint32_t length) const {

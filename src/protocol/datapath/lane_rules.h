@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <tuple>
 #include <utility>
 
 #include "datapath/lane_terms.h"
@@ -25,7 +26,8 @@ struct LaneNotes {
   std::uint64_t reported_spent;  // Credit spent at the last report.
   std::int64_t other_demand;     // Since then, beside what it has spent.
   std::int64_t reported_slot;
-  Instant drained_at;  // When the bucket would be empty, as last seen.
+  std::int64_t newcomer_slot;  // When it last sampled an address that the control thread did not know.
+  Instant drained_at;          // When the bucket would be empty, as last seen.
 };
 
 // One of the caps that a packet must pass. Together they are its *route*. Without initialisers, as a route is
@@ -37,14 +39,12 @@ struct LaneStop {
   MemberKey key;
   std::uint32_t chance;
   bool refuses;
+  bool is_newcomer;
 
   [[nodiscard]] static LaneStop at(CapId cap, const LaneTerms& terms) {
-    return {cap, &terms, terms.flags.get(), 0, LaneTerms::kCertain, false};
+    return {cap, &terms, terms.flags.get(), 0, kCertain, false, false};
   }
   [[nodiscard]] bool is(std::uint8_t flag) const { return (flags & flag) != 0; }
-  void set_key(const PacketHeader& header) {
-    key = key_of(direction_of(cap) == Direction::kEgress ? header.source : header.destination);
-  }
 };
 
 using LaneOverflows = std::array<CapId, 2>;  // By Direction: a lane that had no room, or 0.
@@ -96,27 +96,30 @@ class LaneRules {
       }
       return {Verdict::kHold, ruling.overflowed};
     }
-    book(now, route, header.length, ruling.verdict);
+    book(now, route, header, ruling.verdict);
     return ruling;
   }
 
-  // Gives each stop its key and its chance.
+  // Gives each full stop its key and its chance.
   [[nodiscard]] Priority classify(const PacketHeader& header, auto& route) {
-    std::uint32_t chance = LaneTerms::kCertain;
+    std::uint32_t chance = kCertain;
     for (auto& stop : route) {
-      stop.set_key(header);
       if (!stop.is(LaneTerms::kFull)) continue;
-      stop.chance = stop.terms->chance(stop.key);
+      stop.key = key_of(direction_of(stop.cap) == Direction::kEgress ? header.source : header.destination);
+      stop.chance = core_.chances().find(stop.cap, stop.key);
+      stop.is_newcomer = stop.chance == AddressChances::kUnknown;
+      if (stop.is_newcomer) stop.chance = stop.terms->newcomers_chance.get();
       chance = std::min(chance, stop.chance);
     }
-    if (chance == LaneTerms::kCertain) return Priority::kLight;
+    if (chance == kCertain) return Priority::kLight;
     return roll() < chance ? Priority::kFair : Priority::kExcess;
   }
 
   // As in the Policer, only one cap counts a drop, and a packet is demand at each cap as far as the others
   // are likely to pass it.
-  void book(Instant now, auto& route, std::uint32_t length, Verdict verdict) {
-    constexpr auto kSurePercent = static_cast<std::uint64_t>(100 * tuning::kFairPart * LaneTerms::kCertain);
+  void book(Instant now, auto& route, const PacketHeader& header, Verdict verdict) {
+    const std::uint32_t length = header.length;
+    constexpr auto kSurePercent = static_cast<std::uint64_t>(100 * tuning::kFairPart * kCertain);
     bool counted = false;
     for (const auto& stop : route) {
       if (stop.is(LaneTerms::kUncapped)) continue;
@@ -130,16 +133,19 @@ class LaneRules {
         if (!shadow) core_.tell_other_end(route, stop, length);
       }
 
-      std::uint32_t chance = LaneTerms::kCertain;
+      std::uint32_t chance = kCertain;
       for (const auto& other : route) chance = &other == &stop ? chance : std::min(chance, other.chance);
       const std::uint64_t percent = std::uint64_t{100} * chance;
-      notes.other_demand += percent >= kSurePercent ? length : percent * length / kSurePercent;
+      const std::uint64_t demand = percent >= kSurePercent ? length : percent * length / kSurePercent;
+      if (stop.is(LaneTerms::kFull)) sample(now, stop, length, demand, pays);
+      notes.other_demand += static_cast<std::int64_t>(demand);
       notes.other_demand -= pays ? length : 0;
-      report(now, stop, length);
+      report(now, stop, header);
     }
   }
 
-  void report(Instant now, const auto& stop, std::uint32_t length) {
+  void report(Instant now, const auto& stop, const PacketHeader& header) {
+    const std::uint32_t length = header.length;
     constexpr auto kFullPacket = static_cast<std::uint64_t>(tuning::kFullPacket);
     LaneNotes& notes = core_.notes(stop);
     // On one grid for all cores and caps, so that the control thread sees one even flow.
@@ -152,9 +158,9 @@ class LaneRules {
       // The packet stands for all the bytes. One that ends a credit is drawn by its length, and so must these
       // be.
       if ((stop.refuses || stop.is(LaneTerms::kFull)) &&
-          roll() * kFullPacket >= std::uint64_t{LaneTerms::kCertain} * length)
+          roll() * kFullPacket >= std::uint64_t{kCertain} * length)
         return;
-      if (!core_.try_report({now, bytes, stop.cap, length, stop.key})) return;
+      if (!core_.try_report({now, bytes, stop.cap, length, 0, 0, header.is_tcp()})) return;
       notes.reported_slot = slot;
     }
     notes.reported_spent = spent;
@@ -162,11 +168,29 @@ class LaneRules {
   }
 
  private:
-  // From 0 to kCertain, by Knuth's linear congruential generator.
-  [[nodiscard]] std::uint32_t roll() {
+  // Samples each address about as often, however busy it is: its dropped packets only by their chance. A new
+  // address is told of at once.
+  void sample(Instant now, const auto& stop, std::uint32_t length, std::uint64_t demand, bool has_passed) {
+    constexpr std::uint64_t kRarest = 64;
+    const std::uint64_t rate = has_passed ? kCertain + 1 : std::max<std::uint64_t>(stop.chance, kRarest);
+    std::uint64_t bytes = std::uint64_t{stop.terms->sample_bytes.get()} << 16U;
+    if (std::uint64_t{roll(32)} * (bytes >> 16U) >> 16U >= length * rate) {
+      if (!stop.is_newcomer) return;
+      const std::int64_t slot = core_.report_slot();
+      if (std::exchange(core_.notes(stop).newcomer_slot, slot) == slot) return;
+      bytes = 0;
+    }
+    bytes = std::max<std::uint64_t>(length, bytes / rate);
+    std::ignore =
+        core_.try_report({now, static_cast<std::int64_t>(bytes * demand / std::max(1U, length)), stop.cap,
+                          length, stop.key, static_cast<std::uint32_t>(has_passed ? bytes : 0)});
+  }
+
+  // So many random bits, by Knuth's linear congruential generator.
+  [[nodiscard]] std::uint32_t roll(unsigned bits = 16) {
     std::uint64_t& random = core_.random();
     random = random * 6'364'136'223'846'793'005U + 1'442'695'040'888'963'407U;
-    return random >> 48U;
+    return random >> (64 - bits);
   }
 
   // Makes sure of the credit for a packet that fits.

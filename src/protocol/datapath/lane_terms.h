@@ -1,11 +1,11 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "base/group.h"
 #include "base/published.h"
-#include "policy/demand.h"
+#include "base/time.h"
+#include "datapath/address_chances.h"
 
 namespace tidegate {
 
@@ -18,41 +18,26 @@ struct alignas(64) LaneTerms {
   static constexpr std::uint8_t kFull = 8;   // Packets have priorities, and may be marked.
   static constexpr std::uint8_t kWatched = 16;  // The control thread wants to hear of all demand.
 
-  // An address's chance that a packet is within its fair rate, in 65,535ths: see Fairness.
-  struct alignas(4) Chance {
-    MemberKey key;
-    std::uint16_t chance;
-
-    bool operator==(const Chance&) const = default;
-  };
-  static constexpr std::uint32_t kCertain = 65'535;
-
-  [[nodiscard]] std::uint32_t chance(MemberKey key) const {
-    std::uint32_t found = others.get();
-    for (const Published<Chance>& entry : chances) {
-      const Chance member = entry.get();
-      found = member.key == key ? member.chance : found;
-    }
-    return found;
-  }
-
   Published<std::uint8_t> flags;
-  Published<std::uint16_t> others;
+  Published<std::uint16_t> newcomers_chance;  // For an address that AddressChances does not know.
   Published<GroupId> parent;
   Published<std::uint32_t> draw_bytes;    // How much credit to take at once.
   Published<std::uint32_t> report_bytes;  // The least demand that is worth a report.
   Published<Duration> depth;
-  Published<float> cap_bytes;  // A second.
-  std::array<Published<Chance>, tuning::kTopMembers> chances;
+  Published<float> cap_bytes;             // A second.
+  Published<std::uint32_t> sample_bytes;  // Of a full cap, one packet is sampled for so many that pass.
 };
 
-// Bytes that one worker has seen offered to a cap, and the packet that ended them.
+// Bytes that one worker has seen offered to a cap, and the length of the packet that ended them. With a
+// key it is a sample instead, which stands for so many bytes of that address, and is not counted as demand.
 struct Arrival {
   Instant at;
   std::int64_t bytes = 0;
   CapId cap = 0;
   std::uint32_t length = 0;
   MemberKey key = 0;
+  std::uint32_t passed_bytes = 0;  // Of a sample.
+  bool is_tcp = false;
 };
 
 }  // namespace tidegate

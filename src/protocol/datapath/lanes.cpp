@@ -58,15 +58,21 @@ constexpr GroupId kMostGroupsOpenedAhead = 131'072;
   return rate_of(gate) * to_seconds(kDeepestBucket) < tuning::kSmallestLaneBytes;
 }
 
-[[nodiscard]] std::uint16_t to_chance(float chance) {
-  return static_cast<std::uint16_t>(std::clamp(chance, 0.0F, 1.0F) * LaneTerms::kCertain);
+// Gives each busy address 250 samples a second, and a cap at most 100,000 on one server.
+[[nodiscard]] double sample_bytes(const Gate& gate) {
+  const double rate = rate_of(gate);
+  const double fair_rate = gate.fairness.fair_rate > 0 ? gate.fairness.fair_rate : rate;
+  return std::clamp(std::max(fair_rate / 250, rate / 100'000), 1.0, 0x1p22);
 }
 
 }  // namespace
 
 Lanes::Lanes(GateTable& gates, Options options, OnLimits on_limits)
     : gates_(gates), options_(options), on_limits_(std::move(on_limits)), buckets_(options.kernel) {
-  if (options.kernel != nullptr) options.kernel->share(&terms_[0]);
+  if (options.kernel != nullptr) {
+    options.kernel->share(&terms_[0]);
+    options.kernel->share(&gates.address_chances());
+  }
   gates.attach(*this);
 }
 
@@ -100,12 +106,25 @@ void Lanes::read_arrivals(Instant now) {
   for (const Arrival& arrival : arrivals_) {
     if (gates_.rate_of(arrival.cap) == kUnlimited) continue;
     Gate& gate = gates_.open(now, arrival.cap);
+    if (arrival.key != 0) {
+      count_sample(now, gate, arrival);
+      continue;
+    }
     // A report's packet is drawn by bytes, so it is the harmonic mean that is unbiased.
     const float per_byte = 1 / gate.lane.packet_bytes;
     gate.lane.packet_bytes =
         1 / (per_byte + (1 / static_cast<float>(std::max(1U, arrival.length)) - per_byte) / 32);
-    gates_.count_demand(now, gate, static_cast<float>(arrival.bytes), arrival.key, std::min(arrival.at, now));
+    gate.tcp.count(now, static_cast<double>(arrival.bytes), arrival.is_tcp, gate.shaper);
+    gates_.count_demand(now, gate, static_cast<float>(arrival.bytes), std::min(arrival.at, now));
   }
+}
+
+void Lanes::count_sample(Instant now, Gate& gate, const Arrival& sample) {
+  if (gate.addresses == nullptr) return;
+  std::ignore = gates_.odds(now, gate, sample.key);
+  gate.addresses->count_offered(sample.key, static_cast<double>(sample.bytes));
+  gate.addresses->count_passed(sample.key, sample.passed_bytes);
+  gate.addresses->publish(sample.key);
 }
 
 void Lanes::open_ahead(Instant now) {
@@ -178,6 +197,7 @@ bool Lanes::is_flood(const Gate& gate) const {
 
 // Whether nothing but its slice is coming for an overloaded flow, and it is dense enough to need no queue.
 bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
+  if (gate.tcp.is_mostly_tcp() && packets_per_second(gate) < tuning::kCheapPackets) return false;
   if (gates_.has_pool(gate) ? !gate.slice_is_all : gate.demand.rate() < rate_of(gate)) return false;
   if (gate.allowance.is_lent() && gate.lane.shallow)
     return packets_per_second(gate) > tuning::kDensePackets * tuning::kStillDense;
@@ -342,9 +362,9 @@ void Lanes::publish(const Gate& gate) {
   terms.draw_bytes.update(
       static_cast<std::uint32_t>(std::min(draw, bucket / (tuning::kQuietCreditParts * workers))));
   terms.depth.update(depth);
-  terms.others.update(to_chance(gate.fairness.others));
-  for (std::size_t i = 0; i < terms.chances.size(); ++i)
-    terms.chances[i].update({gate.fairness.chances[i].key, to_chance(gate.fairness.chances[i].part)});
+  terms.sample_bytes.update(rounded(sample_bytes(gate)));
+  terms.newcomers_chance.update(gate.addresses == nullptr ? kCertain
+                                                          : to_chance(gate.addresses->newcomers_chance()));
   terms.flags.update(flags);
 }
 

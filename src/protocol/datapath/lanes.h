@@ -33,6 +33,7 @@ class Lanes {
 
   [[nodiscard]] const Buckets& buckets() const { return buckets_; }
   [[nodiscard]] const LaneTerms& terms(CapId cap) const { return terms_[cap]; }
+  [[nodiscard]] const AddressChances& chances() const { return gates_.address_chances(); }
   [[nodiscard]] bool never_holds() const { return options_.never_holds; }
 
   // One worker's part of a cap, if all servers and all their workers shared it evenly.
@@ -92,6 +93,7 @@ class Lanes {
   static void close(Instant now, Gate& gate);
   void publish(const Gate& gate);
   void read_arrivals(Instant now);
+  void count_sample(Instant now, Gate& gate, const Arrival& sample);
   void open_ahead(Instant now);
 
   GateTable& gates_;

@@ -130,7 +130,8 @@ Packet Policer::describe(Instant now, const PacketHeader& header, bool is_shadow
   return {.arrived = now,
           .unread = std::max(waited_, stalls_.time_unread(now)),
           .length = header.length,
-          .precedence = {.markable = header.markable && !is_shadow},
+          .precedence = {.markable = header.markable && !is_shadow, .is_tcp = header.is_tcp()},
+          .tcp_flow = header.tcp_flow,
           .after_stall = now < std::max(stalls_.backlog_until(), workers_backlog_until_),
           .keys = {key_of(header.destination), key_of(header.source)}};
 }
@@ -165,7 +166,8 @@ Decision Policer::refuse(QueueKey key, const Path& path, const Packet& packet, P
 // Marks the packet if it only just fits. It is `held_up` for so long anyway, behind packets that need tokens.
 bool Policer::fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up) {
   // A slice that overflows is no sign of congestion while its cap has room.
-  const Precedence precedence{packet.precedence.priority, packet.precedence.markable && gate.fairness.full};
+  Precedence precedence = packet.precedence;
+  precedence.markable &= gate.fairness.full;
   const Fit fit = gate.shaper.fit(now, gate.allowance.meter(), packet.length, precedence,
                                   gate.shaper.limits().queue, held_up);
   packet.marked |= fit == Fit::kMarked;
@@ -175,33 +177,43 @@ bool Policer::fits_slice(Instant now, const Gate& gate, Packet& packet, Duration
 // Gives the packet its priority, and counts it as demand at each cap as far as the others are likely to pass
 // it. Returns its rank among its address's packets, in fair parts: above 1 it is excess.
 double Policer::classify(Instant now, const Path& path, Packet& packet) {
-  float chance = 1;
+  std::array<Odds, kMostCaps> odds;
+  Odds least;
   bool is_thinned = false;
+  for (std::size_t i = 0; i < path.size; ++i) {
+    path[i].last_key = packet.key_at(path[i]);
+    odds[i] = gates_.odds(now, path[i], path[i].last_key);
+    if (path[i].fairness.full && odds[i].chance < least.chance) packet.strictest = i;
+    least = {std::min(least.passing, odds[i].passing), std::min(least.chance, odds[i].chance)};
+    packet.precedence.is_overdrawn |= odds[i].is_overdrawn;
+    is_thinned |= path[i].fairness.is_thinning();
+  }
   for (std::size_t i = 0; i < path.size; ++i) {
     double passing = 1;
     bool is_joint = false;
     Gate& gate = path[i];
-    for (const Gate* const other : path) {
-      if (other == &gate) continue;
-      passing = std::min(passing, other->fairness.passing(packet.key_at(*other)));
-      is_joint |= other->fairness.full && direction_of(other->cap) != direction_of(gate.cap);
+    for (std::size_t other = 0; other < path.size; ++other) {
+      if (other == i) continue;
+      passing = std::min<double>(passing, odds[other].passing);
+      is_joint |= path[other].fairness.full && direction_of(path[other].cap) != direction_of(gate.cap);
     }
     // What workers send on a lent slice is not seen here.
     if (is_joint && !gate.allowance.is_lent()) passing = gate.joint.follow(now, passing, gate.demand.lump());
     if (path.size > 1) gate.joined_at = now;
     packet.weights[i] = static_cast<float>(passing);
     gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;
-    gates_.count_demand(now, gate, passing * packet.length, packet.key_at(gate));
-    chance = std::min(chance, gate.fairness.chance(packet.key_at(gate)));
-    is_thinned |= gate.fairness.is_thinning();
+    gate.tcp.count(now, packet.length, packet.precedence.is_tcp, gate.shaper);
+    if (gate.addresses != nullptr) gate.addresses->count_offered(gate.last_key, passing * packet.length);
+    gates_.count_demand(now, gate, passing * packet.length, now);
   }
-  if (chance == 1) {
+  if (least.chance == 1) {
     if (is_thinned) packet.precedence.priority = Priority::kLight;
     return 0;
   }
   const double luck = draw(random_);
-  if (luck >= chance) packet.precedence.priority = Priority::kExcess;
-  return luck / chance;
+  if (luck >= least.chance) packet.precedence.priority = Priority::kExcess;
+  // Credit changes whose packets go first, but not how many are worth asking for.
+  return luck / (tuning::kFairPart * least.passing);
 }
 
 Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet& packet) {

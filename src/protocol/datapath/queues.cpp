@@ -13,6 +13,17 @@ constexpr std::size_t kCrowdedTickets = kMaxHeldPackets - kMaxHeldPackets / 16;
 // Finding the surplus takes a look at every packet. Among many caps, one's would not be worth that.
 constexpr std::size_t kLeastCutBytes = tuning::kMostHeldBytes / 4;
 
+// Room for an acknowledgement with all its options, or a sample of speech.
+constexpr std::uint32_t kLongestShortPacket = 256;
+
+// Only TCP's queue is long enough to be worth passing.
+[[nodiscard]] FlowOrder::Name name_flow(const Queue& queue, const Packet& packet) {
+  const auto carries_tcp = [](const Gate* gate) { return gate->tcp.is_mostly_tcp(); };
+  if (packet.tcp_flow == kUnknownFlow || std::ranges::none_of(queue.path, carries_tcp)) return 0;
+  constexpr std::uint64_t kGolden = 0x9e37'79b9'7f4a'7c15;
+  return ((packet.keys[0] * kGolden + packet.keys[1]) * kGolden + packet.tcp_flow) << 1U | 1U;
+}
+
 }  // namespace
 
 Queue* Queues::find(QueueKey key) {
@@ -44,10 +55,18 @@ Ticket Queues::push(Queue& queue, const Packet& packet) {
   }
   const Ticket ticket = free_.back();
   free_.pop_back();
-  packets_[ticket] = {packet, &queue, queue.last};
-  (queue.last == kNoTicket ? queue.first : packets_[queue.last].next) = ticket;
-  queue.last = ticket;
-  packets_[ticket].due_since = packet.arrived;
+  HeldPacket& held = packets_[ticket] = {packet, &queue};
+  held.due_since = packet.arrived;
+  held.flow = name_flow(queue, packet);
+  held.previous = find_predecessor(queue, ticket);
+  held.next = std::exchange(held.previous == kNoTicket ? queue.first : packets_[held.previous].next, ticket);
+  (held.next == kNoTicket ? queue.last : packets_[held.next].previous) = ticket;
+  if (held.next != kNoTicket) held.places = {};  // Its turn has come at every slice.
+  if (held.flow == 0) {
+    ++queue.strangers;
+  } else {
+    flows_.add(held.flow, ticket);
+  }
   if (packet.unplaced != 0) ++queue.unplaced;
   for (std::size_t i = 0; i < queue.path.size; ++i) {
     if (!has(packet.unplaced, i)) continue;
@@ -59,11 +78,31 @@ Ticket Queues::push(Queue& queue, const Packet& packet) {
   return ticket;
 }
 
+// A short packet passes as far as its flow allows. So does a long one, if its flow has had none for as long
+// as the queue has stood. One that needs a token would hold up those that it passed.
+Ticket Queues::find_predecessor(Queue& queue, Ticket ticket) {
+  const HeldPacket& packet = packets_[ticket];
+  if (packet.flow == 0) return queue.last;
+  const bool is_short = packet.length <= kLongestShortPacket;
+  const Instant had_long_at = is_short ? kLongAgo : flows_.note_long_packet(packet.flow, packet.arrived);
+  if (queue.first == kNoTicket || queue.strangers > 0 || packet.unplaced != 0) return queue.last;
+  if (const FlowOrder::Flow* const flow = flows_.find(packet.flow))
+    return is_short && flow->knows_last && packets_[flow->last].queue == &queue ? flow->last : queue.last;
+  if (had_long_at + tuning::kTcpQueue > packet.arrived) return queue.last;
+  return std::exchange(queue.last_sparse, ticket);
+}
+
 void Queues::remove(Ticket ticket) {
   HeldPacket& packet = packets_[ticket];
   Queue& queue = *std::exchange(packet.queue, nullptr);
   (packet.previous == kNoTicket ? queue.first : packets_[packet.previous].next) = packet.next;
   (packet.next == kNoTicket ? queue.last : packets_[packet.next].previous) = packet.previous;
+  if (queue.last_sparse == ticket) queue.last_sparse = packet.previous;
+  if (packet.flow == 0) {
+    --queue.strangers;
+  } else {
+    flows_.remove(packet.flow, ticket);
+  }
   if (queue.paid == ticket) queue.paid = kNoTicket;
   std::ranges::replace(queue.next_to_ask, ticket, packet.next);
   if (packet.unplaced != 0) --queue.unplaced;

@@ -8,7 +8,9 @@
 #include <optional>
 #include <vector>
 
+#include "datapath/flow_order.h"
 #include "datapath/gate.h"
+#include "packet/header.h"
 
 namespace tidegate {
 
@@ -20,12 +22,14 @@ struct Packet {
   Duration unread{};  // For how long before that it may have lain in a socket, or in a worker's queue.
   std::uint32_t length = 0;
   Precedence precedence;
+  TcpFlow tcp_flow = kNotTcp;
   bool marked = false;
   bool after_stall = false;  // See Ask.
   bool in_burst = false;     // So much was held before it that not even the whole cap would have helped soon.
   bool in_train = true;      // At each of its pools, it came with the last packet that needed a token.
   PathMask unplaced = 0;     // The caps that a token must pay. It has a place at the slices of the others.
   PathMask postponed = 0;    // Where it has a place at these, it is charged only when it leaves.
+  std::uint8_t strictest = 0;              // The place of the full cap that gave it the least chance.
   std::array<MemberKey, 2> keys{};         // By Direction.
   std::array<float, kMostCaps> weights{};  // How far it counts as demand at each cap.
   std::array<Shaper::Place, kMostCaps> places{};
@@ -40,11 +44,10 @@ inline void count_unasked(const Path& path, const Packet& packet, PathMask place
   for (std::size_t i = 0; i < path.size; ++i) {
     if (!has(places, i) || path[i].slice_is_all) continue;
     path[i].unasked_demand += packet.weights[i] * packet.length;
-    path[i].unasked_key = packet.key_at(path[i]);
   }
 }
 
-// Names the packets between two slots, which stay in order. A shadow cap has a queue of its own, of shadow
+// Names the packets between two slots, which wait in one line. A shadow cap has a queue of its own, of shadow
 // packets: they stand for packets that have been forwarded already.
 struct QueueKey {
   GroupId source = kNoGroup;
@@ -64,6 +67,8 @@ struct Queue {
   GroupId asker = kNoGroup;  // The group whose turns its asks take.
   Ticket first = kNoTicket;
   Ticket last = kNoTicket;
+  Ticket last_sparse = kNoTicket;  // Of the packets at the front that have passed others.
+  std::uint32_t strangers = 0;     // Packets whose flow is not known, so that none may pass.
   std::array<Ticket, kMostCaps> next_to_ask{kNoTicket, kNoTicket, kNoTicket, kNoTicket};
   std::uint32_t unplaced = 0;  // Packets.
   Ticket paid = kNoTicket;     // Has had its tokens since `paid_at`, and waits only for those before it.
@@ -82,6 +87,7 @@ struct HeldPacket : Packet {
   Ticket previous = kNoTicket;
   Ticket next = kNoTicket;
   std::array<AskId, kMostCaps> asks{};  // By place; 0 for none. Places in one shard have the same ask.
+  FlowOrder::Name flow = 0;             // 0 for a stranger.
   Instant due_since;  // Its asks could be made from then on: its arrival, or the last renewal of a token.
 
   [[nodiscard]] bool has_asked() const { return asks != decltype(asks){}; }
@@ -106,6 +112,8 @@ class Queues {
   }
 
   [[nodiscard]] bool has_ticket() const { return !free_.empty() || packets_.size() < kMaxHeldPackets; }
+
+  // A packet joins at the end, unless it is sparse and would wait behind TCP. It never passes its own flow.
   Ticket push(Queue& queue, const Packet& packet);
 
   // Its ticket is not given out again before recycle().
@@ -119,6 +127,9 @@ class Queues {
   [[nodiscard]] std::vector<Ticket> surplus();
 
  private:
+  [[nodiscard]] Ticket find_predecessor(Queue& queue, Ticket ticket);
+
+  FlowOrder flows_;
   absl::node_hash_map<QueueKey, Queue> queues_;
   std::vector<HeldPacket> packets_;  // By ticket.
   std::vector<Ticket> free_;

@@ -56,14 +56,11 @@ constexpr double kMostRunBytes = 1 << 28;
     // Trains gain nothing by passing each other, and would leave the pool in larger bursts.
     ask.holds_slice |= holds_slice && gate.fairness.full && !is_lumpy(gate);
     if (!has(wanted.pays, i)) continue;
-    // Asks count for their own bytes. Those that were dropped unasked wait for an address with the same
-    // chance, or a quiet one would be taken for a part of the flood beside it.
     if (!is_demand) gate.unasked_demand = 0;  // As old as the backlog, and would look like a flood.
-    double demand = is_demand ? bytes * first.weights[i] : 0;
-    if (gate.fairness.chance(first.key_at(gate)) == gate.fairness.chance(gate.unasked_key))
-      demand = std::min(demand + std::exchange(gate.unasked_demand, 0), kMostRunBytes);
-    ask.parts.push_back(
-        {gate.cap, static_cast<std::uint32_t>(demand), gate.fairness_version, first.key_at(gate)});
+    const double demand =
+        is_demand ? std::min(bytes * first.weights[i] + std::exchange(gate.unasked_demand, 0), kMostRunBytes)
+                  : 0;
+    ask.parts.push_back({gate.cap, static_cast<std::uint32_t>(demand), gate.fairness_version});
   }
   return ask;
 }

@@ -6,13 +6,21 @@
 
 namespace tidegate {
 
+// Tells the TCP connections between two addresses apart, by a hash of their ports.
+using TcpFlow = std::uint16_t;
+inline constexpr TcpFlow kNotTcp = 0;
+inline constexpr TcpFlow kUnknownFlow = 1;  // It may belong to any, as a fragment does.
+inline constexpr TcpFlow kSomeTcpFlow = 2;  // For a caller that keeps no order.
+
 // What policing needs to know of an IP packet.
 struct PacketHeader {
   Address source;
   Address destination;
   std::uint32_t length = 0;  // Of the IP packet, its header included.
   bool markable = false;     // Its transport understands ECN.
+  TcpFlow tcp_flow = kNotTcp;
 
+  [[nodiscard]] bool is_tcp() const { return tcp_flow > kUnknownFlow; }
   bool operator==(const PacketHeader&) const = default;
 };
 

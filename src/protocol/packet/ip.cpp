@@ -21,7 +21,31 @@ bool is_big_tcp(Bytes ip, unsigned length_field, unsigned protocol) {
   return length_field == 0 && protocol == kTcp && ip.size() > UINT16_MAX;
 }
 
+TcpFlow flow_of_ports(Bytes ip, std::size_t offset) {
+  if (ip.size() < offset + 4) return kUnknownFlow;
+  return static_cast<TcpFlow>(read32(ip, offset) * 0x9e37'79b9U >> 16U | kSomeTcpFlow);
+}
+
+TcpFlow ipv4_flow(Bytes ip) {
+  if (read8(ip, 9) != kTcp) return kNotTcp;
+  const bool is_fragment = (read16(ip, 6) & 0x3fffU) != 0;
+  return is_fragment ? kUnknownFlow : flow_of_ports(ip, ipv4_header_bytes(ip));
+}
+
+TcpFlow ipv6_flow(Bytes ip) {
+  const unsigned next = read8(ip, 6);
+  if (next == kTcp) return flow_of_ports(ip, kIpv6HeaderBytes);
+  // RFC 8200: hop-by-hop options, routing, fragment and destination options.
+  const bool is_extended = next == 0 || next == 43 || next == 44 || next == 60;
+  return is_extended ? kUnknownFlow : kNotTcp;
+}
+
 }  // namespace
+
+TcpFlow tcp_flow_of(Bytes ip) {
+  if (ip.size() < kIpv4HeaderBytes) return kUnknownFlow;
+  return read8(ip, 0) >> 4U == 6 ? ipv6_flow(ip) : ipv4_flow(ip);
+}
 
 PacketFault check_length(Bytes ip, std::size_t length) {
   if (length > ip.size()) return PacketFault::kTruncated;
@@ -39,6 +63,7 @@ PacketFault parse_ipv4(Bytes ip, PacketHeader& header) {
   header.source = load_address(Family::kIpv4, &ip[12]);
   header.destination = load_address(Family::kIpv4, &ip[16]);
   header.markable = (ip[1] & kIpv4Ecn) != std::byte{0};
+  header.tcp_flow = ipv4_flow(ip);
   return check_length(ip, header.length);
 }
 
@@ -49,6 +74,7 @@ PacketFault parse_ipv6(Bytes ip, PacketHeader& header) {
   header.source = load_address(Family::kIpv6, &ip[8]);
   header.destination = load_address(Family::kIpv6, &ip[24]);
   header.markable = (ip[1] & kIpv6Ecn) != std::byte{0};
+  header.tcp_flow = ipv6_flow(ip);
   return check_length(ip, header.length);
 }
 

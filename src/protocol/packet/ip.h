@@ -28,6 +28,9 @@ enum class PacketFault : std::uint8_t {
 [[nodiscard]] PacketFault parse_ipv6(std::span<const std::byte> ip, PacketHeader& header);
 [[nodiscard]] PacketFault parse_ip(std::span<const std::byte> ip, PacketHeader& header);
 
+// As those three find it, for a caller that knows the rest already.
+[[nodiscard]] TcpFlow tcp_flow_of(std::span<const std::byte> ip);
+
 // Sets "congestion experienced" (RFC 3168) in a packet that has been accepted, and is markable.
 void mark_ip_congestion(std::span<std::byte> ip);
 

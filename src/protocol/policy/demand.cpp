@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <utility>
 
 namespace tidegate {
 namespace {
@@ -19,18 +20,16 @@ constexpr Duration kLongestGap = 4 * tuning::kLongestMemory;
 
 }  // namespace
 
-void DemandEstimator::add(Instant now, double bytes, MemberKey key, bool arrives) {
+void DemandEstimator::add(Instant now, double bytes, bool arrives) {
   if (arrives) {
     close_arrival();
     gap_ = std::min<Duration>(now - std::exchange(arrived_at_, now), kLongestGap);
   }
   arrival_ += bytes;
-  count_member(bytes, key);
 }
 
 void DemandEstimator::subtract(double rate) {
   rate_ = std::max(0.0, rate_ - rate);
-  keep_members(rate_ * seconds_);
   bytes_ = rate_ * seconds_;
   arrival_ = 0;
   rise_ = fall_ = {};
@@ -46,9 +45,6 @@ void DemandEstimator::resume(const Demand& earlier) {
   restart({.bytes = earlier.rate * seconds, .seconds = seconds});
   weight_ = bytes_;
   train_weight_ = bytes_ * train_;
-  member_bytes_ = static_cast<float>(bytes_);
-  members_ = earlier.members;
-  for (MemberPart& member : members_) member.part *= member_bytes_;
 }
 
 void DemandEstimator::update(Instant now) {
@@ -75,9 +71,6 @@ Demand DemandEstimator::demand() const {
   if (rate_ <= 0) return demand;
   demand.scatter = scatter_;
   demand.noise = std::sqrt(lasting_scatter() / (rate_ * memory_seconds()));
-  for (std::size_t i = 0; i < members_.size(); ++i) {
-    if (members_[i].part > 0) demand.members[i] = {members_[i].key, members_[i].part / member_bytes_};
-  }
   return demand;
 }
 
@@ -114,8 +107,6 @@ void DemandEstimator::close_arrival() {
   bytes_ = bytes_ * kept + bytes;
   seconds_ = seconds_ * kept + gap;
   rate_ = bytes_ / std::max<double>(seconds_, grain_);
-  for (MemberPart& member : members_) member.part *= static_cast<float>(kept);
-  member_bytes_ *= static_cast<float>(kept);
 
   // The arrival that begins a test's evidence only dates it: the gap before it was at the old rate.
   const auto weigh = [&](Evidence& evidence, double level) {
@@ -151,15 +142,7 @@ double DemandEstimator::lasting_scatter() const {
   return std::min(scatter_, (blocks_.squares + scatter_ * block) / (blocks_.weight + block));
 }
 
-// The addresses of bytes that no longer count must not outweigh those that come next.
-void DemandEstimator::keep_members(double bytes) {
-  const auto kept = static_cast<float>(std::min(1.0, bytes / std::max(1.0, bytes_)));
-  for (MemberPart& member : members_) member.part *= kept;
-  member_bytes_ *= kept;
-}
-
 void DemandEstimator::restart(Evidence evidence) {
-  keep_members(evidence.bytes);
   bytes_ = evidence.bytes;
   seconds_ = evidence.seconds;
   rate_ = bytes_ / std::max<double>(seconds_, grain_);
@@ -168,23 +151,6 @@ void DemandEstimator::restart(Evidence evidence) {
   rise_ = fall_ = {};
   blocks_ = {};
   ++restarts_;
-}
-
-void DemandEstimator::count_member(double bytes, MemberKey key) {
-  const auto weight = static_cast<float>(bytes);
-  if (key == 0) return;
-  member_bytes_ += weight;
-  MemberPart* smallest = members_.data();
-  for (MemberPart& member : members_) {
-    if (member.key == key) {
-      member.part += weight;
-      return;
-    }
-    if (member.part < smallest->part) smallest = &member;
-  }
-  const float taken = std::min(weight, smallest->part);
-  for (MemberPart& member : members_) member.part -= taken;
-  if (taken < weight) *smallest = {key, weight - taken};
 }
 
 double DemandEstimator::memory_seconds() const {

@@ -1,37 +1,18 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <span>
 
-#include "base/address.h"
 #include "base/time.h"
 #include "policy/tuning.h"
 
 namespace tidegate {
 
-// A hash of a member address. 0 stands for an unknown one.
-using MemberKey = std::uint16_t;
-
-[[nodiscard]] constexpr MemberKey key_of(const Address& address) {
-  constexpr std::uint64_t kGolden = 0x9e37'79b9'7f4a'7c15;
-  return static_cast<MemberKey>(((address.high * kGolden + address.low) * kGolden) >> 48U) | 1U;
-}
-
-struct MemberPart {
-  MemberKey key = 0;
-  float part = 0;
-
-  bool operator==(const MemberPart&) const = default;
+// The part of some demand that belongs to addresses which are all about as busy, over all servers.
+struct AddressBand {
+  double part = 0;
+  double addresses = 0;  // Each counts by the part of its traffic that is in this demand.
 };
-using MemberParts = std::array<MemberPart, tuning::kTopMembers>;
-
-// `otherwise` for a key that is not listed.
-[[nodiscard]] constexpr float part_of(const MemberParts& parts, MemberKey key, float otherwise) {
-  for (const MemberPart& member : parts) {
-    if (member.key == key && key != 0) return member.part;
-  }
-  return otherwise;
-}
 
 // What is offered to one cap in one place.
 struct Demand {
@@ -39,7 +20,7 @@ struct Demand {
   double lump = tuning::kFullPacket;
   double train = tuning::kFullPacket;  // The size of the large arrivals, if they are more than a few.
   double noise = 0;                    // The standard error of a settled estimate, over the rate.
-  MemberParts members{};               // At least these parts of the rate are these addresses'.
+  std::span<const AddressBand> bands;  // Only while the owner plans, and only if it has a Census.
   double limit = 0;  // The rate that its packets' other caps let through: see JointLimit. 0 for none.
   bool pays_other_caps = false;          // Some of its packets have lately.
   double scatter = tuning::kFullPacket;  // See DemandEstimator. It is not reported.
@@ -62,14 +43,14 @@ class DemandEstimator {
   void set_grain(Duration grain) { grain_ = static_cast<float>(to_seconds(grain)); }
 
   // Returns whether the estimate may have changed: it does so only between arrivals.
-  bool add(Instant now, double bytes, MemberKey key) {
+  bool add(Instant now, double bytes) {
     const bool arrives = now >= arrived_at_ + tuning::kTrainSpan;
-    add(now, bytes, key, arrives);
+    add(now, bytes, arrives);
     return arrives;
   }
 
   // For a caller that knows itself whether these bytes begin an arrival.
-  void add(Instant now, double bytes, MemberKey key, bool arrives);
+  void add(Instant now, double bytes, bool arrives);
 
   // So much of the rate is counted elsewhere from now on.
   void subtract(double rate);
@@ -115,9 +96,7 @@ class DemandEstimator {
   void close_arrival();
   void count_block(double bytes, double gap, double largest);
   [[nodiscard]] double lasting_scatter() const;
-  void keep_members(double bytes);
   void restart(Evidence evidence);
-  void count_member(double bytes, MemberKey key);
   [[nodiscard]] double memory_seconds() const;
   [[nodiscard]] double threshold(double lumps) const { return lumps * lump_ + 2 * grain_ * rate_; }
 
@@ -142,9 +121,6 @@ class DemandEstimator {
   double peak_ = tuning::kFullPacket;                                   // The largest recent arrival.
   double largest_arrival_ = tuning::kLumpGrowth * tuning::kFullPacket;  // That is believed.
   Instant largest_set_at_ = kLongAgo;
-
-  MemberParts members_{};  // In bytes, as Misra and Gries count them.
-  float member_bytes_ = 0;
 };
 
 }  // namespace tidegate

@@ -2,93 +2,75 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cmath>
 
 namespace tidegate {
 namespace {
 
-struct Member {
-  MemberKey key = 0;
+// Some addresses that are offered about as much each.
+struct Peers {
   double rate = 0;
-  double weight = 1;
+  double addresses = 0;
 };
-using Members = absl::InlinedVector<Member, 8>;
 
-// The busiest addresses, and then all others as one, which counts for as many again.
-[[nodiscard]] Members busiest_of(std::span<const Demand> demands, double total) {
-  Members members;
-  for (const Demand& demand : demands) {
-    for (const MemberPart& member : demand.members) {
-      if (member.part > 0) members.push_back({member.key, member.part * demand.rate});
-    }
+// The rate that shares out `capacity`, if those who want less get what they want. If there is room for all,
+// the busiest could have what is left over.
+[[nodiscard]] double water_level(std::span<Peers> all, double capacity) {
+  std::ranges::sort(all, std::greater{}, [](const Peers& peers) { return peers.rate / peers.addresses; });
+  double lighter = 0;
+  for (const Peers& peers : all) lighter += peers.rate;
+  // Each step supposes that those so far are held to the level, and that the lighter ones pass whole. A wrong
+  // supposition can only give too low a level.
+  double held = 0;
+  double level = 0;
+  for (const Peers& peers : all) {
+    lighter -= peers.rate;
+    held += peers.addresses;
+    level = std::max(level, (capacity - lighter) / held);
   }
-  std::ranges::stable_sort(members, {}, &Member::key);
-  Members sums;
-  for (const Member& member : members) {
-    if (sums.empty() || sums.back().key != member.key) sums.push_back({member.key});
-    sums.back().rate += member.rate;
-  }
-  std::ranges::stable_sort(sums, std::greater{}, &Member::rate);
-  sums.resize(std::min(sums.size(), tuning::kTopMembers));
-  for (const Member& member : sums) total -= member.rate;
-  sums.push_back({0, std::max(0.0, total), tuning::kTopMembers});
-  return sums;
+  return level;
+}
+
+[[nodiscard]] bool differ(float one, float other, double part) {
+  return std::max(one, other) > std::min(one, other) * std::exp(part);
 }
 
 }  // namespace
 
 double Fairness::passing(const Demand& demand) const {
+  if (fair_rate == 0 || demand.bands.empty()) return demand.rate * unlisted_part;
   double sum = 0;
-  double unlisted = 1;
-  for (const MemberPart& member : demand.members) {
-    sum += member.part * passing(member.key);
-    unlisted -= member.part;
-  }
-  return demand.rate * (sum + std::max(0.0, unlisted) * passing(MemberKey{0}));
+  for (const AddressBand& band : demand.bands)
+    sum += std::min<double>(band.part * demand.rate, band.addresses * fair_rate);
+  return sum;
 }
 
+// An address gets its fair rate exactly, while chances only say what is worth asking for.
 bool Fairness::differs_from(const Fairness& told) const {
-  const auto differs = [&](const MemberPart& member) {
-    const double ratio = chance(member.key) / told.chance(member.key);
-    return std::abs(std::log(ratio)) > tuning::kFairnessChange;
-  };
-  return full != told.full || huge_trains != told.huge_trains || differs({}) ||
-         std::ranges::any_of(chances, differs) || std::ranges::any_of(told.chances, differs) ||
+  return full != told.full || huge_trains != told.huge_trains || is_shared != told.is_shared ||
+         differ(chance, told.chance, tuning::kFairnessChange) ||
+         (is_shared && differ(fair_rate, told.fair_rate, tuning::kFairnessChange / 2)) ||
          (*this == Fairness{} && told != Fairness{});
 }
 
 Fairness share_fairly(std::span<const Demand> demands, double capacity) {
   double total = 0;
-  for (const Demand& demand : demands) total += demand.rate;
-  double left = std::max(1.0, capacity);
-  if (total <= capacity * tuning::kFullLoad) return {};
-
-  Members members = busiest_of(demands, total);
-  std::ranges::stable_sort(members, {}, [](const Member& member) { return member.rate / member.weight; });
-  // TCP swings about its mean, and would get much less than a flood beside it if it were held to the same.
-  // Only the first members gain weight, so the order stands.
-  const double busiest = members.back().rate / members.back().weight;
-  double weights = 0;
-  for (Member& member : members) {
-    if (member.rate / member.weight * tuning::kDwarfed < busiest) member.weight *= tuning::kSwing;
-    weights += member.weight;
+  double unlisted = 0;
+  absl::InlinedVector<Peers, 16> all;
+  for (const Demand& demand : demands) {
+    if (demand.rate <= 0) continue;
+    total += demand.rate;
+    if (demand.bands.empty()) unlisted += demand.rate;
+    for (const AddressBand& band : demand.bands) all.push_back({band.part * demand.rate, band.addresses});
   }
-  Fairness fairness;
-  std::size_t listed = 0;
-  for (const Member& member : members) {
-    // What a light address leaves goes to the heavy ones, so each one's chance says what it will pass.
-    const double part = left * member.weight / weights;
-    left = std::max(1.0, left - std::min(member.rate, part));
-    weights -= member.weight;
-    const double fair = tuning::kFairPart * part;
-    const auto chance = static_cast<float>(fair < member.rate ? fair / member.rate : 1);
-    if (member.key == 0) {
-      fairness.others = chance;
-    } else {
-      fairness.chances.at(listed++) = {member.key, chance};
-    }
-  }
-  return fairness;
+  if (total <= std::max(0.0, capacity) * tuning::kFullLoad) return {};
+  capacity = std::max(1.0, capacity);
+  if (unlisted > 0) all.push_back({unlisted, 1});
+  const double level = water_level(all, capacity);
+  return {.chance = static_cast<float>(std::min(1.0, tuning::kFairPart * capacity / total)),
+          .fair_rate = static_cast<float>(level),
+          .unlisted_part = static_cast<float>(level < unlisted ? level / unlisted : 1)};
 }
 
 }  // namespace tidegate

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -13,35 +12,31 @@ namespace tidegate {
 enum class Priority : std::uint8_t {
   kExcess,
   kFair,
-  kLight,  // Of an address that is under the fair rate.
+  kLight,  // Of an address that keeps within the fair rate.
 };
 
 struct Precedence {
   Priority priority = Priority::kFair;
   bool markable = false;  // It may get an ECN mark where an excess packet would be dropped.
+  bool is_tcp = false;
+  bool is_overdrawn = false;  // Its address is deep in debt: see AddressShares. Pools are not told.
 
   bool operator==(const Precedence&) const = default;
 };
 
-// What a busy cap tells its servers: each address's chance that a packet is within its fair rate. One fair
-// rate holds for all addresses, over all servers.
+// What a busy cap tells its servers. One fair rate holds for all addresses, over all servers.
 struct Fairness {
-  MemberParts chances{};
-  float others = 1;
+  float chance = 1;        // That a packet is within the cap, if its address is not taken into account.
+  float fair_rate = 0;     // The most bytes a second that the cap can give each address. 0 for no limit.
+  bool is_shared = false;  // More than one address has traffic, so servers list theirs: see Census.
   bool full = false;
   bool huge_trains = false;
+  float unlisted_part = 1;  // What passes of demand whose addresses are not known. Servers are not told.
 
   bool operator==(const Fairness&) const = default;
-  [[nodiscard]] float chance(MemberKey key) const { return part_of(chances, key, others); }
+  [[nodiscard]] bool is_thinning() const { return chance < 1; }
 
-  [[nodiscard]] bool is_thinning() const {
-    return others < 1 || std::ranges::any_of(chances, [](MemberPart m) { return m.key != 0 && m.part < 1; });
-  }
-
-  // The part of an address's packets that the cap is likely to pass.
-  [[nodiscard]] double passing(MemberKey key) const { return std::min(1.0, chance(key) / tuning::kFairPart); }
-
-  // The same for one place's demand, in bytes a second.
+  // The bytes a second of one place's demand that the cap is likely to pass.
   [[nodiscard]] double passing(const Demand& demand) const;
 
   // Whether servers should be told.
@@ -53,7 +48,8 @@ using FairnessVersion = std::uint8_t;
 inline constexpr FairnessVersion kNoFairness = 0;
 inline constexpr FairnessVersion kStaleFairness = 127;  // An earlier owner's.
 
-// Max-min fair between addresses. `capacity` is in bytes a second.
+// Max-min fair between addresses. All demand whose addresses are not known counts as one address. `capacity`
+// is in bytes a second.
 [[nodiscard]] Fairness share_fairly(std::span<const Demand> demands, double capacity);
 
 }  // namespace tidegate

@@ -6,6 +6,7 @@
 
 #include "base/group.h"
 #include "enforce/share.h"
+#include "policy/address_list.h"
 #include "policy/shaper.h"
 
 // What a server and the owner tell each other about caps. Instants are on the clock of whoever has the
@@ -47,7 +48,6 @@ struct Ask {
     CapId cap = 0;
     std::uint32_t demand = 0;  // Bytes that the slice could not take since the last ask, these included.
     FairnessVersion fairness = kNoFairness;
-    MemberKey key = 0;
   };
 
   absl::InlinedVector<Part, 2> parts;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "policy/advance.h"
@@ -10,6 +11,9 @@
 
 namespace tidegate {
 namespace {
+
+// What far servers are to pass has been cut to size already, so it counts as a few addresses.
+constexpr std::array kFarAddresses{AddressBand{.part = 1, .addresses = 4}};
 
 [[nodiscard]] bool has_large_slice(const Claim& claim) { return claim.has_own_slice && claim.slice > 0; }
 
@@ -69,6 +73,8 @@ class Division {
         pool -= bytes_per_second(plan_.slices[i].share, situation_.cap);
     }
     limit_pool(std::max(0.0, pool), lendable);
+    // All servers are told one fair rate, which should be right for most of the traffic.
+    if (far_ > total_ / 2) plan_.fairness.fair_rate = far_fairness_.fair_rate;
     return std::move(plan_);
   }
 
@@ -96,7 +102,8 @@ class Division {
   }
 
   [[nodiscard]] double far_rate(const Claim& claim) const {
-    return claim.demand.rate * (far_part_ < 1 ? far_part_ : 1 + headroom_);
+    return far_are_short_ ? far_fairness_.passing(claim.demand)
+                          : std::max(least_far_rate_, claim.demand.rate * (1 + headroom_));
   }
 
   // What another cap keeps a flow from using goes to those that want more, as far as they do.
@@ -186,14 +193,15 @@ class Division {
 
   // Far servers get only what the others cannot fill.
   void add_up() {
-    double far = 0;
+    std::vector<Demand> far_demands;
     double thin_reports = 0;
     demands_.push_back(situation_.pooled);
     total_ = thin_ = situation_.pooled.rate;
     for (const Claim& claim : situation_.claims) {
       if (claim.reach == Reach::kSilent) continue;
       if (claim.reach == Reach::kFar) {
-        far += claim.demand.rate;
+        far_demands.push_back(claim.demand);
+        far_ += claim.demand.rate;
         continue;
       }
       if (!is_dense(claim, cap_)) thin_reports += claim.demand.rate;
@@ -206,10 +214,12 @@ class Division {
     const double unseen =
         situation_.swamped ? std::max(0.0, situation_.asked.rate - situation_.pooled.rate) : 0;
     const double far_room = std::max(capacity_ - total_ - unseen, tuning::kFarPart * capacity_);
-    far_part_ = std::min(1.0, far_room / std::max(1.0, far));
-    demands_.push_back({.rate = far * far_part_});
-    total_ += far * far_part_;
-    dense_ += far * far_part_;
+    far_fairness_ = share_fairly(far_demands, far_room);
+    far_are_short_ = far_ > far_room;
+    far_ = std::min(far_, far_room);
+    demands_.push_back({.rate = far_, .bands = kFarAddresses});
+    total_ += far_;
+    dense_ += far_;
     thin_ = std::max(thin_, thin_reports);
   }
 
@@ -220,6 +230,14 @@ class Division {
     plan_.needs_defaults = situation_.least_slice > 0 && tuning::kPoolReserve * needed + defaults > capacity_;
     const double shared = capacity_ - (plan_.needs_defaults ? 0 : defaults);
     headroom_ = std::min(tuning::kMostHeadroom, std::max(0.0, shared - needed) / 2 / std::max(1.0, dense_));
+    // A far server has no tokens. Once its senders had backed off, a slice that followed them would keep them
+    // so.
+    const auto far_servers =
+        static_cast<double>(std::ranges::count(situation_.claims, Reach::kFar, &Claim::reach));
+    if (!plan_.fairness.full && !situation_.was_full_lately) {
+      least_far_rate_ = std::min(bytes_per_second(situation_.default_slice, situation_.cap),
+                                 std::max(0.0, shared - needed) / 2 / std::max(1.0, far_servers));
+    }
     find_stretch();
 
     plan_.slices.resize(situation_.claims.size());
@@ -240,7 +258,7 @@ class Division {
       }
     }
     if (pool_needs_the_rest()) return;
-    pay_in_advance(situation_, thin, shared - (1 + headroom_) * dense_);
+    pay_in_advance(situation_, thin, shared - (1 + headroom_) * dense_ - far_servers * least_far_rate_);
     for (const ThinFlow& flow : thin) {
       plan_.slices[flow.claim - situation_.claims.data()].share =
           settle(*flow.claim, flow.slice, tuning::kFinestChange);
@@ -340,7 +358,11 @@ class Division {
 
   // A slice of a full cap is so far below its demand that it never idles. The pool has the difference.
   [[nodiscard]] Plan::Slice dense_slice(const Claim& claim) const {
-    if (claim.reach == Reach::kFar) return {settle(claim, far_rate(claim), tuning::kFairnessChange)};
+    if (claim.reach == Reach::kFar) {
+      // No token fills what such a slice lacks, and a list of addresses is less noisy than a report.
+      const bool is_exact = far_are_short_ && !claim.demand.bands.empty();
+      return {settle(claim, far_rate(claim), is_exact ? tuning::kFinestChange : tuning::kFairnessChange)};
+    }
     const double fair = fair_part(claim);
     const double overload = std::max(claim.demand.rate, claim.demand.limit) / std::max(1.0, fair) - 1;
     const double margin = std::clamp(tuning::kErrors * claim.demand.noise - overload, 0.0, 0.5);
@@ -377,7 +399,10 @@ class Division {
   double total_ = 0;
   double dense_ = 0;
   double thin_ = 0;
-  double far_part_ = 1;  // Of their demand.
+  double far_ = 0;  // What far servers are to pass.
+  double least_far_rate_ = 0;
+  bool far_are_short_ = false;
+  Fairness far_fairness_;  // Among them.
   Fairness steady_fairness_;
   double unsteady_part_ = 1;  // Of their fair parts.
   double own_part_ = 1;       // Of what can be lent, that is no overdraft.

@@ -48,8 +48,9 @@ struct Situation {
   Demand asked;        // Of the pool, by any server.
   Share capacity = 0;  // All but what is stranded.
   Share pool = 0;
-  Share overdraft = 0;      // The pool has this besides.
-  Share unclaimed = 0;      // The default slices of servers without a claim.
+  Share overdraft = 0;  // The pool has this besides.
+  Share unclaimed = 0;  // The default slices of servers without a claim.
+  Share default_slice = 0;
   Share least_slice = 0;    // The default slice while those stand, and otherwise 0.
   Share largest_slice = 0;  // That a server can use.
   Duration round_trip{};    // To the servers that ask.

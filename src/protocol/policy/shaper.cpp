@@ -9,6 +9,11 @@ namespace {
   return bytes <= 0 ? 0s : bytes >= rate * 60 ? 60s : from_seconds(bytes / rate);
 }
 
+[[nodiscard]] double reserves_left_by(Precedence precedence) {
+  if (precedence.priority != Priority::kExcess) return 0;
+  return precedence.is_overdrawn ? 1.75 : 1;
+}
+
 }  // namespace
 
 void Shaper::follow(Instant now, const Meter& meter, Rate cap, bool repays) {
@@ -34,8 +39,11 @@ Fit Shaper::fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence
   const double backlog = joined_ - drained(now);
   const double short_queue = rate_ * to_seconds(std::min(queue, tuning::kLongestSliceQueue));
   const double buffer = ahead + rate_ * to_seconds(queue);
+  // A flood takes every place that the others leave for a moment, unless the queue must fall far for that.
+  const double least_reserve =
+      limits_.is_crowded || precedence.is_overdrawn ? (ahead + short_queue) / 2 : short_queue / 4;
   const double reserve = std::min(
-      buffer / 2, std::max(short_queue / 4, tuning::kFairLumps * (limits_.lump - tuning::kFullPacket)));
+      buffer / 2, std::max(least_reserve, tuning::kFairLumps * (limits_.lump - tuning::kFullPacket)));
   // Or the last of the guard's room would always go to small packets.
   const auto needed =
       static_cast<std::uint64_t>(std::max<double>(bytes, std::min(limits_.lump, tuning::kFullPacket)));
@@ -52,8 +60,8 @@ Fit Shaper::fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence
                price_.of(queued_ - postponed_ + needed + static_cast<std::uint64_t>(kept * reserve)));
   };
   if (precedence.priority == Priority::kLight)
-    return fits(0, tuning::kLightQueue) ? Fit::kRoom : Fit::kNoRoom;
-  const double kept = precedence.priority == Priority::kExcess ? 1 : 0;
+    return fits(0, limits_.light_queue) ? Fit::kRoom : Fit::kNoRoom;
+  const double kept = reserves_left_by(precedence);
   if (fits(precedence.markable ? 1 : kept)) return Fit::kRoom;
   return precedence.markable && fits(kept / 2) ? Fit::kMarked : Fit::kNoRoom;
 }

@@ -17,6 +17,8 @@ struct Limits {
   Duration catch_up = tuning::kPoolQueue;  // Beyond the burst, for packets that were held up.
   Duration debt = tuning::kLongestDebt;    // Neither a burst nor a packet may take longer to pay.
   Duration most_ahead = kWindow;  // Burst and catch-up together, which return as one hole a second later.
+  Duration light_queue = tuning::kLightQueue;  // How much longer the packets of light addresses may wait.
+  bool is_crowded = false;  // By many busy addresses, each too thin on a server for its debt to count.
 };
 
 // The buffer, in bytes, that keeps a share of `rate` busy, or passes all that is offered if that is less.

@@ -40,8 +40,6 @@ inline constexpr double kLumpGrowth = 4;
 inline constexpr Duration kLumpGrowthTime = 25ms;
 // Bytes in a full-sized packet. It is the lump until more is known.
 inline constexpr double kFullPacket = 1500;
-// How many busy addresses a cap tells apart.
-inline constexpr std::size_t kTopMembers = 4;
 
 // ---- Reporting demand
 
@@ -49,20 +47,23 @@ inline constexpr std::size_t kTopMembers = 4;
 inline constexpr double kErrors = 2.5;
 // A smaller relative change of a rate or a slice is not worth a message.
 inline constexpr double kFinestChange = 0.02;
-// A server reports when this part of its demand has moved between addresses.
-inline constexpr double kMemberChange = 0.15;
+// An estimate that may be wrong by more than this part is too rough to say how large its lumps are.
+inline constexpr double kRoughEstimate = 0.15;
 // A server reports nothing while it uses less than this part of its default slice.
 inline constexpr double kDefaultSliceUse = 0.7;
-// Servers are told when an address's chance to pass has changed by this part.
+// Servers are told when a packet's chance to pass has changed by this part.
 inline constexpr double kFairnessChange = 0.08;
 
 // ---- Sharing a full cap
 
 // The part of a cap that fair packets take. Excess packets fill the rest, and are dropped first.
 inline constexpr double kFairPart = 0.9;
-// Beside an address that sends `kDwarfed` times as much, an address may have `kSwing` times its fair rate.
-inline constexpr double kDwarfed = 2;
-inline constexpr double kSwing = 5.0 / 3;
+// An address's rate is averaged over this time, and it may be so far ahead of its fair rate, or behind.
+inline constexpr Duration kAddressSpan = 100ms;
+// An address that is not ahead counts as light while it is offered up to this many times the fair rate.
+inline constexpr double kLightSwing = 1.25;
+// An idle address is forgotten after this long.
+inline constexpr Duration kAddressMemory = 4s;
 // A server asks for at most this many times the fair packets.
 inline constexpr double kAskedTimesFair = 2.5;
 // The same limit for a server that has a slice, or a slow owner.
@@ -224,10 +225,13 @@ inline constexpr Duration kLongestQueue = 240ms;
 inline constexpr Duration kLongestDebt = 250ms;
 // The same without a lease. It lets a thin even share pay for 9,000 bytes.
 inline constexpr Duration kLongestHeadlessDebt = 800ms;
-// TCP needs some queue at a slice: the time that the whole cap takes for these bytes, within these limits.
+// The queue at a slice: the time that the whole cap takes for these bytes, within these limits.
 inline constexpr double kSliceQueueBytes = 120'000;
 inline constexpr Duration kShortestSliceQueue = 3ms;
 inline constexpr Duration kLongestSliceQueue = 5ms;
+// The queue for TCP at a full cap. While it is full, the traffic counts as this part more demand.
+inline constexpr Duration kTcpQueue = 20ms;
+inline constexpr double kTcpPressure = 0.3;
 // How long smooth traffic may wait at a pool, on top of its round trip.
 inline constexpr Duration kPoolQueue = 2ms;
 // Lumps of buffer that are kept for fair packets, or a quarter of a short queue if that is more.

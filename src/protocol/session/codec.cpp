@@ -1,8 +1,8 @@
 // Asks, answers and receipts are lists of small numbers, with the lowest bits first here:
 //
 //   ask      priority:2 markable:1 in_train:1 parts-1:2 has_age:1 holds_slice:1 after_stall:1
-//            is_partial:1, bytes, [age in ms], and for each part:
-//            has_demand:1 has_fairness:1 cap, [demand], [fairness version, member key]
+//            is_partial:1 is_tcp:1, bytes, [age in ms], and for each part:
+//            has_demand:1 has_fairness:1 cap, [demand], [fairness version]
 //   answer   fit:2 step, and then the refusing part, or debt:12 extension, both in milliseconds
 //   receipt  used:1 has_left:1 step, [bytes left]
 //
@@ -21,6 +21,9 @@ namespace {
 using Words = google::protobuf::RepeatedField<std::uint32_t>;
 
 constexpr Duration kLongestSpan = 2 * kWindow;
+constexpr float kHighestRate = 1e15F;
+constexpr std::size_t kAddressesInPiece = 100;
+constexpr std::size_t kAddressBytes = 8;
 constexpr std::size_t kWordBytes = 5;
 constexpr std::uint32_t kDebtValues = 1U << 12U;
 static_assert(kLongestSpan < 1ms * kDebtValues);
@@ -46,26 +49,11 @@ AskId take_step(AskId& last, std::uint32_t step) {
   return last = step % 2 == 0 ? last + step / 2 : last - step / 2 - 1;
 }
 
-void write(const MemberParts& parts, wire::MemberParts& out) {
-  for (const MemberPart& member : parts) {
-    if (member.key == 0) continue;
-    out.add_keys(member.key);
-    out.add_parts(member.part);
-  }
-}
-
-[[nodiscard]] MemberParts read(const wire::MemberParts& in) {
-  constexpr float kLeastPart = 1e-9F;
-  MemberParts parts{};
-  for (int i = 0; i < std::min({in.keys_size(), in.parts_size(), static_cast<int>(parts.size())}); ++i)
-    parts.at(i) = {static_cast<MemberKey>(in.keys(i)), within(in.parts(i), kLeastPart, 1)};
-  return parts;
-}
-
 [[nodiscard]] Ask read_ask(WordReader& words) {
   const std::uint32_t head = words.next();
   Ask ask{.bytes = words.next(),
-          .precedence = {std::min(static_cast<Priority>(head & 3U), Priority::kLight), (head & 4U) != 0},
+          .precedence = {std::min(static_cast<Priority>(head & 3U), Priority::kLight), (head & 4U) != 0,
+                         (head & 1024U) != 0},
           .after_stall = (head & 256U) != 0,
           .age = (head & 64U) != 0 ? std::min<Duration>(1ms * words.next(), kLongestSpan) : 0s,
           .in_train = (head & 8U) != 0,
@@ -76,7 +64,6 @@ void write(const MemberParts& parts, wire::MemberParts& out) {
     Ask::Part& part =
         ask.parts.emplace_back(Ask::Part{word >> 2U, (word & 1U) != 0 ? words.next() : ask.bytes});
     if ((word & 2U) != 0) part.fairness = static_cast<FairnessVersion>(words.next());
-    part.key = static_cast<MemberKey>(words.next());
   }
   return ask;
 }
@@ -112,7 +99,6 @@ void write(const Report& report, wire::SliceReport& out) {
   out.set_noise_thousandths(static_cast<std::uint32_t>(std::min(1.0, report.demand.noise) * 1000));
   out.set_limit(static_cast<float>(report.demand.limit));
   out.set_pays_other_caps(report.demand.pays_other_caps);
-  write(report.demand.members, *out.mutable_members());
 }
 
 void write(Instant now, const Holding& holding, wire::SliceHolding& out) {
@@ -128,18 +114,45 @@ void write(const Advice& advice, wire::SliceAdvice& out) {
   out.set_slice_is_all(advice.slice_is_all);
   if (advice.version == kNoFairness) return;
   out.set_version(advice.version);
-  write(advice.fairness.chances, *out.mutable_chances());
-  out.set_others(advice.fairness.others);
+  out.set_chance(advice.fairness.chance);
+  out.set_fair_rate(advice.fairness.fair_rate);
+  out.set_is_shared(advice.fairness.is_shared);
   out.set_full(advice.fairness.full);
   out.set_huge_trains(advice.fairness.huge_trains);
 }
 
+void write(const AddressList& list, absl::FunctionRef<wire::SliceBatch&(std::size_t)> batch_with_room) {
+  std::span<const AddressList::Entry> left = list.entries;
+  do {
+    const auto piece = left.first(std::min(left.size(), kAddressesInPiece));
+    wire::AddressRates& out = *batch_with_room(kEntryBytes + kAddressBytes * piece.size()).add_addresses();
+    out.set_cap(list.cap);
+    out.set_follows(left.size() < list.entries.size());
+    for (const AddressList::Entry& entry : piece) {
+      out.add_keys(entry.key);
+      out.add_rates(entry.rate);
+    }
+    left = left.subspan(piece.size());
+    out.set_is_followed(!left.empty());
+  } while (!left.empty());
+}
+
+AddressList read(const wire::AddressRates& in) {
+  AddressList piece{.cap = in.cap(), .is_first_piece = !in.follows(), .is_last_piece = !in.is_followed()};
+  for (int i = 0; i < std::min(in.keys_size(), in.rates_size()); ++i)
+    piece.entries.push_back({in.keys(i), within(in.rates(i), 0, kHighestRate)});
+  return piece;
+}
+
 Report read(const wire::SliceReport& in) {
-  constexpr float kHighestRate = 1e15F;
   return {in.cap(),
-          {within(in.rate(), 0, kHighestRate), std::max<double>(1, in.lump()), std::max<double>(1, in.lump()),
-           std::min(1.0, in.noise_thousandths() / 1000.0), read(in.members()),
-           within(in.limit(), 0, kHighestRate), in.pays_other_caps()},
+          {within(in.rate(), 0, kHighestRate),
+           std::max<double>(1, in.lump()),
+           std::max<double>(1, in.lump()),
+           std::min(1.0, in.noise_thousandths() / 1000.0),
+           {},
+           within(in.limit(), 0, kHighestRate),
+           in.pays_other_caps()},
           static_cast<FairnessVersion>(in.fairness())};
 }
 
@@ -160,16 +173,17 @@ Advice read(const wire::SliceAdvice& in) {
                 .version = static_cast<FairnessVersion>(in.version()),
                 .slice_is_all = in.slice_is_all()};
   if (advice.version != kNoFairness)
-    advice.fairness = {read(in.chances()), within(in.others(), 0, 1), in.full(), in.huge_trains()};
+    advice.fairness = {within(in.chance(), 0, 1), within(in.fair_rate(), 0, kHighestRate), in.is_shared(),
+                       in.full(), in.huge_trains()};
   return advice;
 }
 
 void TokenCodec::write(const Ask& ask, OrderedStream& stream) {
-  Words& words = *stream.batch(kWordBytes * (3 + 4 * ask.parts.size())).mutable_asks();
+  Words& words = *stream.batch(kWordBytes * (3 + 3 * ask.parts.size())).mutable_asks();
   words.Add(static_cast<std::uint32_t>(ask.precedence.priority) | (ask.precedence.markable ? 4U : 0U) |
             (ask.in_train ? 8U : 0U) | (ask.age > 0s ? 64U : 0U) | (ask.holds_slice ? 128U : 0U) |
             (ask.after_stall ? 256U : 0U) | (ask.is_partial ? 512U : 0U) |
-            static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
+            (ask.precedence.is_tcp ? 1024U : 0U) | static_cast<std::uint32_t>(ask.parts.size() - 1) << 4U);
   words.Add(ask.bytes);
   if (ask.age > 0s) words.Add(static_cast<std::uint32_t>(ask.age / 1ms));
   for (const Ask::Part& part : ask.parts) {
@@ -178,7 +192,6 @@ void TokenCodec::write(const Ask& ask, OrderedStream& stream) {
     words.Add(part.cap << 2U | (has_demand ? 1U : 0U) | (has_fairness ? 2U : 0U));
     if (has_demand) words.Add(part.demand);
     if (has_fairness) words.Add(part.fairness);
-    words.Add(part.key);
   }
 }
 

@@ -13,7 +13,7 @@
 // owner.
 namespace tidegate {
 
-// No entry but an ask, an answer or a receipt is larger.
+// No entry but an ask, an answer, a receipt or a list of addresses is larger.
 inline constexpr std::size_t kEntryBytes = 96;
 
 // Ties a frame to its ballot and session.
@@ -31,6 +31,8 @@ inline constexpr std::size_t kEntryBytes = 96;
 void write(const Report& report, wire::SliceReport& out);
 void write(Instant now, const Holding& holding, wire::SliceHolding& out);
 void write(const Advice& advice, wire::SliceAdvice& out);
+void write(const AddressList& list, absl::FunctionRef<wire::SliceBatch&(std::size_t bytes)> batch_with_room);
+[[nodiscard]] AddressList read(const wire::AddressRates& in);
 [[nodiscard]] Report read(const wire::SliceReport& in);
 [[nodiscard]] Holding read(Instant now, const wire::SliceHolding& in);
 [[nodiscard]] Advice read(const wire::SliceAdvice& in);

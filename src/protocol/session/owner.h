@@ -104,6 +104,7 @@ class Owner final : private FleetView {
   wire::SliceBatch& batch(ServerIndex server, Instant due);
   void send(Instant now, CapId cap, const Grant& grant) override;
   void send(Instant now, ServerIndex server, const Advice& advice) override;
+  void send(Instant now, ServerIndex server, const AddressList& answer) override;
   void send(Instant now, ServerIndex server, const Answer& answer) override;
 
   Ballot ballot_;

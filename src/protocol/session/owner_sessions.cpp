@@ -90,6 +90,11 @@ void Owner::take_batch(Instant now, ServerIndex server, const wire::SliceBatch& 
       if (entry.has_released_in_us()) account.confirm(now, server, now + micros(entry.released_in_us()));
     });
   }
+  for (const wire::AddressRates& piece : batch.addresses()) {
+    if (!shard_.has(piece.cap())) continue;
+    accounts_.visit(now, piece.cap(),
+                    [&](Account& account) { account.count_addresses(now, server, read(piece)); });
+  }
   take_receipts(now, server, batch);
   take_asks(now, server, batch, due);
   // The answers leave at once, with whatever else is waiting. Reports too fill the server's AskWindow.
@@ -212,6 +217,14 @@ void Owner::send(Instant now, CapId cap, const Grant& grant) {
 
 void Owner::send(Instant now, ServerIndex server, const Advice& advice) {
   write(advice, *batch(server, now + frame_gap).add_advice());
+  ++stats_.slice_entries;
+}
+
+void Owner::send(Instant now, ServerIndex server, const AddressList& answer) {
+  if (answer.entries.empty()) return;
+  Peer& peer = peers_[server];
+  watch_for_answer(server, now + frame_gap);
+  write(answer, [&](std::size_t bytes) -> auto& { return peer.stream->batch(bytes, now + frame_gap); });
   ++stats_.slice_entries;
 }
 

@@ -148,6 +148,9 @@ void ShardAgent::apply(Instant now, const wire::SliceBatch& batch) {
   for (const wire::SliceAdvice& advice : batch.advice()) {
     if (shard_.has(advice.cap())) gates.advise(now, read(advice));
   }
+  for (const wire::AddressRates& piece : batch.addresses()) {
+    if (shard_.has(piece.cap())) gates.take_answer(now, read(piece));
+  }
   if (batch.has_short_lease()) ladder_.confirm_short_lease(now, shard_.id, batch.short_lease());
   if (batch.has_too_far()) gates.set_pool_far(shard_.id, batch.too_far());
   session_->tokens.read_answers(now, batch, [&](Answer answer) {
@@ -225,10 +228,10 @@ void ShardAgent::add_news(Instant now) {
   while (!stream.congested() && work() < room &&
          (gates.has_reports(shard_.id) || tokens.has_asks(shard_.id))) {
     if (gates.has_reports(shard_.id)) {
-      if (const std::optional<Report> report = gates.next_report(now, shard_.id)) {
-        add(*report);
-        ++reports;
-      }
+      const GateTable::News news = gates.next_report(now, shard_.id);
+      if (news.report) add(*news.report);
+      if (news.addresses) add(*news.addresses);
+      reports += (news.report ? 1 : 0) + (news.addresses ? 1 : 0);
     }
     if (!tokens.has_asks(shard_.id)) continue;
     const std::vector<Ticket> late = tokens.ask(now, shard_.id, gap, room, [&](const Ask& ask) {
@@ -250,6 +253,11 @@ wire::SliceReport& ShardAgent::add(const Report& report) {
   write(report, entry);
   ++stats_.demand_entries;
   return entry;
+}
+
+void ShardAgent::add(const AddressList& list) {
+  write(list, [&](std::size_t bytes) -> auto& { return session_->stream.batch(bytes); });
+  ++stats_.demand_entries;
 }
 
 }  // namespace tidegate

@@ -87,6 +87,7 @@ class ShardAgent {
   [[nodiscard]] Duration frame_gap() const;  // Longer while the owner is behind.
   void add_news(Instant now);
   wire::SliceReport& add(const Report& report);
+  void add(const AddressList& list);
 
   Shard shard_;
   bool never_holds_;

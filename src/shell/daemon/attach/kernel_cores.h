@@ -59,6 +59,9 @@ class KernelCores : public KernelPath {
     program_.map_over(buckets, std::as_bytes(std::span(shared_.buckets)));
   }
   void share(LaneTerms* terms) override { program_.map_over(terms, std::as_bytes(std::span(shared_.terms))); }
+  void share(AddressChances* chances) override {
+    program_.map_over(chances, std::as_bytes(std::span(&shared_.chances, 1)));
+  }
   CreditDeadlines& deadlines() override { return shared_.deadlines; }
   Bulletin& bulletin() override { return shared_.bulletin; }
   std::size_t cores() const override { return program_.cores.size(); }

@@ -225,9 +225,10 @@ struct SharedMemory {
   // offset.
   std::array<std::byte, kTableBytes> table;
 
-  // The daemon maps these two over the start of its own arrays.
+  // The daemon maps these three over the start of its own arrays.
   std::array<Bucket, kKernelCaps> buckets;
   std::array<LaneTerms, kKernelCaps> terms;
+  AddressChances chances;
   std::array<CapState, kKernelCaps> caps;
 
   // Later packets of a flow must follow those that are away, to stay in order. If all of a cap's did, a busy

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "daemon/attach/hook.h"
 #include "packet/address_table.h"
+#include "packet/ip.h"
 #include "packet/octets.h"
 
 namespace tidegate::attach {
@@ -146,6 +147,8 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
   (packet.origin.direction == Direction::kEgress ? header.source : header.destination) = packet.member;
   if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0)
     header.length = bytes.size() - kVirtioHeaderBytes - kTagBytes - packet.link_bytes;
+  const std::size_t ip_offset = kVirtioHeaderBytes + kTagBytes + packet.link_bytes;
+  header.tcp_flow = tcp_flow_of(bytes.subspan(std::min(ip_offset, bytes.size())));
   return TakenPacket{{bytes.begin(), bytes.end()}, header, packet.origin, packet.cap, packet.flow, tap};
 }
 

@@ -106,6 +106,7 @@ class CorePolicer {
   // ---- For the LaneRules
 
   [[nodiscard]] static Bucket& bucket(const Stop& stop) { return wrapped_at(shared().buckets, stop.cap); }
+  [[nodiscard]] static const AddressChances& chances() { return shared().chances; }
   [[nodiscard]] LaneNotes& notes(const Stop& stop) { return account(stop).notes; }
   [[nodiscard]] bool may_draw() const { return may_draw_; }
   [[nodiscard]] bool drops_overflow(const Stop& stop) const {

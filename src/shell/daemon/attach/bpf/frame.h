@@ -120,6 +120,7 @@ inline void charge_segments(Packet& packet, Frame& frame) {
   const std::uint32_t present = packet.len - frame.ip_offset;
   if (!(link.type() == ETH_P_IP ? parse_ipv4(load_ip, present, frame) : parse_ipv6(load_ip, present, frame)))
     return Content::kMalformed;
+  frame.header.tcp_flow = frame.protocol == octets::kTcp ? kSomeTcpFlow : kNotTcp;
   if (packet.gso_size != 0) charge_segments(packet, frame);
   return Content::kIp;
 }

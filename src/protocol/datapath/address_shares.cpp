@@ -1,0 +1,214 @@
+#include "datapath/address_shares.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidegate {
+namespace {
+
+// Lists are this many memories apart. After as long, an idle address has next to no rate.
+constexpr double kMemoriesPerList = 2.5;
+constexpr Duration kShortestListGap = 10ms;
+
+// A server lists at most 20,000 addresses a second.
+constexpr Duration kListGapPerAddress = 50us;
+
+// However many addresses other caps have, each can tell so many apart.
+constexpr std::size_t kFewestAddresses = 4;
+
+// A sender that is further beyond the fair rate may be owed much, but is never light.
+[[nodiscard]] bool is_near(double room) { return room * tuning::kLightSwing >= 1; }
+
+}  // namespace
+
+AddressShares::~AddressShares() {
+  room_.addresses -= entries_.size();
+  for (const Entry& entry : entries_) {
+    if (entry.is_published) room_.chances().erase(cap_, entry.key);
+  }
+}
+
+Odds AddressShares::odds(Instant now, MemberKey key) {
+  keep_up(now);
+  Entry* const entry = open(now, key);
+  if (entry == nullptr) return odds_of({});
+  entry->seen_at = now;
+  age(*entry);
+  if (const double room = room_for(*entry); is_divided() && !is_near(room)) {
+    const double credit = entry->credit / credit_range(*entry);
+    least_credit_ = std::min(credit, least_credit_ + room / tuning::kMostLumps);
+    most_credit_ = std::max(credit, most_credit_ - room / tuning::kMostLumps);
+  }
+  return odds_of(*entry);
+}
+
+void AddressShares::count_offered(MemberKey key, double bytes) {
+  Entry* const entry = find(key);
+  const auto rise = static_cast<float>(bytes / memory_);
+  if (entry != nullptr) entry->here += rise;
+  if (entry == nullptr || (!entry->is_answered && entry->here <= fairness_.fair_rate))
+    newcomers_.here += rise;
+}
+
+void AddressShares::count_passed(MemberKey key, double bytes) {
+  Entry* const entry = find(key);
+  if (entry == nullptr) return;
+  lump_ = std::max({tuning::kFullPacket, bytes, 0.99 * lump_});
+  entry->credit = static_cast<float>(std::max(entry->credit - bytes, -credit_range(*entry)));
+}
+
+void AddressShares::publish(MemberKey key) {
+  Entry* const entry = find(key);
+  if (entry == nullptr) return;
+  entry->is_published = true;
+  republish(*entry);
+}
+
+// Together they may have one address's rate, or as much as if the cap made no difference between addresses.
+float AddressShares::newcomers_chance() const {
+  if (newcomers_.here <= fairness_.fair_rate) return 1;
+  return std::max(fairness_.chance, fairness_.fair_rate / newcomers_.here);
+}
+
+void AddressShares::advise(Instant now, const Fairness& fairness) {
+  if (fairness.is_shared && !fairness_.is_shared) hurry(now);
+  fairness_ = fairness;
+  if (entries_.size() == 1) republish(entries_.front());
+}
+
+void AddressShares::take_answer(Instant now, const AddressList& answer) {
+  keep_up(now);
+  for (const AddressList::Entry& answered : answer.entries) {
+    Entry* const entry = find(answered.key);
+    if (entry == nullptr) continue;
+    age(*entry);
+    if (!std::exchange(entry->is_answered, true))
+      newcomers_.here = std::max(0.0F, newcomers_.here - entry->here);
+    entry->elsewhere = answered.rate;
+    republish(*entry);
+  }
+}
+
+void AddressShares::relist(Instant now) {
+  hurry(now);
+  for (Entry& entry : entries_) entry.is_listed = false;
+}
+
+Instant AddressShares::due() const {
+  if (entries_.empty() || (!is_divided() && entries_.front().is_listed)) return kNever;
+  const Duration gap = std::clamp(std::max(tended_at_, began_at_) - began_at_, kShortestListGap,
+                                  from_seconds(kMemoriesPerList * longest_memory()));
+  return tended_at_ + std::max(gap, kListGapPerAddress * static_cast<std::int64_t>(room_.addresses));
+}
+
+void AddressShares::tend(Instant now) {
+  keep_up(now);
+  tended_at_ = now;
+  for (std::size_t i = entries_.size(); i-- > 0;) {
+    Entry& entry = entries_[i];
+    if (now < entry.seen_at + tuning::kAddressMemory) {
+      age(entry);
+      republish(entry);
+      continue;
+    }
+    if (entry.is_published) room_.chances().erase(cap_, entry.key);
+    places_[entries_.back().key] = i;
+    places_.erase(entry.key);
+    entry = entries_.back();
+    entries_.pop_back();
+    --room_.addresses;
+  }
+}
+
+std::optional<AddressList> AddressShares::list(Instant now) {
+  AddressList list{.cap = cap_};
+  const Instant since = now - from_seconds(kMemoriesPerList * longest_memory());
+  for (Entry& entry : entries_) {
+    if (!std::exchange(entry.is_listed, true) || entry.seen_at >= since)
+      list.entries.push_back({entry.key, entry.here});
+  }
+  if (!std::exchange(has_listed_traffic_, !list.entries.empty()) && list.entries.empty()) return std::nullopt;
+  return list;
+}
+
+AddressShares::Entry* AddressShares::find(MemberKey key) {
+  if (last_found_ >= entries_.size() || entries_[last_found_].key != key) {
+    const auto found = places_.find(key);
+    if (found == places_.end()) return nullptr;
+    last_found_ = found->second;
+  }
+  return &entries_[last_found_];
+}
+
+// Null if there is no room.
+AddressShares::Entry* AddressShares::open(Instant now, MemberKey key) {
+  if (Entry* const entry = find(key)) return entry;
+  if (entries_.size() >= (room_.addresses < kMostAddressesOfServer ? kMostAddressesOfCap : kFewestAddresses))
+    return nullptr;
+  if (!is_divided()) hurry(now);
+  ++room_.addresses;
+  places_[key] = entries_.size();
+  return &entries_.emplace_back(Entry{.key = key, .at = now, .seen_at = now});
+}
+
+void AddressShares::keep_up(Instant now) {
+  if (now == std::exchange(now_, now)) return;
+  const double shortest = std::max(to_seconds(kShortestListGap) / 2, seconds_for(tuning::kFewestLumps));
+  memory_ = std::min(std::max(to_seconds(now - began_at_) / kMemoriesPerList, shortest), longest_memory());
+  if (newcomers_.here > 0) age(newcomers_);
+  newcomers_.at = now;
+}
+
+// As its rate fades, so does the part of its traffic that is here. What it earns is the integral of that.
+void AddressShares::age(Entry& entry) const {
+  const double seconds = to_seconds(now_ - std::exchange(entry.at, now_));
+  if (seconds <= 0) return;
+  const double before = entry.here;
+  const double after = before * std::exp(-seconds / memory_);
+  entry.here = after < 1 ? 0 : static_cast<float>(after);
+  if (!is_divided()) return;
+  const double elsewhere = std::max(1.0F, entry.elsewhere);
+  const double earned = fairness_.fair_rate * memory_ * std::log((before + elsewhere) / (after + elsewhere));
+  entry.credit =
+      fairness_.fair_rate == 0 ? 0 : static_cast<float>(std::min(entry.credit + earned, credit_range(entry)));
+}
+
+double AddressShares::credit_range(const Entry& entry) const {
+  const double part = (entry.here + 1.0) / (entry.here + entry.elsewhere + 1.0);
+  return std::max(tuning::kFewestLumps * lump_,
+                  part * fairness_.fair_rate * to_seconds(tuning::kAddressSpan));
+}
+
+// The fair rate, over what the address is offered.
+double AddressShares::room_for(const Entry& entry) const {
+  return fairness_.fair_rate / std::max(1.0F, entry.here + entry.elsewhere);
+}
+
+Odds AddressShares::odds_of(const Entry& entry) const {
+  if (!is_divided() || fairness_.fair_rate == 0) return Odds::alike(fairness_);
+  const double room = room_for(entry);
+  const bool keeps_near = is_near(room);
+  const double own = entry.credit / credit_range(entry);
+  // If all that are far beyond the fair rate have too little, or too much, it is that rate which is wrong.
+  const double credit = keeps_near ? own : own - (least_credit_ + most_credit_) / 2;
+  const double chance = std::min(1.0, room * std::exp2(credit)) * (keeps_near ? 1 : tuning::kFairPart);
+  const double most = entry.is_answered ? 1 : newcomers_chance();
+  return {static_cast<float>(std::min(most, room)), static_cast<float>(std::min(most, chance)),
+          !keeps_near && own < std::min(-0.5, most_credit_ - 0.5)};
+}
+
+void AddressShares::republish(const Entry& entry) {
+  if (entry.is_published) room_.chances().set(cap_, entry.key, to_chance(odds_of(entry).chance));
+}
+
+// The time that the fair rate takes for so many.
+double AddressShares::seconds_for(double packets) const {
+  return fairness_.fair_rate > 0 ? packets * lump_ / fairness_.fair_rate : 0;
+}
+
+double AddressShares::longest_memory() const {
+  const double usual = to_seconds(tuning::kAddressSpan);
+  return std::clamp(seconds_for(4 * tuning::kFewestLumps), usual, 4 * usual);
+}
+
+}  // namespace tidegate

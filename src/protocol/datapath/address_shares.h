@@ -1,0 +1,125 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/cap_array.h"
+#include "datapath/address_chances.h"
+#include "policy/fairness.h"
+
+namespace tidegate {
+
+// What all caps of one server share for their addresses.
+struct AddressRoom {
+  std::size_t addresses = 0;
+  CapArray<AddressChances::Set> sets;  // Only for its memory, which is not resident until it is used.
+
+  [[nodiscard]] AddressChances& chances() const { return reinterpret_cast<AddressChances&>(sets[0]); }
+};
+
+// How one address stands at a cap.
+struct Odds {
+  float passing = 1;  // The part of its packets that the cap is likely to pass.
+  float chance = 1;   // That its next packet is within its fair rate. 1 if it keeps within that by itself.
+  bool is_overdrawn = false;  // It offers far more than its fair rate, and has had more than others like it.
+
+  // If the cap makes no difference between addresses.
+  [[nodiscard]] static Odds alike(const Fairness& fairness) {
+    return {std::min(1.0F, fairness.chance / static_cast<float>(tuning::kFairPart)), fairness.chance};
+  }
+};
+
+// Shares one server's part of a busy cap among the cap's addresses, however many there are.
+//
+// An address earns *credit* at the fair rate, times the part of its traffic that comes to this server, and
+// spends it on the packets that pass. Its chance is the fair rate over what it is offered on all servers,
+// raised while it has credit and lowered while it is in debt. So luck, and errors in the rates, even out.
+//
+// The Policer counts every packet here. Lanes count samples, and read the chances from AddressChances.
+// While the cap has only one address, that has the cap's own chance, and is listed just once.
+class AddressShares {
+ public:
+  AddressShares(Instant now, CapId cap, AddressRoom& room) : cap_(cap), room_(room), began_at_(now) {}
+  ~AddressShares();
+  AddressShares(const AddressShares&) = delete;
+  AddressShares& operator=(const AddressShares&) = delete;
+
+  // ---- Packets
+
+  // Brings the address up to date, so it must come before the other three.
+  [[nodiscard]] Odds odds(Instant now, MemberKey key);
+  void count_offered(MemberKey key, double bytes);
+  void count_passed(MemberKey key, double bytes);
+  void publish(MemberKey key);  // To the lanes, from now on.
+
+  // For an address of which the owner has said nothing yet.
+  [[nodiscard]] float newcomers_chance() const;
+
+  // ---- The owner
+
+  void advise(Instant now, const Fairness& fairness);
+  void take_answer(Instant now, const AddressList& answer);
+
+  // The traffic has changed, so for a while rates are measured and listed sooner.
+  void hurry(Instant now) { began_at_ = now; }
+
+  // A new session knows nothing of the last list.
+  void relist(Instant now);
+
+  // When tend() is due. It forgets idle addresses, and should be followed by a list.
+  [[nodiscard]] Instant due() const;
+  void tend(Instant now);
+
+  // None if it would be as empty as the last one.
+  [[nodiscard]] std::optional<AddressList> list(Instant now);
+
+  Instant wake_at = kNever;
+
+ private:
+  struct Entry {
+    MemberKey key = 0;
+    bool is_listed = false;
+    bool is_answered = false;
+    bool is_published = false;
+    float here = 0;  // Bytes a second, as of `at`.
+    float elsewhere = 0;
+    float credit = 0;  // Bytes.
+    Instant at;
+    Instant seen_at;
+  };
+
+  [[nodiscard]] bool is_divided() const { return fairness_.is_shared || entries_.size() > 1; }
+  [[nodiscard]] Entry* find(MemberKey key);
+  [[nodiscard]] Entry* open(Instant now, MemberKey key);
+  void keep_up(Instant now);
+  void age(Entry& entry) const;
+  [[nodiscard]] double credit_range(const Entry& entry) const;
+  [[nodiscard]] double room_for(const Entry& entry) const;
+  [[nodiscard]] Odds odds_of(const Entry& entry) const;
+  void republish(const Entry& entry);
+  [[nodiscard]] double seconds_for(double packets) const;
+  [[nodiscard]] double longest_memory() const;
+
+  CapId cap_;
+  AddressRoom& room_;
+  Fairness fairness_;
+  std::vector<Entry> entries_;
+  absl::flat_hash_map<MemberKey, std::uint32_t> places_;
+  std::uint32_t last_found_ = 0;
+  Entry newcomers_;  // As one: the addresses without an answer that would be light, if they were only here.
+
+  Instant now_ = kLongAgo;
+  double memory_ = 1;                  // The seconds over which rates are averaged now.
+  double lump_ = tuning::kFullPacket;  // The most that has lately passed at once.
+  // Lately, among the addresses that are far beyond the fair rate. From -1 to 1.
+  double least_credit_ = 0;
+  double most_credit_ = 0;
+
+  Instant began_at_;
+  Instant tended_at_ = kLongAgo;
+  bool has_listed_traffic_ = false;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/address.h"
+#include "base/group.h"
+
+namespace tidegate {
+
+// A hash of a member address. Never 0.
+using MemberKey = std::uint32_t;
+
+[[nodiscard]] constexpr MemberKey key_of(const Address& address) {
+  constexpr std::uint64_t kGolden = 0x9e37'79b9'7f4a'7c15;
+  const std::uint64_t mixed = (address.high * kGolden + address.low) * kGolden;
+  return static_cast<MemberKey>((mixed ^ mixed >> 32U) * kGolden >> 32U) | 1U;
+}
+
+// The most addresses that one server tells apart, for one cap and for all.
+inline constexpr std::size_t kMostAddressesOfCap = 16'384;
+inline constexpr std::size_t kMostAddressesOfServer = 65'536;
+
+// Some addresses of one cap. A server lists what each is offered there, and the owner answers with what it is
+// offered on all other servers. A long list travels in pieces.
+struct AddressList {
+  struct Entry {
+    MemberKey key = 0;
+    float rate = 0;  // Bytes a second.
+
+    bool operator==(const Entry&) const = default;
+  };
+
+  CapId cap = 0;
+  std::vector<Entry> entries;
+  bool is_first_piece = true;
+  bool is_last_piece = true;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "policy/shaper.h"
+
+namespace tidegate {
+
+// Treats a slice or a pool whose traffic is mostly TCP as one central shaper would.
+//
+// TCP needs a queue to keep a share busy after it has backed off, where other traffic would only fill the
+// queue. And TCP never offers more than it is given, so only its queue shows that it wants more.
+class TcpGauge {
+ public:
+  // `bytes` have been offered to `shaper`.
+  void count(Instant now, double bytes, bool is_tcp, const Shaper& shaper);
+
+  [[nodiscard]] bool is_mostly_tcp() const { return tcp_part_ > 0.5F; }
+
+  // How many times its rate the traffic counts as demand. Shares then move to where the queues are longest,
+  // until all are alike.
+  [[nodiscard]] double pressure() const;
+
+  // For a share that has nothing behind it to take what overflows. Rates are in bytes a second.
+  void adapt(Limits& limits, double share, double cap) const;
+
+ private:
+  float tcp_part_ = 0;  // Of the latest bytes.
+  float wait_ = 0;      // Seconds, on average.
+  Instant counted_at_ = kLongAgo;
+};
+
+}  // namespace tidegate

@@ -1,0 +1,105 @@
+#include "datapath/address_shares.h"
+
+#include <gtest/gtest.h>
+
+namespace tidegate {
+namespace {
+
+constexpr CapId kCap = 2;
+constexpr float kFairRate = 1e6;
+
+class AddressSharesStory : public testing::Test {
+ protected:
+  AddressSharesStory() { shares->advise(now, {.chance = 0.3, .fair_rate = kFairRate, .full = true}); }
+
+  // Offers `rate` bytes a second, of which `part` passes, and returns the last chance.
+  float play(MemberKey key, Duration span, double rate, double part) {
+    float chance = 0;
+    for (const Instant end = now + span; now < end; now += 1ms) {
+      chance = shares->odds(now, key).chance;
+      shares->count_offered(key, rate / 1000);
+      shares->count_passed(key, part * rate / 1000);
+    }
+    return chance;
+  }
+
+  void share(MemberKey key, float elsewhere) {
+    shares->advise(now, {.chance = 0.3, .fair_rate = kFairRate, .is_shared = true, .full = true});
+    std::ignore = shares->odds(now, key);
+    shares->take_answer(now, {.cap = kCap, .entries = {{key, elsewhere}}});
+  }
+
+  Instant now{100s};
+  AddressRoom room;
+  std::optional<AddressShares> shares{std::in_place, now, kCap, room};
+};
+
+TEST_F(AddressSharesStory, ASoleAddressHasTheCapsChanceAndIsListedOnce) {
+  EXPECT_FLOAT_EQ(play(1, 10ms, 3e6, 0.3), 0.3);
+  EXPECT_LE(shares->due(), now);
+  shares->tend(now);
+  EXPECT_EQ(shares->list(now).value().entries.size(), 1);
+  play(1, 1s, 3e6, 0.3);
+  EXPECT_EQ(shares->due(), kNever);
+  play(3, 1ms, 1e3, 1);
+  EXPECT_LE(shares->due(), now);
+}
+
+TEST_F(AddressSharesStory, OfTwoBusyAddressesTheOneThatHasHadLessGoesFirst) {
+  share(1, 0);
+  share(3, 0);
+  float fed = 0;
+  float starved = 0;
+  for (int i = 0; i < 1000; ++i) {
+    fed = play(1, 1ms, 8e6, 0.5);
+    starved = play(3, 1ms, 8e6, 0.1);
+  }
+  EXPECT_NEAR(fed, tuning::kFairPart / 4 / 2, 0.01);
+  EXPECT_NEAR(starved, tuning::kFairPart / 4 * 2, 0.03);
+  EXPECT_TRUE(shares->odds(now, 1).is_overdrawn);
+}
+
+TEST_F(AddressSharesStory, AFloodThatIsAloneKeepsItsChanceWhateverPasses) {
+  share(1, 0);
+  for (const double part : {0.1, 0.5}) {
+    EXPECT_NEAR(play(1, 2s, 4e6, part), tuning::kFairPart / 4, 0.01);
+    EXPECT_FALSE(shares->odds(now, 1).is_overdrawn);
+  }
+}
+
+TEST_F(AddressSharesStory, AnAddressIsJudgedByItsRateOverAllServers) {
+  share(1, 0);
+  share(3, 9.5e6);
+  EXPECT_EQ(play(1, 1s, 0.5e6, 1), 1);
+  EXPECT_LT(play(3, 1s, 0.5e6, 0.1), 0.2);
+}
+
+TEST_F(AddressSharesStory, AScanIsBoundedAndSparesAnAddressThatIsKnown) {
+  share(1, 0);
+  for (MemberKey key = 3; key < 8 * kMostAddressesOfCap; key += 2) {
+    std::ignore = shares->odds(now += 10us, key);
+    shares->count_offered(key, 1500);
+    shares->publish(key);
+  }
+  EXPECT_EQ(room.addresses, kMostAddressesOfCap);
+  EXPECT_EQ(play(1, 10ms, 1e4, 1), 1);
+  EXPECT_FLOAT_EQ(shares->newcomers_chance(), 0.3);
+  EXPECT_NE(room.chances().find(kCap, 3), AddressChances::kUnknown);
+  EXPECT_EQ(room.chances().find(kCap + 1, 3), AddressChances::kUnknown);
+
+  shares->tend(now += tuning::kAddressMemory);
+  EXPECT_EQ(room.addresses, 0);
+  EXPECT_EQ(room.chances().find(kCap, 3), AddressChances::kUnknown);
+}
+
+TEST_F(AddressSharesStory, LeavesNothingBehind) {
+  play(1, 10ms, 3e6, 0.3);
+  shares->publish(1);
+  EXPECT_EQ(room.chances().find(kCap, 1), to_chance(0.3));
+  shares.reset();
+  EXPECT_EQ(room.chances().find(kCap, 1), AddressChances::kUnknown);
+  EXPECT_EQ(room.addresses, 0);
+}
+
+}  // namespace
+}  // namespace tidegate
