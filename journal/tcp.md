@@ -1,0 +1,47 @@
+# TCP at a full cap
+
+**The problem.** Beside one HTB shaper with the same cap, TCP got too little in four ways: alone on a long path, beside a flood to another address, beside an upload, and on the last server left.
+
+## Causes and remedies
+
+| cause | remedy |
+| --- | --- |
+| A slice had a queue of 3 to 5 ms, and a pool of 2 ms or up to 240. CUBIC needs a queue to keep the cap busy after a loss | 20 ms at both |
+| Both allowed bursts of up to 40 ms or more. The guard takes a burst back a second later, as a hole that is longer than the queue | Two packets and 2 ms |
+| Slices follow demand, and TCP's demand is its slice. So every division of a cap was stable, however unfair, and a margin left in the pool was never asked for | A standing queue counts as up to 30% more demand, and TCP's slices have no margin |
+| Acknowledgements waited behind the upload | Short packets and sparse flows pass the queue at a slice |
+| A server without tokens had a slice of twice its demand. Flows that had timed out while their servers died offered next to nothing, and so could never grow | It keeps the default slice while the cap has room |
+| A dense flow of a full cap got a lane, which has no queue | TCP keeps its queue up to 100,000 packets a second |
+
+The third makes many queues act as one. Each plan moves share towards the longer queues, until all are alike, as they are in one shaper.
+
+## How TCP is told from other traffic
+
+By its protocol number. Other traffic would only fill a longer queue, so it must not get one.
+
+- *By loss:* give the long queue while little is dropped. BBR loses a fifth of its packets at a short queue and none at a long one, so it would stay where it began. Probing would give every flood the long queue now and then. Not built.
+- *By the pattern of arrivals:* the gauge of evenness that small caps use could not tell TCP from random arrivals.
+
+The price is that QUIC gets the short queue, and that the simulator, which sends no TCP, tests none of this. `tests/datapath/tcp_test.cpp` and `scripts/bench-tcp` do.
+
+## Passing the queue
+
+A queue for each flow would split a cap's asks among them. A second queue for sparse flows traps a stream of acknowledgements in the slow one after one long packet, as it always has a packet there.
+So there is one line, and a short packet joins it right behind its own flow's last, or at the front. Fragments and IPv6 extension headers hide the ports, and nothing passes while such a packet is held. Nothing passes at a pool.
+
+## Figures
+
+`scripts/bench-tcp` on three cores of a busy machine, with four servers and a cap of 100 Mbps. One run each, of 4 or 5 s. Cells are Mbps of goodput, and the part of segments sent again where it was measured.
+
+| case | four counters | fair addresses alone | and these remedies | HTB |
+| --- | --- | --- | --- | --- |
+| One CUBIC flow, round trip of 40 ms | 76.4 | | 90.7; 0.0% | 96.3; 0.0% |
+| Eight of them | 88.7 | | 96.3; 0.1% | 96.1; 0.1% |
+| Beside a flood on the same server | 25.3 | 46.3; 3.9% | 47.8; 4.4% | 48.3; 0.0% |
+| on another | 53.6 | 21.0; 0.9% | 48.8; 0.1% | |
+| on all | 57.3 | 49.8; 2.0% | 47.1; 1.5% | |
+| Beside an upload that fills 10 Mbps, on all servers | | 57.2; 5.9% | 90.8; 0.5% | 96.2; 0.4% |
+| on one | | 47.4; 0.0% | 96.0; 1.5% | |
+
+These runs came before the slices lost their margin, and before the last two remedies. What each remedy gains by itself was not measured.
+With four counters, a flood on another server has also left 14 Mbps: which division the flows settled on was chance.
