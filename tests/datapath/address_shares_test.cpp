@@ -36,8 +36,9 @@ class AddressSharesStory : public testing::Test {
 
 TEST_F(AddressSharesStory, ASoleAddressHasTheCapsChanceAndIsListedOnce) {
   EXPECT_FLOAT_EQ(play(1, 10ms, 3e6, 0.3), 0.3);
-  EXPECT_LE(shares->due(), now);
-  shares->tend(now);
+  EXPECT_LE(shares->due(), now + 250ms);
+  shares->tend(now += 1s);
+  EXPECT_GT(shares->due(), now);
   EXPECT_EQ(shares->list(now).value().entries.size(), 1);
   play(1, 1s, 3e6, 0.3);
   EXPECT_EQ(shares->due(), kNever);

@@ -96,6 +96,10 @@ void AddressShares::relist(Instant now) {
 
 Instant AddressShares::due() const {
   if (entries_.empty() || (!is_divided() && entries_.front().is_listed)) return kNever;
+  // By then the list has nearly always gone with an ask or a report.
+  if (!is_divided())
+    return std::max(began_at_, tended_at_) +
+           from_seconds(kMemoriesPerList * to_seconds(tuning::kAddressSpan));
   const Duration gap = std::clamp(std::max(tended_at_, began_at_) - began_at_, kShortestListGap,
                                   from_seconds(kMemoriesPerList * longest_memory()));
   return tended_at_ + std::max(gap, kListGapPerAddress * static_cast<std::int64_t>(room_.addresses));

@@ -173,7 +173,12 @@ void GateTable::advise_addresses(Instant now, Gate& gate, bool was_shared) {
   const bool is_new = gate.addresses == nullptr;
   if (is_new) gate.addresses = std::make_unique<AddressShares>(now, gate.cap, address_room_);
   gate.addresses->advise(now, gate.fairness);
-  if (is_new && !was_shared && gate.last_key != 0) std::ignore = gate.addresses->odds(now, gate.last_key);
+  if (is_new && !was_shared && gate.last_key != 0) {
+    std::ignore = gate.addresses->odds(now, gate.last_key);
+    gate.list_due = true;
+    // Steady traffic will soon ask or report, so a cap with one address costs no datagram more.
+    if (gate.demand.rate() == 0) queue_report(gate);
+  }
   schedule_list(now, gate);
 }
 

@@ -10,6 +10,11 @@ namespace {
 
 constexpr Duration kConfirmationPoll = 100us;
 
+[[nodiscard]] std::optional<AddressList> take_list(Instant now, Gate& gate) {
+  if (!std::exchange(gate.list_due, false) || gate.addresses == nullptr) return std::nullopt;
+  return gate.addresses->list(now);
+}
+
 }  // namespace
 
 ShardAgent::ShardAgent(Shard shard, const AgentParts& parts)
@@ -236,6 +241,9 @@ void ShardAgent::add_news(Instant now) {
     if (!tokens.has_asks(shard_.id)) continue;
     const std::vector<Ticket> late = tokens.ask(now, shard_.id, gap, room, [&](const Ask& ask) {
       TokenCodec::write(ask, stream);
+      for (const Ask::Part& part : ask.parts) {
+        if (const std::optional<AddressList> list = take_list(now, *gates.find(part.cap))) add(*list);
+      }
       ++asks;
     });
     for (const Ticket ticket : late) policer_.evict(now, ticket);
