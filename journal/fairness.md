@@ -75,3 +75,15 @@ The last column above was fair enough, but cost bandwidth. `kShapes` showed that
 
 - The owner first blended each list with the earlier ones, so that slices would not follow noise. That also hid a light address that had tripled, and a flow between two full caps got 79 to 86% of its due for a second. Now only the number of addresses is smoothed.
 - Addresses without an answer were first thinned as one. A light address then lost to a flood beside it for as long as no owner answered. One that is over the fair rate on its server alone now counts apart.
+- Each server first sent the list of a cap's only address in a frame of its own. That redrew the simulator's dice for every full cap, and three tests missed on one seed each. The list now goes with the next ask or report, and they pass.
+
+## On real processes
+
+`scripts/bench-tcp --only crowds`, 100 Mbps on four servers, one run of *census and credit*. Beside 5 and 64 busy addresses, on one server, on all and mixed, a light address kept 99.7 to 100%.
+The furthest from equal was 1 to 5% off among 5, and 6 to 8% among 64. HTB with a class for each address had 0.3%.
+
+## Open
+
+- `FloorKnownIssue.RareTwoFullCapsOnAShortPath` needs a seed that shows its bug under the new dice.
+- `Worker.PassesLongPacketsBesideAFloodOfShortOnesOnAThinSlice` lost one packet of 50 on an earlier build, and has not been run since.
+- Not measured: more than 200 addresses, CPU, and the control traffic of the lists.
