@@ -364,7 +364,7 @@ void Policer::drop(Ticket ticket, std::size_t refuser, bool for_room) {
     if (!has(packet.unplaced, i)) path[i].shaper.withdraw(packet.length, has(packet.postponed, i));
   }
   path[refuser].joint.count(packet.length);
-  count_drop(packet.queue->key, path, packet, path[refuser], for_room || packet.in_burst);
+  count_drop(packet.queue->key, path, packet, path[refuser], for_room);
   finish(ticket, Verdict::kDrop);
 }
 
@@ -383,7 +383,8 @@ void Policer::count_drop(QueueKey key, const Path& path, const Packet& packet, G
   Gate& blamed = is_excess && strictest.fairness.full ? strictest : refuser;
   // A cap that has been enforced or deleted since would count a shadow packet as a real one.
   if (key.is_shadow && !gates_.limits(group_of(blamed.cap)).shadow) return;
-  blamed.dropped_bytes[static_cast<std::size_t>(gates_.drop_cause(blamed, for_room))] += packet.length;
+  const DropCause cause = gates_.drop_cause(blamed, for_room || packet.in_burst);
+  blamed.dropped_bytes[static_cast<std::size_t>(cause)] += packet.length;
   const CapId other_end = direction_of(blamed.cap) == Direction::kIngress
                               ? cap_id(key.source, Direction::kEgress)
                               : cap_id(key.destination, Direction::kIngress);

@@ -70,7 +70,8 @@ struct Gate {
   Instant full_at = kLongAgo;        // When advice that it is full was last replaced.
   Instant asked_at = kLongAgo;
   Instant tokens_paid_by = kLongAgo;
-  Instant joined_at = kLongAgo;  // When a packet last paid another cap too.
+  Instant joined_at = kLongAgo;             // When a packet last paid another cap too.
+  Instant whole_cap_busy_until = kLongAgo;  // If it had to send all that this server is offered.
 
   // Since usage was last collected.
   std::uint64_t forwarded_bytes = 0;

@@ -21,10 +21,12 @@ namespace {
          now > gate.demand.last_arrival() + tuning::kAdviceLife;
 }
 
-// Whether so much is held that even the whole cap would take long to send it.
-[[nodiscard]] bool holds_a_burst(const Gate& gate) {
-  return static_cast<double>(gate.held_bytes) >
-         bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(tuning::kLongestHold) / 2;
+// Returns whether so much has come that even the whole cap would take long to send it.
+[[nodiscard]] bool count_towards_burst(Instant now, Gate& gate, double bytes) {
+  const double cap = std::max(1.0, bytes_per_second(kWholeCap, gate.allowance.cap()));
+  gate.whole_cap_busy_until = std::min(std::max(gate.whole_cap_busy_until, now) + from_seconds(bytes / cap),
+                                       now + tuning::kLongestHold);
+  return gate.whole_cap_busy_until > now + tuning::kLongestBurst;
 }
 
 [[nodiscard]] bool is_full_in_two_shards(const Path& path, const Gate& gate) {
@@ -146,7 +148,6 @@ PathMask Policer::choose_payers(Instant now, const Path& path, Packet& packet, d
     const bool slice_ends = gates_.needs_pool(now, gate, packet.length);
     if (!slice_ends && fits_slice(now, gate, packet, held_up)) continue;
     packet.unplaced |= 1U << i;
-    packet.in_burst |= holds_a_burst(gate);
     const AskCase ask{meets_full(path), excess, answer_time(gate), is_full_in_two_shards(path, gate),
                       slice_ends};
     if (!decide_to_ask(now, gate, packet, ask) || !gates_.has_pool(gate)) refusers |= 1U << i;
@@ -201,6 +202,7 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
     if (is_joint && !gate.allowance.is_lent()) passing = gate.joint.follow(now, passing, gate.demand.lump());
     if (path.size > 1) gate.joined_at = now;
     packet.weights[i] = static_cast<float>(passing);
+    packet.in_burst |= count_towards_burst(now, gate, passing * packet.length);
     gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;
     gate.tcp.count(now, packet.length, packet.precedence.is_tcp, gate.shaper);
     if (gate.addresses != nullptr) gate.addresses->count_offered(gate.last_key, passing * packet.length);
