@@ -24,12 +24,12 @@ struct Packet {
   Precedence precedence;
   TcpFlow tcp_flow = kNotTcp;
   bool marked = false;
-  bool after_stall = false;  // See Ask.
-  bool in_burst = false;     // So much came before it that not even the whole cap would have helped soon.
-  bool in_train = true;      // At each of its pools, it came with the last packet that needed a token.
-  PathMask unplaced = 0;     // The caps that a token must pay. It has a place at the slices of the others.
-  PathMask postponed = 0;    // Where it has a place at these, it is charged only when it leaves.
-  std::uint8_t strictest = 0;              // The place of the full cap that gave it the least chance.
+  bool after_stall = false;    // See Ask.
+  bool in_burst = false;       // So much came before it that not even the whole cap would have helped soon.
+  bool in_train = true;        // At each of its pools, it came with the last packet that needed a token.
+  PathMask unplaced = 0;       // The caps that a token must pay. It has a place at the slices of the others.
+  PathMask postponed = 0;      // Where it has a place at these, it is charged only when it leaves.
+  std::uint8_t strictest = 0;  // The place of the full cap that gave it the least chance.
   std::array<MemberKey, 2> keys{};         // By Direction.
   std::array<float, kMostCaps> weights{};  // How far it counts as demand at each cap.
   std::array<Shaper::Place, kMostCaps> places{};
