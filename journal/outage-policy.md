@@ -8,6 +8,6 @@ The policy is part of the region, and moves the same two instants as the overrid
 | --- | --- | --- |
 | When it begins | At the lease's end, as the override; 100 ms before the last proof ends, and only after 300 ms of trying for a lease | The second. A policy is always on, so with the first, every pause and restart in a sound region would take an even share on top of a full cap |
 | For how long | For good; 900 ms at a time | 900 ms, the longest pledge, which thin shares need. The kernel of a crashed attached server then stops too, rather than forward what nobody bills |
-| Readiness | Always; never; unless a peer hears the allocators | The last. Never being ready withdraws every route in the very outage that the policy is for. Always being ready keeps traffic on one broken server. Peers' answers already said what was needed |
+| Readiness | Always; never; unless others are served | The last. Never being ready withdraws every route in the very outage that the policy is for. Always being ready keeps traffic on one broken server. Peers' and replicas' answers already said what was needed. They must say so for 400 ms, or routes would flap as an outage ends |
 | Bills | Exact by the old table; marked | Marked. An address may have joined or changed groups meanwhile, and the server cannot know |
 | A restart with no node in reach | Keep the table on disk; forward nothing | Nothing. A disk may be of any age, and its table would lift every cap and block that was set since |

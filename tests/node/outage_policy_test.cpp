@@ -89,11 +89,31 @@ TEST_F(StandingPolicy, EvenSharesFollowTheLeaseWithoutAGapAndEndWithTheNext) {
   EXPECT_EQ(status().counters.outage_policy_time, used);
 }
 
-TEST_F(StandingPolicy, ReadinessNeverLapsesOnTheWayToPassingUncappedTraffic) {
+TEST_F(StandingPolicy, ReadinessNeverLapsesAsAnOutageBeginsOrEnds) {
   found_with(kPassUncapped);
+  const auto lapses = [this] {
+    Duration unready{};
+    for (const Instant end = now + 3s; now < end; run(kStep)) unready += status().ready ? 0s : kStep;
+    return unready / 1us;
+  };
   cut_everything();
-  for (const Instant end = now + 3s; now < end; run(kStep))
-    ASSERT_TRUE(status().ready) << to_seconds(end - now);
+  EXPECT_EQ(lapses(), 0);
+  filter = nullptr;
+  EXPECT_EQ(lapses(), 0);
+
+  kill({allocator_id(0), allocator_id(1), server_id(2)});
+  EXPECT_EQ(lapses(), 0);
+  start({allocator_id(0), allocator_id(1)});
+  EXPECT_EQ(lapses(), 0);
+}
+
+TEST_F(StandingPolicy, AServerThatHearsOnlyOneReplicaOfASoundRegionIsNotReady) {
+  found_with(kPassUncapped);
+  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+    return (from != server_id(0) && to != server_id(0)) || from == allocator_id(0) || to == allocator_id(0);
+  };
+  run(1s);
+  for (const Instant end = now + 3s; now < end; run(kStep)) ASSERT_FALSE(status().ready);
 }
 
 TEST_F(StandingPolicy, IsNotUsedForARestartAPauseOrAnOutageWithProof) {

@@ -110,14 +110,15 @@ std::string counted(const Json& count, std::string_view noun) {
 }
 
 void print_status(const Json& status, bool all) {
-  print(fmt::format("{}, as seen from {}: {}, {}, version {}.\n",
+  print(fmt::format("{}, as seen from {}: {}, {}, version {}. Level {}.\n",
                     status.at("healthy") == true ? "Healthy" : "NOT HEALTHY",
                     printable(cell(status.at("replica"))), counted(status.at("groups"), "group"),
-                    counted(status.at("members"), "member"), cell(status.at("version"))));
+                    counted(status.at("members"), "member"), cell(status.at("version")),
+                    cell(status.value("level", Json()))));
   for (const Json& problem : status.at("problems")) print(fmt::format("  {}\n", printable(cell(problem))));
   if (status.value("upgrade", "finished") != "finished") {
-    print(fmt::format("An upgrade from level {} is {}: see `tidegate upgrade status`.\n",
-                      cell(status.at("level")),
+    print(fmt::format("An upgrade is {}: see `tidegate upgrade status`.\n",
+
                       status["upgrade"] == "ready" ? "ready to finish" : "under way"));
   }
   if (const std::string policy = status.value("outage_policy", "stop"); policy != "stop")

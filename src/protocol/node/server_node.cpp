@@ -361,7 +361,7 @@ bool ServerNode::ready(Instant now) const {
       region().outage_policy != OutagePolicy::kStop && parts.lease.override(now).mode == OverrideMode::kNone;
   if (has_policy && (parts.lease.policy().in_use(now) != OutagePolicy::kStop ||
                      parts.lease_state(now) == LeaseState::kAlone))
-    return now < terms().uncapped_until && !parts.lease.has_connected_peer(now);
+    return now < terms().uncapped_until && !parts.lease.are_others_served(now);
   return parts.lease.is_active() && parts.slices.ready(now);
 }
 

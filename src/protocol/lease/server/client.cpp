@@ -117,13 +117,15 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
     attestations_.on_answer(now, from, message.answer());
   if (message.has_relayed_reminders() && from.role == Role::kAllocator)
     relay_reminders(now, message.relayed_reminders());
+  // A vouch outlasts its lease by kPledgeDelay.
+  if (message.roll_call_reply().echo() != 0 || micros(message.answer().vouched_us()) > lease::kPledgeDelay)
+    note_others_served(now);
   follow_revocation();
   pledge_gate_.on_request(message.has_pledge_request() ? message.pledge_request() : message.proof_request());
   if (!context_.roster.contains(from)) return;
   if (message.reminder().wants_reply() || message.has_roll_call())
     watch_.answer(now, from, renewer_.majority());
   if (message.has_roll_call_reply()) watch_.on_reply(now, from, message.roll_call_reply());
-  if (message.roll_call_reply().echo() != 0) connected_peer_heard_ = now;
   if (message.has_pledge_request()) {
     now >= std::max(seeks_from(), pledge_gate_.pledges_from()) ? pledge(now, from, message.pledge_request())
                                                                : decline(now, from, message.pledge_request());
@@ -252,7 +254,15 @@ bool LeaseClient::is_last_resort(Instant now) const {
           now - lease::kPledgeLength >= std::max(pledge_gate_.seeks_from(), pledge_gate_.pledges_from()));
 }
 
-bool LeaseClient::has_connected_peer(Instant now) const { return now < connected_peer_heard_ + kLeaseLength; }
+void LeaseClient::note_others_served(Instant now) {
+  if (now >= std::exchange(others_served_at_, now) + lease::kEchoLife) others_served_since_ = now;
+}
+
+// As an outage ends, some servers are served a moment before the rest.
+bool LeaseClient::are_others_served(Instant now) const {
+  return now < others_served_at_ + lease::kEchoLife &&
+         others_served_at_ >= others_served_since_ + kLeaseLength;
+}
 
 std::uint64_t LeaseClient::version_in(const wire::LeaseMessage& message) const {
   if (message.has_answer())

@@ -95,8 +95,8 @@ class LeaseClient {
   [[nodiscard]] bool is_last_resort(Instant now) const;
   [[nodiscard]] const lease::StandingPolicy& policy() const { return policy_; }
 
-  // A peer has lately shown that it hears a majority of the replicas.
-  [[nodiscard]] bool has_connected_peer(Instant now) const;
+  // For a while now, other servers have been seen to hold leases, or to hear a majority of the replicas.
+  [[nodiscard]] bool are_others_served(Instant now) const;
 
   [[nodiscard]] bool is_active() const { return context_.roster.is_active(context_.self); }
   [[nodiscard]] std::uint64_t leases_won() const { return renewer_.leases_won(); }
@@ -108,6 +108,7 @@ class LeaseClient {
  private:
   void dispatch(Instant now, NodeId from, const wire::LeaseMessage& message);
   void relay_reminders(Instant now, const wire::RelayedReminders& relayed_reminders);
+  void note_others_served(Instant now);
   void follow_revocation();
   void forget_pledges();
   void deliver_own(Instant now);
@@ -136,7 +137,8 @@ class LeaseClient {
   OverrideMode override_mode_ = OverrideMode::kNone;
   Instant override_until_ = kLongAgo;
   Instant proves_anew_by_ = kLongAgo;
-  Instant connected_peer_heard_ = kLongAgo;
+  Instant others_served_since_ = kLongAgo;
+  Instant others_served_at_ = kLongAgo;
 };
 
 }  // namespace tidegate
