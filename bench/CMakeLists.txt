@@ -39,6 +39,9 @@ target_compile_definitions(restart_bench PRIVATE TIDEGATE_PROGRAM="$<TARGET_FILE
 target_include_directories(restart_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(restart_bench PRIVATE tidegate_client tidegate_cluster)
 
+add_executable(scopes_bench scopes_bench.cpp)
+target_link_libraries(scopes_bench PRIVATE tidegate_node)
+
 add_executable(talker_bench talker_bench.cpp)
 target_link_libraries(talker_bench PRIVATE tidegate_node)
 

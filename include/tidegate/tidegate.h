@@ -86,6 +86,16 @@ bool tidegate_parse_vxlan(const void* datagram, size_t size, tidegate_packet* pa
 /* The same for a plain IPv4 or IPv6 packet. `size` is all of it, but only its first 40 bytes are read. */
 bool tidegate_parse_ip(const void* ip, size_t size, tidegate_packet* packet);
 
+/* A member such as 100.64.0.1@7 matches only packets on its VXLAN network, which a tidegate_packet does not
+ * carry. This names the network of the packets in all later calls, so give them in runs of one network. At
+ * first, and after a number over 16777215, they are on none. Whole batches need no such call. */
+void tidegate_set_network(tidegate_server* server, uint32_t network);
+
+#define TIDEGATE_NO_NETWORK UINT32_MAX
+
+/* The network of a datagram that tidegate_parse_vxlan() has accepted. */
+uint32_t tidegate_network_of(const void* datagram);
+
 /* Writes one decision for each packet. Keep a packet that gets TIDEGATE_HOLD under its ticket. */
 void tidegate_admit(tidegate_server* server, const tidegate_packet* packets, size_t count,
                     tidegate_decision* decisions);
@@ -183,6 +193,9 @@ tidegate_worker* tidegate_worker_at(tidegate_server* server, uint32_t index);
 bool tidegate_worker_passes_uncharged(tidegate_worker* worker, int64_t now_ns, const void* datagram,
                                       size_t size, const tidegate_tunnel* from);
 
+/* Like tidegate_set_network(), for this worker's calls. */
+void tidegate_worker_set_network(tidegate_worker* worker, uint32_t network);
+
 /* Writes one decision for each packet. Each worker has tickets of its own. */
 void tidegate_worker_admit(tidegate_worker* worker, int64_t now_ns, const tidegate_packet* packets,
                            size_t count, tidegate_decision* decisions);
@@ -221,7 +234,8 @@ typedef struct tidegate_groups {
 } tidegate_groups;
 
 /* Like tidegate_worker_admit(), but it looks up only the packets whose `groups` entry is out of date, and
- * rewrites those entries. Keep each entry with its pair of addresses. It may outlive its server. */
+ * rewrites those entries. Keep each entry with its pair of addresses and their network. It may outlive its
+ * server. */
 void tidegate_worker_admit_known(tidegate_worker* worker, int64_t now_ns, const tidegate_packet* packets,
                                  tidegate_groups* groups, size_t count, tidegate_decision* decisions);
 

@@ -26,7 +26,7 @@ void expect_loadable(std::size_t bytes) {
 TEST(BulkLimits, HoldTheExportOfTheLargestRegion) {
   const Rate odd{kHighestCap.bits_per_second - 1};
   std::string row;
-  csv::append_group(row, {longest_name(0), {{odd, odd}}}, /*with_ceilings=*/true);
+  csv::append_group(row, {longest_name(0), {{odd, odd}}}, {.ceilings = true, .protection = true});
   const std::size_t member = to_string(parse_prefix(longest_member(0)).value()).size() + 1;
   expect_loadable(kMaxGroupCount * row.size() + kMaxRegionMembers * member);
 }

@@ -23,7 +23,7 @@ inline constexpr std::uint64_t kMbps = 1'000'000;
 inline std::string packed(const std::string& text) {
   std::string bytes;
   for (const auto word : absl::StrSplit(text, ' ', absl::SkipEmpty())) {
-    append_member(bytes, parse_prefix(std::string(word)).value());
+    append_member(bytes, parse_member(std::string(word)).value());
   }
   return bytes;
 }

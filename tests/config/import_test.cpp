@@ -161,7 +161,7 @@ TEST_F(Importing, ADryRunListsDifferencesAndEveryFault) {
       machine->execute(batch({put("a", "10.0.0.1"), put("b", "10.0.0.2"), put("c", "10.0.0.3")})).code(), 0);
   const std::vector<ImportRow> rows = {{"a", spec("10.0.0.1")}, {"b", spec("10.0.0.4")},
                                        {"d", spec("10.0.0.2")}, {"e", spec("10.0.0.3")},
-                                       {"a", spec("")},         {"f", spec("", 1)}};
+                                       {"a", spec("")},         {"f", spec("", 2)}};
   const ImportPreview merge = preview_import(machine->view(), rows, ImportMode::kMerge);
   EXPECT_EQ(merge.unchanged, 1);
   EXPECT_EQ(merge.changed.at(0).summary, "removed 10.0.0.2; added 10.0.0.4");

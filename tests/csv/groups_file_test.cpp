@@ -109,8 +109,7 @@ TEST(GroupsFile, RefusesARowThatEndsBeforeItsMembers) {
     EXPECT_THAT(problems_in(kHeader + "a,strict,10Mbps,10Mbps" + end),
                 ElementsAre(StartsWith("line 2: the row ends before its members cell")));
   }
-  EXPECT_THAT(problems_in(groups_header(/*with_ceilings=*/true) + "a,strict,10Mbps,10Mbps,\n,,\n"),
-              IsEmpty());
+  EXPECT_THAT(problems_in(groups_header({.ceilings = true}) + "a,strict,10Mbps,10Mbps,\n,,\n"), IsEmpty());
 }
 
 TEST(GroupsFile, StopsAtAnEndlessRow) {

@@ -5,6 +5,8 @@
 #include "base/check.h"
 #include "base/node_id.h"
 #include "base/units.h"
+#include "config/feed/gap_code.h"
+#include "config/state/members.h"
 #include "http/message.h"
 #include "input.h"
 #include "net/endpoint.h"
@@ -17,6 +19,17 @@ void tidegate::fuzz(std::string_view input) {
   if (const auto prefix = parse_prefix(input); prefix.ok()) {
     check(*parse_prefix(to_string(*prefix)) == *prefix, "a prefix survives being written");
     check(prefix->contains(prefix->last()), "a prefix holds its last address");
+  }
+  if (const auto member = parse_member(input); member.ok()) {
+    check(*parse_member(to_string(*member)) == *member, "a member survives being written");
+    check(unpack_members(pack_members({&*member, 1})) == std::vector{*member},
+          "a member survives being stored");
+  }
+  if (const auto members = unpack_members(input)) {
+    const std::string gaps = to_gaps(input);
+    GapReader reader(gaps);
+    for (Prefix sent; const Prefix& member : *members)
+      check(reader.read(sent) && sent == member, "members survive being sent");
   }
   if (const auto node = parse_node_id(input)) {
     check(node->index < kMaxNodeIndex && parse_node_id(to_string(*node)) == node,

@@ -17,6 +17,8 @@ Flow::Flow(const std::string& data_port, Rate rate, Address destination, Address
             const Fd socket = bind_udp(Endpoint::loopback(0)).value();
             std::array<std::byte, kVxlanOverhead + kPacketBytes> datagram{};
             build_vxlan({source, destination, kPacketBytes}, datagram);
+            if (destination.scope.has_network())
+              datagram[6] = static_cast<std::byte>(destination.scope.network());
             const Duration gap = from_seconds(kPacketBytes * 8.0 / static_cast<double>(rate.bits_per_second));
             for (auto next = std::chrono::steady_clock::now(); !stop.stop_requested(); next += gap) {
               std::this_thread::sleep_until(next);
@@ -33,7 +35,7 @@ void WatchedCluster::SetUp() {
         PacketHeader header;
         EXPECT_EQ(parse_vxlan(std::as_bytes(std::span(arrivals[counted])), header), PacketFault::kNone);
         const std::scoped_lock lock(sunk_mutex_);
-        sunk_by_destination_[header.destination] += header.length;
+        sunk_by_destination_[header.destination.in({})] += header.length;
       }
     }
   });

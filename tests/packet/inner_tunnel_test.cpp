@@ -226,7 +226,7 @@ TEST(Solicitation, NamesTheAddressThatItAsksFor) {
     return solicited_address(bytes_of(datagram));
   };
   EXPECT_EQ(solicited(multicast, 58, message),
-            load_address(Family::kIpv6, std::as_bytes(std::span(wanted)).data()));
+            load_address(Family::kIpv6, std::as_bytes(std::span(wanted)).data()).in(Scope::on(9)));
   EXPECT_FALSE(solicited(multicast, 58, message.substr(0, 23)));
   EXPECT_FALSE(solicited(multicast, 17, message));
   EXPECT_FALSE(solicited(kIpv6, 58, message));

@@ -13,8 +13,9 @@ namespace {
 
 using Datagram = std::vector<std::byte>;
 
-PacketHeader header(const char* source, const char* destination, std::uint32_t length) {
-  return {parse_address(source).value(), parse_address(destination).value(), length};
+PacketHeader header(const char* source, const char* destination, std::uint32_t length,
+                    Scope network = Scope::on(1)) {
+  return {parse_address(source)->in(network), parse_address(destination)->in(network), length};
 }
 
 const PacketHeader kIpv4 = header("198.51.100.7", "100.64.0.1", 100);
@@ -45,7 +46,7 @@ TEST(Vxlan, ReadsADatagramWrittenOutFromTheRfc) {
       "0800f7ff00000000");
   PacketHeader parsed;
   ASSERT_EQ(parse_vxlan(std::as_bytes(std::span(bytes)), parsed), PacketFault::kNone);
-  EXPECT_EQ(parsed, header("198.51.100.7", "100.64.0.1", 28));
+  EXPECT_EQ(parsed, header("198.51.100.7", "100.64.0.1", 28, Scope::on(42)));
 }
 
 TEST(Vxlan, ReadsWhatItBuildsBehindUpToTwoTags) {

@@ -45,7 +45,7 @@ absl::Status read_value(std::string_view value, Change& change) {
   if (change.action == ChangeAction::kSetMode) {
     const auto mode = parse_mode(value);
     change.mode = mode.value_or(Mode::kStrict);
-    return mode.status();
+    return change.mode == Mode::kExempt ? invalid("an exempt group has no cap to audit") : mode.status();
   }
   for (const std::string_view word : words(value)) {
     const auto member = parse_prefix(word);

@@ -68,6 +68,14 @@ Problems read_settings(std::string_view bytes, Scenario& scenario) {
   return problems;
 }
 
+bool can_audit(const Group& group) {
+  const auto blocks = [](const auto& limits) { return std::ranges::count(limits.caps, kBlocked) > 0; };
+  return group.limits.mode != Mode::kExempt && !blocks(group.limits) &&
+         std::ranges::none_of(group.ceilings, blocks) &&
+         std::ranges::all_of(group.members,
+                             [](const Prefix& member) { return member.base.scope.is_plain(); });
+}
+
 Problems read_groups(std::string_view bytes, Scenario& scenario) {
   csv::GroupsFile file = csv::read_groups(bytes);
   scenario.groups = std::move(file.groups);
@@ -75,6 +83,9 @@ Problems read_groups(std::string_view bytes, Scenario& scenario) {
   for (std::size_t i = 0; i < scenario.groups.size(); ++i) {
     if (scenario.groups[i].limits.shadow)
       return {{file.lines[i], "shadow: such a group has no cap to audit"}};
+    if (!can_audit(scenario.groups[i]))
+      return {
+          {file.lines[i], "a scenario takes no exempt group, blocked cap, default member or member with @"}};
   }
   for (const std::string& name : scenario.watched) {
     if (std::ranges::count(scenario.groups, name, &Group::name) == 0)

@@ -87,6 +87,7 @@ wire::CommandResult refusal_of(const std::vector<csv::Problem>& problems, std::s
 }
 
 absl::Status check_deletions(const Load& load, const ImportPreview& preview) {
+  if (preview.refusal) return to_status(to_result(*preview.refusal));
   const std::size_t deleted = preview.deleted.size();
   const auto refusal =
       tidegate::check_deletions(deleted, deleted + preview.changed.size() + preview.unchanged);
@@ -242,10 +243,10 @@ class Loader {
 absl::Status export_groups(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
   TIDEGATE_ASSIGN(const ConfigView view, current_view(link));
   const std::vector<GroupPtr> groups = sorted_by_name(view.groups);
-  const bool with_ceilings =
-      std::ranges::any_of(groups, [](const auto& group) { return !group->ceilings.empty(); });
-  std::string text = csv::groups_header(with_ceilings);
-  for (const GroupPtr& group : groups) csv::append_group(text, definition_of(*group), with_ceilings);
+  csv::ExtraColumns extra;
+  for (const GroupPtr& group : groups) extra.add_for(*group);
+  std::string text = csv::groups_header(extra);
+  for (const GroupPtr& group : groups) csv::append_group(text, definition_of(*group), extra);
   reply({.content_type = "text/csv", .body = std::move(text)});
   return absl::OkStatus();
 }

@@ -13,6 +13,7 @@
 #include "config/state/ceilings.h"
 #include "config/state/machine.h"
 #include "config/state/members.h"
+#include "config/state/network_hint.h"
 #include "node/allocator_node.h"
 
 namespace tidegate::admin {
@@ -63,7 +64,8 @@ absl::Status patch_group(const NodeLink& link, const Request& request, const Rep
   TIDEGATE_ASSIGN(const GroupEdit edit, edit_from_json(body));
   wire::GroupChange change;
   wire::GroupPatch& patch = *change.mutable_patch();
-  if (edit.mode) patch.set_loose(*edit.mode == Mode::kLoose);
+  if (edit.mode) write_mode(*edit.mode, patch);
+  if (edit.is_protected) patch.set_is_protected(*edit.is_protected);
   if (edit.shadow) patch.set_shadow(*edit.shadow);
   if (edit.ingress_cap) patch.set_ingress_cap(edit.ingress_cap->bits_per_second);
   if (edit.egress_cap) patch.set_egress_cap(edit.egress_cap->bits_per_second);
@@ -85,6 +87,7 @@ absl::Status delete_group(const NodeLink& link, const Request& request, const Re
 Json describe(const Group& group, bool with_members) {
   Json json = to_json(with_members ? definition_of(group) : GroupDefinition{group.name, group.limits});
   if (!with_members) json.erase("members");
+  if (group.is_protected) json["protected"] = true;
   json["member_count"] = group.member_count;
   json["version"] = group.version;
   return json;
@@ -129,16 +132,21 @@ absl::Status get_group(const std::shared_ptr<LastRendered>& last, const NodeLink
 }
 
 absl::Status find_address(const NodeLink& link, const Request& request, const Reply& reply) {
-  const auto address = parse_address(request.path_parameters.at("address"));
-  if (!address.ok()) return in_context("address", address.status());
-  link.read(reply, [reply, address = *address](Instant, AllocatorNode& node) {
-    const GroupPtr group = node.config().find(address);
+  const std::string& text = request.path_parameters.at("address");
+  const auto asked = parse_member(text);
+  absl::Status status = parse_address(text.substr(0, text.find('@'))).status();
+  status.Update(asked.status());
+  if (!status.ok()) return in_context("address", status);
+  link.read(reply, [reply, asked = *asked](Instant, AllocatorNode& node) {
+    const Prefix held = node.config().as_held(asked);
+    const GroupPtr group = node.config().find(held.base);
     if (!group)
-      return reply(http::error_response(absl::NotFoundError(to_string(address) + " is in no group")));
-    reply(show(group, [group, address] {
+      return reply(http::error_response(
+          absl::NotFoundError(to_string(asked) + " is in no group" + hint_at_network(node.config(), asked))));
+    reply(show(group, [group, held] {
       Json json = describe(*group, /*with_members=*/false);
-      if (const Ceiling* const ceiling = group->ceiling_over(Prefix::single(address)))
-        json["ceiling"] = to_json(*ceiling);
+      if (!held.base.scope.is_plain()) json["held_as"] = to_string(held);
+      if (const Ceiling* const ceiling = group->ceiling_over(held)) json["ceiling"] = to_json(*ceiling);
       return json;
     }));
   });
@@ -203,11 +211,17 @@ absl::Status list_changes(const NodeLink& link, const Request& request, const Re
 }  // namespace
 
 wire::GroupSpec spec_of(const GroupDefinition& group) {
-  return to_spec(group.limits, group.members, group.ceilings);
+  wire::GroupSpec spec = to_spec(group.limits, group.members, group.ceilings);
+  if (group.is_protected) spec.set_is_protected(*group.is_protected);
+  return spec;
 }
 
 GroupDefinition definition_of(const Group& group) {
-  return {group.name, group.limits, group.members(), {group.ceilings.begin(), group.ceilings.end()}};
+  return {group.name,
+          group.limits,
+          group.members(),
+          {group.ceilings.begin(), group.ceilings.end()},
+          group.is_protected ? std::optional(true) : std::nullopt};
 }
 
 void add_group_routes(http::Router& router, const NodeLink& link) {

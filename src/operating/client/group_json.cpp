@@ -26,7 +26,7 @@ absl::Status wrong_type(std::string_view wanted, const Json& value) {
 
 absl::StatusOr<Mode> read_mode(const Json& value) {
   return value.is_string() ? parse_mode(value.get_ref<const std::string&>())
-                           : wrong_type("strict or loose", value);
+                           : wrong_type("strict, loose or exempt", value);
 }
 
 absl::StatusOr<bool> read_flag(const Json& value) {
@@ -38,7 +38,7 @@ absl::StatusOr<std::vector<Prefix>> read_members(const Json& value) {
   if (!value.is_array()) return wrong_type("a list of addresses and prefixes", value);
   std::vector<Prefix> members;
   for (const Json& item : value) {
-    const auto member = item.is_string() ? parse_prefix(item.get_ref<const std::string&>())
+    const auto member = item.is_string() ? parse_member(item.get_ref<const std::string&>())
                                          : wrong_type("addresses and prefixes in quotes", item);
     if (!member.ok()) return member.status();
     members.push_back(*member);
@@ -46,7 +46,9 @@ absl::StatusOr<std::vector<Prefix>> read_members(const Json& value) {
   return members;
 }
 
-Json cap_json(Rate cap) { return cap == kUnlimited ? Json(to_string(cap)) : Json(cap.bits_per_second); }
+Json cap_json(Rate cap) {
+  return cap == kUnlimited || cap == kBlocked ? Json(to_string(cap)) : Json(cap.bits_per_second);
+}
 
 Json to_json(const std::vector<Prefix>& members) {
   Json list = Json::array();
@@ -94,7 +96,7 @@ class FieldReader {
 };
 
 absl::StatusOr<Prefix> read_member(const Json& value) {
-  return value.is_string() ? parse_prefix(value.get_ref<const std::string&>())
+  return value.is_string() ? parse_member(value.get_ref<const std::string&>())
                            : wrong_type("an address or a prefix in quotes", value);
 }
 
@@ -174,9 +176,10 @@ absl::StatusOr<Rate> read_cap(const Json& value) {
   if (value.is_number_float()) {  // Such as 2e8.
     const auto number = value.get<double>();
     if (number >= 0 && number < 0x1p53 && std::trunc(number) == number)
-      return Rate{static_cast<std::uint64_t>(number)};
+      return parse_cap(std::to_string(static_cast<std::uint64_t>(number)));
   }
-  return wrong_type(R"(a whole number of bits a second, a rate such as "200Mbps" or "unlimited")", value);
+  return wrong_type(R"(a whole number of bits a second, a rate such as "200Mbps", "unlimited" or "blocked")",
+                    value);
 }
 
 absl::StatusOr<Json> parse_json_object(std::string_view text) {
@@ -216,6 +219,7 @@ Json to_json(const GroupDefinition& group) {
             {"shadow", group.limits.shadow},
             {"ingress_cap", cap_json(group.limits.cap(Direction::kIngress))},
             {"egress_cap", cap_json(group.limits.cap(Direction::kEgress))}};
+  if (group.is_protected) json["protected"] = *group.is_protected;
   json["members"] = to_json(group.members);
   if (!group.ceilings.empty()) json["ceilings"] = to_json(group.ceilings);
   return json;
@@ -225,6 +229,7 @@ Json to_json(const GroupEdit& edit) {
   Json json = Json::object();
   if (edit.mode) json["mode"] = to_string(*edit.mode);
   if (edit.shadow) json["shadow"] = *edit.shadow;
+  if (edit.is_protected) json["protected"] = *edit.is_protected;
   if (edit.ingress_cap) json["ingress_cap"] = cap_json(*edit.ingress_cap);
   if (edit.egress_cap) json["egress_cap"] = cap_json(*edit.egress_cap);
   if (!edit.add.empty()) json["add_members"] = to_json(edit.add);
@@ -247,6 +252,7 @@ absl::StatusOr<GroupDefinition> group_from_json(std::string_view name, const Jso
   reader.required("egress_cap", group.limits.caps[1], read_cap);
   reader.optional("members", group.members, read_members);
   reader.optional("ceilings", group.ceilings, std::bind_front(read_ceilings, kUnlimited));
+  reader.optional("protected", group.is_protected, read_flag);
   if (absl::Status status = reader.finish({"name", "version", "member_count"}); !status.ok()) return status;
   return group;
 }
@@ -263,6 +269,7 @@ absl::StatusOr<GroupEdit> edit_from_json(const Json& object) {
   reader.optional("move_members", edit.move, read_members);
   reader.optional("remove_ceilings", edit.remove_ceilings, read_members);
   reader.optional("set_ceilings", edit.set_ceilings, std::bind_front(read_ceilings, Rate{}));
+  reader.optional("protected", edit.is_protected, read_flag);
   if (absl::Status status = reader.finish(); !status.ok()) return status;
   if (object.empty()) return absl::InvalidArgumentError("body: names nothing to change");
   return edit;

@@ -43,12 +43,13 @@ std::vector<std::string> measure_row(const std::string& label, const Json& measu
 void add_drop_rows(TextTable& rows, const std::string& label, const Json& drops, const Json& direction) {
   const Json& causes = drops.at("dropped_bytes_by_cause");
   rows.push_back(measure_row(label, drops.at("dropped")));
+  if (causes.at("blocked") != 0) rows.push_back({"  blocked", "", "", bytes(causes.at("blocked"))});
   // The only cause whose bytes can be partly below the cap and partly over it.
   if (causes.at("too_big") != 0) rows.push_back({"  too big", "", "", bytes(causes.at("too_big"))});
   rows.push_back(measure_row(label + " below the cap", drops.at("dropped_below_cap")));
   for (const auto& [cause, amount] : causes.items()) {
-    if (cause != "over_cap" && cause != "over_ceiling" && cause != "other_cap" && cause != "too_big" &&
-        amount != 0)
+    if (cause != "over_cap" && cause != "blocked" && cause != "over_ceiling" && cause != "other_cap" &&
+        cause != "too_big" && amount != 0)
       rows.push_back({"  " + cause_in_words(cause, direction), "", "", bytes(amount)});
   }
 }

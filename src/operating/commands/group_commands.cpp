@@ -74,7 +74,8 @@ struct MemberList {
 };
 
 void add_member_list(CLI::App& command, MemberList& members) {
-  command.add_option("members", members.words, "Addresses and prefixes")->type_name("IP");
+  command.add_option("members", members.words, "Addresses and prefixes, perhaps as IP@NETWORK or default:IP")
+      ->type_name("IP");
   command.add_option("--members-file", members.file, "More from a file, or - for standard input")
       ->type_name("FILE");
 }
@@ -85,6 +86,7 @@ struct Settings {
   std::optional<std::string> egress_cap;
   std::optional<std::string> cap;
   std::optional<bool> shadow;
+  std::optional<bool> is_protected;
   MemberList members;
   bool no_members = false;
   bool replace = false;
@@ -96,8 +98,9 @@ struct Settings {
   }
 
   [[nodiscard]] GroupEdit edit() const {
-    GroupEdit edit{.shadow = shadow};
+    GroupEdit edit{.shadow = shadow, .is_protected = is_protected};
     if (mode) edit.mode = valid("--mode", parse_mode(*mode));
+    if (edit.mode == Mode::kExempt) edit.ingress_cap = edit.egress_cap = kUnlimited;
     if (cap) edit.ingress_cap = edit.egress_cap = valid("--cap", parse_cap(*cap));
     if (ingress_cap) edit.ingress_cap = valid("--ingress-cap", parse_cap(*ingress_cap));
     if (egress_cap) edit.egress_cap = valid("--egress-cap", parse_cap(*egress_cap));
@@ -106,7 +109,8 @@ struct Settings {
 };
 
 void add_cap_options(CLI::App& command, Settings& settings) {
-  command.add_option("--cap", settings.cap, "The cap of each direction, such as 200Gbps or unlimited")
+  command
+      .add_option("--cap", settings.cap, "The cap of each direction, such as 200Gbps, unlimited or blocked")
       ->type_name("RATE");
   command.add_option("--ingress-cap,--ingress", settings.ingress_cap, "The cap on traffic to members")
       ->type_name("RATE");
@@ -126,6 +130,7 @@ absl::StatusOr<std::uint64_t> put_over(ApiClient& client, GroupDefinition base, 
                       edit.egress_cap.value_or(base.limits.caps[1])};
   base.limits.mode = edit.mode.value_or(base.limits.mode);
   base.limits.shadow = edit.shadow.value_or(base.limits.shadow);
+  base.is_protected = edit.is_protected;
   if (members) {
     base.members = *members;
     const std::vector<Prefix> cover = cover_of(*members);
@@ -173,21 +178,31 @@ absl::StatusOr<std::uint64_t> set_group(ApiClient& client, const Write& write, c
   }
 }
 
+// Adds --NAME and --no-NAME.
+void add_switch(CLI::App& command, const std::string& name, std::optional<bool>& setting, const char* if_on,
+                const char* if_off) {
+  // The count is negative for `=false`, where add_flag_callback() would do nothing.
+  auto* on =
+      command.add_flag_function("--" + name, [&setting](std::int64_t count) { setting = count > 0; }, if_on);
+  command.add_flag_function(
+             "--no-" + name, [&setting](std::int64_t count) { setting = count <= 0; }, if_off)
+      ->excludes(on);
+}
+
 void add_set(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand("set", "Create a group, or change the settings that are named");
   const auto settings = std::make_shared<Settings>();
   add_cap_options(command, *settings);
-  command.add_option("--mode", settings->mode, "A new group is strict")->type_name("strict|loose");
-  // The count is negative for `=false`, where add_flag_callback() would do nothing.
-  auto* shadow = command.add_flag_function(
-      "--shadow", [settings](std::int64_t count) { settings->shadow = count > 0; },
-      "Forward everything, and count what would be dropped");
   command
-      .add_flag_function(
-          "--no-shadow", [settings](std::int64_t count) { settings->shadow = count <= 0; },
-          "Enforce the caps")
-      ->excludes(shadow);
-  command.add_option("--members,--member", settings->members.words, "All its addresses and prefixes")
+      .add_option("--mode", settings->mode,
+                  "A new group is strict. Traffic with an exempt one is neither capped nor billed")
+      ->type_name("strict|loose|exempt");
+  add_switch(command, "shadow", settings->shadow, "Forward everything, and count what would be dropped",
+             "Enforce the caps");
+  add_switch(command, "protected", settings->is_protected, "Refuse to delete the group", "Allow that again");
+  command
+      .add_option("--members,--member", settings->members.words,
+                  "All its addresses and prefixes, perhaps as IP@NETWORK or default:IP")
       ->type_name("IP")
       ->check([](const std::string& word) { return word.empty() ? kNoMemberNamed : ""; });
   command
@@ -200,7 +215,7 @@ void add_set(CLI::App& parent) {
   // their cap. Use it in scripts that hold the whole definition. The gain was not measured, and no journal
   // entry covers it.
   command.add_flag("--replace", settings->replace,
-                   "Reset whatever is not named, members and ceilings included");
+                   "Reset whatever is not named, members and ceilings included, but for protection");
   const auto write = add_write_options(command);
   command.callback(
       [=] { write->run("Saved", [&](ApiClient& client) { return set_group(client, *write, *settings); }); });
@@ -230,12 +245,19 @@ std::string ceiling_table(const Json& ceilings, std::size_t most) {
          (hidden > 0 ? fmt::format("and {} more; --all shows them\n", hidden) : "");
 }
 
+std::string notes_on(const Json& group) {
+  std::vector<std::string_view> notes;
+  if (group.value("protected", false)) notes.emplace_back("protected");
+  if (group.at("shadow") == true) notes.emplace_back(kShadowNote);
+  return fmt::to_string(fmt::join(notes, "; "));
+}
+
 TextTable group_rows(const Json& groups) {
   TextTable rows{{"NAME", "MODE", "INGRESS", "EGRESS", "MEMBERS", "VERSION"}};
   for (const Json& group : groups) {
     rows.push_back({cell(group.at("name")), cell(group.at("mode")), cap_cell(group.at("ingress_cap")),
                     cap_cell(group.at("egress_cap")), cell(group.at("member_count")),
-                    cell(group.at("version")), std::string(group.at("shadow") == true ? kShadowNote : "")});
+                    cell(group.at("version")), notes_on(group)});
   }
   return rows;
 }
@@ -332,11 +354,16 @@ void add_ceiling_set(CLI::App& parent) {
 
 void add_member_find(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand("find", "Show the group that holds an address");
-  const auto* address = command.add_option("address")->type_name("IP")->required();
+  const auto* address =
+      command.add_option("address", "Such as 100.64.0.1, or 100.64.0.1@7 on VXLAN network 7")
+          ->type_name("IP")
+          ->required();
   command.callback([address, target = add_target_options(command)] {
     ApiClient client = connect(*target);
     const Json group = get_json(client, "/v1/addresses/" + http::percent_encode(address->as<std::string>()));
     print(target->json ? to_text(group) : align_columns(group_rows(Json::array({group}))));
+    if (!target->json && group.contains("held_as"))
+      print(fmt::format("\nHeld as {}\n", printable(cell(group["held_as"]))));
     if (!target->json && group.contains("ceiling")) print(ceiling_table(Json::array({group["ceiling"]}), 1));
   });
 }

@@ -18,15 +18,16 @@
 namespace tidegate::csv {
 namespace {
 
-enum Cell : std::uint8_t { kName, kMode, kIngressCap, kEgressCap, kMembers, kShadow, kCeilings };
+enum Cell : std::uint8_t { kName, kMode, kIngressCap, kEgressCap, kMembers, kShadow, kCeilings, kProtected };
 
-constexpr std::array<Column, 7> kColumns{{{"name"},
+constexpr std::array<Column, 8> kColumns{{{"name"},
                                           {"mode"},
                                           {"ingress_cap"},
                                           {"egress_cap"},
                                           {.name = "members", .in_every_row = true},
                                           {"shadow", false},
-                                          {"ceilings", false}}};
+                                          {"ceilings", false},
+                                          {"protected", false}}};
 
 // Respells the numbers that spreadsheets write, where they can mean only one thing. `1,500` stays an error.
 std::string plain_number(const std::string& cell) {
@@ -39,17 +40,18 @@ std::string plain_number(const std::string& cell) {
   return std::regex_match(text, exponent) ? fmt::format("{:.3f}", std::stod(text)) : text;
 }
 
-absl::StatusOr<bool> parse_shadow(const std::string& cell) {
-  bool shadow = false;
-  if (cell.empty() || absl::SimpleAtob(cell, &shadow)) return shadow;
+absl::StatusOr<bool> parse_flag(const std::string& cell) {
+  bool flag = false;
+  if (cell.empty() || absl::SimpleAtob(cell, &flag)) return flag;
   return absl::InvalidArgumentError(fmt::format("{} is neither true nor false", excerpt(cell)));
 }
 
 absl::StatusOr<Rate> parse_cap_cell(const std::string& cell, char separator) {
   auto rate = parse_rate_cell(cell, separator);
-  if (rate.ok() && *rate != kUnlimited) return rate;
+  if (rate.ok() && *rate != kUnlimited && *rate != kBlocked) return rate;
   auto cap = parse_cap(cell);
-  return rate.ok() || (cap.ok() && *cap == kUnlimited) ? std::move(cap) : std::move(rate);
+  return rate.ok() || (cap.ok() && (*cap == kUnlimited || *cap == kBlocked)) ? std::move(cap)
+                                                                             : std::move(rate);
 }
 
 // `MEMBER=RATE` for both directions, or `MEMBER=INGRESS/EGRESS`.
@@ -61,7 +63,7 @@ absl::StatusOr<Ceiling> parse_ceiling(const std::string& word, char separator) {
         "{} is neither ADDRESS=RATE nor ADDRESS=INGRESS/EGRESS, written without spaces", excerpt(word)));
   }
   Ceiling ceiling;
-  TIDEGATE_ASSIGN(ceiling.member, parse_prefix(sides.front()));
+  TIDEGATE_ASSIGN(ceiling.member, parse_member(sides.front()));
   TIDEGATE_ASSIGN(ceiling.caps[0], parse_cap_cell(caps.front(), separator));
   TIDEGATE_ASSIGN(ceiling.caps[1], parse_cap_cell(caps.back(), separator));
   if (std::ranges::min(ceiling.caps) == Rate{})
@@ -113,7 +115,8 @@ absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
   read(kIngressCap, group.limits.caps[0], cap_in);
   read(kEgressCap, group.limits.caps[1], cap_in);
   read(kMembers, group.members, parse_members);
-  read(kShadow, group.limits.shadow, parse_shadow);
+  read(kShadow, group.limits.shadow, parse_flag);
+  if (!row.cells[kProtected].empty()) read(kProtected, group.is_protected, parse_flag);
   read(kCeilings, group.ceilings,
        [&row](const std::string& cell) { return parse_ceilings(cell, row.separator); });
   if (!status.ok()) return status;
@@ -170,7 +173,7 @@ absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text) {
     if (members.size() == kMaxGroupMembers) {
       return absl::OutOfRangeError(fmt::format("a group holds at most {}", kMaxGroupMembers));
     }
-    const auto member = parse_prefix({word.data(), word.size()});
+    const auto member = parse_member({word.data(), word.size()});
     if (!member.ok()) return member.status();
     members.push_back(*member);
   }
@@ -208,27 +211,29 @@ GroupsFile read_groups(std::string_view bytes) {
   return file;
 }
 
-std::string groups_header(bool with_ceilings) {
-  return fmt::format("name,mode,ingress_cap,egress_cap,members,shadow{}\n", with_ceilings ? ",ceilings" : "");
+std::string groups_header(ExtraColumns extra) {
+  return fmt::format("name,mode,ingress_cap,egress_cap,members,shadow{}{}\n",
+                     extra.ceilings ? ",ceilings" : "", extra.protection ? ",protected" : "");
 }
 
-void append_group(std::string& text, const GroupDefinition& group, bool with_ceilings) {
+void append_group(std::string& text, const GroupDefinition& group, ExtraColumns extra) {
   std::string members;
   for (const Prefix& member : group.members)
     members.append(members.empty() ? "" : " ").append(to_string(member));
   const std::array caps = {to_string(group.limits.caps[0]), to_string(group.limits.caps[1])};
   const std::string ceilings = write_ceilings(group.ceilings);
-  const std::array<std::string_view, kColumns.size()> cells = {
-      group.name, to_string(group.limits.mode),           caps[0], caps[1],
-      members,    group.limits.shadow ? "true" : "false", ceilings};
-  append_row(text, std::span(cells).first(with_ceilings ? cells.size() : std::size_t{kCeilings}));
+  std::vector<std::string_view> cells = {group.name, to_string(group.limits.mode),          caps[0], caps[1],
+                                         members,    group.limits.shadow ? "true" : "false"};
+  if (extra.ceilings) cells.emplace_back(ceilings);
+  if (extra.protection) cells.emplace_back(group.is_protected.value_or(false) ? "true" : "false");
+  append_row(text, cells);
 }
 
 std::string write_groups(std::span<const GroupDefinition> groups) {
-  const bool with_ceilings =
-      std::ranges::any_of(groups, [](const auto& group) { return !group.ceilings.empty(); });
-  std::string text = groups_header(with_ceilings);
-  for (const GroupDefinition& group : groups) append_group(text, group, with_ceilings);
+  ExtraColumns extra;
+  for (const GroupDefinition& group : groups) extra.add_for(group);
+  std::string text = groups_header(extra);
+  for (const GroupDefinition& group : groups) append_group(text, group, extra);
   return text;
 }
 

@@ -10,7 +10,8 @@
 #include "csv/group_definition.h"
 #include "csv/table.h"
 
-// The table `name,mode,ingress_cap,egress_cap,members`, with the optional columns `shadow` and `ceilings`.
+// The table `name,mode,ingress_cap,egress_cap,members`, with the optional columns `shadow`, `ceilings`
+// and `protected`.
 namespace tidegate::csv {
 
 struct GroupsFile {
@@ -34,9 +35,20 @@ using GroupReader = std::function<void(std::size_t line, GroupDefinition group)>
 // read_groups() gives back the same groups.
 [[nodiscard]] std::string write_groups(std::span<const GroupDefinition> groups);
 
-// The same a row at a time. The column of ceilings is left out if no group has any.
-[[nodiscard]] std::string groups_header(bool with_ceilings);
-void append_group(std::string& text, const GroupDefinition& group, bool with_ceilings);
+// The columns that are left out unless some group needs them.
+struct ExtraColumns {
+  bool ceilings = false;
+  bool protection = false;
+
+  void add_for(const auto& group) {
+    ceilings |= !group.ceilings.empty();
+    protection |= std::optional<bool>(group.is_protected).value_or(false);
+  }
+};
+
+// The same a row at a time.
+[[nodiscard]] std::string groups_header(ExtraColumns extra);
+void append_group(std::string& text, const GroupDefinition& group, ExtraColumns extra);
 
 // A rate as a spreadsheet may write it, in a table with that separator.
 [[nodiscard]] absl::StatusOr<Rate> parse_rate_cell(const std::string& cell, char separator);

@@ -9,7 +9,7 @@
 namespace tidegate {
 void Account::set_limits(const GroupLimits& limits) {
   cap_.rate = limits.cap(direction_of(cap_.id));
-  if (cap_.rate == kUnlimited) cap_.rate = {};
+  if (cap_.rate == kUnlimited || cap_.rate == kBlocked) cap_.rate = {};
   cap_.price = Price(cap_.rate);
   mode_ = limits.mode;
   touch();

@@ -78,14 +78,19 @@ absl::StatusOr<Rate> parse_rate(std::string_view text) {
 }
 
 absl::StatusOr<Rate> parse_cap(std::string_view text) {
-  if (absl::AsciiStrToLower(std::string(trimmed(text))) == "unlimited") return kUnlimited;
+  const std::string word = absl::AsciiStrToLower(std::string(trimmed(text)));
+  if (word == "unlimited") return kUnlimited;
+  if (word == "blocked") return kBlocked;
   auto rate = parse_rate(text);
+  if (rate.ok() && *rate == kBlocked)
+    return absl::InvalidArgumentError(excerpt(text) + " is below the region's minimum cap");
   if (rate.ok() && *rate == kUnlimited) return absl::InvalidArgumentError(excerpt(text) + " is too large");
   return rate;
 }
 
 std::string to_string(Rate rate) {
   if (rate == kUnlimited) return "unlimited";
+  if (rate == kBlocked) return "blocked";
   std::uint64_t whole = rate.bits_per_second;
   std::uint64_t thousandths = 0;
   std::size_t unit = 0;

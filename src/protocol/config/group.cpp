@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "config/state/ceilings.h"
 #include "config/state/members.h"
+#include "config/state/settings.h"
 
 namespace tidegate {
 
@@ -29,12 +30,14 @@ wire::GroupSpec Group::spec() const {
   write_limits(limits, spec);
   spec.set_members(packed_members);
   spec.set_may_be_unlimited(std::ranges::count(limits.caps, kUnlimited) > 0);
+  if (is_protected) spec.set_is_protected(true);
   for (const Ceiling& ceiling : ceilings) *spec.add_ceilings() = to_spec(ceiling);
   return spec;
 }
 
 bool Group::is_like(const Group& other) const {
-  return limits == other.limits && packed_members == other.packed_members &&
+  return limits == other.limits && is_protected == other.is_protected &&
+         packed_members == other.packed_members &&
          std::ranges::equal(ceilings, other.ceilings,
                             [](const Ceiling& a, const Ceiling& b) { return a == b; });
 }
@@ -76,11 +79,13 @@ std::optional<Refusal> check_name(std::string_view name) {
 
 std::optional<Refusal> check_cap(Rate cap, Direction direction, Rate min_cap, bool may_be_unlimited) {
   if ((cap >= min_cap && cap <= kHighestCap) || (cap == kUnlimited && may_be_unlimited)) return std::nullopt;
+  if (cap == kBlocked) return std::nullopt;
   const bool low = cap < min_cap;
   return Refusal{.field = cap_field(direction),
-                 .message = fmt::format("{} is {} cap of {}", to_string(cap),
+                 .message = fmt::format("{} is {} cap of {}{}", to_string(cap),
                                         low ? "below the region's minimum" : "above the highest",
-                                        to_string(low ? min_cap : kHighestCap))};
+                                        to_string(low ? min_cap : kHighestCap),
+                                        cap == Rate{} ? "; to pass nothing, give blocked" : "")};
 }
 
 Refusal too_many_members(const std::string& group) {
@@ -118,7 +123,9 @@ std::optional<Refusal> fill_group(const wire::GroupSpec& spec, Rate min_cap, Gro
   cover = cover_of(*members);
   group.set_members(*members, cover);
   group.ceilings.clear();
-  return named(set_ceilings(spec.ceilings(), min_cap, cover, group));
+  if (spec.has_is_protected()) group.is_protected = spec.is_protected();
+  if (auto refusal = set_ceilings(spec.ceilings(), min_cap, cover, group)) return named(refusal);
+  return check_settings(group);
 }
 
 }  // namespace tidegate

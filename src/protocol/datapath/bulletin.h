@@ -16,6 +16,7 @@ struct alignas(64) Bulletin {
   std::atomic<Instant> open_from{kLongAgo};
   std::atomic<Instant> open_until{kLongAgo};
   std::atomic<std::uint32_t> table_version = 1;  // Changes after the address table has. Never 0.
+  Published<std::uint64_t> exempt_slots{0};      // The exempt_bit() of every exempt group.
 
   [[nodiscard]] bool is_open(Instant now) const {
     return now < open_until.load() && now >= open_from.load() && now < open_until.load();

@@ -81,6 +81,7 @@ struct Gate {
   Duration longest_wait{};
   Profile offered;
 
+  [[nodiscard]] bool is_blocked() const { return allowance.cap() == kBlocked; }
   [[nodiscard]] bool pays_other_caps(Instant now) const { return now < joined_at + tuning::kSharedMemory; }
 
   // Whether the slice stands in for the cap's pool, which then has nothing to give.

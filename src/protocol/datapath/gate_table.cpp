@@ -103,17 +103,23 @@ void GateTable::set_limits(Instant now, GroupId group, const GroupLimits& limits
     Gate* const gate = find(cap_id(group, direction));
     if (gate == nullptr) continue;
     if (lanes_ != nullptr) lanes_->gather(*gate);
-    if (limits.serial != limits_[group].serial || limits.shadow != limits_[group].shadow)
+    if (limits.serial != limits_[group].serial || limits.shadow != limits_[group].shadow ||
+        (limits.cap(direction) == kBlocked) != gate->is_blocked())
       take_usage(*gate, parked_);
     gate->allowance.set_cap(now, ladder_, limits.cap(direction));
     retune(now, *gate);
   }
   const GroupLimits before = std::exchange(limits_[group], limits);
   const auto shape = [](const GroupLimits& of) {
-    return std::tuple(of.caps[0] == kUnlimited, of.caps[1] == kUnlimited, of.shadow, of.parent);
+    return std::tuple(of.caps[0] == kUnlimited, of.caps[1] == kUnlimited, of.caps[0] == kBlocked,
+                      of.caps[1] == kBlocked, of.shadow, of.parent);
   };
   paths_changed_ |= shape(before) != shape(limits);
   if (lanes_ != nullptr) lanes_->set_limits(now, group, before);
+  // Workers report no demand for a blocked cap, and their drops are gathered only through a gate.
+  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+    if (limits.cap(direction) == kBlocked) std::ignore = open(now, cap_id(group, direction));
+  }
 }
 
 void GateTable::set_ladder(Instant now, const Ladder& ladder) {
@@ -211,6 +217,7 @@ bool GateTable::has_pools(const Path& path, PathMask places) const {
 }
 
 DropCause GateTable::drop_cause(const Gate& gate, bool for_room) const {
+  if (gate.is_blocked()) return DropCause::kOverCap;
   if (!allows_tokens(state_)) return DropCause::kNoLease;
   if (gate.fairness.full) return DropCause::kOverCap;
   return for_room ? DropCause::kBurst : DropCause::kSliceLag;
@@ -435,7 +442,8 @@ void GateTable::close_some(Instant now, ShardState& shard) {
     shard.next_to_close = (shard.next_to_close + 1) % gates.size();
     Gate& gate = *gates[shard.next_to_close];
     if (lanes_ != nullptr && lanes_->keeps_gates()) return;
-    if (gate.has_own_slice || gate.held_bytes > 0 || gate.report_due || gate.told.rate > 0 ||
+    if (gate.is_blocked() || gate.has_own_slice || gate.held_bytes > 0 || gate.report_due ||
+        gate.told.rate > 0 ||
         std::max(gate.demand.last_arrival(), gate.tokens_paid_by) + kClosingRound > now ||
         !gate.allowance.at_rest(now))
       continue;

@@ -69,6 +69,7 @@ class LaneRules {
   explicit LaneRules(Core& core) : core_(core) {}
 
   [[nodiscard]] LaneRuling police(Instant now, const PacketHeader& header, auto& route) {
+    if (drop_if_blocked(route, header.length)) return {Verdict::kDrop};
     const Precedence precedence{classify(header, route), header.markable};
     LaneRuling ruling{Verdict::kForward};
     bool defers = false;
@@ -168,6 +169,18 @@ class LaneRules {
   }
 
  private:
+  // Such a packet is demand at none of its caps, so it takes nothing from the other end's traffic.
+  [[nodiscard]] bool drop_if_blocked(auto& route, std::uint32_t length) {
+    for (auto& stop : route) {
+      if (!stop.is(LaneTerms::kBlocked)) continue;
+      stop.refuses = true;
+      core_.notes(stop).counts.dropped_bytes.add(length);
+      core_.tell_other_end(route, stop, length);
+      return true;
+    }
+    return false;
+  }
+
   // Samples each address about as often, however busy it is: its dropped packets only by their chance. A new
   // address is told of at once.
   void sample(Instant now, const auto& stop, std::uint32_t length, std::uint64_t demand, bool has_passed) {

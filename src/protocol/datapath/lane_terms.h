@@ -10,13 +10,16 @@
 namespace tidegate {
 
 // What the control thread tells workers about one cap. A worker may see a mix of older and newer fields: none
-// of them bears on how much a cap lets through, but for `kUncapped` and `parent`, which come with a recall.
+// of them bears on how much a cap lets through, but for `kFromLimits` and `parent`, which come with a recall.
 struct alignas(64) LaneTerms {
   static constexpr std::uint8_t kUncapped = 1;
   static constexpr std::uint8_t kShadow = 2;
   static constexpr std::uint8_t kDrops = 4;  // What overflows is dropped, not passed to the control thread.
   static constexpr std::uint8_t kFull = 8;   // Packets have priorities, and may be marked.
   static constexpr std::uint8_t kWatched = 16;  // The control thread wants to hear of all demand.
+  static constexpr std::uint8_t kExempt = 64;
+  static constexpr std::uint8_t kBlocked = 128;
+  static constexpr std::uint8_t kFromLimits = kUncapped | kShadow | kExempt | kBlocked;
 
   Published<std::uint8_t> flags;
   Published<std::uint16_t> newcomers_chance;  // For an address that AddressChances does not know.

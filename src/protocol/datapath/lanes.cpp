@@ -65,6 +65,14 @@ constexpr GroupId kMostGroupsOpenedAhead = 131'072;
   return std::clamp(std::max(fair_rate / 250, rate / 100'000), 1.0, 0x1p22);
 }
 
+// While a raise is withheld, a group keeps its old caps in its new mode. Those come first.
+[[nodiscard]] std::uint8_t flags_of(const GroupLimits& limits, Direction direction) {
+  const Rate cap = limits.cap(direction);
+  const bool is_exempt = limits.mode == Mode::kExempt && std::ranges::min(limits.caps) == kUnlimited;
+  return (cap == kUnlimited ? LaneTerms::kUncapped : 0) | (limits.shadow ? LaneTerms::kShadow : 0) |
+         (is_exempt ? LaneTerms::kExempt : 0) | (cap == kBlocked && !limits.shadow ? LaneTerms::kBlocked : 0);
+}
+
 }  // namespace
 
 Lanes::Lanes(GateTable& gates, Options options, OnLimits on_limits)
@@ -172,9 +180,8 @@ void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
     // A worker may just have found a packet in a slot that closes. One that refused nothing goes on so.
     constexpr std::uint8_t kUnenforced = LaneTerms::kUncapped | LaneTerms::kShadow;
     const bool lingers = limits == GroupLimits{} && (was & kUnenforced) != 0;
-    const std::uint8_t flags = (was & ~kUnenforced) |
-                               (lingers || limits.cap(direction) == kUnlimited ? LaneTerms::kUncapped : 0) |
-                               (limits.shadow ? LaneTerms::kShadow : 0);
+    const std::uint8_t flags =
+        (was & ~LaneTerms::kFromLimits) | (lingers ? LaneTerms::kUncapped : flags_of(limits, direction));
     const GroupId parent = lingers ? terms.parent.get() : limits.parent;
     if (flags != was || parent != terms.parent.get()) {
       terms.flags.set(flags);
@@ -330,7 +337,7 @@ void Lanes::close(Instant now, Gate& gate) {
 
 void Lanes::publish(const Gate& gate) {
   LaneTerms& terms = terms_[gate.cap];
-  std::uint8_t flags = terms.flags.get() & (LaneTerms::kUncapped | LaneTerms::kShadow);
+  std::uint8_t flags = terms.flags.get() & LaneTerms::kFromLimits;
   if (!gate.allowance.is_lent()) return terms.flags.update(flags);
 
   const double rate = rate_of(gate);

@@ -98,7 +98,7 @@ Path Policer::path_of(Instant now, QueueKey key) {
 // Later packets of these queues would go another way, and could overtake them.
 void Policer::drop_diverted(Instant now) {
   queues_.for_each([&](Queue& queue) {
-    if (queue.path == path_of(now, queue.key)) return;
+    if (queue.path == path_of(now, queue.key) && std::ranges::none_of(queue.path, &Gate::is_blocked)) return;
     while (queue.first != kNoTicket) evict(now, queue.first);
   });
 }
@@ -114,7 +114,11 @@ Duration Policer::answer_time(const Path& path, PathMask places) const {
 Decision Policer::offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header) {
   if (path.size == 0) return {Verdict::kForward};
   Packet packet = describe(now, header, key.is_shadow);
-  for (const Gate* const gate : path) {
+  for (Gate* const gate : path) {
+    if (gate->is_blocked()) {
+      count_drop(key, path, packet, *gate, false);
+      return {Verdict::kDrop};
+    }
     if (has_old_advice(now, *gate)) gates_.advise(now, {.cap = gate->cap});
   }
   const double excess = classify(now, path, packet);

@@ -32,7 +32,7 @@ class Price {
  public:
   Price() = default;
   explicit Price(Rate cap) {
-    if (cap.bits_per_second == 0 || cap > kHighestCap) return;
+    if (cap <= kBlocked || cap > kHighestCap) return;
     const auto rate = static_cast<Area>(cap.bits_per_second);
     per_byte_ = (area(kWholeCap, kWindow) * 8 + rate - 1) / rate;  // Rounds up, so rounding never leaks.
   }
@@ -45,7 +45,7 @@ class Price {
     return too_much ? kTooMuch : cost;
   }
 
-  [[nodiscard]] bool is_void() const { return per_byte_ == 0; }  // The slot has no cap.
+  [[nodiscard]] bool is_void() const { return per_byte_ == 0; }  // The slot has no cap, or a blocked one.
 
  private:
   static constexpr Area kTooMuch = area(kWholeCap, 3 * kWindow);

@@ -52,7 +52,7 @@ bool Inheritance::try_take_up(Instant now, TableInForce table, GateTable& gates)
     return written_at_ + std::min(at_least(micros(span_us)), lease::kServerStartWait);
   };
   for (const wire::Handover::Debt& debt : handover_->debts()) {
-    if (const Rate cap = gates.rate_of(debt.cap()); cap == kUnlimited || cap == Rate{}) continue;
+    if (const Rate cap = gates.rate_of(debt.cap()); cap == kUnlimited || cap <= kBlocked) continue;
     Gate& gate = gates.open(now, debt.cap());
     gate.allowance.inherit_debt(static_cast<Share>(std::min<std::uint32_t>(debt.share(), kWholeCap)),
                                 after(debt.paid_in_us()));

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "packet/address_table.h"
+#include "node/classifier.h"
 #include "packet/header.h"
 #include "packet/verdict.h"
 
@@ -19,8 +19,8 @@ class HeldAddresses {
   }
   void remove(Ticket ticket) { held_[ticket].reset(); }
 
-  // The packets that `addresses` would now charge to other groups.
-  [[nodiscard]] std::vector<Ticket> regrouped(const AddressTable& addresses) const;
+  // The packets that would now be charged to other groups.
+  [[nodiscard]] std::vector<Ticket> regrouped(const Classifier& classifier) const;
 
  private:
   struct Held {

@@ -36,7 +36,7 @@ template <std::size_t kEnds>
 Worker::Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const Bulletin& bulletin,
                std::uint64_t seed, bool sample_talkers)
     : lanes_(lanes),
-      addresses_(addresses),
+      classifier_(addresses, lanes, bulletin),
       bulletin_(bulletin),
       reader_(addresses.quiescence()),
       policer_(lanes, seed),
@@ -73,7 +73,12 @@ void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span
 
 void Worker::classify(std::span<const PacketHeader> packets, std::span<Charge> charges) {
   reader_.quiescent();
-  addresses_.classify(packets, charges);
+  classifier_.classify(packets, charges);
+}
+
+void Worker::find_customers(std::span<const PacketHeader> packets, std::span<Charge> charges) {
+  reader_.quiescent();
+  classifier_.find_customers(packets, charges);
 }
 
 void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
@@ -82,10 +87,7 @@ void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span
   begin(now);
   counters_.last_packet.set(now);
   if (bulletin_.is_open(now)) {
-    std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kForward});
-    counters_.unpoliced_packets.add(packets.size());
-    counters_.unattributed_packets.add(std::ranges::count_if(
-        charges, [](const Charge& charge) { return (charge.source | charge.destination) == kNoGroup; }));
+    pass_unpoliced(now, packets, charges, decisions);
   } else if (now < bulletin_.serves_until.get()) {
     police(now, packets, charges, decisions);
   } else {
@@ -95,6 +97,18 @@ void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span
   }
   outcomes_.pass(charges, decisions);
   if (talkers_) talkers_->admit(now, packets, charges, decisions);
+}
+
+// A block needs no share, so it holds whatever the server can prove.
+void Worker::pass_unpoliced(Instant now, std::span<const PacketHeader> packets,
+                            std::span<const Charge> charges, std::span<Decision> decisions) {
+  for (std::size_t i = 0; i < packets.size(); ++i) {
+    const Charge& charge = charges[i];
+    const bool is_dropped = classifier_.is_blocked(charge) && !passes(rule(now, packets[i], charge).verdict);
+    decisions[i] = {is_dropped ? Verdict::kDrop : Verdict::kForward};
+    counters_.unpoliced_packets.add(is_dropped ? 0 : 1);
+    counters_.unattributed_packets.add((charge.source | charge.destination) == kNoGroup ? 1 : 0);
+  }
 }
 
 // Returns a bit for each packet that is left. It does not branch on a packet's fate, which in a flood would

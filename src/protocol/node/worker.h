@@ -10,6 +10,7 @@
 #include "datapath/bulletin.h"
 #include "datapath/lanes.h"
 #include "datapath/stall_memory.h"
+#include "node/classifier.h"
 #include "node/held_lines.h"
 #include "node/hold_quota.h"
 #include "node/packet_outcomes.h"
@@ -37,6 +38,10 @@ class Worker {
   void classify(std::span<const PacketHeader> packets, std::span<Charge> charges);
   void admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
              std::span<Decision> decisions);
+
+  // See Classifier.
+  void find_customers(std::span<const PacketHeader> packets, std::span<Charge> charges);
+  [[nodiscard]] bool has_exemptions() const { return classifier_.has_exemptions(); }
 
   // The group of a slot that classify() gave, which may be a ceiling's.
   [[nodiscard]] GroupId customer_of(GroupId slot) const {
@@ -147,6 +152,8 @@ class Worker {
   void look_for_stall(Instant now);
   [[nodiscard]] Instant paid_until() const;
   [[nodiscard]] Instant table_deadline() const;
+  void pass_unpoliced(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+                      std::span<Decision> decisions);
   void police(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
               std::span<Decision> decisions);
   template <std::size_t kEnds>
@@ -169,7 +176,7 @@ class Worker {
   [[nodiscard]] Charge charge_of(const PacketHeader& header);
 
   const Lanes& lanes_;
-  const AddressTable& addresses_;
+  Classifier classifier_;
   const Bulletin& bulletin_;
   Quiescence::Reader reader_;
   LanePolicer policer_;

@@ -1,6 +1,9 @@
 #include "node/worker_coordinator.h"
 
 #include <algorithm>
+#include <bit>
+
+#include "datapath/exemptions.h"
 
 namespace tidegate {
 namespace {
@@ -77,7 +80,7 @@ void WorkerCoordinator::take_requests(Instant now, std::uint32_t index, OnHold o
     // Order is kept only between the same groups, so a packet whose address has changed group must not leave.
     Charge charge = request.charge;
     if (request.table_version != bulletin_.table_version.load(std::memory_order_relaxed))
-      addresses_.classify({&request.header, 1}, {&charge, 1});
+      charge = classifier_.charge_of(request.header);
     if (charge.source != request.charge.source || charge.destination != request.charge.destination) {
       answers_.push_back({{index, request.ticket}, Verdict::kDrop, /*is_unjudged=*/true});
       continue;
@@ -216,8 +219,19 @@ bool WorkerCoordinator::serves(Instant now) const {
 
 void WorkerCoordinator::follow_limits(GroupId slot) {
   usage_.follow_limits(slot);
+  follow_exemption(slot);
   if (!lanes_.prepares(slot)) return;
   for (const auto& worker : workers_) worker->outcomes_.populate(cap_id(slot, Direction::kEgress));
+}
+
+void WorkerCoordinator::follow_exemption(GroupId slot) {
+  const std::uint64_t bit = exempt_bit(slot);
+  std::set<GroupId>& slots = exempt_slots_[std::countr_zero(bit)];
+  slots.erase(slot);
+  if (policer_.gates().limits(slot).mode == Mode::kExempt) slots.insert(slot);
+  bulletin_.exempt_slots.update((bulletin_.exempt_slots.get() & ~bit) | (slots.empty() ? 0 : bit));
+  // A withheld raise can end a block or begin an exemption, with no change to the table.
+  if (classifier_.has_exemptions()) outdate_charges();
 }
 
 void WorkerCoordinator::outdate_charges() {
@@ -226,7 +240,7 @@ void WorkerCoordinator::outdate_charges() {
 
 void WorkerCoordinator::follow_table(Instant now) {
   outdate_charges();
-  for (const Ticket ticket : held_.regrouped(addresses_)) policer_.evict(now, ticket);
+  for (const Ticket ticket : held_.regrouped(classifier_)) policer_.evict(now, ticket);
 }
 
 void WorkerCoordinator::collect_usage(Instant now, std::vector<Usage>& usage) {

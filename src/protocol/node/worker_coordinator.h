@@ -2,7 +2,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "datapath/policer.h"
@@ -84,6 +86,7 @@ class WorkerCoordinator {
   [[nodiscard]] bool serves(Instant now) const;
   [[nodiscard]] Instant last_packet_of_workers() const;
   void follow_limits(GroupId slot);
+  void follow_exemption(GroupId slot);
 
   Policer& policer_;
   const AddressTable& addresses_;
@@ -91,6 +94,8 @@ class WorkerCoordinator {
   Bulletin own_bulletin_;
   Bulletin& bulletin_;  // That, or the kernel's.
   Lanes lanes_;
+  Classifier classifier_{addresses_, lanes_, bulletin_};
+  std::array<std::set<GroupId>, 64> exempt_slots_;  // By the place of their exempt_bit().
   bool threaded_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::uint64_t> replies_;  // By worker: how many it has been given.

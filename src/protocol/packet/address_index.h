@@ -19,7 +19,7 @@ struct AddressIndex {
   // Members that are moving to other groups, sorted, with the groups that they had.
   using Leaving = std::vector<std::pair<Prefix, GroupId>>;
 
-  // The address's group, or its ceiling if it has one. It must not be IPv4-mapped.
+  // The address's group at this rank, or its ceiling if it has one. It must not be IPv4-mapped.
   [[nodiscard]] GroupId slot_of(const Address& address) const {
     const GroupId group = find(address);
     const AddressIndex* const ceilings = observe(visible_ceilings);
@@ -35,7 +35,7 @@ struct AddressIndex {
       if (group == kNoGroup) group = dense.find(address);
       const Leaving* const old = observe(leaving);
       // The kernel cannot read that list.
-      return group == kNoGroup && old != nullptr && may_go_on(0, 0) ? find_in(*old, address) : group;
+      return group == kNoGroup && old != nullptr && may_go_on(0, 0) ? find_in(*old, address.in({})) : group;
     });
   }
 
@@ -57,6 +57,7 @@ struct AddressIndex {
   DenseTable dense;
   const Leaving* leaving = nullptr;
   ChangeCount regroupings;
+  const AddressIndex* visible_defaults = nullptr;  // The members of Scope::kDefault.
   const AddressIndex* visible_ceilings = nullptr;
   const std::uint64_t* parent_bits =
       nullptr;  // There, a bit for each group. A stale one only costs a look-up.

@@ -1,154 +1,26 @@
 #include "packet/address_table.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
-#include <bit>
 
 #include "base/check.h"
-#include "packet/address_index.h"
+#include "packet/families.h"
 
 namespace tidegate {
 namespace {
 
-// Moving a /16 to an array takes a few milliseconds, so it is done at most once in this many insertions.
-constexpr std::size_t kInsertionsPerMove = 4'096;
-
 constexpr std::uint32_t kSectionsPerPage = 16;
 constexpr std::uint32_t kSectionAddresses = DenseTable::kPageAddresses / kSectionsPerPage;
 
+std::size_t rank_of(const Prefix& member) { return member.base.scope.rank(); }
+
+bool may_be_dense(const Prefix& member) {
+  return member.base.family == Family::kIpv4 && member.base.scope.is_plain();
+}
+
 }  // namespace
 
-// A batch is looked up by the tables' fast passes. If members moved from one place to another meanwhile, it
-// is looked up again, an address at a time, by code that is right during such moves. That finds all that it
-// needs in the cache.
-struct AddressTable::Families : AddressIndex {
-  // Ceilings are in a second set of tables, made with the first of them. It has no dense pages.
-  std::shared_ptr<Families> ceilings;
-  table_arena::Vector<std::uint64_t> parents;
-
-  alignas(64) std::uint64_t sequence = 0;                                        // Odd during a move().
-  alignas(64) absl::flat_hash_map<std::uint32_t, std::uint32_t> hashed_members;  // By /16.
-  std::size_t insertions_since_move = 0;
-
-  // For updates during which one pass may lose an address that another has not found yet. These nest.
-  void move(absl::FunctionRef<void()> updates) {
-    const bool outermost = sequence % 2 == 0;
-    if (outermost) publish(sequence, sequence + 1);
-    updates();
-    if (outermost) publish(sequence, sequence + 1);
-  }
-
-  // Gives up if an address is IPv4-mapped. It checks that while it waits for memory anyway.
-  [[nodiscard]] bool look_up(std::span<const PacketHeader> packets, Charge* charges) const {
-    const std::uint64_t before = observe(sequence);
-    Ipv6Table::Pass ipv6_pass(ipv6, packets, charges);
-    Ipv4Table::Pass ipv4_pass(ipv4, packets, charges);
-    const DenseTable::Pass dense_pass(dense, packets, charges);
-    unsigned mapped = 0;
-    for (std::size_t i = 0; i < packets.size(); ++i) {
-      charges[i] = {.length = packets[i].length};
-      mapped |= static_cast<unsigned>(is_mapped(packets[i].source)) |
-                static_cast<unsigned>(is_mapped(packets[i].destination));
-    }
-    if (mapped != 0) return false;
-    ipv6_pass.finish();
-    ipv4_pass.finish();
-    if (!dense_pass.finish() || before % 2 != 0 || observe(sequence) != before) [[unlikely]] {
-      for_each_end(packets, charges,
-                   [&](const Address& address, GroupId& answer) { answer = find(address); });
-    }
-    return true;
-  }
-
-  [[gnu::noinline]] void look_up_unmapped(std::span<const PacketHeader> packets, Charge* charges) const {
-    std::array<PacketHeader, kPacketsPerPass> plain;
-    for (std::size_t i = 0; i < packets.size(); ++i)
-      plain[i] = {unmapped(packets[i].source), unmapped(packets[i].destination), packets[i].length};
-    std::ignore = look_up(std::span(plain).first(packets.size()), charges);
-  }
-
-  Families& make_ceilings() {
-    if (ceilings == nullptr) {
-      ceilings = table_arena::make<Families>();
-      ceilings->parents.resize(kMaxGroups / 64 + 1);
-      ceilings->parent_bits = ceilings->parents.data();
-      publish(visible_ceilings, ceilings.get());
-    }
-    return *ceilings;
-  }
-
-  // For the set of ceilings: puts their slots in place of the groups that were found.
-  void narrow(std::span<const PacketHeader> packets, Charge* charges) const {
-    std::uint64_t wanted = 0;
-    for (std::size_t i = 0; i < packets.size(); ++i)
-      wanted |= static_cast<std::uint64_t>(is_parent(charges[i].source) || is_parent(charges[i].destination))
-                << i;
-    if (wanted != 0) narrow_some(packets, charges, wanted);
-  }
-
-  [[gnu::noinline]] void narrow_some(std::span<const PacketHeader> packets, Charge* charges,
-                                     std::uint64_t wanted) const {
-    static_assert(kPacketsPerPass <= 64);
-    std::array<PacketHeader, kPacketsPerPass> some;
-    std::array<Charge, kPacketsPerPass> slots;
-    std::size_t count = 0;
-    for (std::uint64_t rest = wanted; rest != 0; rest &= rest - 1)
-      some[count++] = packets[std::countr_zero(rest)];
-    if (const auto pass = std::span(some).first(count); !look_up(pass, slots.data()))
-      look_up_unmapped(pass, slots.data());
-    const Charge* slot = slots.data();
-    for (std::uint64_t rest = wanted; rest != 0; rest &= rest - 1, ++slot) {
-      Charge& charge = charges[std::countr_zero(rest)];
-      if (slot->source != kNoGroup) charge.source = slot->source;
-      if (slot->destination != kNoGroup) charge.destination = slot->destination;
-    }
-  }
-
-  [[nodiscard]] std::size_t hashed_sections() const { return ipv4.sections() + ipv6.sections(); }
-
-  void visit_hashed(std::size_t section, const auto& visit) const {
-    section < ipv4.sections() ? ipv4.visit_section(section, visit)
-                              : ipv6.visit_section(section - ipv4.sections(), visit);
-  }
-
-  [[nodiscard]] std::size_t memory_bytes() const {
-    return dense.memory_bytes() + ipv4.memory_bytes() + ipv6.memory_bytes();
-  }
-
-  void insert_ipv4(const Prefix& prefix, GroupId group) {
-    ++insertions_since_move;
-    if (dense.holds(prefix)) {
-      dense.set(prefix, group);
-      return;
-    }
-    ipv4.insert(prefix, group);
-    std::uint32_t& members = hashed_members[prefix.base.low >> 16U];
-    if (++members < kDenseMembers || insertions_since_move < kInsertionsPerMove ||
-        prefix.length < DenseTable::kPageLength)
-      return;
-    members = 0;
-    insertions_since_move = 0;
-    const Prefix range{Address::ipv4(prefix.base.low & 0xffff0000U), DenseTable::kPageLength};
-    move([&] {
-      dense.add_page(range);
-      ipv4.extract(range, [&](const Prefix& block, GroupId holder) { dense.set(block, holder); });
-    });
-  }
-
-  void erase_ipv4(const Prefix& prefix, bool may_shrink) {
-    if (dense.holds(prefix)) {
-      dense.set(prefix, kNoGroup);
-      return;
-    }
-    ipv4.erase(prefix, may_shrink);
-    std::uint32_t& members = hashed_members[prefix.base.low >> 16U];
-    members -= std::min(members, 1U);
-  }
-};
-
 AddressTable::AddressTable()
-    : families_(table_arena::make<Families>()),
+    : families_(table_arena::make<Families>(/*on_networks=*/false)),
       visible_(table_arena::make<const AddressIndex*>(families_.get())),
       quiescence_(std::make_unique<Quiescence>()) {}
 AddressTable::~AddressTable() = default;
@@ -169,12 +41,15 @@ Garbage AddressTable::update_from_afar(absl::FunctionRef<void()> updates) {
 }
 
 bool AddressTable::grow_for(const TableRoom& room) {
-  const auto& entries = room.entries;
   bool grew = false;
-  update([&] {
-    grew =
-        families_->ipv4.grow_for(entries[0], entries[1]) || families_->ipv6.grow_for(entries[2], entries[3]);
-  });
+  for (std::size_t rank = 0; rank < Scope::kRanks && !grew; ++rank) {
+    const auto entries = std::span(room.entries).subspan(TableRoom::first_of(rank), 4);
+    if (std::ranges::max(entries) == 0) continue;
+    Families& table = families_->turn_to(rank);
+    update(table, [&] {
+      grew = table.ipv4.grow_for(entries[0], entries[1]) || table.ipv6.grow_for(entries[2], entries[3]);
+    });
+  }
   return grew;
 }
 
@@ -187,65 +62,67 @@ void AddressTable::prepare(const TablePlan& plan) {
   }
   families_->ipv4.reserve(plan.hashed_ipv4);
   families_->ipv6.reserve(plan.hashed_ipv6);
+  if (plan.on_networks > 0) families_->turn_to(Scope::kOnNetwork).ipv6.reserve(plan.on_networks);
 }
 
 void AddressTable::prefetch(const Prefix& prefix) const {
-  if (prefix.base.family == Family::kIpv6) return families_->ipv6.prefetch(prefix);
-  families_->dense.holds(prefix) ? families_->dense.prefetch(prefix) : families_->ipv4.prefetch(prefix);
+  if (const Families* const table = families_->find_rank(rank_of(prefix)))
+    table->prefetch(table->stored(prefix));
 }
 
 void AddressTable::insert(const Prefix& prefix, GroupId group) {
   check(group != kNoGroup, "a member belongs to a group");
-  update([&] {
-    prefix.base.family == Family::kIpv4 ? families_->insert_ipv4(prefix, group)
-                                        : families_->ipv6.insert(prefix, group);
+  Families& table = families_->turn_to(rank_of(prefix));
+  update(table, [&] {
+    may_be_dense(prefix) ? table.insert_ipv4(prefix, group) : table.insert_hashed(prefix, group);
   });
 }
 
 void AddressTable::erase(const Prefix& prefix, bool may_shrink) {
-  update([&] {
-    prefix.base.family == Family::kIpv4 ? families_->erase_ipv4(prefix, may_shrink)
-                                        : families_->ipv6.erase(prefix, may_shrink);
+  Families& table = families_->turn_to(rank_of(prefix));
+  update(table, [&] {
+    may_be_dense(prefix) ? table.erase_ipv4(prefix, may_shrink) : table.erase_hashed(prefix, may_shrink);
   });
 }
 
 void AddressTable::insert_ceiling(const Prefix& prefix, GroupId slot, GroupId parent) {
   check(slot != kNoGroup && parent != kNoGroup && parent < kMaxGroups, "a ceiling has a slot and a group");
-  Families& ceilings = families_->make_ceilings();
-  update(ceilings, [&] {
-    prefix.base.family == Family::kIpv4 ? ceilings.ipv4.insert(prefix, slot)
-                                        : ceilings.ipv6.insert(prefix, slot);
-  });
-  expect_ceilings(parent);
+  Families& ceilings = families_->turn_to(rank_of(prefix)).make_ceilings();
+  update(ceilings, [&] { ceilings.insert_hashed(prefix, slot); });
+  expect_ceilings(parent, prefix.base.scope);
 }
 
-void AddressTable::expect_ceilings(GroupId parent) {
-  std::uint64_t& bits = families_->make_ceilings().parents.at(parent / 64);
+void AddressTable::expect_ceilings(GroupId parent, Scope scope) {
+  std::uint64_t& bits = families_->turn_to(scope.rank()).make_ceilings().parents.at(parent / 64);
   publish(bits, bits | std::uint64_t{1} << parent % 64);
 }
 
 void AddressTable::erase_ceiling(const Prefix& prefix) {
-  Families& ceilings = families_->make_ceilings();
-  update(ceilings, [&] {
-    prefix.base.family == Family::kIpv4 ? ceilings.ipv4.erase(prefix, /*may_shrink=*/true)
-                                        : ceilings.ipv6.erase(prefix, /*may_shrink=*/true);
-  });
+  Families& ceilings = families_->turn_to(rank_of(prefix)).make_ceilings();
+  update(ceilings, [&] { ceilings.erase_hashed(prefix, /*may_shrink=*/true); });
 }
 
-void AddressTable::regroup_ceilings(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates) {
+// The lowest rank's bridge ends last, so an address never falls back on a member that is leaving too.
+// NOLINTNEXTLINE(misc-no-recursion): once for each rank.
+void AddressTable::bridge_ranks(std::span<Prefix> leaving, bool of_ceilings,
+                                absl::FunctionRef<void()> updates) {
   if (leaving.empty()) return updates();
-  bridge(families_->make_ceilings(), std::move(leaving), updates);
+  const std::size_t rank = rank_of(std::ranges::min(leaving, {}, rank_of));
+  const auto others =
+      std::ranges::partition(leaving, [&](const Prefix& one) { return rank_of(one) == rank; });
+  Families& members = families_->turn_to(rank);
+  bridge(of_ceilings ? members.make_ceilings() : members, {leaving.begin(), others.begin()},
+         [&] { bridge_ranks(others, of_ceilings, updates); });
 }
 
-void AddressTable::bridge(Families& families, std::vector<Prefix> leaving,
-                          absl::FunctionRef<void()> updates) {
-  if (leaving.empty()) return updates();
+void AddressTable::bridge(Families& families, std::span<Prefix> leaving, absl::FunctionRef<void()> updates) {
   constexpr std::size_t kLookAhead = 32;
+  for (Prefix& member : leaving) member = families.stored(member);
   std::ranges::sort(leaving);
   const auto old = std::make_shared<AddressIndex::Leaving>();
   old->reserve(leaving.size());
   for (std::size_t i = 0; i < leaving.size(); ++i) {
-    if (i + kLookAhead < leaving.size()) prefetch(leaving[i + kLookAhead]);
+    if (i + kLookAhead < leaving.size()) families.prefetch(leaving[i + kLookAhead]);
     old->emplace_back(leaving[i], families.find(leaving[i].base));
   }
   update(families, [&] {
@@ -253,6 +130,7 @@ void AddressTable::bridge(Families& families, std::vector<Prefix> leaving,
       publish(families.leaving, old.get());
       updates();
       families.regroupings.raise();
+      families_->regroupings.raise();  // For a look-up that has already missed the member in another rank.
       publish(families.leaving, nullptr);
     });
     families.garbage.emplace_back([old] {});
@@ -278,23 +156,29 @@ void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Cha
   const auto& families = static_cast<const Families&>(*observe(*visible_));
   for (std::size_t first = 0; first < packets.size(); first += kPacketsPerPass) {
     const auto pass = packets.subspan(first, std::min(kPacketsPerPass, packets.size() - first));
-    if (!families.look_up(pass, &charges[first])) families.look_up_unmapped(pass, &charges[first]);
-    if (const auto* const ceilings = static_cast<const Families*>(observe(families.visible_ceilings)))
-      ceilings->narrow(pass, &charges[first]);
+    for (bool is_done = false; !is_done;) {
+      const std::uint64_t before = families.regroupings.get();
+      families.find_slots(pass, &charges[first]);
+      if (!observe(families.has_ranks)) break;
+      families.add_other_ranks(pass, &charges[first]);
+      is_done = families.regroupings.get() == before;
+    }
   }
 }
 
 TablePlan AddressTable::plan() const {
+  const Families* const on_networks = families_->find_rank(Scope::kOnNetwork);
   return {families_->dense.ranges(), static_cast<std::uint32_t>(families_->ipv4.singles()),
-          static_cast<std::uint32_t>(families_->ipv6.singles())};
+          static_cast<std::uint32_t>(families_->ipv6.singles()),
+          static_cast<std::uint32_t>(on_networks != nullptr ? on_networks->ipv6.singles() : 0)};
 }
 
 std::optional<std::uint32_t> AddressTable::scan(std::uint32_t from, std::size_t limit,
                                                 const Visit& visit) const {
   const std::vector<std::uint16_t> ranges = families_->dense.ranges();
   const std::size_t dense_end = ranges.size() * kSectionsPerPage;
-  const std::size_t hashed_end = dense_end + families_->hashed_sections();
-  const std::size_t end = hashed_end + (families_->ceilings ? families_->ceilings->hashed_sections() : 0);
+  std::size_t end = dense_end;
+  families_->for_each_part([&](const Families& part, std::size_t) { end += part.hashed_sections(); });
   std::size_t work = 0;
   const auto take = [&](const Prefix& piece, GroupId group) {
     ++work;
@@ -302,9 +186,7 @@ std::optional<std::uint32_t> AddressTable::scan(std::uint32_t from, std::size_t 
   };
   for (std::uint32_t section = from; section < end; ++section) {
     if (work >= limit) return section;
-    if (section >= hashed_end) {
-      families_->ceilings->visit_hashed(section - hashed_end, take);
-    } else if (section >= dense_end) {
+    if (section >= dense_end) {
       families_->visit_hashed(section - dense_end, take);
     } else {
       const std::uint32_t first = std::uint32_t{ranges[section / kSectionsPerPage]} << 16U |
@@ -316,8 +198,6 @@ std::optional<std::uint32_t> AddressTable::scan(std::uint32_t from, std::size_t 
   return std::nullopt;
 }
 
-std::size_t AddressTable::memory_bytes() const {
-  return families_->memory_bytes() + (families_->ceilings ? families_->ceilings->memory_bytes() : 0);
-}
+std::size_t AddressTable::memory_bytes() const { return families_->memory_bytes(); }
 
 }  // namespace tidegate

@@ -25,8 +25,8 @@ struct AddressIndex;
 // Of neither family, so no table has it. It stands for an end of a packet that is not to be charged.
 inline constexpr Address kNoAddress{Family{2}};
 
-// Maps addresses to groups. Its prefixes must be disjoint, which the allocators see to. An IPv4-mapped
-// address is looked up as IPv4.
+// Maps addresses to groups. Its prefixes must be disjoint within each scope, which the allocators see to.
+// An address is looked up on its network, by Scope::Rank. An IPv4-mapped one is looked up as IPv4.
 //
 // No call stalls: tables are resized a little with each update. One control thread makes all calls but find()
 // and classify(). Any number of others may make those two meanwhile, each as a reader of quiescence(). They
@@ -68,16 +68,19 @@ class AddressTable {
   void erase_ceiling(const Prefix& prefix);
 
   // Has the group's packets take that look-up from now on. Inserting a ceiling does so too.
-  void expect_ceilings(GroupId parent);
+  void expect_ceilings(GroupId parent, Scope scope = {});
 
   // Runs `updates`, which erases `leaving` and inserts others. Until it returns, an address of `leaving` that
-  // has no new group is found in its old one, so one that moves is never in none.
+  // has no new group is found in its old one, so one that moves is never in none. Insert lower ranks first,
+  // or an address may pass through a group that it neither had nor gets.
   void regroup(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates) {
-    bridge(*families_, std::move(leaving), updates);
+    bridge_ranks(leaving, /*of_ceilings=*/false, updates);
   }
 
   // The same for ceilings, so an address that goes from one to another is never under none.
-  void regroup_ceilings(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates);
+  void regroup_ceilings(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates) {
+    bridge_ranks(leaving, /*of_ceilings=*/true, updates);
+  }
 
   // Takes on all that `next` holds, at one instant. `next` is left with the old memory, and may only be
   // destroyed.
@@ -109,10 +112,10 @@ class AddressTable {
  private:
   struct Families;
 
-  void update(absl::FunctionRef<void()> change) { update(*families_, change); }
   void update(Families& families, absl::FunctionRef<void()> change);
 
-  void bridge(Families& families, std::vector<Prefix> leaving, absl::FunctionRef<void()> updates);
+  void bridge_ranks(std::span<Prefix> leaving, bool of_ceilings, absl::FunctionRef<void()> updates);
+  void bridge(Families& families, std::span<Prefix> leaving, absl::FunctionRef<void()> updates);
 
   std::shared_ptr<Families> families_;
   std::shared_ptr<const AddressIndex*> visible_;

@@ -24,8 +24,8 @@ enum class PacketFault : std::uint8_t {
 [[nodiscard]] PacketFault check_length(std::span<const std::byte> ip, std::size_t length);
 
 // `header` is meaningful only on kNone. The last goes by the packet's own version.
-[[nodiscard]] PacketFault parse_ipv4(std::span<const std::byte> ip, PacketHeader& header);
-[[nodiscard]] PacketFault parse_ipv6(std::span<const std::byte> ip, PacketHeader& header);
+[[nodiscard]] PacketFault parse_ipv4(std::span<const std::byte> ip, PacketHeader& header, Scope network = {});
+[[nodiscard]] PacketFault parse_ipv6(std::span<const std::byte> ip, PacketHeader& header, Scope network = {});
 [[nodiscard]] PacketFault parse_ip(std::span<const std::byte> ip, PacketHeader& header);
 
 // As those three find it, for a caller that knows the rest already.

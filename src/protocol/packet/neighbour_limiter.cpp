@@ -23,7 +23,9 @@ std::uint64_t mix(std::uint64_t hash, std::uint64_t word) {
 }
 
 std::uint64_t mix(std::uint64_t hash, const Address& address) {
-  return mix(mix(mix(hash, address_bits(address.family)), address.high), address.low);
+  return mix(
+      mix(mix(hash, std::uint64_t{address.scope.bits()} << 8U | address_bits(address.family)), address.high),
+      address.low);
 }
 
 }  // namespace

@@ -51,6 +51,7 @@ class TableCensus {
   void remove(const Prefix& member) { count(member, -1); }
 
   [[nodiscard]] TablePlan plan() const;
+  [[nodiscard]] bool has_networks() const { return all_on_networks_ > 0; }
 
  private:
   void count(const Prefix& member, int change);
@@ -58,6 +59,7 @@ class TableCensus {
   absl::flat_hash_map<std::uint16_t, std::uint32_t> ipv4_;  // By /16.
   std::uint32_t ipv6_ = 0;
   std::uint32_t on_networks_ = 0;
+  std::uint32_t all_on_networks_ = 0;  // With wider prefixes.
 };
 
 }  // namespace tidegate

@@ -40,14 +40,15 @@ bool is_vlan_tag(unsigned type) {
 }
 
 // RFC 826: a request or a reply, for IPv4 over Ethernet.
-PacketFault parse_arp(Bytes arp, PacketHeader& header) {
+PacketFault parse_arp(Bytes arp, PacketHeader& header, Scope network) {
   if (arp.size() < kArpBytes) return PacketFault::kTruncated;
   const unsigned operation = read16(arp, 6);
   if (read16(arp, 0) != 1 || read16(arp, 2) != kEtherIpv4 || read8(arp, 4) != 6 || read8(arp, 5) != 4 ||
       (operation != 1 && operation != 2)) {
     return PacketFault::kNotIp;
   }
-  header = {load_address(Family::kIpv4, &arp[14]), load_address(Family::kIpv4, &arp[24]), kArpBytes};
+  header = {load_address(Family::kIpv4, &arp[14]).in(network),
+            load_address(Family::kIpv4, &arp[24]).in(network), kArpBytes};
   const PacketFault fault = check_length(arp, kArpBytes);
   return fault == PacketFault::kNone ? PacketFault::kArp : fault;
 }
@@ -69,18 +70,25 @@ void build_ipv6(const PacketHeader& header, std::span<std::byte> ip) {
   store_address(header.destination, &ip[24]);
 }
 
+Scope scope_of(Bytes datagram) {
+  std::uint32_t word = 0;
+  std::memcpy(&word, &datagram[4], sizeof word);
+  return Scope::on(be32toh(word) >> 8U);
+}
+
 }  // namespace
 
 PacketFault parse_vxlan(Bytes datagram, PacketHeader& header) {
   if (datagram.size() < kVxlanOverhead) return PacketFault::kTruncated;
   // The RFC has receivers ignore the reserved bits.
   if ((datagram[0] & kValidIdentifierFlag) == std::byte{0}) return PacketFault::kNotVxlan;
+  const Scope network = scope_of(datagram);
   Bytes rest = datagram.subspan(kEtherTypeOffset);
   for (int tags = 0; tags <= kMaxVlanTags; ++tags) {
     const unsigned type = read16(rest, 0);
-    if (type == kEtherIpv4) return parse_ipv4(rest.subspan(2), header);
-    if (type == kEtherIpv6) return parse_ipv6(rest.subspan(2), header);
-    if (type == kEtherArp) return parse_arp(rest.subspan(2), header);
+    if (type == kEtherIpv4) return parse_ipv4(rest.subspan(2), header, network);
+    if (type == kEtherIpv6) return parse_ipv6(rest.subspan(2), header, network);
+    if (type == kEtherArp) return parse_arp(rest.subspan(2), header, network);
     if (!is_vlan_tag(type)) break;
     if (rest.size() < kVlanTagBytes + 2) return PacketFault::kTruncated;
     rest = rest.subspan(kVlanTagBytes);
@@ -111,7 +119,7 @@ std::optional<Address> solicited_address(Bytes datagram) {
       read16(ip, 4) < kSolicitationBytes || read8(ip, kIpv6HeaderBytes) != kNeighbourSolicitation) {
     return std::nullopt;
   }
-  return load_address(Family::kIpv6, &ip[kIpv6HeaderBytes + 8]);
+  return load_address(Family::kIpv6, &ip[kIpv6HeaderBytes + 8]).in(scope_of(datagram));
 }
 
 bool is_neighbour_discovery(Bytes datagram, const PacketHeader& header) {

@@ -23,7 +23,8 @@ constexpr std::array kSparseColumns = {
     SparseColumn{&Line::refused_elsewhere, &wire::Lines::mutable_refused_elsewhere},
     SparseColumn{&Line::other_group, &wire::Lines::mutable_other_group},
     SparseColumn{&Line::ceiling, &wire::Lines::mutable_ceiling},
-    SparseColumn{&Line::profile, &wire::Lines::mutable_profile}};
+    SparseColumn{&Line::profile, &wire::Lines::mutable_profile},
+    SparseColumn{&Line::blocked, &wire::Lines::mutable_blocked}};
 
 bool is_rectangular(const wire::Lines& columns) {
   const int rows = columns.key_steps_size();
@@ -51,6 +52,7 @@ void Line::add(const Line& other) {
   for (std::size_t cause = 0; cause < kDropCauses; ++cause) dropped[cause] += other.dropped[cause];
   too_big += other.too_big;
   unsent += other.unsent;
+  blocked += other.blocked;
   over_ceiling += other.over_ceiling;
   if (other.refused_elsewhere > refused_elsewhere) other_group = other.other_group;
   refused_elsewhere += other.refused_elsewhere;

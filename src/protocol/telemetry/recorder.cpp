@@ -41,6 +41,7 @@ Sample take_part(Sample& rest, std::uint64_t parts, std::uint64_t billed_parts) 
       whole.offered -= line.offered;
       line.too_big = take(whole.too_big);
       line.unsent = take(whole.unsent);
+      line.blocked = take(whole.blocked);
       line.over_ceiling = take(whole.over_ceiling);
       line.refused_elsewhere = take(whole.refused_elsewhere);
       line.marked = take_billed(whole.marked);

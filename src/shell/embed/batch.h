@@ -28,9 +28,10 @@ inline constexpr std::uint32_t kLongestPacket = 1U << 17U;
   return reinterpret_cast<const unsigned char&>(flag) != 0;
 }
 
-[[nodiscard]] inline PacketHeader header_of(const tidegate_packet& packet, bool may_mark) {
+[[nodiscard]] inline PacketHeader header_of(const tidegate_packet& packet, Scope network, bool may_mark) {
   const Family family = is_set(packet.is_ipv6) ? Family::kIpv6 : Family::kIpv4;
-  return {load_address(family, packet.source), load_address(family, packet.destination), packet.length,
+  return {load_address(family, packet.source).in(network),
+          load_address(family, packet.destination).in(network), packet.length,
           may_mark && is_set(packet.ecn_capable)};
 }
 
@@ -56,7 +57,7 @@ inline void admit_runs(std::span<const tidegate_packet> packets, bool may_mark, 
     std::size_t count = 0;
     for (const tidegate_packet& packet : packets.subspan(first, std::min(kRun, packets.size() - first))) {
       if (packet.length < kShortestPacket || packet.length > kLongestPacket) break;
-      headers[count++] = header_of(packet, may_mark);
+      headers[count++] = header_of(packet, worker.network, may_mark);
     }
     if (count == 0) {
       out[first++] = {TIDEGATE_DROP, 0};

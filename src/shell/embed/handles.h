@@ -33,6 +33,7 @@ struct alignas(64) tidegate_worker {  // NOLINT(readability-identifier-naming): 
   std::unique_ptr<tidegate::embed::HeldBuffers> held = std::make_unique<tidegate::embed::HeldBuffers>();
   mutable std::uint64_t waited_for = 0;
   std::vector<tidegate::Decision> released{};  // Only in the one-thread cycle.
+  tidegate::Scope network{};                   // Of the packets that it is given one by one.
 
   // In this batch.
   bool has_admitted = false;

@@ -59,6 +59,21 @@ tidegate_worker* tidegate_worker_at(tidegate_server* server, uint32_t index) {
   return server->host.has_workers() && index < server->workers.size() ? &server->workers[index] : nullptr;
 }
 
+uint32_t tidegate_network_of(const void* datagram) {
+  const NetworkId network = network_of({static_cast<const std::byte*>(datagram), kVxlanOverhead});
+  std::uint32_t number = 0;
+  for (const std::byte part : network) number = number << 8U | std::to_integer<std::uint32_t>(part);
+  return number;
+}
+
+void tidegate_set_network(tidegate_server* server, uint32_t network) {
+  tidegate_worker_set_network(&server->only_worker(), network);
+}
+
+void tidegate_worker_set_network(tidegate_worker* worker, uint32_t network) {
+  worker->network = network <= Scope::kHighestNetwork ? Scope::on(network) : Scope();
+}
+
 void tidegate_worker_admit(tidegate_worker* worker, int64_t now_ns, const tidegate_packet* packets,
                            size_t count, tidegate_decision* decisions) {
   worker->has_admitted |= count > 0;
@@ -130,13 +145,13 @@ int64_t tidegate_worker_deadline_ns(const tidegate_worker* worker) {
 bool tidegate_worker_may_send(const tidegate_worker* worker) { return worker->deadline() != kLongAgo; }
 
 bool tidegate_worker_may_send_late(const tidegate_worker* worker, const tidegate_packet* packet) {
-  return worker->may_send_late(embed::header_of(*packet, false));
+  return worker->may_send_late(embed::header_of(*packet, worker->network, false));
 }
 
 void tidegate_worker_unsent(tidegate_worker* worker, const tidegate_packet* packets, size_t count) {
   if (count > 0) worker->duties->fulfil(embed::Duties::kAskDeadline);
   for (const tidegate_packet& packet : std::span(packets, count))
-    worker->worker.count_unsent(embed::header_of(packet, false));
+    worker->worker.count_unsent(embed::header_of(packet, worker->network, false));
 }
 
 void tidegate_worker_sent(tidegate_worker* worker, int64_t now_ns) {

@@ -109,7 +109,7 @@ Json drops_json(const ExplainedDirection& direction, Part part) {
 
 Json carrier_json(const telemetry::Carrier& carrier, telemetry::Span span) {
   const auto mean = [&](std::uint64_t bytes) { return mean_bps(bytes, span); };
-  const Rate cap = carrier.last.cap == kUnlimited ? Rate{} : carrier.last.cap;
+  const Rate cap = carrier.last.cap == kUnlimited || carrier.last.cap == kBlocked ? Rate{} : carrier.last.cap;
   const double slice = carrier.last.slice_ppm / 1e6;
   return {
       {"id", to_string(server_id(carrier.server))},
@@ -164,6 +164,8 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
   const CeilingNames ceilings = names_of(direction.talkers.ceilings, group);
   std::string summary = summarise(direction, shadow, ceilings);
   summary += summarise_delay(direction.total);
+  if (group.limits_in(span.until).mode == Mode::kExempt)
+    summary += " Traffic with an exempt group is neither capped nor counted.";
   if (std::ranges::count(explanation.lacking, true) > 0)
     summary += " This leaves out servers whose data is missing.";
   Json json = {{"cap", caps.empty() ? cap_json(current_cap) : caps.back()},

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/units.h"
 #include "client/cap_words.h"
 #include "client/words.h"
 #include "config/state/members.h"
@@ -91,7 +92,9 @@ Rate present_ceiling(const GroupPtr& group, const std::string& member, std::size
 
 }  // namespace
 
-Json cap_json(Rate cap) { return cap == kUnlimited ? Json("unlimited") : Json(cap.bits_per_second); }
+Json cap_json(Rate cap) {
+  return cap == kUnlimited || cap == kBlocked ? Json(to_string(cap)) : Json(cap.bits_per_second);
+}
 
 void add_changes(Json& answer, const ExplainedGroup& group, telemetry::Span span) {
   std::vector<Change> changes;

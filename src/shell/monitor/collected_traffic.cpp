@@ -18,6 +18,7 @@ Line line_of(const Usage& usage) {
   line.offered = usage.offered_bytes;
   line.forwarded = usage.forwarded_bytes;
   line.dropped = usage.dropped_bytes;
+  if (line.cap == kBlocked) line.blocked = line.dropped[static_cast<std::size_t>(DropCause::kOverCap)];
   line.too_big = usage.too_big_bytes;
   line.unsent = usage.unsent_bytes;
   line.refused_elsewhere = usage.refused_elsewhere_bytes;

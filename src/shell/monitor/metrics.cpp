@@ -127,7 +127,8 @@ void add_packets(Exposition& out, const NodeCounters& counters, const ServerCoun
       .add(counters.packets_received);
   out.counter("server_forwarded_packets_total", "Datagrams sent to the next hop.")
       .add(counters.packets_forwarded);
-  out.counter("server_ungrouped_packets_total", "Packets passed because neither address is in a group.")
+  out.counter("server_ungrouped_packets_total",
+              "Packets passed because neither address is in a group, or one is exempt.")
       .add(server.unknown_passed_packets);
   out.counter("server_unpoliced_packets_total",
               "Packets passed whatever their caps, by an override or on trial.")
@@ -191,6 +192,7 @@ void add_busiest(Exposition& out, const telemetry::Busiest& busiest) {
   };
   out.gauge("busiest_cap_bytes_per_second", "The caps with the most traffic in the last second.");
   add_each([](const telemetry::BusyCap& cap) {
+    if (cap.cap == kBlocked) return 0.0;
     return cap.cap == kUnlimited ? std::numeric_limits<double>::infinity() : cap.cap.bits_per_second / 8.0;
   });
   out.gauge("busiest_offered_bytes_per_second", "What they were offered.");

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "config/group.h"
 #include "config/state/members.h"
+#include "config/state/network_hint.h"
 #include "monitor/stays.h"
 #include "monitor/words.h"
 
@@ -19,7 +20,7 @@ constexpr std::ptrdiff_t kMostStays = 8;  // Each costs a question to every serv
 
 // Takes `192.0.2.1:443` and `[2001:db8::1]:443` too, as logs and tickets give them.
 absl::StatusOr<Prefix> parse_place(std::string_view text) {
-  absl::StatusOr<Prefix> prefix = parse_prefix(text);
+  absl::StatusOr<Prefix> prefix = parse_member(text);
   if (prefix.ok()) return prefix;
   const std::size_t colon = text.rfind(':');
   if (std::uint32_t port = 0; colon != std::string_view::npos &&
@@ -43,6 +44,19 @@ bool is_all_in(const Group& group, const Prefix& prefix) {
   return rest && rest->empty();
 }
 
+void name_present_holders(const ConfigMachine& config, const Prefix& prefix,
+                          wire::Question::Holder& question) {
+  for (std::size_t rank = 0; rank < Scope::kRanks; ++rank) {
+    wire::Answer::Holder::Other& present = *question.add_present_by_rank();
+    const std::optional<Scope> scope = prefix.base.scope.at_rank(rank);
+    const std::vector<GroupPtr> holders =
+        scope ? config.holders_of(prefix.in(*scope)) : std::vector<GroupPtr>{};
+    if (holders.empty()) continue;
+    present.set_serial(holders[0]->limits.serial);
+    present.set_name(holders[0]->name);
+  }
+}
+
 absl::Status no_such_group(const std::string& name) {
   return absl::NotFoundError(fmt::format("there is no group called {}", excerpt(name)));
 }
@@ -56,7 +70,7 @@ std::vector<FormerSettings> former_settings(const wire::Answer::Holder& holder, 
     if (settings.serial() != serial || settings.caps_size() != 2) continue;
     former.push_back({.until = settings.until(),
                       .limits = {.caps = {Rate{settings.caps(0)}, Rate{settings.caps(1)}},
-                                 .mode = settings.loose() ? Mode::kLoose : Mode::kStrict,
+                                 .mode = mode_of(settings),
                                  .shadow = settings.shadow()}});
     std::ranges::copy_if(settings.ceilings(), std::back_inserter(former.back().ceilings), is_whole);
   }
@@ -78,6 +92,7 @@ wire::Question::Holder Subject::question(const ConfigMachine& config, telemetry:
   if (present.ok()) question.set_present_serial(present->limits.serial);
   if (prefix_.ok()) {
     append_member(*question.mutable_prefix(), *prefix_);
+    name_present_holders(config, *prefix_, question);
   } else if (!check_name(text_)) {  // Nothing else can have been a group's, and it may not be UTF-8.
     question.set_name(text_);
   }
@@ -146,10 +161,11 @@ ExplainedGroup Subject::as_it_was(const ConfigMachine& config, telemetry::Serial
 }
 
 absl::StatusOr<ExplainedGroup> Subject::find_present(const ConfigMachine& config) const {
-  const std::vector<GroupPtr> holders = prefix_.ok() ? config.holders_of(*prefix_) : std::vector<GroupPtr>{};
+  const Prefix held = config.as_held(prefix_.value_or(Prefix{}));
+  const std::vector<GroupPtr> holders = prefix_.ok() ? config.holders_of(held) : std::vector<GroupPtr>{};
   if (holders.size() == 1) {
     ExplainedGroup group = as_it_is(holders[0], to_string(*prefix_));
-    group.partly = !is_all_in(*holders[0], *prefix_);
+    group.partly = !is_all_in(*holders[0], held);
     return group;
   }
   if (holders.size() > 1) {
@@ -159,10 +175,11 @@ absl::StatusOr<ExplainedGroup> Subject::find_present(const ConfigMachine& config
   }
   if (const GroupPtr group = config.find(std::string_view(text_))) return as_it_is(group);
   if (prefix_.ok()) {
-    return absl::NotFoundError(
-        fmt::format("{} is in no group, so no cap applies to it", to_string(*prefix_)));
+    return absl::NotFoundError(fmt::format("{} is in no group, so no cap applies to it{}",
+                                           to_string(*prefix_), hint_at_network(config, *prefix_)));
   }
-  if (parse_address(std::string_view(text_).substr(0, text_.find('/'))).ok()) return prefix_.status();
+  if (parse_address(std::string_view(text_).substr(0, text_.find_first_of("/@"))).ok())
+    return prefix_.status();
   return no_such_group(text_);
 }
 

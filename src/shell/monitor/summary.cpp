@@ -89,6 +89,8 @@ std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
   switch (cause) {
     case Cause::kOverCap:
       return "the group was offered more than its cap";
+    case Cause::kBlocked:
+      return "the group was blocked";
     case Cause::kOverCeiling:
       return ceilings_reason(direction.talkers.ceilings, ceilings);
     case Cause::kOtherCap:
@@ -125,7 +127,7 @@ std::string describe_drops(std::string_view verb, const Traffic& drops,
                                  100 * dropped / static_cast<double>(drops.offered),
                                  drops.dropped_by(cause) == drops.all_dropped() ? "" : "mostly ",
                                  reason(cause, direction, ceilings));
-  for (const Cause lesser : {Cause::kOverCeiling, Cause::kOtherCap}) {
+  for (const Cause lesser : {Cause::kBlocked, Cause::kOverCeiling, Cause::kOtherCap}) {
     if (lesser == cause || drops.dropped_by(lesser) == 0) continue;
     text += fmt::format(" For {} of it, {}.", format_bytes(static_cast<double>(drops.dropped_by(lesser))),
                         reason(lesser, direction, ceilings));

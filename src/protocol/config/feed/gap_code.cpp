@@ -1,6 +1,7 @@
 #include "config/feed/gap_code.h"
 
 #include "config/state/members.h"
+#include "config/state/scope_code.h"
 
 namespace tidegate {
 namespace {
@@ -25,6 +26,11 @@ std::string to_gaps(std::string_view packed) {
   while (const auto member = take_member(packed)) {
     const auto tag =
         static_cast<char>(member->length + (member->base.family == Family::kIpv6 ? kIpv6TagBase : 0));
+    if (member->base.scope != last.scope) {
+      gaps.append(pack_scope(member->base.scope).data(), kScopeBytes);
+      run_length = kLongestRun;
+      last = {};
+    }
     if (run_length == kLongestRun || gaps[run] != tag) {
       run = gaps.size();
       run_length = 0;
@@ -40,6 +46,7 @@ std::string to_gaps(std::string_view packed) {
 }
 
 bool GapReader::start_run() {
+  if (const std::optional<Scope> scope = take_scope(rest_)) last_.base = {.scope = *scope};
   if (rest_.size() < 2) return false;
   const unsigned tag = static_cast<unsigned char>(rest_[0]);
   const Family family = tag < kIpv6TagBase ? Family::kIpv4 : Family::kIpv6;
@@ -66,8 +73,9 @@ bool GapReader::read(Prefix& member) {
     place += Uint128{byte & ~kMoreBit} << shift;
   }
   const Uint128 value = host_bits == 128 ? 0 : place << host_bits;
-  last_.base = last_.base.family == Family::kIpv4 ? Address::ipv4(static_cast<std::uint32_t>(value))
-                                                  : Address::of(Family::kIpv6, value);
+  const Family family = last_.base.family;
+  last_.base = Address::of(family, family == Family::kIpv4 ? static_cast<std::uint32_t>(value) : value,
+                           last_.base.scope);
   --left_in_run_;
   member = last_;
   return true;

@@ -9,7 +9,8 @@
 // The form in which servers are sent members. A sorted list takes one to three bytes for an IPv4 address.
 //
 // It is a series of runs. A run is a byte for the prefixes' length (plus 64 for IPv6), a byte that counts
-// them, and a varint for each: how many prefixes of its own size it lies past the one before.
+// them, and a varint for each: how many prefixes of its own size it lies past the one before. A scope before
+// a run holds from there on, and the next prefix is counted from zero.
 namespace tidegate {
 
 // `packed` is a list from pack_members(). Whether a single address was written with its length is lost.

@@ -11,6 +11,7 @@
 #include "config/state/change_planner.h"
 #include "config/state/member_index.h"
 #include "config/state/revision.h"
+#include "config/state/settings.h"
 #include "consensus/old_disks/history.h"
 
 namespace tidegate {
@@ -68,6 +69,7 @@ std::optional<Refusal> preview_row(const ImportRow& row, const GroupPtr& before,
                                    const Claim& claim, Sizes& sizes, ImportPreview& preview) {
   auto after =
       std::make_shared<Group>(Group{.name = row.name, .limits = before ? before->limits : GroupLimits{}});
+  after->is_protected = before && before->is_protected;
   if (row.serial != 0) after->limits.serial = row.serial;
   std::vector<Prefix> cover;
   if (auto refusal = fill_group(row.spec, min_cap, *after, cover)) return refusal;
@@ -102,6 +104,7 @@ ImportPreview preview_rows(const ConfigView& current, const std::vector<ImportRo
       befores[named->second] = group;
     } else if (mode == ImportMode::kReplace) {
       preview.deleted.push_back({group->name, summarize({group, nullptr})});
+      if (!preview.refusal) preview.refusal = check_deletion(*group);
     } else {
       claim(group->name, group->cover());
       sizes.outcome.add(*group);
@@ -123,8 +126,10 @@ ImportPreview preview_rows(const ConfigView& current, const std::vector<ImportRo
 
 std::vector<ImportRow> rows_of(const GroupSlots& groups) {
   std::vector<ImportRow> rows;
-  for (const GroupPtr& group : sorted_by_name(groups))
+  for (const GroupPtr& group : sorted_by_name(groups)) {
     rows.push_back({group->name, group->spec(), group->limits.serial});
+    rows.back().spec.set_is_protected(group->is_protected);
+  }
   return rows;
 }
 

@@ -41,7 +41,8 @@ struct ImportPreview {
   std::vector<Difference> changed;
   std::vector<Difference> deleted;
   std::size_t unchanged = 0;
-  TablePlan plan;  // Of the outcome.
+  TablePlan plan;                  // Of the outcome.
+  std::optional<Refusal> refusal;  // If it would delete a protected group.
 };
 
 // A dry run. It reads every member, so keep it off the event loop.

@@ -62,6 +62,7 @@ class Catalog {
   [[nodiscard]] std::size_t slots_taken() const { return names_.size() + ceiling_count_; }
   [[nodiscard]] bool is_taken(GroupId id) const { return id < free_.size() && !free_[id]; }
   [[nodiscard]] GroupId first_free(GroupId from) const;
+  [[nodiscard]] bool has_members_on_networks() const { return index_.census().has_networks(); }
   [[nodiscard]] std::size_t member_count() const { return member_count_; }
   [[nodiscard]] const absl::btree_set<GroupId>& with_mapped_members() const { return with_mapped_members_; }
 

@@ -9,6 +9,7 @@
 #include "config/feed/table_shape.h"
 #include "config/state/draft.h"
 #include "config/state/members.h"
+#include "config/state/settings.h"
 #include "config/tables/table_room.h"
 
 namespace tidegate {
@@ -43,12 +44,15 @@ std::size_t weigh_list(std::string_view packed, std::size_t extra_each = 0) {
   return weight;
 }
 
+bool is_protected(const GroupPtr& group) { return group && group->is_protected; }
+
 // What an import does to the live groups.
 struct Differences {
   std::size_t created = 0;
   std::size_t changed = 0;
   std::size_t deleted = 0;
-  std::vector<GroupId> first;  // Up to one more than can be noted.
+  std::vector<GroupId> first;      // Up to one more than can be noted.
+  std::optional<Refusal> refusal;  // Of the first deletion that is not allowed.
 };
 
 Differences compare(const Catalog& live, const Catalog& next, std::vector<GroupId>& switched) {
@@ -61,6 +65,7 @@ Differences compare(const Catalog& live, const Catalog& next, std::vector<GroupI
     ++(before.version == 0  ? differences.created
        : after.version == 0 ? differences.deleted
                             : differences.changed);
+    if (after.version == 0 && !differences.refusal) differences.refusal = check_deletion(*live.find(id));
     if (differences.first.size() <= kMostGroupsNoted) differences.first.push_back(id);
   }
   return differences;
@@ -68,7 +73,7 @@ Differences compare(const Catalog& live, const Catalog& next, std::vector<GroupI
 
 void note_import(std::string_view kind, const Catalog& live, const Catalog& next,
                  const Differences& differences, ChangePlan& plan) {
-  const auto& [created, changed, deleted, slots] = differences;
+  const auto& [created, changed, deleted, slots, refusal] = differences;
   std::size_t members = 0;
   for (const GroupId id : slots) members += members_in(live.find(id)) + members_in(next.find(id));
   const bool itemized = slots.size() <= kMostGroupsNoted && members <= kMostMembersCompared;
@@ -259,6 +264,8 @@ std::vector<Revision> ChangePlanner::mirror(std::span<const Revision> revisions)
       // The import takes effect later, so it wins, and its version must be the higher.
       auto renumbered = std::make_shared<Group>(*staged);
       renumbered->version = version_ + 1;
+      // But for new protection, of which its row may say nothing.
+      renumbered->is_protected |= is_protected(revision.after) && !is_protected(revision.before);
       if (stage_->source == wire::TABLE_SOURCE)
         renumbered->limits.serial = revision.after ? revision.after->limits.serial : ++plan_.numbering.serial;
       if (stage_->source == wire::BACKUP_SOURCE && !revision.before)
@@ -285,9 +292,14 @@ std::optional<Refusal> ChangePlanner::stage_groups(const wire::GroupChanges& cha
   }
   Draft draft(stage_->catalog, min_cap_, rules_);
   if (auto refusal = draft.change_all(changes)) return refusal;
+  absl::flat_hash_set<std::string> state_protection;
+  for (const wire::GroupChange& change : changes.changes()) {
+    if (change.put().has_is_protected()) state_protection.insert(change.name());
+  }
   std::vector<Revision> revisions = std::move(draft).revisions([&](Group& group) {
     number(group);
     const GroupPtr& live = live_.find(group.id);
+    if (!state_protection.contains(group.name)) group.is_protected = is_protected(live);
     group.version = live && live->is_like(group) ? live->version : version_;
     if (live && live->limits.serial != group.limits.serial)
       plan_.departures.push_back({live->name, live->limits.serial});
@@ -328,6 +340,7 @@ std::optional<Refusal> ChangePlanner::commit(const wire::StageStep& step) {
     return out_of_order("the other groups have not all been carried over");
   }
   const Differences differences = compare(live_, stage_->catalog, plan_.switched);
+  if (differences.refusal) return differences.refusal;
   if (step.has_allow_mass_delete()) {
     if (auto refusal = check_deletions(differences.deleted, live_.group_count());
         refusal && !step.allow_mass_delete())

@@ -7,6 +7,7 @@
 
 #include "config/state/ceilings.h"
 #include "config/state/members.h"
+#include "config/state/settings.h"
 
 namespace tidegate {
 namespace {
@@ -67,6 +68,7 @@ Draft::Sketch& Draft::sketch_of(const std::string& name) {
 
 std::optional<Refusal> Draft::change(const wire::GroupChange& change) {
   if (auto refusal = check_version(change)) return refusal;
+  if (auto refusal = check_may_block(change, rules_)) return refusal;
   Sketch& sketch = sketch_of(change.name());
   if (!sketch.group && !change.has_put()) {
     return Refusal{.code = absl::StatusCode::kNotFound, .message = "there is no such group"};
@@ -74,6 +76,7 @@ std::optional<Refusal> Draft::change(const wire::GroupChange& change) {
   if (change.has_patch()) return patch(change.patch(), sketch);
   const std::size_t members_before = sketch.group ? sketch.group->member_count : 0;
   if (change.erase()) {
+    if (auto refusal = check_deletion(*sketch.group)) return refusal;
     sketch = {};
     return count_work(kRewriteWeight * members_before);
   }
@@ -106,13 +109,16 @@ std::optional<Refusal> Draft::patch(const wire::GroupPatch& patch, Sketch& sketc
     if (auto refusal = check_cap(cap, direction, min_cap_, patch.may_be_unlimited())) return refusal;
     limits.caps[static_cast<std::size_t>(direction)] = cap;
   }
-  if (patch.has_loose()) limits.mode = patch.loose() ? Mode::kLoose : Mode::kStrict;
+  if (patch.has_loose()) limits.mode = mode_of(patch);
+  if (patch.has_is_protected()) sketch.group->is_protected = patch.is_protected();
   if (patch.has_shadow()) limits.shadow = patch.shadow();
 
   if (auto refusal = remove_ceilings(patch.remove_ceilings(), *sketch.group)) return refusal;
   if (auto refusal = patch_members(patch, sketch)) return refusal;
   if (!patch.set_ceilings().empty() && sketch.cover.empty()) sketch.cover = sketch.group->cover();
-  return set_ceilings(patch.set_ceilings(), min_cap_, sketch.cover, *sketch.group);
+  if (auto refusal = set_ceilings(patch.set_ceilings(), min_cap_, sketch.cover, *sketch.group))
+    return refusal;
+  return check_settings(*sketch.group);
 }
 
 std::optional<Refusal> Draft::patch_members(const wire::GroupPatch& patch, Sketch& sketch) {

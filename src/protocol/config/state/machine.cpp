@@ -377,6 +377,10 @@ Prefix ConfigMachine::as_held(const Prefix& prefix) const {
   return prefix;
 }
 
+bool ConfigMachine::has_members_on_networks() const {
+  return state_->customers.live().has_members_on_networks();
+}
+
 GroupLimits ConfigMachine::limits(GroupId id) const { return state_->customers.live().outline(id).limits; }
 
 GroupPtr ConfigMachine::find(const Address& address) const {

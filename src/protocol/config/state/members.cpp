@@ -3,29 +3,33 @@
 #include <algorithm>
 #include <array>
 
+#include "config/state/scope_code.h"
 #include "packet/table_plan.h"
 
 namespace tidegate {
 namespace {
 
 // A member's first byte is its length plus its family's base. One past the longest length marks a single
-// address that was written with its length.
+// address that was written with its length. A scope that is not plain comes before all that.
 constexpr unsigned kIpv6TagBase = 64;
 
 unsigned tag_base(Family family) { return family == Family::kIpv4 ? 0 : kIpv6TagBase; }
 
-std::size_t packed_size(const Prefix& member) { return 1 + address_bits(member.base.family) / 8; }
+std::size_t packed_size(const Prefix& member) {
+  return (member.base.scope.is_plain() ? 0 : kScopeBytes) + 1 + address_bits(member.base.family) / 8;
+}
 
 // Returns the end of what it wrote.
 char* write_member(const Prefix& member, char* out) {
+  char* const end = out + packed_size(member);
+  if (!member.base.scope.is_plain()) out = std::ranges::copy(pack_scope(member.base.scope), out).out;
   const bool spelled = member.spelled_length && member.host_bits() == 0;
   *out = static_cast<char>(tag_base(member.base.family) + member.length + (spelled ? 1 : 0));
   store_address(member.base, out + 1);
-  return out + packed_size(member);
+  return end;
 }
 
-// False at the end of the list or at malformed bytes.
-inline bool read_member(std::string_view& packed, Prefix& member) {
+inline bool read_plain_member(std::string_view& packed, Prefix& member) {
   if (packed.empty()) return false;
   const unsigned tag = static_cast<unsigned char>(packed.front());
   const Family family = tag < kIpv6TagBase ? Family::kIpv4 : Family::kIpv6;
@@ -37,6 +41,17 @@ inline bool read_member(std::string_view& packed, Prefix& member) {
   member.spelled_length = length > bits;
   if (length < bits && (member.base.value() & member.host_mask()) != 0) return false;
   packed.remove_prefix(1 + bits / 8);
+  return true;
+}
+
+// False at the end of the list or at malformed bytes.
+inline bool read_member(std::string_view& packed, Prefix& member) {
+  if (read_plain_member(packed, member)) return true;
+  std::string_view rest = packed;
+  const std::optional<Scope> scope = take_scope(rest);
+  if (!scope || scope->is_plain() || !read_plain_member(rest, member)) return false;
+  member.base.scope = *scope;
+  packed = rest;
   return true;
 }
 
@@ -53,7 +68,8 @@ bool append_remainder(const Prefix& member, std::span<const Prefix> cover, std::
         kept.push_back(piece);
     } else if (!holes.front().contains(piece)) {
       const Prefix lower{piece.base, static_cast<std::uint8_t>(piece.length + 1)};
-      pending.push_back({Address::of(piece.base.family, lower.last().value() + 1), lower.length});
+      pending.push_back(
+          {Address::of(piece.base.family, lower.last().value() + 1, piece.base.scope), lower.length});
       pending.push_back(lower);
     }
   }
@@ -63,7 +79,7 @@ bool append_remainder(const Prefix& member, std::span<const Prefix> cover, std::
 }  // namespace
 
 void append_member(std::string& packed, const Prefix& member) {
-  std::array<char, 17> bytes{};
+  std::array<char, kScopeBytes + 17> bytes{};
   packed.append(bytes.data(), write_member(member, bytes.data()));
 }
 

@@ -18,7 +18,8 @@ bool is_staying(const RosterEntry& server) { return server.state != ServerState:
 
 std::optional<Refusal> check_caps_fit(const Catalog& groups, Rate min_cap) {
   for (GroupId slot = 1; slot < groups.extent(); ++slot) {
-    const GroupLimits limits = groups.outline(slot).limits;
+    GroupLimits limits = groups.outline(slot).limits;
+    std::ranges::replace(limits.caps, kBlocked, kUnlimited);
     const Rate lowest = std::ranges::min(limits.caps);
     if (!groups.is_taken(slot) || lowest >= min_cap) continue;
     const bool is_ceiling = limits.parent != kNoGroup;

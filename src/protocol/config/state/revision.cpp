@@ -31,9 +31,10 @@ std::string name_a_few(const std::vector<Prefix>& members) {
 
 std::string describe(const Group& group) {
   return fmt::format(
-      "{}{}, ingress_cap {}, egress_cap {}, {} member{}{}", to_string(group.limits.mode),
-      group.limits.shadow ? ", shadow" : "", to_string(group.limits.cap(Direction::kIngress)),
-      to_string(group.limits.cap(Direction::kEgress)), group.member_count, group.member_count == 1 ? "" : "s",
+      "{}{}{}, ingress_cap {}, egress_cap {}, {} member{}{}", to_string(group.limits.mode),
+      group.limits.shadow ? ", shadow" : "", group.is_protected ? ", protected" : "",
+      to_string(group.limits.cap(Direction::kIngress)), to_string(group.limits.cap(Direction::kEgress)),
+      group.member_count, group.member_count == 1 ? "" : "s",
       group.ceilings.empty()
           ? ""
           : fmt::format(", {} ceiling{}", group.ceilings.size(), group.ceilings.size() == 1 ? "" : "s"));
@@ -99,6 +100,8 @@ std::string summarize(const Revision& revision) {
     parts.push_back(fmt::format("mode {} -> {}", to_string(was.mode), to_string(is.mode)));
   if (was.serial != is.serial) parts.push_back(fmt::format("serial {} -> {}", was.serial, is.serial));
   if (was.shadow != is.shadow) parts.emplace_back(is.shadow ? "shadow on" : "shadow off");
+  if (revision.before->is_protected != revision.after->is_protected)
+    parts.emplace_back(revision.after->is_protected ? "protection on" : "protection off");
   if (!revision.removed.empty()) parts.push_back("removed " + name_a_few(revision.removed));
   if (!revision.added.empty()) parts.push_back("added " + name_a_few(revision.added));
   describe_ceilings(*revision.before, *revision.after, parts);
@@ -127,6 +130,9 @@ wire::GroupEdit& append_limits(GroupId id, const GroupLimits& limits, wire::Tabl
 
 void append_edit(const Revision& revision, wire::TableEdit& edit) {
   edit.set_weight(edit.weight() + weight_of(revision.removed) + weight_of(revision.added));
+  const auto has_scope = [](const Prefix& member) { return !member.base.scope.is_plain(); };
+  if (std::ranges::any_of(revision.removed, has_scope) || std::ranges::any_of(revision.added, has_scope))
+    edit.set_has_scopes(true);
   if (!revision.removed.empty()) edit.add_removed(to_gaps(pack_members(revision.removed)));
   append_limits(revision.either().id, limits_in(revision.after), edit)
       .set_added_gaps(to_gaps(pack_members(revision.added)));

@@ -52,6 +52,19 @@ void for_each_removed(const wire::TableEdit& edit, const auto& visit) {
   }
 }
 
+// In a delta, lower ranks come first: see AddressTable::regroup().
+void for_each_added(const wire::TableEdit& edit, const auto& visit) {
+  const bool by_rank = edit.has_scopes();
+  for (std::size_t rank = 0; rank < (by_rank ? std::size_t{Scope::kRanks} : 1); ++rank) {
+    for (const wire::GroupEdit& group : edit.groups()) {
+      GapReader added(group.added_gaps());
+      for (Prefix member; has_valid_slots(group) && added.read(member);) {
+        if (!by_rank || member.base.scope.rank() == rank) visit(member, group.id());
+      }
+    }
+  }
+}
+
 std::vector<Prefix> removed_ceilings(const wire::TableEdit& edit) {
   std::vector<Prefix> members;
   for (std::string_view gone = edit.removed_ceilings(); const auto member = take_member(gone);)
@@ -69,13 +82,14 @@ std::vector<Prefix> additions(const wire::TableEdit& edit) {
   return members;
 }
 
-// The members that the edit removes, and some of whose addresses it adds again.
+// The members that the edit removes, and some of whose addresses it adds again. With several scopes, any may
+// be.
 std::vector<Prefix> moving(const wire::TableEdit& edit) {
   std::vector<Prefix> members;
   if (edit.removed().empty()) return members;
   const std::vector<Prefix> added = cover_of(additions(edit));
   for_each_removed(edit, [&](const Prefix& member) {
-    if (!overlapping(added, member).empty()) members.push_back(member);
+    if (edit.has_scopes() || !overlapping(added, member).empty()) members.push_back(member);
   });
   return members;
 }
@@ -127,14 +141,13 @@ void GroupTable::write(const wire::TableEdit& edit) {
   };
   // An address that moves here keeps its old ceiling until it gets the new one.
   for (const wire::GroupEdit& group : edit.groups()) {
-    if (has_valid_slots(group) && group.parent() != kNoGroup) addresses_.expect_ceilings(group.parent());
+    if (!has_valid_slots(group) || group.parent() == kNoGroup) continue;
+    if (Prefix member; GapReader(group.added_gaps()).read(member))
+      addresses_.expect_ceilings(group.parent(), member.base.scope);
   }
   for (const Prefix& member : removed_ceilings(edit)) addresses_.erase_ceiling(member);
   for_each_removed(edit, [&](const Prefix& member) { writer.write(member, kNoGroup); });
-  for (const wire::GroupEdit& group : edit.groups()) {
-    GapReader added(group.added_gaps());
-    for (Prefix member; has_valid_slots(group) && added.read(member);) add(member, group.id());
-  }
+  for_each_added(edit, add);
   std::string_view pieces = edit.pieces();
   for (const GroupId holder : edit.holders()) {
     const auto piece = take_member(pieces);

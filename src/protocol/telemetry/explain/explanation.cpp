@@ -209,7 +209,7 @@ std::map<Serial, std::uint64_t> excuse_bursts(const Timeline& around, Timeline& 
       second.profile.spread(each.socket_bytes, 0);
       return second;
     });
-    if (stayed_under_cap(lines))
+    if (evidence.sum.blocked == 0 && stayed_under_cap(lines))
       evidence.sum.dropped[kBurst] += std::exchange(evidence.sum.dropped[kOverCap], 0);
 
     if (!std::ranges::all_of(seconds, &Evidence::has_all_ceilings)) continue;

@@ -5,8 +5,10 @@
 #include <set>
 #include <tuple>
 
+#include "config/group.h"
 #include "config/state/members.h"
 #include "telemetry/explain/moves.h"
+#include "telemetry/explain/ranks.h"
 #include "telemetry/explain/server_log.h"
 
 namespace tidegate::telemetry {
@@ -46,7 +48,7 @@ std::string pack_settings(const MemberChange& change, Second until) {
   settings.set_serial(limits->serial);
   settings.set_until(until);
   for (const Rate cap : limits->caps) settings.add_caps(cap.bits_per_second);
-  settings.set_loose(limits->mode == Mode::kLoose);
+  write_mode(limits->mode, settings);
   settings.set_shadow(limits->shadow);
   settings.mutable_ceilings()->Add(change.ceilings.begin(), change.ceilings.end());
   return settings.SerializeAsString();
@@ -126,11 +128,15 @@ void MembershipLog::append(Second second, std::uint64_t version, std::span<const
 wire::Answer MembershipLog::answer(const wire::Question::Holder& question) {
   wire::Answer answer;
   wire::Answer::Holder& holder = *answer.mutable_holder();
+  holder = across_ranks(question, [&](const wire::Question::Holder& in_one_scope) {
+    wire::Answer::Holder found;
+    find_holder(in_one_scope, found);
+    find_others(in_one_scope, found);
+    find_moves(in_one_scope, found);
+    return found;
+  });
   holder.set_version(version_at(question.second()));
   holder.set_watched(watched_since(std::min(question.second(), question.from())));
-  find_holder(question, holder);
-  find_others(question, holder);
-  find_moves(question, holder);
   std::set<Serial> serials = {holder.serial(), question.present_serial()};
   for (const wire::Answer::Holder::Other& other : holder.others()) serials.insert(other.serial());
   serials.erase(0);

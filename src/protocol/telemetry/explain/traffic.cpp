@@ -8,8 +8,8 @@ namespace tidegate::telemetry {
 
 std::string_view to_string(Cause cause) {
   constexpr std::array<std::string_view, kCauses.size()> kNames = {
-      "over_cap", "over_ceiling", "other_cap",   "slice_lag", "stranded_share",
-      "no_lease", "burst",        "full_socket", "too_big",   "not_sent"};
+      "over_cap", "blocked", "over_ceiling", "other_cap", "slice_lag", "stranded_share",
+      "no_lease", "burst",   "full_socket",  "too_big",   "not_sent"};
   return kNames[static_cast<std::size_t>(cause)];
 }
 
@@ -63,6 +63,8 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
   for (std::size_t cause = 0; cause < kDropCauses; ++cause) {
     labelled.dropped_by(cause_of(static_cast<DropCause>(cause))) = sum.dropped[cause];
   }
+  const std::uint64_t blocked = std::min(sum.blocked, labelled.dropped_by(Cause::kOverCap));
+  labelled.dropped_by(Cause::kOverCap) -= blocked;
   labelled.dropped_by(Cause::kFullSocket) = socket_bytes;
   labelled.dropped_by(Cause::kNotSent) = sum.unsent;
   if (stranded) {
@@ -84,7 +86,9 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
         std::min(escapes_cap ? labelled.all_dropped() : room, labelled.dropped_by(cause));
     room = minus(room, traffic.dropped_by(cause));
   }
-  traffic.dropped_by(Cause::kOverCap) = labelled.all_dropped() - traffic.all_dropped();
+  traffic.dropped_by(sum.cap == kBlocked ? Cause::kBlocked : Cause::kOverCap) =
+      labelled.all_dropped() - traffic.all_dropped();
+  traffic.dropped_by(Cause::kBlocked) += blocked;
   traffic.dropped_by(Cause::kOverCeiling) = sum.over_ceiling;
   traffic.dropped_by(Cause::kOtherCap) = sum.refused_elsewhere;
   // These keep their cause even where the cap was full, since a larger cap would not have let them through.

@@ -10,9 +10,10 @@
 // A cap's traffic over all servers, with its drops split by cause.
 namespace tidegate::telemetry {
 
-// Every cause but the first three drops traffic that the cap had room for.
+// Every cause but the first four drops traffic that the cap had room for.
 enum class Cause : std::uint8_t {
   kOverCap,
+  kBlocked,
   kOverCeiling,
   kOtherCap,
   kSliceLag,
@@ -23,9 +24,10 @@ enum class Cause : std::uint8_t {
   kTooBig,
   kNotSent
 };
-inline constexpr std::array kCauses = {
-    Cause::kOverCap, Cause::kOverCeiling, Cause::kOtherCap,   Cause::kSliceLag, Cause::kStrandedShare,
-    Cause::kNoLease, Cause::kBurst,       Cause::kFullSocket, Cause::kTooBig,   Cause::kNotSent};
+inline constexpr std::array kCauses = {Cause::kOverCap,  Cause::kBlocked,  Cause::kOverCeiling,
+                                       Cause::kOtherCap, Cause::kSliceLag, Cause::kStrandedShare,
+                                       Cause::kNoLease,  Cause::kBurst,    Cause::kFullSocket,
+                                       Cause::kTooBig,   Cause::kNotSent};
 
 [[nodiscard]] std::string_view to_string(Cause cause);
 

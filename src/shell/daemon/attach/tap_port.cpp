@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "net/clock.h"
+#include "packet/ip.h"
 
 namespace tidegate::attach {
 namespace {
@@ -25,6 +26,19 @@ constexpr Duration kCrowdedAfter = 20ms;
 // A packet reaches its hook inside the call that writes it, unless the kernel steers it to another core.
 constexpr Duration kLongestReturn = 10ms;
 constexpr Duration kReturnPoll = 20us;
+
+// The header names only the member's end, so the other is read from the packet.
+void uncharge_if_exempt(Worker& worker, TakenPacket& packet) {
+  PacketHeader ends{kNoAddress, kNoAddress};
+  std::ignore =
+      parse_ip(std::span(packet.bytes).subspan(std::min(packet.ip_offset, packet.bytes.size())), ends);
+  const bool is_egress = packet.origin.direction == Direction::kEgress;
+  Address PacketHeader::* const member = is_egress ? &PacketHeader::source : &PacketHeader::destination;
+  ends.*member = packet.header.*member;
+  Charge charge;
+  worker.classify({&ends, 1}, {&charge, 1});
+  if ((is_egress ? charge.source : charge.destination) == kNoGroup) packet.header.*member = kNoAddress;
+}
 
 // Waits for the kernel's word on a packet. Without one by the deadline, it sees to it that the packet is
 // dropped.
@@ -105,7 +119,10 @@ void TapPort::release(Instant now) {
 void TapPort::admit(Instant now) {
   counters_.received.add(arrived_.size());
   headers_.clear();
-  for (const TakenPacket& packet : arrived_) headers_.push_back(packet.header);
+  for (TakenPacket& packet : arrived_) {
+    if (worker_.has_exemptions()) uncharge_if_exempt(worker_, packet);
+    headers_.push_back(packet.header);
+  }
   decisions_.resize(headers_.size());
   worker_.admit(now, headers_, decisions_);
   for (std::size_t i = 0; i < arrived_.size(); ++i) carry_out(std::move(arrived_[i]), decisions_[i]);

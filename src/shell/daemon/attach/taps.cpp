@@ -145,11 +145,12 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
 
   PacketHeader header{kNoAddress, kNoAddress, packet.length, packet.markable};
   (packet.origin.direction == Direction::kEgress ? header.source : header.destination) = packet.member;
-  if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0)
-    header.length = bytes.size() - kVirtioHeaderBytes - kTagBytes - packet.link_bytes;
   const std::size_t ip_offset = kVirtioHeaderBytes + kTagBytes + packet.link_bytes;
+  if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0)
+    header.length = bytes.size() - ip_offset;
   header.tcp_flow = tcp_flow_of(bytes.subspan(std::min(ip_offset, bytes.size())));
-  return TakenPacket{{bytes.begin(), bytes.end()}, header, packet.origin, packet.cap, packet.flow, tap};
+  return TakenPacket{
+      {bytes.begin(), bytes.end()}, header, packet.origin, packet.cap, packet.flow, tap, ip_offset};
 }
 
 void Taps::note_read(Handover& handover) {

@@ -19,6 +19,7 @@ struct TakenPacket {
   CapId cap = 0;
   FlowHash flow = 0;
   Tap tap = kCuttingTap;
+  std::size_t ip_offset = 0;  // In `bytes`.
 };
 
 // Whether that server's daemon runs in this network namespace.

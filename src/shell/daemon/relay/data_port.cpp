@@ -72,12 +72,12 @@ void DataPort::admit(Instant now) {
 void DataPort::choose_hops(PacketBatch& batch) {
   if (!has_two_hops_) return;
   groups_.resize(batch.headers.size());
-  worker_.classify(batch.headers, groups_);
+  worker_.find_customers(batch.headers, groups_);
   for (std::size_t i = 0; i < groups_.size(); ++i) {
     std::uint8_t& hop = batch.datagrams[i].onward.hop;
     if (hop != Onward::kByDestination) continue;
     if (const std::optional<Address> wanted = solicited_address(batch.datagrams[i].bytes))
-      worker_.classify(std::array{PacketHeader{.destination = *wanted}}, {&groups_[i], 1});
+      worker_.find_customers(std::array{PacketHeader{.destination = *wanted}}, {&groups_[i], 1});
     hop = groups_[i].destination == kNoGroup ? Onward::kMainHop : Onward::kIngressHop;
   }
 }

@@ -34,14 +34,14 @@ function showFleet(allocators, servers, evenShares = false) {
 }
 
 function busyRow(cap, chosen) {
-  const gauge = cap.cap === "unlimited" ? "unlimited" : Object.assign(element("progress", ""), {
+  const gauge = typeof cap.cap === "string" ? cap.cap : Object.assign(element("progress", ""), {
     max: cap.cap, value: cap.forwarded_bps,
     title: `${formatRate(cap.forwarded_bps)} of ${formatRate(cap.cap)}, on ${count(cap.servers, "server")}`,
   });
   const real = cap.dropped_bps - cap.shadow_dropped_bps;
   const dropped = [real && formatRate(real), cap.shadow_dropped_bps && `(would drop ${formatRate(cap.shadow_dropped_bps)})`]
     .filter(Boolean).join(" ") || "–";
-  const blamed = cap.cause && !["over_cap", "over_ceiling", "other_cap"].includes(cap.cause) && real > 0;
+  const blamed = cap.cause && !["over_cap", "blocked", "over_ceiling", "other_cap"].includes(cap.cause) && real > 0;
   return withData(element("tr", cap.group === chosen ? "chosen" : "",
     element("td", "", lookUp(cap.group), ...shadowMark(cap.shadow)),
     element("td", "quiet", cap.direction),

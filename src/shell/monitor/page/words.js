@@ -1,5 +1,5 @@
 export function formatRate(bitsPerSecond) {
-  if (bitsPerSecond === "unlimited") return bitsPerSecond;
+  if (typeof bitsPerSecond === "string") return bitsPerSecond;
   const units = ["bps", "kbps", "Mbps", "Gbps", "Tbps", "Pbps"];
   let unit = 0;
   for (; bitsPerSecond >= 999.5 && unit + 1 < units.length; unit++) bitsPerSecond /= 1000;

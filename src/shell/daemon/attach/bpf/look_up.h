@@ -22,15 +22,27 @@ inline bool may_go_on(unsigned rounds, unsigned most_in_kernel) {
 namespace attach {
 
 inline constexpr GroupId kUnknownSlot = kKernelCaps / 2;
+inline constexpr GroupId kMayHaveDefault = kUnknownSlot + 1;
 
-// The address's slot, or kUnknownSlot if only the daemon can decide its packets.
-[[nodiscard]] inline GroupId look_up(CoreMemory& core, const Address& address) {
+// The address's slot among the plain members or the default ones. kUnknownSlot if only the daemon can decide
+// its packets.
+[[nodiscard]] inline GroupId look_up(CoreMemory& core, const Address& address, bool by_default) {
   const AddressIndex* const* const index = shared().index.load();
   if (index == nullptr) return kUnknownSlot;
+  const AddressIndex* table = observe(*index);
+  if (by_default) table = observe(table->visible_defaults);
+  if (table == nullptr) return kUnknownSlot;
   core.is_lost.set(false);
-  const GroupId slot = observe(*index)->slot_of(unmapped(address));
+  const GroupId slot = table->slot_of(unmapped(address));
   if (core.is_lost.get() || shared().blocks_outside_table.load() != 0) return kUnknownSlot;
+  if (slot == kNoGroup && observe(table->visible_defaults) != nullptr) return kMayHaveDefault;
   return slot < shared().paged_caps.load() / 2 ? slot : kUnknownSlot;
+}
+
+// Changes whenever a member may have gone from one rank to another.
+[[nodiscard]] inline std::uint64_t table_stamp() {
+  const AddressIndex* const table = observe(*shared().index.load());
+  return (reinterpret_cast<std::uintptr_t>(table) << 32U) + table->regroupings.get();
 }
 
 }  // namespace attach

@@ -4,6 +4,7 @@
 #include "daemon/attach/bpf/detour.h"
 #include "daemon/attach/bpf/look_up.h"
 #include "daemon/attach/bpf/pause.h"
+#include "datapath/exemptions.h"
 
 // Has one end of a packet pay its caps.
 namespace tidegate::attach {
@@ -40,9 +41,18 @@ struct FrameWords {
                                            : parse(*packet, reinterpret_cast<Frame&>(*frame)));
 }
 
-[[gnu::noinline]] unsigned look_up_slot(unsigned family, unsigned long high, unsigned long low) {
+[[gnu::noinline]] unsigned look_up_slot(unsigned family, unsigned long high, unsigned long low,
+                                        int by_default) {
   CoreMemory* const core = this_core();
-  return core == nullptr ? kUnknownSlot : look_up(*core, {static_cast<Family>(family), {}, high, low});
+  return core == nullptr ? kUnknownSlot
+                         : look_up(*core, {static_cast<Family>(family), {}, high, low}, by_default != 0);
+}
+
+[[gnu::noinline]] unsigned look_up_both_ranks(unsigned family, unsigned long high, unsigned long low) {
+  const std::uint64_t before = table_stamp();
+  GroupId slot = look_up_slot(family, high, low, /*by_default=*/0);
+  if (slot == kMayHaveDefault) slot = look_up_slot(family, high, low, /*by_default=*/1);
+  return table_stamp() == before ? slot : kUnknownSlot;
 }
 
 [[gnu::noinline]] int police_in_lanes(FrameWords* words, unsigned cap, int may_draw) {
@@ -71,7 +81,21 @@ Content read(Packet& packet, Frame& frame) {
 }
 
 GroupId slot_of(const Address& member) {
-  return look_up_slot(static_cast<unsigned>(member.family), member.high, member.low);
+  const auto family = static_cast<unsigned>(member.family);
+  const GroupId slot = look_up_slot(family, member.high, member.low, /*by_default=*/0);
+  return slot == kMayHaveDefault ? look_up_both_ranks(family, member.high, member.low) : slot;
+}
+
+constexpr auto kTermsOf = [](CapId cap) -> const LaneTerms& { return wrapped_at(shared().terms, cap); };
+
+// The slot that pays for the member's end. The other end is looked up only while some group is exempt.
+GroupId paying_slot(const Frame& frame, Direction direction) {
+  const GroupId slot = slot_of(frame.member(direction));
+  if (shared().bulletin.exempt_slots.get() == 0 || slot == kNoGroup || slot == kUnknownSlot) return slot;
+  const GroupId peer =
+      slot_of(frame.member(direction == Direction::kEgress ? Direction::kIngress : Direction::kEgress));
+  if (peer == kUnknownSlot) return kUnknownSlot;
+  return charged_slot(kTermsOf, shared().bulletin.exempt_slots.get(), cap_id(slot, direction), peer);
 }
 
 // The deadlines are read first: a later one says nothing of the table or the credit that was there before it.
@@ -86,9 +110,10 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
                         latest < shared().deadlines.until.load() &&
                         latest < shared().deadlines.large_until.load();
 
-  const GroupId slot = known_slot != kNoGroup ? known_slot : slot_of(frame.member(direction));
+  const GroupId slot = known_slot != kNoGroup ? known_slot : paying_slot(frame, direction);
   const CapId cap = slot == kUnknownSlot || slot == kNoGroup ? 0 : cap_id(slot, direction);
   if (slot != kUnknownSlot && bulletin.is_open(latest)) {
+    if (is_blocked(kTermsOf, cap)) return {.needs_lanes = true, .cap = cap};
     core.unpoliced_packets.add(1);
     return {.verdict = Verdict::kForward, .may_draw = may_draw, .cap = cap};
   }

@@ -1,0 +1,42 @@
+#include "config/state/settings.h"
+
+#include <algorithm>
+
+namespace tidegate {
+
+std::optional<Refusal> check_settings(const Group& group) {
+  const auto refuse = [&](const char* field, const char* cause) {
+    return Refusal{.field = field, .message = cause, .group = group.name};
+  };
+  const auto blocks = [](const auto& limits) { return std::ranges::count(limits.caps, kBlocked) > 0; };
+  if (group.limits.shadow && (blocks(group.limits) || std::ranges::any_of(group.ceilings, blocks)))
+    return refuse("shadow", "a group in shadow mode forwards everything, so nothing of it can be blocked");
+  if (group.limits.mode != Mode::kExempt) return std::nullopt;
+  if (std::ranges::min(group.limits.caps) != kUnlimited)
+    return refuse("mode", "both caps of an exempt group must be unlimited");
+  if (group.limits.shadow) return refuse("shadow", "an exempt group has no cap to try out");
+  if (!group.ceilings.empty()) return refuse("ceilings", "an exempt group can have none");
+  return std::nullopt;
+}
+
+std::optional<Refusal> check_deletion(const Group& group) {
+  if (!group.is_protected) return std::nullopt;
+  return Refusal{
+      .code = absl::StatusCode::kAborted,
+      .message = "it is protected from deletion; first set --no-protected (in the API, protected: false)",
+      .group = group.name};
+}
+
+std::optional<Refusal> check_may_block(const wire::GroupChange& change, wire::Rules rules) {
+  if (rules >= wire::FOURTH_RULES) return std::nullopt;
+  const auto blocks = [](const auto& spec) {
+    return Rate{spec.ingress_cap()} == kBlocked || Rate{spec.egress_cap()} == kBlocked;
+  };
+  if (blocks(change.put()) || blocks(change.patch()) ||
+      std::ranges::any_of(change.put().ceilings(), blocks) ||
+      std::ranges::any_of(change.patch().set_ceilings(), blocks))
+    return Refusal{.message = "1bps is below the region's minimum cap"};
+  return std::nullopt;
+}
+
+}  // namespace tidegate
