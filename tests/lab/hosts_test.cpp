@@ -68,6 +68,19 @@ TEST(Hosts, TheLargestRegionFitsAndUsesTlsUnlessTold) {
   EXPECT_THAT(*scenario::read_file(dir / "region/cluster.json"), HasSubstr("https://127.0.7.2:"));
 }
 
+TEST(Hosts, DealsTheNodesIntoZones) {
+  const ScratchDir dir;
+  ASSERT_EQ(write_hosts(dir / "region", {"--servers", "12", "--server-hosts", "127.0.7.3", "--lab",
+                                         "127.0.0.1:7000", "--zones", "3", "--tolerated-dead", "zone"})
+                .exit_code,
+            0);
+  const RegionFile file = load_region_file(dir / "region/region.json").value();
+  EXPECT_EQ(file.servers.at(3).zone, "a");
+  EXPECT_EQ(file.servers.at(4).zone, "b");
+  EXPECT_EQ(file.allocators.at(2).zone, "c");
+  EXPECT_THAT(*scenario::read_file(dir / "region/region.json"), HasSubstr(R"("tolerated_dead": "zone")"));
+}
+
 TEST(Hosts, ALargerRegionIsRefusedWithTheLimit) {
   const ScratchDir dir;
   const Program::Outcome outcome = write_hosts(

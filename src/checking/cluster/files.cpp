@@ -23,23 +23,14 @@ constexpr const char* kLoopback = "127.0.0.1";
 
 absl::StatusOr<Json> describe_region(const ClusterOptions& options, PortReservations& ports) {
   Json region = {{"data_dir", ClusterLayout{}.disks()}, {"min_cap", to_string(options.min_cap)}};
-  if (std::uint32_t count = 0; options.tolerated_dead) {
-    const bool is_number = absl::SimpleAtoi(*options.tolerated_dead, &count);
-    region["tolerated_dead"] = is_number ? Json(count) : Json(*options.tolerated_dead);
-  }
-  const auto describe_node = [&](NodeId id) {
-    Json node = {{"id", to_string(id)}};
-    if (options.zones != 0) node["zone"] = scenario::zone_name(id, options.servers, options.zones);
-    return node;
-  };
   for (std::uint16_t i = 0; i < options.allocators; ++i) {
-    Json node = describe_node(allocator_id(i));
+    Json node = {{"id", to_string(allocator_id(i))}};
     TIDEGATE_ASSIGN(node["control"], ports.reserve(kLoopback));
     TIDEGATE_ASSIGN(node["admin"], ports.reserve(kLoopback));
     region["allocators"].push_back(std::move(node));
   }
   for (std::uint16_t i = 0; i < options.servers; ++i) {
-    Json node = describe_node(server_id(i));
+    Json node = {{"id", to_string(server_id(i))}};
     TIDEGATE_ASSIGN(node["control"], ports.reserve(kLoopback));
     TIDEGATE_ASSIGN(node["data"], ports.reserve(options.data_ip));
     TIDEGATE_ASSIGN(node["health"], ports.reserve(kLoopback));
@@ -47,6 +38,7 @@ absl::StatusOr<Json> describe_region(const ClusterOptions& options, PortReservat
     node["next_hop"] = options.next_hops.at(i % options.next_hops.size());
     region["servers"].push_back(std::move(node));
   }
+  describe_failures(options.zones, options.tolerated_dead, region);
   return region;
 }
 
@@ -118,6 +110,19 @@ absl::Status lay_out_cluster(const ClusterOptions& options, PortReservations& po
 
   TIDEGATE_TRY(clear_directory(layout));
   return write_region(file, text, layout);
+}
+
+void describe_failures(std::uint16_t zones, const std::optional<std::string>& tolerated_dead, Json& region) {
+  if (std::uint32_t count = 0; tolerated_dead) {
+    const bool is_number = absl::SimpleAtoi(*tolerated_dead, &count);
+    region["tolerated_dead"] = is_number ? Json(count) : Json(*tolerated_dead);
+  }
+  if (zones == 0) return;
+  const std::size_t servers = region["servers"].size();
+  for (std::size_t i = 0; i < servers; ++i)
+    region["servers"][i]["zone"] = scenario::zone_name(server_id(i), servers, zones);
+  for (std::size_t i = 0; i < region["allocators"].size(); ++i)
+    region["allocators"][i]["zone"] = scenario::zone_name(allocator_id(i), servers, zones);
 }
 
 absl::Status write_region(const RegionFile& file, const std::string& text, const ClusterLayout& layout) {

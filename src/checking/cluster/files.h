@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -18,6 +20,10 @@ namespace tidegate {
 // Clears what an earlier cluster left, reserves the ports, and writes the region's file, its secrets, the
 // founding marks and cluster.json.
 [[nodiscard]] absl::Status lay_out_cluster(const ClusterOptions& options, PortReservations& ports);
+
+// Deals the nodes of a region's file into zones, if any, and says how many may be dead: a count, or "zone".
+void describe_failures(std::uint16_t zones, const std::optional<std::string>& tolerated_dead,
+                       nlohmann::ordered_json& region);
 
 // The writing alone, for a region's file and its text.
 [[nodiscard]] absl::Status write_region(const RegionFile& file, const std::string& text,

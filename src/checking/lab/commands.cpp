@@ -13,6 +13,7 @@
 #include "scenario/schedule.h"
 #include "scenario/words.h"
 #include "scenario/workload.h"
+#include "scenario/zones.h"
 
 namespace tidegate {
 namespace {
@@ -124,6 +125,10 @@ void add_hosts(CLI::App& parent) {
   app.add_option("--lab", options->lab, "The IP:PORT that `lab run --taps` will be given")->required();
   app.add_option("--min-cap", options->min_cap, "The lowest cap that a group may have")
       ->capture_default_str();
+  app.add_option("--zones", options->zones, "Deal the servers into so many runs, and the allocators in turn")
+      ->check(CLI::Range(std::uint16_t{1}, scenario::kMostZones));
+  app.add_option("--tolerated-dead", options->tolerated_dead, "As in the region's file")
+      ->type_name("COUNT|zone");
   app.add_option("--first-port", options->first_port,
                  "Each host uses the ports from here on: three for each server")
       ->capture_default_str()

@@ -92,6 +92,7 @@ class HostPlan {
       if (host.next_port > UINT16_MAX + 1)
         return invalid("{} runs out of ports; lower --first-port", to_string(address));
     }
+    describe_failures(options_.zones, options_.tolerated_dead, region);
     return region;
   }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,8 +17,10 @@ struct HostsOptions {
   std::vector<std::string> allocator_hosts;  // One for each replica. They may repeat, and carry servers too.
   std::string lab;                           // The IP:PORT for `lab run --taps`.
   std::string min_cap = "10Mbps";
+  std::uint16_t zones = 0;
+  std::optional<std::string> tolerated_dead;  // A count, or "zone".
   std::uint16_t first_port = 20'000;
-  // SpareStatements a test region its certificates. Off, as its token would cross the network in the clear.
+  // Spares a test region its certificates. Off, as its token would cross the network in the clear.
   // Turn it on for hosts on a private network. The gain was not measured, and no journal entry covers it.
   bool allow_plain_http = false;
 };
