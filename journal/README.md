@@ -68,6 +68,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [kernel-path](kernel-path.md): A BPF program polices plain IP, in memory that it shares with the daemon.
 - [kernel-speed](kernel-speed.md): Where an attached server's CPU goes, and what sends packets to its daemon.
 - [xdp](xdp.md): The usual packets are forwarded in the driver, by a copy of the kernel's routes.
+- [attached-queues](attached-queues.md): Queues, stacked devices and fragments behind an attached server's verdict, and what no counter can tell.
 - [attached-exits](attached-exits.md): An attached server charges at the entry, and bills at the exit by a note in the packet.
 - [handover](handover.md): A server that stops in order leaves its debts to the next process, which need not wait.
 - [address-table](address-table.md): The table that finds an address's group.

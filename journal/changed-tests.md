@@ -182,3 +182,6 @@ A model that wrote none of them read the changes to existing tests from `24293fc
 | Fixtures that script one stream name one shard | The same checks. The random faults also run with 24, and check fencing |
 | `test_writes_that_fill_the_control_link*` makes its lists beforehand | Stricter: it asserts the floor, which it only printed |
 | Tests of the datagram sender's thread are gone | So is that thread |
+| `QueueSurcharge.AStallCosts*` asks for 94% with one cap | Stricter: the old 89% is kept for a queue that 100 caps share. The random links run on twice the seeds |
+| The expected failure of a queue that is deleted with its backlog now asks for a gap | Weaker than the exact bill that it asked for, which [no counter allows](attached-queues.md#drops) |
+| The test of a successor's crash starts its flow after the handover, and kills in mid-second | The same check. A sample on its way to the disk may be lost, so the old timing could fail by chance |

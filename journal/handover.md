@@ -30,7 +30,9 @@ The first three were only reasoned about.
 | Wait for the longest debt | One slow flow of jumbo packets holds up all caps for up to 400 ms |
 | A new lease, with the debts | Chosen |
 
-The handover lies in shared memory and is removed as it is read, since a disk could bring it back after its successor has crashed. At first all servers wrote one. But a relay whose usage file would not open, and that was killed a second after such a start, then left no gap in the bill (`BadDisk.AServerThatIsKilledBefore*`). The likely cause is that no replica had yet heard of its run. So only attached servers write one, and they were not tried with such a file.
+The handover lies in shared memory and is removed as it is read, since a disk could bring it back after its successor has crashed. At first all servers wrote one. But a relay whose usage file would not open, and that was killed a second after such a start, then left no gap in the bill (`BadDisk.AServerThatIsKilledBefore*`). No replica had yet heard of its run, and attached servers proved to have the same fault. So a process takes a handover up only once its usage file has the mark of its run. Otherwise it waits the full second, in which it tells the others.
+
+A successor that crashed before its first sample lost all its bytes, as its counters were marked readable only then. They now are from its start, and such a run is billed to its first second.
 
 ## Overlapping the two processes
 

@@ -97,12 +97,9 @@ With one full cap, 1.8 to 9.8% of packets went to the daemon with the safeguards
 | gap | remedy |
 | --- | --- |
 | A program that is later put in front | The kernel holds its lock on all devices while the newcomer is already running, so no daemon can be quicker. An exit could drop packets from an attached device that have no note, but that guards only the incoming side |
-| One stalled class of a queue | Read each class's counters, and learn from traced packets which caps feed it |
+| A class with a long queue speeds up | [No counter says whose bytes it holds](attached-queues.md#classes) |
+| Wrapped frames are billed at the entry | The kernel lets only plain IP carry a full note, and the short one has no room for a cap. A ring of caps would do, but any tc filter could then erase a bill |
 | A new port of a bridge that routes | The bridge's input hook cannot tell the machine's packets from those that it will route. Keep the machine's addresses in a set there |
 | A tunnel's note is erased by a tc filter | Let tunnel devices be attached, and go by the inner address |
-| The source is billed at an exit that is stacked on an attached device: 25.0 MB for 3.2 MB that arrived | Leave the note on a packet whose device is stacked on an attached one |
-| A new daemon values the backlog that it finds at nothing: 120 to 131% of a cap | Take the last daemon's surcharge over, or begin with the largest on a queue that has a backlog |
-| The router's own fragments | Have each but the first pay for its header at the exit |
-| A crash in a successor's first second | Its counters are marked as readable only at its first sample: mark them at the start |
 | CPU a packet | See [kernel-speed](kernel-speed.md) |
 | The lanes' arrays take 170 MB however few groups there are | Page them too. A page must then be mapped over the daemon's array before its first slot is used, so the control thread would have to make it |

@@ -34,27 +34,32 @@ def skip_without_bpf() -> None:
         sys.exit(SKIPPED)
 
 
+def attach_program(device: str, side: str, hex_code: str, flags: int = 0) -> None:
+    """At tcx, on one of the router's devices."""
+    libbpf, code = ctypes.CDLL("libbpf.so.1"), bytes.fromhex(hex_code)
+    other = libbpf.bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, b"other", b"GPL", code, len(code) // 8, None)
+    if made_on("router", lambda: libbpf.bpf_prog_attach(other, socket.if_nametoindex(device), BPF_TCX[side],
+                                                        flags)) != 0:
+        raise unittest.SkipTest("it takes tcx")
+
+
 def put_in_front(side: str, at_tcx: bool = True) -> None:
     """Attaches a program that accepts every packet to the router's lan0, before all others."""
     if not at_tcx:
         run(["tc", "filter", "add", "dev", "lan0", side, "prio", "1", "protocol", "all", "bpf",
              "bytecode", "1,6 0 0 1"], "router")
         return
-    libbpf = ctypes.CDLL("libbpf.so.1")
-    accept_all = bytes.fromhex("b700000000000000 9500000000000000")  # return 0
-    other = libbpf.bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, b"other", b"GPL", accept_all, 2, None)
-    if made_on("router", lambda: libbpf.bpf_prog_attach(other, socket.if_nametoindex("lan0"), BPF_TCX[side],
-                                                        BPF_F_BEFORE)) != 0:
-        raise unittest.SkipTest("it takes tcx")
+    attach_program("lan0", side, "b700000000000000 9500000000000000", BPF_F_BEFORE)  # return 0
 
 
-def lay_link(device: str, host: str, gateways: tuple[str, str], addresses: tuple[str, str]) -> None:
-    run(f"ip link add {device} up type veth peer name eth0 netns {host}", "router")
-    run("ip link set eth0 up", host)
+def lay_link(device: str, host: str, gateways: tuple, addresses: tuple, peer: str = "eth0") -> None:
+    run(f"ip link add {device} up type veth peer name {peer} netns {host}", "router")
+    run(f"ip link set {peer} up", host)
     for gateway, address, rest in zip(gateways, addresses, ("24", "64 nodad")):
         run(f"ip address add dev {device} {gateway}/{rest}", "router")
-        run(f"ip address add dev eth0 {address}/{rest}", host)
-        run(f"ip route add default via {gateway}", host)
+        run(f"ip address add dev {peer} {address}/{rest}", host)
+        if peer == "eth0":
+            run(f"ip route add default via {gateway}", host)
 
 
 def lay_lan() -> None:

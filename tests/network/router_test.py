@@ -20,8 +20,11 @@ class RouterTest(unittest.TestCase):
         self.router = AttachedRouter(self.program, pathlib.Path(scratch.name), environment)
         self.addCleanup(self.router.close)
         if cap:
-            self.router.start_server()
-            self.router.tidegate(f"group set acme --cap {cap} --members 100.64.0.2/31 2001:db8:1::/64 --wait")
+            self.start(cap)
+
+    def start(self, cap="20Mbps"):
+        self.router.start_server()
+        self.router.tidegate(f"group set acme --cap {cap} --members 100.64.0.2/31 2001:db8:1::/64 --wait")
 
     def billed(self, direction, group="acme"):
         return json.loads(self.router.tidegate(f"usage {group} --from 1h --json"))[direction]["bytes"]

@@ -3,13 +3,17 @@
 Usage: test_attach_exits.py TIDEGATE_PROGRAM [TEST]
 """
 import json
+import random
+import select
 import socket
 import sys
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, skip_without_bpf, slow_down, speed_up
-from flows import CAP, LENGTH, STRICT, Flow, fullest_second, socket_on, socket_pair
+from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_link, skip_without_bpf, slow_down,
+                             speed_up)
+from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, Flow, TaggedFlow, answers,
+                   fullest_second, socket_on, socket_pair)
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
@@ -21,6 +25,16 @@ class Bills(RouterTest):
              f"ip saddr {NEIGHBOUR} drop; }}; }}"], "router")
         with Flow(MEMBERS[0], CAP) as passed, Flow(NEIGHBOUR, CAP):
             time.sleep(0.2)
+        self.expect_bill("egress", passed)
+
+    @unittest.expectedFailure
+    def test_known_issue_does_not_bill_a_tagged_frame_that_has_no_route(self):
+        self.lay("10Gbps")
+        run(f"ip route add blackhole {OUTSIDE[0]}", "router")
+        with TaggedFlow(CAP):
+            time.sleep(0.5)
+        with Flow(MEMBERS[1], CAP) as passed:
+            eventually(lambda: passed.times)
         self.expect_bill("egress", passed)
 
     def test_does_not_bill_what_has_waited_for_the_daemon_and_has_no_route(self):
@@ -67,27 +81,50 @@ class Bills(RouterTest):
         eventually(lambda: self.gap_seconds() > before, 20)
         self.assertLess(self.billed("egress"), LENGTH * (len(flow.times) + lost.sent / 10))
 
-    @unittest.expectedFailure
-    def test_known_issue_does_not_bill_what_a_queue_takes_and_drops_later(self):
+    def test_a_queue_that_is_deleted_with_its_backlog_leaves_a_gap(self):
+        self.lay("10Gbps")
+        time.sleep(3)  # Until the gap of the start has closed.
+        before = self.gap_seconds()
+        slow_down("wan0", "8kbit")
+        with Flow(MEMBERS[0], CAP / 10):
+            time.sleep(0.3)
+        run("tc qdisc delete dev wan0 root", "router")
+        eventually(lambda: self.gap_seconds() > before, 20)
+
+    def test_a_queue_that_keeps_dropping_its_oldest_packet_keeps_leaving_gaps(self):
         self.lay("10Gbps")
         slow_down("wan0", "1mbit")
-        run("tc qdisc add dev wan0 parent 1:1 pfifo limit 1000", "router")
-        with Flow(MEMBERS[0], CAP) as flow:
-            time.sleep(0.3)
-            run("tc qdisc delete dev wan0 root", "router")
-        self.expect_bill("egress", flow)
+        run("tc qdisc add dev wan0 parent 1:1 pfifo_head_drop limit 10", "router")
+        with Flow(MEMBERS[0], CAP / 10):
+            eventually(lambda: self.gap_seconds() > 5, 30)
 
-    @unittest.expectedFailure
-    def test_known_issue_bills_all_when_a_successor_crashes_in_its_first_second(self):
+    def test_bills_all_when_a_successor_crashes_before_its_first_sample(self):
         self.lay("10Gbps")
-        time.sleep(1.5)
+        self.router.replace_server()
+        time.sleep(0.1)
         with Flow(MEMBERS[0], CAP) as flow:
-            self.router.replace_server()
-            time.sleep(0.1)
+            eventually(lambda: flow.times)
+            eventually(lambda: 0.3 < time.time() % 1 < 0.7)  # No sample is on its way to the disk then.
             self.router.nodes["s0"].kill()
             self.router.nodes["s0"].wait()
         self.router.start_server()
         self.expect_bill("egress", flow)
+
+    def test_bills_a_fast_sender_whose_packets_leave_by_two_devices(self):
+        self.lay("unlimited")
+        lay_link("wan1", "internet", ("203.0.113.1",), ("203.0.113.2",), "eth1")
+        with (socket_on("customer", MEMBERS[0], socket.SOCK_DGRAM) as sender,
+              socket_on("internet", "0.0.0.0", socket.SOCK_DGRAM, 9) as receiver):
+            receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
+            self.assertTrue(answers("router", OUTSIDE[0]) and answers("router", "203.0.113.2"))
+            time.sleep(0.5)  # For the daemon to see the device.
+            for target in random.Random(0).choices((OUTSIDE[0], "203.0.113.2"), k=5000):
+                sender.sendto(bytes(72), (target, 9))
+            arrived = 0
+            while select.select([receiver], [], [], 1)[0]:
+                arrived += 28 + len(receiver.recv(100))
+        eventually(lambda: self.billed("egress") >= arrived > 0, 20)
+        self.assertEqual(self.billed("egress"), arrived)
 
     def test_names_the_top_talkers_of_what_the_kernel_decides(self):
         self.lay("10Gbps")
@@ -157,8 +194,7 @@ class UpperDevice(RouterTest):
             time.sleep(1.5)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
-    @unittest.expectedFailure
-    def test_known_issue_does_not_bill_a_source_for_what_the_cap_below_drops(self):
+    def test_does_not_bill_a_source_for_what_the_cap_below_drops(self):
         with self.flow_between_members() as flow:
             time.sleep(1)
         self.expect_bill("egress", flow)

@@ -2,6 +2,8 @@
 
 Usage: test_attach_handover.py TIDEGATE_PROGRAM [TEST]
 """
+import ctypes
+import fcntl
 import itertools
 import signal
 import socket
@@ -10,9 +12,9 @@ import sys
 import time
 import unittest
 
-from attached_router import MEMBERS, OUTSIDE, skip_without_bpf
+from attached_router import BPF_TCX, MEMBERS, OUTSIDE, skip_without_bpf
 from flows import CAP, LENGTH, Flow, answers
-from network import enter_own_namespaces, eventually, run
+from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
 START_WAIT = 1.0
@@ -81,6 +83,27 @@ class Handover(RouterTest):
             self.router.nodes["s0"].wait()
         self.router.start_server()
         self.expect_bill("egress", first, last)
+
+    def test_a_successor_that_is_killed_before_its_usage_file_opens_leaves_a_gap(self):
+        self.lay("10Gbps")
+        time.sleep(3)  # Until the gap of the start has closed.
+        before = self.gap_seconds()
+        self.router.nodes["s0"].terminate()
+        self.router.nodes["s0"].wait(30)
+        self.addCleanup(signal.signal, signal.SIGIO, signal.signal(signal.SIGIO, lambda *_: None))
+        with open(self.router.folder / "disks/s0/telemetry.db") as file, Flow(MEMBERS[0], CAP) as flow:
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)  # Opening it to write now waits.
+            self.router.start_server()
+            eventually(lambda: flow.times)
+            self.router.nodes["s0"].kill()
+            self.router.nodes["s0"].wait()
+        for device in ("control", "lan0", "wan0"):  # As a reboot does, this loses the kernel's counts.
+            made_on("router", lambda: ctypes.CDLL("libbpf.so.1").bpf_prog_detach(
+                socket.if_nametoindex(device), BPF_TCX["egress"]))
+        self.router.start_server()
+        eventually(lambda: self.gap_seconds() > before, 20)
+        time.sleep(3)  # Seconds that are only late would have been booked by now.
+        self.assertGreater(self.gap_seconds(), before)
 
     def test_a_successor_that_fails_or_is_stopped_leaves_the_server_running(self):
         self.lay()

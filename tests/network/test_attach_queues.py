@@ -2,6 +2,7 @@
 
 Usage: test_attach_queues.py TIDEGATE_PROGRAM [TEST]
 """
+import json
 import os
 import socket
 import struct
@@ -9,13 +10,19 @@ import sys
 import time
 import unittest
 
-from attached_router import MEMBERS, OUTSIDE, masquerade, skip_without_bpf, slow_down, speed_up
+from attached_router import (MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf, slow_down,
+                             speed_up)
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
 IP_MTU_DISCOVER = 10
 MORE_FRAGMENTS = 0x2000
+
+
+def backlog_of(device):
+    """In packets."""
+    return json.loads(run(f"tc -json -stats qdisc show dev {device}", "router"))[0]["qlen"]
 
 
 class Queues(RouterTest):
@@ -42,6 +49,36 @@ class Queues(RouterTest):
         time.sleep(1.5)  # For the daemon to see the device.
         self.expect_cap_behind_a_stall("wan0", 0.1)
 
+    def test_keeps_the_cap_behind_the_queue_of_a_bridges_port(self):
+        self.lay(cap=None)
+        for step in ("address flush dev wan0", "link add bridge0 up type bridge",
+                     "link set wan0 master bridge0", "address add 198.51.100.1/24 dev bridge0"):
+            run(f"ip {step}", "router")
+        self.start()
+        self.assertTrue(answers("router", OUTSIDE[0]))
+        self.expect_cap_behind_a_stall("wan0", 0.3)
+
+    def test_keeps_the_cap_behind_one_transmit_queue_that_has_stood_for_long(self):
+        self.lay()
+        run("ethtool -L wan0 tx 2", "router")
+        run("tc qdisc replace dev wan0 root handle 1: mq", "router")
+        run("tc qdisc add dev wan0 parent 1:1 handle 2: htb default 1", "router")
+        run("tc class add dev wan0 parent 2: classid 2:1 htb rate 8kbit", "router")
+        run("tc qdisc add dev wan0 parent 2:1 pfifo limit 1000", "router")
+        # The first queue for IPv4, and the second for IPv6: queue_mapping = (protocol >> 15) + 1.
+        attach_program("wan0", "egress", "6112100000000000 770200000f000000 0702000001000000 "
+                                         "63210c0000000000 b7000000ffffffff 9500000000000000")
+        self.assertTrue(answers("customer", OUTSIDE[1]))
+        with Flow(MEMBERS[1], 2 * CAP) as flow:
+            with Flow(MEMBERS[0], CAP):
+                eventually(lambda: backlog_of("wan0") > 100)
+            stalled = time.time()
+            time.sleep(1.5)
+        # All of the backlog could have left in any of those seconds.
+        self.assertLessEqual(fullest_second(flow, since=stalled) + 8 * LENGTH * backlog_of("wan0"),
+                             STRICT * CAP)
+        self.assertGreater(fullest_second(flow, since=stalled), 0.3 * CAP)
+
     def test_a_slow_queue_costs_a_cap_with_room_nothing(self):
         self.lay("10Gbps")
         slow_down("wan0", "15mbit")
@@ -64,8 +101,7 @@ class Queues(RouterTest):
         self.lay("10Gbps")
         eventually(pause_loses_nothing)
 
-    @unittest.expectedFailure
-    def test_known_issue_keeps_the_cap_behind_a_class_that_stalls_while_others_flow(self):
+    def test_keeps_the_cap_behind_a_class_that_stalls_while_others_flow(self):
         self.lay()
         slow_down("lan0", "1mbit")
         run("tc class add dev lan0 parent 1: classid 1:2 htb rate 10gbit burst 1m", "router")
@@ -77,8 +113,26 @@ class Queues(RouterTest):
             time.sleep(1.2)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
-    @unittest.expectedFailure
-    def test_known_issue_keeps_the_cap_behind_a_queue_that_filled_under_the_last_daemon(self):
+    def test_known_issue_keeps_the_cap_behind_a_class_that_has_held_only_some_of_its_traffic(self):
+        self.lay()
+        slow_down("lan0", "8kbit")
+        run("tc class add dev lan0 parent 1: classid 1:2 htb rate 10gbit burst 1m", "router")
+        run("tc filter add dev lan0 parent 1: protocol ipv6 u32 match u32 0 0 classid 1:2", "router")
+        self.router.tidegate(f"group set acme --members {' '.join(MEMBERS)} --wait")
+        run("ip address add 2001:db8:1::3/64 dev eth0 nodad", "customer")
+        with Flow(MEMBERS[1], CAP, inwards=True) as free, Flow("2001:db8:1::3", 5 * CAP, inwards=True):
+            with Flow(MEMBERS[0], CAP, inwards=True) as held:
+                eventually(lambda: backlog_of("lan0") > 600)
+                held.send = lambda _: None
+                time.sleep(1.5)
+                speed_up("lan0")
+                time.sleep(0.5)
+        fullest = fullest_second(free, held)
+        self.assertLessEqual(fullest, STRICT * CAP + 8 * LENGTH * len(held.times))
+        if fullest > STRICT * CAP:
+            print(f"Known issue of a class that speeds up shows: a second held {fullest / CAP:.0%}")
+
+    def test_keeps_the_cap_behind_a_queue_that_filled_under_the_last_daemon(self):
         self.lay()
         slow_down("wan0", "1mbit")
         with Flow(MEMBERS[0], 2 * CAP) as flow:
@@ -88,15 +142,14 @@ class Queues(RouterTest):
             time.sleep(1.5)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
-    @unittest.expectedFailure
-    def test_known_issue_charges_the_headers_of_the_fragments_that_the_router_makes(self):
+    def test_charges_the_headers_of_the_fragments_that_the_router_makes(self):
         self.lay()
         run("ip link set wan0 mtu 576", "router")  # Each packet then leaves in three.
         flow = Flow(MEMBERS[0], 2 * CAP)
         flow.sender.setsockopt(socket.SOL_IP, IP_MTU_DISCOVER, 0)
         with flow:
             time.sleep(2.5)
-        self.assertLessEqual(fullest_second(flow) * (LENGTH + 2 * 20) / LENGTH, STRICT * CAP)
+        self.expect_full_cap(flow, cap=CAP * LENGTH / (LENGTH + 2 * 20))
 
     def test_keeps_the_cap_when_packets_have_waited_for_arp(self):
         self.lay()

@@ -251,8 +251,11 @@ void Recorder::note_pause(Instant now, Sample before) {
 void Recorder::bill_leftover() {
   if (leftover_.lines.empty() || !origin_.is_at_home() || statements_.has_remainder()) return;
   const Leftover leftover = std::exchange(leftover_, {});
-  if (clock_.second_at(leftover.since + 500ms) == inherited_until_ && inherited_until_ <= statements_.until())
-    statements_.add_remainder(inherited_until_, leftover.lines, /*partial=*/true);
+  // A run is sampled at each interval's end, so one without a sample lies in a single interval.
+  const Second second = clock_.second_at(leftover.since + (leftover.is_whole_run ? 0ms : 500ms));
+  const bool fits = leftover.is_whole_run ? inherited_until_ != 0 : second == inherited_until_;
+  if (fits && second <= statements_.until())
+    statements_.add_remainder(second, leftover.lines, /*partial=*/true);
 }
 
 void Recorder::record(Instant taken, Sample sample) {

@@ -47,9 +47,11 @@ class Recorder {
   struct Leftover {
     Instant since = kLongAgo;
     std::vector<Line> lines;
+    bool is_whole_run = false;  // It took no sample, and `since` is its start.
   };
 
-  // Bills it to the second of the crash, if the log ends at that sample. That second stays a gap.
+  // Bills it to the second of the crash, if the log ends at that sample. A whole run goes to its first
+  // second. That second stays a gap.
   void take_leftover(Leftover leftover) { leftover_ = std::move(leftover); }
 
   // Whether there is no point in waiting after a planned stop: a majority has booked it, or it knows of none.

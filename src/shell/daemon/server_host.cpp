@@ -38,8 +38,7 @@ absl::Status ServerHost::start(const RegionFile& file, const Faults* faults) {
   outbox_.present = &control_->transport();
   node_ ? node_->take_over(local_now()) : make_node(file, faults);
   directory_ = file.directory_of(self_);
-  if (const auto handover = store::take_handover(directory_))
-    node_->inherit(local_now(), handover->bytes, handover->age);
+  if (const auto handover = store::take_handover(directory_)) inherit(*handover);
   reminders_.emplace(control_->transport(), *node_, has_workers());
   control_->transport().set_stamper(std::bind_front(&ServerNode::stamp, &*node_));
   start_monitor(file);
@@ -143,11 +142,25 @@ void ServerHost::serve(Instant latest) {
   drive();
 }
 
+void ServerHost::inherit(const store::TakenHandover& handover) {
+  handover_ = handover;
+  handover_taken_at_ = local_now();
+}
+
+// Without the mark, a crash would leave no gap in the bills. The full wait is time enough to tell others.
+void ServerHost::take_up_handover() {
+  if (!handover_ || !monitor_->has_marked_run()) return;
+  const Instant now = local_now();
+  node_->inherit(now, handover_->bytes, handover_->age + (now - handover_taken_at_));
+  handover_.reset();
+}
+
 Instant ServerHost::flush() {
   if (withdrawing_) {
     if (const Instant now = local_now(); now >= node_->withdrawn_at(now)) leave();
   }
   if (!node_->failure().ok() && !has_failed_.exchange(true)) spdlog::error(message_of(node_->failure()));
+  take_up_handover();
   const Instant next_deadline = control_->flush(*node_);
   const Instant now = local_now();
   stall_ended_ = last_stalled(now);

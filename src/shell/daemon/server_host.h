@@ -17,6 +17,7 @@
 #include "monitor/monitor.h"
 #include "net/event_loop.h"
 #include "node/server_node.h"
+#include "store/handover_file.h"
 
 namespace tidegate {
 
@@ -42,7 +43,10 @@ class ServerHost {
   // then, as ServerNode::take_over() says, and `outbox` takes its messages.
   ServerNode& stand_by(const RegionFile& file, Outbox& outbox);
 
-  // That process's side: it gets each message of the feed, and sends those of its successor.
+  // After start(), for a handover that the caller has taken. Otherwise start() looks for one.
+  void inherit(const store::TakenHandover& handover);
+
+  // The last process's side: it gets each message of the feed, and sends those of its successor.
   void copy_feed_to(std::function<void(NodeId from, const wire::Envelope&)> take) {
     copy_feed_ = std::move(take);
   }
@@ -102,6 +106,7 @@ class ServerHost {
   };
 
   void make_node(const RegionFile& file, const Faults* faults);
+  void take_up_handover();
   void count_unread(Instant now);
   [[nodiscard]] Instant last_stalled(Instant now) const;
   void start_monitor(const RegionFile& file);
@@ -121,6 +126,8 @@ class ServerHost {
   OutboxSwitch outbox_;
   std::function<void(NodeId, const wire::Envelope&)> copy_feed_;
   std::filesystem::path directory_;
+  std::optional<store::TakenHandover> handover_;  // Until the node gets it.
+  Instant handover_taken_at_;
   std::optional<Reminders> reminders_;
   std::optional<BackgroundThread> table_thread_;
   std::optional<BackgroundThread> change_thread_;  // The lease ends if a change takes it a second.

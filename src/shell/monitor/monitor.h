@@ -75,12 +75,16 @@ class Monitor {
   // On a server, from any thread: false while its usage cannot be written, or the disk is stuck.
   [[nodiscard]] virtual bool can_store(Instant /*now*/) const { return true; }
 
+  // On a server, from any thread: whether its disk says that this process runs, so a crash would leave a gap.
+  [[nodiscard]] virtual bool has_marked_run() const { return true; }
+
   // A server has just found that its clock may have stood still.
   virtual void note_pause() {}
 
   // On a server: the process that crashed before this one forwarded that from `since` on, and never sampled
-  // it.
-  virtual void bill_predecessor(Instant /*since*/, const std::vector<Usage>& /*usage*/) {}
+  // it. That was its last sample, or its start if it `is_whole_run`.
+  virtual void bill_predecessor(Instant /*since*/, bool /*is_whole_run*/,
+                                const std::vector<Usage>& /*usage*/) {}
 
   // Closes a server's usage record in a planned stop, so that its absence is not marked as a gap. Call it
   // once the node has left, and keep the node's thread running until `done` is called there. That waits for

@@ -109,6 +109,7 @@ class ServerMonitor final : public Monitor {
   }
 
   [[nodiscard]] bool can_store(Instant now) const override { return now < can_store_until_.load(); }
+  [[nodiscard]] bool has_marked_run() const override { return has_marked_run_; }
 
   void note_pause() override {
     thread_.visit_node(
@@ -121,8 +122,9 @@ class ServerMonitor final : public Monitor {
         });
   }
 
-  void bill_predecessor(Instant since, const std::vector<Usage>& usage) override {
-    thread_.post([this, since, usage](Instant) { leftover_ = {since, sample_of({.usage = usage}).lines}; });
+  void bill_predecessor(Instant since, bool is_whole_run, const std::vector<Usage>& usage) override {
+    thread_.post(
+        [=, this](Instant) { leftover_ = {since, sample_of({.usage = usage}).lines, is_whole_run}; });
   }
 
   // The last sample does not wait for the monitor's thread, which may be on a stuck disk.
@@ -173,6 +175,8 @@ class ServerMonitor final : public Monitor {
     follow_recorder(now);
     if (startup_recorder_) deadline = std::min(deadline, startup_recorder_->tick(now));
     if (!startup_recorder_) can_store_until_ = keeper_.can_write(now) ? local_now() + kStuckAfter : kLongAgo;
+    if (!startup_recorder_ && keeper_.can_write(now) && !has_marked_run_.exchange(true))
+      thread_.host().post([](Instant, ServerNode&) {});  // Its host may be waiting for that.
     if (exit_) return std::min(deadline, exit_once_booked(now));
     if (looking_ || finished_) return deadline;
 
@@ -322,6 +326,7 @@ class ServerMonitor final : public Monitor {
   Instant exit_by_ = kNever;
 
   std::atomic<Instant> can_store_until_ = local_now() + kStuckAfter;
+  std::atomic<bool> has_marked_run_ = false;
   std::atomic<Instant> interval_end_ = kNever;
   Instant alarm_rang_ = kLongAgo;  // On the alarm's thread.
 

@@ -62,12 +62,12 @@ absl::Status serve(const RegionFile::Server& entry, const Program& program, std:
   const auto rule_out_pause = std::bind_front(&Reminders::rule_out_pause, &host.reminders());
   kernel.turn(rule_out_pause);
   if (std::optional<LeftoverUsage> leftover = take_leftover_usage())
-    host.monitor().bill_predecessor(leftover->since, leftover->usage);
+    host.monitor().bill_predecessor(leftover->since, leftover->is_whole_run, leftover->usage);
+  kernel.note_start(local_now());
 
   // Last, so that a start which fails leaves the devices as they were. The node wins its lease meanwhile.
   Attachment attachment(program, entry.attach, entry.xdp);
   std::future<absl::Status> attaching = std::async(std::launch::async, &Attachment::start, &attachment);
-  const QueueWatch queues(*program.shared);
 
   for (Instant due = kLongAgo; !host.has_left();) {
     host.loop().run_once(due);
@@ -116,14 +116,16 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   ServerHost host(entry.id, {.workers = threads, .kernel = &kernel});
   Process& process = outliving.emplace(host.loop(), entry.id, supervisor);
   if (!process.wait_for_own_names({&entry.control, &entry.health})) return absl::OkStatus();
+  const QueueWatch queues(*program.shared, entry.attach);
   RouteCopier routes(program, entry.xdp);
   TIDEGATE_TRY(routes.start());
   if (predecessor.exists()) {
-    TIDEGATE_ASSIGN(const bool is_replaced, predecessor.replace(file, host, process, kernel));
+    const auto is_ready = [&] { return kernel.is_prepared() && queues.has_seen_a_second(); };
+    TIDEGATE_ASSIGN(const bool is_replaced, predecessor.replace(file, host, process, is_ready));
     if (!is_replaced) return absl::OkStatus();
   }
   TIDEGATE_TRY(host.start(file, process.faults()));
-  if (handover) host.node().inherit(local_now(), handover->bytes, handover->age);
+  if (handover) host.inherit(*handover);
   {
     SuccessorPort successor_port(host, successor);
     TIDEGATE_TRY(successor_port.open(directory));

@@ -121,9 +121,14 @@ void KernelCores::note_collected(CapId cap) {
   shared_.usage.caps[cap].collected = totals(cap).forwarded;
 }
 
-void KernelCores::note_all_collected(Instant now) {
+void KernelCores::note_start(Instant now) {
   shared_.usage.collected_at = now - shared_.boot_origin.load();
   shared_.usage.layout = UsageNotes::kLayout;
+}
+
+void KernelCores::note_all_collected(Instant now) {
+  shared_.usage.has_collected = true;
+  shared_.usage.collected_at = now - shared_.boot_origin.load();
 }
 
 KernelPath::CapTotals KernelCores::totals(CapId cap) const {

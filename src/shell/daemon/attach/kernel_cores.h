@@ -45,6 +45,9 @@ class KernelCores : public KernelPath {
   // while the control thread is busy, as a relay's workers do.
   void follow_clock();
 
+  // From then on, a successor can bill what this daemon has not collected.
+  void note_start(Instant now);
+
   // Sets `counters` to the packets that the kernel has decided or lost, ever.
   void hand_in(PacketCounters& counters) const;
 

@@ -93,7 +93,7 @@ std::optional<LeftoverUsage> take_from(const Fd& program) {
   timespec boot_time{};
   clock_gettime(CLOCK_BOOTTIME, &boot_time);
   return LeftoverUsage{local_now() - to_duration(boot_time) + shared.usage.collected_at,
-                       uncollected(shared.usage, read_pages(page_map))};
+                       !shared.usage.has_collected, uncollected(shared.usage, read_pages(page_map))};
 }
 
 }  // namespace
@@ -120,7 +120,7 @@ absl::Status book(const RegionFile& file, NodeId self, const LeftoverUsage& left
   const Process& process = outliving.emplace(host.loop(), self, nullptr);
   TIDEGATE_TRY(host.start(file, nullptr));
   host.node().set_can_send(false);
-  host.monitor().bill_predecessor(leftover.since, leftover.usage);
+  host.monitor().bill_predecessor(leftover.since, leftover.is_whole_run, leftover.usage);
   bool was_leased = false;  // By then it knows the region and its time.
   for (const Instant end = local_now() + kBookingPatience; !host.has_left(); host.flush()) {
     host.serve(kNever);

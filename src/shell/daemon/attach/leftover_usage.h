@@ -12,7 +12,8 @@ namespace tidegate::attach {
 // The traffic that an earlier daemon forwarded after it had last collected its usage.
 struct LeftoverUsage {
   Instant since;
-  std::vector<Usage> usage;  // By group. Only the serials and the forwarded bytes are set.
+  bool is_whole_run = false;  // It had collected none, and started then.
+  std::vector<Usage> usage;   // By group. Only the serials and the forwarded bytes are set.
 };
 
 // Reads it from the memory of the program that is still attached to some device. It can be taken only once.

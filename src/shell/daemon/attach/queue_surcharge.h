@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <utility>
 
 #include "base/time.h"
 
@@ -9,41 +10,56 @@ namespace tidegate::attach {
 
 // Keeps caps when a device's queue holds packets that have paid, and then lets them go at once.
 //
-// What leaves in a second is what paid in it, plus the queue's backlog at its start. The queue is taken to
-// keep its order. So if its packets came over 100 ms, no cap has more there than 100 ms of its share and one
-// burst, and it is enough that every cap gives up that part of its share for the next second: the
-// *surcharge*.
+// What leaves in a second is what paid in it, plus the queue's backlog at its start. So it is enough that
+// every cap gives up, over the next second, the most that it can have in the queue: the *surcharge*. That is
+// the less of two amounts. One is the queue's bytes. The other goes by the queue's order: if its packets came
+// over 100 ms, no cap has more there than 100 ms of its share and one burst.
 class QueueSurcharge {
  public:
+  // Any cap may have its packets in a queue of the whole device, and pays while they wait. A shaper's class
+  // may always be long with a few members' packets, so the caps pay only once it has emptied in a rush.
+  enum class Scope : std::uint8_t { kDevice, kClass };
+
   struct Counts {
     std::uint64_t sent = 0;  // Bytes that have ever left the queue.
     std::uint64_t backlog = 0;
     std::uint32_t stops = 0;  // How often a shaper or the driver has ever held it up.
   };
 
+  // The backlog that the first look finds is taken to have come from `since` on.
+  QueueSurcharge(Scope scope, Instant since) : scope_(scope), followed_at_(since) {}
+
   // Call it every few milliseconds.
   void follow(Instant now, Counts counts);
 
-  // From 0 to just under 1.
-  [[nodiscard]] double part() const { return peaks_.empty() ? 0 : peaks_.front().part; }
+  [[nodiscard]] double part() const { return parts_.get(); }  // From 0 to just under 1.
+  [[nodiscard]] double bytes() const { return bytes_.get(); }
 
  private:
-  struct Mark {
-    double entered = 0;  // Bytes that had come into the queue by then.
-    double worth = 0;    // The seconds of its share that a cap can have put into the queue by then.
+  struct Amount {
+    double bytes = 0;
+    double worth = 0;  // The seconds in which they entered.
   };
-  struct Peak {
-    Instant at;
-    double part = 0;
+
+  class SecondsPeak {
+   public:
+    void add(Instant now, double value);
+    [[nodiscard]] double get() const { return peaks_.empty() ? 0 : peaks_.front().second; }
+
+   private:
+    std::deque<std::pair<Instant, double>> peaks_;  // The highest first.
   };
 
   [[nodiscard]] double worth_of_backlog();
 
-  Instant followed_at_ = kLongAgo;
+  Scope scope_;
+  Instant followed_at_;
   Counts counts_;
-  double worth_ = 0;           // Of that backlog.
-  std::deque<Mark> marks_{1};  // Back to before the oldest byte in the queue.
-  std::deque<Peak> peaks_;     // Of the last second, the highest first.
+  Amount backlog_;
+  Amount rush_;               // What has left ahead of its pace, since the backlog began to fall.
+  std::deque<Amount> marks_;  // All that had entered by each look, back to before the oldest byte.
+  SecondsPeak parts_;
+  SecondsPeak bytes_;
 };
 
 }  // namespace tidegate::attach

@@ -21,19 +21,43 @@ constexpr Duration kGapForEachQdisc = 50us;
 constexpr Duration kDeviceGap = 1s;
 constexpr Duration kTraceTime = 2s;  // After the last sign of delay or loss.
 
+struct Qdisc {
+  std::string_view kind;
+  QueueSurcharge::Counts counts;
+  std::uint32_t drops = 0;
+};
+
+Qdisc read_qdisc(std::string_view attributes) {
+  using netlink::find_attribute, netlink::value_of;
+  const auto counts = value_of<tc_stats>(find_attribute(attributes, TCA_STATS));
+  const auto more =
+      value_of<gnet_stats_queue>(find_attribute(find_attribute(attributes, TCA_STATS2), TCA_STATS_QUEUE));
+  return {netlink::text_of(find_attribute(attributes, TCA_KIND)),
+          {counts.bytes, counts.backlog, more.overlimits + more.requeues},
+          counts.drops};
+}
+
+// Whether it hands frames to the devices below as they are. A tunnel does not.
+bool passes_frames_down(const Device& device) {
+  constexpr std::array kKinds = {"vlan", "macvlan", "macvtap", "ipvlan", "ipvtap", "bond", "team", "bridge"};
+  return std::ranges::count(kKinds, device.kind) > 0;
+}
+
 }  // namespace
 
-QueueWatch::QueueWatch(SharedMemory& shared)
-    : shared_(shared), thread_(std::bind_front(&QueueWatch::run, this)) {}
+QueueWatch::QueueWatch(SharedMemory& shared, std::vector<std::string> attached)
+    : shared_(shared), attached_(std::move(attached)), thread_(std::bind_front(&QueueWatch::run, this)) {}
 
 void QueueWatch::run(const std::stop_token& stop) {
+  const absl::StatusOr<Fd> changes = netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK, "the devices");
   for (Instant devices_due = kLongAgo; !stop.stop_requested();) {
     const Instant now = local_now();
-    if (now >= devices_due) {
+    if ((changes.ok() && netlink::discard_notices(*changes)) || now >= devices_due) {
       read_devices();
       devices_due = now + kDeviceGap;
     }
     const auto qdiscs = static_cast<std::int64_t>(read_queues());
+    looked_at_ = now;
     publish(local_now());
     std::this_thread::sleep_for(kLookGap + qdiscs * kGapForEachQdisc);
   }
@@ -43,80 +67,141 @@ void QueueWatch::run(const std::stop_token& stop) {
 void QueueWatch::read_devices() {
   const absl::StatusOr<std::vector<Device>> devices = list_devices();
   if (!devices.ok()) return;
-  std::set<int> bonds;
+  std::map<int, Device> by_index;
+  for (const Device& device : *devices) by_index[device.index] = device;
   std::multimap<int, int> lowers;
   for (const Device& device : *devices) {
-    if (device.kind == "bond" || device.kind == "team") bonds.insert(device.index);
-  }
-  for (const Device& device : *devices) {
     if (device.lower != 0) lowers.emplace(device.index, device.lower);
-    if (bonds.contains(device.master)) lowers.emplace(device.master, device.index);
+    if (const std::string& kind = by_index[device.master].kind; kind == "bond" || kind == "team")
+      lowers.emplace(device.master, device.index);
   }
 
-  for (auto& [place, exit] : exits_) exit.devices.clear();
+  for (auto& [index, place] : places_) place.exits.clear();
   for (const Device& device : *devices) {
-    std::vector<int> below = {device.index};
-    for (std::size_t i = 0; i < below.size(); ++i) {
-      for (auto [lower, end] = lowers.equal_range(below[i]); lower != end; ++lower) {
-        if (std::ranges::count(below, lower->second) == 0) below.push_back(lower->second);
+    Exit exit{.device = device.index, .below = {device.index}};
+    for (std::size_t i = 0; i < exit.below.size(); ++i) {
+      const Device& next = by_index[exit.below[i]];
+      for (auto [lower, end] = lowers.equal_range(next.index); lower != end; ++lower) {
+        if (std::ranges::count(exit.below, lower->second) == 0) exit.below.push_back(lower->second);
       }
+      if (!passes_frames_down(device)) continue;
+      exit.has_bridge_below |= next.kind == "bridge";
+      exit.has_attached_below |= i > 0 && std::ranges::count(attached_, next.name) > 0;
     }
-    std::ranges::copy(below, std::back_inserter(exits_[device.index % kExits].devices));
+    places_[device.index % kExits].exits.push_back(std::move(exit));
   }
 }
 
-// Returns how many qdiscs there are. A device's root counts for all that are below it.
+// Returns how many qdiscs there are. The kernel lists a device's root before its others.
 std::size_t QueueWatch::read_queues() {
+  using Scope = QueueSurcharge::Scope;
   std::size_t qdiscs = 0;
-  std::map<int, Queue> present;
-  const auto take = [&](const tcmsg& qdisc, std::string_view attributes) {
+  std::map<int, Queues> present;
+  std::uint32_t root = 0;
+  const auto take = [&](std::string_view entry) {
     ++qdiscs;
-    if (qdisc.tcm_parent != TC_H_ROOT) return;
-    const auto counts = netlink::value_of<tc_stats>(netlink::find_attribute(attributes, TCA_STATS));
-    auto known = queues_.extract(qdisc.tcm_ifindex);
-    Queue& queue = known ? present.insert(std::move(known)).position->second
-                         : present[qdisc.tcm_ifindex] = Queue{.drops = counts.drops};
-    const auto more = netlink::value_of<gnet_stats_queue>(
-        netlink::find_attribute(netlink::find_attribute(attributes, TCA_STATS2), TCA_STATS_QUEUE));
+    const auto header = netlink::value_of<tcmsg>(entry);
+    const Qdisc qdisc = read_qdisc(entry.substr(std::min(entry.size(), sizeof header)));
+    if (header.tcm_parent == TC_H_CLSACT || qdisc.kind == "noqueue") return;
+    Queues& queues = present[header.tcm_ifindex];
+    Queues& before = queues_.try_emplace(header.tcm_ifindex, Queues{.drops = qdisc.drops}).first->second;
+    const bool is_root = header.tcm_parent == TC_H_ROOT;
+    if (is_root) {
+      root = header.tcm_handle;
+      queues = {.counts = qdisc.counts,
+                .drops = qdisc.drops,
+                .new_drops = qdisc.drops - std::min(qdisc.drops, before.drops),
+                .empty_at = before.counts.backlog == 0 ? looked_at_ : before.empty_at,
+                .is_per_ring = qdisc.kind == "mq"};
+    }
+    const Scope scope = is_root || (queues.is_per_ring && TC_H_MAJ(header.tcm_parent) == root)
+                            ? Scope::kDevice
+                            : Scope::kClass;
+    queues.by_parent.insert(before.by_parent.extract(header.tcm_parent));
     // The time is read only now, as the list may have waited long for the kernel's lock.
-    queue.surcharge.follow(local_now(), {counts.bytes, counts.backlog, more.overlimits + more.requeues});
-    queue.new_drops = counts.drops - std::min(counts.drops, std::exchange(queue.drops, counts.drops));
+    queues.by_parent.try_emplace(header.tcm_parent, scope, looked_at_)
+        .first->second.follow(local_now(), qdisc.counts);
   };
-  if (!netlink::list(RTM_GETQDISC, tcmsg{}, take).ok()) present.merge(queues_);
+  const std::string request = netlink::bytes_of(tcmsg{}) + netlink::attribute(TCA_DUMP_INVISIBLE, "");
+  if (!netlink::dump(RTM_GETQDISC, request, take).ok()) present.merge(queues_);
+
+  // A queue counts no drops when it is deleted, or emptied because its link has gone down.
+  discarded_.clear();
+  for (const auto& [device, before] : queues_) {
+    const auto found = present.find(device);
+    const QueueSurcharge::Counts counts =
+        found == present.end() ? QueueSurcharge::Counts{} : found->second.counts;
+    if (before.counts.backlog > 0 && counts.sent <= before.counts.sent &&
+        (counts.backlog == 0 || counts.sent < before.counts.sent))
+      discarded_[device] = before.empty_at;
+  }
   queues_ = std::move(present);
   return qdiscs;
 }
 
-void QueueWatch::publish(Instant now) {
-  std::set<const Queue*> dropping;  // Of those that members' packets have lately gone into.
-  std::int64_t refusals = 0;
-  for (auto& [place, exit] : exits_) {
-    ExitState& state = shared_.exits[place];
-    if (state.is_used.get()) {
-      state.is_used.set(false);
-      exit.used_at = now;
-    }
-    const std::uint32_t total = state.refusals.load();
-    const std::uint32_t refused = total - std::exchange(exit.refusals, total);
-    if (refused > 0) exit.troubled_at = now;
-    if (refused > 0 && !state.is_traced.get()) ++shared_.billing_doubts;
-    refusals += refused;
+// Only the lowest device shows which port of a bridge a packet takes, or whether a cap there drops it.
+bool QueueWatch::leaves_all_to_lower_devices(const Exit& exit) const {
+  return (exit.has_bridge_below || exit.has_attached_below) && !queues_.contains(exit.device);
+}
 
-    double part = 0;
-    for (const int device : exit.devices) {
+void QueueWatch::set_surcharge(Instant now, Place& place, ExitState& state) {
+  double part = 0;
+  double bytes = 0;
+  for (const Exit& exit : place.exits) {
+    for (const int device : exit.below) {
       const auto found = queues_.find(device);
       if (found == queues_.end()) continue;
-      const Queue& queue = found->second;
-      part = std::max(part, queue.surcharge.part());
-      if (part > 0 || queue.new_drops > 0) exit.troubled_at = now;
-      if (queue.new_drops > 0 && now < exit.used_at + kTraceTime) dropping.insert(&queue);
+      double of_root = 0;
+      double of_others = 0;
+      for (const auto& [parent, surcharge] : found->second.by_parent) {
+        part = std::max(part, surcharge.part());
+        (parent == TC_H_ROOT ? of_root : of_others) += surcharge.bytes();
+      }
+      bytes += std::max(of_root, of_others);
     }
-    state.surcharge.update(static_cast<std::uint16_t>(part * ExitState::kWhole));
-    state.is_traced.update(now < exit.troubled_at + kTraceTime);
+  }
+  if (part > 0) place.troubled_at = now;
+  state.surcharge_bytes.update(static_cast<std::uint32_t>(std::min<double>(bytes, UINT32_MAX)));
+  state.surcharge.update(static_cast<std::uint16_t>(part * ExitState::kWhole));
+}
+
+void QueueWatch::publish(Instant now) {
+  std::set<const Queues*> dropping;  // Of those that members' packets have lately gone into.
+  std::int64_t refusals = 0;
+  bool is_in_doubt = false;
+  for (auto& [index, place] : places_) {
+    ExitState& state = shared_.exits[index];
+    if (state.is_used.get()) {
+      state.is_used.set(false);
+      place.used_at = now;
+    }
+    const std::uint32_t total = state.refusals.load();
+    const std::uint32_t refused = total - std::exchange(place.refusals, total);
+    if (refused > 0) place.troubled_at = now;
+    is_in_doubt |= refused > 0 && !state.is_traced.get();
+    refusals += refused;
+
+    int upper_device = 0;
+    for (const Exit& exit : place.exits) {
+      if (leaves_all_to_lower_devices(exit)) upper_device = exit.device;
+      is_in_doubt |= exit.has_attached_below && place.used_at == now;
+      for (const int device : exit.below) {
+        if (const auto lost = discarded_.find(device); lost != discarded_.end())
+          is_in_doubt |= place.used_at >= lost->second;
+        const auto found = queues_.find(device);
+        if (found == queues_.end() || found->second.new_drops == 0) continue;
+        place.troubled_at = now;
+        if (found->second.empty_at < place.used_at + kTraceTime) dropping.insert(&found->second);
+      }
+    }
+    state.upper_device.update(upper_device);
+    set_surcharge(now, place, state);
+    state.is_traced.update(now < place.troubled_at + kTraceTime);
   }
 
+  if (is_in_doubt) ++shared_.billing_doubts;
   std::int64_t drops = 0;
-  for (const Queue* const queue : dropping) drops += queue->new_drops;
+  for (const Queues* const queues : dropping) drops += queues->new_drops;
   account_for(drops, refusals);
 }
 

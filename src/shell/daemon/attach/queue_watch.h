@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <string>
 #include <thread>
 #include <vector>
 
 #include "daemon/attach/queue_surcharge.h"
 #include "daemon/attach/shared_memory.h"
+#include "net/clock.h"
 
 namespace tidegate::attach {
 
@@ -13,16 +15,32 @@ namespace tidegate::attach {
 // lost after they have paid. See ExitState.
 class QueueWatch {
  public:
-  explicit QueueWatch(SharedMemory& shared);
+  QueueWatch(SharedMemory& shared, std::vector<std::string> attached);
+
+  // Its surcharges then no longer rest on guesses about the time before it started.
+  [[nodiscard]] bool has_seen_a_second() const { return local_now() > started_at_ + 1100ms; }
 
  private:
-  struct Queue {
-    QueueSurcharge surcharge;
+  // The qdiscs of one device. The counts are those of its root, which include all others.
+  struct Queues {
+    std::map<std::uint32_t, QueueSurcharge> by_parent;
+    QueueSurcharge::Counts counts;
     std::uint32_t drops = 0;      // Ever.
     std::uint32_t new_drops = 0;  // Since the last look.
+    Instant empty_at = kLongAgo;
+    bool is_per_ring = false;  // The root has a child for each of the driver's transmit queues.
   };
+
   struct Exit {
-    std::vector<int> devices;  // Whose queues its packets pass.
+    int device = 0;
+    std::vector<int> below;         // It and the others whose queues all its packets may pass.
+    bool has_bridge_below = false;  // Or it is one.
+    bool has_attached_below = false;
+  };
+
+  // One item of SharedMemory::exits.
+  struct Place {
+    std::vector<Exit> exits;
     std::uint32_t refusals = 0;
     Instant troubled_at = kLongAgo;
     Instant used_at = kLongAgo;
@@ -32,11 +50,17 @@ class QueueWatch {
   void read_devices();
   [[nodiscard]] std::size_t read_queues();
   void publish(Instant now);
+  void set_surcharge(Instant now, Place& place, ExitState& state);
+  [[nodiscard]] bool leaves_all_to_lower_devices(const Exit& exit) const;
   void account_for(std::int64_t drops, std::int64_t refusals);
 
   SharedMemory& shared_;
-  std::map<int, Queue> queues_;        // By device.
-  std::map<std::size_t, Exit> exits_;  // By place in SharedMemory::exits.
+  std::vector<std::string> attached_;
+  Instant started_at_ = local_now();
+  Instant looked_at_ = started_at_ - 3s;  // So a backlog from before the start is taken to be old.
+  std::map<int, Queues> queues_;          // By device, for those that have any.
+  std::map<int, Instant> discarded_;      // Backlogs that have just vanished, and when each had begun.
+  std::map<std::size_t, Place> places_;
   std::int64_t unexplained_drops_ = 0;
   std::jthread thread_;
 };

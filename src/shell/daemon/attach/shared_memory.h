@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "daemon/attach/fragmenting.h"
 #include "datapath/bulletin.h"
 #include "datapath/lane_rules.h"
 #include "enforce/buckets.h"
@@ -133,10 +134,19 @@ struct Release {
 struct ExitState {
   static constexpr std::uint32_t kWhole = 65'536;
 
-  Published<std::uint16_t> surcharge;   // In parts of kWhole: see QueueSurcharge.
-  Published<bool> is_traced;            // The programs find out for every packet whether it was taken.
-  Published<bool> is_used;              // A member's packet has come since the daemon last looked.
-  std::atomic<std::uint32_t> refusals;  // Traced packets that were not taken, ever.
+  Published<std::uint16_t> surcharge;        // In parts of kWhole: see QueueSurcharge.
+  Published<bool> is_traced;                 // The programs find out for every packet whether it was taken.
+  Published<bool> is_used;                   // A member's packet has come since the daemon last looked.
+  Published<std::uint32_t> surcharge_bytes;  // No cap gives up more in a second.
+  std::atomic<std::uint32_t> refusals;       // Traced packets that were not taken, ever.
+  Published<std::uint32_t> upper_device;     // This one leaves all that to the devices below it. 0 is none.
+};
+
+// What a cap has given up. If each core counted for itself, each could leave one packet unpaid.
+struct Surcharged {
+  std::atomic<std::uint32_t> due;  // In parts of ExitState::kWhole of a packet.
+  Published<CapId> cap;
+  Published<Instant> until;  // That cap has given up ExitState::surcharge_bytes a second until then.
 };
 
 // The way to one of the daemon's threads. A flow always takes the same.
@@ -162,7 +172,7 @@ struct OwnAddress {
 // What the next daemon needs, beside the cores' counters, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or CapPage, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0007;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0010;
 
   struct Cap {
     std::uint64_t serial;  // These two are its slot's, as in GroupLimits.
@@ -170,8 +180,9 @@ struct UsageNotes {
     std::uint64_t collected;  // Of the bytes that the cores have billed.
   };
 
-  std::uint64_t layout;   // 0 before the first collection, and once a successor has taken the rest.
-  Duration collected_at;  // By CLOCK_BOOTTIME.
+  std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
+  Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
+  bool has_collected;
   std::array<Cap, kKernelCaps> caps;
 };
 
@@ -262,9 +273,8 @@ struct SharedMemory {
   alignas(64) std::array<ExitState, kExits> exits;    // By the device's index. Some may share one.
   std::atomic<std::uint64_t> billing_doubts;          // As in ServerCounters.
 
-  // By cap, in parts of ExitState::kWhole of a packet. If each core counted for itself, each could leave one
-  // packet unpaid.
-  std::array<std::atomic<std::uint32_t>, 65'536> surcharges_due;
+  std::array<Surcharged, 65'536> surcharged;  // By cap. Some may share one.
+  alignas(64) Fragmenting fragmenting;
 
   std::array<Detour, kMostTapThreads> detours;
   std::array<Release, kMostTapThreads * kReleases> releases;
@@ -304,6 +314,12 @@ struct CapPage {
 };
 
 inline constexpr std::size_t kCapPages = kKernelCaps / CapPage::kCaps;
+
+// The caps that a packet is to be billed to. 0 is none.
+struct Payers {
+  CapId source = 0;
+  CapId destination = 0;
+};
 
 // All else that only one core writes.
 struct CoreMemory {
@@ -351,6 +367,8 @@ struct CoreMemory {
   std::array<std::uint64_t, 16> frame;                      // See new_frame().
   std::array<Published<std::uint32_t>, kExits> xdp_frames;  // Given to each of the XdpPorts, ever.
 
+  std::uint64_t descending_note;  // These two are of the packet on its way down from an upper device.
+  Payers descending_payers;
   std::array<Departure, kNoteSerials> last_departures;  // By the note's serial.
   CoreQueue<Arrival, 4096> arrivals;
   CoreQueue<Shadow, 2048> shadows;

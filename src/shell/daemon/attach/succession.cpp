@@ -19,6 +19,7 @@ namespace {
 
 constexpr const char* kSocketName = "successor.socket";
 constexpr int kBufferBytes = 16 << 20;  // The feed asks again for what does not fit.
+constexpr Duration kReadinessPoll = 20ms;
 
 // Each message is this, and then perhaps an Envelope. Two releases share it, so it never changes.
 struct Header {
@@ -92,7 +93,7 @@ Predecessor::Predecessor(const std::filesystem::path& directory) : socket_(open_
 void Predecessor::send(NodeId to, const wire::Envelope& message) { write_feed(socket_, to, message); }
 
 absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, ServerHost& host, Process& process,
-                                          const KernelCores& kernel) {
+                                          absl::FunctionRef<bool()> is_ready) {
   spdlog::info("it is running already: loading the table, to take over");
   ServerNode& node = host.stand_by(file, *this);
   bool is_there = true;
@@ -106,12 +107,11 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, ServerHost& ho
 
   bool has_asked = false;
   while (is_there && !is_other_release && node.failure().ok() && (has_asked || !process.stop_requested())) {
-    host.loop().run_once(node.next_deadline());
+    host.loop().run_once(std::min(node.next_deadline(), local_now() + kReadinessPoll));
     const Instant now = local_now();
     if (now >= node.next_deadline()) node.tick(now);
     // A node that is still preparing its caps is due again at once.
-    if (has_asked || node.status(now).applied_version == 0 || node.next_deadline() <= now ||
-        !kernel.is_prepared())
+    if (has_asked || node.status(now).applied_version == 0 || node.next_deadline() <= now || !is_ready())
       continue;
     become_main_process();
     has_asked = write(socket_, {.kind = Header::kStop});

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "daemon/attach/kernel_cores.h"
+#include "absl/functional/function_ref.h"
 #include "daemon/process.h"
 #include "daemon/server_host.h"
 
@@ -20,9 +20,9 @@ class Predecessor final : public Outbox {
   [[nodiscard]] bool exists() const { return static_cast<bool>(socket_); }
 
   // Returns once that process has let go of the server's ports and files. Returns false, and leaves it
-  // running, if this one is stopped first.
+  // running, if this one is stopped first. It asks for that once the table is loaded and `is_ready` holds.
   [[nodiscard]] absl::StatusOr<bool> replace(const RegionFile& file, ServerHost& host, Process& process,
-                                             const KernelCores& kernel);
+                                             absl::FunctionRef<bool()> is_ready);
 
   void send(NodeId to, const wire::Envelope& message) override;
 

@@ -146,9 +146,13 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
   PacketHeader header{kNoAddress, kNoAddress, packet.length, packet.markable};
   (packet.origin.direction == Direction::kEgress ? header.source : header.destination) = packet.member;
   const std::size_t ip_offset = kVirtioHeaderBytes + kTagBytes + packet.link_bytes;
-  if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0)
-    header.length = bytes.size() - ip_offset;
-  header.tcp_flow = tcp_flow_of(bytes.subspan(std::min(ip_offset, bytes.size())));
+  const octets::Bytes ip = bytes.subspan(std::min(ip_offset, bytes.size()));
+  header.tcp_flow = tcp_flow_of(ip);
+  if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0) {
+    header.length = ip.size();
+    if (shared_->fragmenting.goes_on(shared_->turned_at))
+      header.length += shared_->fragmenting.added_to(ip, ip.size());
+  }
   return TakenPacket{
       {bytes.begin(), bytes.end()}, header, packet.origin, packet.cap, packet.flow, tap, ip_offset};
 }

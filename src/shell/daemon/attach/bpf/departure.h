@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/attach/bpf/notes.h"
 #include "daemon/attach/bpf/policing.h"
 
 // The last step of a packet that has paid: it goes into its device's queue, and is billed if that takes it.
@@ -9,25 +10,64 @@ namespace {
 // One packet in so many is traced even where the daemon has seen no sign of loss.
 constexpr std::uint64_t kTraceGap = 1024;
 
-// The caps that a packet is to be billed to. 0 is none.
-struct Payers {
-  CapId source = 0;
-  CapId destination = 0;
-};
+// A queue's answer that it has dropped a packet, which may be another than the one that it was given.
+constexpr long kCongested = 2;  // NET_XMIT_CN
 
 void bill(CoreMemory& core, CapId cap, std::uint32_t length) {
   if (cap == 0) return;
   if (CapPage* const page = page_of(core, cap)) page->credit(cap).forwarded.add(length);
 }
 
-// See ExitState::surcharge. That part of a cap's packets is picked, and either pays for all or is dropped. So
-// a cap with room loses nothing.
-[[gnu::always_inline]] bool pays_surcharge(CoreMemory& core, Frame& frame, CapId cap, std::uint32_t part) {
-  if (cap == 0) return true;
-  const std::uint32_t due = wrapped_at(shared().surcharges_due, cap).fetch_add(part) % ExitState::kWhole;
-  if (due + part < ExitState::kWhole) return true;
+// Serials come round within a tick, so the core forgets the last packet that had this one.
+Note new_note(CoreMemory& core, CapId cap) {
+  wrapped_at(core.last_departures, ++core.notes).note = 0;
+  return Note::paid(cap, core.notes);
+}
+
+// Whether the packet has already left by another device, as when it is mirrored, or flooded by a bridge.
+bool is_second_copy(const Packet& packet, CoreMemory& core, Note note) {
+  CoreMemory::Departure& last = wrapped_at(core.last_departures, note.serial());
+  if (last.note == note.bits()) return last.device != packet.ifindex;
+  last = {note.bits(), packet.ifindex};
+  return false;
+}
+
+// An upper device, such as a VLAN or a bridge, has no queue. So this core takes the packet to the device
+// below at once, and the note need only say that the core has its payers.
+bool try_send_down(Packet& packet, CoreMemory& core, Payers payers) {
+  const Note note = new_note(core, 0);
+  core.descending_note = note.bits();
+  core.descending_payers = payers;
+  return note.try_put_on(packet);
+}
+
+// There are none if the upper device has just been given a queue.
+Payers payers_from_above(const CoreMemory& core, Note note) {
+  if (core.descending_note == note.bits()) return core.descending_payers;
+  ++shared().billing_doubts;
+  return {};
+}
+
+// See ExitState::surcharge. That part of a cap's packets is picked, until they amount to its bytes.
+bool is_picked(const ExitState& exit, CapId cap, std::uint32_t length) {
+  constexpr Duration kLongestPause = 100ms;  // Between two picks, for which the later ones make up.
+  Surcharged& given = wrapped_at(shared().surcharged, cap);
+  const std::uint32_t part = exit.surcharge.get();
+  if (given.due.fetch_add(part) % ExitState::kWhole + part < ExitState::kWhole) return false;
+  const Instant now = Clock::read().now;
+  const Duration span(std::uint64_t{length} * (1s / 1ns) / (exit.surcharge_bytes.get() | 1U));
+  const Instant until = given.cap.get() == cap ? given.until.get() + span : kLongAgo;
+  if (until > now) return false;
+  given.cap.set(cap);
+  given.until.set(std::max(until, now - kLongestPause));
+  return true;
+}
+
+// A packet that is picked either pays for the others or is dropped. So a cap with room loses nothing.
+[[gnu::always_inline]] bool pays_surcharge(CoreMemory& core, Frame& frame, CapId cap, const ExitState& exit) {
+  if (cap == 0 || !is_picked(exit, cap, frame.header.length)) return true;
   const std::uint64_t bytes =
-      std::uint64_t{frame.header.length} * ExitState::kWhole / (ExitState::kWhole - part);
+      std::uint64_t{frame.header.length} * ExitState::kWhole / (ExitState::kWhole - exit.surcharge.get());
   return try_pay_again(core, frame, cap, bytes);
 }
 
@@ -38,17 +78,18 @@ bool is_copy_accepted(Packet& packet, CoreMemory& core) {
   core.traced_device.set(packet.ifindex);
   const long result = call<BPF_FUNC_clone_redirect>(&packet, packet.ifindex, 0UL);
   core.traced_device.set(0);
+  if (result == kCongested) ++shared().billing_doubts;
   return result == 0;
 }
 
 [[gnu::always_inline]] int depart(Packet& packet, CoreMemory& core, Frame& frame, Payers payers) {
   if ((payers.source | payers.destination) == 0) return kGoOn;
-  core.departures.add(1);
   ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
+  if (exit.upper_device.get() == packet.ifindex && try_send_down(packet, core, payers)) return kGoOn;
+  core.departures.add(1);
   exit.is_used.update(true);
-  if (const std::uint32_t part = exit.surcharge.get();
-      part != 0 && !(pays_surcharge(core, frame, payers.source, part) &&
-                     pays_surcharge(core, frame, payers.destination, part)))
+  if (exit.surcharge.get() != 0 && !(pays_surcharge(core, frame, payers.source, exit) &&
+                                     pays_surcharge(core, frame, payers.destination, exit)))
     return kDrop;
 
   const std::uint32_t length = frame.header.length;  // A copy overwrites the frame.

@@ -9,7 +9,7 @@ namespace tidegate::attach {
 class Note {
  public:
   // Its source has paid that cap, and is to be billed if the packet leaves. `serial` tells it from the core's
-  // other packets.
+  // other packets. For the cap 0, see try_send_down().
   [[nodiscard]] static Note paid(CapId cap, std::uint64_t serial) {
     return Note(tag() | (serial % kNoteSerials) << kSerialAt | (tick() % kTicks) << kTickAt | cap);
   }

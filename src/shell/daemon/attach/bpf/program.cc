@@ -29,6 +29,20 @@ bool pays_at_exit(const CoreMemory& core, const Frame& frame) {
   return may_be_fragment(frame) || core.last_packet.get() > shared().turned_at.load() + 1s;
 }
 
+// Fragments that come in have unpaid notes, so the machine has made any whose note is paid.
+void note_own_fragment(Packet& packet, const Frame& frame) {
+  if (Fragmenting::Start ip; load(packet, frame.ip_offset, ip))
+    shared().fragmenting.note(ip, shared().turned_at.load());
+}
+
+// Other frames than plain ones are billed as they come in, by this length.
+void charge_fragments_ahead(Packet& packet, const CoreMemory& core, Frame& frame) {
+  if (!shared().fragmenting.goes_on(core.last_packet.get()) || frame.ip_offset != ETH_HLEN) return;
+  if (Fragmenting::Start ip; load(packet, ETH_HLEN, ip))
+    frame.header.length +=
+        frame.segments * shared().fragmenting.added_to(ip, frame.header.length / frame.segments);
+}
+
 int police_incoming(Packet& packet) {
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
@@ -45,10 +59,11 @@ int police_incoming(Packet& packet) {
   } else {
     packet.tc_index = 0;
     if (pays_at_exit(*core, frame) && Note::unpaid(frame.header.source).try_put_on(packet)) return kGoOn;
+    charge_fragments_ahead(packet, *core, frame);
     payment = police(packet, *core, frame, {Direction::kEgress, /*is_incoming=*/true});
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;
-  if (Note::paid(payment.cap, ++core->notes).try_put_on(packet)) return kGoOn;
+  if (new_note(*core, payment.cap).try_put_on(packet)) return kGoOn;
   core->departures.add(1);
   bill(*core, payment.cap, frame.header.length);
   return kGoOn;
@@ -63,14 +78,6 @@ bool is_sent_by_machine(const Packet& packet, const Frame& frame) {
           !may_be_fragment(frame));
 }
 
-// Whether the packet has already left by another device, as when it is mirrored, or flooded by a bridge.
-bool is_second_copy(const Packet& packet, CoreMemory& core, Note note) {
-  CoreMemory::Departure& last = wrapped_at(core.last_departures, note.serial());
-  if (last.note == note.bits()) return last.device != packet.ifindex;
-  last = {note.bits(), packet.ifindex};
-  return false;
-}
-
 // Whether a packet that is to pay again can go to the daemon for that. NAT must have left it its address, and
 // no packet of its flow that has come in since may be ahead of it there.
 bool can_wait_again(const Frame& frame, CapId cap) {
@@ -78,20 +85,28 @@ bool can_wait_again(const Frame& frame, CapId cap) {
 }
 
 // Packets that have waited leave together, on top of those that pay meanwhile. So they pay again.
-[[gnu::always_inline]] Payment follow_note(Packet& packet, CoreMemory& core, Frame& frame) {
+[[gnu::always_inline]] int follow_note(Packet& packet, CoreMemory& core, Frame& frame, Payers& payers) {
   const Note note = Note::take_from(packet);
-  if (stays_on_link(frame.header.destination)) return {kGoOn};
-  if (note.is_stale()) return {};
+  if (stays_on_link(frame.header.destination)) return kGoOn;
+  if (note.is_stale()) return kDrop;
   if (note.is_unpaid()) {
     frame.header.source = note.unpaid_source();
-  } else if (is_second_copy(packet, core, note)) {
-    return {kGoOn};
-  } else if (!note.is_late() && !is_behind(frame, note.cap(), /*paying_again=*/true)) {
-    return {kGoOn, note.cap()};
-  } else if (!can_wait_again(frame, note.cap())) {
-    return {try_pay_again(core, frame, note.cap(), frame.header.length) ? kGoOn : kDrop, note.cap()};
+  } else {
+    if (is_second_copy(packet, core, note)) return kGoOn;
+    if (note.cap() == 0) {
+      payers = payers_from_above(core, note);
+      return kGoOn;
+    }
+    payers.source = note.cap();
+    if (frame.protocol == kFragment) note_own_fragment(packet, frame);
+    if (!note.is_late() && !is_behind(frame, note.cap(), /*paying_again=*/true)) return kGoOn;
+    if (!can_wait_again(frame, note.cap()))
+      return try_pay_again(core, frame, note.cap(), frame.header.length) ? kGoOn : kDrop;
   }
-  return police(packet, core, frame, {.direction = Direction::kEgress, .pays_again = !note.is_unpaid()});
+  const Payment payment =
+      police(packet, core, frame, {.direction = Direction::kEgress, .pays_again = !note.is_unpaid()});
+  payers.source = payment.cap;
+  return payment.action;
 }
 
 // A device that faces the members has every forwarded packet pay its destination's cap.
@@ -117,9 +132,7 @@ template <bool kFacesMembers>
     destination_must_pay &= was_for_source;
     if (take_back(packet, frame) != kGoOn) return kDrop;
   } else if (Note::is_on(packet)) {
-    const Payment payment = follow_note(packet, *core, frame);
-    if (payment.action != kGoOn) return payment.action;
-    payers.source = payment.cap;
+    if (const int action = follow_note(packet, *core, frame, payers); action != kGoOn) return action;
   }
   if (destination_must_pay) {
     const Payment payment =
