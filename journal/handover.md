@@ -38,6 +38,7 @@ A successor that crashed before its first sample lost all its bytes, as its coun
 
 A handover alone left 0.8 to 1.0 s at best, and over 2 s on a busy machine. So a new attached process does all that is slow while the old one still forwards. It cannot have the control port yet, so the old one passes the feed's messages both ways. Its witness and its lease client are then made anew, as they had read a disk that the old one was still writing.
 I decided against leaving a caretaker behind at every stop, which would have made a plain stop and start as quick: a server that was stopped would have gone on forwarding.
+systemd can send a restart its own signal, though, and waits only for the main process. So under systemd that is an idle parent, which ends at once. With 30,000 groups, those signals took a restart from 1,700 to 2,000 ms down to a takeover's time.
 
 With 30,000 groups and 1.5 million members, on three cores that also ran the allocator and the traffic, the longest time without a packet of a full cap was:
 

@@ -71,6 +71,7 @@ The relay's other sign is a jump of the wall clock. BPF can read `CLOCK_TAI`, an
 
 My first plan was a unit that attaches a closed program early. But bonds and VLANs do not exist then, and any program comes some milliseconds after its device. A routing rule can name a missing device, but only on the incoming side.
 An nftables rule can name both sides, and tell a device from its successor by the index. It sits in the forward chain, so it needs no list of own addresses. Its weakness is `flush ruleset`, so the daemon listens for changes of the rule set.
+Going by the attached names alone had two holes. A VLAN on an attached trunk has another name, so at boot it forwarded without caps. Now a device forwards only once the daemon has seen it. And a routed packet shows the bridge, not its port. So a bridge's own hooks stop a new port, and those do need the machine's addresses.
 The daemon runs `nft`, which spares every relay a library. The unit passes `systemd-analyze verify`, and has not been through a real boot.
 
 ## Offloaded tunnels
@@ -99,7 +100,7 @@ With one full cap, 1.8 to 9.8% of packets went to the daemon with the safeguards
 | A program that is later put in front | The kernel holds its lock on all devices while the newcomer is already running, so no daemon can be quicker. An exit could drop packets from an attached device that have no note, but that guards only the incoming side |
 | A class with a long queue speeds up | [No counter says whose bytes it holds](attached-queues.md#classes) |
 | Wrapped frames are billed at the entry | The kernel lets only plain IP carry a full note, and the short one has no room for a cap. A ring of caps would do, but any tc filter could then erase a bill |
-| A new port of a bridge that routes | The bridge's input hook cannot tell the machine's packets from those that it will route. Keep the machine's addresses in a set there |
+| A new port of a bond | No netfilter hook that can be set up ahead sees a bond's ports |
 | A tunnel's note is erased by a tc filter | Let tunnel devices be attached, and go by the inner address |
 | CPU a packet | See [kernel-speed](kernel-speed.md) |
 | The lanes' arrays take 170 MB however few groups there are | Page them too. A page must then be mapped over the daemon's array before its first slot is used, so the control thread would have to make it |

@@ -121,6 +121,40 @@ class Handover(RouterTest):
         self.assertIsNone(self.router.nodes["s0"].poll())
         self.router.replace_server()
 
+    def test_forwards_through_a_restart_by_systemd_and_ends_with_its_main_process(self):
+        self.lay("10Gbps", {"NOTIFY_SOCKET": "@nobody"})
+
+        def end_main_process(number):
+            self.router.nodes["s0"].send_signal(number)
+            return self.router.nodes["s0"].wait(30)
+
+        def runs(prefix):
+            return prefix in run("ip link", "router")
+        with Flow(MEMBERS[0], CAP) as flow:
+            self.assertEqual(end_main_process(signal.SIGUSR2), 0)
+            time.sleep(START_WAIT)
+            self.router.start_server()
+            eventually(lambda: not runs("tg-s0-") and self.router.is_leased())
+        self.assertLess(longest_gap(flow), START_WAIT)
+        self.expect_bill("egress", flow)
+        end_main_process(signal.SIGKILL)
+        eventually(lambda: not runs("tg-s0"), 5)
+
+        self.router.start_server()
+        self.assertEqual(end_main_process(signal.SIGUSR2), 0)
+        eventually(lambda: not runs("tg-s0"))  # No new process comes.
+
+    def test_a_stop_by_systemd_also_stops_a_successor_that_is_loading(self):
+        self.lay("10Gbps", {"NOTIFY_SOCKET": "@nobody"})
+        with subprocess.Popen(self.router.node_command("server"), env=self.router.environment,
+                              stderr=subprocess.PIPE, text=True) as new:
+            try:
+                self.assertIn("running already", new.stderr.readline())
+                self.router.nodes["s0"].terminate()
+                self.assertEqual(new.wait(30), 0)
+            finally:
+                new.kill()
+
     def test_tells_systemd_of_its_process_and_is_seen_to_run(self):
         self.lay()
         with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:

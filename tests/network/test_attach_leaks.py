@@ -52,6 +52,12 @@ def lay_bridge():
         run(f"ip link set {device} master bridge0", "router")
 
 
+def move_gateways_to(device):
+    run("ip address flush dev lan0", "router")
+    for gateway, rest in zip(GATEWAYS, ("24", "64 nodad")):
+        run(f"ip address add dev {device} {gateway}/{rest}", "router")
+
+
 class WrappedFlow(Flow):
     """Frames from the customer that have other headers before IP. They are not numbered."""
 
@@ -224,6 +230,16 @@ class Leaks(RouterTest):
         run(self.router.node_command("detach"))
         self.assertTrue(answers("customer", OUTSIDE[0]))
 
+    @unittest.expectedFailure
+    def test_known_issue_a_new_device_forwards_nothing_though_the_barrier_was_deleted(self):
+        self.lay()
+        self.router.nodes["s0"].kill()
+        self.router.nodes["s0"].wait()
+        run("nft flush ruleset", "router")
+        run("ip link delete lan0", "router")
+        lay_lan()
+        self.expect_only_the_routers_own_traffic()
+
     def test_polices_ip_inside_mpls_and_pppoe(self):
         self.lay()
         lay_bridge()  # Not every kernel can route these.
@@ -288,16 +304,31 @@ class Leaks(RouterTest):
             time.sleep(0.1)
         self.assertGreater(len(flow.times), 0)
 
-    @unittest.expectedFailure
-    def test_known_issue_a_new_port_of_a_bridge_that_routes_forwards_nothing_without_the_program(self):
+    def test_a_new_port_of_a_bridge_that_routes_forwards_nothing_without_the_program(self):
         self.lay(cap=None)
         run(self.router.node_command("barrier"))
-        for step in ("address flush dev lan0", "link add bridge0 up type bridge",
-                     "link set lan0 master bridge0", f"address add {GATEWAYS[0]}/24 dev bridge0"):
+        run("ip link add bridge0 up address 02:00:00:00:00:07 type bridge", "router")
+        run("ip link set lan0 master bridge0", "router")
+        move_gateways_to("bridge0")
+        self.expect_only_the_routers_own_traffic()
+        self.start()
+        eventually(lambda: answers("customer", OUTSIDE[0]))
+        self.router.nodes["s0"].kill()
+        self.router.nodes["s0"].wait()
+        run("ip link delete lan0", "router")
+        lay_lan()
+        for step in ("address flush dev lan0", "link set lan0 master bridge0", "neighbour flush dev bridge0"):
             run(f"ip {step}", "router")
-        with Flow(MEMBERS[0], CAP) as flow:
-            time.sleep(0.3)
-        self.assertEqual(len(flow.times), 0)
+        self.expect_only_the_routers_own_traffic()
+
+    def test_a_device_that_is_stacked_on_a_new_one_forwards_nothing_without_the_program(self):
+        self.lay(cap=None)
+        run(self.router.node_command("barrier"))
+        run("ip link add upper up link lan0 type macvlan", "router")
+        move_gateways_to("upper")
+        self.expect_only_the_routers_own_traffic()
+        self.start()
+        eventually(lambda: answers("customer", OUTSIDE[0]))
 
     def test_forwards_nothing_to_a_device_that_cannot_bill_it(self):
         self.lay("10Gbps", {"LD_PRELOAD": no_tcx})

@@ -3,13 +3,14 @@
 Usage: time_restart.py TIDEGATE_PROGRAM [GROUPS of 50 members] [ROUNDS]
 """
 import pathlib
+import signal
 import sys
 import tempfile
 import time
 
 from attached_router import MEMBERS, AttachedRouter, skip_without_bpf
 from flows import CAP, Flow
-from network import enter_own_namespaces
+from network import enter_own_namespaces, eventually, run
 from test_attach_handover import longest_gap
 
 
@@ -19,7 +20,13 @@ def time_restarts(router, rounds):
         router.nodes["s0"].wait()
         router.start_server()
 
+    def restart_as_systemd_does():
+        taps = "tg-s0-" if "tg-s0-" in run("ip link", "router") else "tg-s0_"
+        end_and_start(lambda: router.nodes["s0"].send_signal(signal.SIGUSR2))
+        eventually(lambda: taps not in run("ip link", "router") and router.is_leased())
+
     ways = {"a new process takes over": router.replace_server,
+            "restart by systemd's signals": restart_as_systemd_does,
             "stop, then start": lambda: end_and_start(router.nodes["s0"].terminate),
             "crash, then start": lambda: end_and_start(router.nodes["s0"].kill)}
     for way, restart in ways.items():
@@ -36,7 +43,7 @@ def time_restarts(router, rounds):
 
 def main(program, groups="30000", rounds="5"):
     with tempfile.TemporaryDirectory() as folder:
-        router = AttachedRouter(program, pathlib.Path(folder))
+        router = AttachedRouter(program, pathlib.Path(folder), {"NOTIFY_SOCKET": "@nobody"})
         try:
             router.start_server()
             router.import_crowd(int(groups))

@@ -53,7 +53,8 @@ std::uint32_t count_threads(const RegionFile::Server& entry) {
 
 // Polices until the host has left.
 absl::Status serve(const RegionFile::Server& entry, const Program& program, std::vector<Taps>& taps,
-                   KernelCores& kernel, ServerHost& host, Process& process) {
+                   KernelCores& kernel, ServerHost& host, Process& process,
+                   absl::FunctionRef<void()> each_turn) {
   host.count_unread_with(std::bind_front(&KernelCores::hand_in, &kernel));
   TableLoan table(program, host.node().addresses());
   std::deque<TapPort> ports;
@@ -80,6 +81,7 @@ absl::Status serve(const RegionFile::Server& entry, const Program& program, std:
     kernel.turn(rule_out_pause);
     table.turn();
     host.obey(process);
+    each_turn();
     due = host.flush();
     process.publish(host.gauges());
   }
@@ -90,6 +92,7 @@ absl::Status serve(const RegionFile::Server& entry, const Program& program, std:
 }  // namespace
 
 absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor) {
+  Service service;
   const std::filesystem::path directory = file.directory_of(entry.id);
   Predecessor predecessor(directory);
   if (!predecessor.exists()) TIDEGATE_TRY(check_none_runs(file));
@@ -121,7 +124,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   TIDEGATE_TRY(routes.start());
   if (predecessor.exists()) {
     const auto is_ready = [&] { return kernel.is_prepared() && queues.has_seen_a_second(); };
-    TIDEGATE_ASSIGN(const bool is_replaced, predecessor.replace(file, host, process, is_ready));
+    TIDEGATE_ASSIGN(const bool is_replaced, predecessor.replace(file, host, process, service, is_ready));
     if (!is_replaced) return absl::OkStatus();
   }
   TIDEGATE_TRY(host.start(file, process.faults()));
@@ -129,7 +132,9 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   {
     SuccessorPort successor_port(host, successor);
     TIDEGATE_TRY(successor_port.open(directory));
-    TIDEGATE_TRY(serve(entry, program, taps, kernel, host, process));
+    service.watch(host.loop());
+    const auto each_turn = [&] { service.turn(host, process, successor); };
+    TIDEGATE_TRY(serve(entry, program, taps, kernel, host, process, each_turn));
   }
   host.let_go();
   successor = Fd();

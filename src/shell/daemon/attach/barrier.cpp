@@ -8,21 +8,68 @@
 
 #include <array>
 #include <cstring>
+#include <vector>
 
-#include "absl/strings/str_replace.h"
 #include "base/status.h"
 #include "net/fd.h"
 
 namespace tidegate::attach {
 namespace {
 
-// Adding comes first, so that there is always a table to delete.
-constexpr const char* kRemoval = "add table FAMILY tidegate; delete table FAMILY tidegate;";
+// Routed packets pass the first family's table, and bridged frames the second's. Adding comes first, so that
+// there is always a table to delete.
+constexpr const char* kRemoval =
+    "add table inet tidegate; delete table inet tidegate; "
+    "add table bridge tidegate; delete table bridge tidegate\n";
 
-// Routed packets pass the first family's tables, and bridged frames the second's.
-std::string for_both_families(const std::string& commands) {
-  return absl::StrReplaceAll(commands, {{" FAMILY ", " inet "}}) + "\n" +
-         absl::StrReplaceAll(commands, {{" FAMILY ", " bridge "}});
+std::string chain(std::string_view name, std::string_view hook, std::string_view rules) {
+  return fmt::format("chain {} {{ type filter hook {} priority -300; {} }};\n", name, hook, rules);
+}
+
+// No set may be empty, and no device has the index 0.
+std::string list_of(const std::set<int>& devices) {
+  return devices.empty() ? "0" : fmt::format("{{ {} }}", fmt::join(devices, ","));
+}
+
+// Members' packets meet only the first two rules.
+std::string forwarding_rules(const Barrier& barrier) {
+  std::set<int> attached;
+  std::set<int> exits = barrier.exits;
+  std::vector<std::string> names;
+  for (const auto& [name, index] : barrier.attached) {
+    attached.insert(index);
+    exits.insert(index);
+    names.push_back('"' + name + '"');
+  }
+  return fmt::format(
+      "iif {0} oif {1} accept; oif {0} iif {2} accept; iif {0} drop; "
+      "iifname {{ {3} }} drop; oifname {{ {3} }} drop; iif != {2} drop; oif != {2} drop;",
+      list_of(attached), list_of(exits), list_of(barrier.seen), fmt::join(names, ","));
+}
+
+// A new port with an attached name passes only the machine's own IP to and from its bridge.
+std::string port_chains(const Barrier& barrier) {
+  if (barrier.own_addresses.empty()) return {};
+  std::string ipv4 = "0.0.0.0, 224.0.0.0/24, 255.255.255.255";
+  std::string ipv6 = "::, fe80::/10, ff02::/16";
+  for (const Address& address : barrier.own_addresses)
+    (address.family == Family::kIpv4 ? ipv4 : ipv6) += ", " + to_string(address);
+  const auto rules = [&](const char* port, const char* end) {
+    std::string text;
+    for (const auto& [name, index] : barrier.attached) {
+      text += fmt::format(R"({0} != {1} {0}name "{2}" meta protocol ip ip {3} != @own4 drop; )"
+                          R"({0} != {1} {0}name "{2}" meta protocol ip6 ip6 {3} != @own6 drop; )",
+                          port, index, name, end);
+    }
+    return text;
+  };
+  const auto set = [](int version, const std::string& elements) {
+    return fmt::format(
+        "set own{0} {{ type ipv{0}_addr; flags interval; auto-merge; elements = {{ {1} }}; }};\n", version,
+        elements);
+  };
+  return set(4, ipv4) + set(6, ipv6) + chain("from_ports", "input", rules("iif", "daddr")) +
+         chain("to_ports", "output", rules("oif", "saddr"));
 }
 
 std::string first_line(const Fd& file) {
@@ -32,15 +79,19 @@ std::string first_line(const Fd& file) {
 }
 
 // All commands take effect together, or none does.
-absl::Status run_nft(std::string commands) {
+absl::Status run_nft(const std::string& commands) {
+  const Fd input(memfd_create("nft", MFD_CLOEXEC));
   const Fd output(memfd_create("nft", MFD_CLOEXEC));
-  if (!output) return errno_status("cannot run nft");
+  if (!input || !output || pwrite(input.get(), commands.data(), commands.size(), 0) != std::ssize(commands))
+    return errno_status("cannot run nft");
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
   for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
     posix_spawn_file_actions_adddup2(&actions, output.get(), stream);
   std::string name = "nft";
-  const std::array<char*, 3> arguments{name.data(), commands.data(), nullptr};
+  std::string option = "--file=-";
+  const std::array<char*, 3> arguments{name.data(), option.data(), nullptr};
   pid_t child = 0;
   const int error = posix_spawnp(&child, name.c_str(), &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
@@ -56,20 +107,13 @@ absl::Status run_nft(std::string commands) {
 }  // namespace
 
 absl::Status set_barrier(const Barrier& barrier) {
-  std::string rules;
-  std::set<int> exits = barrier.exits;
   for (const auto& [name, index] : barrier.attached) {
     if (name.find_first_of("\"*\\") != std::string::npos)
       return absl::InvalidArgumentError("nftables cannot match the name " + name);
-    exits.insert(index);
   }
-  for (const auto& [name, index] : barrier.attached) {
-    rules += fmt::format(R"(iif != {0} iifname "{1}" drop; oif != {0} oifname "{1}" drop; )", index, name);
-    rules += fmt::format("iif {} oif != {{ {} }} drop; ", index, fmt::join(exits, ","));
-  }
-  return run_nft(for_both_families(fmt::format(
-      "{} table FAMILY tidegate {{ chain barrier {{ type filter hook forward priority -300; {} }}; }}",
-      kRemoval, rules)));
+  return run_nft(fmt::format("{0}table inet tidegate {{ {1} }}\ntable bridge tidegate {{ {1}{2} }}\n",
+                             kRemoval, chain("barrier", "forward", forwarding_rules(barrier)),
+                             port_chains(barrier)));
 }
 
 // One call of nft can list only one chain.
@@ -78,6 +122,6 @@ bool has_barrier() {
          run_nft("list chain bridge tidegate barrier").ok();
 }
 
-absl::Status remove_barrier() { return run_nft(for_both_families(kRemoval)); }
+absl::Status remove_barrier() { return run_nft(kRemoval); }
 
 }  // namespace tidegate::attach

@@ -5,15 +5,21 @@
 #include <string>
 
 #include "absl/status/status.h"
+#include "base/address.h"
 
 // A program can be attached only to a device that exists, and by then that may be forwarding. So nftables
-// rules, the barrier, stop all routing and bridging through devices with the attached names, except between
-// the very devices that have a program. They never see the machine's own packets. These functions run nft(8).
+// rules, the barrier, stop all routing and bridging through any device that the daemon has not seen: it may
+// be an attached one, or be stacked on one. They pass the machine's own packets. These functions run nft(8).
 namespace tidegate::attach {
 
 struct Barrier {
   std::map<std::string, int> attached;  // For each name, the index of the device that has the programs, or 0.
   std::set<int> exits;                  // The other devices that have one.
+  std::set<int> seen;                   // All of those, and the devices that can have none.
+
+  // A bridge shows its ports to no rule that can tell routed packets from the machine's own, except by these.
+  // Empty on a machine without bridges.
+  std::set<Address> own_addresses;
 
   bool operator==(const Barrier&) const = default;
 };

@@ -172,7 +172,19 @@ absl::Status Attachment::attach_to_exits() {
     // A device that has just been deleted needs no program.
     if (!status.ok() && if_nametoindex(device.name.c_str()) != 0) result.Update(status);
   }
+  // Any new device may be stacked on an attached one that has no program yet.
+  const auto is_bare = [this](const Device& device) {
+    return std::ranges::count(names_, device.name) > 0 && wanted_.attached[device.name] != device.index;
+  };
+  if (std::ranges::any_of(devices, is_bare)) return result;
   wanted_.exits = std::move(exits);
+  wanted_.seen.clear();
+  for (const Device& device : devices) wanted_.seen.insert(device.index);
+  wanted_.own_addresses.clear();
+  if (std::ranges::count(devices, "bridge", &Device::kind) == 0) return result;
+  for (const OwnAddress& own : own_addresses_)
+    wanted_.own_addresses.insert(
+        {.family = static_cast<Family>(own.family), .high = own.high, .low = own.low});
   return result;
 }
 

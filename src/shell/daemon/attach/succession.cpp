@@ -6,7 +6,6 @@
 #include <sys/un.h>
 #include <unistd.h>
 
-#include <cstdlib>
 #include <cstring>
 
 #include "base/status.h"
@@ -71,19 +70,6 @@ bool read_one(const Fd& socket, const auto& take) {
   return true;
 }
 
-// Otherwise systemd would take the end of the old process for the end of the service: see sd_notify(3).
-void become_main_process() {
-  const char* const path = secure_getenv("NOTIFY_SOCKET");
-  if (path == nullptr) return;
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const std::size_t length = std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
-  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
-  const std::string notice = fmt::format("MAINPID={}", getpid());
-  if (sendto(Fd(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)).get(), notice.data(), notice.size(), 0,
-             reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length) < 0)
-    spdlog::warn("{}", message_of(errno_status("cannot tell systemd of the new process")));
-}
-
 }  // namespace
 
 Predecessor::Predecessor(const std::filesystem::path& directory) : socket_(open_local_socket()) {
@@ -93,7 +79,7 @@ Predecessor::Predecessor(const std::filesystem::path& directory) : socket_(open_
 void Predecessor::send(NodeId to, const wire::Envelope& message) { write_feed(socket_, to, message); }
 
 absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, ServerHost& host, Process& process,
-                                          absl::FunctionRef<bool()> is_ready) {
+                                          const Service& service, absl::FunctionRef<bool()> is_ready) {
   spdlog::info("it is running already: loading the table, to take over");
   ServerNode& node = host.stand_by(file, *this);
   bool is_there = true;
@@ -113,7 +99,7 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, ServerHost& ho
     // A node that is still preparing its caps is due again at once.
     if (has_asked || node.status(now).applied_version == 0 || node.next_deadline() <= now || !is_ready())
       continue;
-    become_main_process();
+    service.become_main();
     has_asked = write(socket_, {.kind = Header::kStop});
   }
   host.loop().forget(socket_);

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "absl/functional/function_ref.h"
+#include "daemon/attach/service.h"
 #include "daemon/process.h"
 #include "daemon/server_host.h"
 
@@ -22,7 +23,7 @@ class Predecessor final : public Outbox {
   // Returns once that process has let go of the server's ports and files. Returns false, and leaves it
   // running, if this one is stopped first. It asks for that once the table is loaded and `is_ready` holds.
   [[nodiscard]] absl::StatusOr<bool> replace(const RegionFile& file, ServerHost& host, Process& process,
-                                             absl::FunctionRef<bool()> is_ready);
+                                             const Service& service, absl::FunctionRef<bool()> is_ready);
 
   void send(NodeId to, const wire::Envelope& message) override;
 
