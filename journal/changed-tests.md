@@ -185,3 +185,4 @@ A model that wrote none of them read the changes to existing tests from `24293fc
 | `QueueSurcharge.AStallCosts*` asks for 94% with one cap | Stricter: the old 89% is kept for a queue that 100 caps share. The random links run on twice the seeds |
 | The expected failure of a queue that is deleted with its backlog now asks for a gap | Weaker than the exact bill that it asked for, which [no counter allows](attached-queues.md#drops) |
 | The test of a successor's crash starts its flow after the handover, and kills in mid-second | The same check. A sample on its way to the disk may be lost, so the old timing could fail by chance |
+| The tests of a stalled queue steer all four veth ends to one processor | The same checks. The links themselves reordered packets as the queue emptied: in 10 of 28 stalls on busy cores, with the old daemon and the new, and in none of 42 since |
