@@ -260,6 +260,8 @@ void add_run(CLI::App& sim) {
   add_millis(command, "--delay-ms", arguments->conditions.delay, "Of a control message, one way");
   add_millis(command, "--jitter-ms", arguments->conditions.jitter, "Up to this much more");
   add_millis(command, "--timer-ms", arguments->conditions.timer_lateness, "A timer fires up to this late");
+  add_millis(command, "--read-gap-ms", arguments->conditions.read_gap,
+             "Servers wake only this often, or for a message, as busy ones do");
   add_millis(command, "--stall-ms", arguments->conditions.longest_stall,
              "Each node stalls about once a second for up to this long, as on a busy host");
   command.add_option("--loss", arguments->conditions.loss, "The share of control messages lost")

@@ -57,7 +57,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   void send_on(Processor* processor, NodeId to, const wire::Envelope& message);
 
   // When a timer that is set now for `deadline` fires.
-  [[nodiscard]] TrueTime firing_time(Instant deadline);
+  [[nodiscard]] virtual TrueTime firing_time(Instant deadline);
 
   Costs costs;
   TrueTime feed_lost_until = -kForever;

@@ -63,6 +63,7 @@ void ServerProcess::crash() {
 
 void ServerProcess::receive(Instant now, NodeId from, const wire::Envelope& message) {
   take_message(now, from, message);
+  if (world().conditions.read_gap > 0s) call_after(0s, [this] { read_socket(); });
   if (has_workers()) return;
   release(now);
   send_batch(now);
@@ -86,8 +87,29 @@ void ServerProcess::offer(std::uint32_t record, const PacketHeader& header) {
   if (state() != State::kDown) threads_[flow % threads_.size()].core.offer(record, header);
 }
 
+void ServerProcess::notice_packets() {
+  const Duration wait = next_waking(world().now()) - world().now();
+  if (wait == 0s) return read_socket();
+  if (std::exchange(will_read_, true)) return;
+  world().events.call_after(wait, [this] {
+    will_read_ = false;
+    notice_packets();
+  });
+}
+
+TrueTime ServerProcess::firing_time(Instant deadline) {
+  const TrueTime due = Process::firing_time(deadline);
+  return due <= world().now() ? due : next_waking(due);
+}
+
+TrueTime ServerProcess::next_waking(TrueTime from) const {
+  const Duration gap = world().conditions.read_gap;
+  return gap == 0s ? from : from + (gap - (from - read_at_) % gap) % gap;
+}
+
 void ServerProcess::read_socket() {
   if (in_doubt_) return;
+  read_at_ = world().now();
   if (has_workers()) {
     for (std::size_t index = 0; index < threads_.size(); ++index) {
       if (threads_[index].core.unread() > 0 || !threads_[index].will_poll) begin_batch(index);

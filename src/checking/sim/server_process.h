@@ -22,9 +22,10 @@ class ServerProcess final : public Process {
   ServerProcess(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds,
                 Observer stepped);
 
-  // Puts a packet in a socket, unless that is full. read_socket() then polices all that is there.
+  // Puts a packet in a socket, unless that is full. notice_packets() then has all that is there policed.
   void offer(std::uint32_t record, const PacketHeader& header);
-  void read_socket();
+  void notice_packets();
+  [[nodiscard]] TrueTime firing_time(Instant deadline) override;
 
   // A pause that falls between admitting a batch and sending it, or after `patience` if no batch comes.
   void pause_in_next_batch(Duration patience);
@@ -64,6 +65,8 @@ class ServerProcess final : public Process {
   void thaw() override;
 
   [[nodiscard]] bool has_workers() const { return world().conditions.workers.count > 0; }
+  [[nodiscard]] TrueTime next_waking(TrueTime from) const;
+  void read_socket();
 
   // ---- Without workers
   void police(std::size_t packets);
@@ -90,6 +93,8 @@ class ServerProcess final : public Process {
   bool pauses_machine_ = false;  // That pause stops its clock too.
   bool in_doubt_ = false;        // Of its clock.
   bool awaits_core_ = false;     // To read its socket.
+  TrueTime read_at_{};
+  bool will_read_ = false;
   std::string traced_state_;
 
   std::uint64_t crashes_ = 0;

@@ -178,7 +178,7 @@ void Simulation::play_traffic() {
     server.offer(static_cast<std::uint32_t>(world_.packets.size() - 1),
                  {row.source, row.destination, packet.bytes, row.ecn});
     if (schedule.done() || schedule.packet().at != packet.at || schedule.packet().server != packet.server) {
-      server.read_socket();
+      server.notice_packets();
     }
   }
   world_.events.run_until(scenario.duration);

@@ -57,6 +57,7 @@ struct Conditions {
   double duplicates = 0;            // The share of messages that arrive again, up to three seconds later.
   Duration timer_lateness = 100us;  // A timer fires up to this late.
   Duration longest_stall{};         // Each node stalls about once a second, for up to this long.
+  Duration read_gap{};              // A server wakes only this often, or for a message, as a busy relay does.
   Duration disk_latency = 1ms;      // A synced write takes from half to one and a half times this.
   double lost_answers = 0;          // The share of admin calls that succeed unknown to the caller.
 
