@@ -35,7 +35,7 @@ TEST_F(AskTurns, AGroupHasOneForAllOfItsCeilings) {
 
 TEST_F(AskTurns, AGroupThatIsBehindAsksForLongerRuns) {
   for (int i = 0; i < 200; ++i) offer({kNoGroup, 1, 200});
-  EXPECT_EQ(take_turn().at(0).bytes, 200);
+  EXPECT_EQ(take_turn().at(0).bytes, 1200);
   pass(200us);
   EXPECT_EQ(take_turn().at(0).bytes, 3000);
 }

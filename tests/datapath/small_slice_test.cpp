@@ -47,6 +47,23 @@ TEST_F(SmallSlice, DoesNotHoldUpAFlowThatThePoolServes) {
   EXPECT_LT(longest_hold, 100ms);
 }
 
+// Other groups' packets are in the same batch, and would be dropped with it.
+TEST_F(SmallSlice, LeavesItsBatchTimeToBeSent) {
+  grant(in(1), 0.1);
+  pass(1s);
+  for (Duration left = 12ms; left < 100ms; left += 700us) {
+    lease_until(now + left);
+    for (int i = 0; i < 9; ++i) {
+      const Decision decision = admit({.destination = 1, .length = 1500});
+      if (decision.verdict == Verdict::kHold) held.emplace(decision.ticket, Packet{.at = now});
+    }
+    ASSERT_GE(policer.send_deadline(), now + 5ms);
+    policer.sent(now);
+    lease_until(now + 24h);
+    pass(2s);
+  }
+}
+
 TEST_F(SmallSlice, StaysBusyWhileThePoolDoesNotAnswer) {
   grant(in(1), 0.15);
   pass(1s);

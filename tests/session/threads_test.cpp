@@ -60,7 +60,8 @@ TEST_F(ShardThreads, AShardMovesWithItsSessionsAndServersFollowIt) {
   knocks = 0;
   service.move(now, kShard, 2);
   std::swap(servers[0].packet, servers[1].packet);
-  run(50ms);
+  // Its thread is idle, so the next review of the placement takes it back.
+  for (const Instant end = now + 50ms; named != 2 && now < end;) run(kStep);
   EXPECT_EQ(named, 2);
   for (SliceThreadId step = 0; step < 2000; ++step) {
     service.move(now, kShard, step % kThreads);

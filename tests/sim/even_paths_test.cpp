@@ -70,12 +70,8 @@ TEST(EvenShortPaths, CarryDemandThatHopsOften) {
 }
 
 // Slices that follow it carry 55%. The mean includes the first hops, which still have them.
-TEST(EvenLongPaths, CarryMostOfDenseDemandThatHops) { EXPECT_GE(mean_of_demand_that_hops(400), 0.85); }
-
-TEST(FloorKnownIssue, DenseDemandThatHopsOnALongPath) {
-  double mean = 1;
-  for (std::uint64_t seed = 1; seed <= 20 && mean >= 0.9; ++seed) mean = mean_of_demand_that_hops(400, seed);
-  known_issue::fails("hopping-demand", [&] { EXPECT_GE(mean, 0.9); });
+TEST(EvenLongPaths, CarryDenseDemandThatHops) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) EXPECT_GE(mean_of_demand_that_hops(400, seed), 0.9) << seed;
 }
 
 // Each stay is too short for its server to be sure of it, or for the owner to count it as a hop.

@@ -24,11 +24,15 @@ TEST(FloorKnownIssue, AServersSecondLongPause) {
   expect_known_miss("flapping-server", random_plan(8'400'537, Family::kShapes), {"owed"});
 }
 
-// Only `check` may fail, and does in at least one of the seeds.
+// Only `check` may fail, and does in at least one of the schedules. Any change of the protocol changes which
+// packets it takes, so each is played with other arrivals until one misses.
 void expect_rare_miss(std::string_view bug, const std::vector<std::uint64_t>& seeds, std::string_view check) {
   std::vector<Violation> violations;
-  for (const std::uint64_t seed : seeds) {
-    for (const Violation& violation : simulate(random_plan(seed, Family::kShapes), {}).violations) {
+  for (std::size_t turn = 0; turn < seeds.size() || (violations.empty() && turn < 200); ++turn) {
+    const std::uint64_t seed = seeds[turn % seeds.size()];
+    Plan plan = random_plan(seed, Family::kShapes);
+    plan.scenario.seed += turn / seeds.size();
+    for (const Violation& violation : simulate(plan, {}).violations) {
       EXPECT_EQ(violation.check, check) << seed << ": " << violation.detail;
       violations.push_back(violation);
     }
@@ -135,8 +139,7 @@ TEST(FloorKnownIssue, HugeTrains) {
 TEST(FloorKnownIssue, ACeilingBesideHugeTrains) {
   double least = 1;
   std::set<std::uint64_t> missed;
-  for (const std::uint64_t seed :
-       {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 79}) {
+  for (std::uint64_t seed = 1; seed <= 21 || (missed.empty() && seed <= 400); ++seed) {
     Sharers region(24, 7s, seed);
     const std::uint32_t group = region.script.add_group("acme", mbps(21));
     region.offer_trains(group, mbps(6), 1500, 172, server_range(0, 12));

@@ -7,6 +7,18 @@
 #include "lease/terms.h"
 
 namespace tidegate {
+namespace {
+
+// A flow that moves counts twice until its old server has noticed, if it had a slice there.
+[[nodiscard]] Duration time_to_prove_full(const Plan& plan) {
+  const bool may_be_move = plan.load <= 2 && std::ranges::any_of(plan.slices, [](const Plan::Slice& slice) {
+                             return slice.share > 0;
+                           });
+  return tuning::kFullProof / (may_be_move ? 1 : 2);
+}
+
+}  // namespace
+
 void Account::set_limits(const GroupLimits& limits) {
   cap_.rate = limits.cap(direction_of(cap_.id));
   if (cap_.rate == kUnlimited || cap_.rate == kBlocked) cap_.rate = {};
@@ -127,6 +139,7 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   if (plan.fairness == Fairness{}) census_.reset();
   plan.fairness.is_shared = plan.fairness != Fairness{} && now < shared_until_;
   loaded_since_ = plan.is_loaded ? std::min(loaded_since_, now) : kNever;
+  full_proof_ = time_to_prove_full(plan);
   if (plan.fairness.full || is_full()) cap_.full_at = now;
   churn_.spend(now, plan.churn);
   carry_out(now, plan);
@@ -143,7 +156,7 @@ Instant Account::next_plan(Instant now) const {
   Instant next = std::min({cap_.planned_at + 2 * kWindow, ledger_.next_change(cap_.planned_at),
                            pool_.next_plan(version_ != kNoFairness)});
   if (ledger_.is_cutting_pool() || (wants_share_ && ledger_.free(now) > 0)) next = cap_.planned_at;
-  if (!is_full()) next = std::min(next, loaded_since_ + tuning::kFullProof);
+  if (!is_full()) next = std::min(next, loaded_since_ + full_proof_);
   if (cap_.planned_at < surges_until_) next = std::min(next, surges_until_);
   return std::max(next, cap_.planned_at + gap);
 }
@@ -205,7 +218,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
                       .was_pressed_lately = now < pressed_at_ + tuning::kFullMemory,
                       .was_full_lately = cap_.was_full_lately(now),
                       .was_full = is_full(),
-                      .may_be_full = cap_.was_full_lately(now) || now >= loaded_since_ + tuning::kFullProof};
+                      .may_be_full = cap_.was_full_lately(now) || now >= loaded_since_ + full_proof_};
   pool_.describe(now, situation);
   if (census_ != nullptr) {
     const auto is_pooled = [&](ServerIndex server) {

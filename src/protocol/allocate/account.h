@@ -123,6 +123,7 @@ class Account {
   Instant advised_at_ = kLongAgo;
   Instant pressed_at_ = kLongAgo;
   Instant loaded_since_ = kNever;  // To about the cap.
+  Duration full_proof_{};          // For how long that must last.
 };
 
 }  // namespace tidegate

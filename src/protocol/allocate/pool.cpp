@@ -54,9 +54,11 @@ void Pool::follow_source(Instant now, Claimant& claimant, const Claim& claim) {
   const double pooled = std::exchange(claimant.pooled_rate, speaks ? 0 : claim.demand.rate);
   // A hand-over must not keep up the demand of a flow that has ended meanwhile.
   if (!speaks && !spoke) handed_over_ -= std::max(0.0, pooled - claim.demand.rate);
-  // On a cap with room, only a flow that has been given a slice is sure to stop asking.
-  if (speaks == spoke || !(cap_.was_full_lately(now) || (speaks && claim.slice > 0))) return;
-  if (speaks && pooled > 0) {
+  if (speaks == spoke) return;
+  if (!cap_.was_full_lately(now)) {
+    // A flow asks before its first report. Counted twice, it would make a cap with room look full.
+    if (speaks) pooled_.subtract(std::max(pooled, claim.demand.rate));
+  } else if (speaks && pooled > 0) {
     pooled_.subtract(pooled);
     handed_over_ -= pooled;
   } else if (!speaks && claim.reach != Reach::kSilent && claim.demand.rate > 0 &&

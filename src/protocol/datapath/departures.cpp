@@ -148,6 +148,10 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet,
     allowances[i] = &path[i].allowance;
     if (has(packet.unplaced, i)) continue;
     const Meter& meter = allowances[i]->meter();
+    // This batch has as much of the slice as it can without cutting its own deadline short.
+    if (meter.reserved_time() > 0s && !allowances[i]->is_lent() &&
+        gates_.needs_pool(now, path[i], packet.length))
+      return now + kTimerGrain;
     const bool is_paced = !tokens.empty() && is_slow_beside_full(path, i, packet.length);
     turn = std::max(turn, is_paced ? meter.guard_opens(now, allowances[i]->price().of(packet.length))
                                    : path[i].shaper.turn(now, meter, packet.places[i], packet.length));

@@ -68,7 +68,10 @@ void stand_in_for_pool(Instant now, const Gate& gate, Limits& limits) {
   const double longest_burst = rate * to_seconds(tuning::kLongestBurst);
   const Duration for_tcp = from_seconds(tuning::kMostLumps * tuning::kFullPacket / std::max(1.0, rate));
   limits.queue = std::max(limits.queue, std::min(for_tcp, tuning::kShortQueue));
-  if (const Demand demand = gate.demand.demand(); needs_queue(demand, rate)) {
+  Demand demand = gate.demand.demand();
+  const double packet = std::max<double>(gate.lane.packet_bytes, tuning::kFullPacket);
+  demand.train -= std::clamp(demand.train - packet, 0.0, gate.batch_bytes());
+  if (needs_queue(demand, rate)) {
     limits = queueing_limits(demand, rate, tuning::kLongestQueue);
     limits.queue = needed_queue(limits.queue, demand, gate.evenness, rate);
     limits.burst = std::min(limits.burst, longest_burst);

@@ -95,8 +95,10 @@ class GateTable {
   [[nodiscard]] bool has_pools(const Path& path, PathMask places) const;
 
   // Whether the slice may end before it has paid for such a packet, which the pool could pay for instead.
+  // One that it could only just pay for would leave its batch no time to be sent in, and all of that is lost.
   [[nodiscard]] bool needs_pool(Instant now, const Gate& gate, std::uint32_t length) const {
-    return has_pool(gate) && !gate.allowance.lasts_to_pay(now, ladder_, length);
+    const Duration to_send = gate.allowance.is_lent() ? 0s : tuning::kTimerSlack;  // A bucket has its own.
+    return has_pool(gate) && !gate.allowance.lasts_to_pay(now + to_send, ladder_, length);
   }
 
   [[nodiscard]] DropCause drop_cause(const Gate& gate, bool for_room) const;

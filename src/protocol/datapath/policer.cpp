@@ -39,7 +39,9 @@ namespace {
 void take_places(Instant now, const Path& path, Packet& packet) {
   for (std::size_t i = 0; i < path.size; ++i) {
     if (has(packet.unplaced, i)) {
-      packet.in_train &= path[i].asked_at >= path[i].demand.last_arrival();
+      const double came_before = path[i].demand.arrival() - packet.weights[i] * packet.length;
+      packet.in_train &=
+          path[i].asked_at >= path[i].demand.last_arrival() && came_before >= path[i].batch_bytes();
       path[i].asked_at = now;
     } else {
       packet.places[i] = path[i].shaper.join(now, packet.length);

@@ -70,6 +70,9 @@ class DemandEstimator {
   [[nodiscard]] double scatter() const { return scatter_; }
   [[nodiscard]] Instant last_arrival() const { return arrived_at_; }
 
+  // The bytes of the last arrival, so far.
+  [[nodiscard]] double arrival() const { return arrival_; }
+
   // The standard error of the present rate, over the rate.
   [[nodiscard]] double error() const;
 

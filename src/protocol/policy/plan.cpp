@@ -152,8 +152,8 @@ class Division {
     plan_.fairness.huge_trains = plan_.fairness.full && situation_.huge_trains;
   }
 
-  // A flow's first report can be a third too high. Until a cap is full, what its slices cannot take is asked
-  // for, which bounds the demand.
+  // An estimate that has just started afresh can be a third too high. Until a cap is full, what its slices
+  // cannot take is asked for, which bounds the demand.
   [[nodiscard]] bool is_overstated(double lendable) const {
     if (plan_.load > tuning::kRoughLoad || situation_.swamped || situation_.was_full_lately) return false;
     double most = situation_.asked.rate;
@@ -162,7 +162,7 @@ class Division {
                   ? claim.demand.rate
                   : std::min(claim.demand.rate, bytes_per_second(claim.slice, situation_.cap));
     }
-    return dense_ > 0 && most < tuning::kFullLoad * lendable;
+    return most < tuning::kFullLoad * lendable;
   }
 
   void limit_pool(double share, double lendable) {

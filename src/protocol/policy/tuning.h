@@ -82,7 +82,7 @@ inline constexpr Duration kAdviceLife = 1s;
 // A cap is full once it has been offered this part of itself for this long. A move counts traffic twice for
 // less time than that.
 inline constexpr double kFullLoad = 0.97;
-inline constexpr Duration kFullProof = 30ms;
+inline constexpr Duration kFullProof = 60ms;
 // Below this load, servers' reports make a cap full only if their asks bear them out.
 inline constexpr double kRoughLoad = 1.3;
 // The round trips that a flow takes to move from the pool to a slice and stop asking.
@@ -327,7 +327,7 @@ inline constexpr Duration kLongestDraw = 80us;
 // ---- Tokens
 
 // One ask covers at most this part of a second's cap.
-inline constexpr double kLongestRun = 0.0002;
+inline constexpr double kLongestRun = 0.001;
 // A lumpy train is covered by this many asks, if that is fewer.
 inline constexpr double kRunsPerTrain = 4;
 // A packet that has waited this many answer times for a token gives up its time at slices.
