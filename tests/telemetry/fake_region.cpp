@@ -296,6 +296,18 @@ ForeignUsageReport FakeRegion::decide(consensus::RegionId region, bool discard) 
   return await<ForeignUsageReport>(0, call, 2s).value();
 }
 
+RatePage FakeRegion::rates(std::uint16_t replica, const RateQuery& query, std::optional<Second> second) {
+  const auto call = [&](Instant now, auto done) { hub(replica).rates(now, second, query, done); };
+  return await<RatePage>(replica, call, 10s).value();
+}
+
+Rates FakeRegion::losing_caps(Second second) {
+  const auto call = [&](Instant now, auto done) {
+    hub(0).losing_caps(now, second, [done](Instant, Rates rates, std::size_t) { done(std::move(rates)); });
+  };
+  return await<Rates>(0, call, 10s).value();
+}
+
 Busiest FakeRegion::busiest(std::uint16_t replica) {
   return await<Busiest>(replica, [&](Instant now, auto done) { hub(replica).busiest(now, done); }).value();
 }

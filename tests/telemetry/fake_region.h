@@ -80,6 +80,9 @@ class FakeRegion {
   ForeignUsageReport adopt(consensus::RegionId region) { return decide(region, /*discard=*/false); }
   ForeignUsageReport discard(consensus::RegionId region) { return decide(region, /*discard=*/true); }
   [[nodiscard]] Busiest busiest(std::uint16_t replica);
+  [[nodiscard]] RatePage rates(std::uint16_t replica, const RateQuery& query,
+                               std::optional<Second> second = {});
+  [[nodiscard]] Rates losing_caps(Second second);
 
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
   [[nodiscard]] int complaints() const { return complaints_; }

@@ -53,27 +53,6 @@ absl::Status check_no_body(const http::Request& request) {
   return absl::InvalidArgumentError("body: this call takes none");
 }
 
-absl::StatusOr<std::uint64_t> parse_number(std::string_view field, const std::string& text) {
-  std::uint64_t number = 0;
-  if (absl::SimpleAtoi(text, &number)) return number;
-  return absl::InvalidArgumentError(fmt::format("{}: {} is not a whole number", field, excerpt(text)));
-}
-
-absl::StatusOr<bool> query_flag(const http::Request& request, std::string_view name) {
-  const std::string text = http::find(request.query, name).value_or("false");
-  bool flag = true;
-  if (text.empty() || absl::SimpleAtob(text, &flag)) return flag;
-  return absl::InvalidArgumentError(fmt::format("{}: {} is neither true nor false", name, excerpt(text)));
-}
-
-absl::StatusOr<std::size_t> page_size(const http::Request& request) {
-  const auto text = http::find(request.query, "limit");
-  if (!text) return kUsualPage;
-  auto limit = parse_number("limit", *text);
-  if (!limit.ok() || (*limit >= 1 && *limit <= kMaxPage)) return limit;
-  return absl::InvalidArgumentError(fmt::format("limit: must be from 1 to {}", kMaxPage));
-}
-
 absl::StatusOr<wire::Command> command_for(const http::Request& request, Conditions conditions) {
   for (const char* header : {"if-match", "if-none-match"}) {
     if (conditions == Conditions::kRefused && request.headers.contains(header))

@@ -9,6 +9,7 @@
 #include "absl/status/statusor.h"
 #include "admin/node_link.h"
 #include "client/group_json.h"
+#include "http/parameters.h"
 #include "http/router.h"
 #include "wire/config.pb.h"
 
@@ -25,11 +26,7 @@ using Action = std::function<absl::Status(const NodeLink&, const http::Request&,
 // It allows `{}` and `null`, which some clients send for want of a body.
 [[nodiscard]] absl::Status check_no_body(const http::Request& request);
 
-[[nodiscard]] absl::StatusOr<std::uint64_t> parse_number(std::string_view field, const std::string& text);
-[[nodiscard]] absl::StatusOr<bool> query_flag(const http::Request& request, std::string_view name);
-
-// The parameter `limit`.
-[[nodiscard]] absl::StatusOr<std::size_t> page_size(const http::Request& request);
+using http::parse_number;
 
 // Whether the route honours If-Match and If-None-Match. A write must not go ahead as if it had.
 enum class Conditions : std::uint8_t { kRefused, kHonoured };

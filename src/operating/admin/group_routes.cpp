@@ -1,4 +1,3 @@
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <mutex>
@@ -6,6 +5,7 @@
 
 #include "absl/strings/strip.h"
 #include "admin/calls.h"
+#include "admin/event_json.h"
 #include "admin/limits.h"
 #include "admin/routes.h"
 #include "base/excerpt.h"
@@ -176,17 +176,11 @@ absl::Status list_groups(const NodeLink& link, const Request& request, const Rep
   return absl::OkStatus();
 }
 
-// Steps that the region takes by itself have no time, as its protocols read no wall clock.
-Json time_of(const wire::ChangeRecord& record) {
-  if (record.unix_ms() == 0) return nullptr;
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(record.unix_ms() / 1000), record.unix_ms() % 1000);
-}
-
 Json change_page(const std::vector<wire::ChangeRecord>& records, std::size_t limit) {
   Json page{{"changes", Json::array()}, {"next", nullptr}};
   for (const wire::ChangeRecord& record : records) {
     page["changes"].push_back({{"version", record.version()},
-                               {"time", time_of(record)},
+                               {"time", time_json(record.unix_ms())},
                                {"actor", record.actor()},
                                {"group", record.group()},
                                {"summary", record.summary()}});

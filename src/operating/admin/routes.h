@@ -20,6 +20,7 @@ void add_status_routes(http::Router& router, const NodeLink& link, HostProblems 
 [[nodiscard]] wire::GroupSpec spec_of(const GroupDefinition& group);
 [[nodiscard]] GroupDefinition definition_of(const Group& group);
 
+void add_event_routes(http::Router& router, const NodeLink& link);
 void add_limits_routes(http::Router& router, const NodeLink& link);
 void add_upgrade_routes(http::Router& router, const NodeLink& link);
 void add_outage_policy_routes(http::Router& router, const NodeLink& link);

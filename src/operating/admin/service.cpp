@@ -55,6 +55,7 @@ class RunningService final : public AdminService {
   void add_routes(http::Router& router) {
     admin::add_group_routes(router, link_);
     admin::add_bulk_routes(router, link_);
+    admin::add_event_routes(router, link_);
     const admin::Action tokens = [this](const admin::NodeLink&, const http::Request&,
                                         const http::Reply& reply) {
       reply(admin::json_response(describe_tokens(tokens_)));

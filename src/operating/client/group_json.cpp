@@ -46,10 +46,6 @@ absl::StatusOr<std::vector<Prefix>> read_members(const Json& value) {
   return members;
 }
 
-Json cap_json(Rate cap) {
-  return cap == kUnlimited || cap == kBlocked ? Json(to_string(cap)) : Json(cap.bits_per_second);
-}
-
 Json to_json(const std::vector<Prefix>& members) {
   Json list = Json::array();
   for (const Prefix& member : members) list.push_back(to_string(member));
@@ -200,6 +196,10 @@ absl::StatusOr<Json> parse_json_object(std::string_view text) {
   } catch (const std::invalid_argument& error) {
     return absl::InvalidArgumentError(error.what());
   }
+}
+
+Json cap_json(Rate cap) {
+  return cap == kUnlimited || cap == kBlocked ? Json(to_string(cap)) : Json(cap.bits_per_second);
 }
 
 std::string to_text(const Json& json) {

@@ -18,6 +18,7 @@ using Json = nlohmann::ordered_json;
 
 // From bits a second, or from text with a unit.
 [[nodiscard]] absl::StatusOr<Rate> read_cap(const Json& value);
+[[nodiscard]] Json cap_json(Rate cap);
 
 // One line. Bytes that are not UTF-8 are replaced.
 [[nodiscard]] std::string to_text(const Json& json);

@@ -28,6 +28,7 @@ void add_operator_commands(CLI::App& app) {
   commands::add_upgrade_commands(app);
   commands::add_outage_policy_command(app);
   commands::add_token_commands(app);
+  commands::add_watch_commands(app);
   commands::add_explain_command(app);
   commands::add_usage_command(app);
   commands::add_foreign_usage_commands(app);

@@ -10,6 +10,7 @@ void add_bulk_commands(CLI::App& app);      // import, export, backup, restore
 void add_fleet_commands(CLI::App& app);     // fleet
 void add_limits_commands(CLI::App& fleet);  // fleet limits, fleet zone
 void add_token_commands(CLI::App& app);     // token
+void add_watch_commands(CLI::App& app);     // rates, events
 void add_upgrade_commands(CLI::App& app);
 void add_outage_policy_command(CLI::App& app);
 void add_explain_command(CLI::App& app);

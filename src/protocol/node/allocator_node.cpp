@@ -376,8 +376,9 @@ void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
     done(now, absl::UnavailableError("this allocator has not yet seen the last change of the fleet"));
   } else if (command.has_replicas() && now < parts_->replicas_settle) {
     parts_->held_changes.emplace_back(command, std::move(done));
-  } else if (command.has_server() || command.has_replicas() || command.has_limits() || command.has_zone() ||
-             command.has_raise_level() || command.has_outage_policy()) {
+  } else if (command.has_observations() || command.has_server() || command.has_replicas() ||
+             command.has_limits() || command.has_zone() || command.has_raise_level() ||
+             command.has_outage_policy()) {
     // These never wait for the servers, so that an operator can drain one that holds up the rest.
     parts_->submit(now, command, std::move(done));
   } else {

@@ -13,6 +13,7 @@ namespace tidegate::telemetry {
 namespace {
 
 constexpr Duration kRecordingDelay = 200ms;
+constexpr Duration kLateRecording = 500ms;  // More, for a server with very many busy groups.
 constexpr Duration kFlushInterval = 2s;
 constexpr Duration kTimePerSecondAsked = 500us;  // For servers that are short of CPU.
 constexpr Duration kBusiestRoundTimeout = 400ms;
@@ -51,7 +52,10 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
       holdings_(self, reconciler_, gatherer_),
       strandings_(database),
       members_(database),
-      random_(seed) {
+      random_(seed),
+      rates_([this](Instant now, Second second, Swept done) {
+        sweep(now, gatherer_, {second, servers_, silent_}, std::move(done));
+      }) {
   Second until = 0;
   for (const auto& [server, account] : book_.accounts()) until = std::max(until, account.until);
   clock_.set_recorded_until(until);
@@ -156,6 +160,7 @@ void Hub::tick(Instant now) {
   });
   if (now < next_flush_) return;
   next_flush_ = now + kFlushInterval;
+  rates_.forget_unused(now);
   survive(complain_, [&] { database_.flush(); });
 }
 
@@ -400,6 +405,24 @@ void Hub::busiest(Instant now, Done<Busiest> done) {
       finish_busiest(second, answers, suspects);
     });
   });
+}
+
+void Hub::rates(Instant now, std::optional<Second> second, const RateQuery& query, Done<RatePage> done) {
+  if (second && (*second < 0 || *second > horizon_at(now)))
+    return done(absl::InvalidArgumentError("after: this cursor is of a second that has not been recorded"));
+  if (rates_.sweeps_waiting() >= kMaxCallsInFlight)
+    return done(absl::ResourceExhaustedError("too many listings of rates are under way; try again"));
+  const auto make_page = [this, query, done = std::move(done)](const Rates& all) {
+    RatePage page = page_of(all, query);
+    for (GroupRate& group : page.groups) group.name = name_of(group.serial);
+    done(std::move(page));
+  };
+  second ? rates_.exactly(now, *second, make_page)
+         : rates_.latest(now, horizon_at(now - kLateRecording) - 1, make_page);
+}
+
+void Hub::losing_caps(Instant now, Second second, Swept done) {
+  sweep(now, gatherer_, {second, servers_, silent_, /*only_losing=*/true}, std::move(done));
 }
 
 std::string Hub::name_of(Serial serial) {

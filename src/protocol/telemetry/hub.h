@@ -17,6 +17,8 @@
 #include "telemetry/explain/explanation.h"
 #include "telemetry/explain/membership_log.h"
 #include "telemetry/explain/stranding_log.h"
+#include "telemetry/rates/ranking.h"
+#include "telemetry/rates/rate_cache.h"
 
 namespace tidegate::telemetry {
 
@@ -87,6 +89,12 @@ class Hub {
   void usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done);
   void busiest(Instant now, Done<Busiest> done);
 
+  // Of the last second, unless one is given.
+  void rates(Instant now, std::optional<Second> second, const RateQuery& query, Done<RatePage> done);
+  void losing_caps(Instant now, Second second, Swept done);
+
+  [[nodiscard]] std::string name_of(Serial serial);
+
   // Usage that the roster's servers keep aside: as they last said, as they say now, and after a decision that
   // goes to one or all of them. `done` is not called if this replica's file fails.
   [[nodiscard]] ForeignUsage::Holders foreign_usage_holders() const {
@@ -105,7 +113,6 @@ class Hub {
   [[nodiscard]] bool learn_tenures(const Answers& answers, UsageQuery& query);
   [[nodiscard]] bool lacks_names(const Answers& heard);
   void check_not_behind(Instant now, const Answers& heard, std::function<void(absl::Status)> then);
-  [[nodiscard]] std::string name_of(Serial serial);
   void finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects);
 
   NodeId self_;
@@ -134,6 +141,7 @@ class Hub {
   // However many pages and scrapers want the busiest caps, the servers are asked once a second at most.
   Busiest busiest_;
   std::vector<Done<Busiest>> awaiting_busiest_;
+  RateCache rates_;
 };
 
 }  // namespace tidegate::telemetry

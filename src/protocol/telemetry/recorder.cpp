@@ -10,6 +10,7 @@
 #include "telemetry/explain/bursts.h"
 #include "telemetry/explain/busiest.h"
 #include "telemetry/explain/ceilings.h"
+#include "telemetry/rates/sweep.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -347,6 +348,7 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if (question.has_time()) return clock_.answer(now);
   if (question.has_detail()) return detail(question.detail());
   if (question.has_busiest()) return busiest(question.busiest());
+  if (question.has_rates()) return answer_rates(question.rates(), log_);
   if (question.has_inventory()) return server_inventory(roster_version_, newest_serial_);
   if (question.has_decision()) return decide(now, from, question.decision());
   if (!question.has_statements()) return {};

@@ -21,7 +21,7 @@ struct ErrorKind {
   int status;
 };
 
-constexpr std::array<ErrorKind, 13> kErrorKinds{{
+constexpr std::array<ErrorKind, 14> kErrorKinds{{
     {absl::StatusCode::kInternal, "internal", 500},
     {absl::StatusCode::kInvalidArgument, "invalid_argument", 400},
     {absl::StatusCode::kUnauthenticated, "unauthenticated", 401},
@@ -29,6 +29,7 @@ constexpr std::array<ErrorKind, 13> kErrorKinds{{
     {absl::StatusCode::kNotFound, "not_found", 404},
     {absl::StatusCode::kAlreadyExists, "conflict", 409},
     {absl::StatusCode::kAborted, "refused", 409},
+    {absl::StatusCode::kCancelled, "expired", 410},
     {absl::StatusCode::kFailedPrecondition, "version_mismatch", 412},
     {absl::StatusCode::kOutOfRange, "over_limit", 413},
     {absl::StatusCode::kResourceExhausted, "busy", 429},
@@ -70,6 +71,8 @@ std::optional<std::string> find(const Fields& fields, std::string_view name) {
   const auto found = fields.find(name);
   return found == fields.end() ? std::nullopt : std::optional(found->second);
 }
+
+absl::Status expired_error(const std::string& message) { return absl::CancelledError(message); }
 
 absl::Status check_parameters(const Request& request, std::span<const std::string_view> known) {
   for (const auto& [name, value] : request.query) {

@@ -25,7 +25,7 @@ struct Request {
   // Filled in by the server.
   Fields path_parameters;     // The values of the route's {placeholders}.
   std::string caller;         // The name of the token that was presented.
-  std::stop_token abandoned;  // On a slow route: the caller has hung up, or the call has timed out.
+  std::stop_token abandoned;  // The caller has hung up, or the call has timed out.
 };
 
 struct Response {
@@ -49,7 +49,10 @@ struct Response {
 [[nodiscard]] Response error_response(const absl::Status& error);
 [[nodiscard]] Response error_response(int status, const absl::Status& error);
 
-// The reverse: OK for a 2xx answer, and otherwise the error that it describes.
+// For a cursor from which a listing cannot go on.
+[[nodiscard]] absl::Status expired_error(const std::string& message);
+
+// The reverse of error_response(): OK for a 2xx answer, and otherwise the error that it describes.
 [[nodiscard]] absl::Status status_of(const Response& response);
 
 // Whether error_response() made it, rather than a gateway on the way.

@@ -22,6 +22,7 @@ using Standing = Places::Standing;
 
 constexpr std::chrono::seconds kLinger{2};
 constexpr std::chrono::milliseconds kHangUpCheck{20};
+constexpr std::chrono::milliseconds kIdleHangUpCheck{1000};  // For a call that only waits.
 
 // A request that its handler has yet to answer. Touched only on its connection's thread.
 struct Waiter {
@@ -209,7 +210,7 @@ class Session {
                            std::chrono::steady_clock::time_point deadline, std::stop_source abandon) {
     for (auto now = std::chrono::steady_clock::now(); now < deadline;
          now = std::chrono::steady_clock::now()) {
-      waiter->timeout.expires_at(route.slow ? std::min(deadline, now + kHangUpCheck) : deadline);
+      waiter->timeout.expires_at(std::min(deadline, now + (route.slow ? kHangUpCheck : kIdleHangUpCheck)));
       co_await waiter->timeout.async_wait(kWithError);
       if (waiter->response) co_return *std::move(waiter->response);
       if (has_hung_up()) abandon.request_stop();

@@ -92,10 +92,6 @@ Rate present_ceiling(const GroupPtr& group, const std::string& member, std::size
 
 }  // namespace
 
-Json cap_json(Rate cap) {
-  return cap == kUnlimited || cap == kBlocked ? Json(to_string(cap)) : Json(cap.bits_per_second);
-}
-
 void add_changes(Json& answer, const ExplainedGroup& group, telemetry::Span span) {
   std::vector<Change> changes;
   for (std::size_t index = 0; index < group.former.size() && group.former[index].until < span.until;

@@ -9,8 +9,6 @@
 // A `direction` is an index into a group's caps.
 namespace tidegate::monitor {
 
-[[nodiscard]] Json cap_json(Rate cap);
-
 // Adds the fields `changes` and `changes_left_out`.
 void add_changes(Json& answer, const ExplainedGroup& group, telemetry::Span span);
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/strip.h"
 #include "absl/time/civil_time.h"
@@ -41,6 +42,17 @@ std::optional<Second> parse_length(absl::string_view text) {
   return absl::ToInt64Seconds(length);
 }
 
+// The last moment at which a clock showed that.
+std::optional<Second> parse_time_of_day(absl::string_view text, Second now) {
+  for (const char* format : {"%H:%M", "%H:%M:%S", "%H:%M%Ez", "%H:%M:%S%Ez"}) {
+    if (absl::Time time; absl::ParseTime(format, text, &time, nullptr)) {
+      const Second latest = now + kClockAllowance;
+      return latest - (latest - absl::ToUnixSeconds(time)) % 86400;
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<Second> parse_any_time(absl::string_view text, Second now) {
   text = absl::StripAsciiWhitespace(text);
   if (text == "now") return now;
@@ -49,6 +61,9 @@ std::optional<Second> parse_any_time(absl::string_view text, Second now) {
   if (const auto age = parse_length(absl::StripPrefix(absl::StripSuffix(text, " ago"), "-")))
     return now - *age;
 
+  if (absl::EndsWithIgnoreCase(text, "UTC"))
+    text = absl::StripAsciiWhitespace(text.substr(0, text.size() - 3));
+  if (const std::optional<Second> recent = parse_time_of_day(text, now)) return recent;
   std::string stamp(text);
   std::ranges::replace(stamp, ' ', 'T');
   for (const char* format :
@@ -87,8 +102,9 @@ Second start_of(absl::CivilMonth month) {
 absl::StatusOr<Second> parse_time(std::string_view text, Second now) {
   const std::optional<Second> time = parse_any_time({text.data(), text.size()}, now);
   if (!time || *time < 0 || *time > kLastSecond) {
-    return invalid("{} is not a time; give one like 2027-01-31T14:05:00Z, Unix seconds, or an age like 10m",
-                   excerpt(text));
+    return invalid(
+        "{} is not a time; give one like 2027-01-31T14:05:00Z or 14:05, Unix seconds, or an age like 10m",
+        excerpt(text));
   }
   return *time;
 }

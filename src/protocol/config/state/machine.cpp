@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "config/events/change_events.h"
 #include "config/state/mapped_members.h"
 #include "config/state/state.h"
 #include "wire/levels.h"
@@ -200,7 +201,10 @@ void run(PlannedCommand& planned, ConfigState& state, Effects& effects) {
     effects.result.set_version(effects.version);
     effects.result.set_answer(command.answer());
   }
-  if (state.fleet.version != 0) remember(planned, effects, state.history);
+  if (state.fleet.version == 0) return;
+  for (const Effects::Note& note : effects.notes)
+    state.events.add_change(effects.version, event_of(command, note));
+  remember(planned, effects, state.history);
 }
 
 }  // namespace
@@ -226,6 +230,11 @@ wire::CommandResult ConfigMachine::enact(PlannedCommand& planned) {
   }
   if (version() == 0 && !command.has_create_region()) {
     return to_result({.code = absl::StatusCode::kAborted, .message = "the region has not been created"});
+  }
+  if (command.has_observations()) {  // Servers have no use for these, so they take no version.
+    if (wire::Observations report; report.ParseFromString(command.observations()))
+      state_->events.add_observations(report, version(), region());
+    return {};
   }
   Effects effects{
       .version = version() + 1, .unix_ms = command.unix_ms(), .rules = command.rules(), .update = update_};
@@ -406,6 +415,8 @@ wire::Command ConfigMachine::upgrade_command() const {
 HistoryPage ConfigMachine::history_page(const HistoryQuery& query) const {
   return state_->history.query(query);
 }
+
+const EventLog& ConfigMachine::events() const { return state_->events; }
 
 std::optional<wire::CommandResult> ConfigMachine::result_under(std::string_view key) const {
   // Earlier releases spent an import's key on finding it too large for one command, and went on under this.

@@ -40,20 +40,10 @@ std::string describe(const Group& group) {
           : fmt::format(", {} ceiling{}", group.ceilings.size(), group.ceilings.size() == 1 ? "" : "s"));
 }
 
-// It goes by their addresses, as those of a dry run have no slots.
 void describe_ceilings(const Group& before, const Group& after, std::vector<std::string>& parts) {
-  const auto lacking = [](const Group& from, const Group& in, bool with_caps) {
-    std::vector<Prefix> members;
-    for (const Ceiling& ceiling : from.ceilings) {
-      const Ceiling* const twin = in.ceiling_over(ceiling.member);
-      if (twin == nullptr || twin->member != ceiling.member || (with_caps && twin->caps != ceiling.caps))
-        members.push_back(ceiling.member);
-    }
-    return members;
-  };
-  if (const auto gone = lacking(before, after, false); !gone.empty())
+  if (const auto gone = ceilings_lacking(before, after, false); !gone.empty())
     parts.push_back("removed the ceiling of " + name_a_few(gone));
-  const std::vector<Prefix> set = lacking(after, before, true);
+  const std::vector<Prefix> set = ceilings_lacking(after, before, true);
   if (set.empty()) return;
   parts.push_back("set the ceiling of " + name_a_few(set));
   if (set.size() > 1) return;
@@ -83,6 +73,16 @@ Revision::Revision(GroupPtr before_change, GroupPtr after_change, std::vector<Pr
   const std::vector<Prefix> old_cover = cover_of_group(before);
   std::ranges::set_difference(old_cover, cover, std::back_inserter(removed));
   std::ranges::set_difference(cover, old_cover, std::back_inserter(added));
+}
+
+std::vector<Prefix> ceilings_lacking(const Group& from, const Group& in, bool with_caps) {
+  std::vector<Prefix> members;
+  for (const Ceiling& ceiling : from.ceilings) {
+    const Ceiling* const twin = in.ceiling_over(ceiling.member);
+    if (twin == nullptr || twin->member != ceiling.member || (with_caps && twin->caps != ceiling.caps))
+      members.push_back(ceiling.member);
+  }
+  return members;
 }
 
 std::string summarize(const Revision& revision) {

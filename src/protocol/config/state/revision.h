@@ -24,6 +24,10 @@ struct Revision {
   [[nodiscard]] const Group& either() const { return after ? *after : *before; }
 };
 
+// The members that have a ceiling in one group and none in the other or, `with_caps`, a different one. It
+// goes by their addresses, as those of a dry run have no slots.
+[[nodiscard]] std::vector<Prefix> ceilings_lacking(const Group& from, const Group& in, bool with_caps);
+
 // For people: `egress_cap 200Mbps -> 100Mbps; added 100.64.0.9`.
 [[nodiscard]] std::string summarize(const Revision& revision);
 

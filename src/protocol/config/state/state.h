@@ -5,6 +5,7 @@
 #include <memory>
 #include <string_view>
 
+#include "config/events/event_log.h"
 #include "config/state/customers.h"
 #include "config/state/fleet.h"
 #include "config/state/history.h"
@@ -20,6 +21,7 @@ struct ConfigState {
   Fleet fleet;
   Customers customers;
   History history;
+  EventLog events;
   Uploads uploads;
 };
 

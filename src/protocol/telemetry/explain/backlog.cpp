@@ -176,6 +176,18 @@ std::optional<Stall> stall_with_backlog_in(Second second, const std::vector<wire
   return std::nullopt;
 }
 
+std::uint64_t socket_drops_without_backlog(Second second, const std::vector<wire::Spell>& spells) {
+  const std::optional<Stall> stall = stall_with_backlog_in(second, spells);
+  const Span span{stall ? stall->seconds.from : second, second + 1};
+  std::uint64_t all = 0;
+  std::uint64_t own = 0;
+  for (const wire::Spell& spell : spells) {
+    if (span.contains(spell.from())) all += spell.socket_dropped_packets();
+    if (spell.from() == second) own = spell.socket_dropped_packets();
+  }
+  return std::min<std::uint64_t>(own, all / span.length());
+}
+
 }  // namespace
 
 Span Stall::with_backlog() const {
@@ -224,16 +236,13 @@ std::vector<Line> without_backlogs(Second second, const std::vector<wire::Spell>
   return lines;
 }
 
-std::uint64_t socket_drops_without_backlog(Second second, const std::vector<wire::Spell>& spells) {
-  const std::optional<Stall> stall = stall_with_backlog_in(second, spells);
-  const Span span{stall ? stall->seconds.from : second, second + 1};
-  std::uint64_t all = 0;
-  std::uint64_t own = 0;
+std::optional<double> socket_loss_in(Second second, const std::vector<wire::Spell>& spells) {
   for (const wire::Spell& spell : spells) {
-    if (span.contains(spell.from())) all += spell.socket_dropped_packets();
-    if (spell.from() == second) own = spell.socket_dropped_packets();
+    if (!Span{spell.from(), spell.until()}.contains(second)) continue;
+    if (spell.received_packets() == 0) return 0;
+    return static_cast<double>(socket_drops_without_backlog(second, spells)) / spell.received_packets();
   }
-  return std::min<std::uint64_t>(own, all / span.length());
+  return std::nullopt;
 }
 
 }  // namespace tidegate::telemetry

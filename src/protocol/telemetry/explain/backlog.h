@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -47,8 +48,8 @@ void spread_backlogs(std::span<ServerHistory> servers);
 [[nodiscard]] std::vector<Line> without_backlogs(Second second, const std::vector<wire::Spell>& spells,
                                                  const std::function<std::vector<Line>(Second)>& read);
 
-// Likewise, the packets that the full socket lost in that second.
-[[nodiscard]] std::uint64_t socket_drops_without_backlog(Second second,
-                                                         const std::vector<wire::Spell>& spells);
+// Likewise, the packets that the full socket lost in that second, for each that was read. Nothing if the
+// second is not on record.
+[[nodiscard]] std::optional<double> socket_loss_in(Second second, const std::vector<wire::Spell>& spells);
 
 }  // namespace tidegate::telemetry

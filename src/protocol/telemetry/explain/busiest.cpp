@@ -4,8 +4,8 @@
 #include <cmath>
 
 #include "telemetry/explain/backlog.h"
-#include "telemetry/explain/ceilings.h"
 #include "telemetry/explain/thinning.h"
+#include "telemetry/rates/rates.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -15,13 +15,7 @@ constexpr std::ptrdiff_t kBusiestOffered = 48;
 
 constexpr std::size_t kMostSuspects = 128;
 
-struct Sum {
-  Line line;
-  std::uint64_t socket_bytes = 0;
-  std::size_t servers = 0;
-  std::vector<Line> ceilings;
-};
-using Sums = std::map<Key, Sum>;  // Key 0 is the sum of all.
+using Sums = std::map<Key, CapSum>;  // Key 0 is the sum of all.
 
 // Takes out the line of the packets between two groups, and counts those once.
 Line take_total(std::vector<Line>& lines) {
@@ -43,16 +37,6 @@ Line take_total(std::vector<Line>& lines) {
   return total;
 }
 
-Line with_ceilings_judged(const Sum& sum) {
-  Line line = sum.line;
-  for (const Line& ceiling : sorted_and_merged(sum.ceilings)) blame_ceiling(ceiling, line);
-  return line;
-}
-
-std::uint64_t socket_bytes_of(const Line& line, const wire::Answer::Busiest& answer) {
-  return std::llround(line.offered * answer.socket_loss());
-}
-
 // As the servers labelled them.
 std::uint64_t suspect_bytes(const Line& line, std::uint64_t socket_bytes) {
   return line.all_dropped() - line.dropped[static_cast<std::size_t>(DropCause::kOverCap)] -
@@ -68,7 +52,7 @@ void thin_suspects(std::vector<Suspect>& suspects, double phase) {
 void name_suspects(const std::vector<Line>& lines, double phase, wire::Answer::Busiest& answer) {
   std::vector<Suspect> suspects;
   for (const Line& line : lines) {
-    const std::uint64_t bytes = suspect_bytes(line.enforced(), socket_bytes_of(line, answer));
+    const std::uint64_t bytes = suspect_bytes(line.enforced(), socket_bytes_of(line, answer.socket_loss()));
     if (bytes > 0) suspects.push_back({line.key, static_cast<double>(bytes)});
   }
   thin_suspects(suspects, phase);
@@ -83,22 +67,17 @@ void describe_socket(Second second, const std::vector<wire::Spell>& spells, wire
     if (spell.from() > second) break;
     if (spell.until() <= second + 1 - kOverflowMemory) continue;
     answer.set_socket_dropped_packets(answer.socket_dropped_packets() + spell.socket_dropped_packets());
-    if (spell.until() <= second) continue;
-    answer.set_recorded(true);
-    if (spell.received_packets() == 0) continue;
-    answer.set_socket_loss(static_cast<double>(socket_drops_without_backlog(second, spells)) /
-                           spell.received_packets());
   }
+  const std::optional<double> loss = socket_loss_in(second, spells);
+  answer.set_recorded(loss.has_value());
+  answer.set_socket_loss(loss.value_or(0));
 }
 
 Sums sums_of(const Answers& answers) {
   Sums sums;
   for (const auto& [server, heard] : answers) {
     for (const Line& line : unpack(heard.answer.busiest().lines()).value_or(std::vector<Line>{})) {
-      Sum& sum = sums[line.key];
-      sum.line.merge(line);
-      sum.socket_bytes += socket_bytes_of(line, heard.answer.busiest());
-      ++sum.servers;
+      sums[line.key].add(line, heard.answer.busiest().socket_loss());
     }
     for (const Line& line : unpack(heard.answer.busiest().ceilings()).value_or(std::vector<Line>{}))
       sums[line.key].ceilings.push_back(line);
@@ -127,7 +106,7 @@ double part_below_cap(const Sums& sums, const std::vector<Suspect>& suspects) {
     if (sum == sums.end()) continue;
     const std::uint64_t labelled = suspect_bytes(sum->second.line.enforced(), sum->second.socket_bytes);
     if (labelled == 0) continue;
-    Line line = with_ceilings_judged(sum->second).enforced();
+    Line line = sum->second.with_ceilings_judged().enforced();
     if (sum->second.line.shadow)
       line.cap = kUnlimited;  // A cap that is not enforced has room for everything.
     examined += suspect.bytes;
@@ -191,16 +170,23 @@ Busiest rank_busiest(Second second, const Answers& second_round, const std::vect
   busiest.dropped_below_cap =
       std::llround(part_below_cap(sums, suspects) * suspect_bytes(busiest.total, busiest.socket_bytes));
   for (const auto& [server, heard] : second_round) {
-    busiest.servers[server.index] = {heard.answer.busiest().recorded(),
-                                     heard.answer.busiest().socket_dropped_packets()};
+    const wire::Answer::Busiest& answer = heard.answer.busiest();
+    const std::vector<Line> lines = unpack(answer.lines()).value_or(std::vector<Line>{});
+    const Line total = lines.empty() ? Line{} : lines.front();
+    const std::uint64_t socket_bytes = socket_bytes_of(total, answer.socket_loss());
+    busiest.servers[server.index] = {.counted = answer.recorded(),
+                                     .socket_dropped_packets = answer.socket_dropped_packets(),
+                                     .offered = total.offered + socket_bytes,
+                                     .forwarded = total.forwarded,
+                                     .dropped = total.all_dropped() + socket_bytes};
   }
   for (const Key key : most_offered(sums, kBusiestShown)) {
-    const Sum& sum = sums[key];
+    const CapSum& sum = sums[key];
     busiest.caps.push_back({.key = key,
                             .cap = sum.line.cap,
                             .shadow = sum.line.shadow,
                             .servers = sum.servers,
-                            .traffic = attribute(with_ceilings_judged(sum), sum.socket_bytes, false)});
+                            .traffic = sum.traffic()});
   }
   return busiest;
 }

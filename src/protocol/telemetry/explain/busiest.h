@@ -23,6 +23,9 @@ struct BusyCap {
 struct HeardServer {
   bool counted = false;                      // It had recorded the second.
   std::uint64_t socket_dropped_packets = 0;  // In the last kOverflowMemory seconds.
+  std::uint64_t offered = 0;                 // These three are its part of the region's totals.
+  std::uint64_t forwarded = 0;
+  std::uint64_t dropped = 0;
 };
 
 // One second of the whole region. A packet between two groups counts once in the totals.

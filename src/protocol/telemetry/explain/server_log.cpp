@@ -186,6 +186,13 @@ std::vector<Talker> ServerLog::talkers(Second second, KeyRange keys) {
                     keys, unpack_talkers);
 }
 
+KeyRange ServerLog::keys_of_next(std::size_t count, Second second, Key first) {
+  const Key last = database_.integer(
+      "SELECT last_key FROM pages WHERE second = ? AND last_key >= ? ORDER BY last_key LIMIT 1 OFFSET ?",
+      second, first, (count - 1) / kLinesPerPage);
+  return last == 0 ? KeyRange{.first = first} : KeyRange{first, last};
+}
+
 bool is_out_of_service(const wire::Spell& spell) {
   const auto state = static_cast<LeaseState>(spell.lease_state());
   return state == LeaseState::kStarting || state == LeaseState::kStopped;

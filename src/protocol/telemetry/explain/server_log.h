@@ -84,6 +84,9 @@ class ServerLog {
   [[nodiscard]] std::vector<Line> ceilings(Second second, KeyRange keys = {});
   [[nodiscard]] std::vector<Talker> talkers(Second second, KeyRange keys);
 
+  // The keys of about `count` lines from `first` on, in whole pages.
+  [[nodiscard]] KeyRange keys_of_next(std::size_t count, Second second, Key first);
+
   // Widens a span that begins or ends within a stall or its backlog, to take in all of both.
   [[nodiscard]] Span with_whole_stalls(Span span);
 

@@ -1,0 +1,74 @@
+#include "config/events/change_events.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "config/state/members.h"
+
+namespace tidegate {
+namespace {
+
+void write_settings(const Group& group, wire::GroupEvent::Settings& settings) {
+  write_limits(group.limits, settings);
+  settings.set_is_protected(group.is_protected);
+  settings.set_member_count(group.member_count);
+  settings.set_ceiling_count(group.ceilings.size());
+}
+
+}  // namespace
+
+Effects::Note note_of(const Revision& revision) {
+  wire::Event event;
+  event.set_serial(revision.either().limits.serial);
+  wire::GroupEvent& change = *event.mutable_group_change();
+  if (revision.before) write_settings(*revision.before, *change.mutable_before());
+  if (revision.after) write_settings(*revision.after, *change.mutable_after());
+
+  const auto listed = [&change](std::span<const Prefix> members) {
+    if (members.size() > kMostListedInEvent) change.set_truncated(true);
+    return members.first(std::min(members.size(), kMostListedInEvent));
+  };
+  change.set_added(pack_members(listed(revision.added)));
+  change.set_removed(pack_members(listed(revision.removed)));
+  const Group none;
+  const Group& before = revision.before ? *revision.before : none;
+  const Group& after = revision.after ? *revision.after : none;
+  change.set_removed_ceilings(pack_members(listed(ceilings_lacking(before, after, /*with_caps=*/false))));
+  const std::vector<Prefix> set = ceilings_lacking(after, before, /*with_caps=*/true);
+  for (const Prefix& member : listed(set)) {
+    wire::CeilingSpec& spec = *change.add_set_ceilings();
+    append_member(*spec.mutable_member(), member);
+    spec.set_ingress_cap(after.ceiling_over(member)->caps[0].bits_per_second);
+    spec.set_egress_cap(after.ceiling_over(member)->caps[1].bits_per_second);
+  }
+  return {
+      .group = revision.either().name, .summary = summarize(revision), .event = event.SerializeAsString()};
+}
+
+std::string import_event(std::size_t created, std::size_t changed, std::size_t deleted, bool itemized) {
+  wire::Event event;
+  event.mutable_import()->set_created(created);
+  event.mutable_import()->set_changed(changed);
+  event.mutable_import()->set_deleted(deleted);
+  event.mutable_import()->set_itemized(itemized);
+  return event.SerializeAsString();
+}
+
+wire::Event event_of(const wire::Command& command, const Effects::Note& note) {
+  wire::Event event;
+  check(event.ParseFromString(note.event), "a note holds only what was serialized");
+  if (note.event.empty()) {
+    wire::Command& body = *event.mutable_region_change() = command;
+    body.clear_idempotency_key();
+    body.clear_actor();
+    body.clear_answer();
+    if (body.has_create_region()) body.mutable_create_region()->Clear();
+  }
+  event.set_unix_ms(command.unix_ms());
+  event.set_actor(command.actor());
+  event.set_summary(note.summary);
+  event.set_group(note.group);
+  return event;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,56 @@
+#include "telemetry/rates/rates.h"
+
+#include <cmath>
+
+#include "telemetry/explain/ceilings.h"
+#include "telemetry/explain/explanation.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+// A sender that backs off keeps a full cap above the promised floor, though seldom at 100%.
+constexpr double kFullFrom = 0.9;
+
+bool is_full(const Line& sum, const Traffic& traffic) {
+  if (sum.cap == kUnlimited || sum.cap == kBlocked) return false;
+  const std::uint64_t refused = traffic.dropped_by(Cause::kOverCap);
+  return refused + traffic.marked > 0 &&
+         static_cast<double>(sum.passed() + refused) >= kFullFrom * static_cast<double>(cap_bytes(sum));
+}
+
+}  // namespace
+
+std::uint64_t socket_bytes_of(const Line& line, double socket_loss) {
+  return std::llround(static_cast<double>(line.offered) * socket_loss);
+}
+
+void CapSum::add(const Line& more, double socket_loss) {
+  line.merge(more);
+  socket_bytes += socket_bytes_of(more, socket_loss);
+  ++servers;
+}
+
+Line CapSum::with_ceilings_judged() const {
+  Line judged = line;
+  for (const Line& ceiling : sorted_and_merged(ceilings)) blame_ceiling(ceiling, judged);
+  return judged;
+}
+
+CapRate rate_of(Key key, const CapSum& sum) {
+  const ExplainedSecond second{.traffic = sum.traffic(), .shadow = sum.line.shadow};
+  const Traffic real = second.real_drops();
+  return {.key = key,
+          .cap = sum.line.cap,
+          .offered = second.traffic.offered,
+          .forwarded = second.traffic.forwarded,
+          .dropped = real.all_dropped(),
+          .dropped_below_cap = real.dropped_below_cap(),
+          .shadow_dropped = second.shadow_drops().all_dropped(),
+          .cause = second.traffic.main_cause(),
+          .cause_below_cap = real.below_cap().main_cause(),
+          .servers = static_cast<std::uint16_t>(sum.servers),
+          .shadow = sum.line.shadow,
+          .full = is_full(sum.line, second.traffic)};
+}
+
+}  // namespace tidegate::telemetry

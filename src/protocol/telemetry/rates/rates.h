@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/node_id.h"
+#include "telemetry/explain/traffic.h"
+
+namespace tidegate::telemetry {
+
+// The provider's drops are worth an event from this part of a cap's traffic in a second.
+inline constexpr double kNotableLoss = 0.01;
+
+// The lines that all servers have for one cap in one second.
+struct CapSum {
+  Line line;
+  std::uint64_t socket_bytes = 0;
+  std::size_t servers = 0;
+  std::vector<Line> ceilings;
+
+  // The server's socket lost `socket_loss` packets for each that was read.
+  void add(const Line& more, double socket_loss);
+  [[nodiscard]] Line with_ceilings_judged() const;
+  [[nodiscard]] Traffic traffic() const { return attribute(with_ceilings_judged(), socket_bytes, false); }
+};
+
+[[nodiscard]] std::uint64_t socket_bytes_of(const Line& line, double socket_loss);
+
+// One cap's bytes in one second, over all servers.
+struct CapRate {
+  Key key = 0;
+  Rate cap;
+  std::uint64_t offered = 0;
+  std::uint64_t forwarded = 0;
+  std::uint64_t dropped = 0;
+  std::uint64_t dropped_below_cap = 0;
+  std::uint64_t shadow_dropped = 0;  // Forwarded all the same, and not among `dropped`.
+  std::optional<Cause> cause;        // Of most drops, in shadow mode too.
+  std::optional<Cause> cause_below_cap;
+  std::uint16_t servers = 0;
+  bool shadow = false;
+  bool full = false;  // The cap itself held traffic back.
+
+  bool operator==(const CapRate&) const = default;
+};
+
+[[nodiscard]] CapRate rate_of(Key key, const CapSum& sum);
+
+struct Rates {
+  Second second = 0;
+  std::vector<NodeId> missing;  // Servers whose traffic is left out, in whole or in part.
+  std::vector<CapRate> caps;    // Sorted by key.
+  std::uint64_t digest = 0;     // Of the caps. Two replicas that heard the same servers agree on it.
+};
+
+}  // namespace tidegate::telemetry

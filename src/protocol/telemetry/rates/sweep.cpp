@@ -1,0 +1,207 @@
+#include "telemetry/rates/sweep.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <memory>
+#include <numeric>
+
+#include "absl/container/flat_hash_map.h"
+#include "telemetry/explain/backlog.h"
+
+namespace tidegate::telemetry {
+namespace {
+
+// A line takes about ten bytes on the wire.
+constexpr std::size_t kLinesPerRound = std::size_t{128} * 1024;
+constexpr std::size_t kMostLinesPerAnswer = 4096;
+constexpr std::size_t kLinesPerRead = 512;
+
+constexpr Key kEnd = KeyRange{}.last;
+
+std::vector<Line> lines_in(const std::string& packed) {
+  return packed.empty() ? std::vector<Line>{} : unpack(packed).value_or(std::vector<Line>{});
+}
+
+class Sweep : public std::enable_shared_from_this<Sweep> {
+ public:
+  Sweep(Gatherer& gatherer, SweepOrder order, Swept done)
+      : gatherer_(gatherer),
+        order_(std::move(order)),
+        done_(std::move(done)),
+        limit_(std::min(kLinesPerRound / (order_.servers.size() + 1), kMostLinesPerAnswer)),
+        seeks_keys_(order_.only_losing),
+        rates_{.second = order_.second} {
+    for (const NodeId server : order_.servers) next_keys_[server] = key_of(1, Direction::kIngress);
+  }
+
+  void go_on(Instant now) {
+    if (seeks_keys_ && frontier() == kEnd) turn_to_wanted();
+    close_sums_below(frontier());
+    if (frontier() == kEnd) {
+      std::ranges::sort(rates_.missing);
+      return done_(now, std::move(rates_), lines_);
+    }
+    Inquiry inquiry{.optional = std::exchange(order_.silent, {})};
+    for (const auto& [server, key] : next_keys_) {
+      if (key != kEnd) *inquiry.questions[server].mutable_rates() = question_from(key);
+    }
+    gatherer_.ask(now, std::move(inquiry), [self = shared_from_this()](Instant at, const Answers& answers) {
+      self->take(answers);
+      self->go_on(at);
+    });
+  }
+
+ private:
+  // Every server has sent its lines below this key.
+  [[nodiscard]] Key frontier() const {
+    Key lowest = kEnd;
+    for (const auto& [server, key] : next_keys_) lowest = std::min(lowest, key);
+    return lowest;
+  }
+
+  [[nodiscard]] Key wanted_from(Key key) const {
+    const auto found = std::ranges::lower_bound(wanted_, key);
+    return found == wanted_.end() ? kEnd : *found;
+  }
+
+  // The keys that one question names.
+  [[nodiscard]] std::span<const Key> batch_from(Key key) const {
+    const std::span<const Key> rest(std::ranges::lower_bound(wanted_, key), wanted_.end());
+    return rest.first(std::min(rest.size(), limit_));
+  }
+
+  // Whether a cap had room for its drops depends on the servers that dropped nothing, too.
+  void turn_to_wanted() {
+    seeks_keys_ = false;
+    std::ranges::sort(wanted_);
+    wanted_.erase(std::ranges::unique(wanted_).begin(), wanted_.end());
+    for (auto& [server, key] : next_keys_) key = wanted_from(0);
+  }
+
+  wire::Question::Rates question_from(Key key) {
+    wire::Question::Rates question;
+    question.set_second(order_.second);
+    question.set_first_key(key);
+    question.set_limit(limit_);
+    question.set_only_losing(seeks_keys_);
+    if (seeks_keys_) return question;
+    for (Key previous = 0; const Key one : batch_from(key))
+      question.add_key_steps(one - std::exchange(previous, one));
+    lines_ += question.key_steps_size();
+    return question;
+  }
+
+  void take(const Answers& answers) {
+    for (auto entry = next_keys_.begin(); entry != next_keys_.end();) {
+      auto& [server, key] = *entry;
+      const auto heard = answers.find(server);
+      if (heard != answers.end() && heard->second.answer.rates().recorded()) {
+        key = take(heard->second.answer.rates(), key);
+      } else if (key != kEnd) {
+        rates_.missing.push_back(server);
+        entry = next_keys_.erase(entry);
+        continue;
+      }
+      ++entry;
+    }
+  }
+
+  // Returns the key from which to ask that server next.
+  Key take(const wire::Answer::Rates& answer, Key asked) {
+    for (const Line& line : lines_in(answer.lines())) {
+      ++lines_;
+      seeks_keys_ ? wanted_.push_back(line.key) : sums_[line.key].add(line, answer.socket_loss());
+    }
+    for (const Line& ceiling : lines_in(answer.ceilings())) {
+      if (const auto sum = sums_.find(ceiling.key); sum != sums_.end())
+        sum->second.ceilings.push_back(ceiling);
+    }
+    if (answer.next_key() > asked) return std::min<Key>(answer.next_key(), kEnd);
+    if (seeks_keys_ || batch_from(asked).empty()) return kEnd;
+    return wanted_from(batch_from(asked).back() + 1);
+  }
+
+  void close_sums_below(Key end) {
+    const std::size_t closed = rates_.caps.size();
+    absl::erase_if(sums_, [&](const auto& entry) {
+      if (entry.first < end) rates_.caps.push_back(rate_of(entry.first, entry.second));
+      return entry.first < end;
+    });
+    const std::span<CapRate> fresh = std::span(rates_.caps).subspan(closed);
+    std::ranges::sort(fresh, {}, &CapRate::key);
+    for (const CapRate& cap : fresh) {
+      const std::array<std::uint64_t, 7> figures = {
+          cap.key,     cap.cap.bits_per_second, cap.offered,       cap.forwarded,
+          cap.dropped, cap.dropped_below_cap,   cap.full ? 1U : 0U};
+      rates_.digest = XXH3_64bits_withSeed(figures.data(), sizeof figures, rates_.digest);
+    }
+  }
+
+  Gatherer& gatherer_;
+  SweepOrder order_;
+  Swept done_;
+  std::size_t limit_;
+  bool seeks_keys_;
+  std::vector<Key> wanted_;
+  std::map<NodeId, Key> next_keys_;  // Of the servers that have answered every round.
+  absl::flat_hash_map<Key, CapSum> sums_;
+  Rates rates_;
+  std::size_t lines_ = 0;
+};
+
+}  // namespace
+
+void sweep(Instant now, Gatherer& gatherer, SweepOrder order, Swept done) {
+  std::make_shared<Sweep>(gatherer, std::move(order), std::move(done))->go_on(now);
+}
+
+wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log) {
+  wire::Answer whole;
+  wire::Answer::Rates& answer = *whole.mutable_rates();
+  const Second second = question.second();
+  if (!log.seconds_from(second).contains(second)) return whole;
+  const std::vector<wire::Spell> spells = log.spells(log.with_whole_stalls({second, second + 1}));
+  const std::optional<double> socket_loss = socket_loss_in(second, spells);
+  if (!socket_loss) return whole;
+  answer.set_recorded(true);
+  answer.set_socket_loss(*socket_loss);
+
+  std::vector<Key> named(question.key_steps().size());
+  std::inclusive_scan(question.key_steps().begin(), question.key_steps().end(), named.begin());
+  std::ranges::sort(named);
+  const auto is_wanted = [&](const Line& line) {
+    if (question.only_losing()) return line.all_dropped() + line.marked > 0 || *socket_loss >= kNotableLoss;
+    return named.empty() || std::ranges::binary_search(named, line.key);
+  };
+  const std::size_t limit = std::clamp<std::size_t>(question.limit(), 1, kMostLinesPerAnswer);
+  std::vector<Line> lines;
+  std::vector<Line> ceilings;
+  for (Key key = question.first_key(); key < kEnd;) {
+    if (!named.empty()) {
+      if (key > named.back()) break;
+      key = *std::ranges::lower_bound(named, key);
+    }
+    if (key >= kEnd) break;
+    if (lines.size() + ceilings.size() >= limit) {
+      answer.set_next_key(key);
+      break;
+    }
+    const KeyRange keys = log.keys_of_next(std::min(limit, kLinesPerRead), second, key);
+    for (const Line& line :
+         without_backlogs(second, spells, [&](Second at) { return log.lines(at, keys); })) {
+      if (is_wanted(line)) lines.push_back(question.only_losing() ? Line{.key = line.key} : line);
+    }
+    if (!question.only_losing()) {
+      std::ranges::copy_if(
+          without_backlogs(second, spells, [&](Second at) { return log.ceilings(at, keys); }),
+          std::back_inserter(ceilings), is_wanted);
+    }
+    key = keys.last + 1;
+  }
+  if (!lines.empty()) answer.set_lines(pack(lines));
+  if (!ceilings.empty()) answer.set_ceilings(pack(ceilings));
+  return whole;
+}
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,85 @@
+#include "monitor/observer.h"
+
+#include <algorithm>
+
+#include "monitor/rollout_watch.h"
+#include "node/fleet_health.h"
+#include "telemetry/rates/condition_watch.h"
+
+namespace tidegate::monitor {
+namespace {
+
+using telemetry::Second;
+
+constexpr Duration kReportGap = 250ms;
+
+// A replica that has just started or woken has yet to hear from the others.
+constexpr Duration kSettlingTime = 1500ms;
+
+// A new leader also looks at the seconds before its election, though not at any whose conditions may have
+// ended already.
+constexpr Second kLookBack = telemetry::kEasesAfter - 2;
+
+std::map<NodeId, bool> nodes_down(const FleetStatus& fleet, const Region& region, const EventLog& log) {
+  std::map<NodeId, bool> down;
+  for (const FleetServer& server : fleet.servers) {
+    if (is_heard(server.last_heard)) {
+      down[server.id] = false;
+    } else if (server.state != ServerState::kJoining && !may_be_well_unheard(fleet, server.id)) {
+      down[server.id] = true;
+    }
+  }
+  for (const FleetReplica& replica : fleet.replicas) {
+    if (is_listed(replica.id, region)) down[replica.id] = !is_heard(replica.last_heard);
+  }
+  for (const ConditionId id : log.open_conditions()) {
+    if (const auto node = node_of(id); node && !down.contains(*node) && !is_listed(*node, region))
+      down[*node] = false;
+  }
+  return down;
+}
+
+}  // namespace
+
+// One unbroken time as the leader.
+struct Observer::Term {
+  telemetry::ConditionWatch watch;
+  Instant called_at = kLongAgo;
+  Instant settled_at = kNever;
+  Second next_second = 0;
+  Instant next_sweep = kLongAgo;   // kNever while one is under way,
+  Instant next_report = kLongAgo;  // and likewise.
+};
+
+void Observer::lead(Instant now, const FleetStatus& fleet, const Region& region, const EventLog& log,
+                    telemetry::Hub& hub) {
+  if (!term_) term_ = std::make_shared<Term>();
+  if (now > std::exchange(term_->called_at, now) + kSettlingTime / 2) term_->settled_at = now + kSettlingTime;
+  if (!hub.clock().can_be_read()) return;
+  const Second second = hub.clock().second_at(now);
+  look_at_caps(now, second - 1, hub);  // A second later than need be, for servers that are late.
+  if (now < term_->next_report) return;
+  term_->watch.see_nodes(
+      second, now >= term_->settled_at ? nodes_down(fleet, region, log) : std::map<NodeId, bool>{});
+  const std::optional<wire::Observations> report =
+      term_->watch.report(now, log, std::bind_front(&telemetry::Hub::name_of, &hub));
+  term_->next_report = report ? kNever : now + kReportGap;
+  if (!report) return;
+  wire::Command command;
+  command.set_observations(report->SerializeAsString());
+  submit_(std::move(command), [term = term_, now] { term->next_report = now + kReportGap; });
+}
+
+void Observer::look_at_caps(Instant now, Second horizon, telemetry::Hub& hub) {
+  if (now < term_->next_sweep || term_->next_second >= horizon) return;
+  term_->next_sweep = kNever;
+  hub.losing_caps(now, std::max(term_->next_second, horizon - kLookBack),
+                  [term = term_](Instant at, const telemetry::Rates& rates, std::size_t lines) {
+                    term->watch.see_caps(rates);
+                    const Duration rest = telemetry::rest_after(lines);
+                    term->next_sweep = at + rest;
+                    term->next_second = rates.second + 1 + 2 * rest / 1s;  // So that it does not fall behind.
+                  });
+}
+
+}  // namespace tidegate::monitor

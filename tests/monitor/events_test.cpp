@@ -1,0 +1,139 @@
+// Events and rates on a region of real processes.
+#include <future>
+
+#include "monitor/watched_cluster.h"
+
+namespace tidegate::monitor {
+namespace {
+
+using nlohmann::json;
+using testing::ContainsRegex;
+
+bool has_fields(const json& event, const json& fields) {
+  json merged = event;
+  merged.merge_patch(fields);
+  return merged == event;
+}
+
+class Events : public WatchedCluster {
+ protected:
+  // Reads on, from another replica each time, until an event has these fields.
+  testing::AssertionResult comes(const json& fields) {
+    const bool came = wait_until(kPatience, [&] {
+      const json page =
+          get("/v1/events", {{"after", cursor}, {"limit", "1"}, {"wait", "200ms"}}, ++calls % 3);
+      if (!page.contains("events") || page["events"].empty()) return false;
+      cursor = page["next"];
+      read.push_back(page["events"][0]);
+      return has_fields(read.back(), fields);
+    });
+    return came ? testing::AssertionSuccess() : testing::AssertionFailure() << read.dump(1);
+  }
+
+  json page_from(std::size_t replica, const http::Fields& query = {}) {
+    json page;
+    EXPECT_TRUE(
+        wait_until(kPatience, [&] { return (page = get("/v1/events", query, replica)).contains("next"); }));
+    return page;
+  }
+
+  std::string cursor;
+  std::size_t calls = 0;
+  json read = json::array();
+};
+
+TEST_F(Events, AReaderThatChangesReplicasLosesAndRepeatsNothingThroughFailures) {
+  auto flood = flow(0, 20);
+  ASSERT_TRUE(
+      comes({{"kind", "cap_full"}, {"group", "acme"}, {"direction", "ingress"}, {"cap", 10'000'000}}));
+  std::optional<NodeId> leader;
+  ASSERT_TRUE(wait_until(kPatience, [&] { return (leader = cluster->leader()).has_value(); }));
+  fault({"kill", to_string(*leader)});
+  ASSERT_TRUE(comes({{"kind", "allocator_down"}, {"node", to_string(*leader)}}));
+  fault({"start", to_string(*leader)});
+  ASSERT_TRUE(comes({{"kind", "allocator_up"}, {"node", to_string(*leader)}}));
+  fault({"kill", "s2"});
+  ASSERT_TRUE(comes({{"kind", "server_down"}, {"node", "s2"}}));
+  fault({"start", "s2"});
+  ASSERT_TRUE(comes({{"kind", "server_up"}, {"node", "s2"}}));
+  ASSERT_TRUE(wait_until(kPatience, [&] { return get("/v1/rates")["groups_at_cap"] == 1; }));
+  flood.reset();
+  ASSERT_TRUE(comes({{"kind", "cap_eased"}, {"group", "acme"}}));
+
+  for (std::size_t replica = 0; replica < 3; ++replica) {
+    std::vector<json> all = page_from(replica)["events"];
+    all.resize(read.size());
+    EXPECT_EQ(json(all), read);
+  }
+}
+
+TEST_F(Events, ChangesAreData) {
+  run({"group", "set", "acme", "--cap", "unlimited", "--members", "100.64.8.0/24"});
+  run({"ceiling", "set", "acme", "100.64.8.1", "--cap", "20Mbps"});
+  run({"fleet", "cordon", "s1"});
+  run({"group", "delete", "acme"});
+  EXPECT_TRUE(comes({{"kind", "group_created"}, {"group", "acme"}, {"added_members", {"100.64.0.1"}}}));
+  EXPECT_TRUE(comes(R"({"kind": "group_changed", "before": {"egress_cap": 10000000},
+      "after": {"egress_cap": "unlimited"}, "added_members": ["100.64.8.0/24"],
+      "removed_members": ["100.64.0.1"]})"_json));
+  ASSERT_TRUE(comes(R"({"after": {"ceiling_count": 1}})"_json));
+  EXPECT_EQ(read.back()["set_ceilings"][0]["ingress_cap"], 20'000'000);
+  EXPECT_TRUE(comes({{"kind", "server_cordoned"}, {"node", "s1"}}));
+  EXPECT_TRUE(comes({{"kind", "group_deleted"}, {"removed_ceilings", {"100.64.8.1"}}}));
+  EXPECT_THAT(run({"events", "--all"}), ContainsRegex("region_created.*\n.*group_deleted +acme: deleted"));
+}
+
+TEST_F(Events, AWaitEndsWithAnEventAndAReplicaThatIsCutOffSaysSo) {
+  const std::string newest = page_from(0)["next"];
+  auto waiting = std::async([&] { return page_from(1, {{"after", newest}, {"wait", "60s"}}); });
+  ASSERT_TRUE(set_cap(Rate{20'000'000}));
+  EXPECT_FALSE(waiting.get()["events"].empty());
+
+  fault({"kill", "a1 a2"});
+  EXPECT_TRUE(wait_until(kPatience, [&] { return get("/v1/events", {{"wait", "1s"}}).contains("error"); }));
+  EXPECT_EQ(page_from(0, {{"last", "2"}})["events"].size(), 2);
+}
+
+TEST_F(Events, BadParametersAreNamed) {
+  const std::vector<std::tuple<std::string, http::Fields, std::string>> calls_and_errors = {
+      {"/v1/events", {{"after", "12"}}, "after: '12' is not a cursor"},
+      {"/v1/events", {{"after", "0-99999-1"}}, "expired"},
+      {"/v1/events", {{"wait", "2h"}}, "wait: '2h' is not a length"},
+      {"/v1/events", {{"last", "1"}, {"wait", "1"}}, "last: give it without"},
+      {"/v1/rates", {{"sort", "size"}}, "sort: 'size' is none of"},
+      {"/v1/rates", {{"after", "acme"}}, "after: 'acme' is not"},
+      {"/v1/rates", {{"after", "5-1-loss-0-9"}, {"sort", "fill"}}, "another sort"},
+      {"/v1/rates", {{"after", "5-1-loss-0-9"}}, "expired"},
+      {"/v1/rates", {{"limit", "0"}}, "limit: must be"}};
+  for (const auto& [path, query, error] : calls_and_errors) {
+    const auto is_named = [&] { return get(path, query).dump().find(error) != std::string::npos; };
+    EXPECT_TRUE(wait_until(kPatience, is_named)) << error;
+  }
+}
+
+TEST_F(Events, RatesListBusyGroupsInPages) {
+  run({"group", "set", "globex", "--cap", "1Gbps", "--members", "100.64.1.2", "--wait"});
+  const auto flood = flow(0, 20);
+  const Flow trickle(server(1).data, Rate{1'000'000}, Address::ipv4(0x64400102));
+  json first;
+  json second;
+  ASSERT_TRUE(wait_until(kPatience,
+                         [&] {
+                           first = get("/v1/rates", {{"limit", "1"}});
+                           if (first["busy_groups"] != 2 || first["groups_at_cap"] != 1) return false;
+                           second = get("/v1/rates", {{"after", first["next"]}}, 1);
+                           return second.contains("groups") && second["groups"][0]["group"] == "globex";
+                         }))
+      << first << second;
+  EXPECT_EQ(first["groups"][0]["group"], "acme");
+  EXPECT_EQ(second["at"], first["at"]);
+  EXPECT_EQ(second["next"], nullptr);
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    return testing::Value(run({"rates", "--at-cap"}),
+                          ContainsRegex("NOTE\nacme +ingress +10 Mbps .*% +at cap\n$"));
+  }));
+  EXPECT_TRUE(json::parse(run({"rates", "--all", "--json"}))["groups"].is_array());
+}
+
+}  // namespace
+}  // namespace tidegate::monitor

@@ -1,0 +1,105 @@
+#include "telemetry/rates/condition_watch.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+namespace tidegate::telemetry {
+namespace {
+
+using testing::ElementsAre;
+
+class Conditions : public testing::Test {
+ protected:
+  std::optional<wire::Observations> look(std::vector<CapRate> caps) {
+    watch.see_caps({.second = ++second, .caps = std::move(caps)});
+    return watch.report(Instant{second * 1s}, log, [](Serial serial) { return fmt::format("g{}", serial); });
+  }
+
+  void pass(Second seconds, const std::vector<CapRate>& caps = {}) {
+    for (; seconds > 0; --seconds) {
+      if (const auto report = look(caps)) log.add_observations(*report, 1, region);
+    }
+  }
+
+  // Such as `g1+5` for a beginning in second 5.
+  [[nodiscard]] std::vector<std::string> logged() const {
+    std::vector<std::string> lines;
+    for (const EventLog::Entry* entry : log.after({}, SIZE_MAX)) {
+      const wire::Event event = entry->event();
+      lines.push_back(fmt::format("{}{}{}", event.group(), event.condition().ended() ? '-' : '+',
+                                  event.unix_ms() / 1000));
+    }
+    return lines;
+  }
+
+  static CapRate full(Serial serial) { return {.key = key_of(serial, Direction::kIngress), .full = true}; }
+
+  Region region;
+  ConditionWatch watch;
+  EventLog log;
+  Second second = 0;
+};
+
+TEST_F(Conditions, ACapThatFlapsFastFillsOnce) {
+  for (int round = 0; round < 3; ++round) {
+    pass(1, {full(1)});
+    pass(kEasesAfter - 1);
+  }
+  pass(1);
+  pass(1, {full(1)});
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-22", "g1+32"));
+}
+
+TEST_F(Conditions, OnlyNotableDropsAreTheProviders) {
+  pass(1, {{.key = 2, .offered = 1000, .dropped = 500, .dropped_below_cap = 9},
+           {.key = 4, .offered = 1000, .dropped = 11, .dropped_below_cap = 11}});
+  EXPECT_THAT(logged(), ElementsAre("g2+1"));
+}
+
+TEST_F(Conditions, ANewLeaderRepeatsNothingAndEndsWhatTheLastBegan) {
+  pass(2, {full(1), full(2)});
+  watch = {};
+  pass(30, {full(2)});
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g2+1", "g1-4"));
+}
+
+TEST_F(Conditions, AReportThatIsLostIsMadeAgainAndOneThatIsLateIsIgnored) {
+  const wire::Observations late = look({full(1)}).value();
+  pass(30);
+  log.add_observations(late, 1, region);
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-2"));
+}
+
+TEST_F(Conditions, AServerThatIsRemovedWhileDownDoesNotComeUp) {
+  region.servers = {{.id = server_id(0)}};
+  watch.see_nodes(7, {{server_id(0), true}});
+  pass(2);
+  region.servers.clear();
+  watch.see_nodes(9, {{server_id(0), false}});
+  pass(1);
+  EXPECT_THAT(logged(), ElementsAre("+7"));
+  EXPECT_THAT(log.open_conditions(), ElementsAre());
+}
+
+TEST_F(Conditions, TenThousandFlappingCapsKeepToTheLimitAndAllEndRight) {
+  constexpr Serial kCaps = 10'000;
+  constexpr Second kSeconds = 90;
+  region.servers = {{.id = server_id(0)}};
+  while (second < kSeconds) {
+    std::vector<CapRate> caps;
+    for (Serial serial = 1 + second % 15; serial <= kCaps; serial += 15) caps.push_back(full(serial));
+    pass(1, caps);
+  }
+  EXPECT_LE(log.observed(), kObservationBurst + kSeconds * kObservationsPerSecond);
+
+  watch.see_nodes(second, {{server_id(0), true}});
+  pass(1, {full(kCaps + 1)});
+  EXPECT_TRUE(log.is_open(condition_id(server_id(0))));
+  pass(220);
+  EXPECT_THAT(log.open_conditions(), ElementsAre(condition_id(server_id(0))));
+  const std::vector<std::string> lines = logged();
+  for (const char* line : {"g10001+91", "g10001-92"}) EXPECT_EQ(std::ranges::count(lines, line), 1) << line;
+}
+
+}  // namespace
+}  // namespace tidegate::telemetry
