@@ -1,6 +1,8 @@
 // Events and rates on a region of real processes.
+#include <deque>
 #include <future>
 
+#include "http/raw_client.h"
 #include "monitor/watched_cluster.h"
 
 namespace tidegate::monitor {
@@ -92,6 +94,35 @@ TEST_F(Events, AWaitEndsWithAnEventAndAReplicaThatIsCutOffSaysSo) {
   fault({"kill", "a1 a2"});
   EXPECT_TRUE(wait_until(kPatience, [&] { return get("/v1/events", {{"wait", "1s"}}).contains("error"); }));
   EXPECT_EQ(page_from(0, {{"last", "2"}})["events"].size(), 2);
+}
+
+TEST_F(Events, WaitingReadersLeaveRoomForOtherCallsAndFreeTheirPlacesOnHangingUp) {
+  const std::string& url = cluster->manifest().allocators[0].admin;
+  const auto is_refused = [&] {
+    const json newest = page_from(0)["next"];
+    return get("/v1/events", {{"after", newest}, {"wait", "200ms"}})["error"]["code"] == "busy";
+  };
+  std::deque<http::RawClient> readers;
+  // An event, as when a node stalls, sends them all away.
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    std::erase_if(readers, [](const http::RawClient& reader) { return reader.has_input(); });
+    const std::string call = "GET /v1/events?wait=60s&after=" + page_from(0)["next"].get<std::string>() +
+                             " HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + cluster->manifest().token +
+                             "\r\n\r\n";
+    while (readers.size() < http::ServerLimits{}.connections / 2)
+      EXPECT_TRUE(readers.emplace_back(url.substr(url.rfind('/') + 1)).send(call));
+    return is_refused();
+  }));
+  EXPECT_TRUE(get("/v1/status").contains("healthy"));
+  readers.clear();
+  EXPECT_TRUE(wait_until(kPatience, [&] { return !is_refused(); }));
+}
+
+TEST_F(Events, TheCommandFollowsPastItsReplicasDeath) {
+  Program follower({"events", "--follow", "--all", "--dir", layout.dir});
+  ASSERT_TRUE(follower.prints("group_created"));
+  fault({"kill", "a0"});
+  EXPECT_TRUE(follower.prints("a0 has fallen silent"));
 }
 
 TEST_F(Events, BadParametersAreNamed) {

@@ -167,10 +167,10 @@ TEST_F(StatusPage, ARefreshEatsNoClickOrFocusAndBackLeaves) {
 
   // The two rows change places while the button is down.
   other = std::make_unique<Flow>(server(1).data, Rate{8'000'000}, kNeighbour);
-  browser.click("[data-subject=globex]", 4s);
+  browser.click("#busiest [data-subject=globex]", 4s);
   EXPECT_TRUE(reads("#group-name", "^globex"));
   ASSERT_TRUE(reads("#busiest", "globex.*acme"));
-  browser.evaluate("document.querySelector('[data-subject=acme]').focus()");
+  browser.evaluate("document.querySelector('#busiest [data-subject=acme]').focus()");
   other = std::make_unique<Flow>(server(1).data, Rate{1'000'000}, kNeighbour);
   ASSERT_TRUE(reads("#busiest", "acme.*globex"));
   EXPECT_EQ(browser.evaluate("document.activeElement.textContent"), "acme");

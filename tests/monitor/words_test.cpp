@@ -15,18 +15,20 @@ using testing::StartsWith;
 constexpr Second kNow = 1'800'000'000;  // 2027-01-15T08:00:00Z
 
 TEST(WordsTest, ReadsTimesAsPeopleWriteThem) {
-  for (const char* text : {"2027-01-15T07:50:00Z", "2027-01-15T08:50:00.25+01:00", "2027-01-15 07:50",
-                           "1799999400", "10m", "-10m", "600s ago"}) {
+  for (const char* text :
+       {"2027-01-15T07:50:00Z", "2027-01-15T08:50:00.25+01:00", "2027-01-15 07:50", "1799999400", "10m",
+        "-10m", "600s ago", "07:50", "7:50", "07:50:00 UTC", "08:50+01:00", "2027-01-15 07:50:00 UTC"}) {
     EXPECT_EQ(parse_time(text, kNow).value_or(0), kNow - 600) << text;
   }
+  EXPECT_EQ(parse_time("23:00", kNow).value(), kNow - 9 * 3600);
   EXPECT_EQ(parse_time("2d", kNow).value(), kNow - 2 * 86400);
   EXPECT_EQ(parse_time("2027-01-15", kNow).value(), kNow - 8 * 3600);
   EXPECT_EQ(format_time(kNow), "2027-01-15T08:00:00Z");
 }
 
 TEST(WordsTest, RefusesWhatIsNoTime) {
-  for (const char* text :
-       {"", "soon", "2027-02-30", "-5", "1800000000000", "infinite-future", "inf", "99999d", "20270101"}) {
+  for (const char* text : {"", "soon", "2027-02-30", "-5", "1800000000000", "infinite-future", "inf",
+                           "99999d", "20270101", "25:00", "UTC"}) {
     EXPECT_FALSE(parse_time(text, kNow).ok()) << text;
   }
 }

@@ -81,28 +81,53 @@ std::string describe_servers(const Json& servers, bool all) {
   return align_columns(rows) + fmt::format("The other {} are leased and ready; --all lists them.\n", hidden);
 }
 
+bool counts_zone(const Json& limits, const std::string& name) {
+  const Json& zones = limits.at("counted_zones");
+  return !zones.is_null() && std::ranges::count(zones.at("names"), Json(name)) > 0;
+}
+
+// `staying` counts the zone's servers that are not leaving.
+std::string zone_note(const Json& status, const std::string& name, int servers, int staying) {
+  const Json& next = status.at("next_limits");
+  const bool counts = counts_zone(status, name);
+  if (!next.is_null() && counts != counts_zone(next, name))
+    return counts ? "being removed from the zones that count" : "being added to the zones that count";
+  if (staying == 0 && counts)
+    return "being removed, and still counts: run `tidegate fleet limits --tolerated-dead zone`";
+  if (staying == servers) return "";
+  return staying == 0 ? "being removed" : fmt::format("{} leaving", servers - staying);
+}
+
 // Empty unless zones are named.
 std::string describe_zones(const Json& status) {
   struct Zone {
     int servers = 0;
     int ready = 0;
+    int staying = 0;
     std::vector<std::string> allocators;
   };
   std::map<std::string, Zone> zones;
   for (const Json& server : status.at("servers")) {
     Zone& zone = zones[server.value("zone", "")];
     ++zone.servers;
+    zone.staying += server.at("state") == "draining" || server.at("state") == "drained" ? 0 : 1;
     zone.ready += server.at("ready") == true ? 1 : 0;
   }
   for (const Json& allocator : status.at("allocators"))
     zones[allocator.value("zone", "")].allocators.push_back(cell(allocator.at("id")));
+  if (const Json& counted = status.at("counted_zones"); !counted.is_null()) {
+    for (const Json& name : counted.at("names")) zones.try_emplace(cell(name));
+  }
   if (zones.size() == zones.count("")) return "";
+  std::string notes;
   TextTable rows{{"ZONE", "SERVERS", "READY", "ALLOCATORS"}};
   for (const auto& [name, zone] : zones) {
     rows.push_back({name.empty() ? "(none)" : printable(name), std::to_string(zone.servers),
                     std::to_string(zone.ready), fmt::format("{}", fmt::join(zone.allocators, " "))});
+    if (const std::string note = zone_note(status, name, zone.servers, zone.staying); !note.empty())
+      notes += fmt::format("Zone {}: {}.\n", rows.back().front(), note);
   }
-  return align_columns(rows) + "\n";
+  return align_columns(rows) + notes + "\n";
 }
 
 std::string counted(const Json& count, std::string_view noun) {
@@ -124,6 +149,7 @@ void print_status(const Json& status, bool all) {
   if (const std::string policy = status.value("outage_policy", "stop"); policy != "stop")
     print(fmt::format("The outage policy is {}: `tidegate outage-policy` says what that waives.\n",
                       printable(policy)));
+  if (!status.at("next_limits").is_null()) print("The limits are changing: see `tidegate fleet limits`.\n");
   const auto on_trial = [](const Json& server) { return server.value("override", "") == "trial"; };
   if (std::ranges::any_of(status.at("servers"), on_trial))
     print("On trial: a server without a lease forwards everything.\n");

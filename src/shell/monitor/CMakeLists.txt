@@ -11,7 +11,8 @@ endif()
 
 # The status page is part of the program.
 set(page_files "")
-foreach(file IN ITEMS status.html status.css status.js dom.js group.js plots.js region.js words.js)
+foreach(file IN ITEMS status.html status.css status.js dom.js events.js fleet.js group.js plots.js rates.js region.js
+                      usage.js words.js)
   file(READ page/${file} content)
   string(APPEND page_files "    PageFile{\"${file}\", R\"file(${content})file\"},\n")
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/${file})

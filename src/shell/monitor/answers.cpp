@@ -44,20 +44,21 @@ Json delay_json(const ExplainedDirection& direction) {
   return json;
 }
 
-// A group can have thousands of ceilings, so only those that dropped are named, removed ones included.
-CeilingNames names_of(const std::vector<telemetry::Talker>& dropping, const ExplainedGroup& group) {
-  const auto dropped = [&](telemetry::Serial serial) {
-    return std::ranges::count(dropping, serial, &telemetry::Talker::ceiling) > 0;
+// A group can have thousands of ceilings, so only those that are shown are named, removed ones included.
+CeilingNames names_of(const ExplainedDirection& direction, const ExplainedGroup& group) {
+  const auto is_shown = [&](telemetry::Serial serial) {
+    return std::ranges::count(direction.talkers.ceilings, serial, &telemetry::Talker::ceiling) > 0 ||
+           std::ranges::count(direction.busiest_ceilings, serial, &telemetry::Line::ceiling) > 0;
   };
   CeilingNames names;
   for (const FormerSettings& former : group.former) {
     for (const CeilingChange& ceiling : former.ceilings) {
-      if (dropped(ceiling.serial())) names[ceiling.serial()] = ceiling.member();
+      if (is_shown(ceiling.serial())) names[ceiling.serial()] = ceiling.member();
     }
   }
   if (!group.present) return names;
   for (const PlacedCeiling& ceiling : group.present->ceilings) {
-    if (dropped(ceiling.serial)) names[ceiling.serial] = to_string(ceiling.member);
+    if (is_shown(ceiling.serial)) names[ceiling.serial] = to_string(ceiling.member);
   }
   return names;
 }
@@ -77,6 +78,19 @@ void add_talkers(Json& json, const telemetry::Ranking& ranking, telemetry::Span 
                                 {"dropped_bytes", ceiling.dropped},
                                 {"dropped_bps", mean_bps(ceiling.dropped, span)}});
   }
+}
+
+Json ceiling_rates_json(const ExplainedDirection& direction, telemetry::Span span,
+                        const CeilingNames& names) {
+  Json rates = Json::array();
+  for (const telemetry::Line& sum : direction.busiest_ceilings) {
+    const auto member = names.find(sum.ceiling);
+    rates.push_back({{"member", member == names.end() ? Json() : Json(member->second)},
+                     {"cap", cap_json(sum.cap)},
+                     {"offered_bps", mean_bps(sum.offered, span)},
+                     {"forwarded_bps", mean_bps(sum.forwarded, span)}});
+  }
+  return rates;
 }
 
 // Adds one measure's total, mean and one-second peak, and its rate in each second.
@@ -161,7 +175,7 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
   const Json caps = caps_by_second(explanation, group, index);
   const Json shadow_drops = drops_json(direction, &ExplainedSecond::shadow_drops);
 
-  const CeilingNames ceilings = names_of(direction.talkers.ceilings, group);
+  const CeilingNames ceilings = names_of(direction, group);
   std::string summary = summarise(direction, shadow, ceilings);
   summary += summarise_delay(direction.total);
   if (group.limits_in(span.until).mode == Mode::kExempt)
@@ -198,6 +212,7 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
   json.update(drops_json(direction, &ExplainedSecond::traffic));
   add_measure(json, "marked", direction, &Traffic::marked);
   add_talkers(json, direction.talkers, span, ceilings);
+  json["ceiling_rates"] = ceiling_rates_json(direction, span, ceilings);
   json["each_second_cap"] = caps;
   return json;
 }

@@ -11,8 +11,7 @@
 // Times as people write and read them.
 namespace tidegate::monitor {
 
-// Takes RFC 3339, a UTC date with or without a time, Unix seconds, `now`, or an age such as `10m` or `2d
-// ago`.
+// Takes RFC 3339, a UTC date, time of day or both, Unix seconds, `now`, or an age such as `10m` or `2d ago`.
 [[nodiscard]] absl::StatusOr<telemetry::Second> parse_time(std::string_view text, telemetry::Second now);
 
 // The seconds that an `explain` call's parameters `at` and `window` ask about.

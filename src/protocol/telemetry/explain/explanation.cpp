@@ -249,6 +249,22 @@ void judge_ceilings(Timeline& timeline, Direction direction, std::map<Serial, st
   }
 }
 
+std::vector<Line> busiest_ceilings_in(const Timeline& timeline) {
+  std::map<Serial, Line> sums;
+  for (const Evidence& evidence : timeline) {
+    for (const auto& [ceiling, pooled] : evidence.ceilings) {
+      Line& sum = sums[ceiling];
+      sum.add(pooled.sum);
+      sum.ceiling = ceiling;
+      sum.cap = pooled.sum.cap;
+    }
+  }
+  std::vector<Line> busiest(std::min(sums.size(), kTalkersShown));
+  std::ranges::partial_sort_copy(std::views::values(sums), busiest, std::greater{}, &Line::offered,
+                                 &Line::offered);
+  return busiest;
+}
+
 std::vector<NamedGroup> other_groups_in(const Timeline& timeline) {
   std::map<Serial, std::uint64_t> bytes;
   for (const Evidence& evidence : timeline) {
@@ -439,6 +455,7 @@ Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& 
     judge_ceilings(timeline, direction, excuse_bursts(around, timeline), talkers);
     conclude(timeline, complete, explained);
     explained.talkers = rank(std::move(talkers), explained.total.forwarded);
+    explained.busiest_ceilings = busiest_ceilings_in(timeline);
     explained.other_groups = other_groups_in(timeline);
   }
   note_estimates(answers, explanation);

@@ -44,6 +44,7 @@ struct ExplainedDirection {
   std::vector<Carrier> carriers;
   std::set<std::uint16_t> stranded_on;
   Ranking talkers;
+  std::vector<Line> busiest_ceilings;  // Their sums over the span, each with its last cap.
   std::vector<NamedGroup>
       other_groups;  // Behind kOtherCap, the most often seen first. The Hub adds the names.
 };

@@ -46,7 +46,7 @@ CapRate rate_of(Key key, const CapSum& sum) {
           .dropped = real.all_dropped(),
           .dropped_below_cap = real.dropped_below_cap(),
           .shadow_dropped = second.shadow_drops().all_dropped(),
-          .cause = second.traffic.main_cause(),
+          .cause = (real.all_dropped() > 0 ? real : second.traffic).main_cause(),
           .cause_below_cap = real.below_cap().main_cause(),
           .servers = static_cast<std::uint16_t>(sum.servers),
           .shadow = sum.line.shadow,

@@ -35,7 +35,7 @@ struct CapRate {
   std::uint64_t dropped = 0;
   std::uint64_t dropped_below_cap = 0;
   std::uint64_t shadow_dropped = 0;  // Forwarded all the same, and not among `dropped`.
-  std::optional<Cause> cause;        // Of most drops, in shadow mode too.
+  std::optional<Cause> cause;        // Of most drops or, if there are none, of most that shadow mode spared.
   std::optional<Cause> cause_below_cap;
   std::uint16_t servers = 0;
   bool shadow = false;

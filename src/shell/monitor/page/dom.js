@@ -14,8 +14,24 @@ export function withData(made, data) {
 
 export const shadowMark = (shadow) => (shadow ? [element("span", "pill warn", "shadow")] : []);
 
-// A click on one of these looks the subject up.
-export const lookUp = (subject) => withData(element("button", "link", subject), { subject });
+// A click on one of these looks the subject up, around the time `at` if that is given.
+export const lookUp = (subject, at) => withData(element("button", "link", subject), { subject, ...(at && { at }) });
+
+export function table(name, headings, rows) {
+  const row = (tag, [first, ...numbers]) =>
+    element("tr", "", element(tag, "", first), ...numbers.map((number) => element(tag, "number", number)));
+  return withData(element("table", name, element("thead", "", row("th", headings)),
+    element("tbody", "", ...rows.map((cells) => row("td", cells)))), { key: name });
+}
+
+export const caption = (title, legend) => element("div", "row", element("h4", "", title),
+  element("ul", "legend", ...Object.entries(legend).map(([tone, text]) => element("li", tone, text))));
+
+export function showTile(id, value, note, tone = "") {
+  $(id).className = tone;
+  patch($(id), value);
+  patch($(`${id}-note`), note);
+}
 
 function patchNode(node, wanted) {
   if (node.nodeType === Node.TEXT_NODE) {

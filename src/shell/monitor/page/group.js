@@ -1,5 +1,5 @@
 // The panel for one group, from an answer of /v1/explain.
-import { $, element, patch, shadowMark, withData } from "./dom.js";
+import { $, caption, element, patch, shadowMark, table } from "./dom.js";
 import { plotDelay, plotRates, plotSlices } from "./plots.js";
 import { formatMillis, formatRate, timeOfDay } from "./words.js";
 
@@ -11,16 +11,6 @@ const REASONS = {
   changes_unknown: "no record of the changes since, so the group and its settings may be today's",
 };
 
-function table(name, headings, rows) {
-  const row = (tag, [first, ...numbers]) =>
-    element("tr", "", element(tag, "", first), ...numbers.map((number) => element(tag, "number", number)));
-  return withData(element("table", name, element("thead", "", row("th", headings)),
-    element("tbody", "", ...rows.map((cells) => row("td", cells)))), { key: name });
-}
-
-const caption = (title, legend) => element("div", "row", element("h4", "", title),
-  element("ul", "legend", ...Object.entries(legend).map(([tone, text]) => element("li", tone, text))));
-
 // "10 Mbps, then unlimited". A long list is cut in the middle.
 function capsInWords(caps) {
   const words = caps.map(({ cap }) => formatRate(cap));
@@ -30,6 +20,16 @@ function capsInWords(caps) {
 
 function describeCeiling({ member, caps }) {
   return (member ?? "(since removed)") + (caps?.length ? ` (${capsInWords(caps)})` : "");
+}
+
+// Those that dropped the most, and then the busiest of the others.
+function ceilingRows({ ceilings: dropping, ceiling_rates: busiest }) {
+  const rates = (busy) => (busy ? [formatRate(busy.offered_bps), formatRate(busy.forwarded_bps)] : ["", ""]);
+  const twin = (list, { member }) => list.find((other) => other.member === member);
+  return [
+    ...dropping.map((ceiling) => [describeCeiling(ceiling), ...rates(twin(busiest, ceiling)), formatRate(ceiling.dropped_bps)]),
+    ...busiest.filter((busy) => !twin(dropping, busy))
+      .map((busy) => [describeCeiling({ member: busy.member, caps: [busy] }), ...rates(busy), "–"])];
 }
 
 // A ceiling's drops are one sum over the whole period.
@@ -54,10 +54,8 @@ function figures(direction, lacking) {
     tables.push(table("talkers", ["Top talker", "Offered", "Forwarded"], direction.top_talkers.map(
       (talker) => [talker.address, formatRate(talker.offered_bps), formatRate(talker.forwarded_bps)])));
   }
-  if (direction.ceilings.length) {
-    tables.push(table("ceilings", ["Ceiling", headingOfCeilingDrops(direction)], direction.ceilings.map(
-      (ceiling) => [describeCeiling(ceiling), formatRate(ceiling.dropped_bps)])));
-  }
+  const ceilings = ceilingRows(direction);
+  if (ceilings.length) tables.push(table("ceilings", ["Ceiling", "Offered", "Forwarded", headingOfCeilingDrops(direction)], ceilings));
   return element("div", "figures", ...tables);
 }
 
@@ -137,5 +135,5 @@ export function clearGroup(note, error = "") {
   patch($("group-name"), "One group");
   patch($("summary"), element("p", "quiet", note));
   patch($("missing"), error);
-  for (const name in DIRECTIONS) patch($(name));
+  for (const id of [...Object.keys(DIRECTIONS), "usage"]) patch($(id));
 }

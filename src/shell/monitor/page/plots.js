@@ -87,6 +87,23 @@ export function plotDelay(width, answer, { delay }) {
   return svg;
 }
 
+// The mean rate in each billing interval, or the highest of those that share a column.
+export function plotUsage(width, { intervals, interval_seconds: seconds }) {
+  const each = Math.ceil(intervals.length / (width / 3));
+  const peaks = (field) => Array.from({ length: Math.ceil(intervals.length / each) }, (_, index) =>
+    Math.max(...intervals.slice(index * each, (index + 1) * each).map((interval) => (interval[field] * 8) / seconds)));
+  const [ingress, egress] = [peaks("ingress_bytes"), peaks("egress_bytes")];
+  const { svg, x, column, label, points } = frame({
+    name: "usage-plot", title: "Usage", width, height: 150, highest: Math.max(1000, ...ingress, ...egress), columns: ingress.length,
+  });
+  for (let index = 0; x(index) < width - LABEL_WIDTH / 2; index += Math.ceil((1.5 * LABEL_WIDTH) / column)) {
+    label(index, intervals[index * each].start.slice(5, 16).replace("T", " "));
+  }
+  draw(svg, "polyline", { class: "curve offered", points: points(egress) });
+  draw(svg, "polyline", { class: "curve forwarded", points: points(ingress) });
+  return svg;
+}
+
 // Every server of the fleet gets a column, so that a group's bars stay in place while its traffic moves.
 export function plotSlices(width, carriers, fleet) {
   const highest = Math.max(1000, ...carriers.flatMap((server) => [server.slice_bps, server.last_offered_bps]));

@@ -1,16 +1,10 @@
-// The header, the tiles, the fleet and the busiest groups, from /v1/overview and /v1/status.
-import { $, element, lookUp, patch, shadowMark, withData } from "./dom.js";
-import { count, formatMillis, formatRate, names, timeOfDay } from "./words.js";
+// The header, the tiles and the busiest groups, from /v1/overview and /v1/status.
+import { $, element, lookUp, patch, shadowMark, showTile, withData } from "./dom.js";
+import { showFleet } from "./fleet.js";
+import { count, formatMillis, formatRate, isProvidersFault, names, timeOfDay } from "./words.js";
 
-const TONES = { serving: "good", silent: "bad", starting: "idle", stopped: "idle", unknown: "idle" };
 const TRAFFIC_TILES = ["forwarded", "below", "delay"];
 const TILES = ["leased", "serving", ...TRAFFIC_TILES];
-
-function showTile(id, value, note, tone = "") {
-  $(id).className = tone;
-  patch($(id), value);
-  patch($(`${id}-note`), note);
-}
 
 function showVerdict(text, tone, problems) {
   Object.assign($("verdict"), { className: `pill ${tone}`, hidden: false });
@@ -18,19 +12,11 @@ function showVerdict(text, tone, problems) {
   patch($("problems"), ...problems.map((parts) => element("li", "", ...[parts].flat())));
 }
 
-// A cordon or a hold on even shares keeps a leased server from being green, but hides no fault.
-function toneOf(node, evenShares) {
-  if (node.state !== "leased") return TONES[node.state] ?? "warn";
-  return node.cordoned ? "cordoned" : evenShares ? "warn" : "good";
-}
-
-function showFleet(allocators, servers, evenShares = false) {
-  const chip = (node) => Object.assign(element("li", toneOf(node, evenShares), node.id + (node.cordoned ? " cordoned" : "")), {
-    title: [`${node.id}: ${node.state}`, node.cordoned && "cordoned",
-      evenShares && node.state === "leased" && "held to an even share",
-      node.version !== undefined && `version ${node.version}`].filter(Boolean).join(", "),
-  });
-  patch($("fleet"), ...allocators.map(chip), element("li", "break"), ...servers.map(chip));
+// What an operator should know, though nothing is wrong.
+function noticesIn({ upgrade, level, outage_policy: policy, next_limits: next }) {
+  return [upgrade !== "finished" && `An upgrade from level ${level} is ${upgrade === "ready" ? "ready to finish" : "under way"}.`,
+    next && "The region's limits are changing.",
+    policy !== "stop" && `The outage policy is ${policy}.`].filter(Boolean);
 }
 
 function busyRow(cap, chosen) {
@@ -41,7 +27,7 @@ function busyRow(cap, chosen) {
   const real = cap.dropped_bps - cap.shadow_dropped_bps;
   const dropped = [real && formatRate(real), cap.shadow_dropped_bps && `(would drop ${formatRate(cap.shadow_dropped_bps)})`]
     .filter(Boolean).join(" ") || "–";
-  const blamed = cap.cause && !["over_cap", "blocked", "over_ceiling", "other_cap"].includes(cap.cause) && real > 0;
+  const blamed = isProvidersFault(cap.cause) && real > 0;
   return withData(element("tr", cap.group === chosen ? "chosen" : "",
     element("td", "", lookUp(cap.group), ...shadowMark(cap.shadow)),
     element("td", "quiet", cap.direction),
@@ -52,8 +38,8 @@ function busyRow(cap, chosen) {
   { key: `${cap.direction} ${cap.group}` });
 }
 
-// `reported` are the problems that `tidegate status` lists.
-export function showRegion(region, reported, chosen) {
+export function showRegion(region, status, chosen) {
+  const reported = status.problems;
   const { allocators, servers } = region;
   const active = servers.filter((server) => server.active);
   const unknown = active.filter((server) => server.state === "unknown");
@@ -94,7 +80,8 @@ export function showRegion(region, reported, chosen) {
   showTile("delay", formatMillis(region.mean_delay_ms), `on average; ${formatMillis(region.longest_delay_ms)} at most`);
   const blind = uncounted.length === servers.length;
   if (blind) for (const id of TRAFFIC_TILES) showTile(id, "unknown", "no server was counted");
-  showFleet(allocators, servers, region.even_shares);
+  patch($("notices"), ...noticesIn(status).map((notice) => element("li", "", notice)));
+  showFleet(region, status);
   patch($("busiest"), ...region.busiest.map((cap) => busyRow(cap, chosen)));
   $("no-traffic").hidden = region.busiest.length > 0;
   patch($("no-traffic"), blind ? "The traffic is unknown." :
@@ -116,7 +103,8 @@ export function showOutage(last, reason) {
   patch($("source"));
   for (const id of TILES) showTile(id, "–", "");
   const unknown = ({ id }) => ({ id, state: id === last.replica ? "silent" : "unknown" });
-  showFleet(allocators.map(unknown), last?.servers.map(unknown) ?? []);
+  showFleet({ allocators: allocators.map(unknown), servers: last?.servers.map(unknown) ?? [] });
+  patch($("notices"));
   patch($("busiest"));
   $("no-traffic").hidden = true;
 }

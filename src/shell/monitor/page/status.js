@@ -1,10 +1,15 @@
 // Signs in, keeps the choice in the page's address, and asks the replica again and again.
 import { $, patch, pointerAtRest } from "./dom.js";
+import { clearEvents, showEvents } from "./events.js";
 import { clearGroup, showGroup } from "./group.js";
+import { clearRates, showRates } from "./rates.js";
 import { showOutage, showRegion, showSlowness } from "./region.js";
+import { showNoUsage, showUsage } from "./usage.js";
 import { formatTime } from "./words.js";
 
 const REFRESH_MS = 2000;
+const USAGE_REFRESH_MS = 30000;
+const RATES_PATIENCE_MS = 45000;
 const SLOW_MS = 1000;
 const DEFAULT_WINDOW = "60";
 const WRONG_TOKEN = "That token is not known to this region.";
@@ -17,12 +22,12 @@ class Refusal extends Error {
 }
 
 // Only a replica's answer has the field `mark`. A gateway may send JSON of its own, with any status.
-async function call(path, mark) {
+async function call(path, mark, patience = 5000) {
   // No token has other characters, and fetch() fails on some as if the network had.
   if (!/^[ -~]+$/.test(sessionStorage.token)) throw new Refusal(401, WRONG_TOKEN);
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${sessionStorage.token}` },
-    signal: AbortSignal.timeout(5000),
+    signal: AbortSignal.timeout(patience),
   });
   const body = await response.json();
   if (!response.ok) throw new Refusal(response.status, body.error.message);
@@ -84,13 +89,46 @@ const pollRegion = poller(askAboutRegion, (answer) => {
   $("region").classList.toggle("down", answer instanceof Error);
   if (answer instanceof Error) {
     shown = undefined;
-    clearGroup("");
+    clearPanels();
     return showOutage(region, answer instanceof Refusal ? answer.message : "");
   }
   region = answer[0];
-  showRegion(region, answer[1].problems, shown?.group);
+  showRegion(region, answer[1], shown?.group);
+  if (wasDown || !before) pollLists();
   if (!choice().group && region.busiest.length > 0) choose({ group: region.busiest[0].group, by: "name" });
   else if (wasDown || before !== statesIn(region)) pollGroup();  // A node that is back has its history.
+});
+
+const reasonOf = (error) => (error instanceof Refusal ? error.message : "This replica does not answer.");
+
+// Each list is asked for by itself, so that a slow one holds up nothing else. It rests during an outage.
+function listPoller(ask, show, clear) {
+  const isWanted = () => region && !isDown();
+  return poller(async () => isWanted() && ask(), (answer) => {
+    if (!answer || !isWanted()) clear();
+    else if (answer instanceof Error) clear(reasonOf(answer));
+    else show(answer, region);
+  });
+}
+
+const listPollers = [
+  listPoller(() => call("v1/rates?sort=loss&limit=8", "busy_groups", RATES_PATIENCE_MS), showRates, clearRates),
+  listPoller(() => call("v1/events?last=50", "events"), showEvents, clearEvents)];
+const pollLists = () => listPollers.forEach((poll) => poll());
+
+function clearPanels() {
+  clearGroup("");
+  clearRates();
+  clearEvents();
+}
+
+const askAboutUsage = async () => shown && call(`v1/usage/${encodeURIComponent(shown.group)}?serial=${shown.serial}`, "intervals");
+
+const pollUsage = poller(askAboutUsage, (answer) => {
+  if (!answer || !shown) return REFRESH_MS;
+  if (answer instanceof Error) return showNoUsage(reasonOf(answer));
+  showUsage(answer);
+  return USAGE_REFRESH_MS;
 });
 
 async function askAboutGroup() {
@@ -101,8 +139,13 @@ async function askAboutGroup() {
 }
 
 const pollGroup = poller(askAboutGroup, (answer) => {
+  const before = shown?.serial;
   shown = answer instanceof Error ? undefined : answer;
-  if (answer instanceof Error) return clearGroup("", answer instanceof Refusal ? answer.message : "This replica does not answer.");
+  if (shown?.serial !== before) {
+    patch($("usage"));
+    pollUsage();
+  }
+  if (answer instanceof Error) return clearGroup("", reasonOf(answer));
   if (!answer) return clearGroup("Pick a busy group, or look one up.");
   // An age such as `6m` would mean another time to whoever opens the link.
   if (answer.at && answer.at !== choice().at) record({ at: answer.at });
@@ -128,8 +171,8 @@ function step(windows) {
 function signOut(reason) {
   sessionStorage.removeItem("token");
   region = shown = undefined;
-  clearGroup("");
-  for (const id of ["source", "problems", "busiest"]) patch($(id));
+  clearPanels();
+  for (const id of ["source", "problems", "notices", "fleet", "busiest"]) patch($(id));
   $("sign-in-error").textContent = reason;
   $("region").hidden = $("sign-out").hidden = $("verdict").hidden = true;
   $("sign-in").hidden = false;
@@ -147,10 +190,10 @@ $("search").onsubmit = $("time").onsubmit = (event) => {
   const group = $("subject").value.trim();
   choose({ ...(group && { group, by: "" }), at: $("at").value.trim() });
 };
-$("busiest").onclick = ({ target }) => {
+$("lists").onclick = ({ target }) => {
   if (!target.dataset.subject) return;
   $("subject").value = "";
-  choose({ group: target.dataset.subject, by: "name" });
+  choose({ group: target.dataset.subject, by: "name", ...(target.dataset.at && { at: target.dataset.at }) });
   $("search").scrollIntoView({ block: "nearest" });
 };
 $("window").onchange = () => choose({ window: $("window").value });
@@ -165,7 +208,9 @@ window.onhashchange = () => {
 window.onresize = () => shown && showGroup(shown, region.servers, !shown.at);
 document.onvisibilitychange = () => {
   pollRegion();
+  pollLists();
   pollGroup();
+  pollUsage();
 };
 
 record({});

@@ -1,0 +1,29 @@
+// The newest events, from /v1/events.
+import { $, element, lookUp, patch, withData } from "./dom.js";
+import { timeOfDay } from "./words.js";
+
+// Every other kind is a change.
+const LABELS = {
+  cap_full: ["warn", "cap full"], cap_eased: ["good", "eased"],
+  provider_drops: ["bad", "drops"], provider_drops_ended: ["good", "ended"],
+  server_down: ["bad", "down"], server_up: ["good", "up"],
+  allocator_down: ["bad", "down"], allocator_up: ["good", "up"],
+};
+
+function eventRow({ kind, cursor, time, group, direction, summary, actor }, today) {
+  const [tone, label] = LABELS[kind] ?? ["idle", "change"];
+  const when = !time ? "" : time.startsWith(today) ? timeOfDay(time) : time.slice(0, 10);
+  return withData(element("tr", "",
+    Object.assign(element("td", "quiet", when), { title: time ?? "" }),
+    element("td", "", element("span", `pill ${tone}`, label)),
+    element("td", "", ...(group ? [lookUp(group, direction && time), " "] : []), summary,
+      element("span", "quiet", actor ? ` by ${actor}` : ""))),
+  { key: cursor });
+}
+
+export function showEvents({ events }, region) {
+  const rows = events.map((event) => eventRow(event, region.at?.slice(0, 10))).reverse();
+  patch($("events"), element("table", "", element("tbody", "", ...rows)));
+}
+
+export const clearEvents = (note = "") => patch($("events"), element("p", "quiet", note));

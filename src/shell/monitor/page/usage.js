@@ -1,0 +1,22 @@
+// What the chosen group is billed for this month, from /v1/usage.
+import { $, caption, element, patch, table } from "./dom.js";
+import { plotUsage } from "./plots.js";
+import { count, formatBytes, formatRate } from "./words.js";
+
+const heading = () => element("h3", "", "Usage this month");
+
+export function showUsage(usage) {
+  const row = (name) => [name, formatBytes(usage[name].bytes), usage[name].p95_bps === null ? "–" : formatRate(usage[name].p95_bps)];
+  const parts = [heading(), table("totals", ["", "Forwarded", "95th percentile"], [row("ingress"), row("egress")])];
+  if (usage.intervals_with_gaps) {
+    parts.push(element("p", "error", `Records are missing in ${count(usage.intervals_with_gaps, "interval")}, so these may be too low.`));
+  }
+  const intervals = usage.intervals.slice(0, -1);  // The last has not ended.
+  if (intervals.length > 1) {
+    parts.push(caption("Rate in each five minutes", { forwarded: "ingress", offered: "egress" }),
+      plotUsage(Math.max($("group").clientWidth, 240), { ...usage, intervals }));
+  }
+  patch($("usage"), ...parts);
+}
+
+export const showNoUsage = (reason) => patch($("usage"), heading(), element("p", "quiet", reason));
