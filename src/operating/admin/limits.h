@@ -13,7 +13,5 @@ inline constexpr std::size_t kMaxBulkBodyBytes = std::size_t{1792} << 20;
 
 inline constexpr std::size_t kMaxIdempotencyKeyBytes = 256;
 inline constexpr std::size_t kProblemsKept = 3;  // Of a refused import, for a repeat under its key.
-inline constexpr std::size_t kUsualPage = 1'000;
-inline constexpr std::size_t kMaxPage = 10'000;
 
 }  // namespace tidegate::admin

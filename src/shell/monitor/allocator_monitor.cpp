@@ -17,6 +17,8 @@
 #include "monitor/metrics.h"
 #include "monitor/monitor.h"
 #include "monitor/monitor_thread.h"
+#include "monitor/observer.h"
+#include "monitor/rates_api.h"
 #include "monitor/rollout_watch.h"
 #include "monitor/status_page.h"
 #include "monitor/subject.h"
@@ -31,6 +33,7 @@ namespace {
 using telemetry::Second;
 
 constexpr Duration kLookInterval = 100ms;
+constexpr std::chrono::seconds kRatesTimeout{40};  // Adding up millions of lines takes seconds.
 constexpr Duration kBriefCopying = 5s;  // A new region's books take a moment, which is nothing to report.
 
 struct Look {
@@ -45,6 +48,7 @@ struct Look {
   consensus::RegionId region_id = consensus::kUnknownRegion;
   std::vector<telemetry::Stranding> strandings;
   std::set<NodeId> healthy_replicas;
+  std::optional<EventLog> events;  // On the leader.
 };
 
 std::set<NodeId> healthy_replicas(const AllocatorNode& node) {
@@ -113,6 +117,8 @@ class AllocatorMonitor final : public Monitor {
   void add_routes(http::Router& router) override {
     add_route(router, "/metrics", &AllocatorMonitor::metrics, {});
     add_route(router, "/v1/overview", &AllocatorMonitor::overview, {});
+    add_route(router, "/v1/rates", &AllocatorMonitor::rates, {"sort", "at_cap", "limit", "after"},
+              http::Access::kRead, kRatesTimeout);
     add_route(router, "/v1/explain/{subject}", &AllocatorMonitor::explain, {"at", "window", "by"});
     add_route(router, "/v1/usage", &AllocatorMonitor::usage, {"month", "from", "until", "after"});
     add_route(router, "/v1/usage/{name}", &AllocatorMonitor::usage, {"month", "from", "until", "serial"});
@@ -143,7 +149,8 @@ class AllocatorMonitor final : public Monitor {
   using Call = absl::Status (AllocatorMonitor::*)(Instant, const http::Request&, const http::Reply&);
 
   void add_route(http::Router& router, const char* pattern, Call call,
-                 std::vector<std::string_view> parameters, http::Access access = http::Access::kRead) {
+                 std::vector<std::string_view> parameters, http::Access access = http::Access::kRead,
+                 std::chrono::milliseconds timeout = http::Route{}.timeout) {
     auto handle = [this, call, parameters = std::move(parameters)](const http::Request& request,
                                                                    const http::Reply& reply) {
       if (const absl::Status known = http::check_parameters(request, parameters); !known.ok()) {
@@ -156,7 +163,8 @@ class AllocatorMonitor final : public Monitor {
       });
       if (!taken) reply(http::error_response(absl::UnavailableError("the monitor is behind")));
     };
-    router.add({access == http::Access::kWrite ? "POST" : "GET", pattern, access, std::move(handle)});
+    router.add({access == http::Access::kWrite ? "POST" : "GET", pattern, access, std::move(handle),
+                http::Route{}.max_body, timeout});
   }
 
   absl::StatusOr<Second> horizon(Instant now) {
@@ -198,6 +206,16 @@ class AllocatorMonitor final : public Monitor {
       const KnownFleet fleet{seen_.fleet, seen_.region, seen_.healthy_replicas, thread_.host().api_urls};
       reply({.body = overview_json(fleet, seen_.groups, busiest)});
     });
+    return absl::OkStatus();
+  }
+
+  absl::Status rates(Instant now, const http::Request& request, const http::Reply& reply) {
+    TIDEGATE_ASSIGN(const RatesRequest read, read_rates_request(request));
+    TIDEGATE_TRY(horizon(now).status());
+    keeper_.core()->rates(
+        now, read.second, read.query, [read, reply](absl::StatusOr<telemetry::RatePage> page) {
+          reply(page.ok() ? rates_response(read, *std::move(page)) : http::error_response(page.status()));
+        });
     return absl::OkStatus();
   }
 
@@ -351,6 +369,7 @@ class AllocatorMonitor final : public Monitor {
                     .strandings = collect_strandings(node),
                     .healthy_replicas = healthy_replicas(node)};
           if (node.config().version() != known) seen.view = node.config().view();
+          if (seen.serving && node.leader_term() != 0) seen.events = node.config().events().share();
           return seen;
         },
         [this, then = std::move(then)](Instant now, Look seen) {
@@ -361,6 +380,7 @@ class AllocatorMonitor final : public Monitor {
 
   void absorb(Look seen) {
     rollouts_.observe(seen.at, seen.fleet);
+    if (!seen.events || openings_ != keeper_.openings()) observer_.rest();
     if (std::exchange(openings_, keeper_.openings()) != keeper_.openings()) groups_ = {};
     if (seen.region != seen_.region || seen.region_id != seen_.region_id)
       keeper_.set_region(seen.region, seen.region_id);
@@ -372,10 +392,18 @@ class AllocatorMonitor final : public Monitor {
         hub->note_current(seen_.at);
       hub->note_strandings(seen.at, seen.strandings);
       groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub);
+      if (seen.events) observer_.lead(seen.at, seen.fleet, seen.region, *seen.events, *hub);
     }
     publish_holdings(seen.at, seen.fleet);
     publish_foreign_usage();
     seen_ = std::move(seen);
+  }
+
+  void submit(const wire::Command& command, const std::function<void()>& done) {
+    thread_.host().post([this, command, done](Instant now, AllocatorNode& node) {
+      node.submit(now, command,
+                  [this, done](Instant, const auto&) { thread_.post([done](Instant) { done(); }); });
+    });
   }
 
   void publish_holdings(Instant now, const FleetStatus& fleet) {
@@ -405,6 +433,7 @@ class AllocatorMonitor final : public Monitor {
   Keeper<telemetry::Hub> keeper_;
   bool has_old_disk_ = thread_.host().trusts_disk;  // Until the hub has been told.
   RolloutWatch rollouts_;
+  Observer observer_{std::bind_front(&AllocatorMonitor::submit, this)};
   Look seen_{.at = kLongAgo};
   Instant started_ = local_now();
   Instant next_look_ = kLongAgo;

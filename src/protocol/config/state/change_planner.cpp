@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/shard_map.h"
+#include "config/events/change_events.h"
 #include "config/feed/table_shape.h"
 #include "config/state/draft.h"
 #include "config/state/members.h"
@@ -79,11 +80,12 @@ void note_import(std::string_view kind, const Catalog& live, const Catalog& next
   const bool itemized = slots.size() <= kMostGroupsNoted && members <= kMostMembersCompared;
   for (const GroupId id : std::span(slots).first(itemized ? slots.size() : 0)) {
     const Revision revision(live.find(id), next.find(id));
-    plan.notes.push_back({revision.either().name, summarize(revision)});
+    plan.notes.push_back(note_of(revision));
   }
   plan.notes.push_back({.summary = fmt::format("{}: {} groups created, {} changed, {} deleted", kind, created,
                                                changed, deleted),
-                        .any_group = !itemized});
+                        .any_group = !itemized,
+                        .event = import_event(created, changed, deleted, itemized)});
 }
 
 }  // namespace
@@ -179,7 +181,7 @@ std::optional<Refusal> ChangePlanner::change(const wire::GroupChanges& changes) 
   if (auto refusal = amend(live_, std::move(revisions))) return refusal;
   plan_.room = room_for(plan_.live.revisions);
   for (const Revision& revision : plan_.live.revisions) {
-    plan_.notes.push_back({revision.either().name, summarize(revision)});
+    plan_.notes.push_back(note_of(revision));
     const GroupPtr& before = revision.before;
     if (before && (!revision.after || revision.after->limits.serial != before->limits.serial))
       plan_.departures.push_back({before->name, before->limits.serial});

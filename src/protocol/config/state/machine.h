@@ -21,6 +21,7 @@
 
 namespace tidegate {
 
+class EventLog;
 struct ConfigState;
 struct PlannedCommand;
 
@@ -94,6 +95,8 @@ class ConfigMachine final : public consensus::StateMachine {
     return history_page(query).records();
   }
   [[nodiscard]] HistoryPage history_page(const HistoryQuery& query) const;
+
+  [[nodiscard]] const EventLog& events() const;
 
   // What a repeat under this idempotency key would get, if the key is spent.
   [[nodiscard]] std::optional<wire::CommandResult> result_under(std::string_view key) const;

@@ -54,6 +54,7 @@ class StateImage final : public consensus::StateMachine::Image {
         staged_(state.customers.share_staged()),
         departures_(state.customers.departures().share()),
         history_(state.history.share()),
+        events_(state.events.share()),
         uploads_(state.uploads) {
     head_.set_format(kImageFormat);
     head_.set_version(state.version);
@@ -66,6 +67,7 @@ class StateImage final : public consensus::StateMachine::Image {
   [[nodiscard]] std::string serialize() const override {
     wire::ConfigImage head = head_;
     uploads_.save(head);
+    head.set_events(events_.save());
     std::string bytes = head.SerializeAsString();
     append_groups(live_, false, bytes);
     append_groups(staged_, true, bytes);
@@ -85,6 +87,7 @@ class StateImage final : public consensus::StateMachine::Image {
   GroupSlots staged_;
   Departures departures_;
   History::Entries history_;
+  EventLog events_;
   Uploads uploads_;
 };
 
@@ -129,6 +132,9 @@ std::optional<Refusal> load(const wire::ConfigImage& image, ConfigState& state) 
   state.fleet = {to_region(image.region()), image.region_version()};
   if (auto refusal = check_region(state.fleet.region)) return refusal;
   if (auto refusal = load_customers(image, state)) return refusal;
+  std::optional<EventLog> events = EventLog::load(image.events(), state.version);
+  if (!events) return Refusal{.message = "the log of events is malformed"};
+  state.events = *std::move(events);
   wire::HistoryEntry entry;
   for (const std::string& bytes : image.history()) {
     if (!entry.ParseFromString(bytes)) return Refusal{.message = "the record of changes is malformed"};
