@@ -42,6 +42,9 @@ target_link_libraries(restart_bench PRIVATE tidegate_client tidegate_cluster)
 add_executable(scopes_bench scopes_bench.cpp)
 target_link_libraries(scopes_bench PRIVATE tidegate_node)
 
+add_executable(rates_bench rates_bench.cpp)
+target_link_libraries(rates_bench PRIVATE tidegate_telemetry)
+
 add_executable(talker_bench talker_bench.cpp)
 target_link_libraries(talker_bench PRIVATE tidegate_node)
 

@@ -1,6 +1,7 @@
 // Rates, addresses, node names and the other small pieces of text.
 #include <string>
 
+#include "admin/event_json.h"
 #include "base/address.h"
 #include "base/check.h"
 #include "base/node_id.h"
@@ -9,6 +10,8 @@
 #include "config/state/members.h"
 #include "http/message.h"
 #include "input.h"
+#include "monitor/rates_api.h"
+#include "monitor/words.h"
 #include "net/endpoint.h"
 #include "scenario/fault.h"
 
@@ -43,4 +46,10 @@ void tidegate::fuzz(std::string_view input) {
   check(http::percent_decode(http::percent_encode(input)) == input, "text survives a URL");
   http::Request request;
   std::ignore = http::parse_target(input, request);
+
+  if (const auto cursor = admin::parse_event_cursor(input); cursor.ok())
+    check(*admin::parse_event_cursor(admin::format_cursor(*cursor)) == *cursor,
+          "a cursor survives being written");
+  std::ignore = monitor::read_rates_request({.query = {{"after", std::string(input)}}});
+  std::ignore = monitor::parse_time(input, 1'800'000'000);
 }

@@ -89,7 +89,7 @@ void describe(const wire::LimitsChange& limits, Json& json) {
 
 void describe(const wire::ZoneChange& zone, Json& json) {
   json["kind"] = "zone_changed";
-  json["zone"] = zone.zone().empty() ? Json() : Json(zone.zone());
+  json["zone"] = zone.zone();
   json["nodes"] = Json::array();
   for (const std::uint32_t index : zone.servers()) json["nodes"].push_back(to_string(server_id(index)));
   for (const std::uint32_t index : zone.replicas()) json["nodes"].push_back(to_string(allocator_id(index)));

@@ -21,9 +21,6 @@ namespace {
 constexpr std::chrono::seconds kLongestWait{60};
 constexpr Duration kLookInterval = 20ms;
 
-// Half of a replica's connections, which leaves the rest to other calls.
-constexpr std::size_t kMostWaiting = http::ServerLimits{}.connections / 2;
-
 struct Reader {
   EventPosition after;
   std::size_t limit = 0;
@@ -70,9 +67,9 @@ class WaitingRoom {
   // Call this and look() on the thread of the node.
   void add(Reader reader) {
     const std::scoped_lock lock(mutex_);
-    if (readers_.size() >= kMostWaiting) {
+    if (readers_.size() >= most_) {
       return reader.reply(http::error_response(absl::ResourceExhaustedError(
-          fmt::format("{} readers wait for events on this replica; try another", kMostWaiting))));
+          fmt::format("{} readers wait for events on this replica; try another", most_))));
     }
     readers_.push_back(std::move(reader));
     changed_.notify_one();
@@ -104,6 +101,7 @@ class WaitingRoom {
   }
 
  private:
+  std::size_t most_ = http::most_connections({}) / 2;  // The other half is left to other calls.
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::vector<Reader> readers_;

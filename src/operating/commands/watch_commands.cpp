@@ -87,7 +87,7 @@ void add_rates(CLI::App& app) {
 void print_event(const Json& event) {
   const std::string group = event.contains("group") ? text(event.at("group")) + ": " : "";
   const std::string actor = event.contains("actor") ? fmt::format(" (by {})", text(event.at("actor"))) : "";
-  say("{:19.19}  {:20}  {}{}{}\n", plain_time(event.at("time")), text(event.at("kind")), group,
+  say("{:19.19}  {:21}  {}{}{}\n", plain_time(event.at("time")), text(event.at("kind")), group,
       text(event.at("summary")), actor);
 }
 

@@ -32,12 +32,6 @@ constexpr std::chrono::milliseconds kPauseAfterFailure{100};
 // others queued for seconds. With too many, they lose their places before they have been read.
 constexpr std::size_t kTurnsToFill = 32;
 
-// Strangers must leave the process enough for its files and its other ports.
-std::size_t most_connections() {
-  rlimit descriptors{};
-  return getrlimit(RLIMIT_NOFILE, &descriptors) == 0 ? descriptors.rlim_cur / 4 : SIZE_MAX;
-}
-
 tcp::endpoint for_asio(const Endpoint& endpoint) {
   tcp::endpoint converted;
   std::memcpy(converted.data(), endpoint.data(), endpoint.size());
@@ -167,10 +161,16 @@ class BeastServer final : public Server {
 
 }  // namespace
 
+std::size_t most_connections(const ServerLimits& limits) {
+  rlimit descriptors{};
+  if (getrlimit(RLIMIT_NOFILE, &descriptors) != 0) return limits.connections;
+  return std::min<std::size_t>(limits.connections, descriptors.rlim_cur / 4);
+}
+
 absl::StatusOr<std::unique_ptr<Server>> start_server(ServerOptions options, Router router,
                                                      std::string_view scheme, MakeChannel make_channel) {
   TIDEGATE_ASSIGN(const Endpoint endpoint, Endpoint::parse(options.listen));
-  options.limits.connections = std::min(options.limits.connections, most_connections());
+  options.limits.connections = most_connections(options.limits);
   auto server = std::make_unique<BeastServer>(std::move(options), std::move(router), std::move(make_channel));
   TIDEGATE_TRY(server->listen(endpoint, scheme));
   return server;

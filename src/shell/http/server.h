@@ -31,6 +31,9 @@ struct ServerLimits {
   std::chrono::milliseconds transfer{120'000};  // For one body, in either direction.
 };
 
+// It may be below the limit, as strangers must leave the process descriptors for its files and other ports.
+[[nodiscard]] std::size_t most_connections(const ServerLimits& limits);
+
 struct ServerOptions {
   std::string listen = "127.0.0.1:0";  // IP:PORT, or [IPv6]:PORT.
 

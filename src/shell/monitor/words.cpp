@@ -45,7 +45,7 @@ std::optional<Second> parse_length(absl::string_view text) {
 // The last moment at which a clock showed that.
 std::optional<Second> parse_time_of_day(absl::string_view text, Second now) {
   for (const char* format : {"%H:%M", "%H:%M:%S", "%H:%M%Ez", "%H:%M:%S%Ez"}) {
-    if (absl::Time time; absl::ParseTime(format, text, &time, nullptr)) {
+    if (absl::Time time; absl::StrContains(text, ":") && absl::ParseTime(format, text, &time, nullptr)) {
       const Second latest = now + kClockAllowance;
       return latest - (latest - absl::ToUnixSeconds(time)) % 86400;
     }

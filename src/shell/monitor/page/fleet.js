@@ -58,9 +58,9 @@ function zonesOf(servers, status, evenShares) {
   };
   const zoneOf = (server) => server.entry.zone ?? "";
   const names = [...new Set([...servers.map(zoneOf), ...(status.counted_zones?.names ?? [])])].sort();
-  const parts = names.flatMap((name) => {
+  const parts = names.map((name) => {
     const own = servers.filter((server) => zoneOf(server) === name);
-    return [zoneHeading(name, own, status, names.length === 1), element("ul", dense ? "dense" : "", ...own.map(chip))];
+    return element("div", "", zoneHeading(name, own, status, names.length === 1), element("ul", dense ? "dense" : "", ...own.map(chip)));
   });
   if (dense && busiest.length) {
     const named = busiest.slice(0, BUSIEST_NAMED).map((server) => `${server.id} ${formatRate(server.forwarded_bps)}`);
