@@ -15,3 +15,7 @@
 `--skip-silent` exists because a large fleet always has a machine down. It is safe, as that node refuses if it returns too old.
 
 **Not covered.** The mock's new level changes commands, which replicas forward, append and store, and the stamp on every message. It changes no message of the slices. Packed fields are opaque to the record.
+
+**Measured.** The walk takes 65 ms for a snapshot of 1,200,000 groups (128 MB), off the event loop. `tests/upgrade` restarts nodes 20 times under twice a cap, with an exact bill and no gap.
+
+The second checker rolled regions of four and of three servers between the two builds (seeds 8101 and 8102), on three cores. The worst strict window was 1.002, no saved write was lost, and no uncapped packet that it scores. The floor was missed, with emptiest seconds of 82% and 77%, while servers waited 0.6 to 0.9 s for a core. The program from before levels missed it on the same cores too (88%, under other faults). So the floor during an upgrade is not yet shown: that needs a run on more cores.

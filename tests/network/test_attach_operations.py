@@ -54,6 +54,7 @@ class Operations(RouterTest):
     def test_each_outage_policy(self):
         self.lay()
         self.router.tidegate(f"group set acme --members {MEMBERS[0]} --wait")
+        self.router.tidegate(f"group set suspended --cap blocked --members {MEMBERS[1]} --wait")
         self.router.tidegate("outage-policy pass-uncapped --wait")
         self.add_silent_peer()  # Without its pledge, the server can prove nothing.
         self.stop_allocator()
@@ -62,6 +63,7 @@ class Operations(RouterTest):
             wait_for_packets(free, 100)
             eventually(lambda: self.kernel_decides(free))
         self.expect_nothing_from(MEMBERS[0])
+        self.expect_nothing_from(MEMBERS[1])
 
         self.start_allocator()
         self.router.tidegate("outage-policy even-shares --wait")
@@ -70,6 +72,7 @@ class Operations(RouterTest):
         with Flow(MEMBERS[0], CAP) as capped:
             wait_for_packets(capped, 1500)
         self.assertLessEqual(fullest_second(capped), STRICT * CAP / 2)
+        self.expect_nothing_from(MEMBERS[1])
 
         self.start_allocator()
         eventually(lambda: has_metric('outage_policy_in_use{policy="even-shares"} 0'))

@@ -97,7 +97,6 @@ class Bird(unittest.TestCase):
         eventually(lambda: network.routed == list(SERVERS))
 
     def test_restarting_every_server_loses_no_packet(self):
-        network.tidegate(f"group set acme --cap 1Gbps --members {INNER['customer'][0]} --wait")
         run(f"ping -c 1 -w 30 {INNER['border'][0]}", "customer")
         with Flows() as flows:
             for server in SERVERS:

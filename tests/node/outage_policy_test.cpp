@@ -89,6 +89,17 @@ TEST_F(StandingPolicy, EvenSharesFollowTheLeaseWithoutAGapAndEndWithTheNext) {
   EXPECT_EQ(status().counters.outage_policy_time, used);
 }
 
+TEST_F(StandingPolicy, ABlockedCapStaysBlocked) {
+  found_with(kEvenShares);
+  wire::Command block = batch({put("acme", "10.0.0.1", kBlocked.bits_per_second)});
+  block.set_rules(kPresentRules);
+  a(0).allocator->submit(now, block, [](Instant, const auto& result) { EXPECT_EQ(result->message(), ""); });
+  run(1s);
+  cut_everything();
+  EXPECT_EQ(offer(kMember, 3s), 0);
+  EXPECT_EQ(status().policy_in_use, kEvenShares);
+}
+
 TEST_F(StandingPolicy, ReadinessNeverLapsesAsAnOutageBeginsOrEnds) {
   found_with(kPassUncapped);
   const auto lapses = [this] {

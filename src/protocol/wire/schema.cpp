@@ -16,7 +16,7 @@ namespace tidegate {
 namespace {
 
 using google::protobuf::io::CodedInputStream;
-using std::string_view_literals::operator""sv;
+using namespace std::string_view_literals;
 
 constexpr std::string_view kDescriptors =
 #include "wire/descriptors.inc"
