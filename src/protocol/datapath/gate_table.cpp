@@ -140,11 +140,11 @@ void GateTable::set_default_slice(Instant now, ShardId shard, Share slice, Insta
   if (slice == state.default_slice) return;
   if (slice > state.default_slice) state.default_since = since;
   state.default_slice = slice;
-  for (const auto& gate : state.gates) {
-    if (gate->has_own_slice) continue;
-    gate->allowance.replace(now, ladder_, slice, std::max(since, state_since_));
-    retune(now, *gate);
-  }
+  for_each_gate(state, [&](Gate& gate) {
+    if (gate.has_own_slice) return;
+    gate.allowance.replace(now, ladder_, slice, std::max(since, state_since_));
+    retune(now, gate);
+  });
 }
 
 Instant GateTable::grant(Instant now, CapId cap, Share slice, Instant since, bool is_default) {

@@ -134,8 +134,17 @@ class GateTable {
   };
 
   void for_each_gate(const auto& visit) {
-    for (const ShardState& shard : shards_) {
-      for (const auto& gate : shard.gates) visit(*gate);
+    for (const ShardState& shard : shards_) for_each_gate(shard, visit);
+  }
+  // Traffic waits for these passes at a new lease, and they would spend most of their time waiting for
+  // memory.
+  static void for_each_gate(const ShardState& shard, const auto& visit) {
+    constexpr std::size_t kAhead = 3;
+    for (std::size_t i = 0; i < shard.gates.size(); ++i) {
+      const Gate* const later = shard.gates[std::min(i + kAhead, shard.gates.size() - 1)].get();
+      for (std::size_t at = 0; at < sizeof(Gate); at += 64)
+        __builtin_prefetch(reinterpret_cast<const char*>(later) + at);
+      visit(*shard.gates[i]);
     }
   }
   Gate& create(Instant now, CapId cap);
