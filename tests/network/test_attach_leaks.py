@@ -16,7 +16,8 @@ import threading
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_lan, put_in_front, skip_without_bpf
+from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program, lay_lan, put_in_front,
+                             skip_without_bpf)
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on, socket_pair
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
@@ -381,9 +382,17 @@ class Leaks(RouterTest):
         self.lay()
         self.expect_cap_on_a_tunnel_that_ends_on_the_router()
 
-    @unittest.expectedFailure
-    def test_known_issue_caps_what_comes_out_of_a_tunnel_after_a_tc_filter_has_accepted_it(self):
+    def test_caps_what_comes_out_of_a_tunnel_after_a_tc_filter_has_accepted_it(self):
         self.lay()
+        run("tc qdisc add dev lan0 clsact", "router")
+        run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
+        self.expect_cap_on_a_tunnel_that_ends_on_the_router()
+
+    @unittest.expectedFailure
+    def test_known_issue_caps_what_comes_out_of_a_tunnel_after_its_priority_was_set_too(self):
+        self.lay()
+        attach_program("lan0", "ingress",  # priority = 1
+                       "b702000001000000 6321200000000000 b7000000ffffffff 9500000000000000")
         run("tc qdisc add dev lan0 clsact", "router")
         run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
         self.expect_cap_on_a_tunnel_that_ends_on_the_router()

@@ -153,7 +153,12 @@ absl::Status Attachment::attach_to(const std::string& name) {
 absl::Status Attachment::attach_to_exit(const Device& device, const Fd& code) {
   const Hook incoming{device.index, Hook::Side::kIncoming};
   TIDEGATE_TRY(keep_first({device.index, Hook::Side::kOutgoing}, code, device.name));
-  if (incoming.first_id() != id_of(code)) return absl::OkStatus();
+  if (incoming.first_id() != id_of(code)) {
+    if (!unwraps(device) || incoming.first_id() == id_of(program_.unwrapping)) return absl::OkStatus();
+    TIDEGATE_TRY(incoming.detach());
+    const absl::Status status = incoming.attach(program_.unwrapping, Fd());
+    return status.ok() ? status : in_context(device.name, status);
+  }
   TIDEGATE_TRY(incoming.detach());
   return absl::FailedPreconditionError(device.name + ": replace its `ingress` qdisc by `clsact`");
 }
@@ -165,8 +170,9 @@ absl::Status Attachment::attach_to_exits() {
   std::set<int> exits;
   for (const Device& device : devices) {
     const Fd* const code = exit_program(program_, device);
-    // A device with a program on its incoming side is attached, or was once, or is one of the TAPs.
-    if (code == nullptr || Hook{device.index, Hook::Side::kIncoming}.own_program().value_or(Fd())) continue;
+    // A device with any other program on its incoming side is attached, or was once, or is one of the TAPs.
+    const Fd incoming = Hook{device.index, Hook::Side::kIncoming}.own_program().value_or(Fd());
+    if (code == nullptr || (incoming && program_name(incoming) != kUnwrappingName)) continue;
     const absl::Status status = attach_to_exit(device, *code);
     if (status.ok()) exits.insert(device.index);
     // A device that has just been deleted needs no program.

@@ -3,6 +3,9 @@
 #include <linux/rtnetlink.h>
 #include <net/if_arp.h>
 
+#include <algorithm>
+#include <array>
+
 #include "base/status.h"
 #include "net/netlink.h"
 
@@ -54,6 +57,12 @@ const Fd* exit_program(const Program& program, const Device& device) {
     default:
       return nullptr;
   }
+}
+
+bool unwraps(const Device& device) {
+  constexpr std::array kOthers = {"",        "bond",    "bridge", "dummy", "ipvlan",
+                                  "macvlan", "macvtap", "team",   "tun",   "veth"};
+  return std::ranges::count(kOthers, device.kind) == 0;
 }
 
 }  // namespace tidegate::attach

@@ -25,4 +25,7 @@ struct Device {
 // it, or if the program cannot read its headers.
 [[nodiscard]] const Fd* exit_program(const Program& program, const Device& device);
 
+// Whether packets come in at it without headers that they had before, as at a tunnel or a VLAN.
+[[nodiscard]] bool unwraps(const Device& device);
+
 }  // namespace tidegate::attach

@@ -52,6 +52,8 @@ absl::Status pin(const Fd& object, const std::string& path) {
 
 std::uint32_t id_of(const Fd& program) { return info_of<bpf_prog_info>(program).id; }
 
+std::string program_name(const Fd& program) { return info_of<bpf_prog_info>(program).name; }
+
 absl::Status check_can_open_programs() {
   // No program has the number 0, but the kernel looks at the privilege first.
   if (has_folder() || bpf_prog_get_fd_by_id(0) != -EPERM) return absl::OkStatus();
@@ -85,8 +87,7 @@ void unpin_all_but(const std::vector<Fd>& programs) {
 Fd open_own_program(std::uint32_t id) {
   Fd program(bpf_obj_get(program_path(id).c_str()));
   if (!program) program = Fd(bpf_prog_get_fd_by_id(id));
-  if (program && std::string_view(info_of<bpf_prog_info>(program).name).starts_with("tidegate_"))
-    return program;
+  if (program && program_name(program).starts_with("tidegate_")) return program;
   return {};
 }
 

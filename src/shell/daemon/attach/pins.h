@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "absl/status/status.h"
@@ -11,8 +12,9 @@
 // there under its number, and opening that file takes no privilege.
 namespace tidegate::attach {
 
-// The kernel's number for a program.
+// The kernel's number for a program, and its name.
 [[nodiscard]] std::uint32_t id_of(const Fd& program);
+[[nodiscard]] std::string program_name(const Fd& program);
 
 // Fails unless this process can open tidegate's programs in one of the two ways.
 [[nodiscard]] absl::Status check_can_open_programs();

@@ -97,6 +97,7 @@ absl::Status load_code(Program& program) {
   program.outgoing = take("tidegate_out");
   program.ethernet_exit = take("tidegate_exit");
   program.ip_exit = take("tidegate_ipexit");
+  program.unwrapping = take(kUnwrappingName);
   program.incoming_stand_in = take("tidegate_no_in");
   program.outgoing_stand_in = take("tidegate_no_out");
   program.reminder_filter = take("tidegate_remind");
@@ -142,8 +143,8 @@ absl::StatusOr<Program> Program::load() {
 }
 
 absl::Status Program::pin() const {
-  for (const Fd* const code :
-       {&incoming, &outgoing, &ethernet_exit, &ip_exit, &incoming_stand_in, &outgoing_stand_in, &returning})
+  for (const Fd* const code : {&incoming, &outgoing, &ethernet_exit, &ip_exit, &unwrapping,
+                               &incoming_stand_in, &outgoing_stand_in, &returning})
     TIDEGATE_TRY(pin_program(*code));
   TIDEGATE_TRY(pin_map(shared_map));
   return pin_map(page_map);

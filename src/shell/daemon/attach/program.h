@@ -9,6 +9,8 @@
 
 namespace tidegate::attach {
 
+inline constexpr const char* kUnwrappingName = "tidegate_unwrap";
+
 // The programs of bpf/program.cc, loaded into the kernel, and their memory. What is attached to a device
 // outlives this, and the process.
 struct Program {
@@ -28,6 +30,7 @@ struct Program {
   Fd outgoing;           // For what goes out there.
   Fd ethernet_exit;      // For what goes out of any other Ethernet device.
   Fd ip_exit;            // For what goes out of a device that carries bare IP, such as a tunnel.
+  Fd unwrapping;         // For what comes out of a tunnel.
   Fd incoming_stand_in;  // These two pass only the machine's own packets.
   Fd outgoing_stand_in;
   Fd early;            // For a device's driver.

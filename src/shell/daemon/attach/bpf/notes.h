@@ -28,11 +28,17 @@ class Note {
   }
 
   // Those frames, and packets out of a tunnel, have only this shorter copy of an unpaid note. A tc filter
-  // that accepts the packet erases it.
+  // that accepts the packet erases it, so the priority has a spare copy, which lasts until routing.
   void put_short_copy_on(Packet& packet) const {
     const std::uint32_t copy = kShortCopyBit | bits_ % kUnpaidSources;
     packet.tc_index = copy;
     packet.tc_classid = copy;  // It replaces `tc_index` if a later tcx program accepts the packet.
+    if (packet.priority == 0) packet.priority = kMagic << kSpareMagicAt | copy << kSpareAt;
+  }
+
+  // For a packet that has just been unwrapped.
+  static void restore_on(Packet& packet) {
+    if (has_spare_copy(packet)) std::ignore = from_short_copy(packet.priority >> kSpareAt).try_put_on(packet);
   }
 
   [[nodiscard]] static bool is_on(const Packet& packet) {
@@ -44,10 +50,8 @@ class Note {
     const std::uint64_t bits = packet.tstamp;
     const std::uint32_t copy = packet.tc_index;
     if ((copy & kShortCopyBit) != 0) packet.tc_index = 0;
-    if (bits >> kMagicAt != kMagic) {
-      const std::uint32_t newest = shared().next_unpaid_source.load() - 1;
-      return Note(tag() | kUnpaid | static_cast<std::uint32_t>(newest - (newest - copy) % kUnpaidSources));
-    }
+    if (has_spare_copy(packet)) packet.priority = 0;
+    if (bits >> kMagicAt != kMagic) return from_short_copy(copy);
     if (call<BPF_FUNC_skb_set_tstamp>(&packet, 0UL, unsigned{BPF_SKB_TSTAMP_UNSPEC}) != 0) packet.tstamp = 0;
     return Note(bits);
   }
@@ -82,11 +86,20 @@ class Note {
   static constexpr unsigned kTickAt = 24;
   static constexpr std::uint64_t kTicks = std::uint64_t{1} << (kSerialAt - kTickAt);
   static constexpr std::uint32_t kShortCopyBit = 0x4000;
+  static constexpr unsigned kSpareMagicAt = 24;
+  static constexpr unsigned kSpareAt = 4;  // Queues choose a band by the bits below.
   static_assert(kKernelCaps <= 1U << kTickAt && kNoteSerials << kSerialAt <= kUnpaid &&
                 kUnpaidSources <= kShortCopyBit);
 
   explicit Note(std::uint64_t bits) : bits_(bits) {}
 
+  [[nodiscard]] static bool has_spare_copy(const Packet& packet) {
+    return packet.priority >> kSpareMagicAt == kMagic;
+  }
+  [[nodiscard]] static Note from_short_copy(std::uint32_t copy) {
+    const std::uint32_t newest = shared().next_unpaid_source.load() - 1;
+    return Note(tag() | kUnpaid | static_cast<std::uint32_t>(newest - (newest - copy) % kUnpaidSources));
+  }
   [[nodiscard]] static std::uint64_t tag() {
     return kMagic << kMagicAt | std::uint64_t{shared().note_tag} << kTagAt;
   }

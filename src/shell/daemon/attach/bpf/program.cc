@@ -163,6 +163,10 @@ extern "C" {
 [[gnu::section("tc")]] int tidegate_out(Packet* packet) { return police_outgoing<true>(*packet, ETH_HLEN); }
 [[gnu::section("tc")]] int tidegate_exit(Packet* packet) { return police_outgoing<false>(*packet, ETH_HLEN); }
 [[gnu::section("tc")]] int tidegate_ipexit(Packet* packet) { return police_outgoing<false>(*packet, 0); }
+[[gnu::section("tc")]] int tidegate_unwrap(Packet* packet) {
+  Note::restore_on(*packet);
+  return kGoOn;
+}
 [[gnu::section("tc")]] int tidegate_no_in(Packet* packet) { return stop_incoming(*packet); }
 [[gnu::section("tc")]] int tidegate_no_out(Packet* packet) { return stop_outgoing(*packet); }
 [[gnu::section("tc")]] int tidegate_back(Packet* packet) { return send_back(*packet); }
