@@ -50,6 +50,11 @@ inline bool LanePolicer::drops_overflow(const Stop& stop) const {
   return lanes_.never_holds() || (may_draw_ && stop.is(LaneTerms::kDrops));
 }
 
+inline void LanePolicer::sample(Instant now, const Stop& stop, std::uint32_t length, std::uint64_t demand,
+                                bool has_passed) {
+  rules().sample(now, stop, length, demand, has_passed);
+}
+
 inline void LanePolicer::tell_other_end(auto& route, const Stop& refuser, std::uint32_t length) {
   const auto other_end = std::ranges::find_if(
       route, [&](const Stop& other) { return direction_of(other.cap) != direction_of(refuser.cap); });

@@ -97,6 +97,7 @@ class LanePolicer {
   void waive(const Stop& stop, bool set_aside) { worker_credit_.waive(stop.cap, set_aside || !current_); }
   void spend(const Stop& stop, std::uint32_t length) { worker_credit_.spend(stop.cap, length); }
   [[nodiscard]] std::uint64_t spent(const Stop& stop) const { return worker_credit_.spent(stop.cap); }
+  void sample(Instant now, const Stop& stop, std::uint32_t length, std::uint64_t demand, bool has_passed);
   void tell_other_end(auto& route, const Stop& refuser, std::uint32_t length);
   [[nodiscard]] std::int64_t report_slot() const { return report_slot_; }
   [[nodiscard]] bool try_report(const Arrival& arrival) { return arrivals_.push(arrival); }

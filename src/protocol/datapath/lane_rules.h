@@ -138,7 +138,7 @@ class LaneRules {
       for (const auto& other : route) chance = &other == &stop ? chance : std::min(chance, other.chance);
       const std::uint64_t percent = std::uint64_t{100} * chance;
       const std::uint64_t demand = percent >= kSurePercent ? length : percent * length / kSurePercent;
-      if (stop.is(LaneTerms::kFull)) sample(now, stop, length, demand, pays);
+      if (stop.is(LaneTerms::kFull)) core_.sample(now, stop, length, demand, pays);
       notes.other_demand += static_cast<std::int64_t>(demand);
       notes.other_demand -= pays ? length : 0;
       report(now, stop, header);
@@ -168,19 +168,6 @@ class LaneRules {
     notes.other_demand = 0;
   }
 
- private:
-  // Such a packet is demand at none of its caps, so it takes nothing from the other end's traffic.
-  [[nodiscard]] bool drop_if_blocked(auto& route, std::uint32_t length) {
-    for (auto& stop : route) {
-      if (!stop.is(LaneTerms::kBlocked)) continue;
-      stop.refuses = true;
-      core_.notes(stop).counts.dropped_bytes.add(length);
-      core_.tell_other_end(route, stop, length);
-      return true;
-    }
-    return false;
-  }
-
   // Samples each address about as often, however busy it is: its dropped packets only by their chance. A new
   // address is told of at once.
   void sample(Instant now, const auto& stop, std::uint32_t length, std::uint64_t demand, bool has_passed) {
@@ -197,6 +184,19 @@ class LaneRules {
     std::ignore =
         core_.try_report({now, static_cast<std::int64_t>(bytes * demand / std::max(1U, length)), stop.cap,
                           length, stop.key, static_cast<std::uint32_t>(has_passed ? bytes : 0)});
+  }
+
+ private:
+  // Such a packet is demand at none of its caps, so it takes nothing from the other end's traffic.
+  [[nodiscard]] bool drop_if_blocked(auto& route, std::uint32_t length) {
+    for (auto& stop : route) {
+      if (!stop.is(LaneTerms::kBlocked)) continue;
+      stop.refuses = true;
+      core_.notes(stop).counts.dropped_bytes.add(length);
+      core_.tell_other_end(route, stop, length);
+      return true;
+    }
+    return false;
   }
 
   // So many random bits, by Knuth's linear congruential generator.

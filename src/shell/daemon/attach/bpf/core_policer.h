@@ -38,9 +38,17 @@ struct Draw {
   std::uint32_t bytes;      // 0 if there was no room.
 };
 
-// These two retry in loops. They are exported, as older verifiers give up if they must check those at each
-// use.
+struct Sample {
+  std::uint32_t chance;
+  std::uint16_t is_newcomer;
+  std::uint16_t has_passed;
+};
+
+// These branch a lot, or retry in loops. They are exported, as older verifiers give up if they must check
+// those at each use.
 extern "C" {
+int sample_apart(unsigned cap, unsigned key, unsigned long sample, unsigned length, unsigned long demand);
+
 // Draws that length, or the credit that a core may keep if that is more, if the cap's bucket has room.
 [[gnu::noinline]] unsigned long draw_credit(unsigned cap, unsigned length, long limit_ns) {
   CoreMemory* const core = this_core();
@@ -142,6 +150,13 @@ class CorePolicer {
     credit(stop).tag = stop.tag | (set_aside ? CapPage::Credit::kSetAside : 0);
   }
 
+  static void sample(Instant /*now*/, const Stop& stop, std::uint32_t length, std::uint64_t demand,
+                     bool has_passed) {
+    sample_apart(stop.cap, stop.key,
+                 std::bit_cast<unsigned long>(Sample{stop.chance, stop.is_newcomer, has_passed}), length,
+                 demand);
+  }
+
   [[nodiscard]] bool try_report(const Arrival& arrival) {
     Arrival* const next = core_.arrivals.next();
     if (next == nullptr) return false;
@@ -195,5 +210,25 @@ class CorePolicer {
   bool may_draw_;
   bool would_be_cut_;
 };
+
+extern "C" [[gnu::noinline]] int sample_apart(unsigned cap, unsigned key, unsigned long sample,
+                                              unsigned length, unsigned long demand) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return 0;
+  const auto [chance, is_newcomer, has_passed] = std::bit_cast<Sample>(sample);
+  const CorePolicer::Stop stop{{.cap = cap,
+                                .terms = &wrapped_at(shared().terms, cap),
+                                .key = key,
+                                .chance = chance,
+                                .is_newcomer = is_newcomer != 0},
+                               0,
+                               false,
+                               0,
+                               page_of(*core, cap)};
+  if (stop.page == nullptr) return 0;
+  CorePolicer policer(*core, core->last_packet.get(), /*may_draw=*/false, /*would_be_cut=*/false);
+  LaneRules(policer).sample(core->last_packet.get(), stop, length, demand, has_passed != 0);
+  return 1;
+}
 
 }  // namespace tidegate::attach
