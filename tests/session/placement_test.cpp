@@ -20,6 +20,13 @@ class Placement : public testing::Test {
         shards[i].work = demands[i] / std::max(1.0, sums[shards[i].thread]);
       busiest = std::ranges::max(sums);
       const std::vector<ThreadPlacement::Shard> before = shards;
+      std::vector<ThreadPlacement::Arrivals> arrivals;
+      arrivals.reserve(sums.size());
+      for (const double sum : sums) {
+        const bool is_late = sum > 1 || used() > network_carries;
+        if (sum > 0) arrivals.push_back({.lateness = is_late ? 100 : -100, .busy = std::min(sum, 1.0)});
+      }
+      placement.watch_network(arrivals);
       placement.review(shards, threads);
       for (std::size_t i = 0; i < shards.size(); ++i) moves += shards[i].thread != before[i].thread ? 1 : 0;
     }
@@ -37,6 +44,7 @@ class Placement : public testing::Test {
   }
 
   SliceThreadId threads = 8;
+  std::size_t network_carries = 8;  // The datagrams of so many threads.
   ThreadPlacement placement;
   std::vector<ThreadPlacement::Shard> shards;
   double busiest = 0;
@@ -53,9 +61,28 @@ TEST_F(Placement, ShardsSpreadNoFurtherThanTheyMust) {
   EXPECT_EQ(used(), 2);
 }
 
-TEST_F(Placement, ASurgeReachesAllThreadsInOneReview) {
-  pass(ThreadPlacement::kReviewGap, even(24, 6));
+TEST_F(Placement, ASurgeReachesAllThreadsInThreeReviews) {
+  pass(3 * ThreadPlacement::kReviewGap, even(24, 6));
   EXPECT_EQ(used(), 8);
+}
+
+TEST_F(Placement, ShardsGatherAtOnceOnACongestedNetworkAndStayThroughBriefSurges) {
+  network_carries = 2;
+  pass(100ms, even(24, 6));
+  pass(500ms, even(24, 1.2));
+  EXPECT_EQ(used(), 2);
+  for (int surge = 0; surge < 20; ++surge) {
+    pass(ThreadPlacement::kReviewGap, even(24, 6));
+    EXPECT_EQ(used(), 2);
+    pass(1s, even(24, 1.2));
+  }
+}
+
+TEST_F(Placement, LastingWorkSpreadsThoughDatagramsAreAlwaysLate) {
+  network_carries = 0;
+  pass(1s, even(24, 0.3));
+  pass(2s, even(24, 5));
+  EXPECT_LT(busiest, 0.8);
 }
 
 TEST_F(Placement, ShardsGatherAgainButOnlyAfterSeconds) {

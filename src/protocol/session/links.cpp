@@ -10,7 +10,9 @@ void Link::hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_s
   heard_at_ = now;
   next_probe_ = kLongAgo;
   if (is_first_of_stream) path_.start_from(now, bundle);
-  if (path_.hear(now, bundle)) links_.backlog_.count(now, path_.delay());
+  if (!path_.hear(now, bundle)) return;
+  links_.backlog_.count(now, path_.delay());
+  links_.lateness_ += path_.delay() > tuning::kHarmlessBacklog ? 1 : -1;
 }
 
 bool Link::has_heard_since_sending(const OrderedStream& stream) const {

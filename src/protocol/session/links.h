@@ -111,6 +111,9 @@ class Links {
 
   [[nodiscard]] const BacklogGauge& backlog() const { return backlog_; }
 
+  // How many datagrams have come late for their paths, less those that have not.
+  [[nodiscard]] std::int64_t lateness() const { return lateness_; }
+
  private:
   friend class Link;
   friend class OrderedStream;
@@ -122,6 +125,7 @@ class Links {
   std::uint32_t thread_;
   Bundler bundler_;
   BacklogGauge backlog_;
+  std::int64_t lateness_ = 0;
   std::vector<std::unique_ptr<Link>> links_;
   std::map<Link::Name, std::size_t> places_;  // In `links_`.
   TimeQueue<std::size_t> timers_;             // Its top is always that link's `wake_at_`.

@@ -94,10 +94,14 @@ Instant SliceService::next_deadline() const {
 void SliceService::measure(Instant now) {
   const double seconds = to_seconds(now - std::exchange(reviewed_at_, now));
   std::vector<ThreadUsage> used(threads_.size());
+  std::vector<ThreadPlacement::Arrivals> arrivals(threads_.size());
   for (SliceThreadId id = 0; id < threads_.size(); ++id) {
     const ThreadUsage before = std::exchange(usages_[id], host_->usage(id));
     used[id] = {usages_[id].time - before.time, usages_[id].datagrams - before.datagrams};
+    const std::int64_t earlier = std::exchange(lateness_[id], thread(id).lateness());
+    arrivals[id] = {.lateness = lateness_[id] - earlier, .busy = to_seconds(used[id].time) / seconds};
   }
+  placement_.watch_network(arrivals);
   std::vector<double> thread_entries(threads_.size());
   std::vector<std::pair<SliceThreadId, double>> shard_entries(map_.count);
   for (ShardId shard = 0; shard < map_.count; ++shard) {

@@ -96,6 +96,7 @@ class SliceService {
   SliceHost* host_ = nullptr;
   std::vector<ThreadUsage> usages_;  // Of each thread, until the last review.
   Instant reviewed_at_ = kLongAgo;
+  std::vector<std::int64_t> lateness_ = std::vector<std::int64_t>(kMostSliceThreads);  // The same.
   ThreadPlacement placement_;
 };
 

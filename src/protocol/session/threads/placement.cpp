@@ -23,10 +23,22 @@ constexpr double kFade = 0.99;
 
 constexpr int kReviewsInMean = 5;
 
+// One late review may only be a thread that has caught up.
+constexpr int kLateReviews = 2;
+constexpr Duration kCongestionMemory = 30s;
+
 }  // namespace
 
 Duration ThreadPlacement::work_in(const ThreadUsage& usage) {
   return std::max<Duration>(0s, usage.time - static_cast<std::int64_t>(usage.datagrams) * kDatagramCost);
+}
+
+void ThreadPlacement::watch_network(std::span<const Arrivals> threads) {
+  std::int64_t lateness = 0;
+  for (const Arrivals& thread : threads) lateness += thread.busy < kFull ? thread.lateness : 0;
+  late_reviews_ = lateness > 0 ? std::min(late_reviews_ + 1, kLateReviews) : 0;
+  congested_for_ =
+      late_reviews_ == kLateReviews ? kCongestionMemory : std::max<Duration>(0s, congested_for_ - kReviewGap);
 }
 
 void ThreadPlacement::review(std::span<Shard> shards, SliceThreadId threads) {
@@ -36,20 +48,25 @@ void ThreadPlacement::review(std::span<Shard> shards, SliceThreadId threads) {
   std::vector<SliceThreadId> places(shards.size());
   std::ranges::transform(shards, latest.begin(), &Shard::work);
   std::ranges::transform(shards, places.begin(), &Shard::thread);
-  const bool is_full = judge(shards, latest, places).crowding > kFull;
+  const bool is_congested = congested_for_ > 0s;
+  const double crowded = is_congested ? kFull : kCrowded;
+  const Deal lately = judge(shards, latest, places);
+  const bool is_full = !is_congested && lately.crowding > kFull;
   std::vector<double> expected(shards.size());
   for (std::size_t i = 0; i < shards.size(); ++i) {
     means_[i] += (latest[i] - means_[i]) / (is_full ? 1 : kReviewsInMean);
-    peaks_[i] = std::max(means_[i], peaks_[i] * kFade);
-    expected[i] = std::max(latest[i], peaks_[i]);
+    peaks_[i] = is_congested ? peaks_[i] + (means_[i] - peaks_[i]) / kReviewsInMean
+                             : std::max(means_[i], peaks_[i] * kFade);
+    expected[i] = std::max(is_congested ? means_[i] : latest[i], peaks_[i]);
   }
-  SliceThreadId count = is_full ? threads : 1;
+  SliceThreadId count = is_full ? std::min(threads, 2 * lately.used) : 1;
   Deal best = deal(shards, expected, count);
-  while (count < threads && best.crowding > kCrowded) best = deal(shards, expected, ++count);
+  while (count < threads && best.crowding > crowded) best = deal(shards, expected, ++count);
 
   const Deal present = judge(shards, means_, std::move(places));
-  const bool relieves = present.crowding > kCrowded &&
-                        judge(shards, means_, best.threads).crowding < kWorthMoving * present.crowding;
+  const bool relieves = present.crowding > crowded &&
+                        (best.used > present.used ||
+                         judge(shards, means_, best.threads).crowding < kWorthMoving * present.crowding);
   if (!relieves && best.used >= present.used) return;
   for (std::size_t i = 0; i < shards.size(); ++i) shards[i].thread = best.threads[i];
 }

@@ -53,6 +53,7 @@ void SliceThread::tick(Instant now) {
     if (enter(now, shard)) shard.tick();
   }
   links_.flush(now_);
+  lateness_.set(links_.lateness());
 }
 
 Instant SliceThread::next_deadline() const {

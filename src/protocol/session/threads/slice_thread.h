@@ -25,12 +25,16 @@ class SliceThread {
   // Whether the shard is on this thread, after it has read its mail if so.
   bool enter(Instant now, ShardKeeper& shard);
 
+  // See Links. Any thread may call it.
+  [[nodiscard]] std::int64_t lateness() const { return lateness_.get(); }
+
  private:
   NodeId self_;
   SliceThreadId id_;
   std::deque<ShardKeeper>& shards_;
   Outbox& outbox_;
   Links links_;
+  Published<std::int64_t> lateness_;
   Instant now_ = kLongAgo;  // No shard has used the links at a later time.
 };
 
