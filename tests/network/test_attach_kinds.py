@@ -49,7 +49,8 @@ class Kinds(RouterTest):
     def test_keeps_a_block_while_it_forwards_all_else(self):
         self.lay()
         self.router.tidegate("group set acme --egress-cap blocked --wait")
-        run([self.program, "override", "forward-all", "--all", "--config", self.router.folder / "region.json"])
+        region = self.router.folder / "region.json"
+        run([self.program, "override", "forward-all", "--all", "--config", region])
         self.router.nodes["a0"].kill()
         with Flow(MEMBERS[0], CAP / 10) as outwards, Flow(MEMBERS[1], 2 * CAP, True) as inwards:
             eventually(lambda: fullest_second(inwards) > STRICT * CAP)
