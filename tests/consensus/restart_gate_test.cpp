@@ -1,4 +1,5 @@
 #include "consensus/fixture.h"
+#include "wire/config.pb.h"
 
 namespace tidegate::consensus {
 namespace {
@@ -208,6 +209,25 @@ TEST_F(GateTest, DisksCountAsSlowUntilAWriteIsQuick) {
   const World::Outcome outcome = world.submit(leader);
   world.run_for(100ms);
   EXPECT_TRUE(outcome->has_value());
+}
+
+TEST_F(GateTest, AReportOfEventsInFlightKeepsNoReplicaFromAttestingButAChangeBeforeItDoes) {
+  wire::Command report;
+  report.set_observations("");
+  for (const bool with_change : {false, true}) {
+    World& world = begin();
+    world.run_for(100ms);
+    world.kill(a(second));
+    world.filter = [](NodeId, NodeId, const Message& message) { return !message.has_claim(); };
+    const Index before = world.replica(first).status().last_index;
+    if (with_change) std::ignore = world.submit(leader);
+    world.run_for(50ms);
+    std::ignore = world.submit(leader, report.SerializeAsString());
+    world.run_for(50ms);
+    world.kill(a(leader));
+    ASSERT_EQ(world.replica(first).status().last_index, before + (with_change ? 2 : 1));
+    EXPECT_EQ(world.replica(first).poll_witnesses(world.now()).unapplied, with_change ? before + 1 : 0);
+  }
 }
 
 TEST_F(GateTest, ALoneReplicaAppliesWhatHalfOfTheWitnessesKnowOfAndNoLess) {

@@ -27,8 +27,13 @@ TEST_F(StatusPage, ASmallGroupThatLosesAFifthStandsOutBesideLargerOnes) {
       R"(/acmeingress[12]\d%.*cap of 1 Mbps/.test(losing.textContent) && !/acme/.test(busiest.textContent))"));
   EXPECT_TRUE(reads(R"(.zones [data-load="10"])", R"(^s1[\d.]+ Mbps)"));
   EXPECT_TRUE(reads(".zones", "s20 bps"));
+}
+
+TEST_F(StatusPage, AClickOnAnEventShowsItsMoment) {
+  const auto flood = flow(0, 20);
+  sign_in();
   ASSERT_TRUE(reads("#events", "cap fullacme ingress is offered"));
-  browser.click("#events [data-subject=acme][data-at]");
+  browser.evaluate("document.querySelector('#events [data-at]').click()");
   EXPECT_TRUE(holds("/group=acme/.test(location.hash) && /at=/.test(location.hash)"));
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lease/terms.h"
 #include "monitor/rollout_watch.h"
 #include "node/fleet_health.h"
 #include "telemetry/rates/condition_watch.h"
@@ -39,6 +40,14 @@ std::map<NodeId, bool> nodes_down(const FleetStatus& fleet, const Region& region
   return down;
 }
 
+// Saving takes every replica, or half of the witnesses. A report that waited in the log for them would hold
+// up the next leader's reads.
+bool can_save(const FleetStatus& fleet) {
+  const auto answers = [](const auto& node) { return node.last_heard.value_or(kLeaseLength) < kLeaseLength; };
+  return std::ranges::all_of(fleet.replicas, answers) ||
+         2 * std::ranges::count_if(fleet.servers, answers) >= std::ssize(fleet.servers);
+}
+
 }  // namespace
 
 // One unbroken time as the leader.
@@ -58,7 +67,7 @@ void Observer::lead(Instant now, const FleetStatus& fleet, const Region& region,
   if (!hub.clock().can_be_read()) return;
   const Second second = hub.clock().second_at(now);
   look_at_caps(now, second - 1, hub);  // A second later than need be, for servers that are late.
-  if (now < term_->next_report) return;
+  if (now < term_->next_report || !can_save(fleet)) return;
   term_->watch.see_nodes(
       second, now >= term_->settled_at ? nodes_down(fleet, region, log) : std::map<NodeId, bool>{});
   const std::optional<wire::Observations> report =

@@ -4,12 +4,25 @@
 #include <set>
 
 #include "consensus/old_disks/witness_quorum.h"
+#include "wire/config.pb.h"
 
 namespace tidegate::consensus {
 namespace {
 
 // A proof lasts a second, so several polls in a row may be lost.
 constexpr Duration kPollEvery = 150ms;
+
+// Each leader has one report in flight. A replica that replays its log has thousands, too many to parse.
+constexpr Index kMostReportsSkipped = 8;
+
+// A report for the log of events changes nothing that a server obeys, so one in flight must stop no traffic.
+bool only_reports(const std::string& entry) {
+  wire::CommandBatch batch;
+  return batch.ParseFromString(entry) && std::ranges::all_of(batch.items(), [](const auto& item) {
+           wire::Command command;
+           return command.ParseFromString(item.command()) && command.has_observations();
+         });
+}
 
 }  // namespace
 
@@ -91,7 +104,8 @@ Instant WitnessPoll::answered_as_of() const {
 
 Index WitnessPoll::last_command(Index after, Index up_to) const {
   for (Index index = up_to; index > after; --index) {
-    if (log_.at(index).kind == EntryKind::kCommands) return index;
+    if (log_.at(index).kind != EntryKind::kCommands) continue;
+    if (up_to - index >= kMostReportsSkipped || !only_reports(*log_.at(index).data)) return index;
   }
   return 0;
 }
