@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "config/commands.h"
+#include "config/events/event_log.h"
 #include "csv/groups_file.h"
 #include "http/server.h"
 
@@ -33,14 +34,17 @@ TEST(BulkLimits, HoldTheExportOfTheLargestRegion) {
 
 TEST(BulkLimits, HoldItsBackupDuringAnImport) {
   const auto machine = created_machine();
+  const auto size_without_events = [&] {
+    return machine->capture()->serialize().size() - machine->events().save().size();
+  };
   const auto growth = [&](const auto& change) {
-    const std::size_t before = machine->capture()->serialize().size();
+    const std::size_t before = size_without_events();
     for (std::size_t i = 0; i < kSample; ++i) {
       wire::Command command = batch({change(i)}, fmt::format("{:032}", machine->version()));
       command.set_actor(std::string(256, 'a'));
       EXPECT_EQ(machine->execute(command).message(), "");
     }
-    return (machine->capture()->serialize().size() - before) / kSample;
+    return (size_without_events() - before) / kSample;
   };
   const auto bare = [](std::size_t i) { return put(longest_name(i), "", kHighestCap.bits_per_second); };
   const std::size_t with_record = growth(bare);
@@ -50,7 +54,10 @@ TEST(BulkLimits, HoldItsBackupDuringAnImport) {
   const std::size_t group = with_record - record + kLongerNumbers;
   const std::size_t table = kMaxGroupCount * group + kMaxRegionMembers * packed(longest_member(0)).size();
   const std::size_t departures = kMaxGroupCount * (kMaxNameBytes + kLongerNumbers);
-  expect_loadable(2 * table + departures + History::kCapacity * (record + kLongestSummary));
+  const std::size_t open_conditions = 4 * kMaxGroupCount * 9;
+  const std::size_t events =
+      EventLog::kMostBytes + EventLog::kMostEvents * 2 * kLongerNumbers + open_conditions;
+  expect_loadable(2 * table + departures + events + History::kCapacity * (record + kLongestSummary));
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ inline constexpr std::size_t kMaxGroupBodyBytes = std::size_t{16} << 20;
 
 // Above the export of the largest region, 1.3 GB, and its backup, which has the groups twice during an
 // import.
-inline constexpr std::size_t kMaxBulkBodyBytes = std::size_t{1792} << 20;
+inline constexpr std::size_t kMaxBulkBodyBytes = std::size_t{1920} << 20;
 
 inline constexpr std::size_t kMaxIdempotencyKeyBytes = 256;
 inline constexpr std::size_t kProblemsKept = 3;  // Of a refused import, for a repeat under its key.
