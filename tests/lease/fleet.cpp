@@ -99,9 +99,9 @@ void Fleet::set_loss_of(NodeId id, double loss) { node(id).loss = loss; }
 
 void Fleet::set_delay_of(NodeId id, Duration delay) { node(id).delay = delay; }
 
-void Fleet::need_token_debt(NodeId replica, Duration debt) {
+void Fleet::need_token_debt(NodeId replica, Duration debt, ShardSet shards) {
   Node& owner = node(replica);
-  owner.service->need_token_debt(owner.now(), debt);
+  owner.service->need_token_debt(owner.now(), debt, shards);
   after_event(owner);
 }
 

@@ -51,7 +51,7 @@ class Fleet {
   void set_loss_of(NodeId id, double loss);  // Each way, on top of the network's.
   void set_delay_of(NodeId id, Duration delay);
   void leave(NodeId replica);
-  void need_token_debt(NodeId replica, Duration debt);
+  void need_token_debt(NodeId replica, Duration debt, ShardSet shards = kEveryShard);
   void heal() { muted_.clear(); }
   void transmit(NodeId from, NodeId to, const wire::LeaseMessage& message);
 

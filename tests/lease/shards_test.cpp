@@ -164,17 +164,23 @@ TEST_F(Shards, AreGivenNoticeBeforeTheyMove) {
   EXPECT_GT(until_owned({8, 8, 8}), 3s);
 }
 
-TEST_F(Shards, WaitForLongDebtsButNotForEver) {
+TEST_F(Shards, OneInDebtStaysAndTheOthersGoWithoutIt) {
   fleet.kill(kA0);
   fleet.run(1s);
   fleet.start(kA0);
-  Duration took{};
-  for (; took < 60s && counts()[0] == 0; took += 100ms) {
-    for (const NodeId owner : {kA1, kA2}) fleet.need_token_debt(owner, 100ms);
-    fleet.run(100ms);
-  }
-  EXPECT_GT(took, 30s);
-  EXPECT_LT(took, 35s);
+  const auto run_in_debt = [&](Duration span) {
+    for (; span > 0s; span -= 100ms) {
+      fleet.need_token_debt(kA1, 100ms, 0b1);
+      fleet.run(100ms);
+    }
+  };
+  run_in_debt(30s);
+  EXPECT_THAT(counts(), ElementsAre(4, 12, 8));
+  run_in_debt(5s);
+  EXPECT_THAT(counts(), ElementsAre(7, 9, 8));
+  run_in_debt(30s);
+  EXPECT_NE(fleet.owner_lease(1, 0).ballot, 0);
+  EXPECT_LT(until_owned({8, 8, 8}), 1s);
 }
 
 TEST_F(Shards, OfEveryBallotLeaveAReplicaOnASlowPathTogether) {

@@ -10,10 +10,11 @@ namespace {
 // When a rack dies, its servers' leases end at as many different moments.
 constexpr Duration kMinRollCallGap = 2ms;
 
-// A full pool may owe 100 ms for an earlier burst, which its next owner would have to wait out. So an offer
-// waits until no pool has owed much for a moment. Among thousands of caps that moment may never come.
+// A full pool may owe 100 ms for an earlier burst, which its next owner would have to wait out. So shards are
+// offered only when none of their pools has owed much for a moment. Among thousands of caps that moment may
+// never come for all of them at once, so in the end each shard goes when it can.
 constexpr Duration kShortestNotice = 4s;
-constexpr Duration kLongestNotice = 30s;
+constexpr Duration kWaitForEachOther = 30s;
 constexpr Duration kDebtsShortFor = 200ms;
 
 }  // namespace
@@ -30,6 +31,7 @@ Proposer::Proposer(Instant now, const Context& context, Ballot ballot, ShardSet 
       owner_lease_{.shards = shards},
       token_debt_(quorum_),
       next_call_(now) {
+  long_debt_at_.fill(kLongAgo);
   set_quorum(context.quorum);
 }
 
@@ -46,9 +48,16 @@ void Proposer::plan_offer(Instant now, const Offer& offer, bool is_idle) {
   offer_planned_at_ = is_moving ? std::min(offer_planned_at_, now) : kNever;
   if (owner_lease_.ballot != 0 && std::exchange(owner_lease_.is_moving, is_moving) != is_moving)
     changed_ = true;
-  const Duration notice = now - long_debt_at_ < kDebtsShortFor ? kLongestNotice : kShortestNotice;
-  const Offer last = std::exchange(offer_, is_idle || now - notice >= offer_planned_at_ ? offer : Offer{});
+  const ShardSet offered = is_idle ? offer.shards : free_to_move(now, offer.shards);
+  const Offer last = std::exchange(offer_, offered.any() ? Offer{offer.heir, offered} : Offer{});
   if (!covers(last.shards, offer_.shards)) call_soon(now);
+}
+
+ShardSet Proposer::free_to_move(Instant now, ShardSet shards) const {
+  if (now - kShortestNotice < offer_planned_at_) return {};
+  ShardSet free;
+  for_each_shard(shards, [&](ShardId shard) { free[shard] = now - long_debt_at_[shard] >= kDebtsShortFor; });
+  return free == shards || now - kWaitForEachOther >= offer_planned_at_ ? free : ShardSet{};
 }
 
 void Proposer::call_soon(Instant now) {
@@ -74,8 +83,9 @@ std::optional<OwnerLease> Proposer::take_change() {
                     .is_moving = owner_lease_.is_moving};
 }
 
-void Proposer::need_token_debt(Instant now, Duration debt) {
-  if (debt > kShortestTokenDebt) long_debt_at_ = now;
+void Proposer::need_token_debt(Instant now, Duration debt, ShardSet in_shards) {
+  if (debt > kShortestTokenDebt)
+    for_each_shard(in_shards, [&](ShardId shard) { long_debt_at_[shard] = now; });
   // A pool stands still until its raise is agreed. Where that is slow, one raise must do.
   if (debt > owner_lease_.token_debt && round_trip_ > kCloseRoundTrip) debt = kLongestTokenDebt;
   if (token_debt_.need(debt)) call_soon(now);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -66,7 +67,7 @@ class Proposer {
   [[nodiscard]] std::optional<OwnerLease> take_change();
 
   // A pool has needed so long a debt. The owner lease allows it once a majority knows.
-  void need_token_debt(Instant now, Duration debt);
+  void need_token_debt(Instant now, Duration debt, ShardSet in_shards);
 
   // The servers whose lease or short lease has been proved over since the last call.
   [[nodiscard]] std::vector<std::uint16_t> take_lapsed() { return std::exchange(lapsed_, {}); }
@@ -78,6 +79,7 @@ class Proposer {
     std::uint64_t echo = 0;
   };
 
+  [[nodiscard]] ShardSet free_to_move(Instant now, ShardSet shards) const;
   void call(Instant now, std::size_t seat);
   [[nodiscard]] Instant confirmed_by_majority() const;
   void extend_owner_lease(Instant now);
@@ -96,7 +98,7 @@ class Proposer {
   Instant stood_at_;
   Offer offer_;
   Instant offer_planned_at_ = kNever;
-  Instant long_debt_at_ = kLongAgo;  // When a pool last needed more than the shortest limit.
+  std::array<Instant, kMaxShards> long_debt_at_;  // When a pool last needed more than the shortest limit.
   bool leaving_ = false;
   std::vector<VoterState> voter_states_;
   bool seconded_;          // Another replica has promised `ballot_`, or there is no other.

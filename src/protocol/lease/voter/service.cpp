@@ -243,7 +243,7 @@ ShardSet LeaseService::owned_shards(Instant now) const {
 
 void LeaseService::need_token_debt(Instant now, Duration debt, ShardSet shards) {
   for (lease::Proposer& proposer : offices_.proposers()) {
-    if ((proposer.shards() & shards).any()) proposer.need_token_debt(now, debt);
+    if ((proposer.shards() & shards).any()) proposer.need_token_debt(now, debt, shards);
   }
 }
 
