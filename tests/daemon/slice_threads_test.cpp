@@ -55,7 +55,8 @@ class RealSliceThreads : public SessionStory {
       service.move(now, random() % kShards, random() % kThreads);
       service.set_limits(now, 2 + random() % 1000, {.caps = kLimits.caps, .serial = random()});
       service.collect_stranded(stranded);
-      std::ignore = service.take_needed_token_debt();
+      for (ShardId each = 0; each < service.shards().count; ++each)
+        std::ignore = service.take_needed_token_debt(each);
       std::ignore = threads->counters();
       pass(kStep);
       for (const auto& transport : ends) transport->flush();

@@ -156,7 +156,7 @@ TEST_F(EarlyOpening, AnOwnerLendsNothingBeyondTheDebtThatItHasDeclared) {
   servers[0].packet = 10'000;
   pass(100ms);
   EXPECT_EQ(servers[0].policer.gates().open(now, kCap).tokens_paid_by, kLongAgo);
-  EXPECT_GT(service.take_needed_token_debt(), 1us);
+  EXPECT_GT(service.take_needed_token_debt(0), 1us);
 }
 
 }  // namespace

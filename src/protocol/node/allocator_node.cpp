@@ -77,7 +77,7 @@ class AllocatorNode::Parts {
     if (config.version() != applied_version) apply_config(now);
     const bool led = leader == id;
     leader = replica.leader();
-    current = replica.is_current();
+    current = replica.is_current() && (current || applied_version == config.version());
     lease.set_consensus(now, current, leader);
     if (led != (leader == id)) {
       roster_keeper.forget();
@@ -87,9 +87,13 @@ class AllocatorNode::Parts {
   }
 
   void apply_config(Instant now) {
+    ShardMailbox::Limits changes;
+    const auto note = [&](GroupId group, const GroupLimits& limits) { changes.emplace_back(group, limits); };
+    // A large switch takes many turns. Until its end, the leases see a replica that is a little behind.
+    if (applied_version != 0 && config.apply_some_of_update(note)) return slices.set_limits(now, changes);
     ConfigUpdate update = config.take_update();
-    update.apply(config,
-                 [&](GroupId group, const GroupLimits& limits) { slices.set_limits(now, group, limits); });
+    update.apply(config, note);
+    slices.set_limits(now, changes);
     if (update.region_changed) apply_region(now);
     stage_watch.follow(now, config.stage_progress());
     for (auto& spent : update.spent) disk.dispose(std::move(spent));
@@ -351,8 +355,10 @@ void AllocatorNode::tick(Instant now) {
   parts.share_owner_lease(now);
   if (now >= parts.feed.next_deadline()) parts.feed.tick(now);
   if (now >= parts.slices.next_deadline()) parts.slices.tick(now);
-  if (const Duration debt = parts.slices.take_needed_token_debt(); debt > 0s)
-    parts.lease.need_token_debt(now, debt);
+  for (ShardId shard = 0; shard < parts.slices.shards().count; ++shard) {
+    if (const Duration debt = parts.slices.take_needed_token_debt(shard); debt > 0s)
+      parts.lease.need_token_debt(now, debt, ShardSet().set(shard));
+  }
 }
 
 Instant AllocatorNode::next_deadline() const {

@@ -47,10 +47,14 @@ bool SliceService::set_region(Instant now, const Region& region) {
   return same_roster || (owns && abandoned().none());
 }
 
-void SliceService::set_limits(Instant now, GroupId group, const GroupLimits& limits) {
-  ShardKeeper& keeper = keepers_[map_.shard_of(cap_id(group, Direction::kIngress))];
-  keeper.mailbox().post_limits(now, group, limits);
-  own_thread_->enter(now, keeper);
+// One letter for each shard, as each may have to wake a thread.
+void SliceService::set_limits(Instant now, const ShardMailbox::Limits& changes) {
+  std::array<ShardMailbox::Limits, kMaxShards> letters;
+  for (const auto& change : changes)
+    letters[map_.shard_of(cap_id(change.first, Direction::kIngress))].push_back(change);
+  for (ShardId shard = 0; shard < map_.count; ++shard) {
+    if (!letters[shard].empty()) post(now, shard, std::move(letters[shard]));
+  }
 }
 
 void SliceService::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
@@ -166,12 +170,6 @@ OwnerStats SliceService::stats() const {
     sum.token_entries += keeper.figures().token_entries.get();
   }
   return sum;
-}
-
-Duration SliceService::take_needed_token_debt() {
-  Duration longest{};
-  for (ShardKeeper& keeper : keepers_) longest = std::max(longest, keeper.take_needed_token_debt());
-  return longest;
 }
 
 void SliceService::collect_stranded(std::vector<Stranded>& stranded) {

@@ -39,7 +39,10 @@ class SliceService {
   // Returns false if the roster has changed and no owner follows it. A shard on a thread says so only later,
   // in abandoned().
   [[nodiscard]] bool set_region(Instant now, const Region& region);
-  void set_limits(Instant now, GroupId group, const GroupLimits& limits);
+  void set_limits(Instant now, const ShardMailbox::Limits& changes);
+  void set_limits(Instant now, GroupId group, const GroupLimits& limits) {
+    set_limits(now, {{group, limits}});
+  }
   void set_owner_lease(Instant now, const OwnerLease& owner_lease);
 
   // The shards whose owner could not follow a change of roster. Only a new ballot brings another.
@@ -65,7 +68,9 @@ class SliceService {
   [[nodiscard]] const Account* account(CapId cap) const { return keepers_[map_.shard_of(cap)].account(cap); }
 
   // The longest debt that a pool has needed since the last call. The owner lease should come to allow it.
-  [[nodiscard]] Duration take_needed_token_debt();
+  [[nodiscard]] Duration take_needed_token_debt(ShardId shard) {
+    return keepers_[shard].take_needed_token_debt();
+  }
 
   // Appends the shares that a cap was short of since the last call, because a silent server held them.
   void collect_stranded(std::vector<Stranded>& stranded);

@@ -31,11 +31,13 @@ constexpr int kLoopNiceness = -15;
 
 // Left alone, glibc raises its limits after the first large buffer, and each thread that has made an export
 // or a snapshot keeps up to 64 MB for good.
-void return_large_buffers() {
+void tune_malloc() {
   constexpr int kLargeBytes = 2 << 20;
   mallopt(M_MMAP_THRESHOLD, kLargeBytes);
   mallopt(M_TOP_PAD, kLargeBytes);
   mallopt(M_TRIM_THRESHOLD, 2 * kLargeBytes);
+  // Whoever frees a million old groups must merge their blocks, or the event loop's next allocation would.
+  mallopt(M_MXFAST, 0);
 }
 
 // An API that listens on every address is taken to be reachable on its control port's.
@@ -237,7 +239,7 @@ void AllocatorDaemon::review(Instant now) {
 }  // namespace
 
 absl::Status run_allocator(const RegionFile& file, NodeId self, Supervisor* supervisor, bool trust_disk) {
-  return_large_buffers();
+  tune_malloc();
   AllocatorDaemon daemon(self, supervisor);
   RegionFile resolved = file;
   if (!daemon.wait_for_names(resolved)) return absl::OkStatus();

@@ -13,15 +13,6 @@ void ShardMailbox::post(Instant now, Content content) {
   add(std::move(lock), {now, std::move(content)});
 }
 
-void ShardMailbox::post_limits(Instant now, GroupId group, const GroupLimits& limits) {
-  std::unique_lock lock(mutex_);
-  if (Limits* const last = letters_.empty() ? nullptr : std::get_if<Limits>(&letters_.back().content)) {
-    last->emplace_back(group, limits);
-  } else {
-    add(std::move(lock), {now, Limits{{group, limits}}});
-  }
-}
-
 void ShardMailbox::add(std::unique_lock<std::mutex> lock, Letter letter) {
   letters_.push_back(std::move(letter));
   if (letters_.size() > 1) return;

@@ -38,7 +38,6 @@ class ShardMailbox {
 
   // ---- For any thread
   void post(Instant now, Content content);  // Only a stray can be lost, if many letters wait.
-  void post_limits(Instant now, GroupId group, const GroupLimits& limits);
   [[nodiscard]] SliceThreadId thread() const { return thread_.load(std::memory_order_acquire); }
   [[nodiscard]] bool has_mail() const { return waiting_since_.get() != kNever; }
   [[nodiscard]] Instant waiting_since() const { return waiting_since_.get(); }  // Or kNever.
