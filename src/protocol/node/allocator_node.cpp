@@ -354,6 +354,7 @@ void AllocatorNode::tick(Instant now) {
   if (now >= parts.lease.next_deadline()) parts.lease.tick(now);
   parts.share_owner_lease(now);
   if (now >= parts.feed.next_deadline()) parts.feed.tick(now);
+  for (auto& spent : parts.feed.take_spent()) parts.disk.dispose(std::move(spent));
   if (now >= parts.slices.next_deadline()) parts.slices.tick(now);
   for (ShardId shard = 0; shard < parts.slices.shards().count; ++shard) {
     if (const Duration debt = parts.slices.take_needed_token_debt(shard); debt > 0s)

@@ -66,8 +66,13 @@ void FeedService::tick(Instant now) {
     send_chunk(now, first.key(), first.mapped());
     seek_at_ = now + kPauseInRound;
   }
-  std::erase_if(offered_,
-                [&](const Offered& offered) { return now >= offered.last_used + kSnapshotIdleLifetime; });
+  const auto idlest = std::ranges::min_element(offered_, {}, &Offered::last_used);
+  if (idlest != offered_.end() && now >= idlest->last_used + kSnapshotIdleLifetime) retire(idlest);
+}
+
+void FeedService::retire(std::vector<Offered>::iterator offered) {
+  spent_.push_back(std::make_shared<TableSnapshot>(std::move(offered->snapshot)));
+  offered_.erase(offered);
 }
 
 Instant FeedService::next_deadline() const {
@@ -133,8 +138,7 @@ FeedService::Offered& FeedService::recent_snapshot(Instant now, ConfigVersion at
     if (version == machine_.version() || (version >= at_least && now < newest.taken + kSnapshotSharedFor))
       return newest;
   }
-  if (offered_.size() == kMaxSnapshots)
-    offered_.erase(std::ranges::min_element(offered_, {}, &Offered::last_used));
+  if (offered_.size() == kMaxSnapshots) retire(std::ranges::min_element(offered_, {}, &Offered::last_used));
   return offered_.emplace_back(Offered{TableSnapshot(machine_), now, now});
 }
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <memory>
+#include <utility>
 #include <vector>
 
 #include "base/node_id.h"
@@ -25,6 +27,10 @@ class FeedService {
   // It moves when the machine applies a command, and may then lie in the past.
   [[nodiscard]] Instant next_deadline() const;
 
+  // Snapshots that are no longer offered. One may be the last to hold a million groups, so free them
+  // elsewhere.
+  [[nodiscard]] std::vector<std::shared_ptr<const void>> take_spent() { return std::exchange(spent_, {}); }
+
  private:
   struct Offered {
     TableSnapshot snapshot;
@@ -36,6 +42,7 @@ class FeedService {
   void on_chunk_request(Instant now, NodeId from, const wire::ChunkRequest& request);
   void send_chunk(Instant now, NodeId to, const wire::ChunkRequest& request);
   [[nodiscard]] std::size_t kept_bytes() const;
+  void retire(std::vector<Offered>::iterator offered);
   Offered& recent_snapshot(Instant now, ConfigVersion at_least);
 
   const ConfigMachine& machine_;
@@ -49,6 +56,7 @@ class FeedService {
   Instant next_round_ = kLongAgo;
   Instant go_on_at_ = kNever;     // With a round that is partly sent, or with requests that came late.
   std::vector<Offered> offered_;  // Oldest first.
+  std::vector<std::shared_ptr<const void>> spent_;
 };
 
 }  // namespace tidegate
