@@ -231,7 +231,7 @@ def run(region: Region, sink: socket.socket, trials: Trials, only: str) -> None:
             print(f"{name:30} {measure(region, arrivals, calls, stall)}", flush=True)
 
 
-def run_trials(program: str, servers: int, trials: Trials, only: str) -> None:
+def run_trials(program: str, servers: int, trials: Trials, only: str, threads: int = 1) -> None:
     sink = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     sink.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
     sink.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 20)
@@ -240,7 +240,8 @@ def run_trials(program: str, servers: int, trials: Trials, only: str) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         folder = pathlib.Path(scratch) / "region"
         subprocess.run([program, "cluster", "up", "--dir", folder, "--servers", str(servers),
-                        "--allocators", "3", "--next-hop", f"127.0.0.1:{sink.getsockname()[1]}"], check=True)
+                        "--threads", str(threads), "--allocators", "3",
+                        "--next-hop", f"127.0.0.1:{sink.getsockname()[1]}"], check=True)
         try:
             run(Region(program, folder), sink, trials, only)
         finally:

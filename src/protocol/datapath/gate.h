@@ -21,6 +21,7 @@ struct LaneState {
   bool retry_due = false;
   DropCause cause = DropCause::kSliceLag;  // Of the drops that have not been gathered yet.
   Instant closed_at = kLongAgo;
+  Instant used_at = kLongAgo;       // When workers were last found to have counted something.
   Instant tried_at = kLongAgo;      // To open it.
   Instant unsettled_at = kLongAgo;  // When the slice was last less than all of this server's part.
 

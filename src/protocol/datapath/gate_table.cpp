@@ -444,7 +444,7 @@ void GateTable::close_some(Instant now, ShardState& shard) {
   for (std::int64_t i = 0; i < std::min(due, kMostClosedAtOnce) && !gates.empty(); ++i) {
     shard.next_to_close = (shard.next_to_close + 1) % gates.size();
     Gate& gate = *gates[shard.next_to_close];
-    if (lanes_ != nullptr && lanes_->keeps_gates()) return;
+    if (lanes_ != nullptr && !lanes_->lets_go(now, gate)) continue;
     if (gate.is_blocked() || gate.has_own_slice || gate.held_bytes > 0 || gate.report_due ||
         gate.told.rate > 0 ||
         std::max(gate.demand.last_arrival(), gate.tokens_paid_by) + kClosingRound > now ||

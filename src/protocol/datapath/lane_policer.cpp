@@ -105,7 +105,7 @@ std::size_t LanePolicer::fit_in_one_call(std::span<const Charge> charges) const 
       std::uint32_t& sum = bytes[stop.cap % bytes.size()];
       const bool is_first = i == 0 || sum == 0;
       sum += charges[i].length;
-      if (!is_first && static_cast<float>(sum) > part * stop.terms->cap_bytes.get()) return i;
+      if (!is_first && static_cast<float>(sum) > part * lanes_.cap_bytes(stop.cap)) return i;
     }
   }
   return charges.size();
@@ -115,7 +115,7 @@ BacklogDebt::Caps LanePolicer::enforced_caps(const Charge& charge) const {
   BacklogDebt::Caps caps;
   for (const Stop& stop : route_of(charge)) {
     if (stop.is(LaneTerms::kShadow | LaneTerms::kUncapped)) continue;
-    caps.push_back({stop.cap, static_cast<std::int64_t>(lanes_.even_part() * stop.terms->cap_bytes.get())});
+    caps.push_back({stop.cap, static_cast<std::int64_t>(lanes_.even_part() * lanes_.cap_bytes(stop.cap))});
   }
   return caps;
 }

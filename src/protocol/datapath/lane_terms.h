@@ -27,7 +27,7 @@ struct alignas(64) LaneTerms {
   Published<std::uint32_t> draw_bytes;    // How much credit to take at once.
   Published<std::uint32_t> report_bytes;  // The least demand that is worth a report.
   Published<Duration> depth;
-  Published<float> cap_bytes;             // A second.
+  Published<float> cap_bytes;             // A second. Only for the kernel: workers ask Lanes::cap_bytes().
   Published<std::uint32_t> sample_bytes;  // Of a full cap, one packet is sampled for so many that pass.
 };
 

@@ -17,8 +17,14 @@ constexpr Duration kDeepestLargeLane = 64ms;
 // such calls of a region, of the 1% by which a strict cap may be passed.
 constexpr double kCallSlack = 0.0055;
 
-// Each costs a gate. In a larger region, the other groups get theirs with their first packet.
-constexpr GroupId kMostGroupsOpenedAhead = 131'072;
+// Each costs a gate. In a larger region, the other groups get theirs with their first packet, and lose it
+// when they have been idle.
+constexpr GroupId kMostGroupsOpenedAhead = 40'000;
+
+[[nodiscard]] bool is_long_idle(Instant now, const Gate& gate) {
+  constexpr Duration kLongIdle = 10s;
+  return std::max(gate.demand.last_arrival(), gate.lane.used_at) + kLongIdle < now;
+}
 
 [[nodiscard]] double rate_of(const Gate& gate) {
   return bytes_per_second(gate.allowance.meter().share(), gate.allowance.cap());
@@ -166,7 +172,7 @@ void Lanes::overflow(Instant now, CapId cap) {
 }
 
 void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
-  on_limits_(group);
+  on_limits_(group, before);
   const GroupLimits& limits = gates_.limits(group);
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
     const CapId cap = cap_id(group, direction);
@@ -175,7 +181,8 @@ void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
     }
     if (before.cap(direction) == kUnlimited) gathered_[cap] = count(cap);
     LaneTerms& terms = terms_[cap];
-    terms.cap_bytes.update(static_cast<float>(limits.cap(direction).bits_per_second) / 8);
+    cap_bytes_[cap].update(static_cast<float>(limits.cap(direction).bits_per_second) / 8);
+    if (options_.kernel != nullptr) terms.cap_bytes.update(cap_bytes(cap));
     const std::uint8_t was = terms.flags.get();
     // A worker may just have found a packet in a slot that closes. One that refused nothing goes on so.
     constexpr std::uint8_t kUnenforced = LaneTerms::kUncapped | LaneTerms::kShadow;
@@ -190,7 +197,7 @@ void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
     }
     if (Gate* const gate = gates_.find(cap)) {
       review(now, *gate);
-    } else if (options_.never_holds || prepares(group)) {
+    } else if (keeps_gate(cap)) {
       new_caps_.push_back(cap);
     }
   }
@@ -252,7 +259,7 @@ bool Lanes::has_room(Instant now, const Gate& gate) const {
   const Bucket& bucket = buckets_[gate.cap];
   if (gate.allowance.is_lent())
     return !gate.lane.shallow && (gate.held_bytes == 0 || bucket.backlog(now) < bucket.depth() * 3 / 4);
-  if (!keeps_gates() && gate.demand.last_arrival() + kWindow < now) return false;
+  if (!keeps_idle_lanes() && gate.demand.last_arrival() + kWindow < now) return false;
   return gate.held_bytes == 0 && gate.demand.rate() < tuning::kLaneLoad * rate &&
          (is_slow || tuning::kLaneLumps * gate.demand.lump() < depth);
 }
@@ -327,7 +334,7 @@ void Lanes::open(Instant now, Gate& gate) {
     gate.lane.tried_at = now;
     if (gate.allowance.try_lend(now, buckets_, gate.cap, depth, least_room)) return;
   }
-  if (keeps_gates() && !std::exchange(gate.lane.retry_due, true)) retries_.push_back(gate.cap);
+  if (keeps_idle_lanes() && !std::exchange(gate.lane.retry_due, true)) retries_.push_back(gate.cap);
 }
 
 void Lanes::close(Instant now, Gate& gate) {
@@ -398,7 +405,17 @@ void Lanes::gather(Gate& gate) {
   gate.dropped_bytes[static_cast<std::size_t>(gate.lane.cause)] +=
       totals.dropped_bytes - before.dropped_bytes;
   gate.marked_bytes += totals.marked_bytes - before.marked_bytes;
+  gate.lane.used_at = polled_at_;
   before = totals;
+}
+
+bool Lanes::lets_go(Instant now, Gate& gate) {
+  if (keeps_gate(gate.cap)) return false;
+  if (gate.allowance.is_lent() && is_long_idle(now, gate)) {
+    close(now, gate);
+    publish(gate);
+  }
+  return true;
 }
 
 }  // namespace tidegate

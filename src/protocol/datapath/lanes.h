@@ -23,7 +23,7 @@ class Lanes {
     KernelPath* kernel = nullptr;  // Only on an attached server, which must be threaded.
   };
 
-  using OnLimits = std::function<void(GroupId)>;  // Follows each change of a slot's limits.
+  using OnLimits = std::function<void(GroupId, const GroupLimits& before)>;  // Follows each change of them.
 
   Lanes(GateTable& gates, Options options, OnLimits on_limits);
   Lanes(const Lanes&) = delete;
@@ -34,6 +34,7 @@ class Lanes {
   [[nodiscard]] const Buckets& buckets() const { return buckets_; }
   [[nodiscard]] const LaneTerms& terms(CapId cap) const { return terms_[cap]; }
   [[nodiscard]] const AddressChances& chances() const { return gates_.address_chances(); }
+  [[nodiscard]] float cap_bytes(CapId cap) const { return cap_bytes_[cap].get(); }  // A second.
   [[nodiscard]] bool never_holds() const { return options_.never_holds; }
 
   // One worker's part of a cap, if all servers and all their workers shared it evenly.
@@ -68,8 +69,10 @@ class Lanes {
   // Adds what the workers have counted to the gate's usage.
   void gather(Gate& gate);
 
+  // Whether the gate may close once it is at rest. To that end, it closes a lane that has long been idle.
+  [[nodiscard]] bool lets_go(Instant now, Gate& gate);
+
   [[nodiscard]] bool is_threaded() const { return options_.threaded; }
-  [[nodiscard]] bool keeps_gates() const { return options_.threaded || options_.never_holds; }
 
  private:
   struct Totals {
@@ -80,6 +83,8 @@ class Lanes {
     bool operator==(const Totals&) const = default;
   };
 
+  [[nodiscard]] bool keeps_idle_lanes() const { return options_.threaded || options_.never_holds; }
+  [[nodiscard]] bool keeps_gate(CapId cap) const { return options_.never_holds || prepares(group_of(cap)); }
   [[nodiscard]] std::size_t credit_holders() const;
   [[nodiscard]] Totals count(CapId cap) const;
   [[nodiscard]] bool is_flood(const Gate& gate) const;
@@ -102,7 +107,8 @@ class Lanes {
   Published<float> even_part_;
   Published<float> call_part_;
   Buckets buckets_;
-  CapArray<LaneTerms> terms_;
+  CapArray<LaneTerms> terms_;  // Those of an ordinary cap take no memory until it has had a lane.
+  CapArray<Published<float>> cap_bytes_;
   CapArray<Totals> gathered_;
   std::vector<LanePolicer*> workers_;
   std::vector<Arrival> arrivals_;  // Kept for its memory.

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/slots.h"
-
 namespace tidegate {
 namespace {
 
@@ -16,22 +14,32 @@ constexpr std::array kDirections = {Direction::kIngress, Direction::kEgress};
 
 }  // namespace
 
-void UsageTally::follow_limits(GroupId slot) {
+const GroupLimits& UsageTally::limits_of(GroupId slot) const {
+  const GroupLimits& present = gates_.limits(slot);
+  return slot == changing_ || present == GroupLimits{} ? former_limits_[slot] : present;
+}
+
+void UsageTally::follow_limits(GroupId slot, const GroupLimits& last) {
   const GroupLimits& limits = gates_.limits(slot);
-  if (limits == GroupLimits{}) return;
-  cover_slot(limits_, std::max(slot, limits.parent));
-  GroupLimits& before = limits_[slot];
+  const auto remember_last = [&] {
+    if (last != GroupLimits{}) former_limits_[slot] = last;
+  };
+  if (limits == GroupLimits{}) return remember_last();
+  const GroupLimits& before = last != GroupLimits{} || slot >= slots_ ? last : former_limits_[slot];
+  slots_ = std::max({slots_, slot + 1, limits.parent + 1});
   if (limits.serial != before.serial || limits.shadow != before.shadow || limits.parent != before.parent) {
+    remember_last();
+    changing_ = slot;
     for (auto ceiling = ceilings_.lower_bound({slot, kNoGroup});
          ceiling != ceilings_.end() && ceiling->first == slot; ++ceiling)
       gather(ceiling->second);
     gather(slot);
     for (const Direction direction : kDirections) hand_in(cap_id(slot, direction), parked_);
+    changing_ = kNoGroup;
     ceilings_.erase({before.parent, slot});
     if (limits.parent != kNoGroup) ceilings_.emplace(limits.parent, slot);
     if (kernel_ != nullptr) kernel_->note_owner(slot, limits);
   }
-  before = limits;
 }
 
 void UsageTally::collect(Instant now, std::vector<Usage>& usage) {
@@ -47,7 +55,7 @@ void UsageTally::collect(Instant now, std::vector<Usage>& usage) {
     entry.offered_bytes =
         entry.limits.shadow ? 0 : std::reduce(entry.dropped_bytes.begin(), entry.dropped_bytes.end());
     const GroupId slot = group_of(entry.cap);
-    if (slot < limits_.size() && entry.limits == limits_[slot]) hand_in(entry);
+    if (slot < slots_ && entry.limits == limits_of(slot)) hand_in(entry);
   }
   while (!pending_.empty()) hand_in(pending_.begin()->first, usage);
   gather_forwarded(kBetweenGroups, kBetweenGroups + 1);
@@ -74,7 +82,7 @@ UsageTally::Losses UsageTally::total_losses(CapId cap) const {
 
 void UsageTally::gather_all() {
   const CapId from = first_cap(1);
-  const CapId until = first_cap(static_cast<GroupId>(limits_.size()));
+  const CapId until = first_cap(slots_);
   const auto forwarded = [this](CapId first, CapId end) { gather_forwarded(first, end); };
   const auto losses = [this](CapId first, CapId end) {
     for (CapId cap = first; cap < end; ++cap) gather_losses(cap);
@@ -102,7 +110,7 @@ void UsageTally::gather_forwarded(CapId from, CapId until) {
     forwarded_[cap] += bytes;
     if (kernel_ != nullptr) kernel_->note_collected(cap);
     pending_[cap].forwarded += bytes;
-    if (const GroupId parent = limits_[group_of(cap)].parent; parent != kNoGroup)
+    if (const GroupId parent = limits_of(group_of(cap)).parent; parent != kNoGroup)
       pending_[cap_id(parent, direction_of(cap))].forwarded += bytes;
   }
 }
@@ -115,7 +123,7 @@ void UsageTally::gather_losses(CapId cap) {
     pending.lost.too_big += total.too_big - before.too_big;
     pending.lost.unsent += total.unsent - before.unsent;
   };
-  const GroupId parent = limits_[group_of(cap)].parent;
+  const GroupId parent = limits_of(group_of(cap)).parent;
   // A ceiling shows these two kinds of loss, and its group shows all.
   if (parent != kNoGroup && total.too_big + total.unsent > before.too_big + before.unsent)
     add_news(pending_[cap]);
@@ -125,7 +133,7 @@ void UsageTally::gather_losses(CapId cap) {
   if (total.refused_elsewhere == before.refused_elsewhere) return;
   group.lost.refused_elsewhere += total.refused_elsewhere - before.refused_elsewhere;
   if (const GroupId refuser = last_refuser(cap); refuser != kNoGroup)
-    group.other_group = limits_[refuser].serial;
+    group.other_group = limits_of(refuser).serial;
 }
 
 // A group, as its ceilings have no names. Asks only the threads that have counted more since the last call.
@@ -135,8 +143,8 @@ GroupId UsageTally::last_refuser(CapId cap) {
     const std::uint64_t bytes = counts->bytes(cap);
     if (bytes > 0 && std::exchange(refusals_[{counts, cap}], bytes) != bytes) slot = counts->blamed(cap);
   }
-  if (slot >= limits_.size()) return kNoGroup;
-  return limits_[slot].parent == kNoGroup ? slot : limits_[slot].parent;
+  if (slot >= slots_) return kNoGroup;
+  return limits_of(slot).parent == kNoGroup ? slot : limits_of(slot).parent;
 }
 
 void UsageTally::hand_in(Usage& usage) {
@@ -158,7 +166,7 @@ void UsageTally::hand_in(Usage& usage) {
 
 void UsageTally::hand_in(CapId cap, std::vector<Usage>& usage) {
   if (!pending_.contains(cap)) return;
-  const GroupLimits& limits = limits_[group_of(cap)];
+  const GroupLimits& limits = limits_of(group_of(cap));
   const Gate* const gate = limits.cap(direction_of(cap)) == kUnlimited ? nullptr : gates_.find(cap);
   usage.push_back({.cap = cap,
                    .limits = limits,

@@ -24,7 +24,7 @@ class UsageTally {
   void add(const OtherEndDrops& other_end_drops) { other_end_drops_.push_back(&other_end_drops); }
 
   // Call it whenever the gates have been given a slot's limits.
-  void follow_limits(GroupId slot);
+  void follow_limits(GroupId slot, const GroupLimits& last);
 
   // Appends each cap's traffic since the last call. Held packets wait meanwhile, on all servers at once, so a
   // cap without traffic must cost next to nothing.
@@ -48,6 +48,9 @@ class UsageTally {
     [[nodiscard]] std::uint64_t sum() const { return forwarded + lost.too_big + lost.unsent + lost.unknown; }
   };
 
+  // Those that the slot's traffic is billed under.
+  [[nodiscard]] const GroupLimits& limits_of(GroupId slot) const;
+
   // The totals of all threads, ever.
   [[nodiscard]] std::uint64_t total_forwarded(CapId cap) const;
   [[nodiscard]] Losses total_losses(CapId cap) const;
@@ -67,8 +70,11 @@ class UsageTally {
   std::vector<const PacketOutcomes*> workers_;
   std::vector<const OtherEndDrops*> other_end_drops_;
 
-  // By slot. A deleted group's stay until the slot is used again, for the packets that were just leaving.
-  std::vector<GroupLimits> limits_{1};
+  // By slot: a deleted group's limits stay until the slot is used again, for the packets that were just
+  // leaving.
+  CapArray<GroupLimits> former_limits_;
+  GroupId changing_ = kNoGroup;  // Its usage under its former limits is being handed in.
+  GroupId slots_ = 1;            // Past every slot that has had limits.
   absl::btree_set<std::pair<GroupId, GroupId>> ceilings_;  // Each after its group.
 
   // The totals, as last read. Losses are kept apart because most caps never have any, and so take no memory.

@@ -54,7 +54,7 @@ class Worker {
   [[nodiscard]] std::optional<double> even_bytes_of(CapId cap) const {
     const LaneTerms& terms = lanes_.terms(cap);
     if ((terms.flags.get() & LaneTerms::kUncapped) != 0) return std::nullopt;
-    return terms.cap_bytes.get() * lanes_.even_part();
+    return lanes_.cap_bytes(cap) * lanes_.even_part();
   }
 
   // Writes the held packets whose fate is now decided, as far as there is room, and returns how many.

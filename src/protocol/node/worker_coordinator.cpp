@@ -32,7 +32,7 @@ WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const Addres
       addresses_(addresses),
       kernel_(options.lanes.kernel),
       bulletin_(kernel_ == nullptr ? own_bulletin_ : kernel_->bulletin()),
-      lanes_(policer.gates(), options.lanes, [this](GroupId slot) { follow_limits(slot); }),
+      lanes_(policer.gates(), options.lanes, std::bind_front(&WorkerCoordinator::follow_limits, this)),
       threaded_(options.lanes.threaded),
       replies_(options.workers),
       usage_(policer.gates(), kernel_) {
@@ -217,8 +217,8 @@ bool WorkerCoordinator::serves(Instant now) const {
   return now < bulletin_.serves_until.get() || bulletin_.is_open(now);
 }
 
-void WorkerCoordinator::follow_limits(GroupId slot) {
-  usage_.follow_limits(slot);
+void WorkerCoordinator::follow_limits(GroupId slot, const GroupLimits& before) {
+  usage_.follow_limits(slot, before);
   follow_exemption(slot);
   if (!lanes_.prepares(slot)) return;
   for (const auto& worker : workers_) worker->outcomes_.populate(cap_id(slot, Direction::kEgress));

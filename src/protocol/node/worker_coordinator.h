@@ -85,7 +85,7 @@ class WorkerCoordinator {
   void reply();
   [[nodiscard]] bool serves(Instant now) const;
   [[nodiscard]] Instant last_packet_of_workers() const;
-  void follow_limits(GroupId slot);
+  void follow_limits(GroupId slot, const GroupLimits& before);
   void follow_exemption(GroupId slot);
 
   Policer& policer_;
