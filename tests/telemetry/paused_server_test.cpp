@@ -144,11 +144,11 @@ TEST(PausedServers, LeaveTheBacklogOfAMinuteOutOfTheRegionsLastSecond) {
   Database database(":memory:");
   ServerLog log(database);
   for (Second at = 100; at < 159; ++at) log.append(at, kPaused, {});
-  log.append(159, {.socket_dropped_packets = 600},
+  log.append(159, {.received_packets = 100, .socket_dropped_packets = 600},
              std::array{Line{.key = 2, .offered = 60'000, .dropped = {60'000}}});
   const std::vector<wire::Spell> spells = log.spells(log.with_whole_stalls({150, 160}));
   EXPECT_EQ(without_backlogs(159, spells, [&](Second at) { return log.lines(at); }).at(0).offered, 1000);
-  EXPECT_EQ(socket_drops_without_backlog(159, spells), 10);
+  EXPECT_EQ(socket_loss_in(159, spells), 0.1);
 }
 
 }  // namespace
