@@ -103,6 +103,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 
 - [peak-runs](peak-runs.md): The old core and the new one at peak load.
 - [separate-machines](separate-machines.md): The new core on separate machines.
+- [shards-on-separate-machines](shards-on-separate-machines.md): 1,000 servers and real faults, and why more threads collapsed a real network.
 - [floor-costs](floor-costs.md): What the fixes to the floor cost elsewhere.
 - [breaking-fixes](breaking-fixes.md): Attempts to break each batch of fixes.
 - [changed-tests](changed-tests.md): A review of every test that was changed.

@@ -62,7 +62,7 @@ Most of the gain on this case comes from having three allocators, and a thread t
 
 ## How fast to spread
 
-A full thread may hide any amount of work. Spreading by the measured load took two or three reviews to reach eight threads, so such a thread's shards go to all threads at once, and gather afterwards.
+A full thread may hide any amount of work. Spreading by the measured load took two or three reviews to reach eight threads, so such a thread's shards went to all threads at once, and gathered afterwards. [On a real network that collapsed](shards-on-separate-machines.md), and the threads now double at each review.
 
 With a review every 100 ms, most of the loss in large cases was still in the first second, when all traffic starts at once. So reviews come every 20 ms. Only a full thread acts on one review; all else goes by the mean of five.
 Simulated on three allocators of eight cores, with code time charged, at `c854ab67`:

@@ -8,3 +8,71 @@
 2. Do the strict cap and saved changes hold, with shards and zones, through real partitions and power cuts? How long does the loss of a zone cost traffic, and its return?
 
 The smallest cluster for that has 12 hosts of 8 cores for the servers, which need about 50 cores and their tunnels perhaps 20. Each allocator has a host of 8 cores, and so has the lab.
+
+## The machines
+
+They were virtual, joined by tunnels with an MTU of 1,500 and a round trip of about 2 ms. A tunnel began to drop at about 65,000 packets a second each way. At times a hypervisor took up to half of a host's cores. Every figure below is one run.
+
+## 1,000 servers at peak
+
+4 Gbps for 20 s, 300,000 groups with 600,000 members, and a move every 3 s. Fifteen million members were not tried, as this much already missed.
+
+| state | seed | shortfall | smooth delay, p99 | |
+| --- | --- | --- | --- | --- |
+| Release 0.3.0 | 880101 | | | Never began. Two minutes after the import, servers still had no lease |
+| `2839753e` | 880101 | **82%** | | Invalid: the taps lost 0.65% |
+| The same, held to one slice thread on each allocator | 880101 | 2.9% | 221 ms | Invalid: 0.12% |
+| The same, held to two | 880101 | 3.1% | 172 ms | |
+| Threads heed congestion (`401b9354`, nearly) | 880102 | 10.3% | 279 ms | Invalid: 0.18%. One allocator lost its shards in the first second |
+| `401b9354` | 880102 | **3.5%** | 127 ms | No shard changed hands |
+| The same, with 2,000 writes a second offered | 880102 | 47% | 287 ms | Invalid: 2%. Only 1,068 a second were taken |
+| And the feed in fewer rounds | 880103 | **13.6%** | 262 ms | Invalid: 3%, as one host was starved. All 2,007 a second were taken |
+
+The strict cap held in every run, and the floor in none. The row with 47% could not prove the cap, as its clocks agreed only within 5.6 ms. **The targets of 0.25% and 10 ms are missed.**
+
+### What ran out: the allocators' packets a second
+
+Each slice thread trades its own datagrams with every server. On loopback that only costs CPU. Here it fed on itself:
+
+1. The first burst of traffic filled one thread for 20 ms, and the shards went to all eight.
+2. Datagrams rose from 40,000 a second to over 100,000 each way, and the tunnel dropped up to 32,000.
+3. Heartbeats and the owners' renewals crossed the same tunnel. Leases lapsed, and shards changed hands several times a second.
+4. Each new owner greeted 1,000 servers, which kept its threads looking full.
+
+The threads were mostly at a quarter to a half of a core. The region recovered by itself within half a minute of the traffic's end.
+
+| option | |
+| --- | --- |
+| Fewer threads for larger rosters | A fast network would lose capacity that it has. Not built |
+| A frame gap that grows with the threads | 280 ms for eight. Not built |
+| A higher cost for each datagram in the threads' sums | The 7 µs of loopback is about 15 here, and something else on the next machine. Not built |
+| Halve the threads on loss | A repeat comes after 100 ms, and an owner is unseated after 75. Not built |
+| **Take late datagrams at idle threads for congestion** | Shipped. The queue shows before it drops. A path that only jitters costs some headroom, and lasting work still spreads |
+| One datagram for all of an allocator's threads | The real cure, as threads would then cost no packets. A link is now tied to one thread's streams. Not built |
+
+With that came doubling, in place of the jump to all threads. It costs a true surge 40 ms. The two were not measured apart.
+
+### What is left
+
+- One thread is 65 to 100% busy with 30,000 datagrams each way, and a third of that is the kernel. Its profile is flat. A second thread takes each only to 70%, and the tunnel to its limit.
+- Steady seconds lose 1 to 2.5%, and the first one 9 to 60%, when all traffic starts at once.
+- An allocator that loses its shards for a bad moment gets none back for 20 to 30 s, while the others are overloaded.
+- A move from 939 servers to 41 takes about 2 s to recover. The simulator gives 57 ms with 1 ms of jitter, and 741 ms with 5.
+- On a host that had lost half its cores, 84 servers fell behind during the import and had not recovered after four minutes. They held 23,000 TCP connections and sent twenty times their usual packets. A restart mended them.
+- At the end of an import, a host's 84 servers build their tables at once on 8 cores, and lose their leases for 3 s.
+
+## 10,000 full caps
+
+On 96 servers, at `401b9354`: a shortfall of **67%**, with the strict cap held. The allocators' tunnels dropped 21,000 packets a second at the start, and no thread passed 0.52 of a core. Their work needs several threads, so the rule above cannot gather them. Whether bytes or packets filled the tunnels was not traced.
+
+## Faults
+
+| region | faults | result |
+| --- | --- | --- |
+| 1,000 servers at 1 Gbps, seed 880301 | A zone is cut off for 10 s. Later an allocator loses power | The worst second fell short by 13.4%, and the zone's return by 3.2%. The strict cap is proved. The floor was missed 22 times, down to 43%, and also with no fault in force |
+| 96 servers at 1 Gbps, seed 880302 | A zone is cut off; one is not heard; two cannot reach each other | Worst seconds of 22%, 7% and 1.2%. The strict cap is proved |
+| 96 servers, seed 880303, with 200 writes a second | All allocators lose power, twice; each one alone; a zone is cut off and then another allocator loses power; all three zones are apart | **Every promise held.** The emptiest second had 93%. Of 12,322 acknowledged writes to 256 groups, every replica had the last, and no read was stale |
+
+All three had three zones and `tolerated_dead: zone`. No server's host lost power, as its tap would have lost the packets' record.
+
+In the second run the allocators did not start again after their power cut, so the rest of it broke the floor, and one packet waited for 326 ms. Their logs were not kept. The region's files had been copied a minute before with no sync; with a sync, the third run had no such trouble.
