@@ -20,6 +20,9 @@ Seconds later the link recovers, and its queue empties. The fullest second held 
 The first two rows are single runs of real processes. The others are calculated: the bound lets 8 ms of the cap wait at once.
 A backlog is the rate times the delay, so any bound that keeps the 1% costs this much, whether a send buffer or `SIOCOUTQ` sets it. A lasting 40% harms a customer more than one second of 112%.
 
+**Why it cannot be ended for free.** Behind a queue of 50 ms, a server that carries a whole cap must keep 5% of a second there. If the link then stalls and cuts the server off, no other node can learn whether that backlog exists, or when it will leave.
+To keep the cap they must hold 5% back for as long as the server is silent, after every server's death. Otherwise the server must never have 1% waiting, which is the bound that was reverted. An attached server is in the same place: its surcharge needs packets to fall on.
+
 **Options that were not built.**
 
 | option | what stands against it |

@@ -27,6 +27,29 @@ class Packets(RouterTest):
             self.expect_bill(direction, ipv4, ipv6)
             self.assertGreater(min(ipv4.marked, ipv6.marked), 0)
 
+    def test_caps_and_bills_jumbo_frames(self):
+        self.lay()
+        for host, device in (("customer", "eth0"), ("router", "lan0"), ("router", "wan0"),
+                             ("internet", "eth0")):
+            run(f"ip link set {device} mtu 9000", host)
+        flow = Flow(MEMBERS[0], 2 * CAP / 6)
+        flow.padding += bytes(5 * LENGTH)
+        with flow:
+            time.sleep(2.5)
+        flow.times *= 6  # Each has the bytes of six.
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+
+    def test_a_quiet_address_keeps_its_traffic_beside_a_flood(self):
+        def quiet_flow_passes():
+            with Flow(NEIGHBOUR, CAP / 10) as quiet:
+                time.sleep(1)
+            return len(quiet.times) > 0.9 * quiet.sent
+        self.lay()
+        with Flow(MEMBERS[0], 3 * CAP) as flood:
+            eventually(lambda: flood.sent > len(flood.times) + 3000)
+            eventually(quiet_flow_passes, 20)
+
     def test_polices_tagged_frames(self):
         self.lay()
         with TaggedFlow(2 * CAP) as flow:

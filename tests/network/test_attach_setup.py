@@ -37,6 +37,15 @@ class Setup(RouterTest):
         self.router.nodes["s0"].wait(30)
         self.assertTrue(answers("customer", "192.0.2.1"))
 
+    def test_a_blocked_member_reaches_the_routers_local_routes_and_broadcasts(self):
+        self.lay(cap=None)
+        run("ip route add local 192.0.2.0/24 dev lo", "router")
+        run("sysctl -w net.ipv4.icmp_echo_ignore_broadcasts=0", "router")
+        self.start("blocked")
+        for target in ("192.0.2.77", "-b 100.64.0.255"):
+            run(f"ping -c 1 -w 10 {target}", "customer")
+        self.assertFalse(answers("customer", OUTSIDE[0]))
+
     def test_restores_taps_that_are_set_down_or_deleted(self):
         self.lay()
         for damage in ("set tg-s0-cut down", "delete tg-s0-cut"):

@@ -36,9 +36,12 @@ std::string request(std::uint16_t type, std::uint16_t flags, const std::string& 
 }
 
 absl::Status dump(std::uint16_t type, const std::string& body, absl::FunctionRef<void(std::string_view)> take,
-                  int protocol) {
+                  int protocol, bool is_filtered) {
   constexpr const char* kWhat = "cannot read a list of the kernel's";
   const Fd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, protocol));
+  const int on = 1;
+  if (is_filtered && setsockopt(kernel.get(), SOL_NETLINK, NETLINK_GET_STRICT_CHK, &on, sizeof on) != 0)
+    return errno_status(kWhat);
   // A request that has a single answer is ended only by its acknowledgement.
   const std::string question = request(type, NLM_F_DUMP | NLM_F_ACK, body);
   if (!kernel || send(kernel.get(), question.data(), question.size(), 0) < 0) return errno_status(kWhat);

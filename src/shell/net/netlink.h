@@ -42,9 +42,11 @@ template <typename T>
 
 [[nodiscard]] std::string request(std::uint16_t type, std::uint16_t flags, const std::string& body);
 
-// Asks for a list, such as RTM_GETLINK, and calls `take` with the body of each entry.
+// Asks for a list, such as RTM_GETLINK, and calls `take` with the body of each entry. If it `is_filtered`,
+// the kernel leaves out the entries that do not match `body`.
 [[nodiscard]] absl::Status dump(std::uint16_t type, const std::string& body,
-                                absl::FunctionRef<void(std::string_view)> take, int protocol = NETLINK_ROUTE);
+                                absl::FunctionRef<void(std::string_view)> take, int protocol = NETLINK_ROUTE,
+                                bool is_filtered = false);
 
 // The same for a list whose entries, like the request, are a Header and then attributes.
 template <typename Header>

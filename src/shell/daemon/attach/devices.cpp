@@ -1,7 +1,6 @@
 #include "daemon/attach/devices.h"
 
 #include <bpf/bpf.h>
-#include <ifaddrs.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
@@ -12,6 +11,7 @@
 #include <sys/ioctl.h>
 
 #include "base/status.h"
+#include "daemon/attach/own_addresses.h"
 #include "daemon/attach/pins.h"
 #include "net/clock.h"
 #include "net/netlink.h"
@@ -36,26 +36,6 @@ absl::StatusOr<int> find_device(const std::string& name) {
     return absl::InvalidArgumentError("cannot attach to " + name + ": it is not an Ethernet device");
   if (ioctl(any.get(), SIOCGIFINDEX, &request) != 0) return errno_status("cannot attach to " + name);
   return request.ifr_ifindex;
-}
-
-void add_address(const sockaddr* address, std::set<OwnAddress>& addresses) {
-  if (address == nullptr) return;
-  if (address->sa_family == AF_INET)
-    addresses.emplace(load_address(Family::kIpv4, &reinterpret_cast<const sockaddr_in*>(address)->sin_addr));
-  if (address->sa_family == AF_INET6)
-    addresses.emplace(
-        load_address(Family::kIpv6, &reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr));
-}
-
-// Subnets' broadcast addresses are left out, as getifaddrs(3) does not tell them from the addresses of peers.
-absl::StatusOr<std::set<OwnAddress>> list_own_addresses() {
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return errno_status("cannot list this machine's addresses");
-  std::set<OwnAddress> addresses;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next)
-    add_address(entry->ifa_addr, addresses);
-  freeifaddrs(first);
-  return addresses;
 }
 
 // The hooks of all devices that have no program of tidegate's.
@@ -176,7 +156,9 @@ absl::Status Attachment::attach_to_exits() {
     const absl::Status status = attach_to_exit(device, *code);
     if (status.ok()) exits.insert(device.index);
     // A device that has just been deleted needs no program.
-    if (!status.ok() && if_nametoindex(device.name.c_str()) != 0) result.Update(status);
+    if (status.ok() || if_nametoindex(device.name.c_str()) == 0) continue;
+    result.Update(status);
+    if (device.master != 0) ++program_.shared->billing_doubts;  // A bridge leaves the bill to its ports.
   }
   // Any new device may be stacked on an attached one that has no program yet.
   const auto is_bare = [this](const Device& device) {
