@@ -183,6 +183,6 @@ A model that wrote none of them read the changes to existing tests from `24293fc
 | `test_writes_that_fill_the_control_link*` makes its lists beforehand | Stricter: it asserts the floor, which it only printed |
 | Tests of the datagram sender's thread are gone | So is that thread |
 | `QueueSurcharge.AStallCosts*` asks for 94% with one cap | Stricter: the old 89% is kept for a queue that 100 caps share. The random links run on twice the seeds |
-| The expected failure of a queue that is deleted with its backlog now asks for a gap | Weaker than the exact bill that it asked for, which [no counter allows](attached-queues.md#drops) |
+| `test_a_packet_that_has_waited_*` resolves its neighbours first, and steers its links | The same checks. It once saw packets overtaken. About 500 tries, with new caps and paused daemons too, did not show that again. The likely cause is ARP, as it alone starts two flows at once between the same neighbours |
 | The test of a successor's crash starts its flow after the handover, and kills in mid-second | The same check. A sample on its way to the disk may be lost, so the old timing could fail by chance |
 | The tests of a stalled queue steer all four veth ends to one processor | The same checks. The links themselves reordered packets as the queue emptied: in 10 of 28 stalls on busy cores, with the old daemon and the new, and in none of 42 since |

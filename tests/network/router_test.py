@@ -1,4 +1,5 @@
 """What the tests of an attached router share."""
+import itertools
 import json
 import pathlib
 import signal
@@ -52,4 +53,5 @@ class RouterTest(unittest.TestCase):
         self.assertLessEqual(fullest_second(*flows, since=since), STRICT * cap)
         self.assertGreater(fullest_second(*flows, since=since), 0.8 * cap)
         for flow in flows:
-            self.assertTrue(flow.numbers == sorted(flow.numbers), "packets have been overtaken")
+            overtaken = [pair for pair in itertools.pairwise(flow.numbers) if pair[0] > pair[1]]
+            self.assertEqual(overtaken[:10], [], "packets have been overtaken")

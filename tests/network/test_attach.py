@@ -10,7 +10,8 @@ import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, skip_without_bpf
-from flows import CAP, STRICT, Flow, OffloadedFlow, TaggedFlow, fullest_second, socket_on, socket_pair
+from flows import (CAP, LENGTH, STRICT, Flow, OffloadedFlow, TaggedFlow, fullest_second, socket_on,
+                   socket_pair)
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 

@@ -81,6 +81,16 @@ class Bills(RouterTest):
         eventually(lambda: self.gap_seconds() > before, 20)
         self.assertLess(self.billed("egress"), LENGTH * (len(flow.times) + lost.sent / 10))
 
+    @unittest.expectedFailure
+    def test_known_issue_does_not_bill_what_a_queue_takes_and_drops_later(self):
+        self.lay("10Gbps")
+        slow_down("wan0", "1mbit")
+        run("tc qdisc add dev wan0 parent 1:1 pfifo limit 1000", "router")
+        with Flow(MEMBERS[0], CAP) as flow:
+            time.sleep(0.3)
+            run("tc qdisc delete dev wan0 root", "router")
+        self.expect_bill("egress", flow)
+
     def test_a_queue_that_is_deleted_with_its_backlog_leaves_a_gap(self):
         self.lay("10Gbps")
         time.sleep(3)  # Until the gap of the start has closed.
