@@ -55,6 +55,27 @@ TEST_F(Library, RefreshesAFlowsGroupsFromBeforeItWasReopened) {
   EXPECT_NE(kept.destination, 0);
 }
 
+TEST_F(Library, FindsAMemberOnlyOnTheNetworkThatIsSet) {
+  GroupDefinition group = group_with_cap(kUnlimited);
+  group.members = {Prefix::single(kMember.in(Scope::on(0x010203)))};
+  ASSERT_TRUE(api(30s).put_group(group).ok());
+  EmbeddedServer server(config, {.workers = 1});
+  ASSERT_TRUE(server.serve_until_ready());
+  const auto is_member_on = [&](std::uint32_t network) {
+    const tidegate_packet packet = packet_to_member(1000);
+    tidegate_groups groups{};
+    tidegate_decision decision;
+    tidegate_worker_set_network(server.worker(), network);
+    tidegate_worker_admit_known(server.worker(), tidegate_now_ns(), &packet, &groups, 1, &decision);
+    tidegate_worker_sent(server.worker(), tidegate_now_ns());
+    return groups.destination != 0;
+  };
+  const std::array<std::uint8_t, 42> datagram = {8, 0, 0, 0, 1, 2, 3};
+  EXPECT_TRUE(is_member_on(tidegate_network_of(datagram.data())));
+  EXPECT_FALSE(is_member_on(3));
+  EXPECT_FALSE(is_member_on(TIDEGATE_NO_NETWORK));
+}
+
 TEST_F(Library, DropsAPacketOfALengthThatNoIpPacketHas) {
   ASSERT_TRUE(api(30s).put_group(group_with_cap(Rate{10'000'000'000})).ok());
   EmbeddedServer server(config, {.workers = 1});

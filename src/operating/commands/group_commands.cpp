@@ -222,7 +222,8 @@ void add_set(CLI::App& parent) {
 }
 
 void add_delete(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand("delete", "Delete a group; its addresses become unlimited");
+  CLI::App& command = *parent.add_subcommand(
+      "delete", "Delete a group; its addresses become unlimited, or go to a default group");
   command.callback([write = add_write_options(command)] {
     write->run("Deleted",
                [&](ApiClient& client) { return client.delete_group(write->group, write->options); });
@@ -380,7 +381,8 @@ void add_group_commands(CLI::App& app) {
   CLI::App& member =
       *app.add_subcommand("member", "Add, remove, move and find addresses")->require_subcommand(1);
   add_member_edit(member, "add", "Add addresses that are in no other group", &GroupEdit::add);
-  add_member_edit(member, "remove", "Remove addresses, which become unlimited", &GroupEdit::remove);
+  add_member_edit(member, "remove", "Remove addresses, which become unlimited, or go to a default group",
+                  &GroupEdit::remove);
   add_member_edit(member, "move", "Move addresses into a group, so that they are never unlimited",
                   &GroupEdit::move);
   add_member_find(member);
