@@ -6,7 +6,7 @@ Each of these has to pass through the log, snapshots, staged imports, the feed, 
 | need | chosen | in place of |
 | --- | --- | --- |
 | A member on one network; a default | A *scope* in the padding of `Address`. Each scope is an address space of its own, so all set arithmetic holds as it is | Lists of their own in a group, each with its own edits, deltas and history. Or storing a default as the pieces that nobody has: a /10 with a million holes is millions of pieces, and changes with every member |
-| Exempt peers | A group in a mode of its own. Both ends of a packet are looked up anyway, and the overlap check keeps a wide prefix from freeing a customer | A list in the region, with a second table and two more look-ups |
+| Exempt peers | A group in a mode of its own. Both ends of a packet are looked up anyway, and a prefix that overlaps a customer's member of the same scope is refused | A list in the region, with a second table and two more look-ups |
 | A block | The cap 1, which is below every other. Early cuts and withheld raises then apply to it unchanged | A flag, which each of those rules would have had to learn. 0 marks an unused slot |
 
 Earlier logs may hold a refused command with a cap of 1, so only commands under `FOURTH_RULES` can block.
@@ -44,4 +44,4 @@ Two tenants with one address, each at 90% of its cap, now both keep all their pa
 ## What went wrong
 
 - The kernel first looked up both ranks in one function, and Linux 6.1's verifier gave up at its million instructions. It now calls one exported function twice. The sampling of addresses had to be exported too, which leaves 866,000. Exporting the demand report as well would leave 796,000.
-- A blocked cap first had a gate from the start, as drops are gathered through gates. 200,000 idle blocked groups then took a server from 74 to 624 MB, and walking the gates cost it its lease. A worker now asks for the gate with the first drop.
+- A blocked cap first had a gate from the start, as drops are gathered through gates. 200,000 idle blocked groups then took a server from 74 to 624 MB, and walking the gates cost it its lease. The gate now opens with the first drop.
