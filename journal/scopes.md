@@ -29,6 +29,13 @@ Adding a member over a default is one insertion. But one change can move an addr
 
 [Performance](../docs/performance.md#kinds-of-member) has the look-up with each feature. Looking up the stems of a batch together took IPv6 on networks from about 160 to 120 ns.
 
+A region that uses none of this runs the same passes, and seven more instructions a packet to read the network. Parsing and looking up took, as the median of five alternate runs on a busy machine, with the worst in brackets:
+
+| ns a packet | dense IPv4 | scattered IPv4 | IPv6 |
+| --- | --- | --- | --- |
+| before | 11.4 (14.0) | 25.0 (25.7) | 33.1 (33.7) |
+| after | 10.8 (14.0) | 25.8 (29.3) | 33.8 (38.4) |
+
 On 3 servers and 3 allocators that shared four cores, with 30,000 groups and 1.5 million members, once each:
 
 | | plain | a network for each group |
