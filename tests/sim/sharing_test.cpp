@@ -42,6 +42,20 @@ TEST(Sharing, AStallAsAFlowMovesFromThePoolToASliceCostsLittleMoreThanItsLength)
     EXPECT_LT((unharmed - mean_rate(at, 50ms)) * 2, 0.065) << to_seconds(at);
 }
 
+// As TCP does once it has timed out: too few packets to be reported.
+TEST(Sharing, TheLastServerPassesSinglePacketsOfACapThatWasFull) {
+  Sharers region(8, 7s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(40));
+  region.script.offer(group, {.start = 3s, .end = kForever, .rate = {24'000}, .bytes = 1500, .servers = {0}});
+  region.offer(group, mbps(80), 1500, server_range(0, 8));
+  region.last_row().end = 1050ms;
+  region.script.fault(1s, "kill", "s1-7");
+  int passed = 0;
+  for (const audit::PacketRecord& packet : simulate(region.plan, {}).packets)
+    passed += packet.row == 0 && packet.received_us < audit::PacketRecord::kLostByHarness ? 1 : 0;
+  EXPECT_EQ(passed, 8);
+}
+
 TEST(Sharing, RepeatedPausesDoNotMakeSmoothTrafficBurstLikeHugeTrains) {
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);

@@ -1,6 +1,16 @@
 #include "allocate/default_slices.h"
 
 namespace tidegate {
+namespace {
+
+// Flapping changes how a server's asks count. One without tokens needs a slice for its very first packet.
+[[nodiscard]] bool needs_claim(Instant now, const FleetView& fleet, ServerIndex server) {
+  const ServerView& view = fleet.servers[server];
+  return now < view.flaps_until || view.reach == Reach::kFar ||
+         (now >= fleet.terms.vouched_until && view.reach != Reach::kSilent);
+}
+
+}  // namespace
 
 // Recalling the default slices gives every server a claim, though a small cap's traffic is on only a few. The
 // claims of servers that hold and want nothing change no plan, so they are left out.
@@ -12,19 +22,18 @@ void DefaultSlices::set_empty_claims_aside(Instant now, ClaimTable& claims, cons
     const ServerIndex server = claims.server(i);
     if (claim.demand.rate > 0 || claim.slice > 0 || claim.awaits_slice || ledger.charged(server) > 0)
       continue;
-    if (now < fleet.servers[server].flaps_until || !claims.claimant(i).history.is_spent(now)) continue;
+    if (needs_claim(now, fleet, server) || !claims.claimant(i).history.is_spent(now)) continue;
     claims.set_aside(i);
     has_claims_aside_ = true;
   }
 }
 
-// An empty claim matters again when its default slice is to return, or when its server flaps, which changes
-// how its asks count.
+// An empty claim matters again when its default slice is to return.
 void DefaultSlices::prepare(Instant now, ClaimTable& claims, const FleetView& fleet) {
   if (now > busy_at_ + tuning::kQuietTime) stand_ = true;
   if (!has_claims_aside_) return;
   for (const ServerIndex server : fleet.roster) {
-    if (stand_ || now < fleet.servers[server].flaps_until) claims.open(server);
+    if (stand_ || needs_claim(now, fleet, server)) claims.open(server);
   }
   has_claims_aside_ = !stand_;
 }

@@ -77,7 +77,12 @@ void Pool::describe(Instant now, Situation& situation) {
                           .claims = situation.claims,
                           .cap = cap_.bytes_a_second(),
                           .is_full = cap_.is_full()});
-  if (has_sole_carrier_) situation.pooled = {};  // It is what is left of that server's own asks.
+  // If the only server with traffic speaks for itself, this is what is left of its own asks.
+  const auto speaks = [&](const Claim& claim) {
+    return claim.demand.rate > 0 && claim.demand_is_reported(cap_.bytes_a_second());
+  };
+  if (has_sole_carrier_ || (carrier_.is(now, last_asker_) && std::ranges::any_of(situation.claims, speaks)))
+    situation.pooled = {};
   situation.pooled.rate *= tcp_.pressure();
   situation.asked = asked_.demand();
   situation.evenness = evenness_;

@@ -172,7 +172,9 @@ void AddressShares::age(Entry& entry) const {
   entry.here = after < 1 ? 0 : static_cast<float>(after);
   if (!is_divided()) return;
   const double elsewhere = std::max(1.0F, entry.elsewhere);
-  const double earned = fairness_.fair_rate * memory_ * std::log((before + elsewhere) / (after + elsewhere));
+  // If all are in debt, the fair rate is too low, and a flood's debt could not be told from theirs.
+  const double rate = fairness_.fair_rate * (1 - tuning::kFairnessChange * std::min(0.0, most_credit_));
+  const double earned = rate * memory_ * std::log((before + elsewhere) / (after + elsewhere));
   entry.credit =
       fairness_.fair_rate == 0 ? 0 : static_cast<float>(std::min(entry.credit + earned, credit_range(entry)));
 }

@@ -122,12 +122,8 @@ void Policer::take(Instant now, ShardId shard, const Answer& answer) {
     if (answer.fit != Fit::kNoRoom && packet.due_since > packet.arrived && unasked(packet) != 0)
       tokens_.renew(now, packet, unasked(packet));
     if (queue.first == ticket) timers_.wake(queue.key, queue, now);
-    if (answer.fit != Fit::kNoRoom && queue.paid == kNoTicket &&
-        tokens_.granted(packet).places == packet.unplaced) {
-      queue.paid = ticket;
-      queue.paid_at = now;
-      wake(queue, now + tuning::kOverdue / 2);
-    }
+    if (answer.fit != Fit::kNoRoom && tokens_.granted(packet).places == packet.unplaced)
+      note_paid(now, queue, ticket);
     std::size_t part = 0;
     std::size_t refuser = 0;
     for (std::size_t i = 0; i < queue.path.size; ++i) {
@@ -137,6 +133,17 @@ void Policer::take(Instant now, ShardId shard, const Answer& answer) {
     }
     if (answer.fit == Fit::kNoRoom) drop(ticket, refuser);
   }
+}
+
+void Policer::note_paid(Instant now, Queue& queue, Ticket ticket) {
+  if (queue.last_paid == kNoTicket || queues_[queue.last_paid].arrived <= queues_[ticket].arrived) {
+    queue.last_paid = ticket;
+    queue.last_paid_at = now;
+  }
+  if (queue.paid != kNoTicket) return;
+  queue.paid = ticket;
+  queue.paid_at = now;
+  wake(queue, now + tuning::kOverdue / 2);
 }
 
 // Returns `now` if the packet is paid for, and otherwise a later time at which to try again.

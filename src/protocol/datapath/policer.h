@@ -117,6 +117,7 @@ class Policer {
   [[nodiscard]] Instant serve_first(Instant now, Queue& queue);
   [[nodiscard]] bool try_slices_instead(Instant now, HeldPacket& packet, bool overdue);
   [[nodiscard]] bool would_leave_hole(Instant now, const HeldPacket& packet);
+  void note_paid(Instant now, Queue& queue, Ticket ticket);
   void postpone_overdue(Instant now, Queue& queue);
   void leave_slow_slices(Instant now, Queue& queue);
   void wake(Queue& queue, Instant at);

@@ -103,12 +103,20 @@ void Queues::remove(Ticket ticket) {
   } else {
     flows_.remove(packet.flow, ticket);
   }
-  if (queue.paid == ticket) queue.paid = kNoTicket;
+  forget_payment(queue, packet);
   std::ranges::replace(queue.next_to_ask, ticket, packet.next);
   if (packet.unplaced != 0) --queue.unplaced;
   bytes_ -= packet.length;
   for (Gate* const gate : queue.path) gate->held_bytes -= packet.length;
   removed_.push_back(ticket);
+}
+
+void Queues::forget_payment(Queue& queue, const HeldPacket& packet) {
+  const auto is_it = [&](Ticket ticket) { return ticket != kNoTicket && &packets_[ticket] == &packet; };
+  if (is_it(queue.last_paid)) queue.last_paid = kNoTicket;
+  if (!is_it(queue.paid)) return;
+  queue.paid = queue.last_paid;
+  queue.paid_at = queue.last_paid_at;
 }
 
 void Queues::recycle() {

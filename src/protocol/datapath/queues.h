@@ -73,6 +73,8 @@ struct Queue {
   std::uint32_t unplaced = 0;  // Packets.
   Ticket paid = kNoTicket;     // Has had its tokens since `paid_at`, and waits only for those before it.
   Instant paid_at;
+  Ticket last_paid = kNoTicket;  // The hindmost such packet, which takes over when that one leaves.
+  Instant last_paid_at;
   std::bitset<kMaxShards> asks_due;  // The shards at which it is waiting for its turn to ask.
   Instant wake_at = kNever;
 
@@ -119,6 +121,9 @@ class Queues {
   // Its ticket is not given out again before recycle().
   void remove(Ticket ticket);
   void recycle();
+
+  // The packet has left, or has lost a token.
+  void forget_payment(Queue& queue, const HeldPacket& packet);
 
   // Whether so much is held that room should be made.
   [[nodiscard]] bool is_crowded() const;

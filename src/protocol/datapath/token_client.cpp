@@ -190,6 +190,7 @@ void TokenClient::detach(HeldPacket& packet, PathMask places) {
 void TokenClient::ask_again(HeldPacket& packet, PathMask places) {
   detach(packet, places);
   Queue& queue = *packet.queue;
+  queues_.forget_payment(queue, packet);
   places &= packet.unplaced;
   for (std::size_t i = 0; i < queue.path.size; ++i) {
     if (has(places, i)) queue.next_to_ask_of(queue.path[i].shard) = queue.first;

@@ -234,7 +234,8 @@ class Division {
     // so.
     const auto far_servers =
         static_cast<double>(std::ranges::count(situation_.claims, Reach::kFar, &Claim::reach));
-    if (!plan_.fairness.full && !situation_.was_full_lately) {
+    const bool pool_is_useless = situation_.largest_slice < kWholeCap;  // Nobody is vouched for.
+    if (pool_is_useless || (!plan_.fairness.full && !situation_.was_full_lately)) {
       least_far_rate_ = std::min(bytes_per_second(situation_.default_slice, situation_.cap),
                                  std::max(0.0, shared - needed) / 2 / std::max(1.0, far_servers));
     }
