@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "allocate/census.h"
+
 namespace tidegate {
 namespace {
 
@@ -91,6 +93,14 @@ TEST_F(AddressSharesStory, AScanIsBoundedAndSparesAnAddressThatIsKnown) {
   shares->tend(now += tuning::kAddressMemory);
   EXPECT_EQ(room.addresses, 0);
   EXPECT_EQ(room.chances().find(kCap, 3), AddressChances::kUnknown);
+}
+
+TEST_F(AddressSharesStory, AScanLeavesRoomForAnAddressWithAMinimum) {
+  for (MemberKey key = 3; key < 4 * kMostAddressesOfCap; key += 2) std::ignore = shares->odds(now, key);
+  const MinimumTable::Rates minimums{{1, 5e6F}};
+  shares->take_answer(now, Census().count(now, 0, shares->list(now).value(), &minimums).value().answer);
+  EXPECT_EQ(room.addresses, kMostAddressesOfCap + 1);
+  EXPECT_EQ(play(1, 1s, 4e6, 1), 1);
 }
 
 TEST_F(AddressSharesStory, LeavesNothingBehind) {

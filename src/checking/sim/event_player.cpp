@@ -16,7 +16,7 @@ constexpr Duration kRolePollInterval = 5ms;
 constexpr Duration kLatestReadBack = 3s;
 
 ImportRow row_of(const scenario::Group& group) {
-  return {group.name, to_spec(group.limits, group.members, group.ceilings)};
+  return {group.name, to_spec(group.limits, group.members, group.ceilings, group.minimums)};
 }
 
 wire::Command command_of(const Change& change, const std::string& group) {

@@ -62,6 +62,13 @@ void describe(const wire::GroupEvent& change, Json& json) {
                                                    {Rate{spec.ingress_cap()}, Rate{spec.egress_cap()}}}));
   }
   json["removed_ceilings"] = members_json(change.removed_ceilings());
+  json["set_minimums"] = Json::array();
+  for (const wire::MinimumSpec& spec : change.set_minimums()) {
+    std::string_view member = spec.member();
+    json["set_minimums"].push_back(to_json(Minimum{take_member(member).value_or(Prefix{}),
+                                                   {Rate{spec.ingress_rate()}, Rate{spec.egress_rate()}}}));
+  }
+  json["removed_minimums"] = members_json(change.removed_minimums());
   json["truncated"] = change.truncated();
 }
 

@@ -13,6 +13,7 @@
 #include "config/state/ceilings.h"
 #include "config/state/machine.h"
 #include "config/state/members.h"
+#include "config/state/minimums.h"
 #include "config/state/network_hint.h"
 #include "node/allocator_node.h"
 
@@ -75,6 +76,8 @@ absl::Status patch_group(const NodeLink& link, const Request& request, const Rep
   patch.set_may_be_unlimited(edit.ingress_cap == kUnlimited || edit.egress_cap == kUnlimited);
   patch.set_remove_ceilings(pack_members(edit.remove_ceilings));
   for (const Ceiling& ceiling : edit.set_ceilings) *patch.add_set_ceilings() = to_spec(ceiling);
+  patch.set_remove_minimums(pack_members(edit.remove_minimums));
+  for (const Minimum& minimum : edit.set_minimums) *patch.add_set_minimums() = to_spec(minimum);
   return save_change(link, request, std::move(change), reply);
 }
 
@@ -205,7 +208,7 @@ absl::Status list_changes(const NodeLink& link, const Request& request, const Re
 }  // namespace
 
 wire::GroupSpec spec_of(const GroupDefinition& group) {
-  wire::GroupSpec spec = to_spec(group.limits, group.members, group.ceilings);
+  wire::GroupSpec spec = to_spec(group.limits, group.members, group.ceilings, group.minimums);
   if (group.is_protected) spec.set_is_protected(*group.is_protected);
   return spec;
 }
@@ -215,7 +218,8 @@ GroupDefinition definition_of(const Group& group) {
           group.limits,
           group.members(),
           {group.ceilings.begin(), group.ceilings.end()},
-          group.is_protected ? std::optional(true) : std::nullopt};
+          group.is_protected ? std::optional(true) : std::nullopt,
+          group.minimums};
 }
 
 void add_group_routes(http::Router& router, const NodeLink& link) {

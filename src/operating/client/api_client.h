@@ -41,6 +41,8 @@ struct GroupEdit {
   std::vector<Prefix> remove_ceilings;
   std::vector<Ceiling> set_ceilings;  // A cap of zero stays as it is, or is unlimited in a new ceiling.
   std::optional<bool> is_protected;
+  std::vector<Prefix> remove_minimums;
+  std::vector<Minimum> set_minimums;  // A rate of zero stays as it is.
 };
 
 // An idempotency key that no other call has.

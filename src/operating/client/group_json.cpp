@@ -126,6 +126,35 @@ Json to_json(const std::vector<Ceiling>& ceilings) {
   return list;
 }
 
+absl::StatusOr<Rate> read_minimum_rate(const Json& value) {
+  TIDEGATE_ASSIGN(const Rate rate, read_cap(value));
+  if (rate == Rate{}) return wrong_type("at least " + to_string(kLowestMinimum), value);
+  return rate;
+}
+
+absl::StatusOr<std::vector<Minimum>> read_minimums(const Json& value) {
+  constexpr std::string_view kWanted =
+      "a list of objects, each with a member and an ingress_rate, an egress_rate or both";
+  if (!value.is_array()) return wrong_type(kWanted, value);
+  std::vector<Minimum> minimums;
+  for (const Json& item : value) {
+    if (!item.is_object() || item.size() < 2) return wrong_type(kWanted, item);
+    Minimum& minimum = minimums.emplace_back();
+    FieldReader reader(item);
+    reader.required("member", minimum.member, read_member);
+    reader.optional("ingress_rate", minimum.rates[0], read_minimum_rate);
+    reader.optional("egress_rate", minimum.rates[1], read_minimum_rate);
+    TIDEGATE_TRY(reader.finish());
+  }
+  return minimums;
+}
+
+Json to_json(const std::vector<Minimum>& minimums) {
+  Json list = Json::array();
+  for (const Minimum& minimum : minimums) list.push_back(tidegate::to_json(minimum));
+  return list;
+}
+
 // Refuses a body while it is parsed, by throwing.
 class BodyGuard {
  public:
@@ -133,22 +162,20 @@ class BodyGuard {
 
   void see(int depth, Json::parse_event_t event, const Json& parsed) {
     using enum Json::parse_event_t;
-    const bool opens_ceiling = in_ceilings_ && depth == 2 && event == object_start;
-    if ((depth > 0 && event == object_start && !opens_ceiling) || (depth > 1 && event == array_start))
+    const bool opens_item = list_ != &members_ && depth == 2 && event == object_start;
+    if ((depth > 0 && event == object_start && !opens_item) || (depth > 1 && event == array_start))
       throw std::invalid_argument(field_ + ": is nested too deeply");
-    if (depth == 2 && event != object_end) {
-      const std::size_t most = in_ceilings_ ? kMaxGroupCeilings : kMaxGroupMembers;
-      if (++(in_ceilings_ ? ceilings_ : members_) > most) {
-        throw std::length_error(fmt::format("{}: a call takes at most {} {}", field_, most,
-                                            in_ceilings_ ? "ceilings" : "members"));
-      }
-    }
-    if (opens_ceiling) inner_fields_.clear();
+    if (depth == 2 && event != object_end && ++list_->count > list_->most)
+      throw std::length_error(
+          fmt::format("{}: a call takes at most {} {}", field_, list_->most, list_->name));
+    if (opens_item) inner_fields_.clear();
     if (event != key) return;
     const auto& name = parsed.get_ref<const std::string&>();
     if (depth == 1) {
       field_ = excerpt(name);
-      in_ceilings_ = name == "ceilings" || name == "set_ceilings";
+      list_ = &members_;
+      if (name == "ceilings" || name == "set_ceilings") list_ = &ceilings_;
+      if (name == "minimums" || name == "set_minimums") list_ = &minimums_;
     }
     std::set<std::string>& seen = depth == 1 ? fields_ : inner_fields_;
     if (!seen.insert(excerpt(name)).second) throw std::invalid_argument(excerpt(name) + ": is given twice");
@@ -156,12 +183,19 @@ class BodyGuard {
   }
 
  private:
+  struct Tally {
+    const char* name;
+    std::size_t most;
+    std::size_t count = 0;
+  };
+
   std::string field_ = "body";
-  bool in_ceilings_ = false;
   std::set<std::string> fields_;
   std::set<std::string> inner_fields_;
-  std::size_t members_ = 0;
-  std::size_t ceilings_ = 0;
+  Tally members_{"members", kMaxGroupMembers};
+  Tally ceilings_{"ceilings", kMaxGroupCeilings};
+  Tally minimums_{"minimums", kMaxGroupMinimums};
+  Tally* list_ = &members_;  // Of the present field.
 };
 
 }  // namespace
@@ -213,6 +247,13 @@ Json to_json(const Ceiling& ceiling) {
   return json;
 }
 
+Json to_json(const Minimum& minimum) {
+  Json json{{"member", to_string(minimum.member)}};
+  if (minimum.rates[0] != Rate{}) json["ingress_rate"] = cap_json(minimum.rates[0]);
+  if (minimum.rates[1] != Rate{}) json["egress_rate"] = cap_json(minimum.rates[1]);
+  return json;
+}
+
 Json to_json(const GroupDefinition& group) {
   Json json{{"name", group.name},
             {"mode", to_string(group.limits.mode)},
@@ -222,6 +263,7 @@ Json to_json(const GroupDefinition& group) {
   if (group.is_protected) json["protected"] = *group.is_protected;
   json["members"] = to_json(group.members);
   if (!group.ceilings.empty()) json["ceilings"] = to_json(group.ceilings);
+  if (!group.minimums.empty()) json["minimums"] = to_json(group.minimums);
   return json;
 }
 
@@ -237,6 +279,8 @@ Json to_json(const GroupEdit& edit) {
   if (!edit.move.empty()) json["move_members"] = to_json(edit.move);
   if (!edit.remove_ceilings.empty()) json["remove_ceilings"] = to_json(edit.remove_ceilings);
   if (!edit.set_ceilings.empty()) json["set_ceilings"] = to_json(edit.set_ceilings);
+  if (!edit.remove_minimums.empty()) json["remove_minimums"] = to_json(edit.remove_minimums);
+  if (!edit.set_minimums.empty()) json["set_minimums"] = to_json(edit.set_minimums);
   return json;
 }
 
@@ -253,6 +297,7 @@ absl::StatusOr<GroupDefinition> group_from_json(std::string_view name, const Jso
   reader.optional("members", group.members, read_members);
   reader.optional("ceilings", group.ceilings, std::bind_front(read_ceilings, kUnlimited));
   reader.optional("protected", group.is_protected, read_flag);
+  reader.optional("minimums", group.minimums, read_minimums);
   if (absl::Status status = reader.finish({"name", "version", "member_count"}); !status.ok()) return status;
   return group;
 }
@@ -270,6 +315,8 @@ absl::StatusOr<GroupEdit> edit_from_json(const Json& object) {
   reader.optional("remove_ceilings", edit.remove_ceilings, read_members);
   reader.optional("set_ceilings", edit.set_ceilings, std::bind_front(read_ceilings, Rate{}));
   reader.optional("protected", edit.is_protected, read_flag);
+  reader.optional("remove_minimums", edit.remove_minimums, read_members);
+  reader.optional("set_minimums", edit.set_minimums, read_minimums);
   if (absl::Status status = reader.finish(); !status.ok()) return status;
   if (object.empty()) return absl::InvalidArgumentError("body: names nothing to change");
   return edit;

@@ -12,8 +12,8 @@ namespace tidegate {
 
 using Json = nlohmann::ordered_json;
 
-// A request's body: an object of scalars, lists of scalars and lists of ceilings. Deeper nesting and repeated
-// fields are refused before they can cost memory or hide a value.
+// A request's body: an object of scalars, lists of scalars and lists of ceilings or minimums. Deeper nesting
+// and repeated fields are refused before they can cost memory or hide a value.
 [[nodiscard]] absl::StatusOr<Json> parse_json_object(std::string_view text);
 
 // From bits a second, or from text with a unit.
@@ -24,6 +24,7 @@ using Json = nlohmann::ordered_json;
 [[nodiscard]] std::string to_text(const Json& json);
 
 [[nodiscard]] Json to_json(const Ceiling& ceiling);
+[[nodiscard]] Json to_json(const Minimum& minimum);
 [[nodiscard]] Json to_json(const GroupDefinition& group);
 [[nodiscard]] Json to_json(const GroupEdit& edit);
 

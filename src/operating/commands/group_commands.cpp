@@ -9,6 +9,7 @@
 #include "commands/output.h"
 #include "commands/text_table.h"
 #include "config/state/members.h"
+#include "config/state/minimums.h"
 #include "csv/groups_file.h"
 
 namespace tidegate::commands {
@@ -136,6 +137,7 @@ absl::StatusOr<std::uint64_t> put_over(ApiClient& client, GroupDefinition base, 
     const std::vector<Prefix> cover = cover_of(*members);
     std::erase_if(base.ceilings,
                   [&](const Ceiling& ceiling) { return overlapping(cover, ceiling.member).empty(); });
+    prune_minimums(cover, base.minimums);
   }
   return client.put_group(base, options);
 }
@@ -214,8 +216,9 @@ void add_set(CLI::App& parent) {
   // Makes the group exactly what the command says, whatever it was. Off, as members that are not named lose
   // their cap. Use it in scripts that hold the whole definition. The gain was not measured, and no journal
   // entry covers it.
-  command.add_flag("--replace", settings->replace,
-                   "Reset whatever is not named, members and ceilings included, but for protection");
+  command.add_flag(
+      "--replace", settings->replace,
+      "Reset whatever is not named, members, ceilings and minimums included, but for protection");
   const auto write = add_write_options(command);
   command.callback(
       [=] { write->run("Saved", [&](ApiClient& client) { return set_group(client, *write, *settings); }); });
@@ -234,14 +237,15 @@ std::string cap_cell(const Json& cap) {
   return cap.is_string() ? cell(cap) : to_string(Rate{cap.get<std::uint64_t>()});
 }
 
-std::string ceiling_table(const Json& ceilings, std::size_t most) {
-  TextTable rows{{"CEILING", "INGRESS", "EGRESS"}};
-  for (const Json& ceiling : ceilings) {
+// Of ceilings or minimums, whose fields for the two directions end in `suffix`.
+std::string rate_table(const char* title, const std::string& suffix, const Json& items, std::size_t most) {
+  TextTable rows{{title, "INGRESS", "EGRESS"}};
+  for (const Json& item : items) {
     if (rows.size() > most) break;
-    rows.push_back({cell(ceiling.at("member")), cap_cell(ceiling.at("ingress_cap")),
-                    cap_cell(ceiling.at("egress_cap"))});
+    rows.push_back({cell(item.at("member")), cap_cell(item.value("ingress" + suffix, Json("none"))),
+                    cap_cell(item.value("egress" + suffix, Json("none")))});
   }
-  const std::size_t hidden = ceilings.size() + 1 - rows.size();
+  const std::size_t hidden = items.size() + 1 - rows.size();
   return "\n" + align_columns(rows) +
          (hidden > 0 ? fmt::format("and {} more; --all shows them\n", hidden) : "");
 }
@@ -271,14 +275,16 @@ void print_group(const Json& group, bool all_members) {
     text += fmt::format("{}{}\n", i == 0 ? "\n" : "", printable(cell(members[i])));
   if (shown < members.size()) text += fmt::format("and {} more; --all shows them\n", members.size() - shown);
   if (group.contains("ceilings"))
-    text += ceiling_table(group["ceilings"], all_members ? SIZE_MAX : kMembersShown);
+    text += rate_table("CEILING", "_cap", group["ceilings"], all_members ? SIZE_MAX : kMembersShown);
+  if (group.contains("minimums"))
+    text += rate_table("MINIMUM", "_rate", group["minimums"], all_members ? SIZE_MAX : kMembersShown);
   print(text);
 }
 
 void add_get(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand("get", "Show a group, its members and its ceilings");
+  CLI::App& command = *parent.add_subcommand("get", "Show a group, its members, ceilings and minimums");
   const auto* name = command.add_option("group", "The group's name")->required();
-  const auto* all = command.add_flag("--all")->description("Show every member and ceiling");
+  const auto* all = command.add_flag("--all")->description("Show every member, ceiling and minimum");
   command.callback([name, all, target = add_target_options(command)] {
     ApiClient client = connect(*target);
     const Json group = get_json(client, "/v1/groups/" + http::percent_encode(name->as<std::string>()));
@@ -353,6 +359,37 @@ void add_ceiling_set(CLI::App& parent) {
   });
 }
 
+void add_minimum_set(CLI::App& parent) {
+  CLI::App& command =
+      *parent.add_subcommand("set", "Give each address a minimum, or change the directions named");
+  const auto write = add_write_options(command);
+  const auto members = std::make_shared<MemberList>();
+  add_member_list(command, *members);
+  const auto* both =
+      command.add_option("--rate", "The minimum of each direction, such as 20Mbps")->type_name("RATE");
+  const auto* ingress =
+      command.add_option("--ingress-rate,--ingress", "For traffic to the address")->type_name("RATE");
+  const auto* egress = command.add_option("--egress-rate,--egress", "For traffic from it")->type_name("RATE");
+  const auto rate_of = [both](const CLI::Option* own) {
+    const CLI::Option& option = own->count() > 0 ? *own : *both;
+    if (option.count() == 0) return Rate{};
+    const Rate rate = valid(option.get_name(), parse_rate(option.as<std::string>()));
+    if (rate < kLowestMinimum)
+      fail(absl::InvalidArgumentError("a minimum is at least " + to_string(kLowestMinimum)));
+    return rate;
+  };
+  command.callback([=] {
+    const std::array rates = {rate_of(ingress), rate_of(egress)};
+    if (std::ranges::max(rates) == Rate{})
+      fail(absl::InvalidArgumentError("give --rate, --ingress-rate or --egress-rate"));
+    GroupEdit edit;
+    for (const Prefix& member : members->read_some("name at least one address"))
+      edit.set_minimums.push_back({member, rates});
+    write->run("Saved",
+               [&](ApiClient& client) { return client.edit_group(write->group, edit, write->options); });
+  });
+}
+
 void add_member_find(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand("find", "Show the group that holds an address");
   const auto* address =
@@ -365,7 +402,8 @@ void add_member_find(CLI::App& parent) {
     print(target->json ? to_text(group) : align_columns(group_rows(Json::array({group}))));
     if (!target->json && group.contains("held_as"))
       print(fmt::format("\nHeld as {}\n", printable(cell(group["held_as"]))));
-    if (!target->json && group.contains("ceiling")) print(ceiling_table(Json::array({group["ceiling"]}), 1));
+    if (!target->json && group.contains("ceiling"))
+      print(rate_table("CEILING", "_cap", Json::array({group["ceiling"]}), 1));
   });
 }
 
@@ -392,6 +430,12 @@ void add_group_commands(CLI::App& app) {
   add_ceiling_set(ceiling);
   add_member_edit(ceiling, "remove", "Remove ceilings; the group's cap still applies",
                   &GroupEdit::remove_ceilings);
+
+  CLI::App& minimum =
+      *app.add_subcommand("minimum", "Guarantee one address a rate inside its group")->require_subcommand(1);
+  add_minimum_set(minimum);
+  add_member_edit(minimum, "remove", "Remove minimums; the addresses keep their equal shares",
+                  &GroupEdit::remove_minimums);
 }
 
 }  // namespace tidegate::commands

@@ -9,6 +9,7 @@
 #include "base/address.h"
 #include "base/ceiling.h"
 #include "base/group.h"
+#include "base/minimum.h"
 
 namespace tidegate {
 
@@ -19,6 +20,7 @@ struct GroupDefinition {
   std::vector<Prefix> members;
   std::vector<Ceiling> ceilings;
   std::optional<bool> is_protected;  // From deletion. Unless it is stated, a group stays as it is.
+  std::vector<Minimum> minimums;
 
   bool operator==(const GroupDefinition&) const = default;
 };

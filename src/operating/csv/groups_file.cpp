@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "base/excerpt.h"
@@ -18,16 +19,27 @@
 namespace tidegate::csv {
 namespace {
 
-enum Cell : std::uint8_t { kName, kMode, kIngressCap, kEgressCap, kMembers, kShadow, kCeilings, kProtected };
+enum Cell : std::uint8_t {
+  kName,
+  kMode,
+  kIngressCap,
+  kEgressCap,
+  kMembers,
+  kShadow,
+  kCeilings,
+  kProtected,
+  kMinimums
+};
 
-constexpr std::array<Column, 8> kColumns{{{"name"},
+constexpr std::array<Column, 9> kColumns{{{"name"},
                                           {"mode"},
                                           {"ingress_cap"},
                                           {"egress_cap"},
                                           {.name = "members", .in_every_row = true},
                                           {"shadow", false},
                                           {"ceilings", false},
-                                          {"protected", false}}};
+                                          {"protected", false},
+                                          {"minimums", false}}};
 
 // Respells the numbers that spreadsheets write, where they can mean only one thing. `1,500` stays an error.
 std::string plain_number(const std::string& cell) {
@@ -54,38 +66,45 @@ absl::StatusOr<Rate> parse_cap_cell(const std::string& cell, char separator) {
                                                                              : std::move(rate);
 }
 
-// `MEMBER=RATE` for both directions, or `MEMBER=INGRESS/EGRESS`.
-absl::StatusOr<Ceiling> parse_ceiling(const std::string& word, char separator) {
-  const std::vector<std::string> sides = absl::StrSplit(word, '=');
-  const std::vector<std::string> caps = absl::StrSplit(sides.back(), '/');
-  if (sides.size() != 2 || caps.size() > 2) {
-    return absl::InvalidArgumentError(fmt::format(
-        "{} is neither ADDRESS=RATE nor ADDRESS=INGRESS/EGRESS, written without spaces", excerpt(word)));
-  }
-  Ceiling ceiling;
-  TIDEGATE_ASSIGN(ceiling.member, parse_member(sides.front()));
-  TIDEGATE_ASSIGN(ceiling.caps[0], parse_cap_cell(caps.front(), separator));
-  TIDEGATE_ASSIGN(ceiling.caps[1], parse_cap_cell(caps.back(), separator));
-  if (std::ranges::min(ceiling.caps) == Rate{})
-    return absl::InvalidArgumentError(excerpt(word) + " has a cap of zero");
-  return ceiling;
+absl::StatusOr<Rate> parse_ceiling_cap(const std::string& word, const std::string& text, char separator) {
+  TIDEGATE_ASSIGN(const Rate cap, parse_cap_cell(text, separator));
+  if (cap == Rate{}) return absl::InvalidArgumentError(excerpt(word) + " has a cap of zero");
+  return cap;
 }
 
-absl::StatusOr<std::vector<Ceiling>> parse_ceilings(const std::string& cell, char separator) {
-  std::vector<Ceiling> ceilings;
-  for (const auto word : absl::StrSplit(cell, absl::ByAnyChar(" \t\r\n,;"), absl::SkipEmpty())) {
-    if (ceilings.size() == kMaxGroupCeilings)
-      return absl::OutOfRangeError(fmt::format("a group has at most {}", kMaxGroupCeilings));
-    TIDEGATE_ASSIGN(ceilings.emplace_back(), parse_ceiling(std::string(word), separator));
-  }
-  return ceilings;
+absl::StatusOr<Rate> parse_minimum_rate(const std::string& /*word*/, const std::string& text,
+                                        char separator) {
+  if (absl::EqualsIgnoreCase(text, minimum_to_string({}))) return Rate{};
+  return parse_cap_cell(text, separator);
 }
 
-std::string write_ceilings(std::span<const Ceiling> ceilings) {
+// Ceilings or minimums. Each is `MEMBER=RATE` for both directions, or `MEMBER=INGRESS/EGRESS`.
+template <typename Item>
+absl::StatusOr<std::vector<Item>> parse_rated(const std::string& cell, char separator, std::size_t most,
+                                              auto parse) {
+  std::vector<Item> items;
+  for (const auto piece : absl::StrSplit(cell, absl::ByAnyChar(" \t\r\n,;"), absl::SkipEmpty())) {
+    if (items.size() == most) return absl::OutOfRangeError(fmt::format("a group has at most {}", most));
+    const std::string word(piece);
+    const std::vector<std::string> sides = absl::StrSplit(word, '=');
+    const std::vector<std::string> texts = absl::StrSplit(sides.back(), '/');
+    if (sides.size() != 2 || texts.size() > 2) {
+      return absl::InvalidArgumentError(fmt::format(
+          "{} is neither ADDRESS=RATE nor ADDRESS=INGRESS/EGRESS, written without spaces", excerpt(word)));
+    }
+    auto& [member, rates] = items.emplace_back();
+    TIDEGATE_ASSIGN(member, parse_member(sides.front()));
+    TIDEGATE_ASSIGN(rates[0], parse(word, texts.front(), separator));
+    TIDEGATE_ASSIGN(rates[1], parse(word, texts.back(), separator));
+  }
+  return items;
+}
+
+std::string write_rated(const auto& items) {
   std::string text;
-  for (const auto& [member, caps] : ceilings) {
-    text += fmt::format("{}{}={}", text.empty() ? "" : " ", to_string(member), to_string(caps[0]));
-    if (caps[1] != caps[0]) text += "/" + to_string(caps[1]);
+  for (const auto& [member, rates] : items) {
+    text += fmt::format("{}{}={}", text.empty() ? "" : " ", to_string(member), minimum_to_string(rates[0]));
+    if (rates[1] != rates[0]) text += "/" + minimum_to_string(rates[1]);
   }
   return text;
 }
@@ -117,8 +136,12 @@ absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
   read(kMembers, group.members, parse_members);
   read(kShadow, group.limits.shadow, parse_flag);
   if (!row.cells[kProtected].empty()) read(kProtected, group.is_protected, parse_flag);
-  read(kCeilings, group.ceilings,
-       [&row](const std::string& cell) { return parse_ceilings(cell, row.separator); });
+  read(kCeilings, group.ceilings, [&row](const std::string& cell) {
+    return parse_rated<Ceiling>(cell, row.separator, kMaxGroupCeilings, parse_ceiling_cap);
+  });
+  read(kMinimums, group.minimums, [&row](const std::string& cell) {
+    return parse_rated<Minimum>(cell, row.separator, kMaxGroupMinimums, parse_minimum_rate);
+  });
   if (!status.ok()) return status;
   return group;
 }
@@ -212,8 +235,9 @@ GroupsFile read_groups(std::string_view bytes) {
 }
 
 std::string groups_header(ExtraColumns extra) {
-  return fmt::format("name,mode,ingress_cap,egress_cap,members,shadow{}{}\n",
-                     extra.ceilings ? ",ceilings" : "", extra.protection ? ",protected" : "");
+  return fmt::format("name,mode,ingress_cap,egress_cap,members,shadow{}{}{}\n",
+                     extra.ceilings ? ",ceilings" : "", extra.protection ? ",protected" : "",
+                     extra.minimums ? ",minimums" : "");
 }
 
 void append_group(std::string& text, const GroupDefinition& group, ExtraColumns extra) {
@@ -221,11 +245,13 @@ void append_group(std::string& text, const GroupDefinition& group, ExtraColumns 
   for (const Prefix& member : group.members)
     members.append(members.empty() ? "" : " ").append(to_string(member));
   const std::array caps = {to_string(group.limits.caps[0]), to_string(group.limits.caps[1])};
-  const std::string ceilings = write_ceilings(group.ceilings);
+  const std::string ceilings = write_rated(group.ceilings);
+  const std::string minimums = write_rated(group.minimums);
   std::vector<std::string_view> cells = {group.name, to_string(group.limits.mode),          caps[0], caps[1],
                                          members,    group.limits.shadow ? "true" : "false"};
   if (extra.ceilings) cells.emplace_back(ceilings);
   if (extra.protection) cells.emplace_back(group.is_protected.value_or(false) ? "true" : "false");
+  if (extra.minimums) cells.emplace_back(minimums);
   append_row(text, cells);
 }
 

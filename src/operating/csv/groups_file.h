@@ -10,8 +10,8 @@
 #include "csv/group_definition.h"
 #include "csv/table.h"
 
-// The table `name,mode,ingress_cap,egress_cap,members`, with the optional columns `shadow`, `ceilings`
-// and `protected`.
+// The table `name,mode,ingress_cap,egress_cap,members`, with the optional columns `shadow`, `ceilings`,
+// `protected` and `minimums`.
 namespace tidegate::csv {
 
 struct GroupsFile {
@@ -39,9 +39,11 @@ using GroupReader = std::function<void(std::size_t line, GroupDefinition group)>
 struct ExtraColumns {
   bool ceilings = false;
   bool protection = false;
+  bool minimums = false;
 
   void add_for(const auto& group) {
     ceilings |= !group.ceilings.empty();
+    minimums |= !group.minimums.empty();
     protection |= std::optional<bool>(group.is_protected).value_or(false);
   }
 };

@@ -52,7 +52,8 @@ void Account::count_addresses(Instant now, ServerIndex server, const AddressList
     census_ = std::make_unique<Census>();
     touch();
   }
-  const std::optional<Census::Counted> counted = census_->count(now, server, piece);
+  const std::optional<Census::Counted> counted = census_->count(
+      now, server, piece, fleet_.minimums == nullptr ? nullptr : fleet_.minimums->find(cap_.id));
   if (!counted) return;
   fleet_.send(now, server, counted->answer);
   if (counted->is_news && claims_.standing(now, server).demand_is_reported) touch();
@@ -194,8 +195,9 @@ void Account::update_census(Instant now) {
   if (census_ != nullptr)
     census_->expire(now, [&](ServerIndex server) { return fleet_.servers[server].reach == Reach::kSilent; });
   for (std::size_t i = 0; i < claims_.size(); ++i) {
-    claims_[i].demand.bands =
-        census_ == nullptr ? std::span<const AddressBand>() : census_->bands_of(claims_.server(i));
+    Demand& demand = claims_[i].demand;
+    demand.bands = census_ == nullptr ? std::span<const AddressBand>() : census_->bands_of(claims_.server(i));
+    demand.guaranteed = census_ == nullptr ? 0 : census_->guaranteed_on(claims_.server(i));
   }
 }
 
@@ -224,6 +226,7 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     const auto is_pooled = [&](ServerIndex server) {
       return fleet_.servers[server].reach != Reach::kFar && !claims_.standing(now, server).demand_is_reported;
     };
+    situation.pooled.guaranteed = census_->guaranteed_on_all(is_pooled);
     situation.pooled.bands = census_->bands_of_all(
         is_pooled, pool_.discounts_asks(now) ? std::optional(situation.pooled.rate) : std::nullopt);
   }

@@ -49,31 +49,46 @@ class BandSum {
 
 [[nodiscard]] std::uint64_t whole(float rate) { return static_cast<std::uint64_t>(rate); }
 
+void add_unlisted(const MinimumTable::Rates& minimums, std::vector<AddressList::Entry>& entries) {
+  if (entries.empty() || entries.front().key != kMoreAddresses) return;
+  absl::btree_map<MemberKey, float> unlisted(minimums.begin(), minimums.end());
+  for (const AddressList::Entry& entry : entries) unlisted.erase(entry.key);
+  for (const auto& [key, minimum] : unlisted) entries.push_back({key});
+}
+
 }  // namespace
 
-std::optional<Census::Counted> Census::count(Instant now, ServerIndex server, const AddressList& piece) {
+std::optional<Census::Counted> Census::count(Instant now, ServerIndex server, const AddressList& piece,
+                                             const MinimumTable::Rates* minimums) {
   List& list = lists_[server];
   list.heard_at = now;
   if (piece.is_first_piece) list.next.clear();
   list.next.insert(list.next.end(), piece.entries.begin(), piece.entries.end());
-  list.next.resize(std::min(list.next.size(), kMostAddressesOfCap));
+  list.next.resize(std::min(list.next.size(), kLongestAddressList));
   if (!piece.is_last_piece) return std::nullopt;
 
   subtract(list);
   list.entries = std::exchange(list.next, {});
+  if (minimums != nullptr) add_unlisted(*minimums, list.entries);
   Counted counted{.answer = {.cap = piece.cap, .entries = list.entries}};
   BandSum latest;
+  const float guaranteed = std::exchange(list.guaranteed, 0);
   for (AddressList::Entry& entry : counted.answer.entries) {
     const std::uint64_t here = whole(entry.rate);
     std::uint64_t& overall = overall_[entry.key];
     entry.rate = static_cast<float>(overall);
     overall += here;
-    if (here > 0)
-      latest.add(static_cast<double>(here), static_cast<double>(here) / static_cast<double>(overall));
+    if (minimums != nullptr && minimums->contains(entry.key)) entry.minimum = minimums->at(entry.key);
+    if (here == 0) continue;
+    const double part = static_cast<double>(here) / static_cast<double>(overall);
+    const double within = std::min(static_cast<double>(here), part * entry.minimum);
+    list.guaranteed += static_cast<float>(within);
+    latest.add(static_cast<double>(here) - within, part);
   }
   const double rate = std::exchange(list.rate, latest.write(list.bands));
   const double addresses = latest.addresses();
-  counted.is_news = !are_alike(rate, list.rate) || !are_alike(list.addresses, addresses);
+  counted.is_news = !are_alike(rate, list.rate) || !are_alike(list.addresses, addresses) ||
+                    !are_alike(guaranteed, list.guaranteed);
   // Slices follow the number of addresses, and should not move with its noise.
   list.addresses += (addresses - list.addresses) * (counted.is_news ? 1 : kAlike);
   for (AddressBand& band : list.bands) band.addresses *= list.addresses / addresses;
@@ -104,6 +119,18 @@ std::span<const AddressBand> Census::bands_of_all(absl::FunctionRef<bool(ServerI
   for (AddressBand& band : sum_)
     band.addresses *= std::clamp(counted_rate.value_or(rate) / rate, tuning::kLeastWeight, 1.0);
   return sum_;
+}
+
+float Census::guaranteed_on(ServerIndex server) const {
+  const auto found = lists_.find(server);
+  return found == lists_.end() ? 0 : found->second.guaranteed;
+}
+
+float Census::guaranteed_on_all(absl::FunctionRef<bool(ServerIndex)> is_included) const {
+  float sum = 0;
+  for (const auto& [server, list] : lists_)
+    sum += list.guaranteed > 0 && is_included(server) ? list.guaranteed : 0;
+  return sum;
 }
 
 void Census::subtract(const List& list) {

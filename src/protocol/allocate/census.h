@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "allocate/minimum_table.h"
 #include "ledger/ledger.h"
 #include "policy/address_list.h"
 #include "policy/demand.h"
@@ -17,7 +18,7 @@ namespace tidegate {
 // What each address of one busy cap is offered, over all servers. It is the sum of the servers' latest lists.
 //
 // A plan needs no single address, only each server's *bands*: its traffic, sorted by how busy the addresses
-// are. So a plan costs the same however many there are.
+// are. So a plan costs the same however many there are. What lies within an address's minimum is in no band.
 class Census {
  public:
   struct Counted {
@@ -26,7 +27,8 @@ class Census {
   };
 
   // Takes a piece of a server's list. None until the list is whole.
-  [[nodiscard]] std::optional<Counted> count(Instant now, ServerIndex server, const AddressList& piece);
+  [[nodiscard]] std::optional<Counted> count(Instant now, ServerIndex server, const AddressList& piece,
+                                             const MinimumTable::Rates* minimums = nullptr);
 
   // Forgets the lists that have not been renewed, and those of servers that are silent.
   void expire(Instant now, absl::FunctionRef<bool(ServerIndex)> is_silent);
@@ -38,6 +40,10 @@ class Census {
   [[nodiscard]] std::span<const AddressBand> bands_of_all(absl::FunctionRef<bool(ServerIndex)> is_included,
                                                           std::optional<double> counted_rate);
 
+  // The bytes a second that lie within minimums.
+  [[nodiscard]] float guaranteed_on(ServerIndex server) const;
+  [[nodiscard]] float guaranteed_on_all(absl::FunctionRef<bool(ServerIndex)> is_included) const;
+
  private:
   struct List {
     std::vector<AddressList::Entry> entries;
@@ -45,6 +51,7 @@ class Census {
     std::vector<AddressBand> bands;
     double rate = 0;  // These two are of the bands.
     double addresses = 0;
+    float guaranteed = 0;
     Instant heard_at;
   };
 

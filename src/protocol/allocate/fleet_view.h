@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "allocate/minimum_table.h"
 #include "ledger/ledger.h"
 #include "policy/messages.h"
 #include "policy/plan.h"
@@ -45,6 +46,7 @@ class FleetView {
   std::vector<ServerIndex> roster;
   std::vector<ServerView> servers;  // By index.
   Planner planner = plan;
+  const MinimumTable* minimums = nullptr;
 };
 
 // A share that a cap was short of, because a silent server held it.

@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "config/state/ceilings.h"
 #include "config/state/members.h"
+#include "config/state/minimums.h"
 #include "config/state/settings.h"
 
 namespace tidegate {
@@ -32,12 +33,13 @@ wire::GroupSpec Group::spec() const {
   spec.set_may_be_unlimited(std::ranges::count(limits.caps, kUnlimited) > 0);
   if (is_protected) spec.set_is_protected(true);
   for (const Ceiling& ceiling : ceilings) *spec.add_ceilings() = to_spec(ceiling);
+  for (const Minimum& minimum : minimums) *spec.add_minimums() = to_spec(minimum);
   return spec;
 }
 
 bool Group::is_like(const Group& other) const {
   return limits == other.limits && is_protected == other.is_protected &&
-         packed_members == other.packed_members &&
+         packed_members == other.packed_members && minimums == other.minimums &&
          std::ranges::equal(ceilings, other.ceilings,
                             [](const Ceiling& a, const Ceiling& b) { return a == b; });
 }
@@ -48,9 +50,10 @@ const PlacedCeiling* Group::ceiling_over(const Prefix& member) const {
 }
 
 wire::GroupSpec to_spec(const GroupLimits& limits, std::span<const Prefix> members,
-                        std::span<const Ceiling> ceilings) {
+                        std::span<const Ceiling> ceilings, std::span<const Minimum> minimums) {
   wire::GroupSpec spec = Group{.limits = limits, .packed_members = pack_members(members)}.spec();
   for (const Ceiling& ceiling : ceilings) *spec.add_ceilings() = to_spec(ceiling);
+  for (const Minimum& minimum : minimums) *spec.add_minimums() = to_spec(minimum);
   return spec;
 }
 
@@ -125,6 +128,8 @@ std::optional<Refusal> fill_group(const wire::GroupSpec& spec, Rate min_cap, Gro
   group.ceilings.clear();
   if (spec.has_is_protected()) group.is_protected = spec.is_protected();
   if (auto refusal = set_ceilings(spec.ceilings(), min_cap, cover, group)) return named(refusal);
+  group.minimums.clear();
+  if (auto refusal = set_minimums(spec.minimums(), cover, group)) return named(refusal);
   return check_settings(group);
 }
 

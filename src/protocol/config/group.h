@@ -12,6 +12,7 @@
 #include "base/address.h"
 #include "base/ceiling.h"
 #include "base/group.h"
+#include "base/minimum.h"
 #include "config/state/paged_vector.h"
 #include "config/state/refusal.h"
 #include "wire/config.pb.h"
@@ -32,6 +33,7 @@ inline constexpr std::size_t kMaxGroupCount = 1'200'000;  // Ceilings included.
 inline constexpr std::size_t kMaxRegionMembers = 25'000'000;
 inline constexpr std::size_t kMaxGroupMembers = 200'000;
 inline constexpr std::size_t kMaxGroupCeilings = 10'000;
+inline constexpr std::size_t kMaxGroupMinimums = 1'000;  // Each counts as one of the region's members.
 inline constexpr std::size_t kMaxNameBytes = 128;
 
 // For one command. An import takes any size.
@@ -62,6 +64,7 @@ struct Group {
   bool has_mapped_members = false;      // See mapped_members.h.
   bool is_protected = false;            // From deletion.
   std::vector<PlacedCeiling> ceilings;  // Sorted, disjoint, and each wholly among the members.
+  std::vector<Minimum> minimums;        // Likewise.
 
   [[nodiscard]] std::vector<Prefix> members() const;
   [[nodiscard]] std::vector<Prefix> cover() const;
@@ -89,6 +92,10 @@ using GroupPtr = std::shared_ptr<const Group>;
 
 [[nodiscard]] inline std::size_t members_in(const GroupPtr& group) { return group ? group->member_count : 0; }
 
+[[nodiscard]] inline std::span<const Minimum> minimums_in(const GroupPtr& group) {
+  return group ? group->minimums : std::span<const Minimum>();
+}
+
 // What the limits of a region count.
 struct RegionSize {
   std::size_t slots = 0;  // Groups and ceilings.
@@ -96,7 +103,7 @@ struct RegionSize {
 
   void add(const Group& group) {
     slots += 1 + group.ceilings.size();
-    members += group.member_count;
+    members += group.member_count + group.minimums.size();
   }
   [[nodiscard]] bool fits() const { return slots <= kMaxGroupCount && members <= kMaxRegionMembers; }
 };
@@ -134,7 +141,8 @@ void write_limits(const GroupLimits& limits, Message& message) {
 }
 
 [[nodiscard]] wire::GroupSpec to_spec(const GroupLimits& limits, std::span<const Prefix> members,
-                                      std::span<const Ceiling> ceilings);
+                                      std::span<const Ceiling> ceilings,
+                                      std::span<const Minimum> minimums = {});
 
 [[nodiscard]] constexpr const char* cap_field(Direction direction) {
   return direction == Direction::kIngress ? "ingress_cap" : "egress_cap";

@@ -19,6 +19,10 @@ constexpr std::size_t kFewestAddresses = 4;
 // A sender that is further beyond the fair rate may be owed much, but is never light.
 [[nodiscard]] bool is_near(double room) { return room * tuning::kLightSwing >= 1; }
 
+[[nodiscard]] std::size_t most_addresses(const AddressRoom& room) {
+  return room.addresses < kMostAddressesOfServer ? kMostAddressesOfCap : kFewestAddresses;
+}
+
 }  // namespace
 
 AddressShares::~AddressShares() {
@@ -34,7 +38,7 @@ Odds AddressShares::odds(Instant now, MemberKey key) {
   if (entry == nullptr) return odds_of({});
   entry->seen_at = now;
   age(*entry);
-  if (const double room = room_for(*entry); is_divided() && !is_near(room)) {
+  if (const double room = room_for(*entry); is_divided() && !is_near(room) && entry->minimum == 0) {
     const double credit = entry->credit / credit_range(*entry);
     least_credit_ = std::min(credit, least_credit_ + room / tuning::kMostLumps);
     most_credit_ = std::max(credit, most_credit_ - room / tuning::kMostLumps);
@@ -79,12 +83,15 @@ void AddressShares::advise(Instant now, const Fairness& fairness) {
 void AddressShares::take_answer(Instant now, const AddressList& answer) {
   keep_up(now);
   for (const AddressList::Entry& answered : answer.entries) {
-    Entry* const entry = find(answered.key);
+    Entry* entry = find(answered.key);
+    if (entry == nullptr && answered.minimum > 0 && entries_.size() < kLongestAddressList)
+      entry = &add(now, answered.key);
     if (entry == nullptr) continue;
     age(*entry);
     if (!std::exchange(entry->is_answered, true))
       newcomers_.here = std::max(0.0F, newcomers_.here - entry->here);
     entry->elsewhere = answered.rate;
+    if (std::exchange(entry->minimum, answered.minimum) != answered.minimum) hurry(now);
     republish(*entry);
   }
 }
@@ -126,6 +133,7 @@ void AddressShares::tend(Instant now) {
 
 std::optional<AddressList> AddressShares::list(Instant now) {
   AddressList list{.cap = cap_};
+  if (entries_.size() >= most_addresses(room_)) list.entries.push_back({kMoreAddresses});
   const Instant since = now - from_seconds(kMemoriesPerList * longest_memory());
   for (Entry& entry : entries_) {
     if (!std::exchange(entry.is_listed, true) || entry.seen_at >= since)
@@ -147,12 +155,14 @@ AddressShares::Entry* AddressShares::find(MemberKey key) {
 // Null if there is no room.
 AddressShares::Entry* AddressShares::open(Instant now, MemberKey key) {
   if (Entry* const entry = find(key)) return entry;
-  if (entries_.size() >= (room_.addresses < kMostAddressesOfServer ? kMostAddressesOfCap : kFewestAddresses))
-    return nullptr;
+  return entries_.size() < most_addresses(room_) ? &add(now, key) : nullptr;
+}
+
+AddressShares::Entry& AddressShares::add(Instant now, MemberKey key) {
   if (!is_divided()) hurry(now);
   ++room_.addresses;
   places_[key] = entries_.size();
-  return &entries_.emplace_back(Entry{.key = key, .at = now, .seen_at = now});
+  return entries_.emplace_back(Entry{.key = key, .at = now, .seen_at = now});
 }
 
 void AddressShares::keep_up(Instant now) {
@@ -174,7 +184,8 @@ void AddressShares::age(Entry& entry) const {
   const double elsewhere = std::max(1.0F, entry.elsewhere);
   // If all are in debt, the fair rate is too low, and a flood's debt could not be told from theirs.
   const double rate = fairness_.fair_rate * (1 - tuning::kFairnessChange * std::min(0.0, most_credit_));
-  const double earned = rate * memory_ * std::log((before + elsewhere) / (after + elsewhere));
+  const double earned =
+      (entry.minimum + rate) * memory_ * std::log((before + elsewhere) / (after + elsewhere));
   entry.credit =
       fairness_.fair_rate == 0 ? 0 : static_cast<float>(std::min(entry.credit + earned, credit_range(entry)));
 }
@@ -182,18 +193,18 @@ void AddressShares::age(Entry& entry) const {
 double AddressShares::credit_range(const Entry& entry) const {
   const double part = (entry.here + 1.0) / (entry.here + entry.elsewhere + 1.0);
   return std::max(tuning::kFewestLumps * lump_,
-                  part * fairness_.fair_rate * to_seconds(tuning::kAddressSpan));
+                  part * (entry.minimum + fairness_.fair_rate) * to_seconds(tuning::kAddressSpan));
 }
 
 // The fair rate, over what the address is offered.
 double AddressShares::room_for(const Entry& entry) const {
-  return fairness_.fair_rate / std::max(1.0F, entry.here + entry.elsewhere);
+  return (entry.minimum + fairness_.fair_rate) / std::max(1.0F, entry.here + entry.elsewhere);
 }
 
 Odds AddressShares::odds_of(const Entry& entry) const {
   if (!is_divided() || fairness_.fair_rate == 0) return Odds::alike(fairness_);
   const double room = room_for(entry);
-  const bool keeps_near = is_near(room);
+  const bool keeps_near = is_near(room) || entry.minimum > 0;  // Or is owed its rate whatever the others get.
   const double own = entry.credit / credit_range(entry);
   // If all that are far beyond the fair rate have too little, or too much, it is that rate which is wrong.
   const double credit = keeps_near ? own : own - (least_credit_ + most_credit_) / 2;
@@ -203,8 +214,12 @@ Odds AddressShares::odds_of(const Entry& entry) const {
           !keeps_near && own < std::min(-0.5, most_credit_ - 0.5)};
 }
 
+// In a lane no light packet can wait. So credit must not let a flood's fair packets fill it.
 void AddressShares::republish(const Entry& entry) {
-  if (entry.is_published) room_.chances().set(cap_, entry.key, to_chance(odds_of(entry).chance));
+  if (!entry.is_published) return;
+  const Odds odds = odds_of(entry);
+  const float most = is_near(odds.passing) || entry.minimum > 0 ? 1 : odds.passing;
+  room_.chances().set(cap_, entry.key, to_chance(std::min(odds.chance, most)));
 }
 
 // The time that the fair rate takes for so many.

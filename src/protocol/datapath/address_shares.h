@@ -37,6 +37,8 @@ struct Odds {
 // spends it on the packets that pass. Its chance is the fair rate over what it is offered on all servers,
 // raised while it has credit and lowered while it is in debt. So luck, and errors in the rates, even out.
 //
+// The fair rate of an address that has a minimum is higher by that much.
+//
 // The Policer counts every packet here. Lanes count samples, and read the chances from AddressChances.
 // While the cap has only one address, that has the cap's own chance, and is listed just once.
 class AddressShares {
@@ -85,6 +87,7 @@ class AddressShares {
     bool is_published = false;
     float here = 0;  // Bytes a second, as of `at`.
     float elsewhere = 0;
+    float minimum = 0;
     float credit = 0;  // Bytes.
     Instant at;
     Instant seen_at;
@@ -93,6 +96,7 @@ class AddressShares {
   [[nodiscard]] bool is_divided() const { return fairness_.is_shared || entries_.size() > 1; }
   [[nodiscard]] Entry* find(MemberKey key);
   [[nodiscard]] Entry* open(Instant now, MemberKey key);
+  Entry& add(Instant now, MemberKey key);
   void keep_up(Instant now);
   void age(Entry& entry) const;
   [[nodiscard]] double credit_range(const Entry& entry) const;

@@ -193,7 +193,9 @@ void GateTable::advise_addresses(Instant now, Gate& gate, bool was_shared) {
 
 void GateTable::take_answer(Instant now, const AddressList& answer) {
   const Gate* const gate = find(answer.cap);
-  if (gate != nullptr && gate->addresses != nullptr) gate->addresses->take_answer(now, answer);
+  if (gate == nullptr || gate->addresses == nullptr) return;
+  gate->addresses->take_answer(now, answer);
+  schedule_list(now, *gate);
 }
 
 Odds GateTable::odds(Instant now, Gate& gate, MemberKey key) {

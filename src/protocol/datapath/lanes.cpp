@@ -64,11 +64,11 @@ constexpr GroupId kMostGroupsOpenedAhead = 40'000;
   return rate_of(gate) * to_seconds(kDeepestBucket) < tuning::kSmallestLaneBytes;
 }
 
-// Gives each busy address 250 samples a second, and a cap at most 100,000 on one server.
+// Gives each busy address 1,000 samples a second, and a cap at most 100,000 on one server.
 [[nodiscard]] double sample_bytes(const Gate& gate) {
   const double rate = rate_of(gate);
   const double fair_rate = gate.fairness.fair_rate > 0 ? gate.fairness.fair_rate : rate;
-  return std::clamp(std::max(fair_rate / 250, rate / 100'000), 1.0, 0x1p22);
+  return std::clamp(std::max(fair_rate / 1000, rate / 100'000), 1.0, 0x1p22);
 }
 
 // While a raise is withheld, a group keeps its old caps in its new mode. Those come first.

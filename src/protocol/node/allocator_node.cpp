@@ -88,7 +88,10 @@ class AllocatorNode::Parts {
 
   void apply_config(Instant now) {
     ShardMailbox::Limits changes;
-    const auto note = [&](GroupId group, const GroupLimits& limits) { changes.emplace_back(group, limits); };
+    const auto note = [&](GroupId group, const GroupLimits& limits) {
+      changes.emplace_back(group, limits);
+      slices.set_minimums(now, group, minimums_in(config.find(group)));
+    };
     // A large switch takes many turns. Until its end, the leases see a replica that is a little behind.
     if (applied_version != 0 && config.apply_some_of_update(note)) return slices.set_limits(now, changes);
     ConfigUpdate update = config.take_update();

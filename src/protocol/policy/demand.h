@@ -24,7 +24,9 @@ struct Demand {
   double limit = 0;  // The rate that its packets' other caps let through: see JointLimit. 0 for none.
   bool pays_other_caps = false;          // Some of its packets have lately.
   double scatter = tuning::kFullPacket;  // See DemandEstimator. It is not reported.
+  float guaranteed = 0;  // Of the rate, by minimums. The bands are of the rest, and known at the same times.
 
+  [[nodiscard]] double beyond_minimums() const { return rate > guaranteed ? rate - guaranteed : 0; }
   [[nodiscard]] double arrivals() const { return rate / lump; }
 };
 

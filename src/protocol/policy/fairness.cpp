@@ -39,10 +39,12 @@ struct Peers {
 }  // namespace
 
 double Fairness::passing(const Demand& demand) const {
-  if (fair_rate == 0 || demand.bands.empty()) return demand.rate * unlisted_part;
-  double sum = 0;
+  if (fair_rate == 0) return demand.rate * unlisted_part;
+  const double rest = demand.beyond_minimums();
+  double sum = (demand.rate - rest) * guaranteed_part;
+  if (demand.bands.empty()) return sum + rest * unlisted_part;
   for (const AddressBand& band : demand.bands)
-    sum += std::min<double>(band.part * demand.rate, band.addresses * fair_rate);
+    sum += std::min<double>(band.part * rest, band.addresses * fair_rate);
   return sum;
 }
 
@@ -57,20 +59,25 @@ bool Fairness::differs_from(const Fairness& told) const {
 Fairness share_fairly(std::span<const Demand> demands, double capacity) {
   double total = 0;
   double unlisted = 0;
+  double guaranteed = 0;
   absl::InlinedVector<Peers, 16> all;
   for (const Demand& demand : demands) {
     if (demand.rate <= 0) continue;
     total += demand.rate;
-    if (demand.bands.empty()) unlisted += demand.rate;
-    for (const AddressBand& band : demand.bands) all.push_back({band.part * demand.rate, band.addresses});
+    const double rest = demand.beyond_minimums();
+    guaranteed += demand.rate - rest;
+    if (rest == 0) continue;
+    if (demand.bands.empty()) unlisted += rest;
+    for (const AddressBand& band : demand.bands) all.push_back({band.part * rest, band.addresses});
   }
   if (total <= std::max(0.0, capacity) * tuning::kFullLoad) return {};
   capacity = std::max(1.0, capacity);
   if (unlisted > 0) all.push_back({unlisted, 1});
-  const double level = water_level(all, capacity);
+  const double level = all.empty() ? 1 : water_level(all, std::max(1.0, capacity - guaranteed));
   return {.chance = static_cast<float>(std::min(1.0, tuning::kFairPart * capacity / total)),
           .fair_rate = static_cast<float>(level),
-          .unlisted_part = static_cast<float>(level < unlisted ? level / unlisted : 1)};
+          .unlisted_part = static_cast<float>(level < unlisted ? level / unlisted : 1),
+          .guaranteed_part = static_cast<float>(capacity / std::max(capacity, guaranteed))};
 }
 
 }  // namespace tidegate

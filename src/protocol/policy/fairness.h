@@ -26,12 +26,14 @@ struct Precedence {
 
 // What a busy cap tells its servers. One fair rate holds for all addresses, over all servers.
 struct Fairness {
-  float chance = 1;        // That a packet is within the cap, if its address is not taken into account.
-  float fair_rate = 0;     // The most bytes a second that the cap can give each address. 0 for no limit.
+  float chance = 1;  // That a packet is within the cap, if its address is not taken into account.
+  float fair_rate =
+      0;  // The most bytes a second that the cap can give each address, beyond its minimum. 0 for no limit.
   bool is_shared = false;  // More than one address has traffic, so servers list theirs: see Census.
   bool full = false;
   bool huge_trains = false;
-  float unlisted_part = 1;  // What passes of demand whose addresses are not known. Servers are not told.
+  float unlisted_part = 1;    // What passes of demand whose addresses are not known. Servers are not told.
+  float guaranteed_part = 1;  // Likewise, of what lies within minimums.
 
   bool operator==(const Fairness&) const = default;
   [[nodiscard]] bool is_thinning() const { return chance < 1; }
@@ -48,8 +50,8 @@ using FairnessVersion = std::uint8_t;
 inline constexpr FairnessVersion kNoFairness = 0;
 inline constexpr FairnessVersion kStaleFairness = 127;  // An earlier owner's.
 
-// Max-min fair between addresses. All demand whose addresses are not known counts as one address. `capacity`
-// is in bytes a second.
+// Minimums come first, and the rest is max-min fair between addresses. All demand whose addresses are not
+// known counts as one address. `capacity` is in bytes a second.
 [[nodiscard]] Fairness share_fairly(std::span<const Demand> demands, double capacity);
 
 }  // namespace tidegate

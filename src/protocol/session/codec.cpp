@@ -23,6 +23,7 @@ using Words = google::protobuf::RepeatedField<std::uint32_t>;
 constexpr Duration kLongestSpan = 2 * kWindow;
 constexpr float kHighestRate = 1e15F;
 constexpr std::size_t kAddressesInPiece = 100;
+constexpr std::size_t kMinimumBytes = 4;
 constexpr std::size_t kAddressBytes = 8;
 constexpr std::size_t kWordBytes = 5;
 constexpr std::uint32_t kDebtValues = 1U << 12U;
@@ -123,14 +124,17 @@ void write(const Advice& advice, wire::SliceAdvice& out) {
 
 void write(const AddressList& list, absl::FunctionRef<wire::SliceBatch&(std::size_t)> batch_with_room) {
   std::span<const AddressList::Entry> left = list.entries;
+  const bool has_minimums = std::ranges::any_of(left, [](const auto& entry) { return entry.minimum > 0; });
+  const std::size_t each = kAddressBytes + (has_minimums ? kMinimumBytes : 0);
   do {
-    const auto piece = left.first(std::min(left.size(), kAddressesInPiece));
-    wire::AddressRates& out = *batch_with_room(kEntryBytes + kAddressBytes * piece.size()).add_addresses();
+    const auto piece = left.first(std::min(left.size(), kAddressesInPiece * kAddressBytes / each));
+    wire::AddressRates& out = *batch_with_room(kEntryBytes + each * piece.size()).add_addresses();
     out.set_cap(list.cap);
     out.set_follows(left.size() < list.entries.size());
     for (const AddressList::Entry& entry : piece) {
       out.add_keys(entry.key);
       out.add_rates(entry.rate);
+      if (has_minimums) out.add_minimums(entry.minimum);
     }
     left = left.subspan(piece.size());
     out.set_is_followed(!left.empty());
@@ -139,8 +143,10 @@ void write(const AddressList& list, absl::FunctionRef<wire::SliceBatch&(std::siz
 
 AddressList read(const wire::AddressRates& in) {
   AddressList piece{.cap = in.cap(), .is_first_piece = !in.follows(), .is_last_piece = !in.is_followed()};
-  for (int i = 0; i < std::min(in.keys_size(), in.rates_size()); ++i)
-    piece.entries.push_back({in.keys(i), within(in.rates(i), 0, kHighestRate)});
+  for (int i = 0; i < std::min(in.keys_size(), in.rates_size()); ++i) {
+    const float minimum = i < in.minimums_size() ? within(in.minimums(i), 0, kHighestRate) : 0;
+    piece.entries.push_back({in.keys(i), within(in.rates(i), 0, kHighestRate), minimum});
+  }
   return piece;
 }
 

@@ -25,6 +25,7 @@ class Owner final : private FleetView {
   Owner(Instant now, const OwnerLease& owner_lease, Shard shard, const Region& region,
         const std::vector<GroupLimits>& limits, Links& links, OwnerStats& stats, Planner chosen);
 
+  void use(const MinimumTable& table) { minimums = &table; }
   void set_owner_lease(Instant now, const OwnerLease& owner_lease);
 
   // Returns false if only a new owner can take in the new roster.

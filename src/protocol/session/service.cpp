@@ -57,6 +57,13 @@ void SliceService::set_limits(Instant now, const ShardMailbox::Limits& changes) 
   }
 }
 
+void SliceService::set_minimums(Instant now, GroupId group, std::span<const Minimum> minimums) {
+  if (minimums.empty() && with_minimums_.erase(group) == 0) return;
+  if (!minimums.empty()) with_minimums_.insert(group);
+  post(now, map_.shard_of(cap_id(group, Direction::kIngress)),
+       ShardMailbox::Minimums{group, {minimums.begin(), minimums.end()}});
+}
+
 void SliceService::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
   // A silent server's reminder must be on its way before its share goes to others.
   if (host_ != nullptr && !(owner_lease.silences.empty() && owner_lease.short_silences.empty()))

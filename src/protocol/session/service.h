@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -43,6 +45,7 @@ class SliceService {
   void set_limits(Instant now, GroupId group, const GroupLimits& limits) {
     set_limits(now, {{group, limits}});
   }
+  void set_minimums(Instant now, GroupId group, std::span<const Minimum> minimums);
   void set_owner_lease(Instant now, const OwnerLease& owner_lease);
 
   // The shards whose owner could not follow a change of roster. Only a new ballot brings another.
@@ -93,6 +96,7 @@ class SliceService {
   Planner planner_ = plan;
   ShardMap map_;
   std::shared_ptr<const Region> region_ = std::make_shared<Region>();
+  absl::flat_hash_set<GroupId> with_minimums_;
   std::optional<SliceThread> own_thread_;
   std::deque<SliceThread> threads_;
   std::deque<ShardKeeper> keepers_;  // They end before the links that they use.

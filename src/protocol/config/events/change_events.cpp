@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "config/state/members.h"
+#include "config/state/minimums.h"
 
 namespace tidegate {
 namespace {
@@ -41,6 +42,10 @@ Effects::Note note_of(const Revision& revision) {
     spec.set_ingress_cap(after.ceiling_over(member)->caps[0].bits_per_second);
     spec.set_egress_cap(after.ceiling_over(member)->caps[1].bits_per_second);
   }
+  change.set_removed_minimums(pack_members(listed(minimums_lacking(before, after, /*with_rates=*/false))));
+  const std::vector<Prefix> guaranteed = minimums_lacking(after, before, /*with_rates=*/true);
+  for (const Prefix& member : listed(guaranteed))
+    *change.add_set_minimums() = to_spec(*find_minimum(after, member));
   return {
       .group = revision.either().name, .summary = summarize(revision), .event = event.SerializeAsString()};
 }

@@ -209,7 +209,8 @@ wire::Command Import::abort_command() const {
 std::size_t Import::chunk_end() const {
   std::size_t end = next_row_;
   for (std::size_t bytes = 0; end < rows_.size() && end - next_row_ < kStepGroups; ++end) {
-    bytes += rows_[end].spec.members().size() + kCeilingBytes * rows_[end].spec.ceilings_size();
+    const wire::GroupSpec& spec = rows_[end].spec;
+    bytes += spec.members().size() + kCeilingBytes * (spec.ceilings_size() + spec.minimums_size());
     if (bytes > kStepBytes && end > next_row_) break;
   }
   return end;

@@ -133,6 +133,7 @@ void Catalog::put(GroupId id, GroupPtr group) {
   member_count_ += members_in(group) - members_in(before);
   with_mapped_members_.erase(id);
   if (group && group->has_mapped_members) with_mapped_members_.insert(id);
+  minimum_count_ += minimums_in(group).size() - minimums_in(before).size();
   ceiling_count_ += ceilings_in(group) - ceilings_in(before);
   compare_ceilings(before.get(), group.get(), [&](const PlacedCeiling* was, const PlacedCeiling* is) {
     is == nullptr ? set_outline(was->id, std::nullopt) : set_outline(is->id, Outline{group->limits_of(*is)});
@@ -151,12 +152,19 @@ GroupId Catalog::first_free(GroupId from) const {
   return is_taken(from) ? static_cast<GroupId>(std::min(free_.find_next(from), free_.size())) : from;
 }
 
+bool Catalog::enforces_otherwise(GroupId id, const Catalog& before) const {
+  if (outline(id).limits != before.outline(id).limits) return true;
+  return minimum_count_ + before.minimum_count_ > 0 && outline(id).version != before.outline(id).version &&
+         !std::ranges::equal(minimums_in(find(id)), minimums_in(before.find(id)));
+}
+
 RegionSize Catalog::size_after(std::span<const Revision> revisions) const {
   std::size_t groups = slots_taken();
-  std::size_t members = member_count_;
+  std::size_t members = member_count_ + minimum_count_;
   for (const Revision& revision : revisions) {
     groups += (revision.after ? 1 : 0) - (revision.before ? 1 : 0);
     groups += ceilings_in(revision.after) - ceilings_in(revision.before);
+    members += minimums_in(revision.after).size() - minimums_in(revision.before).size();
     members += members_in(revision.after) - members_in(revision.before);
   }
   return {groups, members};

@@ -45,6 +45,9 @@ class Catalog {
 
   [[nodiscard]] Outline outline(GroupId id) const { return outlines_[id]; }
 
+  // Whether enforcement must hear of the slot, if this catalog takes the place of `before`.
+  [[nodiscard]] bool enforces_otherwise(GroupId id, const Catalog& before) const;
+
   // Null if there is none, as in a ceiling's slot.
   [[nodiscard]] const GroupPtr& find(GroupId id) const { return slots_[id]; }
   [[nodiscard]] const GroupPtr& find(std::string_view name) const;
@@ -97,6 +100,7 @@ class Catalog {
   MemberIndex index_;
   std::size_t member_count_ = 0;
   std::size_t ceiling_count_ = 0;
+  std::size_t minimum_count_ = 0;
 
   std::vector<Revision> unsettled_;
   std::deque<Chore> chores_;  // What the index lacks of those, removals first.

@@ -61,7 +61,7 @@ Differences compare(const Catalog& live, const Catalog& next, std::vector<GroupI
   for (GroupId id = 1; id < std::max(live.extent(), next.extent()); ++id) {
     const Catalog::Outline before = live.outline(id);
     const Catalog::Outline after = next.outline(id);
-    if (before.limits != after.limits) switched.push_back(id);
+    if (next.enforces_otherwise(id, live)) switched.push_back(id);
     if (before.version == after.version) continue;
     ++(before.version == 0  ? differences.created
        : after.version == 0 ? differences.deleted

@@ -7,6 +7,7 @@
 
 #include "config/state/ceilings.h"
 #include "config/state/members.h"
+#include "config/state/minimums.h"
 #include "config/state/settings.h"
 
 namespace tidegate {
@@ -33,8 +34,11 @@ std::optional<Refusal> Draft::change_all(const wire::GroupChanges& changes) {
     return too_large(kMaxCommandChanges, "groups");
   }
   std::size_t ceilings = 0;
+  std::size_t minimums = 0;
   for (const wire::GroupChange& one : changes.changes()) {
     ceilings += one.put().ceilings_size() + one.patch().set_ceilings_size();
+    minimums += one.put().minimums_size() + one.patch().set_minimums_size();
+    if (minimums > kMaxCommandCeilings) return too_large(kMaxCommandCeilings, "minimums");
     if (ceilings > kMaxCommandCeilings) return too_large(kMaxCommandCeilings, "ceilings");
     if (auto refusal = check_name(one.name())) return refusal;
     if (auto refusal = change(one)) {
@@ -114,10 +118,13 @@ std::optional<Refusal> Draft::patch(const wire::GroupPatch& patch, Sketch& sketc
   if (patch.has_shadow()) limits.shadow = patch.shadow();
 
   if (auto refusal = remove_ceilings(patch.remove_ceilings(), *sketch.group)) return refusal;
+  if (auto refusal = remove_minimums(patch.remove_minimums(), *sketch.group)) return refusal;
   if (auto refusal = patch_members(patch, sketch)) return refusal;
-  if (!patch.set_ceilings().empty() && sketch.cover.empty()) sketch.cover = sketch.group->cover();
+  if (patch.set_ceilings_size() + patch.set_minimums_size() > 0 && sketch.cover.empty())
+    sketch.cover = sketch.group->cover();
   if (auto refusal = set_ceilings(patch.set_ceilings(), min_cap_, sketch.cover, *sketch.group))
     return refusal;
+  if (auto refusal = set_minimums(patch.set_minimums(), sketch.cover, *sketch.group)) return refusal;
   return check_settings(*sketch.group);
 }
 
@@ -194,6 +201,7 @@ std::optional<Refusal> Draft::cut(std::span<const Prefix> holes, Sketch& sketch)
   sketch.cover = cut_out(sketch.cover, holes, kMaxGroupMembers, mapped).value();
   sketch.group->set_members(*rest, sketch.cover);
   if (auto refusal = prune_ceilings(sketch.cover, *sketch.group)) return refusal;
+  prune_minimums(sketch.cover, sketch.group->minimums);
   return count_work(pieces_gained);
 }
 

@@ -353,7 +353,7 @@ void ConfigMachine::restore(Decoded& state) {
   const Catalog& before = other->customers.live();
   const Catalog& after = state_->customers.live();
   for (GroupId id = 1; id < std::max(before.extent(), after.extent()); ++id) {
-    if (before.outline(id).limits != after.outline(id).limits) update_.mark_switched(id);
+    if (after.enforces_otherwise(id, before)) update_.mark_switched(id);
   }
 }
 

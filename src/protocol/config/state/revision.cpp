@@ -10,6 +10,7 @@
 #include "config/feed/gap_code.h"
 #include "config/state/ceilings.h"
 #include "config/state/members.h"
+#include "config/state/minimums.h"
 
 namespace tidegate {
 namespace {
@@ -49,6 +50,18 @@ void describe_ceilings(const Group& before, const Group& after, std::vector<std:
   if (set.size() > 1) return;
   const auto& caps = after.ceiling_over(set.front())->caps;
   parts.back() += fmt::format(" to ingress {}, egress {}", to_string(caps[0]), to_string(caps[1]));
+}
+
+void describe_minimums(const Group& before, const Group& after, std::vector<std::string>& parts) {
+  if (const auto gone = minimums_lacking(before, after, false); !gone.empty())
+    parts.push_back("removed the minimum of " + name_a_few(gone));
+  const std::vector<Prefix> set = minimums_lacking(after, before, true);
+  if (set.empty()) return;
+  parts.push_back("set the minimum of " + name_a_few(set));
+  if (set.size() > 1) return;
+  const auto& rates = find_minimum(after, set.front())->rates;
+  parts.back() +=
+      fmt::format(" to ingress {}, egress {}", minimum_to_string(rates[0]), minimum_to_string(rates[1]));
 }
 
 void append_ceilings(const Group* before, const Group* after, wire::TableEdit& edit) {
@@ -105,6 +118,7 @@ std::string summarize(const Revision& revision) {
   if (!revision.removed.empty()) parts.push_back("removed " + name_a_few(revision.removed));
   if (!revision.added.empty()) parts.push_back("added " + name_a_few(revision.added));
   describe_ceilings(*revision.before, *revision.after, parts);
+  describe_minimums(*revision.before, *revision.after, parts);
   if (!parts.empty()) return absl::StrJoin(parts, "; ");
   return revision.before->packed_members == revision.after->packed_members
              ? "no change"
@@ -112,7 +126,7 @@ std::string summarize(const Revision& revision) {
 }
 
 void note_limits(const GroupPtr& before, const GroupPtr& after, ConfigUpdate& update) {
-  if (limits_in(before) != limits_in(after))
+  if (limits_in(before) != limits_in(after) || !std::ranges::equal(minimums_in(before), minimums_in(after)))
     update.set_limits((after ? after : before)->id, limits_in(after));
   compare_ceilings(before.get(), after.get(), [&](const PlacedCeiling* was, const PlacedCeiling* is) {
     is != nullptr ? update.set_limits(is->id, after->limits_of(*is)) : update.set_limits(was->id, {});

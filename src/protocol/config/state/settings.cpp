@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "config/state/minimums.h"
+
 namespace tidegate {
 
 std::optional<Refusal> check_settings(const Group& group) {
@@ -11,11 +13,12 @@ std::optional<Refusal> check_settings(const Group& group) {
   const auto blocks = [](const auto& limits) { return std::ranges::count(limits.caps, kBlocked) > 0; };
   if (group.limits.shadow && (blocks(group.limits) || std::ranges::any_of(group.ceilings, blocks)))
     return refuse("shadow", "a group in shadow mode forwards everything, so nothing of it can be blocked");
-  if (group.limits.mode != Mode::kExempt) return std::nullopt;
+  if (group.limits.mode != Mode::kExempt) return check_minimums(group);
   if (std::ranges::min(group.limits.caps) != kUnlimited)
     return refuse("mode", "both caps of an exempt group must be unlimited");
   if (group.limits.shadow) return refuse("shadow", "an exempt group has no cap to try out");
   if (!group.ceilings.empty()) return refuse("ceilings", "an exempt group can have none");
+  if (!group.minimums.empty()) return refuse("minimums", "an exempt group can have none");
   return std::nullopt;
 }
 

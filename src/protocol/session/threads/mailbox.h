@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/minimum.h"
 #include "base/published.h"
 #include "base/region.h"
 #include "lease/terms.h"
@@ -19,6 +20,10 @@ namespace tidegate {
 class ShardMailbox {
  public:
   using Limits = std::vector<std::pair<GroupId, GroupLimits>>;
+  struct Minimums {
+    GroupId group = kNoGroup;
+    std::vector<Minimum> all;
+  };
   struct Stray {  // It came to another thread.
     NodeId from;
     wire::SliceBundle bundle;  // With just this shard's message.
@@ -26,8 +31,8 @@ class ShardMailbox {
   struct Move {
     SliceThreadId to = 0;
   };
-  using Content =
-      std::variant<Limits, std::shared_ptr<const Region>, std::shared_ptr<const OwnerLease>, Stray, Move>;
+  using Content = std::variant<Limits, Minimums, std::shared_ptr<const Region>,
+                               std::shared_ptr<const OwnerLease>, Stray, Move>;
   struct Letter {
     Instant posted;
     Content content;

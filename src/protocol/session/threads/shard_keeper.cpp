@@ -49,6 +49,10 @@ void ShardKeeper::take(Instant /*posted*/, const ShardMailbox::Limits& limits) {
   }
 }
 
+void ShardKeeper::take(Instant /*posted*/, const ShardMailbox::Minimums& minimums) {
+  minimums_.set(minimums.group, minimums.all);
+}
+
 void ShardKeeper::take(Instant /*posted*/, const std::shared_ptr<const Region>& region) {
   const bool same_roster = has_same_roster(*std::exchange(region_, region), *region);
   if (same_roster || !owner_ || owner_->follow_roster(now_, *region)) return;
@@ -63,6 +67,7 @@ void ShardKeeper::take(Instant posted, const std::shared_ptr<const OwnerLease>& 
     last_ballot_ = owner_lease->ballot;
     owner_ =
         std::make_unique<Owner>(now_, *owner_lease, shard_, *region_, limits_, *links_, stats_, planner_);
+    owner_->use(minimums_);
   }
   until_ = owner_lease->until;
   if (owner_) owner_->set_owner_lease(now_, *owner_lease);

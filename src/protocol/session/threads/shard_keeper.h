@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "allocate/minimum_table.h"
 #include "base/published.h"
 #include "session/owner.h"
 #include "session/threads/mailbox.h"
@@ -53,6 +54,7 @@ class ShardKeeper {
 
  private:
   void take(Instant posted, const ShardMailbox::Limits& limits);
+  void take(Instant posted, const ShardMailbox::Minimums& minimums);
   void take(Instant posted, const std::shared_ptr<const Region>& region);
   void take(Instant posted, const std::shared_ptr<const OwnerLease>& owner_lease);
   void take(Instant posted, const ShardMailbox::Stray& stray);
@@ -71,6 +73,7 @@ class ShardKeeper {
   SliceThreadId destination_ = 0;
   std::shared_ptr<const Region> region_ = std::make_shared<Region>();
   std::vector<GroupLimits> limits_;  // By place in the shard.
+  MinimumTable minimums_;
   Ballot last_ballot_ = 0;
   Instant until_ = kLongAgo;
   OwnerStats stats_;
