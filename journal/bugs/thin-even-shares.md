@@ -47,3 +47,8 @@ The second checker saw 82% over a stretch of an outage on a starved host, in tra
 Without stalls the whole run got 98% on both, and with them the later commit got up to 0.7 points less. `ThinShare.InTrainsHasNoPoorStretch` keeps the case.
 
 `ThinShare.InTrainsHasNoPoorStretch` has passed since the changes that brought [pacing](dip-after-a-move.md), and is now an ordinary test. The other cases still show.
+
+## A reserve that took most of the share
+
+`storms` 149 with the random planner, at `401b9354`, left a server 44% of its even share, though its flow was under that. Stale advice called its address overdrawn, and such packets leave seven eighths of the burst to others.
+A thin share with room has a burst of 0.65 s, and the guard kept that reserve out of every second. It is now under 9% of a second: `ShaperStory.WhatIsKeptForOtherAddressesDoesNotCostTheFloor`.

@@ -48,6 +48,13 @@ TEST_F(ShaperStory, ExcessPacketsGiveWayToFairOnesAndThoseToLightOnes) {
   EXPECT_GT(fill({Priority::kLight}), 0);
 }
 
+// Without a majority, advice from a flood can outlast it, and a thin share with room has a very long burst.
+TEST_F(ShaperStory, WhatIsKeptForOtherAddressesDoesNotCostTheFloor) {
+  shaper.set_limits({.burst = 800 * kPacket, .queue = kQueue, .debt = 800ms});
+  ASSERT_TRUE(meter.try_reserve(now, Price(kCap).of(std::uint64_t{900} * kPacket), now, kNever));
+  EXPECT_EQ(fit({.priority = Priority::kExcess, .is_overdrawn = true}), Fit::kRoom);
+}
+
 TEST_F(ShaperStory, MarksComeBeforeDropsAndBuyNoLongerQueue) {
   fill({.markable = true});
   EXPECT_EQ(fit({.markable = true}), Fit::kMarked);

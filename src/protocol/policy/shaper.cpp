@@ -40,8 +40,9 @@ Fit Shaper::fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence
   const double short_queue = rate_ * to_seconds(std::min(queue, tuning::kLongestSliceQueue));
   const double buffer = ahead + rate_ * to_seconds(queue);
   // A flood takes every place that the others leave for a moment, unless the queue must fall far for that.
-  const double least_reserve =
-      limits_.is_crowded || precedence.is_overdrawn ? (ahead + short_queue) / 2 : short_queue / 4;
+  // But the guard keeps a reserve out of every second, and a thin share's burst may be most of one.
+  const double far = std::min(ahead + short_queue, 2 * rate_ * to_seconds(tuning::kLongestBurst)) / 2;
+  const double least_reserve = limits_.is_crowded || precedence.is_overdrawn ? far : short_queue / 4;
   const double reserve = std::min(
       buffer / 2, std::max(least_reserve, tuning::kFairLumps * (limits_.lump - tuning::kFullPacket)));
   // Or the last of the guard's room would always go to small packets.
