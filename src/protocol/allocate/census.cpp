@@ -136,7 +136,9 @@ float Census::guaranteed_on_all(absl::FunctionRef<bool(ServerIndex)> is_included
 void Census::subtract(const List& list) {
   for (const AddressList::Entry& entry : list.entries) {
     const auto found = overall_.find(entry.key);
-    if (found != overall_.end() && (found->second -= whole(entry.rate)) == 0) overall_.erase(found);
+    if (found == overall_.end()) continue;
+    found->second -= whole(entry.rate);
+    if (found->second == 0) overall_.erase(found);
   }
 }
 
