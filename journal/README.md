@@ -19,6 +19,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [tokens](tokens.md): Why tokens were wasted, and what stopped that. **Superseded** by [core](core.md).
 - [two-caps](two-caps.md): How a packet pays two full caps at once. **Superseded** by [core](core.md).
 - [fairness](fairness.md): Servers list their addresses' rates, and each address earns credit at one fair rate.
+- [minimums](minimums.md): An address's minimum is set aside before the fair rate, and only the owner is configured with it.
 - [tcp](tcp.md): TCP gets a queue, its queue counts as demand, and sparse flows pass it.
 - [shards](shards.md): Several owners, packets between two of them, and how 24 shards came to cost what three do.
 - [shard-threads](shard-threads.md): Shards run on as few of an allocator's threads as their work allows, and why not on more.

@@ -82,8 +82,17 @@ The last column above was fair enough, but cost bandwidth. `kShapes` showed that
 `scripts/bench-tcp --only crowds`, 100 Mbps on four servers, one run of *census and credit*. Beside 5 and 64 busy addresses, on one server, on all and mixed, a light address kept 99.7 to 100%.
 The furthest from equal was 1 to 5% off among 5, and 6 to 8% among 64. HTB with a class for each address had 0.3%.
 
+## What the whole simulator then found
+
+| test | cause | remedy |
+| --- | --- | --- |
+| A flood among 16 got 1.22 shares | Probably a fair rate that was a little low. All are then in debt, and the flood gets what each of the 15 leaves | Addresses earn up to 8% faster while all are in debt: 1.09 to 1.18 on eight seeds |
+| A stall of 50 ms cost 86, as a flow moved from the pool to a slice | The backlog of its own asks counted beside its report, so it got a sixth of the cap for 100 ms | A sole server's asks do not count once it reports. Alone, this left 83 ms |
+| The same | A token lay behind packets that had asked again, and an open token keeps a pool from being cut. The queue had forgotten that token | It remembers the hindmost paid packet, and forgets one that asks again |
+| A light address lost one packet in 50 on a thin lane | Noise in 25 samples, and credit, let a flood's fair packets fill the lane | No credit beyond the fair rate in a lane, which alone did not help, and 1,000 samples a second |
+
+Refusing asks that a later one had overtaken changed nothing: the asks were in order, and the packets were not.
+
 ## Open
 
-- `FloorKnownIssue.RareTwoFullCapsOnAShortPath` needs a seed that shows its bug under the new dice.
-- `Worker.PassesLongPacketsBesideAFloodOfShortOnesOnAThinSlice` lost one packet of 50 on an earlier build, and has not been run since.
 - Not measured: more than 200 addresses, CPU, and the control traffic of the lists.

@@ -1,0 +1,39 @@
+# A guaranteed minimum for an address
+
+**The problem.** A full group gives each busy address an equal share. Among 200 flooded addresses that is 0.5% of the cap, and a provider could not sell one address more.
+
+## What an address gets
+
+| rule | for | against |
+| --- | --- | --- |
+| **Its minimum, and an equal share of the rest** | It is what HTB's `rate` gives. The traffic within minimums is simply set aside, and the rest is shared as before. The equal share is slack for the promise | |
+| The larger of its minimum and the fair rate | Others lose less | The census would need a floor in each band, and the address would sit exactly at its promise. Not built |
+| A slice of its own, as a ceiling has | The ledger would hold it | What it leaves unused would take round trips to reach the others, and each would cost a slot. Not built |
+
+A minimum is for a single address, as [fairness](fairness.md) counts single addresses.
+
+## Who knows it
+
+Only the owner. A server learns a minimum in the answer to its list of addresses, so the feed, the servers' tables and disks, the library and the kernel's program are unchanged, and a minimum costs nothing until its cap is busy.
+The price is that a minimum cannot begin while there is no owner.
+
+A sweep can fill a server's list of 16,384 addresses, and an address that began later would never be listed. Such a server says so, and the answer then names every address that has a minimum.
+
+A plan gets the traffic within minimums as a rate, and not as a part of the server's demand. As a part it would have grown with a flood beside it, and by the 30% that TCP's queue counts for.
+
+## Figures
+
+`Minimums` in the simulator, one seed. Each cell is the poorest second from 2 s after the address began, over its minimum, or over what it offered if that was less. The group kept its floor in all.
+
+| case | got |
+| --- | --- |
+| It offers no more than its minimum: at slices; as the owner dies; in a library that never holds | 100% |
+| The same at the pool, over 32 servers | 99% |
+| It offers five times a minimum of half the cap, beside 200 busy addresses | 97% |
+| 80% of the cap, beside a flood of 25 caps | 112% |
+| The whole cap, at slices and at the pool | 99% |
+| 75% of 400 Mbps, decided by workers | 102% |
+
+## Open
+
+An address that a group has on two networks counts as one, so a flood on one network takes the other's minimum. The look-up does not say which member matched, and a packet's network alone would split a plain member into many.
