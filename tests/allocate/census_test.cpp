@@ -57,5 +57,12 @@ TEST_F(CensusStory, ForgetsSilentServersAndOldLists) {
   EXPECT_EQ(list(2, {{1, 0}}), (Entries{{1, 0}}));
 }
 
+TEST(CensusOfAFullList, NamesEveryAddressWithAMinimum) {
+  const MinimumTable::Rates minimums{{1, 5e6F}};
+  const AddressList list{.entries = {{kMoreAddresses}, {3, 1e6}}};
+  EXPECT_EQ(Census().count(Instant{100s}, 0, list, &minimums).value().answer.entries.back(),
+            (AddressList::Entry{1, 0, 5e6}));
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "allocate/census.h"
-
 namespace tidegate {
 namespace {
 
@@ -97,8 +95,8 @@ TEST_F(AddressSharesStory, AScanIsBoundedAndSparesAnAddressThatIsKnown) {
 
 TEST_F(AddressSharesStory, AScanLeavesRoomForAnAddressWithAMinimum) {
   for (MemberKey key = 3; key < 4 * kMostAddressesOfCap; key += 2) std::ignore = shares->odds(now, key);
-  const MinimumTable::Rates minimums{{1, 5e6F}};
-  shares->take_answer(now, Census().count(now, 0, shares->list(now).value(), &minimums).value().answer);
+  EXPECT_EQ(shares->list(now).value().entries.front().key, kMoreAddresses);
+  shares->take_answer(now, {.cap = kCap, .entries = {{.key = 1, .minimum = 5e6}}});
   EXPECT_EQ(room.addresses, kMostAddressesOfCap + 1);
   EXPECT_EQ(play(1, 1s, 4e6, 1), 1);
 }
