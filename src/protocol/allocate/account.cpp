@@ -144,7 +144,7 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   if (plan.fairness.full || is_full()) cap_.full_at = now;
   churn_.spend(now, plan.churn);
   carry_out(now, plan);
-  advise(now, plan);
+  adviser_.follow(now, plan, claims_, ledger_);
   defaults_.stand() ? retire_idle(now) : defaults_.set_empty_claims_aside(now, claims_, ledger_, fleet_);
 }
 
@@ -155,7 +155,7 @@ Instant Account::next_plan(Instant now) const {
                                  tuning::kPlanGapBacklogs * fleet_.lasting_backlog});
   if (has_news_) return cap_.planned_at + gap;
   Instant next = std::min({cap_.planned_at + 2 * kWindow, ledger_.next_change(cap_.planned_at),
-                           pool_.next_plan(version_ != kNoFairness)});
+                           pool_.next_plan(adviser_.has_advice())});
   if (ledger_.is_cutting_pool() || (wants_share_ && ledger_.free(now) > 0)) next = cap_.planned_at;
   if (!is_full()) next = std::min(next, loaded_since_ + full_proof_);
   if (cap_.planned_at < surges_until_) next = std::min(next, surges_until_);
@@ -170,12 +170,7 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
   const Standing standing = claims_.standing(now, server);
   claims_.note_ask(now, server);
   if (pool_.note_ask(now, server, standing, ask, part)) touch();
-  // One answer serves all the asks of a frame.
-  if (part.fairness == version_ || (server == last_advised_ && now == advised_at_)) return;
-  last_advised_ = server;
-  advised_at_ = now;
-  listeners_.add(server);
-  advise(now, server, standing.slice_is_all);
+  adviser_.note_ask(now, server, part.fairness, standing.slice_is_all);
 }
 
 std::size_t Account::claim(ServerIndex server) {
@@ -280,43 +275,6 @@ void Account::carry_out(Instant now, const Plan& plan) {
         ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
   }
   pool_.follow(now, plan, pool_share, claims_.all());
-}
-
-// Servers with slices are told of a change. The others hear of it when they next ask.
-void Account::advise(Instant now, const Plan& plan) {
-  // New chances go to every server that asks, and stale ones cost little but fairness.
-  const bool can_wait = plan.fairness.full == is_full() &&
-                        plan.fairness.is_shared == cap_.fairness.is_shared &&
-                        plan.fairness.huge_trains == cap_.fairness.huge_trains &&
-                        now < fairness_since_ + tuning::kAdviceGapBacklogs * fleet_.lasting_backlog;
-  if (!can_wait && plan.fairness.differs_from(cap_.fairness)) {
-    fairness_since_ = now;
-    cap_.fairness = plan.fairness;
-    last_version_ = last_version_ % (kStaleFairness - 1) + 1;
-    version_ = cap_.fairness == Fairness{} ? kNoFairness : last_version_;
-    listeners_.follow(plan.load, [&](ServerIndex server) {
-      if (fleet_.servers[server].session != 0)
-        advise(now, server, claims_.standing(now, server).slice_is_all);
-    });
-  }
-  for (std::size_t i = 0; i < claims_.size(); ++i) {
-    Claimant& claimant = claims_.claimant(i);
-    const Share slice = ledger_.granted(claims_.server(i));
-    if (slice == 0) claimant.slice_is_all = false;
-    if (claims_[i].reach == Reach::kSilent || slice == 0 || claims_[i].demand.rate == 0) continue;
-    // While a raise waits for other slices' cuts, the pool has nothing to give either.
-    const bool is_all =
-        plan.slices[i].is_all &&
-        (claimant.slice_is_all || slice >= plan.slices[i].share * (1 - tuning::kFinestChange));
-    if (claimant.told_version == version_ && claimant.slice_is_all == is_all) continue;
-    claimant.told_version = version_;
-    claimant.slice_is_all = is_all;
-    advise(now, claims_.server(i), is_all);
-  }
-}
-
-void Account::advise(Instant now, ServerIndex server, bool slice_is_all) {
-  fleet_.send(now, server, Advice{cap_.id, version_, cap_.fairness, slice_is_all});
 }
 
 void Account::retire_idle(Instant now) {

@@ -3,13 +3,13 @@
 #include <memory>
 #include <vector>
 
+#include "allocate/adviser.h"
 #include "allocate/ask_queue.h"
 #include "allocate/census.h"
 #include "allocate/churn_budget.h"
 #include "allocate/claim_table.h"
 #include "allocate/default_slices.h"
 #include "allocate/fleet_view.h"
-#include "allocate/listeners.h"
 #include "allocate/pool.h"
 
 namespace tidegate {
@@ -19,7 +19,11 @@ namespace tidegate {
 class Account {
  public:
   Account(CapId cap, FleetView& fleet)
-      : cap_{.id = cap}, fleet_(fleet), ledger_(fleet.terms), pool_(cap_, ledger_, fleet) {}
+      : cap_{.id = cap},
+        fleet_(fleet),
+        ledger_(fleet.terms),
+        pool_(cap_, ledger_, fleet),
+        adviser_(cap_, fleet) {}
   Account(const Account&) = delete;
   Account& operator=(const Account&) = delete;
 
@@ -93,8 +97,6 @@ class Account {
   void update_census(Instant now);
   void recall_defaults(Instant now);
   void carry_out(Instant now, const Plan& plan);
-  void advise(Instant now, const Plan& plan);
-  void advise(Instant now, ServerIndex server, bool slice_is_all);
   void retire_idle(Instant now);
 
   CapState cap_;
@@ -102,6 +104,7 @@ class Account {
   FleetView& fleet_;
   Ledger ledger_;
   Pool pool_;
+  Adviser adviser_;
   ClaimTable claims_;  // Each server that the ledger lists has one, unless that is set aside.
   ChurnBudget churn_;
   DefaultSlices defaults_;
@@ -112,15 +115,9 @@ class Account {
   MemberKey last_listed_ = 0;
   Instant shared_until_ = kLongAgo;
 
-  Instant fairness_since_ = kLongAgo;
-  Listeners listeners_;
-  FairnessVersion version_ = kNoFairness;
-  FairnessVersion last_version_ = kNoFairness;
-  ServerIndex last_advised_ = 0;
   bool has_news_ = true;
   bool pressed_ = false;
   bool wants_share_ = false;  // Somebody is waiting for a share to come free.
-  Instant advised_at_ = kLongAgo;
   Instant pressed_at_ = kLongAgo;
   Instant loaded_since_ = kNever;  // To about the cap.
   Duration full_proof_{};          // For how long that must last.
