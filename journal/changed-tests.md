@@ -186,3 +186,12 @@ A model that wrote none of them read the changes to existing tests from `24293fc
 | `test_a_packet_that_has_waited_*` resolves its neighbours first, and steers its links | The same checks. It once saw packets overtaken. About 500 tries, with new caps and paused daemons too, did not show that again. The likely cause is ARP, as it alone starts two flows at once between the same neighbours |
 | The test of a successor's crash starts its flow after the handover, and kills in mid-second | The same check. A sample on its way to the disk may be lost, so the old timing could fail by chance |
 | The tests of a stalled queue steer all four veth ends to one processor | The same checks. The links themselves reordered packets as the queue emptied: in 10 of 28 stalls on busy cores, with the old daemon and the new, and in none of 42 since |
+
+## With the mends of loss and delay at peak
+
+| change | why |
+| --- | --- |
+| `FloorKnownIssue.DenseDemandThatHopsOnALongPath` and `EvenLongPaths.CarryMostOfDenseDemandThatHops` are one plain test of 90%, on three seeds | None of 20 seeds misses any more |
+| `FloorKnownIssue.Rare*` and `ACeilingBesideHugeTrains` try other arrivals until the miss shows | Every change of the protocol moved it. Each run may still break only the same check |
+| `AskTurns.AGroupThatIsBehind*` expects a first ask of 1,200 bytes, not 200 | An ask covers five times as much |
+| `ShardThreads.AShardMovesWithItsSessions*` wants the new thread named within 50 ms, not at their end | The placement takes an idle thread's shard back within 20 ms, so the old check held only if no datagram followed |

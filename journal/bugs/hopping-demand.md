@@ -37,5 +37,5 @@ On real processes, 450 Mbps moved four times a second under a cap of 300, on 40 
 **Tried, and undone.** Adding the time to notice a flow's end to the cost of a move left 9 misses in the 150 cases below, against 16. But an independent tester found that one visit of 300 ms then kept the next flow on tokens on a short path.
 It stopped for 0.6 s when the majority died, against 18 ms: `EvenShortPaths.GiveAFlowThatHasJustMovedItsSlice`.
 
-**Still open.** On 48 ms paths a flow of 50,000 packets a second gets 89% with its first hops counted, and one of 125,000 gets 55% (`FloorKnownIssue.DenserDemandThatHopsOnALongPath`).
+**Still open.** On 48 ms paths a flow of 50,000 packets a second [now gets 92%](../loss-and-delay-at-peak.md), but one of 125,000 got 55% (`FloorKnownIssue.DenserDemandThatHopsOnALongPath`).
 Of 150 new random cases of thinner flows, 16 have a second of 80 to 90%, where it was 22. Moves every 0.1 s on a long path showed it, until [thin slices stopped swamping the pool](thin-slices-swamp-the-pool.md) (`EvenLongPaths.CarryThinDemandThatHopsEveryTenthOfASecond`). The 150 cases were not played again.
