@@ -49,7 +49,7 @@ TEST_F(SmallSlice, DoesNotHoldUpAFlowThatThePoolServes) {
 
 // Other groups' packets are in the same batch, and would be dropped with it.
 TEST_F(SmallSlice, LeavesItsBatchTimeToBeSent) {
-  grant(in(1), 0.1);
+  grant(in(1), 0.15);  // Above the even share, so it ends with the lease.
   pass(1s);
   for (Duration left = 12ms; left < 100ms; left += 700us) {
     lease_until(now + left);

@@ -13,23 +13,23 @@ struct BusyServers : Sharers {
 };
 
 TEST(BatchedReads, AreNotQueuedLikeTrains) {
-  for (const std::uint16_t carriers : {1, 3}) {
-    BusyServers region(6s, 1);
+  for (const std::uint16_t carriers : {1, 2}) {
+    BusyServers region(3s, 1);
     region.offer(region.script.add_group("acme", mbps(20)), mbps(28), 1250, server_range(0, carriers));
-    const Duration delay = region.play().delays.by_class[audit::kSmooth].p50;
-    EXPECT_LT(to_seconds(delay), 0.025) << carriers;
+    const Duration delay = region.play().delays.by_class[audit::kSmooth].p99;
+    EXPECT_LT(to_seconds(delay), 0.035) << carriers;
   }
 }
 
 TEST(BatchedReads, CostACapWithRoomNothingAtItsMoves) {
   constexpr std::array<std::uint16_t, 6> kWidths = {1, 30, 2, 1, 12, 4};
-  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     BusyServers region(6s, seed);
     const std::uint32_t group = region.script.add_group("acme", mbps(200));
     std::uint16_t first = 0;
     Duration start{};
     for (const std::uint16_t width : kWidths) {
-      region.offer(group, mbps(160), 1250, server_range(first, width));
+      region.offer(group, mbps(176), 1250, server_range(first, width));
       first += width;
       region.last_row().start = start;
       region.last_row().end = start += 1s;
