@@ -426,5 +426,14 @@ TEST(LinkFaults, LossesStack) {
   EXPECT_EQ(faults->cross(kRight, server_id(1), random), 0ms);
 }
 
+TEST_F(TransportTest, ABranchFollowsAChangeOfTheRegionsLevel) {
+  EventLoop other_loop;
+  const auto branch = right->open_branch(other_loop, [](Instant, NodeId, const wire::Envelope&) {}).value();
+  right->set_stamper([](wire::Envelope& stamp) { stamp.set_level(2); });
+  right->flush();
+  branch->flush();
+  EXPECT_EQ(branch->stamp().level(), 2);
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -108,7 +108,7 @@ void Transport::brief_branches() {
   if (branches_ == 0) return;
   wire::Envelope present = stamp();
   if (briefing_ && briefing_->keys == options_.keys && briefed_routes_ == routes_.changes() &&
-      briefing_->stamp.region() == present.region() && briefing_->stamp.led() == present.led())
+      briefing_->stamp.SerializeAsString() == present.SerializeAsString())
     return;
   briefed_routes_ = routes_.changes();
   auto briefing =
