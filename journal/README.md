@@ -85,6 +85,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 
 ## Billing and explanations
 
+- [events](events.md): Rates are swept from one recorded second, and events are kept in the replicated state.
 - [foreign-usage](foreign-usage.md): Why the operator decides on usage that a server recorded in another region.
 - [telemetry](telemetry.md): Where usage is kept, and how bills stay exact through faults.
 - [top-talkers](top-talkers.md): The busiest addresses are found by sampling, at a rate for each cap.

@@ -34,9 +34,11 @@ class Events : public WatchedCluster {
 
   // A stall may have made the event before the fault did.
   testing::AssertionResult turns(const std::string& node, const char* kind) {
-    const auto last = std::find_if(read.rbegin(), read.rend(),
-                                   [&](const json& event) { return event.value("node", "") == node; });
-    if (last != read.rend() && last->at("kind") == kind) return testing::AssertionSuccess();
+    std::string last;
+    for (const json& event : read) {
+      if (event.value("node", "") == node) last = event.at("kind");
+    }
+    if (last == kind) return testing::AssertionSuccess();
     return comes({{"kind", kind}, {"node", node}});
   }
 
@@ -91,6 +93,22 @@ TEST_F(Events, ChangesAreData) {
   EXPECT_TRUE(comes({{"kind", "server_cordoned"}, {"node", "s1"}}));
   EXPECT_TRUE(comes({{"kind", "group_deleted"}, {"removed_ceilings", {"100.64.8.1"}}}));
   EXPECT_THAT(run({"events", "--all"}), ContainsRegex("region_created.*\n.*group_deleted +acme: deleted"));
+}
+
+TEST_F(Events, ABlockedGroupOnOneNetworkIsShownAsThatAndNotAsFull) {
+  run({"group", "set", "acme", "--cap", "blocked", "--protected", "--members", "100.64.0.1",
+       "10.0.0.0/24@7"});
+  run({"outage-policy", "pass-uncapped"});
+  EXPECT_TRUE(comes(R"({"after": {"ingress_cap": "blocked", "protected": true},
+      "added_members": ["10.0.0.0/24@7"]})"_json));
+  EXPECT_TRUE(comes({{"kind", "outage_policy_changed"}, {"outage_policy", "pass-uncapped"}}));
+  const auto traffic = flow(0, 2);
+  json page;
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    page = get("/v1/rates");
+    return has_fields(page["groups"][0]["ingress"], {{"cap", "blocked"}, {"cause", "blocked"}});
+  })) << page;
+  EXPECT_TRUE(has_fields(page, {{"groups_at_cap", 0}, {"groups_losing", 0}})) << page;
 }
 
 TEST_F(Events, AWaitEndsWithAnEventAndAReplicaThatIsCutOffSaysSo) {

@@ -9,11 +9,11 @@
 #include "base/excerpt.h"
 #include "base/status.h"
 #include "config/state/machine.h"
-#include "consensus/replica.h"
 #include "monitor/answers.h"
 #include "monitor/foreign_usage_api.h"
 #include "monitor/group_watch.h"
 #include "monitor/keeper.h"
+#include "monitor/look.h"
 #include "monitor/metrics.h"
 #include "monitor/monitor.h"
 #include "monitor/monitor_thread.h"
@@ -24,7 +24,6 @@
 #include "monitor/subject.h"
 #include "monitor/words.h"
 #include "node/allocator_node.h"
-#include "session/service.h"
 #include "telemetry/hub.h"
 
 namespace tidegate::monitor {
@@ -35,53 +34,6 @@ using telemetry::Second;
 constexpr Duration kLookInterval = 100ms;
 constexpr std::chrono::seconds kRatesTimeout{40};  // Adding up millions of lines takes seconds.
 constexpr Duration kBriefCopying = 5s;  // A new region's books take a moment, which is nothing to report.
-
-struct Look {
-  Instant at;
-  FleetStatus fleet;
-  NodeCounters counters;
-  bool serving = false;
-  std::size_t groups = 0;
-  std::size_t members = 0;
-  std::optional<ConfigView> view;  // If it changed.
-  Region region;
-  consensus::RegionId region_id = consensus::kUnknownRegion;
-  std::vector<telemetry::Stranding> strandings;
-  std::set<NodeId> healthy_replicas;
-  std::optional<EventLog> events;  // On the leader.
-};
-
-std::set<NodeId> healthy_replicas(const AllocatorNode& node) {
-  std::set<NodeId> healthy;
-  for (const consensus::MemberStatus& member : node.replica().status().members) {
-    if (member.healthy) healthy.insert(member.id);
-  }
-  return healthy;
-}
-
-std::vector<telemetry::Stranding> collect_strandings(AllocatorNode& node) {
-  std::vector<Stranded> shares;
-  node.slices().collect_stranded(shares);
-  std::vector<telemetry::Stranding> strandings;
-  for (const Stranded& share : shares) {
-    const GroupId parent = node.config().limits(group_of(share.cap)).parent;
-    if (const GroupPtr group = node.config().find(parent != kNoGroup ? parent : group_of(share.cap))) {
-      strandings.push_back({telemetry::key_of(group->limits.serial, direction_of(share.cap)), share.server});
-    }
-  }
-  return strandings;
-}
-
-std::set<NodeId> silent_nodes(const FleetStatus& fleet) {
-  std::set<NodeId> silent;
-  for (const FleetServer& server : fleet.servers) {
-    if (!is_heard(server.last_heard)) silent.insert(server.id);
-  }
-  for (const FleetReplica& replica : fleet.replicas) {
-    if (!is_heard(replica.last_heard)) silent.insert(replica.id);
-  }
-  return silent;
-}
 
 absl::StatusOr<std::optional<telemetry::Serial>> serial_parameter(const http::Fields& query,
                                                                   const char* name) {
@@ -358,19 +310,7 @@ class AllocatorMonitor final : public Monitor {
   void look(std::function<void(Instant)> then) {
     thread_.visit_node(
         [this, known = groups_.version()](Instant now, AllocatorNode& node) {
-          Look seen{.at = now,
-                    .fleet = node.status(now),
-                    .counters = thread_.host().counters(),
-                    .serving = node.serving(now),
-                    .groups = node.config().group_count(),
-                    .members = node.config().member_count(),
-                    .region = node.region(),
-                    .region_id = node.replica().region(),
-                    .strandings = collect_strandings(node),
-                    .healthy_replicas = healthy_replicas(node)};
-          if (node.config().version() != known) seen.view = node.config().view();
-          if (seen.serving && node.leader_term() != 0) seen.events = node.config().events().share();
-          return seen;
+          return look_at(now, node, thread_.host().counters(), known);
         },
         [this, then = std::move(then)](Instant now, Look seen) {
           absorb(std::move(seen));

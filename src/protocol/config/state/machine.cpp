@@ -137,6 +137,7 @@ std::optional<Refusal> dispatch(const wire::Command& command, ChangePlan plan, C
       return std::nullopt;
     case wire::Command::kPart:
     case wire::Command::kJoin:
+    case wire::Command::kObservations:
     case wire::Command::BODY_NOT_SET:
       break;
   }

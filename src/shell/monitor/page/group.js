@@ -115,6 +115,7 @@ function describeMissing(missing) {
 
 export function showGroup(answer, fleet, live) {
   patch($("group-name"), answer.group, element("span", "pill idle", answer.mode), ...shadowMark(answer.shadow),
+    ...(answer.protected ? [element("span", "pill idle", "protected")] : []),
     ...(answer.deleted ? [element("span", "pill idle", "since deleted")] : []));
   const member = !answer.address ? "" :
     `${answer.address} ${answer.moved ? "was then" : "is"} ${answer.partly ? "partly " : ""}in ${answer.group}. `;

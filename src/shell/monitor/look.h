@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/counters.h"
+#include "config/events/event_log.h"
+#include "config/state/machine.h"
+#include "node/allocator_node.h"
+#include "telemetry/explain/stranding_log.h"
+
+namespace tidegate::monitor {
+
+// What an allocator's monitor copies from its node, to work on in its own thread.
+struct Look {
+  Instant at;
+  FleetStatus fleet;
+  NodeCounters counters;
+  bool serving = false;
+  std::size_t groups = 0;
+  std::size_t members = 0;
+  std::optional<ConfigView> view;  // If it changed.
+  Region region;
+  consensus::RegionId region_id = consensus::kUnknownRegion;
+  std::vector<telemetry::Stranding> strandings;
+  std::set<NodeId> healthy_replicas;
+  std::optional<EventLog> events;  // On the leader.
+};
+
+// On the node's thread. `known` is the version of the last view.
+[[nodiscard]] Look look_at(Instant now, AllocatorNode& node, const NodeCounters& counters,
+                           ConfigVersion known);
+
+[[nodiscard]] std::set<NodeId> silent_nodes(const FleetStatus& fleet);
+
+}  // namespace tidegate::monitor
