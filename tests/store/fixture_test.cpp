@@ -142,17 +142,25 @@ void expect_released_groups(const ConfigView& view) {
   EXPECT_EQ(view.region.servers[2].address, "127.0.0.1:7401");
 }
 
+constexpr std::array kFirstRelease = {"release-0.1.0", "release-0.1.0-final"};
+
 TEST(Fixtures, TheDataDirectoryOfTheFirstReleaseOpensWholeAndTakesChanges) {
-  const ScratchDir scratch;
-  fs::copy(fixtures() / "release-0.1.0/a0", scratch.path());
-  Solo solo(scratch.path(), std::nullopt);
-  expect_released_groups(solo.machine.view());
-  EXPECT_EQ(solo.execute(put_group(kGroups)), 0);
+  for (const char* release : kFirstRelease) {
+    SCOPED_TRACE(release);
+    const ScratchDir scratch;
+    fs::copy(fixtures() / release / "a0", scratch.path());
+    Solo solo(scratch.path(), std::nullopt);
+    expect_released_groups(solo.machine.view());
+    EXPECT_EQ(solo.execute(put_group(kGroups)), 0);
+  }
 }
 
 TEST(Fixtures, TheBackupOfTheFirstReleaseOpens) {
-  const std::string backup = contents_of(fixtures() / "release-0.1.0/backup");
-  expect_released_groups(read_image(consensus::open_backup(backup).value()).value());
+  for (const char* release : kFirstRelease) {
+    SCOPED_TRACE(release);
+    const std::string backup = contents_of(fixtures() / release / "backup");
+    expect_released_groups(read_image(consensus::open_backup(backup).value()).value());
+  }
 }
 
 TEST(Fixtures, ALogWithAPlannedImportOpensWhole) {
