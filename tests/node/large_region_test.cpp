@@ -53,5 +53,17 @@ TEST_F(LargeRegion, ACapHasAGateOnlyWhileItHasTraffic) {
   EXPECT_EQ(billed, 22'000);
 }
 
+TEST_F(LargeRegion, UsageIsCollectedOnlyFromGatesInUseAndMissesNoDrop) {
+  rig.set_limits(kSlot, {.caps = {kBlocked, kBlocked}, .serial = 9});
+  pass_seconds(20);
+  EXPECT_EQ(rig.policer.gates().find(WorkerRig::kIn)->collections_due, 0);
+  EXPECT_FALSE(has_gate(kSlot));
+  ASSERT_EQ(send(), 0);
+  std::vector<Usage> usage;
+  rig.coordinator.collect_usage(rig.now, usage);
+  ASSERT_EQ(usage.size(), 1);
+  EXPECT_EQ(usage[0].dropped_bytes[static_cast<std::size_t>(DropCause::kOverCap)], 1000);
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -44,7 +44,8 @@ struct Gate {
   bool has_own_slice = false;  // Rather than the default one.
   bool slice_is_all = false;   // See Advice.
   bool report_due = false;
-  bool list_due = false;  // Of its addresses. It goes with the report.
+  std::uint8_t collections_due = 0;  // Of usage. See GateTable::note_use().
+  bool list_due = false;             // Of its addresses. It goes with the report.
   FairnessVersion fairness_version = kNoFairness;
   std::uint64_t held_bytes = 0;
 

@@ -103,6 +103,8 @@ void GateTable::set_limits(Instant now, GroupId group, const GroupLimits& limits
   keep_up(now);
   cover_slot(limits_, group);
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+    // Workers report no demand for a blocked cap, so it may have drops but no gate.
+    if (limits_[group].cap(direction) == kBlocked) look_for_drops(now, cap_id(group, direction));
     Gate* const gate = find(cap_id(group, direction));
     if (gate == nullptr) continue;
     if (lanes_ != nullptr) lanes_->gather(*gate);
@@ -119,10 +121,6 @@ void GateTable::set_limits(Instant now, GroupId group, const GroupLimits& limits
   };
   paths_changed_ |= shape(before) != shape(limits);
   if (lanes_ != nullptr) lanes_->set_limits(now, group, before);
-  // Workers report no demand for a blocked cap, and their drops are gathered only through a gate.
-  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
-    if (limits.cap(direction) == kBlocked) std::ignore = open(now, cap_id(group, direction));
-  }
 }
 
 void GateTable::set_ladder(Instant now, const Ladder& ladder) {
@@ -140,7 +138,7 @@ void GateTable::set_default_slice(Instant now, ShardId shard, Share slice, Insta
   if (slice == state.default_slice) return;
   if (slice > state.default_slice) state.default_since = since;
   state.default_slice = slice;
-  for_each_gate(state, [&](Gate& gate) {
+  for_each_gate(state.gates, [&](Gate& gate) {
     if (gate.has_own_slice) return;
     gate.allowance.replace(now, ladder_, slice, std::max(since, state_since_));
     retune(now, gate);
@@ -358,11 +356,22 @@ void GateTable::collect_usage(Instant now, std::vector<Usage>& usage) {
   parked_.clear();
   const Instant since = std::exchange(collected_at_, now);
   const bool is_a_second = std::chrono::abs(now - since - 1s) < Profile::kPart;
-  for_each_gate([&](Gate& gate) {
+  std::vector<Gate*> gates;
+  for (const CapId cap : std::exchange(in_use_, {})) {
+    if (Gate* const gate = find(cap)) gates.push_back(gate);
+  }
+  for_each_gate(gates, [&](Gate& gate) {
+    if (gate.collections_due == 0) return;  // It was listed twice, having closed and opened again.
+    if (--gate.collections_due > 0) in_use_.push_back(gate.cap);
     const bool was_short = gate.fairness.full || gate.full_at >= since ||
                            std::ranges::any_of(gate.dropped_bytes, std::identity{});
     take_usage(gate, usage, is_a_second && was_short);
+    if (gate.held_bytes > 0) note_use(gate);
   });
+}
+
+void GateTable::look_for_drops(Instant now, CapId cap) {
+  if (lanes_ != nullptr && lanes_->has_new_drops(cap)) std::ignore = open(now, cap);
 }
 
 Gate& GateTable::create(Instant now, CapId cap) {
@@ -374,6 +383,7 @@ Gate& GateTable::create(Instant now, CapId cap) {
                        std::max(state.default_since, state_since_));
   Gate& gate = *state.gates.emplace_back(std::make_unique<Gate>(cap, shard, idle));
   by_cap_[cap] = &gate;
+  if (gate.is_blocked()) gate.lane.cause = drop_cause(gate, false);
   retune(now, gate);
   return gate;
 }
@@ -447,8 +457,7 @@ void GateTable::close_some(Instant now, ShardState& shard) {
     shard.next_to_close = (shard.next_to_close + 1) % gates.size();
     Gate& gate = *gates[shard.next_to_close];
     if (lanes_ != nullptr && !lanes_->lets_go(now, gate)) continue;
-    if (gate.is_blocked() || gate.has_own_slice || gate.held_bytes > 0 || gate.report_due ||
-        gate.told.rate > 0 ||
+    if (gate.has_own_slice || gate.held_bytes > 0 || gate.report_due || gate.told.rate > 0 ||
         std::max(gate.demand.last_arrival(), gate.tokens_paid_by) + kClosingRound > now ||
         !gate.allowance.at_rest(now))
       continue;

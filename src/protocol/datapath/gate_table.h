@@ -71,8 +71,10 @@ class GateTable {
 
   // It stays in place while it has traffic.
   [[nodiscard]] Gate& open(Instant now, CapId cap) {
-    Gate* const gate = find(cap);
-    return gate != nullptr ? *gate : create(now, cap);
+    Gate* const found = find(cap);
+    Gate& gate = found != nullptr ? *found : create(now, cap);
+    note_use(gate);
+    return gate;
   }
 
   void count_demand(Instant now, Gate& gate, double bytes, Instant arrived);
@@ -118,6 +120,15 @@ class GateTable {
   // The fraction of a cap that this server may use now, without tokens.
   [[nodiscard]] double usable_fraction(Instant now, CapId cap) const;
 
+  // Traffic waits for collect_usage(), so that visits only the gates that were opened or noted here lately.
+  // A packet may be counted a collection later than it came.
+  void note_use(Gate& gate) {
+    if (std::exchange(gate.collections_due, 2) == 0) in_use_.push_back(gate.cap);
+  }
+
+  // Opens the gate if workers have dropped packets that it has not counted yet.
+  void look_for_drops(Instant now, CapId cap);
+
   // Appends the caps that had traffic since the last call, and resets their counts.
   void collect_usage(Instant now, std::vector<Usage>& usage);
 
@@ -134,17 +145,17 @@ class GateTable {
   };
 
   void for_each_gate(const auto& visit) {
-    for (const ShardState& shard : shards_) for_each_gate(shard, visit);
+    for (const ShardState& shard : shards_) for_each_gate(shard.gates, visit);
   }
   // Traffic waits for these passes at a new lease, and they would spend most of their time waiting for
   // memory.
-  static void for_each_gate(const ShardState& shard, const auto& visit) {
+  static void for_each_gate(const auto& gates, const auto& visit) {
     constexpr std::size_t kAhead = 3;
-    for (std::size_t i = 0; i < shard.gates.size(); ++i) {
-      const Gate* const later = shard.gates[std::min(i + kAhead, shard.gates.size() - 1)].get();
+    for (std::size_t i = 0; i < gates.size(); ++i) {
+      const Gate& later = *gates[std::min(i + kAhead, gates.size() - 1)];
       for (std::size_t at = 0; at < sizeof(Gate); at += 64)
-        __builtin_prefetch(reinterpret_cast<const char*>(later) + at);
-      visit(*shard.gates[i]);
+        __builtin_prefetch(reinterpret_cast<const char*>(&later) + at);
+      visit(*gates[i]);
     }
   }
   Gate& create(Instant now, CapId cap);
@@ -165,6 +176,7 @@ class GateTable {
   ShardSet stirred_;
   ShardId shard_to_close_ = 0;
   std::vector<Usage> parked_;  // Of gates that have closed, or changed hands.
+  std::vector<CapId> in_use_;  // Their gates have collections due, or have closed.
   Instant collected_at_{};
 
   Ladder ladder_;

@@ -32,7 +32,6 @@ class KernelPath : public KernelCredit {
     std::uint64_t unknown_passed_bytes = 0;
     std::uint64_t unpoliced_packets = 0;
     std::uint64_t billing_doubts = 0;
-    std::uint64_t lost_packets = 0;  // Later calls of totals(cap) have all their bytes as unsent.
     Instant last_packet = kLongAgo;
   };
 
@@ -60,6 +59,9 @@ class KernelPath : public KernelCredit {
   virtual void note_owner(GroupId slot, const GroupLimits& limits) = 0;
   virtual void note_collected(CapId cap) = 0;
   virtual void note_all_collected(Instant now) = 0;
+
+  // As CapMarks::take(), for the caps whose forwarded or unsent bytes have risen.
+  virtual void take_marks(CapId from, CapId until, absl::FunctionRef<void(CapId, CapId)> visit) = 0;
 
   [[nodiscard]] virtual CapTotals totals(CapId cap) const = 0;
   [[nodiscard]] virtual Totals totals() const = 0;

@@ -62,6 +62,7 @@ class LanePolicer {
   [[nodiscard]] const LaneCounts& counts(CapId cap) const { return notes_[cap].counts; }
   [[nodiscard]] boost::lockfree::spsc_queue<Arrival>& arrivals() { return arrivals_; }
   [[nodiscard]] const OtherEndDrops& other_end_drops() const { return other_end_drops_; }
+  [[nodiscard]] const CapMarks& drop_marks() const { return drop_marks_; }  // Of enforced caps.
   void populate(CapId cap);
 
  private:
@@ -98,12 +99,13 @@ class LanePolicer {
   void spend(const Stop& stop, std::uint32_t length) { worker_credit_.spend(stop.cap, length); }
   [[nodiscard]] std::uint64_t spent(const Stop& stop) const { return worker_credit_.spent(stop.cap); }
   void sample(Instant now, const Stop& stop, std::uint32_t length, std::uint64_t demand, bool has_passed);
-  void tell_other_end(auto& route, const Stop& refuser, std::uint32_t length);
+  void note_drop(auto& route, const Stop& refuser, std::uint32_t length);
   [[nodiscard]] std::int64_t report_slot() const { return report_slot_; }
   [[nodiscard]] bool try_report(const Arrival& arrival) { return arrivals_.push(arrival); }
   [[nodiscard]] std::uint64_t& random() { return random_; }
 
   OtherEndDrops other_end_drops_;
+  CapMarks drop_marks_;
   const Lanes& lanes_;
   WorkerCredit worker_credit_;
   CapArray<Notes> notes_;

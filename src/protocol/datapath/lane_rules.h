@@ -131,7 +131,7 @@ class LaneRules {
       if (pays && verdict == Verdict::kMark) notes.counts.marked_bytes.add(length);
       if (stop.refuses && (shadow ? passes(verdict) : !std::exchange(counted, true))) {
         notes.counts.dropped_bytes.add(length);
-        if (!shadow) core_.tell_other_end(route, stop, length);
+        if (!shadow) core_.note_drop(route, stop, length);
       }
 
       std::uint32_t chance = kCertain;
@@ -193,7 +193,7 @@ class LaneRules {
       if (!stop.is(LaneTerms::kBlocked)) continue;
       stop.refuses = true;
       core_.notes(stop).counts.dropped_bytes.add(length);
-      core_.tell_other_end(route, stop, length);
+      core_.note_drop(route, stop, length);
       return true;
     }
     return false;

@@ -11,7 +11,7 @@ namespace tidegate {
 
 // What the control thread tells workers about one cap. A worker may see a mix of older and newer fields: none
 // of them bears on how much a cap lets through, but for `kFromLimits` and `parent`, which come with a recall.
-struct alignas(64) LaneTerms {
+struct alignas(32) LaneTerms {
   static constexpr std::uint8_t kUncapped = 1;
   static constexpr std::uint8_t kShadow = 2;
   static constexpr std::uint8_t kDrops = 4;  // What overflows is dropped, not passed to the control thread.

@@ -409,6 +409,10 @@ void Lanes::gather(Gate& gate) {
   before = totals;
 }
 
+bool Lanes::has_new_drops(CapId cap) const {
+  return count(cap).dropped_bytes != gathered_[cap].dropped_bytes && gates_.rate_of(cap) != kUnlimited;
+}
+
 bool Lanes::lets_go(Instant now, Gate& gate) {
   if (keeps_gate(gate.cap)) return false;
   if (gate.allowance.is_lent() && is_long_idle(now, gate)) {

@@ -68,6 +68,7 @@ class Lanes {
 
   // Adds what the workers have counted to the gate's usage.
   void gather(Gate& gate);
+  [[nodiscard]] bool has_new_drops(CapId cap) const;
 
   // Whether the gate may close once it is at rest. To that end, it closes a lane that has long been idle.
   [[nodiscard]] bool lets_go(Instant now, Gate& gate);

@@ -43,7 +43,10 @@ void UsageTally::follow_limits(GroupId slot, const GroupLimits& last) {
 }
 
 void UsageTally::collect(Instant now, std::vector<Usage>& usage) {
-  gather_all();
+  gather_all(now);
+  for (const auto& [cap, bytes] : pending_) {
+    if (Gate* const gate = gates_.find(cap)) gates_.note_use(*gate);
+  }
   if (kernel_ != nullptr) kernel_->note_all_collected(now);
   usage.reserve(usage.size() + parked_.size() + pending_.size());
   usage.insert(usage.end(), parked_.begin(), parked_.end());
@@ -80,7 +83,7 @@ UsageTally::Losses UsageTally::total_losses(CapId cap) const {
   return total;
 }
 
-void UsageTally::gather_all() {
+void UsageTally::gather_all(Instant now) {
   const CapId from = first_cap(1);
   const CapId until = first_cap(slots_);
   const auto forwarded = [this](CapId first, CapId end) { gather_forwarded(first, end); };
@@ -92,10 +95,16 @@ void UsageTally::gather_all() {
     worker->loss_marks().take(from, until, losses);
   }
   for (const OtherEndDrops* const counts : other_end_drops_) counts->marks().take(from, until, losses);
+  const auto drops = [&](CapId first, CapId end) {
+    for (CapId cap = first; cap < end; ++cap) gates_.look_for_drops(now, cap);
+  };
+  for (const CapMarks* const marks : drop_marks_) marks->take(from, until, drops);
   if (kernel_ == nullptr) return;
-  forwarded(from, until);
-  const std::uint64_t lost = kernel_->totals().lost_packets;
-  if (std::exchange(lost_in_kernel_, lost) != lost) losses(from, until);
+  kernel_->take_marks(from, until, [&](CapId first, CapId end) {
+    forwarded(first, end);
+    losses(first, end);
+    drops(first, end);
+  });
 }
 
 void UsageTally::gather(GroupId slot) {

@@ -22,6 +22,7 @@ class UsageTally {
 
   void add(const PacketOutcomes& worker) { workers_.push_back(&worker); }
   void add(const OtherEndDrops& other_end_drops) { other_end_drops_.push_back(&other_end_drops); }
+  void add_drops(const CapMarks& marks) { drop_marks_.push_back(&marks); }
 
   // Call it whenever the gates have been given a slot's limits.
   void follow_limits(GroupId slot, const GroupLimits& last);
@@ -56,7 +57,7 @@ class UsageTally {
   [[nodiscard]] Losses total_losses(CapId cap) const;
 
   // These add to `pending_` what those totals have gained.
-  void gather_all();
+  void gather_all(Instant now);
   void gather(GroupId slot);
   void gather_forwarded(CapId from, CapId until);
   void gather_losses(CapId cap);
@@ -69,6 +70,7 @@ class UsageTally {
   KernelPath* kernel_;  // Null unless the server is attached.
   std::vector<const PacketOutcomes*> workers_;
   std::vector<const OtherEndDrops*> other_end_drops_;
+  std::vector<const CapMarks*> drop_marks_;
 
   // By slot: a deleted group's limits stay until the slot is used again, for the packets that were just
   // leaving.
@@ -80,7 +82,6 @@ class UsageTally {
   // The totals, as last read. Losses are kept apart because most caps never have any, and so take no memory.
   CapArray<std::uint64_t> forwarded_;
   CapArray<Losses> losses_;
-  std::uint64_t lost_in_kernel_ = 0;  // Packets.
 
   absl::btree_map<CapId, Bytes> pending_;  // Not handed in yet. A group's include its ceilings'.
   std::vector<Usage> parked_;              // Of slots whose limits have changed.

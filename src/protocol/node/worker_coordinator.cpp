@@ -43,6 +43,7 @@ WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const Addres
                                                 options.sample_talkers));
     usage_.add(workers_.back()->outcomes_);
     usage_.add(workers_.back()->policer_.other_end_drops());
+    usage_.add_drops(workers_.back()->policer_.drop_marks());
   }
   usage_.add(policer.other_end_drops());
   if (threaded_) policer.set_send_time(kHandOverTime);

@@ -131,6 +131,21 @@ void KernelCores::note_all_collected(Instant now) {
   shared_.usage.collected_at = now - shared_.boot_origin.load();
 }
 
+// Like totals(), it goes by the cores that are known to be active. Another keeps its marks until it is.
+void KernelCores::take_marks(CapId from, CapId until, absl::FunctionRef<void(CapId, CapId)> visit) {
+  constexpr CapId kBlock = CapPage::kMarkCaps;
+  for (CapId first = from / kBlock * kBlock; first < until; first += kBlock) {
+    const std::span<const CapPage> pages = pages_.of(first);
+    if (pages.empty()) return;
+    bool is_marked = false;
+    for (const CoreMemory* const core : active_) {
+      std::atomic<bool>& mark = pages[core->number].marks[first % CapPage::kCaps / kBlock];
+      is_marked |= mark.load(std::memory_order_relaxed) && mark.exchange(false);
+    }
+    if (is_marked) visit(std::max(first, from), std::min(first + kBlock, until));
+  }
+}
+
 KernelPath::CapTotals KernelCores::totals(CapId cap) const {
   CapTotals totals;
   const std::span<const CapPage> pages = pages_.of(cap);
@@ -161,7 +176,6 @@ KernelPath::Totals KernelCores::totals() const {
                 .billing_doubts = shared_.billing_doubts};
   for (const CoreMemory* const core : active_) {
     totals.last_packet = std::max(totals.last_packet, core->last_packet.get());
-    totals.lost_packets += core->unsent_packets.load();
   }
   return totals;
 }

@@ -77,6 +77,7 @@ class KernelCores : public KernelPath {
   void note_owner(GroupId slot, const GroupLimits& limits) override;
   void note_collected(CapId cap) override;
   void note_all_collected(Instant now) override;
+  void take_marks(CapId from, CapId until, absl::FunctionRef<void(CapId, CapId)> visit) override;
   CapTotals totals(CapId cap) const override;
   Totals totals() const override;
 

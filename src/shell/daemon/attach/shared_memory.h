@@ -172,7 +172,7 @@ struct OwnAddress {
 // What the next daemon needs, beside the cores' counters, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or CapPage, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0010;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0011;
 
   struct Cap {
     std::uint64_t serial;  // These two are its slot's, as in GroupLimits.
@@ -289,6 +289,7 @@ struct SharedMemory {
 // What one core keeps of so many caps in a row. A machine has only the pages that its region needs.
 struct CapPage {
   static constexpr std::size_t kCaps = 8192;
+  static constexpr CapId kMarkCaps = 16;
 
   // All that most packets touch.
   struct alignas(32) Credit {
@@ -309,6 +310,10 @@ struct CapPage {
   [[nodiscard]] Credit& credit(CapId cap) { return wrapped_at(credits, cap); }
   [[nodiscard]] Account& account(CapId cap) { return wrapped_at(accounts, cap); }
 
+  // As CapMarks::mark(), after counting forwarded or unsent bytes.
+  void mark(CapId cap) { wrapped_at(marks, cap / kMarkCaps).store(true, std::memory_order_release); }
+
+  mutable std::array<std::atomic<bool>, kCaps / kMarkCaps> marks;
   std::array<Credit, kCaps> credits;
   std::array<Account, kCaps> accounts;
 };
@@ -362,7 +367,6 @@ struct CoreMemory {
   Published<std::uint64_t> unknown_passed_packets;
   Published<std::uint64_t> unknown_passed_bytes;
   Published<std::uint64_t> unpoliced_packets;
-  std::atomic<std::uint64_t> unsent_packets;  // It rises after their bytes have been counted.
 
   std::array<std::uint64_t, 16> frame;                      // See new_frame().
   std::array<Published<std::uint32_t>, kExits> xdp_frames;  // Given to each of the XdpPorts, ever.

@@ -20,7 +20,7 @@ inline void count_unsent(CoreMemory& core, CapId cap, std::uint32_t length) {
   if (page == nullptr) return;
   page->credit(cap).has_losses.set(true);
   page->account(cap).unsent.add(length);
-  core.unsent_packets.store(core.unsent_packets.load() + 1, std::memory_order_release);
+  page->mark(cap);
 }
 
 // The usual case: pays from credit in hand that is not set aside.
@@ -125,7 +125,8 @@ class CorePolicer {
   }
   void spend(const Stop& stop, std::uint32_t length) { take(credit(stop), length); }
   [[nodiscard]] std::uint64_t spent(const Stop& stop) { return credit(stop).spent.get(); }
-  static void tell_other_end(auto&, const Stop&, std::uint32_t) {}  // A route has only one end here.
+  // A route has only one end here, so there is no other to tell.
+  static void note_drop(auto&, const Stop& refuser, std::uint32_t) { refuser.page->mark(refuser.cap); }
   [[nodiscard]] std::uint64_t& random() { return core_.random; }
   [[nodiscard]] std::int64_t report_slot() const {
     return static_cast<std::uint64_t>(now_.time_since_epoch().count()) / tuning::kLaneReport.count();

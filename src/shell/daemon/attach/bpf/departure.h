@@ -15,7 +15,10 @@ constexpr long kCongested = 2;  // NET_XMIT_CN
 
 void bill(CoreMemory& core, CapId cap, std::uint32_t length) {
   if (cap == 0) return;
-  if (CapPage* const page = page_of(core, cap)) page->credit(cap).forwarded.add(length);
+  CapPage* const page = page_of(core, cap);
+  if (page == nullptr) return;
+  page->credit(cap).forwarded.add(length);
+  page->mark(cap);
 }
 
 // Serials come round within a tick, so the core forgets the last packet that had this one.
