@@ -53,5 +53,8 @@ class RouterTest(unittest.TestCase):
         self.assertLessEqual(fullest_second(*flows, since=since), STRICT * cap)
         self.assertGreater(fullest_second(*flows, since=since), 0.8 * cap)
         for flow in flows:
-            overtaken = [pair for pair in itertools.pairwise(flow.numbers) if pair[0] > pair[1]]
-            self.assertEqual(overtaken[:10], [], "packets have been overtaken")
+            self.expect_order(flow)
+
+    def expect_order(self, flow):
+        overtaken = [pair for pair in itertools.pairwise(flow.numbers) if pair[0] > pair[1]]
+        self.assertEqual(overtaken[:10], [], "packets have been overtaken")

@@ -16,8 +16,8 @@ import threading
 import time
 import unittest
 
-from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program, lay_lan, put_in_front,
-                             skip_without_bpf)
+from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program, keep_links_in_order,
+                             lay_lan, put_in_front, skip_without_bpf)
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on, socket_pair
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
@@ -182,6 +182,21 @@ class Leaks(RouterTest):
             for _ in range(3):
                 eventually(lambda: self.passes_while_stopped(MEMBERS[0]))
                 self.assertFalse(self.passes_while_stopped(MEMBERS[0], remind))
+
+    def test_packets_that_pay_no_cap_keep_their_order_after_a_reminder(self):
+        self.lay()
+        self.router.tidegate("group delete acme --wait")
+        keep_links_in_order()
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+        with Flow(MEMBERS[0], CAP) as flow, socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as allocator:
+            for _ in range(8):
+                self.router.nodes["s0"].send_signal(signal.SIGSTOP)
+                os.waitpid(self.router.nodes["s0"].pid, os.WUNTRACED)
+                allocator.sendto(REMINDER, ("10.0.0.2", 7400))
+                self.pause_server(0.08)
+                sent = flow.sent
+                eventually(lambda: flow.numbers and flow.numbers[-1] > sent + 100)
+        self.expect_order(flow)
 
     def test_the_kernel_passes_nothing_while_its_wall_clock_is_ahead_of_what_the_daemon_saw(self):
         clocks = self.enterContext(tempfile.NamedTemporaryFile(buffering=0))

@@ -49,7 +49,7 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
   }
   if (state.unread.load() < kMostUnread) return !state.is_draining.get();
   const bool has_lane =
-      Bucket::is_open(wrapped_at(shared().buckets, cap).generation()) ||
+      cap == 0 || Bucket::is_open(wrapped_at(shared().buckets, cap).generation()) ||
       (wrapped_at(shared().terms, cap).flags.get() & (LaneTerms::kUncapped | LaneTerms::kShadow)) != 0;
   if (may_draw && has_lane) state.is_draining.set(true);
   return false;

@@ -119,6 +119,7 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
   }
   if (slot == kUnknownSlot || (slot == kNoGroup && !is_current)) return {};
   if (slot == kNoGroup) {
+    if (must_follow(frame, cap_id(kNoGroup, direction))) return {.may_draw = true};
     core.unknown_passed_packets.add(1);
     core.unknown_passed_bytes.add(frame.header.length);
     return {Verdict::kForward};
