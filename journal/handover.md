@@ -49,4 +49,4 @@ With 30,000 groups and 1.5 million members, on three cores that also ran the all
 | The ports are closed before the rest is freed. `io_destroy()` alone waited 60 to 120 ms for the kernel | 115, 157, 189 |
 
 Sending the first two heartbeats at once, and not in their turns, then cut the wait for a lease from 20 to 50 ms to 5.
-I had blamed the wait in `io_destroy()` on freeing the table. What is left is mostly passes over all 60,000 gates: three as the old process leaves, and five as the new one climbs its ladder. [The manual](../docs/performance.md#restarting-an-attached-server) has today's figures.
+I had blamed the wait in `io_destroy()` on freeing the table. What is left is mostly passes over all 60,000 gates: three as the old process leaves, and five as the new one climbs its ladder. A profile had half of the new process's samples in the function that first reads each gate, so those passes now prefetch. In two pairs of runs on a very busy host, the median went from 420 to 400 ms and from 374 to 193, which is too noisy to name a gain. [The manual](../docs/performance.md#restarting-an-attached-server) has today's figures.

@@ -72,7 +72,19 @@ The relay's other sign is a jump of the wall clock. BPF can read `CLOCK_TAI`, an
 My first plan was a unit that attaches a closed program early. But bonds and VLANs do not exist then, and any program comes some milliseconds after its device. A routing rule can name a missing device, but only on the incoming side.
 An nftables rule can name both sides, and tell a device from its successor by the index. It sits in the forward chain, so it needs no list of own addresses. Its weakness is `flush ruleset`, so the daemon listens for changes of the rule set.
 Going by the attached names alone had two holes. A VLAN on an attached trunk has another name, so at boot it forwarded without caps. Now a device forwards only once the daemon has seen it. And a routed packet shows the bridge, not its port. So a bridge's own hooks stop a new port, and those do need the machine's addresses.
-The daemon runs `nft`, which spares every relay a library. The unit passes `systemd-analyze verify`, and has not been through a real boot.
+The daemon runs `nft`, which spares every relay a library.
+
+## A real boot
+
+Debian 12's Linux 6.1 and systemd ran the packaged units once, in an emulator, with the member on a VLAN of the attached trunk.
+
+| step | result |
+| --- | --- |
+| Before the server starts | Nothing is forwarded, and the router answers pings |
+| TCP under a cap of 4 Mbps, each way | 3.71 and 3.76 Mbps of payload |
+| `systemctl restart`, then `reload` | 13 and 9 pings were lost, at ten a second, though loading takes 30 s there. The bill had no gap |
+| `fq_codel` behind a shaper drops packets for 8 s | 8 s are marked as a gap |
+| `systemctl stop` | No process is left, and nothing is forwarded |
 
 ## Offloaded tunnels
 
