@@ -95,4 +95,5 @@ Refusing asks that a later one had overtaken changed nothing: the asks were in o
 
 ## Open
 
+- Of 200 new storms, 40 loads and 40 ceilings, one missed: `ceilings` 7352010 has a second of 85%, and passes with four counters. It is not traced.
 - Not measured: more than 200 addresses, CPU, and the control traffic of the lists.

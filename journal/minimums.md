@@ -19,6 +19,9 @@ The price is that a minimum cannot begin while there is no owner.
 
 A sweep can fill a server's list of 16,384 addresses, and an address that began later would never be listed. Such a server says so, and the answer then names every address that has a minimum.
 
+On real processes, a minimum of 8 Mbps in a cap of 10 still fell to 3 for 0.7 s in each round of a sweep over 45,000 addresses: the listed ones had one packet a round, and passed for light.
+Letting them yield whenever the fair rate is under a packet's worth did not help, as the owner sees too few of them at a time. Now an idle address in a long list yields too, while a minimum is in use. The minimum then had 8 Mbps from 0.5 s on.
+
 A plan gets the traffic within minimums as a rate, and not as a part of the server's demand. As a part it would have grown with a flood beside it, and by the 30% that TCP's queue counts for.
 
 ## Figures

@@ -10,7 +10,8 @@
 | Both allowed bursts of up to 40 ms or more. The guard takes a burst back a second later, as a hole that is longer than the queue | Two packets and 2 ms |
 | Slices follow demand, and TCP's demand is its slice. So every division of a cap was stable, however unfair, and a margin left in the pool was never asked for | A standing queue counts as up to 30% more demand, and TCP's slices have no margin |
 | Acknowledgements waited behind the upload | Short packets and sparse flows pass the queue at a slice |
-| A server without tokens had a slice of twice its demand. Flows that have timed out offer next to nothing, and so cannot grow | It keeps the default slice while the cap has room. **This did not mend the last server:** see below |
+| A server without tokens had a slice of twice its demand. Flows that have timed out offer next to nothing, and so cannot grow | It keeps the default slice while the cap has room. Alone, this left the last server at 0.0 Mbps |
+| Its slice fell to nothing while the cap still counted as full, and the owner then set its empty claim aside. Single packets are never reported, so nothing passed for 10 s | Such a server keeps its claim, and its slice if no server can have tokens: 14.4 Mbps |
 | A dense flow of a full cap got a lane, which has no queue | TCP keeps its queue up to 100,000 packets a second |
 
 The third makes many queues act as one. Each plan moves share towards the longer queues, until all are alike, as they are in one shaper.
@@ -46,18 +47,9 @@ So there is one line, and a short packet joins it right behind its own flow's la
 These runs came before the slices lost their margin, and before the last two remedies. What each remedy gains by itself was not measured.
 With four counters, a flood on another server has also left 14 Mbps: which division the flows settled on was chance.
 
+[The manual](../docs/performance.md#tcp) has the figures with all the remedies. On crowded cores, the same rules for TCP once gave 84 Mbps beside an upload, 89 at a round trip of 40 ms, and 878 to eight BBR flows.
+
 ## Open
 
-One more run of each with all the remedies, several at once on the same three cores:
-
-| case | tidegate | HTB | target |
-| --- | --- | --- | --- |
-| 16 flows on the last of eight servers | **0.0** | 14.5 | 13 |
-| Beside an upload, on all servers | **83.8**; 0.3% | 96.2; 0.3% | 90 |
-| on one | 96.1; 0.3% | 96.2; 0.3% | 90 |
-| One CUBIC flow, round trip of 40 ms | **89.2**; 0.2% | 94.8; 0.0% | 95% of HTB's |
-| Eight BBR flows at 1 Gbps, on two servers | **878**; 0.0% | 965; 0.0% | 2% sent again |
-
-- Flows that start after the seven servers have died get 14.5 Mbps. Those that run through the deaths get nothing. That their slice had shrunk was a guess, and the cause is not traced.
-- Another address's pings had a p99 of 18 to 22 ms in three of four runs, so they do not always pass the queue. Nothing passes at a pool, which may be why.
-- Caps of 10 Mbps and round trips of 100 ms were not measured.
+- Another address's pings often have a p99 of 21 to 24 ms, so they do not always pass the queue. Nothing passes at a pool, which may be why.
+- Not measured: caps under 10 Mbps, and 1 Gbps on a long path.

@@ -18,7 +18,7 @@ In 600 simulated stories of thin traffic at 10 Mbps after one or two faults, 37 
 
 **Cost.** After such a burst, smooth traffic at the pool can wait as long as the hole, up to 240 ms, for some seconds. Dense flows stay on the pool meanwhile.
 
-**Not mended: the lone CUBIC flow.** In alternate runs at 100 Mbps, 8 of 16 downloads had a second under 80 Mbps, the worst 56. On `0f7d257`, 5 of 16 did, the worst 43.
+**The lone CUBIC flow** now has [a queue](../tcp.md). Of 16 downloads, 15 had no second under 90 Mbps. One had a second of 78, about when a build began on the same cores. Before that queue, in alternate runs at 100 Mbps, 8 of 16 downloads had a second under 80 Mbps, the worst 56. On `0f7d257`, 5 of 16 did, the worst 43.
 In a trace of eight more, three timeouts of 208 ms each came while the flow had no slice, just after the pool had refused 18 to 28 packets. None followed a drop by a slice's guard. Why the pool refused them was not traced, and no fix was tried.
 With a round trip of 20 ms, one download of six got 17, 7, 58 and 96 Mbps. Slow start overshot, the pool's queue fell from 280 to 58 ms as the cap turned full, and about 500 packets were refused within 60 ms.
 A sender that backs off is owed no floor. [What the fixes cost](../floor-costs.md) has the other runs.

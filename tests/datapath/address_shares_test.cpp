@@ -99,6 +99,17 @@ TEST_F(AddressSharesStory, AScanLeavesRoomForAnAddressWithAMinimum) {
   shares->take_answer(now, {.cap = kCap, .entries = {{.key = 1, .minimum = 5e6}}});
   EXPECT_EQ(room.addresses, kMostAddressesOfCap + 1);
   EXPECT_EQ(play(1, 1s, 4e6, 1), 1);
+  EXPECT_LT(shares->odds(now, 3).chance, 0.01);
+}
+
+TEST_F(AddressSharesStory, AddressesTooThinToMeasureYieldToAMinimumThatIsInUse) {
+  share(3, 0);
+  shares->advise(now, {.chance = 0.3, .fair_rate = 15, .is_shared = true, .full = true});
+  shares->take_answer(now, {.cap = kCap, .entries = {{.key = 1, .minimum = 1e6}}});
+  EXPECT_EQ(shares->odds(now, 3).chance, 1);
+  EXPECT_EQ(play(1, 1s, 0.9e6, 1), 1);
+  EXPECT_LT(shares->odds(now, 3).chance, 0.01);
+  EXPECT_LT(shares->newcomers_chance(), 0.01);
 }
 
 TEST_F(AddressSharesStory, LeavesNothingBehind) {

@@ -45,6 +45,11 @@ void expect_rare_miss(std::string_view bug, const std::vector<std::uint64_t>& se
 // Pulses of 3 ms in every 32, on the smooth flow's server and six others.
 TEST(FloorKnownIssue, RarePatternsOfPulses) { expect_rare_miss("pulsed-flood", {77'004'362}, "owed"); }
 
+// Two addresses share a full ceiling, beside jumbo packets to another member.
+TEST(FloorKnownIssue, RareSchedulesOfCeilings) {
+  expect_known_miss("rare-schedules-miss-floors", random_plan(7'352'010, Family::kCeilings), {"floor"});
+}
+
 TEST(FloorKnownIssue, RareTwoFullCapsOnAShortPath) {
   expect_rare_miss("two-full-caps", {92'402'797, 92'406'589}, "floor");
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "enforce/share.h"
+
 namespace tidegate {
 namespace {
 
@@ -15,6 +17,9 @@ constexpr Duration kListGapPerAddress = 50us;
 
 // However many addresses other caps have, each can tell so many apart.
 constexpr std::size_t kFewestAddresses = 4;
+
+constexpr double kShortestPacket = 20;
+constexpr float kYieldingPart = 0.02F;  // Of the cap's chance. Lanes count no demand at a chance of 0.
 
 // A sender that is further beyond the fair rate may be owed much, but is never light.
 [[nodiscard]] bool is_near(double room) { return room * tuning::kLightSwing >= 1; }
@@ -37,6 +42,7 @@ Odds AddressShares::odds(Instant now, MemberKey key) {
   Entry* const entry = open(now, key);
   if (entry == nullptr) return odds_of({});
   entry->seen_at = now;
+  if (entry->minimum > 0) guaranteed_at_ = now;
   age(*entry);
   if (const double room = room_for(*entry); is_divided() && !is_near(room) && entry->minimum == 0) {
     const double credit = entry->credit / credit_range(*entry);
@@ -70,6 +76,7 @@ void AddressShares::publish(MemberKey key) {
 
 // Together they may have one address's rate, or as much as if the cap made no difference between addresses.
 float AddressShares::newcomers_chance() const {
+  if (must_yield({})) return kYieldingPart * fairness_.chance;
   if (newcomers_.here <= fairness_.fair_rate) return 1;
   return std::max(fairness_.chance, fairness_.fair_rate / newcomers_.here);
 }
@@ -196,6 +203,14 @@ double AddressShares::credit_range(const Entry& entry) const {
                   part * (entry.minimum + fairness_.fair_rate) * to_seconds(tuning::kAddressSpan));
 }
 
+// To a minimum that is in use. A sweep's addresses are too thin to measure, and would all pass for light
+// ones.
+bool AddressShares::must_yield(const Entry& entry) const {
+  if (now_ >= guaranteed_at_ + kWindow || entry.minimum > 0) return false;
+  const bool was_idle = entry.here * memory_ < kShortestPacket;
+  return seconds_for(1) > longest_memory() || (was_idle && entries_.size() >= most_addresses(room_) / 4);
+}
+
 // The fair rate, over what the address is offered.
 double AddressShares::room_for(const Entry& entry) const {
   return (entry.minimum + fairness_.fair_rate) / std::max(1.0F, entry.here + entry.elsewhere);
@@ -203,6 +218,7 @@ double AddressShares::room_for(const Entry& entry) const {
 
 Odds AddressShares::odds_of(const Entry& entry) const {
   if (!is_divided() || fairness_.fair_rate == 0) return Odds::alike(fairness_);
+  if (must_yield(entry)) return {Odds::alike(fairness_).passing, newcomers_chance()};
   const double room = room_for(entry);
   const bool keeps_near = is_near(room) || entry.minimum > 0;  // Or is owed its rate whatever the others get.
   const double own = entry.credit / credit_range(entry);

@@ -100,6 +100,7 @@ class AddressShares {
   void keep_up(Instant now);
   void age(Entry& entry) const;
   [[nodiscard]] double credit_range(const Entry& entry) const;
+  [[nodiscard]] bool must_yield(const Entry& entry) const;
   [[nodiscard]] double room_for(const Entry& entry) const;
   [[nodiscard]] Odds odds_of(const Entry& entry) const;
   void republish(const Entry& entry);
@@ -122,6 +123,7 @@ class AddressShares {
   double most_credit_ = 0;
 
   Instant began_at_;
+  Instant guaranteed_at_ = kLongAgo;  // When an address with a minimum last had a packet.
   Instant tended_at_ = kLongAgo;
   bool has_listed_traffic_ = false;
 };
