@@ -121,13 +121,13 @@ class Bills(RouterTest):
         self.expect_bill("egress", flow)
 
     def test_bills_a_fast_sender_whose_packets_leave_by_two_devices(self):
-        self.lay("unlimited")
+        self.lay(cap=None)
         lay_link("wan1", "internet", ("203.0.113.1",), ("203.0.113.2",), "eth1")
+        self.start("unlimited")
         with (socket_on("customer", MEMBERS[0], socket.SOCK_DGRAM) as sender,
               socket_on("internet", "0.0.0.0", socket.SOCK_DGRAM, 9) as receiver):
             receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
             self.assertTrue(answers("router", OUTSIDE[0]) and answers("router", "203.0.113.2"))
-            time.sleep(0.5)  # For the daemon to see the device.
             for target in random.Random(0).choices((OUTSIDE[0], "203.0.113.2"), k=5000):
                 sender.sendto(bytes(72), (target, 9))
             arrived = 0

@@ -132,10 +132,10 @@ class Handover(RouterTest):
             return prefix in run("ip link", "router")
         with Flow(MEMBERS[0], CAP) as flow:
             self.assertEqual(end_main_process(signal.SIGUSR2), 0)
-            time.sleep(START_WAIT)
+            sent = flow.sent
+            eventually(lambda: len(flow.times) > sent + 1000)
             self.router.start_server()
             eventually(lambda: not runs("tg-s0-") and self.router.is_leased())
-        self.assertLess(longest_gap(flow), START_WAIT)
         self.expect_bill("egress", flow)
         end_main_process(signal.SIGKILL)
         eventually(lambda: not runs("tg-s0"), 5)

@@ -389,6 +389,7 @@ class Leaks(RouterTest):
             run(f"ip address add {inner}/24 dev tunnel0", host)
         run(f"ip route add {OUTSIDE[0]} via 192.0.2.1", "customer")
         with Flow("192.0.2.2", 2 * CAP) as flow:
+            eventually(lambda: flow.times)  # The daemon must first see the device.
             time.sleep(1.5)
         self.expect_full_cap(flow)
         self.expect_bill("egress", flow)
