@@ -63,6 +63,16 @@ TEST_F(DetourTest, ServesAFollowerOnlyWhileItIsCutFromTheLeader) {
   EXPECT_EQ(detours, 0);
 }
 
+TEST_F(DetourTest, AFollowerThatTheLeaderCannotHearKeepsUp) {
+  World& world = begin();
+  world.cut(a(first), a(leader));
+  world.run_for(500ms);
+  ASSERT_TRUE(writes(leader, 3));
+  world.run_for(500ms);
+  EXPECT_TRUE(writes(first));
+  EXPECT_EQ(world.leader(), leader);
+}
+
 TEST(Detours, ARelayThatHasAnotherAddressForTheReceiverPassesNothingOn) {
   struct Counter : Outbox {
     void send(NodeId /*to*/, const wire::Envelope& /*message*/) override { ++sent; }

@@ -1,5 +1,6 @@
 #include "consensus/routing/detours.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -11,6 +12,9 @@ constexpr Duration kSeekAfter = 100ms;
 
 // Replicas that have nothing else to say still exchange their directories within this time.
 constexpr Duration kPeerIsAliveFor = 500ms;
+
+// A leader that hears a follower has repeated its entries by then. An owner may not lack them for long.
+constexpr Duration kStuckAfter = 300ms;
 
 constexpr Duration kUnheardAfter = 100ms;
 constexpr Duration kDetourLife = 150ms;
@@ -31,6 +35,8 @@ void Detours::advance(Instant now, bool has_leader) {
 std::optional<Message> Detours::receive(NodeIndex from, const Message& message) {
   peers_[from].heard_at = now_;
   if (message.has_gate_answer() || message.has_vote_result()) peers_[from].answered_at = now_;
+  if (message.has_append()) peers_[from].stable = message.append().stable();
+  if (message.has_snapshot_chunk() || !message.append().entries().empty()) peers_[from].stuck_since = kNever;
   if (!message.has_detour()) return std::nullopt;
   const wire::Detour& detour = message.detour();
   if (detour.to() != self_) {
@@ -54,6 +60,17 @@ void Detours::pass_on(NodeIndex from, const wire::Detour& detour) {
     post(detour.to(), detour);
 }
 
+bool Detours::seems_unheard(NodeIndex to, const Message& message) {
+  Peer& peer = peers_[to];
+  if (message.has_gate_ask() || message.has_vote())
+    return now_ >= led_at_ + kSeekAfter && now_ >= peer.answered_at + kPeerIsAliveFor;
+  if (!message.has_append_result()) return false;
+  const std::uint64_t last_index = message.append_result().last_index();
+  const bool is_stuck = std::exchange(peer.last_index, last_index) == last_index && last_index < peer.stable;
+  peer.stuck_since = is_stuck ? std::min(peer.stuck_since, now_) : kNever;
+  return now_ - kStuckAfter >= peer.stuck_since;
+}
+
 void Detours::send(NodeId to, const wire::Envelope& envelope) {
   outbox_.send(to, envelope);
   if (to.role != Role::kAllocator) return;
@@ -61,8 +78,7 @@ void Detours::send(NodeId to, const wire::Envelope& envelope) {
   const bool starved =
       (message.has_append() || message.has_snapshot_chunk()) && now_ < peers_[to.index].append_relay_until;
   std::vector<NodeIndex> relays;
-  if ((message.has_gate_ask() || message.has_vote()) && now_ >= led_at_ + kSeekAfter &&
-      now_ >= peers_[to.index].answered_at + kPeerIsAliveFor) {
+  if (seems_unheard(to.index, message)) {
     for (const auto& [replica, peer] : peers_) {
       if (replica != to.index && now_ < peer.heard_at + kPeerIsAliveFor) relays.push_back(replica);
     }

@@ -14,9 +14,10 @@ namespace tidegate::consensus {
 // could be elected while the middle one's log is behind.
 //
 // A replica that has been without a leader for a while sends its gate's questions and its requests for votes
-// through every peer as well, unless they are answered. From then on, each end keeps to the detour while the
-// other says that it hears nothing directly. Messages always take the direct way too, so a detour only adds
-// late repeats, which the network may do anyway.
+// through every peer as well, unless they are answered. So does a follower with its answers, if they bring it
+// none of the entries that it lacks. From then on, each end keeps to the detour while the other says that it
+// hears nothing directly. Messages always take the direct way too, so a detour only adds late repeats, which
+// the network may do anyway.
 class Detours final : public Outbox {
  public:
   // Where this replica would send a message for another.
@@ -46,9 +47,13 @@ class Detours final : public Outbox {
     Instant relay_until = kLongAgo;
     NodeIndex append_relay = 0;
     Instant append_relay_until = kLongAgo;
+    std::uint64_t stable = 0;      // By its last append.
+    std::uint64_t last_index = 0;  // By the last answer to one.
+    Instant stuck_since = kNever;  // Since then, that has stood still below `stable`.
   };
 
   [[nodiscard]] bool hears(NodeIndex replica) const;
+  [[nodiscard]] bool seems_unheard(NodeIndex to, const Message& message);
   void pass_on(NodeIndex from, const wire::Detour& detour);
   void post(NodeIndex to, const wire::Detour& detour);
 
