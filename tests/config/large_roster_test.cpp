@@ -17,6 +17,17 @@ class LargeRoster : public Feed {
     ASSERT_EQ(commit(command).message(), "");
   }
 
+  void found_with_900_servers() {
+    Region region = small_region();
+    for (std::uint16_t index = 100; index < 1000; ++index)
+      region.servers.push_back({server_id(index), fmt::format("host{}:1", index)});
+    for (Replica& replica : replicas) {
+      replica.machine = std::make_unique<ConfigMachine>();
+      replica.service.emplace(*replica.machine, replica.port);
+    }
+    ASSERT_EQ(commit(create_region_command(region)).message(), "");
+  }
+
   void start_servers(std::uint16_t count) {
     while (servers.size() < count) servers.emplace_back(Port(*this, server_id(servers.size())));
   }
@@ -36,6 +47,38 @@ TEST_F(LargeRoster, AChangeOfOneServerSendsOnlyThatServer) {
     run(30ms);
     expect_all_current();
     EXPECT_LT(longest_message, 150U) << each;
+  }
+}
+
+TEST_F(LargeRoster, AStreamOfChangesCostsAReplicaAboutFiveThousandMessagesASecond) {
+  found_with_900_servers();
+  start_servers(30);  // They stand for thirty times as many.
+  latency = 10ms;
+  run(1s);
+  sent = 0;
+  for (std::uint64_t i = 0; i < 1000; ++i) {
+    commit(batch({put("acme", "10.0.0.1", (100 + i) * kMbps)}));
+    run(2ms);
+  }
+  EXPECT_LT(30 * sent / replicas.size() / 2, 5'500U);
+  run(150ms);
+  expect_all_current();
+}
+
+TEST_F(LargeRoster, ServersThatAreOutOfDateCatchUpWithAStreamOfChanges) {
+  found_with_900_servers();
+  start_servers(9);
+  run(1s);
+  out_of_date = true;
+  cut_off = {server_id(0), server_id(1), server_id(2)};
+  for (std::uint64_t i = 0; i < 4000; ++i) {
+    if (i == 2000) cut_off = {allocator_id(0)};
+    if (i == 2000) start_servers(12);
+    for (const char* name : {"acme", "zeta"}) commit(batch({put(name, "", (100 + i) * kMbps)}));
+    run(1ms);
+    if (i < 3000) continue;
+    for (const Server& server : servers)  // It lacks no change that is over 300 ms old.
+      ASSERT_GE(server.client.version() + 600, replicas[0].machine->version()) << to_string(server.port.self);
   }
 }
 

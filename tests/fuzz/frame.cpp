@@ -25,5 +25,6 @@ void tidegate::fuzz(std::string_view input) {
   const std::optional<Frame> frame = open_frame(keys, server_id(0), sealed);
   check(frame && frame->sender == server_id(1) && frame->payload == input, "a frame with a true tag opens");
   std::ignore = frame->is_slice_message();
-  wire::Envelope().ParseFromArray(frame->payload.data(), static_cast<int>(frame->payload.size()));
+  wire::Envelope message;
+  std::ignore = frame->parse(message);
 }

@@ -100,6 +100,20 @@ class TransportTest : public testing::Test {
   std::unique_ptr<Transport> right = open(kRight);
 };
 
+TEST_F(TransportTest, CompressesLongDeltasWithTheirStamp) {
+  wire::Envelope message;
+  message.mutable_feed()->mutable_deltas()->add_deltas(std::string(20'000, 'x'));
+  for (const std::uint32_t region : {7, 7, 8}) {
+    arrivals.clear();
+    left->set_stamper([region](wire::Envelope& stamp) { stamp.set_region(region); });
+    left->send(kRight, message);
+    ASSERT_TRUE(receive(1));
+    EXPECT_EQ(arrivals[0].message.feed().SerializeAsString(), message.feed().SerializeAsString());
+    EXPECT_EQ(arrivals[0].message.region(), region);
+  }
+  EXPECT_LT(left->counters().bytes_sent, 2'000);
+}
+
 TEST_F(TransportTest, CarriesMessagesOfEverySizeWhole) {
   std::vector<std::size_t> sizes{0, 70'000, 9'000'000};
   for (std::size_t size = 1385; size < 1410; ++size) sizes.push_back(size);  // Where datagrams end.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "telemetry/storage/compression.h"
+#include "wire/compression.h"
 
 namespace tidegate::telemetry {
 namespace {

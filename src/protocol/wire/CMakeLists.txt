@@ -1,4 +1,5 @@
-tidegate_component(wire LINK tidegate_base protobuf::libprotobuf-lite)
+find_package(zstd REQUIRED)
+tidegate_component(wire LINK tidegate_base protobuf::libprotobuf-lite zstd::libzstd_shared)
 
 file(GLOB protos CONFIGURE_DEPENDS *.proto)
 set(generated_root ${CMAKE_BINARY_DIR}/generated)

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "absl/container/fixed_array.h"
+#include "wire/compression.h"
 
 namespace tidegate {
 namespace {
@@ -65,7 +66,32 @@ bool choose_sockets_by(const Fd& socket, std::span<sock_filter> steps) {
   return setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) == 0;
 }
 
+// `write` puts a payload of that size at the place that it is given.
+std::string seal(const Keyring& keys, NodeId sender, NodeId receiver, unsigned version, std::size_t size,
+                 const auto& write) {
+  std::string frame;
+  frame.reserve(kCoveredHeaderBytes + size + Keyring::kShortTagBytes);
+  frame.resize(kCoveredHeaderBytes + size);
+  put_covered_header(frame.data(), version, sender, receiver);
+  write(&frame[kCoveredHeaderBytes]);
+
+  const Keyring::Tag tag = keys.sign(frame);
+  frame.erase(0, kCoveredHeaderBytes - kHeaderBytes);
+  frame.append(reinterpret_cast<const char*>(tag.data()), Keyring::kShortTagBytes);
+  put_word(frame.data(), version << kVersionShift | number_of(sender, kAllocatorBit));
+  return frame;
+}
+
 }  // namespace
+
+// No Envelope starts as a zstd frame does: its field 5 is not a number.
+bool Frame::parse(wire::Envelope& message) const {
+  constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
+  if (!payload.starts_with(kZstdMagic))
+    return message.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
+  const std::optional<std::string> plain = decompress(payload);
+  return plain && message.ParseFromString(*plain);
+}
 
 bool Frame::is_slice_message() const {
   // An Envelope starts with the number and wire type of its body.
@@ -81,19 +107,16 @@ bool Frame::is_reminder() const {
 
 std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver, const wire::Envelope& message,
                        unsigned version, const wire::Envelope& stamp) {
-  const std::size_t size = message.ByteSizeLong() + stamp.ByteSizeLong();
-  std::string frame;
-  frame.reserve(kCoveredHeaderBytes + size + Keyring::kShortTagBytes);
-  frame.resize(kCoveredHeaderBytes + size);
-  put_covered_header(frame.data(), version, sender, receiver);
-  stamp.SerializeWithCachedSizesToArray(
-      message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(&frame[kCoveredHeaderBytes])));
+  return seal(keys, sender, receiver, version, message.ByteSizeLong() + stamp.ByteSizeLong(),
+              [&](char* place) {
+                stamp.SerializeWithCachedSizesToArray(
+                    message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(place)));
+              });
+}
 
-  const Keyring::Tag tag = keys.sign(frame);
-  frame.erase(0, kCoveredHeaderBytes - kHeaderBytes);
-  frame.append(reinterpret_cast<const char*>(tag.data()), Keyring::kShortTagBytes);
-  put_word(frame.data(), version << kVersionShift | number_of(sender, kAllocatorBit));
-  return frame;
+std::string seal_packed(const Keyring& keys, NodeId sender, NodeId receiver, std::string_view payload) {
+  return seal(keys, sender, receiver, kControlVersion, payload.size(),
+              [&](char* place) { payload.copy(place, payload.size()); });
 }
 
 std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes) {

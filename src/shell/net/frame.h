@@ -17,6 +17,8 @@ namespace tidegate {
 //
 //   version (3 bits), sender (13 bits), Envelope, tag (8 bytes)
 //
+// A long Envelope of the feed may be compressed, as one zstd frame.
+//
 // The tag covers the receiver's name too. Nodes refuse any other version, so it stays as it is: formats
 // change by levels (docs/levels.md).
 inline constexpr unsigned kControlVersion = 5;
@@ -43,6 +45,7 @@ struct Frame {
 
   [[nodiscard]] bool is_slice_message() const;
   [[nodiscard]] bool is_reminder() const;
+  [[nodiscard]] bool parse(wire::Envelope& message) const;
 };
 
 // The thread that a slice message names, from its unparsed Envelope.
@@ -58,6 +61,10 @@ struct Frame {
 [[nodiscard]] std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver,
                                      const wire::Envelope& message, unsigned version = kControlVersion,
                                      const wire::Envelope& stamp = wire::Envelope::default_instance());
+
+// The same for an Envelope that is compressed.
+[[nodiscard]] std::string seal_packed(const Keyring& keys, NodeId sender, NodeId receiver,
+                                      std::string_view payload);
 
 // Nothing unless `bytes` is a whole, authentic frame for `receiver`.
 [[nodiscard]] std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes);

@@ -160,7 +160,11 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
     return;
   }
   const Endpoint& address = route->address;
-  std::string frame = seal_frame(options_.keys, options_.self, to, message, kControlVersion, stamp());
+  const wire::Envelope added = stamp();
+  const std::string* const packed = packer_.pack(message, added);
+  std::string frame = packed != nullptr
+                          ? seal_packed(options_.keys, options_.self, to, *packed)
+                          : seal_frame(options_.keys, options_.self, to, message, kControlVersion, added);
   const std::size_t size = frame.size();
   if (is_urgent(message) && size <= kLongestDatagram) {
     if (route->perhaps) queue_datagram(*route->perhaps, frame);
@@ -287,7 +291,7 @@ void Transport::deliver(const Frame& frame) {
   alignas(std::max_align_t) std::array<char, 16384> room;
   google::protobuf::Arena arena(room.data(), room.size());
   wire::Envelope& message = *google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
-  if (!message.ParseFromArray(frame.payload.data(), static_cast<int>(frame.payload.size()))) {
+  if (!frame.parse(message)) {
     ++counters_.messages_refused;
     return;
   }

@@ -14,6 +14,7 @@
 #include "absl/status/statusor.h"
 #include "net/datagram_batch.h"
 #include "net/datagram_sender.h"
+#include "net/delta_packer.h"
 #include "net/event_loop.h"
 #include "net/faults.h"
 #include "net/frame_queue.h"
@@ -158,6 +159,7 @@ class Transport final : public Outbox {
   DatagramBatch incoming_priority_;
   DatagramSender sender_{socket_};
   DatagramSender other_family_sender_{other_family_};
+  DeltaPacker packer_;
   StreamSender stream_sender_;
   std::optional<StreamListener> stream_listener_;
 

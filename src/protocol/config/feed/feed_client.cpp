@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "config/feed/rounds.h"
+
 namespace tidegate {
 namespace {
 
@@ -174,7 +176,7 @@ void FeedClient::heard_of(Instant now, NodeId holder, ConfigVersion version) {
     resume_from_ = holder;
     check_built_at_ = now;
   } else if (ask_again_ == kNever) {
-    ask_again_ = peer ? now : now + FeedPatience::kForDeltas;
+    ask_again_ = peer ? now : now + FeedPatience::kForDeltas + wait_for_round(region());
   } else if (peer && !download_ && !assembly_.begun()) {
     // Its pledge is of no use until this server has caught up, and the grace is short.
     ask_again_ = std::min(ask_again_, now + FeedPatience::kForDeltas);
@@ -295,7 +297,9 @@ void FeedClient::ask_for_deltas(Instant now, NodeId source) {
   outbox_.send(source, envelope);
   const bool behind = sources_.is_any_ahead() || download_ || assembly_.begun();
   const bool is_current = now < standing_.current_until;
-  ask_again_ = behind ? now + patience_.for_deltas(unanswered_, assembly_.begun(), is_current) : kNever;
+  const Duration round = source.role == Role::kAllocator ? wait_for_round(region()) : 0s;
+  ask_again_ =
+      behind ? now + round + patience_.for_deltas(unanswered_, assembly_.begun(), is_current) : kNever;
 }
 
 }  // namespace tidegate

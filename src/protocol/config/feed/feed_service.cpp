@@ -4,11 +4,10 @@
 #include <tuple>
 #include <utility>
 
+#include "config/feed/rounds.h"
+
 namespace tidegate {
 namespace {
-
-// A change after a quiet spell leaves at once; a stream of them leaves in rounds this far apart.
-constexpr Duration kRoundGap = 20ms;
 
 // A round of an import to hundreds of servers is sent in parts of a millisecond or two.
 constexpr std::size_t kBytesPerTurn = std::size_t{1} << 20U;
@@ -51,7 +50,7 @@ void FeedService::tick(Instant now) {
   if (answered_version_ != machine_.version() && now >= next_round_ && !in_round_) {
     in_round_ = true;
     answered_version_ = machine_.version();
-    next_round_ = now + kRoundGap;
+    next_round_ = now + round_gap(machine_.region());
     go_on_at_ = now;
   }
   if (now >= go_on_at_) {

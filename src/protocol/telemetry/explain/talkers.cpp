@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "telemetry/explain/thinning.h"
-#include "telemetry/storage/compression.h"
+#include "wire/compression.h"
 
 namespace tidegate::telemetry {
 namespace {

@@ -1,4 +1,4 @@
-#include "telemetry/storage/compression.h"
+#include "wire/compression.h"
 
 #include <zstd.h>
 
@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 
-namespace tidegate::telemetry {
+namespace tidegate {
 namespace {
 
 constexpr std::size_t kMaxUnpackedBytes = std::size_t{4} << 20;
@@ -39,4 +39,4 @@ std::optional<std::string> decompress(std::string_view packed) {
   return plain;
 }
 
-}  // namespace tidegate::telemetry
+}  // namespace tidegate
