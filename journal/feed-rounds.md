@@ -17,3 +17,5 @@ Measured with one allocator and 200 servers on three cores, one run each. Those 
 | compression, a gap of 80 ms, and the patience | 94 MB | 1.6 s | 5.6 s | 3,409 |
 
 A thread for the feed was not tried. The profile under small writes is now flat, with 44% in the kernel.
+
+[On the 16 machines](shards-on-separate-machines.md), the allocators then took all of 2,000 writes a second, with their lease threads at 50 to 80%. The import took about as long as before.

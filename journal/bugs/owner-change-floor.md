@@ -42,3 +42,13 @@ No second held over 100.2%, and the ledger's check never failed.
 **How often.** In 60 stories of that traffic and those faults, 44 missed the floor, down to 84%, and all in that second. Without the loss, 23 did, down to 89%. With only the owner's 8 ms, none had under 95%.
 
 **Test.** `FloorKnownIssue.AChallengeOnALongPath`. No fix was tried. An earlier challenge would follow noisy grades, and a later one would leave its pause in a later second.
+
+## An owner that the leader cannot hear
+
+**Found by** the simulator: `storms` 1277 on `c730922b`, where a small cap had a second of 73%.
+
+**Cause.** A leader sends no entries to a follower that it does not hear. That follower still heard heartbeats, so it never sought a detour. It fell behind, and after a second it had to give up its shards. Their new owner then waited 250 ms for the greeting of a server whose path lost 30%.
+
+**Fix.** A follower whose answers have brought it no entries for 300 ms sends them through its peers too, as one without a leader does. It then keeps up, and keeps its shards. `DetourTest.AFollowerThatTheLeaderCannotHearKeepsUp` fails without that.
+
+**Still open.** Whatever changes the owner, its pools wait for every server that keeps its lease, however bad that server's path is.
