@@ -195,3 +195,40 @@ A model that wrote none of them read the changes to existing tests from `24293fc
 | `FloorKnownIssue.Rare*` and `ACeilingBesideHugeTrains` try other arrivals until the miss shows | Every change of the protocol moved it. Each run may still break only the same check |
 | `AskTurns.AGroupThatIsBehind*` expects a first ask of 1,200 bytes, not 200 | An ask covers five times as much |
 | `ShardThreads.AShardMovesWithItsSessions*` wants the new thread named within 50 ms, not at their end | The placement takes an idle thread's shard back within 20 ms, so the old check held only if no datagram followed |
+
+## Fairness, levels and new kinds of group
+
+A model that wrote none of them read the changed lines of existing tests from `d462c899` to `3500fc26`, and some earlier changes that nobody else had checked. No limit on a cap, a saved change or the order of packets was loosened. Only the first row rests on new runs.
+
+### Looser
+
+| test | what had changed | verdict |
+| --- | --- | --- |
+| `FloorKnownIssue.RareSchedulesThatAreNotTraced` | Five seeds need no longer miss | They may miss a floor by any amount, so they guard only the other promises. All five passed at `aad0c0be`, and should become a plain test |
+| `PoolStory.AsksForEverMore*` | 90% is due after 1.1 s, not 0.1 s | It follows the design, in which a server obeys advice for a second. That leaves next to nothing of the floor's 2 s. Nothing checks the first second |
+| `FloorKnownIssue.AnOwnerThatStallsOnceASecond` | One shard | Right, as the stalls otherwise miss the cap's owner. The faults and limits are the same, but the default layout is not played |
+| XDP's test of frames that the outgoing driver refuses | An expected failure for an exact bill became a plain test for a gap and for the kernel's takeover | The bill is still too high. No test now shows that, or bounds the excess |
+| The test of a queue that is deleted with its backlog | The same | Its expected failure is back, beside the test for the gap |
+| The test of a restart by systemd | It counts packets after the main process has ended, and no longer limits the gap | Nothing now fails if that restart costs the full wait. In one run of five on busy cores both nodes stalled, which rightly cost it. `*_spares_the_wait` still times a takeover |
+| `Placement.ASurgeReachesAllThreads*` | 60 ms, not 20 | The price of staying on few threads through brief surges, which has a new test |
+| `Shards.WaitForLongDebtsButNotForEver` | Replaced: a shard in debt may now stay for good | The bound of 35 s still holds for the other shards |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `d462c899`: each sender of the attached fault tests has a process | Stricter: the same limits under more load. No check uses the count of sent packets, which stays in that process |
+| `FloorKnownIssue.DenseDemandThatHops*` searched 20 seeds, and is now `EvenLongPaths.CarryDenseDemandThatHops` | Stricter: 90% on three seeds, in place of 85% on one |
+| `expect_rare_miss` and `ACeilingBesideHugeTrains` try other arrivals until one misses | As strict: each run may break only the named check. They show that a bug remains, and no longer that a given seed has it |
+| `QuietAddressKnownIssue.*` and nine expected failures of attached servers are plain tests | Stricter, with the same or wider scenes. The successor's crash is the exception: it now avoids the moment at which a sample is written |
+| The tests of a tunnel time their flow from its first arrival, and a second exit is laid before the server starts | The same checks |
+| The tests of a stalled queue keep their links in order | As strict: the router can still reorder |
+| `Fairness.*` is rewritten for bands, and the test of the four busiest addresses is gone | Stricter: within 1 byte a second, not 2%. The extra quarter for TCP is gone by design |
+| `Worker.*` and `PoolStory.*` give a fair rate in place of a chance for each address | The same assertions |
+| `AskTurns.AGroupThatIsBehind*` expects a first ask of 1,200 bytes, not 200 | As exact, and the second ask must still be longer |
+| `BulkLimits.HoldItsBackupDuringAnImport` counts events once, at their limit | The old form was wrong: it multiplied a bounded log by the number of groups |
+| `BatchedReads.*` and `SmallSlice.LeavesItsBatchTime*` have other scenes | Harder loads, and the 99th percentile in place of the median. The old scenes passed without their fixes |
+| `QueueSurcharge.*` | Stricter: twice the seeds, and 94% for one cap |
+| The second checker's upgrade | Stricter: mixed releases excuse nothing, and it has ceilings and unlimited caps. It no longer plays the restart from 0.3.0 |
+
+`5f98ac11` lets a replica attest past a report of events. No flaw was found by reading: a report takes no version, and an entry with any other command, or one that does not parse, still counts.

@@ -934,3 +934,42 @@ No flaw was found by reading in the ballots, the handover's debts, or a follower
 **Left as it is.** Under `zone`, every server of one of three zones may be removed, and `status` still says healthy. The region then tolerates no dead zone.
 
 **Not tried.** Shards that move between real threads, which takes more load than four cores give; attached servers; the library's handover.
+
+## Blocks, networks, events, levels and minimums
+
+A model that wrote none of them tested what was new from `d462c899` to `b46da2a0`, on real processes and mostly on three shared cores. No strict cap was passed, except as `even-shares` allows. No saved change was lost, no read was stale, and no bill was wrong without a gap.
+
+| found | state |
+| --- | --- |
+| 200,000 idle blocked groups took a server from 74 to 620 MB. One then lost its lease about once a second, also after the block had ended | Fixed: 56 MB, and no lease lost |
+| On an attached server, an exempt flow was overtaken after a handover or a pause | Fixed: in order through 14 of those |
+| An address that started during a sweep of 45,000 others got about 60% of its minimum in its third second, in 7 runs of 7 | Fixed: all of it in the second second, in 3 of 3 |
+| The manual said that an exempt prefix cannot free a customer, but one with `@7` outranks a plain member, even a blocked one | The manual now says which addresses it takes |
+| An address with a minimum of 10 Mbps on one network got 2.2, beside a flood at the same address on another | [Open](minimums.md#open) |
+
+| what was played | result |
+| --- | --- |
+| Random changes of networks, defaults, exemptions, blocks, ceilings and protection against a separate model, with imports, restores, restarts and wiped replicas | Six seeds and 103,800 packets: each had the right fate, and each bill was exact |
+| Two readers of events that change replica at each call, under writes and faults of allocators and servers | Two runs and 4,262 changes: each came once, in the order of every replica |
+| Each outage policy, through cuts, deaths, restarts and a pause; two of them also under `forward-all` | No blocked byte passed. Under `even-shares`, one cut-off server of four added its quarter |
+| A cap and a ceiling blocked and freed 24 times under a flood, in four runs | At most 100.2% of the cap, and exact bills |
+| 56 handovers and pauses of an attached server | At most 100.2%, no blocked packet, exact bills and no gap |
+| The disks and a backup of `077c455`, after a crash of every node; then a planned stop of each server | The same groups, changes and bill. No packet was lost |
+| Nine scenes of fairness and nine of minimums; minimums through export, backup, `PUT`, `PATCH` and a restart | Held, but for the findings above |
+| The second checker's rolling upgrade to a mock next release, back and again: seed 8152, four servers, six cores | Every promise held, with 23,778 writes. The emptiest second had 93.9% |
+
+### Runs that failed
+
+Most shared their cores with other runs, so they say little about the floor. Their caps, changes and bills held.
+
+| run | result |
+| --- | --- |
+| Outside checker: `completing`, `owner`, `thin` and `clocks` | Missed floors and long holds, and some lost free packets or failed readiness, on starved cores. They were not repeated |
+| `lossy` | One second of 89.2% on shared cores. A new seed on six cores held, with 90.4% |
+| `churn_threads` | One ceiling had 86.5%, 2 s after a server's path became 40 ms. Free packets then took 17 ms. It is not traced |
+| The second checker, seed 8151, four servers | Exit 1: floors of 85 to 89% and holds of up to 324 ms that it did not put down to starvation, though free packets took 22 to 71 ms. It put over 100 other misses down to that |
+| 48 reproductions of old bugs, one core each | 44 passed. Two failed there, and passed twice each on three cores. Two stop at the warning about another region's usage; one of those was adapted, and passed |
+
+The plans `clean` and `restore` held, and the judge named every falsified record.
+
+**Not tried.** The outside checker's other 25 plans, the second checker's `--whole`, 1.2 million groups, real TCP, XDP, the library, BIRD, and an expired cursor of events.
