@@ -56,16 +56,17 @@ TEST(FloorKnownIssue, RareTwoFullCapsOnAShortPath) {
 
 TEST(FloorKnownIssue, RareSchedulesThatAreNotTraced) {
   expect_rare_miss("rare-schedules-miss-floors", {15'300'927, 15'304'197}, "owed");
-  // These have missed before, and may again.
+  expect_known_miss("rare-schedules-miss-floors", random_plan(15'103'601, Family::kLoads),
+                    {"headless floor"});
+}
+
+TEST(RareSchedules, ThatOnceMissedKeepTheirFloors) {
   std::vector<Plan> plans{random_plan(15'103'964, Family::kLoads)};
   for (const std::uint64_t seed : {15'300'743, 15'301'859, 15'303'193, 15'304'830})
     plans.push_back(random_plan(seed, Family::kShapes));
   for (const Plan& plan : plans) {
-    for (const Violation& violation : simulate(plan, {}).violations)
-      EXPECT_EQ(violation.check, "floor") << violation.detail;
+    for (const Violation& violation : simulate(plan, {}).violations) ADD_FAILURE() << violation.detail;
   }
-  expect_known_miss("rare-schedules-miss-floors", random_plan(15'103'601, Family::kLoads),
-                    {"headless floor"});
 }
 
 TEST(FloorKnownIssue, JumboPacketsBetweenTwoFullCapsOnALongPath) {
