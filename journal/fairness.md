@@ -95,5 +95,7 @@ Refusing asks that a later one had overtaken changed nothing: the asks were in o
 
 ## Open
 
-- Of 200 new storms, 40 loads and 40 ceilings, one missed: `ceilings` 7352010 has a second of 85%, and passes with four counters. It is not traced.
+- Of 200 new storms, 40 loads and 40 ceilings, one missed: `ceilings` 7352010 has a second of 85%, and passes with four counters. `ceilings` 218 had 77%.
+  In both, one member just filled what a full ceiling left of the group. It counted as light, while the ceiling's far lighter addresses were only fair, and were turned away at the group's pool.
+  What a ceiling passes is now light too, if it is within the group's fair rate. The first guess, that the ceiling lacked its excess packets, gave 80% and 84%. A flow between two groups can meet the same inversion, and is unchanged.
 - Not measured: more than 200 addresses, CPU, and the control traffic of the lists.

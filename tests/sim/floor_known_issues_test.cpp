@@ -46,8 +46,9 @@ void expect_rare_miss(std::string_view bug, const std::vector<std::uint64_t>& se
 TEST(FloorKnownIssue, RarePatternsOfPulses) { expect_rare_miss("pulsed-flood", {77'004'362}, "owed"); }
 
 // Two addresses share a full ceiling, beside jumbo packets to another member.
-TEST(FloorKnownIssue, RareSchedulesOfCeilings) {
-  expect_known_miss("rare-schedules-miss-floors", random_plan(7'352'010, Family::kCeilings), {"floor"});
+TEST(RareSchedules, AFullCeilingKeepsItsFloorBesideAMemberThatJustFillsTheGroup) {
+  for (const auto& violation : simulate(random_plan(7'352'010, Family::kCeilings), {}).violations)
+    ADD_FAILURE() << violation.detail;
 }
 
 TEST(FloorKnownIssue, RareTwoFullCapsOnAShortPath) {

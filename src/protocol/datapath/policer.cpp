@@ -35,6 +35,16 @@ namespace {
          });
 }
 
+// What a full ceiling passes may be within its full group's fair rate. Other members that are within it too,
+// though far busier, must then not go first.
+[[nodiscard]] bool is_light_past_ceiling(const Path& path, std::span<const Odds> odds,
+                                         std::size_t strictest) {
+  const std::size_t group = strictest + 1;
+  if (group == path.size || direction_of(path[group].cap) != direction_of(path[strictest].cap)) return false;
+  return path[group].fairness.is_thinning() && path[strictest].fairness.full && odds[strictest].chance < 1 &&
+         std::ranges::count_if(odds.first(path.size), [](const Odds& each) { return each.chance < 1; }) == 1;
+}
+
 // Books the packet at each slice that has room for it. The other caps' pools will be asked.
 void take_places(Instant now, const Path& path, Packet& packet) {
   for (std::size_t i = 0; i < path.size; ++i) {
@@ -219,7 +229,11 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
     return 0;
   }
   const double luck = draw(random_);
-  if (luck >= least.chance) packet.precedence.priority = Priority::kExcess;
+  if (luck >= least.chance) {
+    packet.precedence.priority = Priority::kExcess;
+  } else if (is_light_past_ceiling(path, odds, packet.strictest)) {
+    packet.precedence.priority = Priority::kLight;
+  }
   // Credit changes whose packets go first, but not how many are worth asking for.
   return luck / (tuning::kFairPart * least.passing);
 }
