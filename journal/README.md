@@ -61,6 +61,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [spreading-changes](spreading-changes.md): The steps by which one change reaches the servers.
 - [write-back-pressure](write-back-pressure.md): Writes keep to the pace at which servers apply them.
 - [heavy-changes](heavy-changes.md): Large changes are prepared off the event loops.
+- [million-groups](million-groups.md): What stood in the way of 1.2 million groups, and what grew with their number.
 - [ceilings](ceilings.md): How caps on single members, mapped addresses and serials are kept.
 - [admin-api](admin-api.md): The API and the operator's commands.
 - [transport](transport.md): Which control messages are datagrams and which use TCP; the loopback cluster.
@@ -80,7 +81,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [whole-batches](whole-batches.md): One call of the library runs a batch, and a missed step is named.
 - [cores](cores.md): A faster packet path, and the first use of several threads. **Partly superseded** by [workers](workers.md).
 - [wake-ups](wake-ups.md): Fewer wake-ups for a server with little traffic.
-- [server-memory](server-memory.md): Why a server's memory kept growing.
+- [server-memory](server-memory.md): Why servers' and allocators' memory kept growing, and where it stops.
 - [ordinary-network](ordinary-network.md): ARP, offloads and MTU with stock Linux tunnels.
 - [path-mtu](path-mtu.md): Probing the path to a next hop, and telling senders of its MTU.
 

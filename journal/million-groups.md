@@ -32,7 +32,7 @@ Two things in saved logs depended on the old numbers. A command that the old lim
 | All new names went into the books in one transaction | Not measured | 50,000 at a time, with a larger cache. Usage gets 503 meanwhile, for about 6 s after this import |
 | A free slot was found by trying each | Not measured | A bitmap |
 | The last holder of old groups could be a snapshot on offer to servers, freed on the event loop | Found by reading | Freed on another thread |
-| A server wrote 128 bytes of lane terms for each group, and had its limits three times | 425 MB at 1.2 million | Terms only for caps that have had a lane, and limits twice |
+| A server wrote 128 bytes of lane terms for each group, and had its limits three times | 425 MB at 1.2 million | Terms only for caps that have had a lane, and limits twice: 233 MB |
 | A slab of the address table was 64 bytes short of its twelfth page | 8% of the arrays | Twelve pages |
 | A server read every cap's counters and every gate each second, and with workers never closed a gate | 100 ms with 400,000 gates, which cost leases | Workers and the kernel mark blocks of 16 caps. Only gates in use are visited, and idle ones close beyond the first 40,000 groups |
 
@@ -53,6 +53,7 @@ None is near its limit. Traffic waits only for the last two, and only in a cold 
 ## What is left
 
 - An attached server polices 524,287 slots in the kernel. The shared arrays are allocated whole, so all slots would take 400 MB more on every machine. They should come in pages, as each core's credit does.
+- After a restore of a full region, its allocator once stalled for 0.3 s and lost its shards. That is not traced. `malloc_trim`, which holds the heap's lock, is the suspect.
 - A cap's counters stay resident once it has had a packet on a server.
 - A cold start loads the allocators first and the servers after them.
 

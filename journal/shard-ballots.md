@@ -54,7 +54,8 @@ A region with longer paths keeps an uneven deal until the next fault. A hand-ove
 
 Even on a quick path, the first hand-overs missed the floor in five of 4,000 `storms`. A full pool that has once lent a burst stays in debt for good, by 86 ms in seed 1670, and a new owner must wait that out, since it lacks the last second's log.
 After a fault that is excused, but a hand-over is nobody's fault. So an owner now gives its pools 4 s of notice, in which they pay back 2% of their rate. That still missed seed 271, whose cap had filled a second before. So the offer also waits for a moment without long debts.
-Among thousands of caps that may never come, so it goes ahead after 30 s, and such a cap may then miss its floor.
+Among thousands of caps that may never come. At first the offer went ahead after 30 s, and such a cap could miss its floor. Now debts are noted for each shard, and after 30 s each goes at a moment of its own.
+One that is always in debt stays where it is, which costs only an uneven deal. Handing the pool's log to the heir would end that too, but needs a proof that no other owner came between, and was not built. A burst that begins between the offer and the takeover is still waited out.
 
 A sixth seed showed that a replica's pause between challenges also held up its taking of the same owner's second ballot. Those now count as one challenge.
 
