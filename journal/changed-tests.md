@@ -209,7 +209,7 @@ A model that wrote none of them read the changed lines of existing tests from `d
 | `FloorKnownIssue.AnOwnerThatStallsOnceASecond` | One shard | Right, as the stalls otherwise miss the cap's owner. The faults and limits are the same, but the default layout is not played |
 | XDP's test of frames that the outgoing driver refuses | An expected failure for an exact bill became a plain test for a gap and for the kernel's takeover | The bill is still too high. No test now shows that, or bounds the excess |
 | The test of a queue that is deleted with its backlog | The same | Its expected failure is back, beside the test for the gap |
-| The test of a restart by systemd | It counts packets after the main process has ended, and no longer limits the gap | Nothing now fails if that restart costs the full wait. In one run of five on busy cores both nodes stalled, which rightly cost it. `*_spares_the_wait` still times a takeover |
+| The test of a restart by systemd | It counts packets after the main process has ended | Its limit on the gap was dropped, and is back. In one run of five on busy cores both nodes had stalled, which cost the full wait |
 | `Placement.ASurgeReachesAllThreads*` | 60 ms, not 20 | The price of staying on few threads through brief surges, which has a new test |
 | `Shards.WaitForLongDebtsButNotForEver` | Replaced: a shard in debt may now stay for good | The bound of 35 s still holds for the other shards |
 

@@ -136,6 +136,7 @@ class Handover(RouterTest):
             eventually(lambda: len(flow.times) > sent + 1000)
             self.router.start_server()
             eventually(lambda: not runs("tg-s0-") and self.router.is_leased())
+        self.assertLess(longest_gap(flow), START_WAIT)
         self.expect_bill("egress", flow)
         end_main_process(signal.SIGKILL)
         eventually(lambda: not runs("tg-s0"), 5)

@@ -192,6 +192,18 @@ class InTheDriver(XdpTest):
             eventually(lambda: len(flow.times) > flow.sent / 2 > 1000, 20)
         eventually(lambda: self.gap_seconds() > before, 20)
 
+    @unittest.expectedFailure
+    def test_known_issue_does_not_bill_what_the_outgoing_driver_refuses(self):
+        self.lay("10Gbps")
+        self.expect_path(OUTSIDE[0], "driver")
+        time.sleep(3)
+        before = self.billed("egress")
+        run("ethtool -K eth0 gro off", "internet")
+        with Flow(MEMBERS[0], CAP) as flow:
+            time.sleep(1)
+        time.sleep(3)
+        self.assertEqual(self.billed("egress") - before, LENGTH * len(flow.times))
+
     def test_a_successor_with_a_wrong_device_leaves_the_server_running(self):
         self.lay()
         self.router.write_region(["lan0"], xdp=[*DEVICES, "wan9"])
