@@ -342,7 +342,7 @@ two takeovers in a row, a restarted replica, a server that was removed and added
 
 To see whether this could find a leak, a build withheld nothing for silent servers. It passed a scenario with one silent server of four, and gave 105.5% with four of nine, where the real build gave 100.1%. Twelve of the 19 then used three or four of nine.
 
-**The opening does widen [a known leak](../docs/promises.md#where-a-strict-cap-is-passed).** Four of nine servers and the owner were paused with all their clocks, and woke cut off from the rest:
+**The opening does widen [a known leak](../docs/promises.md#where-a-strict-cap-is-exceeded).** Four of nine servers and the owner were paused with all their clocks, and woke cut off from the rest:
 
 | pause | before the opening (`03e72b42`) | with it |
 | --- | --- | --- |

@@ -59,7 +59,7 @@ its default slices' debts, which [doubled the time of a start](short-lease.md#wh
 **Caps without a ledger.** A welcome gives a server the default slice of every such cap. So the owner opens only when all default slices fit beside what is withheld. With over half of the servers silent, that is once enough leases have ended.
 
 **Stopped clocks.** Reminders reach a server before its short lease can be proved over, and that proof has every peer pass one on. Both come before the opening. A token that is used after a shorter stop is still used before
-the short lease ends on the replicas' clocks, and D counts from that end. A server that wakes out of everybody's reach [cannot know](../docs/promises.md#where-a-strict-cap-is-passed), as under an owner that never changed.
+the short lease ends on the replicas' clocks, and D counts from that end. A server that wakes out of everybody's reach [cannot know](../docs/promises.md#where-a-strict-cap-is-exceeded), as under an owner that never changed.
 A replica's stopped clock only understates silences, and what it remembers of D does not depend on time.
 
 **Loose mode.** An overdraft is lent as tokens, from the same meter, so the two rules for tokens cover it. A new owner still begins none for 2.4 s.

@@ -57,7 +57,18 @@ A hypervisor stops a guest's clocks while it pauses or migrates it, so the guest
 | A replica that has counted no heartbeat for L helps to extend that lease only after others have renewed it | A lease that was proved over is never renewed, whatever the server's clock says |
 | Heartbeats and roll calls say how old their echo is | A replica whose clock has stood still forgets its vouches and gives up its owner lease |
 
-A server that wakes out of reach of every replica cannot know. The [promises](../docs/promises.md#what-is-assumed) give its bound.
+Servers remind each other too:
+
+| the server wakes | it learns of the stop from |
+| --- | --- |
+| out of the allocators' reach | its peers, which take turns to pass the reminders on |
+| on an even share, after the allocators' return | reminders that say that others are vouched for |
+| on a lease, after its peers went headless | reminders from the peers that collect the pledges |
+| cut off together with some peers | their reminders. A server that misses its majority reminds those that follow it in the roster, up to the first that answers. One that has restarted and has no table reminds up to 32 peers of its region file, which shows a stop that lasts until 0.1 s after that start, or 0.4 s on an empty disk |
+| in reach of only a few peers, which all reach others | one reminder that each owner has every peer pass on before it reuses the server's slices. If that is lost or put off, from their answers to its own reminders, up to about 180 ms later |
+| out of everybody's reach | its wall clock, once the hypervisor or a time daemon has set that forward |
+
+A server that none of these reaches cannot know. The [promises](../docs/promises.md#what-is-assumed) give its bound.
 
 ## The owner
 
@@ -107,6 +118,15 @@ slices to even shares without passing through *alone*. A collector that is starv
 A packet must be paid for while the pledges last, and 9,000 bytes are worth 691 ms of a 10 Mbps cap on 96 servers. A headless server that holds such a packet
 asks its collector for longer pledges. Servers give them only while they hear no majority of replicas, so full service still returns within 2 s.
 
+Single seconds can fall short of such a share:
+
+| cause | example, for a cap of 10 or 12 Mbps | seconds under 90% less one packet |
+| --- | --- | --- |
+| A lull in arrivals outlasts the 300 ms that a packet may be held | random arrivals at 1.5 times the cap, on 24 servers; on 96 | none; 4% |
+| | the same on 24 servers, for a cap that shares packets with another full one | 0.3% |
+| A packet is over a tenth of the share. The next may leave only once an old one has left the last second, which for 4 ms lacks both | 9,000 bytes among shorter packets, on 24 servers | under 0.1% |
+| | 9,000 bytes only | all |
+
 ## Joining and leaving
 
 The leader takes these steps by itself after `tidegate fleet add` or `drain`. A new leader starts each wait afresh.
@@ -116,3 +136,16 @@ The leader takes these steps by itself after `tidegate fleet add` or `drain`. A 
 | joining | active | 2 s after K + 1 leased servers have applied the larger roster, and cleared their [outage records](../docs/outages.md#servers-that-restart) |
 | leaving | stopped | The server says that its lease is over and that it forwards nothing, or the operator says that it is off |
 | stopped | removed | 2 s later, and up to 2 s more while another server's lease or grace is running out |
+
+## Limits under overload
+
+[Overload](overload.md) says how each was found.
+
+| remedy | limit |
+| --- | --- |
+| Extra heartbeats | The whole roster shares 4,000 a second to each allocator, and a server may save up three. A server whose answers take over 50 ms repeats only a heartbeat that seems lost, and only to save a live lease |
+| Answers to a backlog of stale heartbeats | One to each server in 150 ms |
+| An allocator's reminders | A silent server always gets its first three. After those, at most 128 servers get one in each round, in turns |
+| A reminder that every peer passes on | Each server that turns out to have been only late puts off the next, by 0.1 ms for each server of the roster, up to 1 s |
+| Loading the table at a start | Each allocator serves 32 servers at a time. The others wait in order, and ask again twice a second |
+| Polls for pledges | A collector sends leased servers 2,500 a second in all |

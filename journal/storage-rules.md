@@ -27,6 +27,10 @@ images while no allocator leads, delete their `witness.record` before they start
 
 A write that cannot be saved in 3 s fails, and says whether the change was not made or may still be made.
 A change that a replica forwards more than once is applied once.
+After the leader's disk has taken over 150 ms for a write, acknowledgements wait for the witnesses even if every replica has synced. That lasts for 30 s, and until a write is quick.
+
+A leader whose heartbeats reach a majority but whose entries do not steps down after 1 s, or up to 5 s for a large write.
+If a leader of five reaches too few with its entries, but does reach one follower, it stays and sends them, or its snapshot, through that one. This begins after the same wait, or after 5 s for replicas that are behind, and lasts a minute each time.
 
 ## When a replica starts
 
