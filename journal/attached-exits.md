@@ -28,12 +28,24 @@ The first is the simpler, and I began by preferring it. But frames that are not 
 | The flow hash | ECMP and the choice of a transmit queue go by it |
 | The connection tracker's entry | Only programs under the GPL may read it |
 
-That left the delivery time: 64 bits that forwarding has kept since Linux 5.18, also through fragments. The kernel allows it only on plain IP, and clears it on local delivery, so tunnels and wrapped frames keep `tc_index`.
+That left the delivery time: 64 bits that forwarding has kept since Linux 5.18, also through fragments. The kernel allows it only on plain IP, and clears it on local delivery, so tunnels keep `tc_index`.
 A mirror copies the note too, which would have doubled the bill. So a note has a serial, and each core remembers the device by which its last 128 left.
+
+## Wrapped frames
+
+At first a frame with PPPoE, MPLS or a second VLAN tag had no paid note, and was billed as it came in, whatever became of it.
+
+| option | verdict |
+| --- | --- |
+| A ring of caps, with the index in `tc_index` | Any tc filter that accepts the frame would erase its bill |
+| Let it in unpaid, and charge it at the exit | The same filter would erase its cap |
+| Take the tags off, write the note, and put them back | It covers only VLANs |
+| Give it the type of IPv4 while the note is written | Chosen, and the only one built. No helper sets the type, but the kernel reads it anew when one of two tags is taken off. That takes seven or nine more calls for such a frame, and none for a plain one |
 
 ## Fragments
 
 A router that tracks connections keeps a fragment until the rest of its datagram comes, and the whole then carries only the last one's note. So a member could pay for 4 MB of first fragments, and release them with a few bytes each on top of a full second. A test that stored 0.7 MB passed a cap of 20 Mbps by 19%. Fragments now come in unpaid, and pay as they leave.
+A mirror's copy of one cannot be told from the real one, so both must pay, or a dropped copy would let the other through free. Only the first to leave is billed.
 
 ## Queues
 

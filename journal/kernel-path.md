@@ -111,7 +111,6 @@ With one full cap, 1.8 to 9.8% of packets went to the daemon with the safeguards
 | --- | --- |
 | A program that is later put in front | The kernel holds its lock on all devices while the newcomer is already running, so no daemon can be quicker. An exit could drop packets from an attached device that have no note, but that guards only the incoming side |
 | A class with a long queue speeds up | [No counter says whose bytes it holds](attached-queues.md#classes) |
-| Wrapped frames are billed at the entry | The kernel lets only plain IP carry a full note, and the short one has no room for a cap. A ring of caps would do, but any tc filter could then erase a bill |
 | A new port of a bond | No netfilter hook that can be set up ahead sees a bond's ports |
 | A tunnel's note is erased by a tc filter | The priority now has a spare copy, from which a small program on the tunnel's device makes a full note again. If a filter sets that too, only the mark is left, which is the operator's |
 | CPU a packet | See [kernel-speed](kernel-speed.md) |

@@ -27,12 +27,11 @@ class Bills(RouterTest):
             time.sleep(0.2)
         self.expect_bill("egress", passed)
 
-    @unittest.expectedFailure
-    def test_known_issue_does_not_bill_a_tagged_frame_that_has_no_route(self):
+    def test_does_not_bill_a_tagged_frame_that_has_no_route(self):
         self.lay("10Gbps")
         run(f"ip route add blackhole {OUTSIDE[0]}", "router")
-        with TaggedFlow(CAP):
-            time.sleep(0.5)
+        with TaggedFlow(CAP) as lost:
+            eventually(lambda: lost.sent > 500)
         with Flow(MEMBERS[1], CAP) as passed:
             eventually(lambda: passed.times)
         self.expect_bill("egress", passed)
@@ -159,12 +158,16 @@ class Bills(RouterTest):
         with Flow(MEMBERS[0], CAP) as flow:
             time.sleep(0.5)
         self.expect_bill("egress", flow)
+        self.expect_bill_of_fragments(LENGTH * len(flow.times))
 
     def test_bills_the_fragments_that_the_firewall_puts_together_and_makes_anew(self):
         self.lay("10Gbps")
         run(["nft", "table inet own { chain through { type filter hook forward priority 0; "
              "ct state new accept; }; }"], "router")
-        size, sent = 4000, 0
+        self.expect_bill_of_fragments(0)
+
+    def expect_bill_of_fragments(self, earlier_bytes):
+        size, sent = 4000, earlier_bytes
         for member, header in zip(MEMBERS, (20, 48)):
             sender, receiver = socket_pair(member, False, socket.SOCK_DGRAM)
             with sender, receiver:

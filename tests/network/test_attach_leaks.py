@@ -268,6 +268,24 @@ class Leaks(RouterTest):
             flows += [mpls, pppoe]
         self.expect_bill("egress", *flows)
 
+    def test_bills_only_the_mpls_and_pppoe_frames_that_leave_and_leaves_them_unchanged(self):
+        self.lay("10Gbps")
+        lay_bridge()
+        kinds = (0x8847, "00010140"), (0x8864, "1100 0001 057a 0021")
+        run(["nft", "table bridge own { chain through { type filter hook forward priority 0; drop; }; }"],
+            "router")
+        for kind in kinds:
+            with WrappedFlow(MEMBERS[0], *kind) as lost:
+                eventually(lambda: lost.sent > 100)
+        run("nft delete table bridge own", "router")
+        flows = [WrappedFlow(MEMBERS[0], *kind) for kind in kinds]
+        for flow, (ether_type, _) in zip(flows, kinds):
+            with made_on("internet", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW)) as capture, flow:
+                capture.bind(("eth0", ether_type))
+                capture.settimeout(30)
+                self.assertEqual(capture.recv(2000), flow.frame)
+        self.expect_bill("egress", *flows)
+
     def test_bills_the_last_traffic_of_a_daemon_that_has_crashed(self):
         self.lay("10Gbps")
         self.router.tidegate(f"ceiling set acme {NEIGHBOUR} --cap 20Mbps --wait")  # Its packets have to wait.

@@ -92,9 +92,9 @@ struct Origin {
   std::uint32_t device;
   std::uint32_t mark;
   std::uint32_t priority;
-  CapId paid_source;    // To be billed too, if it was going out.
-  Direction direction;  // Of the cap that it has to pay.
-  bool is_incoming;     // Otherwise it was going out of the device.
+  std::uint32_t source;  // See Toll.
+  Direction direction;   // Of the cap that it has to pay.
+  bool is_incoming;      // Otherwise it was going out of the device.
 };
 
 // Describes a packet on its way to the daemon. The frame has the index of this in an extra, outer VLAN tag.
@@ -156,6 +156,13 @@ struct Detour {
   std::array<Handover, kHandovers> handovers;
 };
 
+// Of a packet that has come in without paying. See bpf/notes.h.
+struct UnpaidSource {
+  Address address;
+  std::uint32_t ticket;  // Tells it from later packets that take its place.
+  std::uint32_t exit;    // The device by which it first left. 0 is none yet.
+};
+
 // The key of the map of the machine's own addresses.
 struct OwnAddress {
   explicit OwnAddress(const Address& address)
@@ -172,7 +179,7 @@ struct OwnAddress {
 // What the next daemon needs, beside the cores' counters, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or CapPage, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0011;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0012;
 
   struct Cap {
     std::uint64_t serial;  // These two are its slot's, as in GroupLimits.
@@ -281,7 +288,7 @@ struct SharedMemory {
 
   // The sources of the latest packets for the machine's own addresses. See bpf/notes.h.
   alignas(64) std::atomic<std::uint32_t> next_unpaid_source;
-  std::array<Address, kUnpaidSources> unpaid_sources;
+  std::array<UnpaidSource, kUnpaidSources> unpaid_sources;
 
   UsageNotes usage;
 };

@@ -35,6 +35,14 @@ bool is_second_copy(const Packet& packet, CoreMemory& core, Note note) {
   return false;
 }
 
+// The same for a packet that came in unpaid. Each of its copies must pay, as any may be the real one.
+bool is_second_copy(const Packet& packet, std::uint32_t unpaid_ticket) {
+  UnpaidSource& source = wrapped_at(shared().unpaid_sources, unpaid_ticket);
+  if (unpaid_ticket == 0 || source.ticket != unpaid_ticket) return false;
+  if (source.exit == 0) source.exit = packet.ifindex;
+  return source.exit != packet.ifindex;
+}
+
 // An upper device, such as a VLAN or a bridge, has no queue. So this core takes the packet to the device
 // below at once, and the note need only say that the core has its payers.
 bool try_send_down(Packet& packet, CoreMemory& core, Payers payers) {

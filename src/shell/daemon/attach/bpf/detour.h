@@ -60,7 +60,9 @@ struct Toll {
   Direction direction;
   bool is_incoming = false;
   bool pays_again = false;
-  CapId paid_source = 0;
+  // For the bill of a packet that is going out: the cap that its source has paid, or, if that is still to
+  // pay, the ticket of its UnpaidSource. 0 is none.
+  std::uint32_t source = 0;
 };
 
 // A TAP takes only Ethernet frames. The kernel removes the header again when the packet returns to its
@@ -87,16 +89,16 @@ struct Toll {
   if (std::uint32_t free = Handover::kFree; !handover.state.compare_exchange_strong(free, Handover::kFilling))
     return kDrop;
   handover.age = 0;
-  handover.packet = {.member = frame.member(toll.direction),
-                     .origin = {packet.ifindex, packet.mark, packet.priority, toll.paid_source,
-                                toll.direction, toll.is_incoming},
-                     .cap = cap,
-                     .length = frame.header.length,
-                     .flow = flow,
-                     .places = places_in(state.tap.get(), frame),
-                     .link_bytes = link_bytes,
-                     .is_offloaded = packet.gso_size != 0,
-                     .markable = frame.header.markable};
+  handover.packet = {
+      .member = frame.member(toll.direction),
+      .origin = {packet.ifindex, packet.mark, packet.priority, toll.source, toll.direction, toll.is_incoming},
+      .cap = cap,
+      .length = frame.header.length,
+      .flow = flow,
+      .places = places_in(state.tap.get(), frame),
+      .link_bytes = link_bytes,
+      .is_offloaded = packet.gso_size != 0,
+      .markable = frame.header.markable};
   wrapped_at(shared().flows_paying_again, flow).update(toll.pays_again);
   shared().add_away(cap, flow, 1);
   state.unread += handover.packet.places;

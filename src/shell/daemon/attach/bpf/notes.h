@@ -1,6 +1,6 @@
 #pragma once
 
-#include "daemon/attach/bpf/kernel.h"
+#include "daemon/attach/bpf/delivery_time.h"
 
 // A packet that comes in at an attached device carries a *note* to the device by which it leaves. The note
 // takes the place of the packet's delivery time, which routing, NAT, bridges and tc filters all leave alone.
@@ -18,16 +18,19 @@ class Note {
   // it all the same: after destination NAT, out of a tunnel, or because it has given the address up.
   [[nodiscard]] static Note unpaid(const Address& source) {
     const std::uint32_t number = shared().next_unpaid_source.fetch_add(1);
-    wrapped_at(shared().unpaid_sources, number) = source;
+    wrapped_at(shared().unpaid_sources, number) = {.address = source, .ticket = number | kTicketBit};
     return Note(tag() | kUnpaid | number);
   }
 
   // Fails if the frame is not plain IP, but has a second VLAN tag, PPPoE or MPLS.
-  [[nodiscard]] bool try_put_on(Packet& packet) const {
-    return call<BPF_FUNC_skb_set_tstamp>(&packet, bits_, unsigned{BPF_SKB_TSTAMP_DELIVERY_MONO}) == 0;
+  [[nodiscard]] bool try_put_on(Packet& packet) const { return try_set_delivery_time(packet, bits_); }
+
+  // For any frame that comes in at an attached device. If it fails, the frame must be dropped.
+  [[nodiscard]] bool put_on_incoming(Packet& packet) const {
+    return try_put_on(packet) || set_wrapped_delivery_time(&packet, bits_) != 0;
   }
 
-  // Those frames, and packets out of a tunnel, have only this shorter copy of an unpaid note. A tc filter
+  // Packets out of a tunnel have only this shorter copy of an unpaid note. A tc filter
   // that accepts the packet erases it, so the priority has a spare copy, which lasts until routing.
   void put_short_copy_on(Packet& packet) const {
     const std::uint32_t copy = kShortCopyBit | bits_ % kUnpaidSources;
@@ -65,7 +68,8 @@ class Note {
 
   [[nodiscard]] std::uint64_t bits() const { return bits_; }
   [[nodiscard]] bool is_unpaid() const { return (bits_ & kUnpaid) != 0; }
-  [[nodiscard]] Address unpaid_source() const { return wrapped_at(shared().unpaid_sources, bits_); }
+  [[nodiscard]] Address unpaid_source() const { return wrapped_at(shared().unpaid_sources, bits_).address; }
+  [[nodiscard]] std::uint32_t unpaid_ticket() const { return static_cast<std::uint32_t>(bits_) | kTicketBit; }
 
   // ---- Of a paid one
 
@@ -85,6 +89,7 @@ class Note {
   static constexpr unsigned kSerialAt = 40;
   static constexpr unsigned kTickAt = 24;
   static constexpr std::uint64_t kTicks = std::uint64_t{1} << (kSerialAt - kTickAt);
+  static constexpr std::uint32_t kTicketBit = 1U << 31U;  // So that no ticket is 0.
   static constexpr std::uint32_t kShortCopyBit = 0x4000;
   static constexpr unsigned kSpareMagicAt = 24;
   static constexpr unsigned kSpareAt = 4;  // Queues choose a band by the bits below.

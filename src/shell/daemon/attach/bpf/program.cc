@@ -16,11 +16,12 @@ int pass_unless_malformed(CoreMemory& core, Content content) {
   return kDrop;
 }
 
+int pass_with(Packet& packet, Note note) { return note.put_on_incoming(packet) ? kGoOn : kDrop; }
+
 int pass_unpaid(Packet& packet, const Frame& frame) {
   const Note note = Note::unpaid(frame.header.source);
-  std::ignore = note.try_put_on(packet);
   note.put_short_copy_on(packet);
-  return kGoOn;
+  return pass_with(packet, note);
 }
 
 // The firewall may keep a fragment for as long as its sender likes. And without a daemon, the machine may
@@ -35,10 +36,9 @@ void note_own_fragment(Packet& packet, const Frame& frame) {
     shared().fragmenting.note(ip, shared().turned_at.load());
 }
 
-// Other frames than plain ones are billed as they come in, by this length.
 void charge_fragments_ahead(Packet& packet, const CoreMemory& core, Frame& frame) {
-  if (!shared().fragmenting.goes_on(core.last_packet.get()) || frame.ip_offset != ETH_HLEN) return;
-  if (Fragmenting::Start ip; load(packet, ETH_HLEN, ip))
+  if (!shared().fragmenting.goes_on(core.last_packet.get())) return;
+  if (Fragmenting::Start ip; load(packet, frame.ip_offset, ip))
     frame.header.length +=
         frame.segments * shared().fragmenting.added_to(ip, frame.header.length / frame.segments);
 }
@@ -58,15 +58,12 @@ int police_incoming(Packet& packet) {
     return pass_unpaid(packet, frame);
   } else {
     packet.tc_index = 0;
-    if (pays_at_exit(*core, frame) && Note::unpaid(frame.header.source).try_put_on(packet)) return kGoOn;
+    if (pays_at_exit(*core, frame)) return pass_with(packet, Note::unpaid(frame.header.source));
     charge_fragments_ahead(packet, *core, frame);
     payment = police(packet, *core, frame, {Direction::kEgress, /*is_incoming=*/true});
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;
-  if (new_note(*core, payment.cap).try_put_on(packet)) return kGoOn;
-  core->departures.add(1);
-  bill(*core, payment.cap, frame.header.length);
-  return kGoOn;
+  return pass_with(packet, new_note(*core, payment.cap));
 }
 
 // What the machine sends has come in at no device. Nor have the fragments that it makes of a forwarded IPv6
@@ -103,9 +100,11 @@ bool can_wait_again(const Frame& frame, CapId cap) {
     if (!can_wait_again(frame, note.cap()))
       return try_pay_again(core, frame, note.cap(), frame.header.length) ? kGoOn : kDrop;
   }
-  const Payment payment =
-      police(packet, core, frame, {.direction = Direction::kEgress, .pays_again = !note.is_unpaid()});
-  payers.source = payment.cap;
+  const Toll toll{.direction = Direction::kEgress,
+                  .pays_again = !note.is_unpaid(),
+                  .source = note.is_unpaid() ? note.unpaid_ticket() : 0};
+  const Payment payment = police(packet, core, frame, toll);
+  payers.source = payment.action == kGoOn && !is_second_copy(packet, toll.source) ? payment.cap : 0;
   return payment.action;
 }
 
@@ -128,15 +127,16 @@ template <bool kFacesMembers>
   if (is_released(packet)) {
     const Release& release = release_of(packet);
     const bool was_for_source = release.origin.direction == Direction::kEgress;
-    payers = was_for_source ? Payers{release.cap} : Payers{release.origin.paid_source, release.cap};
+    payers = was_for_source ? Payers{release.cap} : Payers{release.origin.source, release.cap};
     destination_must_pay &= was_for_source;
     if (take_back(packet, frame) != kGoOn) return kDrop;
+    if (was_for_source && is_second_copy(packet, release.origin.source)) payers.source = 0;
   } else if (Note::is_on(packet)) {
     if (const int action = follow_note(packet, *core, frame, payers); action != kGoOn) return action;
   }
   if (destination_must_pay) {
     const Payment payment =
-        police(packet, *core, frame, {.direction = Direction::kIngress, .paid_source = payers.source});
+        police(packet, *core, frame, {.direction = Direction::kIngress, .source = payers.source});
     if (payment.action != kGoOn) return payment.action;
     payers.destination = payment.cap;
   }

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <linux/if_ether.h>
+
+#include "daemon/attach/bpf/kernel.h"
+
+// Gives a frame a delivery time. The kernel allows that only if the frame's type is IPv4 or IPv6.
+namespace tidegate::attach {
+
+[[nodiscard]] inline bool try_set_delivery_time(Packet& packet, std::uint64_t time) {
+  return call<BPF_FUNC_skb_set_tstamp>(&packet, time, unsigned{BPF_SKB_TSTAMP_DELIVERY_MONO}) == 0;
+}
+
+[[nodiscard]] inline bool push_tag(Packet& packet) {
+  return call<BPF_FUNC_skb_vlan_push>(&packet, unsigned{htobe16(ETH_P_8021Q)}, 0U) == 0;
+}
+
+[[nodiscard]] inline bool pop_tag(Packet& packet) { return call<BPF_FUNC_skb_vlan_pop>(&packet) == 0; }
+
+// Requires a frame with a VLAN tag. The kernel reads the type anew when one of two tags is taken off.
+[[nodiscard]] inline bool change_type(Packet& packet, std::uint16_t type) {
+  return call<BPF_FUNC_skb_store_bytes>(&packet, 2 * ETH_ALEN, &type, sizeof type, 0UL) == 0 &&
+         push_tag(packet) && pop_tag(packet);
+}
+
+// For an incoming frame with a second VLAN tag, PPPoE or MPLS, which is given the type of IPv4 for a moment.
+// It fails only for lack of memory, and the frame is then spoilt.
+extern "C" [[gnu::noinline]] int set_wrapped_delivery_time(__sk_buff* packet, unsigned long time) {
+  const std::uint16_t type = packet->protocol;
+  const bool has_tag = packet->vlan_present != 0;
+  return (has_tag || push_tag(*packet)) && change_type(*packet, htobe16(ETH_P_IP)) &&
+         try_set_delivery_time(*packet, time) && change_type(*packet, type) && (has_tag || pop_tag(*packet));
+}
+
+}  // namespace tidegate::attach
