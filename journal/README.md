@@ -24,6 +24,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 - [tcp](tcp.md): TCP gets a queue, its queue counts as demand, and sparse flows pass it.
 - [shards](shards.md): Several owners, packets between two of them, and how 24 shards came to cost what three do.
 - [shard-threads](shard-threads.md): Shards run on as few of an allocator's threads as their work allows, and why not on more.
+- [shards-return](shards-return.md): Shards return to an allocator within seconds under any load, and a new owner does not wait for a lossy path.
 - [shard-ballots](shard-ballots.md): Each shard has its own ballot, and how the shards are spread over the allocators.
 - [frame-gap](frame-gap.md): A large region sends news quickly, unless the round trip shows that CPU is short.
 - [lag](lag.md): How long a full cap's queues are. **Superseded** by [core](core.md).

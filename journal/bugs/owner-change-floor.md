@@ -51,4 +51,4 @@ No second held over 100.2%, and the ledger's check never failed.
 
 **Fix.** A follower whose answers have brought it no entries for 300 ms sends them through its peers too, as one without a leader does. It then keeps up, and keeps its shards. `DetourTest.AFollowerThatTheLeaderCannotHearKeepsUp` fails without that.
 
-**Still open.** Whatever changes the owner, its pools wait for every server that keeps its lease, however bad that server's path is.
+Such a server's knock [now stands in for its greeting](../shards-return.md#a-server-on-a-lossy-path), unless it holds a large slice.

@@ -115,8 +115,8 @@ TEST_F(Shards, ReturnToAReplicaThatIsBackAndNoOthersMove) {
   fleet.run(1s);
   fleet.start(kA0);
   const Duration took = until_owned({8, 8, 8});
-  EXPECT_GT(took, 6s);
-  EXPECT_LT(took, 8s);
+  EXPECT_GT(took, 2s);
+  EXPECT_LT(took, 4s);
   EXPECT_THAT(fleet.take_news(0), Each(HasSubstr("had more than its part")));
   fleet.run(1s);
   const std::vector<Ballot> after = ballots();
@@ -139,7 +139,7 @@ TEST_F(Shards, ReturnLaterEachTimeToAReplicaThatKeepsDying) {
     fleet.run(200ms);
     fleet.start(kA1);
     const Duration took = until_owned({8, 8, 8}, 60s);
-    EXPECT_GT(took, last + 5s);
+    EXPECT_GT(took, round == 0 ? 2s : last + 5s);
     EXPECT_LT(took, 60s);
     last = took;
   }
@@ -155,32 +155,46 @@ TEST_F(Shards, LeaveAReplicaOnASlowPathAndReturnWhenItIsMended) {
   expect_no_lease_lost();
 }
 
-TEST_F(Shards, AreGivenNoticeBeforeTheyMove) {
-  fleet.kill(kA0);
-  fleet.run(1s);
-  fleet.start(kA0);
-  fleet.run_until([&] { return fleet.owner_lease(1, 0).is_moving; });
-  EXPECT_FALSE(fleet.owner_lease(1, 8).is_moving);
-  EXPECT_GT(until_owned({8, 8, 8}), 3s);
-}
+class ShardsInDebt : public Shards {
+ protected:
+  // Shard 0 is with a1, and is due to return to a0.
+  ShardsInDebt() {
+    fleet.kill(kA0);
+    fleet.run(1s);
+    fleet.start(kA0);
+    run_in_debt(3s);
+  }
 
-TEST_F(Shards, OneInDebtStaysAndTheOthersGoWithoutIt) {
-  fleet.kill(kA0);
-  fleet.run(1s);
-  fleet.start(kA0);
-  const auto run_in_debt = [&](Duration span) {
+  void run_in_debt(Duration span) {
     for (; span > 0s; span -= 100ms) {
       fleet.need_token_debt(kA1, 100ms, 0b1);
       fleet.run(100ms);
     }
-  };
-  run_in_debt(30s);
+  }
+};
+
+TEST_F(ShardsInDebt, AreGivenNoticeAndMoveOnceTheyHavePaid) {
+  EXPECT_TRUE(fleet.owner_lease(1, 0).is_moving);
+  EXPECT_FALSE(fleet.owner_lease(1, 8).is_moving);
   EXPECT_THAT(counts(), ElementsAre(4, 12, 8));
-  run_in_debt(5s);
-  EXPECT_THAT(counts(), ElementsAre(7, 9, 8));
-  run_in_debt(30s);
-  EXPECT_NE(fleet.owner_lease(1, 0).ballot, 0);
   EXPECT_LT(until_owned({8, 8, 8}), 1s);
+}
+
+TEST_F(ShardsInDebt, MoveAllTheSameAfterAFewSeconds) {
+  run_in_debt(3s);
+  EXPECT_THAT(counts(), ElementsAre(4, 12, 8));
+  run_in_debt(1s);
+  EXPECT_THAT(counts(), ElementsAre(8, 8, 8));
+}
+
+TEST_F(ShardsInDebt, MoveThoughSomeServerIsOutOfTouchInEverySecond) {
+  for (std::uint16_t second = 0; second < 5; ++second) {
+    fleet.set_delay_of(server_id(second), 100ms);
+    run_in_debt(300ms);
+    fleet.set_delay_of(server_id(second), 0s);
+    run_in_debt(700ms);
+  }
+  EXPECT_THAT(counts(), ElementsAre(8, 8, 8));
 }
 
 TEST_F(Shards, OfEveryBallotLeaveAReplicaOnASlowPathTogether) {

@@ -34,6 +34,15 @@ class EarlyOpening : public SessionStory {
     ASSERT_TRUE(service.allocating());
   }
 
+  // Only its knocks get through, and its leases go on.
+  void change_owner_as_server_0_turns_lossy() {
+    change_owner();
+    servers[0].is_lossy = true;
+    on_message = [this](wire::SliceMessage& message) {
+      if (passing.server() == 0 && !message.has_knock()) message.clear_body();
+    };
+  }
+
   void let_server_0_greet() {
     servers[0].connected = servers[0].renews_short = true;
     pass(3s);
@@ -121,6 +130,35 @@ TEST_F(EarlyOpening, WaitsUntilTheDefaultSlicesFitBesideWhatIsWithheld) {
   for (const std::uint16_t index : {0, 1, 2}) let_lapse(index);
   pass(1s);
   EXPECT_FALSE(service.allocating());
+}
+
+TEST_F(EarlyOpening, NeedsOnlyTheKnockOfAServerThatHoldsLittle) {
+  servers[1].packet = 10'000;
+  pass(1s);
+  change_owner_as_server_0_turns_lossy();
+  pass(5ms);
+  EXPECT_TRUE(service.allocating());
+  on_message = nullptr;
+  let_server_0_greet();
+}
+
+TEST_F(EarlyOpening, TheKnockOfAServerWithALargeSliceIsNotEnough) {
+  servers[0].packet = 10'000;
+  pass(2s);
+  change_owner_as_server_0_turns_lossy();
+  servers[1].packet = 10'000;
+  pass(300ms);
+  EXPECT_FALSE(service.allocating());
+}
+
+TEST_F(EarlyOpening, WaitsForTheTokensThatAKnockNames) {
+  pass(1s);
+  servers[0].policer.gates().open(now, kCap).tokens_paid_by = now + 40ms;
+  change_owner_as_server_0_turns_lossy();
+  pass(40ms);
+  EXPECT_FALSE(service.allocating());
+  pass(5ms);
+  EXPECT_TRUE(service.allocating());
 }
 
 TEST_F(EarlyOpening, NoTokenIsUsedAfterTheShortLease) {

@@ -29,6 +29,7 @@ class SessionStory : public testing::Test, public Outbox {
     bool renews = true;
     bool renews_short = true;
     bool connected = true;
+    bool is_lossy = false;
     std::uint32_t packet = 0;  // Bytes offered at each step; 5,000 are the cap.
   };
 
@@ -114,7 +115,7 @@ class SessionStory : public testing::Test, public Outbox {
       if (now >= terms.short_lease_until) ++terms.short_lease;
       terms.short_lease_until = now + short_lease;
     }
-    terms.owners = {{.ballot = owner_lease.ballot}};
+    terms.owners = {{.ballot = owner_lease.ballot, .is_lossy = server.is_lossy}};
     server.agent.set_lease_terms(now, terms);
   }
 

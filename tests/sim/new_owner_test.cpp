@@ -1,12 +1,11 @@
 // A new owner, and servers that neither greet it nor fall silent at once.
 #include <gtest/gtest.h>
 
+#include "sim/sharing_story.h"
 #include "sim/story.h"
 
 namespace tidegate::sim {
 namespace {
-
-using scenario::mbps;
 
 // The flows are thin, so they live on the pool.
 TEST(ScriptedNewOwner, DoesNotWaitOutTheGraceOfServersWhosePathsFailedWithTheOldOwner) {
@@ -25,6 +24,37 @@ TEST(ScriptedNewOwner, DoesNotWaitOutTheGraceOfServersWhosePathsFailedWithTheOld
     story.script.fault(1s, "degrade", "s0-1", "delay_ms=100 jitter_ms=50 loss=0.1");
     story.expect_floor_owed_and_kept_to_the_end();
   }
+}
+
+TEST(ScriptedNewOwner, DoesNotWaitForTheGreetingOfAServerOnALossyPath) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(16, 5s, seed);
+    region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 1500, server_range(0, 15));
+    region.script.fault(1s, "degrade", "s15", "delay_ms=12 jitter_ms=20 loss=0.2");
+    region.script.fault(3s, "stop", "owner");
+    EXPECT_LT(region.play().shortfall.total.shortfall() * 5, 0.13);
+  }
+}
+
+// Among so many full pools, one is always in debt.
+TEST(ScriptedNewOwner, GetsItsShardsBackSoonThoughTheirCapsAreFull) {
+  Sharers region(8, 10s);
+  region.plan.conditions.shards.count = 3;
+  for (int i = 0; i < 36; ++i) {
+    const std::uint32_t group = region.script.add_group("g" + std::to_string(i), mbps(5));
+    region.offer(group, mbps(6), 1500, server_range(0, 8));
+  }
+  region.script.fault(1s, "pause", "a0");
+  region.script.fault(1400ms, "resume", "a0");
+  double returned_at = 0;
+  const auto watch = [&](std::string_view line) {
+    if (line.find("a0 owns the slices") != std::string_view::npos) returned_at = std::stod(std::string(line));
+  };
+  for (const Violation& violation : simulate(region.plan, {}, {.write = watch}).violations)
+    ADD_FAILURE() << violation.detail;
+  EXPECT_GT(returned_at, 1.4);
+  EXPECT_LT(returned_at, 1.4 + 5);
 }
 
 }  // namespace

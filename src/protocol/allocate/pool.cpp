@@ -11,6 +11,11 @@ namespace {
   return fleet.frame_gap + tuning::kPoolQueue + fleet.backlog;
 }
 
+void shorten_burst(Limits& limits, double rate) {
+  limits.burst = std::min(limits.burst, rate * to_seconds(tuning::kLongestCatchUp));
+  limits.most_ahead = tuning::kLongestCatchUp;
+}
+
 }  // namespace
 
 Pool::Pool(const CapState& cap, const Ledger& ledger, const FleetView& fleet)
@@ -114,9 +119,13 @@ void Pool::follow(Instant now, const Plan& plan, Share share, std::span<const Cl
   if (cap_.was_full_lately(now)) tcp_.adapt(limits, shaper_.rate(), cap_.bytes_a_second());
   // A backlog is no demand, so its cap may only seem to have room. Its burst would return as a hole.
   if (!plan.fairness.full && !has_huge_trains(now) && now < backlog_at_ + tuning::kLongestHold &&
-      shaper_.wait(now, shaper_.rate()) > 2 * tuning::kLongestBurst) {
-    limits.burst = std::min(limits.burst, shaper_.rate() * to_seconds(tuning::kLongestCatchUp));
-    limits.most_ahead = tuning::kLongestCatchUp;
+      shaper_.wait(now, shaper_.rate()) > 2 * tuning::kLongestBurst)
+    shorten_burst(limits, shaper_.rate());
+  // The next owner would have to wait out a burst, so its packets queue instead.
+  if (fleet_.is_moving && !has_huge_trains(now) && shaper_.rate() > 0) {
+    const double burst = limits.burst;
+    shorten_burst(limits, cap_.bytes_a_second());
+    limits.queue += from_seconds((burst - limits.burst) / cap_.bytes_a_second());
   }
   shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), round_trip_, limits) : limits);
 }

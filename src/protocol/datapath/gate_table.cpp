@@ -270,6 +270,17 @@ std::vector<Holding> GateTable::holdings(Instant now, ShardId shard) {
   return holdings;
 }
 
+GateTable::MostHeld GateTable::most_held(Instant now, ShardId shard) const {
+  MostHeld most{.share = default_slice(shard)};
+  for (const auto& gate : shards_[shard].gates) {
+    const Allowance& allowance = gate->allowance;
+    const Share held = std::max(allowance.slice(), allowance.meter().share());
+    most.share = std::max(most.share, held + allowance.owed(now));
+    most.tokens_paid_by = std::max(most.tokens_paid_by, gate->tokens_paid_by);
+  }
+  return most;
+}
+
 GateTable::News GateTable::next_report(Instant now, ShardId shard) {
   Ring<CapId>& due = shards_[shard].reports_due;
   Gate* const gate = find(due.front());

@@ -55,6 +55,14 @@ class GateTable {
   [[nodiscard]] bool is_cutting(ShardId shard) const;
 
   [[nodiscard]] std::vector<Holding> holdings(Instant now, ShardId shard);
+
+  // What bounds all of those.
+  struct MostHeld {
+    Share share = 0;  // Held and owed together.
+    Instant tokens_paid_by = kLongAgo;
+  };
+  [[nodiscard]] MostHeld most_held(Instant now, ShardId shard) const;
+
   [[nodiscard]] bool has_reports(ShardId shard) const { return !shards_[shard].reports_due.empty(); }
   // The shards that have got reports to send since the last call.
   [[nodiscard]] ShardSet take_stirred() { return std::exchange(stirred_, {}); }

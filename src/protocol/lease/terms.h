@@ -31,6 +31,7 @@ struct OwnerRoute {
   ShardSet shards = kEveryShard;
   std::optional<NodeId> via;  // The replica to send slice messages to: the owner, or one that reaches it.
   Duration round_trip{};  // Of the last heartbeat to that replica. Those never queue behind slice messages.
+  bool is_lossy = false;  // That replica's answers have lately been lost or slow. False without `via`.
 
   bool operator==(const OwnerRoute&) const = default;
 };

@@ -49,7 +49,7 @@ void Agent::tick(Instant now) {
   const ShardSet due = now >= ladder_.terms().lease_until ? every_shard_ : busy_ | take_stirred();
   for_each_shard(due, [&](ShardId shard) { shards_[shard].tick(now); });
   for_each_shard(due, [&](ShardId shard) { shards_[shard].offer_news(now); });
-  knocker_.tick(now);
+  knocker_.tick(now, [&](ShardId shard, wire::Knock& knock) { shards_[shard].add_holdings(now, knock); });
   links_.flush(now);
   review(due);
 }

@@ -23,12 +23,13 @@ Duration Knocker::note_session(Instant now, ShardId shard) {
   return now - wanted_since_.at(shard);
 }
 
-void Knocker::tick(Instant now) {
+void Knocker::tick(Instant now, absl::FunctionRef<void(ShardId, wire::Knock&)> add_holdings) {
   if (now < next_deadline()) return;
   const bool retries = now >= retry_at_;
   for (const OwnerRoute& route : terms_.owners) {
     const ShardSet wanted = wanted_ & route.shards;
     if (route.ballot == 0 || wanted.none()) continue;
+    if (retries && route.is_lossy) due_ |= wanted;
     if (retries && (due_ & wanted).none()) {
       std::size_t turn = retries_ % wanted.count();
       for_each_shard(wanted, [&](ShardId shard) {
@@ -41,6 +42,7 @@ void Knocker::tick(Instant now) {
       message.set_channel(route.ballot);
       message.set_shard(shard);
       message.mutable_knock()->set_lease(terms_.lease);
+      if (route.is_lossy) add_holdings(shard, *message.mutable_knock());
     });
   }
   due_.reset();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <cstddef>
 
@@ -10,7 +12,8 @@
 namespace tidegate {
 
 // Asks the owners for the sessions that a server lacks. An owner that does not answer may be swamped, so it
-// is asked again for only one shard at a time, and for the others once that has its session.
+// is asked again for only one shard at a time, and for the others once that has its session. Only a lossy
+// path, which explains the silence, gets all knocks again.
 class Knocker {
  public:
   Knocker(const LeaseTerms& terms, Links& links) : terms_(terms), links_(links) {}
@@ -23,7 +26,8 @@ class Knocker {
   // The shard has its session. Returns how long that took.
   [[nodiscard]] Duration note_session(Instant now, ShardId shard);
 
-  void tick(Instant now);
+  // `add_holdings` is called for each knock on a lossy path.
+  void tick(Instant now, absl::FunctionRef<void(ShardId, wire::Knock&)> add_holdings);
   [[nodiscard]] Instant next_deadline() const {
     if (due_.any()) return kLongAgo;
     return wanted_.any() ? retry_at_ : kNever;

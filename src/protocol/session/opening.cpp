@@ -35,8 +35,16 @@ Opening::Opening(Instant now, const Region& region, Duration token_debt, Withhel
 }
 
 void Opening::note_short_lease_end(ServerIndex server, Instant ended_by) {
-  Awaited* const awaited = find(server);
   const Instant paid_by = std::max(ended_by, std::min(ended_by, earlier_sessions_end_) + token_debt_);
+  note_tokens_paid(server, paid_by);
+}
+
+void Opening::note_most_held(ServerIndex server, Share share, Instant tokens_paid_by) {
+  if (share <= even_) note_tokens_paid(server, tokens_paid_by);
+}
+
+void Opening::note_tokens_paid(ServerIndex server, Instant paid_by) {
+  Awaited* const awaited = find(server);
   if (awaited == nullptr || paid_by >= awaited->tokens_paid_by) return;
   tokens_paid_by_.erase(tokens_paid_by_.find(awaited->tokens_paid_by));
   tokens_paid_by_.insert(paid_by);

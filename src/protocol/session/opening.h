@@ -14,7 +14,7 @@ namespace tidegate {
 //
 // Such a server may use anything until its short lease ends, and its last tokens leave a debt after that.
 // From then on it has at most an even share until its grace ends, and owes at most half of one until its
-// lease ends.
+// lease ends. One that says that it has no more than that already need not be waited for.
 class Opening {
  public:
   // No token of an earlier owner takes longer than `token_debt` to pay for. It keeps `withheld` up to date.
@@ -27,9 +27,10 @@ class Opening {
   // These ignore a server that is not awaited. After a greeting, the ledgers cover it from `known_from` on.
   void note_short_lease_end(ServerIndex server, Instant ended_by);
   bool note_lease_end(ServerIndex server, Instant ended_by);  // Returns whether that is news.
+  void note_most_held(ServerIndex server, Share share, Instant tokens_paid_by);
   void note_greeting(ServerIndex server, Instant known_from);
 
-  // kNever until every server has greeted, or its short lease is proved over.
+  // kNever until every server has greeted or is known to hold little.
   [[nodiscard]] Instant earliest() const;
 
   // The most that a server keeps of a slice if it greets after the opening.
@@ -43,6 +44,7 @@ class Opening {
   };
 
   [[nodiscard]] Awaited* find(ServerIndex server);
+  void note_tokens_paid(ServerIndex server, Instant paid_by);
   void free_sooner(Share amount, Instant& end, Instant sooner);
 
   Withheld& withheld_;

@@ -10,7 +10,12 @@ void Owner::receive(Instant now, NodeId from, const wire::SliceBundle& bundle,
                     const wire::SliceMessage& message) {
   if (!knows(bundle.server())) return;
   const auto server = static_cast<ServerIndex>(bundle.server());
-  if (message.has_knock() && message.channel() == ballot_) invite(now, from, server, message.knock());
+  if (message.has_knock() && message.channel() == ballot_) {
+    const wire::Knock& knock = message.knock();
+    if (knock.has_most_held())
+      opening_.note_most_held(server, held_share(knock.most_held()), now + micros(knock.tokens_paid_in_us()));
+    invite(now, from, server, knock);
+  }
   if (!message.has_frame()) return;
   const wire::SliceFrame& frame = message.frame();
   Peer& peer = peers_[server];

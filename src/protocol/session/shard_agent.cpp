@@ -82,6 +82,13 @@ Instant ShardAgent::next_deadline() const {
   return session_ ? std::min(news_due(), session_->confirm_at) : kNever;
 }
 
+void ShardAgent::add_holdings(Instant now, wire::Knock& knock) {
+  if (!most_held_ && policer_.is_settled(shard_.id)) most_held_ = policer_.gates().most_held(now, shard_.id);
+  if (!most_held_) return;
+  knock.set_most_held(most_held_->share);
+  knock.set_tokens_paid_in_us(std::max(0, micros_until(now, most_held_->tokens_paid_by)));
+}
+
 void ShardAgent::say_farewell(Instant now) {
   knocker_.forget(shard_.id);
   if (!session_) return;
@@ -98,6 +105,7 @@ bool ShardAgent::has_said_farewell() const {
 void ShardAgent::end_session(Instant now) {
   if (session_) policer_.tokens().reset(shard_.id);
   session_.reset();
+  most_held_.reset();
   if (!ladder_.is_leaving()) knocker_.want(now, shard_.id);
 }
 

@@ -49,6 +49,9 @@ class ShardAgent {
   void offer_news(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
+  // For a knock at an owner that is known to be in office, so that no earlier one can add to them.
+  void add_holdings(Instant now, wire::Knock& knock);
+
   // Whether the owner has acknowledged this lease's greeting.
   [[nodiscard]] bool greeted() const { return session_ && session_->greeting == 0; }
 
@@ -105,6 +108,7 @@ class ShardAgent {
 
   OwnerRoute owner_;
   std::optional<Session> session_;
+  std::optional<GateTable::MostHeld> most_held_;  // Since the last session ended.
 };
 
 }  // namespace tidegate

@@ -11,10 +11,9 @@ namespace {
 constexpr Duration kMinRollCallGap = 2ms;
 
 // A full pool may owe 100 ms for an earlier burst, which its next owner would have to wait out. So shards are
-// offered only when none of their pools has owed much for a moment. Among thousands of caps that moment may
-// never come for all of them at once, so in the end each shard goes when it can.
-constexpr Duration kShortestNotice = 4s;
-constexpr Duration kWaitForEachOther = 30s;
+// offered once none of their pools has owed much for a moment. Among thousands of caps that moment may never
+// come, but pools that have had this much notice owe too little to cost a floor.
+constexpr Duration kLongestNotice = 4s;
 constexpr Duration kDebtsShortFor = 200ms;
 
 }  // namespace
@@ -43,21 +42,19 @@ void Proposer::set_quorum(const Quorum& quorum) {
   short_prover_.reset(quorum_);
 }
 
-void Proposer::plan_offer(Instant now, const Offer& offer, bool is_idle) {
+void Proposer::plan_offer(Instant now, const Offer& offer) {
   const bool is_moving = offer.shards.any();
   offer_planned_at_ = is_moving ? std::min(offer_planned_at_, now) : kNever;
   if (owner_lease_.ballot != 0 && std::exchange(owner_lease_.is_moving, is_moving) != is_moving)
     changed_ = true;
-  const ShardSet offered = is_idle ? offer.shards : free_to_move(now, offer.shards);
-  const Offer last = std::exchange(offer_, offered.any() ? Offer{offer.heir, offered} : Offer{});
+  const Offer last = std::exchange(offer_, may_move(now, offer.shards) ? offer : Offer{});
   if (!covers(last.shards, offer_.shards)) call_soon(now);
 }
 
-ShardSet Proposer::free_to_move(Instant now, ShardSet shards) const {
-  if (now - kShortestNotice < offer_planned_at_) return {};
-  ShardSet free;
-  for_each_shard(shards, [&](ShardId shard) { free[shard] = now - long_debt_at_[shard] >= kDebtsShortFor; });
-  return free == shards || now - kWaitForEachOther >= offer_planned_at_ ? free : ShardSet{};
+bool Proposer::may_move(Instant now, ShardSet shards) const {
+  Instant long_debt_at = kLongAgo;
+  for_each_shard(shards, [&](ShardId shard) { long_debt_at = std::max(long_debt_at, long_debt_at_[shard]); });
+  return now - long_debt_at >= kDebtsShortFor || now - kLongestNotice >= offer_planned_at_;
 }
 
 void Proposer::call_soon(Instant now) {

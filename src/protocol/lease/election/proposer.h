@@ -44,8 +44,8 @@ class Proposer {
   void set_quorum(const Quorum& quorum);
   void drop(ShardSet shards) { owner_lease_.shards &= ~shards; }
 
-  // Call it again and again. Unless the region `is_idle`, the offer waits for the pools to repay their debts.
-  void plan_offer(Instant now, const Offer& offer, bool is_idle);
+  // Call it again and again. The offer waits up to a few seconds for the pools to repay their debts.
+  void plan_offer(Instant now, const Offer& offer);
   void call_soon(Instant now);
 
   // Call it before dropping all, if this replica will not stand again, so that the others need not wait.
@@ -79,7 +79,7 @@ class Proposer {
     std::uint64_t echo = 0;
   };
 
-  [[nodiscard]] ShardSet free_to_move(Instant now, ShardSet shards) const;
+  [[nodiscard]] bool may_move(Instant now, ShardSet shards) const;
   void call(Instant now, std::size_t seat);
   [[nodiscard]] Instant confirmed_by_majority() const;
   void extend_owner_lease(Instant now);

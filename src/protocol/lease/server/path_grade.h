@@ -26,6 +26,9 @@ class PathGrade {
     if (round_trip <= std::max(kQuickRoundTrip, usual + kWork) && age < kJudgedBeats) missed_.reset(age);
   }
 
+  // The answer to the last heartbeat may still be on its way.
+  [[nodiscard]] bool has_missed_any() const { return (missed_ >> 1U).any(); }
+
   // The least of the last few, which a stall does not move. A second if none was quick.
   [[nodiscard]] Duration round_trip() const { return missed_.all() ? 1s : std::ranges::min(round_trips_); }
 

@@ -305,6 +305,7 @@ void LeaseRenewer::choose_routes(Instant now) {
 // a better one.
 void LeaseRenewer::choose_route(Instant now, OwnerRoute& route) const {
   const std::optional<NodeId> in_use = std::exchange(route.via, std::nullopt);
+  route.is_lossy = false;
   int best_rank = 0;
   for (std::size_t seat = 0; seat < replica_states_.size(); ++seat) {
     const ReplicaState& replica_state = replica_states_[seat];
@@ -315,6 +316,7 @@ void LeaseRenewer::choose_route(Instant now, OwnerRoute& route) const {
     if (rank <= best_rank) continue;
     best_rank = rank;
     route.via = replica;
+    route.is_lossy = replica_state.path.has_missed_any();
     route.round_trip = replica_state.answered == kLongAgo ? 0s : replica_state.heard - replica_state.answered;
   }
 }

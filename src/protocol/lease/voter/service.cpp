@@ -14,6 +14,10 @@ namespace {
 constexpr Duration kUnreachedAfter = 1s;
 constexpr Duration kHandOverWithin = 100ms;
 
+// In a large and busy fleet, some server is often out of touch. That puts off the taking of an offer, but
+// does not call the offer off unless it outlasts a server's death and return.
+constexpr Duration kStillCloseFor = kLeaseLength + lease::kServerStartWait;
+
 }  // namespace
 
 LeaseService::LeaseService(Instant now, NodeId self, std::uint64_t seed, ShardMap shards, Outbox& outbox)
@@ -170,8 +174,8 @@ void LeaseService::settle(Instant now) {
 
   const bool eligible = leave_by_ == kNever && is_eligible(now);
   watch_.note_placement(now, self_, placement_);
-  election_.tick(now,
-                 {eligible, placement_, roster_.version(), has_stragglers_, offices_.ballots().above(0)});
+  election_.tick(now, {eligible, placement_, roster_.version(), has_stragglers_,
+                       now - close_at_ < lease::kRollCallGap, offices_.ballots().above(0)});
   deliver_own();
   if (std::optional<lease::Election::Win> win = election_.take_win(now)) {
     const Ballot highest = std::max(win->highest, grantor_.promises().promised().highest());
@@ -194,16 +198,14 @@ void LeaseService::judge_placement(Instant now) {
                          !stalls_.has_stalled_since(offices_.last_stood_at());
   if (!is_spared) placement_ = stalls_.discount(now, placement_);
   lineup_.set_placement(placement_);
-  takes_offers_ = is_eligible(now) && !is_unfit && grantor_.is_close_to_all(now);
+  if (grantor_.is_close_to_all(now)) close_at_ = now;
+  takes_offers_ = is_eligible(now) && !is_unfit && now - close_at_ < kStillCloseFor;
 }
 
-// Without a placement, no server has a lease that a change of owner could disturb.
 void LeaseService::make_offers(Instant now) {
   const lease::Ballots known = owners(now);
-  for (lease::Proposer& proposer : offices_.proposers()) {
-    proposer.plan_offer(now, takes_offers_ ? lineup_.offer(now, proposer.shards(), known) : lease::Offer{},
-                        placement_ == 0);
-  }
+  for (lease::Proposer& proposer : offices_.proposers())
+    proposer.plan_offer(now, lineup_.offer(now, proposer.shards(), known));
 }
 
 void LeaseService::yield_to_higher_ballots(lease::Proposer& proposer) {

@@ -136,6 +136,7 @@ class LeaseService {
   lease::Placement placement_ = 0;
   bool has_stragglers_ = false;
   bool takes_offers_ = false;
+  Instant close_at_ = kLongAgo;  // When it was last close to all servers.
   wire::SliceLoad slice_load_;
   Instant next_placement_;
   Instant leave_by_ = kNever;
