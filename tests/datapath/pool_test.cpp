@@ -162,6 +162,19 @@ TEST_F(PoolStory, TokensThatComeOutOfOrderOrTwicePayTheirOwnPacketsInOrder) {
   EXPECT_EQ(log[1].number, 1);
 }
 
+// A few such trains would pass for huge ones, and packets could then be held for a second.
+TEST_F(PoolStory, TheQueueOfASliceThatIsCutIsNoTrain) {
+  gates.set_pool_far(0, true);
+  grant(in(1), 0.2);
+  offer_evenly({.destination = 1, .length = 9000}, 4e6, 1s);
+  gates.set_pool_far(0, false);
+  grant(in(1), 0);
+  pass(50ms);
+  const std::vector<Ask> asks = take_asks();
+  ASSERT_GT(asks.size(), 2);
+  EXPECT_EQ(std::ranges::count_if(asks, &Ask::in_train), 0);
+}
+
 TEST_F(PoolStory, AReceiptSaysHowMuchOfARunWasNotUsed) {
   for (int i = 0; i < 3; ++i) offer({.destination = 1, .length = 80});
   ASSERT_EQ(take_asks().at(0).bytes, 240);

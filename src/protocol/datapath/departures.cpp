@@ -359,6 +359,9 @@ void Policer::leave_slow_slices(Instant now, Queue& queue) {
       gate.shaper.withdraw(packet.length, has(packet.postponed, i));
       if (packet.unplaced == 0) ++queue.unplaced;
       packet.unplaced |= 1U << i;
+      // They ask together, but the pool must not take them for a train unless they came as one.
+      packet.in_train &= packet.previous != kNoTicket &&
+                         packet.arrived < queues_[packet.previous].arrived + tuning::kTrainSpan;
       tokens_.ask_again(packet);
     }
   }
