@@ -1,11 +1,23 @@
 // Has the running kernel verify an attached server's programs, and attaches nothing. See
 // scripts/load-on-kernel.
+#include <bpf/bpf.h>
+
 #include <iostream>
 
 #include "daemon/attach/program.h"
 
 int main() {
-  const absl::Status status = tidegate::attach::Program::load().status();
-  std::cout << (status.ok() ? "the kernel accepts the programs" : status.message()) << '\n';
-  return status.ok() ? 0 : 1;
+  const absl::StatusOr<tidegate::attach::Program> program = tidegate::attach::Program::load();
+  if (!program.ok()) {
+    std::cout << program.status().message() << '\n';
+    return 1;
+  }
+  std::cout << "the kernel accepts the programs\n";
+  for (const tidegate::Fd* const code : {&program->incoming, &program->outgoing, &program->ethernet_exit,
+                                         &program->ip_exit, &program->early}) {
+    bpf_prog_info info{};
+    std::uint32_t bytes = sizeof info;
+    bpf_obj_get_info_by_fd(code->get(), &info, &bytes);
+    std::cout << info.name << ": " << info.verified_insns << " of the verifier's million steps\n";
+  }
 }

@@ -1,10 +1,15 @@
 """A new daemon takes over from a running attached server.
 
 Usage: test_attach_handover.py TIDEGATE_PROGRAM [TEST]
+
+TIDEGATE_CROWD sets the number of "very many groups". The most, 1199999, takes minutes and much memory.
 """
 import ctypes
 import fcntl
 import itertools
+import os
+import pathlib
+import re
 import signal
 import socket
 import subprocess
@@ -67,7 +72,7 @@ class Handover(RouterTest):
     def test_the_kernel_polices_and_bills_the_last_of_very_many_groups(self):
         self.lay(cap=None)
         self.router.start_server()
-        self.router.import_crowd(groups=70_000, size=1)
+        self.router.import_crowd(groups=int(os.environ.get("TIDEGATE_CROWD", 70_000)), size=1)
         self.router.tidegate(f"group set acme --cap 10Gbps --members {MEMBERS[0]} --wait")
         with Flow(MEMBERS[0], CAP) as first:
             eventually(lambda: self.kernel_decides(first))
@@ -83,6 +88,14 @@ class Handover(RouterTest):
             self.router.nodes["s0"].wait()
         self.router.start_server()
         self.expect_bill("egress", first, last)
+
+    def test_a_small_region_takes_no_kernel_memory_for_the_groups_that_it_lacks(self):
+        self.lay()
+        maps = pathlib.Path(f"/proc/{self.router.nodes['s0'].pid}/maps").read_text()
+        spans = re.findall(r"^(\w+)-(\w+) .*bpf-map$", maps, re.MULTILINE)
+        megabytes = sum(int(end, 16) - int(start, 16) for start, end in spans) / 1e6
+        processors = ctypes.CDLL("libbpf.so.1").libbpf_num_possible_cpus()
+        self.assertAlmostEqual(megabytes - 1.4 * processors, 150, delta=50)
 
     def test_a_successor_that_is_killed_before_its_usage_file_opens_leaves_a_gap(self):
         self.lay("10Gbps")

@@ -40,6 +40,9 @@ class KernelPath : public KernelCredit {
   virtual void share(AddressChances* chances) = 0;
   [[nodiscard]] virtual Bulletin& bulletin() = 0;
 
+  // Whether it has memory for the cap yet. Until then the cap must have no lane, as its bucket will move.
+  [[nodiscard]] virtual bool knows(CapId cap) const = 0;
+
   // How many may each hold credit.
   [[nodiscard]] virtual std::size_t cores() const = 0;
 

@@ -329,8 +329,9 @@ void Lanes::open(Instant now, Gate& gate) {
   // A lane that overflowed would again, unless its slice has grown since.
   const bool rests = !must && !gate.lane.shallow && now < gate.lane.closed_at + tuning::kLaneRest &&
                      gate.raised_at <= gate.lane.closed_at;
+  const bool has_bucket = options_.kernel == nullptr || options_.kernel->knows(gate.cap);
   // A try reads the meter's whole log.
-  if (!rests && (must || now >= gate.lane.tried_at + kRetryGap)) {
+  if (!rests && has_bucket && (must || now >= gate.lane.tried_at + kRetryGap)) {
     gate.lane.tried_at = now;
     if (gate.allowance.try_lend(now, buckets_, gate.cap, depth, least_room)) return;
   }

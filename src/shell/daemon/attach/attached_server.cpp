@@ -106,12 +106,12 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   TIDEGATE_ASSIGN(const Program program, Program::load());
   if (predecessor.exists()) TIDEGATE_TRY(check_xdp(program, entry.xdp));
   const std::uint32_t threads = program.shared->tap_threads = count_threads(entry);
+  KernelCores kernel(program);
   std::vector<Taps> taps;
   while (taps.size() < threads) {
-    TIDEGATE_ASSIGN(Taps more, Taps::open(program, tap_prefix, taps.size()));
+    TIDEGATE_ASSIGN(Taps more, Taps::open(program, kernel.pages(), tap_prefix, taps.size()));
     taps.push_back(std::move(more));
   }
-  KernelCores kernel(program);
 
   // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
   std::optional<Process> outliving;
@@ -123,7 +123,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   RouteCopier routes(program, entry.xdp);
   TIDEGATE_TRY(routes.start());
   if (predecessor.exists()) {
-    const auto is_ready = [&] { return kernel.is_prepared() && queues.has_seen_a_second(); };
+    const auto is_ready = [&] { return kernel.prepare() && queues.has_seen_a_second(); };
     TIDEGATE_ASSIGN(const bool is_replaced, predecessor.replace(file, host, process, service, is_ready));
     if (!is_replaced) return absl::OkStatus();
   }

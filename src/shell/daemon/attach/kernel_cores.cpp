@@ -49,6 +49,7 @@ void KernelCores::turn(absl::FunctionRef<bool(bool has_reminders)> trusts_clock)
   shared_.wall_origin = wall_origin;
 
   follow_clock();
+  prepare();
   active_.clear();
   for (CoreMemory& core : program_.cores) {
     if (core.steps.load() != 0 || core.departures.get() != 0) active_.push_back(&core);
@@ -67,7 +68,7 @@ void KernelCores::follow_clock() {
 
 void KernelCores::recall(CapId cap) {
   ++recalls_;
-  if (cap < kKernelCaps) ++shared_.caps[cap].recalls;
+  if (knows(cap)) ++pages_.state(cap).recalls;
 }
 
 std::optional<Instant> KernelCores::heard_by(std::uint64_t recalls) {
@@ -104,22 +105,18 @@ void KernelCores::take_shadow_packets(absl::FunctionRef<void(const ShadowPacket&
 
 void KernelCores::note_owner(GroupId slot, const GroupLimits& limits) {
   // Well ahead, so that a region which grows bit by bit always has its next page in time.
-  pages_.want(cap_id(slot, Direction::kEgress) + CapPage::kCaps / 8);
+  pages_.want(cap_id(slot, Direction::kEgress) + kPageCaps / 8);
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
     const CapId cap = cap_id(slot, direction);
-    if (cap >= kKernelCaps) return;
     note_collected(cap);
-    shared_.usage.caps[cap].serial = limits.serial;
-    shared_.usage.caps[cap].parent = limits.parent;
+    pages_.usage(cap).serial = limits.serial;
+    pages_.usage(cap).parent = limits.parent;
   }
 }
 
 // The counters are read after the tally has read them. So a crash may lose the packets between the two
 // readings, but bills none twice.
-void KernelCores::note_collected(CapId cap) {
-  if (cap >= kKernelCaps) return;
-  shared_.usage.caps[cap].collected = totals(cap).forwarded;
-}
+void KernelCores::note_collected(CapId cap) { pages_.usage(cap).collected = totals(cap).forwarded; }
 
 void KernelCores::note_start(Instant now) {
   shared_.usage.collected_at = now - shared_.boot_origin.load();
@@ -139,7 +136,7 @@ void KernelCores::take_marks(CapId from, CapId until, absl::FunctionRef<void(Cap
     if (pages.empty()) return;
     bool is_marked = false;
     for (const CoreMemory* const core : active_) {
-      std::atomic<bool>& mark = pages[core->number].marks[first % CapPage::kCaps / kBlock];
+      std::atomic<bool>& mark = pages[core->page_item].marks[first % kPageCaps / kBlock];
       is_marked |= mark.load(std::memory_order_relaxed) && mark.exchange(false);
     }
     if (is_marked) visit(std::max(first, from), std::min(first + kBlock, until));
@@ -151,11 +148,11 @@ KernelPath::CapTotals KernelCores::totals(CapId cap) const {
   const std::span<const CapPage> pages = pages_.of(cap);
   if (pages.empty()) return totals;
   for (const CoreMemory* const core : active_) {
-    const CapPage::Credit& credit = pages[core->number].credits[cap % CapPage::kCaps];
+    const CapPage::Credit& credit = pages[core->page_item].credits[cap % kPageCaps];
     totals.spent += credit.spent.get();
     totals.forwarded += credit.forwarded.get();
     if (!credit.has_losses.get()) continue;
-    const CapPage::Account& account = pages[core->number].accounts[cap % CapPage::kCaps];
+    const CapPage::Account& account = pages[core->page_item].accounts[cap % kPageCaps];
     totals.dropped += account.notes.counts.dropped_bytes.get();
     totals.marked += account.notes.counts.marked_bytes.get();
     totals.unsent += account.unsent.get();

@@ -51,20 +51,19 @@ class KernelCores : public KernelPath {
   // Sets `counters` to the packets that the kernel has decided or lost, ever.
   void hand_in(PacketCounters& counters) const;
 
-  // Whether the cores have their memory for all caps so far.
-  [[nodiscard]] bool is_prepared() const { return pages_.is_idle(); }
+  // Returns whether the cores now have their memory for all caps so far. A turn includes it.
+  bool prepare() { return pages_.take_up(); }
 
   // For the threads that read the TAPs.
-  [[nodiscard]] bool can_bill(CapId cap) const { return !pages_.of(cap).empty(); }
+  [[nodiscard]] const CapPages& pages() const { return pages_; }
   void set_crowded(std::uint32_t thread, bool is_crowded) { is_crowded_.at(thread).update(is_crowded); }
 
-  void share(Bucket* buckets) override {
-    program_.map_over(buckets, std::as_bytes(std::span(shared_.buckets)));
-  }
-  void share(LaneTerms* terms) override { program_.map_over(terms, std::as_bytes(std::span(shared_.terms))); }
+  void share(Bucket* buckets) override { pages_.share(buckets); }
+  void share(LaneTerms* terms) override { pages_.share(terms); }
   void share(AddressChances* chances) override {
-    program_.map_over(chances, std::as_bytes(std::span(&shared_.chances, 1)));
+    map_over(chances, program_.shared_map, &shared_, std::as_bytes(std::span(&shared_.chances, 1)));
   }
+  bool knows(CapId cap) const override { return !pages_.of(cap).empty(); }
   CreditDeadlines& deadlines() override { return shared_.deadlines; }
   Bulletin& bulletin() override { return shared_.bulletin; }
   std::size_t cores() const override { return program_.cores.size(); }

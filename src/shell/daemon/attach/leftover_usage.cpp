@@ -46,33 +46,25 @@ Mapping<Item> map_array(const Fd& map) {
           {static_cast<Item*>(memory), info.max_entries}};
 }
 
-// By cap, the bytes that all cores have ever billed.
-std::vector<std::uint64_t> read_pages(const Fd& page_map) {
-  std::vector<std::uint64_t> billed;
+std::vector<Usage> uncollected(const Fd& page_map, std::size_t caps) {
+  std::vector<std::uint64_t> bytes(caps);
+  std::vector<std::uint64_t> serials(caps);
+  CapId cap = 0;
   for (const std::uint32_t id : inner_maps_of(page_map)) {
-    const Mapping<CapPage> pages = map_array<CapPage>(open_map(id));
-    if (pages.items.empty()) break;
-    billed.resize(billed.size() + CapPage::kCaps);
-    for (CapPage& page : pages.items) {
-      for (CapId cap = billed.size() - CapPage::kCaps; cap < billed.size(); ++cap)
-        billed[cap] += page.credit(cap).forwarded.get();
+    const Mapping<CapPage> mapping = map_array<CapPage>(open_map(id));
+    if (mapping.items.empty() || cap == caps) break;
+    for (const Pages pages{.items = mapping.items}; const CapUsage& note : pages.usage()) {
+      std::uint64_t billed = 0;
+      for (CapPage& page : pages.items.subspan(kFirstCorePage)) billed += page.credit(cap).forwarded.get();
+      const CapId payer = note.parent == kNoGroup ? cap : cap_id(note.parent, direction_of(cap));
+      if (note.serial != 0 && payer < caps) bytes[payer] += billed - note.collected;
+      serials[cap++] = note.serial;
     }
   }
-  return billed;
-}
-
-std::vector<Usage> uncollected(const UsageNotes& notes, const std::vector<std::uint64_t>& billed) {
-  std::vector<std::uint64_t> bytes(kKernelCaps);
-  for (CapId cap = 0; cap < billed.size(); ++cap) {
-    const UsageNotes::Cap& note = notes.caps[cap];
-    const CapId payer = note.parent == kNoGroup ? cap : cap_id(note.parent, direction_of(cap));
-    if (note.serial != 0 && payer < kKernelCaps) bytes[payer] += billed[cap] - note.collected;
-  }
   std::vector<Usage> usage;
-  for (CapId cap = 0; cap < kKernelCaps; ++cap) {
+  for (cap = 0; cap < caps; ++cap) {
     if (bytes[cap] > 0)
-      usage.push_back(
-          {.cap = cap, .limits = {.serial = notes.caps[cap].serial}, .forwarded_bytes = bytes[cap]});
+      usage.push_back({.cap = cap, .limits = {.serial = serials[cap]}, .forwarded_bytes = bytes[cap]});
   }
   return usage;
 }
@@ -93,7 +85,7 @@ std::optional<LeftoverUsage> take_from(const Fd& program) {
   timespec boot_time{};
   clock_gettime(CLOCK_BOOTTIME, &boot_time);
   return LeftoverUsage{local_now() - to_duration(boot_time) + shared.usage.collected_at,
-                       !shared.usage.has_collected, uncollected(shared.usage, read_pages(page_map))};
+                       !shared.usage.has_collected, uncollected(page_map, shared.paged_caps)};
 }
 
 }  // namespace

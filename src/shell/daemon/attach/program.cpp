@@ -43,7 +43,7 @@ absl::StatusOr<Fd> make_map(bpf_map_type type, const char* name, std::uint32_t k
 }
 
 absl::StatusOr<Fd> make_page(std::size_t cores) {
-  return make_map(BPF_MAP_TYPE_ARRAY, "tidegate_page", 4, sizeof(CapPage), cores);
+  return make_map(BPF_MAP_TYPE_ARRAY, "tidegate_page", 4, sizeof(CapPage), kFirstCorePage + cores);
 }
 
 // The kernel learns the pages' shape from a sample.
@@ -51,7 +51,7 @@ absl::StatusOr<Fd> make_page_map(std::size_t cores) {
   TIDEGATE_ASSIGN(const Fd sample, make_page(cores));
   const bpf_map_create_opts options{.sz = sizeof options,
                                     .inner_map_fd = static_cast<std::uint32_t>(sample.get())};
-  Fd map(bpf_map_create(BPF_MAP_TYPE_ARRAY_OF_MAPS, "tidegate_pages", 4, 4, kCapPages, &options));
+  Fd map(bpf_map_create(BPF_MAP_TYPE_ARRAY_OF_MAPS, "tidegate_pages", 4, 4, kMostPages, &options));
   if (!map) return refusal("cannot make a BPF map");
   return map;
 }
@@ -130,11 +130,11 @@ absl::StatusOr<Program> Program::load() {
   program.shared = static_cast<SharedMemory*>(shared);
   program.cores = {static_cast<CoreMemory*>(first_core), static_cast<std::size_t>(cores)};
   for (std::uint32_t number = 0; number < program.cores.size(); ++number) {
-    program.cores[number].number = number;
+    program.cores[number].page_item = kFirstCorePage + number;
     program.cores[number].random = random_seed();
   }
-  TIDEGATE_ASSIGN(program.first_page, program.add_page(0));
-  program.shared->paged_caps = CapPage::kCaps;
+  TIDEGATE_ASSIGN(program.first_pages, program.add_pages(0));
+  program.shared->blocked_terms.flags.set(LaneTerms::kBlocked);
   program.shared->note_tag = static_cast<std::uint8_t>(id_of(program.incoming));
   std::construct_at(&program.shared->bulletin);
   std::construct_at(&program.shared->deadlines);
@@ -150,19 +150,20 @@ absl::Status Program::pin() const {
   return pin_map(page_map);
 }
 
-absl::StatusOr<std::span<const CapPage>> Program::add_page(std::uint32_t index) const {
-  TIDEGATE_ASSIGN(const Fd page, make_page(cores.size()));
+absl::StatusOr<Pages> Program::add_pages(std::uint32_t index) const {
+  TIDEGATE_ASSIGN(Fd page, make_page(cores.size()));
   TIDEGATE_TRY(pin_map(page));
   const int descriptor = page.get();
   if (bpf_map_update_elem(page_map.get(), &index, &descriptor, BPF_ANY) != 0)
     return errno_status("cannot give the programs more memory");
-  TIDEGATE_ASSIGN(void* const first, map_memory(page, cores.size() * sizeof(CapPage), alignof(CapPage)));
-  return std::span(static_cast<const CapPage*>(first), cores.size());
+  const std::size_t items = kFirstCorePage + cores.size();
+  TIDEGATE_ASSIGN(void* const first, map_memory(page, items * sizeof(CapPage), alignof(CapPage)));
+  return Pages{std::make_shared<Fd>(std::move(page)), {static_cast<CapPage*>(first), items}};
 }
 
-void Program::map_over(void* address, std::span<const std::byte> part) const {
-  const off_t offset = part.data() - reinterpret_cast<const std::byte*>(shared);
-  if (mmap(address, part.size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, shared_map.get(), offset) ==
+void map_over(void* address, const Fd& map, const void* start, std::span<const std::byte> part) {
+  const off_t offset = part.data() - static_cast<const std::byte*>(start);
+  if (mmap(address, part.size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, map.get(), offset) ==
       MAP_FAILED)
     throw std::system_error(errno, std::generic_category(), "cannot share the lanes with the kernel");
 }

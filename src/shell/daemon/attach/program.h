@@ -11,6 +11,18 @@ namespace tidegate::attach {
 
 inline constexpr const char* kUnwrappingName = "tidegate_unwrap";
 
+// All pages for the same caps.
+struct Pages {
+  [[nodiscard]] LanePage& lanes() const { return reinterpret_cast<LanePage&>(items[kLanePage]); }
+  [[nodiscard]] UsagePage& usage() const { return reinterpret_cast<UsagePage&>(items[kUsagePage]); }
+
+  std::shared_ptr<const Fd> map;
+  std::span<CapPage> items;  // By PageItem.
+};
+
+// Maps a part of a map that is at `start` a second time, in place of what is at `address`.
+void map_over(void* address, const Fd& map, const void* start, std::span<const std::byte> part);
+
 // The programs of bpf/program.cc, loaded into the kernel, and their memory. What is attached to a device
 // outlives this, and the process.
 struct Program {
@@ -20,11 +32,9 @@ struct Program {
   // Lets a later process open the programs and maps: see pins.h.
   [[nodiscard]] absl::Status pin() const;
 
-  // Makes a page for each core, and gives those to the programs. Any one thread may call it.
-  [[nodiscard]] absl::StatusOr<std::span<const CapPage>> add_page(std::uint32_t index) const;
-
-  // Maps a part of `shared` a second time, in place of what is at `address`.
-  void map_over(void* address, std::span<const std::byte> part) const;
+  // Makes the pages for the caps from `index` times kPageCaps, and gives them to the programs. Any one thread
+  // may call it.
+  [[nodiscard]] absl::StatusOr<Pages> add_pages(std::uint32_t index) const;
 
   Fd incoming;           // For what comes in at a device that faces the members.
   Fd outgoing;           // For what goes out there.
@@ -39,12 +49,12 @@ struct Program {
 
   Fd shared_map;
   Fd core_map;
-  Fd page_map;         // Of arrays that each have a CapPage for every core.
+  Fd page_map;         // Of arrays of PageItems.
   Fd own_address_map;  // A set of OwnAddress.
   Fd route_map;        // Of XdpRoute.
   SharedMemory* shared = nullptr;
   std::span<CoreMemory> cores;
-  std::span<const CapPage> first_page;
+  Pages first_pages;
 };
 
 }  // namespace tidegate::attach

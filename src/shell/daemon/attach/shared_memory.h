@@ -16,9 +16,6 @@
 // file, and all of it starts as zero bytes. docs/attaching.md describes the path of a packet.
 namespace tidegate::attach {
 
-// The kernel decides the caps of the first 524,288 slots. It hands the packets of all others to the daemon.
-inline constexpr std::size_t kKernelCaps = 1'048'576;
-
 inline constexpr std::size_t kTableBytes = std::size_t{128} << 20U;
 inline constexpr std::size_t kMostTapThreads = 8;
 inline constexpr std::size_t kHandovers = 16'384;  // These two are for each of them.
@@ -176,21 +173,14 @@ struct OwnAddress {
   std::uint64_t low;
 };
 
-// What the next daemon needs, beside the cores' counters, to bill the last traffic of one that has crashed.
+// What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
-  // Raise it with any change to SharedMemory or CapPage, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0012;
-
-  struct Cap {
-    std::uint64_t serial;  // These two are its slot's, as in GroupLimits.
-    GroupId parent;
-    std::uint64_t collected;  // Of the bytes that the cores have billed.
-  };
+  // Raise it with any change to SharedMemory or the pages, so that no other release misreads them.
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0013;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
   bool has_collected;
-  std::array<Cap, kKernelCaps> caps;
 };
 
 // A device at which the program forwards in the driver.
@@ -234,8 +224,8 @@ struct XdpRoute {
 
 struct SharedMemory {
   // Counts packets that go to the daemon, or that have come back.
-  void add_away(CapId cap, FlowHash flow, int packets) {
-    wrapped_at(caps, cap).away += packets;
+  void add_away(CapState& cap, FlowHash flow, int packets) {
+    cap.away += packets;
     wrapped_at(flows_away, flow) += packets;
   }
 
@@ -243,15 +233,13 @@ struct SharedMemory {
   // offset.
   std::array<std::byte, kTableBytes> table;
 
-  // The daemon maps these three over the start of its own arrays.
-  std::array<Bucket, kKernelCaps> buckets;
-  std::array<LaneTerms, kKernelCaps> terms;
-  AddressChances chances;
-  std::array<CapState, kKernelCaps> caps;
+  AddressChances chances;   // The daemon maps this over its own.
+  CapState unknown_cap;     // For packets whose cap the kernel could not tell.
+  LaneTerms blocked_terms;  // For a group without pages.
 
   // Later packets of a flow must follow those that are away, to stay in order. If all of a cap's did, a busy
   // cap would never find the moment to come back.
-  std::array<std::atomic<std::uint32_t>, 65'536> flows_away;
+  alignas(64) std::array<std::atomic<std::uint32_t>, 65'536> flows_away;
   std::array<Published<bool>, 65'536> flows_paying_again;  // The last of those that are away went for that.
 
   Bulletin bulletin;
@@ -268,7 +256,7 @@ struct SharedMemory {
       blocks_outside_table;  // While there are any, the kernel cannot look addresses up.
 
   std::atomic<std::uint64_t> reminders_come;  // A filter on their socket counts them.
-  std::atomic<std::uint32_t> paged_caps;      // The cores have a CapPage for each cap below this.
+  std::atomic<std::uint32_t> paged_caps;      // Each cap below this has its pages.
   std::uint32_t tap_threads;
   std::uint8_t note_tag;  // Tells the notes of this daemon's programs from those of the last.
   std::array<Published<bool>, 4096> may_be_own;  // By an address's hash. It saves most look-ups in that map.
@@ -293,9 +281,31 @@ struct SharedMemory {
   UsageNotes usage;
 };
 
-// What one core keeps of so many caps in a row. A machine has only the pages that its region needs.
-struct CapPage {
-  static constexpr std::size_t kCaps = 8192;
+// All that is kept for each cap is in *pages*, for so many caps in a row. A machine has only those that its
+// region needs.
+inline constexpr std::size_t kPageCaps = 8192;
+inline constexpr std::size_t kMostPages = 2 * (std::size_t{kMaxGroups} + 1) / kPageCaps;
+
+// The pages for the same caps are the items of one BPF array, in this order.
+enum PageItem : std::uint8_t { kLanePage, kUsagePage, kFirstCorePage };
+
+// What the daemon and all cores share. The daemon maps the first two over a part of its own arrays.
+struct LanePage {
+  std::array<Bucket, kPageCaps> buckets;
+  std::array<LaneTerms, kPageCaps> terms;
+  std::array<CapState, kPageCaps> states;
+};
+
+// Only for the next daemon, as the UsageNotes are.
+struct CapUsage {
+  std::uint64_t serial;  // These two are its slot's, as in GroupLimits.
+  GroupId parent;
+  std::uint64_t collected;  // Of the bytes that the cores have billed.
+};
+using UsagePage = std::array<CapUsage, kPageCaps>;
+
+// What one core keeps. Its alignment lets the items be mapped singly, whatever the machine's page size.
+struct alignas(65'536) CapPage {
   static constexpr CapId kMarkCaps = 16;
 
   // All that most packets touch.
@@ -320,12 +330,12 @@ struct CapPage {
   // As CapMarks::mark(), after counting forwarded or unsent bytes.
   void mark(CapId cap) { wrapped_at(marks, cap / kMarkCaps).store(true, std::memory_order_release); }
 
-  mutable std::array<std::atomic<bool>, kCaps / kMarkCaps> marks;
-  std::array<Credit, kCaps> credits;
-  std::array<Account, kCaps> accounts;
+  mutable std::array<std::atomic<bool>, kPageCaps / kMarkCaps> marks;
+  std::array<Credit, kPageCaps> credits;
+  std::array<Account, kPageCaps> accounts;
 };
 
-inline constexpr std::size_t kCapPages = kKernelCaps / CapPage::kCaps;
+static_assert(sizeof(LanePage) <= sizeof(CapPage) && sizeof(UsagePage) <= sizeof(CapPage));
 
 // The caps that a packet is to be billed to. 0 is none.
 struct Payers {
@@ -351,8 +361,8 @@ struct CoreMemory {
     std::uint32_t segments;
   };
 
-  std::atomic<std::uint64_t> steps;  // Odd while the core decides a packet.
-  std::uint32_t number;
+  std::atomic<std::uint64_t> steps;        // Odd while the core decides a packet.
+  std::uint32_t page_item;                 // Which of the items are its CapPages.
   Published<bool> is_lost;                 // The look-up in hand has given up.
   Published<std::uint32_t> traced_device;  // Its next packet is the copy of one that has paid. 0 is none.
   std::uint64_t notes;                     // That it has written for paid packets.

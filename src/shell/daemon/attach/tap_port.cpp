@@ -54,7 +54,7 @@ bool has_passed(Release& release) {
 CapId payer_in(const KernelCores& kernel, const Charge& charge) {
   const CapId cap = charge.source != kNoGroup ? cap_id(charge.source, Direction::kEgress)
                                               : cap_id(charge.destination, Direction::kIngress);
-  return group_of(cap) != kNoGroup && kernel.can_bill(cap) ? cap : 0;
+  return group_of(cap) != kNoGroup && kernel.knows(cap) ? cap : 0;
 }
 
 }  // namespace

@@ -65,16 +65,18 @@ std::string unused_tap_prefix(NodeId server) {
   return is_in_use(first) ? second : first;
 }
 
-Taps::Taps(const Program& program, std::string prefix, std::uint32_t thread)
+Taps::Taps(const Program& program, const CapPages& pages, std::string prefix, std::uint32_t thread)
     : shared_(program.shared),
+      pages_(&pages),
       returning_(&program.returning),
       prefix_(std::move(prefix)),
       thread_(thread),
       detour_(&shared_->detours.at(thread)),
       any_socket_(required(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot watch the TAP devices")) {}
 
-absl::StatusOr<Taps> Taps::open(const Program& program, std::string prefix, std::uint32_t thread) {
-  Taps taps(program, std::move(prefix), thread);
+absl::StatusOr<Taps> Taps::open(const Program& program, const CapPages& pages, std::string prefix,
+                                std::uint32_t thread) {
+  Taps taps(program, pages, std::move(prefix), thread);
   for (const Tap tap : {kCuttingTap, kWholeTap}) TIDEGATE_TRY(taps.make(tap));
   return taps;
 }
@@ -140,7 +142,8 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
   if (state == Handover::kSent) {
     note_read(handover);
   } else {
-    shared_->add_away(packet.cap, packet.flow, 1);  // The kernel has counted only the first segment.
+    shared_->add_away(pages_->state(packet.cap), packet.flow,
+                      1);  // The kernel has counted only the first segment.
   }
 
   PacketHeader header{kNoAddress, kNoAddress, packet.length, packet.markable};
@@ -159,7 +162,7 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
 
 void Taps::note_read(Handover& handover) {
   handover.state = Handover::kRead;
-  shared_->caps[handover.packet.cap].unread -= handover.packet.places;
+  pages_->state(handover.packet.cap).unread -= handover.packet.places;
   lately_read_.push_back(&handover);
   if (lately_read_.size() <= kHandoversKept) return;
   lately_read_.front()->state = Handover::kFree;
@@ -185,7 +188,7 @@ std::size_t Taps::forget_lost() {
   for (Handover& handover : detour_->handovers) {
     if (handover.state.load() != Handover::kSent || ++handover.age < kLooksUntilLost) continue;
     note_read(handover);
-    shared_->add_away(handover.packet.cap, handover.packet.flow, -1);
+    shared_->add_away(pages_->state(handover.packet.cap), handover.packet.flow, -1);
     ++lost;
   }
   return lost;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/node_id.h"
-#include "daemon/attach/program.h"
+#include "daemon/attach/cap_pages.h"
 
 namespace tidegate::attach {
 
@@ -32,8 +32,8 @@ struct TakenPacket {
 // with the process, and the kernel then drops what it would hand over. For one thread.
 class Taps {
  public:
-  [[nodiscard]] static absl::StatusOr<Taps> open(const Program& program, std::string prefix,
-                                                 std::uint32_t thread);
+  [[nodiscard]] static absl::StatusOr<Taps> open(const Program& program, const CapPages& pages,
+                                                 std::string prefix, std::uint32_t thread);
 
   // Makes a device anew if somebody has set it down or deleted it. Otherwise it waits for no lock.
   [[nodiscard]] absl::Status restore();
@@ -49,14 +49,14 @@ class Taps {
   [[nodiscard]] Release& write(TakenPacket& packet, CapId payer, bool marks_congestion, Instant deadline);
 
   // Call it for each packet, once it has passed its hook or been dropped. Later ones may then overtake it.
-  void finish(const TakenPacket& packet) { shared_->add_away(packet.cap, packet.flow, -1); }
+  void finish(const TakenPacket& packet) { shared_->add_away(pages_->state(packet.cap), packet.flow, -1); }
 
   // Gives up on the packets that the kernel has lost on their way here, and returns how many. Call it several
   // times a second, when read() has emptied the TAPs.
   [[nodiscard]] std::size_t forget_lost();
 
  private:
-  Taps(const Program& program, std::string prefix, std::uint32_t thread);
+  Taps(const Program& program, const CapPages& pages, std::string prefix, std::uint32_t thread);
 
   [[nodiscard]] absl::Status make(Tap tap);
   [[nodiscard]] bool is_up(const std::string& name) const;
@@ -64,6 +64,7 @@ class Taps {
   void note_read(Handover& handover);
 
   SharedMemory* shared_;
+  const CapPages* pages_;
   const Fd* returning_;  // The program that sends packets back.
   std::string prefix_;
   std::uint32_t thread_;

@@ -6,9 +6,7 @@
 namespace tidegate::attach {
 
 // The tag of credit that has not been recalled.
-[[nodiscard]] inline std::uint32_t present_tag(CapId cap) {
-  return 2 * wrapped_at(shared().caps, cap).recalls.load();
-}
+[[nodiscard]] inline std::uint32_t present_tag(const CapState& cap) { return 2 * cap.recalls.load(); }
 
 inline void take(CapPage::Credit& credit, std::uint32_t length) {
   credit.left -= length;
@@ -24,11 +22,12 @@ inline void count_unsent(CoreMemory& core, CapId cap, std::uint32_t length) {
 }
 
 // The usual case: pays from credit in hand that is not set aside.
-[[nodiscard]] inline bool try_spend(CoreMemory& core, CapId cap, std::uint32_t length) {
+[[nodiscard]] inline bool try_spend(CoreMemory& core, CapId cap, const CapState& state,
+                                    std::uint32_t length) {
   CapPage* const page = page_of(core, cap);
   if (page == nullptr) return false;
   CapPage::Credit& credit = page->credit(cap);
-  if (credit.tag != present_tag(cap) || credit.left < length) return false;
+  if (credit.tag != present_tag(state) || credit.left < length) return false;
   take(credit, length);
   return true;
 }
@@ -54,11 +53,12 @@ int sample_apart(unsigned cap, unsigned key, unsigned long sample, unsigned leng
   CoreMemory* const core = this_core();
   if (core == nullptr) return 0;
   CapPage* const page = page_of(*core, cap);
-  if (page == nullptr) return 0;
+  LanePage* const lanes = lanes_of(cap);
+  if (page == nullptr || lanes == nullptr) return 0;
   // Before the bucket, as a later deadline says nothing of an earlier one.
   const Instant small_until = shared().deadlines.until.load();
   const Instant large_until = shared().deadlines.large_until.load();
-  Bucket& bucket = wrapped_at(shared().buckets, cap);
+  Bucket& bucket = wrapped_at(lanes->buckets, cap);
   Drawing& drawing = page->account(cap).drawing;
   if (drawing.bytes == 0) drawing.generation = bucket.generation();
   const Bucket::Tariff tariff = bucket.tariff();
@@ -66,7 +66,7 @@ int sample_apart(unsigned cap, unsigned key, unsigned long sample, unsigned leng
   const Instant ends = tariff.is_large() ? large_until : small_until;
   const Duration limit =
       std::min(Duration{limit_ns}, is_slow ? longest_backlog(Clock::read().latest(), ends) : kDeepestBucket);
-  const std::uint32_t most_kept = is_slow ? 0 : wrapped_at(shared().terms, cap).draw_bytes.get();
+  const std::uint32_t most_kept = is_slow ? 0 : wrapped_at(lanes->terms, cap).draw_bytes.get();
   const std::uint32_t bytes = std::max(length, most_kept);
   const bool has_room = drawing.try_add(bucket, core->last_packet.get(), bytes, limit, tariff);
   return std::bit_cast<unsigned long>(Draw{most_kept, has_room ? bytes : 0});
@@ -77,8 +77,9 @@ int sample_apart(unsigned cap, unsigned key, unsigned long sample, unsigned leng
   CoreMemory* const core = this_core();
   if (core == nullptr) return 0;
   CapPage* const page = page_of(*core, cap);
-  if (page == nullptr) return 0;
-  Bucket& bucket = wrapped_at(shared().buckets, cap);
+  LanePage* const lanes = lanes_of(cap);
+  if (page == nullptr || lanes == nullptr) return 0;
+  Bucket& bucket = wrapped_at(lanes->buckets, cap);
   Drawing& drawing = page->account(cap).drawing;
   std::uint32_t& left = page->credit(cap).left;
   drawing.settle(bucket, left, core->last_packet.get());
@@ -96,7 +97,8 @@ class CorePolicer {
     std::uint32_t tag;  // Read before the terms, so that what is drawn on old terms counts as recalled.
     bool has_drawn;
     std::uint32_t most_kept;  // Of what it has drawn.
-    CapPage* page;
+    CapPage* page;            // Null if it has none.
+    Bucket* bucket;
   };
 
   // If the daemon would get the packet in segments, some of those may fit where the whole does not.
@@ -106,14 +108,29 @@ class CorePolicer {
   // `cap` is of the member's slot. If that is a ceiling, the packet pays its group too.
   [[nodiscard]] Verdict police(const Frame& frame, CapId cap) {
     const Stop first = stop_at(cap);
+    if (first.page == nullptr) return Verdict::kHold;
     const GroupId parent = first.terms->parent.get();
     if (parent == kNoGroup) return police_along(frame, std::array{first});
-    return police_along(frame, std::array{first, stop_at(cap_id(parent, direction_of(cap)))});
+    if (!has_pages(parent)) return Verdict::kHold;
+    const Stop second = stop_at(cap_id(parent, direction_of(cap)));
+    return second.page == nullptr ? Verdict::kHold : police_along(frame, std::array{first, second});
+  }
+
+  [[nodiscard]] Stop stop_at(CapId cap) {
+    LanePage* const lanes = lanes_of(cap);
+    if (lanes == nullptr) return {};
+    const std::uint32_t tag = present_tag(wrapped_at(lanes->states, cap));
+    return {LaneStop::at(cap, wrapped_at(lanes->terms, cap)),
+            tag,
+            false,
+            0,
+            page_of(core_, cap),
+            &wrapped_at(lanes->buckets, cap)};
   }
 
   // ---- For the LaneRules
 
-  [[nodiscard]] static Bucket& bucket(const Stop& stop) { return wrapped_at(shared().buckets, stop.cap); }
+  [[nodiscard]] static Bucket& bucket(const Stop& stop) { return *stop.bucket; }
   [[nodiscard]] static const AddressChances& chances() { return shared().chances; }
   [[nodiscard]] LaneNotes& notes(const Stop& stop) { return account(stop).notes; }
   [[nodiscard]] bool may_draw() const { return may_draw_; }
@@ -167,11 +184,6 @@ class CorePolicer {
   }
 
  private:
-  [[nodiscard]] Stop stop_at(CapId cap) {
-    const std::uint32_t tag = present_tag(cap);
-    return {LaneStop::at(cap, wrapped_at(shared().terms, cap)), tag, false, 0, page_of(core_, cap)};
-  }
-
   [[nodiscard]] static CapPage::Credit& credit(const Stop& stop) { return stop.page->credit(stop.cap); }
   [[nodiscard]] static CapPage::Account& account(const Stop& stop) { return stop.page->account(stop.cap); }
   [[nodiscard]] bool is_recalled(const Stop& stop) {
@@ -179,7 +191,6 @@ class CorePolicer {
   }
 
   [[nodiscard]] Verdict police_along(const Frame& frame, auto route) {
-    if (route.front().page == nullptr || route.back().page == nullptr) return Verdict::kHold;
     const LaneRuling ruling = LaneRules(*this).police(now_, frame.header, route);
     bool is_enforced = false;
     for (const Stop& stop : route) {
@@ -217,17 +228,12 @@ extern "C" [[gnu::noinline]] int sample_apart(unsigned cap, unsigned key, unsign
   CoreMemory* const core = this_core();
   if (core == nullptr) return 0;
   const auto [chance, is_newcomer, has_passed] = std::bit_cast<Sample>(sample);
-  const CorePolicer::Stop stop{{.cap = cap,
-                                .terms = &wrapped_at(shared().terms, cap),
-                                .key = key,
-                                .chance = chance,
-                                .is_newcomer = is_newcomer != 0},
-                               0,
-                               false,
-                               0,
-                               page_of(*core, cap)};
-  if (stop.page == nullptr) return 0;
   CorePolicer policer(*core, core->last_packet.get(), /*may_draw=*/false, /*would_be_cut=*/false);
+  CorePolicer::Stop stop = policer.stop_at(cap);
+  if (stop.page == nullptr) return 0;
+  stop.key = key;
+  stop.chance = chance;
+  stop.is_newcomer = is_newcomer != 0;
   LaneRules(policer).sample(core->last_packet.get(), stop, length, demand, has_passed != 0);
   return 1;
 }

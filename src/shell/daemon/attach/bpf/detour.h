@@ -15,8 +15,10 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
 // An offloaded packet stays whole for a cap of 200 Mbps or more, of which it takes under 3 ms. In segments,
 // faster TCP would look dense enough to need no queue.
 [[nodiscard]] inline Tap tap_for(CapId cap) {
+  LanePage* const lanes = lanes_of(cap);
+  if (lanes == nullptr) return kCuttingTap;
   // BPF has no floating point, but positive numbers are in the order of their bits.
-  const auto bytes = std::bit_cast<std::uint32_t>(wrapped_at(shared().terms, cap).cap_bytes.get());
+  const auto bytes = std::bit_cast<std::uint32_t>(wrapped_at(lanes->terms, cap).cap_bytes.get());
   return bytes >= std::bit_cast<std::uint32_t>(25e6F) ? kWholeTap : kCuttingTap;
 }
 
@@ -29,15 +31,22 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
 
 // Whether an earlier packet of its flow is at the daemon. That may be one whose cap the kernel could not
 // tell.
-[[nodiscard]] inline bool must_follow(const Frame& frame, CapId cap) {
-  return (wrapped_at(shared().caps, cap).away.load() | shared().caps[0].away.load()) != 0 &&
-         wrapped_at(shared().flows_away, frame.flow(direction_of(cap))).load() != 0;
+[[nodiscard]] inline bool must_follow(const Frame& frame, const CapState& cap, Direction direction) {
+  return (cap.away.load() | shared().unknown_cap.away.load()) != 0 &&
+         wrapped_at(shared().flows_away, frame.flow(direction)).load() != 0;
 }
 
 // Whether its flow has packets at the daemon, of which the last is, or is not, paying a second time.
 [[nodiscard]] inline bool is_behind(const Frame& frame, CapId cap, bool paying_again) {
-  return must_follow(frame, cap) &&
+  const CapState* const state = state_of(cap);
+  return state != nullptr && must_follow(frame, *state, direction_of(cap)) &&
          wrapped_at(shared().flows_paying_again, frame.flow(direction_of(cap))).get() == paying_again;
+}
+
+[[nodiscard]] inline bool has_lane(CapId cap) {
+  LanePage* const lanes = lanes_of(cap);
+  return cap == 0 || lanes == nullptr || Bucket::is_open(wrapped_at(lanes->buckets, cap).generation()) ||
+         (wrapped_at(lanes->terms, cap).flags.get() & (LaneTerms::kUncapped | LaneTerms::kShadow)) != 0;
 }
 
 // A flow that is too fast for the daemon would follow its own packets there for ever. So once its lane is
@@ -48,10 +57,7 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
     state.is_draining.set(false);
   }
   if (state.unread.load() < kMostUnread) return !state.is_draining.get();
-  const bool has_lane =
-      cap == 0 || Bucket::is_open(wrapped_at(shared().buckets, cap).generation()) ||
-      (wrapped_at(shared().terms, cap).flags.get() & (LaneTerms::kUncapped | LaneTerms::kShadow)) != 0;
-  if (may_draw && has_lane) state.is_draining.set(true);
+  if (may_draw && has_lane(cap)) state.is_draining.set(true);
   return false;
 }
 
@@ -75,8 +81,8 @@ struct Toll {
 
 // Returns kDrop if there is no room.
 [[nodiscard]] inline int hand_over(Packet& packet, const Frame& frame, Toll toll, CapId cap, bool may_draw) {
-  CapState& state = wrapped_at(shared().caps, cap);
-  if (!may_follow(state, cap, may_draw)) return kDrop;
+  CapState* const state = state_of(cap);
+  if (state == nullptr || !may_follow(*state, cap, may_draw)) return kDrop;
   const FlowHash flow = frame.flow(toll.direction);
   Detour& detour = wrapped_at(shared().detours, flow * shared().tap_threads >> 16U);
   const std::uint32_t index = detour.next_handover.fetch_add(1) % kHandovers;
@@ -95,15 +101,15 @@ struct Toll {
       .cap = cap,
       .length = frame.header.length,
       .flow = flow,
-      .places = places_in(state.tap.get(), frame),
+      .places = places_in(state->tap.get(), frame),
       .link_bytes = link_bytes,
       .is_offloaded = packet.gso_size != 0,
       .markable = frame.header.markable};
   wrapped_at(shared().flows_paying_again, flow).update(toll.pays_again);
-  shared().add_away(cap, flow, 1);
-  state.unread += handover.packet.places;
+  shared().add_away(*state, flow, 1);
+  state->unread += handover.packet.places;
   handover.state.store(Handover::kSent);
-  return call<BPF_FUNC_redirect>(wrapped_at(detour.tap_devices, state.tap.get()), 0UL);
+  return call<BPF_FUNC_redirect>(wrapped_at(detour.tap_devices, state->tap.get()), 0UL);
 }
 
 // Sends a packet that the daemon has written to a TAP back to the hook that it came from.

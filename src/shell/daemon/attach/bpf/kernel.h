@@ -45,12 +45,23 @@ Result call(Arguments... arguments) {
   return call<BPF_FUNC_map_lookup_elem, CoreMemory*>(&cores, &number);
 }
 
-// Null only for a cap that look_up() does not give yet.
+[[nodiscard]] inline bool has_pages(GroupId slot) { return slot < shared().paged_caps.load() / 2; }
+
+// These four are null only for a cap without pages.
+template <typename Page>
+[[nodiscard]] Page* find_page(CapId cap, const std::uint32_t& item) {
+  const std::uint32_t index = cap / kPageCaps;
+  void* const items = call<BPF_FUNC_map_lookup_elem, void*>(&cap_pages, &index);
+  return items == nullptr ? nullptr : call<BPF_FUNC_map_lookup_elem, Page*>(items, &item);
+}
 [[nodiscard]] inline CapPage* page_of(CoreMemory& core, CapId cap) {
-  const std::uint32_t index = cap / CapPage::kCaps;
-  void* const of_all_cores = call<BPF_FUNC_map_lookup_elem, void*>(&cap_pages, &index);
-  return of_all_cores == nullptr ? nullptr
-                                 : call<BPF_FUNC_map_lookup_elem, CapPage*>(of_all_cores, &core.number);
+  return find_page<CapPage>(cap, core.page_item);
+}
+[[nodiscard]] inline LanePage* lanes_of(CapId cap) { return find_page<LanePage>(cap, kLanePage); }
+[[nodiscard]] inline CapState* state_of(CapId cap) {
+  if (cap == 0) return &shared().unknown_cap;
+  LanePage* const lanes = lanes_of(cap);
+  return lanes == nullptr ? nullptr : &wrapped_at(lanes->states, cap);
 }
 
 // The daemon's clock, as far as the kernel can tell it. BPF has only clocks that a time daemon may slew by a

@@ -21,7 +21,7 @@ inline bool may_go_on(unsigned rounds, unsigned most_in_kernel) {
 
 namespace attach {
 
-inline constexpr GroupId kUnknownSlot = kKernelCaps / 2;
+inline constexpr GroupId kUnknownSlot = kMaxGroups;
 inline constexpr GroupId kMayHaveDefault = kUnknownSlot + 1;
 
 // The address's slot among the plain members or the default ones. kUnknownSlot if only the daemon can decide
@@ -36,7 +36,7 @@ inline constexpr GroupId kMayHaveDefault = kUnknownSlot + 1;
   const GroupId slot = table->slot_of(unmapped(address));
   if (core.is_lost.get() || shared().blocks_outside_table.load() != 0) return kUnknownSlot;
   if (slot == kNoGroup && observe(table->visible_defaults) != nullptr) return kMayHaveDefault;
-  return slot < shared().paged_caps.load() / 2 ? slot : kUnknownSlot;
+  return has_pages(slot) ? slot : kUnknownSlot;
 }
 
 // Changes whenever a member may have gone from one rank to another.

@@ -93,7 +93,7 @@ class Note {
   static constexpr std::uint32_t kShortCopyBit = 0x4000;
   static constexpr unsigned kSpareMagicAt = 24;
   static constexpr unsigned kSpareAt = 4;  // Queues choose a band by the bits below.
-  static_assert(kKernelCaps <= 1U << kTickAt && kNoteSerials << kSerialAt <= kUnpaid &&
+  static_assert(kMostPages * kPageCaps <= 1U << kTickAt && kNoteSerials << kSerialAt <= kUnpaid &&
                 kUnpaidSources <= kShortCopyBit);
 
   explicit Note(std::uint64_t bits) : bits_(bits) {}

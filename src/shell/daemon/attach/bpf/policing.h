@@ -28,6 +28,12 @@ struct Payment {
   CapId cap = 0;
 };
 
+// A ceiling's group may have no pages yet. It then counts as blocked, which leaves the packet to the daemon.
+inline constexpr auto kTermsOf = [](CapId cap) -> const LaneTerms& {
+  LanePage* const lanes = has_pages(group_of(cap)) ? lanes_of(cap) : nullptr;
+  return lanes == nullptr ? shared().blocked_terms : wrapped_at(lanes->terms, cap);
+};
+
 // The kernel's verifier checks an exported function once, where it would follow any other along every path of
 // its caller. It understands only C's types, so structs go in and out as plain words. All else is inlined.
 // A chain of calls has 512 bytes of stack, so only a program itself may call police_in_lanes().
@@ -55,11 +61,17 @@ struct FrameWords {
   return table_stamp() == before ? slot : kUnknownSlot;
 }
 
+[[gnu::noinline]] int is_cap_blocked(unsigned cap) { return is_blocked(kTermsOf, cap) ? 1 : 0; }
+
+[[gnu::noinline]] unsigned slot_charged_for(unsigned cap, unsigned peer) {
+  return charged_slot(kTermsOf, shared().bulletin.exempt_slots.get(), cap, peer);
+}
+
 [[gnu::noinline]] int police_in_lanes(FrameWords* words, unsigned cap, int may_draw) {
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr) return static_cast<int>(Verdict::kDrop);
   const auto& frame = reinterpret_cast<Frame&>(*words);
-  const bool would_be_cut = places_in(tap_for(cap), frame) > 1;
+  const bool would_be_cut = frame.segments > 1 && places_in(tap_for(cap), frame) > 1;
   return static_cast<int>(
       CorePolicer(*core, core->last_packet.get(), may_draw != 0, would_be_cut).police(frame, cap));
 }
@@ -86,8 +98,6 @@ GroupId slot_of(const Address& member) {
   return slot == kMayHaveDefault ? look_up_both_ranks(family, member.high, member.low) : slot;
 }
 
-constexpr auto kTermsOf = [](CapId cap) -> const LaneTerms& { return wrapped_at(shared().terms, cap); };
-
 // The slot that pays for the member's end. The other end is looked up only while some group is exempt.
 GroupId paying_slot(const Frame& frame, Direction direction) {
   const GroupId slot = slot_of(frame.member(direction));
@@ -95,7 +105,7 @@ GroupId paying_slot(const Frame& frame, Direction direction) {
   const GroupId peer =
       slot_of(frame.member(direction == Direction::kEgress ? Direction::kIngress : Direction::kEgress));
   if (peer == kUnknownSlot) return kUnknownSlot;
-  return charged_slot(kTermsOf, shared().bulletin.exempt_slots.get(), cap_id(slot, direction), peer);
+  return slot_charged_for(cap_id(slot, direction), peer);
 }
 
 // The deadlines are read first: a later one says nothing of the table or the credit that was there before it.
@@ -113,21 +123,23 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
   const GroupId slot = known_slot != kNoGroup ? known_slot : paying_slot(frame, direction);
   const CapId cap = slot == kUnknownSlot || slot == kNoGroup ? 0 : cap_id(slot, direction);
   if (slot != kUnknownSlot && bulletin.is_open(latest)) {
-    if (is_blocked(kTermsOf, cap)) return {.needs_lanes = true, .cap = cap};
+    if (is_cap_blocked(cap) != 0) return {.needs_lanes = true, .cap = cap};
     core.unpoliced_packets.add(1);
     return {.verdict = Verdict::kForward, .may_draw = may_draw, .cap = cap};
   }
   if (slot == kUnknownSlot || (slot == kNoGroup && !is_current)) return {};
   if (slot == kNoGroup) {
-    if (must_follow(frame, cap_id(kNoGroup, direction))) return {.may_draw = true};
+    if (must_follow(frame, shared().unknown_cap, direction)) return {.may_draw = true};
     core.unknown_passed_packets.add(1);
     core.unknown_passed_bytes.add(frame.header.length);
     return {Verdict::kForward};
   }
+  const CapState* const state = state_of(cap);
+  if (state == nullptr) return {};
   // A packet whose slot is known pays a second time, and is ahead of those that are at the daemon.
-  if (!is_current || (known_slot == kNoGroup && must_follow(frame, cap)))
+  if (!is_current || (known_slot == kNoGroup && must_follow(frame, *state, direction)))
     return {.may_draw = may_draw, .cap = cap};
-  if (may_draw && try_spend(core, cap, frame.header.length))
+  if (may_draw && try_spend(core, cap, *state, frame.header.length))
     return {.verdict = Verdict::kForward, .may_draw = may_draw, .cap = cap};
   return {.may_draw = may_draw, .needs_lanes = true, .cap = cap};
 }
