@@ -18,9 +18,11 @@ Outcome play_and_print(const Trial& trial) {
   const Outcome outcome = play(trial);
   fmt::print(
       "  {:6} caps: {:8.0f} asks a second, emptiest second {:5.1f}%, {:.2f} cores on {} threads, the busiest "
-      "server {:.2f}\n",
+      "server {:.2f}; datagrams a second: {:.0f} of {:.0f} bytes in, {:.0f} of {:.0f} out\n",
       trial.caps, outcome.asks_per_second, 100 * outcome.emptiest_second, outcome.slice_cores,
-      outcome.threads_in_use, outcome.busiest_server);
+      outcome.threads_in_use, outcome.busiest_server, outcome.datagrams_in,
+      outcome.bytes_in / outcome.datagrams_in, outcome.datagrams_out,
+      outcome.bytes_out / outcome.datagrams_out);
   std::fflush(stdout);
   if (outcome.fullest_second > 1.01) throw std::runtime_error("a cap was passed");
   return outcome;

@@ -72,6 +72,7 @@ class Server {
     serve_until(setting_.start + kWarmUp);
     const std::uint64_t asks_before = agent_.stats().token_requests;
     const Duration time_before = own_time();
+    counted_before = transport->counters();
     serve_until(setting_.start + kLength);
     asks = agent_.stats().token_requests - asks_before;
     time_used = own_time() - time_before;
@@ -83,6 +84,7 @@ class Server {
   std::vector<Bins> forwarded;   // By GroupId.
   std::uint64_t asks = 0;
   Duration time_used{};
+  TransportCounters counted_before;  // Until the end of the warm-up.
 
  private:
   void serve_until(Instant end) {
@@ -171,6 +173,7 @@ struct Allocator {
   std::unique_ptr<Transport> transport;
   SliceService service;
   std::unique_ptr<SliceThreads> threads;
+  TransportCounters counted_before;  // Until the end of the warm-up.
 };
 
 // Caps run from 2 to 10 Mbps, and most are small.
@@ -205,7 +208,13 @@ Outcome judge(const Setting& setting, const std::deque<Server>& servers,
               const std::deque<Allocator>& allocators) {
   const double seconds = to_seconds(kLength - kWarmUp);
   Outcome outcome{.emptiest_second = 1};
+  const auto rate = [&](std::uint64_t after, std::uint64_t before) {
+    return static_cast<double>(after - before) / seconds;
+  };
   for (const Server& server : servers) {
+    const TransportCounters& counted = server.transport->counters();
+    outcome.datagrams_in += rate(counted.messages_sent, server.counted_before.messages_sent);
+    outcome.bytes_in += rate(counted.bytes_sent, server.counted_before.bytes_sent);
     outcome.asks_per_second += static_cast<double>(server.asks) / seconds;
     outcome.busiest_server = std::max(outcome.busiest_server, to_seconds(server.time_used) / seconds);
   }
@@ -221,6 +230,9 @@ Outcome judge(const Setting& setting, const std::deque<Server>& servers,
     }
   }
   for (const Allocator& allocator : allocators) {
+    const TransportCounters counted = allocator.threads->counters();
+    outcome.datagrams_out += rate(counted.messages_sent, allocator.counted_before.messages_sent);
+    outcome.bytes_out += rate(counted.bytes_sent, allocator.counted_before.bytes_sent);
     std::set<SliceThreadId> threads;
     for (ShardId shard = 0; shard < kShards.count; ++shard) {
       const ShardLoad load = allocator.service.load(local_now(), shard);
@@ -256,7 +268,10 @@ Outcome play(const Trial& trial) {
     running.reserve(servers.size());
     for (Server& server : servers) running.emplace_back(&Server::run, &server);
     for (Instant now = local_now(); now < setting.start + kLength; now = local_now()) {
-      for (std::size_t i = 0; i < allocators.size(); ++i) allocators[i].renew(now, setting.owners[i]);
+      for (std::size_t i = 0; i < allocators.size(); ++i) {
+        allocators[i].renew(now, setting.owners[i]);
+        if (now < setting.start + kWarmUp) allocators[i].counted_before = allocators[i].threads->counters();
+      }
       loop.run_once(now + kRenewalGap);
     }
   }

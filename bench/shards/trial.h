@@ -20,6 +20,12 @@ struct Outcome {
   double slice_cores = 0;  // Of all allocators together.
   std::size_t threads_in_use = 0;
   double busiest_server = 0;  // In cores.
+
+  // Each a second, for all allocators together. Bytes include the IP and UDP headers.
+  double datagrams_in = 0;
+  double datagrams_out = 0;
+  double bytes_in = 0;
+  double bytes_out = 0;
 };
 
 // Plays small full caps for four seconds of real time. Each server is a thread with a real policer, agent and
