@@ -70,9 +70,7 @@ int run(int argc, char** argv) {
   CLI::Option* const caps =
       app.add_option("--caps", trial.caps, "Only play so many caps, once")->check(CLI::Range(1U, kMostCaps));
   app.add_option("--allocators", trial.allocators)->check(CLI::Range(1, 9))->needs(caps);
-  app.add_option("--threads", trial.threads, "Of each")
-      ->check(CLI::Range(1U, kMostSliceThreads))
-      ->needs(caps);
+  app.add_option("--threads", trial.threads, "Of each")->check(CLI::Range(1U, kMostSliceCores))->needs(caps);
   CLI11_PARSE(app, argc, argv);
   if (trial.caps > 0) return play_and_print(trial).emptiest_second < 0.9 ? 1 : 0;
   const auto with = [&](std::uint16_t allocators, std::uint32_t threads) {

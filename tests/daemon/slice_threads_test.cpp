@@ -12,7 +12,8 @@ namespace {
 
 class RealSliceThreads : public SessionStory {
  protected:
-  static constexpr SliceThreadId kThreads = 4;
+  static constexpr std::uint32_t kCores = 3;
+  static constexpr SliceThreadId kThreads = slice_threads_for(kCores);
   static constexpr ShardId kShards = 6;
 
   RealSliceThreads() : SessionStory({.count = kShards}) {
@@ -20,13 +21,12 @@ class RealSliceThreads : public SessionStory {
     for (std::size_t i = 0; i < servers.size(); ++i) {
       const NodeId id = server_id(static_cast<std::uint16_t>(i));
       ends.push_back(open(id, [this, i](Instant time, NodeId, const wire::Envelope& message) {
-        heard_threads.insert(message.slice().thread());
         servers[i].agent.receive(time, message.slice());
       }));
       ends.back()->set_address(allocator_id(0), trunk->address());
       trunk->set_address(id, ends.back()->address());
     }
-    threads = SliceThreads::start(*trunk, service, kThreads).value();
+    threads = SliceThreads::start(*trunk, service, kCores).value();
   }
 
   // A port that is free for TCP may be taken for UDP, so this tries until both are.
@@ -54,6 +54,7 @@ class RealSliceThreads : public SessionStory {
       if (now >= owner_lease.until) new_owner();
       service.move(now, random() % kShards, random() % kThreads);
       service.set_limits(now, 2 + random() % 1000, {.caps = kLimits.caps, .serial = random()});
+      used_threads.insert(service.load(now, service.shards().shard_of(kCap)).thread);
       service.collect_stranded(stranded);
       for (ShardId each = 0; each < service.shards().count; ++each)
         std::ignore = service.take_needed_token_debt(each);
@@ -76,7 +77,7 @@ class RealSliceThreads : public SessionStory {
   std::vector<std::unique_ptr<Transport>> ends;
   std::unique_ptr<SliceThreads> threads;
   std::mt19937 random{1};  // NOLINT(cert-msc51-cpp)
-  std::set<SliceThreadId> heard_threads;
+  std::set<SliceThreadId> used_threads;
   int at_trunk = 0;
 };
 
@@ -85,8 +86,8 @@ TEST_F(RealSliceThreads, ShareACapWhileShardsMoveAndOwnersChange) {
     if (round % 4 == 3) new_owner();
     ASSERT_TRUE(moves_the_cap_to(round % servers.size())) << round;
   }
+  EXPECT_TRUE(run_until([&] { return used_threads.size() == kThreads; }));
   EXPECT_LE(highest_sum, to_fraction(kLedgerLimit));
-  EXPECT_EQ(heard_threads.size(), kThreads);
   EXPECT_EQ(at_trunk, 0);
 }
 

@@ -36,8 +36,8 @@ TEST_F(ShardStatus, EveryReplicaShowsAllShards) {
   for (std::size_t replica = 0; replica < 3; ++replica)
     EXPECT_TRUE(wait_until(kPatience, [&] { return shows_each_shard_on_one_thread(replica); })) << replica;
   EXPECT_THAT(run({"status", "--all"}),
-              AllOf(ContainsRegex("ROLE +SHARDS +THREADS +BUSIEST"), ContainsRegex(" 1 of [1-8] +[0-9]+%"),
-                    ContainsRegex("THREAD +SHARDS +BUSY\na[0-2] +[0-7] +[0-9]")));
+              AllOf(ContainsRegex("ROLE +SHARDS +THREADS +BUSIEST"), ContainsRegex(" 1 of [1-9] +[0-9]+%"),
+                    ContainsRegex("THREAD +SHARDS +BUSY\na[0-2] +[0-8] +[0-9]")));
 }
 
 TEST(ShardMetrics, AReplicaExportsOnlyItsOwn) {

@@ -9,7 +9,7 @@ class StuckThread : public SmallRegion, public SliceHost {
   [[nodiscard]] SliceThreadId thread_count() const override { return 1; }
   [[nodiscard]] Outbox& outbox(SliceThreadId /*thread*/) override { return a(0); }
   void wake_thread(SliceThreadId /*thread*/) override {}
-  [[nodiscard]] ThreadUsage usage(SliceThreadId /*thread*/) const override { return {}; }
+  [[nodiscard]] Duration time_used(SliceThreadId /*thread*/) const override { return {}; }
   void flush_node() override {}
 };
 

@@ -11,7 +11,7 @@ namespace tidegate {
 class LinkEnd final : private Outbox {
  public:
   explicit LinkEnd(Duration round_trip, Duration frame_gap = {})
-      : link(links.open({allocator_id(0), 0}, round_trip, frame_gap)) {}
+      : link(links.open(allocator_id(0), round_trip, frame_gap)) {}
 
   std::vector<wire::SliceBundle> flush(Instant now) {
     links.flush(now);
@@ -32,7 +32,7 @@ class LinkEnd final : private Outbox {
     return batches;
   }
 
-  Links links{server_id(0), 0, *this};
+  Links links{server_id(0), *this};
   Link& link;
   OrderedStream stream{link};
 

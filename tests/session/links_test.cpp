@@ -74,11 +74,13 @@ TEST_F(ManyStreams, AStreamThatEndsLeavesNoDeadline) {
 }
 
 TEST_F(ManyStreams, AStreamTakesWhatIsUnacknowledgedToAnotherThread) {
-  streams[0].batch(0).set_short_lease(7);
+  LinkEnd other_thread{1ms};
+  OrderedStream stream(end.link, 9);
+  stream.batch(0).set_short_lease(7);
   end.flush(now);
-  streams[0].move_to(end.links, 3);
-  const std::vector<wire::SliceBundle> repeats = end.flush(now + 50ms);
-  EXPECT_EQ(repeats.at(0).thread(), 3);
+  stream.move_to(other_thread.links);
+  EXPECT_TRUE(end.flush(now + 50ms).empty());
+  const std::vector<wire::SliceBundle> repeats = other_thread.flush(now + 50ms);
   EXPECT_EQ(repeats.at(0).messages(0).frame().batch().short_lease(), 7);
 }
 
@@ -116,19 +118,6 @@ TEST_F(AllShards, IdleSessionsSendNothingAndHaveNoDeadline) {
   EXPECT_EQ(datagrams, 0);
   EXPECT_TRUE(servers[0].agent.greeted());
   EXPECT_EQ(servers[0].agent.next_deadline(), kNever);
-}
-
-TEST_F(AllShards, AServerSendsToTheThreadThatItLastHeard) {
-  pass(1s);
-  std::uint32_t thread = 0;
-  on_bundle = [&](NodeId to, wire::SliceBundle& bundle) {
-    if (to.role == Role::kServer) return bundle.set_thread(5);
-    thread = bundle.thread();
-  };
-  servers[0].packet = 10'000;
-  pass(500ms);
-  EXPECT_EQ(thread, 5);
-  EXPECT_GT(slice(0), 0.9);
 }
 
 }  // namespace

@@ -43,7 +43,6 @@ class OddEntries {
     }
     if (dice_.one_in(50)) bundle.set_stamp(number());
     if (dice_.one_in(50)) bundle.set_echo(number());
-    if (dice_.one_in(50)) bundle.set_thread(number());
   }
 
  private:

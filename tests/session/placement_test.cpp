@@ -11,23 +11,20 @@ namespace {
 class Placement : public testing::Test {
  protected:
   // Each shard would use this much of a core. A thread has only one to give.
-  void pass(Duration span, const std::vector<double>& demands) {
-    shards.resize(demands.size(), {.owned = true});
+  void pass(Duration span, const std::vector<double>& own_demands) {
+    shards.resize(own_demands.size(), {.owned = true});
     for (; span > 0s; span -= ThreadPlacement::kReviewGap) {
+      const SliceThreadId threads = slice_threads_for(cores);
       std::vector<double> sums(threads);
+      std::vector<double> demands = own_demands;
+      for (double& demand : demands)
+        demand += used() > 1 ? 0 : receiving / static_cast<double>(demands.size());
       for (std::size_t i = 0; i < shards.size(); ++i) sums.at(shards[i].thread) += demands[i];
       for (std::size_t i = 0; i < shards.size(); ++i)
         shards[i].work = demands[i] / std::max(1.0, sums[shards[i].thread]);
       busiest = std::ranges::max(sums);
       const std::vector<ThreadPlacement::Shard> before = shards;
-      std::vector<ThreadPlacement::Arrivals> arrivals;
-      arrivals.reserve(sums.size());
-      for (const double sum : sums) {
-        const bool is_late = sum > 1 || used() > network_carries;
-        if (sum > 0) arrivals.push_back({.lateness = is_late ? 100 : -100, .busy = std::min(sum, 1.0)});
-      }
-      placement.watch_network(arrivals);
-      placement.review(shards, threads);
+      placement.review(shards, threads, used() > 1 ? receiving : 0);
       for (std::size_t i = 0; i < shards.size(); ++i) moves += shards[i].thread != before[i].thread ? 1 : 0;
     }
   }
@@ -43,8 +40,8 @@ class Placement : public testing::Test {
     return demands;
   }
 
-  SliceThreadId threads = 8;
-  std::size_t network_carries = 8;  // The datagrams of so many threads.
+  std::uint32_t cores = 8;
+  double receiving = 0;  // The part of a core that it takes to read the datagrams.
   ThreadPlacement placement;
   std::vector<ThreadPlacement::Shard> shards;
   double busiest = 0;
@@ -61,28 +58,27 @@ TEST_F(Placement, ShardsSpreadNoFurtherThanTheyMust) {
   EXPECT_EQ(used(), 2);
 }
 
-TEST_F(Placement, ASurgeReachesAllThreadsInThreeReviews) {
-  pass(3 * ThreadPlacement::kReviewGap, even(24, 6));
+TEST_F(Placement, ASurgeReachesAllThreadsInOneReviewAndLeavesTheReceivingOneFree) {
+  pass(ThreadPlacement::kReviewGap, even(24, 6));
   EXPECT_EQ(used(), 8);
+  EXPECT_EQ(std::ranges::count(shards, kReceivingThread, &ThreadPlacement::Shard::thread), 0);
 }
 
-TEST_F(Placement, ShardsGatherAtOnceOnACongestedNetworkAndStayThroughBriefSurges) {
-  network_carries = 2;
-  pass(100ms, even(24, 6));
-  pass(500ms, even(24, 1.2));
+TEST_F(Placement, ShardsThatAreTakenOverDoNotStartOnTheReceivingThread) {
+  shards.resize(16);
+  std::vector<double> demands(16);
+  demands.resize(24, 0.2);
+  pass(1s, demands);
+  EXPECT_EQ(std::ranges::count(shards, kReceivingThread, &ThreadPlacement::Shard::thread), 0);
+}
+
+TEST_F(Placement, ShardsStayApartIfTheReceivingThreadCouldNotRunThemToo) {
+  receiving = 0.2;
+  pass(1s, even(24, 0.4));
+  moves = 0;
+  pass(10s, even(24, 0.4));
   EXPECT_EQ(used(), 2);
-  for (int surge = 0; surge < 20; ++surge) {
-    pass(ThreadPlacement::kReviewGap, even(24, 6));
-    EXPECT_EQ(used(), 2);
-    pass(1s, even(24, 1.2));
-  }
-}
-
-TEST_F(Placement, LastingWorkSpreadsThoughDatagramsAreAlwaysLate) {
-  network_carries = 0;
-  pass(1s, even(24, 0.3));
-  pass(2s, even(24, 5));
-  EXPECT_LT(busiest, 0.8);
+  EXPECT_EQ(moves, 0);
 }
 
 TEST_F(Placement, ShardsGatherAgainButOnlyAfterSeconds) {
@@ -102,7 +98,7 @@ TEST_F(Placement, OneHotShardGetsAThreadAndTheRestShareAnother) {
 }
 
 TEST_F(Placement, NoSteadyLoadKeepsShardsMoving) {
-  for (threads = 1; threads <= kMostSliceThreads; ++threads) {
+  for (cores = 1; cores <= kMostSliceCores; ++cores) {
     for (int tenths = 1; tenths < 90; ++tenths) {
       placement = {};
       shards.clear();
@@ -111,8 +107,8 @@ TEST_F(Placement, NoSteadyLoadKeepsShardsMoving) {
       pass(5s, demands);
       moves = 0;
       pass(5s, demands);
-      ASSERT_EQ(moves, 0) << tenths << " tenths of a core on " << threads;
-      ASSERT_TRUE(busiest <= 0.5 || used() == threads || std::ranges::max(demands) > 0.5) << tenths;
+      ASSERT_EQ(moves, 0) << tenths << " tenths of a core on " << cores;
+      ASSERT_TRUE(busiest <= 0.5 || used() == cores || std::ranges::max(demands) > 0.5) << tenths;
     }
   }
 }

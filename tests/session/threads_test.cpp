@@ -15,12 +15,9 @@ class ShardThreads : public SessionStory, private SliceHost {
     service.use_threads(*this);
     on_bundle = [this](NodeId to, wire::SliceBundle& bundle) {
       if (to.role == Role::kServer) return;
-      for (const wire::SliceMessage& message : bundle.messages()) {
-        knocks += message.has_knock() ? 1 : 0;
-        if (message.shard() == kShard) named = bundle.thread();
-      }
-      if (!stuck.at(bundle.thread()))
-        service.thread(bundle.thread())
+      for (const wire::SliceMessage& message : bundle.messages()) knocks += message.has_knock() ? 1 : 0;
+      if (!stuck[kReceivingThread])
+        service.thread(kReceivingThread)
             .receive(now, server_id(static_cast<std::uint16_t>(bundle.server())), bundle);
       bundle.clear_messages();
     };
@@ -32,37 +29,32 @@ class ShardThreads : public SessionStory, private SliceHost {
     for (const Instant end = now + span; now < end;) {
       pass(kStep);
       for (SliceThreadId id = 0; id < kThreads; ++id) {
-        if (!stuck.at(id) && service.thread(id).next_deadline() <= now) service.thread(id).tick(now);
-        used.at(id).time += from_seconds(to_seconds(kStep) * busy.at(id));
-        used.at(id).datagrams += datagrams_each_step;
+        used.at(id) += from_seconds(to_seconds(kStep) * busy.at(id));
+        if (stuck.at(id) || service.thread(id).next_deadline() > now) continue;
+        while (service.thread(id).receive_handed(now) != nullptr) continue;
+        service.thread(id).tick(now);
       }
     }
   }
 
   std::array<bool, kThreads> stuck{};
   std::array<double, kThreads> busy{};
-  std::array<ThreadUsage, kThreads> used{};
-  std::uint64_t datagrams_each_step = 0;
+  std::array<Duration, kThreads> used{};
   int knocks = 0;
   int flushes = 0;
-  SliceThreadId named = 0;  // By the last datagram for kShard.
 
  private:
   [[nodiscard]] SliceThreadId thread_count() const override { return kThreads; }
   [[nodiscard]] Outbox& outbox(SliceThreadId /*thread*/) override { return *this; }
   void wake_thread(SliceThreadId /*thread*/) override {}
-  [[nodiscard]] ThreadUsage usage(SliceThreadId thread) const override { return used.at(thread); }
+  [[nodiscard]] Duration time_used(SliceThreadId thread) const override { return used.at(thread); }
   void flush_node() override { ++flushes; }
 };
 
-TEST_F(ShardThreads, AShardMovesWithItsSessionsAndServersFollowIt) {
+TEST_F(ShardThreads, AShardMovesWithItsSessions) {
   ASSERT_GT(slice(0), 0.9);
   knocks = 0;
-  service.move(now, kShard, 2);
   std::swap(servers[0].packet, servers[1].packet);
-  // Its thread is idle, so the next review of the placement takes it back.
-  for (const Instant end = now + 50ms; named != 2 && now < end;) run(kStep);
-  EXPECT_EQ(named, 2);
   for (SliceThreadId step = 0; step < 2000; ++step) {
     service.move(now, kShard, step % kThreads);
     run(kStep);
@@ -88,17 +80,6 @@ TEST_F(ShardThreads, ABusyShardGetsAThreadToItselfWhileItIsBusy) {
   EXPECT_TRUE(shares_a_thread());
 }
 
-TEST_F(ShardThreads, TimeThatGoesToDatagramsSpreadsNoShards) {
-  busy[0] = 0.8;
-  datagrams_each_step = 28;  // 56,000 a second, as from any number of busy servers.
-  for (int round = 0; round < 100; ++round) {
-    std::swap(servers[0].packet, servers[1].packet);
-    run(20ms);
-    ASSERT_EQ(service.load(now, kShard).thread, service.load(now, 0).thread);
-  }
-  EXPECT_NEAR(service.load(now, kShard).busy, 0.8, 0.1);
-}
-
 TEST_F(ShardThreads, AStuckThreadShowsInTheLagOfItsShardsAlone) {
   service.move(now, kShard, 1);
   run(5ms);
@@ -109,6 +90,20 @@ TEST_F(ShardThreads, AStuckThreadShowsInTheLagOfItsShardsAlone) {
   stuck[1] = false;
   run(kStep);
   EXPECT_EQ(service.load(now, kShard).lag, 0ms);
+}
+
+TEST_F(ShardThreads, AStuckThreadIsHandedOnlyItsFirstMomentsOfFrames) {
+  service.move(now, kShard, 1);
+  run(5ms);
+  stuck[1] = true;
+  std::swap(servers[0].packet, servers[1].packet);
+  const Instant start = now;
+  run(2s);
+  Instant newest = kLongAgo;
+  while (const wire::SliceBundle* const part = service.thread(1).receive_handed(now))
+    newest = instant_of(part->stamp(), now);
+  EXPECT_GT(newest, start);
+  EXPECT_LT(newest, start + 300ms);
 }
 
 // Otherwise the node would hold a ballot under which nobody divides the caps.

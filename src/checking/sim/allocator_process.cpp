@@ -1,7 +1,6 @@
 #include "sim/allocator_process.h"
 
 #include "lease/ballots.h"
-#include "net/frame.h"
 #include "session/service.h"
 #include "sim/random_planner.h"
 
@@ -21,7 +20,7 @@ AllocatorProcess::AllocatorProcess(World& world, Network& network, Identity iden
     : Process(world, network, std::move(identity), std::move(seeds)),
       disk(world, [this](Step step) { post(std::move(step)); }),
       options_(std::move(options)) {
-  for (SliceThreadId id = 0; id < world.conditions.slice_threads.count; ++id)
+  for (SliceThreadId id = 0; id < slice_threads_for(world.conditions.slice_threads.count); ++id)
     cores_.emplace_back(world, *this, id);
   if (world.conditions.slice_threads.restless) unsettle_now_and_then();
 }
@@ -56,7 +55,7 @@ void AllocatorProcess::thaw() {
 
 bool AllocatorProcess::steer(NodeId from, const std::string& bytes) {
   if (cores_.empty()) return false;
-  cores_[named_thread(bytes) % cores_.size()].deliver(from, bytes);
+  cores_[kReceivingThread].deliver(from, bytes);
   return true;
 }
 

@@ -53,7 +53,7 @@ class AllocatorProcess final : public Process, private SliceHost {
   }
   [[nodiscard]] Outbox& outbox(SliceThreadId thread) override { return cores_[thread]; }
   void wake_thread(SliceThreadId thread) override { cores_[thread].wake_soon(); }
-  [[nodiscard]] ThreadUsage usage(SliceThreadId thread) const override { return cores_[thread].usage(); }
+  [[nodiscard]] Duration time_used(SliceThreadId thread) const override { return cores_[thread].time_used(); }
   void flush_node() override {}
 
   void unsettle_now_and_then();

@@ -224,7 +224,7 @@ void add_shards(CLI::App& command, ShardMap& target) {
 void add_slice_threads(CLI::App& command, SliceCores& target) {
   CLI::Option* const count =
       command.add_option("--slice-threads", target.count, "Give each allocator so many cores for its shards")
-          ->check(CLI::Range(1U, kMostSliceThreads));
+          ->check(CLI::Range(1U, kMostSliceCores));
   command.add_flag("--restless", target.restless, "Keep moving shards between those, and stall them briefly")
       ->needs(count);
 }

@@ -31,7 +31,11 @@ class Processor final : private Sleeper {
 
   // Each adds to the time of the step under way.
   void count_message(std::size_t slice_bytes) {
-    cost_ += code_time_.message + static_cast<std::int64_t>(slice_bytes) * code_time_.slice_byte;
+    cost_ += code_time_.message;
+    count_slice_bytes(slice_bytes);
+  }
+  void count_slice_bytes(std::size_t bytes) {
+    cost_ += static_cast<std::int64_t>(bytes) * code_time_.slice_byte;
   }
   void count_packets(std::size_t packets) { cost_ += static_cast<std::int64_t>(packets) * code_time_.packet; }
 

@@ -7,9 +7,8 @@ namespace tidegate::sim {
 
 void SliceCore::start(SliceThread& work) {
   work_ = &work;
-  pacer_ = RoundPacer(kAllocatorRoundGap);
+  pacer_ = SlicePacer(id_);
   used_before_ = processor_.time_used();
-  datagrams_ = 0;
 }
 
 void SliceCore::crash() {
@@ -26,16 +25,18 @@ void SliceCore::thaw() {
 
 void SliceCore::deliver(NodeId from, const std::string& bytes) {
   add(Processor::Lane::kOrdinary, [this, from, bytes](Instant now) {
-    ++datagrams_;
-    processor_.count_message(bytes.size());
-    with_parsed(bytes, [&](const wire::Envelope& message) { work_->receive(now, from, message.slice()); });
+    with_parsed(bytes, [&](const wire::Envelope& envelope) {
+      std::size_t own_bytes = bytes.size();  // The others cost the thread that is handed them.
+      for (const wire::SliceMessage& message : envelope.slice().messages())
+        own_bytes -= work_->runs(message.shard()) ? 0 : message.ByteSizeLong();
+      processor_.count_message(own_bytes);
+      work_->receive(now, from, envelope.slice());
+    });
+    arm_timer(work_->next_deadline());
   });
 }
 
-void SliceCore::send(NodeId to, const wire::Envelope& message) {
-  ++datagrams_;
-  process_.send_on(&processor_, to, message);
-}
+void SliceCore::send(NodeId to, const wire::Envelope& message) { process_.send_on(&processor_, to, message); }
 
 void SliceCore::add(Processor::Lane lane, Step step) {
   if (work_ == nullptr) return;
@@ -48,7 +49,6 @@ void SliceCore::add(Processor::Lane lane, Step step) {
     const Stopwatch stopwatch(world_.conditions.meter_cpu ? &process_.costs.slice_thread_cpu.at(id_)
                                                           : nullptr);
     step(process_.now());
-    arm_timer(work_->next_deadline());
   });
 }
 
@@ -61,10 +61,26 @@ void SliceCore::arm_timer(Instant deadline) {
 void SliceCore::wake(std::uint32_t tag) {
   if (tag != timer_) return;
   armed_for_ = kLongAgo;  // It is not set again while it waits for its turn.
-  add(Processor::Lane::kTimer, [this](Instant now) {
+  go_on_with_round(kNever);
+}
+
+// Each part that has been handed over is a step of its own, as it takes time. The last step ends the round.
+void SliceCore::go_on_with_round(Instant start) {
+  add(Processor::Lane::kTimer, [this, start](Instant now) {
+    const Instant began = std::min(start, now);
+    const bool has_time = now < began + SlicePacer::kLongestDelivery;
+    if (const wire::SliceBundle* const part = has_time ? work_->receive_handed(now) : nullptr) {
+      if (world_.conditions.allocator_code.slice_byte > 0s) {
+        for (const wire::SliceMessage& message : part->messages())
+          processor_.count_slice_bytes(message.ByteSizeLong());
+      }
+      return go_on_with_round(began);
+    }
     work_->tick(now);
+    const SlicePacer::Pause pause = pacer_.after_round(began, work_->next_deadline());
+    processor_.stall(std::max(now, pause.earliest_end) - now);
     armed_for_ = kNever;
-    processor_.stall(std::max(now, pacer_.next_round(now, work_->next_deadline())) - now);
+    arm_timer(pause.latest_end);
   });
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "daemon/round_pacer.h"
+#include "daemon/slice_pacer.h"
 #include "session/threads/slice_thread.h"
 #include "sim/process.h"
 
@@ -23,13 +23,14 @@ class SliceCore final : public Outbox, private Sleeper {
   void deliver(NodeId from, const std::string& bytes);
   void wake_soon() { arm_timer(kLongAgo); }
   void stall(Duration length) { processor_.stall(length); }
-  [[nodiscard]] ThreadUsage usage() const { return {processor_.time_used() - used_before_, datagrams_}; }
+  [[nodiscard]] Duration time_used() const { return processor_.time_used() - used_before_; }
 
  private:
   using Step = std::function<void(Instant now)>;
 
   void send(NodeId to, const wire::Envelope& message) override;
   void wake(std::uint32_t tag) override;
+  void go_on_with_round(Instant start);
   void arm_timer(Instant deadline);
   void add(Processor::Lane lane, Step step);
 
@@ -38,10 +39,9 @@ class SliceCore final : public Outbox, private Sleeper {
   SliceThreadId id_;
   Processor processor_;
   Duration used_before_{};  // Its last start.
-  std::uint64_t datagrams_ = 0;
   SliceThread* work_ = nullptr;
   std::vector<std::pair<Processor::Lane, Step>> backlog_;  // What came during a pause.
-  RoundPacer pacer_{kAllocatorRoundGap};
+  SlicePacer pacer_{id_};
   Instant armed_for_ = kNever;
   std::uint32_t timer_ = 0;  // The tag of the one timer event that still counts.
 };

@@ -54,7 +54,7 @@ TextTable thread_rows(const Json& status) {
   for (const Json& allocator : status.at("allocators")) {
     const Json threads = allocator.value("slice_threads", Json::array());
     for (std::size_t i = 0; i < threads.size(); ++i) {
-      if (threads[i].at("shards").empty()) continue;
+      if (threads[i].at("shards").empty() && threads[i].at("busy") == 0) continue;
       rows.push_back({cell(allocator.at("id")), std::to_string(i), shards_of(threads[i]),
                       as_percent(threads[i].at("busy"))});
     }

@@ -3,17 +3,12 @@
 #include <algorithm>
 
 namespace tidegate {
-namespace {
-
-constexpr std::uint32_t kMostThreads = kMaxShards;
-
-}  // namespace
 
 Agent::Agent(NodeId self, Policer& policer, Outbox& outbox, bool never_holds)
     : self_(self),
       policer_(policer),
       ladder_(policer.gates()),
-      links_(self, 0, outbox),
+      links_(self, outbox),
       every_shard_(all_shards_of(policer.gates().shards())) {
   const ShardMap map = policer.gates().shards();
   for (ShardId shard = 0; shard < map.count; ++shard)
@@ -34,8 +29,7 @@ void Agent::set_lease_terms(Instant now, const LeaseTerms& terms) {
 }
 
 void Agent::receive(Instant now, const wire::SliceBundle& bundle) {
-  if (bundle.server() != self_.index || bundle.thread() >= kMostThreads || now >= ladder_.terms().lease_until)
-    return;
+  if (bundle.server() != self_.index || now >= ladder_.terms().lease_until) return;
   ShardSet changed;
   for (const wire::SliceMessage& message : bundle.messages()) {
     if (message.shard() >= shards_.size()) continue;

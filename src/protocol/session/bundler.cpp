@@ -8,6 +8,10 @@ constexpr std::size_t kMostSpareMessages = 1024;
 
 }  // namespace
 
+std::size_t Bundler::room_for(const wire::SliceMessage& message) {
+  return kTagAndLengthBytes + message.ByteSizeLong();
+}
+
 wire::SliceMessage& Bundler::add_bare() {
   if (bare_added_ == bare_.size()) bare_.emplace_back();
   add(bare_[bare_added_++]);
@@ -27,7 +31,7 @@ void Bundler::send(NodeId to, std::uint32_t copies, absl::FunctionRef<void(wire:
   };
   std::size_t bytes = 0;
   for (wire::SliceMessage* const message : added_) {
-    const std::size_t size = added_.size() == 1 ? 0 : kTagAndLengthBytes + message->ByteSizeLong();
+    const std::size_t size = added_.size() == 1 ? 0 : room_for(*message);
     if (!messages.empty() && bytes + size > kMessageBytes) {
       send_datagram();
       bytes = 0;
@@ -36,6 +40,12 @@ void Bundler::send(NodeId to, std::uint32_t copies, absl::FunctionRef<void(wire:
     bytes += size;
   }
   if (!messages.empty()) send_datagram();
+  added_.clear();
+  bare_added_ = 0;
+}
+
+void Bundler::hand_over(absl::FunctionRef<void(std::span<wire::SliceMessage* const>)> take) {
+  take(added_);
   added_.clear();
   bare_added_ = 0;
 }

@@ -5,14 +5,19 @@
 #include "session/ordered_stream.h"
 
 namespace tidegate {
+namespace {
+
+// Frames wait for those of other threads for a frame gap, and never for so long that they would be repeated.
+constexpr Duration kLongestPatience = tuning::kAcknowledgementDelay / 2;
+
+}  // namespace
 
 void Link::hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_stream) {
   heard_at_ = now;
+  heard_in_round_ = links_.round_;
   next_probe_ = kLongAgo;
   if (is_first_of_stream) path_.start_from(now, bundle);
-  if (!path_.hear(now, bundle)) return;
-  links_.backlog_.count(now, path_.delay());
-  links_.lateness_ += path_.delay() > tuning::kHarmlessBacklog ? 1 : -1;
+  if (path_.hear(now, bundle)) links_.backlog_.count(now, path_.delay());
 }
 
 bool Link::has_heard_since_sending(const OrderedStream& stream) const {
@@ -35,10 +40,36 @@ void Link::review() {
                                             (path_.copies() - 1) * frame_gap());
   next_departure_ =
       std::max(std::min(std::max(news, departed_at_ + leeway()), acknowledgement), departed_at_ + pause);
-  links_.wake(*this, std::min(next_departure_, repeat_at_));
+  // Joint frames are handed over early, so that they can ride with those of any thread.
+  const bool hands_over = links_.sends_jointly_ && next_departure_ != kNever;
+  links_.wake(*this, hands_over ? kLongAgo : std::min(next_departure_, repeat_at_));
 }
 
 void Link::flush(Instant now) {
+  if (links_.sends_jointly_) return hand_over(now);
+  links_.bundler_.send(route_, gather(now, now), [&](wire::SliceBundle& bundle) {
+    links_.address(other_, bundle);
+    path_.label(now, bundle);
+  });
+  departed_at_ = now;
+  review();
+}
+
+void Link::hand_over(Instant now) {
+  JointSender& joint = *links_.joint_;
+  departed_at_ = joint.departed_at(other_.index);
+  review();
+  JointSender::Terms terms{.route = route_,
+                           .due = now >= repeat_at_ ? now : std::max(now, next_departure_),
+                           .patience = std::min(frame_gap(), kLongestPatience),
+                           .path = &path_,
+                           .answers = heard_in_round_ == links_.round_};
+  terms.copies = gather(now, terms.due + terms.patience);
+  links_.bundler_.hand_over([&](auto messages) { joint.add(now, other_.index, terms, messages); });
+  review();
+}
+
+std::uint32_t Link::gather(Instant now, Instant leave_by) {
   path_.choose_copies(now, longest_leeway() > 0s);
   std::uint32_t copies = path_.copies();
   const OrderedStream* const first = *std::ranges::min_element(busy_, {}, [&](const OrderedStream* stream) {
@@ -47,26 +78,22 @@ void Link::flush(Instant now) {
   const bool probes = now >= std::max(first->repeat_at_, next_probe_);
   for (OrderedStream* const stream : busy_) {
     const bool is_probe = probes && stream == first;
-    if (is_probe || (now >= stream->repeat_at_ && has_heard_since_sending(*stream))) stream->repeat(now);
+    if (is_probe || (now >= stream->repeat_at_ && has_heard_since_sending(*stream))) stream->repeat(leave_by);
     if (is_probe) next_probe_ = stream->repeat_at_;
     // A new owner's pools wait for the slowest greeting, and the path may not be known yet.
-    if (stream->flush(now)) copies = std::max(copies, 2U);
+    if (stream->flush(leave_by)) copies = std::max(copies, 2U);
   }
-  links_.bundler_.send(route_, copies, [&](wire::SliceBundle& bundle) {
-    links_.address(name_, bundle);
-    path_.label(now, bundle);
-  });
-  departed_at_ = now;
-  review();
+  return copies;
 }
 
-Link& Links::open(Link::Name name, Duration round_trip, Duration longest_gap) {
-  const auto [entry, is_new] = places_.try_emplace(name, links_.size());
-  if (is_new) links_.push_back(std::make_unique<Link>(*this, name, links_.size()));
+Link& Links::open(NodeId other, Duration round_trip, Duration longest_gap) {
+  const auto [entry, is_new] = places_.try_emplace(other, links_.size());
+  if (is_new) links_.push_back(std::make_unique<Link>(*this, other, links_.size()));
   Link& link = *links_[entry->second];
   link.longest_gap_ = longest_gap;
   if (link.streams_ == 0) {
-    link.path_ = PathGauge(round_trip);
+    link.path_ =
+        joint_ == nullptr ? PathGauge(round_trip) : PathGauge(round_trip, joint_->count(other.index));
     link.departed_at_ = link.next_probe_ = kLongAgo;
   }
   return link;
@@ -76,18 +103,22 @@ wire::SliceMessage& Links::post(NodeId other, NodeId route) { return posted_[{ot
 
 void Links::flush(Instant now) {
   for (auto& [way, messages] : posted_) {
-    const Link::Name name(way.first, thread_);
+    const auto& [other, route] = way;
     for (wire::SliceMessage& message : messages) bundler_.add(message);
-    bundler_.send(way.second, 1, [&](wire::SliceBundle& bundle) { address(name, bundle); });
+    if (sends_jointly_) {
+      bundler_.hand_over(
+          [&](auto all) { joint_->add(now, other.index, {route, now, kLongestPatience}, all); });
+    } else {
+      bundler_.send(route, 1, [&](wire::SliceBundle& bundle) { address(other, bundle); });
+    }
   }
   posted_.clear();
   while (next_deadline() <= now) links_[timers_.top().second]->flush(now);
+  ++round_;
 }
 
-void Links::address(const Link::Name& name, wire::SliceBundle& bundle) const {
-  const auto& [other, thread] = name;
+void Links::address(NodeId other, wire::SliceBundle& bundle) const {
   const bool is_server = self_.role == Role::kServer;
-  bundle.set_thread(thread);
   bundle.set_server(is_server ? self_.index : other.index);
   bundle.set_owner(is_server ? other.index : self_.index);
 }

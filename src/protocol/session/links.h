@@ -11,6 +11,7 @@
 #include "base/timers.h"
 #include "session/backlog_gauge.h"
 #include "session/bundler.h"
+#include "session/joint_sender.h"
 #include "session/path_gauge.h"
 
 namespace tidegate {
@@ -27,16 +28,13 @@ namespace tidegate {
 class Links;
 class OrderedStream;
 
-// One end of all streams between a server and one thread of an allocator. Their frames leave together, in one
-// datagram, and are paced and timed as one. So datagrams are no more for many shards than for one.
+// One end of all streams between a server and an allocator. Their frames leave together, in one datagram, and
+// are paced and timed as one. So datagrams are no more for many shards than for one.
+//
+// Each thread of an allocator has its own Link for its shards' streams, and a JointSender joins their frames.
 class Link {
  public:
-  // The other node, and the allocator's thread.
-  using Name = std::pair<NodeId, std::uint32_t>;
-
-  Link(Links& links, Name name, std::size_t place) : links_(links), name_(std::move(name)), place_(place) {}
-
-  [[nodiscard]] std::uint32_t thread() const { return name_.second; }
+  Link(Links& links, NodeId other, std::size_t place) : links_(links), other_(other), place_(place) {}
 
   // Where to send: the other node, or a replica that passes datagrams on.
   void set_route(NodeId route) { route_ = route; }
@@ -63,21 +61,25 @@ class Link {
   void hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_stream);
   void review();  // Due after any change of a busy stream's deadlines.
   void flush(Instant now);
+  void hand_over(Instant now);
+  // Gives the Bundler all frames that are due, which will have left by `leave_by`. Returns how many copies.
+  [[nodiscard]] std::uint32_t gather(Instant now, Instant leave_by);
   [[nodiscard]] bool has_heard_since_sending(const OrderedStream& stream) const;
   [[nodiscard]] Duration leeway() const { return tuning::leeway(frame_gap()); }
   // The other end may judge the round trip differently, so timeouts allow for this.
   [[nodiscard]] Duration longest_leeway() const { return tuning::leeway(longest_gap_); }
 
   Links& links_;
-  Name name_;
+  NodeId other_;
   std::size_t place_;
-  NodeId route_ = name_.first;
+  NodeId route_ = other_;
   Duration longest_gap_{};
   PathGauge path_;
   std::size_t streams_ = 0;
   std::vector<OrderedStream*> busy_;
   Instant departed_at_ = kLongAgo;
   Instant heard_at_ = kLongAgo;
+  std::uint64_t heard_in_round_ = 0;
   // A silent node may be swamped. So one stream at a time repeats to it, and the others wait for its answer.
   Instant next_probe_ = kLongAgo;
   Instant next_departure_ = kNever;
@@ -89,15 +91,20 @@ class Link {
 // time.
 class Links {
  public:
-  // A server's `thread` is 0.
-  Links(NodeId self, std::uint32_t thread, Outbox& outbox) : self_(self), thread_(thread), bundler_(outbox) {}
+  enum class Sending : std::uint8_t { kAlone, kJointly };
+
+  Links(NodeId self, Outbox& outbox) : self_(self), bundler_(outbox) {}
   Links(const Links&) = delete;
   Links& operator=(const Links&) = delete;
 
-  [[nodiscard]] std::uint32_t thread() const { return thread_; }
+  // Other threads have links to the same servers. Call it before any other.
+  void share_paths(JointSender& joint, Sending sending) {
+    joint_ = &joint;
+    sends_jointly_ = sending == Sending::kJointly;
+  }
 
   // For a new stream. If the link has no other, it forgets its path, and starts from this `round_trip`.
-  [[nodiscard]] Link& open(Link::Name name, Duration round_trip, Duration longest_gap = {});
+  [[nodiscard]] Link& open(NodeId other, Duration round_trip, Duration longest_gap = {});
 
   // Adds a message that belongs to no stream. It leaves once, with the next flush().
   wire::SliceMessage& post(NodeId other, NodeId route);
@@ -111,24 +118,22 @@ class Links {
 
   [[nodiscard]] const BacklogGauge& backlog() const { return backlog_; }
 
-  // How many datagrams have come late for their paths, less those that have not.
-  [[nodiscard]] std::int64_t lateness() const { return lateness_; }
-
  private:
   friend class Link;
   friend class OrderedStream;
 
-  void address(const Link::Name& name, wire::SliceBundle& bundle) const;
+  void address(NodeId other, wire::SliceBundle& bundle) const;
   void wake(Link& link, Instant at);
 
   NodeId self_;
-  std::uint32_t thread_;
   Bundler bundler_;
+  JointSender* joint_ = nullptr;
+  bool sends_jointly_ = false;
+  std::uint64_t round_ = 1;  // Each flush() ends one.
   BacklogGauge backlog_;
-  std::int64_t lateness_ = 0;
   std::vector<std::unique_ptr<Link>> links_;
-  std::map<Link::Name, std::size_t> places_;  // In `links_`.
-  TimeQueue<std::size_t> timers_;             // Its top is always that link's `wake_at_`.
+  std::map<NodeId, std::size_t> places_;  // In `links_`.
+  TimeQueue<std::size_t> timers_;         // Its top is always that link's `wake_at_`.
   std::map<std::pair<NodeId, NodeId>, std::vector<wire::SliceMessage>> posted_;  // By other node and route.
 };
 

@@ -13,9 +13,9 @@ class LossGauge {
   // Numbers count from 1, and wrap round so that two bytes hold one.
   static constexpr std::uint32_t kNumbers = 1U << 14U;
 
-  // Counts no datagram before this one as lost.
+  // Counts no datagram before this one as lost. Another thread may already have counted a few later ones.
   void start_from(std::uint32_t number) {
-    highest_ = number % kNumbers;
+    if ((highest_ - number) % kNumbers >= kReordering) highest_ = number % kNumbers;
     seen_ = ~std::uint64_t{0};
   }
 

@@ -22,15 +22,14 @@ OrderedStream::OrderedStream(Link& link, ShardId shard, std::uint64_t channel)
 
 OrderedStream::~OrderedStream() { leave_link(); }
 
-void OrderedStream::move_to(Links& links, std::uint32_t thread) {
+void OrderedStream::move_to(Links& links) {
   leave_link();
-  Link& next = links.open({link_->name_.first, thread}, round_trip(), link_->longest_gap_);
+  Link& next = links.open(link_->other_, round_trip(), link_->longest_gap_);
   if (next.streams_++ == 0) {
     next.route_ = link_->route_;
     next.path_ = link_->path_;
   }
   link_ = &next;
-  is_new_on_link_ = true;
   tell_link();
 }
 
@@ -62,11 +61,9 @@ void OrderedStream::acknowledge_by(Instant time) {
 
 void OrderedStream::receive(Instant now, const wire::SliceBundle& bundle, const wire::SliceFrame& frame,
                             Deliver deliver) {
+  link_->hear(now, bundle, !heard_);
   if (const Heard heard{bundle.stamp(), now}; !heard_ || heard_->is_outdated_by(heard)) heard_ = heard;
-  // Just after a move, frames still come in the datagrams of the earlier link.
-  const bool is_of_link = bundle.thread() == link_->thread();
-  if (is_of_link) link_->hear(now, bundle, std::exchange(is_new_on_link_, false));
-  if (acknowledge(now, frame) && is_of_link) link_->path().note_answer();
+  if (acknowledge(now, frame)) link_->path().note_answer();
   const std::uint64_t sequence = frame.sequence();
   if (sequence != 0) {
     const bool is_awaited = frame.repeated() || sequence > delivered_ + 1;

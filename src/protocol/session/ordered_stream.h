@@ -28,8 +28,8 @@ class OrderedStream {
   [[nodiscard]] Link& link() const { return *link_; }
   [[nodiscard]] std::uint64_t channel() const { return channel_; }
 
-  // Goes on over the link to the same node that `links` has for that thread of the allocator.
-  void move_to(Links& links, std::uint32_t thread);
+  // Goes on over the link that another thread's `links` have to the same node.
+  void move_to(Links& links);
 
   // Frames name the session for as long as the other end may not know of it.
   void name_session(std::optional<std::int64_t> session) { session_ = session; }
@@ -91,9 +91,8 @@ class OrderedStream {
   [[nodiscard]] Duration timeout() const;
 
   Link* link_;
-  bool is_new_on_link_ = true;  // No datagram of that link has brought it a frame yet.
-  bool is_busy_ = false;        // The link has it on its list.
-  Instant due_ = kNever;        // Of the batches not yet sent.
+  bool is_busy_ = false;  // The link has it on its list.
+  Instant due_ = kNever;  // Of the batches not yet sent.
   Instant repeat_at_ = kNever;
   Instant acknowledge_at_ = kNever;
   std::vector<Outgoing> outgoing_;  // Unacknowledged, oldest first. The first `sent_` have been sent.

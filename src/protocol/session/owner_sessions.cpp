@@ -37,7 +37,7 @@ void Owner::receive(Instant now, NodeId from, const wire::SliceBundle& bundle,
 void Owner::move_to(Links& links) {
   links_ = &links;
   for (const Peer& peer : peers_) {
-    if (peer.stream) peer.stream->move_to(links, links.thread());
+    if (peer.stream) peer.stream->move_to(links);
   }
 }
 
@@ -63,9 +63,9 @@ bool Owner::start_session(Instant now, ServerIndex server, std::int64_t session)
   peer.live = peer.too_far = false;
   peer.session = session;
   peer.stream.reset();
-  Link& link = links_->open({server_id(server), links_->thread()},
-                            std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue),
-                            longest_frame_gap_);
+  Link& link =
+      links_->open(server_id(server), std::min<Duration>(now - instant_at_micros(session), tuning::kOverdue),
+                   longest_frame_gap_);
   peer.stream = std::make_unique<OrderedStream>(link, shard_.id, channel_of(ballot_, session));
   peer.tokens = {};
   peer.greeting.clear();

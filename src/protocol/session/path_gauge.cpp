@@ -7,7 +7,7 @@ namespace tidegate {
 
 void PathGauge::start_from(Instant now, const wire::SliceBundle& bundle) {
   heard_ = {bundle.stamp(), now};
-  gauge_.start_from(bundle.number());
+  count_->start_from(bundle.number());
 }
 
 bool PathGauge::hear(Instant now, const wire::SliceBundle& bundle) {
@@ -21,7 +21,7 @@ bool PathGauge::hear(Instant now, const wire::SliceBundle& bundle) {
   }
   others_lost_ = bundle.lost();
   if (!clear_round_trip_) copies_ = 1 + std::min(bundle.more_copies(), tuning::kMostCopies - 1);
-  if (gauge_.count(bundle.number())) note_loss(now);
+  count_->count(now, bundle.number());
   return true;
 }
 
@@ -51,8 +51,14 @@ void PathGauge::label(Instant now, wire::SliceBundle& bundle) {
   bundle.set_stamp(stamp_of(now));
   if (heard_) bundle.set_echo(heard_->reading(now));
   bundle.set_lost(lost(now));
-  bundle.set_number(++datagrams_ % LossGauge::kNumbers);
+  bundle.set_number(count_->next_number());
   if (clear_round_trip_) bundle.set_more_copies(copies_ - 1);
+}
+
+bool PathGauge::lags(const PathGauge& other) const {
+  return heard_ && other.heard_ &&
+         micros(static_cast<std::int32_t>(heard_->stamp - other.heard_->stamp)) <
+             heard_->at - other.heard_->at;
 }
 
 // A path that has grown longer stops counting as delay by and by.
@@ -65,8 +71,8 @@ void PathGauge::measure_delay(Instant now, Duration round_trip) {
 }
 
 std::uint32_t PathGauge::lost(Instant now) const {
-  if (now >= lossy_until_) return 0;
-  return std::max(1U, static_cast<std::uint32_t>(std::ceil(gauge_.loss() * tuning::kLossDatagrams)));
+  if (!count_->has_lost_lately(now)) return 0;
+  return std::max(1U, static_cast<std::uint32_t>(std::ceil(count_->loss() * tuning::kLossDatagrams)));
 }
 
 }  // namespace tidegate

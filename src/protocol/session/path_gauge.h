@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <optional>
+#include <utility>
 
-#include "session/loss_gauge.h"
+#include "session/datagram_count.h"
 #include "session/stamp.h"
 #include "wire/slice.pb.h"
 
@@ -14,7 +16,9 @@ namespace tidegate {
 // write that on each datagram.
 class PathGauge {
  public:
-  explicit PathGauge(Duration round_trip = {}) : round_trip_(round_trip), spread_(round_trip / 4) {}
+  explicit PathGauge(Duration round_trip = {},
+                     std::shared_ptr<DatagramCount> count = std::make_shared<DatagramCount>())
+      : round_trip_(round_trip), spread_(round_trip / 4), count_(std::move(count)) {}
 
   // The round trip without any backlog. The end that knows it chooses the number of copies for both.
   void set_clear_round_trip(Duration round_trip) { clear_round_trip_ = round_trip; }
@@ -27,7 +31,7 @@ class PathGauge {
 
   // That datagram answers something recent. Clocks drift, so only such a one times the path.
   void note_answer();
-  void note_loss(Instant now) { lossy_until_ = now + tuning::kLossMemory; }
+  void note_loss(Instant now) { count_->note_loss(now); }
 
   // Decides how often the next datagrams are sent. A repeat comes too late for the tokens behind it, so a
   // path that loses some gets each several times.
@@ -36,6 +40,10 @@ class PathGauge {
 
   // Call it once for each datagram, copies included.
   void label(Instant now, wire::SliceBundle& bundle);
+
+  // These compare the views that two threads have of one path. One lags if it has read its datagrams later.
+  [[nodiscard]] Instant heard_at() const { return heard_ ? heard_->at : kLongAgo; }
+  [[nodiscard]] bool lags(const PathGauge& other) const;
 
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
@@ -48,7 +56,7 @@ class PathGauge {
 
   // Whether the path loses so much, either way, that streams stall in spite of the copies.
   [[nodiscard]] bool is_failing() const {
-    return std::max(gauge_.loss(), others_lost_ / tuning::kLossDatagrams) > tuning::kFailingLoss;
+    return std::max(count_->loss(), others_lost_ / tuning::kLossDatagrams) > tuning::kFailingLoss;
   }
 
  private:
@@ -66,10 +74,8 @@ class PathGauge {
   Instant delay_measured_at_ = kLongAgo;
   std::optional<Duration> clear_round_trip_;
 
-  LossGauge gauge_;
-  Instant lossy_until_ = kLongAgo;
+  std::shared_ptr<DatagramCount> count_;
   std::uint32_t others_lost_ = 0;
-  std::uint32_t datagrams_ = 0;
   std::uint32_t copies_ = 1;
 };
 

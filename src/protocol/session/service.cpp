@@ -27,10 +27,11 @@ void SliceService::set_shards(ShardMap shards) {
 
 void SliceService::use_threads(SliceHost& host) {
   host_ = &host;
-  own_thread_.emplace(self_, SliceThread::kRunsNoShards, keepers_, outbox_);
+  ThreadExchange& exchange = exchange_.emplace(host);
+  own_thread_.emplace(self_, SliceThread::kRunsNoShards, keepers_, outbox_, &exchange);
   for (SliceThreadId id = 0; id < host.thread_count(); ++id)
-    threads_.emplace_back(self_, id, keepers_, host.outbox(id));
-  usages_.resize(threads_.size());
+    threads_.emplace_back(self_, id, keepers_, host.outbox(id), &exchange);
+  times_used_.resize(threads_.size());
   for (ShardKeeper& keeper : keepers_) keeper.mailbox().set_host(&host);
 }
 
@@ -104,15 +105,11 @@ Instant SliceService::next_deadline() const {
 // A thread's time is divided among its shards by their messages and entries.
 void SliceService::measure(Instant now) {
   const double seconds = to_seconds(now - std::exchange(reviewed_at_, now));
-  std::vector<ThreadUsage> used(threads_.size());
-  std::vector<ThreadPlacement::Arrivals> arrivals(threads_.size());
+  std::vector<double> busy(threads_.size());
   for (SliceThreadId id = 0; id < threads_.size(); ++id) {
-    const ThreadUsage before = std::exchange(usages_[id], host_->usage(id));
-    used[id] = {usages_[id].time - before.time, usages_[id].datagrams - before.datagrams};
-    const std::int64_t earlier = std::exchange(lateness_[id], thread(id).lateness());
-    arrivals[id] = {.lateness = lateness_[id] - earlier, .busy = to_seconds(used[id].time) / seconds};
+    const Duration before = std::exchange(times_used_[id], host_->time_used(id));
+    busy[id] = to_seconds(times_used_[id] - before) / seconds;
   }
-  placement_.watch_network(arrivals);
   std::vector<double> thread_entries(threads_.size());
   std::vector<std::pair<SliceThreadId, double>> shard_entries(map_.count);
   for (ShardId shard = 0; shard < map_.count; ++shard) {
@@ -126,11 +123,12 @@ void SliceService::measure(Instant now) {
   }
   for (ShardId shard = 0; shard < map_.count; ++shard) {
     const auto [thread, entries] = shard_entries[shard];
-    const double part = entries / std::max(thread_entries[thread], 1.0) / seconds;
     Record& record = records_[shard];
-    record.work = part * to_seconds(ThreadPlacement::work_in(used[thread]));
-    record.busy += (part * to_seconds(used[thread].time) - record.busy) / kReviewsInMean;
+    record.work = busy[thread] * entries / std::max(thread_entries[thread], 1.0);
+    record.busy += (record.work - record.busy) / kReviewsInMean;
   }
+  const double receiving = thread_entries[kReceivingThread] == 0 ? busy[kReceivingThread] : 0;
+  receiving_load_ += (receiving - receiving_load_) / kReviewsInMean;
 }
 
 void SliceService::place(Instant now) {
@@ -141,7 +139,7 @@ void SliceService::place(Instant now) {
     if (present.lag > kStuckAfter) return;
     shards.push_back({present.thread, records_[shard].work, present.owned});
   }
-  placement_.review(shards, host_->thread_count());
+  placement_.review(shards, host_->thread_count(), receiving_load_);
   for (ShardId shard = 0; shard < map_.count; ++shard) {
     if (shards[shard].thread != keepers_[shard].mailbox().thread()) move(now, shard, shards[shard].thread);
   }

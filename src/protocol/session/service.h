@@ -61,6 +61,8 @@ class SliceService {
 
   [[nodiscard]] ShardMap shards() const { return map_; }
   [[nodiscard]] ShardLoad load(Instant now, ShardId shard) const;
+  // The part of a core that the receiving thread has lately used, if that was for no shard of its own.
+  [[nodiscard]] double receiving_load() const { return receiving_load_; }
   [[nodiscard]] std::size_t thread_count() const { return threads_.size(); }
 
   // Whether this replica owns shards, and knows enough of what the servers hold to hand out shares.
@@ -97,15 +99,16 @@ class SliceService {
   ShardMap map_;
   std::shared_ptr<const Region> region_ = std::make_shared<Region>();
   absl::flat_hash_set<GroupId> with_minimums_;
+  std::optional<ThreadExchange> exchange_;
   std::optional<SliceThread> own_thread_;
   std::deque<SliceThread> threads_;
   std::deque<ShardKeeper> keepers_;  // They end before the links that they use.
   std::vector<Record> records_;
 
   SliceHost* host_ = nullptr;
-  std::vector<ThreadUsage> usages_;  // Of each thread, until the last review.
+  std::vector<Duration> times_used_;  // By each thread, until the last review.
   Instant reviewed_at_ = kLongAgo;
-  std::vector<std::int64_t> lateness_ = std::vector<std::int64_t>(kMostSliceThreads);  // The same.
+  double receiving_load_ = 0;
   ThreadPlacement placement_;
 };
 

@@ -46,18 +46,16 @@ void ShardAgent::prepare_for(Instant now, const LeaseTerms& terms) {
 }
 
 void ShardAgent::receive(Instant now, const wire::SliceBundle& bundle, const wire::SliceMessage& message) {
-  if (message.has_invite() && message.channel() == owner_.ballot)
-    accept(now, bundle.thread(), message.invite());
+  if (message.has_invite() && message.channel() == owner_.ballot) accept(now, message.invite());
   if (!session_ || !message.has_frame() || message.channel() != session_->stream.channel()) return;
   OrderedStream& stream = session_->stream;
-  if (bundle.thread() != stream.link().thread()) stream.move_to(links_, bundle.thread());
   if (message.frame().acknowledged() >= session_->greeting) {
     session_->greeting = 0;
     stream.name_session(std::nullopt);
   }
   stream.receive(now, bundle, message.frame(),
                  [&](const wire::SliceBatch& batch, Instant) { apply(now, batch); });
-  // The shards of one thread share its time.
+  // An allocator's shards may share one thread's time.
   session_->window.set_terms(servers_ * std::max<std::size_t>(1, stream.link().busy_streams()),
                              owner_.round_trip, frame_gap_);
   stream.set_backlog(backlog());
@@ -109,7 +107,7 @@ void ShardAgent::end_session(Instant now) {
   if (!ladder_.is_leaving()) knocker_.want(now, shard_.id);
 }
 
-void ShardAgent::accept(Instant now, std::uint32_t thread, const wire::Invite& invite) {
+void ShardAgent::accept(Instant now, const wire::Invite& invite) {
   if (session_ || ladder_.is_leaving() || invite.lease() != terms_.lease ||
       invite.roster_version() != roster_version_)
     return;
@@ -120,7 +118,7 @@ void ShardAgent::accept(Instant now, std::uint32_t thread, const wire::Invite& i
   policer_.gates().set_pool_far(shard_.id, never_holds_);
   const Duration round_trip =
       std::clamp<Duration>(knocker_.note_session(now, shard_.id), 0s, tuning::kOverdue);
-  Link& link = links_.open({owner_of(owner_.ballot), thread}, round_trip, frame_gap_);
+  Link& link = links_.open(owner_of(owner_.ballot), round_trip, frame_gap_);
   session_.emplace(link, shard_.id, channel_of(owner_.ballot, invite.session()));
   session_->stream.name_session(invite.session());
   follow_route();

@@ -79,7 +79,7 @@ class ShardAgent {
     Instant confirm_at = kNever;
   };
 
-  void accept(Instant now, std::uint32_t thread, const wire::Invite& invite);
+  void accept(Instant now, const wire::Invite& invite);
   void follow_route();
   void greet(Instant now);
   void apply(Instant now, const wire::SliceBatch& batch);

@@ -140,7 +140,7 @@ absl::Status AllocatorDaemon::open_node(const RegionFile& file, bool trust_disk)
   node_.emplace(local_now(), options, std::move(opened.contents), *disk_, control_->transport());
   control_->transport().set_stamper(std::bind_front(&AllocatorNode::stamp, &*node_));
   TIDEGATE_ASSIGN(slice_threads_, SliceThreads::start(control_->transport(), node_->slices(),
-                                                      std::min(usable_cores(), kMostSliceThreads)));
+                                                      std::min(usable_cores(), kMostSliceCores)));
   return absl::OkStatus();
 }
 

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/status.h"
-#include "daemon/round_pacer.h"
+#include "daemon/slice_pacer.h"
 #include "net/clock.h"
 #include "node/region_filter.h"
 
@@ -17,9 +17,6 @@ namespace {
 
 // Thin flows wait on these threads. But they come after the node's own, on which every lease waits.
 constexpr int kNiceness = -10;
-
-// An owner that rebalances while reports wait acts on old news, and takes its own backlog for slow servers.
-constexpr Duration kLongestDelivery = 10ms;
 
 }  // namespace
 
@@ -32,7 +29,7 @@ class SliceThreads::Thread {
 
   void start(SliceThreadId id, SliceThread& work) {
     work_ = &work;
-    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+    thread_ = std::jthread([this, id](const std::stop_token& stop) { run(id, stop); });
     pthread_setname_np(thread_.native_handle(), fmt::format("slices-{}", id).c_str());
     pthread_getcpuclockid(thread_.native_handle(), &cpu_clock_);
   }
@@ -49,11 +46,10 @@ class SliceThreads::Thread {
 
   [[nodiscard]] Outbox& outbox() const { return *transport_; }
 
-  [[nodiscard]] ThreadUsage usage() const {
+  [[nodiscard]] Duration time_used() const {
     timespec used{};
     clock_gettime(cpu_clock_, &used);
-    const TransportCounters messages = counters();
-    return {to_duration(used), messages.messages_sent + messages.messages_received};
+    return to_duration(used);
   }
 
   [[nodiscard]] TransportCounters counters() const {
@@ -67,20 +63,23 @@ class SliceThreads::Thread {
       work_->receive(now, from, message.slice());
   }
 
-  void run(const std::stop_token& stop) {
+  void run(SliceThreadId id, const std::stop_token& stop) {
     setpriority(PRIO_PROCESS, 0, kNiceness);  // On Linux this raises the thread alone, if the process may.
-    RoundPacer pacer(kAllocatorRoundGap);
-    for (Instant deadline = kLongAgo; !stop.stop_requested();) {
-      const Instant start = loop_.run_once(deadline);
-      transport_->deliver_waiting(kLongestDelivery);
-      work_->tick(local_now());
+    SlicePacer pacer(id);
+    for (SlicePacer::Pause pause; !stop.stop_requested();) {
+      const Instant start = loop_.run_once(pause.latest_end);
+      transport_->deliver_waiting(SlicePacer::kLongestDelivery);
+      Instant now = local_now();
+      const Instant end = now + SlicePacer::kLongestDelivery;
+      while (now < end && work_->receive_handed(now) != nullptr) now = local_now();
+      work_->tick(now);
       transport_->flush();
-      deadline = std::min(work_->next_deadline(), transport_->next_deadline());
+      pause = pacer.after_round(start, std::min(work_->next_deadline(), transport_->next_deadline()));
       {
         const std::scoped_lock lock(counters_mutex_);
         counters_ = transport_->counters();
       }
-      std::this_thread::sleep_for(pacer.next_round(start, deadline) - local_now());
+      std::this_thread::sleep_for(pause.earliest_end - local_now());
     }
   }
 
@@ -94,7 +93,8 @@ class SliceThreads::Thread {
 };
 
 absl::StatusOr<std::unique_ptr<SliceThreads>> SliceThreads::start(Transport& trunk, SliceService& service,
-                                                                  SliceThreadId count) {
+                                                                  std::uint32_t cores) {
+  const SliceThreadId count = slice_threads_for(cores);
   auto all = std::make_unique<SliceThreads>(trunk);
   for (SliceThreadId id = 0; id < count; ++id)
     TIDEGATE_TRY(all->threads_.emplace_back(std::make_unique<Thread>())->open(trunk));
@@ -119,6 +119,6 @@ TransportCounters SliceThreads::counters() const {
 SliceThreadId SliceThreads::thread_count() const { return static_cast<SliceThreadId>(threads_.size()); }
 Outbox& SliceThreads::outbox(SliceThreadId thread) { return threads_[thread]->outbox(); }
 void SliceThreads::wake_thread(SliceThreadId thread) { threads_[thread]->wake(); }
-ThreadUsage SliceThreads::usage(SliceThreadId thread) const { return threads_[thread]->usage(); }
+Duration SliceThreads::time_used(SliceThreadId thread) const { return threads_[thread]->time_used(); }
 
 }  // namespace tidegate

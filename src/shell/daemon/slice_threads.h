@@ -17,7 +17,7 @@ class SliceThreads final : private SliceHost {
   // std::system_error without threads or descriptors.
   [[nodiscard]] static absl::StatusOr<std::unique_ptr<SliceThreads>> start(Transport& trunk,
                                                                            SliceService& service,
-                                                                           SliceThreadId count);
+                                                                           std::uint32_t cores);
   explicit SliceThreads(Transport& trunk);
   ~SliceThreads() override;
 
@@ -29,7 +29,7 @@ class SliceThreads final : private SliceHost {
   [[nodiscard]] SliceThreadId thread_count() const override;
   [[nodiscard]] Outbox& outbox(SliceThreadId thread) override;
   void wake_thread(SliceThreadId thread) override;
-  [[nodiscard]] ThreadUsage usage(SliceThreadId thread) const override;
+  [[nodiscard]] Duration time_used(SliceThreadId thread) const override;
   void flush_node() override { trunk_.flush_datagrams(); }
 
   Transport& trunk_;

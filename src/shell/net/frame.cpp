@@ -148,8 +148,7 @@ bool set_reminders_apart(const Fd& socket) {
   return choose_sockets_by(socket, steps);
 }
 
-// The second part does what named_thread() does.
-bool set_replicas_apart(const Fd& socket, unsigned branches) {
+bool set_replicas_apart(const Fd& socket, bool has_branches) {
   auto steps = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kHeaderBytes),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, tag(wire::Envelope::kSliceFieldNumber), 4, 0),
@@ -157,18 +156,7 @@ bool set_replicas_apart(const Fd& socket, unsigned branches) {
       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kAllocatorBit, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, 1),
       BPF_STMT(BPF_RET | BPF_K, 0),
-
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kHeaderBytes + 1),
-      BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 7),
-      BPF_STMT(BPF_MISC | BPF_TAX, 0),
-      BPF_STMT(BPF_LD | BPF_B | BPF_IND, kHeaderBytes + 2),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kThreadTag, 0, 2),
-      BPF_STMT(BPF_LD | BPF_B | BPF_IND, kHeaderBytes + 3),
-      BPF_STMT(BPF_JMP | BPF_JA, 1),
-      BPF_STMT(BPF_LD | BPF_IMM, 0),
-      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, std::max(branches, 1U)),
-      BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, branches == 0 ? 0U : 2U),
-      BPF_STMT(BPF_RET | BPF_A, 0),
+      BPF_STMT(BPF_RET | BPF_K, has_branches ? 2U : 0U),
   });
   return choose_sockets_by(socket, steps);
 }

@@ -34,10 +34,6 @@ inline constexpr std::size_t kLongestStamp = 9;
 // Stamped and in a frame, with UDP and IPv6, it fits 1,500 bytes.
 inline constexpr std::size_t kLongestDatagramPayload = 1400;
 
-// A bundle's Envelope starts with its tag and one or two bytes of length. Then come this and its thread,
-// unless that is 0.
-inline constexpr char kThreadTag = 1 << 3;
-
 struct Frame {
   NodeId sender;
   std::string_view payload;  // An authentic but unparsed Envelope. Empty if the version is another.
@@ -47,15 +43,6 @@ struct Frame {
   [[nodiscard]] bool is_reminder() const;
   [[nodiscard]] bool parse(wire::Envelope& message) const;
 };
-
-// The thread that a slice message names, from its unparsed Envelope.
-[[nodiscard]] inline unsigned named_thread(std::string_view payload) {
-  if (payload.size() < 2) return 0;
-  const std::size_t start = 2 + (static_cast<unsigned char>(payload[1]) >> 7U);
-  return payload.size() > start + 1 && payload[start] == kThreadTag
-             ? static_cast<unsigned char>(payload[start + 1])
-             : 0;
-}
 
 // The receiver reads `message` and `stamp` as one Envelope, which spares a copy of the message.
 [[nodiscard]] std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver,
@@ -72,8 +59,8 @@ struct Frame {
 // Has the kernel give reminders to the second of two sockets that share a port, and all else to the first.
 [[nodiscard]] bool set_reminders_apart(const Fd& socket);
 
-// The same for what replicas send, apart from the slice messages that they relay for servers. If `branches`
-// more sockets follow those two, a slice message goes to the one whose thread it names.
-[[nodiscard]] bool set_replicas_apart(const Fd& socket, unsigned branches = 0);
+// The same for what replicas send, apart from the slice messages that they relay for servers. If it
+// `has_branches`, all slice messages go to the third socket.
+[[nodiscard]] bool set_replicas_apart(const Fd& socket, bool has_branches = false);
 
 }  // namespace tidegate

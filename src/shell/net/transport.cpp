@@ -92,10 +92,10 @@ Transport::~Transport() {
 absl::StatusOr<std::unique_ptr<Transport>> Transport::open_branch(EventLoop& loop, Receiver receiver) {
   TIDEGATE_ASSIGN(
       Fd socket, priority_ ? join_udp_group(address(), options_.port_use) : bind_udp(address().with_port(0)));
-  if (priority_ && !set_replicas_apart(socket_, branches_ + 1))
+  if (priority_ && !set_replicas_apart(socket_, true))
     return errno_status("cannot steer datagrams to a slice thread");
   enlarge_buffers(socket, kSocketBufferBytes);
-  ++branches_;
+  has_branches_ = true;
   brief_branches();
   auto branch =
       std::make_unique<Transport>(loop, options_, std::move(receiver), std::move(socket), Fd(), Fd());
@@ -105,7 +105,7 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::open_branch(EventLoop& loo
 }
 
 void Transport::brief_branches() {
-  if (branches_ == 0) return;
+  if (!has_branches_) return;
   wire::Envelope present = stamp();
   if (briefing_ && briefing_->keys == options_.keys && briefed_routes_ == routes_.changes() &&
       briefing_->stamp.SerializeAsString() == present.SerializeAsString())
@@ -259,6 +259,7 @@ void Transport::arrive(const Frame& frame, Instant now) {
 }
 
 void Transport::deliver_waiting(Duration longest) {
+  follow_trunk();
   if (next_deadline() == kNever) return;
   const Instant end = local_now() + longest;
   deliver_for_a_turn();

@@ -64,8 +64,8 @@ struct TransportCounters {
 // is read before each batch of the others.
 //
 // An allocator's slice threads each have a *branch* of its transport, the *trunk*. A branch has a socket of
-// its own on the same port, at which it gets the slice messages that name its thread. It has no connections,
-// and takes keys, addresses and the stamp from the trunk.
+// its own on the same port, and the first gets all slice messages. A branch has no connections, and
+// takes keys, addresses and the stamp from the trunk.
 class Transport final : public Outbox {
  public:
   using Receiver = std::function<void(Instant now, NodeId from, const wire::Envelope& message)>;
@@ -164,7 +164,7 @@ class Transport final : public Outbox {
   std::optional<StreamListener> stream_listener_;
 
   Transport* trunk_ = nullptr;  // Of a branch.
-  unsigned branches_ = 0;       // Of a trunk.
+  bool has_branches_ = false;   // Of a trunk.
   std::mutex briefing_mutex_;   // A trunk holds it to replace its briefing, and a branch to read that.
   std::shared_ptr<const Briefing> briefing_;  // The last that it gave, or took.
   std::uint64_t briefed_routes_ = 0;

@@ -9,13 +9,18 @@ namespace tidegate {
 
 // One of an allocator's slice threads, numbered from 0.
 using SliceThreadId = std::uint32_t;
-inline constexpr SliceThreadId kMostSliceThreads = 8;
 
-// Since the thread's start.
-struct ThreadUsage {
-  Duration time{};              // On a processor.
-  std::uint64_t datagrams = 0;  // Sent and received.
-};
+// It gets all slice datagrams. It runs the shards too, until they need more than one thread.
+inline constexpr SliceThreadId kReceivingThread = 0;
+
+inline constexpr std::uint32_t kMostSliceCores = 8;
+
+// One for each core, and the receiving thread.
+[[nodiscard]] constexpr SliceThreadId slice_threads_for(std::uint32_t cores) {
+  return cores > 1 ? cores + 1 : cores;
+}
+
+inline constexpr SliceThreadId kMostSliceThreads = slice_threads_for(kMostSliceCores);
 
 // Whoever runs an allocator's slice threads: the daemon, or the simulator.
 class SliceHost {
@@ -30,7 +35,8 @@ class SliceHost {
   // Makes the thread look at its next deadline again soon. Any thread may call it.
   virtual void wake_thread(SliceThreadId thread) = 0;
 
-  [[nodiscard]] virtual ThreadUsage usage(SliceThreadId thread) const = 0;
+  // On a processor, since the thread's start.
+  [[nodiscard]] virtual Duration time_used(SliceThreadId thread) const = 0;
 
   // Sends at once what the node's own thread has put in its outbox.
   virtual void flush_node() = 0;

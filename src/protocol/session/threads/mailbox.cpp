@@ -1,20 +1,10 @@
 #include "session/threads/mailbox.h"
 
 namespace tidegate {
-namespace {
-
-constexpr std::size_t kMostLettersBeforeAStray = 4096;
-
-}  // namespace
 
 void ShardMailbox::post(Instant now, Content content) {
   std::unique_lock lock(mutex_);
-  if (std::holds_alternative<Stray>(content) && letters_.size() >= kMostLettersBeforeAStray) return;
-  add(std::move(lock), {now, std::move(content)});
-}
-
-void ShardMailbox::add(std::unique_lock<std::mutex> lock, Letter letter) {
-  letters_.push_back(std::move(letter));
+  letters_.push_back({now, std::move(content)});
   if (letters_.size() > 1) return;
   waiting_since_.set(letters_.front().posted);
   const SliceThreadId reader = thread();

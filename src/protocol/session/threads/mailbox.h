@@ -24,15 +24,11 @@ class ShardMailbox {
     GroupId group = kNoGroup;
     std::vector<Minimum> all;
   };
-  struct Stray {  // It came to another thread.
-    NodeId from;
-    wire::SliceBundle bundle;  // With just this shard's message.
-  };
   struct Move {
     SliceThreadId to = 0;
   };
-  using Content = std::variant<Limits, Minimums, std::shared_ptr<const Region>,
-                               std::shared_ptr<const OwnerLease>, Stray, Move>;
+  using Content =
+      std::variant<Limits, Minimums, std::shared_ptr<const Region>, std::shared_ptr<const OwnerLease>, Move>;
   struct Letter {
     Instant posted;
     Content content;
@@ -42,7 +38,7 @@ class ShardMailbox {
   void set_host(SliceHost* host) { host_ = host; }
 
   // ---- For any thread
-  void post(Instant now, Content content);  // Only a stray can be lost, if many letters wait.
+  void post(Instant now, Content content);
   [[nodiscard]] SliceThreadId thread() const { return thread_.load(std::memory_order_acquire); }
   [[nodiscard]] bool has_mail() const { return waiting_since_.get() != kNever; }
   [[nodiscard]] Instant waiting_since() const { return waiting_since_.get(); }  // Or kNever.
@@ -52,8 +48,6 @@ class ShardMailbox {
   void pass_to(SliceThreadId thread);  // The caller must not touch the shard again.
 
  private:
-  void add(std::unique_lock<std::mutex> lock, Letter letter);
-
   SliceHost* host_ = nullptr;
   std::atomic<SliceThreadId> thread_ = 0;
   Published<Instant> waiting_since_{kNever};

@@ -28,7 +28,7 @@ bool ShardKeeper::read_mail(Instant& now, Links& links) {
   publish();
   if (destination_ == mailbox_.thread()) return true;
   static Nowhere nowhere;
-  transit_ = std::make_unique<Links>(NodeId{}, destination_, nowhere);
+  transit_ = std::make_unique<Links>(NodeId{}, nowhere);
   use(*transit_);
   mailbox_.pass_to(destination_);
   return false;
@@ -71,10 +71,6 @@ void ShardKeeper::take(Instant posted, const std::shared_ptr<const OwnerLease>& 
   }
   until_ = owner_lease->until;
   if (owner_) owner_->set_owner_lease(now_, *owner_lease);
-}
-
-void ShardKeeper::take(Instant /*posted*/, const ShardMailbox::Stray& stray) {
-  receive(stray.from, stray.bundle, stray.bundle.messages(0));
 }
 
 void ShardKeeper::take(Instant /*posted*/, const ShardMailbox::Move& move) { destination_ = move.to; }

@@ -57,7 +57,6 @@ class ShardKeeper {
   void take(Instant posted, const ShardMailbox::Minimums& minimums);
   void take(Instant posted, const std::shared_ptr<const Region>& region);
   void take(Instant posted, const std::shared_ptr<const OwnerLease>& owner_lease);
-  void take(Instant posted, const ShardMailbox::Stray& stray);
   void take(Instant posted, const ShardMailbox::Move& move);
   [[nodiscard]] bool may_act() const { return owner_ && now_ < until_; }
   void publish();

@@ -3,23 +3,15 @@
 #include <algorithm>
 
 namespace tidegate {
-namespace {
 
-wire::SliceBundle with_only(const wire::SliceMessage& message, const wire::SliceBundle& bundle) {
-  wire::SliceBundle part;
-  part.set_thread(bundle.thread());
-  part.set_server(bundle.server());
-  part.set_owner(bundle.owner());
-  part.set_stamp(bundle.stamp());
-  if (bundle.has_echo()) part.set_echo(bundle.echo());
-  part.set_lost(bundle.lost());
-  part.set_number(bundle.number());
-  part.set_more_copies(bundle.more_copies());
-  *part.add_messages() = message;
-  return part;
+SliceThread::SliceThread(NodeId self, SliceThreadId id, std::deque<ShardKeeper>& shards, Outbox& outbox,
+                         ThreadExchange* exchange)
+    : self_(self), id_(id), shards_(shards), outbox_(outbox), exchange_(exchange), links_(self, outbox) {
+  if (exchange == nullptr) return;
+  joint_ = std::make_unique<JointSender>(self, id, exchange->datagrams, outbox);
+  // While the receiving thread has shards it has them all, and nobody to wait for.
+  links_.share_paths(*joint_, id == kReceivingThread ? Links::Sending::kAlone : Links::Sending::kJointly);
 }
-
-}  // namespace
 
 bool SliceThread::enter(Instant now, ShardKeeper& shard) {
   now_ = std::max(now_, now);
@@ -33,14 +25,7 @@ void SliceThread::receive(Instant now, NodeId from, const wire::SliceBundle& bun
     return;
   const NodeId owner = allocator_id(static_cast<std::uint16_t>(bundle.owner()));
   if (owner == self_) {
-    for (const wire::SliceMessage& message : bundle.messages()) {
-      if (message.shard() >= shards_.size()) continue;
-      if (ShardKeeper& shard = shards_[message.shard()]; enter(now, shard)) {
-        shard.receive(from, bundle, message);
-      } else {
-        shard.mailbox().post(now, ShardMailbox::Stray{from, with_only(message, bundle)});
-      }
-    }
+    distribute(now, from, bundle);
   } else if (from_server || from == owner) {
     wire::Envelope envelope;
     *envelope.mutable_slice() = bundle;
@@ -48,16 +33,67 @@ void SliceThread::receive(Instant now, NodeId from, const wire::SliceBundle& bun
   }
 }
 
+void SliceThread::distribute(Instant now, NodeId from, const wire::SliceBundle& bundle) {
+  std::array<wire::SliceBundle*, kMostSliceThreads> parts{};
+  for (const wire::SliceMessage& message : bundle.messages()) {
+    if (message.shard() >= shards_.size()) continue;
+    ShardKeeper& shard = shards_[message.shard()];
+    if (enter(now, shard)) {
+      shard.receive(from, bundle, message);
+      continue;
+    }
+    const SliceThreadId thread = shard.mailbox().thread();
+    if (parts[thread] == nullptr) parts[thread] = begin_part(thread, from, bundle);
+    if (parts[thread] != nullptr) parts[thread]->add_messages()->MergeFrom(message);
+  }
+}
+
+// Null if the thread can take no more.
+wire::SliceBundle* SliceThread::begin_part(SliceThreadId thread, NodeId from,
+                                           const wire::SliceBundle& whole) {
+  std::unique_ptr<Parcel>& parcel = outgoing_[thread];
+  if (!parcel) {
+    if (exchange_->inboxes[thread].is_overrun(now_)) return nullptr;
+    parcel = std::make_unique<Parcel>(now_);
+    has_outgoing_ = true;
+  }
+  joint_->expect(static_cast<ServerIndex>(whole.server()), thread);
+  return &parcel->add_part(from, whole);
+}
+
+void SliceThread::post_parcels() {
+  if (!std::exchange(has_outgoing_, false)) return;
+  for (SliceThreadId thread = 0; thread < kMostSliceThreads; ++thread) {
+    if (outgoing_[thread] && exchange_->inboxes[thread].post(std::move(outgoing_[thread])))
+      exchange_->host.wake_thread(thread);
+  }
+}
+
+const wire::SliceBundle* SliceThread::receive_handed(Instant now) {
+  if (!incoming_ || incoming_->is_read()) incoming_ = exchange_->inboxes[id_].take();
+  if (!incoming_) return nullptr;
+  const auto [from, bundle] = incoming_->read();
+  distribute(now, from, *bundle);  // A shard may have moved on meanwhile.
+  joint_->finish(static_cast<ServerIndex>(bundle->server()));
+  return bundle;
+}
+
 void SliceThread::tick(Instant now) {
+  post_parcels();
   for (ShardKeeper& shard : shards_) {
     if (enter(now, shard)) shard.tick();
   }
   links_.flush(now_);
-  lateness_.set(links_.lateness());
+  if (joint_) joint_->flush(now_);
 }
 
 Instant SliceThread::next_deadline() const {
   Instant deadline = links_.next_deadline();
+  if (exchange_ != nullptr) {
+    if (has_outgoing_ || (incoming_ && !incoming_->is_read()) || !exchange_->inboxes[id_].is_empty())
+      return kLongAgo;
+    deadline = std::min(deadline, joint_->next_deadline());
+  }
   for (const ShardKeeper& shard : shards_) {
     if (shard.mailbox().thread() == id_) deadline = std::min(deadline, shard.next_deadline());
   }

@@ -1,41 +1,72 @@
 #pragma once
 
+#include <array>
 #include <deque>
+#include <memory>
+#include <vector>
 
+#include "session/joint_sender.h"
+#include "session/threads/inbox.h"
 #include "session/threads/shard_keeper.h"
 
 namespace tidegate {
 
-// What one of an allocator's threads does for the slices. It runs the shards that are on it, hands their
-// messages to the others, and relays those of other allocators' shards.
+// What an allocator's threads need in order to share their datagrams.
+struct ThreadExchange {
+  explicit ThreadExchange(SliceHost& runner) : host(runner) {}
+
+  SliceHost& host;
+  std::array<ThreadInbox, kMostSliceThreads + 1> inboxes;  // By thread.
+  std::vector<JointDatagram> datagrams{kMaxNodeIndex};     // By server.
+};
+
+// What one of an allocator's threads does for the slices. It runs the shards that are on it, hands the other
+// shards' messages to their threads, and relays those of other allocators' shards.
 class SliceThread {
  public:
   // No shard is ever on a thread of this number.
   static constexpr SliceThreadId kRunsNoShards = kMostSliceThreads;
 
-  SliceThread(NodeId self, SliceThreadId id, std::deque<ShardKeeper>& shards, Outbox& outbox)
-      : self_(self), id_(id), shards_(shards), outbox_(outbox), links_(self, id, outbox) {}
+  // Without an `exchange`, it must be the only thread.
+  SliceThread(NodeId self, SliceThreadId id, std::deque<ShardKeeper>& shards, Outbox& outbox,
+              ThreadExchange* exchange = nullptr);
 
   void receive(Instant now, NodeId from, const wire::SliceBundle& bundle);
+
+  // Receives the next part of a datagram that another thread has handed over. Returns that, which lasts until
+  // the next call, or null if none waits.
+  const wire::SliceBundle* receive_handed(Instant now);
+
+  // Ends a round. Only now is anything handed over or sent.
   void tick(Instant now);
 
   // Another thread may bring it forward, and then calls SliceHost::wake_thread().
   [[nodiscard]] Instant next_deadline() const;
 
+  [[nodiscard]] bool runs(ShardId shard) const {
+    return shard < shards_.size() && shards_[shard].mailbox().thread() == id_;
+  }
+
   // Whether the shard is on this thread, after it has read its mail if so.
   bool enter(Instant now, ShardKeeper& shard);
 
-  // See Links. Any thread may call it.
-  [[nodiscard]] std::int64_t lateness() const { return lateness_.get(); }
-
  private:
+  void distribute(Instant now, NodeId from, const wire::SliceBundle& bundle);
+  [[nodiscard]] wire::SliceBundle* begin_part(SliceThreadId thread, NodeId from,
+                                              const wire::SliceBundle& whole);
+  void post_parcels();
+
   NodeId self_;
   SliceThreadId id_;
   std::deque<ShardKeeper>& shards_;
   Outbox& outbox_;
+  ThreadExchange* exchange_;
+  std::unique_ptr<JointSender> joint_;  // With an exchange.
   Links links_;
-  Published<std::int64_t> lateness_;
   Instant now_ = kLongAgo;  // No shard has used the links at a later time.
+  std::unique_ptr<Parcel> incoming_;
+  std::array<std::unique_ptr<Parcel>, kMostSliceThreads> outgoing_;  // By thread.
+  bool has_outgoing_ = false;
 };
 
 }  // namespace tidegate

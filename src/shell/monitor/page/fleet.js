@@ -76,9 +76,10 @@ const asRanges = (numbers) => numbers.filter((number) => !numbers.includes(numbe
 }).join(", ");
 
 function allocatorRow({ entry: { zone, shards = [], slice_threads: threads = [] }, ...replica }, leader) {
-  const used = threads.filter((thread) => thread.shards.length);
+  const used = threads.filter((thread) => thread.shards.length || thread.busy);
   const bar = ({ busy, shards: own }) =>
-    filled(element("li", busy > OVERLOADED ? "warn" : "forwarded"), busy, `shards ${asRanges(own)}: ${formatPercent(busy)} of a core`);
+    filled(element("li", busy > OVERLOADED ? "warn" : "forwarded"), busy,
+      `${own.length ? `shards ${asRanges(own)}` : "receiving"}: ${formatPercent(busy)} of a core`);
   const facts = [replica.state !== "serving" && replica.state, replica.id === leader && "leader", zone && `zone ${zone}`];
   return element("tr", "",
     element("td", "quiet", element("span", `node ${toneOf(replica)}`, replica.id), ` ${facts.filter(Boolean).join(", ")}`),
