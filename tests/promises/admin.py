@@ -1,19 +1,22 @@
-"""The clients of the admin API: one that changes the busy groups, and several that race on other groups."""
+"""The clients of the admin API. They change the busy groups, race on others, and read events and bills."""
 
 import hashlib
 import http.client
 import itertools
 import json
 import random
+import threading
 import time
 import uuid
+from collections import Counter
 from typing import Any
 from urllib.parse import urlsplit
 
-from record import NEVER, UNLIMITED, Call, Change, Record, rate
-from workload import CEILINGS, EGRESS_CAPS, GROUPS, LARGE_MEMBER, MBPS, ROAMER
+from record import BLOCKED, NEVER, UNLIMITED, Call, Change, Record, rate
+from workload import ASSURED, CEILINGS, EGRESS_CAPS, GROUPS, LARGE_MEMBER, MBPS, MINIMUM, ROAMER
 
 PATIENCE = 15
+CHANGES_KEPT = 200_000
 
 
 class Client:
@@ -65,10 +68,12 @@ class Client:
             record.errors.append(f'{change} was refused: {answer}')
 
     def listing(self, replica: int) -> dict[str, str]:
-        large, roofed = (self.call('GET', f'/v1/groups/{name}', replica=replica)[1]
-                         for name in ('large', 'roofed'))
+        large, roofed, assured = (self.call('GET', f'/v1/groups/{name}', replica=replica)[1]
+                                  for name in ('large', 'roofed', 'assured'))
         groups = {f'roofed/{ceiling["member"]}': describe(ceiling | {'mode': roofed['mode']})
                   for ceiling in roofed.get('ceilings', [])}
+        for minimum in assured.get('minimums', []):
+            groups[f'assured/{minimum["member"]}'] = 'minimum {ingress_rate} {egress_rate}'.format(**minimum)
         groups['members of large'] = digest(large.get('members', []))
         after = ''
         while True:
@@ -77,6 +82,19 @@ class Client:
             if not page.get('next'):
                 return groups
             after = f'&after={page["next"]}'
+
+    def bills(self, replica: int) -> Counter[str]:
+        """The billed bytes of each "GROUP DIRECTION", and the seconds of each server's gaps."""
+        bills: Counter[str] = Counter()
+        for group in GROUPS:
+            self.give_up = time.time() + PATIENCE
+            status, bill, _ = self.call('GET', f'/v1/usage/{group}?from=30d', replica=replica)
+            if status != 200:
+                raise OSError(f'a{replica} gave no bill for {group}: {status} {bill}')
+            bills.update({f'{group} {way}': bill[way]['bytes'] for way in ('ingress', 'egress')})
+            for gap in (gap for interval in bill['intervals'] for gap in interval['gaps']):
+                bills[gap['server']] += gap['seconds']
+        return bills
 
 
 def settings(cap: int, mode: str = 'strict', egress_cap: int = 0) -> dict[str, Any]:
@@ -106,6 +124,10 @@ def create_groups(client: Client, record: Record) -> None:
     for member, cap in CEILINGS.items():
         set_ceiling(client, record, member, cap)
         record.changes.append(Change(0, 0, f'roofed/{member}', address=member))
+    client.change('PATCH', record, Change(time.time(), NEVER, f'assured/{ASSURED}', MINIMUM, 'minimum'),
+                  {'set_minimums': [{'member': ASSURED, 'ingress_rate': MINIMUM, 'egress_rate': MINIMUM}]},
+                  '/v1/groups/assured')
+    record.changes.append(Change(0, 0, f'assured/{ASSURED}', address=ASSURED))
     if any(change.acked == NEVER for change in record.changes):
         raise OSError(f'the groups could not be created: {record.errors}')
 
@@ -113,7 +135,8 @@ def create_groups(client: Client, record: Record) -> None:
 def change_groups(client: Client, record: Record, moments: list[float]) -> None:
     """At each moment, changes one group's cap and one ceiling, and moves one address."""
     caps = itertools.cycle([(10 * MBPS, 'strict'), (30 * MBPS, 'strict'), (12 * MBPS, 'strict'),
-                            (25 * MBPS, 'loose'), (20 * MBPS, 'strict'), (UNLIMITED, 'strict')])
+                            (25 * MBPS, 'loose'), (20 * MBPS, 'strict'), (UNLIMITED, 'strict'),
+                            (BLOCKED, 'strict'), (UNLIMITED, 'strict')])
     ceilings = itertools.cycle([14 * MBPS, 10 * MBPS])
     homes = itertools.cycle(['wide', 'narrow'])
     for at, (cap, mode), ceiling, home in zip(moments, caps, ceilings, homes):
@@ -144,7 +167,7 @@ def write_large(client: Client, record: Record, kind: str) -> None:
     client.change(method, record, Change(time.time(), NEVER, 'large', cap, 'strict'), body, path)
 
 
-def race(client: Client, record: Record, number: int) -> None:
+def race(client: Client, record: Record, number: int, pause: float) -> None:
     """Reads, writes and compare-and-sets on shared groups, and new groups that nothing overwrites."""
     prefix = f'r{int(record.start)}'
     seen: dict[str, int] = {}
@@ -161,4 +184,39 @@ def race(client: Client, record: Record, number: int) -> None:
         record.calls.append(Call(begun, time.time() if status else NEVER, key, bool(body), status, value,
                                  version, expected, client.attempts))
         seen[key] = version
-        time.sleep(client.rng.uniform(0, 0.02))
+        time.sleep(client.rng.uniform(0, pause))
+
+
+def read_events(client: Client, record: Record, cursor: str, writers: list[threading.Thread]) -> None:
+    """Follows the events from one replica to another, until it has those of the last write."""
+    record.events = []
+    while True:
+        last = not any(writer.is_alive() for writer in writers)
+        status, page, _ = client.call('GET', f'/v1/events?after={cursor}')
+        if status != 200:
+            return
+        record.events += [(event['version'], event.get('group', '')) for event in page['events']
+                          if 'version' in event]
+        cursor = page['next']
+        if not page['more']:
+            if last:
+                return
+            time.sleep(0.2)
+
+
+def fill_history(client: Client, name: str) -> None:
+    """Changes one group until the region has as many changes as it keeps."""
+    for serial in itertools.count():
+        client.give_up = time.time() + PATIENCE
+        status, answer, version = client.call('PUT', f'/v1/groups/{name}', settings(100 * MBPS + serial))
+        if status // 100 != 2:
+            raise OSError(f'{name} could not be changed: {status} {answer}')
+        if version > CHANGES_KEPT:
+            return
+
+
+def delete_raced(client: Client, record: Record) -> None:
+    """Leaves the region as large as it was."""
+    for key in {call.key for call in record.calls}:
+        client.give_up = time.time() + PATIENCE
+        client.call('DELETE', f'/v1/groups/{key}')

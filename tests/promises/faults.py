@@ -1,14 +1,7 @@
-"""Fault schedules, and their application through `tidegate cluster fault` and the admin API."""
+"""Schedules of faults."""
 
 import random
-import subprocess
-import time
-from concurrent.futures import ThreadPoolExecutor
-from typing import Callable, Iterable, Iterator
-
-from admin import PATIENCE, Client, write_large
-from host import Clocks
-from record import NEVER, Fault, Record
+from typing import Iterable, Iterator
 
 # A step is an action, a target and a value. An episode's steps run in order, a number being a wait.
 Step = tuple[str, ...] | float
@@ -17,8 +10,6 @@ HOLD = 4.5
 HEAL: Episode = [('heal',)]
 START: Episode = [('start', 'all')]
 RESUME: Episode = [('resume', 'all')]
-ROSTER_CALLS = {'add': ('PUT', ''), 'drain': ('DELETE', ''), 'remove': ('DELETE', '?powered_off=true'),
-                'cordon': ('PUT', '/cordon'), 'uncordon': ('DELETE', '/cordon')}
 
 
 def scripts(servers: int) -> dict[str, list[Episode]]:
@@ -82,6 +73,17 @@ def scripts(servers: int) -> dict[str, list[Episode]]:
             [('write', 'import'), 8.0],
             [('write', 'put'), 0.4, ('kill', 'leader'), HOLD, *START],
         ],
+        'zones': [
+            [('kill', 'zone-a a0'), HOLD, ('kill', 'a1'), HOLD, *START],
+            [('partition', 'zone-b a1'), HOLD, ('pause', 'a2'), HOLD, *RESUME, *HEAL],
+            [('mute', 'zone-c a2'), HOLD, *HEAL],
+            [('freeze', 'zone-c a2'), 3.0, *RESUME],
+            [('stop', 'zone-b a1'), HOLD, *START],
+            [('wipe', 'zone-a a0'), HOLD],
+            [('limits', 'tolerated_dead=1'), HOLD, ('limits', 'tolerated_dead=zone')],
+            [('limits', 'min_cap=5Mbps max_servers=256'), 0.5, ('partition', 'zone-a a0'), HOLD, *HEAL],
+            [('kill', 'zone-c a2'), ('limits', 'min_cap=10Mbps max_servers=1024'), HOLD, *START],
+        ],
     }
 
 
@@ -90,7 +92,7 @@ def rolling(servers: int) -> list[Episode]:
     the upgrade once more, servers first, to its end.
     """
     def restarts(nodes: Iterable[str]) -> list[Episode]:
-        return [[('stop', node), ('start', node)] for node in nodes]
+        return [[('restart', node)] for node in nodes]
 
     names = [f's{i}' for i in range(servers)]
     allocators = ['a0', 'a1', 'a2']
@@ -144,6 +146,25 @@ def drawn(servers: int, rng: random.Random) -> Iterator[Episode]:
         yield episode + [3.0] + rng.sample(HEAL + RESUME + START, 3)
 
 
+def occasional(servers: int, rng: random.Random) -> Iterator[Episode]:
+    """For a long run. Only the nodes of the last zone restart, so that the others grow old."""
+    last, parts = f's{servers - 1}', scripts(servers)
+    episodes = [episode for episode in parts['nodes'] + parts['paths']
+                if not {'kill', 'stop', 'wipe'} & {step[0] for step in episode if isinstance(step, tuple)}]
+    episodes += [
+        [('kill', 'zone-c a2'), HOLD, *START],
+        [('partition', 'zone-a a0'), HOLD, *HEAL],
+        [('stop', f'a2 {last}'), HOLD, *START],
+        [('wipe', f'a2 {last}'), HOLD],
+        [('pause', 'a0 a1'), 2 * HOLD, *RESUME],
+        [('drain', last), HOLD, ('add', last), HOLD],
+        [('cordon', 's1'), HOLD, ('uncordon', 's1')],
+        [('limits', 'tolerated_dead=1'), HOLD, ('limits', 'tolerated_dead=zone')],
+    ]
+    while True:
+        yield [*rng.choice(episodes), 8 * HOLD]
+
+
 def length(episodes: list[Episode]) -> float:
     return HOLD + sum(step for episode in episodes for step in [*episode, HOLD] if isinstance(step, float))
 
@@ -162,96 +183,3 @@ def plan(episodes: Iterable[Episode], seconds: float) -> tuple[list[tuple[float,
                 steps.append((at, step))
         at += HOLD
     return steps, beginnings
-
-
-class Injector:
-    def __init__(self, command: list[str], install: Callable[[str], None], clocks: Clocks,
-                 client: Callable[..., Client], record: Record, fleet: dict) -> None:
-        self.command, self.install, self.clocks, self.record = command, install, clocks, record
-        self.client, self.patient_client = client('faults'), client('large', timeout=30)
-        self.writer = ThreadPoolExecutor(1)
-        self.frozen: dict[str, float] = {}
-        self.addresses = {server['id']: server['address'] for server in fleet['servers']}
-        self.allocators = [f'a{i}' for i in range(record.allocators)]
-        self.servers = [f's{i}' for i in range(record.servers)]
-        self.down: set[str] = set()
-        self.paused: set[str] = set()
-
-    def leader(self) -> str:
-        """The leader by the first running replica that knows one, or else a0."""
-        for index, name in enumerate(self.allocators):
-            if name not in self.down | self.paused:
-                self.client.give_up = time.time() + 0.3
-                leader = self.client.call('GET', '/v1/status', replica=index)[1].get('leader')
-                if leader:
-                    return leader
-        return 'a0'
-
-    def change_roster(self, action: str, server: str) -> None:
-        begun = time.time()
-        self.client.give_up = begun + PATIENCE
-        method, suffix = ROSTER_CALLS[action]
-        body = {'address': self.addresses[server]} if action == 'add' else None
-        status, answer, _ = self.client.call(method, f'/v1/servers/{server}{suffix}', body)
-        if status // 100 != 2:
-            self.record.errors.append(f'{action} {server} failed: {status} {answer}')
-        self.record.faults.append(Fault(begun, time.time(), action, [server]))
-
-    def apply(self, action: str, target: str = '', value: str = '') -> None:
-        if action == 'install':
-            self.install(target)
-            return
-        if action == 'finish':  # It is no fault, and excuses nothing.
-            self.client.give_up = time.time() + PATIENCE
-            status, answer, _ = self.client.call('POST', '/v1/upgrade/finish')
-            if status != 200:
-                self.record.errors.append(f'the upgrade did not finish: {status} {answer}')
-            return
-        if action == 'write':
-            self.writer.submit(write_large, self.patient_client, self.record, target)
-            return
-        if action in ROSTER_CALLS:
-            self.change_roster(action, target)
-            return
-        leader = self.leader() if 'leader' in target or 'follower' in target else ''
-        followers = [name for name in self.allocators if name != leader]
-        roles = {'leader': [leader], 'followers': followers, 'follower': followers[:1],
-                 'servers': self.servers, 'allocators': self.allocators,
-                 'all': sorted(self.down if action == 'start' else self.paused)}
-
-        def resolve(names: str) -> list[str]:
-            return [node for name in names.split() for node in roles.get(name, [name])]
-
-        nodes, others = resolve(target), []
-        if action in ('stop', 'pause', 'freeze'):
-            nodes = [node for node in nodes if node not in self.down | self.paused]
-        if action in ('partition', 'mute'):
-            others = [node for node in resolve(value or 'allocators servers') if node not in nodes]
-            value = ' '.join(others)
-            if not others:
-                return
-        if not nodes and action != 'heal':
-            return
-        self.run(Fault(time.time(), NEVER, action, nodes, others, value, leader))
-
-    def run(self, fault: Fault) -> None:
-        action, nodes = 'pause' if fault.action == 'freeze' else fault.action, fault.nodes
-        for node in nodes:
-            if action in ('kill', 'wipe', 'rewind', 'resume') and node in self.frozen:
-                self.clocks.miss(node, time.time() - self.frozen.pop(node))
-        words = [word for word in (action, ' '.join(nodes), fault.value) if word]
-        result = subprocess.run(self.command + words, capture_output=True, text=True)
-        fault.done = time.time()
-        if result.returncode:
-            self.record.errors.append(f'{action} {nodes} failed: {result.stderr.strip()}')
-        self.record.faults.append(fault)
-        if fault.action == 'freeze':
-            self.frozen |= dict.fromkeys(nodes, fault.done)
-        if action in ('kill', 'stop'):
-            self.down.update(nodes)
-        if action in ('start', 'wipe', 'rewind'):
-            self.down.difference_update(nodes)
-        if action in ('kill', 'wipe', 'rewind', 'resume'):
-            self.paused.difference_update(nodes)
-        if action == 'pause':
-            self.paused.update(nodes)

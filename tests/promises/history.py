@@ -4,8 +4,9 @@ Every write carries a value of its own, and the API names each write's version. 
 the order of those versions explains every answer and agrees with real time, so no search is needed.
 """
 
+import itertools
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from typing import Iterator
 
 from record import NEVER, Call, Record, rate
@@ -68,3 +69,18 @@ def lost_changes(record: Record) -> Iterator[str]:
         for group, value in final.items():
             if listing.get(group) != value:
                 yield f'a{replica} has {listing.get(group)} for {group}, and not {value}'
+
+
+def wrong_events(record: Record) -> Iterator[str]:
+    """Each saved write of the racing clients has one event, and all come in the order of their versions."""
+    if record.events is None:
+        return
+    for (earlier, _), (later, _) in itertools.pairwise(record.events):
+        if later < earlier:
+            yield f'version {later} came after {earlier}'
+    raced = {call.key for call in record.calls}
+    saved = Counter((call.version, call.key) for call in record.calls
+                    if call.write and call.status // 100 == 2)
+    read = Counter((version, group) for version, group in record.events if group in raced)
+    for (version, group), _ in sorted(((saved - read) + (read - saved)).items()):
+        yield f'{group} at version {version}: {saved[version, group]} writes, {read[version, group]} events'

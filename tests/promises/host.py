@@ -29,7 +29,7 @@ class Clocks:
             file.write(struct.pack('q', self.missed[node]))
 
 
-def nodes_of(cluster: Path) -> dict[Path, str]:
+def nodes_of(cluster: Path | None) -> dict[Path, str]:
     """The folder in /proc of each node that runs."""
     found = {}
     for process in Path('/proc').glob('[0-9]*'):
@@ -40,7 +40,7 @@ def nodes_of(cluster: Path) -> dict[Path, str]:
     return found
 
 
-def watch_waits(cluster: Path, end: float) -> list[tuple[float, str, float]]:
+def watch_waits(cluster: Path | None, end: float) -> list[tuple[float, str, float]]:
     """For each tenth of a second, the nodes whose main thread waited over 2 ms for a core, and how long."""
     waits: list[tuple[float, str, float]] = []
     totals: dict[Path, int] = {}
@@ -55,3 +55,13 @@ def watch_waits(cluster: Path, end: float) -> list[tuple[float, str, float]]:
                         waits.append((time.time(), node, waited))
                     totals[process] = total
     return waits
+
+
+def memory(cluster: Path) -> dict[tuple[str, str], float]:
+    """The resident megabytes of each node that runs, by its name and its process's id."""
+    sizes = {}
+    for process, node in nodes_of(cluster).items():
+        with contextlib.suppress(OSError):
+            pages = int((process / 'statm').read_text().split()[1])
+            sizes[node, process.name] = pages * os.sysconf('SC_PAGE_SIZE') / 1e6
+    return sizes

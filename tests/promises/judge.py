@@ -1,6 +1,5 @@
 """Checks a record against each promise."""
 
-import ipaddress
 import itertools
 import multiprocessing
 from bisect import bisect_left, bisect_right
@@ -10,9 +9,11 @@ from operator import itemgetter
 from typing import Iterable, Iterator
 
 import history
+import members
 import reach
 import service
-from record import NEVER, UNLIMITED, Change, Flow, Packets, Record, is_ceiling
+from members import Lane
+from record import BLOCKED, NEVER, UNLIMITED, Change, Flow, Packets, Record, is_ceiling
 from verdict import STARVED, Verdict
 
 LEASE = GRACE = 0.4
@@ -32,7 +33,6 @@ HUGE = 0.025
 STARVED_PART, STARVED_LAG = 0.3, 0.03
 LATE_TIMER = 0.01  # in place of that lag, for what befalls a single packet
 
-Lane = tuple[str, str]
 Arrival = tuple[float, float, int, int]  # the earliest and the latest that it left its server, bytes, server
 
 
@@ -116,7 +116,7 @@ class Judge:
 
     def lifetimes(self, group: str) -> list[tuple[Change, float]]:
         """Each setting, and until when it may be in force: a cut binds once more than K servers hear."""
-        heard = reach.spans(self.timeline, lambda p: len(p.reachable) > self.record.tolerated_dead)
+        heard = reach.spans(self.timeline, lambda p: self.record.over_k(p.reachable))
         changes = [change for change in self.record.changes if change.group == group and change.cap]
         ends = [reach.after_lasting(heard, change.acked, BINDS) for change in changes[1:]]
         return list(zip(changes, ends + [NEVER]))
@@ -127,13 +127,8 @@ class Judge:
     def caps(self, lane: Lane, begin: float, end: float) -> list[int]:
         return [change.cap_for(lane[1]) for change in self.in_force(lane[0], begin, end)]
 
-    def moves(self, address: str) -> list[Change]:
-        return [change for change in self.record.changes if change.address
-                and ipaddress.ip_address(address) in ipaddress.ip_network(change.address)]
-
     def lanes_of(self, flow: Flow) -> set[Lane]:
-        ends = {'egress': flow.src, 'ingress': flow.dst}
-        return {(move.group, way) for way, address in ends.items() for move in self.moves(address)}
+        return members.lanes(self.record, flow)
 
     def least_cap(self, flow: Flow) -> int:
         caps = (cap for lane in self.lanes_of(flow) for cap in self.caps(lane, -NEVER, NEVER))
@@ -156,7 +151,7 @@ class Judge:
         for flow, packets in zip(self.record.flows, self.packets):
             if lane not in self.lanes_of(flow):
                 continue
-            moves = [move for move in self.moves(flow.src if lane[1] == 'egress' else flow.dst)
+            moves = [move for move in members.moves(self.record, flow, lane[1])
                      if is_ceiling(move.group) == is_ceiling(lane[0])]
             homes = [self.homes(moves, server) for server in servers]
             for server, sent, arrived in zip(packets.server, packets.sent, packets.arrived):
@@ -187,8 +182,10 @@ class Judge:
             doubt = sorted(latest - earliest for earliest, latest, _, _ in load.counted)
             self.verdict.most('doubt about departures, p50 ms', 1e3 * doubt[len(doubt) // 2])
             self.verdict.most('doubt about departures, p99 ms', 1e3 * doubt[len(doubt) * 99 // 100])
-        self.check_caps([lane], load.counted)
-        self.check_safe_share([lane], load.counted)
+        if not self.is_minimum(lane):
+            self.check_caps([lane], load.counted)
+            self.check_safe_share([lane], load.counted)
+        self.check_bills(lane, load)
         for group, moving in load.moving.items():
             if group > lane[0]:
                 both = [lane, (group, lane[1])]
@@ -199,6 +196,21 @@ class Judge:
             self.check_floors(lane, load)
             self.check_poor_runs(lane, load)
         return self.verdict
+
+    def is_minimum(self, lane: Lane) -> bool:
+        return self.settings[lane[0]][0][0].mode == 'minimum'
+
+    def check_bills(self, lane: Lane, load: Load) -> None:
+        """A gap excuses only the bytes of the server that it names."""
+        unseen = self.record.overflowed * self.lumps(lane)[0] // 8
+        most = sum(size for _, _, size, _ in load.counted + load.doubtful) + unseen
+        for replica, bills in enumerate([] if is_ceiling(lane[0]) else self.record.bills):
+            billed = bills.get(' '.join(lane), 0)
+            least = sum(size for _, _, size, server in load.counted if f's{server}' not in bills)
+            self.verdict.totals.update({'bills': 1, 'bills that were exact': int(billed == most)})
+            if not least <= billed <= most:
+                self.report('bills', lane, self.record.end,
+                            f'a{replica} bills {billed} bytes, and {least} to {most} were forwarded')
 
     def least_roster(self, begin: float, end: float) -> int:
         absent = (len(p.absent) for p in self.timeline if p.begin <= end and begin <= p.end)
@@ -259,7 +271,7 @@ class Judge:
         group, direction = lane
         busy = [(change.sent, change.acked) for change in self.record.changes if change.group == group]
         for flow in self.record.flows:
-            moves = self.moves(flow.src if direction == 'egress' else flow.dst)
+            moves = members.moves(self.record, flow, direction)
             if any(move.group == group for move in moves):
                 busy += [(move.sent, move.acked) for move in moves] + [(at, at) for at, _ in flow.routes]
         return busy
@@ -345,11 +357,13 @@ class Judge:
         arrivals = load.counted + load.doubtful
         packet, train = self.lumps(lane)
         for period, first, last, cap in self.steady_times(lane):
+            if cap == BLOCKED:
+                continue
             starts = steps(first, last)
             sent = [entry for entry in load.offered if first <= entry[0] <= last + 1]
             came = [entry[1:] for entry in arrivals if first <= entry[1] <= last + 1]
             kind = ' under huge trains' if train > HUGE * cap else ''
-            if period.majority and len(period.reachable) > self.record.tolerated_dead:
+            if period.majority and self.record.over_k(period.reachable):
                 demand, got = through(sent, period.reachable), through(came, range(self.record.servers))
                 shares = ((got.bits(t, t + 1) / cap, t) for t in starts if demand.bits(t, t + 1) > cap)
                 self.check_least('floor' + kind, lane, shares, 'of the cap, in the seconds from '
@@ -359,7 +373,7 @@ class Judge:
                           if first + 1 <= t <= last - LONGEST_HOLD
                           and 100 * packet < demand.bits(t, t + 1) <= (cap / 2 if kind else cap))
                 self.check_least('room under the cap', lane, shares, 'of a demand under the cap')
-            for server in period.headless:
+            for server in set() if self.is_minimum(lane) else period.headless:
                 share = min(self.caps(lane, first - 1 - BINDS, last + 1)) / self.record.servers
                 demand, got = through(sent, [server]), through(came, [server])
                 if all(demand.bits(t, t + 1) > share for t in starts):
@@ -467,7 +481,7 @@ def judge(record: Record, packets: list[Packets]) -> Verdict:
     checks = Judge(record, packets)
     inherited[:] = [checks]
     lanes = sorted({lane for flow in record.flows for lane in checks.lanes_of(flow)})
-    with multiprocessing.get_context('fork').Pool(min(3, len(lanes))) as pool:
+    with multiprocessing.get_context('fork').Pool(3) as pool:
         verdicts = pool.imap(check_inherited, lanes)
         checks.check_validity()
         checks.check_order()
@@ -482,6 +496,7 @@ def judge(record: Record, packets: list[Packets]) -> Verdict:
             checks.verdict.add(verdict)
     for promise, findings in (('linearizable', history.not_linearizable(record)),
                               ('saved changes', history.lost_changes(record)),
+                              ('events', history.wrong_events(record)),
                               ('changes go on', service.refusals(record, checks.timeline)),
                               ('packets', (f'{count} {what}' for what, count in record.oddities.items()))):
         for finding in findings:

@@ -12,6 +12,10 @@ REPAIRS = ('start', 'resume', 'heal', 'save_disk')
 Span = tuple[float, float]
 
 
+def numbers(servers: set[str]) -> set[int]:
+    return {int(name[1:]) for name in servers}
+
+
 @dataclass
 class World:
     down: set[str] = field(default_factory=set)
@@ -37,11 +41,11 @@ class World:
 
     def apply(self, fault: Fault) -> None:
         action, nodes = fault.action, set(fault.nodes)
-        if action in ('kill', 'stop', 'wipe', 'rewind'):
+        if action in ('kill', 'stop', 'take_over', 'wipe', 'rewind'):
             self.veterans -= nodes
         if any(node[0] == 'a' for node in nodes):
             self.survivor = fault.leader if action == 'kill' and fault.leader not in nodes else ''
-        if action in ('kill', 'stop'):
+        if action in ('kill', 'stop', 'take_over'):
             self.down |= nodes
         if action in ('start', 'wipe', 'rewind'):
             self.down -= nodes
@@ -84,11 +88,11 @@ class World:
     def can_pledge(self, server: str, record: Record) -> bool:
         """Whether a server that restarted without a majority has one of the manual's three proofs."""
         peers = {f's{i}' for i in range(record.servers) if self.prompt(server, f's{i}')}
-        most = record.servers - record.tolerated_dead
         if self.slow_disks or self.drained or self.joining:
             return False
-        return (len(peers - self.unleased) >= most or server in self.recorded and bool(peers & self.veterans)
-                or len(peers) >= most and bool(self.survivor)
+        return (record.all_but_k(numbers(peers - self.unleased))
+                or server in self.recorded and bool(peers & self.veterans)
+                or record.all_but_k(numbers(peers)) and bool(self.survivor)
                 and all(self.prompt(peer, self.survivor) for peer in peers))
 
     def replicas_whole(self) -> bool:
@@ -152,13 +156,12 @@ def describe(world: World, record: Record, begin: float, end: float) -> Period:
                    if s not in informed and any(world.hears(s, node) for node in informed)}:
         informed |= more
     cut_off = set(servers) - reaching(world.linked)
-    drained, joining, cordoned = ({int(name[1:]) for name in names}
-                                  for names in (world.drained, world.joining, world.cordoned))
+    drained, joining, cordoned = map(numbers, (world.drained, world.joining, world.cordoned))
     absent, prompt = drained | joining, reaching(world.prompt)
-    served = prompt if majority and len(prompt - absent) > record.tolerated_dead else set()
+    served = prompt if majority and record.over_k(prompt - absent) else set()
     running = {i for i, name in servers.items() if world.runs(name) and
                (name not in world.unleased or world.can_pledge(name, record))} - absent
-    headless = (len(cut_off) == record.servers and len(running) >= record.servers - record.tolerated_dead
+    headless = (len(cut_off) == record.servers and record.all_but_k(running)
                 and all(world.prompt(servers[a], servers[b]) for a, b in itertools.combinations(running, 2)))
     nodes = [*allocators, *servers.values()]
     alone = {i for i in cut_off if not any(world.linked(servers[i], n) for n in nodes if n != servers[i])}

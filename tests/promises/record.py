@@ -5,9 +5,10 @@ import math
 from array import array
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
+from typing import Callable
 
 NEVER = math.inf
-UNLIMITED = 10**18
+UNLIMITED, BLOCKED = 10**18, 1  # as caps, in bits a second
 
 
 @dataclass
@@ -21,6 +22,7 @@ class Flow:
     routes: list[tuple[float, list[int]]]
     ecn: bool = False  # its packets may be marked, and it ignores the marks
     train: int = 1  # this many packets go back to back to one server
+    network: int = 1
 
 
 @dataclass
@@ -47,7 +49,7 @@ class Fault:
 class Change:
     """A group's new settings, or an address's new group. A group's changes are made one at a time.
 
-    A ceiling is recorded as a group of its own, named GROUP/MEMBER.
+    A ceiling is recorded as a group of its own, named GROUP/MEMBER. So is a minimum, in the mode `minimum`.
     """
     sent: float
     acked: float
@@ -67,7 +69,7 @@ def is_ceiling(group: str) -> bool:
 
 def rate(cap: int) -> int | str:
     """A cap as the API has it."""
-    return 'unlimited' if cap == UNLIMITED else cap
+    return {UNLIMITED: 'unlimited', BLOCKED: 'blocked'}.get(cap, cap)
 
 
 @dataclass
@@ -106,11 +108,27 @@ class Record:
     probes: list[tuple[float, float, int, bool]] = field(default_factory=list)
     # When a node had waited for a core, which, and for how long.
     waits: list[tuple[float, str, float]] = field(default_factory=list)
+    # The servers of each zone, if the region tolerates a dead zone.
+    zones: list[list[int]] = field(default_factory=list)
+    # For each replica, what the run added: bytes for each "GROUP DIRECTION", seconds of gaps for each server.
+    bills: list[dict[str, int]] = field(default_factory=list)
+    # The version and the group of each event that a reader got, in its order. None if nobody read them.
+    events: list[tuple[int, str]] | None = None
     # What the sink saw that it should not have, and what went wrong in the checker itself.
     oddities: dict[str, int] = field(default_factory=dict)
     unsent: int = 0
     overflowed: int = 0
     errors: list[str] = field(default_factory=list)
+
+    def in_most_zones(self, holds: Callable[[set[int]], bool]) -> bool:
+        zones = self.zones or [list(range(self.servers))]
+        return sum(holds(set(zone)) for zone in zones) > len(zones) / 2
+
+    def over_k(self, servers: set[int]) -> bool:
+        return self.in_most_zones(lambda zone: len(zone & servers) > self.tolerated_dead)
+
+    def all_but_k(self, servers: set[int]) -> bool:
+        return self.in_most_zones(lambda zone: len(zone - servers) <= self.tolerated_dead)
 
 
 def save(folder: Path, record: Record, packets: list[Packets]) -> None:

@@ -5,7 +5,7 @@ import unittest
 from typing import Callable
 
 from judge import judge
-from record import NEVER, UNLIMITED, Call, Change, Fault, Flow, Packets, Record
+from record import BLOCKED, NEVER, UNLIMITED, Call, Change, Fault, Flow, Packets, Record
 from traffic import TAG, capture, datagram, open_sink
 from verdict import Verdict
 
@@ -202,6 +202,59 @@ class Doctored(unittest.TestCase):
         self.expect(set())
         self.expect({'strict cap', 'loose excess'}, lambda at, _: 1.1)
 
+    def test_the_member_that_wins_is_charged(self) -> None:
+        def add(member: str) -> None:
+            self.record.changes[2:] = [Change(-3, -3, 'h', CAP // 2, 'strict'),
+                                       Change(-3, -3, 'h', address=member)]
+        for member in ('100.64.0.0/24@7', 'default:100.64.0.0/24', 'default:100.64.0.1@1'):
+            add(member)
+            self.expect(set())
+        add('100.64.0.0/24@1')
+        self.expect(set(), lambda at, _: 0.49)
+        self.expect({'strict cap', 'loose excess'})
+
+    def test_exempt_peer(self) -> None:
+        self.record.changes += [Change(-3, -3, 'h', UNLIMITED, 'exempt'),
+                                Change(-3, -3, 'h', address='198.51.100.7')]
+        self.expect(set(), lambda at, _: 2)
+        self.expect({'no cap'})
+
+    def test_block(self) -> None:
+        self.record.changes.append(Change(3.9, 4, 'g', BLOCKED, 'strict'))
+        self.expect(set(), lambda at, _: 0.98 * (at < 5.9))
+        self.expect({'strict cap'}, lambda at, _: 0.98 if at < 5.9 else 2 * (8 < at < 8.002))
+
+    def test_minimum(self) -> None:
+        self.record.changes += [Change(-3, -3, 'g/100.64.0.1', CAP // 2, 'minimum'),
+                                Change(-3, -3, 'g/100.64.0.1', address='100.64.0.1')]
+        self.record.held_back = ['g ingress']
+        self.expect(set())
+        self.expect({'floor'}, lambda at, _: 0.44)
+
+    def test_bills(self) -> None:
+        self.record.changes[0].cap = UNLIMITED
+        forwarded = 2 * PER_SECOND * SECONDS * SIZE
+        gap, lost = {'s0': 1}, -forwarded // SERVERS
+        for error, gaps, broken in ((0, {}, set()), (-1, {}, {'bills'}), (1, gap, {'bills'}),
+                                    (lost, gap, set()), (lost - 1, gap, {'bills'})):
+            self.record.bills = [{'g ingress': forwarded}, {'g ingress': forwarded + error, **gaps}]
+            self.expect(broken, lambda at, _: 2)
+
+    def test_dead_zone(self) -> None:
+        self.record.faults = [Fault(1, 1.01, 'kill', ['s0', 's1', 'a0', 'a1'])]
+        self.expect(set(), lambda at, _: 0.98 * (at < 1))
+        self.record.zones = [[0, 1], [2], [3]]
+        self.expect(set(), lambda at, server: 0.98 * (at < 1 or server > 1))
+        self.expect({'safe share floor', 'outage floor'}, lambda at, _: 0.98 * (at < 1))
+
+    def test_events(self) -> None:
+        self.record.calls = [Call(0, 1, 'k', True, 201, 'a', 5), Call(2, 3, 'k', True, 200, 'b', 7)]
+        self.record.events = [(5, 'k'), (6, 'g'), (7, 'k')]
+        self.expect(set())
+        for versions in ([5], [5, 7, 7], [7, 5], [5, 6, 7]):
+            self.record.events = [(version, 'k') for version in versions]
+            self.expect({'events'})
+
     def test_only_huge_trains_are_excused(self) -> None:
         self.record.flows[0].train = 12
         self.expect({'floor', 'hold'}, lambda at, _: 0.8, lambda at: 0.9)
@@ -368,7 +421,7 @@ class Marks(unittest.TestCase):
         with open_sink(('127.0.0.1', 0)) as sink:
             for number, (index, head) in enumerate(sent):
                 sink.sendto(head + TAG.pack(index, number), sink.getsockname())
-            seen, altered, _ = capture(sink, flows, time.time() + 1)
+            seen, altered, _ = capture([sink], flows, time.time() + 1)
         self.assertEqual([list(numbers) for numbers, _ in seen], [[0, 4], [1], [], []])
         self.assertEqual(altered, 4)
 

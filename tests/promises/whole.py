@@ -21,7 +21,8 @@ def run(options: argparse.Namespace) -> int:
     for seed, (part, arguments) in enumerate(parts.items(), options.seed):
         arguments += ['--seed', str(seed), '--servers', str(SIZES[seed % len(SIZES)])]
         command = [sys.executable, '-B', str(Path(__file__).parent), str(options.out / part), *arguments,
-                   '--program', options.program, *['--again'] * options.again]
+                   '--program', options.program, *['--again'] * options.again,
+                   *['--zones'] * options.zones, *['--attached'] * options.attached]
         runs[' '.join(arguments)] = subprocess.Popen(command, stdout=subprocess.PIPE, text=True,
                                                      start_new_session=True)
     try:

@@ -2,13 +2,14 @@
 
 import random
 
-from record import UNLIMITED, Flow
+from record import BLOCKED, UNLIMITED, Flow
 
 MBPS = 1_000_000
 WIDE = 400_000 * MBPS
 OUTSIDE, OUTSIDE6 = '198.51.100.7', '2001:db8:ffff::7'
 ROAMER = '100.64.9.9'
 PROBE = '192.0.2.1'
+MIRROR = '203.0.113.1'
 LARGE_MEMBER = '100.64.14.1'
 
 # name: cap in each direction, mode, members
@@ -33,13 +34,22 @@ GROUPS = {
     'open': (UNLIMITED, 'strict', ['100.64.17.1']),
     'light': (20 * MBPS, 'strict', ['100.64.18.1']),
     'large': (15 * MBPS, 'strict', [LARGE_MEMBER]),
+    'tenant': (10 * MBPS, 'strict', ['100.64.1.0/24@7']),
+    'unassigned': (10 * MBPS, 'strict', ['default:100.64.0.0/10']),
+    'mirrors': (UNLIMITED, 'exempt', [MIRROR]),
+    'assured': (20 * MBPS, 'strict', ['100.64.19.0/24']),
 }
 # The groups whose egress cap differs.
-EGRESS_CAPS = {'mixed': 10 * MBPS, 'roofed': 20 * MBPS, 'open': 10 * MBPS}
+EGRESS_CAPS = {'mixed': 10 * MBPS, 'roofed': 20 * MBPS, 'open': 10 * MBPS, 'tenant': BLOCKED}
 # The ceilings of 'roofed', each for both directions. The first changes during the run.
 CEILINGS = {'100.64.13.0/30': 10 * MBPS, '2001:db8:6::1': 10 * MBPS}
+# An address of 'assured', and its minimum. Without that it would get half of the cap.
+ASSURED, MINIMUM = '100.64.19.1', 14 * MBPS
 HELD_BACK = ['right ingress', 'sender1 egress', 'sender2 egress', 'sender3 egress', 'roofed ingress',
              'roofed/2001:db8:6::1 egress']
+# A light run has only the flows that begin or end at one of these.
+LIGHT = {'100.64.1.77', '100.64.2.1', '2001:db8:2::1', '100.64.5.1', '100.64.6.1', ROAMER, '100.64.13.1',
+         '100.64.13.2', '100.64.3.1', '100.64.18.1', PROBE}
 
 
 def flows(servers: int, start: float, seconds: float, rng: random.Random) -> list[Flow]:
@@ -98,5 +108,13 @@ def flows(servers: int, start: float, seconds: float, rng: random.Random) -> lis
         Flow('100.64.17.1', OUTSIDE, 1500, 12 * MBPS, False, spread),
         Flow(OUTSIDE, '100.64.18.1', 1500, 6 * MBPS, True, moving()),
         Flow(OUTSIDE, LARGE_MEMBER, 1500, 18 * MBPS, False, spread),
+        # An address of 'thin' on another network, where it may not send; a default group; an exempt peer.
+        Flow(OUTSIDE, '100.64.1.77', 4000, 14 * MBPS, False, spread, network=7),
+        Flow('100.64.1.77', OUTSIDE, 4000, 2 * MBPS, False, spread, network=7),
+        Flow(OUTSIDE, '100.65.0.1', 4000, 14 * MBPS, True, spread, network=7),
+        Flow(MIRROR, '100.64.1.77', 4000, 4 * MBPS, False, spread),
+        # A minimum beside a flood.
+        Flow(OUTSIDE, ASSURED, 1500, 15 * MBPS, False, spread),
+        Flow(OUTSIDE, '100.64.19.2', 4000, 60 * MBPS, True, spread),
         Flow(PROBE, OUTSIDE, 100, 100 * 8 * max(2000, 100 * servers), False, spread),
     ]
