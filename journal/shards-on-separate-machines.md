@@ -76,3 +76,10 @@ On 96 servers, at `401b9354`: a shortfall of **67%**, with the strict cap held. 
 All three had three zones and `tolerated_dead: zone`. No server's host lost power, as its tap would have lost the packets' record.
 
 In the second run the allocators did not start again after their power cut, so the rest of it broke the floor, and one packet waited for 326 ms. Their logs were not kept. The region's files had been copied a minute before with no sync; with a sync, the third run had no such trouble.
+
+## With one datagram for all threads
+
+The questions for the same 16 machines, as loopback has no limit on packets and one machine cannot carry 1,000 servers at peak:
+
+1. Now that threads cost no packets, do 1,000 servers and 10,000 full caps keep their floors? What runs out next?
+2. Does the full region work, with 15 million members and 2,000 writes a second?
