@@ -1,6 +1,6 @@
-# A backlog that its traffic has left behind passes the cap (open)
+# A backlog that its traffic has left behind passes the cap (open if its server stays cut off)
 
-**How it shows.** A group fills a strict cap of 10 Mbps through one server, whose link slows to half of that and then all but stops. The traffic moves to a second server, which gets the whole cap.
+**How it showed.** A group fills a strict cap of 10 Mbps through one server, whose link slows to half of that and then all but stops. The traffic moves to a second server, which gets the whole cap.
 Seconds later the link recovers, and its queue empties. The fullest second held 110% and 112% of the cap in two runs.
 
 **Cause.** A server [repays a backlog](../kernel-queues.md) by discarding later packets of the same cap after they have used their share. A server that gets no more packets has none to discard, and its share moves away with the traffic.
@@ -20,8 +20,20 @@ Seconds later the link recovers, and its queue empties. The fullest second held 
 The first two rows are single runs of real processes. The others are calculated: the bound lets 8 ms of the cap wait at once.
 A backlog is the rate times the delay, so any bound that keeps the 1% costs this much, whether a send buffer or `SIOCOUTQ` sets it. A lasting 40% harms a customer more than one second of 112%.
 
-**Why it cannot be ended for free.** Behind a queue of 50 ms, a server that carries a whole cap must keep 5% of a second there. If the link then stalls and cuts the server off, no other node can learn whether that backlog exists, or when it will leave.
-To keep the cap they must hold 5% back for as long as the server is silent, after every server's death. Otherwise the server must never have 1% waiting, which is the bound that was reverted. An attached server is in the same place: its surcharge needs packets to fall on.
+**The mend: a reserve.** Each report now carries two shares: what the server can no longer repay, and all that it could have waiting. The owner's ledger keeps the first unused, or the second while the server is silent.
+The first is zero while the traffic stays, so a standing queue costs no more than before. The report that says the traffic has gone carries the reserve, so the share is never free in between.
+A relay asks for twice its backlog, because its debt can fall due within half a second.
+
+| case | before (one run) | after (two runs) |
+| --- | --- | --- |
+| The case above: fullest second | 110.7% | 100.0% |
+| The same on the link that also carries the server's lease, with three threads | 106.5% | 100.0% |
+
+I had argued that others would have to hold 5% back after every server's death. That was wrong: a relay's queue grows long only by being slow first, and a slow queue still carries a report.
+
+By reading, a thread under half of its even share, which repaid nothing, could also pass a cap that others filled: by 1.6% among three servers. It now repays if the owner has called the cap busy.
+
+**What is left.** A silent server may be dead, and a reserve for ever would break the floor for ever. So it ends 10 s after the lease, and a new owner never hears of it. A longer stall, such as only a shaper is likely to make, still passes the cap once.
 
 **Options that were not built.**
 
@@ -29,5 +41,6 @@ To keep the cap they must hold 5% back for as long as the server is silent, afte
 | --- | --- |
 | Take the datagrams back | Linux has no call for that. They stay queued even if their socket is closed |
 | Hold packets in the server while the neighbour is unresolved | A queue that stops outright already gets only 5 ms of traffic. The excess needs one that is slow first |
+| Always reserve the backlog, and discard nothing | The owner's cut comes a round trip late, and not at all in an outage. With both, a standing queue would cost three times its length |
 | Keep spending the backlog's share while no packet comes | It fails if the stall also ends the server's lease, as it will where control traffic shares the link. It would take a fifth of the cap for as long as the queue stands. The policer and `explain` count only real packets |
 | Send with `MSG_ZEROCOPY` while the queue is slow, and clear the VXLAN flags of what it holds once it stalls, so that the next hop drops them | Linux copies anyway on a device without scatter-gather and checksum offload. A queue that is slow and never stalls would still pass the cap. Each buffer must outlive the card's use of it, or other memory would be sent |

@@ -14,8 +14,8 @@ constexpr std::uint32_t kLength = 1000;
 
 // A cap of 1,000 packets a second is offered one each `gap_ms`, for five seconds. `leaves_at` gives the
 // millisecond in which the queue lets a packet go. Returns those of the packets that were admitted.
-std::vector<int> departures(int gap_ms, const std::function<int(int)>& leaves_at) {
-  const BacklogDebt::Caps caps = {{.id = 2, .even_share = std::int64_t{1000} * kLength}};
+std::vector<int> departures(int gap_ms, const std::function<int(int)>& leaves_at, bool is_busy = false) {
+  const BacklogDebt::Caps caps = {{.id = 2, .even_share = std::int64_t{1000} * kLength, .is_busy = is_busy}};
   BacklogDebt debt;
   std::deque<int> queue;
   std::vector<int> left;
@@ -59,6 +59,11 @@ TEST(BacklogDebt, AStandingQueueCostsTwiceItsLengthAndMayEmptyAtAnyTime) {
 
 TEST(BacklogDebt, AGroupFarBelowItsCapLosesNothing) {
   EXPECT_EQ(departures(4, [](int ms) { return std::min(ms + 50, 4999); }).size(), 1250);
+}
+
+TEST(BacklogDebt, AThreadWithLittleOfABusyCapKeepsToItsPart) {
+  const auto leaves_at = [](int ms) { return std::min(ms + 90, std::max(ms, 3300)); };
+  EXPECT_LE(fullest_second(departures(4, leaves_at, /*is_busy=*/true)), 253);
 }
 
 }  // namespace

@@ -167,25 +167,35 @@ class Queues(unittest.TestCase):
     def test_nor_does_a_stalled_class_that_others_overtake(self):
         self.check_cap_through_a_class_that_others_overtake("100kbit")
 
-    def test_known_issue_a_backlog_that_its_traffic_has_left_behind_passes_the_cap(self):
-        point_at_sink(0, "10.0.10.1")
-        self.start("10Mbps")
-        self.shape("1gbit", "pfifo limit 1000")
+    def check_cap_through_a_backlog_left_behind(self, set_rate):
         sending = self.offer(2000, 2.4)
         time.sleep(2)
-        self.set_rate("5mbit")
+        set_rate("5mbit")
         time.sleep(0.15)
-        self.set_rate("8kbit")
+        set_rate("8kbit")
         sending.result()
         self.tunnels = [self.enterContext(made_on("s0", lambda: socket.socket(type=socket.SOCK_DGRAM)))]
         sending = self.offer(2000, 3.5)
         time.sleep(2)
-        self.set_rate("1gbit")
+        set_rate("1gbit")
         sending.result()
-        fullest = fullest_second(self.arrivals())
-        self.assertLessEqual(fullest, 1150)
-        if fullest > 1010:
-            print(f"Known issue backlog-left-behind shows: a second held {fullest / 10}% of the cap")
+        print("FIG", self.id(), fullest := fullest_second(self.arrivals()))
+        self.assertLessEqual(fullest, 1010)
+
+    def test_nor_does_a_backlog_that_its_traffic_has_left_behind(self):
+        point_at_sink(0, "10.0.10.1")
+        self.start("10Mbps")
+        self.shape("1gbit", "pfifo limit 1000")
+        self.check_cap_through_a_backlog_left_behind(self.set_rate)
+
+    def test_nor_does_one_that_has_cut_its_server_off(self):
+        def set_rate(rate):
+            run(f"tc class replace dev eth0 parent 1: classid 1:1 htb rate {rate} quantum 1500", "s1")
+        point_at_sink(0, "10.0.10.1")
+        self.start("10Mbps", next_hop="10.0.11.1", threads=3)
+        self.addCleanup(run, "tc qdisc del dev eth0 root", "s1")
+        run("tc qdisc add dev eth0 root handle 1: htb default 1", "s1")
+        self.check_cap_through_a_backlog_left_behind(set_rate)
 
     def test_a_queue_that_other_traffic_keeps_long_is_no_stall(self):
         self.start("100Mbps")

@@ -39,6 +39,7 @@ void Account::report(Instant now, ServerIndex server, const Report& report) {
                                     .round_trip = fleet_.servers[server].usual_round_trip}))
     surges_until_ = now + tuning::kSurgeProof;
   if (report.fairness == kStaleFairness) claimant.told_version = kStaleFairness;
+  reserves_.set(server, report.reserve);
   touch();
 }
 
@@ -101,7 +102,7 @@ void Account::restate(Instant now, ServerIndex server) {
 void Account::reclaim(Instant now, ServerIndex server, bool even_unlisted) {
   if (even_unlisted || ledger_.is_listed(server))
     ledger_.reclaim(now, server, fleet_.servers[server].lease_ended_by, kGraceLength);
-  report(now, server, {});
+  report(now, server, {.reserve = reserves_.of(server)});
 }
 
 void Account::reclaim_excess(Instant now, ServerIndex server, Instant ended_by) {
@@ -118,6 +119,7 @@ void Account::admit(ServerIndex server) {
 
 void Account::dismiss(Instant now, ServerIndex server) {
   ledger_.dismiss(now, server);
+  reserves_.set(server, {});
   erase_claim(server);
   touch();
 }
@@ -125,6 +127,8 @@ void Account::dismiss(Instant now, ServerIndex server) {
 void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   has_news_ = false;
   cap_.planned_at = now;
+  const Share reserve = reserves_.update(now, fleet_);
+  ledger_.set_reserve(now, mode_ == Mode::kLoose ? 0 : reserve);
   pool_.update_demand(now);
   defaults_.prepare(now, claims_, fleet_);
   if (pressed_) pressed_at_ = now;
@@ -163,7 +167,7 @@ Instant Account::next_plan(Instant now) const {
 }
 
 bool Account::at_rest(Instant now) const {
-  return claims_.size() == 0 && pool_.at_rest(now) && ledger_.at_rest(now);
+  return claims_.size() == 0 && reserves_.empty() && pool_.at_rest(now) && ledger_.at_rest(now);
 }
 
 void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part) {
@@ -251,7 +255,7 @@ void Account::carry_out(Instant now, const Plan& plan) {
   const auto watch = [&](ServerIndex server, Instant next_plan) {
     fleet_.servers[server].watched_until = std::max(fleet_.servers[server].watched_until, next_plan);
   };
-  std::int64_t rest = kLedgerLimit - ledger_.unlisted();
+  std::int64_t rest = kLedgerLimit - ledger_.unlisted() - ledger_.reserve();
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     const ServerIndex server = claims_.server(i);
     if (claims_[i].reach != Reach::kSilent && plan.slices[i].share < claims_[i].slice) propose(i);

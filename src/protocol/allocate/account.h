@@ -11,6 +11,7 @@
 #include "allocate/default_slices.h"
 #include "allocate/fleet_view.h"
 #include "allocate/pool.h"
+#include "allocate/queue_reserves.h"
 
 namespace tidegate {
 
@@ -108,6 +109,7 @@ class Account {
   ClaimTable claims_;  // Each server that the ledger lists has one, unless that is set aside.
   ChurnBudget churn_;
   DefaultSlices defaults_;
+  QueueReserves reserves_;
   Share recoverable_ = 0;            // What is stranded on servers that are silent, but not gone.
   Instant surges_until_ = kLongAgo;  // Of any holder.
 

@@ -8,7 +8,7 @@ namespace tidegate {
 // A cap's limit, and how loaded its last plan found it. The account writes this, and its pool reads it.
 struct CapState {
   CapId id = 0;
-  Share stranded = 0;  // On servers that are silent or gone.
+  Share stranded = 0;  // On servers that are silent or gone, and the ledger's reserve.
   Rate rate;           // Zero if it is unlimited.
   Price price;
   double offered = 0;  // As a multiple of the cap.

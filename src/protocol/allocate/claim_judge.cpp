@@ -43,6 +43,7 @@ Share ClaimJudge::update(Instant now, bool defaults_stand) {
     cap_.stranded += ledger_.charged(server);
     if (!fleet_.servers[server].gone) recoverable += ledger_.charged(server);
   }
+  cap_.stranded += std::min(ledger_.reserve(), std::max(0, kLedgerLimit - cap_.stranded));
   return recoverable;
 }
 

@@ -7,10 +7,10 @@ namespace tidegate {
 // The backlogs of all threads together may be 0.25% of a second's cap, which fits in the promised 1%.
 std::int64_t BacklogDebt::Account::free_backlog() const { return even_share / 400; }
 
-// A thread that stays under half of its even share, debt included, is spared: its group is most likely far
-// below its cap.
+// A thread that stays under half of its even share, debt included, is spared, unless other threads make the
+// cap busy.
 bool BacklogDebt::Account::must_repay(std::uint32_t length) const {
-  return owed > 0 && sent + owed + length > even_share / (1s / kPeriod) / 2;
+  return owed > 0 && (is_busy || sent + owed + length > even_share / (1s / kPeriod) / 2);
 }
 
 void BacklogDebt::advance(Instant now, bool is_delayed) {
@@ -39,6 +39,7 @@ void BacklogDebt::add(const Caps& caps, std::uint32_t length) {
   for (const Cap& cap : caps) {
     Account& account = accounts_[cap.id];
     account.even_share = cap.even_share;
+    account.is_busy = cap.is_busy;
     account.backlog += length;
     account.peak_backlog = std::max(account.peak_backlog, account.backlog);
   }

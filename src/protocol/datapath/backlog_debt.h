@@ -20,10 +20,13 @@ namespace tidegate {
 class BacklogDebt {
  public:
   static constexpr Duration kPeriod = 500ms;
+  static constexpr Duration kLongestQueue =
+      100ms;  // One that has held a packet for longer counts as stalled.
 
   struct Cap {
     CapId id = 0;
     std::int64_t even_share = 0;  // Bytes a second: the cap, divided among all threads of all servers.
+    bool is_busy = false;
   };
   using Caps = absl::InlinedVector<Cap, 4>;  // Those that are enforced on one packet.
 
@@ -45,6 +48,7 @@ class BacklogDebt {
  private:
   struct Account {
     std::int64_t even_share = 0;
+    bool is_busy = false;
     std::int64_t backlog = 0;
     std::int64_t peak_backlog = 0;  // This and the rest are of the present period.
     std::int64_t owed = 0;

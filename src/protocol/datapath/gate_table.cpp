@@ -259,7 +259,9 @@ std::vector<Holding> GateTable::holdings(Instant now, ShardId shard) {
         gate->told.rate > 0 || gate->demand.rate() > bytes_per_second(ladder_.even, allowance.cap());
     gate->told = {};
     gate->unasked_demand = 0;
-    if (!gate->has_own_slice && !is_busy && allowance.owed(now) == 0 && gate->tokens_paid_by <= now) continue;
+    if (!gate->has_own_slice && !is_busy && allowance.owed(now) == 0 && gate->tokens_paid_by <= now &&
+        !queued_.has(gate->cap))
+      continue;
     holdings.push_back({.report = tell(now, *gate, is_busy),
                         .has_own_slice = gate->has_own_slice,
                         .slice = allowance.slice(),
@@ -291,7 +293,7 @@ GateTable::News GateTable::next_report(Instant now, ShardId shard) {
     news.addresses = gate->addresses->list(now);
   gate->demand.update(now);
   filter_pulse(now, *gate);
-  if (has_news(now, *gate)) {
+  if (has_news(now, *gate) || queued_.has_news(gate->cap)) {
     news.report = report(now, gate->cap);
   } else if (gate->told.rate > 0) {
     silences_.wake(gate->cap, *gate, gate->demand.silent_at());
@@ -301,7 +303,7 @@ GateTable::News GateTable::next_report(Instant now, ShardId shard) {
 
 Report GateTable::report(Instant now, CapId cap) {
   Gate& gate = open(now, cap);
-  if (gate.pulse.is_holding(now)) return {cap, gate.told, gate.fairness_version};
+  if (gate.pulse.is_holding(now)) return {cap, gate.told, gate.fairness_version, queued_.tell(now, gate)};
   // A few packets say too little to plan by.
   return tell(now, gate, tuning::kErrors * gate.demand.error() < 1);
 }
@@ -319,16 +321,22 @@ Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
   gate.told.pays_other_caps = gate.pays_other_caps(now);
   // A deadline in the past would look like a stall.
   if (gate.told.rate > 0) silences_.wake(gate.cap, gate, std::max(now, gate.demand.silent_at()));
-  return {gate.cap, gate.told, gate.fairness_version};
+  return {gate.cap, gate.told, gate.fairness_version, queued_.tell(now, gate)};
 }
 
 void GateTable::count_demand(Instant now, Gate& gate, double bytes, Instant arrived) {
   gate.offered.add(arrived - collected_at_, bytes);
   gate.evenness.add(arrived, bytes, gate.demand.lump(), gate.shaper.rate());
   if (!gate.demand.add(arrived, bytes)) return;
+  queued_.note_traffic(gate.cap);
   filter_pulse(now, gate);
   retune(now, gate);
   if (!gate.report_due && has_news(now, gate)) queue_report(gate);
+}
+
+void GateTable::follow_kernel_queue(Instant now, bool is_held_up,
+                                    absl::FunctionRef<KernelQueue(CapId)> queue_of) {
+  queued_.follow(now, *this, is_held_up, queue_of, [&](CapId cap) { queue_report(open(now, cap)); });
 }
 
 // Silence is judged only when the report is made, so that a server which was stalled reads its packets first.

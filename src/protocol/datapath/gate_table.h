@@ -8,6 +8,7 @@
 #include "base/shard_set.h"
 #include "base/timers.h"
 #include "datapath/gate.h"
+#include "datapath/queued_caps.h"
 
 namespace tidegate {
 
@@ -93,6 +94,9 @@ class GateTable {
 
   // Whether some packets have come to pay other caps since the last call.
   [[nodiscard]] bool take_path_change() { return std::exchange(paths_changed_, false); }
+
+  // Call it every few milliseconds, with whether packets that have paid are held up in the kernel.
+  void follow_kernel_queue(Instant now, bool is_held_up, absl::FunctionRef<KernelQueue(CapId)> queue_of);
 
   // Looks for silence, and closes gates that are at rest.
   void tick(Instant now);
@@ -193,6 +197,7 @@ class GateTable {
   bool paths_changed_ = false;
 
   Lanes* lanes_ = nullptr;
+  QueuedCaps queued_;
   Timers<CapId> silences_;
   Timers<CapId> listings_;
 };

@@ -116,7 +116,8 @@ BacklogDebt::Caps LanePolicer::enforced_caps(const Charge& charge) const {
   BacklogDebt::Caps caps;
   for (const Stop& stop : route_of(charge)) {
     if (stop.is(LaneTerms::kShadow | LaneTerms::kUncapped)) continue;
-    caps.push_back({stop.cap, static_cast<std::int64_t>(lanes_.even_part() * lanes_.cap_bytes(stop.cap))});
+    caps.push_back({stop.cap, static_cast<std::int64_t>(lanes_.even_part() * lanes_.cap_bytes(stop.cap)),
+                    stop.is(LaneTerms::kBusy)});
   }
   return caps;
 }

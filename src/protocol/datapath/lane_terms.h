@@ -17,6 +17,7 @@ struct alignas(32) LaneTerms {
   static constexpr std::uint8_t kDrops = 4;  // What overflows is dropped, not passed to the control thread.
   static constexpr std::uint8_t kFull = 8;   // Packets have priorities, and may be marked.
   static constexpr std::uint8_t kWatched = 16;  // The control thread wants to hear of all demand.
+  static constexpr std::uint8_t kBusy = 32;     // The owner has said that the cap is full, or nearly so.
   static constexpr std::uint8_t kExempt = 64;
   static constexpr std::uint8_t kBlocked = 128;
   static constexpr std::uint8_t kFromLimits = kUncapped | kShadow | kExempt | kBlocked;

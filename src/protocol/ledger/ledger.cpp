@@ -113,6 +113,11 @@ void Ledger::adopt_debt(Instant now, Share amount, Instant until) {
   release(now, amount, until);
 }
 
+void Ledger::set_reserve(Instant now, Share reserve) {
+  if (reserve < reserve_) adopt_debt(now, reserve_ - reserve, now);  // It is handed on without its past.
+  reserve_ = reserve;
+}
+
 void Ledger::admit(ServerIndex server) {
   entries_.insert(std::ranges::lower_bound(entries_, server, {}, &Entry::server), {.server = server});
 }
@@ -145,7 +150,7 @@ Share Ledger::free(Instant now) const {
 bool Ledger::fits(Instant now) const { return now >= pool_debt_until_ && balance(now) >= 0; }
 
 std::int64_t Ledger::balance(Instant now) const {
-  std::int64_t balance = kLedgerLimit - charged_;
+  std::int64_t balance = kLedgerLimit - charged_ - reserve_;
   balance -= terms_.withheld.at(now);
   for (auto later = releases_.rbegin(); later != releases_.rend() && later->free_from > now; ++later)
     balance -= later->amount;
@@ -209,7 +214,7 @@ void Ledger::release(Instant now, Share amount, Instant free_from) {
 
 Instant Ledger::take(Instant now, Share amount) {
   charged_ += amount;
-  std::int64_t free = kLedgerLimit - charged_;
+  std::int64_t free = kLedgerLimit - charged_ - reserve_;
   Instant since = now - kWindow;
   for (auto later = releases_.rbegin(); later != releases_.rend() && later->free_from > since; ++later) {
     if (free - later->amount < terms_.withheld.at(later->free_from - 1ns)) {

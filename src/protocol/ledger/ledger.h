@@ -97,6 +97,9 @@ class Ledger {
   // A server says that a share which it no longer holds is in debt.
   void adopt_debt(Instant now, Share amount, Instant until);
 
+  // Packets that were paid for earlier may still leave. Nothing is handed out that would leave less unused.
+  void set_reserve(Instant now, Share reserve);
+
   // An earlier owner's pool is in debt. It may have had all that servers do not hold.
   void adopt_pool_debt(Instant until) { pool_debt_until_ = std::max(pool_debt_until_, until); }
 
@@ -115,6 +118,7 @@ class Ledger {
   [[nodiscard]] Share unlisted() const { return terms_.default_slice * (terms_.servers - listed()); }
   [[nodiscard]] Share pool_share() const { return pool_share_; }
   [[nodiscard]] bool is_cutting_pool() const { return pool_cut_ > 0; }
+  [[nodiscard]] Share reserve() const { return reserve_; }
   [[nodiscard]] Share overdraft() const { return overdraft_; }
   [[nodiscard]] const Meter& pool() const { return pool_; }
   [[nodiscard]] Share free(Instant now) const;
@@ -158,6 +162,7 @@ class Ledger {
   std::vector<Entry> entries_;                // Sorted by server.
   absl::InlinedVector<Release, 1> releases_;  // Of the last window and the future, earliest first.
   mutable std::size_t last_place_ = 0;        // Only a guess for the next search.
+  Share reserve_ = 0;
 
   Meter pool_;  // Of `pool_share_` and `overdraft_`.
   Share pool_share_ = 0;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 
+#include "datapath/backlog_board.h"
 #include "datapath/bulletin.h"
 #include "datapath/lanes.h"
 #include "datapath/stall_memory.h"
@@ -99,6 +100,7 @@ class Worker {
   [[nodiscard]] BacklogDebt::Caps enforced_caps(const Charge& charge) const {
     return policer_.enforced_caps(charge);
   }
+  [[nodiscard]] BacklogBoard& backlog() { return backlog_; }
 
   // Says that such a queue may have dropped packets which cannot be identified. This second becomes a gap.
   void doubt_bill() { counters_.billing_doubts.add(1); }
@@ -200,6 +202,7 @@ class Worker {
   std::uint64_t replies_taken_ = 0;
   std::size_t steps_left_ = 0;  // Of one release().
 
+  BacklogBoard backlog_;
   alignas(64) Counters counters_;
   alignas(64) std::atomic<std::uint64_t> replies_sent_ = 0;  // Their packets have left, or been dropped.
   boost::lockfree::spsc_queue<Request> requests_;

@@ -52,6 +52,20 @@ WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const Addres
 void WorkerCoordinator::catch_up(Instant now) {
   land(now);
   lanes_.poll(now);
+  follow_kernel_queue(now);
+}
+
+// A worker's BacklogDebt may be due within one period, so the owner must make room for it at that pace.
+void WorkerCoordinator::follow_kernel_queue(Instant now) {
+  constexpr double kPace = 1s / BacklogDebt::kPeriod;
+  KernelQueue all{.seconds = kPace * to_seconds(BacklogDebt::kLongestQueue + tuning::kLongestBurst)};
+  for (const auto& worker : workers_) all.oldest = std::min(all.oldest, worker->backlog_.oldest());
+  policer_.gates().follow_kernel_queue(now, all.oldest != kNever, [&](CapId cap) {
+    KernelQueue queue = all;
+    for (const auto& worker : workers_)
+      queue.bytes += kPace * static_cast<double>(worker->backlog_.bytes(cap));
+    return queue;
+  });
 }
 
 void WorkerCoordinator::take_requests(Instant now, OnHold on_hold) {

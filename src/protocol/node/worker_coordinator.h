@@ -83,6 +83,7 @@ class WorkerCoordinator {
   void measure(Instant now, const ShadowPacket& packet);
   void note_overflows(Instant now, const Worker::Overflows& overflowed);
   void reply();
+  void follow_kernel_queue(Instant now);
   [[nodiscard]] bool serves(Instant now) const;
   [[nodiscard]] Instant last_packet_of_workers() const;
   void follow_limits(GroupId slot, const GroupLimits& before);

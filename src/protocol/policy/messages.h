@@ -16,10 +16,19 @@ namespace tidegate {
 // A source and a destination, each with a ceiling and a group.
 inline constexpr std::size_t kMostCaps = 4;
 
+// What the owner is to keep unused of a cap, because its packets wait in a server's kernel. See QueuedCaps.
+struct QueueReserve {
+  Share now = 0;
+  Share if_silent = 0;
+
+  bool operator==(const QueueReserve&) const = default;
+};
+
 struct Report {
   CapId cap = 0;
   Demand demand;
   FairnessVersion fairness = kNoFairness;
+  QueueReserve reserve;
 };
 
 // What a server tells an owner that it meets, about a cap that is not simply on the default slice.

@@ -94,6 +94,8 @@ Share held_share(std::uint32_t share) {
 void write(const Report& report, wire::SliceReport& out) {
   out.set_cap(report.cap);
   out.set_fairness(report.fairness);
+  out.set_reserve(report.reserve.now);
+  out.set_reserve_if_silent(report.reserve.if_silent);
   if (report.demand.rate <= 0) return;
   out.set_rate(static_cast<float>(report.demand.rate));
   out.set_lump(static_cast<std::uint32_t>(report.demand.lump));
@@ -159,7 +161,8 @@ Report read(const wire::SliceReport& in) {
            {},
            within(in.limit(), 0, kHighestRate),
            in.pays_other_caps()},
-          static_cast<FairnessVersion>(in.fairness())};
+          static_cast<FairnessVersion>(in.fairness()),
+          {held_share(in.reserve()), held_share(in.reserve_if_silent())}};
 }
 
 Holding read(Instant now, const wire::SliceHolding& in) {

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include <ranges>
 #include <string_view>
 #include <vector>
 
@@ -49,7 +50,9 @@ class DataWriter {
   [[nodiscard]] std::span<const DepartureWatch::Outcome> poll_departures(Instant now);
 
   // See DepartureWatch.
-  [[nodiscard]] bool is_delayed() const { return std::ranges::any_of(watches_, &DepartureWatch::is_delayed); }
+  [[nodiscard]] Instant delayed_since() const {
+    return std::ranges::min(watches_ | std::views::transform(&DepartureWatch::delayed_since));
+  }
   [[nodiscard]] bool is_stalled(Onward onward) const {
     return watches_[onward.hop].is_stalled(onward.outlet);
   }

@@ -16,7 +16,7 @@ constexpr Duration kPollGap = 250us;
 
 constexpr Duration kDelayedAfter = 2ms;
 constexpr Duration kStalledAfter = 5ms;  // With no departure.
-constexpr Duration kLongestQueue = 100ms;
+constexpr Duration kLongestQueue = BacklogDebt::kLongestQueue;
 constexpr Duration kDelayIsRememberedFor = 1s;
 constexpr Duration kProbedAfter = 50ms;
 constexpr Duration kProbeGap = 1s;

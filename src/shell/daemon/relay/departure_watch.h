@@ -53,6 +53,7 @@ class DepartureWatch {
 
   // Whether the kernel has held a datagram for longer than a working link takes.
   [[nodiscard]] bool is_delayed() const;
+  [[nodiscard]] Instant delayed_since() const { return is_delayed() ? oldest_held_ : kNever; }
 
   // Whether a datagram from this outlet would join a queue that has stopped, or is very long.
   [[nodiscard]] bool is_stalled(std::size_t outlet) const;

@@ -4,9 +4,12 @@ namespace tidegate {
 
 void KernelBacklog::settle(Instant now) {
   const std::span outcomes = writer_.poll_departures(now);
-  debt_.advance(now, writer_.is_delayed());  // First, as those packets may have waited into a new period.
+  const Instant delayed_since = writer_.delayed_since();
+  worker_.backlog().set_oldest(delayed_since);
+  debt_.advance(now, delayed_since != kNever);  // First, as those packets may have waited into a new period.
   for (const auto& [payer, has_left, is_in_doubt] : outcomes) {
     debt_.remove(payer.caps, payer.charge.length);
+    worker_.backlog().add(payer.caps, -std::int64_t{payer.charge.length});
     worker_.settle(payer.charge, has_left);
     if (is_in_doubt) worker_.doubt_bill();
   }
@@ -35,6 +38,7 @@ void KernelBacklog::add_unconfirmed() {
     payer->charge = worker_.postpone(header_of(datagram));
     payer->caps = worker_.enforced_caps(payer->charge);
     debt_.add(payer->caps, payer->charge.length);
+    worker_.backlog().add(payer->caps, payer->charge.length);
   }
 }
 

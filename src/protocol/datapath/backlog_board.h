@@ -1,0 +1,29 @@
+#pragma once
+
+#include <array>
+
+#include "base/published.h"
+#include "datapath/backlog_debt.h"
+
+namespace tidegate {
+
+// Shows the control thread what one forwarding thread has waiting in the kernel.
+class BacklogBoard {
+ public:
+  void add(const BacklogDebt::Caps& caps, std::int64_t bytes) {
+    for (const BacklogDebt::Cap& cap : caps) bytes_[cap.id % bytes_.size()].add(bytes);
+  }
+  void set_oldest(Instant sent_at) { oldest_.update(sent_at); }
+
+  // Some caps share a count.
+  [[nodiscard]] std::int64_t bytes(CapId cap) const { return bytes_[cap % bytes_.size()].get(); }
+
+  // kNever unless a packet has waited for longer than a working link takes.
+  [[nodiscard]] Instant oldest() const { return oldest_.get(); }
+
+ private:
+  alignas(64) Published<Instant> oldest_{kNever};
+  alignas(64) std::array<Published<std::int64_t>, 4096> bytes_{};
+};
+
+}  // namespace tidegate

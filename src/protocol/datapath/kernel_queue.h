@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace tidegate {
+
+// What a server knows of the packets that have paid their caps, and are held up in its kernel.
+struct KernelQueue {
+  Instant oldest = kNever;  // None has waited since before then. kNever if there is no such queue.
+  double seconds = 0;       // A cap has to make up for at most so much of its traffic...
+  double bytes = 0;         // ...and for at most so many bytes a second.
+};
+
+}  // namespace tidegate

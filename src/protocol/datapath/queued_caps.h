@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <array>
+
+#include "datapath/gate.h"
+#include "datapath/kernel_queue.h"
+
+namespace tidegate {
+
+class GateTable;
+
+// Packets that wait in a server's kernel may leave on top of a full second. The packet path makes up for that
+// out of the same cap's later packets, which fails once those go to other servers. This works out what the
+// owner must keep unused instead.
+class QueuedCaps {
+ public:
+  // Notes that the cap has traffic.
+  void note_traffic(CapId cap) {
+    if (is_held_up_) entries_.try_emplace(cap);
+  }
+
+  // Call it every few milliseconds. It calls `has_news` for each cap whose report is out of date.
+  void follow(Instant now, const GateTable& gates, bool is_held_up,
+              absl::FunctionRef<KernelQueue(CapId)> queue_of, absl::FunctionRef<void(CapId)> has_news);
+
+  [[nodiscard]] bool has(CapId cap) const { return entries_.contains(cap); }
+  [[nodiscard]] bool has_news(CapId cap) const;
+
+  // For a report that is being made.
+  [[nodiscard]] QueueReserve tell(Instant now, const Gate& gate);
+
+ private:
+  // Rates and backlogs are parts of a second of the cap.
+  struct Peak {
+    double rate = 0;
+    double backlog = 0;
+  };
+  struct Entry {
+    // The highest since `rates_from`, and in the span before. Together they reach back to the oldest packet.
+    std::array<double, 2> rates{};
+    Instant rates_from = kLongAgo;
+    std::array<Peak, 3> peaks{};  // Of this half second, and of the last two.
+    QueueReserve told;
+    bool has_news = false;
+
+    void follow(Instant now, double rate, const KernelQueue& queue, Rate cap);
+    [[nodiscard]] QueueReserve reserve(double rate, double margin, Share negligible) const;
+  };
+
+  absl::btree_map<CapId, Entry> entries_;
+  bool is_held_up_ = false;
+  Share negligible_ = 0;
+  Instant next_look_ = kLongAgo;
+  Instant next_half_second_ = kLongAgo;
+};
+
+}  // namespace tidegate
