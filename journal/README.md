@@ -52,6 +52,7 @@ Why tidegate is built as it is. Each page gives a problem, the options that were
 ## Configuration and storage
 
 - [scopes](scopes.md): Networks and defaults are scopes of an address, exempt peers are a group, and a block is the lowest cap.
+- [full-links](full-links.md): Servers without a lease filled their own link with polls and reminders, and so never got one.
 - [feed-rounds](feed-rounds.md): A large region gets its changes in fewer rounds, compressed once for all servers.
 - [levels](levels.md): Rolling upgrades: how nodes learn the level, and how a replica finds fields that it does not know.
 - [consensus](consensus.md): The replicated log is libraft, driven without IO.

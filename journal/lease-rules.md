@@ -139,13 +139,15 @@ The leader takes these steps by itself after `tidegate fleet add` or `drain`. A 
 
 ## Limits under overload
 
-[Overload](overload.md) says how each was found.
+[Overload](overload.md) and [full links](full-links.md) say how each was found.
 
 | remedy | limit |
 | --- | --- |
 | Extra heartbeats | The whole roster shares 4,000 a second to each allocator, and a server may save up three. A server whose answers take over 50 ms repeats only a heartbeat that seems lost, and only to save a live lease |
 | Answers to a backlog of stale heartbeats | One to each server in 150 ms |
-| An allocator's reminders | A silent server always gets its first three. After those, at most 128 servers get one in each round, in turns |
+| An allocator's reminders | A silent server always gets its first three. After those, at most 128 servers get one in each round, in turns. One whose lease and grace are over gets none while its heartbeats keep coming late |
+| A cut-off server's reminders | Within 5 s of an answer that took over 50 ms, the whole roster shares 600 a round, until twice that time has passed |
 | A reminder that every peer passes on | Each server that turns out to have been only late puts off the next, by 0.1 ms for each server of the roster, up to 1 s |
 | Loading the table at a start | Each allocator serves 32 servers at a time. The others wait in order, and ask again twice a second |
-| Polls for pledges | A collector sends leased servers 2,500 a second in all |
+| Polls for pledges | A collector sends leased servers 2,500 a second in all. Without a proof it has 250 a second, and four for each request. No server asks for a proof while an allocator tells it of vouches |
+| Connections between servers | Each closes after 3 s without use |

@@ -58,7 +58,7 @@ With that came doubling, in place of the jump to all threads. It costs a true su
 - Steady seconds lose 1 to 2.5%, and the first one 9 to 60%, when all traffic starts at once.
 - An allocator that loses its shards for a bad moment gets none back for 20 to 30 s, while the others are overloaded. By the code, an offer waits until no pool is in debt, which under such traffic never comes. An owner that is overloaded should not wait.
 - A move from 939 servers to 41 takes about 2 s to recover. The simulator gives 57 ms with 1 ms of jitter, and 741 ms with 5.
-- On a host that had lost half its cores, 84 servers fell behind during the import and had not recovered after four minutes. They held 23,000 TCP connections and sent twenty times their usual packets. A restart mended them.
+- On a host that had lost half its cores, 84 servers fell behind during the import and had not recovered after four minutes. They held 23,000 TCP connections and sent twenty times their usual packets. A restart mended them. [The causes](full-links.md) have since been removed.
 - At the end of an import, a host's 84 servers build their tables at once on 8 cores, and lose their leases for 3 s.
 
 ## 10,000 full caps

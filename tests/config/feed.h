@@ -42,6 +42,8 @@ class Feed : public testing::Test {
     std::map<GroupId, GroupLimits> limits;
     std::size_t most_limits_at_once = 0;
     std::function<void()> before_update = [] {};
+    Duration time_per_byte{};  // On the link to it.
+    Instant link_busy_until;
   };
   struct Letter {
     NodeId from;
@@ -85,6 +87,7 @@ class Feed : public testing::Test {
           server.jobs.front()();
           server.jobs.pop_front();
         }
+        if (now < server.link_busy_until) server.client.note_answer_arriving(now);
         tick(server.client);
         take_update(server);
       }
@@ -169,9 +172,15 @@ class Feed : public testing::Test {
     chunks_sent += message.chunk().delta().empty() ? 0 : 1;
     chunks_from[from] += message.chunk().delta().empty() ? 0 : 1;
     if (cut_off.contains(from) || cut_off.contains(to)) return;
+    Instant left = now;
+    if (to.role == Role::kServer) {
+      Server& server = servers[to.index];
+      left = server.link_busy_until =
+          std::max(now, server.link_busy_until) + server.time_per_byte * message.GetCachedSize();
+    }
     for (auto copies = faulty ? (random.below(5) + 2) / 3 : 1; copies > 0; --copies) {
       in_flight_.emplace(
-          now + (from == overloaded ? 20ms : 0ms) + (faulty ? 1ms * random.below(150) : latency),
+          left + (from == overloaded ? 20ms : 0ms) + (faulty ? 1ms * random.below(150) : latency),
           Letter{from, to, message});
     }
   }

@@ -93,6 +93,43 @@ TEST_F(Feed, ChunksThatAreSlowToComeAreNotAskedForAgain) {
   EXPECT_LE(chunks_sent, servers.size() * (20 + 6));
 }
 
+TEST_F(Feed, ATableComesOverALinkThatTakesManySecondsForEachChunk) {
+  import(many_rows(400, 1000, 0x64400000));
+  run(1s);
+  const std::size_t chunks = std::exchange(chunks_sent, 0) / servers.size();
+  cut_off = {server_id(1), server_id(2)};
+  restart(servers[0]);
+  servers[0].time_per_byte = Duration{8s} / longest_message;
+  for (std::size_t second = 0; second < 8 * (chunks + 3) && !servers[0].client.loaded(); ++second) {
+    commit(batch({put("busy", fmt::format("10.0.0.{}", second))}));
+    run(1s);
+  }
+  EXPECT_TRUE(servers[0].client.loaded());
+  EXPECT_LE(chunks_sent, chunks + 2);
+}
+
+TEST_F(Feed, DeltasThatComeSlowlyAreNotGivenUpForAPeersTables) {
+  run(60ms);
+  cut_off = {server_id(0)};
+  for (int i = 0; i < 5000; ++i) commit(batch({put("busy", "10.0.0.1", (10 + i) * kMbps)}));
+  restart(servers[1]);
+  restart(servers[2]);
+  run(200ms);
+  cut_off.clear();
+  out_of_date = true;
+  latency = 500ms;
+  run(1300ms);
+  chunks_sent = 0;
+  wire::FeedMessage gone;
+  gone.mutable_deltas()->set_after(servers[1].client.version() - 1);
+  gone.mutable_deltas()->set_newest(servers[1].client.version());
+  servers[0].client.receive(now, server_id(1), gone);
+  latency = 1ms;
+  run(5s);
+  expect_all_current();
+  EXPECT_EQ(chunks_sent, 0);
+}
+
 TEST_F(Feed, DownloadsSpreadToReplicasThatCameUpLater) {
   import(many_rows(1300, 1000, 0x64400000));
   cut_off = {allocator_id(1), allocator_id(2)};

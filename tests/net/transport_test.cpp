@@ -4,6 +4,7 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "cluster/harness.h"
@@ -284,6 +285,21 @@ TEST_F(TransportTest, ReconnectsToARestartedPeer) {
     left->send(kRight, feed_message());
     return arrivals.size() > 1;
   }));
+}
+
+TEST_F(TransportTest, ClosesAnIdleConnectionBetweenServers) {
+  const auto open_files = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  right = open(server_id(1));
+  left->set_address(server_id(1), right->address());
+  const auto before = open_files();
+  left->send(server_id(1), feed_message());
+  ASSERT_GT(open_files(), before);
+  ASSERT_TRUE(receive(1));
+  EXPECT_TRUE(run_until([&] { return open_files() == before; }));
+  left->send(server_id(1), feed_message());
+  EXPECT_TRUE(receive(2));
 }
 
 TEST_F(TransportTest, ShedsWhatAStuckPeerCannotTake) {

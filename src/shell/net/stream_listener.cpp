@@ -20,9 +20,6 @@ constexpr std::size_t kMaxStrangersOfOneName = 32;
 constexpr std::size_t kBlockBytes = std::size_t{64} << 10;
 constexpr std::size_t kLengthBytes = 4;
 
-// A server must give up on a source in half the time for which it may be behind.
-constexpr Duration kLongestArrival = 500ms;
-
 std::size_t announced_length(std::string_view bytes) {
   std::uint32_t length = 0;
   std::memcpy(&length, bytes.data(), sizeof length);
@@ -71,17 +68,12 @@ void StreamListener::read(Serial serial) {
     drop(serial);
     return;
   }
-  const Instant now = local_now();
-  if (stream.partial.empty()) stream.partial_since = now;
   stream.partial.append(block_.data(), count);
   std::string_view rest = stream.partial;
   if (!take_frames(serial, stream, rest)) return drop(serial);
-  if (rest.size() < stream.partial.size()) {
+  if (rest.size() < stream.partial.size())
     std::string(rest).swap(stream.partial);  // Also gives back the room that a long frame took.
-    stream.partial_since = now;
-  }
-  const bool is_arriving = !stream.partial.empty() && now < stream.partial_since + kLongestArrival;
-  if (stream.proven) frame_arriving_at_ = is_arriving ? now : kLongAgo;
+  if (stream.proven) frame_arriving_at_ = stream.partial.empty() ? kLongAgo : local_now();
 }
 
 bool StreamListener::take_frames(Serial serial, Stream& stream, std::string_view& bytes) {

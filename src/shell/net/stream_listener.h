@@ -32,7 +32,7 @@ class StreamListener {
   StreamListener& operator=(const StreamListener&) = delete;
   ~StreamListener();
 
-  // When a part of a frame last came, if the rest is still awaited and it began only moments ago.
+  // When a part of a frame last came, if the rest is still awaited.
   [[nodiscard]] Instant frame_arriving_at() const { return frame_arriving_at_; }
 
  private:
@@ -45,7 +45,6 @@ class StreamListener {
     std::string challenge;
     bool proven = false;
     std::string partial;  // The start of a frame, from its length on.
-    Instant partial_since;
   };
 
   void accept_one();

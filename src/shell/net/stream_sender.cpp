@@ -24,6 +24,8 @@ constexpr Duration kConnectPatience = 300ms;
 constexpr int kStallPatienceMs = 1000;
 constexpr Duration kConnectSpacing = 10ms;
 
+constexpr Duration kIdleAfter = 3s;
+
 bool is_connected(const Fd& socket) {
   sockaddr_storage peer{};
   socklen_t size = sizeof peer;
@@ -51,6 +53,20 @@ void StreamSender::flush() {
     if (const auto found = streams_.find(to); found != streams_.end()) write(to, found->second);
   }
   unflushed_.clear();
+  if (next_idle_at_ != kNever) drop_idle(local_now());
+}
+
+void StreamSender::drop_idle(Instant now) {
+  if (now < next_idle_at_) return;
+  next_idle_at_ = kNever;
+  for (auto next = streams_.begin(); next != streams_.end();) {
+    const auto& [to, stream] = *next++;
+    if (now >= stream.idle_at) {
+      drop(to);
+    } else {
+      next_idle_at_ = std::min(next_idle_at_, stream.idle_at);
+    }
+  }
 }
 
 StreamSender::Stream* StreamSender::stream_to(NodeId to, const Endpoint& address) {
@@ -136,6 +152,10 @@ std::size_t StreamSender::room_in(Stream& stream) {
 }
 
 void StreamSender::write(NodeId to, Stream& stream) {
+  if (self_.role == Role::kServer && to.role == Role::kServer) {
+    stream.idle_at = local_now() + kIdleAfter;
+    next_idle_at_ = std::min(next_idle_at_, stream.idle_at);
+  }
   std::size_t room = to.role == Role::kServer && stream.is_proven() ? room_in(stream) : SIZE_MAX;
   std::array<iovec, 256> parts;
   std::size_t count = 0;

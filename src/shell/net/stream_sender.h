@@ -17,6 +17,7 @@ namespace tidegate {
 
 // Sends frames over one TCP connection for each peer, each frame after its length (4 bytes, big-endian). A
 // connection that fails or stalls is dropped with all that it had queued, and the next frame opens another.
+// Servers seldom need each other's connections, so one between two of them is closed once it is idle.
 class StreamSender {
  public:
   // `keys` must outlive it. Each connection starts with a greeting and a proof: see net/challenge.h.
@@ -36,6 +37,7 @@ class StreamSender {
     Fd socket;
     Endpoint address;
     Instant opened;
+    Instant idle_at = kNever;  // Only between servers.
     bool established = false;
     std::string challenge;  // Until it is whole, only the greeting is written.
     bool blocked = false;   // The loop is waiting for the socket to take more.
@@ -59,6 +61,7 @@ class StreamSender {
   [[nodiscard]] bool read_challenge(NodeId to, Stream& stream);
   [[nodiscard]] static std::size_t room_in(Stream& stream);
   void write(NodeId to, Stream& stream);
+  void drop_idle(Instant now);
   void drop(NodeId to);
 
   EventLoop& loop_;
@@ -67,6 +70,7 @@ class StreamSender {
   std::map<NodeId, Stream> streams_;
   std::map<NodeId, Instant> last_attempts_;
   std::vector<NodeId> unflushed_;
+  Instant next_idle_at_ = kNever;  // No stream's is earlier.
   std::size_t queued_bytes_ = 0;
 };
 

@@ -38,6 +38,11 @@ FeedClient::FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint6
 }
 
 void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& message) {
+  patience_.note_whole_message(now);
+  if (from.role == Role::kAllocator) {
+    feeding_replica_ = from;
+    replica_fed_at_ = now;
+  }
   if (message.has_deltas()) {
     unread_batches_.emplace(message.deltas().after(), std::pair(from, message.deltas()));
     if (unread_batches_.size() > kMostBatches) unread_batches_.erase(std::prev(unread_batches_.end()));
@@ -51,6 +56,12 @@ void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& mess
     lender_.on_request(now, from, message.chunk_request());
   }
   read_batches(now);
+}
+
+void FeedClient::note_answer_arriving(Instant at) {
+  if (at == kLongAgo) return;
+  const bool is_current = loaded() && at < standing_.current_until;
+  ask_again_ = std::max(ask_again_, patience_.note_part(at, unanswered_, is_current));
 }
 
 // A peer that hears that the deltas are gone asks for the tables, so it hears that only if it can have them.

@@ -40,9 +40,7 @@ class FeedClient {
   void heard_of(Instant now, NodeId holder, ConfigVersion version);
 
   // A part of what may be its answer came at that time. To ask again would only put a copy behind it.
-  void note_answer_arriving(Instant at) {
-    if (at != kLongAgo) ask_again_ = std::max(ask_again_, at + FeedPatience::kForChunk);
-  }
+  void note_answer_arriving(Instant at);
 
   // How the server stands, which says what it may go by while it catches up. See DeltaQueue.
   struct Standing {
@@ -170,6 +168,8 @@ class FeedClient {
   std::optional<NodeId> source_;  // Whom it asked last.
   Instant ask_again_ = kLongAgo;
   Instant source_heard_ = kLongAgo;  // Or asked.
+  NodeId feeding_replica_;           // The last to send it anything.
+  Instant replica_fed_at_ = kLongAgo;
   int unanswered_ = 0;
   Instant chunk_asked_at_ = kNever;  // When the chunk that it lacks was first asked for.
 

@@ -45,6 +45,11 @@ bool FeedClient::leap(Instant now) {
 
 void FeedClient::on_deltas_gone(Instant now, NodeId from) {
   const bool peer = from.role == Role::kServer;
+  // A replica that is only slow will bring the rest sooner than a peer could bring everything.
+  if (peer && now < replica_fed_at_ + (1 + FeedPatience::kChunkRetries) * patience_.queue_time()) {
+    if (from == source_) ask(now, feeding_replica_);
+    return;
+  }
   if (download_) {
     // A peer's tables are for when the download has stalled, and no other peer has just been asked.
     const bool under_way = download_->next_index > 0 && unanswered_ <= FeedPatience::kChunkRetries;

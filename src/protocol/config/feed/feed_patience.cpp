@@ -1,6 +1,7 @@
 #include "config/feed/feed_patience.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidegate {
 namespace {
@@ -16,12 +17,31 @@ constexpr std::size_t kRepeatedBytesPerStep = std::size_t{16} << 10U;
 constexpr std::size_t kMostStepsWhileCurrent = 3;
 constexpr Duration kRepeatsRememberedFor = 10s;
 
+// Half the time for which a server may be behind.
+constexpr Duration kSlowMessage = 500ms;
+
 }  // namespace
 
 void FeedPatience::note_repeat(Instant now, std::size_t bytes, bool is_current) {
   repeated_bytes_ += bytes;
   last_repeat_ = now;
   if (is_current) limit_repeats(now);
+}
+
+// A message that trickles in may come quicker from another node, so the server asks once more. If that does
+// not help, its own link is the slow one. It then waits for as long as parts keep coming.
+Instant FeedPatience::note_part(Instant at, int unanswered, bool is_current) {
+  if (at > std::exchange(last_part_, at) + kLongestChunkTime) first_part_ = at;
+  first_part_ = std::min(first_part_, at);
+  const Duration taken = at - first_part_;
+  if (!is_current && (unanswered > 0 || was_message_slow_))
+    return at + std::clamp(taken, was_message_slow_ ? kSlowMessage : kForChunk, kLongestChunkTime);
+  return taken < kSlowMessage ? at + kForChunk : kLongAgo;
+}
+
+void FeedPatience::note_whole_message(Instant now) {
+  const Instant first_part = std::exchange(first_part_, kNever);
+  was_message_slow_ = now < last_part_ + kLongestChunkTime && now - kSlowMessage >= first_part;
 }
 
 void FeedPatience::note_chunk_time(Duration time) {

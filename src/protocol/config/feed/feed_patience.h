@@ -26,6 +26,10 @@ class FeedPatience {
   // So many bytes of deltas have come twice. `is_current` says that the server is not behind.
   void note_repeat(Instant now, std::size_t bytes, bool is_current);
 
+  // A part of a message has come. Returns until when the rest is worth waiting for.
+  [[nodiscard]] Instant note_part(Instant at, int unanswered, bool is_current);
+  void note_whole_message(Instant now);
+
   void note_chunk_time(Duration time);
   void note_load_time(Duration time) { was_load_slow_ = time >= kSlowLoad; }
   [[nodiscard]] bool was_load_slow() const { return was_load_slow_; }
@@ -46,6 +50,9 @@ class FeedPatience {
   Instant last_repeat_ = kLongAgo;
   Duration chunk_time_{};  // Of the last one.
   bool was_load_slow_ = false;
+  Instant first_part_ = kNever;  // Of the message that is arriving.
+  Instant last_part_ = kLongAgo;
+  bool was_message_slow_ = false;  // The last whole one.
 };
 
 }  // namespace tidegate

@@ -13,8 +13,10 @@ namespace {
 constexpr std::size_t kBytesPerTurn = std::size_t{1} << 20U;
 constexpr Duration kPauseInRound = 500us;
 
-// A snapshot pins the groups that have changed since, so few are kept, and not for long.
+// A snapshot pins the groups that have changed since, so few are kept, and not for long. But a server
+// that came back too late for each next chunk would start over for ever.
 constexpr Duration kSnapshotIdleLifetime = 5s;
+constexpr Duration kLongestWaitForReader = 60s;
 constexpr Duration kSnapshotSharedFor = 1s;
 constexpr std::size_t kMaxSnapshots = 32;
 
@@ -23,6 +25,10 @@ constexpr std::size_t kMostKeptBytes = std::size_t{128} << 20U;
 
 }  // namespace
 
+Instant FeedService::Offered::kept_until() const {
+  return last_used + (readers.empty() ? kSnapshotIdleLifetime : kLongestWaitForReader);
+}
+
 void FeedService::receive(Instant now, NodeId from, const wire::FeedMessage& message) {
   if (machine_.version() == 0) return;
   if (message.has_chunk_request()) {
@@ -30,6 +36,7 @@ void FeedService::receive(Instant now, NodeId from, const wire::FeedMessage& mes
   } else if (message.has_delta_request()) {
     const wire::DeltaRequest& request = message.delta_request();
     downloads_.release(from);
+    forget_reader(from);
     waiting_[from] = request;
     // One that has missed only what the coming round holds can wait for it.
     if (request.after() < std::min(answered_version_, machine_.version()) && go_on_at_ == kNever)
@@ -65,8 +72,12 @@ void FeedService::tick(Instant now) {
     send_chunk(now, first.key(), first.mapped());
     seek_at_ = now + kPauseInRound;
   }
-  const auto idlest = std::ranges::min_element(offered_, {}, &Offered::last_used);
-  if (idlest != offered_.end() && now >= idlest->last_used + kSnapshotIdleLifetime) retire(idlest);
+  const auto idlest = std::ranges::min_element(offered_, {}, &Offered::kept_until);
+  if (idlest != offered_.end() && now >= idlest->kept_until()) retire(idlest);
+}
+
+void FeedService::forget_reader(NodeId server) {
+  for (Offered& offered : offered_) offered.readers.erase(server);
 }
 
 void FeedService::retire(std::vector<Offered>::iterator offered) {
@@ -78,8 +89,7 @@ Instant FeedService::next_deadline() const {
   Instant deadline = go_on_at_ == kNever && answered_version_ != machine_.version() ? next_round_ : go_on_at_;
   deadline = std::min(deadline, downloads_.next_deadline());
   if (!seeking_.empty()) deadline = std::min(deadline, seek_at_);
-  for (const Offered& offered : offered_)
-    deadline = std::min(deadline, offered.last_used + kSnapshotIdleLifetime);
+  for (const Offered& offered : offered_) deadline = std::min(deadline, offered.kept_until());
   return deadline;
 }
 
@@ -114,6 +124,8 @@ void FeedService::send_chunk(Instant now, NodeId to, const wire::ChunkRequest& r
                          ? recent_snapshot(now, request.or_nothing() ? request.version() : request.at_least())
                          : *resumed;
   offered.last_used = now;
+  forget_reader(to);
+  if (!request.or_nothing()) offered.readers.insert(to);
   const bool resumes = offered.snapshot.version() == request.version() && request.edition() == 0;
   const std::size_t index = resumes ? request.index() : 0;
   if (!offered.snapshot.seek(index)) {

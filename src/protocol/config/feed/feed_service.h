@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <memory>
 #include <utility>
@@ -36,12 +37,16 @@ class FeedService {
     TableSnapshot snapshot;
     Instant taken;
     Instant last_used;
+    absl::btree_set<NodeId> readers;  // Those that have had a chunk, and have not gone on to deltas.
+
+    [[nodiscard]] Instant kept_until() const;
   };
 
   [[nodiscard]] bool answer_some();
   void on_chunk_request(Instant now, NodeId from, const wire::ChunkRequest& request);
   void send_chunk(Instant now, NodeId to, const wire::ChunkRequest& request);
   [[nodiscard]] std::size_t kept_bytes() const;
+  void forget_reader(NodeId server);
   void retire(std::vector<Offered>::iterator offered);
   Offered& recent_snapshot(Instant now, ConfigVersion at_least);
 

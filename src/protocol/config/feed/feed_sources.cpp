@@ -6,6 +6,7 @@ namespace tidegate {
 namespace {
 
 constexpr std::size_t kPeersPerTry = 8;
+constexpr std::ptrdiff_t kMostPeersAhead = 4;
 
 }  // namespace
 
@@ -14,6 +15,14 @@ FeedSources::FeedSources(NodeId self, const std::vector<NodeId>& seeds)
   for (const NodeId seed : seeds) {
     if (seed != self) (seed.role == Role::kAllocator ? seed_replicas_ : peers_).push_back(seed);
   }
+}
+
+void FeedSources::note_ahead(NodeId holder, ConfigVersion version) {
+  ahead_[holder] = version;
+  const auto first_replica = ahead_.lower_bound(allocator_id(0));
+  if (std::distance(ahead_.begin(), first_replica) <= kMostPeersAhead) return;
+  const auto nearest = ahead_.lower_bound(self_);
+  ahead_.erase(std::prev(nearest == ahead_.begin() ? first_replica : nearest));
 }
 
 void FeedSources::forget_up_to(ConfigVersion version) {

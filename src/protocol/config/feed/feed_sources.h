@@ -15,8 +15,9 @@ class FeedSources {
  public:
   FeedSources(NodeId self, const std::vector<NodeId>& seeds);
 
-  // Who is known to hold a newer version than the server.
-  void note_ahead(NodeId holder, ConfigVersion version) { ahead_[holder] = version; }
+  // Who is known to hold a newer version than the server. Of the peers it keeps the first few that follow it
+  // in the roster, or it would connect to each of hundreds before a replica had another turn.
+  void note_ahead(NodeId holder, ConfigVersion version);
   void forget(NodeId holder) { ahead_.erase(holder); }
   void forget_up_to(ConfigVersion version);
   void forget_all() { ahead_.clear(); }

@@ -16,6 +16,10 @@ constexpr Duration kSlowGap = 2 * kReminderGap;
 constexpr std::size_t kFirstReach = 2;
 constexpr std::int64_t kMostWidenings = 8;
 
+// Where answers have lately been slow, the link may be full, and reminders to the whole roster would keep it
+// so. While a reply may yet come, all servers together then send at most so many in a round.
+constexpr std::size_t kRemindersOnSlowPaths = 600;
+
 // A second of any cap has room for a stop of this length.
 constexpr Duration kHarmlessLag = 8ms;
 
@@ -86,8 +90,17 @@ void PeerWatch::remind_seeds(Instant now) {
   for (const NodeId peer : seeds_) remind(now, peer, {.at = started_});
 }
 
+std::size_t PeerWatch::peers_to_try(Instant now, const Majority& majority, Duration gap) const {
+  const std::int64_t widenings = unheard_ - std::min(majority.round_trip, kQuickRoundTrip) / gap;
+  const std::size_t count = kFirstReach << (3 * std::clamp<std::int64_t>(widenings, 0, kMostWidenings));
+  const Duration slowest = round_trip_.at(now);
+  if (slowest <= kQuickRoundTrip || unheard_ * gap > 2 * slowest) return count;
+  return std::clamp(kRemindersOnSlowPaths / context_.roster.servers().size(), kFirstReach, count);
+}
+
 void PeerWatch::tick(Instant now, const Majority& majority) {
   if (now >= next_seeds_round_) remind_seeds(now);
+  round_trip_.note(now, std::min(majority.round_trip, kLeaseLength));
   if (now < majority.overdue_at) {
     began_ = kNever;
     unheard_ = 0;
@@ -105,9 +118,8 @@ void PeerWatch::tick(Instant now, const Majority& majority) {
   if (own == servers.size()) return;
   peers_.resize(context_.roster.index_limit());
 
-  const std::int64_t widenings = unheard_++ - std::min(majority.round_trip, kQuickRoundTrip) / gap;
-  const std::size_t reach =
-      found_at_ + (kFirstReach << (3 * std::clamp<std::int64_t>(widenings, 0, kMostWidenings)));
+  const std::size_t reach = found_at_ + peers_to_try(now, majority, gap);
+  ++unheard_;
   for (std::size_t step = 1; step < servers.size() && step <= reach; ++step) {
     const NodeId peer = servers[(own + step) % servers.size()];
     const Sighting& seen = peers_[peer.index];

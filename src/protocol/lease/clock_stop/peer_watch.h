@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "lease/clock_stop/detector.h"
+#include "lease/peak.h"
 #include "lease/sender.h"
 #include "lease/server/server_context.h"
 
@@ -43,6 +44,7 @@ class PeerWatch {
   }
 
  private:
+  [[nodiscard]] std::size_t peers_to_try(Instant now, const Majority& majority, Duration gap) const;
   void remind_seeds(Instant now);
   void remind(Instant now, NodeId peer, const Sighting& newest);
 
@@ -59,6 +61,7 @@ class PeerWatch {
 
   std::vector<Sighting> peers_;  // By server: its newest reply, as it arrived.
   Sighting passed_on_;           // The newest of a replica's stamps in any reply, as it first arrived.
+  Peak round_trip_{5s};          // To a majority.
   Instant next_round_ = kLongAgo;
   std::uint64_t spell_ = 0;   // See wire::Reminder.
   Instant began_ = kNever;    // That spell.

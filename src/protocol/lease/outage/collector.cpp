@@ -10,6 +10,14 @@ namespace {
 // Servers that find no proof go round the collectors. Each turn alone has too few reminders for a backlog.
 constexpr Duration kLongestBreak = 10s;
 
+// The budget: one poll in this time, and so many for each request. Enough for one turn can be saved up.
+constexpr Duration kTimePerPoll = 4ms;
+constexpr int kPollsPerRequest = 4;
+constexpr int kRoundsSaved = kPledgeLength / kPledgeGap;
+
+// A round that the budget does not cover still goes to so many servers that may be asleep.
+constexpr int kSilentServersWatched = 8;
+
 }  // namespace
 
 void Collector::roster_changed() {
@@ -35,6 +43,7 @@ void Collector::on_request(Instant now, NodeId from, const wire::PledgeRequest& 
   }
   if (now >= wanted_until_ + kLongestBreak) spell_ = context_.stamper.stamp(now);
   wanted_until_ = now + 3 * kPledgeGap;
+  paid_by_ = std::max(paid_by_, now) - kPollsPerRequest * kTimePerPoll;
   wanted_length_.note(now, micros(request.wanted_us()));
   if (now >= tally_.until()) waiting_[from] = request.stamp();
   answer(now, from, request.stamp());
@@ -86,6 +95,16 @@ void Collector::answer(Instant now, NodeId asker, std::uint64_t stamp) {
   proofs_.send(asker);
 }
 
+// Takes all to have answered this round, but for a few that missed the last.
+void Collector::excuse_most(Instant now) {
+  int silent = 0;
+  for (const NodeId server : context_.roster.servers()) {
+    Instant& answered = answered_[server.index];
+    if (now < answered + kPledgeGap * 3 / 2 || ++silent > kSilentServersWatched)
+      answered = std::max(answered, now + 1us);
+  }
+}
+
 void Collector::tick(Instant now) {
   if (now < next_deadline()) return;
   next_poll_ = now + kPledgeGap;
@@ -93,8 +112,14 @@ void Collector::tick(Instant now) {
   request.set_stamp(context_.stamper.stamp(now));
   request.set_outage_version(context_.outage_version);
   request.set_wanted_us(to_wire(wanted_length_.at(now)));
+  const Duration most_owed = kRoundsSaved * std::ssize(context_.roster.servers()) * kTimePerPoll;
+  if (now < tally_.until()) paid_by_ = now;
+  const bool is_covered = paid_by_ <= now + most_owed;
+  if (!is_covered) excuse_most(now);
   for (const NodeId server : context_.roster.servers()) {
-    if (now >= answered_[server.index]) polls_.send(server);
+    if (now < answered_[server.index]) continue;
+    polls_.send(server);
+    if (is_covered) paid_by_ = std::max(paid_by_, now) + kTimePerPoll;
   }
   remind(now);
 }

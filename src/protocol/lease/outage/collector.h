@@ -15,6 +15,11 @@
 namespace tidegate::lease {
 
 // Gathers the roster's pledges for as long as other servers ask, so that they need not all poll each other.
+//
+// Servers that find no proof go round the candidates, so a few of them keep many collectors at work. Each
+// would poll the whole roster, and crowd out the heartbeats that could end the trouble. So without a proof a
+// collector has a budget of polls, which grows with the requests that it gets. A proof needs most of the
+// roster to be asking, and those pay for it.
 class Collector {
  public:
   explicit Collector(ServerContext& context)
@@ -32,6 +37,7 @@ class Collector {
 
  private:
   void count(Instant now, std::uint16_t server);
+  void excuse_most(Instant now);
   void remind(Instant now);
   void answer(Instant now, NodeId asker, std::uint64_t stamp);
 
@@ -48,6 +54,7 @@ class Collector {
   Peak wanted_length_{3 * kPledgeGap};
   Instant wanted_until_ = kLongAgo;
   Instant next_poll_ = kLongAgo;
+  Instant paid_by_ = kLongAgo;  // When the budget will have covered the polls so far.
 };
 
 }  // namespace tidegate::lease

@@ -74,6 +74,18 @@ void ProofSeeker::on_proof(Instant now, NodeId from, const wire::Pledges& proof)
   publish();
 }
 
+// A full link delays answers by longer than the vouches last, and unevenly. The rest must bridge that, as the
+// polls that a search sets off would keep the link full.
+void ProofSeeker::rest_while_vouched(Instant now, const wire::HeartbeatAnswer& answer) {
+  const auto beat = context_.stamper.read(now, answer.echo());
+  if (!beat) return;
+  answer_delay_ = std::min(now - *beat, answer_delay_ + kHurriedGap);
+  const Duration leased_for = micros(answer.vouched_us()) - kPledgeDelay;
+  if (leased_for <= 0s || now < proof_.passed()) return;
+  const Duration slack = std::clamp<Duration>(2 * (answer_delay_ - kMaxRoundTrip), 0s, kLongestPledge);
+  next_request_ = std::max(next_request_, *beat + leased_for + answer_delay_ + slack);
+}
+
 void ProofSeeker::publish() {
   context_.proved_headless_until = std::max(context_.proved_headless_until, proof_.passed());
   context_.terms.headless_until = std::max(context_.terms.headless_until, proof_.passed());

@@ -27,6 +27,10 @@ class ProofSeeker {
   void want_to_owe(Instant now, Duration debt);
   void on_proof(Instant now, NodeId from, const wire::Pledges& proof);
 
+  // No proof can be had while a replica's answers tell of vouches, so it asks for none until the leases
+  // behind those end.
+  void rest_while_vouched(Instant now, const wire::HeartbeatAnswer& answer);
+
   [[nodiscard]] Instant proved_until() const { return proof_.passed(); }
 
   // Call it only while the server has no vouch outstanding.
@@ -50,6 +54,7 @@ class ProofSeeker {
   Instant last_answer_ = kLongAgo;
   Instant last_search_ = kLongAgo;
   Instant next_request_ = kLongAgo;
+  Duration answer_delay_{};  // It rises slowly, so that a pause of this server does not count.
 };
 
 }  // namespace tidegate::lease

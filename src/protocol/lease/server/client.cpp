@@ -113,8 +113,10 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
   if (message.has_takeover()) renewer_.on_takeover(now, from, message.takeover());
   if (message.has_reminder()) renewer_.on_reminder(now, from, message.reminder());
   if (message.has_roll_call_reply()) renewer_.on_passed_stamp(now, message.roll_call_reply().echo(), 0);
-  if (message.has_answer() && from.role == Role::kAllocator)
+  if (message.has_answer() && from.role == Role::kAllocator) {
     attestations_.on_answer(now, from, message.answer());
+    seeker_.rest_while_vouched(now, message.answer());
+  }
   if (message.has_relayed_reminders() && from.role == Role::kAllocator)
     relay_reminders(now, message.relayed_reminders());
   // A vouch outlasts its lease by kPledgeDelay.

@@ -41,6 +41,12 @@ bool is_stale_backlog(Instant now, Instant echoed, const ServerRecord& record,
          now - record.answered < std::min(sent_after / 2, kMaxRoundTrip);
 }
 
+// Its lease and grace are over, and its heartbeats keep coming late. Their answers tell it what reminders
+// would, and those would be three times as many on a link that is probably full.
+bool is_only_slow(Instant now, Duration silence, const ServerRecord& record) {
+  return silence > kLeaseLength + kGraceLength && now - record.beating < kLately;
+}
+
 Duration lateness(Instant now, const ServerRecord& record, std::uint64_t stamp) {
   const Duration sent_after = Stamper::between(record.stamp, stamp);
   return sent_after == 0s ? 0s : at_most(now - record.heard) - sent_after;
@@ -97,7 +103,7 @@ void Grantor::remind(Instant now) {
     if (record.reminders < kFirstReminders) {
       ++record.reminders;
       remind_one(now, servers[place]);
-    } else if (repeats++ < kMostRepeatsPerRound) {
+    } else if (!is_only_slow(now, silence, record) && repeats++ < kMostRepeatsPerRound) {
       last_repeated_ = place;
       remind_one(now, servers[place]);
     }
@@ -192,6 +198,8 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
   // After this replica's pause or restart, a sound server needs one more heartbeat to be heard.
   if (echoed) record.awake = std::max(record.awake, std::min(now, holds_until(*echoed, heartbeat.held_us())));
   if (!echoed && heartbeat.echo() != 0 && record.awake == kLongAgo) record.awake = now;
+  if (echoed && now - *echoed < kSettleTime && Stamper::follows(heartbeat.stamp(), record.answered_stamp))
+    record.beating = now;
   // Whatever time this replica's own clock has lost would hide as much of the server's.
   if ((fresh && record.stamp == heartbeat.stamp()) ||
       Stamper::between(record.best_stamp, heartbeat.stamp()) > now - record.best_stamp_heard) {

@@ -25,6 +25,7 @@ namespace tidegate::lease {
 struct ServerRecord {
   Instant heard = kLongAgo;
   Instant awake = kLongAgo;          // It still ran then, by any heartbeat, fresh or not.
+  Instant beating = kLongAgo;        // When a new heartbeat last came, even if too late to count.
   Instant near = kLongAgo;           // The newest stamp that came back over a quick path.
   Instant counted = kLongAgo;        // When the last heartbeat that counted arrived, unless it is waived.
   Instant reported = kLongAgo;       // When an owner was last told that it is silent.

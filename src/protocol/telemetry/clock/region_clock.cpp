@@ -19,6 +19,10 @@ constexpr Duration kLeap = 1s;
 constexpr int kRoundsToCatchUp = 3;
 constexpr Duration kLatecomersTime = 1h;
 
+// Each new peer costs two connections. So after this many rounds, a server that still lacks the time stays
+// with the same peers for as many.
+constexpr std::size_t kHurriedRoundsPerTurn = 10;
+
 // An offset from this node's monotonic clock.
 struct Reading {
   Duration offset;
@@ -97,7 +101,7 @@ void RegionClock::tick(Instant now) {
   std::size_t servers = (hurries && rounds_ > 0) || asks_peers_ ? kPeersAsked : 0;
   if (self_.role == Role::kAllocator) servers = is_set() ? kServersAsked : servers_.size();
   for (std::size_t each = 0; each < std::min(servers, servers_.size()); ++each)
-    inquiry.questions[servers_[(self_.index + rounds_ * servers + each) % servers_.size()]].mutable_time();
+    inquiry.questions[servers_[(self_.index + turn_ * servers + each) % servers_.size()]].mutable_time();
   if (now >= latecomers_until_) latecomers_.clear();
   for (const NodeId server : latecomers_) inquiry.questions[server].mutable_time();
   if (self_.role == Role::kServer) {
@@ -109,6 +113,7 @@ void RegionClock::tick(Instant now) {
     };
   }
   ++rounds_;
+  if (rounds_ < kHurriedRoundsPerTurn || rounds_ % kHurriedRoundsPerTurn == 0 || !hurries) ++turn_;
   inquiry.questions.erase(self_);
 
   gatherer_.ask(now, std::move(inquiry), [this, asked = now](Instant done, const Answers& answers) {

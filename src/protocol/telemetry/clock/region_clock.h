@@ -76,6 +76,7 @@ class RegionClock {
   bool set_ = false;
   Second first_timed_ = 0;
   std::size_t rounds_ = 0;
+  std::size_t turn_ = 0;  // Says which servers to ask.
   Second behind_for_ = 0;
   Instant checked_at_;  // A server's last round that others with the time answered.
   bool asks_peers_ = false;
