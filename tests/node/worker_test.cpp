@@ -207,6 +207,22 @@ TEST(Worker, KeepsAFlowInOrderAsItsLaneClosesAndOpens) {
   EXPECT_EQ(usage.offered_bytes, 1000 * plane.offered);
 }
 
+// The default slice passes 12,500 bytes in each step, and its bucket 0.6% less.
+TEST(Worker, ServesAFlowThatNearlyFillsItsSliceIfTheBucketIsFastEnough) {
+  for (const auto& [length, fits] : {std::pair(1215U, true), {1248U, false}}) {
+    Server server(1);
+    server.gates().set_pool_far(0, true);
+    Plane plane(server.coordinator.worker(0));
+    const std::vector packets(10, packet_to(1, length));
+    play(server, plane, 12ms, std::vector(30, packet_to(1, 1000)));
+    play(server, plane, 2s, packets);
+    ASSERT_GT(std::exchange(plane.holds, 0), 0);
+    play(server, plane, 1s, packets);
+    EXPECT_EQ(plane.holds, fits ? 0 : 100'000);
+    EXPECT_EQ(plane.reordered, 0);
+  }
+}
+
 TEST(Worker, DropsAFullCapsExcessByItselfAndSparesALightAddress) {
   Server server(1);
   server.make_full({.chance = 0.43F, .fair_rate = 240e6, .full = true});

@@ -64,6 +64,22 @@ constexpr GroupId kMostGroupsOpenedAhead = 40'000;
   return rate_of(gate) * to_seconds(kDeepestBucket) < tuning::kSmallestLaneBytes;
 }
 
+// The estimate of the demand is too rough to say that it fits a bucket, which is a little slower than its
+// slice.
+[[nodiscard]] bool is_tight(const Gate& gate) {
+  return gate.demand.rate() >= tuning::kLaneLoad * rate_of(gate);
+}
+
+// Then the meter's log can show it, if that reaches back far enough and the flow is even. On a full cap such
+// lanes cost rate: see journal/kernel-speed.md.
+[[nodiscard]] bool may_fit_tightly(Instant now, const Gate& gate) {
+  constexpr Duration kShortestLog = 300ms;
+  const double rate = rate_of(gate);
+  const double spare_bytes = tuning::kFinestChange * rate * to_seconds(roomy_depth(gate));
+  return !gate.fairness.full && gate.demand.rate() < rate && now >= gate.lane.closed_at + kShortestLog &&
+         spare_bytes >= tuning::kFewestLumps * gate.demand.scatter();
+}
+
 // Gives each busy address 1,000 samples a second, and a cap at most 100,000 on one server.
 [[nodiscard]] double sample_bytes(const Gate& gate) {
   const double rate = rate_of(gate);
@@ -260,7 +276,7 @@ bool Lanes::has_room(Instant now, const Gate& gate) const {
   if (gate.allowance.is_lent())
     return !gate.lane.shallow && (gate.held_bytes == 0 || bucket.backlog(now) < bucket.depth() * 3 / 4);
   if (!keeps_idle_lanes() && gate.demand.last_arrival() + kWindow < now) return false;
-  return gate.held_bytes == 0 && gate.demand.rate() < tuning::kLaneLoad * rate &&
+  return gate.held_bytes == 0 && (!is_tight(gate) || (options_.threaded && may_fit_tightly(now, gate))) &&
          (is_slow || tuning::kLaneLumps * gate.demand.lump() < depth);
 }
 
@@ -323,7 +339,7 @@ void Lanes::open(Instant now, Gate& gate) {
   if (options_.never_holds) depth = kDeepestBucket;
   const bool must = options_.never_holds || is_flood(gate);
   if (!must && !gate.lane.shallow && is_thin(gate)) depth = slow_depth(gate);
-  Duration least_room = depth / 2;
+  Duration least_room = is_tight(gate) ? depth * 7 / 8 : depth / 2;
   if (gate.lane.shallow) least_room = -kDeepestBucket;
   if (must) least_room = -kWindow;
   // A lane that overflowed would again, unless its slice has grown since.
@@ -346,6 +362,7 @@ void Lanes::close(Instant now, Gate& gate) {
 void Lanes::publish(const Gate& gate) {
   LaneTerms& terms = terms_[gate.cap];
   std::uint8_t flags = terms.flags.get() & LaneTerms::kFromLimits;
+  flags |= gate.fairness != Fairness{} ? LaneTerms::kBusy : 0;
   if (!gate.allowance.is_lent()) return terms.flags.update(flags);
 
   const double rate = rate_of(gate);
