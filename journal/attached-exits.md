@@ -78,3 +78,23 @@ Now a late packet may wait only behind other late ones, and those after it follo
 
 The rule that keeps order also made a test fail on crowded cores. A packet that paid a surcharge was told to follow its flow to the daemon, could not wait, and was dropped, although it was ahead of all those.
 Behind a slow queue, a pause of 0.1 s cost a cap with room 37 packets of 3,769, and one of 0.3 s 212 of 4,148. Without that rule for second payments they cost 0 and 4. Those are probably released before the control thread has woken.
+
+Later loops on crowded cores found two real ways, each with numbers and times in the failure:
+
+| way | mend |
+| --- | --- |
+| An offloaded packet counted as one at the daemon until its other segments were read. If a batch ended in its middle, the count touched zero, and the next packet passed the rest | The kernel counts all its segments at once |
+| An address changed group while its packets were in the TAP. Later ones looked only at the new cap's count | The daemon drops such a packet, as a relay does |
+
+## Between two members
+
+An independent tester saw a source get 110% of its cap, with no fault. Its packets had paid as they came in, waited at the daemon for their destination's cap, and left together.
+
+| option | verdict |
+| --- | --- |
+| Pay the source again after the wait | TCP keeps a queue, so every packet would pay twice, and a full source would lose them all. Kept only for packets whose source address NAT has changed, as the daemon cannot tell their cap |
+| Pay both at the entry | The entry knows neither the route nor the address after NAT |
+| Never wait at the entry | It would delete code. But all of a full cap's packets would be routed and tracked before they are dropped, and a mirror would halve the cap |
+| Wait only at the exit, if the destination is a member | Chosen. There the daemon has both caps pay at once, as a relay does. It costs one more look-up, and only for a packet that must wait. The first packet of a wait may pay its source twice |
+
+The tester's scene then had fullest seconds of 100.1, 99.9 and 100.1%.

@@ -61,6 +61,17 @@ IFB devices are left out, because incoming packets go out of them. A device with
 **Pages for the processors.** At first each processor had 15 MB for 65,535 groups, and later groups went to the daemon. Sizing the maps at the start would need a setting, as the table comes only afterwards, and making a processor's map at its first packet saves nothing on a busy router.
 So a thread adds a page for all processors as slots come into use. With 32 processors, a small region now takes 370 MB and one of 30,000 groups 590, where both took about 650. With four processors they take more than before: 335 and 360 MB, against 230.
 
+**A start stalled a processor.** Five network tests at once on three busy cores failed 8 times in 75 runs. In most, a node had lost its lease or a thread had stood for over half a second. I took that for the host, until a loop on each core showed the time as the kernel's: about 0.7 s at each start of a server.
+That was the clearing of the 298 MB map, which this virtual machine's host backs only on first use, and which the kernel does not interrupt. A reload could so cost the running daemon its lease.
+
+| before making the map | longest call, in s |
+| --- | --- |
+| Nothing (4 runs) | 0.62 to 0.77 |
+| Touch and free as much ordinary memory (4) | 0.21 to 0.71 |
+| The same in huge pages (9) | 0.01 to 0.49 |
+| Make and free small maps, and wait 100 ms (5) | 0.01, and once 0.80 |
+| The same without waiting (10). Chosen | 0.01 to 0.02, and once 0.13 |
+
 ## A paused machine
 
 The kernel went by its old share for up to 20 ms after a pause, where a relay sends nothing while a reminder is unread. A shorter deadline would have sent all traffic to the TAP whenever the daemon was a little late.

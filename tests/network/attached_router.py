@@ -12,7 +12,6 @@ import random
 import socket
 import subprocess
 import sys
-import textwrap
 import unittest
 import urllib.request
 
@@ -66,14 +65,6 @@ def lay_link(device: str, host: str, gateways: tuple, addresses: tuple, peer: st
 def lay_lan() -> None:
     lay_link("lan0", "customer", GATEWAYS, MEMBERS)
     run(f"ip address add {NEIGHBOUR}/24 dev eth0", "customer")
-
-
-def keep_links_in_order():
-    """A veth has a queue for each sending processor, and those overtake each other when one is long."""
-    mask = f"{1 << random.choice(list(os.sched_getaffinity(0))):x}"
-    mask = ",".join(textwrap.wrap(mask[::-1], 8))[::-1]
-    for host, device in (("customer", "eth0"), ("router", "lan0"), ("router", "wan0"), ("internet", "eth0")):
-        run(["sh", "-c", f"echo {mask} > /sys/class/net/{device}/queues/rx-0/rps_cpus"], host)
 
 
 def slow_down(device, rate):

@@ -56,5 +56,7 @@ class RouterTest(unittest.TestCase):
             self.expect_order(flow)
 
     def expect_order(self, flow):
-        overtaken = [pair for pair in itertools.pairwise(flow.numbers) if pair[0] > pair[1]]
+        """A veth can reorder by itself, with a queue for each processor. Its times are taken before that."""
+        pairs = itertools.pairwise(zip(flow.numbers, flow.times))
+        overtaken = [(one, later) for one, later in pairs if one[0] > later[0] and one[1] <= later[1]]
         self.assertEqual(overtaken[:10], [], "packets have been overtaken")

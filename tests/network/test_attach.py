@@ -118,6 +118,14 @@ class Packets(RouterTest):
         self.expect_full_cap(flow, cap=200e6)
         self.expect_bill("egress", flow)
 
+    def test_offloaded_udp_keeps_its_order_when_the_kernel_takes_it_back(self):
+        self.lay("10Gbps")
+        with OffloadedFlow(MEMBERS[0], 400e6) as flow:
+            for _ in range(30):
+                self.pause_server(0.025)
+                time.sleep(0.025)
+        self.expect_order(flow)
+
     def test_a_ceiling_binds_only_its_address(self):
         self.lay("10Gbps")
         self.router.tidegate(f"ceiling set acme {NEIGHBOUR} --cap 20Mbps --wait")

@@ -12,7 +12,7 @@ import sys
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, OUTSIDE, keep_links_in_order, skip_without_bpf
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
 from flows import (CAP, LENGTH, STRICT, UDP_SEGMENT, Flood, Flow, answers, fullest_second, socket_on,
                    socket_pair)
 from network import enter_own_namespaces, eventually, run
@@ -192,7 +192,6 @@ class Kernel(RouterTest):
         run("tc qdisc add dev lan0 root handle 1: htb default 1", "router")
         for number, rate in ((1, "1mbit"), (2, "10gbit")):
             run(f"tc class add dev lan0 parent 1: classid 1:{number} htb rate {rate} burst 1m", "router")
-        keep_links_in_order()
         # Or one flow's ARP could release the other's first packet, on a second processor.
         self.assertTrue(answers("router", MEMBERS[0]) and answers("router", OUTSIDE[0]))
         with Flow(MEMBERS[0], 2 * CAP) as out, Flow(MEMBERS[0], 2 * CAP, inwards=True) as back:

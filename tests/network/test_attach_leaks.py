@@ -16,7 +16,7 @@ import threading
 import time
 import unittest
 
-from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program, keep_links_in_order,
+from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program,
                              lay_lan, put_in_front, skip_without_bpf)
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on, socket_pair
 from network import enter_own_namespaces, eventually, made_on, run
@@ -186,7 +186,6 @@ class Leaks(RouterTest):
     def test_packets_that_pay_no_cap_keep_their_order_after_a_reminder(self):
         self.lay()
         self.router.tidegate("group delete acme --wait")
-        keep_links_in_order()
         self.assertTrue(answers("customer", OUTSIDE[0]))
         with Flow(MEMBERS[0], CAP) as flow, socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as allocator:
             for _ in range(8):

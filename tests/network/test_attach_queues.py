@@ -10,7 +10,7 @@ import sys
 import time
 import unittest
 
-from attached_router import (MEMBERS, OUTSIDE, attach_program, keep_links_in_order, masquerade,
+from attached_router import (MEMBERS, OUTSIDE, attach_program, masquerade,
                              skip_without_bpf, slow_down, speed_up)
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second
 from network import enter_own_namespaces, eventually, made_on, run
@@ -27,7 +27,6 @@ def backlog_of(device):
 
 class Queues(RouterTest):
     def expect_cap_behind_a_stall(self, device, seconds):
-        keep_links_in_order()
         slow_down(device, "1mbit")
         with Flow(MEMBERS[0], 2 * CAP, inwards=device == "lan0") as flow:
             time.sleep(seconds)

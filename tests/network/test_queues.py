@@ -179,8 +179,7 @@ class Queues(unittest.TestCase):
         time.sleep(2)
         set_rate("1gbit")
         sending.result()
-        print("FIG", self.id(), fullest := fullest_second(self.arrivals()))
-        self.assertLessEqual(fullest, 1010)
+        self.assertLessEqual(fullest_second(self.arrivals()), 1010)
 
     def test_nor_does_a_backlog_that_its_traffic_has_left_behind(self):
         point_at_sink(0, "10.0.10.1")

@@ -42,6 +42,16 @@ absl::StatusOr<Fd> make_map(bpf_map_type type, const char* name, std::uint32_t k
   return map;
 }
 
+// The kernel clears a new map without giving up its processor. In a virtual machine whose host has yet to
+// back that memory, this takes 2 ms for each MB, so a daemon that runs there would lose its lease. The next
+// map gets the memory of these small ones.
+void warm_up_memory(std::size_t bytes) {
+  constexpr std::size_t kPieceBytes = std::size_t{4} << 20U;
+  std::vector<absl::StatusOr<Fd>> pieces;
+  while (pieces.size() * kPieceBytes < bytes)
+    pieces.push_back(make_map(BPF_MAP_TYPE_ARRAY, "tidegate_piece", 4, kPieceBytes, 1));
+}
+
 absl::StatusOr<Fd> make_page(std::size_t cores) {
   return make_map(BPF_MAP_TYPE_ARRAY, "tidegate_page", 4, sizeof(CapPage), kFirstCorePage + cores);
 }
@@ -111,6 +121,7 @@ absl::Status load_code(Program& program) {
 absl::StatusOr<Program> Program::load() {
   const int cores = libbpf_num_possible_cpus();
   if (cores <= 0) return errno_status("cannot count the processors in /sys/devices/system/cpu/possible");
+  warm_up_memory(sizeof(SharedMemory));
   Program program;
   TIDEGATE_ASSIGN(program.shared_map,
                   make_map(BPF_MAP_TYPE_ARRAY, "tidegate_shared", 4, sizeof(SharedMemory), 1));

@@ -84,14 +84,33 @@ struct alignas(16) CapState {
   Published<bool> is_draining;        // Later packets are dropped instead, until these are back.
 };
 
+// The caps that a packet is to be billed to. 0 is none.
+struct Payers {
+  CapId source = 0;
+  CapId destination = 0;
+
+  [[nodiscard]] bool empty() const { return (source | destination) == 0; }
+};
+
+// Which caps a packet has to pay, and on which side of its device.
+struct Toll {
+  Direction direction;
+  bool is_incoming = false;
+  bool leads_paid = false;  // Later packets of its flow may have paid at the entry, and must still follow it.
+  bool pays_both = false;   // If it waits, its destination pays together with its source.
+
+  // For the bill of a packet that is going out: the cap that its source has paid, or, if that is still to
+  // pay, the ticket of its UnpaidSource. 0 is none.
+  std::uint32_t source = 0;
+};
+
 // Where a packet was taken out of the kernel, and what it would lose on its way through a TAP.
 struct Origin {
   std::uint32_t device;
   std::uint32_t mark;
   std::uint32_t priority;
-  std::uint32_t source;  // See Toll.
-  Direction direction;   // Of the cap that it has to pay.
-  bool is_incoming;      // Otherwise it was going out of the device.
+  std::uint32_t tick;  // Of the kernel's timer.
+  Toll toll;
 };
 
 // Describes a packet on its way to the daemon. The frame has the index of this in an extra, outer VLAN tag.
@@ -99,7 +118,8 @@ struct alignas(64) Handover {
   enum State : std::uint32_t { kFree, kFilling, kSent, kRead };
 
   struct Packet {
-    Address member;  // Its source or its destination, by the direction.
+    Address source;
+    Address destination;
     Origin origin;
     CapId cap;             // Whose CapState counts it. 0 if the kernel could not tell.
     std::uint32_t length;  // Its charge.
@@ -111,7 +131,8 @@ struct alignas(64) Handover {
   };
 
   std::atomic<std::uint32_t> state;
-  std::uint32_t age;  // How often the daemon has found it sent, but missing from the TAPs.
+  std::uint32_t age;      // How often the daemon has found it sent, but missing from the TAPs.
+  std::uint32_t awaited;  // Once it is read: its segments that count as away, and have yet to come.
   Packet packet;
 };
 
@@ -122,7 +143,7 @@ struct Release {
 
   std::atomic<std::uint32_t> state;
   bool marks_congestion;
-  CapId cap;  // That it has paid. 0 if the kernel is not to bill it.
+  Payers payers;  // That it has paid at the daemon, and that the kernel is to bill.
   Origin origin;
   Instant deadline;
 };
@@ -176,7 +197,7 @@ struct OwnAddress {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or the pages, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0013;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0014;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -240,7 +261,7 @@ struct SharedMemory {
   // Later packets of a flow must follow those that are away, to stay in order. If all of a cap's did, a busy
   // cap would never find the moment to come back.
   alignas(64) std::array<std::atomic<std::uint32_t>, 65'536> flows_away;
-  std::array<Published<bool>, 65'536> flows_paying_again;  // The last of those that are away went for that.
+  std::array<Published<bool>, 65'536> flows_leading_paid;  // As in the Toll of the last of those.
 
   Bulletin bulletin;
   CreditDeadlines deadlines;
@@ -336,12 +357,6 @@ struct alignas(65'536) CapPage {
 };
 
 static_assert(sizeof(LanePage) <= sizeof(CapPage) && sizeof(UsagePage) <= sizeof(CapPage));
-
-// The caps that a packet is to be billed to. 0 is none.
-struct Payers {
-  CapId source = 0;
-  CapId destination = 0;
-};
 
 // All else that only one core writes.
 struct CoreMemory {

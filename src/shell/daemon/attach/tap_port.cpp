@@ -32,7 +32,7 @@ void uncharge_if_exempt(Worker& worker, TakenPacket& packet) {
   PacketHeader ends{kNoAddress, kNoAddress};
   std::ignore =
       parse_ip(std::span(packet.bytes).subspan(std::min(packet.ip_offset, packet.bytes.size())), ends);
-  const bool is_egress = packet.origin.direction == Direction::kEgress;
+  const bool is_egress = packet.origin.toll.direction == Direction::kEgress;
   Address PacketHeader::* const member = is_egress ? &PacketHeader::source : &PacketHeader::destination;
   ends.*member = packet.header.*member;
   Charge charge;
@@ -50,11 +50,20 @@ bool has_passed(Release& release) {
   return state == Release::kPassed;
 }
 
-// 0 if the kernel has no counter for it.
-CapId payer_in(const KernelCores& kernel, const Charge& charge) {
-  const CapId cap = charge.source != kNoGroup ? cap_id(charge.source, Direction::kEgress)
-                                              : cap_id(charge.destination, Direction::kIngress);
-  return group_of(cap) != kNoGroup && kernel.knows(cap) ? cap : 0;
+CapId cap_of(const Charge& charge, Direction direction) {
+  const GroupId slot = direction == Direction::kEgress ? charge.source : charge.destination;
+  return slot == kNoGroup ? 0 : cap_id(slot, direction);
+}
+
+// None unless the kernel has a counter for each.
+Payers payers_in(const KernelCores& kernel, const Charge& charge) {
+  const Payers payers{cap_of(charge, Direction::kEgress), cap_of(charge, Direction::kIngress)};
+  return kernel.knows(std::max(payers.source, payers.destination)) ? payers : Payers{};
+}
+
+// Later packets follow it only under the cap that the kernel found, so they may have passed it since.
+bool has_changed_cap(const TakenPacket& packet, const Charge& charge) {
+  return packet.cap != 0 && packet.cap != cap_of(charge, packet.origin.toll.direction);
 }
 
 }  // namespace
@@ -120,7 +129,7 @@ void TapPort::admit(Instant now) {
   counters_.received.add(arrived_.size());
   headers_.clear();
   for (TakenPacket& packet : arrived_) {
-    if (worker_.has_exemptions()) uncharge_if_exempt(worker_, packet);
+    if (worker_.has_exemptions() && !packet.origin.toll.pays_both) uncharge_if_exempt(worker_, packet);
     headers_.push_back(packet.header);
   }
   decisions_.resize(headers_.size());
@@ -151,14 +160,14 @@ Instant TapPort::deadline_of(const TakenPacket& packet) {
 void TapPort::send() {
   for (Leaving& leaving : leaving_) {
     leaving.charge = worker_.postpone(leaving.packet.header);
-    if (leaving.packet.bytes.empty()) continue;
-    leaving.release = &taps_.write(leaving.packet, payer_in(kernel_, leaving.charge),
+    if (leaving.packet.bytes.empty() || has_changed_cap(leaving.packet, leaving.charge)) continue;
+    leaving.release = &taps_.write(leaving.packet, payers_in(kernel_, leaving.charge),
                                    leaving.marks_congestion, deadline_of(leaving.packet));
   }
   for (const Leaving& leaving : leaving_) {
     const bool has_left = leaving.release != nullptr && has_passed(*leaving.release);
     (has_left ? counters_.forwarded : counters_.cancelled).add(1);
-    const bool kernel_bills = has_left && leaving.release->cap != 0;
+    const bool kernel_bills = has_left && !leaving.release->payers.empty();
     worker_.settle(kernel_bills ? Charge{kNoGroup, kNoGroup, leaving.charge.length} : leaving.charge,
                    has_left);
     taps_.finish(leaving.packet);

@@ -139,15 +139,17 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
   const std::uint32_t state = handover.state.load();
   if (state != Handover::kSent && state != Handover::kRead) return std::nullopt;
   const Handover::Packet& packet = handover.packet;
-  if (state == Handover::kSent) {
-    note_read(handover);
+  if (state == Handover::kSent) note_read(handover);
+  if (handover.awaited > 0) {
+    --handover.awaited;
   } else {
-    shared_->add_away(pages_->state(packet.cap), packet.flow,
-                      1);  // The kernel has counted only the first segment.
+    count_away(handover, 1);  // It has more segments than the kernel had counted.
   }
 
   PacketHeader header{kNoAddress, kNoAddress, packet.length, packet.markable};
-  (packet.origin.direction == Direction::kEgress ? header.source : header.destination) = packet.member;
+  const Toll& toll = packet.origin.toll;
+  if (toll.direction == Direction::kEgress) header.source = packet.source;
+  if (toll.direction == Direction::kIngress || toll.pays_both) header.destination = packet.destination;
   const std::size_t ip_offset = kVirtioHeaderBytes + kTagBytes + packet.link_bytes;
   const octets::Bytes ip = bytes.subspan(std::min(ip_offset, bytes.size()));
   header.tcp_flow = tcp_flow_of(ip);
@@ -162,18 +164,28 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
 
 void Taps::note_read(Handover& handover) {
   handover.state = Handover::kRead;
+  handover.awaited = handover.packet.places;
   pages_->state(handover.packet.cap).unread -= handover.packet.places;
   lately_read_.push_back(&handover);
   if (lately_read_.size() <= kHandoversKept) return;
+  stop_awaiting(*lately_read_.front());
   lately_read_.front()->state = Handover::kFree;
   lately_read_.pop_front();
 }
 
-Release& Taps::write(TakenPacket& packet, CapId payer, bool marks_congestion, Instant deadline) {
+void Taps::count_away(const Handover& handover, int segments) {
+  shared_->add_away(pages_->state(handover.packet.cap), handover.packet.flow, segments);
+}
+
+void Taps::stop_awaiting(Handover& handover) {
+  if (handover.awaited > 0) count_away(handover, -static_cast<int>(std::exchange(handover.awaited, 0)));
+}
+
+Release& Taps::write(TakenPacket& packet, Payers payers, bool marks_congestion, Instant deadline) {
   const std::uint32_t index = thread_ * kReleases + next_release_++ % kReleases;
   Release& release = shared_->releases[index];
   release.marks_congestion = marks_congestion;
-  release.cap = payer;
+  release.payers = payers;
   release.origin = packet.origin;
   release.deadline = deadline;
   release.state = Release::kPending;
@@ -186,10 +198,11 @@ Release& Taps::write(TakenPacket& packet, CapId payer, bool marks_congestion, In
 std::size_t Taps::forget_lost() {
   std::size_t lost = 0;
   for (Handover& handover : detour_->handovers) {
-    if (handover.state.load() != Handover::kSent || ++handover.age < kLooksUntilLost) continue;
-    note_read(handover);
-    shared_->add_away(pages_->state(handover.packet.cap), handover.packet.flow, -1);
-    ++lost;
+    const bool is_unread = handover.state.load() == Handover::kSent;
+    if ((!is_unread && handover.awaited == 0) || ++handover.age < kLooksUntilLost) continue;
+    if (is_unread) note_read(handover);
+    stop_awaiting(handover);
+    lost += is_unread ? 1 : 0;
   }
   return lost;
 }

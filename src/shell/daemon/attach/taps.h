@@ -14,7 +14,7 @@ namespace tidegate::attach {
 // A packet that the kernel has handed to the daemon.
 struct TakenPacket {
   std::vector<std::byte> bytes;  // As the TAP gave them. Empty if there was no room to keep them.
-  PacketHeader header;           // The end that is not the member's is kNoAddress.
+  PacketHeader header;           // An end that does not pay here is kNoAddress.
   Origin origin{};
   CapId cap = 0;
   FlowHash flow = 0;
@@ -45,8 +45,8 @@ class Taps {
   bool read(std::size_t most, std::vector<TakenPacket>& packets);
 
   // Sends a packet back. The kernel drops it unless it reaches its hook by the deadline, and says so in the
-  // result, which is reused after kReleases more calls. It bills `payer` if the packet leaves the machine.
-  [[nodiscard]] Release& write(TakenPacket& packet, CapId payer, bool marks_congestion, Instant deadline);
+  // result, which is reused after kReleases more calls. It bills `payers` if the packet leaves the machine.
+  [[nodiscard]] Release& write(TakenPacket& packet, Payers payers, bool marks_congestion, Instant deadline);
 
   // Call it for each packet, once it has passed its hook or been dropped. Later ones may then overtake it.
   void finish(const TakenPacket& packet) { shared_->add_away(pages_->state(packet.cap), packet.flow, -1); }
@@ -62,6 +62,8 @@ class Taps {
   [[nodiscard]] bool is_up(const std::string& name) const;
   [[nodiscard]] std::optional<TakenPacket> describe(Tap tap, std::span<const std::byte> bytes);
   void note_read(Handover& handover);
+  void count_away(const Handover& handover, int segments);
+  void stop_awaiting(Handover& handover);
 
   SharedMemory* shared_;
   const CapPages* pages_;

@@ -94,7 +94,7 @@ bool is_copy_accepted(Packet& packet, CoreMemory& core) {
 }
 
 [[gnu::always_inline]] int depart(Packet& packet, CoreMemory& core, Frame& frame, Payers payers) {
-  if ((payers.source | payers.destination) == 0) return kGoOn;
+  if (payers.empty()) return kGoOn;
   ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
   if (exit.upper_device.get() == packet.ifindex && try_send_down(packet, core, payers)) return kGoOn;
   core.departures.add(1);

@@ -36,11 +36,11 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
          wrapped_at(shared().flows_away, frame.flow(direction)).load() != 0;
 }
 
-// Whether its flow has packets at the daemon, of which the last is, or is not, paying a second time.
-[[nodiscard]] inline bool is_behind(const Frame& frame, CapId cap, bool paying_again) {
+// Whether its flow has packets at the daemon, of which the last has that Toll::leads_paid.
+[[nodiscard]] inline bool is_behind(const Frame& frame, CapId cap, bool leads_paid) {
   const CapState* const state = state_of(cap);
   return state != nullptr && must_follow(frame, *state, direction_of(cap)) &&
-         wrapped_at(shared().flows_paying_again, frame.flow(direction_of(cap))).get() == paying_again;
+         wrapped_at(shared().flows_leading_paid, frame.flow(direction_of(cap))).get() == leads_paid;
 }
 
 [[nodiscard]] inline bool has_lane(CapId cap) {
@@ -61,16 +61,6 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
   return false;
 }
 
-// Which cap a packet has to pay, and on which side of its device.
-struct Toll {
-  Direction direction;
-  bool is_incoming = false;
-  bool pays_again = false;
-  // For the bill of a packet that is going out: the cap that its source has paid, or, if that is still to
-  // pay, the ticket of its UnpaidSource. 0 is none.
-  std::uint32_t source = 0;
-};
-
 // A TAP takes only Ethernet frames. The kernel removes the header again when the packet returns to its
 // device.
 [[nodiscard]] inline bool add_ethernet_header(Packet& packet) {
@@ -80,7 +70,8 @@ struct Toll {
 }
 
 // Returns kDrop if there is no room.
-[[nodiscard]] inline int hand_over(Packet& packet, const Frame& frame, Toll toll, CapId cap, bool may_draw) {
+[[nodiscard]] inline int hand_over(Packet& packet, const Frame& frame, Toll toll, CapId cap, bool may_draw,
+                                   bool must_cut) {
   CapState* const state = state_of(cap);
   if (state == nullptr || !may_follow(*state, cap, may_draw)) return kDrop;
   const FlowHash flow = frame.flow(toll.direction);
@@ -94,22 +85,24 @@ struct Toll {
   Handover& handover = wrapped_at(detour.handovers, index);
   if (std::uint32_t free = Handover::kFree; !handover.state.compare_exchange_strong(free, Handover::kFilling))
     return kDrop;
+  const Tap tap = must_cut ? kCuttingTap : state->tap.get();
   handover.age = 0;
   handover.packet = {
-      .member = frame.member(toll.direction),
-      .origin = {packet.ifindex, packet.mark, packet.priority, toll.source, toll.direction, toll.is_incoming},
+      .source = frame.header.source,
+      .destination = frame.header.destination,
+      .origin = {packet.ifindex, packet.mark, packet.priority, static_cast<std::uint32_t>(tick()), toll},
       .cap = cap,
       .length = frame.header.length,
       .flow = flow,
-      .places = places_in(state->tap.get(), frame),
+      .places = places_in(tap, frame),
       .link_bytes = link_bytes,
       .is_offloaded = packet.gso_size != 0,
       .markable = frame.header.markable};
-  wrapped_at(shared().flows_paying_again, flow).update(toll.pays_again);
-  shared().add_away(*state, flow, 1);
+  wrapped_at(shared().flows_leading_paid, flow).update(toll.leads_paid);
+  shared().add_away(*state, flow, handover.packet.places);
   state->unread += handover.packet.places;
   handover.state.store(Handover::kSent);
-  return call<BPF_FUNC_redirect>(wrapped_at(detour.tap_devices, state->tap.get()), 0UL);
+  return call<BPF_FUNC_redirect>(wrapped_at(detour.tap_devices, tap), 0UL);
 }
 
 // Sends a packet that the daemon has written to a TAP back to the hook that it came from.
@@ -120,7 +113,8 @@ struct Toll {
       call<BPF_FUNC_skb_vlan_pop>(&packet) != 0)
     return kDrop;
   packet.tc_index = kReleasedBit | index;
-  return call<BPF_FUNC_redirect>(release.origin.device, release.origin.is_incoming ? BPF_F_INGRESS : 0UL);
+  return call<BPF_FUNC_redirect>(release.origin.device,
+                                 release.origin.toll.is_incoming ? BPF_F_INGRESS : 0UL);
 }
 
 [[nodiscard]] inline bool is_released(const Packet& packet) { return (packet.tc_index & kReleasedBit) != 0; }

@@ -64,6 +64,8 @@ template <typename Page>
   return lanes == nullptr ? nullptr : &wrapped_at(lanes->states, cap);
 }
 
+[[nodiscard]] inline std::uint64_t tick() { return call<BPF_FUNC_jiffies64, std::uint64_t>(); }
+
 // The daemon's clock, as far as the kernel can tell it. BPF has only clocks that a time daemon may slew by a
 // tenth, so the error grows from the daemon's last turn on.
 struct Clock {

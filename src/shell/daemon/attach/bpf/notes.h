@@ -22,6 +22,9 @@ class Note {
     return Note(tag() | kUnpaid | number);
   }
 
+  // The same, for a packet that has left its wait until the exit. See kWaitsAtExit.
+  [[nodiscard]] Note waiting() const { return Note(bits_ | kWaiting); }
+
   // Fails if the frame is not plain IP, but has a second VLAN tag, PPPoE or MPLS.
   [[nodiscard]] bool try_put_on(Packet& packet) const { return try_set_delivery_time(packet, bits_); }
 
@@ -68,6 +71,7 @@ class Note {
 
   [[nodiscard]] std::uint64_t bits() const { return bits_; }
   [[nodiscard]] bool is_unpaid() const { return (bits_ & kUnpaid) != 0; }
+  [[nodiscard]] bool is_waiting() const { return (bits_ & kWaiting) != 0; }
   [[nodiscard]] Address unpaid_source() const { return wrapped_at(shared().unpaid_sources, bits_).address; }
   [[nodiscard]] std::uint32_t unpaid_ticket() const { return static_cast<std::uint32_t>(bits_) | kTicketBit; }
 
@@ -80,12 +84,13 @@ class Note {
   [[nodiscard]] bool is_late() const { return (tick() - (bits_ >> kTickAt)) % kTicks > 1; }
 
  private:
-  // From the top: the magic byte, the daemon's own byte, and kUnpaid. Then either the number of an unpaid
-  // source, or the serial, the tick and the cap. No true time is that large.
+  // From the top: the magic byte, the daemon's own byte, and kUnpaid. Then either kWaiting and the number of
+  // an unpaid source, or the serial, the tick and the cap. No true time is that large.
   static constexpr std::uint64_t kMagic = 0x74;
   static constexpr unsigned kMagicAt = 56;
   static constexpr unsigned kTagAt = 48;
   static constexpr std::uint64_t kUnpaid = std::uint64_t{1} << 47U;
+  static constexpr std::uint64_t kWaiting = kUnpaid / 2;
   static constexpr unsigned kSerialAt = 40;
   static constexpr unsigned kTickAt = 24;
   static constexpr std::uint64_t kTicks = std::uint64_t{1} << (kSerialAt - kTickAt);
@@ -108,7 +113,6 @@ class Note {
   [[nodiscard]] static std::uint64_t tag() {
     return kMagic << kMagicAt | std::uint64_t{shared().note_tag} << kTagAt;
   }
-  [[nodiscard]] static std::uint64_t tick() { return call<BPF_FUNC_jiffies64, std::uint64_t>(); }
 
   std::uint64_t bits_;
 };

@@ -22,6 +22,10 @@ struct Outcome {
   CapId cap = 0;  // 0 if it is not known.
 };
 
+// Between two members, both caps must pay at once, or packets that have paid one would wait for the other and
+// then leave together. So such a packet does not wait at the entry, which gives this action instead.
+inline constexpr int kWaitsAtExit = -2;
+
 // What a program is to return and, with kGoOn, the cap that the packet has paid, if any.
 struct Payment {
   int action = kDrop;
@@ -65,6 +69,14 @@ struct FrameWords {
 
 [[gnu::noinline]] unsigned slot_charged_for(unsigned cap, unsigned peer) {
   return charged_slot(kTermsOf, shared().bulletin.exempt_slots.get(), cap, peer);
+}
+
+[[gnu::noinline]] int hand_over_apart(__sk_buff* packet, FrameWords* words, unsigned long toll,
+                                      unsigned long outcome, int must_cut) {
+  if (words == nullptr) return kDrop;
+  const auto held = std::bit_cast<Outcome>(outcome);
+  return hand_over(*packet, reinterpret_cast<Frame&>(*words), std::bit_cast<Toll>(toll), held.cap,
+                   held.may_draw, must_cut != 0);
 }
 
 [[gnu::noinline]] int police_in_lanes(FrameWords* words, unsigned cap, int may_draw) {
@@ -144,13 +156,35 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
   return {.may_draw = may_draw, .needs_lanes = true, .cap = cap};
 }
 
-int carry_out(Packet& packet, CoreMemory& core, const Frame& frame, Toll toll, Outcome outcome) {
+bool is_member(GroupId slot) { return slot != kNoGroup && slot != kUnknownSlot; }
+
+// Whether a packet that is to pay again can go to the daemon for that. NAT must have left it its address, and
+// no packet of its flow that has come in since may be ahead of it there.
+bool can_wait_again(const Frame& frame, CapId cap) {
+  return !is_behind(frame, cap, /*leads_paid=*/false) && slot_of(frame.header.source) == group_of(cap);
+}
+
+// A packet that has paid its source and must wait for its destination pays its source again. Later ones
+// follow it, and so pay only once.
+int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
+  if (toll.direction == Direction::kIngress && toll.source != 0 && can_wait_again(frame, toll.source)) {
+    outcome.cap = toll.source;
+    toll = {.direction = Direction::kEgress, .leads_paid = true, .pays_both = true};
+  }
+  const GroupId peer = toll.is_incoming || toll.pays_both ? slot_of(frame.header.destination) : kNoGroup;
+  if (toll.is_incoming && is_member(peer) && outcome.cap != 0) return kWaitsAtExit;
+  const bool must_cut = is_member(peer) && tap_for(cap_id(peer, Direction::kIngress)) == kCuttingTap;
+  return hand_over_apart(&packet, words_of(frame), std::bit_cast<unsigned long>(toll),
+                         std::bit_cast<unsigned long>(outcome), must_cut);
+}
+
+int carry_out(Packet& packet, CoreMemory& core, Frame& frame, Toll toll, Outcome outcome) {
   if (outcome.verdict == Verdict::kDrop) {
     core.dropped_packets.add(1);
     return kDrop;
   }
   if (outcome.verdict == Verdict::kHold) {
-    const int action = hand_over(packet, frame, toll, outcome.cap, outcome.may_draw);
+    const int action = hold(packet, frame, toll, outcome);
     if (action != kDrop) return action;
     core.overflowed_packets.add(1);
     count_unsent(core, outcome.cap, frame.header.length);

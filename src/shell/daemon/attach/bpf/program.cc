@@ -52,7 +52,7 @@ int police_incoming(Packet& packet) {
 
   Payment payment;
   if (is_released(packet)) {
-    payment.cap = release_of(packet).cap;
+    payment.cap = release_of(packet).payers.source;
     payment.action = take_back(packet, frame);
   } else if (is_own(frame.header.destination)) {
     return pass_unpaid(packet, frame);
@@ -61,6 +61,7 @@ int police_incoming(Packet& packet) {
     if (pays_at_exit(*core, frame)) return pass_with(packet, Note::unpaid(frame.header.source));
     charge_fragments_ahead(packet, *core, frame);
     payment = police(packet, *core, frame, {Direction::kEgress, /*is_incoming=*/true});
+    if (payment.action == kWaitsAtExit) return pass_with(packet, Note::unpaid(frame.header.source).waiting());
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;
   return pass_with(packet, new_note(*core, payment.cap));
@@ -75,14 +76,9 @@ bool is_sent_by_machine(const Packet& packet, const Frame& frame) {
           !may_be_fragment(frame));
 }
 
-// Whether a packet that is to pay again can go to the daemon for that. NAT must have left it its address, and
-// no packet of its flow that has come in since may be ahead of it there.
-bool can_wait_again(const Frame& frame, CapId cap) {
-  return !is_behind(frame, cap, /*paying_again=*/false) && slot_of(frame.header.source) == group_of(cap);
-}
-
 // Packets that have waited leave together, on top of those that pay meanwhile. So they pay again.
-[[gnu::always_inline]] int follow_note(Packet& packet, CoreMemory& core, Frame& frame, Payers& payers) {
+[[gnu::always_inline]] int follow_note(Packet& packet, CoreMemory& core, Frame& frame, Payers& payers,
+                                       bool destination_must_pay) {
   const Note note = Note::take_from(packet);
   if (stays_on_link(frame.header.destination)) return kGoOn;
   if (note.is_stale()) return kDrop;
@@ -96,16 +92,36 @@ bool can_wait_again(const Frame& frame, CapId cap) {
     }
     payers.source = note.cap();
     if (frame.protocol == kFragment) note_own_fragment(packet, frame);
-    if (!note.is_late() && !is_behind(frame, note.cap(), /*paying_again=*/true)) return kGoOn;
+    if (!note.is_late() && !is_behind(frame, note.cap(), /*leads_paid=*/true)) return kGoOn;
     if (!can_wait_again(frame, note.cap()))
       return try_pay_again(core, frame, note.cap(), frame.header.length) ? kGoOn : kDrop;
   }
   const Toll toll{.direction = Direction::kEgress,
-                  .pays_again = !note.is_unpaid(),
+                  .leads_paid = !note.is_unpaid() || note.is_waiting(),
+                  .pays_both = destination_must_pay,
                   .source = note.is_unpaid() ? note.unpaid_ticket() : 0};
   const Payment payment = police(packet, core, frame, toll);
   payers.source = payment.action == kGoOn && !is_second_copy(packet, toll.source) ? payment.cap : 0;
   return payment.action;
+}
+
+// After NAT, a packet waits for its destination alone. If that takes long, its source pays again afterwards.
+template <bool kFacesMembers>
+[[gnu::always_inline]] int follow_release(Packet& packet, CoreMemory& core, Frame& frame, Payers& payers,
+                                          bool& destination_must_pay) {
+  const Release& release = release_of(packet);
+  const Toll& toll = release.origin.toll;
+  payers = release.payers;
+  if (take_back(packet, frame) != kGoOn) return kDrop;
+  if (!kFacesMembers || toll.direction == Direction::kEgress) {
+    destination_must_pay &= !toll.pays_both;
+    if (is_second_copy(packet, toll.source)) payers.source = 0;
+    return kGoOn;
+  }
+  destination_must_pay = false;
+  payers.source = toll.source;
+  const bool is_late = payers.source != 0 && static_cast<std::uint32_t>(tick()) - release.origin.tick > 1;
+  return !is_late || try_pay_again(core, frame, payers.source, frame.header.length) ? kGoOn : kDrop;
 }
 
 // A device that faces the members has every forwarded packet pay its destination's cap.
@@ -125,14 +141,11 @@ template <bool kFacesMembers>
   Payers payers;
   bool destination_must_pay = kFacesMembers && !is_sent_by_machine(packet, frame);
   if (is_released(packet)) {
-    const Release& release = release_of(packet);
-    const bool was_for_source = release.origin.direction == Direction::kEgress;
-    payers = was_for_source ? Payers{release.cap} : Payers{release.origin.source, release.cap};
-    destination_must_pay &= was_for_source;
-    if (take_back(packet, frame) != kGoOn) return kDrop;
-    if (was_for_source && is_second_copy(packet, release.origin.source)) payers.source = 0;
+    if (follow_release<kFacesMembers>(packet, *core, frame, payers, destination_must_pay) != kGoOn)
+      return kDrop;
   } else if (Note::is_on(packet)) {
-    if (const int action = follow_note(packet, *core, frame, payers); action != kGoOn) return action;
+    if (const int action = follow_note(packet, *core, frame, payers, destination_must_pay); action != kGoOn)
+      return action;
   }
   if (destination_must_pay) {
     const Payment payment =

@@ -1,0 +1,68 @@
+"""Packets between two members of one attached router, which pay two caps there.
+
+Usage: test_attach_members.py TIDEGATE_PROGRAM [TEST]
+"""
+import socket
+import sys
+import time
+import unittest
+
+from attached_router import MEMBERS, OUTSIDE, masquerade, skip_without_bpf
+from flows import CAP, STRICT, Flow, fullest_second
+from network import enter_own_namespaces, eventually
+from router_test import RouterTest
+
+
+class BetweenMembers(RouterTest):
+    def lay_members(self, source_cap, destination_cap):
+        self.lay(cap=None)
+        self.router.write_region(["lan0", "wan0"])
+        self.start(source_cap)
+        self.router.tidegate(f"group set shop --cap {destination_cap} --members {' '.join(OUTSIDE)} --wait")
+
+    def expect_cap_while_the_destination_fills_now_and_then(self):
+        with Flow(MEMBERS[0], 0.75 * CAP) as flow:
+            for _ in range(2):
+                time.sleep(2)
+                with Flow("2001:db8:9::9", 1.5 * CAP):
+                    time.sleep(0.3)
+            time.sleep(1.2)
+        self.expect_full_cap(flow, cap=CAP / 2)
+        self.expect_bill("egress", flow)
+
+    def test_keeps_the_sources_cap_when_packets_have_waited_for_the_destinations(self):
+        self.lay_members("10Mbps", "22Mbps")
+        self.expect_cap_while_the_destination_fills_now_and_then()
+
+    def test_keeps_it_behind_nat(self):
+        self.lay_members("10Mbps", "22Mbps")
+        masquerade()
+        self.expect_cap_while_the_destination_fills_now_and_then()
+
+    def test_packets_that_keep_waiting_for_the_destination_pay_the_source_once(self):
+        self.lay_members("24Mbps", "20Mbps")
+        with Flow(MEMBERS[1], 1.1 * CAP) as flow:
+            eventually(lambda: flow.sent > len(flow.times) + 300)
+            since = time.time()
+            eventually(lambda: fullest_second(flow, since=since) > 0.9 * CAP, 20)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+        self.expect_order(flow)
+        self.expect_bill("egress", flow)
+        self.assertEqual(self.billed("ingress", "shop"), self.billed("egress"))
+
+    def test_packets_of_an_address_that_changes_group_keep_their_order(self):
+        self.lay()
+        self.router.tidegate("group set shop --cap 10Gbps")
+        with Flow(MEMBERS[0], 3 * CAP) as flow:
+            for _ in range(5):
+                for group in "shop", "acme":
+                    time.sleep(0.2)
+                    self.router.tidegate(f"member move {group} {MEMBERS[0]} --wait")
+        self.expect_order(flow)
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program = sys.argv.pop(1)
+    unittest.main()
