@@ -121,6 +121,8 @@ class Region:
             try:
                 return int(urllib.request.urlopen(url + "/readyz").status)
             except OSError:
+                if not self.folder.exists():
+                    break
                 time.sleep(0.1)
         return 0
 
@@ -194,12 +196,15 @@ def measure(region: Region, arrivals: Callable[[], dict[int, list[float]]], call
     arrivals()
     stall.value = 0
     time.sleep(1)
-    with ThreadPoolExecutor(len(calls) + 1) as pool:
+    pool = ThreadPoolExecutor(len(calls) + 1)
+    try:
         health, start = pool.submit(slowest_health, region, done), time.time()
         statuses = collections.Counter(pool.map(lambda i: calls[i](region, i), range(len(calls))))
         took = time.time() - start
         time.sleep(2.5)
+    finally:
         done.set()
+        pool.shutdown(wait=False)  # After Ctrl-C, the calls end with the region.
     held_up, times, servers_after = stall.value, arrivals(), region.metrics("servers")
     seconds = " ".join(f"{emptiest_second(times[customer]):6.1%}" for customer in CUSTOMERS.values())
     leases = rises(servers, servers_after, "server_(leases_lost)_total").total()
