@@ -37,6 +37,15 @@ A plan gets the traffic within minimums as a rate, and not as a part of the serv
 | The whole cap, at slices and at the pool | 99% |
 | 75% of 400 Mbps, decided by workers | 102% |
 
-## Open
+## One address on two networks
 
-An address that a group has on two networks counts as one, so a flood on one network takes the other's minimum. The look-up does not say which member matched, and a packet's network alone would split a plain member into many.
+Its key had no network, so `10.0.0.1@7` and `10.0.0.1@8` counted as one. Beside a flood on the first, the second got 19% of the cap with a minimum of 80% (`TwoNetworks.*`).
+
+| option | |
+| --- | --- |
+| The packet's network in every key | A plain member would get a share on each network, and lose its minimum |
+| A bit in each charge for the member's form | Data planes keep charges with their flows, so the library's interface would change. Not built |
+| Ask the table for the member's form before each ruling | A flooded lane took 7 ns more for each packet, or 11% |
+| **Ask only when a key is needed, and only in a table that has networks or defaults** | Shipped |
+
+The kernel's program sees no networks, so its keys are as before.

@@ -1,6 +1,7 @@
 #include "datapath/lane_policer.h"
 
 #include "datapath/lanes.h"
+#include "packet/address_table.h"
 
 namespace tidegate {
 namespace {
@@ -9,8 +10,12 @@ constexpr std::size_t kArrivalsKept = 16'384;  // Beyond that, demand is reporte
 
 }  // namespace
 
-LanePolicer::LanePolicer(Lanes& lanes, std::uint64_t seed)
-    : lanes_(lanes), worker_credit_(lanes.buckets()), random_(seed), arrivals_(kArrivalsKept) {
+LanePolicer::LanePolicer(Lanes& lanes, const AddressTable& addresses, std::uint64_t seed)
+    : lanes_(lanes),
+      addresses_(addresses),
+      worker_credit_(lanes.buckets()),
+      random_(seed),
+      arrivals_(kArrivalsKept) {
   lanes.add(*this);
 }
 
@@ -30,6 +35,7 @@ inline LanePolicer::Route LanePolicer::route_of(const Charge& charge) const {
 
 void LanePolicer::begin(Instant now, bool current) {
   may_draw_ = worker_credit_.begin(now);
+  has_scopes_ = addresses_.has_scopes();
   if (std::exchange(current_, current) && !current) worker_credit_.void_credit();
   report_slot_ = now.time_since_epoch() / tuning::kLaneReport;
   for (const Direction direction : {Direction::kIngress, Direction::kEgress})
@@ -45,6 +51,10 @@ void LanePolicer::prefetch(CapId cap) const {
 inline const Bucket& LanePolicer::bucket(const Stop& stop) const { return lanes_.buckets()[stop.cap]; }
 
 inline const AddressChances& LanePolicer::chances() const { return lanes_.chances(); }
+
+inline MemberKey LanePolicer::member_key(const Address& address) const {
+  return has_scopes_ ? key_of(addresses_.as_member(address)) : key_of(address.in({}));
+}
 
 inline bool LanePolicer::drops_overflow(const Stop& stop) const {
   return lanes_.never_holds() || (may_draw_ && stop.is(LaneTerms::kDrops));

@@ -13,6 +13,7 @@
 
 namespace tidegate {
 
+class AddressTable;
 class Lanes;
 
 // What one worker decides by itself: the packets whose caps all have lanes. It takes no lock and allocates
@@ -22,8 +23,8 @@ class LanePolicer {
   using Overflows = LaneOverflows;
   using Ruling = LaneRuling;
 
-  // On the control thread, before any batch.
-  LanePolicer(Lanes& lanes, std::uint64_t seed);
+  // On the control thread, before any batch. In a batch, its thread must be a reader of `addresses`.
+  LanePolicer(Lanes& lanes, const AddressTable& addresses, std::uint64_t seed);
 
   [[nodiscard]] WorkerCredit& worker_credit() { return worker_credit_; }
   [[nodiscard]] const WorkerCredit& worker_credit() const { return worker_credit_; }
@@ -86,6 +87,7 @@ class LanePolicer {
 
   [[nodiscard]] const Bucket& bucket(const Stop& stop) const;
   [[nodiscard]] const AddressChances& chances() const;
+  [[nodiscard]] MemberKey member_key(const Address& address) const;
   [[nodiscard]] LaneNotes& notes(const Stop& stop) { return notes_[stop.cap]; }
   [[nodiscard]] bool drops_overflow(const Stop& stop) const;
   [[nodiscard]] bool has_credit(const Stop& stop, std::uint32_t length) const {
@@ -107,10 +109,12 @@ class LanePolicer {
   OtherEndDrops other_end_drops_;
   CapMarks drop_marks_;
   const Lanes& lanes_;
+  const AddressTable& addresses_;
   WorkerCredit worker_credit_;
   CapArray<Notes> notes_;
   bool may_draw_ = false;
   bool current_ = false;
+  bool has_scopes_ = false;  // The table, as the batch began.
   std::int64_t report_slot_ = 0;
   std::uint64_t random_;
   boost::lockfree::spsc_queue<Arrival> arrivals_;

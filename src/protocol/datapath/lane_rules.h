@@ -106,7 +106,8 @@ class LaneRules {
     std::uint32_t chance = kCertain;
     for (auto& stop : route) {
       if (!stop.is(LaneTerms::kFull)) continue;
-      stop.key = key_of(direction_of(stop.cap) == Direction::kEgress ? header.source : header.destination);
+      stop.key =
+          core_.member_key(direction_of(stop.cap) == Direction::kEgress ? header.source : header.destination);
       stop.chance = core_.chances().find(stop.cap, stop.key);
       stop.is_newcomer = stop.chance == AddressChances::kUnknown;
       if (stop.is_newcomer) stop.chance = stop.terms->newcomers_chance.get();

@@ -39,13 +39,14 @@ Worker::Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const B
       classifier_(addresses, lanes, bulletin),
       bulletin_(bulletin),
       reader_(addresses.quiescence()),
-      policer_(lanes, seed),
+      policer_(lanes, addresses, seed),
       talkers_(sample_talkers ? std::make_unique<TalkerSampler>(now, seed) : nullptr),
       requests_(kMaxHeldPackets),
       replies_(kMaxHeldPackets),
       shadow_packets_(kMostShadowPackets) {}
 
 void Worker::begin(Instant now) {
+  reader_.quiescent();
   if (std::exchange(in_batch_, true)) return;
   look_for_stall(now);
   table_revocations_ = lanes_.buckets().revocations();

@@ -24,6 +24,13 @@ constexpr std::size_t kMostRequestsAtOnce =
     512;  // A round must be short, or its packets look like one train.
 constexpr std::size_t kPressingRequests = 4096;
 
+// The packet as the policer must see it, to tell its caps' addresses apart.
+PacketHeader between_members(const AddressTable& addresses, PacketHeader packet) {
+  packet.source = addresses.as_member(packet.source);
+  packet.destination = addresses.as_member(packet.destination);
+  return packet;
+}
+
 }  // namespace
 
 WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const AddressTable& addresses,
@@ -101,8 +108,8 @@ void WorkerCoordinator::take_requests(Instant now, std::uint32_t index, OnHold o
       continue;
     }
     Decision decision;
-    if (serves(now))
-      policer_.admit(now, {&request.header, 1}, {&charge, 1}, {&decision, 1}, now - request.at);
+    const PacketHeader packet = between_members(addresses_, request.header);
+    if (serves(now)) policer_.admit(now, {&packet, 1}, {&charge, 1}, {&decision, 1}, now - request.at);
     if (decision.verdict != Verdict::kHold) {
       answers_.push_back({{index, request.ticket}, decision.verdict});
       continue;
@@ -125,7 +132,7 @@ void WorkerCoordinator::take_shadow_packets(Instant now, Worker& worker, std::si
 
 void WorkerCoordinator::measure(Instant now, const ShadowPacket& packet) {
   note_overflows(now, packet.overflowed);
-  policer_.measure(now, packet.header, packet.charge);
+  policer_.measure(now, between_members(addresses_, packet.header), packet.charge);
 }
 
 void WorkerCoordinator::note_overflows(Instant now, const Worker::Overflows& overflowed) {

@@ -151,6 +151,15 @@ GroupId AddressTable::find(const Address& address) const {
   return charge.source;
 }
 
+bool AddressTable::has_scopes() const {
+  return observe(static_cast<const Families&>(*observe(*visible_)).has_ranks);
+}
+
+Address AddressTable::as_member(const Address& address) const {
+  const auto& families = static_cast<const Families&>(*observe(*visible_));
+  return families.is_held_on_its_network(unmapped(address)) ? address : address.in({});
+}
+
 void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Charge> charges) const {
   check(charges.size() >= packets.size(), "there is a charge for each packet");
   const auto& families = static_cast<const Families&>(*observe(*visible_));

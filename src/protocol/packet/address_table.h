@@ -89,6 +89,13 @@ class AddressTable {
   // kNoGroup for an address in no group.
   [[nodiscard]] GroupId find(const Address& address) const;
 
+  // Whether it has had a member that is not plain.
+  [[nodiscard]] bool has_scopes() const;
+
+  // A packet's address as its member has it: on the packet's network only if the member names that. Any
+  // reader may call these two.
+  [[nodiscard]] Address as_member(const Address& address) const;
+
   // Where the kernel's look-ups start. The pointer stays in one place for as long as the table lasts.
   [[nodiscard]] const AddressIndex* const& index() const { return *visible_; }
 

@@ -65,6 +65,22 @@ struct AddressTable::Families : AddressIndex {
     }
   }
 
+  // Whether the member of the lowest rank that has the address names a network.
+  [[nodiscard]] bool is_held_on_its_network(const Address& address) const {
+    const auto has_at = [&](std::size_t rank) {
+      const Families* const table = observe(visible_ranks[rank]);
+      return table != nullptr && address.scope.has_network() && table->has_on_network(address);
+    };
+    return has_at(Scope::kOnNetwork) || (has_at(Scope::kDefaultOnNetwork) && find(address) == kNoGroup);
+  }
+
+  [[nodiscard]] bool has_on_network(const Address& address) const {
+    if (find(NetworkKeys::short_key(address)) != kNoGroup) return true;
+    if (address.family != Family::kIpv6 || !keys->has_stems()) return false;
+    const GroupId stem = keys->numbers().find(NetworkKeys::stem_of(address));
+    return stem != kNoGroup && find(NetworkKeys::long_key(address, stem)) != kNoGroup;
+  }
+
   void find_all(std::span<const PacketHeader> packets, Charge* charges) const {
     if (keys != nullptr) return look_up_on_networks(packets, charges);
     if (!look_up(packets, charges)) look_up_unmapped(packets, charges);

@@ -131,6 +131,7 @@ class CorePolicer {
   // ---- For the LaneRules
 
   [[nodiscard]] static Bucket& bucket(const Stop& stop) { return *stop.bucket; }
+  [[nodiscard]] static MemberKey member_key(const Address& address) { return key_of(address.in({})); }
   [[nodiscard]] static const AddressChances& chances() { return shared().chances; }
   [[nodiscard]] LaneNotes& notes(const Stop& stop) { return account(stop).notes; }
   [[nodiscard]] bool may_draw() const { return may_draw_; }
