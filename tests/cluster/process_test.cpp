@@ -39,7 +39,9 @@ TEST(CoreWait, LeavesOutBackgroundThreads) {
     return waiting_ns;
   };
   const std::int64_t before = first_threads();
-  const std::int64_t counted = cpu_wait_of(child).count();
+  ProcessMeter meter;
+  meter.read(child);
+  const std::int64_t counted = meter.cpu_wait().count();
   EXPECT_GE(counted, before);
   EXPECT_LE(counted, first_threads());
   kill(child, SIGKILL);

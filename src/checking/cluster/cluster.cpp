@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <map>
 #include <mutex>
 
 #include "base/status.h"
@@ -28,15 +29,6 @@ constexpr Duration kStartPatience = 30s;
 constexpr Duration kStartPatiencePerServer = 100ms;
 
 static_assert(kMaxClusterServers <= LinkFaults::kServers && kMaxClusterAllocators <= LinkFaults::kAllocators);
-
-std::uint64_t peak_memory_of(pid_t pid) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  std::uint64_t kibibytes = 0;
-  for (std::string word; status >> word;) {
-    if (word == "VmHWM:") status >> kibibytes;
-  }
-  return kibibytes * 1024;
-}
 
 absl::StatusOr<ClusterOptions> checked(ClusterOptions options) {
   if (options.servers < 1 || options.servers > kMaxClusterServers) {
@@ -97,6 +89,8 @@ class LocalCluster final : public Cluster {
   ClusterLayout layout_;
   std::shared_ptr<ClusterMemory> memory_;
   ClusterManifest manifest_;
+  mutable std::mutex meters_mutex_;
+  mutable std::map<NodeId, ProcessMeter> meters_;
   std::mutex link_mutex_;
   KeeperLink link_;  // Empty unless the cluster ends with this object.
 };
@@ -201,8 +195,11 @@ NodeReport LocalCluster::report(NodeId node) const {
                     .crashes = process.crashes};
   if (const pid_t pid = process.pid; pid != 0) {
     report.cpu_time += cpu_time_of(pid);
-    report.cpu_wait = cpu_wait_of(pid);
-    report.peak_memory_bytes = std::max(report.peak_memory_bytes, peak_memory_of(pid));
+    const std::scoped_lock lock(meters_mutex_);
+    ProcessMeter& meter = meters_[node];
+    meter.read(pid);
+    report.cpu_wait = meter.cpu_wait();
+    report.peak_memory_bytes = std::max(report.peak_memory_bytes, meter.peak_memory_bytes());
   }
   return report;
 }

@@ -57,7 +57,7 @@ struct NodeReport {
   scenario::ProcessState state = scenario::ProcessState::kDown;
   Gauges gauges;  // As of a few milliseconds ago. The counters are totals over all of the node's starts.
   Duration cpu_time{};  // Likewise.
-  Duration cpu_wait{};  // Of its present process. See cpu_wait_of().
+  Duration cpu_wait{};  // Of its present process. See ProcessMeter.
   std::uint64_t peak_memory_bytes = 0;
   std::uint32_t crashes = 0;  // Exits that no fault asked for.
 };

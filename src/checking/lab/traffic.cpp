@@ -19,6 +19,8 @@ namespace {
 using Servers = std::span<const std::uint16_t>;
 
 constexpr double kPacketsPerGenerator = 45'000;  // A second. It pays for the kernel's delivery too.
+// A packet that wakes its server costs the generator about twice as much. At a low rate, each one does.
+constexpr double kMostWakingsPerServer = 700;
 constexpr double kPacketsPerSink = 200'000;
 constexpr std::uint32_t kMostGenerators = 64;
 constexpr double kBytesPerPacket = 24;  // Its record, and its share of the audit.
@@ -64,7 +66,8 @@ class LocalTraffic final : public Traffic {
         dispatcher_(scenario, outlet.servers, log),
         overflowed_(sinks_.size()) {
     const double peak = peak_packet_rate(scenario, outlet.servers);
-    const std::uint32_t generators = threads_for(peak, kPacketsPerGenerator, kMostGenerators);
+    const double wakings = std::min(peak, kMostWakingsPerServer * static_cast<double>(outlet.servers.size()));
+    const std::uint32_t generators = threads_for(peak + wakings, kPacketsPerGenerator, kMostGenerators);
     while (generators_.size() < generators)
       generators_.emplace_back(scenario, dispatcher_, outlet.data_ports, log);
     dispatcher_.plan(kPlanAhead);
