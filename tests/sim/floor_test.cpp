@@ -124,6 +124,12 @@ TEST(FloorOfTwoFullCaps, HoldsThoughTheirSharedJumboPacketsLeaveOnePoolIdle) {
                             {20, 1500, Pacing::kEven, server_range(0, 8)}, {16, 1500, Pacing::kPoisson, {4}});
 }
 
+// The sender's pool lends a token for each, and only the receipts show that it lies idle.
+TEST(FloorOfTwoFullCaps, HoldsThoughTheOtherShardRefusesJumboPacketsThatHaveTokens) {
+  for (const Violation& violation : simulate(random_plan(67'200'025, Family::kShapes), {}).violations)
+    ADD_FAILURE() << violation.detail;
+}
+
 TEST(FloorOfTwoFullCaps, HoldsThoughMostOfTheirSharedJumboPacketsAreRefusedByOnePool) {
   Sharers region(19, 7s);
   const std::uint32_t sender = region.script.add_group("sender", mbps(15));

@@ -49,7 +49,7 @@ void Loans::close(Instant now, std::uint32_t place, const Receipt& receipt, Inst
       const auto unused = static_cast<Area>(static_cast<__int128>(reservation.cost) * left / bytes);
       reservation.cost -= unused;
       account->ledger().cancel(now, {unused, reservation.cuts});
-      account->shaper().refund(left);
+      account->pool().refund(left);
     }
     if (receipt.used) account->ledger().settle(now, reservation, used_by);
   }
