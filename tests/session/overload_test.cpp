@@ -54,14 +54,5 @@ TEST(BacklogGauge, ShowsOnlyADelayThatEveryFrameHas) {
   EXPECT_EQ(gauge.peak(now + 1s), 0s);
 }
 
-TEST(BacklogGauge, TellsOverloadFromOneStall) {
-  Instant now{100s};
-  BacklogGauge gauge;
-  for (int i = 0; i < 1000; ++i) gauge.count(now, 45ms);
-  EXPECT_LT(gauge.lasting(now), 2ms);
-  for (int i = 0; i < 10'000; ++i) gauge.count(now += 100us, 45ms);
-  EXPECT_GT(gauge.lasting(now), 35ms);
-}
-
 }  // namespace
 }  // namespace tidegate

@@ -14,7 +14,7 @@ namespace {
   const bool may_be_move = plan.load <= 2 && std::ranges::any_of(plan.slices, [](const Plan::Slice& slice) {
                              return slice.share > 0;
                            });
-  return tuning::kFullProof / (may_be_move ? 1 : 2);
+  return tuning::kLoadProof * (may_be_move ? 2 : 1);
 }
 
 }  // namespace
@@ -37,7 +37,7 @@ void Account::report(Instant now, ServerIndex server, const Report& report) {
                                     .cap = cap_.bytes_a_second(),
                                     .is_full = is_full(),
                                     .round_trip = fleet_.servers[server].usual_round_trip}))
-    surges_until_ = now + tuning::kSurgeProof;
+    surges_until_ = now + tuning::kLoadProof;
   if (report.fairness == kStaleFairness) claimant.told_version = kStaleFairness;
   reserves_.set(server, report.reserve);
   touch();
@@ -155,8 +155,7 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
 Instant Account::next_plan(Instant now) const {
   const std::ptrdiff_t servers =
       defaults_.has_claims_aside() ? std::ssize(fleet_.roster) : std::ssize(claims_);
-  const Duration gap = std::max({tuning::kShortestPlanGap, tuning::kPlanTimePerServer * servers,
-                                 tuning::kPlanGapBacklogs * fleet_.lasting_backlog});
+  const Duration gap = std::max(tuning::kShortestFrameGap, tuning::kPlanTimePerServer * servers);
   if (has_news_) return cap_.planned_at + gap;
   Instant next = std::min({cap_.planned_at + 2 * kWindow, ledger_.next_change(cap_.planned_at),
                            pool_.next_plan(adviser_.has_advice())});
@@ -260,7 +259,7 @@ void Account::carry_out(Instant now, const Plan& plan) {
     const ServerIndex server = claims_.server(i);
     if (claims_[i].reach != Reach::kSilent && plan.slices[i].share < claims_[i].slice) propose(i);
     claims_[i].awaits_slice = claims_[i].slice == 0 && plan.slices[i].share > 0;
-    if (plan.fairness.full && plan.slices[i].share > to_share(tuning::kWatchedSlice))
+    if (plan.fairness.full && plan.slices[i].share > to_share(tuning::kFloorMargin))
       watch(server, now + (claims_[i].is_alone ? 3 * kWindow : 2 * tuning::kLongestPlanGap));
     const Share planned = claims_[i].reach == Reach::kSilent ? ledger_.charged(server) : plan.slices[i].share;
     rest -= planned - (ledger_.is_listed(server) ? 0 : fleet_.terms.default_slice);

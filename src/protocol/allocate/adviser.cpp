@@ -43,7 +43,7 @@ bool Adviser::is_news(Instant now, const Fairness& planned) const {
   const Fairness& told = cap_.fairness;
   const bool can_wait = planned.full == told.full && planned.is_shared == told.is_shared &&
                         planned.huge_trains == told.huge_trains &&
-                        now < changed_at_ + tuning::kAdviceGapBacklogs * fleet_.lasting_backlog;
+                        now < changed_at_ + tuning::kAdviceGapBacklogs * fleet_.backlog;
   return !can_wait && planned.differs_from(told);
 }
 

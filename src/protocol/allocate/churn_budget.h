@@ -39,8 +39,7 @@ class ChurnBudget {
 
  private:
   [[nodiscard]] bool is_settling(Instant now) const {
-    return is_full_ && now >= unsettled_at_ + tuning::kSettlesAfter &&
-           now < unsettled_at_ + tuning::kSettledAfter;
+    return is_full_ && now >= unsettled_at_ && now < unsettled_at_ + tuning::kSettledAfter;
   }
 
   Instant spent_until_ = kLongAgo;  // Past moves have used the allowance up to then.

@@ -39,10 +39,9 @@ class FleetView {
 
   LedgerTerms terms;
 
-  bool is_moving = false;      // As in the OwnerLease.
-  Duration frame_gap{};        // Between a busy server's batches of asks.
-  Duration backlog{};          // For so long frames have lately lain unread, at most...
-  Duration lasting_backlog{};  // ...and on average. One stall hardly raises that.
+  bool is_moving = false;  // As in the OwnerLease.
+  Duration frame_gap{};    // Between a busy server's batches of asks.
+  Duration backlog{};      // For so long frames have lately lain unread.
   std::vector<ServerIndex> roster;
   std::vector<ServerView> servers;  // By index.
   Planner planner = plan;

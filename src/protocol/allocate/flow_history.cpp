@@ -10,7 +10,7 @@ bool FlowHistory::follow(Instant now, const Change& change) {
   if (change.before == 0 && rate > 0) {
     began_at_ = now;
     hop_ = {};
-  } else if (change.before > 0 && rate == 0 && now > began_at_ + 2 * tuning::kSurgeProof &&
+  } else if (change.before > 0 && rate == 0 && now > began_at_ + 2 * tuning::kLoadProof &&
              now < began_at_ + stay) {
     hop_ = {change.before, stay};
     hopped_at_ = now;
@@ -23,7 +23,7 @@ bool FlowHistory::follow(Instant now, const Change& change) {
       rate <= std::max(tuning::kSurgeRise * change.before, tuning::kSurgeLoad * change.cap))
     return false;
   surged_at_ = now;
-  surges_until_ = std::max(surges_until_, now + tuning::kSurgeProof);
+  surges_until_ = std::max(surges_until_, now + tuning::kLoadProof);
   return true;
 }
 

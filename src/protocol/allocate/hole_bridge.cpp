@@ -17,7 +17,7 @@ Limits HoleBridge::widen(Instant now, const Meter& pool, Duration round_trip, Li
     const auto missing = static_cast<double>(-pool.savings(now, 0));
     hole_ = std::max(hole_, missing / static_cast<double>(area(kWholeCap, kWindow)));
   }
-  if (now >= aged_at_ + tuning::kHoleAge) {
+  if (now >= aged_at_ + tuning::kLongestQueue) {
     old_hole_ = std::exchange(aging_hole_, hole_);
     aged_at_ = now;
   }

@@ -12,8 +12,7 @@ class LeapFilter {
  public:
   struct News {
     Demand pooled;
-    Instant asked_at;        // For any of that.
-    double handed_over = 0;  // So much of it was in reports until now, and is no leap.
+    Instant asked_at;  // For any of that.
     bool has_long_queue = false;
     std::span<const Claim> claims;
     double cap = 0;  // Bytes a second.
@@ -23,7 +22,7 @@ class LeapFilter {
   [[nodiscard]] Demand steady(Instant now, const News& news);
 
   // When the present leap will have proved to last, or not.
-  [[nodiscard]] Instant proved_at() const { return leapt_at_ + tuning::kSurgeProof; }
+  [[nodiscard]] Instant proved_at() const { return leapt_at_ + tuning::kLoadProof; }
 
  private:
   Demand steady_;

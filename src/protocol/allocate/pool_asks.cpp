@@ -40,8 +40,7 @@ void Pool::note_train(Instant now, const ServerView& view, const Ask& ask, bool 
   const bool has_stalled =
       ask.after_stall || view.reach == Reach::kSilent || now < view.answered_again_at + tuning::kOverdue;
   train_bytes_ = has_stalled ? 0 : (arrives ? 0 : train_bytes_) + ask.bytes;
-  if (train_bytes_ > tuning::kHugeLump * cap_.bytes_a_second() &&
-      now > huge_at_.back() + tuning::kLumpGrowthTime)
+  if (train_bytes_ > tuning::kHugeLump * cap_.bytes_a_second() && now > huge_at_.back() + tuning::kUsualStall)
     huge_at_ = {huge_at_[1], huge_at_[2], now};
 }
 
@@ -85,20 +84,16 @@ Fit Pool::fit_full_cap(Instant now, Reach reach, const Standing& standing, const
   if (standing.flaps && pooled_.rate() > shaper_.rate()) queue = std::min(queue, tuning::kPoolQueue);
   if (shaky && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
   const bool is_light = ask.precedence.priority == Priority::kLight;
-  const bool yields_to_light = !is_light && has_light(now);
-  // Where slices are their servers' whole parts, what they leave in the pool is for light addresses first.
-  // One packet of a flood fills a small pool.
-  if (standing.slice_is_all && yields_to_light &&
-      (planned_share_ < to_share(tuning::kSmallPool) || !shaper_.is_slack(now)))
-    return Fit::kNoRoom;
+
   // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
   // But it must be able to fill their pauses.
   const bool goes_first = ask.holds_slice && is_light;
-  if (standing.has_slice && !goes_first) queue = std::min(queue, tuning::kPoolQueue + tuning::kPoolBurst);
+  if (standing.has_slice && !goes_first) queue = std::min(queue, tuning::kPoolQueue + tuning::kBatchSpan);
   // A light packet's longer queue is no use at a modest pool, unless its guard has room too.
-  if (standing.has_slice && yields_to_light && planned_share_ < to_share(tuning::kModestPool) &&
+  if (standing.has_slice && !is_light && has_light(now) && planned_share_ < to_share(tuning::kModestPool) &&
       (!shaper_.is_slack(now) ||
-       !ledger_.pool().guard_allows(now, cap_.price.of(ask.bytes + tuning::kLightBytes))))
+       !ledger_.pool().guard_allows(now,
+                                    cap_.price.of(ask.bytes + static_cast<std::uint32_t>(kSmallestBuffer)))))
     return Fit::kNoRoom;
   const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
   if (fit == Fit::kNoRoom && reach == Reach::kNear && !shaky) refused_at_ = now;

@@ -171,7 +171,7 @@ void TokenServer::enqueue(Instant now, Pools pools, const QueueKey& key, const W
 }
 
 void TokenServer::serve(Instant now, Pools pools, const QueueKey& key, AskQueue& queue) {
-  const Duration late = std::clamp<Duration>(now - queue.due_at, 0s, tuning::kLongestCatchUp);
+  const Duration late = std::clamp<Duration>(now - queue.due_at, 0s, tuning::kUsualStall);
   for (; !queue.waiters.empty(); queue.waiters.pop_front()) {
     std::size_t slowest = 0;
     const Instant next = try_answer(now, pools, queue.waiters.front(), late, slowest);

@@ -22,7 +22,7 @@ constexpr double kShortestPacket = 20;
 constexpr float kYieldingPart = 0.02F;  // Of the cap's chance. Lanes count no demand at a chance of 0.
 
 // A sender that is further beyond the fair rate may be owed much, but is never light.
-[[nodiscard]] bool is_near(double room) { return room * tuning::kLightSwing >= 1; }
+[[nodiscard]] bool is_near(double room) { return room * tuning::kSteadySwing >= 1; }
 
 [[nodiscard]] std::size_t most_addresses(const AddressRoom& room) {
   return room.addresses < kMostAddressesOfServer ? kMostAddressesOfCap : kFewestAddresses;

@@ -30,7 +30,7 @@ constexpr double kTimesFairBetweenShards = 1.1;
 // Whether it is time to ask regardless, in case the advice is stale.
 [[nodiscard]] bool is_probe_due(Instant now, const Gate& gate, const AskCase& ask) {
   // Such a slice has next to no pool behind it, and could not catch up after a long wait for an answer.
-  if (gate.slice_is_all && ask.answer_time > tuning::kLongestCatchUp / 2) return false;
+  if (gate.slice_is_all && ask.answer_time > tuning::kUsualStall / 2) return false;
   // The owner tells a server without a slice once its advice is much too strict, if it was this owner's.
   Duration gap = gate.fairness_version == kStaleFairness ? tuning::kAskAnyway : tuning::kAdviceLife;
   if (has_granted_slice(gate)) gap = std::max(tuning::kAskAnyway, tuning::kAnswersPerProbe * ask.answer_time);
@@ -52,10 +52,7 @@ void follow_answer(Gate& gate, const Packet& packet, Fit fit) {
   if (fit != Fit::kRoom) {
     gate.ask_credit = 0;
   } else if (packet.precedence.priority == Priority::kExcess) {
-    const double most =
-        std::max(tuning::kMostCreditPackets * packet.length,
-                 bytes_per_second(kWholeCap, gate.allowance.cap()) * to_seconds(tuning::kLongestCredit));
-    gate.ask_credit = std::min(gate.ask_credit + tuning::kCreditGain * packet.length, most);
+    gate.ask_credit += tuning::kCreditGain * packet.length;
   }
 }
 

@@ -295,7 +295,7 @@ bool Policer::would_leave_hole(Instant now, const HeldPacket& packet) {
     const Meter& meter = gate->allowance.meter();
     const Price& price = gate->allowance.price();
     const auto hole =
-        static_cast<Area>(tuning::kLargestHole * static_cast<double>(area(meter.share(), kWindow)));
+        static_cast<Area>(tuning::kFloorMargin * static_cast<double>(area(meter.share(), kWindow)));
     const Area cost = price.of(packet.length);
     if (cost <= hole) return false;
     // Dropping it must not leave a hole of its own, if the guard opens further before the next ones come.

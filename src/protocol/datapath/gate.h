@@ -87,7 +87,7 @@ struct Gate {
   [[nodiscard]] bool pays_other_caps(Instant now) const { return now < joined_at + tuning::kSharedMemory; }
 
   // A busy server reads its packets in batches, so this many bytes at once are no sign of a train.
-  [[nodiscard]] double batch_bytes() const { return demand.rate() * to_seconds(tuning::kPoolBurst); }
+  [[nodiscard]] double batch_bytes() const { return demand.rate() * to_seconds(tuning::kBatchSpan); }
 
   // Whether the slice stands in for the cap's pool, which then has nothing to give.
   [[nodiscard]] bool has_whole_cap() const {

@@ -441,13 +441,13 @@ void GateTable::retune(Instant now, Gate& gate) const {
   // An overloaded share with no pool behind it is paced: a burst would leave a hole in every later second.
   const double burst =
       gate.fairness.full && has_pool(gate)
-          ? std::min(lumps, std::max(2 * gate.demand.lump(), rate * 2 * to_seconds(tuning::kLongestCatchUp)))
+          ? std::min(lumps, std::max(2 * gate.demand.lump(), rate * 2 * to_seconds(tuning::kUsualStall)))
       : !has_pool(gate) && now < gate.overloaded_at + tuning::kOverloadMemory
           ? tuning::kPacedLumps * gate.demand.lump()
           : lumps;
   Limits limits{.burst = burst + rate * to_seconds(tuning::kSliceBurst),
                 .queue = queue,
-                .catch_up = tuning::kLongestCatchUp,
+                .catch_up = tuning::kUsualStall,
                 .debt = is_leased(state_) ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt};
   if (gate.has_whole_cap() && has_pool(gate) && !gate.pays_other_caps(now))
     stand_in_for_pool(now, gate, limits);

@@ -21,6 +21,9 @@ constexpr double kCallSlack = 0.0055;
 // when they have been idle.
 constexpr GroupId kMostGroupsOpenedAhead = 40'000;
 
+// Workers report demand above this part of a default slice, well before the owner must hear of it.
+constexpr double kWatchedLoad = tuning::kStillDense * tuning::kDefaultSliceUse;
+
 [[nodiscard]] bool is_long_idle(Instant now, const Gate& gate) {
   constexpr Duration kLongIdle = 10s;
   return std::max(gate.demand.last_arrival(), gate.lane.used_at) + kLongIdle < now;
@@ -46,8 +49,8 @@ constexpr GroupId kMostGroupsOpenedAhead = 40'000;
   const double rate = std::max(1.0, rate_of(gate));
   const double overload = std::max(gate.demand.rate() / rate - 1, tuning::kFinestChange);
   const double bytes = 2 * gate.demand.scatter() / overload + 2 * gate.lane.packet_bytes;
-  return std::max(tuning::kShallowestLane,
-                  from_seconds(std::min(1.0, 2 * bytes / rate)) + tuning::kShallowestLane / 2);
+  return std::max(tuning::kSliceBurst,
+                  from_seconds(std::min(1.0, 2 * bytes / rate)) + tuning::kSliceBurst / 2);
 }
 
 [[nodiscard]] Duration shallow_depth(const Gate& gate) {
@@ -55,8 +58,9 @@ constexpr GroupId kMostGroupsOpenedAhead = 40'000;
 }
 
 [[nodiscard]] Duration roomy_depth(const Gate& gate) {
-  const double seconds = tuning::kRoomyLaneBytes / std::max(tuning::kRoomyLaneBytes, rate_of(gate));
-  return std::clamp(from_seconds(seconds), tuning::kShallowestRoomyLane, kDeepestBucket);
+  constexpr double kBytes = tuning::kCreditParts * tuning::kDrawBytes;  // Enough for draws of the full size.
+  const double seconds = kBytes / std::max(kBytes, rate_of(gate));
+  return std::clamp(from_seconds(seconds), tuning::kBatchSpan, kDeepestBucket);
 }
 
 // Whether an ordinary bucket would hold too few packets.
@@ -295,11 +299,11 @@ void Lanes::check_depth(Instant now, Gate& gate) {
                                static_cast<double>(dropped - std::exchange(lane.dropped_then, dropped)) /
                                    std::max(1.0, rate_of(gate)));
   const double elapsed = to_seconds(std::min<Duration>(now - since, kWindow));
-  const bool stalled = since != kLongAgo && lost >= tuning::kMostIdle * elapsed;
+  const bool stalled = since != kLongAgo && lost >= tuning::kHarmlessHole * elapsed;
   lane.stalls = static_cast<float>(lane.stalls * (1 - elapsed / to_seconds(kWindow)) + (stalled ? 1 : 0));
   const bool queue_is_cheap = !is_flood(gate) && packets_per_second(gate) < tuning::kCheapPackets;
   if (lane.stalls < (queue_is_cheap ? 1 : tuning::kMostStalls) || bucket.depth() == kDeepestBucket) {
-    const bool calm = lane.stalls < 1 && now >= std::max(lane.tried_at + tuning::kShallowingGap,
+    const bool calm = lane.stalls < 1 && now >= std::max(lane.tried_at + tuning::kLaneRest,
                                                          lane.too_shallow_at + tuning::kStallMemory);
     if (calm && shallow_depth(gate) < tuning::kStillDense * bucket.depth()) close(now, gate);
     return;
@@ -368,12 +372,11 @@ void Lanes::publish(const Gate& gate) {
   const double rate = rate_of(gate);
   const double demand = gate.demand.rate();
   const bool drops = gate.lane.shallow || options_.never_holds || is_flood(gate);
-  const bool watched =
-      drops || gate.has_own_slice || gate.told.rate > 0 || demand > tuning::kWatchedLoad * rate;
+  const bool watched = drops || gate.has_own_slice || gate.told.rate > 0 || demand > kWatchedLoad * rate;
   flags |= (drops ? LaneTerms::kDrops : 0) | (drops && gate.fairness.full ? LaneTerms::kFull : 0);
   // Without a queue or tokens, only the owner can make room, but a default slice that is hardly used has it.
   const bool quiet = options_.never_holds && !gate.has_own_slice && gate.told.rate == 0 &&
-                     demand < tuning::kWatchedLoad * rate &&
+                     demand < kWatchedLoad * rate &&
                      rate * to_seconds(kDeepestBucket) > tuning::kSmallestLaneBytes;
   flags |= watched && !quiet ? LaneTerms::kWatched : 0;
 

@@ -59,7 +59,7 @@ class Lanes {
   void overflow(Instant now, CapId cap);
 
   // The control thread is falling behind, so for a while every dense flow keeps to its lane.
-  void press(Instant now) { pressed_until_ = now + tuning::kPressTime; }
+  void press(Instant now) { pressed_until_ = now + tuning::kOverloadMemory; }
 
   // ---- For the GateTable
 

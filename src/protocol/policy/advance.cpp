@@ -30,8 +30,7 @@ constexpr double kSpan = to_seconds(tuning::kLongestDebt);
     if (is_waiting(flow)) unreported -= claim.demand.rate;
   }
   unreported = std::max(0.0, unreported);
-  return left - unreported - tuning::kErrors * swing(unreported, situation.asked.train) -
-         tuning::kFewestLumps * tuning::kFullPacket / kSpan;
+  return left - unreported - tuning::kErrors * swing(unreported, situation.asked.train) - kSmallestUsefulRate;
 }
 
 }  // namespace

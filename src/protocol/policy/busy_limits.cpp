@@ -17,7 +17,7 @@ Limits queueing_limits(const Demand& demand, double share, Duration longest_queu
   // A pause is lost for good unless the share catches up, and with little overload there are many.
   const double catching_up = std::max(0.0, buffer - 1.5 * tuning::kFewestLumps * demand.train);
   const double queued = std::min(2 * buffer, tuning::kMostHeldBytes / 3.0);
-  return {.burst = catching_up + share * to_seconds(tuning::kPoolBurst),
+  return {.burst = catching_up + share * to_seconds(tuning::kBatchSpan),
           .queue = std::min(longest_queue, from_seconds(queued / std::max(1.0, share))),
           .lump = demand.train,
           .catch_up = tuning::kLongestBurst};
@@ -41,13 +41,13 @@ Limits busy_pool(const Demand& asked, const Evenness& evenness, double share, do
   const double spread =
       std::max(tuning::kSpreadLoss / to_seconds(round_trip + tuning::kPoolQueue), 1.2) * cap;
   if (!needs_queue(asked, cap))
-    return {random_buffer(asked, share) + share * to_seconds(tuning::kPoolBurst), tuning::kPoolQueue,
+    return {random_buffer(asked, share) + share * to_seconds(tuning::kBatchSpan), tuning::kPoolQueue,
             asked.train, spread};
   Limits limits =
       queueing_limits(asked, share, huge_trains ? tuning::kLongestHugeHold : tuning::kLongestQueue);
   limits.spread = std::min(spread, 3 * cap);
   // However regular they are, long trains need all of it to get over the hole that a fault leaves.
-  if (!huge_trains && asked.train <= tuning::kFewestLumps * tuning::kFullPacket)
+  if (!huge_trains && asked.train <= kSmallestBuffer)
     limits.queue = needed_queue(limits.queue, asked, evenness, share);
   return limits;
 }

@@ -98,7 +98,7 @@ void DemandEstimator::close_arrival() {
   scatter_ += (surprise * surprise - scatter_ * counted) / weight_;
   count_block(bytes, gap, largest);
   peak_ = std::max({peak_ * faded, counted, tuning::kFullPacket});
-  if (arrived_at_ >= largest_set_at_ + tuning::kLumpGrowthTime) {
+  if (arrived_at_ >= largest_set_at_ + tuning::kUsualStall) {
     largest_arrival_ = tuning::kLumpGrowth * peak_;
     largest_set_at_ = arrived_at_;
   }
@@ -128,7 +128,7 @@ void DemandEstimator::count_block(double bytes, double gap, double largest) {
   blocks_.surprise += bytes - rate_ * gap;
   blocks_.bytes += bytes;
   blocks_.seconds += gap;
-  if (blocks_.seconds < to_seconds(tuning::kScatterBlock)) return;
+  if (blocks_.seconds < to_seconds(tuning::kUsualStall)) return;
   const double kept = fade(blocks_.seconds / to_seconds(tuning::kLongestMemory));
   const double surprise = std::min(std::abs(blocks_.surprise), largest);
   blocks_ = {.squares = blocks_.squares * kept + surprise * surprise,
@@ -137,7 +137,7 @@ void DemandEstimator::count_block(double bytes, double gap, double largest) {
 
 // What bears on the average. A few blocks may be calm by chance, so the arrivals' scatter counts as one more.
 double DemandEstimator::lasting_scatter() const {
-  const double block = rate_ * to_seconds(tuning::kScatterBlock);
+  const double block = rate_ * to_seconds(tuning::kUsualStall);
   if (block < tuning::kBlockLumps * lump_) return scatter_;
   return std::min(scatter_, (blocks_.squares + scatter_ * block) / (blocks_.weight + block));
 }
@@ -155,7 +155,7 @@ void DemandEstimator::restart(Evidence evidence) {
 
 double DemandEstimator::memory_seconds() const {
   return std::clamp(tuning::kMemoryArrivals * scatter_ / std::max(1.0, rate_),
-                    to_seconds(tuning::kShortestMemory), to_seconds(tuning::kLongestMemory));
+                    to_seconds(tuning::kUsualStall), to_seconds(tuning::kLongestMemory));
 }
 
 }  // namespace tidegate

@@ -15,7 +15,7 @@ double JointLimit::follow(Instant now, double passing, double lump) {
   const double shortest = to_seconds(tuning::kUseCheck);
   lump_ = std::max(1.0, lump);
   const double memory = std::clamp(tuning::kLimitArrivals * lump_ * seconds_ / std::max(1.0, bytes_),
-                                   shortest, to_seconds(tuning::kLongestLimitMemory));
+                                   shortest, to_seconds(tuning::kLongestMemory));
   const double kept = memory / (memory + gap);
   bytes_ *= kept;
   seconds_ = (seconds_ + gap) * kept;

@@ -66,7 +66,7 @@ class Division {
     judge_load(lendable);
     if (plan_.fairness.full) follow_limits();
     divide();
-    if (plan_.fairness.full || plan_.load > tuning::kChurnLoad) limit_churn();
+    limit_churn();
     double pool = lendable;
     for (std::size_t i = 0; i < plan_.slices.size(); ++i) {
       if (situation_.claims[i].reach != Reach::kSilent)
@@ -155,7 +155,7 @@ class Division {
   // An estimate that has just started afresh can be a third too high. Until a cap is full, what its slices
   // cannot take is asked for, which bounds the demand.
   [[nodiscard]] bool is_overstated(double lendable) const {
-    if (plan_.load > tuning::kRoughLoad || situation_.swamped || situation_.was_full_lately) return false;
+    if (situation_.swamped || situation_.was_full_lately) return false;
     double most = situation_.asked.rate;
     for (const Claim& claim : situation_.claims) {
       most += claim.reach == Reach::kFar
@@ -176,7 +176,7 @@ class Division {
       pool = busy_pool(asked, situation_.evenness, share, cap_, plan_.fairness.huge_trains,
                        situation_.round_trip);
     } else {
-      pool.burst = tuning::kMostLumps * situation_.asked.lump + cap_ * to_seconds(tuning::kPoolBurst);
+      pool.burst = tuning::kMostLumps * situation_.asked.lump + cap_ * to_seconds(tuning::kBatchSpan);
     }
     // On a cap with room, huge trains could not be held for long enough to spread them.
     if (!situation_.huge_trains || plan_.fairness.full) {
@@ -187,7 +187,7 @@ class Division {
     // On a cap with room, a packet that must wait is waiting for a share to come free. One that only looks
     // full may have had a burst, or a move that is counted twice.
     const Duration in_doubt =
-        std::max({pool.queue, tuning::kFullProof / 2, from_seconds(tuning::kLongestBurstBytes / cap_)});
+        std::max({pool.queue, tuning::kLoadProof, from_seconds(tuning::kLongestBurstBytes / cap_)});
     pool.queue = plan_.is_loaded ? std::min(in_doubt, tuning::kLongestHold) : tuning::kLongestHold;
   }
 
@@ -281,7 +281,7 @@ class Division {
       double planned = 0;
       double seconds = 0;
     };
-    std::vector<Move> moves;
+    absl::InlinedVector<Move, 16> moves;
     moves.reserve(plan_.slices.size() + 1);
     double capacity = to_fraction(situation_.capacity - (plan_.needs_defaults ? 0 : situation_.unclaimed));
     double rest = capacity;
@@ -343,7 +343,7 @@ class Division {
         cap_ * (to_fraction(situation_.capacity) - tuning::kLeastPool) - tuning::kPoolReserve * thin_;
     // A light flow's rate is too rough to plan by, and the slices' tolerance must not come out of its part.
     if (situation_.has_light)
-      room -= cap_ * tuning::kAllTolerance + std::min(cap_ * tuning::kFinestChange, tuning::kLightRate);
+      room -= cap_ * tuning::kAllTolerance + std::min(cap_ * tuning::kFinestChange, kSmallestUsefulRate);
     double parts = 0;
     double spared = 0;
     for (const Claim& claim : situation_.claims) {

@@ -15,14 +15,14 @@ class PulseFilter {
   void follow(Instant now, DemandEstimator& demand, const Demand& told, bool is_full, bool is_overloaded) {
     if (told.rate == 0) began_at_ = now;
     if (now >= watches_until_) {
-      const bool rises = demand.rate() > tuning::kPulseRise * told.rate;
+      const bool rises = demand.rate() > tuning::kSteadySwing * told.rate;
       // A flow's first report can be far too low, and its correction is no pulse.
       const bool has_begun = is_full && rises && !has_risen_ && now >= began_at_ + tuning::kPulseHold;
       has_risen_ = rises;
       if (!has_begun) return;
       before_ = told;
       peak_ = 0;
-      watches_until_ = now + tuning::kPulseWatch;
+      watches_until_ = now + tuning::kLongestPulse;
       if (is_overloaded) holds_until_ = now + tuning::kPulseHold;
     }
     peak_ = std::max(peak_, demand.rate());

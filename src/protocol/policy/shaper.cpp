@@ -93,7 +93,7 @@ Instant Shaper::turn(Instant now, const Meter& meter, Place place, std::uint32_t
       time_for(ahead, rate_) + std::clamp(limits_.most_ahead - time_for(ahead, rate_),
                                           std::min(tuning::kPoolQueue, limits_.catch_up), limits_.catch_up);
   if (goes_first) {
-    const Instant paced = sent_until_ - catching_up - tuning::kPriorityLead;
+    const Instant paced = sent_until_ - catching_up - tuning::kLightQueue;
     return paced > now ? paced : meter.guard_opens(now, price_.of(bytes));
   }
   const Duration wait = std::max({time_for(place - drained(now) - ahead, rate_),

@@ -21,6 +21,12 @@ struct Limits {
   bool is_crowded = false;  // By many busy addresses, each too thin on a server for its debt to count.
 };
 
+// In bytes, for packets that come singly.
+inline constexpr double kSmallestBuffer = tuning::kFewestLumps * tuning::kFullPacket;
+
+// The bytes a second that a share needs to pay for that buffer in time.
+inline constexpr double kSmallestUsefulRate = kSmallestBuffer / to_seconds(tuning::kLongestDebt);
+
 // The buffer, in bytes, that keeps a share of `rate` busy, or passes all that is offered if that is less.
 [[nodiscard]] inline double buffer_for(double offered, double lump, double rate) {
   const double overload = std::max(0.0, offered / std::max(1.0, rate) - 1);

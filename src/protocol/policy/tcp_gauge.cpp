@@ -22,10 +22,9 @@ double TcpGauge::pressure() const {
 // A burst would return as a hole a second later, and TCP would take that for congestion.
 void TcpGauge::adapt(Limits& limits, double share, double cap) const {
   if (!is_mostly_tcp()) return;
-  const double packets = tuning::kFewestLumps * tuning::kFullPacket;
   limits.burst = std::min(limits.burst, 2 * tuning::kFullPacket + share * to_seconds(tuning::kSliceBurst));
-  limits.queue =
-      std::clamp(from_seconds(packets / std::max(packets, cap)), tuning::kTcpQueue, tuning::kLongestQueue);
+  limits.queue = std::clamp(from_seconds(kSmallestBuffer / std::max(kSmallestBuffer, cap)), tuning::kTcpQueue,
+                            tuning::kLongestQueue);
   limits.light_queue = tuning::kLongestSliceQueue;
   limits.lump = 0;
 }

@@ -17,13 +17,13 @@ namespace tidegate::tuning {
 inline constexpr Duration kTrainSpan = 300us;
 // The longest time over which a rate is averaged. The lump is always averaged over this.
 inline constexpr Duration kLongestMemory = 500ms;
-// The shortest time over which a rate is averaged. It is longer than a server's usual stalls.
-inline constexpr Duration kShortestMemory = 20ms;
+// A busy server's usual stalls are shorter than this. So no rate is averaged over less, and packets that were
+// held up may run this far beyond their burst.
+inline constexpr Duration kUsualStall = 20ms;
 // Between those two times, a rate is averaged over this many arrivals, for an error of about 2%.
 inline constexpr double kMemoryArrivals = 1000;
-// Noise is also measured over blocks of this length, within which timing jitter cancels out.
-inline constexpr Duration kScatterBlock = 16ms;
-// Those blocks are used only for flows that put at least this many arrivals in each.
+// From this many arrivals in `kUsualStall`, noise is measured over blocks of that length, in which jitter
+// cancels out.
 inline constexpr double kBlockLumps = 8;
 // A flow has doubled once it is this many lumps ahead of its rate. False alarms: 1 in 4,000.
 inline constexpr double kRiseLumps = 12;
@@ -35,9 +35,8 @@ inline constexpr double kFallLumps = 7;
 // It has slowed, not ended, if this many arrivals came while it fell behind, and fewer are missing since the
 // last.
 inline constexpr double kArrivalsShowingSlowdown = 3;
-// A lump grows by at most this factor in this time, so that one stall is not taken for a train.
+// A lump grows by at most this factor in `kUsualStall`, so that one stall is not taken for a train.
 inline constexpr double kLumpGrowth = 4;
-inline constexpr Duration kLumpGrowthTime = 25ms;
 // Bytes in a full-sized packet. It is the lump until more is known.
 inline constexpr double kFullPacket = 1500;
 
@@ -60,9 +59,10 @@ inline constexpr double kFairnessChange = 0.08;
 inline constexpr double kFairPart = 0.9;
 // An address's rate is averaged over this time, and it may be so far ahead of its fair rate, or behind.
 inline constexpr Duration kAddressSpan = 100ms;
-// An address that is not ahead counts as light while it is offered up to this many times the fair rate.
-inline constexpr double kLightSwing = 1.25;
-// An idle address is forgotten after this long.
+// A steady flow's measured rate stays within this factor. An address is light up to so many times the fair
+// rate, and a larger rise may be a pulse.
+inline constexpr double kSteadySwing = 1.25;
+// An idle address is forgotten after this long. Until then, the pool keeps room for a light one.
 inline constexpr Duration kAddressMemory = 4s;
 // A server asks for at most this many times the fair packets.
 inline constexpr double kAskedTimesFair = 2.5;
@@ -74,52 +74,40 @@ inline constexpr Duration kAskAnyway = 50ms;
 inline constexpr int kAnswersPerProbe = 10;
 // Each excess packet that a pool grants earns credit to ask for this many more.
 inline constexpr double kCreditGain = 2;
-// That credit is bounded by this many packets, or this much of the cap if that is more.
-inline constexpr double kMostCreditPackets = 8;
-inline constexpr Duration kLongestCredit = 10ms;
 // One without a slice does so this often, and forgets that a cap is full after this long without traffic.
 inline constexpr Duration kAdviceLife = 1s;
-// A cap is full once it has been offered this part of itself for this long. A move counts traffic twice for
-// less time than that.
+// A cap is full once it is offered this part of itself.
 inline constexpr double kFullLoad = 0.97;
-inline constexpr Duration kFullProof = 60ms;
-// Below this load, servers' reports make a cap full only if their asks bear them out.
-inline constexpr double kRoughLoad = 1.3;
+// A rise of its load is believed after this long. A move counts traffic twice for less than double that time.
+inline constexpr Duration kLoadProof = 30ms;
 // The round trips that a flow takes to move from the pool to a slice and stop asking.
 inline constexpr int kMoveRoundTrips = 4;
 // A cap that was full this recently may only have had a stall.
 inline constexpr Duration kFullMemory = 400ms;
+// The part of a share that may be lost without missing the floor of 90%. A thin share leaves no larger hole,
+// beyond one packet. A larger slice or pool of a full cap is watched, in case it lies idle.
+inline constexpr double kFloorMargin = 0.095;
 // A full cap stops being full below this load.
 inline constexpr double kNoLongerFull = 0.9;
-// A surge is demand on one server that grows by this factor, to this part of a cap that is full already.
+// A surge is demand on one server that grows by this factor, to this part of a cap that is full already. It
+// takes no share that is in use before `kLoadProof`.
 inline constexpr double kSurgeRise = 4;
 inline constexpr double kSurgeLoad = 0.5;
-// A surge may be a pulse, so for this long it takes no share that is in use.
-inline constexpr Duration kSurgeProof = 30ms;
-// A server whose slice is overloaded keeps a rise by this factor to itself for this long.
-inline constexpr double kPulseRise = 1.25;
+// A server whose slice is overloaded keeps a rise beyond `kSteadySwing` to itself for this long.
 inline constexpr Duration kPulseHold = 40ms;
-// For this long after a rise, a server remembers the flow beneath it.
-inline constexpr Duration kPulseWatch = 250ms;
-// If a surge ends within `kLongestPulse`, its server takes no share in use for `kPulseMemory`.
+// A rise that ends within this time was a pulse. Its server goes back to the estimate from before it.
 inline constexpr Duration kLongestPulse = 150ms;
+// If it was a surge, that server takes no share in use for this long.
 inline constexpr Duration kPulseMemory = 1200ms;
-// For this long after a light address has asked, the pool keeps these bytes a second for it.
-inline constexpr Duration kLightMemory = 3s;
-inline constexpr double kLightRate = 24'000;
-// A pool under this part of its cap is then for light addresses alone.
-inline constexpr double kSmallPool = 0.05;
-// In a pool under this part, flows with slices leave light addresses these bytes of each second.
+// In a pool under this part of its cap, flows with slices leave a buffer for light addresses.
 inline constexpr double kModestPool = 0.25;
-inline constexpr std::uint32_t kLightBytes = 6000;
 
 // ---- Flows between two full caps
 
 // What such a flow passes is judged over this time.
 inline constexpr Duration kUseCheck = 100ms;
-// At a slice it is judged over this many arrivals, but no longer than this.
+// At a slice it is judged over this many arrivals, if they take longer.
 inline constexpr double kLimitArrivals = 30;
-inline constexpr Duration kLongestLimitMemory = 300ms;
 // Its slice is this many times what the other cap lets through.
 inline constexpr double kLimitRoom = 1.03;
 // What it leaves goes to other flows, up to this part of their demand.
@@ -138,14 +126,12 @@ inline constexpr double kUnjudgedRegain = 1.05;
 
 // A flow is dense from this many arrivals a second. A thinner one's slice idles for 20 ms after a move.
 inline constexpr double kDenseArrivals = 600;
-// That bar falls in proportion as the round trip grows past `kCheapRoundTrip`, down to
-// `kFewestDenseArrivals`.
+// That bar falls in proportion as the round trip grows past `kCheapRoundTrip`, down to this.
 inline constexpr double kFewestDenseArrivals = 100;
+// A round trip, or a backlog at the owner, up to this length costs a token next to nothing.
 inline constexpr Duration kCheapRoundTrip = 5ms;
 // A cap is shared for this long after a second server has had traffic. Otherwise it is its one server's.
 inline constexpr Duration kSharedMemory = 3s;
-// The pool takes this long to measure a flow whose slice has been cut.
-inline constexpr Duration kHandOver = 50ms;
 // A flow keeps a slice or a lane down to this part of what it needs to get one.
 inline constexpr double kStillDense = 0.6;
 // On a cap with room, a dense flow's slice exceeds its demand by at most this part.
@@ -167,21 +153,17 @@ inline constexpr double kAllTolerance = 0.005;
 inline constexpr double kSparedStretch = 1.015;
 // The part of a full cap that may lie idle while shares in use change hands.
 inline constexpr double kChurn = 0.015;
-// Between these times after a cap turns full, any share may move. The floor is owed from 1 s.
-inline constexpr Duration kSettlesAfter = 200ms;
+// For this long after a cap turns full, any share may move. The floor is owed from 1 s.
 inline constexpr Duration kSettledAfter = 650ms;
 // A flow that ends within this many round trips loses more to a slice's move than to tokens.
 inline constexpr int kStayRoundTrips = 40;
 // Once this part of a cap's demand has moved on so soon, young flows use the pool.
 inline constexpr double kHoppingPart = 0.5;
-// Above this load, `kChurn` binds a cap with room too.
-inline constexpr double kChurnLoad = 0.5;
 // The default slices return once the load has been below this for this long.
 inline constexpr double kQuietLoad = 0.15;
 inline constexpr Duration kQuietTime = 10s;
-// A cap's plans are at least this far apart for each server with a claim, and at least this far in any case.
+// A cap's plans are at least this far apart for each server with a claim.
 inline constexpr Duration kPlanTimePerServer = 20us;
-inline constexpr Duration kShortestPlanGap = 500us;
 // A cap is planned at least this often while its pool is asked.
 inline constexpr Duration kLongestPlanGap = 100ms;
 
@@ -193,18 +175,17 @@ inline constexpr double kMostLumps = 24;
 inline constexpr double kFewestLumps = 4;
 // Between the two, the buffer is this many lumps divided by the part by which the share is overloaded.
 inline constexpr double kOverloadLumps = 3;
-// A slice allows this much more burst, for packets that are read late.
+// A slice allows this much more burst, for packets that are read late. No lane is shallower.
 inline constexpr Duration kSliceBurst = 2ms;
-// A pool allows this much more burst, since asks come in batches.
-inline constexpr Duration kPoolBurst = 6ms;
+// Asks, and the packets of a busy server, come in batches up to this far apart. A pool allows so much more
+// burst, and a lane with room is at least so deep.
+inline constexpr Duration kBatchSpan = 6ms;
 // Lumps over this part of a second's cap are queued, since a burst leaves a hole a second later.
 inline constexpr double kLumpy = 0.003;
 // A pool's longest burst. Its hole must not cost the floor.
 inline constexpr Duration kLongestBurst = 50ms;
 // This many bytes may wait at a cap that looks full but may not be.
 inline constexpr double kLongestBurstBytes = 300'000;
-// Packets that were held up may run this far beyond the burst.
-inline constexpr Duration kLongestCatchUp = 20ms;
 // The part of a second that may be lost by spreading large lumps too little.
 inline constexpr double kSpreadLoss = 0.03;
 // The part of a share that pays back a burst gradually, before the meter would at once.
@@ -213,13 +194,11 @@ inline constexpr double kRepayment = 0.02;
 // long.
 inline constexpr double kHarmlessHole = 0.04;
 inline constexpr double kBridgedHole = 1.5;
-// The burst that causes a hole has ended after this long.
-inline constexpr Duration kHoleAge = 300ms;
 // Lumps that are queued may wait this long. Those that come at random times get a longer queue: all of it
 // once their randomness, times this margin, is 1.
 inline constexpr Duration kShortQueue = 18ms;
 inline constexpr double kRandomMargin = 2;
-// A pool's longest queue, unless its trains are huge.
+// A pool's longest queue, unless its trains are huge. So a burst has ended after this long.
 inline constexpr Duration kLongestQueue = 240ms;
 // The longest that a packet or a burst may take to pay for. A share cannot move while it is in debt.
 inline constexpr Duration kLongestDebt = 250ms;
@@ -236,10 +215,9 @@ inline constexpr double kTcpPressure = 0.3;
 inline constexpr Duration kPoolQueue = 2ms;
 // Lumps of buffer that are kept for fair packets, or a quarter of a short queue if that is more.
 inline constexpr double kFairLumps = 1.5;
-// Packets of light addresses may wait this much longer. They are too few to delay others.
+// Packets of light addresses may wait this much longer, and those that overtake trains may run so far ahead.
+// They are too few to delay others.
 inline constexpr Duration kLightQueue = 15ms;
-// How far a packet that overtakes trains may run ahead. It is more than one ask of theirs.
-inline constexpr Duration kPriorityLead = 15ms;
 // The longest hold of a packet. The promise is 300 ms, and the rest is for late timers.
 inline constexpr Duration kLongestHold = 280ms;
 // A packet that is found this long after the end of its hold is dropped.
@@ -252,10 +230,9 @@ inline constexpr Duration kLongestBacklogTime = 500ms;
 inline constexpr Duration kLongestUnread = 150ms;
 // The longest hold under huge trains, for which the promise is 1 s.
 inline constexpr Duration kLongestHugeHold = 960ms;
-// Trains over this part of a second's cap count as huge. The promise says 2.5%, and estimates err.
+// Trains over this part of a second's cap count as huge, unless `kShortQueue` bridges their pauses. The
+// promise says 2.5%, and estimates err.
 inline constexpr double kHugeLump = 0.03;
-// They do not if the overload brings one at least this often.
-inline constexpr Duration kHugePause = 20ms;
 // A waiting packet is looked at again after `kShortestRetry`, or its age divided by `kRetriesPerAge` if that
 // is longer.
 inline constexpr Duration kShortestRetry = 1ms;
@@ -265,29 +242,22 @@ inline constexpr std::size_t kMostHeldBytes = std::size_t{30} << 20;
 
 // ---- Shares without a pool
 
-// A share counts as overloaded for this long, since a thin flow's measured rate dips for less.
+// A share, or a control thread, counts as overloaded for this long, since its load dips for less.
 inline constexpr Duration kOverloadMemory = 2s;
 // Its burst, in lumps. Two packets that leave together would be missed together a second later.
 inline constexpr double kPacedLumps = 0.85;
 // A packet that it drops is replaced within the time of this many lumps.
 inline constexpr double kRefillLumps = 2;
-// The largest hole that it may leave in a second, beyond one packet. Such a share owes 90%.
-inline constexpr double kLargestHole = 0.095;
 
 // ---- Lanes, in which workers serve themselves
 
 // The smallest bucket of a slice with room. Thinner slices need the Policer's queue.
 inline constexpr double kSmallestLaneBytes = 64'000;
-// Such a bucket holds these bytes, but at least this much time, which covers a worker's stalls.
-inline constexpr double kRoomyLaneBytes = 512'000;
-inline constexpr Duration kShallowestRoomyLane = 6ms;
 // It must also have room for this many lumps.
 inline constexpr double kLaneLumps = 8;
 // A slice gets such a bucket while it is offered less than this part of itself.
 inline constexpr double kLaneLoad = 0.93;
-// Workers report demand above this part of a default slice.
-inline constexpr double kWatchedLoad = 0.4;
-// A lane stays closed for this long after it has been taken back.
+// A lane that has been taken back stays closed for this long, and one that is too deep stays open.
 inline constexpr Duration kLaneRest = 100ms;
 // From this many packets a second, a flow on a full cap needs no queue.
 inline constexpr double kDensePackets = 25'000;
@@ -295,19 +265,13 @@ inline constexpr double kDensePackets = 25'000;
 inline constexpr double kCheapPackets = 100'000;
 // A flow with more packets a second keeps its lane whatever happens.
 inline constexpr double kFloodPackets = 2'000'000;
-// For this long after the control thread has lagged, dense flows keep their lanes too.
-inline constexpr Duration kPressTime = 2s;
-// The limits of a lane's depth on a full cap, which loses that depth from each second.
-inline constexpr Duration kShallowestLane = 2ms;
+// The most depth of a lane on a full cap, which loses that depth from each second.
 inline constexpr Duration kDeepestFullLane = 4ms;
 // Such a lane must hold three jumbo packets.
 inline constexpr double kFullLaneBytes = 27'000;
-// It is too shallow if it lies idle for `kMostIdle` of a `kDepthCheck`, `kMostStalls` times a second.
+// It is too shallow if it lies idle for `kHarmlessHole` of a `kDepthCheck`, `kMostStalls` times a second.
 inline constexpr Duration kDepthCheck = 50ms;
-inline constexpr double kMostIdle = 0.04;
 inline constexpr double kMostStalls = 1.5;
-// A lane that is deeper than it need be is kept for this long.
-inline constexpr Duration kShallowingGap = 300ms;
 // For this long after a lane was too shallow, its cap has none, or a deeper one.
 inline constexpr Duration kStallMemory = 5s;
 // The eighths of a full cap's bucket that excess packets may fill, and that fair ones may.
@@ -334,21 +298,15 @@ inline constexpr double kRunsPerTrain = 4;
 inline constexpr int kOverdueAnswers = 4;
 // A token lives this much longer than a slow round trip. Only a lost one costs the cap that time.
 inline constexpr Duration kTokenLife = 30ms;
-// A server is too far for tokens if its usual or its slow round trip is longer than these. A token costs the
-// cap its round trip, out of each second.
+// A server is too far for tokens if its usual round trip is longer than this, or its slow one twice as long.
+// A token costs the cap its round trip, out of each second.
 inline constexpr Duration kFarRoundTrip = 70ms;
-inline constexpr Duration kFarSlowRoundTrip = 130ms;
-// It stays so for this long, since a jittery path looks short now and then.
-inline constexpr Duration kFarTime = 300ms;
-// A server gets no slices for `kShakyTime` after a silence of `kLongSilence`.
+// A silence of this length counts against a server. One that is watched is asked for a sign of life after as
+// long.
+inline constexpr Duration kSilence = 60ms;
+// After one of twice that length, it gets no slices for this long.
 inline constexpr Duration kShakyTime = 1500ms;
-inline constexpr Duration kLongSilence = 120ms;
-// A server with over this part of a full cap is asked for a sign of life after this much quiet.
-inline constexpr double kWatchedSlice = 0.1;
-inline constexpr Duration kWatchGap = 60ms;
-// A server flaps if it is twice silent for `kFlapSilence` within `kFlapMemory`, and counts as flapping for as
-// long again.
-inline constexpr Duration kFlapSilence = 60ms;
+// It flaps if it has two within this time, and counts as flapping for as long again.
 inline constexpr Duration kFlapMemory = 3s;
 
 // ---- The window on asks
@@ -359,8 +317,7 @@ inline constexpr double kOpenAsks = 1024;
 inline constexpr Duration kUsualBacklog = 10ms;
 // Those that it has taken count for this long, besides a frame gap and two round trips.
 inline constexpr Duration kAskMemory = 3ms;
-// What a report and a frame cost the owner, in asks.
-inline constexpr std::size_t kAsksForReport = 3;
+// What a frame costs the owner, in asks.
 inline constexpr std::size_t kAsksForFrame = 8;
 // A server sends this many frames in the time of the backlog.
 inline constexpr int kFramesPerBacklog = 2;
@@ -373,7 +330,7 @@ inline constexpr Duration kLongestAskWait = 80ms;
 
 // The gap between a server's frames, for each server of the region. An owner then gets 30,000 a second.
 inline constexpr Duration kFrameGapPerServer = 35us;
-// The least gap between frames.
+// The least gap between frames, and so between a cap's plans.
 inline constexpr Duration kShortestFrameGap = 500us;
 // The most frames of news in one round trip, so that an owner that falls behind gets fewer.
 inline constexpr int kFramesPerRoundTrip = 8;
@@ -402,20 +359,12 @@ inline constexpr Duration kKnockGap = 10ms;
 
 // This many frames in a row must show a backlog.
 inline constexpr int kBacklogFrames = 8;
-// A backlog up to this does not count.
-inline constexpr Duration kHarmlessBacklog = 5ms;
-// Nor does a longer one than this, as no token could come in time.
-inline constexpr Duration kLongestBacklog = 130ms;
 // Its peak is forgotten over this many times its length.
 inline constexpr int kBacklogFade = 10;
-// Its mean is taken over this time.
-inline constexpr Duration kBacklogMemory = 200ms;
 // A delay that lasts for this many times its length belongs to the path.
 inline constexpr int kPathGrowth = 20;
-// A cap's plans are at least this many times the mean backlog apart.
-inline constexpr int kPlanGapBacklogs = 4;
-// Changes of its advice are at least this many times the mean backlog apart.
-inline constexpr int kAdviceGapBacklogs = 40;
+// Changes of a cap's advice are at least this many backlogs apart.
+inline constexpr int kAdviceGapBacklogs = 20;
 
 // How much longer anything may wait for its frame in a large region. If acknowledgements did not, each would
 // carry asks and draw an answer, and the frame gap would bound nothing.

@@ -17,7 +17,7 @@ class AskWindow {
   // So many `senders` share the owner's thread. `path` is the round trip without any backlog.
   void set_terms(std::size_t senders, Duration path, Duration frame_gap);
 
-  // These asks, or reports worth as many, are in the stream's frames up to `sequence`.
+  // So many asks and reports are in the stream's frames up to `sequence`.
   void count(std::uint64_t sequence, std::size_t asks);
   void acknowledge(Instant now, std::uint64_t sequence);
 

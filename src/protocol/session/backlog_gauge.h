@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/time.h"
 #include "policy/tuning.h"
@@ -16,14 +15,9 @@ class BacklogGauge {
   void count(Instant now, Duration delay) {
     least_ = std::min(least_, delay);
     if (++frames_ < tuning::kBacklogFrames) return;
-    const Duration backlog = std::max<Duration>(0s, least_ - tuning::kHarmlessBacklog);
-    // What waited through a stall is read in a moment, and weighs little.
-    const Duration weight = std::min<Duration>(now - measured_at_, tuning::kHarmlessBacklog);
-    mean_ = lasting(now) +
-            from_seconds(to_seconds(backlog) * to_seconds(weight) / to_seconds(tuning::kBacklogMemory));
-    peak_ = std::max(peak(now), backlog);
+    peak_ = std::max(peak(now), least_ - tuning::kCheapRoundTrip);
     measured_at_ = now;
-    least_ = tuning::kLongestBacklog;
+    least_ = kLongest;
     frames_ = 0;
   }
 
@@ -31,17 +25,12 @@ class BacklogGauge {
     return std::max<Duration>(0s, peak_ - (now - measured_at_) / tuning::kBacklogFade);
   }
 
-  // The mean of late.
-  [[nodiscard]] Duration lasting(Instant now) const {
-    return from_seconds(to_seconds(mean_) *
-                        std::exp(-to_seconds(now - measured_at_) / to_seconds(tuning::kBacklogMemory)));
-  }
-
  private:
-  Duration least_ = tuning::kLongestBacklog;
+  static constexpr Duration kLongest = 2 * tuning::kFarRoundTrip;  // After that, no token could come in time.
+
+  Duration least_ = kLongest;
   int frames_ = 0;
   Duration peak_{};
-  Duration mean_{};
   Instant measured_at_ = kLongAgo;
 };
 

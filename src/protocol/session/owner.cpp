@@ -83,7 +83,7 @@ bool Owner::follow_roster(Instant now, const Region& region) {
 }
 
 void Owner::tick(Instant now) {
-  lasting_backlog = links_->backlog().lasting(now);
+  backlog = links_->backlog().peak(now);
   if (!is_open() && now >= opening_.earliest()) open(now);
   if (is_open()) terms.withheld.forget_before(now - kWindow);
   if (now >= replan_at_) {

@@ -62,9 +62,8 @@ class Owner final : private FleetView {
     Instant short_lease_heard = kNever;  // When it last named one.
     Instant heard_at = kLongAgo;
     bool was_overdue = false;
-    bool was_prompt = true;  // It has answered in time since it was last overdue.
-    Duration late_by{};      // The most of any one answer, since it has been overdue.
-    Instant far_until = kLongAgo;
+    bool was_prompt = true;                     // It has answered in time since it was last overdue.
+    Duration late_by{};                         // The most of any one answer, since it has been overdue.
     Instant flaps_remembered_until = kLongAgo;  // Each silence moves it on.
     Instant shaky_until = kLongAgo;
     Instant wake_at = kNever;

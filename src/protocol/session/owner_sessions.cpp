@@ -71,7 +71,6 @@ bool Owner::start_session(Instant now, ServerIndex server, std::int64_t session)
   peer.greeting.clear();
   peer.was_overdue = false;
   peer.late_by = {};
-  peer.far_until = kLongAgo;
   servers[server].gone = false;
   servers[server].session = ++sessions_;
   return true;
@@ -136,7 +135,7 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   backlog = links_->backlog().peak(now);
   stream.set_backlog(backlog);
   const bool overdue = peer.is_overdue(now);
-  if (peer.late_by > tuning::kLongSilence || stream.link().path().is_failing())
+  if (peer.late_by > 2 * tuning::kSilence || stream.link().path().is_failing())
     peer.shaky_until = now + tuning::kShakyTime;
   if (!overdue && peer.was_overdue) {
     servers[server].answered_again_at = now;
@@ -151,10 +150,9 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   if (!overdue) peer.late_by = {};
 
   const bool serving = peer.live && is_open();
-  if (stream.round_trip() > tuning::kFarRoundTrip + backlog ||
-      stream.slow_round_trip() > tuning::kFarSlowRoundTrip + 2 * backlog)
-    peer.far_until = now + tuning::kFarTime;
-  const bool too_far = peer.takes_no_tokens || now < peer.far_until;
+  const Duration far = tuning::kFarRoundTrip + backlog;
+  const bool too_far =
+      peer.takes_no_tokens || stream.round_trip() > far || stream.slow_round_trip() > 2 * far;
   if (serving && std::exchange(peer.too_far, too_far) != too_far) batch(server, now).set_too_far(too_far);
 
   Reach reach = now < peer.shaky_until ? Reach::kShaky : Reach::kNear;
@@ -171,7 +169,7 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
 // Two long silences make a server flap, or more brief ones.
 void Owner::count_silence(Instant now, ServerIndex server, Duration length) {
   Peer& peer = peers_[server];
-  const double weight = std::min(1.0, std::pow(to_seconds(length) / to_seconds(tuning::kFlapSilence), 2));
+  const double weight = std::min(1.0, std::pow(to_seconds(length) / to_seconds(tuning::kSilence), 2));
   const Instant before = std::max(peer.flaps_remembered_until, now);
   const Duration memory = from_seconds(weight * to_seconds(tuning::kFlapMemory));
   peer.flaps_remembered_until = std::min(before + memory, now + 2 * tuning::kFlapMemory);
@@ -187,13 +185,13 @@ void Owner::attend(Instant now, ServerIndex server) {
   if (peer.too_far && peer.stream->drained()) peer.stream->batch(0, now + tuning::kLongestPlanGap);
   // A server that needs nothing could keep pausing unseen, each time within its lease.
   const Instant probe_at =
-      peer.live && now < servers[server].watched_until ? peer.heard_at + tuning::kWatchGap : kNever;
+      peer.live && now < servers[server].watched_until ? peer.heard_at + tuning::kSilence : kNever;
   if (now >= probe_at && peer.stream->drained()) peer.stream->batch(0);
   Instant next = now < peer.shaky_until ? peer.shaky_until : kNever;
   // A batch that has not left yet cannot be overdue sooner.
   const Instant overdue_at = std::min(peer.stream->overdue_at(), now + tuning::kOverdue);
   if (!peer.stream->drained() && now < overdue_at) next = std::min(next, overdue_at);
-  if (probe_at != kNever) next = std::min(next, now < probe_at ? probe_at : now + tuning::kWatchGap);
+  if (probe_at != kNever) next = std::min(next, now < probe_at ? probe_at : now + tuning::kSilence);
   if (peer.too_far) next = std::min(next, now + tuning::kLongestPlanGap);
   timers_.wake(server, peer, next);
 }

@@ -235,7 +235,7 @@ void ShardAgent::add_news(Instant now) {
   const std::size_t room = session_->window.room(now);
   std::size_t asks = 0;
   std::size_t reports = 0;
-  const auto work = [&] { return asks + tuning::kAsksForReport * reports; };
+  const auto work = [&] { return asks + reports; };
   while (!stream.congested() && work() < room &&
          (gates.has_reports(shard_.id) || tokens.has_asks(shard_.id))) {
     if (gates.has_reports(shard_.id)) {
