@@ -117,7 +117,8 @@ void Pool::follow(Instant now, const Plan& plan, Share share, std::span<const Cl
   if (fleet_.is_moving && !has_huge_trains(now) && shaper_.rate() > 0) {
     const double burst = limits.burst;
     shorten_burst(limits, cap_.bytes_a_second());
-    limits.queue += from_seconds((burst - limits.burst) / cap_.bytes_a_second());
+    limits.queue = std::min(limits.queue + from_seconds((burst - limits.burst) / cap_.bytes_a_second()),
+                            tuning::kLongestHold);
   }
   shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), round_trip_, limits) : limits);
 }
