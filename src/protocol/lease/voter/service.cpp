@@ -192,10 +192,10 @@ void LeaseService::judge_placement(Instant now) {
   // If every replica's threads are stuck, as after one huge change, none outdoes another, and nothing moves.
   const bool is_unfit = being_removed_ || lag_.is_behind(now, version_) || slice_lag_ > lease::kLeastPatience;
   placement_ = is_unfit ? 0 : grantor_.sum_of_grades(now);
-  // A successor would keep the pools still until the stragglers' grace was over. Stalls from before this
-  // replica took office are not worth that.
-  const bool is_spared = has_stragglers_ && !offices_.proposers().empty() &&
-                         !stalls_.has_stalled_since(offices_.last_stood_at());
+  // A takeover stops the pools until the slowest server has answered. Stalls from before this replica took
+  // office are not worth that.
+  const bool is_spared =
+      !offices_.proposers().empty() && !stalls_.has_stalled_since(offices_.last_stood_at());
   if (!is_spared) placement_ = stalls_.discount(now, placement_);
   lineup_.set_placement(placement_);
   if (grantor_.is_close_to_all(now)) close_at_ = now;
