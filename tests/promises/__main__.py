@@ -3,13 +3,13 @@
 import argparse
 import contextlib
 import json
-import os
 import subprocess
 import sys
 from pathlib import Path
 
 import endurance
 import faults
+import host
 import record as records
 import traffic
 import whole
@@ -37,7 +37,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument('--minutes', type=float, help='a long run, in pieces of --seconds')
     parser.add_argument('--zones', action='store_true', help='a region of three, which tolerates a dead one')
     parser.add_argument('--attached', action='store_true', help='zones of routers and relays; takes root')
-    parser.add_argument('--light', action='store_true', help='a third of the traffic, and fewer writes')
+    parser.add_argument('--light', action='store_true', help='a tenth of the packets, and fewer writes')
     parser.add_argument('--servers', type=int, default=8, choices=range(3, 129), metavar='3..128')
     parser.add_argument('--program', default=str(Path(__file__).resolve().parents[2] / 'build/bin/tidegate'))
     parser.add_argument('--upgrade-from', metavar='PROGRAM', help='roll from that release, back, and again')
@@ -74,7 +74,7 @@ def main() -> int:
     except (OSError, EOFError, ValueError, TypeError, subprocess.CalledProcessError) as error:
         print(f'invalid: {error}')
         return 2
-    os.nice(10)  # Another region may still be running.
+    host.give_way()  # A region may still be running.
     verdict = judge(record, packets)
     for name, figure in sorted(verdict.figures().items()):
         print(f'{name}: {round(figure, 4)}')

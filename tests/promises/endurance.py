@@ -23,9 +23,9 @@ Memory = dict[tuple[str, str], list[float]]  # megabytes after each piece, by no
 
 
 def judge_piece(folder: Path) -> int:
-    """Takes only the time that the region leaves. Keeps the packets of a piece that did not pass."""
-    result = subprocess.run(['chrt', '--idle', '0', sys.executable, '-B', Path(__file__).parent, folder,
-                             '--again'], stdout=subprocess.PIPE, text=True)
+    """Keeps the packets of a piece that did not pass."""
+    result = subprocess.run([sys.executable, '-B', Path(__file__).parent, folder, '--again'],
+                            stdout=subprocess.PIPE, text=True, start_new_session=True)
     (folder / 'verdict.txt').write_text(result.stdout)
     if result.returncode:
         print(f'== {folder.name}\n{result.stdout}', flush=True)

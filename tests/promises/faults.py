@@ -162,7 +162,7 @@ def occasional(servers: int, rng: random.Random) -> Iterator[Episode]:
         [('limits', 'tolerated_dead=1'), HOLD, ('limits', 'tolerated_dead=zone')],
     ]
     while True:
-        yield [*rng.choice(episodes), 8 * HOLD]
+        yield [*rng.choice(episodes), 4 * HOLD]
 
 
 def length(episodes: list[Episode]) -> float:

@@ -65,3 +65,11 @@ def memory(cluster: Path) -> dict[tuple[str, str], float]:
             pages = int((process / 'statm').read_text().split()[1])
             sizes[node, process.name] = pages * os.sysconf('SC_PAGE_SIZE') / 1e6
     return sizes
+
+
+def give_way() -> None:
+    """Leaves the cores to others. Linux shares them among sessions first, and then among processes."""
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    if os.getsid(0) == os.getpid():
+        with contextlib.suppress(OSError):
+            Path('/proc/self/autogroup').write_text('19')

@@ -18,7 +18,8 @@ class Injector:
         self.client, self.patient_client = client('faults'), client('large', timeout=30)
         self.writer = ThreadPoolExecutor(1)
         self.frozen: dict[str, float] = {}
-        self.addresses = {server['id']: server['address'] for server in fleet['servers']}
+        self.places = {server['id']: {key: server[key] for key in ('address', 'zone') if server.get(key)}
+                       for server in fleet['servers']}
         self.allocators = [f'a{i}' for i in range(record.allocators)]
         self.servers = [f's{i}' for i in range(record.servers)]
         self.zones = {f'zone-{name}': [f's{i}' for i in zone] for name, zone in zip('abc', record.zones)}
@@ -39,7 +40,7 @@ class Injector:
         begun = time.time()
         self.client.give_up = begun + PATIENCE
         method, suffix = ROSTER_CALLS[action]
-        body = {'address': self.addresses[server]} if action == 'add' else None
+        body = self.places[server] if action == 'add' else None
         status, answer, _ = self.client.call(method, f'/v1/servers/{server}{suffix}', body)
         if status // 100 != 2:
             self.record.errors.append(f'{action} {server} failed: {status} {answer}')

@@ -45,7 +45,7 @@ def play(options: argparse.Namespace, region: Region) -> None:
     record.end = record.start + options.seconds
     record.flows = workload.flows(len(servers), record.start, options.seconds, rng)
     if options.light:
-        record.flows = [flow for flow in record.flows if {flow.src, flow.dst} & workload.LIGHT]
+        record.flows = workload.light(record.flows)
     for flow in record.flows:
         region.fit(flow)
     skew = time.time() - time.monotonic()

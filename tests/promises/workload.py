@@ -1,6 +1,7 @@
 """The groups and the traffic of every run."""
 
 import random
+from dataclasses import replace
 
 from record import BLOCKED, UNLIMITED, Flow
 
@@ -118,3 +119,8 @@ def flows(servers: int, start: float, seconds: float, rng: random.Random) -> lis
         Flow(OUTSIDE, '100.64.19.2', 4000, 60 * MBPS, True, spread),
         Flow(PROBE, OUTSIDE, 100, 100 * 8 * max(2000, 100 * servers), False, spread),
     ]
+
+
+def light(full: list[Flow]) -> list[Flow]:
+    """Fewer flows, in fewer and larger packets."""
+    return [replace(flow, size=min(9000, 4 * flow.size)) for flow in full if {flow.src, flow.dst} & LIGHT]
