@@ -266,6 +266,10 @@ void add_run(CLI::App& sim) {
              "Each node stalls about once a second for up to this long, as on a busy host");
   command.add_option("--loss", arguments->conditions.loss, "The share of control messages lost")
       ->check(CLI::Range(0.0, 1.0));
+  command
+      .add_option("--allocator-messages", arguments->conditions.allocator_messages_per_second,
+                  "An allocator's network carries only so many a second, each way")
+      ->check(CLI::Range(1000, 100'000'000));
   add_slowdown(command, "allocator", arguments->conditions.allocator_code);
   add_slowdown(command, "server", arguments->conditions.server_code);
   add_workers(command, arguments->conditions.workers);

@@ -8,6 +8,7 @@ namespace tidegate::sim {
 namespace {
 
 constexpr std::int64_t kBytesPerNanosecond = 1;
+constexpr int kQueuedMessages = 500;  // As at a tunnel's device in Linux.
 constexpr double kSoonestRepeatSeconds = 10e-6;
 constexpr double kLatestRepeatSeconds = 3;
 
@@ -17,7 +18,8 @@ Network::Network(World& world, std::size_t servers, std::size_t allocators)
     : world_(world),
       servers_(servers),
       degradations_(servers + allocators),
-      cuts_(degradations_.size() * degradations_.size()) {}
+      cuts_(degradations_.size() * degradations_.size()),
+      queues_(allocators) {}
 
 void Network::attach(Station& station) { stations_[station.identity().address] = &station; }
 
@@ -34,6 +36,8 @@ void Network::send(const Station& from, Station& to, const std::string& bytes) {
   Duration delay = Duration{std::ssize(bytes) / kBytesPerNanosecond};
   if (&from != &to) {
     if (usual.loss > 0 && world_.random.chance(usual.loss)) return;
+    if (sender.role == Role::kAllocator && !enqueue(queues_[sender.index].out, delay)) return;
+    if (receiver.role == Role::kAllocator && !enqueue(queues_[receiver.index].in, delay)) return;
     delay += usual.delay + world_.up_to(usual.jitter);
     for (const scenario::Degradation* link : {&degradation(sender), &degradation(receiver)}) {
       if (link->loss > 0 && world_.random.chance(link->loss)) return;
@@ -45,6 +49,18 @@ void Network::send(const Station& from, Station& to, const std::string& bytes) {
     const double later = world_.random.log_between(kSoonestRepeatSeconds, kLatestRepeatSeconds);
     carry(from, to, bytes, delay + from_seconds(later));
   }
+}
+
+// Adds a message's wait to its `delay`. Returns false if the queue has no room.
+bool Network::enqueue(TrueTime& empty_at, Duration& delay) const {
+  const std::uint32_t rate = world_.conditions.allocator_messages_per_second;
+  if (rate == 0 || world_.now() < 0ns) return true;
+  const Duration each = Duration{1s} / rate;
+  const Duration wait = std::max(empty_at, world_.now()) - world_.now();
+  if (wait >= kQueuedMessages * each) return false;
+  empty_at = world_.now() + wait + each;
+  delay += wait;
+  return true;
 }
 
 void Network::carry(const Station& from, Station& to, const std::string& bytes, Duration delay) {

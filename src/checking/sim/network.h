@@ -53,6 +53,12 @@ class Network final : private Sleeper {
     std::string bytes;
   };
 
+  // When an allocator's network will have carried all that waits.
+  struct Queues {
+    TrueTime in = -kForever;
+    TrueTime out = -kForever;
+  };
+
   [[nodiscard]] std::size_t position(NodeId seat) const {
     return seat.role == Role::kServer ? seat.index : servers_ + seat.index;
   }
@@ -63,6 +69,7 @@ class Network final : private Sleeper {
     return degradations_[position(seat)];
   }
   void cut(const std::vector<NodeId>& from, const std::vector<NodeId>& to);
+  [[nodiscard]] bool enqueue(TrueTime& empty_at, Duration& delay) const;
   void carry(const Station& from, Station& to, const std::string& bytes, Duration delay);
   void wake(std::uint32_t tag) override;
 
@@ -70,6 +77,7 @@ class Network final : private Sleeper {
   std::size_t servers_;
   std::vector<scenario::Degradation> degradations_;  // By position.
   std::vector<std::uint8_t> cuts_;                   // By the sender's position, then the receiver's.
+  std::vector<Queues> queues_;                       // By allocator.
   absl::flat_hash_map<std::string, Station*> stations_;
   Slots<Message> in_flight_;
 };

@@ -61,6 +61,10 @@ struct Conditions {
   Duration disk_latency = 1ms;      // A synced write takes from half to one and a half times this.
   double lost_answers = 0;          // The share of admin calls that succeed unknown to the caller.
 
+  // From the start of traffic, an allocator's network carries at most so many messages a second each way.
+  // With 0, there is no limit.
+  std::uint32_t allocator_messages_per_second = 0;
+
   // Clocks drift within this range. It must hold zero, and be under 1,000 ppm wide.
   std::int64_t slowest_clock_ppm = 0;
   std::int64_t fastest_clock_ppm = 0;
