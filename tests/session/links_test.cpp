@@ -36,6 +36,23 @@ TEST(FrameGap, FollowsTheRoundTripUpToTheRegionsLongest) {
   EXPECT_EQ(LinkEnd(20ms, 1ms).link.frame_gap(), 1ms);
 }
 
+TEST(FrameGap, DoublesAtALateAnswerOrALossAndShrinksSlowly) {
+  const Instant start{100s};
+  FrameGap gap;
+  gap.set_longest(35ms);
+  gap.start_from(20ms);
+  gap.note_answer(start, 2ms);
+  EXPECT_EQ(gap.get(), 8ms);
+  gap.note_answer(start, 30ms);
+  EXPECT_EQ(gap.get(), 16ms);
+  gap.note_loss(start);
+  EXPECT_EQ(gap.get(), 32ms);
+  gap.note_answer(start + 32ms, 2ms);
+  EXPECT_EQ(gap.get(), 30ms);
+  gap.note_answer(start + 1s, 2ms);
+  EXPECT_EQ(gap.get(), 8ms);
+}
+
 TEST_F(ManyStreams, FullBatchesStillFitADatagram) {
   for (OrderedStream& stream : streams) {
     stream.name_session(std::numeric_limits<std::int64_t>::max());

@@ -82,7 +82,38 @@ TEST(OrderedStream, InALargeBusyRegionAcknowledgementsAndUrgentNewsKeepToTheFram
     ASSERT_LT(now, owner.stream.overdue_at());
   }
   EXPECT_GE(frames, 200);
-  EXPECT_LE(frames, 310);
+  EXPECT_LE(frames, 210);
+}
+
+// Otherwise a network that drops because it is full would stay full.
+TEST(OrderedStream, InALargeRegionLossBringsNoMoreDatagrams) {
+  constexpr Duration kGap = 35ms;
+  constexpr Duration kLate = 5ms;
+  LinkEnd server(2 * kLate, kGap);
+  LinkEnd owner(2 * kLate, kGap);
+  std::map<Instant, std::vector<wire::SliceBundle>> asks;
+  std::map<Instant, std::vector<wire::SliceBundle>> answers;
+  Dice dice(1);
+  std::size_t datagrams = 0;
+  int delivered = 0;
+  const auto carry = [&](std::vector<wire::SliceBundle> sent) {
+    datagrams += sent.size();
+    std::erase_if(sent, [&](const auto&) { return dice.one_in(5); });
+    return sent;
+  };
+  for (Instant now = kStart; now < kStart + 100 * kGap; now += 1ms) {
+    if ((now - kStart) % kGap == 0s) server.stream.batch(0);
+    asks[now] = carry(server.flush(now));
+    if (owner.receive(now, asks[now - kLate]) > 0) {
+      owner.stream.batch(0);
+      owner.stream.acknowledge_by(now);
+    }
+    answers[now] = carry(owner.flush(now));
+    delivered += server.receive(now, answers[now - kLate]);
+  }
+  EXPECT_GE(delivered, 25);
+  EXPECT_GE(server.stream.acknowledged(), 90);
+  EXPECT_LE(datagrams, 210);
 }
 
 // Nothing is lost, but the other end reads each frame 60 ms late.

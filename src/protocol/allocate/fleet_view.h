@@ -41,6 +41,7 @@ class FleetView {
 
   bool is_moving = false;  // As in the OwnerLease.
   Duration frame_gap{};    // Between a busy server's batches of asks.
+  Duration spacing{};      // For how long even urgent news for a server may wait for its datagram.
   Duration backlog{};      // For so long frames have lately lain unread.
   std::vector<ServerIndex> roster;
   std::vector<ServerView> servers;  // By index.

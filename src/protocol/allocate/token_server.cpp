@@ -236,13 +236,13 @@ Instant TokenServer::try_lend(Instant now, Pools pools, const Waiter& waiter, Du
 
   const Duration round_trip = std::min(fleet_.servers[waiter.server].round_trip, 2 * tuning::kFarRoundTrip);
   // One that has waited in a queue waits for a frame too.
-  const Duration leeway = tuning::leeway(fleet_.frame_gap);
-  const Instant usual_end = now + round_trip + tuning::kTokenLife + (waiter.since < now ? leeway : 0s);
+  const Instant usual_end =
+      now + round_trip + tuning::kTokenLife + (waiter.since < now ? fleet_.spacing : 0s);
   // Another shard's token may have run out while this one was queued, and must then be fetched again.
   auto extension = 0ms;
   if (waiter.is_partial) {
     const Duration patience = std::ranges::none_of(pools, &Account::is_full) ? kPatienceWithRoom : 0s;
-    extension = std::chrono::floor<std::chrono::milliseconds>(round_trip + leeway + patience);
+    extension = std::chrono::floor<std::chrono::milliseconds>(round_trip + fleet_.spacing + patience);
   }
   const Instant until = waiter.is_partial ? usual_end + at_least(extension) : usual_end;
   absl::InlinedVector<Loans::Part, kMostCaps> parts;

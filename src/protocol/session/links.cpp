@@ -20,8 +20,18 @@ void Link::hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_s
   if (path_.hear(now, bundle)) links_.backlog_.count(now, path_.delay());
 }
 
+void Link::note_answer(Instant now) {
+  if (const std::optional<Duration> round_trip = path_.note_answer()) gap_.note_answer(now, *round_trip);
+}
+
 bool Link::has_heard_since_sending(const OrderedStream& stream) const {
   return stream.sent_ > 0 && stream.outgoing_.front().last_sent < heard_at_;
+}
+
+// An owner waits a little longer, for the busy server's next datagram, so that all can ride with the answer.
+Duration Link::spacing() const {
+  if (!is_spaced()) return 0s;
+  return other_.role == Role::kServer ? frame_gap() + frame_gap() / 8 : frame_gap();
 }
 
 void Link::review() {
@@ -38,8 +48,12 @@ void Link::review() {
   });
   const Duration pause = std::max<Duration>(path_.round_trip() / (2 * tuning::kFramesPerRoundTrip),
                                             (path_.copies() - 1) * frame_gap());
-  next_departure_ =
-      std::max(std::min(std::max(news, departed_at_ + leeway()), acknowledgement), departed_at_ + pause);
+  next_departure_ = std::max(std::min(news, acknowledgement), departed_at_ + pause);
+  if (is_spaced()) {
+    const bool answers = other_.role == Role::kServer && acknowledgement <= heard_at_;
+    repeat_at_ = std::max(repeat_at_, departed_at_ + spacing());
+    if (!answers) next_departure_ = std::max(next_departure_, departed_at_ + spacing());
+  }
   // Joint frames are handed over early, so that they can ride with those of any thread.
   const bool hands_over = links_.sends_jointly_ && next_departure_ != kNever;
   links_.wake(*this, hands_over ? kLongAgo : std::min(next_departure_, repeat_at_));
@@ -52,6 +66,7 @@ void Link::flush(Instant now) {
     path_.label(now, bundle);
   });
   departed_at_ = now;
+  if (is_spaced()) next_news = std::max(next_news, now + spacing());
   review();
 }
 
@@ -60,7 +75,7 @@ void Link::hand_over(Instant now) {
   departed_at_ = joint.departed_at(other_.index);
   review();
   JointSender::Terms terms{.route = route_,
-                           .due = now >= repeat_at_ ? now : std::max(now, next_departure_),
+                           .due = std::max(now, std::min(next_departure_, repeat_at_)),
                            .patience = std::min(frame_gap(), kLongestPatience),
                            .path = &path_,
                            .answers = heard_in_round_ == links_.round_};
@@ -70,19 +85,24 @@ void Link::hand_over(Instant now) {
 }
 
 std::uint32_t Link::gather(Instant now, Instant leave_by) {
-  path_.choose_copies(now, longest_leeway() > 0s);
+  path_.choose_copies(now, is_spaced());
   std::uint32_t copies = path_.copies();
   const OrderedStream* const first = *std::ranges::min_element(busy_, {}, [&](const OrderedStream* stream) {
     return has_heard_since_sending(*stream) ? kNever : stream->repeat_at_;
   });
   const bool probes = now >= std::max(first->repeat_at_, next_probe_);
+  bool has_lost = false;
   for (OrderedStream* const stream : busy_) {
     const bool is_probe = probes && stream == first;
-    if (is_probe || (now >= stream->repeat_at_ && has_heard_since_sending(*stream))) stream->repeat(leave_by);
+    if (is_probe || (now >= stream->repeat_at_ && has_heard_since_sending(*stream))) {
+      stream->repeat(leave_by);
+      has_lost = true;
+    }
     if (is_probe) next_probe_ = stream->repeat_at_;
     // A new owner's pools wait for the slowest greeting, and the path may not be known yet.
     if (stream->flush(leave_by)) copies = std::max(copies, 2U);
   }
+  if (has_lost) gap_.note_loss(now);
   return copies;
 }
 
@@ -90,10 +110,11 @@ Link& Links::open(NodeId other, Duration round_trip, Duration longest_gap) {
   const auto [entry, is_new] = places_.try_emplace(other, links_.size());
   if (is_new) links_.push_back(std::make_unique<Link>(*this, other, links_.size()));
   Link& link = *links_[entry->second];
-  link.longest_gap_ = longest_gap;
+  link.gap_.set_longest(longest_gap);
   if (link.streams_ == 0) {
     link.path_ =
         joint_ == nullptr ? PathGauge(round_trip) : PathGauge(round_trip, joint_->count(other.index));
+    link.gap_.start_from(round_trip);
     link.departed_at_ = link.next_probe_ = kLongAgo;
   }
   return link;

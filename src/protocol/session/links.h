@@ -11,19 +11,11 @@
 #include "base/timers.h"
 #include "session/backlog_gauge.h"
 #include "session/bundler.h"
+#include "session/frame_gap.h"
 #include "session/joint_sender.h"
 #include "session/path_gauge.h"
 
 namespace tidegate {
-
-// How often a busy server sends news. A large region's longest gap spares its owners, and costs every token
-// that much delay. It is needed only once an owner or a server is short of CPU, which shows in the round
-// trip. See journal/frame-gap.md.
-[[nodiscard]] constexpr Duration frame_gap_for(Duration round_trip, Duration longest_gap) {
-  constexpr Duration kGapOnQuickPath = 4ms;
-  constexpr int kRoundTripsPerGap = 4;
-  return std::min(longest_gap, std::max(kGapOnQuickPath, kRoundTripsPerGap * round_trip));
-}
 
 class Links;
 class OrderedStream;
@@ -42,7 +34,11 @@ class Link {
   [[nodiscard]] PathGauge& path() { return path_; }
   [[nodiscard]] const PathGauge& path() const { return path_; }
 
-  [[nodiscard]] Duration frame_gap() const { return frame_gap_for(path_.round_trip(), longest_gap_); }
+  [[nodiscard]] Duration frame_gap() const { return gap_.get(); }
+
+  // In a large region, whatever a link has to send waits this long after its last datagram: urgent news,
+  // repeats and acknowledgements too. Only an owner's answers leave at once.
+  [[nodiscard]] Duration spacing() const;
 
   // When a datagram will leave anyway. More would fill a stream's window on a long path, and each is one more
   // chance of a loss. Copies make them rarer, so that there are at most two in each frame gap.
@@ -59,21 +55,23 @@ class Link {
   friend class OrderedStream;
 
   void hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_stream);
-  void review();  // Due after any change of a busy stream's deadlines.
+  void note_answer(Instant now);  // The datagram just heard acknowledges something.
+  void review();                  // Due after any change of a busy stream's deadlines.
   void flush(Instant now);
   void hand_over(Instant now);
   // Gives the Bundler all frames that are due, which will have left by `leave_by`. Returns how many copies.
   [[nodiscard]] std::uint32_t gather(Instant now, Instant leave_by);
   [[nodiscard]] bool has_heard_since_sending(const OrderedStream& stream) const;
-  [[nodiscard]] Duration leeway() const { return tuning::leeway(frame_gap()); }
-  // The other end may judge the round trip differently, so timeouts allow for this.
-  [[nodiscard]] Duration longest_leeway() const { return tuning::leeway(longest_gap_); }
+
+  [[nodiscard]] bool is_spaced() const { return gap_.longest() > tuning::kAcknowledgementDelay; }
+  // The other end may have another gap, so timeouts allow for this much more.
+  [[nodiscard]] Duration leeway() const { return is_spaced() ? gap_.longest() : 0s; }
 
   Links& links_;
   NodeId other_;
   std::size_t place_;
   NodeId route_ = other_;
-  Duration longest_gap_{};
+  FrameGap gap_;
   PathGauge path_;
   std::size_t streams_ = 0;
   std::vector<OrderedStream*> busy_;

@@ -24,10 +24,11 @@ OrderedStream::~OrderedStream() { leave_link(); }
 
 void OrderedStream::move_to(Links& links) {
   leave_link();
-  Link& next = links.open(link_->other_, round_trip(), link_->longest_gap_);
+  Link& next = links.open(link_->other_, round_trip(), link_->gap_.longest());
   if (next.streams_++ == 0) {
     next.route_ = link_->route_;
     next.path_ = link_->path_;
+    next.gap_ = link_->gap_;
   }
   link_ = &next;
   tell_link();
@@ -63,12 +64,12 @@ void OrderedStream::receive(Instant now, const wire::SliceBundle& bundle, const 
                             Deliver deliver) {
   link_->hear(now, bundle, !heard_);
   if (const Heard heard{bundle.stamp(), now}; !heard_ || heard_->is_outdated_by(heard)) heard_ = heard;
-  if (acknowledge(now, frame)) link_->path().note_answer();
+  if (acknowledge(now, frame)) link_->note_answer(now);
   const std::uint64_t sequence = frame.sequence();
   if (sequence != 0) {
     const bool is_awaited = frame.repeated() || sequence > delivered_ + 1;
-    acknowledge_at_ =
-        std::min(acknowledge_at_, is_awaited ? now : now + tuning::kAcknowledgementDelay + link_->leeway());
+    acknowledge_at_ = std::min(
+        acknowledge_at_, is_awaited ? now : now + std::max(tuning::kAcknowledgementDelay, link_->spacing()));
   }
   tell_link();
   if (sequence <= delivered_ || sequence > delivered_ + kWindowFrames) return;
@@ -91,8 +92,7 @@ void OrderedStream::receive(Instant now, const wire::SliceBundle& bundle, const 
 
 Instant OrderedStream::overdue_at() const {
   if (sent_ == 0) return kNever;
-  return outgoing_.front().first_sent + slow_round_trip() + link_->longest_leeway() + backlog_ +
-         tuning::kOverdue;
+  return outgoing_.front().first_sent + slow_round_trip() + link_->leeway() + backlog_ + tuning::kOverdue;
 }
 
 Instant OrderedStream::passed_by(Stamp stamp) const {
@@ -168,8 +168,8 @@ void OrderedStream::tell_link() {
 Duration OrderedStream::timeout() const {
   // The mean follows a backlog too slowly.
   const Duration round_trip = std::max(slow_round_trip(), link_->path().last_round_trip());
-  return std::min(round_trip + tuning::kAcknowledgementDelay * 3 / 2, kLongestTimeout) +
-         link_->longest_leeway() + backlog_;
+  return std::min(round_trip + tuning::kAcknowledgementDelay * 3 / 2, kLongestTimeout) + link_->leeway() +
+         backlog_;
 }
 
 }  // namespace tidegate

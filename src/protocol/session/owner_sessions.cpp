@@ -160,6 +160,7 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   if (overdue || !serving) reach = Reach::kSilent;
   constexpr int kLinksAveraged = 64;
   frame_gap += (stream.link().frame_gap() - frame_gap) / kLinksAveraged;
+  spacing += (stream.link().spacing() - spacing) / kLinksAveraged;
   servers[server].usual_round_trip = stream.round_trip();
   servers[server].round_trip = stream.slow_round_trip();
   if (std::exchange(servers[server].reach, reach) != reach)

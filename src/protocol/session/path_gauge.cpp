@@ -25,14 +25,15 @@ bool PathGauge::hear(Instant now, const wire::SliceBundle& bundle) {
   return true;
 }
 
-void PathGauge::note_answer() {
-  if (!sample_) return;
+std::optional<Duration> PathGauge::note_answer() {
+  if (!sample_) return std::nullopt;
   // One stall says little about the path.
   const Duration sample = std::clamp<Duration>(*sample_, 0s, 2 * round_trip_ + tuning::kOverdue);
   sample_.reset();
   const bool much_shorter = sample < round_trip_ / 2;
   spread_ += (std::max<Duration>(0s, sample - round_trip_) - spread_) / (much_shorter ? 4 : 8);
   round_trip_ += (sample - round_trip_) / (much_shorter ? 2 : 8);
+  return sample;
 }
 
 void PathGauge::choose_copies(Instant now, bool are_frames_rare) {

@@ -29,8 +29,9 @@ class PathGauge {
   // Returns false, and does nothing, if this is the datagram that it heard last.
   bool hear(Instant now, const wire::SliceBundle& bundle);
 
-  // That datagram answers something recent. Clocks drift, so only such a one times the path.
-  void note_answer();
+  // That datagram answers something recent. Clocks drift, so only such a one times the path. Returns its
+  // round trip, once.
+  std::optional<Duration> note_answer();
   void note_loss(Instant now) { count_->note_loss(now); }
 
   // Decides how often the next datagrams are sent. A repeat comes too late for the tokens behind it, so a
