@@ -82,7 +82,7 @@ TEST(OrderedStream, InALargeBusyRegionAcknowledgementsAndUrgentNewsKeepToTheFram
     ASSERT_LT(now, owner.stream.overdue_at());
   }
   EXPECT_GE(frames, 200);
-  EXPECT_LE(frames, 210);
+  EXPECT_LE(frames, 310);
 }
 
 // Otherwise a network that drops because it is full would stay full.

@@ -18,6 +18,7 @@ void Link::hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_s
   next_probe_ = kLongAgo;
   if (is_first_of_stream) path_.start_from(now, bundle);
   if (path_.hear(now, bundle)) links_.backlog_.count(now, path_.delay());
+  is_lossy_ = path_.has_lost_lately(now);
 }
 
 void Link::note_answer(Instant now) {
@@ -29,10 +30,12 @@ bool Link::has_heard_since_sending(const OrderedStream& stream) const {
 }
 
 // An owner waits a little longer, for the busy server's next datagram, so that all can ride with the answer.
-Duration Link::spacing() const {
+Duration Link::whole_gap() const {
   if (!is_spaced()) return 0s;
   return other_.role == Role::kServer ? frame_gap() + frame_gap() / 8 : frame_gap();
 }
+
+Duration Link::spacing() const { return is_lossy_ ? whole_gap() : tuning::leeway(frame_gap()); }
 
 void Link::review() {
   Instant news = kNever;
@@ -103,6 +106,7 @@ std::uint32_t Link::gather(Instant now, Instant leave_by) {
     if (stream->flush(leave_by)) copies = std::max(copies, 2U);
   }
   if (has_lost) gap_.note_loss(now);
+  is_lossy_ |= has_lost;
   return copies;
 }
 

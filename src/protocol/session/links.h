@@ -37,7 +37,8 @@ class Link {
   [[nodiscard]] Duration frame_gap() const { return gap_.get(); }
 
   // In a large region, whatever a link has to send waits this long after its last datagram: urgent news,
-  // repeats and acknowledgements too. Only an owner's answers leave at once.
+  // repeats and acknowledgements too. Only an owner's answers leave at once. On a path that loses, it is a
+  // whole gap.
   [[nodiscard]] Duration spacing() const;
 
   // When a datagram will leave anyway. More would fill a stream's window on a long path, and each is one more
@@ -63,6 +64,7 @@ class Link {
   [[nodiscard]] std::uint32_t gather(Instant now, Instant leave_by);
   [[nodiscard]] bool has_heard_since_sending(const OrderedStream& stream) const;
 
+  [[nodiscard]] Duration whole_gap() const;  // In a large region, and otherwise 0.
   [[nodiscard]] bool is_spaced() const { return gap_.longest() > tuning::kAcknowledgementDelay; }
   // The other end may have another gap, so timeouts allow for this much more.
   [[nodiscard]] Duration leeway() const { return is_spaced() ? gap_.longest() : 0s; }
@@ -77,6 +79,7 @@ class Link {
   std::vector<OrderedStream*> busy_;
   Instant departed_at_ = kLongAgo;
   Instant heard_at_ = kLongAgo;
+  bool is_lossy_ = false;
   std::uint64_t heard_in_round_ = 0;
   // A silent node may be swamped. So one stream at a time repeats to it, and the others wait for its answer.
   Instant next_probe_ = kLongAgo;

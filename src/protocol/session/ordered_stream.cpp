@@ -68,8 +68,9 @@ void OrderedStream::receive(Instant now, const wire::SliceBundle& bundle, const 
   const std::uint64_t sequence = frame.sequence();
   if (sequence != 0) {
     const bool is_awaited = frame.repeated() || sequence > delivered_ + 1;
-    acknowledge_at_ = std::min(
-        acknowledge_at_, is_awaited ? now : now + std::max(tuning::kAcknowledgementDelay, link_->spacing()));
+    acknowledge_at_ =
+        std::min(acknowledge_at_,
+                 is_awaited ? now : now + std::max(tuning::kAcknowledgementDelay, link_->whole_gap()));
   }
   tell_link();
   if (sequence <= delivered_ || sequence > delivered_ + kWindowFrames) return;

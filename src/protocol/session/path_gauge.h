@@ -55,6 +55,11 @@ class PathGauge {
   [[nodiscard]] Duration delay() const { return delay_; }
   [[nodiscard]] Duration last_round_trip() const { return best_round_trip_ + delay_; }
 
+  // Either way.
+  [[nodiscard]] bool has_lost_lately(Instant now) const {
+    return others_lost_ > 0 || count_->has_lost_lately(now);
+  }
+
   // Whether the path loses so much, either way, that streams stall in spite of the copies.
   [[nodiscard]] bool is_failing() const {
     return std::max(count_->loss(), others_lost_ / tuning::kLossDatagrams) > tuning::kFailingLoss;
