@@ -1,1 +1,1 @@
-tidegate_component(datapath LINK tidegate_policy absl::function_ref)
+tidegate_component(datapath LINK tidegate_packet tidegate_policy absl::function_ref)
