@@ -375,6 +375,8 @@ void GateTable::collect_usage(Instant now, std::vector<Usage>& usage) {
   parked_.clear();
   const Instant since = std::exchange(collected_at_, now);
   const bool is_a_second = std::chrono::abs(now - since - 1s) < Profile::kPart;
+  // So the arrays by cap are read in order, and the usage mostly needs no sorting.
+  std::ranges::stable_sort(in_use_);
   std::vector<Gate*> gates;
   for (const CapId cap : std::exchange(in_use_, {})) {
     if (Gate* const gate = find(cap)) gates.push_back(gate);

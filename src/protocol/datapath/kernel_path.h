@@ -22,8 +22,7 @@ class KernelPath : public KernelCredit {
     std::uint64_t spent = 0;  // These three are as its lane counts them, so a group's include its ceilings'.
     std::uint64_t dropped = 0;
     std::uint64_t marked = 0;
-    std::uint64_t forwarded = 0;  // These two are by the slot of each address, as in PacketOutcomes.
-    std::uint64_t unsent = 0;
+    std::uint64_t unsent = 0;  // Like forwarded(), this is by the slot of each address, as in PacketOutcomes.
   };
 
   // As a worker's counters.
@@ -57,15 +56,18 @@ class KernelPath : public KernelCredit {
   [[nodiscard]] virtual bool is_crowded() const = 0;
 
   // These keep, in memory that outlives the daemon, what its successor needs to bill the traffic that was
-  // never collected: whose each slot is, that all of a cap's bytes so far have been collected, and when all
-  // caps' were.
+  // never collected: whose each slot is, how many of a cap's forwarded() bytes have been collected, and when
+  // all caps' were.
   virtual void note_owner(GroupId slot, const GroupLimits& limits) = 0;
-  virtual void note_collected(CapId cap) = 0;
+  virtual void note_collected(CapId cap, std::uint64_t forwarded) = 0;
   virtual void note_all_collected(Instant now) = 0;
 
-  // As CapMarks::take(), for the caps whose forwarded or unsent bytes have risen.
-  virtual void take_marks(CapId from, CapId until, absl::FunctionRef<void(CapId, CapId)> visit) = 0;
+  // As CapMarks::take(), for the caps whose forwarded bytes have risen, or their dropped or unsent ones.
+  enum class Marks : std::uint8_t { kForwarded, kLosses };
+  virtual void take_marks(Marks kind, CapId from, CapId until,
+                          absl::FunctionRef<void(CapId, CapId)> visit) = 0;
 
+  [[nodiscard]] virtual std::uint64_t forwarded(CapId cap) const = 0;
   [[nodiscard]] virtual CapTotals totals(CapId cap) const = 0;
   [[nodiscard]] virtual Totals totals() const = 0;
 };

@@ -60,16 +60,19 @@ void UsageTally::collect(Instant now, std::vector<Usage>& usage) {
     const GroupId slot = group_of(entry.cap);
     if (slot < slots_ && entry.limits == limits_of(slot)) hand_in(entry);
   }
-  while (!pending_.empty()) hand_in(pending_.begin()->first, usage);
+  for (const auto& [cap, bytes] : pending_) hand_in(cap, usage);
   gather_forwarded(kBetweenGroups, kBetweenGroups + 1);
   gather_losses(kBetweenGroups);
-  if (!pending_.empty()) hand_in(usage.emplace_back(Usage{.cap = kBetweenGroups}));
+  if (places_[kBetweenGroups] != 0) hand_in(usage.emplace_back(Usage{.cap = kBetweenGroups}));
+  pending_.clear();
 }
 
-inline std::uint64_t UsageTally::total_forwarded(CapId cap) const {
-  std::uint64_t total = kernel_ != nullptr ? kernel_->totals(cap).forwarded : 0;
-  for (const PacketOutcomes* const worker : workers_) total += worker->forwarded(cap);
-  return total;
+UsageTally::Bytes& UsageTally::pending(CapId cap) {
+  if (places_[cap] == 0) {
+    pending_.emplace_back(cap, Bytes{});
+    places_[cap] = pending_.size();
+  }
+  return pending_[places_[cap] - 1].second;
 }
 
 UsageTally::Losses UsageTally::total_losses(CapId cap) const {
@@ -100,8 +103,8 @@ void UsageTally::gather_all(Instant now) {
   };
   for (const CapMarks* const marks : drop_marks_) marks->take(from, until, drops);
   if (kernel_ == nullptr) return;
-  kernel_->take_marks(from, until, [&](CapId first, CapId end) {
-    forwarded(first, end);
+  kernel_->take_marks(KernelPath::Marks::kForwarded, from, until, forwarded);
+  kernel_->take_marks(KernelPath::Marks::kLosses, from, until, [&](CapId first, CapId end) {
     losses(first, end);
     drops(first, end);
   });
@@ -114,13 +117,15 @@ void UsageTally::gather(GroupId slot) {
 
 void UsageTally::gather_forwarded(CapId from, CapId until) {
   for (CapId cap = from; cap < until; ++cap) {
-    const std::uint64_t bytes = total_forwarded(cap) - forwarded_[cap];
+    const std::uint64_t by_kernel = kernel_ != nullptr ? kernel_->forwarded(cap) : 0;
+    std::uint64_t bytes = by_kernel - forwarded_[cap];
+    for (const PacketOutcomes* const worker : workers_) bytes += worker->forwarded(cap);
     if (bytes == 0) continue;
     forwarded_[cap] += bytes;
-    if (kernel_ != nullptr) kernel_->note_collected(cap);
-    pending_[cap].forwarded += bytes;
+    if (kernel_ != nullptr) kernel_->note_collected(cap, by_kernel);
+    pending(cap).forwarded += bytes;
     if (const GroupId parent = limits_of(group_of(cap)).parent; parent != kNoGroup)
-      pending_[cap_id(parent, direction_of(cap))].forwarded += bytes;
+      pending(cap_id(parent, direction_of(cap))).forwarded += bytes;
   }
 }
 
@@ -128,15 +133,15 @@ void UsageTally::gather_losses(CapId cap) {
   const Losses total = total_losses(cap);
   if (total == Losses{} || total == losses_[cap]) return;
   const Losses before = std::exchange(losses_[cap], total);
-  const auto add_news = [&](Bytes& pending) {
-    pending.lost.too_big += total.too_big - before.too_big;
-    pending.lost.unsent += total.unsent - before.unsent;
+  const auto add_news = [&](Bytes& bytes) {
+    bytes.lost.too_big += total.too_big - before.too_big;
+    bytes.lost.unsent += total.unsent - before.unsent;
   };
   const GroupId parent = limits_of(group_of(cap)).parent;
   // A ceiling shows these two kinds of loss, and its group shows all.
   if (parent != kNoGroup && total.too_big + total.unsent > before.too_big + before.unsent)
-    add_news(pending_[cap]);
-  Bytes& group = pending_[parent == kNoGroup ? cap : cap_id(parent, direction_of(cap))];
+    add_news(pending(cap));
+  Bytes& group = pending(parent == kNoGroup ? cap : cap_id(parent, direction_of(cap)));
   add_news(group);
   group.lost.unknown += total.unknown - before.unknown;
   if (total.refused_elsewhere == before.refused_elsewhere) return;
@@ -157,10 +162,8 @@ GroupId UsageTally::last_refuser(CapId cap) {
 }
 
 void UsageTally::hand_in(Usage& usage) {
-  const auto pending = pending_.find(usage.cap);
-  if (pending == pending_.end()) return;
-  const Bytes bytes = pending->second;
-  pending_.erase(pending);
+  if (places_[usage.cap] == 0) return;
+  const Bytes& bytes = pending_[std::exchange(places_[usage.cap], 0) - 1].second;
   usage.offered_bytes += bytes.sum();
   usage.forwarded_bytes += bytes.forwarded;
   usage.too_big_bytes += bytes.lost.too_big;
@@ -174,7 +177,7 @@ void UsageTally::hand_in(Usage& usage) {
 }
 
 void UsageTally::hand_in(CapId cap, std::vector<Usage>& usage) {
-  if (!pending_.contains(cap)) return;
+  if (places_[cap] == 0) return;
   const GroupLimits& limits = limits_of(group_of(cap));
   const Gate* const gate = limits.cap(direction_of(cap)) == kUnlimited ? nullptr : gates_.find(cap);
   usage.push_back({.cap = cap,

@@ -3,7 +3,6 @@
 #include <utility>
 #include <vector>
 
-#include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "datapath/gate_table.h"
@@ -52,11 +51,12 @@ class UsageTally {
   // Those that the slot's traffic is billed under.
   [[nodiscard]] const GroupLimits& limits_of(GroupId slot) const;
 
-  // The totals of all threads, ever.
-  [[nodiscard]] std::uint64_t total_forwarded(CapId cap) const;
+  // Of all threads, ever.
   [[nodiscard]] Losses total_losses(CapId cap) const;
 
-  // These add to `pending_` what those totals have gained.
+  [[nodiscard]] Bytes& pending(CapId cap);  // Good until the next call.
+
+  // These add to `pending_` what the totals have gained.
   void gather_all(Instant now);
   void gather(GroupId slot);
   void gather_forwarded(CapId from, CapId until);
@@ -83,8 +83,11 @@ class UsageTally {
   CapArray<std::uint64_t> forwarded_;
   CapArray<Losses> losses_;
 
-  absl::btree_map<CapId, Bytes> pending_;  // Not handed in yet. A group's include its ceilings'.
-  std::vector<Usage> parked_;              // Of slots whose limits have changed.
+  // Not handed in yet. A group's include its ceilings'. An entry counts only while its cap has a place.
+  std::vector<std::pair<CapId, Bytes>> pending_;
+  CapArray<std::uint32_t> places_;  // In `pending_`, from 1.
+
+  std::vector<Usage> parked_;  // Of slots whose limits have changed.
 
   absl::flat_hash_map<std::pair<const OtherEndDrops*, CapId>, std::uint64_t> refusals_;  // As last read.
 };

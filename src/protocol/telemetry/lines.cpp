@@ -84,7 +84,7 @@ Line Line::enforced() const {
 
 std::vector<Line> sorted_and_merged(std::vector<Line> lines) {
   const auto identity = [](const Line& line) { return std::pair(line.key, line.ceiling); };
-  std::ranges::stable_sort(lines, {}, identity);
+  if (!std::ranges::is_sorted(lines, {}, identity)) std::ranges::stable_sort(lines, {}, identity);
   std::size_t kept = 0;
   for (const Line& line : lines) {
     if (kept > 0 && identity(lines[kept - 1]) == identity(line)) {

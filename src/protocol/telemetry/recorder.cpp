@@ -34,6 +34,7 @@ Sample take_part(Sample& rest, std::uint64_t parts, std::uint64_t billed_parts) 
   part.condition.socket_dropped_packets = take(rest.condition.socket_dropped_packets);
   const auto take_lines = [&](std::vector<Line>& wholes) {
     std::vector<Line> lines;
+    lines.reserve(wholes.size());
     for (Line& whole : wholes) {
       Line line = whole;
       std::uint64_t refused = whole.offered - std::min(whole.offered, whole.forwarded);

@@ -16,8 +16,11 @@ constexpr std::size_t kMaxUnsavedBytes = std::size_t{2} << 20;
 constexpr std::size_t kMaxAnswerBytes = std::size_t{128} << 10;
 
 void add_forwarded(std::span<const Line> lines, Tallies& tallies) {
+  auto next = tallies.begin();  // Sorted lines mostly need no search.
   for (const Line& line : lines) {
-    if (line.forwarded > 0 && line.key != kBetweenGroupsKey) tallies[line.key] += line.forwarded;
+    if (line.forwarded == 0 || line.key == kBetweenGroupsKey) continue;
+    next = tallies.try_emplace(next, line.key, 0);
+    next++->second += line.forwarded;
   }
 }
 

@@ -108,15 +108,15 @@ void KernelCores::note_owner(GroupId slot, const GroupLimits& limits) {
   pages_.want(cap_id(slot, Direction::kEgress) + kPageCaps / 8);
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
     const CapId cap = cap_id(slot, direction);
-    note_collected(cap);
+    note_collected(cap, forwarded(cap));
     pages_.usage(cap).serial = limits.serial;
     pages_.usage(cap).parent = limits.parent;
   }
 }
 
-// The counters are read after the tally has read them. So a crash may lose the packets between the two
-// readings, but bills none twice.
-void KernelCores::note_collected(CapId cap) { pages_.usage(cap).collected = totals(cap).forwarded; }
+void KernelCores::note_collected(CapId cap, std::uint64_t forwarded) {
+  pages_.usage(cap).collected = forwarded;
+}
 
 void KernelCores::note_start(Instant now) {
   shared_.usage.collected_at = now - shared_.boot_origin.load();
@@ -129,18 +129,30 @@ void KernelCores::note_all_collected(Instant now) {
 }
 
 // Like totals(), it goes by the cores that are known to be active. Another keeps its marks until it is.
-void KernelCores::take_marks(CapId from, CapId until, absl::FunctionRef<void(CapId, CapId)> visit) {
+void KernelCores::take_marks(Marks kind, CapId from, CapId until,
+                             absl::FunctionRef<void(CapId, CapId)> visit) {
   constexpr CapId kBlock = CapPage::kMarkCaps;
   for (CapId first = from / kBlock * kBlock; first < until; first += kBlock) {
     const std::span<const CapPage> pages = pages_.of(first);
     if (pages.empty()) return;
     bool is_marked = false;
     for (const CoreMemory* const core : active_) {
-      std::atomic<bool>& mark = pages[core->page_item].marks[first % kPageCaps / kBlock];
+      const CapPage& page = pages[core->page_item];
+      std::atomic<bool>& mark =
+          (kind == Marks::kLosses ? page.loss_marks : page.forwarded_marks)[first % kPageCaps / kBlock];
       is_marked |= mark.load(std::memory_order_relaxed) && mark.exchange(false);
     }
     if (is_marked) visit(std::max(first, from), std::min(first + kBlock, until));
   }
+}
+
+std::uint64_t KernelCores::forwarded(CapId cap) const {
+  const std::span<const CapPage> pages = pages_.of(cap);
+  if (pages.empty()) return 0;
+  std::uint64_t bytes = 0;
+  for (const CoreMemory* const core : active_)
+    bytes += pages[core->page_item].credits[cap % kPageCaps].forwarded.get();
+  return bytes;
 }
 
 KernelPath::CapTotals KernelCores::totals(CapId cap) const {
@@ -150,7 +162,6 @@ KernelPath::CapTotals KernelCores::totals(CapId cap) const {
   for (const CoreMemory* const core : active_) {
     const CapPage::Credit& credit = pages[core->page_item].credits[cap % kPageCaps];
     totals.spent += credit.spent.get();
-    totals.forwarded += credit.forwarded.get();
     if (!credit.has_losses.get()) continue;
     const CapPage::Account& account = pages[core->page_item].accounts[cap % kPageCaps];
     totals.dropped += account.notes.counts.dropped_bytes.get();

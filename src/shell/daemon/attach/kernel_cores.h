@@ -74,9 +74,10 @@ class KernelCores : public KernelPath {
   void take_shadow_packets(absl::FunctionRef<void(const ShadowPacket&)> take) override;
   void collect_talks(std::vector<Talk>& talks) override { talkers_.collect(talks); }
   void note_owner(GroupId slot, const GroupLimits& limits) override;
-  void note_collected(CapId cap) override;
+  void note_collected(CapId cap, std::uint64_t forwarded) override;
   void note_all_collected(Instant now) override;
-  void take_marks(CapId from, CapId until, absl::FunctionRef<void(CapId, CapId)> visit) override;
+  void take_marks(Marks kind, CapId from, CapId until, absl::FunctionRef<void(CapId, CapId)> visit) override;
+  std::uint64_t forwarded(CapId cap) const override;
   CapTotals totals(CapId cap) const override;
   Totals totals() const override;
 

@@ -348,10 +348,16 @@ struct alignas(65'536) CapPage {
   [[nodiscard]] Credit& credit(CapId cap) { return wrapped_at(credits, cap); }
   [[nodiscard]] Account& account(CapId cap) { return wrapped_at(accounts, cap); }
 
-  // As CapMarks::mark(), after counting forwarded or unsent bytes.
-  void mark(CapId cap) { wrapped_at(marks, cap / kMarkCaps).store(true, std::memory_order_release); }
+  // As CapMarks::mark(), after counting forwarded bytes, or dropped or unsent ones.
+  void mark_forwarded(CapId cap) const {
+    wrapped_at(forwarded_marks, cap / kMarkCaps).store(true, std::memory_order_release);
+  }
+  void mark_loss(CapId cap) const {
+    wrapped_at(loss_marks, cap / kMarkCaps).store(true, std::memory_order_release);
+  }
 
-  mutable std::array<std::atomic<bool>, kPageCaps / kMarkCaps> marks;
+  mutable std::array<std::atomic<bool>, kPageCaps / kMarkCaps> forwarded_marks;
+  mutable std::array<std::atomic<bool>, kPageCaps / kMarkCaps> loss_marks;
   std::array<Credit, kPageCaps> credits;
   std::array<Account, kPageCaps> accounts;
 };

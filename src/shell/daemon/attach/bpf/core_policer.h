@@ -18,7 +18,7 @@ inline void count_unsent(CoreMemory& core, CapId cap, std::uint32_t length) {
   if (page == nullptr) return;
   page->credit(cap).has_losses.set(true);
   page->account(cap).unsent.add(length);
-  page->mark(cap);
+  page->mark_loss(cap);
 }
 
 // The usual case: pays from credit in hand that is not set aside.
@@ -144,7 +144,10 @@ class CorePolicer {
   void spend(const Stop& stop, std::uint32_t length) { take(credit(stop), length); }
   [[nodiscard]] std::uint64_t spent(const Stop& stop) { return credit(stop).spent.get(); }
   // A route has only one end here, so there is no other to tell.
-  static void note_drop(auto&, const Stop& refuser, std::uint32_t) { refuser.page->mark(refuser.cap); }
+  static void note_drop(auto&, const Stop& refuser, std::uint32_t) {
+    credit(refuser).has_losses.set(true);
+    refuser.page->mark_loss(refuser.cap);
+  }
   [[nodiscard]] std::uint64_t& random() { return core_.random; }
   [[nodiscard]] std::int64_t report_slot() const {
     return static_cast<std::uint64_t>(now_.time_since_epoch().count()) / tuning::kLaneReport.count();

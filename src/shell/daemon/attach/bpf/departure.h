@@ -18,7 +18,7 @@ void bill(CoreMemory& core, CapId cap, std::uint32_t length) {
   CapPage* const page = page_of(core, cap);
   if (page == nullptr) return;
   page->credit(cap).forwarded.add(length);
-  page->mark(cap);
+  page->mark_forwarded(cap);
 }
 
 // Serials come round within a tick, so the core forgets the last packet that had this one.
