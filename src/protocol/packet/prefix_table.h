@@ -38,7 +38,7 @@ class PrefixTable {
     Levels levels = observe(filter[filter_index(key)]) | observe(everywhere_);
     for (unsigned rounds = 0; levels != 0 && may_go_on(rounds, 16); ++rounds, levels &= levels - 1U) {
       const auto level = static_cast<unsigned>(std::countr_zero(levels));
-      if (const GroupId group = tables_[level != 0].find(block_key(key, level)); group != kNoGroup)
+      if (const GroupId group = probe(tables_[level != 0], block_key(key, level)); group != kNoGroup)
         return group;
     }
     return kNoGroup;

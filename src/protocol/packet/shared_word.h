@@ -15,8 +15,8 @@ inline constexpr bool kThreadSanitizer = true;
 inline constexpr bool kThreadSanitizer = false;
 #endif
 
-// The look-up of one address is also compiled for the kernel, whose program defines these two in its own way.
-// So that code must read every word through observe(), and ask may_go_on() in every loop.
+// The look-up of one address is also compiled for the kernel, whose program defines these three in its own
+// way. So that code must read every word through observe(), and ask may_go_on() in every loop.
 #ifndef __bpf__
 template <typename Word>
 [[nodiscard]] Word observe(const Word& word) {
@@ -26,6 +26,12 @@ template <typename Word>
 // Whether a loop that has run this many rounds may run another. The kernel gives up after a few, and then
 // ignores the answer.
 [[nodiscard]] constexpr bool may_go_on(unsigned /*rounds*/, unsigned /*most_in_kernel*/) { return true; }
+
+// One round of a loop over hash tables.
+template <typename Table>
+[[nodiscard]] std::uint32_t probe(const Table& table, typename Table::Key key) {
+  return table.find(key);
+}
 #endif
 
 template <typename Word, typename Value>

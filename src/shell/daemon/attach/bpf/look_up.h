@@ -19,6 +19,22 @@ inline bool may_go_on(unsigned rounds, unsigned most_in_kernel) {
   return false;
 }
 
+// Exported, or Linux 6.1 would take half of its million steps to verify each round anew.
+extern "C" {
+[[gnu::noinline]] unsigned probe_ipv4(unsigned long table, unsigned key) {
+  return reinterpret_cast<const CuckooTable<Ipv4Bucket>*>(table)->find(key);
+}
+[[gnu::noinline]] unsigned probe_ipv6(unsigned long table, unsigned long high, unsigned long low) {
+  return reinterpret_cast<const CuckooTable<Ipv6Bucket>*>(table)->find(Uint128{high} << 64U | low);
+}
+}
+
+template <typename Table>
+unsigned probe(const Table& table, typename Table::Key key) {
+  const auto place = reinterpret_cast<std::uintptr_t>(&table);
+  return sizeof key == 4 ? probe_ipv4(place, key) : probe_ipv6(place, Uint128{key} >> 64U, key);
+}
+
 namespace attach {
 
 inline constexpr GroupId kUnknownSlot = kMaxGroups;

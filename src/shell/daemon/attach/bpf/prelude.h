@@ -55,5 +55,7 @@ namespace tidegate {
 template <typename Word>
 [[nodiscard]] Word observe(const Word& word);
 [[nodiscard]] inline bool may_go_on(unsigned rounds, unsigned most_in_kernel);
+template <typename Table>
+[[nodiscard]] unsigned probe(const Table& table, typename Table::Key key);
 
 }  // namespace tidegate
