@@ -395,6 +395,10 @@ void GateTable::look_for_drops(Instant now, CapId cap) {
   if (lanes_ != nullptr && lanes_->has_new_drops(cap)) std::ignore = open(now, cap);
 }
 
+void GateTable::prefetch_lane(CapId cap) const {
+  if (lanes_ != nullptr) lanes_->prefetch(cap);
+}
+
 Gate& GateTable::create(Instant now, CapId cap) {
   keep_up(now);
   cover_slot(by_cap_, group_of(cap), 2);

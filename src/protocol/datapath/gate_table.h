@@ -161,15 +161,17 @@ class GateTable {
   }
   // Traffic waits for these passes at a new lease, and they would spend most of their time waiting for
   // memory.
-  static void for_each_gate(const auto& gates, const auto& visit) {
+  void for_each_gate(const auto& gates, const auto& visit) const {
     constexpr std::size_t kAhead = 3;
+    const auto ahead = [&](std::size_t i) -> const Gate& { return *gates[std::min(i, gates.size() - 1)]; };
     for (std::size_t i = 0; i < gates.size(); ++i) {
-      const Gate& later = *gates[std::min(i + kAhead, gates.size() - 1)];
       for (std::size_t at = 0; at < sizeof(Gate); at += 64)
-        __builtin_prefetch(reinterpret_cast<const char*>(&later) + at);
+        __builtin_prefetch(reinterpret_cast<const char*>(&ahead(i + 2 * kAhead)) + at);
+      prefetch_lane(ahead(i + kAhead).cap);
       visit(*gates[i]);
     }
   }
+  void prefetch_lane(CapId cap) const;
   Gate& create(Instant now, CapId cap);
   void follow_ladder(Instant now);
   void retune(Instant now, Gate& gate) const;

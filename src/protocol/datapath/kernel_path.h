@@ -42,6 +42,9 @@ class KernelPath : public KernelCredit {
   // Whether it has memory for the cap yet. Until then the cap must have no lane, as its bucket will move.
   [[nodiscard]] virtual bool knows(CapId cap) const = 0;
 
+  // Starts reading what a recall will need.
+  virtual void prefetch(CapId cap) const = 0;
+
   // How many may each hold credit.
   [[nodiscard]] virtual std::size_t cores() const = 0;
 

@@ -335,6 +335,12 @@ void Lanes::review(Instant now, Gate& gate) {
   publish(gate);
 }
 
+void Lanes::prefetch(CapId cap) const {
+  __builtin_prefetch(&terms_[cap]);
+  __builtin_prefetch(&buckets_[cap]);
+  if (options_.kernel != nullptr) options_.kernel->prefetch(cap);
+}
+
 void Lanes::open(Instant now, Gate& gate) {
   Duration depth = gate.lane.shallow ? shallow_depth(gate) : roomy_depth(gate);
   if (now < gate.lane.too_shallow_at + tuning::kStallMemory)

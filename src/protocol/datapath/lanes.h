@@ -65,6 +65,7 @@ class Lanes {
 
   void set_limits(Instant now, GroupId group, const GroupLimits& before);
   void review(Instant now, Gate& gate);
+  void prefetch(CapId cap) const;  // Starts reading what a review or a recall will need.
 
   // Adds what the workers have counted to the gate's usage.
   void gather(Gate& gate);

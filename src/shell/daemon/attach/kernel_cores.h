@@ -64,6 +64,9 @@ class KernelCores : public KernelPath {
     map_over(chances, program_.shared_map, &shared_, std::as_bytes(std::span(&shared_.chances, 1)));
   }
   bool knows(CapId cap) const override { return !pages_.of(cap).empty(); }
+  void prefetch(CapId cap) const override {
+    if (knows(cap)) __builtin_prefetch(&pages_.state(cap));
+  }
   CreditDeadlines& deadlines() override { return shared_.deadlines; }
   Bulletin& bulletin() override { return shared_.bulletin; }
   std::size_t cores() const override { return program_.cores.size(); }
