@@ -49,7 +49,7 @@ A mirror's copy of one cannot be told from the real one, so both must pay, or a 
 
 ## Queues
 
-No program runs behind a qdisc, short of tracing the whole kernel. But `bpf_clone_redirect()` returns the qdisc's verdict, so sending a copy tells whether the packet was taken. The head is copied each time, so it is done in full only after a sign of trouble, as [the relay does](kernel-queues.md).
+No tc program runs behind a qdisc. But `bpf_clone_redirect()` returns the qdisc's verdict, so sending a copy tells whether the packet was taken. The head is copied each time, so it is done in full only after a sign of trouble, as [the relay does](kernel-queues.md).
 
 When a packet leaves stays unknown. The relay's rule needs each cap's backlog, and the only safe bound on that is the whole queue: 1,000 packets in a slow class would have stopped every cap under 22 Mbps on that device. The surcharge goes by the age of the oldest byte instead, which is exact for a queue that keeps its order, and too low where one class stalls among busy ones.
 Discarding that part of all packets would have hurt caps with room. Charging it through prices would have touched the tokens too. So the exit picks that part of each cap's packets, and those pay for the rest from the lane, or are dropped.

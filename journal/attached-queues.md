@@ -42,8 +42,32 @@ If the bytes are that cap's, only giving up 56% of each second keeps it. If they
 | Learn from refused packets which caps feed it | A class refuses none until it is full |
 | Charge once it has emptied faster than it filled | Chosen. A cap whose traffic was in the class has sent little meanwhile, so paying afterwards is in time |
 
-Only the last was built. What remains is a cap that stayed nearly full while the class held its bytes. It is passed once, by at most those bytes.
+Only the last was built. It left a cap that stayed nearly full while the class held its bytes, which the [probes](#probes) cover.
 Flows are spread over transmit queues by a hash, so those are charged like a whole device.
+
+## Probes
+
+I had believed that no program runs behind a qdisc. But the filter of a packet socket does, in the device's own namespace. So while a class is slow, each cap has one marked packet in the queue at a time, and the next is marked when the filter has seen it leave.
+A cap whose probe gets stuck has packets in a slow class, for at most the time that the probe waited. The owner then [reserves](bugs/backlog-left-behind.md) that much, so the kernel needs no second surcharge.
+
+| case, cap of 20 Mbps | before | after |
+| --- | --- | --- |
+| A class holds 35% of a second while the cap stays full, and then speeds up: fullest second | 116 to 124% (11 runs) | 88 to 92% (4) |
+| The same: that cap while the class holds its packets | 89% | 55 to 58% |
+| The same: another full cap, through a fast class | 87 to 90% | 85 to 89% |
+| A device stalls, the route moves to another, and it recovers: fullest second | 120% (1) | 98 and 99.5% (2) |
+
+The last row was not known. The exit now counts each cap's bytes into a surcharged device, and the reserve grows as that rate falls. The noise in that rate is the likely cost in the third row.
+On crowded cores that row first failed in 18 runs of 30. I blamed late looks at the queue, and then the planner's rationing of cuts. A trace showed a third cause: the shaper's only class had taken the device's place, without its count of bytes.
+The second guess left a rule that a reserve cuts slices at once. It gained nothing here, but by reading is needed on long paths.
+
+| option, not built | why not |
+| --- | --- |
+| Count each cap's bytes in and out | The filter cannot read the note, and every drop would stay on the count |
+| Know a packet by its headers | The filter sees the segments of an offloaded packet |
+| Mark it by its flow hash | Fair queues would reorder the flow |
+
+The mark is in `tc_index`, which any other filter can erase. And a probe that CoDel drops would wait for ever, so that one member's slow class could starve the others. So devices with either are not probed.
 
 ## Drops
 

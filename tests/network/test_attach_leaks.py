@@ -279,7 +279,8 @@ class Leaks(RouterTest):
         run("nft delete table bridge own", "router")
         flows = [WrappedFlow(MEMBERS[0], *kind) for kind in kinds]
         for flow, (ether_type, _) in zip(flows, kinds):
-            with made_on("internet", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW)) as capture, flow:
+            capture = made_on("internet", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
+            with capture, flow:
                 capture.bind(("eth0", ether_type))
                 capture.settimeout(30)
                 self.assertEqual(capture.recv(2000), flow.frame)

@@ -2,7 +2,6 @@
 
 Usage: test_attach_members.py TIDEGATE_PROGRAM [TEST]
 """
-import socket
 import sys
 import time
 import unittest

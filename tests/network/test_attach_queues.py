@@ -10,8 +10,8 @@ import sys
 import time
 import unittest
 
-from attached_router import (MEMBERS, OUTSIDE, attach_program, masquerade,
-                             skip_without_bpf, slow_down, speed_up)
+from attached_router import (MEMBERS, OUTSIDE, attach_program, lay_link, masquerade, skip_without_bpf,
+                             slow_down, speed_up)
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
@@ -113,24 +113,55 @@ class Queues(RouterTest):
             time.sleep(1.2)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
-    def test_known_issue_keeps_the_cap_behind_a_class_that_has_held_only_some_of_its_traffic(self):
-        self.lay()
+    def fullest_second_behind_a_class_that_holds_some_traffic(self):
         slow_down("lan0", "8kbit")
         run("tc class add dev lan0 parent 1: classid 1:2 htb rate 10gbit burst 1m", "router")
         run("tc filter add dev lan0 parent 1: protocol ipv6 u32 match u32 0 0 classid 1:2", "router")
-        self.router.tidegate(f"group set acme --members {' '.join(MEMBERS)} --wait")
-        run("ip address add 2001:db8:1::3/64 dev eth0 nodad", "customer")
-        with Flow(MEMBERS[1], CAP, inwards=True) as free, Flow("2001:db8:1::3", 5 * CAP, inwards=True):
+        self.router.tidegate(f"group set acme --members {' '.join(MEMBERS)}")
+        self.router.tidegate("group set bystander --cap 20Mbps --members 2001:db8:1::4 --wait")
+        for last in 3, 4:
+            run(f"ip address add 2001:db8:1::{last}/64 dev eth0 nodad", "customer")
+        with (Flow(MEMBERS[1], CAP, inwards=True) as free, Flow("2001:db8:1::3", 5 * CAP, inwards=True),
+              Flow("2001:db8:1::4", 1.2 * CAP, inwards=True) as bystander):
             with Flow(MEMBERS[0], CAP, inwards=True) as held:
                 eventually(lambda: backlog_of("lan0") > 600)
                 held.send = lambda _: None
+                stalled = time.time()
                 time.sleep(1.5)
+                eventually(lambda: fullest_second(bystander, since=stalled) > 0.75 * CAP, 20)
                 speed_up("lan0")
+                eventually(lambda: backlog_of("lan0") < 100)
                 time.sleep(0.5)
-        fullest = fullest_second(free, held)
-        self.assertLessEqual(fullest, STRICT * CAP + 8 * LENGTH * len(held.times))
-        if fullest > STRICT * CAP:
+        self.assertLessEqual(fullest_second(free), STRICT * CAP)
+        return fullest_second(free, held)
+
+    def test_keeps_the_cap_behind_a_class_that_has_held_only_some_of_its_traffic(self):
+        self.lay()
+        self.assertLessEqual(self.fullest_second_behind_a_class_that_holds_some_traffic(), STRICT * CAP)
+
+    def test_known_issue_keeps_the_cap_behind_a_class_beside_another_filter(self):
+        self.lay()
+        run("tc qdisc add dev lan0 clsact", "router")
+        run("tc filter add dev lan0 egress u32 match u32 0 0 classid :1", "router")
+        if (fullest := self.fullest_second_behind_a_class_that_holds_some_traffic()) > STRICT * CAP:
             print(f"Known issue of a class that speeds up shows: a second held {fullest / CAP:.0%}")
+
+    def test_keeps_the_cap_behind_a_queue_that_its_traffic_has_left_for_another_device(self):
+        self.lay(cap=None)
+        lay_link("wan1", "internet", ("203.0.113.1",), ("203.0.113.2",), "eth1")
+        run("sysctl -w net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.eth1.rp_filter=0", "internet")
+        self.start()
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            time.sleep(0.5)
+            slow_down("wan0", "8kbit")
+            eventually(lambda: backlog_of("wan0") > 300)
+            run(f"ip route add {OUTSIDE[0]} via 203.0.113.2", "router")
+            time.sleep(1.5)
+            speed_up("wan0")
+            eventually(lambda: backlog_of("wan0") == 0)
+            recovered = time.time()
+            eventually(lambda: fullest_second(flow, since=recovered) > 0.9 * CAP, 20)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
     def test_keeps_the_cap_behind_a_queue_that_filled_under_the_last_daemon(self):
         self.lay()

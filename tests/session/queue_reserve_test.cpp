@@ -27,6 +27,7 @@ class Reserves : public SessionStory {
   }
 
   void move_traffic() { servers[1].packet = std::exchange(servers[0].packet, 0); }
+  void stop_repaying() { queue_.repaid = 0; }
   void empty_queue() { queue_ = {}; }
 
  private:
@@ -53,6 +54,14 @@ TEST_F(Reserves, CoverAMoveJustAfterTheQueueHasEmptied) {
   watch(100ms);
   move_traffic();
   EXPECT_LE(watch(900ms), 0.9);
+}
+
+TEST_F(Reserves, AreKeptThoughTheTrafficStaysIfThePacketPathRepaysNothing) {
+  stop_repaying();
+  watch(100ms);
+  EXPECT_LE(slice(0), 0.9);
+  watch(3s);
+  EXPECT_GT(slice(0), 0.85);
 }
 
 TEST_F(Reserves, OutlastTheOwner) {

@@ -234,7 +234,9 @@ Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
     if (claims_[i].reach == Reach::kSilent && held > terms.alone)
       stranded.push_back({cap_.id, claims_.server(i), to_fraction(held)});
   }
-  return bounded(std::move(plan), claims_.size());
+  plan = bounded(std::move(plan), claims_.size());
+  if (ledger_.reserve() > 0) cut_to_capacity(plan, situation);
+  return plan;
 }
 
 // Gives every server a claim, so that its default slice can be cut like any other.

@@ -20,4 +20,16 @@ namespace tidegate {
   return plan;
 }
 
+// A planner may move a share gradually, or leave a slice that is nearly right. A reserve cannot wait for
+// that.
+inline void cut_to_capacity(Plan& plan, const Situation& situation) {
+  const auto answers = [&](std::size_t i) { return situation.claims[i].reach != Reach::kSilent; };
+  const std::int64_t room = std::max(0, situation.capacity - situation.unclaimed);
+  std::int64_t sum = 0;
+  for (std::size_t i = 0; i < plan.slices.size(); ++i) sum += answers(i) ? plan.slices[i].share : 0;
+  for (std::size_t i = 0; i < plan.slices.size() && sum > room; ++i) {
+    if (answers(i)) plan.slices[i].share = static_cast<Share>(plan.slices[i].share * room / sum);
+  }
+}
+
 }  // namespace tidegate

@@ -328,7 +328,7 @@ void GateTable::count_demand(Instant now, Gate& gate, double bytes, Instant arri
   gate.offered.add(arrived - collected_at_, bytes);
   gate.evenness.add(arrived, bytes, gate.demand.lump(), gate.shaper.rate());
   if (!gate.demand.add(arrived, bytes)) return;
-  queued_.note_traffic(gate.cap);
+  queued_.note_traffic(gate);
   filter_pulse(now, gate);
   retune(now, gate);
   if (!gate.report_due && has_news(now, gate)) queue_report(gate);

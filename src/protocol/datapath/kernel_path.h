@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "datapath/bulletin.h"
+#include "datapath/kernel_queue.h"
 #include "datapath/lane_rules.h"
 #include "enforce/buckets.h"
 
@@ -57,6 +58,10 @@ class KernelPath : public KernelCredit {
 
   // Whether packets are handed over faster than they are taken.
   [[nodiscard]] virtual bool is_crowded() const = 0;
+
+  // Whether any device's queue keeps packets waiting, and the worst that a cap has met.
+  [[nodiscard]] virtual bool is_held_up() const = 0;
+  [[nodiscard]] virtual KernelQueue queue_of(CapId cap) const = 0;
 
   // These keep, in memory that outlives the daemon, what its successor needs to bill the traffic that was
   // never collected: whose each slot is, how many of a cap's forwarded() bytes have been collected, and when

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <cstdint>
+#include <optional>
+
 #include "base/time.h"
 
 namespace tidegate {
@@ -9,6 +12,10 @@ struct KernelQueue {
   Instant oldest = kNever;  // None has waited since before then. kNever if there is no such queue.
   double seconds = 0;       // A cap has to make up for at most so much of its traffic...
   double bytes = 0;         // ...and for at most so many bytes a second.
+  double repaid = 1;        // The packet path makes up for this part, while the cap's traffic stays.
+
+  // Counts the cap's bytes that go there, if not all of them do.
+  std::optional<std::uint64_t> entered;
 };
 
 }  // namespace tidegate

@@ -17,9 +17,9 @@ class GateTable;
 // owner must keep unused instead.
 class QueuedCaps {
  public:
-  // Notes that the cap has traffic.
-  void note_traffic(CapId cap) {
-    if (is_held_up_) entries_.try_emplace(cap);
+  // A cap that is far within its default slice has too little waiting to matter.
+  void note_traffic(const Gate& gate) {
+    if (is_held_up_ && (gate.has_own_slice || gate.told.rate > 0)) entries_.try_emplace(gate.cap);
   }
 
   // Call it every few milliseconds. It calls `has_news` for each cap whose report is out of date.
@@ -37,23 +37,27 @@ class QueuedCaps {
   struct Peak {
     double rate = 0;
     double backlog = 0;
+    double never_repaid = 0;
   };
   struct Entry {
     // The highest since `rates_from`, and in the span before. Together they reach back to the oldest packet.
     std::array<double, 2> rates{};
     Instant rates_from = kLongAgo;
     std::array<Peak, 3> peaks{};  // Of this half second, and of the last two.
+    double feed = 1;              // At most this rate goes into the queue.
+    std::optional<std::uint64_t> entered;
     QueueReserve told;
     bool has_news = false;
 
-    void follow(Instant now, double rate, const KernelQueue& queue, Rate cap);
+    void follow_feed(Duration gap, const KernelQueue& queue, double cap_bytes);
+    void follow(Instant now, double rate, const KernelQueue& queue, double cap_bytes);
     [[nodiscard]] QueueReserve reserve(double rate, double margin, Share negligible) const;
   };
 
   absl::btree_map<CapId, Entry> entries_;
   bool is_held_up_ = false;
   Share negligible_ = 0;
-  Instant next_look_ = kLongAgo;
+  Instant looked_at_ = kLongAgo;
   Instant next_half_second_ = kLongAgo;
 };
 

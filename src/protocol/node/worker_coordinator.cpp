@@ -64,6 +64,10 @@ void WorkerCoordinator::catch_up(Instant now) {
 
 // A worker's BacklogDebt may be due within one period, so the owner must make room for it at that pace.
 void WorkerCoordinator::follow_kernel_queue(Instant now) {
+  if (kernel_ != nullptr) {
+    return policer_.gates().follow_kernel_queue(now, kernel_->is_held_up(),
+                                                [&](CapId cap) { return kernel_->queue_of(cap); });
+  }
   constexpr double kPace = 1s / BacklogDebt::kPeriod;
   KernelQueue all{.seconds = kPace * to_seconds(BacklogDebt::kLongestQueue + tuning::kLongestBurst)};
   for (const auto& worker : workers_) all.oldest = std::min(all.oldest, worker->backlog_.oldest());

@@ -119,7 +119,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   ServerHost host(entry.id, {.workers = threads, .kernel = &kernel});
   Process& process = outliving.emplace(host.loop(), entry.id, supervisor);
   if (!process.wait_for_own_names({&entry.control, &entry.health})) return absl::OkStatus();
-  const QueueWatch queues(*program.shared, entry.attach);
+  const QueueWatch queues(program, kernel.queue_board(), entry.attach);
   RouteCopier routes(program, entry.xdp);
   TIDEGATE_TRY(routes.start());
   if (predecessor.exists()) {

@@ -55,7 +55,8 @@ absl::StatusOr<std::vector<Hook>> list_bare_hooks() {
 
 absl::Status check_devices(const DeviceNames& names) {
   for (const std::string& name : names) TIDEGATE_TRY(find_device(name).status());
-  return absl::OkStatus();
+  TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
+  return check_no_bond_ports(devices, names);
 }
 
 absl::Status detach_from_all_devices() {
@@ -146,7 +147,7 @@ absl::Status Attachment::attach_to_exit(const Device& device, const Fd& code) {
 // It tries all devices, and returns the first failure.
 absl::Status Attachment::attach_to_exits() {
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
-  absl::Status result;
+  absl::Status result = check_no_bond_ports(devices, names_);
   std::set<int> exits;
   for (const Device& device : devices) {
     const Fd* const code = exit_program(program_, device);

@@ -39,6 +39,17 @@ absl::StatusOr<std::vector<Device>> list_devices() {
   return devices;
 }
 
+absl::Status check_no_bond_ports(const std::vector<Device>& devices, const std::vector<std::string>& names) {
+  for (const Device& port : devices) {
+    if (port.master == 0 || std::ranges::count(names, port.name) == 0) continue;
+    const auto master = std::ranges::find(devices, port.master, &Device::index);
+    if (master != devices.end() && (master->kind == "bond" || master->kind == "team"))
+      return absl::FailedPreconditionError(port.name + " is a port of " + master->name +
+                                           ": name that instead");
+  }
+  return absl::OkStatus();
+}
+
 const Fd* exit_program(const Program& program, const Device& device) {
   // An IFB device queues incoming packets, so those for the machine itself go out of it too.
   if (device.kind == "ifb") return nullptr;

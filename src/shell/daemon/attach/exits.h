@@ -21,6 +21,10 @@ struct Device {
 // All devices of this network namespace.
 [[nodiscard]] absl::StatusOr<std::vector<Device>> list_devices();
 
+// The barrier cannot see the ports of a bond, so one that was made anew would forward without caps.
+[[nodiscard]] absl::Status check_no_bond_ports(const std::vector<Device>& devices,
+                                               const std::vector<std::string>& names);
+
 // The program for what goes out of a device that is not attached. Null if packets cannot leave the machine by
 // it, or if the program cannot read its headers.
 [[nodiscard]] const Fd* exit_program(const Program& program, const Device& device);

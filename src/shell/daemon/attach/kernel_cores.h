@@ -9,6 +9,7 @@
 #include "daemon/attach/cap_pages.h"
 #include "daemon/attach/kernel_talkers.h"
 #include "daemon/attach/program.h"
+#include "daemon/attach/queue_board.h"
 #include "daemon/packet_counters.h"
 #include "datapath/kernel_path.h"
 #include "packet/address_table.h"
@@ -54,6 +55,8 @@ class KernelCores : public KernelPath {
   // Returns whether the cores now have their memory for all caps so far. A turn includes it.
   bool prepare() { return pages_.take_up(); }
 
+  [[nodiscard]] QueueBoard& queue_board() { return queues_; }
+
   // For the threads that read the TAPs.
   [[nodiscard]] const CapPages& pages() const { return pages_; }
   void set_crowded(std::uint32_t thread, bool is_crowded) { is_crowded_.at(thread).update(is_crowded); }
@@ -71,6 +74,8 @@ class KernelCores : public KernelPath {
   Bulletin& bulletin() override { return shared_.bulletin; }
   std::size_t cores() const override { return program_.cores.size(); }
   bool is_crowded() const override { return std::ranges::any_of(is_crowded_, &Published<bool>::get); }
+  bool is_held_up() const override { return queues_.is_held_up(); }
+  KernelQueue queue_of(CapId cap) const override { return queues_.queue_of(cap); }
   void recall(CapId cap) override;
   std::optional<Instant> heard_by(std::uint64_t recalls) override;
   void take_arrivals(std::vector<Arrival>& arrivals) override;
@@ -91,6 +96,7 @@ class KernelCores : public KernelPath {
   SharedMemory& shared_;
   CapPages pages_{program_};
   KernelTalkers talkers_{shared_};
+  QueueBoard queues_{shared_};
   std::vector<CoreMemory*> active_;  // Those that had seen a packet by the last turn.
   std::array<Published<bool>, kMostTapThreads> is_crowded_;
 

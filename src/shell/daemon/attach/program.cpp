@@ -111,6 +111,7 @@ absl::Status load_code(Program& program) {
   program.incoming_stand_in = take("tidegate_no_in");
   program.outgoing_stand_in = take("tidegate_no_out");
   program.reminder_filter = take("tidegate_remind");
+  program.probe_filter = take("tidegate_wire");
   program.early = take("tidegate_xdp");
   program.returning = take("tidegate_back");
   return absl::OkStatus();

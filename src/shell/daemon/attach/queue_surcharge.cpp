@@ -37,7 +37,8 @@ void QueueSurcharge::follow(Instant now, Counts counts) {
   const double bytes =
       static_cast<double>(counts.sent - std::min(counts.sent, before.sent) + counts.backlog) - backlog_.bytes;
   const Amount entered = bytes > 0 ? Amount{bytes, to_seconds(gap)} : Amount{};
-  if (bytes > 0) marks_.push_back({marks_.back().bytes + entered.bytes, marks_.back().worth + entered.worth});
+  if (bytes > 0)
+    marks_.push_back({marks_.back().bytes + entered.bytes, marks_.back().worth + entered.worth, now - gap});
   const Amount last = std::exchange(backlog_, {static_cast<double>(counts.backlog), worth_of_backlog()});
 
   rush_ = {rush_.bytes + last.bytes - backlog_.bytes,
@@ -56,6 +57,11 @@ void QueueSurcharge::follow(Instant now, Counts counts) {
   const double part = scope_ == Scope::kClass ? burst + due.worth : 1 - (1 - burst) * std::exp(-due.worth);
   parts_.add(now, due.worth > kFreeSeconds ? std::min(part, kLargestPart) : 0);
   bytes_.add(now, due.worth > kFreeSeconds ? due.bytes : 0);
+}
+
+KernelQueue QueueSurcharge::held() const {
+  if (backlog_.worth <= kFreeSeconds) return {};
+  return {marks_[1].from, to_seconds(tuning::kLongestBurst) + backlog_.worth, backlog_.bytes};
 }
 
 double QueueSurcharge::worth_of_backlog() {

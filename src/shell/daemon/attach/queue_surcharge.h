@@ -4,7 +4,7 @@
 #include <deque>
 #include <utility>
 
-#include "base/time.h"
+#include "datapath/kernel_queue.h"
 
 namespace tidegate::attach {
 
@@ -35,10 +35,14 @@ class QueueSurcharge {
   [[nodiscard]] double part() const { return parts_.get(); }  // From 0 to just under 1.
   [[nodiscard]] double bytes() const { return bytes_.get(); }
 
+  // What it holds now. Nothing, if a working link holds as much.
+  [[nodiscard]] KernelQueue held() const;
+
  private:
   struct Amount {
     double bytes = 0;
-    double worth = 0;  // The seconds in which they entered.
+    double worth = 0;         // The seconds in which they entered.
+    Instant from = kLongAgo;  // Of a mark: the look before it.
   };
 
   class SecondsPeak {

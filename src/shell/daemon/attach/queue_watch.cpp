@@ -37,6 +37,12 @@ Qdisc read_qdisc(std::string_view attributes) {
           counts.drops};
 }
 
+bool drops_only_newcomers(std::string_view kind) {
+  constexpr std::array kKinds = {"bfifo",  "drr",   "ets",        "hfsc", "htb", "mq",
+                                 "mqprio", "pfifo", "pfifo_fast", "prio", "tbf"};
+  return std::ranges::count(kKinds, kind) > 0;
+}
+
 // Whether it hands frames to the devices below as they are. A tunnel does not.
 bool passes_frames_down(const Device& device) {
   constexpr std::array kKinds = {"vlan", "macvlan", "macvtap", "ipvlan", "ipvtap", "bond", "team", "bridge"};
@@ -45,8 +51,12 @@ bool passes_frames_down(const Device& device) {
 
 }  // namespace
 
-QueueWatch::QueueWatch(SharedMemory& shared, std::vector<std::string> attached)
-    : shared_(shared), attached_(std::move(attached)), thread_(std::bind_front(&QueueWatch::run, this)) {}
+QueueWatch::QueueWatch(const Program& program, QueueBoard& board, std::vector<std::string> attached)
+    : shared_(*program.shared),
+      board_(board),
+      probes_(program),
+      attached_(std::move(attached)),
+      thread_(std::bind_front(&QueueWatch::run, this)) {}
 
 void QueueWatch::run(const std::stop_token& stop) {
   const absl::StatusOr<Fd> changes = netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK, "the devices");
@@ -119,8 +129,15 @@ std::size_t QueueWatch::read_queues() {
                             : Scope::kClass;
     queues.by_parent.insert(before.by_parent.extract(header.tcm_parent));
     // The time is read only now, as the list may have waited long for the kernel's lock.
-    queues.by_parent.try_emplace(header.tcm_parent, scope, looked_at_)
-        .first->second.follow(local_now(), qdisc.counts);
+    QueueSurcharge& surcharge =
+        queues.by_parent.try_emplace(header.tcm_parent, scope, looked_at_).first->second;
+    surcharge.follow(local_now(), qdisc.counts);
+    const KernelQueue held = surcharge.held();
+    KernelQueue& all = queues.in_order;
+    if (scope == Scope::kDevice)
+      all = {std::min(all.oldest, held.oldest), std::max(all.seconds, held.seconds)};
+    if (scope == Scope::kClass && held.bytes > 0) queues.in_classes.push_back(held);
+    queues.may_drop_later |= !drops_only_newcomers(qdisc.kind);
   };
   const std::string request = netlink::bytes_of(tcmsg{}) + netlink::attribute(TCA_DUMP_INVISIBLE, "");
   if (!netlink::dump(RTM_GETQDISC, request, take).ok()) present.merge(queues_);
@@ -144,9 +161,19 @@ bool QueueWatch::leaves_all_to_lower_devices(const Exit& exit) const {
   return (exit.has_bridge_below || exit.has_attached_below) && !queues_.contains(exit.device);
 }
 
-void QueueWatch::set_surcharge(Instant now, Place& place, ExitState& state) {
+ClassProbes::SlowClasses QueueWatch::slow_classes() const {
+  ClassProbes::SlowClasses slow;
+  for (const auto& [device, queues] : queues_) {
+    if (!queues.may_drop_later && !queues.in_classes.empty()) slow[device] = queues.in_classes;
+  }
+  return slow;
+}
+
+KernelQueue QueueWatch::set_surcharge(Instant now, Place& place, ExitState& state) {
   double part = 0;
   double bytes = 0;
+  Instant oldest = now;
+  double seconds = 0;
   for (const Exit& exit : place.exits) {
     for (const int device : exit.below) {
       const auto found = queues_.find(device);
@@ -158,17 +185,22 @@ void QueueWatch::set_surcharge(Instant now, Place& place, ExitState& state) {
         (parent == TC_H_ROOT ? of_root : of_others) += surcharge.bytes();
       }
       bytes += std::max(of_root, of_others);
+      oldest = std::min(oldest, found->second.in_order.oldest);
+      seconds = std::max({seconds, part, found->second.in_order.seconds});
     }
   }
   if (part > 0) place.troubled_at = now;
   state.surcharge_bytes.update(static_cast<std::uint32_t>(std::min<double>(bytes, UINT32_MAX)));
   state.surcharge.update(static_cast<std::uint16_t>(part * ExitState::kWhole));
+  return {oldest, seconds, bytes};
 }
 
 void QueueWatch::publish(Instant now) {
   std::set<const Queues*> dropping;  // Of those that members' packets have lately gone into.
   std::int64_t refusals = 0;
   bool is_in_doubt = false;
+  const ClassProbes::SlowClasses slow = slow_classes();
+  QueueBoard::Findings findings;
   for (auto& [index, place] : places_) {
     ExitState& state = shared_.exits[index];
     if (state.is_used.get()) {
@@ -195,9 +227,17 @@ void QueueWatch::publish(Instant now) {
       }
     }
     state.upper_device.update(upper_device);
-    set_surcharge(now, place, state);
+    const KernelQueue surcharged = set_surcharge(now, place, state);
+    for (const Exit& exit : place.exits) {
+      if (surcharged.seconds > 0 && place.used_at + kTraceTime > surcharged.oldest)
+        findings.by_device[exit.device] = surcharged;
+      if (slow.contains(exit.device)) place.troubled_at = now;
+    }
     state.is_traced.update(now < place.troubled_at + kTraceTime);
   }
+
+  findings.in_classes = probes_.follow(now, slow);
+  board_.publish(std::move(findings));
 
   if (is_in_doubt) ++shared_.billing_doubts;
   std::int64_t drops = 0;

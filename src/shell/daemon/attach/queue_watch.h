@@ -5,8 +5,9 @@
 #include <thread>
 #include <vector>
 
+#include "daemon/attach/class_probes.h"
+#include "daemon/attach/queue_board.h"
 #include "daemon/attach/queue_surcharge.h"
-#include "daemon/attach/shared_memory.h"
 #include "net/clock.h"
 
 namespace tidegate::attach {
@@ -15,7 +16,7 @@ namespace tidegate::attach {
 // lost after they have paid. See ExitState.
 class QueueWatch {
  public:
-  QueueWatch(SharedMemory& shared, std::vector<std::string> attached);
+  QueueWatch(const Program& program, QueueBoard& board, std::vector<std::string> attached);
 
   // Its surcharges then no longer rest on guesses about the time before it started.
   [[nodiscard]] bool has_seen_a_second() const { return local_now() > started_at_ + 1100ms; }
@@ -28,7 +29,10 @@ class QueueWatch {
     std::uint32_t drops = 0;      // Ever.
     std::uint32_t new_drops = 0;  // Since the last look.
     Instant empty_at = kLongAgo;
-    bool is_per_ring = false;  // The root has a child for each of the driver's transmit queues.
+    bool is_per_ring = false;             // The root has a child for each of the driver's transmit queues.
+    bool may_drop_later = false;          // Some qdisc may drop a packet that it has taken.
+    KernelQueue in_order;                 // What those hold that any cap's packets may pass...
+    std::vector<KernelQueue> in_classes;  // ...and each of the others that is slow.
   };
 
   struct Exit {
@@ -50,11 +54,14 @@ class QueueWatch {
   void read_devices();
   [[nodiscard]] std::size_t read_queues();
   void publish(Instant now);
-  void set_surcharge(Instant now, Place& place, ExitState& state);
+  KernelQueue set_surcharge(Instant now, Place& place, ExitState& state);
+  [[nodiscard]] ClassProbes::SlowClasses slow_classes() const;
   [[nodiscard]] bool leaves_all_to_lower_devices(const Exit& exit) const;
   void account_for(std::int64_t drops, std::int64_t refusals);
 
   SharedMemory& shared_;
+  QueueBoard& board_;
+  ClassProbes probes_;
   std::vector<std::string> attached_;
   Instant started_at_ = local_now();
   Instant looked_at_ = started_at_ - 3s;  // So a backlog from before the start is taken to be old.

@@ -23,6 +23,7 @@ inline constexpr std::size_t kReleases = 2048;
 inline constexpr std::size_t kUnpaidSources = 16'384;
 inline constexpr std::size_t kNoteSerials = 128;
 inline constexpr std::size_t kTalkOdds = 1024;
+inline constexpr std::size_t kProbes = 16'384;
 inline constexpr std::size_t kExits = 4096;
 inline constexpr std::size_t kXdpRoutes = 65'536;  // Of each family.
 
@@ -158,13 +159,24 @@ struct ExitState {
   Published<std::uint32_t> surcharge_bytes;  // No cap gives up more in a second.
   std::atomic<std::uint32_t> refusals;       // Traced packets that were not taken, ever.
   Published<std::uint32_t> upper_device;     // This one leaves all that to the devices below it. 0 is none.
+  Published<std::uint32_t> probed_device;    // See ClassProbes. 0 is none.
 };
 
 // What a cap has given up. If each core counted for itself, each could leave one packet unpaid.
 struct Surcharged {
   std::atomic<std::uint32_t> due;  // In parts of ExitState::kWhole of a packet.
   Published<CapId> cap;
-  Published<Instant> until;  // That cap has given up ExitState::surcharge_bytes a second until then.
+  Published<Instant> until;         // That cap has given up ExitState::surcharge_bytes a second until then.
+  Published<std::uint32_t> device;  // Of those that the cap uses, the one with the highest surcharge.
+  std::atomic<std::uint64_t> entered;  // Bytes that it has sent there during surcharges, ever.
+};
+
+// A packet that has gone into a device's queue, and has not been seen to leave it. See ClassProbes.
+struct Probe {
+  std::atomic<std::uint32_t> device;  // 0 if there is no such packet.
+  Published<std::uint32_t> serial;
+  Published<CapId> source;
+  Published<CapId> destination;
 };
 
 // The way to one of the daemon's threads. A flow always takes the same.
@@ -197,7 +209,7 @@ struct OwnAddress {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or the pages, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0014;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0015;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -290,6 +302,7 @@ struct SharedMemory {
   std::atomic<std::uint64_t> billing_doubts;          // As in ServerCounters.
 
   std::array<Surcharged, 65'536> surcharged;  // By cap. Some may share one.
+  std::array<Probe, kProbes> probes;          // By the packet's `tc_index`. The first is not used.
   alignas(64) Fragmenting fragmenting;
 
   std::array<Detour, kMostTapThreads> detours;

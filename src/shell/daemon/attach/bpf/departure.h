@@ -74,6 +74,14 @@ bool is_picked(const ExitState& exit, CapId cap, std::uint32_t length) {
   return true;
 }
 
+void count_entry(const Packet& packet, const ExitState& exit, CapId cap, std::uint32_t length) {
+  Surcharged& given = wrapped_at(shared().surcharged, cap);
+  if (cap == 0 || wrapped_at(shared().exits, given.device.get()).surcharge.get() > exit.surcharge.get())
+    return;
+  given.device.update(packet.ifindex);
+  given.entered += length;
+}
+
 // A packet that is picked either pays for the others or is dropped. So a cap with room loses nothing.
 [[gnu::always_inline]] bool pays_surcharge(CoreMemory& core, Frame& frame, CapId cap, const ExitState& exit) {
   if (cap == 0 || !is_picked(exit, cap, frame.header.length)) return true;
@@ -93,19 +101,44 @@ bool is_copy_accepted(Packet& packet, CoreMemory& core) {
   return result == 0;
 }
 
+// Makes the packet the Probe of its caps, unless they have one.
+void try_probe(Packet& packet, Payers payers) {
+  const std::uint32_t index = (payers.source + payers.destination) % (kProbes - 1) + 1;
+  Probe& probe = wrapped_at(shared().probes, index);
+  packet.tc_index = 0;
+  std::uint32_t none = 0;
+  if (probe.device.load() != 0 || !probe.device.compare_exchange_strong(none, packet.ifindex)) return;
+  probe.serial.add(1);
+  probe.source.set(payers.source);
+  probe.destination.set(payers.destination);
+  packet.tc_index = index;
+}
+
+// The packet is no longer in the queue. Returns how many of its bytes a socket is to keep.
+int end_probe(const Packet& packet) {
+  if (packet.tc_index != 0) wrapped_at(shared().probes, packet.tc_index).device.store(0);
+  return 0;
+}
+
 [[gnu::always_inline]] int depart(Packet& packet, CoreMemory& core, Frame& frame, Payers payers) {
   if (payers.empty()) return kGoOn;
   ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
   if (exit.upper_device.get() == packet.ifindex && try_send_down(packet, core, payers)) return kGoOn;
   core.departures.add(1);
   exit.is_used.update(true);
-  if (exit.surcharge.get() != 0 && !(pays_surcharge(core, frame, payers.source, exit) &&
-                                     pays_surcharge(core, frame, payers.destination, exit)))
-    return kDrop;
+  if (exit.surcharge.get() != 0) {
+    count_entry(packet, exit, payers.source, frame.header.length);
+    count_entry(packet, exit, payers.destination, frame.header.length);
+    if (!pays_surcharge(core, frame, payers.source, exit) ||
+        !pays_surcharge(core, frame, payers.destination, exit))
+      return kDrop;
+  }
 
   const std::uint32_t length = frame.header.length;  // A copy overwrites the frame.
   const bool is_traced = exit.is_traced.get() || core.departures.get() % kTraceGap == 0;
+  if (is_traced && exit.probed_device.get() == packet.ifindex) try_probe(packet, payers);
   if (is_traced && !is_copy_accepted(packet, core)) {
+    end_probe(packet);
     ++exit.refusals;
     count_unsent(core, payers.source, length);
     count_unsent(core, payers.destination, length);

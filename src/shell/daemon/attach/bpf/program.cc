@@ -185,6 +185,7 @@ extern "C" {
 [[gnu::section("tc")]] int tidegate_back(Packet* packet) { return send_back(*packet); }
 [[gnu::section("xdp.frags")]] int tidegate_xdp(xdp_md* context) { return police_early(*context); }
 [[gnu::section("socket")]] int tidegate_remind(Packet* packet) { return count_reminder(*packet); }
+[[gnu::section("socket")]] int tidegate_wire(Packet* packet) { return end_probe(*packet); }
 }
 
 }  // namespace tidegate::attach

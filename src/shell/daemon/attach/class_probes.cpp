@@ -1,0 +1,101 @@
+#include "daemon/attach/class_probes.h"
+
+#include <linux/if_ether.h>
+#include <netpacket/packet.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include "base/status.h"
+#include "daemon/attach/hook.h"
+#include "net/socket.h"
+#include "policy/tuning.h"
+
+namespace tidegate::attach {
+namespace {
+
+constexpr Duration kListensOnFor = 2s;
+constexpr Duration kFilterCheckGap = 1s;
+
+}  // namespace
+
+Fd ClassProbes::open_socket(int device) {
+  Fd listener(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+  const sockaddr_ll all{.sll_family = AF_PACKET, .sll_protocol = htobe16(ETH_P_ALL), .sll_ifindex = device};
+  if (listener && set_option(listener, SOL_SOCKET, SO_ATTACH_BPF, program_.probe_filter.get()) &&
+      bind(listener.get(), reinterpret_cast<const sockaddr*>(&all), sizeof all) == 0)
+    return listener;
+  if (!std::exchange(has_warned_, true))
+    spdlog::warn("{}", message_of(errno_status("cannot watch a shaper's classes, which takes CAP_NET_RAW")));
+  return {};
+}
+
+void ClassProbes::listen(Instant now, const SlowClasses& slow) {
+  for (const auto& [device, queue] : slow) listeners_[device].needed_at = now;
+  for (auto& [device, listener] : listeners_) {
+    if (now < listener.checked_at + kFilterCheckGap) continue;
+    listener.checked_at = now;
+    // Another filter could erase a probe's mark, or send it elsewhere.
+    const bool is_wanted = now < listener.needed_at + kListensOnFor &&
+                           Hook{device, Hook::Side::kOutgoing}.count_all().value_or(0) == 1;
+    if (is_wanted && !listener.socket) listener.socket = open_socket(device);
+    wrapped_at(program_.shared->exits, device)
+        .probed_device.update(is_wanted && listener.socket ? device : 0);
+    if (!is_wanted) listener.socket = Fd();
+  }
+  std::erase_if(listeners_, [&](const auto& entry) {
+    return !entry.second.socket && now > entry.second.needed_at + 2 * kListensOnFor;
+  });
+}
+
+// Adds the stay to its caps, if some class has its oldest packet from between those times. Returns whether
+// one has.
+bool ClassProbes::count(const Stay& stay, Instant from, Instant to, const SlowClasses& slow,
+                        std::map<CapId, KernelQueue>& waiting) {
+  KernelQueue worst;
+  if (const auto found = slow.find(stay.device); found != slow.end()) {
+    for (const KernelQueue& one : found->second) {
+      if (one.oldest >= from && one.oldest <= to)
+        worst = {stay.from, std::max(worst.seconds, one.seconds), std::max(worst.bytes, one.bytes)};
+    }
+  }
+  if (worst.oldest == kNever) return false;
+  for (const CapId cap : {stay.payers.source, stay.payers.destination}) {
+    const double burst = to_seconds(tuning::kLongestBurst);
+    KernelQueue& all = waiting.try_emplace(cap, KernelQueue{.seconds = burst}).first->second;
+    all = {std::min(all.oldest, stay.from),
+           all.seconds + std::min(worst.seconds - burst, to_seconds(stay.last_seen - stay.from)),
+           std::max(all.bytes, worst.bytes)};
+  }
+  return true;
+}
+
+std::map<CapId, KernelQueue> ClassProbes::follow(Instant now, const SlowClasses& slow) {
+  listen(now, slow);
+  std::map<CapId, KernelQueue> waiting;
+  for (std::size_t index = 1; index < kProbes && !listeners_.empty(); ++index) {
+    Probe& probe = program_.shared->probes[index];
+    std::uint32_t device = probe.device.load();
+    Stay& stay = stays_[index];
+    if (device == 0 && stay.device == 0) continue;
+    if (device == 0 || stay.device == 0 || stay.serial != probe.serial.get()) {
+      if (std::exchange(stay.last_seen, now) > stay.first_seen) ended_.push_back(stay);
+      stay = {static_cast<int>(device),
+              probe.serial.get(),
+              {probe.source.get(), probe.destination.get()},
+              looks_[1],
+              now,
+              now};
+      continue;
+    }
+    stay.last_seen = now;
+    const bool is_heard = wrapped_at(program_.shared->exits, device).probed_device.get() == device;
+    if (!is_heard || !count(stay, kLongAgo, stay.first_seen, slow, waiting))
+      probe.device.compare_exchange_strong(device, 0);
+  }
+  std::erase_if(ended_,
+                [&](const Stay& stay) { return !count(stay, stay.from, stay.last_seen, slow, waiting); });
+  looks_ = {now, looks_[0]};
+  return waiting;
+}
+
+}  // namespace tidegate::attach
