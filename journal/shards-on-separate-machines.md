@@ -83,3 +83,8 @@ The questions for the same 16 machines, as loopback has no limit on packets and 
 
 1. Now that threads cost no packets, do 1,000 servers and 10,000 full caps keep their floors? What runs out next?
 2. Does the full region work, with 15 million members and 2,000 writes a second?
+3. Does the frame gap's back-off keep the tunnels under their limit, also through the loss of a zone and a pause of all allocators?
+
+And one that takes 36 hosts, as one machine carries a twentieth of the packets:
+
+4. What do shards do for the reference region at its true 4 Tbps? It has only been [rehearsed](rehearsal.md) with one owner.
