@@ -3,6 +3,8 @@
 Why tidegate is built as it is. Each page gives a problem, the options that were tried with their figures, and the choice. Pages describe the code of their time, and
 [the manual](../README.md#manual) describes today's. [`bugs`](bugs) has a page for each bug; the [known issues](../docs/known-issues.md) link to those that are open.
 
+Where a page speaks of a *review* or a *tester*, that was a language model which had not written the code. The [glossary](../docs/glossary.md) explains the other words.
+
 ## Sharing a cap
 
 - [core](core.md): Busy flows get slices of a cap, and all others draw on one pool.

@@ -73,3 +73,12 @@ quotes below the header, because a quote left open in an ignored column would ot
 An [import in stages](../docs/configuration.md#imports-and-restores), and every restore, has an entry with counts in the record of changes,
 and one for each group that it changed. If those are over 1,000 groups, or have over 40,000 members before and after
 together, it has only the first, which every `group=` lists. Hanging up before its switch calls it off.
+
+## Switches
+
+Neither of these gains speed, so neither was timed.
+
+| switch | what it gains | why it is off |
+| --- | --- | --- |
+| `allow_plain_http`, and `--allow-plain-http` on the commands and the lab | No certificates to issue or renew on a network that is private or already encrypted | Tokens would cross the network in the clear |
+| `group set --replace` | A script that holds a group's whole definition need not read the group first | Members that the command does not name lose their cap |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Cheaper asks](cheap-asks.md) left the owner at 9 to 17 times the least time for an ask. So this round counted the asks themselves, on 2,000 full caps of 1 to 5 Mbps and 16 servers.
+[Cheaper asks](cheap-asks.md) left the owner at 9 to 17 times the least time for an ask. So the next step counted the asks themselves, on 2,000 full caps of 1 to 5 Mbps and 16 servers.
 
 | traffic | packets a second | asked for | can pass | the fewest asks possible |
 | --- | --- | --- | --- | --- |

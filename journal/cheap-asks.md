@@ -4,7 +4,7 @@
 
 A small cap that is full has no slices worth having, so nearly each of its packets asks the owner for a token. With thousands of such caps the owner's thread is full, and every customer's floor falls.
 
-An earlier study measured about 3,000 ns for an ask, at 30 to a datagram. A program that only checked each datagram's tag and charged one flat token bucket for each ask took 107 ns, most of it in the kernel.
+A profile of `077c455` showed about 3,000 ns for an ask, at 30 to a datagram. A program that only checked each datagram's tag and charged one flat token bucket for each ask took 107 ns, most of it in the kernel.
 The target was four times that limit. **It is missed:** the owner is about three times as fast as before, and still at 9 to 17 times the limit on a busy machine.
 
 ## How it is measured

@@ -3,7 +3,7 @@
 ## The problem
 
 A relay takes only VXLAN, so a provider needs a new tier of machines and tunnels round all traffic. Plain IP through a relay's machine passed at 500 Mbps under a cap of 20.
-An earlier study, with prototypes that had no allocator, timed the choices in CPU a packet: the relay 5,216 ns, plain forwarding 935, forwarding with a BPF policer at tcx 1,102, with nftables 1,620, with HTB 2,113, and AF_XDP with the library 1,585.
+Prototypes that had no allocator, and are not in this repository, timed the choices in CPU a packet: the relay 5,216 ns, plain forwarding 935, forwarding with a BPF policer at tcx 1,102, with nftables 1,620, with HTB 2,113, and AF_XDP with the library 1,585.
 It also found that lanes which only drop give a TCP flow 8 to 38% of its cap, so some packets must be able to wait, and that one bucket for four cores costs five times as much as credit for each.
 
 So: a program at tcx decides what it can, and a TAP takes the rest to an ordinary worker. [The manual](../docs/attaching.md) says how it behaves.

@@ -16,7 +16,7 @@ Now threads of the kernel take the router's packets in, on their own core, and t
 | AF_XDP, copying, with timers that gather bursts | at least 0.44 million, which fills the router's core |
 
 The machine had no hardware counters, so cache misses could not be counted. I compared one hot group with 30,000 instead.
-Its kernel guards every return against speculation, so a profile is flat, at about 20 ns for each function. **Calls are what costs there,** and plain forwarding takes twice as long as on the study's machine.
+Its kernel guards every return against speculation, so a profile is flat, at about 20 ns for each function. **Calls are what costs there,** and plain forwarding takes twice as long as on the machine that timed [the prototypes](kernel-path.md).
 
 ## Where the time goes
 
@@ -30,7 +30,7 @@ Nanoseconds that tcx adds to about 2,000, from profiles on a busy host at 280,00
 | Waits for memory | 250 | The table's entry, then the credit. BPF has neither huge pages nor a prefetch |
 | The daemon, with no packet | 300 to 400 | A tenth of a core at any rate: waking about 1,700 times a second, and collecting usage. At 6.4 million packets a second that is 16 ns |
 
-The study's prototype had no barrier, no exit program and no daemon. The first two close leaks and keep bills right, so they stay.
+The prototype had no barrier, no exit program and no daemon. The first two close leaks and keep bills right, so they stay.
 
 ## What each change gained
 

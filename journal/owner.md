@@ -1,5 +1,7 @@
 # Choosing the owner
 
+> **Partly superseded** by [a ballot for each shard](shard-ballots.md). This page has one owner for all caps.
+
 At 39e22d0 the Raft leader was the owner. An election needs two synced writes, so slow disks left the region without an owner. Every needless election cost a
 takeover. A leader on a slow path stayed unless another replica was near to over half of the servers, which starved seeds 9094262 and 9137389 to 0%.
 

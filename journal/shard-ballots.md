@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Shards](shards.md) began under one ballot, so one allocator owned them all. The others' cores lay idle, and its death stopped every pool in the region. At the brief's peak that second lost 1.5% in the simulator.
+[Shards](shards.md) began under one ballot, so one allocator owned them all. The others' cores lay idle, and its death stopped every pool in the region. Under the peak workload that second lost 1.5% in the simulator.
 When a zone died with it, the second lost 29%.
 
 ## What a ballot covers
@@ -68,7 +68,7 @@ Simulated, with code that takes no time. The figure is the shortfall of the seco
 
 | | one owner | spread | and a raise of the debt's limit only as far as needed |
 | --- | --- | --- | --- |
-| The brief's peak, and the first allocator is killed (seed 720001) | 1.47% | | 0.36%, and 0.28% when its shards return |
+| The peak workload, and the first allocator is killed (seed 720001) | 1.47% | | 0.36%, and 0.28% when its shards return |
 | A zone of 32 servers dies with that allocator (seed 1) | 29.3% | 16.8% | |
 | The same, seeds 771 to 773 | | 10.1, 17.2, 16.6% | 10.1, 10.5, 9.3% |
 | A zone of 333 servers (seed 1) | 32.8%, earlier | | 10.6% |

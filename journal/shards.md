@@ -2,7 +2,7 @@
 
 ## The problem
 
-One thread of one allocator answers every ask. It manages about 220,000 a second, which is the brief's peak, and 2,000 small full caps make over twice that.
+One thread of one allocator answers every ask. It manages about 220,000 a second, which is what the peak workload makes, and 2,000 small full caps make over twice that.
 [An earlier attempt](sharding.md) put helper threads behind one thread that kept all sessions, and that thread became the limit. So this time the whole `Owner` is copied.
 
 The first half of this page covers several owners on one thread and under one ballot, in the simulator. [The second](#24-shards-at-the-cost-of-three) covers what made 24 the default.
@@ -63,7 +63,7 @@ Two of the three miss by under a point (21000095, 21000122). In 21000007 a ceili
 
 ## What shards cost
 
-The brief's peak for 8 s, on 96 servers (seed 610001, one run each, on a busy machine). The frame gap is 3.4 ms for each session.
+The peak workload for 8 s, on 96 servers (seed 610001, one run each, on a busy machine). The frame gap is 3.4 ms for each session.
 
 | shards | shortfall | smooth p99 | slice datagrams a second | their bytes | owners' code, cores | servers' control code, cores |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -89,7 +89,7 @@ The unit that moves between machines and threads should be small, and 24 divides
 The link has all that is a property of the path: round trip, loss, copies and pacing. Two things stay with the stream.
 The other end's clock, which bounds a token's life, must not come from an earlier run of that node. And "overdue" would make one dead session look like a dead server.
 
-The brief's peak for 8 s on 96 servers, seed 610002, simulated, one run each. CPU times are from a busy machine, on which the same packet code took 2.3 to 3.6 cores, so only large differences count.
+The peak workload for 8 s on 96 servers, seed 610002, simulated, one run each. CPU times are from a busy machine, on which the same packet code took 2.3 to 3.6 cores, so only large differences count.
 
 | | shards | shortfall | smooth p99 | datagrams a second | their bytes | owners, cores | servers' control, cores |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A data plane that embedded the library had eleven duties. Somebody who followed the manual and left out `tidegate_worker_sent()` saw traffic stop while `status` said Healthy.
+A data plane that embedded the library had eleven duties. In a trial that left out `tidegate_worker_sent()`, traffic stopped while `status` said Healthy.
 Our own examples show how easy a slip is: the DPDK one sent 32 packets on one reading of the deadline whatever their caps, which the manual forbids for small ones, and held packets shared their short deadline with new ones.
 
 ## Who runs the loop

@@ -10,7 +10,7 @@
 One that has booked as far shows that the region is its own. A majority that has not shows that it is another, and the server drops its record up to this start.
 A region cannot be its own created anew if it has the id of 0.2.0's regions, or if the server was drained.
 
-**Tests.** `MovedServerTest.*`, `StayingServerTest.*`, `OriginTest.*` and `AbsenceTest.ADrainedServerKeepsItsHistory*` in `telemetry_test`. On real processes, a server that was only stopped brought 1,600,000 bytes before and none after.
+**Tests.** `MovedServerTest.*`, `StayingServerTest.*`, `RegionCreatedAnewTest.*` and `AbsenceTest.ADrainedServerKeepsItsHistory*` in `telemetry_test`. On real processes, a server that was only stopped brought 1,600,000 bytes before and none after.
 
 **Cost.** One small write, not synced, for each statement that a majority books. It was not timed. A server states nothing after a start until it has its table, or a replica that is up to date asks.
 A region of 0.2.0 does not get a server's two days if its books have lost them and every allocator and half the other servers have addresses that the server never knew. Nor does any region get those of a drained server that knows none of its allocators.

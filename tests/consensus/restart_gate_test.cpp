@@ -1,37 +1,11 @@
-#include "consensus/fixture.h"
-#include "wire/config.pb.h"
+// A replica that restarts, perhaps on an old or empty disk, serves only once it has ruled out a lost change.
+#include "consensus/gate_fixture.h"
 
 namespace tidegate::consensus {
 namespace {
 
 using testing::HasSubstr;
 using Message = wire::ConsensusMessage;
-
-class GateTest : public WorldTest {
- protected:
-  // Leaves `count` changes on the leader and the first follower only, and returns the latter's disk before
-  // them.
-  DiskContents write_without_second(int count) {
-    DiskContents old = subject->disk(first);
-    subject->kill(a(second));
-    EXPECT_TRUE(writes(leader, count));
-    return old;
-  }
-
-  void kill_servers(int from, int to) {
-    for (int i = from; i < to; ++i) subject->kill(s(i));
-  }
-
-  void start_servers(int from, int to) {
-    for (int i = from; i < to; ++i) subject->start(s(i));
-  }
-
-  testing::AssertionResult stays_out_of_service() {
-    const auto serves = [&] { return subject->leader() || subject->replica(first).is_current(); };
-    return subject->run_until(serves, 5s) ? testing::AssertionFailure() << subject->describe()
-                                          : testing::AssertionSuccess();
-  }
-};
 
 TEST_F(GateTest, AnOldOrEmptyDiskWaitsForTheOnlyOtherHolder) {
   for (const bool empty : {false, true}) {
@@ -149,156 +123,6 @@ TEST_F(GateTest, WitnessesNoticeThatEveryDiskIsOld) {
   }
 }
 
-TEST_F(GateTest, WithoutServersAChangeNeedsEveryReplica) {
-  World& world = begin({.servers = 0});
-  EXPECT_TRUE(writes(first));
-  world.kill(a(second));
-  const World::Outcome outcome = world.submit(leader);
-  EXPECT_FALSE(world.succeeds(outcome));
-  EXPECT_THAT(outcome->value().ToString(), HasSubstr("more than half of the servers are out of reach"));
-  EXPECT_TRUE(world.succeeds(world.read(first)));
-  EXPECT_EQ(world.history().size(), 2);
-
-  world.start(a(second));
-  EXPECT_TRUE(writes(first));
-}
-
-// Else that replica, as the only survivor, would attest that there is no such change.
-TEST_F(GateTest, AChangeIsAcknowledgedOnceEveryReplicaKnowsItToBeStableOrTheWitnessesKnowOfIt) {
-  for (const int servers : {0, 5}) {
-    World& world = begin({.servers = servers});
-    world.run_for(100ms);
-    const Index before = world.replica(leader).applied_index();
-    world.filter = [&](NodeId, NodeId to, const Message& message) {
-      const Index stable = std::max(message.heartbeat().stable().index(), message.append().stable());
-      return to != a(second) || stable <= before;
-    };
-    EXPECT_EQ(world.succeeds(world.submit(leader)), servers > 0);
-    EXPECT_GT(world.replica(first).applied_index(), before);
-    EXPECT_EQ(world.replica(second).applied_index(), before);
-  }
-}
-
-TEST_F(GateTest, OnSlowDisksAChangeWaitsForTheWitnessesUntilTheyAreGone) {
-  World& world = begin();
-  world.options().disk_time = 200ms;
-  ASSERT_TRUE(writes(leader, 3));
-  world.options().disk_time = 1ms;
-  world.run_for(1s);
-  kill_servers(0, 5);
-  const World::Outcome outcome = world.submit(leader);
-  world.run_for(400ms);
-  EXPECT_FALSE(outcome->has_value());
-  EXPECT_TRUE(world.succeeds(outcome));
-}
-
-// Or a rare change could come just when no entry says that it needs the witnesses.
-TEST_F(GateTest, DisksCountAsSlowUntilAWriteIsQuick) {
-  World& world = begin();
-  world.options().disk_time = 200ms;
-  ASSERT_TRUE(writes(leader, 3));
-  world.run_for(5s);
-  const Index idle = world.replica(leader).applied_index();
-  world.run_for(70s);
-  EXPECT_EQ(world.replica(leader).applied_index(), idle);
-
-  world.options().disk_time = 1ms;
-  ASSERT_TRUE(writes(leader));
-  world.run_for(1s);
-  kill_servers(0, 5);
-  const World::Outcome outcome = world.submit(leader);
-  world.run_for(100ms);
-  EXPECT_TRUE(outcome->has_value());
-}
-
-TEST_F(GateTest, AReportOfEventsInFlightKeepsNoReplicaFromAttestingButAChangeBeforeItDoes) {
-  wire::Command report;
-  report.set_observations("");
-  for (const bool with_change : {false, true}) {
-    World& world = begin();
-    world.run_for(100ms);
-    world.kill(a(second));
-    world.filter = [](NodeId, NodeId, const Message& message) { return !message.has_claim(); };
-    const Index before = world.replica(first).status().last_index;
-    if (with_change) std::ignore = world.submit(leader);
-    world.run_for(50ms);
-    std::ignore = world.submit(leader, report.SerializeAsString());
-    world.run_for(50ms);
-    world.kill(a(leader));
-    ASSERT_EQ(world.replica(first).status().last_index, before + (with_change ? 2 : 1));
-    EXPECT_EQ(world.replica(first).poll_witnesses(world.now()).unapplied, with_change ? before + 1 : 0);
-  }
-}
-
-TEST_F(GateTest, ALoneReplicaAppliesWhatHalfOfTheWitnessesKnowOfAndNoLess) {
-  for (const int knowing : {2, 3}) {
-    World& world = begin();
-    world.run_for(100ms);
-    world.kill(a(second));
-    const Index before = world.replica(first).applied_index();
-    world.filter = [&](NodeId from, NodeId to, const Message& message) {
-      if (message.has_claim()) return to.index < knowing;
-      return !message.has_testimony() || from.role != Role::kServer || to != a(leader);
-    };
-    std::ignore = world.submit(leader);
-    world.run_for(100ms);
-    world.kill(a(leader));
-    for (int poll = 0; poll < 3; ++poll) {
-      std::ignore = world.replica(first).poll_witnesses(world.now());
-      world.run_for(200ms);
-    }
-    EXPECT_EQ(world.replica(first).applied_index() > before, knowing == 3);
-    EXPECT_EQ(world.replica(first).poll_witnesses(world.now()).acknowledged > 0, knowing == 2);
-  }
-}
-
-TEST_F(GateTest, BeforeItsGateAReplicaRulesOutNoChangeThatIsSavedByAForgottenAcknowledgement) {
-  World& world = begin({.attests = true});
-  world.run_for(1s);
-  const DiskContents old = world.disk(first);
-  bool second_is_late = true;
-  world.filter = [&](NodeId from, NodeId to, const Message& message) {
-    if (message.has_claim() || message.has_detour()) return false;
-    if (second_is_late) return to != a(second) || !message.has_append();
-    return from != a(first) || to.role == Role::kServer;
-  };
-  const std::size_t before = world.history().size();
-  world.submit(leader);
-  world.run_for(10ms);
-  restart_on(first, old);
-  world.cut(a(leader), a(first));
-  world.run_for(10ms);
-  second_is_late = false;
-  world.run_for(500ms);
-  ASSERT_GT(world.history().size(), before);
-  EXPECT_GT(world.replica(first).poll_witnesses(world.now()).as_of, kLongAgo);
-}
-
-TEST_F(GateTest, AStaleLeaderTakesNoCommandForOneThatWasAppliedElsewhere) {
-  World& world = begin();
-  world.run_for(1s);
-  world.kill(a(second));
-  world.filter = [](NodeId, NodeId, const Message& message) { return !message.has_claim(); };
-  world.submit(leader, "#inherited");
-  world.run_for(50ms);
-  // A later term inherits the command, and commits it, but cannot make it stable.
-  world.cut(a(leader), a(first));
-  world.run_for(300ms);
-  world.heal();
-  world.run_for(1s);
-  const int stale = world.leader().value_or(-1);
-  ASSERT_GE(stale, 0);
-  const Index before = world.replica(stale).applied_index();
-  world.isolate(a(stale));
-  world.run_for(1ms);
-  world.replica(stale).note_applied_elsewhere(world.now());
-  world.run_for(100ms);
-  EXPECT_EQ(world.replica(stale).applied_index(), before);
-  world.heal();
-  world.run_for(100ms);
-  EXPECT_GT(world.replica(stale).applied_index(), before) << "a round of heartbeats has confirmed it";
-}
-
 // Whoever replaces disks one at a time goes on to the next when this replica is ready.
 TEST_F(GateTest, AnOldDiskIsNotCurrentUntilItHasAllThatItMayHaveForgotten) {
   World& world = begin();
@@ -324,45 +148,6 @@ TEST_F(GateTest, AnOldDiskIsNotCurrentUntilItHasAllThatItMayHaveForgotten) {
   EXPECT_TRUE(becomes_current(first, 2s));
 }
 
-TEST_F(GateTest, NoReadShowsWhatALaterOneAtTheLeaderLacks) {
-  World& world = begin({.replicas = 5, .attests = true});
-  world.run_for(100ms);
-  world.kill(a(second));
-  // One follower learns from the witnesses that the change is stable, and the leader from nobody.
-  world.filter = [&](NodeId from, NodeId to, const Message& message) {
-    if (message.has_testimony()) return to == a(first);
-    return from != a(first) || !message.has_heartbeat_ack();
-  };
-  const Index before = world.replica(leader).applied_index();
-  world.submit(leader);
-  world.run_for(400ms);
-  ASSERT_GT(world.replica(first).applied_index(), before);
-  const World::Outcome early = world.read(first);
-  world.run_for(50ms);
-  ASSERT_TRUE(world.succeeds(world.read(leader)));
-  ASSERT_EQ(world.replica(leader).applied_index(), before);
-  EXPECT_FALSE(early->has_value());
-  world.filter = nullptr;
-  EXPECT_TRUE(world.succeeds(early));
-}
-
-// A change that every replica has synced needs no witness, so they let the old disk pass its gate.
-TEST_F(GateTest, AnOldDiskDoesNotAttestWhileAnotherHasTheLongerLog) {
-  World& world = begin({.attests = true});
-  world.run_for(1s);
-  const DiskContents old = world.disk(first);
-  // The gate passes, and no leader is elected.
-  world.filter = [](NodeId, NodeId, const wire::ConsensusMessage& message) {
-    return !message.has_claim() && !message.has_vote() && !message.has_catch_up_answer();
-  };
-  ASSERT_TRUE(writes(leader));
-  world.kill(a(leader));
-  restart_on(first, old);
-  world.run_for(2s);
-  ASSERT_EQ(world.replica(first).status().phase, "candidate");
-  EXPECT_EQ(world.replica(first).poll_witnesses(world.now()).as_of, kLongAgo);
-}
-
 TEST_F(GateTest, ChangesMadeWhileNoServerRanSurviveAnOldDisk) {
   World& world = begin();
   const DiskContents old = world.disk(first);
@@ -374,25 +159,6 @@ TEST_F(GateTest, ChangesMadeWhileNoServerRanSurviveAnOldDisk) {
   restart_on(first, old);
   EXPECT_TRUE(becomes_current(first, 1s));
   EXPECT_EQ(world.machine(first).commands().size(), 6);
-}
-
-TEST_F(GateTest, TheLastFewServersBecomeTheWitnesses) {
-  World& world = begin({.servers = 96});
-  const DiskContents old = world.disk(first);
-  kill_servers(0, 90);
-  world.run_for(1200ms);
-  world.kill(a(leader));
-  EXPECT_TRUE(writes(first));
-  restart_on(first, old);
-  EXPECT_TRUE(becomes_current(first, 1s));
-}
-
-TEST_F(GateTest, RestartedServersWitnessAgainWhileAReplicaIsDown) {
-  World& world = begin();
-  world.kill(a(second));
-  kill_servers(0, 5);
-  start_servers(0, 5);
-  EXPECT_TRUE(writes(first));
 }
 
 TEST_F(GateTest, AsksServersThroughAnotherReplica) {
@@ -467,21 +233,6 @@ TEST_F(GateTest, DoesNotVoteInATermWhoseVoteItMayHaveForgotten) {
   world.replica(first).receive(world.now(), a(second), request);
   world.run_for(50ms);
   EXPECT_FALSE(granted);
-}
-
-// A gate that knows only the old witnesses would not hear of what the new ones alone had seen.
-TEST_F(GateTest, NewWitnessesCountOnlyOnceTheOldKnowOfThem) {
-  World& world = begin({.servers = 10});
-  kill_servers(3, 10);
-  ASSERT_EQ(world.settle(), leader);
-  world.run_for(100ms);
-  world.kill(a(second));
-  for (int i = 0; i < 3; ++i) world.cut(a(leader), s(i));
-  start_servers(3, 10);
-  world.run_for(500ms);
-  EXPECT_FALSE(writes(leader));
-  world.heal();
-  EXPECT_TRUE(writes(leader));
 }
 
 TEST_F(GateTest, FiveReplicasSurviveTwoOldDisks) {

@@ -248,7 +248,9 @@ TEST(SlowBucket, IsPaidOffBeforeItsShareEnds) {
         in_long_debt += server.buckets[kId].debt(server.now) > kDeepestBucket ? 1 : 0;
       }
     }
-    if (!server.spent.empty()) ASSERT_LE(server.buckets[kId].paid_until(), end) << "seed " << seed;
+    if (!server.spent.empty()) {
+      ASSERT_LE(server.buckets[kId].paid_until(), end) << "seed " << seed;
+    }
   }
   EXPECT_GT(in_long_debt, 100);
 }
