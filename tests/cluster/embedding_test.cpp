@@ -1,4 +1,6 @@
 // The installed library, as a provider would use it.
+#include <unistd.h>
+
 #include "cluster/by_hand.h"
 
 namespace tidegate {
@@ -19,6 +21,7 @@ TEST_F(Embedding, TheInstalledExampleJoinsARegionAndKeepsTheCap) {
   const std::filesystem::path prefix = scratch.path() / "prefix";
   const std::filesystem::path build = scratch.path() / "build";
   ASSERT_TRUE(cmake({"--install", TIDEGATE_BUILD_DIR, "--prefix", prefix}));
+  EXPECT_EQ(access((prefix / "share/tidegate/send-vxlan.py").c_str(), X_OK), 0);
   ASSERT_TRUE(cmake({"-S", prefix / "share/tidegate/forwarder", "-B", build, "-GNinja",
                      "-DCMAKE_PREFIX_PATH=" + prefix.string(), "-DCMAKE_C_FLAGS=" TIDEGATE_C_FLAGS}));
   ASSERT_TRUE(cmake({"--build", build}));

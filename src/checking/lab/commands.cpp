@@ -125,7 +125,7 @@ void add_hosts(CLI::App& parent) {
   app.add_option("--lab", options->lab, "The IP:PORT that `lab run --taps` will be given")->required();
   app.add_option("--min-cap", options->min_cap, "The lowest cap that a group may have")
       ->capture_default_str();
-  app.add_option("--zones", options->zones, "Deal the servers into so many runs, and the allocators in turn")
+  app.add_option("--zones", options->zones, "Spread the servers and allocators evenly over this many zones")
       ->check(CLI::Range(std::uint16_t{1}, scenario::kMostZones));
   app.add_option("--tolerated-dead", options->tolerated_dead, "As in the region's file")
       ->type_name("COUNT|zone");

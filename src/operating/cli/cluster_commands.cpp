@@ -45,10 +45,10 @@ void add_up(CLI::App& parent) {
       ->capture_default_str();
   command
       .add_option("--tolerated-dead", options.tolerated_dead,
-                  "How many dead servers leave the rest their even share when the allocators are lost")
+                  "How many servers may be dead while the rest forward without allocators")
       ->type_name("COUNT|zone");
   command
-      .add_option("--zones", options.zones, "Deal the servers into so many runs, and the allocators in turn")
+      .add_option("--zones", options.zones, "Spread the servers and allocators evenly over this many zones")
       ->check(CLI::Range(std::uint16_t{1}, scenario::kMostZones));
   command.add_option("--data-ip", options.data_ip, "Where the data ports listen")->capture_default_str();
   on_run(command, [arguments]() -> absl::Status {

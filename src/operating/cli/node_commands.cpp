@@ -43,7 +43,7 @@ absl::Status init(const RegionFile& file, NodeId self) {
     fmt::print("Created {}. Copy it to {}.\n", secret.string(),
                secret == file.key_file ? "every node" : "every allocator");
   }
-  fmt::print("{} will create a region of {} servers and {} allocators when it starts.\n", to_string(self),
+  fmt::print("{} will create a region of {} server(s) and {} allocator(s) when it starts.\n", to_string(self),
              file.servers.size(), file.allocators.size());
   return absl::OkStatus();
 }

@@ -166,9 +166,9 @@ void add_action(CLI::App& parent, const char* name, std::optional<OverrideMode> 
 
 void add_override_command(CLI::App& app) {
   CLI::App& parent =
-      *app.add_subcommand("override", "Let servers forward without proof while the allocators are away");
+      *app.add_subcommand("override", "Make servers forward during an outage, at the risk of exceeding caps");
   parent.require_subcommand(1);
-  add_action(parent, "show", std::nullopt, "Ask the servers themselves how they stand");
+  add_action(parent, "show", std::nullopt, "Ask each server for its state, with no need of allocators");
   add_action(parent, "even-shares", OverrideMode::kEvenShares,
              "Without a lease, take cap / N. Waives the strict and loose caps, and the 2 s for changes");
   add_action(parent, "forward-all", OverrideMode::kForwardAll,

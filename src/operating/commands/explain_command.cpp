@@ -227,9 +227,10 @@ void add_explain_command(CLI::App& app) {
                   "A group's name, or an address (a port may follow) or prefix in it")
       ->type_name("IP|GROUP")
       ->required();
-  add_parameter(command, query, "at", "Look round this time: 2027-01-31T14:05:00Z, or an age such as 10m")
+  add_parameter(command, query, "at",
+                "The period's middle: 2027-01-31T14:05:00Z, 14:05 (UTC), or an age such as 10m")
       ->type_name("TIME");
-  add_parameter(command, query, "window", "Look at this long, up to 1h (default 60s, or 10s with --at)")
+  add_parameter(command, query, "window", "The period's length, up to 1h (default 60s, or 10s with --at)")
       ->type_name("LENGTH");
   command.add_flag("--all-servers", options->all_servers, "List every server that carried the group");
   const std::shared_ptr<Target> target = add_target_options(command);

@@ -296,7 +296,7 @@ void add_common_options(CLI::App& command, Arguments& arguments) {
 // journal/bugs/unheard-run-leaves-no-gap.md for what it does to bills.
 void add_powered_off(CLI::App& command, Arguments& arguments) {
   command.add_flag("--powered-off", arguments.powered_off,
-                   "Vouch that a silent node is off and will not return");
+                   "Declare that a silent node is off and will not return");
 }
 
 void add_add(CLI::App& fleet) {
@@ -328,7 +328,8 @@ void add_cordon(CLI::App& fleet) {
   // Use it before a restart. The gain was not measured. See "Draining" in journal/ordinary-network.md.
   CLI::Option* wait = command.add_flag("--wait", arguments->wait, "Return once its traffic has left");
   command
-      .add_option("--idle", arguments->idle_s, "That is, once no packet has come for this long (default 2)")
+      .add_option("--idle", arguments->idle_s,
+                  "Traffic has left once no packet has come for this long (default 2)")
       ->type_name("SECONDS")
       ->check(CLI::Range(0.1, 3600.0).description(""))
       ->needs(wait);

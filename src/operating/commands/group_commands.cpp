@@ -201,7 +201,8 @@ void add_set(CLI::App& parent) {
       ->type_name("strict|loose|exempt");
   add_switch(command, "shadow", settings->shadow, "Forward everything, and count what would be dropped",
              "Enforce the caps");
-  add_switch(command, "protected", settings->is_protected, "Refuse to delete the group", "Allow that again");
+  add_switch(command, "protected", settings->is_protected, "Refuse to delete the group",
+             "Allow the group to be deleted again");
   command
       .add_option("--members,--member", settings->members.words,
                   "All its addresses and prefixes, perhaps as IP@NETWORK or default:IP")
@@ -216,9 +217,8 @@ void add_set(CLI::App& parent) {
   // Makes the group exactly what the command says, whatever it was. Off, as members that are not named lose
   // their cap. Use it in scripts that hold the whole definition. The gain was not measured, and no journal
   // entry covers it.
-  command.add_flag(
-      "--replace", settings->replace,
-      "Reset whatever is not named, members, ceilings and minimums included, but for protection");
+  command.add_flag("--replace", settings->replace,
+                   "Reset all that is not named, including members, ceilings and minimums. Protection stays");
   const auto write = add_write_options(command);
   command.callback(
       [=] { write->run("Saved", [&](ApiClient& client) { return set_group(client, *write, *settings); }); });

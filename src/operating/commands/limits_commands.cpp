@@ -96,10 +96,11 @@ void add_limits(CLI::App& fleet) {
   const auto arguments = std::make_shared<LimitsArguments>();
   command.add_option("--min-cap", arguments->min_cap, "The lowest cap that a group may have")
       ->type_name("RATE");
-  command.add_option("--max-servers", arguments->max_servers, "The largest roster")->type_name("COUNT");
+  command.add_option("--max-servers", arguments->max_servers, "The most servers that the region may have")
+      ->type_name("COUNT");
   command
       .add_option("--tolerated-dead", arguments->tolerated_dead,
-                  "How many dead servers leave the rest their even share when the allocators are lost")
+                  "How many servers may be dead while the rest forward without allocators")
       ->type_name("COUNT|zone");
   add_wait_timeout(command, arguments->wait_s);
   arguments->target = add_target_options(command);

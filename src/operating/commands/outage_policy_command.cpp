@@ -26,11 +26,12 @@ std::string describe(const Json& policy) {
 
 void add_outage_policy_command(CLI::App& app) {
   CLI::App& command =
-      *app.add_subcommand("outage-policy", "Show or set what a server does while it can prove nothing");
+      *app.add_subcommand("outage-policy", "Show or set what servers forward when the control network fails");
   std::vector<std::string> names;
   names.reserve(kOutagePolicies.size());
   for (const OutagePolicy policy : kOutagePolicies) names.emplace_back(to_string(policy));
-  const auto* chosen = command.add_option("policy", "The new one")->check(CLI::IsMember(names));
+  const auto* chosen = command.add_option("policy", "The new policy; without it, the present one is shown")
+                           ->check(CLI::IsMember(names));
   const auto wait = add_wait_options(command);
   command.callback([chosen, wait, target = add_target_options(command)] {
     ApiClient client = connect(*target);

@@ -188,7 +188,8 @@ void add_changes(CLI::App& app) {
   const auto* before = command.add_option("--before", "Only those before this version")
                            ->type_name("VERSION")
                            ->default_str("0");
-  const auto* limit = command.add_option("--limit", "About this many")->type_name("COUNT")->default_str("20");
+  const auto* limit =
+      command.add_option("--limit", "Show about this many changes")->type_name("COUNT")->default_str("20");
   command.callback([=, target = add_target_options(command)] {
     ApiClient client = connect(*target);
     const Json page = get_json(client, "/v1/changes",

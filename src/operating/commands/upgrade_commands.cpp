@@ -33,7 +33,8 @@ void print_upgrade(const Json& upgrade) {
 }
 
 void add_status(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand("status", "Show the region's level, and which each node knows");
+  CLI::App& command = *parent.add_subcommand(
+      "status", "Show the region's level of formats, and the newest that each node knows");
   command.callback([target = add_target_options(command)] {
     ApiClient client = connect(*target);
     const Json upgrade = get_json(client, "/v1/upgrade");
