@@ -21,6 +21,26 @@ TEST(BatchedReads, AreNotQueuedLikeTrains) {
   }
 }
 
+// Four such servers' flows stay in the pool, whose guard repeats its first burst's pause every second.
+TEST(BatchedReads, LeaveNoDipASecondAfterAMoveToFewServers) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    BusyServers region(6s, seed);
+    region.plan.conditions.timer_lateness = 500us;
+    const std::uint32_t group = region.script.add_group("acme", mbps(200));
+    for (int leg = 0; leg < 3; ++leg) {
+      region.offer(group, mbps(300), 1250, leg == 1 ? server_range(4, 90) : server_range(0, 4));
+      region.last_row().start = leg * 2s;
+      region.last_row().end = (leg + 1) * 2s;
+    }
+    const audit::Report report = region.play();
+    EXPECT_LT(to_seconds(report.slowest_recoveries.at(0).took), 0.1);
+    audit::Loss steady;
+    for (std::size_t second = 1; second < 6; ++second) steady += report.shortfall.by_second.at(second);
+    EXPECT_LT(steady.shortfall(), 0.002);
+  }
+}
+
 TEST(BatchedReads, CostACapWithRoomNothingAtItsMoves) {
   constexpr std::array<std::uint16_t, 6> kWidths = {1, 30, 2, 1, 12, 4};
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {

@@ -24,6 +24,18 @@ TEST(FrameGap, AddsLittleDelayInALargeRosterOnAQuickPath) {
   EXPECT_LT(region.play().delays.by_class[audit::kSmooth].p99, 15ms);
 }
 
+TEST(FrameGap, CostsAFullCapLittleInALargeRosterOnASlowerPath) {
+  Sharers region(800, 3500ms);
+  region.plan.conditions.delay = 1ms;
+  region.plan.conditions.jitter = 5ms;
+  const std::uint32_t group = region.script.add_group("acme", mbps(100));
+  region.offer(group, mbps(150), 1250, server_range(20, 400));
+  region.last_row().end = 1500ms;
+  region.offer(group, mbps(150), 1250, server_range(0, 20));
+  region.last_row().start = 1500ms;
+  EXPECT_LT(region.play().shortfall.total.shortfall(), 0.018);
+}
+
 TEST(BetweenTwoShards, TwoFullCapsLoseLittleMoreThanInOne) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     SCOPED_TRACE(seed);

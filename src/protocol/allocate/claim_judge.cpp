@@ -26,7 +26,8 @@ Share ClaimJudge::update(Instant now, bool defaults_stand) {
     claim.slice = ledger_.granted(server);
     claim.has_own_slice = ledger_.is_listed(server);
     claim.reach = fleet_.servers[server].lapsed ? Reach::kSilent : fleet_.servers[server].reach;
-    claim.round_trip = fleet_.servers[server].usual_round_trip + fleet_.spacing;
+    claim.frame_wait = fleet_.spacing;
+    claim.round_trip = fleet_.servers[server].usual_round_trip + claim.frame_wait;
     if (!vouched && claim.reach != Reach::kSilent) claim.reach = Reach::kFar;
     // What is stranded will come back, so it makes no flow thin. Nor does unsteady demand.
     const double load = claim.is_steady() ? steady_load.value_or(cap_.offered) : cap_.offered;

@@ -107,6 +107,7 @@ void Pool::follow(Instant now, const Plan& plan, Share share, std::span<const Cl
       fleet_.is_moving ? meter.debt(now) > meter.reserved_time() : bridge_.has_old_debt(now, meter);
   shaper_.follow(now, meter, cap_.rate, repays);
   Limits limits = plan.pool;
+  limits.receipt_wait = tuning::leeway(fleet_.frame_gap);
   limits.is_crowded = plan.fairness.is_shared && 3 * plan.fairness.fair_rate < cap_.bytes_a_second();
   if (cap_.was_full_lately(now)) tcp_.adapt(limits, shaper_.rate(), cap_.bytes_a_second());
   // A backlog is no demand, so its cap may only seem to have room. Its burst would return as a hole.

@@ -247,6 +247,7 @@ Instant TokenServer::try_lend(Instant now, Pools pools, const Waiter& waiter, Du
   const Instant until = waiter.is_partial ? usual_end + at_least(extension) : usual_end;
   absl::InlinedVector<Loans::Part, kMostCaps> parts;
   Duration debt{};
+  bool is_urgent = false;
   for (Account* const pool : pools) {
     const auto reservation = pool->ledger().try_lend(now, pool->cost(waiter.bytes), until);
     if (!reservation) {
@@ -256,11 +257,15 @@ Instant TokenServer::try_lend(Instant now, Pools pools, const Waiter& waiter, Du
     }
     parts.push_back({pool, *reservation});
     debt = std::max(debt, pool->ledger().pool().debt(now));
+    // A full cap loses the time from a token's lending to its use, out of every second. But where all tokens
+    // queue, a datagram for each would be too many.
+    is_urgent |= pool->shaper().limits().has_brief_queue();
   }
   for (Account* const pool : pools) pool->pool().send(now, waiter.bytes, late);
   fleet_.send(now, waiter.server,
               Answer{.ask = waiter.key.second,
                      .fit = waiter.fit,
+                     .is_urgent = is_urgent,
                      .until = usual_end,
                      .debt = debt,
                      .extension = extension});

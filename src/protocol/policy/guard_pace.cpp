@@ -20,15 +20,15 @@ constexpr Duration kMeasuringGap = tuning::kLongestPlanGap / 4;
 
 // A share that is half idle is far from its guard. On a long path, the tokens on their way cost each second
 // so much already that slowing down could cost the floor.
-[[nodiscard]] bool is_worth_pacing(Instant now, const Meter& meter) {
+[[nodiscard]] bool is_worth_pacing(Instant now, const Meter& meter, Duration receipt_wait) {
   return meter.share() > 0 && !meter.guard_allows(now, area(meter.share(), kWindow / 2)) &&
-         to_seconds(meter.reserved_time()) < tuning::kHarmlessHole / 2;
+         to_seconds(meter.reserved_time() - receipt_wait) < tuning::kHarmlessHole / 2;
 }
 
 }  // namespace
 
-double GuardPace::room(Instant now, const Meter& meter, double rate, double depth) {
-  if (!is_worth_pacing(now, meter)) {
+double GuardPace::room(Instant now, const Meter& meter, double rate, double depth, Duration receipt_wait) {
+  if (!is_worth_pacing(now, meter, receipt_wait)) {
     room_ = depth;
     return std::numeric_limits<double>::infinity();
   }

@@ -13,7 +13,8 @@ class GuardPace {
  public:
   // The bytes that may be sent now. Infinite where pacing would gain nothing. `rate` is the share's,
   // in bytes a second. A hole that is too near or too long to avoid still leaves a bucket of `depth` bytes.
-  [[nodiscard]] double room(Instant now, const Meter& meter, double rate, double depth);
+  [[nodiscard]] double room(Instant now, const Meter& meter, double rate, double depth,
+                            Duration receipt_wait);
 
   void spend(double bytes) { room_ -= bytes; }
 

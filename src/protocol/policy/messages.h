@@ -74,6 +74,7 @@ struct Answer {
   AskId ask = 0;
   Fit fit = Fit::kNoRoom;
   std::uint8_t refuser = 0;  // Which of the ask's parts had no room.
+  bool is_urgent = false;    // The token must not wait for a datagram to ride on. Servers are not told.
   Instant until = kLongAgo;  // Of a token.
   Duration debt{};  // The pools have paid for it this long after its use, which a new owner must know.
   // A partial ask's token lives this much longer than `until`, as it may have to wait for the others.

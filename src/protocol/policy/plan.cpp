@@ -29,6 +29,14 @@ constexpr std::array kFarAddresses{AddressBand{.part = 1, .addresses = 4}};
 // What it could send, if this cap had room for all.
 [[nodiscard]] double usable(const Demand& demand) { return demand.limit > 0 ? demand.limit : demand.rate; }
 
+// By how much the bar for a slice rises. Tokens cost more on a longer path, and slices if their moves are
+// slow. Only a cap that drops traffic loses by those moves, so there it is what passes that must be dense.
+[[nodiscard]] double cheapness_of_tokens(const Claim& claim) {
+  const Duration path = claim.round_trip - claim.frame_wait;
+  const double cost = to_seconds(path - claim.frame_wait) / to_seconds(tuning::kCheapRoundTrip);
+  return 1 / std::max({cost, claim.passing, tuning::kStillDense});
+}
+
 // Only a dense flow shows its end quickly enough to be given a slice of a cap without room. One that is alone
 // need not show it: the first ask of another server takes its slice away.
 [[nodiscard]] bool is_dense(const Claim& claim, double cap) {
@@ -39,9 +47,7 @@ constexpr std::array kFarAddresses{AddressBand{.part = 1, .addresses = 4}};
   // of each second, and a slice with lulls costs about kSpreadLoss.
   const bool prefers_pool = claim.demand.lump >= tuning::kLumpy * cap ||
                             (claim.has_lulls && to_seconds(claim.round_trip) < tuning::kSpreadLoss);
-  const Duration round_trip = prefers_pool ? 0s : claim.round_trip;
-  const double cheapness =
-      to_seconds(tuning::kCheapRoundTrip) / to_seconds(std::max(round_trip, tuning::kCheapRoundTrip));
+  const double cheapness = std::max(cheapness_of_tokens(claim), prefers_pool ? 1.0 : 0.0);
   // What passes of a flood may be thin too.
   const double bar =
       std::max(tuning::kFewestDenseArrivals / claim.passing, tuning::kDenseArrivals * cheapness) *

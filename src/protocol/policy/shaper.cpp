@@ -51,7 +51,8 @@ Fit Shaper::fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence
   // Random arrivals leave gaps of a few packets anyway, and avoiding those would cost bandwidth.
   const double gap =
       tuning::kFewestLumps * std::max<double>({limits_.lump, tuning::kFullPacket, 1.0 * bytes});
-  const double paced = pace_.room(now, meter, rate_, ahead) + gap - static_cast<double>(queued_ - postponed_);
+  const double paced = pace_.room(now, meter, rate_, ahead, limits_.receipt_wait) + gap -
+                       static_cast<double>(queued_ - postponed_);
   const double room = std::min(ahead - backlog, paced + rate_ * to_seconds(held_up));
   // `kept` is how much of the reserve for fair packets this one must leave.
   const auto fits = [&](double kept, Duration more = {}) {
@@ -96,7 +97,8 @@ Instant Shaper::turn(Instant now, const Meter& meter, Place place, std::uint32_t
     const Instant paced = sent_until_ - catching_up - tuning::kLightQueue;
     return paced > now ? paced : meter.guard_opens(now, price_.of(bytes));
   }
-  const Duration wait = std::max({time_for(place - drained(now) - ahead, rate_),
+  const Duration early = limits_.has_brief_queue() ? limits_.queue : 0s;
+  const Duration wait = std::max({time_for(place - drained(now) - ahead, rate_) - early,
                                   sent_until_ - catching_up - now, spread_until_ - tuning::kPoolQueue - now});
   if (wait > 0s) return now + wait;
   // Those that joined earlier come first at the guard too.

@@ -237,6 +237,7 @@ void Owner::send(Instant now, ServerIndex server, const Answer& answer) {
   const Instant due = now + frame_gap / 2;
   watch_for_answer(server, due);
   peer.tokens.write(answer, *peer.stream, due);
+  if (answer.is_urgent) peer.stream->acknowledge_by(now);
   ++stats_.token_entries;
 }
 
