@@ -132,6 +132,17 @@ TEST_F(Shards, OfAReplicaThatStopsAreSharedOutAtOnce) {
   EXPECT_TRUE(fleet.replica(2).has_left());
 }
 
+// The others go on offering them until they next hear how it is.
+TEST_F(Shards, OfAReplicaThatIsBeingRemovedAreNotTakenBack) {
+  std::ignore = fleet.take_news(0);
+  Region region = fleet.region();
+  region.next_replicas = {region.replicas[1], region.replicas[2]};
+  fleet.set_region(region);
+  fleet.run(1s);
+  EXPECT_THAT(counts(), ElementsAre(0, 12, 12));
+  EXPECT_THAT(fleet.take_news(0), Each(HasSubstr("no longer owns")));
+}
+
 TEST_F(Shards, ReturnLaterEachTimeToAReplicaThatKeepsDying) {
   Duration last{};
   for (int round = 0; round < 3; ++round) {

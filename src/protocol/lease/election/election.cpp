@@ -60,7 +60,7 @@ void Election::find_wishes(Instant now, const Office& office) {
     wanted_ |= shards;
   };
   if (office.owner() == self_) return wish(Cause::kOwnBallot, free);
-  if (fitness_.is_close_to_all) wish(Cause::kOffer, office.offered_to(self_));
+  if (fitness_.takes_offers_now) wish(Cause::kOffer, office.offered_to(self_));
   wish(Cause::kVacated,
        due(now, office, free & office.vacated, std::max(office.vacated_at, eligible_since_)));
   wish(Cause::kSilence, due(now, office, free, std::max(watch_.vacant_from(now, office), eligible_since_)));

@@ -28,7 +28,7 @@ class Election {
     Placement placement = 0;
     std::uint64_t roster_version = 0;
     bool has_stragglers = false;
-    bool is_close_to_all = false;
+    bool takes_offers_now = false;
     ShardSet own;  // It already stands for these.
   };
 

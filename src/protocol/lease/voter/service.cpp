@@ -42,6 +42,7 @@ void LeaseService::set_region(Instant now, const Region& region) {
   quorum_ = lease::Quorum(region);
   being_removed_ = !region.next_replicas.empty() &&
                    std::ranges::count(region.next_replicas, self_, &ReplicaEntry::id) == 0;
+  takes_offers_ &= !being_removed_;
   for (lease::Proposer& proposer : offices_.proposers()) {
     proposer.set_quorum(quorum_);
     if (being_removed_) proposer.call_soon(now);
@@ -175,7 +176,7 @@ void LeaseService::settle(Instant now) {
   const bool eligible = leave_by_ == kNever && is_eligible(now);
   watch_.note_placement(now, self_, placement_);
   election_.tick(now, {eligible, placement_, roster_.version(), has_stragglers_,
-                       now - close_at_ < lease::kRollCallGap, offices_.ballots().above(0)});
+                       takes_offers_ && now - close_at_ < lease::kRollCallGap, offices_.ballots().above(0)});
   deliver_own();
   if (std::optional<lease::Election::Win> win = election_.take_win(now)) {
     const Ballot highest = std::max(win->highest, grantor_.promises().promised().highest());
