@@ -34,7 +34,8 @@ constexpr std::array kFarAddresses{AddressBand{.part = 1, .addresses = 4}};
 [[nodiscard]] double cheapness_of_tokens(const Claim& claim) {
   const Duration path = claim.round_trip - claim.frame_wait;
   const double cost = to_seconds(path - claim.frame_wait) / to_seconds(tuning::kCheapRoundTrip);
-  return 1 / std::max({cost, claim.passing, tuning::kStillDense});
+  // Tokens of two caps often wait for each other in vain.
+  return 1 / std::max({cost, claim.demand.pays_other_caps ? 1 : claim.passing, tuning::kStillDense});
 }
 
 // Only a dense flow shows its end quickly enough to be given a slice of a cap without room. One that is alone
