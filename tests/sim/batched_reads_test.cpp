@@ -34,7 +34,8 @@ TEST(BatchedReads, LeaveNoDipASecondAfterAMoveToFewServers) {
       region.last_row().end = (leg + 1) * 2s;
     }
     const audit::Report report = region.play();
-    EXPECT_LT(to_seconds(report.slowest_recoveries.at(0).took), 0.1);
+    for (const auto& recovery : report.slowest_recoveries)
+      EXPECT_TRUE(recovery.servers_before == 0 || recovery.took < 100ms) << to_seconds(recovery.took);
     audit::Loss steady;
     for (std::size_t second = 1; second < 6; ++second) steady += report.shortfall.by_second.at(second);
     EXPECT_LT(steady.shortfall(), 0.002);

@@ -121,6 +121,9 @@ void Pool::follow(Instant now, const Plan& plan, Share share, std::span<const Cl
     limits.queue = std::min(limits.queue + from_seconds((burst - limits.burst) / cap_.bytes_a_second()),
                             tuning::kLongestHold);
   }
+  // A token that misses the answer to its frame would wait far longer for the next datagram.
+  if (limits.has_brief_queue() && fleet_.spacing > limits.queue)
+    limits.burst += shaper_.rate() * to_seconds(std::exchange(limits.queue, {}));
   shaper_.set_limits(plan.fairness.full ? bridge_.widen(now, ledger_.pool(), round_trip_, limits) : limits);
 }
 
