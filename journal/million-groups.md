@@ -52,7 +52,7 @@ None is near its limit. Traffic waits only for the last two, and only in a cold 
 
 ## What is left
 
-- An attached server polices 524,287 slots in the kernel. The shared arrays are allocated whole, so all slots would take 400 MB more on every machine. They should come in pages, as each core's credit does.
+- [Traffic in very many groups at once](bugs/very-many-busy-groups.md) can cost a server its lease.
 - After a restore of a full region, its allocator once stalled for 0.3 s and lost its shards. That is not traced. `malloc_trim`, which holds the heap's lock, is the suspect.
 - A cap's counters stay resident once it has had a packet on a server.
 - A cold start loads the allocators first and the servers after them.

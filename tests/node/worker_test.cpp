@@ -2,10 +2,13 @@
 // sanitizer.
 #include <gmock/gmock.h>
 
+#include <ctime>
 #include <thread>
 
+#include "lease/timing.h"
 #include "node/worker_coordinator.h"
 #include "support/dice.h"
+#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -223,6 +226,53 @@ TEST(Worker, ServesAFlowThatNearlyFillsItsSliceIfTheBucketIsFastEnough) {
   }
 }
 
+// Gives the group one packet, and returns whether its lane has passed that.
+bool passes_in_lane(Server& server, GroupId group) {
+  const PacketHeader packet = packet_to(1, 100);
+  const Charge charge{kNoGroup, group, packet.length};
+  Decision decision;
+  server.coordinator.worker(0).admit(server.now, {&packet, 1}, {&charge, 1}, {&decision, 1});
+  const bool has_passed = decision.verdict == Verdict::kForward;
+  server.control();
+  std::ignore = server.coordinator.worker(0).release(server.now, {&decision, 1});
+  server.coordinator.worker(0).sent(server.now);
+  return has_passed;
+}
+
+TEST(Worker, KeepsTheLaneOfALateGroupForAsLongAsItHasTraffic) {
+  constexpr GroupId kLate = 50'000;
+  Server server(1);
+  server.table.insert({packet_to(1, 0).destination, 32}, kLate);
+  server.gates().set_limits(server.now, kLate, {.caps = {kCap, kCap}, .serial = kLate});
+  int passed = 0;
+  for (int step = 0; step < 450; ++step, server.now += 100ms) {
+    server.control();
+    if (step < 300) passed += passes_in_lane(server, kLate) ? 1 : 0;
+    if (step % 10 == 0) std::ignore = server.usage_of(kIn);
+    server.gates().tick(server.now);
+  }
+  EXPECT_GE(passed, 298);
+  EXPECT_EQ(server.gates().find(cap_id(kLate, Direction::kIngress)), nullptr);
+}
+
+TEST(Worker, KnownIssueTrafficInVeryManyGroupsLeavesTimeToRenewALease) {
+  constexpr GroupId kGroups = 300'007;  // A prime, so that the stride below visits each once.
+  Server server(1);
+  std::ignore = server.offer(packet_to(1, 100));
+  for (std::uint64_t i = 0; i < kGroups; ++i) {
+    const GroupId group = 5 + i * 7919 % kGroups;
+    server.gates().set_limits(server.now, group, {.caps = {kCap, kCap}, .serial = group});
+    std::ignore = passes_in_lane(server, group) || passes_in_lane(server, group);
+  }
+  const std::clock_t before = std::clock();
+  std::ignore = server.usage_of(kIn);
+  server.now += 1s;
+  server.control();  // The lease has lapsed, and a new one comes.
+  const double seconds = static_cast<double>(std::clock() - before) / CLOCKS_PER_SEC;
+  known_issue::may_fail("very-many-busy-groups",
+                        [&] { EXPECT_LT(seconds, to_seconds(lease::kShortestLease)); });
+}
+
 TEST(Worker, DropsAFullCapsExcessByItselfAndSparesALightAddress) {
   Server server(1);
   server.make_full({.chance = 0.43F, .fair_rate = 240e6, .full = true});
@@ -244,6 +294,19 @@ TEST(Worker, DropsAFullCapsExcessByItselfAndSparesALightAddress) {
   play(server, plane, 50ms, packets);
   EXPECT_GT(plane.marks, 1000);
   EXPECT_EQ(server.usage_of(kIn).marked_bytes, 1000 * plane.marks);
+}
+
+TEST(Worker, CountsMarksAtTheQuietEndToo) {
+  Server server(1);
+  server.make_full({.chance = 0.45F, .full = true});
+  std::vector packets(50, packet_to(1, 1000));
+  for (PacketHeader& packet : packets) packet.markable = true;
+  Plane plane(server.coordinator.worker(0));
+  play(server, plane, 300ms, packets);
+  for (int i = 0; i < 3; ++i) std::ignore = server.usage_of(kIn);
+  packets[20].source = packet_to(2, 0).destination;
+  play(server, plane, 50ms, packets);
+  EXPECT_GT(server.usage_of(cap_id(2, Direction::kEgress)).marked_bytes, 0);
 }
 
 TEST(Worker, PassesLongPacketsBesideAFloodOfShortOnesOnAThinSlice) {

@@ -138,7 +138,7 @@ class GateTable {
     if (std::exchange(gate.collections_due, 2) == 0) in_use_.push_back(gate.cap);
   }
 
-  // Opens the gate if workers have dropped packets that it has not counted yet.
+  // Opens the gate if workers have dropped or marked packets that it has not counted yet.
   void look_for_drops(Instant now, CapId cap);
 
   // Appends the caps that had traffic since the last call, and resets their counts.

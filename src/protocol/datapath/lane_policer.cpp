@@ -66,7 +66,6 @@ inline void LanePolicer::sample(Instant now, const Stop& stop, std::uint32_t len
 }
 
 inline void LanePolicer::note_drop(auto& route, const Stop& refuser, std::uint32_t length) {
-  drop_marks_.mark(refuser.cap);
   const auto other_end = std::ranges::find_if(
       route, [&](const Stop& other) { return direction_of(other.cap) != direction_of(refuser.cap); });
   if (other_end != route.end()) other_end_drops_.count(other_end->cap, refuser.cap, length);

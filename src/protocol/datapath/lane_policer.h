@@ -101,6 +101,7 @@ class LanePolicer {
   void spend(const Stop& stop, std::uint32_t length) { worker_credit_.spend(stop.cap, length); }
   [[nodiscard]] std::uint64_t spent(const Stop& stop) const { return worker_credit_.spent(stop.cap); }
   void sample(Instant now, const Stop& stop, std::uint32_t length, std::uint64_t demand, bool has_passed);
+  void note_counts(const Stop& stop) { drop_marks_.mark(stop.cap); }
   void note_drop(auto& route, const Stop& refuser, std::uint32_t length);
   [[nodiscard]] std::int64_t report_slot() const { return report_slot_; }
   [[nodiscard]] bool try_report(const Arrival& arrival) { return arrivals_.push(arrival); }

@@ -129,9 +129,13 @@ class LaneRules {
       const bool pays = passes(verdict) && !stop.refuses;
       const bool shadow = stop.is(LaneTerms::kShadow);
       if (pays) core_.spend(stop, length);
-      if (pays && verdict == Verdict::kMark) notes.counts.marked_bytes.add(length);
+      if (pays && verdict == Verdict::kMark) {
+        notes.counts.marked_bytes.add(length);
+        core_.note_counts(stop);
+      }
       if (stop.refuses && (shadow ? passes(verdict) : !std::exchange(counted, true))) {
         notes.counts.dropped_bytes.add(length);
+        core_.note_counts(stop);
         if (!shadow) core_.note_drop(route, stop, length);
       }
 
@@ -194,6 +198,7 @@ class LaneRules {
       if (!stop.is(LaneTerms::kBlocked)) continue;
       stop.refuses = true;
       core_.notes(stop).counts.dropped_bytes.add(length);
+      core_.note_counts(stop);
       core_.note_drop(route, stop, length);
       return true;
     }

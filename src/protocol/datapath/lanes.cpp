@@ -437,7 +437,10 @@ void Lanes::gather(Gate& gate) {
 }
 
 bool Lanes::has_new_drops(CapId cap) const {
-  return count(cap).dropped_bytes != gathered_[cap].dropped_bytes && gates_.rate_of(cap) != kUnlimited;
+  const Totals totals = count(cap);
+  const Totals& before = gathered_[cap];
+  return (totals.dropped_bytes != before.dropped_bytes || totals.marked_bytes != before.marked_bytes) &&
+         gates_.rate_of(cap) != kUnlimited;
 }
 
 bool Lanes::lets_go(Instant now, Gate& gate) {

@@ -43,12 +43,9 @@ void UsageTally::follow_limits(GroupId slot, const GroupLimits& last) {
 }
 
 void UsageTally::collect(Instant now, std::vector<Usage>& usage) {
+  collected_at_ = now;
   gather_all(now);
-  for (const auto& [cap, bytes] : pending_) {
-    if (Gate* const gate = gates_.find(cap)) gates_.note_use(*gate);
-  }
   if (kernel_ != nullptr) kernel_->note_all_collected(now);
-  usage.reserve(usage.size() + parked_.size() + pending_.size());
   usage.insert(usage.end(), parked_.begin(), parked_.end());
   parked_.clear();
   const std::size_t first = usage.size();
@@ -60,7 +57,7 @@ void UsageTally::collect(Instant now, std::vector<Usage>& usage) {
     const GroupId slot = group_of(entry.cap);
     if (slot < slots_ && entry.limits == limits_of(slot)) hand_in(entry);
   }
-  for (const auto& [cap, bytes] : pending_) hand_in(cap, usage);
+  hand_in_rest(usage);
   gather_forwarded(kBetweenGroups, kBetweenGroups + 1);
   gather_losses(kBetweenGroups);
   if (places_[kBetweenGroups] != 0) hand_in(usage.emplace_back(Usage{.cap = kBetweenGroups}));
@@ -176,10 +173,26 @@ void UsageTally::hand_in(Usage& usage) {
       bytes.lost.unknown;
 }
 
+// Most caps have only passed packets in their lanes, so their gates have had nothing to say.
+void UsageTally::hand_in_rest(std::vector<Usage>& usage) {
+  constexpr std::size_t kAhead = 8;
+  usage.reserve(usage.size() + pending_.size() + 1);
+  for (std::size_t i = 0; i < pending_.size(); ++i) {
+    const CapId later = pending_[std::min(i + kAhead, pending_.size() - 1)].first;
+    __builtin_prefetch(&gates_.limits(group_of(later)));
+    if (const Gate* const gate = gates_.find(later)) {
+      __builtin_prefetch(&gate->allowance.meter());
+      __builtin_prefetch(&gate->lane.used_at);
+    }
+    hand_in(pending_[i].first, usage);
+  }
+}
+
 void UsageTally::hand_in(CapId cap, std::vector<Usage>& usage) {
   if (places_[cap] == 0) return;
   const GroupLimits& limits = limits_of(group_of(cap));
-  const Gate* const gate = limits.cap(direction_of(cap)) == kUnlimited ? nullptr : gates_.find(cap);
+  Gate* const gate = limits.cap(direction_of(cap)) == kUnlimited ? nullptr : gates_.find(cap);
+  if (gate != nullptr) gate->lane.used_at = std::max(gate->lane.used_at, collected_at_);
   usage.push_back({.cap = cap,
                    .limits = limits,
                    .slice = gate == nullptr ? 0 : to_fraction(gate->allowance.meter().share())});

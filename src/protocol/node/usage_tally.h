@@ -65,12 +65,14 @@ class UsageTally {
   [[nodiscard]] GroupId last_refuser(CapId cap);
   void hand_in(Usage& usage);
   void hand_in(CapId cap, std::vector<Usage>& usage);
+  void hand_in_rest(std::vector<Usage>& usage);
 
   GateTable& gates_;
   KernelPath* kernel_;  // Null unless the server is attached.
   std::vector<const PacketOutcomes*> workers_;
   std::vector<const OtherEndDrops*> other_end_drops_;
   std::vector<const CapMarks*> drop_marks_;
+  Instant collected_at_ = kLongAgo;
 
   // By slot: a deleted group's limits stay until the slot is used again, for the packets that were just
   // leaving.

@@ -84,7 +84,10 @@ Line Line::enforced() const {
 
 std::vector<Line> sorted_and_merged(std::vector<Line> lines) {
   const auto identity = [](const Line& line) { return std::pair(line.key, line.ceiling); };
-  if (!std::ranges::is_sorted(lines, {}, identity)) std::ranges::stable_sort(lines, {}, identity);
+  // A server's usage mostly comes as two sorted runs.
+  const std::ranges::subrange rest(std::ranges::is_sorted_until(lines, {}, identity), lines.end());
+  if (!std::ranges::is_sorted(rest, {}, identity)) std::ranges::stable_sort(rest, {}, identity);
+  std::ranges::inplace_merge(lines, rest.begin(), {}, identity);
   std::size_t kept = 0;
   for (const Line& line : lines) {
     if (kept > 0 && identity(lines[kept - 1]) == identity(line)) {

@@ -175,8 +175,8 @@ absl::StatusOr<Pages> Program::add_pages(std::uint32_t index) const {
 
 void map_over(void* address, const Fd& map, const void* start, std::span<const std::byte> part) {
   const off_t offset = part.data() - static_cast<const std::byte*>(start);
-  if (mmap(address, part.size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, map.get(), offset) ==
-      MAP_FAILED)
+  if (mmap(address, part.size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED | MAP_POPULATE, map.get(),
+           offset) == MAP_FAILED)
     throw std::system_error(errno, std::generic_category(), "cannot share the lanes with the kernel");
 }
 

@@ -361,7 +361,7 @@ struct alignas(65'536) CapPage {
   [[nodiscard]] Credit& credit(CapId cap) { return wrapped_at(credits, cap); }
   [[nodiscard]] Account& account(CapId cap) { return wrapped_at(accounts, cap); }
 
-  // As CapMarks::mark(), after counting forwarded bytes, or dropped or unsent ones.
+  // As CapMarks::mark(), after counting forwarded bytes, or dropped, marked or unsent ones.
   void mark_forwarded(CapId cap) const {
     wrapped_at(forwarded_marks, cap / kMarkCaps).store(true, std::memory_order_release);
   }

@@ -143,11 +143,12 @@ class CorePolicer {
   }
   void spend(const Stop& stop, std::uint32_t length) { take(credit(stop), length); }
   [[nodiscard]] std::uint64_t spent(const Stop& stop) { return credit(stop).spent.get(); }
-  // A route has only one end here, so there is no other to tell.
-  static void note_drop(auto&, const Stop& refuser, std::uint32_t) {
-    credit(refuser).has_losses.set(true);
-    refuser.page->mark_loss(refuser.cap);
+  static void note_counts(const Stop& stop) {
+    credit(stop).has_losses.set(true);
+    stop.page->mark_loss(stop.cap);
   }
+  // A route has only one end here, so there is no other to tell.
+  static void note_drop(auto&, const Stop&, std::uint32_t) {}
   [[nodiscard]] std::uint64_t& random() { return core_.random; }
   [[nodiscard]] std::int64_t report_slot() const {
     return static_cast<std::uint64_t>(now_.time_since_epoch().count()) / tuning::kLaneReport.count();
@@ -198,7 +199,6 @@ class CorePolicer {
     const LaneRuling ruling = LaneRules(*this).police(now_, frame.header, route);
     bool is_enforced = false;
     for (const Stop& stop : route) {
-      if (stop.refuses || ruling.verdict == Verdict::kMark) credit(stop).has_losses.set(true);
       if (stop.has_drawn) keep_credit(stop, stop.most_kept);
       is_enforced |= !stop.is(LaneTerms::kShadow | LaneTerms::kUncapped);
     }
