@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "limit.h"
+#include "net/clock.h"
 #include "scenario/random.h"
 #include "scenario/workload.h"
 
@@ -18,8 +19,8 @@ constexpr std::uint16_t kServers = 96;
 
 // Caps of 1 to 5 Mbps, all full. Most have one paced flow, and the rest random packets on up to eight
 // servers, a few of them floods. Some servers carry several times as much as others.
+template <std::uint32_t kCaps>
 scenario::Scenario small_full_caps(std::uint64_t seed) {
-  constexpr std::uint32_t kCaps = 3000;
   scenario::Scenario scenario{.servers = kServers, .duration = kLength, .seed = seed};
   scenario::Random random(seed);
   for (std::uint32_t index = 0; index < kCaps; ++index) {
@@ -48,15 +49,22 @@ scenario::Scenario peak(std::uint64_t seed) {
   return scenario::generate_workload({.servers = kServers, .duration = kLength, .seed = seed});
 }
 
+// Two builds can then be compared while they share a core, and so the same noise.
+Duration cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return to_duration(time);
+}
+
 Duration time_owner(const scenario::Scenario& scenario, const Recording& recording) {
   OwnerRig owner(scenario);
   std::vector<Datagram> arrivals;
   Duration spent{};
   for (std::size_t step = 0; step < recording.arrivals.size(); ++step) {
     arrivals = recording.arrivals[step];  // The kernel's copy would leave them in the cache too.
-    const auto start = std::chrono::steady_clock::now();
+    const auto start = cpu_time();
     owner.step(time_of(step), arrivals);
-    if (step >= kWarmUpSteps) spent += std::chrono::steady_clock::now() - start;
+    if (step >= kWarmUpSteps) spent += cpu_time() - start;
   }
   check(owner.digest() == recording.digest, "the timed owner answers as the recorded one did");
   return spent;
@@ -88,8 +96,8 @@ void measure(const std::string& name, const scenario::Scenario& scenario, int ru
 
 int run(int argc, char** argv) {
   const std::map<std::string, scenario::Scenario (*)(std::uint64_t)> cases{
-      {"small-full-caps", small_full_caps}, {"peak", peak}};
-  std::vector<std::string> names{"small-full-caps", "peak"};
+      {"small-full-caps", small_full_caps<3000>}, {"more-full-caps", small_full_caps<7000>}, {"peak", peak}};
+  std::vector<std::string> names{"small-full-caps", "more-full-caps", "peak"};
   std::uint64_t seed = 1;
   int runs = 3;
   CLI::App app("Times the owner for each ask, beside a flat token bucket.");
