@@ -4,6 +4,7 @@
 
 #include "allocate/bounded_plan.h"
 #include "allocate/claim_judge.h"
+#include "base/prefetch.h"
 #include "lease/terms.h"
 
 namespace tidegate {
@@ -174,6 +175,24 @@ void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const As
   claims_.note_ask(now, server);
   if (pool_.note_ask(now, server, standing, ask, part)) touch();
   adviser_.note_ask(now, server, part.fairness, standing.slice_is_all);
+}
+
+void Account::prefetch_turn() const {
+  ledger_.pool().prefetch_guard();
+  for (std::uint32_t i = 0; i < std::min(2U, queue.waiters.size()); ++i) prefetch_object(queue.waiters[i]);
+}
+
+void Account::prefetch_ask(ServerIndex server) const {
+  ledger_.pool().prefetch_guard();
+  claims_.prefetch(server);
+  if (queue.waiters.empty()) return;
+  prefetch_object(queue.waiters[0]);
+  prefetch_object(queue.waiters[queue.waiters.size()]);
+}
+
+void Account::prefetch_plan() const {
+  ledger_.prefetch_entries();
+  claims_.prefetch_first();
 }
 
 std::size_t Account::claim(ServerIndex server) {

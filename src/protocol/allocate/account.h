@@ -88,6 +88,12 @@ class Account {
     if (!is_full()) pressed_ = has_news_ = true;
   }
 
+  // These start to load what lies outside the account: for its first waiter's turn, for an ask, or for a
+  // plan.
+  void prefetch_turn() const;
+  void prefetch_ask(ServerIndex server) const;
+  void prefetch_plan() const;
+
   AskQueue queue;  // Of the asks that wait for this cap alone.
   Instant wake_at = kNever;
 

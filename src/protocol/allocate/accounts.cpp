@@ -1,5 +1,6 @@
 #include "allocate/accounts.h"
 
+#include "base/prefetch.h"
 #include "base/slots.h"
 
 namespace tidegate {
@@ -48,6 +49,17 @@ void Accounts::limits_changed(Instant now, GroupId group) {
 void Accounts::plan_now(Instant now, Account& account) {
   account.replan(now, stranded_);
   schedule(now, account);
+}
+
+void Accounts::prefetch(CapId cap, std::vector<const Account*>& loaded) const {
+  const Account* const account = find(cap);
+  if (account == nullptr) return;
+  prefetch_object(*account);
+  loaded.push_back(account);
+}
+
+void Accounts::prefetch_due(Instant now, std::vector<const Account*>& loaded) const {
+  timers_.peek_due(now, [&](CapId cap) { prefetch(cap, loaded); });
 }
 
 void Accounts::tick(Instant now) {

@@ -48,6 +48,10 @@ class Accounts {
   // The shares that a cap was short of since the last call, because a silent server held them.
   [[nodiscard]] std::vector<Stranded> take_stranded() { return std::exchange(stranded_, {}); }
 
+  // These start to load the cap's account if it has one, or some that are due a plan, and list them.
+  void prefetch(CapId cap, std::vector<const Account*>& loaded) const;
+  void prefetch_due(Instant now, std::vector<const Account*>& loaded) const;
+
   [[nodiscard]] Account* find(CapId cap) const {
     const CapId index = shards_.index_in_shard(cap);
     return index < by_index_.size() ? by_index_[index].get() : nullptr;

@@ -42,6 +42,11 @@ void ClaimTable::prefetch(ServerIndex server) const {
   prefetch_object(claims_[*place].flaps);
 }
 
+void ClaimTable::prefetch_first() const {
+  prefetch_array(claimants_);
+  prefetch_array(claims_);
+}
+
 std::size_t ClaimTable::open(ServerIndex server) {
   if (const std::optional<std::size_t> place = find(server)) return *place;
   const std::ptrdiff_t place = std::ranges::lower_bound(servers_, server) - servers_.begin();

@@ -45,6 +45,7 @@ class ClaimTable {
   [[nodiscard]] Standing standing(Instant now, ServerIndex server) const;
   void note_ask(Instant now, ServerIndex server);
   void prefetch(ServerIndex server) const;
+  void prefetch_first() const;
 
   // Tells a claim whether it is live, and whether its slice is new. Asks may wait so long for a frame.
   void follow_advance(Instant now, std::size_t place, Duration frame_gap);

@@ -11,21 +11,20 @@ void Loans::open(AskKey key, std::uint32_t bytes, std::span<const Part> parts, I
 }
 
 void Loans::take(Instant now, std::uint32_t session, std::span<const Receipt> receipts, Instant used_by) {
-  const auto ledger_at = [&](std::uint32_t place) -> Ledger& {
-    return entries_[place].part.account->ledger();
-  };
-  closing_.clear();
   for (const Receipt& receipt : receipts) {
-    const auto loan = open_.find({session, receipt.ask});
-    if (loan == open_.end()) continue;
-    const std::uint32_t place = loan->second - removed_;
-    open_.erase(loan);
-    closing_.emplace_back(place, receipt);
-    prefetch_object(entries_[place]);
+    if (const auto loan = open_.extract({session, receipt.ask}))
+      close(now, loan.mapped() - removed_, receipt, used_by);
   }
-  for (const auto& [place, receipt] : closing_) prefetch_object(ledger_at(place));
-  for (const auto& [place, receipt] : closing_) ledger_at(place).pool().prefetch_settle();
-  for (const auto& [place, receipt] : closing_) close(now, place, receipt, used_by);
+}
+
+void Loans::prefetch(int step, AskKey key) const {
+  if (step == 0) return open_.prefetch(key);
+  const auto loan = open_.find(key);
+  if (loan == open_.end()) return;
+  const Entry& entry = entries_[loan->second - removed_];
+  if (step == 1) prefetch_object(entry);
+  if (step == 2) prefetch_object(entry.part.account->ledger());
+  if (step == 3) entry.part.account->ledger().pool().prefetch_settle();
 }
 
 void Loans::tick(Instant now) {

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <span>
-#include <vector>
 
 #include "allocate/account.h"
 #include "allocate/ask_queue.h"
@@ -26,6 +25,9 @@ class Loans {
   // Ignores a receipt for a token that is not out.
   void take(Instant now, std::uint32_t session, std::span<const Receipt> receipts, Instant used_by);
 
+  // Starts to load what its receipt will need. Each of four steps follows a pointer that the last has loaded.
+  void prefetch(int step, AskKey key) const;
+
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return entries_.empty() ? kNever : entries_[0].expires_at; }
 
@@ -44,7 +46,6 @@ class Loans {
   Ring<Entry> entries_;                              // In the order of lending, and so roughly of expiry.
   std::uint32_t removed_ = 0;                        // From the front of `entries_`, ever. It may wrap round.
   absl::flat_hash_map<AskKey, std::uint32_t> open_;  // The place of a loan's first entry, plus `removed_`.
-  std::vector<std::pair<std::uint32_t, Receipt>> closing_;  // Kept for its memory.
 };
 
 }  // namespace tidegate

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
 #include "lease/terms.h"
 
 namespace tidegate {
@@ -23,25 +22,10 @@ constexpr Duration kPatienceWithRoom = 100ms;
   return server.reach != Reach::kFar;
 }
 
-// Starts to load what lies outside the account, and decides whether its first waiter's turn has come.
-void prefetch_first_turn(Account& account) {
-  account.ledger().pool().prefetch_guard();
-  if (!account.queue.waiters.empty()) prefetch_object(account.queue.waiters.front());
-}
-
 }  // namespace
 
-void TokenServer::prefetch(ServerIndex server, std::span<const std::pair<AskId, Ask>> asks) {
-  batch_.clear();
-  for (const auto& [id, ask] : asks) {
-    for (const Ask::Part& part : ask.parts) add_to_batch(part.cap);
-  }
-  for (Account* const account : batch_) {
-    prefetch_first_turn(*account);
-    account->claims().prefetch(server);
-    if (const Ring<Waiter>& waiters = account->queue.waiters; !waiters.empty())
-      prefetch_object(waiters[waiters.size()]);
-  }
+void TokenServer::prefetch_due(Instant now, std::vector<const Account*>& loaded) const {
+  timers_.peek_due(now, [&](const QueueKey& key) { accounts_.prefetch(key[0], loaded); });
 }
 
 void TokenServer::ask(Instant now, ServerIndex server, AskId id, const Ask& ask) {
@@ -72,26 +56,18 @@ void TokenServer::take(Instant now, ServerIndex server, std::span<const Receipt>
 void TokenServer::tick(Instant now) {
   loans_.tick(now);
   const auto find = [&](const QueueKey& key) { return find_queue(key); };
+  bool is_first = true;  // That batch is for prefetch_due().
   const auto prefetch = [&](std::span<const Timers<QueueKey>::Entry> due) {
+    if (std::exchange(is_first, false)) return;
     batch_.clear();
-    for (const auto& [at, key] : due) add_to_batch(key[0]);
-    for (Account* const account : batch_) {
-      prefetch_first_turn(*account);
-      if (account->queue.waiters.size() > 1) prefetch_object(account->queue.waiters[1]);
-    }
+    for (const auto& [at, key] : due) accounts_.prefetch(key[0], batch_);
+    for (const Account* const account : batch_) account->prefetch_turn();
   };
   timers_.run_in_batches(now, prefetch, find, [&](const QueueKey& key, AskQueue& queue) {
     const PoolList pools = pools_of(key);
     serve(now, pools, key, queue);
     for (Account* const pool : pools) accounts_.schedule(now, *pool);
   });
-}
-
-void TokenServer::add_to_batch(CapId cap) {
-  Account* const account = accounts_.find(cap);
-  if (account == nullptr) return;
-  prefetch_object(*account);
-  batch_.push_back(account);
 }
 
 TokenServer::QueueKey TokenServer::key_of(const Ask& ask) {

@@ -18,8 +18,9 @@ class TokenServer {
  public:
   TokenServer(FleetView& fleet, Accounts& accounts) : fleet_(fleet), accounts_(accounts) {}
 
-  // Starts to load what a batch of asks will need. They need not be valid.
-  void prefetch(ServerIndex server, std::span<const std::pair<AskId, Ask>> asks);
+  // Starts to load the first accounts of some queues that are due, and lists them.
+  void prefetch_due(Instant now, std::vector<const Account*>& loaded) const;
+  [[nodiscard]] const Loans& loans() const { return loans_; }
 
   void ask(Instant now, ServerIndex server, AskId id, const Ask& ask);
 
@@ -42,7 +43,6 @@ class TokenServer {
   // Whether its queue is the one in its cap's account.
   [[nodiscard]] static bool is_plain(const QueueKey& key) { return key[1] == 0 && key.back() == 0; }
 
-  void add_to_batch(CapId cap);
   [[nodiscard]] static QueueKey key_of(const Ask& ask);
   [[nodiscard]] PoolList pools_of(const QueueKey& key) const;
   [[nodiscard]] AskQueue* find_queue(const QueueKey& key);
@@ -66,7 +66,7 @@ class TokenServer {
   Timers<QueueKey> timers_;
   Loans loans_;
   absl::flat_hash_set<AskKey> partial_asks_;  // Those that wait, and have not been withdrawn.
-  std::vector<Account*> batch_;               // Those that are being prefetched. It is kept for its memory.
+  std::vector<const Account*> batch_;         // Those that are being prefetched. It is kept for its memory.
 };
 
 }  // namespace tidegate

@@ -18,4 +18,15 @@ template <typename T>
   asm volatile("");  // Otherwise GCC finds that a caller has no effect, and deletes the calls to it.
 }
 
+// The same for the start of an array. The processor finds the rest of a long one by itself.
+template <typename Array>
+[[gnu::always_inline]] inline void prefetch_array(const Array& array) {
+  constexpr std::size_t kMostBytes = 40 * kCacheLineBytes;
+  const auto* const bytes = reinterpret_cast<const char*>(array.data());
+  for (std::size_t offset = 0; offset < array.size() * sizeof array[0] && offset < kMostBytes;
+       offset += kCacheLineBytes)
+    __builtin_prefetch(bytes + offset);
+  asm volatile("");
+}
+
 }  // namespace tidegate

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <functional>
@@ -40,6 +41,14 @@ class Timers {
     }
   }
 
+  // Shows `visit` the keys of the earliest few entries that are due, in no order. Some may no longer count.
+  void peek_due(Instant now, const auto& visit, std::size_t place = 0) const {
+    if (place >= std::min(entries_.size(), 2 * kBatch) || entries_.c[place].first > now) return;
+    visit(entries_.c[place].second);
+    peek_due(now, visit, 2 * place + 1);
+    peek_due(now, visit, 2 * place + 2);
+  }
+
   // Like run(), but shows `prepare` each batch of due entries first, so that it can prefetch their sleepers.
   // `serve` must set no timer for `now` or earlier.
   void run_in_batches(Instant now, const auto& prepare, const auto& find, const auto& serve) {
@@ -73,7 +82,9 @@ class Timers {
     return true;
   }
 
-  TimeQueue<Key> entries_;
+  struct Heap : TimeQueue<Key> {
+    using TimeQueue<Key>::c;
+  } entries_;
 };
 
 }  // namespace tidegate

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace tidegate {
 namespace {
@@ -162,6 +163,8 @@ Instant Ledger::next_change(Instant now) const {
   return std::min({next == releases_.end() ? kNever : next->free_from, terms_.withheld.next_fall(now),
                    overdraft_ > 0 ? overdraft_until_ : kNever, now < known_since() ? known_since() : kNever});
 }
+
+void Ledger::prefetch_entries() const { prefetch_array(entries_); }
 
 bool Ledger::at_rest(Instant now) const {
   return entries_.empty() && pool_.at_rest(now) && now > overdraft_until_ + kOverdraftPause &&

@@ -129,6 +129,8 @@ class Ledger {
   // The next time that more becomes free, or an overdraft ends; kNever if none is known.
   [[nodiscard]] Instant next_change(Instant now) const;
 
+  void prefetch_entries() const;
+
   // Whether a fresh ledger would do as well.
   [[nodiscard]] bool at_rest(Instant now) const;
 

@@ -8,6 +8,17 @@ constexpr std::size_t kMostSpareMessages = 1024;
 
 }  // namespace
 
+BatchMessage::BatchMessage() {
+  whole.unsafe_arena_set_allocated_frame(&frame);
+  frame.unsafe_arena_set_allocated_batch(&batch);
+}
+
+// Otherwise each would delete its part.
+BatchMessage::~BatchMessage() {
+  whole.unsafe_arena_release_frame();
+  frame.unsafe_arena_release_batch();
+}
+
 std::size_t Bundler::room_for(const wire::SliceMessage& message) {
   return kTagAndLengthBytes + message.ByteSizeLong();
 }
@@ -50,17 +61,17 @@ void Bundler::hand_over(absl::FunctionRef<void(std::span<wire::SliceMessage* con
   bare_added_ = 0;
 }
 
-std::unique_ptr<wire::SliceMessage> Bundler::borrow() {
-  if (spare_.empty()) return std::make_unique<wire::SliceMessage>();
-  std::unique_ptr<wire::SliceMessage> message = std::move(spare_.back());
+std::unique_ptr<BatchMessage> Bundler::borrow() {
+  if (spare_.empty()) return std::make_unique<BatchMessage>();
+  std::unique_ptr<BatchMessage> message = std::move(spare_.back());
   spare_.pop_back();
   return message;
 }
 
-void Bundler::give_back(std::unique_ptr<wire::SliceMessage> message) {
+void Bundler::give_back(std::unique_ptr<BatchMessage> message) {
   if (spare_.size() == kMostSpareMessages) return;
-  message->mutable_frame()->mutable_batch()->Clear();
-  message->mutable_frame()->clear_repeated();
+  message->batch.Clear();
+  message->frame.clear_repeated();
   spare_.push_back(std::move(message));
 }
 

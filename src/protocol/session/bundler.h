@@ -13,6 +13,18 @@
 
 namespace tidegate {
 
+// A message with its frame and its batch. They lie together, so that reaching one waits for memory only once.
+struct BatchMessage {
+  BatchMessage();
+  BatchMessage(const BatchMessage&) = delete;
+  BatchMessage& operator=(const BatchMessage&) = delete;
+  ~BatchMessage();
+
+  wire::SliceMessage whole;
+  wire::SliceFrame frame;
+  wire::SliceBatch batch;
+};
+
 // Packs messages for one node into as few datagrams as hold them, and copies none.
 class Bundler {
  public:
@@ -37,15 +49,15 @@ class Bundler {
   void hand_over(absl::FunctionRef<void(std::span<wire::SliceMessage* const>)> take);
 
   // Messages for batches are used again, so that they allocate nothing and are in the processor's cache.
-  [[nodiscard]] std::unique_ptr<wire::SliceMessage> borrow();
-  void give_back(std::unique_ptr<wire::SliceMessage> message);
+  [[nodiscard]] std::unique_ptr<BatchMessage> borrow();
+  void give_back(std::unique_ptr<BatchMessage> message);
 
  private:
   Outbox& outbox_;
   std::vector<wire::SliceMessage*> added_;
   std::deque<wire::SliceMessage> bare_;
   std::size_t bare_added_ = 0;
-  std::vector<std::unique_ptr<wire::SliceMessage>> spare_;
+  std::vector<std::unique_ptr<BatchMessage>> spare_;
   wire::Envelope envelope_;
 };
 

@@ -230,6 +230,13 @@ void TokenCodec::read_asks(const wire::SliceBatch& batch, absl::FunctionRef<void
   for (WordReader words(batch.asks()); !words.done();) take(++last_ask_, read_ask(words));
 }
 
+void TokenCodec::read_caps(const wire::SliceBatch& batch, absl::FunctionRef<void(CapId)> take) {
+  for (WordReader words(batch.asks()); !words.done();) {
+    const Ask ask = read_ask(words);
+    for (const Ask::Part& part : ask.parts) take(part.cap);
+  }
+}
+
 void TokenCodec::read_receipts(const wire::SliceBatch& batch, absl::FunctionRef<void(const Receipt&)> take) {
   for (WordReader words(batch.receipts()); !words.done();) {
     const std::uint32_t head = words.next();

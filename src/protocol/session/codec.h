@@ -45,6 +45,7 @@ class TokenCodec {
   void write(const Answer& answer, OrderedStream& stream, Instant due);
 
   void read_asks(const wire::SliceBatch& batch, absl::FunctionRef<void(AskId, const Ask&)> take);
+  static void read_caps(const wire::SliceBatch& batch, absl::FunctionRef<void(CapId)> take);  // Of its asks.
   void read_receipts(const wire::SliceBatch& batch, absl::FunctionRef<void(const Receipt&)> take);
   void read_answers(Instant now, const wire::SliceBatch& batch, absl::FunctionRef<void(const Answer&)> take);
 

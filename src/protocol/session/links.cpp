@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "session/ordered_stream.h"
 
 namespace tidegate {
@@ -37,7 +38,17 @@ Duration Link::whole_gap() const {
 
 Duration Link::spacing() const { return is_lossy_ ? whole_gap() : tuning::leeway(frame_gap()); }
 
+Instant Link::next_departure() const {
+  links_.review_links();
+  return next_departure_;
+}
+
+void Link::review_later() {
+  if (!std::exchange(awaits_review_, true)) links_.unreviewed_.push_back(this);
+}
+
 void Link::review() {
+  awaits_review_ = false;
   Instant news = kNever;
   Instant acknowledgement = kNever;
   repeat_at_ = kNever;
@@ -46,7 +57,7 @@ void Link::review() {
     acknowledgement = std::min(acknowledgement, stream->acknowledge_at_);
     repeat_at_ = std::min(
         repeat_at_, std::max(stream->repeat_at_, has_heard_since_sending(*stream) ? kLongAgo : next_probe_));
-    stream->is_busy_ = !stream->drained() || stream->acknowledge_at_ != kNever;
+    stream->is_busy_ = stream->has_work();
     return !stream->is_busy_;
   });
   const Duration pause = std::max<Duration>(path_.round_trip() / (2 * tuning::kFramesPerRoundTrip),
@@ -89,6 +100,10 @@ void Link::hand_over(Instant now) {
 
 std::uint32_t Link::gather(Instant now, Instant leave_by) {
   path_.choose_copies(now, is_spaced());
+  for (const OrderedStream* const stream : busy_) prefetch_object(*stream);
+  for (const OrderedStream* const stream : busy_) {
+    if (stream->due_ != kNever) stream->prefetch_batches();
+  }
   std::uint32_t copies = path_.copies();
   const OrderedStream* const first = *std::ranges::min_element(busy_, {}, [&](const OrderedStream* stream) {
     return has_heard_since_sending(*stream) ? kNever : stream->repeat_at_;
@@ -146,6 +161,11 @@ void Links::address(NodeId other, wire::SliceBundle& bundle) const {
   const bool is_server = self_.role == Role::kServer;
   bundle.set_server(is_server ? self_.index : other.index);
   bundle.set_owner(is_server ? other.index : self_.index);
+}
+
+void Links::review_links() const {
+  for (Link* const link : unreviewed_) link->review();
+  unreviewed_.clear();
 }
 
 // Most deadlines are called off by an acknowledgement, and must wake nobody.

@@ -43,7 +43,7 @@ class Link {
 
   // When a datagram will leave anyway. More would fill a stream's window on a long path, and each is one more
   // chance of a loss. Copies make them rarer, so that there are at most two in each frame gap.
-  [[nodiscard]] Instant next_departure() const { return next_departure_; }
+  [[nodiscard]] Instant next_departure() const;
 
   // How many streams have something unsent or unacknowledged.
   [[nodiscard]] std::size_t busy_streams() const { return busy_.size(); }
@@ -57,7 +57,11 @@ class Link {
 
   void hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_stream);
   void note_answer(Instant now);  // The datagram just heard acknowledges something.
-  void review();                  // Due after any change of a busy stream's deadlines.
+
+  // One is due after any change of a busy stream's deadlines. A datagram changes those of many streams, so
+  // the second leaves it until the next deadline is asked for.
+  void review();
+  void review_later();
   void flush(Instant now);
   void hand_over(Instant now);
   // Gives the Bundler all frames that are due, which will have left by `leave_by`. Returns how many copies.
@@ -77,6 +81,7 @@ class Link {
   PathGauge path_;
   std::size_t streams_ = 0;
   std::vector<OrderedStream*> busy_;
+  bool awaits_review_ = false;
   Instant departed_at_ = kLongAgo;
   Instant heard_at_ = kLongAgo;
   bool is_lossy_ = false;
@@ -114,6 +119,7 @@ class Links {
   void flush(Instant now);
   [[nodiscard]] Instant next_deadline() const {
     if (!posted_.empty()) return kLongAgo;
+    review_links();
     return timers_.empty() ? kNever : timers_.top().first;
   }
 
@@ -124,6 +130,7 @@ class Links {
   friend class OrderedStream;
 
   void address(NodeId other, wire::SliceBundle& bundle) const;
+  void review_links() const;
   void wake(Link& link, Instant at);
 
   NodeId self_;
@@ -133,6 +140,7 @@ class Links {
   std::uint64_t round_ = 1;  // Each flush() ends one.
   BacklogGauge backlog_;
   std::vector<std::unique_ptr<Link>> links_;
+  mutable std::vector<Link*> unreviewed_;
   std::map<NodeId, std::size_t> places_;  // In `links_`.
   TimeQueue<std::size_t> timers_;         // Its top is always that link's `wake_at_`.
   std::map<std::pair<NodeId, NodeId>, std::vector<wire::SliceMessage>> posted_;  // By other node and route.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/prefetch.h"
 #include "policy/tuning.h"
 
 namespace tidegate {
@@ -38,7 +39,7 @@ wire::SliceBatch& OrderedStream::batch(std::size_t bytes, Instant due) {
   batch_open_ = batch_open_ && outgoing_.size() > sent_;
   // Entries are usually far smaller than their bound, so measure before starting another batch.
   if (batch_open_ && open_bytes_ + bytes > kBatchBytes) {
-    open_bytes_ = outgoing_.back().frame().batch().ByteSizeLong();
+    open_bytes_ = outgoing_.back().message->batch.ByteSizeLong();
     batch_open_ = open_bytes_ + bytes < kBatchBytes * 3 / 4;
   }
   if (!std::exchange(batch_open_, true)) {
@@ -51,7 +52,7 @@ wire::SliceBatch& OrderedStream::batch(std::size_t bytes, Instant due) {
     due_ = due;
     tell_link();
   }
-  return *outgoing_.back().frame().mutable_batch();
+  return outgoing_.back().message->batch;
 }
 
 void OrderedStream::acknowledge_by(Instant time) {
@@ -91,6 +92,11 @@ void OrderedStream::receive(Instant now, const wire::SliceBundle& bundle, const 
   }
 }
 
+void OrderedStream::prefetch_batches() const {
+  if (!outgoing_.empty()) prefetch_object(*outgoing_.back().message);
+  if (outgoing_.size() > 1) prefetch_object(*outgoing_.front().message);
+}
+
 Instant OrderedStream::overdue_at() const {
   if (sent_ == 0) return kNever;
   return outgoing_.front().first_sent + slow_round_trip() + link_->leeway() + backlog_ + tuning::kOverdue;
@@ -125,8 +131,9 @@ bool OrderedStream::flush(Instant now) {
 
 void OrderedStream::send(Instant now, Outgoing& outgoing) {
   outgoing.last_sent = now;
-  label(*outgoing.message);
-  link_->links_.bundler_.add(*outgoing.message);
+  __builtin_prefetch(outgoing.message->batch.answers().data());
+  label(outgoing.message->whole);
+  link_->links_.bundler_.add(outgoing.message->whole);
 }
 
 void OrderedStream::label(wire::SliceMessage& message) {
@@ -162,8 +169,10 @@ void OrderedStream::leave_link() {
 }
 
 void OrderedStream::tell_link() {
-  if (!std::exchange(is_busy_, true)) link_->busy_.push_back(this);
-  link_->review();
+  const bool was_busy = std::exchange(is_busy_, has_work());
+  if (is_busy_ && !was_busy) link_->busy_.push_back(this);
+  if (was_busy && !is_busy_) std::erase(link_->busy_, this);
+  link_->review_later();
 }
 
 Duration OrderedStream::timeout() const {

@@ -1,12 +1,12 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/shard_map.h"
 #include "session/links.h"
@@ -46,6 +46,9 @@ class OrderedStream {
   // `frame` is one of those in `bundle`.
   void receive(Instant now, const wire::SliceBundle& bundle, const wire::SliceFrame& frame, Deliver deliver);
 
+  // Starts to load its oldest and newest batch.
+  void prefetch_batches() const;
+
   // Whether so much is unacknowledged that the sender should keep its news until later.
   [[nodiscard]] bool congested() const { return outgoing_.size() >= tuning::kMostFramesInFlight; }
 
@@ -72,11 +75,11 @@ class OrderedStream {
   static constexpr std::size_t kWindowFrames = 64;
 
   struct Outgoing {
-    std::unique_ptr<wire::SliceMessage> message;
+    std::unique_ptr<BatchMessage> message;
     Instant first_sent;
     Instant last_sent;
 
-    [[nodiscard]] wire::SliceFrame& frame() const { return *message->mutable_frame(); }
+    [[nodiscard]] wire::SliceFrame& frame() const { return message->frame; }
   };
 
   // These add to the datagram that is leaving: the oldest frames again, and then new batches and the
@@ -86,6 +89,7 @@ class OrderedStream {
   void send(Instant now, Outgoing& outgoing);
   void label(wire::SliceMessage& message);
   bool acknowledge(Instant now, const wire::SliceFrame& frame);  // Returns whether that is news.
+  [[nodiscard]] bool has_work() const { return !drained() || acknowledge_at_ != kNever; }
   void leave_link();
   void tell_link();  // That a deadline has changed.
   [[nodiscard]] Duration timeout() const;
@@ -95,7 +99,8 @@ class OrderedStream {
   Instant due_ = kNever;  // Of the batches not yet sent.
   Instant repeat_at_ = kNever;
   Instant acknowledge_at_ = kNever;
-  std::vector<Outgoing> outgoing_;  // Unacknowledged, oldest first. The first `sent_` have been sent.
+  // Unacknowledged, oldest first. The first `sent_` have been sent.
+  absl::InlinedVector<Outgoing, 2> outgoing_;
   std::size_t sent_ = 0;
 
   ShardId shard_;

@@ -36,6 +36,13 @@ class Owner final : private FleetView {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
+  // These start to load what receive() and tick() will need, and change nothing. Each step follows the
+  // pointers that the last has loaded. One shard has too little work at a time for its waits for memory to
+  // overlap, so a thread takes all its shards through one step before the next.
+  static constexpr int kPrefetchSteps = 5;
+  void prefetch_frame(int step, ServerIndex server, const wire::SliceFrame& frame);
+  void prefetch_tick(int step, Instant now);
+
   // Goes on with all its sessions over other Links, which no other thread may be using. So to change threads,
   // it moves first to Links that go with it and are never flushed, and from those to the new thread's.
   void move_to(Links& links);
@@ -107,6 +114,8 @@ class Owner final : private FleetView {
   void send(Instant now, ServerIndex server, const AddressList& answer) override;
   void send(Instant now, ServerIndex server, const Answer& answer) override;
 
+  void prefetch_session(int step, ServerIndex server) const;
+
   Ballot ballot_;
   Shard shard_;
   std::uint64_t roster_version_;
@@ -121,6 +130,19 @@ class Owner final : private FleetView {
   Instant replan_at_ = kNever;  // Of every account, because less is withheld than it knows.
   Accounts accounts_;
   TokenServer tokens_;
+
+  // What the first steps of prefetching have found. It is valid only until the last.
+  struct Ahead {
+    std::vector<const Account*> pools;
+    std::vector<const Account*> plans;
+    std::vector<AskKey> loans;
+
+    void clear() {
+      pools.clear();
+      plans.clear();
+      loans.clear();
+    }
+  } ahead_;
 
   // These are kept only for their memory.
   std::vector<Receipt> receipts_;

@@ -118,7 +118,6 @@ void Owner::take_asks(Instant now, ServerIndex server, const wire::SliceBatch& b
   asks_.clear();
   peers_[server].tokens.read_asks(
       batch, [&](AskId id, const Ask& ask) { asks_.emplace_back(id, ask).second.due = due; });
-  tokens_.prefetch(server, asks_);
   const auto is_ours = [&](const Ask::Part& part) { return shard_.has(part.cap); };
   for (const auto& [id, ask] : asks_) {
     if (ask.bytes > 0 && std::ranges::all_of(ask.parts, is_ours)) {

@@ -50,6 +50,7 @@ class ShardKeeper {
   void receive(NodeId from, const wire::SliceBundle& bundle, const wire::SliceMessage& message);
   void tick();
   [[nodiscard]] Instant next_deadline() const;
+  [[nodiscard]] Owner* owner() const { return owner_.get(); }  // Only to prefetch. It may be null.
   [[nodiscard]] const Account* account(CapId cap) const;
 
  private:

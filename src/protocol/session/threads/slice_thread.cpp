@@ -33,7 +33,35 @@ void SliceThread::receive(Instant now, NodeId from, const wire::SliceBundle& bun
   }
 }
 
+Owner* SliceThread::owner_here(std::size_t shard) const {
+  return shard < shards_.size() && shards_[shard].mailbox().thread() == id_ ? shards_[shard].owner()
+                                                                            : nullptr;
+}
+
+void SliceThread::prefetch_frames(const wire::SliceBundle& bundle) const {
+  absl::InlinedVector<std::pair<Owner*, const wire::SliceFrame*>, kMaxShards> frames;
+  for (const wire::SliceMessage& message : bundle.messages()) {
+    if (Owner* const owner = owner_here(message.shard())) frames.emplace_back(owner, &message.frame());
+  }
+  for (int step = 0; step < Owner::kPrefetchSteps; ++step) {
+    for (const auto& [owner, frame] : frames)
+      owner->prefetch_frame(step, static_cast<ServerIndex>(bundle.server()), *frame);
+  }
+}
+
+void SliceThread::prefetch_ticks(Instant now) const {
+  absl::InlinedVector<Owner*, kMaxShards> due;
+  for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
+    Owner* const owner = owner_here(shard);
+    if (owner != nullptr && now >= owner->next_deadline()) due.push_back(owner);
+  }
+  for (int step = 0; step < Owner::kPrefetchSteps; ++step) {
+    for (Owner* const owner : due) owner->prefetch_tick(step, now);
+  }
+}
+
 void SliceThread::distribute(Instant now, NodeId from, const wire::SliceBundle& bundle) {
+  prefetch_frames(bundle);
   std::array<wire::SliceBundle*, kMostSliceThreads> parts{};
   for (const wire::SliceMessage& message : bundle.messages()) {
     if (message.shard() >= shards_.size()) continue;
@@ -80,6 +108,7 @@ const wire::SliceBundle* SliceThread::receive_handed(Instant now) {
 
 void SliceThread::tick(Instant now) {
   post_parcels();
+  prefetch_ticks(now);
   for (ShardKeeper& shard : shards_) {
     if (enter(now, shard)) shard.tick();
   }

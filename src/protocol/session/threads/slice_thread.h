@@ -51,6 +51,9 @@ class SliceThread {
   bool enter(Instant now, ShardKeeper& shard);
 
  private:
+  [[nodiscard]] Owner* owner_here(std::size_t shard) const;  // Null unless it has one, on this thread.
+  void prefetch_frames(const wire::SliceBundle& bundle) const;
+  void prefetch_ticks(Instant now) const;
   void distribute(Instant now, NodeId from, const wire::SliceBundle& bundle);
   [[nodiscard]] wire::SliceBundle* begin_part(SliceThreadId thread, NodeId from,
                                               const wire::SliceBundle& whole);
