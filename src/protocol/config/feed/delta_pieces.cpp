@@ -30,6 +30,7 @@ void append_pieces(DeltaPieces more, DeltaPieces& pieces) {
 }
 
 bool parse_delta(const DeltaPieces& pieces, wire::Delta& delta) {
+  if (pieces.size() == 1) return delta.ParseFromString(pieces.front());
   return delta.ParseFromString(absl::StrJoin(pieces, ""));
 }
 

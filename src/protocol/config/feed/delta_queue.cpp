@@ -30,6 +30,11 @@ void DeltaQueue::Incoming::parse() {
   parsed = true;
 }
 
+bool DeltaQueue::Incoming::is_ready() {
+  if (std::exchange(is_parsed_on_use, false)) parse();
+  return parsed;
+}
+
 void DeltaQueue::offer(Instant now, bool is_all, Need need) {
   // What was all for one kind of source says nothing of the other.
   if (need != Need::kNone && std::exchange(run_.need, need) != need) {
@@ -102,7 +107,7 @@ void DeltaQueue::look_ahead() {
 
 std::map<GroupId, GroupLimits> DeltaQueue::take_new_limits() {
   std::map<GroupId, GroupLimits> limits;
-  for (; run_.looked_at < gathered() && run_.deltas[run_.looked_at]->parsed; ++run_.looked_at) {
+  for (; run_.looked_at < gathered() && run_.deltas[run_.looked_at]->is_ready(); ++run_.looked_at) {
     for (const wire::GroupEdit& group : run_.deltas[run_.looked_at]->delta.live().groups())
       limits[group.id()] = limits_of(group, group.serial());
   }
@@ -110,7 +115,7 @@ std::map<GroupId, GroupLimits> DeltaQueue::take_new_limits() {
 }
 
 bool DeltaQueue::is_parsed() const {
-  return std::ranges::all_of(run_.deltas, [](const auto& incoming) { return incoming->parsed.load(); });
+  return std::ranges::all_of(run_.deltas, [](const auto& incoming) { return incoming->is_ready(); });
 }
 
 std::deque<std::shared_ptr<DeltaQueue::Incoming>> DeltaQueue::take_all() {
@@ -119,7 +124,7 @@ std::deque<std::shared_ptr<DeltaQueue::Incoming>> DeltaQueue::take_all() {
 }
 
 DeltaQueue::Incoming* DeltaQueue::next() {
-  if (!run_.due || !run_.deltas.front()->parsed) return nullptr;
+  if (!run_.due || !run_.deltas.front()->is_ready()) return nullptr;
   if (run_.need != Need::kNone) {
     if (!is_parsed()) return nullptr;
     run_.need = Need::kNone;

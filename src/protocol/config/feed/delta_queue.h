@@ -26,7 +26,11 @@ class DeltaQueue {
     wire::Delta delta;  // Empty if they are malformed.
     std::atomic<bool> parsed = false;
 
+    // It is parsed only as it is applied. It then takes the memory of the one before, which is in the cache.
+    bool is_parsed_on_use = false;
+
     void parse();
+    [[nodiscard]] bool is_ready();  // Whether `delta` may be read.
   };
 
   // Whose word of the newest version it takes to make the deltas due.

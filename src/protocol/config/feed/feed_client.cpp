@@ -158,7 +158,7 @@ void FeedClient::apply_some(Instant now) {
   for (std::size_t weight = 0; weight < kLightWeight; unapplied_.pop(version())) {
     Incoming* const incoming = unapplied_.next();
     if (incoming == nullptr) return;
-    auto& [pieces, delta, parsed] = *incoming;
+    wire::Delta& delta = incoming->delta;
     if (delta.version() != version() + 1) return unapplied_.clear();
     if (is_provisional()) put_in_force_(now);
     if (!tables_.prepare(delta, update_)) return;
@@ -167,7 +167,7 @@ void FeedClient::apply_some(Instant now) {
     tables_.open_slots(delta, update_);
     put_in_force_(now);
     tables_.apply(std::move(delta), update_);
-    log_.append(std::move(pieces));
+    log_.append(std::move(incoming->pieces));
   }
 }
 
@@ -205,9 +205,10 @@ void FeedClient::read_batches(Instant now) {
     rest_until_ = now + std::min(now - std::exchange(batch_began_, kNever), kLongestRest);
   const bool rests = batch_began_ != kNever || now < rest_until_;
   for (const ConfigVersion before = version(); !rests && can_read_batch() && version() == before;) {
-    const auto [from, batch] = std::move(unread_batches_.extract(unread_batches_.begin()).mapped());
-    on_deltas(now, from, batch);
-    if (std::exchange(batch_weight_, 0) >= kWeightWorthARest && batch.more()) batch_began_ = now;
+    auto [from, batch] = std::move(unread_batches_.extract(unread_batches_.begin()).mapped());
+    const bool has_more = batch.more();
+    on_deltas(now, from, std::move(batch));
+    if (std::exchange(batch_weight_, 0) >= kWeightWorthARest && has_more) batch_began_ = now;
   }
   // A later batch has come, so the next one is lost rather than slow.
   const bool has_gap = !unread_batches_.empty() && !unapplied_.is_due() && !can_read_batch();
@@ -224,7 +225,7 @@ void FeedClient::note_repeat(Instant now, std::size_t bytes) {
   ask_again_ = std::max(ask_again_, now + std::min(patience_.queue_time(), FeedPatience::kForChunk));
 }
 
-void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch) {
+void FeedClient::on_deltas(Instant now, NodeId from, wire::DeltaBatch batch) {
   const ConfigVersion before = fetched();
   // Even if a late copy holds some news, a later request has asked for that. To take it and ask again would
   // keep two answers on their way from then on.
@@ -234,10 +235,14 @@ void FeedClient::on_deltas(Instant now, NodeId from, const wire::DeltaBatch& bat
     return;
   }
   if (!loaded()) return;
-  for (const std::string& delta : batch.deltas()) {
-    const auto incoming = std::make_shared<Incoming>(DeltaPieces{delta});
-    incoming->parse();
-    if (incoming->delta.version() != fetched() + 1) break;
+  for (std::string& delta : *batch.mutable_deltas()) {
+    const auto incoming = std::make_shared<Incoming>();
+    incoming->pieces.push_back(std::move(delta));
+    incoming->is_parsed_on_use = fetched() > before && now < standing_.current_until;
+    if (!incoming->is_parsed_on_use) {
+      incoming->parse();
+      if (incoming->delta.version() != fetched() + 1) break;
+    }
     unapplied_.add(incoming);
   }
   if (fetched() == before) return;

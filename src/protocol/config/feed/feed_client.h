@@ -102,7 +102,7 @@ class FeedClient {
   };
 
   void on_piece(Instant now, NodeId from, const wire::DeltaPiece& piece);
-  void on_deltas(Instant now, NodeId from, const wire::DeltaBatch& batch);
+  void on_deltas(Instant now, NodeId from, wire::DeltaBatch batch);
   void on_chunk(Instant now, NodeId from, const wire::TableChunk& chunk);
   void on_deltas_gone(Instant now, NodeId from);
   void on_delta_request(Instant now, NodeId from, const wire::DeltaRequest& request);
