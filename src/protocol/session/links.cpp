@@ -49,11 +49,11 @@ void Link::review_later() {
 
 void Link::review() {
   awaits_review_ = false;
-  Instant news = kNever;
+  news_due_ = kNever;
   Instant acknowledgement = kNever;
   repeat_at_ = kNever;
   std::erase_if(busy_, [&](OrderedStream* stream) {
-    if (stream->sent_ < OrderedStream::kWindowFrames) news = std::min(news, stream->due_);
+    if (stream->sent_ < OrderedStream::kWindowFrames) news_due_ = std::min(news_due_, stream->due_);
     acknowledgement = std::min(acknowledgement, stream->acknowledge_at_);
     repeat_at_ = std::min(
         repeat_at_, std::max(stream->repeat_at_, has_heard_since_sending(*stream) ? kLongAgo : next_probe_));
@@ -62,7 +62,7 @@ void Link::review() {
   });
   const Duration pause = std::max<Duration>(path_.round_trip() / (2 * tuning::kFramesPerRoundTrip),
                                             (path_.copies() - 1) * frame_gap());
-  next_departure_ = std::max(std::min(news, acknowledgement), departed_at_ + pause);
+  next_departure_ = std::max(std::min(news_due_, acknowledgement), departed_at_ + pause);
   if (is_spaced()) {
     const bool answers = other_.role == Role::kServer && acknowledgement <= heard_at_;
     repeat_at_ = std::max(repeat_at_, departed_at_ + spacing());
@@ -164,7 +164,9 @@ void Links::address(NodeId other, wire::SliceBundle& bundle) const {
 }
 
 void Links::review_links() const {
-  for (Link* const link : unreviewed_) link->review();
+  for (Link* const link : unreviewed_) {
+    if (link->awaits_review_) link->review();
+  }
   unreviewed_.clear();
 }
 

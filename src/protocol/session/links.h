@@ -88,6 +88,7 @@ class Link {
   std::uint64_t heard_in_round_ = 0;
   // A silent node may be swamped. So one stream at a time repeats to it, and the others wait for its answer.
   Instant next_probe_ = kLongAgo;
+  Instant news_due_ = kNever;  // The earliest of the streams', at the last review.
   Instant next_departure_ = kNever;
   Instant repeat_at_ = kNever;
   Instant wake_at_ = kNever;  // The earlier of those two.

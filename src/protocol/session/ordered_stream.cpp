@@ -50,7 +50,7 @@ wire::SliceBatch& OrderedStream::batch(std::size_t bytes, Instant due) {
   open_bytes_ += bytes;
   if (due < due_) {
     due_ = due;
-    tell_link();
+    due < link_->news_due_ ? tell_link() : list_if_busy();
   }
   return outgoing_.back().message->batch;
 }
@@ -168,10 +168,14 @@ void OrderedStream::leave_link() {
   link_->review();
 }
 
-void OrderedStream::tell_link() {
+void OrderedStream::list_if_busy() {
   const bool was_busy = std::exchange(is_busy_, has_work());
   if (is_busy_ && !was_busy) link_->busy_.push_back(this);
   if (was_busy && !is_busy_) std::erase(link_->busy_, this);
+}
+
+void OrderedStream::tell_link() {
+  list_if_busy();
   link_->review_later();
 }
 

@@ -91,6 +91,7 @@ class OrderedStream {
   bool acknowledge(Instant now, const wire::SliceFrame& frame);  // Returns whether that is news.
   [[nodiscard]] bool has_work() const { return !drained() || acknowledge_at_ != kNever; }
   void leave_link();
+  void list_if_busy();
   void tell_link();  // That a deadline has changed.
   [[nodiscard]] Duration timeout() const;
 
