@@ -5,7 +5,7 @@
 A small cap that is full has no slices worth having, so nearly each of its packets asks the owner for a token. With thousands of such caps the owner's thread is full, and every customer's floor falls.
 
 A profile of `077c455` showed about 3,000 ns for an ask, at 30 to a datagram. A program that only checked each datagram's tag and charged one flat token bucket for each ask took 107 ns, most of it in the kernel.
-The target was four times that limit. **It is missed:** the owner is about three times as fast as before, and still at 9 to 17 times the limit on a busy machine.
+The target was four times that limit. **It is missed:** one shard came to 9 to 17 times the limit on a busy machine, and [24 shards](#with-24-shards) take 18 to 21.
 
 ## How it is measured
 
@@ -68,10 +68,36 @@ No cap was passed. But three runs of four still broke the floor, so one thread i
 | Not looking at a queue's first waiter when another ask joins it early | 13% slower, but it changes answers, so the recorded receipts no longer fit and the figure means little |
 | Link-time optimisation | Not measured: GCC 12 stopped with an internal error |
 
-## What is left
+## What one shard left
 
 The profile is now flat. The heap of timers with its prefetching takes 9%, the two demand estimates 8%, which is a chain of divisions, and nothing else over 4%.
 The kernel takes 260 ns where the limit has 135, because the owner sends answers both when asks come and when their turns come.
 
 Four times the limit leaves about 300 ns outside the kernel, which is too little for three visits to a cold account. The next factor must come from fewer visits: one ask for each cap and frame, in bytes, and not one for each packet.
 Shards on threads of their own should also help by more than their number, since each keeps fewer accounts in its core's cache. Neither was measured here.
+
+## With 24 shards
+
+Shards undid the prefetching. A datagram's 13 asks fall to about as many shards, and a turn of the loop finds about one due timer in each, so no batch had waits to overlap. Each frame also reached its batch through seven pointers in a row.
+Streams and their messages had grown to a quarter of the time.
+
+Nanoseconds outside the kernel for an ask, with 3,000 caps. All builds shared each of three cores, which doubles every figure. Each is the mean of nine runs on seeds 117 to 119, and the digests are equal.
+
+| step | ns | gain |
+| --- | --- | --- |
+| before | 6,640 | |
+| A link reviews its streams' deadlines once for a datagram, not for each frame | 6,720 | none by itself |
+| A message, its frame and its batch lie together, and a stream holds its list of them | 5,560 | 17% |
+| A thread takes all its shards through each step of prefetching before the next: sessions, accounts, waiters, loans and claims | 3,980 | 28% |
+| Not adopted: huge pages for the whole heap, as above | 3,240 | 19% |
+
+A link also skips its review for news that is due after other news, which was not timed alone. Then, with the kernel's part, on new seeds and neighbouring cores of a busy machine, three runs each:
+
+| | asks to a datagram | the limit | before | after |
+| --- | --- | --- | --- | --- |
+| 7,000 small full caps, seed 9101 | 29 | 126 to 157 ns | 3,812 to 4,771 ns, 25 to 31 times | 2,318 to 3,350 ns, **18 to 21 times** |
+| 3,000, seed 9102 | 13 | 271 to 325 ns | 3,137 to 3,644 ns, 11 times | 2,463 to 2,663 ns, 9 times |
+| peak, seed 9102 | 4 | 932 to 1,142 ns | 4,604 to 5,338 ns, 4.4 to 4.7 times | 3,627 to 4,360 ns, 3.9 to 4.4 times |
+
+What remains is flat. The prefetches themselves take a fifth, as they wait for the page tables and for room to start more loads. No other function takes 4%.
+Even at 29 asks to a datagram, nearly each has a frame of its own, to parse, acknowledge and answer. Four times the limit would need one stream for all of a thread's shards, and fewer visits to each account.

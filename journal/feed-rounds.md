@@ -19,3 +19,22 @@ Measured with one allocator and 200 servers on three cores, one run each. Those 
 A thread for the feed was not tried. The profile under small writes is now flat, with 44% in the kernel.
 
 [On the 16 machines](shards-on-separate-machines.md), the allocators then took all of 2,000 writes a second, with their lease threads at 50 to 80%. The import took about as long as before.
+
+## What a write costs
+
+On those machines, 2,000 writes a second seemed to raise the shortfall from 3.5% to 14%. But one host was starved in that run. A later pair gave 0.8% without writes and 1.2% with them.
+
+Counted with 48 real servers behind a link of 1,500-byte packets, with no traffic, while 2,000 caps changed each second. One run:
+
+| added by each write | |
+| --- | --- |
+| TCP segments from all allocators to the servers; back | 2.2; 2.0. They follow the rounds, not the writes: about two each way for each server and round |
+| Datagrams, each way | 0.25 |
+| Each allocator's main thread | 70 to 85 µs, of which 45% is the kernel |
+| Each server's control thread | 8 µs |
+
+A quarter of a server's time was the heap's. It parsed all deltas of a round before it applied the first, so each took memory that was not in the cache. A server that is current now parses each as it applies it, and copies it twice less.
+That saves 17% of a write's cost there, with both builds running side by side. The three tables that hold a group's limits take 11% of the thread, in cache misses.
+
+On starved cores, with 150 servers, writes doubled the datagrams, to 10,000 a second each way. By the code these go to the witnesses, whom the leader asks whenever a replica is 10 ms late, up to 10,000 times a second.
+Asking less often would slow every write while one disk is slow, so that stays.

@@ -31,9 +31,10 @@ Of 160 real servers on three cores, 24 sat in a network namespace behind a link 
 | --- | --- | --- | --- |
 | `47080383` | not in 45 s, and no change had arrived | 73,000 | 2,242 |
 | The collectors' budget alone | the same | 17,000 | 2,265 |
-| All changes | 17 s | 3,000 | 149 |
+| All changes, three runs | 17, 17 and 25 s | 2,400 to 4,600 | 149 to 200 |
 
-With all but the change to the allocators' reminders, the servers caught up in a minute and still had no lease: reminders were then 2,000 of the link's 3,000 packets.
+In an earlier run with no cut, and all but the change to the allocators' reminders, the servers caught up in a minute and still had no lease: reminders were then 2,000 of the link's 3,000 packets.
+The other changes were not run alone. In `OverloadOfAHost.*`, 34 of 400 servers usually send 1,020 messages a second. Without the changes they send 8,500 while they are behind, and 102,000 while their delay keeps changing.
 
 ## What it costs
 

@@ -128,3 +128,24 @@ In a flood, half of them go to one address, at ten times its cap. A packet of a 
 - DPDK 22.11 (`libdpdk-dev`, optional) gets bulk look-ups with CRC hashing, a table for each prefix length, and a
   prefetched single-rate meter for each group and direction. It runs without huge pages. `--small-pages` denies them
   to tidegate too, which adds 3 ns to IPv4 and 7 ns to IPv6 on a Xeon.
+
+## Why a packet takes 24 µs at peak
+
+The target is 10. Eight servers on three cores, each with the reference region's 6,300 packets a second, took 23 and 24 µs (seeds 4401 and 4403).
+
+| part | of the time |
+| --- | --- |
+| The kernel: sending, with loopback's delivery to the next hop | 25% |
+| Receiving packets, messages and transmit stamps | 9% |
+| Sleeping and waking | 8% |
+| The rest of the kernel | 6% |
+| The policer; the clock; the heap; protobuf | 3 to 4% each |
+| Several hundred other functions, none over 1% | 39% |
+
+So the kernel alone takes 12 µs. Packets come a few at a time and are spread over 64 outlets, so few share a system call. Each change below ran beside the unchanged build on the same cores, where two equal builds agreed within 2%.
+
+| tried | saved | |
+| --- | --- | --- |
+| Huge pages for the heap | 2, 2 and 16% | Not adopted |
+| Reading a busy socket every 1 ms, not 0.5 | 0 and 2% | On such busy cores the gap has already grown |
+| Tracing no departures | 7 and 8% | Bills and caps [need that](kernel-queues.md) |

@@ -152,6 +152,7 @@ class Feed : public testing::Test {
   std::size_t bytes_sent = 0;
   std::size_t longest_message = 0;
   std::map<NodeId, std::size_t> pieces_from;
+  std::map<NodeId, ConfigVersion> asked_after;  // In each server's last request for deltas.
   std::size_t chunks_sent = 0;
   std::map<NodeId, std::size_t> chunks_from;
   std::optional<NodeId> overloaded;  // What it sends takes 20 ms more.
@@ -166,6 +167,7 @@ class Feed : public testing::Test {
 
   void transmit(NodeId from, NodeId to, const wire::FeedMessage& message) {
     ++sent;
+    if (message.has_delta_request()) asked_after[from] = message.delta_request().after();
     bytes_sent += message.ByteSizeLong();
     longest_message = std::max(longest_message, message.ByteSizeLong());
     pieces_from[from] += message.has_piece() ? 1 : 0;

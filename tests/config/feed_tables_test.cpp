@@ -118,10 +118,11 @@ TEST_F(Feed, DeltasThatComeSlowlyAreNotGivenUpForAPeersTables) {
   cut_off.clear();
   out_of_date = true;
   latency = 500ms;
-  run(1300ms);
+  run(2300ms);  // Batches that come twice show that the path is slow.
+  ASSERT_GT(asked_after[server_id(0)], servers[0].client.version()) << "it has gathered some";
   chunks_sent = 0;
   wire::FeedMessage gone;
-  gone.mutable_deltas()->set_after(servers[1].client.version() - 1);
+  gone.mutable_deltas()->set_after(asked_after[server_id(0)]);
   gone.mutable_deltas()->set_newest(servers[1].client.version());
   servers[0].client.receive(now, server_id(1), gone);
   latency = 1ms;
