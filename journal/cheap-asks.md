@@ -81,7 +81,7 @@ Shards on threads of their own should also help by more than their number, since
 Shards undid the prefetching. A datagram's 13 asks fall to about as many shards, and a turn of the loop finds about one due timer in each, so no batch had waits to overlap. Each frame also reached its batch through seven pointers in a row.
 Streams and their messages had grown to a quarter of the time.
 
-Nanoseconds outside the kernel for an ask, with 3,000 caps. All builds shared each of three cores, which doubles every figure. Each is the mean of nine runs on seeds 117 to 119, and the digests are equal.
+Nanoseconds outside the kernel for an ask, with 3,000 caps. All builds shared each of three cores, which about doubles every figure. Each is the mean of nine runs on seeds 117 to 119, and the digests are equal.
 
 | step | ns | gain |
 | --- | --- | --- |

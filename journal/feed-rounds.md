@@ -22,7 +22,7 @@ A thread for the feed was not tried. The profile under small writes is now flat,
 
 ## What a write costs
 
-On those machines, 2,000 writes a second seemed to raise the shortfall from 3.5% to 14%. But one host was starved in that run. A later pair gave 0.8% without writes and 1.2% with them.
+On those machines, 2,000 writes a second seemed to raise the shortfall from 3.5% to 14%. But one host was starved in that run. A later pair gave 0.8% without writes and 1.2% with them and 15 million members.
 
 Counted with 48 real servers behind a link of 1,500-byte packets, with no traffic, while 2,000 caps changed each second. One run:
 
