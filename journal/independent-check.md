@@ -945,7 +945,7 @@ A model that wrote none of them tested what was new from `d462c899` to `b46da2a0
 | On an attached server, an exempt flow was overtaken after a handover or a pause | Fixed: in order through 14 of those |
 | An address that started during a sweep of 45,000 others got about 60% of its minimum in its third second, in 7 runs of 7 | Fixed: all of it in the second second, in 3 of 3 |
 | The manual said that an exempt prefix cannot free a customer, but one with `@7` outranks a plain member, even a blocked one | The manual now says which addresses it takes |
-| An address with a minimum of 10 Mbps on one network got 2.2, beside a flood at the same address on another | [Open](minimums.md#one-address-on-two-networks) |
+| An address with a minimum of 10 Mbps on one network got 2.2, beside a flood at the same address on another | [Mended](minimums.md#one-address-on-two-networks) |
 
 | what was played | result |
 | --- | --- |
