@@ -1,6 +1,7 @@
 // What servers do while they can prove nothing. The region has three, so K is 0.
 #include "node/small_region.h"
 #include "packet/header.h"
+#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -16,10 +17,28 @@ class StandingPolicy : public SmallRegion {
   void found_with(OutagePolicy policy) {
     found();
     ASSERT_TRUE(save(put("acme", "10.0.0.1", kCap)).ok());
+    set_policy(policy);
+  }
+
+  void set_policy(OutagePolicy policy) {
     wire::Command command;
     command.set_outage_policy(static_cast<std::uint32_t>(policy));
     a(0).allocator->submit(now, command, [](Instant, const auto& result) { EXPECT_TRUE(result.ok()); });
     run(1s);
+  }
+
+  // s0 has had the policy withdrawn, and a2 has not. Those two then hear only each other.
+  void leave_s0_with_a_replica_that_is_behind() {
+    found_with(kEvenShares);
+    filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+      return from != allocator_id(2) && to != allocator_id(2);
+    };
+    run(2s);
+    set_policy(kStop);
+    filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+      const auto is_apart = [](NodeId node) { return node == server_id(0) || node == allocator_id(2); };
+      return is_apart(from) == is_apart(to);
+    };
   }
 
   void cut_everything() {
@@ -152,6 +171,34 @@ TEST_F(StandingPolicy, SurvivesRestartsOfTheRegionAndOfAServerInTheOutage) {
   run(4s);
   expect_even_share();
   EXPECT_TRUE(status().ready);
+}
+
+TEST_F(StandingPolicy, ThatWasWithdrawnDoesNotComeBackWithAnOlderTable) {
+  leave_s0_with_a_replica_that_is_behind();
+  start({server_id(0)});
+  run(4s);
+  ASSERT_EQ(s(0).server->region().outage_policy, kEvenShares);
+  EXPECT_EQ(offer(kMember), 0);
+  EXPECT_EQ(offer(kInNoGroup), 0);
+  EXPECT_FALSE(status().ready);
+}
+
+TEST_F(StandingPolicy, KnownIssueNorIfTheServerHasLostItsDisk) {
+  leave_s0_with_a_replica_that_is_behind();
+  s(0).records.clear();
+  start({server_id(0)});
+  run(4s);
+  known_issue::fails("withdrawn-policy-comes-back", [&] { EXPECT_EQ(offer(kMember), 0); });
+}
+
+TEST_F(StandingPolicy, OfARegionThatIsCreatedAnewHoldsThoughTheOldOneWithdrewItLater) {
+  found_with(kEvenShares);
+  set_policy(kStop);
+  kill(all);
+  found_with(kEvenShares);
+  cut_everything();
+  run(2s);
+  expect_even_share();
 }
 
 TEST_F(StandingPolicy, AServerWhosePeersHearTheAllocatorsForwardsButIsNotReady) {

@@ -15,6 +15,7 @@ LeaseClient::LeaseClient(Instant now, NodeId self, std::uint64_t seed, ServerDis
       seeker_(context_),
       attestations_(context_),
       pledge_gate_(now, context_, disk),
+      policy_(disk),
       pledges_(outbox_) {}
 
 void LeaseClient::set_region(const Region& region) {
@@ -84,7 +85,9 @@ void LeaseClient::settle(Instant now) {
         std::max(terms.headless_until, std::min(override_until_, now + lease::kLongestPledge));
   }
   const Instant even_share_until = std::max(terms.lease_until + kGraceLength, context_.proved_headless_until);
-  policy_.update(now, {.wants_lease = is_active() && now >= terms.lease_until,
+  policy_.update(now, {.table_version = context_.version,
+                       .has_lease = now < terms.lease_until,
+                       .wants_lease = is_active() && now >= terms.lease_until,
                        .earlier_process_done =
                            terms.lease == 0 ? pledge_gate_.seeks_from() + lease::kPledgeLength : kLongAgo,
                        .uncapped_until = std::max(even_share_until, current_until()),
