@@ -1,4 +1,4 @@
-# very-many-busy-groups: a server with traffic in very many groups loses its lease (open)
+# very-many-busy-groups: a server with traffic in very many groups loses its lease (open in part)
 
 **How it showed.** An attached server in a region of 1,200,000 groups got 70,000 packets a second, spread over all groups by Zipf's law.
 That is about 30,000 groups in each second and 200,000 in twelve. Its threads and the allocator shared one core.
@@ -19,7 +19,15 @@ In two runs of three it lost its lease again and again, and forwarded 1 to 6% of
 
 The lapse now gathers what the collections have left. In one more run of the same traffic, the server lost its lease twice in the first two seconds, and then forwarded 99.6 to 100%.
 
-**What is left.** Both still grow with the groups that have traffic: `Worker.KnownIssueTrafficInVeryManyGroups*`.
+At 280,000 packets a second it still forwarded nothing for the whole run, with up to 6 s between two changes of its state. So a server that has over 100,000 gates, and finds a lapse after a long turn, now *sheds* the quiet ones.
+A gate may go once its debt is paid, a window before it would be at rest, because later gates start without savings. In two runs the server then had its lease back after 6 and 10 s, and 3 s after a pause. It forwarded 54 to 81%, which is what the daemon's one core carried.
+
+| other remedies, only reasoned about | why not |
+| --- | --- |
+| A limit on the gates | A server that keeps up would drop the packets of all further groups |
+| Passes in pieces | Each cut, greeting and deadline would have to wait for the gates that are still behind. A mistake there exceeds a cap |
+
+**What is left.** The server can still lose its lease once a second, until its memory for those groups has been touched. One that never holds packets keeps all its gates. Both kinds of work still grow with the groups that have traffic: `Worker.KnownIssueTrafficInVeryManyGroups*`.
 And a group beyond the first 40,000 has no lane after 10 s without a packet, so 20 to 40% of that traffic went to the daemon.
 
 The remedy for both is a lane that needs no gate while its cap is on the default slice. All such lanes would follow the lease and the default slice together, and a gate would take its lane over as if that were full.

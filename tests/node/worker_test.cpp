@@ -255,15 +255,48 @@ TEST(Worker, KeepsTheLaneOfALateGroupForAsLongAsItHasTraffic) {
   EXPECT_EQ(server.gates().find(cap_id(kLate, Direction::kIngress)), nullptr);
 }
 
-TEST(Worker, KnownIssueTrafficInVeryManyGroupsLeavesTimeToRenewALease) {
-  constexpr GroupId kGroups = 300'007;  // A prime, so that the stride below visits each once.
-  Server server(1);
+// Opens the ingress gates of all groups from 5 up to that one, in a scattered order.
+void give_traffic_to_all(Server& server, GroupId end) {
   std::ignore = server.offer(packet_to(1, 100));
-  for (std::uint64_t i = 0; i < kGroups; ++i) {
-    const GroupId group = 5 + i * 7919 % kGroups;
+  for (std::uint64_t i = 0; i < end - 5; ++i) {
+    const GroupId group = 5 + i * 7919 % (end - 5);
     server.gates().set_limits(server.now, group, {.caps = {kCap, kCap}, .serial = group});
     std::ignore = passes_in_lane(server, group) || passes_in_lane(server, group);
   }
+}
+
+TEST(Worker, ShedsQuietGatesOnlyIfVeryManyHaveCostItALease) {
+  constexpr GroupId kLate = 45'000;
+  constexpr CapId kQuiet = cap_id(kLate, Direction::kIngress);
+  constexpr CapId kGranted = cap_id(kLate + 1, Direction::kIngress);
+  for (const auto& [groups, stalls] : {std::pair(70'000U, true), {70'000U, false}, {50'000U, true}}) {
+    Server server(1);
+    give_traffic_to_all(server, groups);
+    std::ignore = server.gates().grant(server.now, kGranted, kEven, server.now, false);
+    for (int i = 0; i < 300; ++i, server.now += 10ms) server.control();
+    std::ignore = server.usage_of(kQuiet);
+    ASSERT_TRUE(passes_in_lane(server, kLate));
+
+    // Only the short lease ends, after which a new gate would start with a second's savings.
+    const Instant start = server.now;
+    server.gates().set_ladder(
+        start, {start + 400ms, start + 100ms, start + 800ms, start + 400ms, kLongAgo, kEven, kEven});
+    for (server.now += stalls ? 200ms : 0ms; server.now < start + 300ms; server.now += 10ms) {
+      server.coordinator.catch_up(server.now);
+      server.coordinator.release(server.now);
+    }
+    const bool sheds = stalls && groups == 70'000;
+    EXPECT_EQ(server.gates().find(kQuiet) == nullptr, sheds);
+    EXPECT_EQ(server.gates().open(server.now, kQuiet).allowance.meter().raised_at() > start, sheds);
+    EXPECT_TRUE(server.gates().find(kGranted)->allowance.is_lent());
+    EXPECT_TRUE(server.gates().find(kIn)->allowance.is_lent());
+    EXPECT_EQ(server.usage_of(kQuiet).forwarded_bytes, 100);
+  }
+}
+
+TEST(Worker, KnownIssueTrafficInVeryManyGroupsLeavesTimeToRenewALease) {
+  Server server(1);
+  give_traffic_to_all(server, 300'000);
   const std::clock_t before = std::clock();
   std::ignore = server.usage_of(kIn);
   server.now += 1s;

@@ -17,6 +17,10 @@ namespace {
 constexpr Duration kClosingRound = 2s;
 constexpr std::int64_t kMostClosedAtOnce = 128;
 
+// A pass over more gates than this may outlast a lease. A turn this long shows that it has.
+constexpr std::size_t kManyGates = 100'000;
+constexpr Duration kLongTurn = 100ms;
+
 void filter_pulse(Instant now, Gate& gate) {
   const double slice = bytes_per_second(gate.allowance.slice(), gate.allowance.cap());
   // So much demand without a slice may be the last pulse itself, which must not be put back.
@@ -94,6 +98,11 @@ Profile take_profile(Gate& gate) {
     carried += bytes;
   }
   return profile;
+}
+
+[[nodiscard]] bool is_quiet(Instant now, const Gate& gate) {
+  return !gate.has_own_slice && gate.held_bytes == 0 && !gate.report_due && gate.told.rate <= 0 &&
+         std::max(gate.demand.last_arrival(), gate.tokens_paid_by) + kClosingRound <= now;
 }
 
 }  // namespace
@@ -359,6 +368,8 @@ void GateTable::tick(Instant now) {
         }
         schedule_list(now, gate);
       });
+  ticked_at_ = now;
+  if (sheddings_due_ > 0) shed(now);
   if (++shard_to_close_ == shards_.size()) shard_to_close_ = 0;
   close_some(now, shards_[shard_to_close_]);
 }
@@ -404,8 +415,10 @@ Gate& GateTable::create(Instant now, CapId cap) {
   cover_slot(by_cap_, group_of(cap), 2);
   const ShardId shard = shard_map_.shard_of(cap);
   ShardState& state = shards_[shard];
-  const Allowance idle(now, ladder_, rate_of(cap), state.default_slice,
-                       std::max(state.default_since, state_since_));
+  Allowance idle(now, ladder_, rate_of(cap), state.default_slice,
+                 std::max({state.default_since, state_since_, shed_at_}));
+  idle.inherit_debt(0, shed_at_);
+  ++gate_count_;
   Gate& gate = *state.gates.emplace_back(std::make_unique<Gate>(cap, shard, idle));
   by_cap_[cap] = &gate;
   if (gate.is_blocked()) gate.lane.cause = drop_cause(gate, false);
@@ -415,6 +428,8 @@ Gate& GateTable::create(Instant now, CapId cap) {
 
 void GateTable::follow_ladder(Instant now) {
   const LeaseState before = std::exchange(state_, ladder_.state(now));
+  if (is_below(state_, before) && now > ticked_at_ + kLongTurn && gate_count_ > kManyGates)
+    sheddings_due_ = 2;
   // The end of a short lease, or the next one, says nothing about what others may have used.
   if (state_ == before || !allows_tokens(state_) || !allows_tokens(before)) state_since_ = now;
   for_each_gate([&](Gate& gate) {
@@ -481,16 +496,35 @@ void GateTable::close_some(Instant now, ShardState& shard) {
   for (std::int64_t i = 0; i < std::min(due, kMostClosedAtOnce) && !gates.empty(); ++i) {
     shard.next_to_close = (shard.next_to_close + 1) % gates.size();
     Gate& gate = *gates[shard.next_to_close];
-    if (lanes_ != nullptr && !lanes_->lets_go(now, gate)) continue;
-    if (gate.has_own_slice || gate.held_bytes > 0 || gate.report_due || gate.told.rate > 0 ||
-        std::max(gate.demand.last_arrival(), gate.tokens_paid_by) + kClosingRound > now ||
-        !gate.allowance.at_rest(now))
-      continue;
-    take_usage(gate, parked_);
-    by_cap_[gate.cap] = nullptr;
-    gates[shard.next_to_close] = std::move(gates.back());
-    gates.pop_back();
+    if (lanes_ != nullptr && !lanes_->lets_go(now, gate, /*at_once=*/false)) continue;
+    if (is_quiet(now, gate) && gate.allowance.at_rest(now)) close(shard, shard.next_to_close);
   }
+}
+
+// Each lapse and each new lease takes a pass over all gates, so with very many, one lapse would cause the
+// next for ever. The first call ends the lanes of quiet gates, and by the second those have paid their debts.
+void GateTable::shed(Instant now) {
+  if (now < shed_at_ + kDeepestBucket) return;
+  --sheddings_due_;
+  shed_at_ = now;
+  for (ShardState& shard : shards_) {
+    for (std::size_t i = shard.gates.size(); i-- > 0;) {
+      Gate& gate = *shard.gates[i];
+      if (!is_quiet(now, gate) || (lanes_ != nullptr && !lanes_->lets_go(now, gate, /*at_once=*/true)))
+        continue;
+      // What is at rest a window from now has paid all by now.
+      if (gate.allowance.at_rest(now + kWindow)) close(shard, i);
+    }
+  }
+}
+
+void GateTable::close(ShardState& shard, std::size_t place) {
+  Gate& gate = *shard.gates[place];
+  take_usage(gate, parked_);
+  by_cap_[gate.cap] = nullptr;
+  shard.gates[place] = std::move(shard.gates.back());
+  shard.gates.pop_back();
+  --gate_count_;
 }
 
 void GateTable::take_usage(Gate& gate, std::vector<Usage>& usage, bool with_profile) const {

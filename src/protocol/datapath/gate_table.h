@@ -180,6 +180,8 @@ class GateTable {
   void schedule_list(Instant now, const Gate& gate);
   void queue_report(Gate& gate);
   void close_some(Instant now, ShardState& shard);
+  void shed(Instant now);
+  void close(ShardState& shard, std::size_t place);
   void take_usage(Gate& gate, std::vector<Usage>& usage, bool with_profile = false) const;
 
   AddressRoom address_room_;            // It outlives the gates.
@@ -188,9 +190,13 @@ class GateTable {
   ShardMap shard_map_;
   std::vector<ShardState> shards_;
   ShardSet stirred_;
+  std::size_t gate_count_ = 0;
   ShardId shard_to_close_ = 0;
-  std::vector<Usage> parked_;  // Of gates that have closed, or changed hands.
-  std::vector<CapId> in_use_;  // Their gates have collections due, or have closed.
+  Instant ticked_at_ = kLongAgo;
+  int sheddings_due_ = 0;
+  Instant shed_at_ = kLongAgo;  // Until then, a cap that has no gate may have used its share.
+  std::vector<Usage> parked_;   // Of gates that have closed, or changed hands.
+  std::vector<CapId> in_use_;   // Their gates have collections due, or have closed.
   Instant collected_at_{};
 
   Ladder ladder_;

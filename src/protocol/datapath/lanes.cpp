@@ -443,9 +443,9 @@ bool Lanes::has_new_drops(CapId cap) const {
          gates_.rate_of(cap) != kUnlimited;
 }
 
-bool Lanes::lets_go(Instant now, Gate& gate) {
+bool Lanes::lets_go(Instant now, Gate& gate, bool at_once) {
   if (keeps_gate(gate.cap)) return false;
-  if (gate.allowance.is_lent() && is_long_idle(now, gate)) {
+  if (gate.allowance.is_lent() && (at_once || is_long_idle(now, gate))) {
     close(now, gate);
     publish(gate);
   }

@@ -71,8 +71,9 @@ class Lanes {
   void gather(Gate& gate);
   [[nodiscard]] bool has_new_drops(CapId cap) const;
 
-  // Whether the gate may close once it is at rest. To that end, it closes a lane that has long been idle.
-  [[nodiscard]] bool lets_go(Instant now, Gate& gate);
+  // Whether the gate may close once it is at rest. To that end, it closes a lane that has long been idle, or
+  // any.
+  [[nodiscard]] bool lets_go(Instant now, Gate& gate, bool at_once);
 
   [[nodiscard]] bool is_threaded() const { return options_.threaded; }
 
