@@ -130,6 +130,12 @@ TEST(FloorOfTwoFullCaps, HoldsThoughTheOtherShardRefusesJumboPacketsThatHaveToke
     ADD_FAILURE() << violation.detail;
 }
 
+TEST(FloorOfTwoFullCaps, HoldsThoughSharedJumboPacketsLeaveAPoolIdleOnALongPath) {
+  Plan plan = random_plan(68'400'217, Family::kShapes);
+  plan.conditions.delay = 15ms;
+  for (const Violation& violation : simulate(plan, {}).violations) ADD_FAILURE() << violation.detail;
+}
+
 TEST(FloorOfTwoFullCaps, HoldsThoughMostOfTheirSharedJumboPacketsAreRefusedByOnePool) {
   Sharers region(19, 7s);
   const std::uint32_t sender = region.script.add_group("sender", mbps(15));

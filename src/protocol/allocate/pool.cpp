@@ -98,7 +98,7 @@ bool Pool::judge_long_waits(Instant now) {
 void Pool::follow(Instant now, const Plan& plan, Share share, std::span<const Claim> claims) {
   planned_share_ = share;
   const auto is_thinned = [](const Claim& claim) {
-    return claim.slice > 0 && claim.passing < tuning::kWellUsed;
+    return claim.slice > 0 && claim.passing < tuning::kFullLoad;
   };
   should_be_busy_ =
       plan.fairness.full && share > to_share(tuning::kFloorMargin) && std::ranges::any_of(claims, is_thinned);

@@ -51,9 +51,8 @@ double Pool::weight_of(Instant now, const Ask& ask) {
     return direction_of(other.cap) != direction_of(cap_.id) && other.fairness != kNoFairness;
   };
   if (!ask.is_partial && std::ranges::none_of(ask.parts, is_joint)) return 1;
-  // On a long path any pool idles, since a token costs it a round trip.
-  const bool judged = should_be_busy_ && round_trip_ < tuning::kOverdue;
-  return joint_.weigh(now, judged ? shaper_.rate() : 0);
+  // Tokens cost any pool their round trip, out of each second.
+  return joint_.weigh(now, should_be_busy_ ? shaper_.rate() * (1 - to_seconds(round_trip_)) : 0);
 }
 
 Fit Pool::fit(Instant now, ServerIndex server, const Standing& standing, const Ask& ask) {

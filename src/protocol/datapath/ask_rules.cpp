@@ -32,9 +32,8 @@ constexpr double kTimesFairBetweenShards = 1.1;
   // Such a slice has next to no pool behind it, and could not catch up after a long wait for an answer.
   if (gate.slice_is_all && ask.answer_time > tuning::kUsualStall / 2) return false;
   // The owner tells a server without a slice once its advice is much too strict, if it was this owner's.
-  Duration gap = gate.fairness_version == kStaleFairness ? tuning::kAskAnyway : tuning::kAdviceLife;
-  if (has_granted_slice(gate)) gap = std::max(tuning::kAskAnyway, tuning::kAnswersPerProbe * ask.answer_time);
-  return now >= gate.asked_at + gap;
+  const bool is_told = gate.fairness_version != kStaleFairness && !has_granted_slice(gate);
+  return now >= gate.asked_at + (is_told ? tuning::kAdviceLife : tuning::kAskAnyway);
 }
 
 }  // namespace

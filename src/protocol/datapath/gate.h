@@ -91,7 +91,7 @@ struct Gate {
 
   // Whether the slice stands in for the cap's pool, which then has nothing to give.
   [[nodiscard]] bool has_whole_cap() const {
-    return slice_is_all && allowance.meter().share() >= to_share(tuning::kWellUsed) &&
+    return slice_is_all && allowance.meter().share() >= to_share(tuning::kFullLoad) &&
            may_be_thin(demand.rate() / demand.lump());
   }
 };

@@ -52,8 +52,9 @@ void DemandEstimator::update(Instant now) {
   // Arrivals that have only grown rarer add up to the same proof.
   const Evidence slower{.bytes = fall_.bytes + arrival_, .seconds = fall_.seconds + to_seconds(gap_)};
   const double missed = slower.bytes * to_seconds(now - arrived_at_);
-  const bool goes_on = fall_.level > 0 && slower.bytes >= tuning::kArrivalsShowingSlowdown * lump_ &&
-                       missed < tuning::kArrivalsShowingSlowdown * lump_ * slower.seconds;
+  // It has slowed, not ended, if half of `kFallLumps` came meanwhile, and fewer are missing since the last.
+  const double half = tuning::kFallLumps / 2 * lump_;
+  const bool goes_on = fall_.level > 0 && slower.bytes >= half && missed < half * slower.seconds;
   restart(goes_on ? slower : Evidence{});
   if (goes_on) gap_ = {};
   arrival_ = 0;

@@ -360,7 +360,7 @@ class Division {
     const auto stretch = [](double left, double sum) {
       return std::clamp(left / std::max(1.0, sum), tuning::kNoLongerFull, 1 / tuning::kNoLongerFull);
     };
-    stretch_ = stretch(room - tuning::kSparedStretch * spared, parts);
+    stretch_ = stretch(room - (1 + tuning::kFinestChange) * spared, parts);
     spared_stretch_ = stretch(room - stretch_ * parts, spared);
   }
 

@@ -32,9 +32,6 @@ inline constexpr Duration kFloodProof = 800us;
 inline constexpr double kFloodRise = 16;
 // A flow has fallen once it is this many lumps behind its rate. False alarms: 1 in 16,000.
 inline constexpr double kFallLumps = 7;
-// It has slowed, not ended, if this many arrivals came while it fell behind, and fewer are missing since the
-// last.
-inline constexpr double kArrivalsShowingSlowdown = 3;
 // A lump grows by at most this factor in `kUsualStall`, so that one stall is not taken for a train.
 inline constexpr double kLumpGrowth = 4;
 // Bytes in a full-sized packet. It is the lump until more is known.
@@ -70,13 +67,11 @@ inline constexpr double kAskedTimesFair = 2.5;
 inline constexpr double kSparingTimesFair = 1.4;
 // A server with a slice asks beyond that limit this often, in case its advice is stale.
 inline constexpr Duration kAskAnyway = 50ms;
-// A slice stands still behind each such ask, so they are at least this many answer times apart.
-inline constexpr int kAnswersPerProbe = 10;
-// Each excess packet that a pool grants earns credit to ask for this many more.
-inline constexpr double kCreditGain = 2;
 // One without a slice does so this often, and forgets that a cap is full after this long without traffic.
 inline constexpr Duration kAdviceLife = 1s;
-// A cap is full once it is offered this part of itself.
+// Each excess packet that a pool grants earns credit to ask for this many more.
+inline constexpr double kCreditGain = 2;
+// A cap or a pool is full at this load.
 inline constexpr double kFullLoad = 0.97;
 // A rise of its load is believed after this long. A move counts traffic twice for less than double that time.
 inline constexpr Duration kLoadProof = 30ms;
@@ -112,15 +107,8 @@ inline constexpr double kLimitArrivals = 30;
 inline constexpr double kLimitRoom = 1.03;
 // What it leaves goes to other flows, up to this part of their demand.
 inline constexpr double kTakenPart = 0.8;
-// While less than `kWellUsed` of a pool is used, such a flow's asks count for less there. Their weight falls
-// by `kIdleGain` times the idle part, down to `kLeastWeight`.
-inline constexpr double kWellUsed = 0.95;
-inline constexpr double kIdleGain = 0.7;
+// While a pool lies idle, such a flow's asks count for less there, down to this part.
 inline constexpr double kLeastWeight = 0.05;
-// The weight grows back by this factor at each check that finds the pool busy.
-inline constexpr double kBusyRegain = 1.01;
-// It grows by this factor where the pool need not be busy.
-inline constexpr double kUnjudgedRegain = 1.05;
 
 // ---- Slices
 
@@ -149,8 +137,6 @@ inline constexpr double kFarPart = 0.03;
 inline constexpr double kLeastPool = 0.0005;
 // Such a slice may differ from its plan by this part.
 inline constexpr double kAllTolerance = 0.005;
-// Such a slice is this many times the demand, for an address under its fair rate.
-inline constexpr double kSparedStretch = 1.015;
 // The part of a full cap that may lie idle while shares in use change hands.
 inline constexpr double kChurn = 0.015;
 // For this long after a cap turns full, any share may move. The floor is owed from 1 s.
@@ -315,8 +301,6 @@ inline constexpr Duration kFlapMemory = 3s;
 inline constexpr double kOpenAsks = 1024;
 // A path with this round trip doubles that.
 inline constexpr Duration kUsualBacklog = 10ms;
-// Those that it has taken count for this long, besides a frame gap and two round trips.
-inline constexpr Duration kAskMemory = 3ms;
 // What a frame costs the owner, in asks.
 inline constexpr std::size_t kAsksForFrame = 8;
 // A server sends this many frames in the time of the backlog.
@@ -359,10 +343,8 @@ inline constexpr Duration kKnockGap = 10ms;
 
 // This many frames in a row must show a backlog.
 inline constexpr int kBacklogFrames = 8;
-// Its peak is forgotten over this many times its length.
+// It is forgotten over this many times its length. A delay that lasts so long belongs to the path.
 inline constexpr int kBacklogFade = 10;
-// A delay that lasts for this many times its length belongs to the path.
-inline constexpr int kPathGrowth = 20;
 // Changes of a cap's advice are at least this many backlogs apart.
 inline constexpr int kAdviceGapBacklogs = 20;
 

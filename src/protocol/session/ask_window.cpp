@@ -12,7 +12,8 @@ void AskWindow::set_terms(std::size_t senders, Duration path, Duration frame_gap
   const double on_the_way = to_seconds(path) / to_seconds(tuning::kUsualBacklog);
   least_ = tuning::kOpenAsks * (1 + on_the_way) / static_cast<double>(senders) +
            on_the_way * tuning::kAsksForFrame;
-  memory_ = tuning::kAskMemory + 2 * path + frame_gap;
+  // What the owner has taken must count until the server has read its next batch.
+  memory_ = tuning::kBatchSpan + 2 * path + frame_gap;
 }
 
 void AskWindow::count(std::uint64_t sequence, std::size_t asks) {

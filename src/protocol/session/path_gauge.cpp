@@ -67,7 +67,7 @@ void PathGauge::measure_delay(Instant now, Duration round_trip) {
   const Instant before = std::exchange(delay_measured_at_, now);
   best_round_trip_ = before == kLongAgo
                          ? round_trip
-                         : std::min(round_trip, best_round_trip_ + (now - before) / tuning::kPathGrowth);
+                         : std::min(round_trip, best_round_trip_ + (now - before) / tuning::kBacklogFade);
   delay_ = round_trip - best_round_trip_;
 }
 
