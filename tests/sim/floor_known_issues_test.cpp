@@ -19,9 +19,13 @@ void expect_known_miss(std::string_view bug, const Plan& plan, const std::set<st
   });
 }
 
-// It pauses for 410 ms in every 1,128, and counts as flapping only after the second.
-TEST(FloorKnownIssue, AServersSecondLongPause) {
-  expect_known_miss("flapping-server", random_plan(8'400'537, Family::kShapes), {"owed"});
+// Until its second silence is over, a server does not count as flapping, and its asks draw the cap into the
+// pool. That pool must not be cut while it waits for the tokens which the silence has swallowed.
+TEST(RareSchedules, KeepTheirFloorsThroughAServersSecondLongSilence) {
+  for (const std::uint64_t seed : {8'400'537, 67'200'441, 67'201'077}) {
+    for (const Violation& violation : simulate(random_plan(seed, Family::kShapes), {}).violations)
+      ADD_FAILURE() << seed << ": " << violation.detail;
+  }
 }
 
 // Only `check` may fail, and does in at least one of the schedules. Any change of the protocol changes which

@@ -103,6 +103,7 @@ class Pool {
   DemandEstimator pooled_;         // By the servers whose reports do not count.
   Instant refused_at_ = kLongAgo;  // The last refusal of a server that is near.
   Instant backlog_at_ = kLongAgo;  // The last ask for a backlog, on a cap with room.
+  Instant tied_until_ = kLongAgo;  // The last token of a shaky server is written off by then, if it is lost.
   Instant light_asked_at_ = kLongAgo;
   Instant discounted_at_ = kLongAgo;  // The last ask that counted for less than its demand.
   Instant unreported_at_ = kLongAgo;  // The last ask for bytes that no report counts in full.

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "allocate/pool.h"
+#include "lease/terms.h"
 
 namespace tidegate {
 
@@ -95,6 +96,8 @@ Fit Pool::fit_full_cap(Instant now, Reach reach, const Standing& standing, const
                                     cap_.price.of(ask.bytes + static_cast<std::uint32_t>(kSmallestBuffer)))))
     return Fit::kNoRoom;
   const Fit fit = shaper_.fit(now, ledger_.pool(), ask.bytes, ask.precedence, queue);
+  if (fit != Fit::kNoRoom && shaky)
+    tied_until_ = now + 2 * round_trip_ + tuning::kTokenLife + kRemindedWithin;
   if (fit == Fit::kNoRoom && reach == Reach::kNear && !shaky) refused_at_ = now;
   return fit;
 }

@@ -286,7 +286,7 @@ class Division {
       double held = 0;  // These are fractions of the cap.
       double used = 0;
       double planned = 0;
-      double seconds = 0;
+      double idle_seconds = 0;
     };
     absl::InlinedVector<Move, 16> moves;
     moves.reserve(plan_.slices.size() + 1);
@@ -302,17 +302,19 @@ class Division {
       const bool is_silent = claim.reach == Reach::kSilent;
       moves.push_back({is_silent ? 0 : to_fraction(claim.slice),
                        uses_slice ? std::min(claim.demand.rate, usable(claim.demand)) / cap_ : 0,
-                       is_silent ? 0 : to_fraction(plan_.slices[i].share), to_seconds(claim.round_trip)});
+                       is_silent ? 0 : to_fraction(plan_.slices[i].share), to_seconds(2 * claim.round_trip)});
       rest -= moves.back().planned;
     }
-    moves.push_back({to_fraction(situation_.pool), situation_.asked.rate / cap_, std::max(0.0, rest),
-                     to_seconds(situation_.round_trip)});
+    // The others can use a tied pool at once by asking, though they have not done so yet.
+    const double pool_used = situation_.pool_tied_for > 0s ? 1 : situation_.asked.rate / cap_;
+    moves.push_back({to_fraction(situation_.pool), pool_used, std::max(0.0, rest),
+                     to_seconds(2 * situation_.round_trip + situation_.pool_tied_for)});
 
     const auto costly = [](const Move& move) {
       return std::max(0.0, std::min(move.held, move.used) - move.planned);
     };
     double cost = 0;
-    for (const Move& move : moves) cost += costly(move) * 2 * move.seconds;
+    for (const Move& move : moves) cost += costly(move) * move.idle_seconds;
     // Small steps would cost many messages.
     plan_.churn =
         situation_.churn >= std::min(cost, tuning::kChurn / 4) ? std::min(cost, situation_.churn) : 0;

@@ -52,11 +52,12 @@ struct Situation {
   Share overdraft = 0;  // The pool has this besides.
   Share unclaimed = 0;  // The default slices of servers without a claim.
   Share default_slice = 0;
-  Share least_slice = 0;    // The default slice while those stand, and otherwise 0.
-  Share largest_slice = 0;  // That a server can use.
-  Duration round_trip{};    // To the servers that ask.
-  Evenness evenness;        // Of the asks.
-  double churn = 0;         // Seconds of the cap that may now be lost to moving shares that are in use.
+  Share least_slice = 0;     // The default slice while those stand, and otherwise 0.
+  Share largest_slice = 0;   // That a server can use.
+  Duration round_trip{};     // To the servers that ask.
+  Duration pool_tied_for{};  // By tokens that may be lost. What is cut from it comes free only after that.
+  Evenness evenness;         // Of the asks.
+  double churn = 0;          // Seconds of the cap that may now be lost to moving shares that are in use.
   bool huge_trains = false;
   bool swamped =
       false;  // The pool is asked for more than its planned share, and packets wait or are refused.
