@@ -23,7 +23,8 @@ class FlowHistory {
 
   // Whether the history of a flow that has ended bears on nothing any more.
   [[nodiscard]] bool is_spent(Instant now) const {
-    return !surges(now) && now >= surged_at_ + tuning::kLongestPulse && hop(now).rate == 0;
+    return !surges(now - tuning::kHandOver) && now >= surged_at_ + tuning::kLongestPulse &&
+           hop(now).rate == 0;
   }
 
   [[nodiscard]] Instant began_at() const { return began_at_; }

@@ -12,6 +12,7 @@ Demand LeapFilter::steady(Instant now, const News& news) {
   const bool was_in_doubt = std::exchange(is_in_doubt_, false);
   if (!news.is_full || sliced <= news.cap) return steady_ = news.pooled;
 
+  steady_.rate = std::max(steady_.rate, news.handed_over);
   if (news.pooled.rate > steady_.rate + tuning::kSurgeLoad * news.cap) {
     if (!was_in_doubt) leapt_at_ = news.asked_at;
     is_in_doubt_ = now < proved_at();

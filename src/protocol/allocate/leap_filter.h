@@ -12,7 +12,8 @@ class LeapFilter {
  public:
   struct News {
     Demand pooled;
-    Instant asked_at;  // For any of that.
+    Instant asked_at;        // For any of that.
+    double handed_over = 0;  // So much of it was in reports until now, and is no leap.
     bool has_long_queue = false;
     std::span<const Claim> claims;
     double cap = 0;  // Bytes a second.

@@ -57,19 +57,27 @@ void Pool::follow_source(Instant now, Claimant& claimant, const Claim& claim) {
   const bool speaks = claim.demand_is_reported(cap_.bytes_a_second());
   const bool spoke = std::exchange(claimant.demand_is_reported, speaks);
   const double pooled = std::exchange(claimant.pooled_rate, speaks ? 0 : claim.demand.rate);
-  if (!speaks || spoke) return;
+  // A hand-over must not keep up the demand of a flow that has ended meanwhile.
+  if (!speaks && !spoke) handed_over_ -= std::max(0.0, pooled - claim.demand.rate);
+  if (speaks == spoke) return;
   if (!cap_.was_full_lately(now)) {
     // A flow asks before its first report. Counted twice, it would make a cap with room look full.
-    pooled_.subtract(std::max(pooled, claim.demand.rate));
-  } else if (pooled > 0) {
+    if (speaks) pooled_.subtract(std::max(pooled, claim.demand.rate));
+  } else if (speaks && pooled > 0) {
     pooled_.subtract(pooled);
+    handed_over_ -= pooled;
+  } else if (!speaks && claim.reach != Reach::kSilent && claim.demand.rate > 0 &&
+             !claimant.history.surges(now - tuning::kHandOver)) {  // A pulse's report can outlast it.
+    handed_over_ = pooled_demand(now).rate + claim.demand.rate;
+    handed_over_until_ = now + tuning::kHandOver;
   }
 }
 
 void Pool::describe(Instant now, Situation& situation) {
   situation.pooled =
-      leaps_.steady(now, {.pooled = pooled_.demand(),
-                          .asked_at = pooled_.last_arrival(),
+      leaps_.steady(now, {.pooled = pooled_demand(now),
+                          .asked_at = std::max(pooled_.last_arrival(), handed_over_until_),
+                          .handed_over = now < handed_over_until_ ? handed_over_ : 0,
                           .has_long_queue = shaper_.wait(now, shaper_.rate()) > tuning::kOverdue,
                           .claims = situation.claims,
                           .cap = cap_.bytes_a_second(),
@@ -129,7 +137,10 @@ void Pool::follow(Instant now, const Plan& plan, Share share, std::span<const Cl
 }
 
 Instant Pool::next_plan(bool advised) const {
-  Instant next = cap_.planned_at < leaps_.proved_at() ? leaps_.proved_at() : kNever;
+  Instant next = kNever;
+  for (const Instant end : {handed_over_until_, leaps_.proved_at()}) {
+    if (cap_.planned_at < end) next = std::min(next, end);
+  }
   // Only a report or an ask can change the plan for a full cap that one server has to itself.
   const bool has_moved = has_sole_carrier_ && planned_share_ <= to_share(2 * tuning::kLeastPool);
   if (has_moved && cap_.is_full() && cap_.offered > 1) return next;
@@ -155,6 +166,12 @@ bool Pool::judge_swamped(Instant now) {
                         (shaper_.has_queue() || now < refused_at_ + tuning::kLongestPlanGap);
   swamped_since_ = is_short ? std::min(swamped_since_, now) : kNever;
   return is_short && (cap_.is_full() || now >= swamped_since_ + tuning::kMoveRoundTrips * round_trip_);
+}
+
+Demand Pool::pooled_demand(Instant now) const {
+  Demand pooled = pooled_.demand();
+  if (now < handed_over_until_) pooled.rate = std::max(pooled.rate, handed_over_);
+  return pooled;
 }
 
 }  // namespace tidegate

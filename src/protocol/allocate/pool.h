@@ -53,8 +53,8 @@ class Pool {
   // Marks the claim, if any, that has the cap to itself.
   void find_sole_carrier(Instant now, ClaimTable& claims, bool may_give_all);
 
-  // A flow is measured either by its reports or by its asks. One whose reports begin to count is taken out of
-  // the pool's estimate, or it would count twice.
+  // A flow is measured either by its reports or by its asks. It takes its demand along when that changes, or
+  // a full cap would count it twice, or not at all, until the pool's estimate has followed.
   void follow_source(Instant now, Claimant& claimant, const Claim& claim);
 
   // Fills in the pool's part of a situation, which must have its claims already.
@@ -86,6 +86,7 @@ class Pool {
   [[nodiscard]] bool has_light(Instant now) const { return now < light_asked_at_ + tuning::kAddressMemory; }
   [[nodiscard]] bool has_huge_trains(Instant now) const;
   [[nodiscard]] bool judge_swamped(Instant now);
+  [[nodiscard]] Demand pooled_demand(Instant now) const;
 
   const CapState& cap_;
   const Ledger& ledger_;
@@ -99,8 +100,11 @@ class Pool {
   bool should_be_busy_ = false;  // It is large, and a slice could use what it leaves.
   Duration round_trip_{};        // To the servers that ask.
 
-  DemandEstimator asked_;          // By any server.
-  DemandEstimator pooled_;         // By the servers whose reports do not count.
+  DemandEstimator asked_;   // By any server.
+  DemandEstimator pooled_;  // By the servers whose reports do not count.
+  double handed_over_ = 0;  // The demand of flows that have just lost their slices.
+  Instant handed_over_until_ = kLongAgo;
+
   Instant refused_at_ = kLongAgo;  // The last refusal of a server that is near.
   Instant backlog_at_ = kLongAgo;  // The last ask for a backlog, on a cap with room.
   Instant tied_until_ = kLongAgo;  // The last token of a shaky server is written off by then, if it is lost.

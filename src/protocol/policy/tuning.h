@@ -120,6 +120,8 @@ inline constexpr double kFewestDenseArrivals = 100;
 inline constexpr Duration kCheapRoundTrip = 5ms;
 // A cap is shared for this long after a second server has had traffic. Otherwise it is its one server's.
 inline constexpr Duration kSharedMemory = 3s;
+// The pool takes this long to measure a flow whose slice has been cut.
+inline constexpr Duration kHandOver = 50ms;
 // A flow keeps a slice or a lane down to this part of what it needs to get one.
 inline constexpr double kStillDense = 0.6;
 // On a cap with room, a dense flow's slice exceeds its demand by at most this part.
