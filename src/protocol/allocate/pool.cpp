@@ -106,11 +106,13 @@ bool Pool::judge_long_waits(Instant now) {
 
 void Pool::follow(Instant now, const Plan& plan, Share share, std::span<const Claim> claims) {
   planned_share_ = share;
-  const auto is_thinned = [](const Claim& claim) {
-    return claim.slice > 0 && claim.passing < tuning::kFullLoad;
+  // On a long path, a flow that pays another full cap too would use a slice no better than the pool.
+  const auto wants_more = [&](const Claim& claim) {
+    return claim.slice > 0 && claim.passing < tuning::kFullLoad &&
+           (claim.demand.limit == 0 || round_trip_ < tuning::kOverdue);
   };
   should_be_busy_ =
-      plan.fairness.full && share > to_share(tuning::kFloorMargin) && std::ranges::any_of(claims, is_thinned);
+      plan.fairness.full && share > to_share(tuning::kFloorMargin) && std::ranges::any_of(claims, wants_more);
   const Meter& meter = ledger_.pool();
   const bool repays =
       fleet_.is_moving ? meter.debt(now) > meter.reserved_time() : bridge_.has_old_debt(now, meter);
