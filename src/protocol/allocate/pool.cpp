@@ -92,7 +92,10 @@ void Pool::describe(Instant now, Situation& situation) {
   situation.asked = asked_.demand();
   situation.evenness = evenness_;
   situation.round_trip = round_trip_;
-  if (now < tied_until_ && ledger_.pool().reserved_time() > 0s) situation.pool_tied_for = tied_until_ - now;
+  const auto is_near = [](const Claim& claim) { return claim.reach == Reach::kNear; };
+  if (now < tied_until_ && ledger_.pool().reserved_time() > 0s &&
+      !std::ranges::all_of(situation.claims, is_near))
+    situation.pool_tied_for = tied_until_ - now;
   situation.huge_trains = has_huge_trains(now);
   situation.swamped = judge_swamped(now);
   situation.has_light = has_light(now);
