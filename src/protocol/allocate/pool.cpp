@@ -70,6 +70,8 @@ void Pool::follow_source(Instant now, Claimant& claimant, const Claim& claim) {
              !claimant.history.surges(now - tuning::kHandOver)) {  // A pulse's report can outlast it.
     handed_over_ = pooled_demand(now).rate + claim.demand.rate;
     handed_over_until_ = now + tuning::kHandOver;
+    // The estimate would take half a second to find a flow that does not double it.
+    pooled_.subtract(-claim.demand.rate);
   }
 }
 
