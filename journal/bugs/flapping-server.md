@@ -25,5 +25,6 @@ Letting the link jump to the longer path after two slow answers did not help.
 **Thin flows beside it.** After each short pause, the server's backlog filled the pool's queue, and the next pause lost those tokens: seconds of 89%. On a full cap it now gets only what the others leave of the pool, and none of its long queue while they can fill it: `FloorBesideAPausingServer.HoldsForThinFlowsInThePool`.
 On a cap with room nobody counts as flapping, since its asks are the better measure there. When most servers flapped, their rough reports had held a cap at 80% load to 76% of that.
 
-**Still open.** In 3 of 150 random patterns a second has 87%. The one that was traced has long pauses: a server flaps only once its second is over, and until then its asks draw the cap into the pool, whose cut waits for its lost tokens (`FloorKnownIssue.AServersSecondLongPause`).
+**Its second silence.** In 3 of 150 random patterns a second had 87%. The one that was traced has long pauses: a server flaps only once its second is over, and until then its asks draw the cap into the pool, whose cut waits for its lost tokens.
 Counting it as flapping after one long silence mended three such seeds of three. That was not kept, since every server that came back would get 3% of a full cap for 1.5 s.
+The pool is now [left uncut while it may have lost tokens](../fewer-numbers.md#floors-that-were-mended): `RareSchedules.KeepTheirFloorsThroughAServersSecondLongSilence`.

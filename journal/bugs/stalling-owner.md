@@ -25,5 +25,6 @@ The tests are `Succession.AnOwnerThatAloneStallsOnceASecondIsReplacedForGood` an
 **Older stalls.** The simulator found harm in that rule, in `ceilings` 59. Every replica had paused, and one that had done so twice became the owner for want of another. It never stalled again, but its placement stayed low.
 Six of 20 servers then turned slow, a far better placed replica took over, and the pools stood still for 0.8 s while it waited for them. Now an owner's stalls do not count while a server is hard to reach, unless one has come since it took office.
 Of 48 redraws of that schedule 4 missed the floor before, down to 79%, and none does now. The test is `StallingOwner.IsNotReplacedForOlderStalls*`. It costs one more stall before such an owner is replaced.
+One redraw later had that takeover all the same, so stalls from before an owner took office now never count.
 
 **Still open.** If each owner in turn stalls for 140 ms once a second, a thin cap stays at 85% (`FloorKnownIssue.AnOwnerThatStallsOnceASecond`). A takeover for each stall would leave it about 90%, as in [owner-after-owner](owner-after-owner.md), and `Succession.OwnersThatOftenStallAreGivenMoreTime` forbids that.

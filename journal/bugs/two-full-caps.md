@@ -53,3 +53,7 @@ An independent tester then put real pulses on it, and both caps got 78 to 86%. T
 
 **Still open.** With random pulses on the shared flow, 6 of 100 cases have a second of 78 to 90%, where it was 20: `FloorKnownIssue.PulsesOnAThinFlowBetweenTwoFullCaps`.
 In those that were traced the flow has thin slices on many servers. Its limits are noisy there, and each cap's slice swings with the other's.
+
+## After shards
+
+A merge kept unused tokens from counting as a pool's idle time, and the weight was not judged on long paths. [Both are mended](../fewer-numbers.md#floors-that-were-mended), and that page has the designs that lost.
