@@ -42,6 +42,8 @@ At first a frame with PPPoE, MPLS or a second VLAN tag had no paid note, and was
 | Take the tags off, write the note, and put them back | It covers only VLANs |
 | Give it the type of IPv4 while the note is written | Chosen, and the only one built. No helper sets the type, but the kernel reads it anew when one of two tags is taken off. That takes seven or nine more calls for such a frame, and none for a plain one |
 
+On Debian's Linux 6.1 in an emulator, with real QinQ, PPPoE and MPLS devices, 135 frames of each were billed exactly, and none once they had no route.
+
 ## Fragments
 
 A router that tracks connections keeps a fragment until the rest of its datagram comes, and the whole then carries only the last one's note. So a member could pay for 4 MB of first fragments, and release them with a few bytes each on top of a full second. A test that stored 0.7 MB passed a cap of 20 Mbps by 19%. Fragments now come in unpaid, and pay as they leave.

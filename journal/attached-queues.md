@@ -57,7 +57,8 @@ A cap whose probe gets stuck has packets in a slow class, for at most the time t
 | The same: another full cap, through a fast class | 87 to 90% | 85 to 89% |
 | A device stalls, the route moves to another, and it recovers: fullest second | 120% (1) | 98 and 99.5% (2) |
 
-The last row was not known. The exit now counts each cap's bytes into a surcharged device, and the reserve grows as that rate falls. The noise in that rate is the likely cost in the third row.
+The last row was not known. The exit now counts each cap's bytes into a surcharged device, and the reserve grows as their part of its traffic falls.
+In `8528e655`, which the table shows, it went by their rate. Its noise called for a reserve, which lowered the rate further: after a plain stall a cap got 20 to 40% for a second, where the surcharge alone leaves 51%. By the part, it gets 49%.
 On crowded cores that row first failed in 18 runs of 30. I blamed late looks at the queue, and then the planner's rationing of cuts. A trace showed a third cause: the shaper's only class had taken the device's place, without its count of bytes.
 The second guess left a rule that a reserve cuts slices at once. It gained nothing here, but by reading is needed on long paths.
 

@@ -232,3 +232,12 @@ A model that wrote none of them read the changed lines of existing tests from `d
 | The second checker's upgrade | Stricter: mixed releases excuse nothing, and it has ceilings and unlimited caps. It no longer plays the restart from 0.3.0 |
 
 `5f98ac11` lets a replica attest past a report of events. No flaw was found by reading: a report takes no version, and an entry with any other command, or one that does not parse, still counts.
+
+## The tests in network namespaces
+
+A model that wrote neither change reviewed these two, and replaced both.
+
+| change | verdict | now |
+| --- | --- | --- |
+| The tests of a stalled queue steer all four veth ends to one processor | Looser. A packet that comes back from the daemon is steered too, so it joined new packets on one processor, and a race between the two could no longer show | Nothing is steered. A pair counts as overtaken only if the times at which it left the router agree, and those are taken before the link can reorder |
+| The test of a successor's crash starts its flow after the handover, and kills in mid-second | Looser. No packet crossed the handover, and whenever the wait passed a whole second, the successor had taken its first sample | The flow spans the handover again. The handover itself is aimed at mid-second, and the kill follows at once |

@@ -72,6 +72,8 @@ That was the clearing of the 298 MB map, which this virtual machine's host backs
 | Make and free small maps, and wait 100 ms (5) | 0.01, and once 0.80 |
 | The same without waiting (10). Chosen | 0.01 to 0.02, and once 0.13 |
 
+With that, and a map of half the size, the same 75 runs had no failure. The longest stall in those and 41 more was 0.34 s.
+
 ## A paused machine
 
 The kernel went by its old share for up to 20 ms after a pause, where a relay sends nothing while a reminder is unread. A shorter deadline would have sent all traffic to the TAP whenever the daemon was a little late.

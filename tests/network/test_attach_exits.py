@@ -109,11 +109,20 @@ class Bills(RouterTest):
 
     def test_bills_all_when_a_successor_crashes_before_its_first_sample(self):
         self.lay("10Gbps")
-        self.router.replace_server()
-        time.sleep(0.1)
+        took = 0
+
+        def takes_over_in_mid_second():
+            """Samples are taken at each whole second. So it has none, and none is on its way to the disk."""
+            nonlocal took
+            time.sleep((0.55 - took - time.time()) % 1)
+            began = time.time()
+            self.router.replace_server()
+            arrived = len(flow.times)
+            eventually(lambda: len(flow.times) > arrived + 100)
+            took = time.time() - began
+            return 0.35 < time.time() % 1 < 0.75
         with Flow(MEMBERS[0], CAP) as flow:
-            eventually(lambda: flow.times)
-            eventually(lambda: 0.3 < time.time() % 1 < 0.7)  # No sample is on its way to the disk then.
+            eventually(takes_over_in_mid_second, 120)
             self.router.nodes["s0"].kill()
             self.router.nodes["s0"].wait()
         self.router.start_server()

@@ -137,6 +137,7 @@ class Queues(RouterTest):
 
     def test_keeps_the_cap_behind_a_class_that_has_held_only_some_of_its_traffic(self):
         self.lay()
+        self.router.tidegate(f"ceiling set acme {MEMBERS[0]} --cap 20Mbps")
         self.assertLessEqual(self.fullest_second_behind_a_class_that_holds_some_traffic(), STRICT * CAP)
 
     def test_known_issue_keeps_the_cap_behind_a_class_beside_another_filter(self):

@@ -14,8 +14,12 @@ struct KernelQueue {
   double bytes = 0;         // ...and for at most so many bytes a second.
   double repaid = 1;        // The packet path makes up for this part, while the cap's traffic stays.
 
-  // Counts the cap's bytes that go there, if not all of them do.
-  std::optional<std::uint64_t> entered;
+  // Of the cap's bytes, ever, if not all of them go there. Only their rise matters.
+  struct Counts {
+    std::uint64_t entered;
+    std::uint64_t forwarded;
+  };
+  std::optional<Counts> counts;
 };
 
 }  // namespace tidegate

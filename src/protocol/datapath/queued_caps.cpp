@@ -8,9 +8,9 @@ namespace tidegate {
 namespace {
 
 constexpr Duration kLookGap = 10ms;
-constexpr Duration kGapForEachCap = 2us;  // So that thousands of caps cost a few percent of a core.
+constexpr Duration kGapForEachCap = 5us;  // So that thousands of caps cost a few percent of a core.
 
-constexpr Duration kFeedMemory = 20ms;
+constexpr double kFeedMemory = 0.01;  // In seconds of the cap.
 
 // A report asks for this much more than is needed, so that a growing backlog calls for few of them.
 constexpr double kMargin = 1.1;
@@ -19,23 +19,26 @@ constexpr double kMargin = 1.1;
 // report that got through.
 constexpr double kUnreportedSeconds = 0.05;
 
-// The part of the cap that this server forwards, or more.
-[[nodiscard]] double passing_rate(Instant now, const Gate* gate) {
+// The part of the cap that this server forwards, or more. What its own reserve has cut off has not moved
+// away.
+[[nodiscard]] double passing_rate(Instant now, const Gate* gate, Share reserve) {
   if (gate == nullptr || now >= gate->demand.silent_at()) return 0;
   const double cap = std::max(1.0, bytes_per_second(kWholeCap, gate->allowance.cap()));
-  return std::min(gate->demand.rate() / cap, gate->slice_is_all ? to_fraction(gate->allowance.slice()) : 1);
+  const double slice = to_fraction(gate->allowance.slice()) * (1 + to_fraction(reserve));
+  return std::min({gate->demand.rate() / cap, gate->slice_is_all ? slice : 1, 1.0});
 }
 
 }  // namespace
 
-void QueuedCaps::Entry::follow_feed(Duration gap, const KernelQueue& queue, double cap_bytes) {
-  const std::optional<std::uint64_t> before = std::exchange(entered, queue.entered);
-  if (!entered || !before) {
-    feed = entered ? 0 : 1;
+void QueuedCaps::Entry::follow_feed(const KernelQueue& queue, double cap_bytes) {
+  const std::optional<KernelQueue::Counts> before = std::exchange(counts, queue.counts);
+  if (!counts || !before) {
+    feed = counts ? 0 : 1;
     return;
   }
-  const double surprise = static_cast<double>(*entered - *before) / cap_bytes - feed * to_seconds(gap);
-  feed += surprise / to_seconds(gap + kFeedMemory);
+  const auto forwarded = static_cast<double>(counts->forwarded - before->forwarded);
+  const double surprise = static_cast<double>(counts->entered - before->entered) - feed * forwarded;
+  feed = std::min(1.0, feed + surprise / (forwarded + kFeedMemory * cap_bytes));
 }
 
 void QueuedCaps::Entry::follow(Instant now, double rate, const KernelQueue& queue, double cap_bytes) {
@@ -68,26 +71,29 @@ void QueuedCaps::follow(Instant now, const GateTable& gates, bool is_held_up,
                         absl::FunctionRef<void(CapId)> has_news) {
   is_held_up_ = is_held_up;
   if (entries_.empty() || now < looked_at_ + kLookGap + kGapForEachCap * std::ssize(entries_)) return;
-  const Duration gap = now - std::max(std::exchange(looked_at_, now), now - kWindow);
+  looked_at_ = now;
   negligible_ = gates.ladder().even / 400;  // On all servers together, that fits in the promised 1%.
-  const bool half_is_over = now >= next_half_second_;
-  if (half_is_over) next_half_second_ = now + kWindow / 2;
+  const bool step_is_over = now >= next_step_;
+  if (step_is_over) next_step_ = now + kWindow / kSteps;
   absl::erase_if(entries_, [&](auto& item) {
     auto& [cap, entry] = item;
     const KernelQueue queue = is_held_up ? queue_of(cap) : KernelQueue{};
     const double cap_bytes = std::max(1.0, bytes_per_second(kWholeCap, gates.rate_of(cap)));
-    if (is_held_up) entry.follow_feed(gap, queue, cap_bytes);
-    const double rate = std::min(entry.feed, passing_rate(now, gates.find(cap)));
-    if (half_is_over) entry.peaks = {Peak{}, entry.peaks[0], entry.peaks[1]};
+    entry.follow_feed(queue, cap_bytes);
+    const double rate = entry.feed * passing_rate(now, gates.find(cap), entry.told.now);
+    if (step_is_over) {
+      std::shift_right(entry.peaks.begin(), entry.peaks.end(), 1);
+      entry.peaks[0] = {};
+    }
     entry.follow(now, rate, queue, cap_bytes);
 
     const QueueReserve needed = entry.reserve(rate, 1, negligible_);
     const auto is_off = [&](Share told, Share need) {
-      return need > told + negligible_ || (half_is_over && 2 * need < told);
+      return need > told + negligible_ || (step_is_over && kMargin * kMargin * need < told);
     };
     entry.has_news = is_off(entry.told.now, needed.now) || is_off(entry.told.if_silent, needed.if_silent);
     if (entry.has_news) has_news(cap);
-    return half_is_over && needed == QueueReserve{} && entry.told == QueueReserve{};
+    return step_is_over && needed == QueueReserve{} && entry.told == QueueReserve{};
   });
 }
 
@@ -101,7 +107,7 @@ QueueReserve QueuedCaps::tell(Instant now, const Gate& gate) {
   if (found == entries_.end()) return {};
   Entry& entry = found->second;
   entry.has_news = false;
-  entry.told = entry.reserve(std::min(entry.feed, passing_rate(now, &gate)), kMargin, negligible_);
+  entry.told = entry.reserve(entry.feed * passing_rate(now, &gate, entry.told.now), kMargin, negligible_);
   return entry.told;
 }
 

@@ -33,6 +33,8 @@ class QueuedCaps {
   [[nodiscard]] QueueReserve tell(Instant now, const Gate& gate);
 
  private:
+  static constexpr int kSteps = 8;  // In a second.
+
   // Rates and backlogs are parts of a second of the cap.
   struct Peak {
     double rate = 0;
@@ -43,13 +45,13 @@ class QueuedCaps {
     // The highest since `rates_from`, and in the span before. Together they reach back to the oldest packet.
     std::array<double, 2> rates{};
     Instant rates_from = kLongAgo;
-    std::array<Peak, 3> peaks{};  // Of this half second, and of the last two.
-    double feed = 1;              // At most this rate goes into the queue.
-    std::optional<std::uint64_t> entered;
+    std::array<Peak, kSteps + 1> peaks{};  // Of this step, and of the last second's.
+    double feed = 1;                       // The part of the cap's traffic that goes into the queue.
+    std::optional<KernelQueue::Counts> counts;
     QueueReserve told;
     bool has_news = false;
 
-    void follow_feed(Duration gap, const KernelQueue& queue, double cap_bytes);
+    void follow_feed(const KernelQueue& queue, double cap_bytes);
     void follow(Instant now, double rate, const KernelQueue& queue, double cap_bytes);
     [[nodiscard]] QueueReserve reserve(double rate, double margin, Share negligible) const;
   };
@@ -58,7 +60,7 @@ class QueuedCaps {
   bool is_held_up_ = false;
   Share negligible_ = 0;
   Instant looked_at_ = kLongAgo;
-  Instant next_half_second_ = kLongAgo;
+  Instant next_step_ = kLongAgo;
 };
 
 }  // namespace tidegate

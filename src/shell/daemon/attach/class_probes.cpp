@@ -59,7 +59,7 @@ bool ClassProbes::count(const Stay& stay, Instant from, Instant to, const SlowCl
     }
   }
   if (worst.oldest == kNever) return false;
-  for (const CapId cap : {stay.payers.source, stay.payers.destination}) {
+  for (const CapId cap : stay.caps) {
     const double burst = to_seconds(tuning::kLongestBurst);
     KernelQueue& all = waiting.try_emplace(cap, KernelQueue{.seconds = burst}).first->second;
     all = {std::min(all.oldest, stay.from),
@@ -79,12 +79,8 @@ std::map<CapId, KernelQueue> ClassProbes::follow(Instant now, const SlowClasses&
     if (device == 0 && stay.device == 0) continue;
     if (device == 0 || stay.device == 0 || stay.serial != probe.serial.get()) {
       if (std::exchange(stay.last_seen, now) > stay.first_seen) ended_.push_back(stay);
-      stay = {static_cast<int>(device),
-              probe.serial.get(),
-              {probe.source.get(), probe.destination.get()},
-              looks_[1],
-              now,
-              now};
+      stay = {static_cast<int>(device), probe.serial.get(), {}, looks_[1], now, now};
+      std::ranges::transform(probe.caps, stay.caps.begin(), &Published<CapId>::get);
       continue;
     }
     stay.last_seen = now;

@@ -32,7 +32,7 @@ class ClassProbes {
   struct Stay {
     int device = 0;
     std::uint32_t serial = 0;
-    Payers payers;
+    std::array<CapId, 4> caps{};
     Instant from = kLongAgo;  // It entered between these two.
     Instant first_seen = kLongAgo;
     Instant last_seen = kLongAgo;

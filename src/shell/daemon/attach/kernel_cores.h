@@ -75,7 +75,7 @@ class KernelCores : public KernelPath {
   std::size_t cores() const override { return program_.cores.size(); }
   bool is_crowded() const override { return std::ranges::any_of(is_crowded_, &Published<bool>::get); }
   bool is_held_up() const override { return queues_.is_held_up(); }
-  KernelQueue queue_of(CapId cap) const override { return queues_.queue_of(cap); }
+  KernelQueue queue_of(CapId cap) const override { return queues_.queue_of(cap, forwarded(cap)); }
   void recall(CapId cap) override;
   std::optional<Instant> heard_by(std::uint64_t recalls) override;
   void take_arrivals(std::vector<Arrival>& arrivals) override;

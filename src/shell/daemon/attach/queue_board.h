@@ -27,12 +27,12 @@ class QueueBoard {
   // These two are as in KernelPath.
   [[nodiscard]] bool is_held_up() const { return is_held_up_.get(); }
 
-  [[nodiscard]] KernelQueue queue_of(CapId cap) const {
+  [[nodiscard]] KernelQueue queue_of(CapId cap, std::uint64_t forwarded) const {
     const Surcharged& given = wrapped_at(shared_.surcharged, cap);
     const std::scoped_lock lock(mutex_);
     const auto device = findings_.by_device.find(given.device.get());
     KernelQueue surcharged = device == findings_.by_device.end() ? KernelQueue{} : device->second;
-    surcharged.entered = given.entered.load();
+    surcharged.counts = KernelQueue::Counts{given.entered.load(), forwarded};
     const auto found = findings_.in_classes.find(cap);
     if (found == findings_.in_classes.end() || found->second.seconds <= surcharged.seconds) return surcharged;
     const KernelQueue& in_class = found->second;
@@ -41,7 +41,7 @@ class QueueBoard {
     // Most of that device's packets then pass the class, so its surcharge counts.
     if (2 * surcharged.seconds > in_class.seconds) {
       both.repaid = surcharged.seconds / in_class.seconds;
-      both.entered = surcharged.entered;
+      both.counts = surcharged.counts;
     }
     return both;
   }

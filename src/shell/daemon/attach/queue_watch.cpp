@@ -174,6 +174,7 @@ KernelQueue QueueWatch::set_surcharge(Instant now, Place& place, ExitState& stat
   double bytes = 0;
   Instant oldest = now;
   double seconds = 0;
+  std::uint64_t backlog = 0;
   for (const Exit& exit : place.exits) {
     for (const int device : exit.below) {
       const auto found = queues_.find(device);
@@ -186,13 +187,14 @@ KernelQueue QueueWatch::set_surcharge(Instant now, Place& place, ExitState& stat
       }
       bytes += std::max(of_root, of_others);
       oldest = std::min(oldest, found->second.in_order.oldest);
+      backlog += found->second.counts.backlog;
       seconds = std::max({seconds, part, found->second.in_order.seconds});
     }
   }
   if (part > 0) place.troubled_at = now;
   state.surcharge_bytes.update(static_cast<std::uint32_t>(std::min<double>(bytes, UINT32_MAX)));
   state.surcharge.update(static_cast<std::uint16_t>(part * ExitState::kWhole));
-  return {oldest, seconds, bytes};
+  return {oldest, seconds, std::min(bytes, static_cast<double>(backlog))};
 }
 
 void QueueWatch::publish(Instant now) {
@@ -228,9 +230,10 @@ void QueueWatch::publish(Instant now) {
     }
     state.upper_device.update(upper_device);
     const KernelQueue surcharged = set_surcharge(now, place, state);
+    place.holds_members =
+        surcharged.seconds > 0 && (place.holds_members || place.used_at + kTraceTime > surcharged.oldest);
     for (const Exit& exit : place.exits) {
-      if (surcharged.seconds > 0 && place.used_at + kTraceTime > surcharged.oldest)
-        findings.by_device[exit.device] = surcharged;
+      if (place.holds_members) findings.by_device[exit.device] = surcharged;
       if (slow.contains(exit.device)) place.troubled_at = now;
     }
     state.is_traced.update(now < place.troubled_at + kTraceTime);

@@ -48,6 +48,8 @@ class QueueWatch {
     std::uint32_t refusals = 0;
     Instant troubled_at = kLongAgo;
     Instant used_at = kLongAgo;
+    bool holds_members =
+        false;  // Or has in the last second: members' packets may be what its surcharge is for.
   };
 
   void run(const std::stop_token& stop);

@@ -175,8 +175,7 @@ struct Surcharged {
 struct Probe {
   std::atomic<std::uint32_t> device;  // 0 if there is no such packet.
   Published<std::uint32_t> serial;
-  Published<CapId> source;
-  Published<CapId> destination;
+  std::array<Published<CapId>, 4> caps;  // That it has paid. 0 is none.
 };
 
 // The way to one of the daemon's threads. A flow always takes the same.
@@ -209,7 +208,7 @@ struct OwnAddress {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or the pages, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0015;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0016;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.

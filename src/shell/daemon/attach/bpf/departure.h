@@ -74,6 +74,12 @@ bool is_picked(const ExitState& exit, CapId cap, std::uint32_t length) {
   return true;
 }
 
+// The group's cap if this is a ceiling, or 0.
+CapId parent_of(CapId cap) {
+  const GroupId parent = kTermsOf(cap).parent.get();
+  return parent == kNoGroup ? 0 : cap_id(parent, direction_of(cap));
+}
+
 void count_entry(const Packet& packet, const ExitState& exit, CapId cap, std::uint32_t length) {
   Surcharged& given = wrapped_at(shared().surcharged, cap);
   if (cap == 0 || wrapped_at(shared().exits, given.device.get()).surcharge.get() > exit.surcharge.get())
@@ -109,8 +115,10 @@ void try_probe(Packet& packet, Payers payers) {
   std::uint32_t none = 0;
   if (probe.device.load() != 0 || !probe.device.compare_exchange_strong(none, packet.ifindex)) return;
   probe.serial.add(1);
-  probe.source.set(payers.source);
-  probe.destination.set(payers.destination);
+  probe.caps[0].set(payers.source);
+  probe.caps[1].set(parent_of(payers.source));
+  probe.caps[2].set(payers.destination);
+  probe.caps[3].set(parent_of(payers.destination));
   packet.tc_index = index;
 }
 
@@ -126,13 +134,10 @@ int end_probe(const Packet& packet) {
   if (exit.upper_device.get() == packet.ifindex && try_send_down(packet, core, payers)) return kGoOn;
   core.departures.add(1);
   exit.is_used.update(true);
-  if (exit.surcharge.get() != 0) {
-    count_entry(packet, exit, payers.source, frame.header.length);
-    count_entry(packet, exit, payers.destination, frame.header.length);
-    if (!pays_surcharge(core, frame, payers.source, exit) ||
-        !pays_surcharge(core, frame, payers.destination, exit))
-      return kDrop;
-  }
+  const bool is_surcharged = exit.surcharge.get() != 0;
+  if (is_surcharged && !(pays_surcharge(core, frame, payers.source, exit) &&
+                         pays_surcharge(core, frame, payers.destination, exit)))
+    return kDrop;
 
   const std::uint32_t length = frame.header.length;  // A copy overwrites the frame.
   const bool is_traced = exit.is_traced.get() || core.departures.get() % kTraceGap == 0;
@@ -146,6 +151,12 @@ int end_probe(const Packet& packet) {
   }
   bill(core, payers.source, length);
   bill(core, payers.destination, length);
+  if (is_surcharged) {
+    count_entry(packet, exit, payers.source, length);
+    count_entry(packet, exit, parent_of(payers.source), length);
+    count_entry(packet, exit, payers.destination, length);
+    count_entry(packet, exit, parent_of(payers.destination), length);
+  }
   return is_traced ? kDrop : kGoOn;
 }
 
