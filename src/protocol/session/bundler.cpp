@@ -29,6 +29,12 @@ wire::SliceMessage& Bundler::add_bare() {
   return *added_.back();
 }
 
+std::size_t Bundler::bytes_added() const {
+  std::size_t bytes = 0;
+  for (const wire::SliceMessage* const message : added_) bytes += room_for(*message);
+  return bytes;
+}
+
 void Bundler::send(NodeId to, std::uint32_t copies, absl::FunctionRef<void(wire::SliceBundle&)> label) {
   wire::SliceBundle& bundle = *envelope_.mutable_slice();
   bundle.Clear();

@@ -42,6 +42,8 @@ class Bundler {
   // Adds a message whose frame has no batch. Its other fields are those of an earlier use.
   wire::SliceMessage& add_bare();
 
+  [[nodiscard]] std::size_t bytes_added() const;
+
   // Sends all that has been added. `label` fills in the rest of each datagram, and of each copy of it.
   void send(NodeId to, std::uint32_t copies, absl::FunctionRef<void(wire::SliceBundle&)> label);
 

@@ -11,6 +11,8 @@ namespace {
 // Frames wait for those of other threads for a frame gap, and never for so long that they would be repeated.
 constexpr Duration kLongestPatience = tuning::kAcknowledgementDelay / 2;
 
+constexpr double kDatagramsAveraged = 32;
+
 }  // namespace
 
 void Link::hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_stream) {
@@ -99,7 +101,7 @@ void Link::hand_over(Instant now) {
 }
 
 std::uint32_t Link::gather(Instant now, Instant leave_by) {
-  path_.choose_copies(now, is_spaced());
+  path_.choose_copies(now, most_copies());
   for (const OrderedStream* const stream : busy_) prefetch_object(*stream);
   for (const OrderedStream* const stream : busy_) {
     if (stream->due_ != kNever) stream->prefetch_batches();
@@ -122,7 +124,17 @@ std::uint32_t Link::gather(Instant now, Instant leave_by) {
   }
   if (has_lost) gap_.note_loss(now);
   is_lossy_ |= has_lost;
+  if (is_lossy_) {
+    const auto bytes = static_cast<double>(std::min(links_.bundler_.bytes_added(), Bundler::kMessageBytes));
+    usual_bytes_ += (bytes - usual_bytes_) / kDatagramsAveraged;
+  }
   return copies;
+}
+
+// Where frames are rare, a repeat comes as soon as the next. And links that have much to say may themselves have
+// filled the network, so a datagram's copies together keep to half of a full one.
+std::size_t Link::most_copies() const {
+  return is_spaced() ? 1 : Bundler::kMessageBytes / 2 / (1 + static_cast<std::size_t>(usual_bytes_));
 }
 
 Link& Links::open(NodeId other, Duration round_trip, Duration longest_gap) {

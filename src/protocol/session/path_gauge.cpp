@@ -36,15 +36,15 @@ std::optional<Duration> PathGauge::note_answer() {
   return sample;
 }
 
-void PathGauge::choose_copies(Instant now, bool are_frames_rare) {
+void PathGauge::choose_copies(Instant now, std::size_t most) {
   if (!clear_round_trip_) return;
   copies_ = 1;
-  // Copies would add to the owner's backlog. And where frames are rare, a repeat comes as soon as the next.
-  if (round_trip_ >= 2 * *clear_round_trip_ + tuning::kCheapRoundTrip || are_frames_rare) return;
+  // Copies would add to the owner's backlog.
+  if (round_trip_ >= 2 * *clear_round_trip_ + tuning::kCheapRoundTrip) return;
   const double loss = std::max(others_lost_, lost(now)) / tuning::kLossDatagrams;
   const double allowed =
       *clear_round_trip_ < tuning::kCheapRoundTrip ? tuning::kBriefStallChance : tuning::kStallChance;
-  for (double all_lost = loss; all_lost > allowed && copies_ < tuning::kMostCopies; all_lost *= loss)
+  for (double all_lost = loss; all_lost > allowed && copies_ < std::min<std::size_t>(most, tuning::kMostCopies); all_lost *= loss)
     ++copies_;
 }
 
