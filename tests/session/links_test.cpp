@@ -53,6 +53,29 @@ TEST(FrameGap, DoublesAtALateAnswerOrALossAndShrinksSlowly) {
   EXPECT_EQ(gap.get(), 8ms);
 }
 
+TEST(LossyLink, SendsNoCopiesWhileItIsOneOfManyWithMuchToSay) {
+  Instant now{100s};
+  LinkEnd server(1ms, 3ms);
+  LinkEnd owner(1ms, 3ms);
+  server.link.path().set_clear_round_trip(10ms);  // On so long a path, one loss brings copies.
+  server.link.path().note_loss(now);
+  const auto copies_of = [&](int bytes) {
+    now += 10ms;
+    server.stream.batch(bytes).mutable_asks()->Resize(bytes, 1);
+    const std::vector<wire::SliceBundle> sent = server.flush(now);
+    owner.receive(now, sent);
+    owner.stream.acknowledge_by(now);
+    server.receive(now, owner.flush(now));
+    return sent.size();
+  };
+  copies_of(10);
+  EXPECT_GT(copies_of(10), 1);
+  EXPECT_EQ(copies_of(500), 1);
+  EXPECT_EQ(copies_of(10), 1);
+  now += 100ms;
+  EXPECT_GT(copies_of(10), 1);
+}
+
 TEST_F(ManyStreams, FullBatchesStillFitADatagram) {
   for (OrderedStream& stream : streams) {
     stream.name_session(std::numeric_limits<std::int64_t>::max());

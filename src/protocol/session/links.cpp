@@ -11,7 +11,9 @@ namespace {
 // Frames wait for those of other threads for a frame gap, and never for so long that they would be repeated.
 constexpr Duration kLongestPatience = tuning::kAcknowledgementDelay / 2;
 
-constexpr double kDatagramsAveraged = 32;
+// A link is heavy for so many frame gaps after it has sent so many bytes at once.
+constexpr int kHeavyGaps = 16;
+constexpr std::size_t kHeavyBytes = Bundler::kMessageBytes / 4;
 
 }  // namespace
 
@@ -101,12 +103,11 @@ void Link::hand_over(Instant now) {
 }
 
 std::uint32_t Link::gather(Instant now, Instant leave_by) {
-  path_.choose_copies(now, most_copies());
   for (const OrderedStream* const stream : busy_) prefetch_object(*stream);
   for (const OrderedStream* const stream : busy_) {
     if (stream->due_ != kNever) stream->prefetch_batches();
   }
-  std::uint32_t copies = path_.copies();
+  std::uint32_t least_copies = 1;
   const OrderedStream* const first = *std::ranges::min_element(busy_, {}, [&](const OrderedStream* stream) {
     return has_heard_since_sending(*stream) ? kNever : stream->repeat_at_;
   });
@@ -120,21 +121,21 @@ std::uint32_t Link::gather(Instant now, Instant leave_by) {
     }
     if (is_probe) next_probe_ = stream->repeat_at_;
     // A new owner's pools wait for the slowest greeting, and the path may not be known yet.
-    if (stream->flush(leave_by)) copies = std::max(copies, 2U);
+    if (stream->flush(leave_by)) least_copies = 2;
   }
   if (has_lost) gap_.note_loss(now);
   is_lossy_ |= has_lost;
-  if (is_lossy_) {
-    const auto bytes = static_cast<double>(std::min(links_.bundler_.bytes_added(), Bundler::kMessageBytes));
-    usual_bytes_ += (bytes - usual_bytes_) / kDatagramsAveraged;
-  }
-  return copies;
+  path_.choose_copies(now, may_copy(now));
+  return std::max(least_copies, path_.copies());
 }
 
-// Where frames are rare, a repeat comes as soon as the next. And links that have much to say may themselves have
-// filled the network, so a datagram's copies together keep to half of a full one.
-std::size_t Link::most_copies() const {
-  return is_spaced() ? 1 : Bundler::kMessageBytes / 2 / (1 + static_cast<std::size_t>(usual_bytes_));
+// Where frames are rare, a repeat comes as soon as the next. And dozens of heavy links may themselves have
+// filled the owner's network, which copies would keep full.
+bool Link::may_copy(Instant now) {
+  const bool is_one_of_many = gap_.longest() > 2 * tuning::kShortestFrameGap;
+  if (is_lossy_ && is_one_of_many && links_.bundler_.bytes_added() > kHeavyBytes)
+    heavy_until_ = now + kHeavyGaps * frame_gap();
+  return !is_spaced() && now >= heavy_until_;
 }
 
 Link& Links::open(NodeId other, Duration round_trip, Duration longest_gap) {

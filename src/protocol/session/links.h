@@ -66,7 +66,7 @@ class Link {
   void hand_over(Instant now);
   // Gives the Bundler all frames that are due, which will have left by `leave_by`. Returns how many copies.
   [[nodiscard]] std::uint32_t gather(Instant now, Instant leave_by);
-  [[nodiscard]] std::size_t most_copies() const;
+  [[nodiscard]] bool may_copy(Instant now);
   [[nodiscard]] bool has_heard_since_sending(const OrderedStream& stream) const;
 
   [[nodiscard]] Duration whole_gap() const;  // In a large region, and otherwise 0.
@@ -86,7 +86,7 @@ class Link {
   Instant departed_at_ = kLongAgo;
   Instant heard_at_ = kLongAgo;
   bool is_lossy_ = false;
-  double usual_bytes_ = 0;  // Of frames in a datagram, while the path is lossy.
+  Instant heavy_until_ = kLongAgo;  // It has had much to say, and sends no copies until then.
   std::uint64_t heard_in_round_ = 0;
   // A silent node may be swamped. So one stream at a time repeats to it, and the others wait for its answer.
   Instant next_probe_ = kLongAgo;

@@ -36,15 +36,15 @@ std::optional<Duration> PathGauge::note_answer() {
   return sample;
 }
 
-void PathGauge::choose_copies(Instant now, std::size_t most) {
+void PathGauge::choose_copies(Instant now, bool may_copy) {
   if (!clear_round_trip_) return;
   copies_ = 1;
   // Copies would add to the owner's backlog.
-  if (round_trip_ >= 2 * *clear_round_trip_ + tuning::kCheapRoundTrip) return;
+  if (round_trip_ >= 2 * *clear_round_trip_ + tuning::kCheapRoundTrip || !may_copy) return;
   const double loss = std::max(others_lost_, lost(now)) / tuning::kLossDatagrams;
   const double allowed =
       *clear_round_trip_ < tuning::kCheapRoundTrip ? tuning::kBriefStallChance : tuning::kStallChance;
-  for (double all_lost = loss; all_lost > allowed && copies_ < std::min<std::size_t>(most, tuning::kMostCopies); all_lost *= loss)
+  for (double all_lost = loss; all_lost > allowed && copies_ < tuning::kMostCopies; all_lost *= loss)
     ++copies_;
 }
 

@@ -36,7 +36,7 @@ class PathGauge {
 
   // Decides how often the next datagrams are sent. A repeat comes too late for the tokens behind it, so a
   // path that loses some gets each several times.
-  void choose_copies(Instant now, std::size_t most);
+  void choose_copies(Instant now, bool may_copy);
   [[nodiscard]] std::uint32_t copies() const { return copies_; }
 
   // Call it once for each datagram, copies included.
