@@ -26,10 +26,11 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [minimums](minimums.md): An address's minimum is set aside before the fair rate, and only the owner is configured with it.
 - [tcp](tcp.md): TCP gets a queue, its queue counts as demand, and sparse flows pass it.
 - [shards](shards.md): Several owners, packets between two of them, and how 24 shards came to cost what three do.
-- [shard-threads](shard-threads.md): Shards run on as few of an allocator's threads as their work allows, and why not on more.
+- [shard-threads](shard-threads.md): Shards run on as few of an allocator's threads as their work allows, and why not on more. **Partly superseded** by [joint-datagrams](joint-datagrams.md).
+- [joint-datagrams](joint-datagrams.md): All of an allocator's threads share one datagram with each server, and where the bytes go.
 - [shards-return](shards-return.md): Shards return to an allocator within seconds under any load, and a new owner does not wait for a lossy path.
 - [shard-ballots](shard-ballots.md): Each shard has its own ballot, and how the shards are spread over the allocators.
-- [frame-gap](frame-gap.md): A large region sends news quickly, unless the round trip shows that CPU is short.
+- [frame-gap](frame-gap.md): A large region sends news quickly, unless CPU or the network is short, and why loss once kept a full network full.
 - [lag](lag.md): How long a full cap's queues are. **Superseded** by [core](core.md).
 - [rebalancing](rebalancing.md): When a share is worth moving. **Superseded** by [core](core.md).
 - [mass-rejoin](mass-rejoin.md): How an overloaded owner recovers when many servers return. **Superseded** by [core](core.md).

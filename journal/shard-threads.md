@@ -1,5 +1,8 @@
 # Shards on an allocator's threads
 
+**Partly superseded** by [joint datagrams](joint-datagrams.md). Threads no longer have datagrams of their own, so the
+kernel's steering, the allowance for each datagram and the doubling are gone.
+
 ## The problem
 
 All of an allocator's shards ran on the one thread that also renews leases and runs Raft. That thread answers about 600,000 asks a second, and while it is full, every lease waits behind it.

@@ -48,7 +48,7 @@ The threads were mostly at a quarter to a half of a core. The region recovered b
 | A higher cost for each datagram in the threads' sums | The 7 µs of loopback is about 15 here, and something else on the next machine. Not built |
 | Halve the threads on loss | A repeat comes after 100 ms, and an owner is unseated after 75. Not built |
 | **Take late datagrams at idle threads for congestion** | Shipped. The queue shows before it drops. A path that only jitters costs some headroom, and lasting work still spreads |
-| One datagram for all of an allocator's threads | The real cure, as threads would then cost no packets. A link is now tied to one thread's streams. Not built |
+| One datagram for all of an allocator's threads | The real cure, as threads would then cost no packets. [Built later](joint-datagrams.md) |
 
 With that came doubling, in place of the jump to all threads. It costs a true surge 40 ms. The two were not measured apart.
 

@@ -17,10 +17,11 @@ constexpr int kHalvings = 3;
 Outcome play_and_print(const Trial& trial) {
   const Outcome outcome = play(trial);
   fmt::print(
-      "  {:6} caps: {:8.0f} asks a second, emptiest second {:5.1f}%, {:.2f} cores on {} threads, the busiest "
+      "  {:6} caps: {:8.0f} asks a second, emptiest second {:5.1f}%, {:.2f} cores on {} threads and {:.2f} "
+      "to receive, the busiest "
       "server {:.2f}; datagrams a second: {:.0f} of {:.0f} bytes in, {:.0f} of {:.0f} out\n",
       trial.caps, outcome.asks_per_second, 100 * outcome.emptiest_second, outcome.slice_cores,
-      outcome.threads_in_use, outcome.busiest_server, outcome.datagrams_in,
+      outcome.threads_in_use, outcome.receiving_cores, outcome.busiest_server, outcome.datagrams_in,
       outcome.bytes_in / outcome.datagrams_in, outcome.datagrams_out,
       outcome.bytes_out / outcome.datagrams_out);
   std::fflush(stdout);

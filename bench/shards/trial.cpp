@@ -239,6 +239,7 @@ Outcome judge(const Setting& setting, const std::deque<Server>& servers,
       if (load.owned) threads.insert(load.thread);
       outcome.slice_cores += load.busy;
     }
+    outcome.receiving_cores += allocator.service.receiving_load();
     outcome.threads_in_use += threads.size();
   }
   return outcome;

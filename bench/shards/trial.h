@@ -17,7 +17,8 @@ struct Outcome {
   double asks_per_second = 0;
   double emptiest_second = 0;  // Of any cap, as a part of it.
   double fullest_second = 0;
-  double slice_cores = 0;  // Of all allocators together.
+  double slice_cores = 0;      // Of all allocators together.
+  double receiving_cores = 0;  // Besides those, on threads without shards.
   std::size_t threads_in_use = 0;
   double busiest_server = 0;  // In cores.
 
