@@ -1,8 +1,8 @@
-# Figures of release 0.1.0 and the commits round it
+# Figures of earlier releases
 
 > **Superseded** by [the current figures](../docs/performance.md). The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
 
-The manual carried these until the core was replaced. They describe the old core, or older code round it, and are kept for comparison with
+[The last section](#from-020-to-the-making-of-040) has figures of later commits. The manual carried all others for 0.1.0, until the core was replaced. They describe the old core, or older code round it, and are kept for comparison with
 [today's](../docs/performance.md). Targets and explanations are those of the time. The plots, and `scripts/plot-performance` which drew them, are in `39e22d0`.
 
 ## On one machine
@@ -489,3 +489,284 @@ work kept at a load average of 60 to 80. CPU is a share of one core, from `/proc
 
 A collector that is starved of that CPU gives late proofs, and its servers fall to the alone rate. The
 journal compares other lease lengths.
+
+## From 0.2.0 to the making of 0.4.0
+
+The manual carried these at `47080383`. A cell gives the median of its runs, and the worst in brackets. **Bold** missed its target. Unless a section says otherwise, every process ran on one 32-core AMD EPYC virtual machine.
+
+### At peak
+
+    tidegate lab generate out/peak --case move --seconds 16 --seed SEED
+    tidegate lab run out/peak --out out/run
+
+Three runs of each commit in turn, on seeds 559101 to 559103, with the `move` case laid over the peak. Every promise held. [The journal](loss-and-delay-at-peak.md#why-the-targets-are-still-missed) has what is known of the misses.
+
+| figure | target | `e2c6901b` | release 0.3.0 (`077c455`) |
+| --- | --- | --- | --- |
+| the fullest strict second | 101% | 100.2% (100.2) | 100.2% (100.2) |
+| the emptiest second of a cap that is over its limit | 90% | 96.3% (95.3) | 96.2% (93.6) |
+| shortfall | 0.1% | **0.16% (0.16)** | 0.22% (0.23) |
+| the same of the worst busy group | 2% | 1.2% (1.8) | 1.7% (1.8) |
+| loss under the cap | 0.01% | 0.005% (0.010) | 0.005% (0.010) |
+| added delay of smooth caps, p99 | 8 ms | **15 ms (16)** | 17 ms (43) |
+| the same of the worst busy smooth cap | 20 ms | **60 ms (64)** | 70 ms (168) |
+| the worst recovery from 4 servers to 90 | 25 ms | 0 ms (2) | 2,195 ms (2,400) |
+| the recovery from the move back | 25 ms | **954 ms (964)** | 53 ms (54) |
+| asks a second | 70,000 | **106,000 (113,000)** | 187,000 (215,000) |
+| slice and demand entries a second | 10,000 | **12,600 (13,300)** | 6,200 (6,500) |
+| control traffic | 8 MB/s | **16 MB/s (17)** | 8.0 MB/s (8.2) |
+| the busiest allocator | 0.25 cores | **0.8 (1.3)** | 1.5 (1.5) |
+| the servers' CPU time for each packet | 10 µs | **28 µs (28)** | 25 µs (26) |
+
+These are from two runs of `scripts/bench peak --seconds 20` on `c1d4a0c`, with seeds 94101 and 94102, on a machine whose own host was busy. [A third](floor-costs.md#the-fourth-round) was invalid.
+
+| figure | target | measured |
+| --- | --- | --- |
+| added delay at p99 of lumpy caps that are full; that are under 90% | 250 ms; 10 ms | 225 and 209 ms; **17 and 15 ms** |
+| unfairness between servers | 10 points | **17 and 45 points** |
+
+#### On separate machines
+
+Two runs of 40 s, of `f2e30ec` with the change of `afa6e20`, on seeds 15323 and 15324, with the servers on eight hosts.
+
+| figure | target | measured |
+| --- | --- | --- |
+| the fullest strict second; lengthened by the clocks' bound of 2 ms | 101%; 101% | 100.2%; 100.6%, which proves the promise |
+| the emptiest second | 90% | 96.2% and 96.0%. An earlier commit gave **77%** once |
+| shortfall | 0.25% | 0.15% and 0.16% |
+| added delay of smooth caps, p99 | 10 ms | **10.2 and 11.8 ms** |
+| the busiest allocator, on the same seeds just before that change | 0.25 cores | **0.74 and 0.56** |
+
+### Moves, failures and hard cases
+
+    scripts/bench targets --only RUN
+
+`move` is from the three runs above.
+The other rows are of `5c69182` on an idle machine, the hard cases on seed 73620 and the rest on 73610. Every promise held in those.
+
+| run | figure | target | measured |
+| --- | --- | --- | --- |
+| `move` | the worst recovery from 4 live servers to 90; back to 4 | 25 ms | 17 ms (20); **47 ms (896)** |
+| `move-dead` | the same from 4 dead ones, strict | 200 ms | **2,089 ms (2,858)**, of 5 moves; 129 ms (**2,015**) on `0e74eb7` |
+| `leader-kill` | shortfall of the worst second | 0.25% | **2.4%** |
+| `machine-failure` | shortfall of the worst busy group | 2% if loose; if strict, the dead server's share for a lease and its grace | 1.3% over the whole run, on `99f7786` with seed 9410; the two seconds after a death were not measured apart |
+| `over-10g` | added delay of a full cap of 10 Gbps, p99, on both seeds | 5 ms | 1.2 and 1.1 ms |
+| `pair-10g` | the same between two groups, simulated; its shortfall | 5 ms; 0.5% | 3.1 ms; **1.4% and 1.0%** |
+| `thin-shares` | without allocators, a thin even share's emptiest second, less one packet | 90% | **68%** |
+| `scripts/bench cases` | hard cases that keep every promise | all but `trains` | all 12, three of them simulated |
+| `scanner` | added delay of the bystander, p99 | 10 ms | **14 ms** |
+| `ecn-flood` | unfairness between servers | 10 points | 1.5 points |
+
+Recovery lasts until the last short window under 90%, so one late dip makes it seconds long. In those two runs of `move`, no cap that was over its limit had a second under 93.9%.
+
+### The promises under faults
+
+| command | figure | target | measured |
+| --- | --- | --- | --- |
+| `tidegate sim fuzz --family FAMILY`, with [7,000 new seeds of each](bugs/rare-schedules-miss-floors.md), on `c1d4a0c` | schedules that pass a cap or lose a change; that fail another check; that miss the floor under huge trains | 0; 0; any, in 100,000 | 0; **32**, all floors; 105 |
+| `python3 tests/promises out/check --whole --seed SEED`, with 71903 and 74519, on `0e74eb7` | promises broken in ten regions, by the second checker | none | No cap was passed (100.20% at most), and no change lost. **89.8%** of a cap, once, with 10 ms of delay and 2% loss on every server's path. A thin even share got 91.4% or more, but the outage script ran only on 12 servers; on 24 it gave **87.9%** on `77b9313`. One region was invalid, as a starved host held packets for up to **409 ms** |
+| on separate machines, on `5a666d1` | acknowledged changes lost in 50 power cuts during writes, 31 of them of all three allocators | none | none of 54,578 |
+| on separate machines, on three commits up to `ce97e00` | promises broken in three runs of ten minutes at peak, with 255 faults and 164 changes | none | No cap was passed, and no change lost. **The floor**, down to 84.7%, 74.4% and 85.0%. The last two runs were invalid, as the taps lost 0.33% and 0.20% |
+| on separate machines, with all allocators' disks at 20 operations a second and six writers | the emptiest second at peak; a write's time, p50 and worst | 90% | **86.6%**, with no election; 0.3 and 1.1 s. Just after the power cuts, **64%**, and no write for 60 s |
+| | the emptiest second with the leader on a slow path, or two elections in a row | 90% | not measured |
+| | the same with the owner paused, slow, or cut from one server | 90% | not measured |
+| | the same on a host with twice the work that its cores can do | 90% | not measured |
+
+### At true rates
+
+    tidegate lab rehearse --out out --rate RATE --servers N
+
+The rehearsal polices packets that its servers make in memory. None of their bytes cross a wire.
+
+Each column is one run of `ba5d6bf` with the change of `f2e30ec`, through the five default acts, on seeds 14303 and 14304.
+The first had `--workers 3`, and its servers on 40 separate machines of 8 cores.
+
+| figure | target | 96 servers, 4.2 Tbps | 12 servers, 213 Gbps, on one machine |
+| --- | --- | --- | --- |
+| packets a second | | 611 million | 31 million |
+| promises | all held | all held | all held |
+| the fullest strict second; lengthened by the clocks' bound | 101%; 101% | 99.96%; 100.8% | 100.1%; 100.2% |
+| the emptiest second | 90% | 97.0% | 99.4% |
+| shortfall at peak; the same after its first second; in all acts | 0.1% | **1.19%; 0.25%**; 0.62% | **0.20%**; 0.09%; 0.34% |
+| added delay in all acts, p99 | 5 ms at peak | 3.6 ms | 1.4 ms |
+| packets held for over 300 ms | none | **27,000** of 18 billion, the worst on a cut-off server | none |
+| recovery from the move | | 926 ms from 4 servers to 90; 45 ms on `5a666d1` | 1 ms from 1 to 11 |
+| control traffic at peak | 2 MB/s | **6.3 MB/s** | 0.2 MB/s |
+| the busiest allocator at peak | 0.25 cores | **0.56** | 0.06 |
+| a server, with the making of its packets: the mean; the busiest | | 1.5 cores; 2.1 | 0.5; 0.6 |
+
+Control traffic is nearly all for tokens, which thin flows need at any rate: with 12 servers at 42 Gbps each (a run that was invalid, as 0.75% of its packets were skipped), the owner sent 457 kB a second, of which 24 were for leases and consensus, and only 314 slice entries.
+All traffic starts at once, so the first second loses most. Nine tenths of the large run's shortfall is in flows under a second old. 32 cores do not carry 96 servers at 100 Gbps.
+
+### The packet path
+
+    ninja -C build packet_path_bench workers_bench socket_bench
+    build/bin/packet_path_bench
+    build/bin/workers_bench
+    build/bin/socket_bench "$PWD/build/bin/tidegate" 1 THREADS
+
+Three runs on an idle machine, with the packet path of `40f7f4d`, or of `d5de887` for IPv6, prefixes, the longest call and the socket. The journal has [the method](packet-path.md#speed), and [the cause of each miss](workers.md#what-still-misses).
+
+| figure | target | measured |
+| --- | --- | --- |
+| one core against DPDK's `rte_hash` and `rte_meter`: the median of 16 cases; the worst | twice as fast | 2.4; **1.5 (1.4)**. Five miss: both floods, scattered IPv4, and IPv6 between members or in a changing table |
+| 8; 16 workers against one, with uniform traffic | 7; 13 times | 7.3 (**6.6**); **11.1 (11.0)**, at 376 million packets a second |
+| the same with one hot group | 7; 13 times | 8.4 (8.2); 15.1 (13.6) |
+| 8 workers against one, with 60,000 slices of 10 Mbps that have room, on `5f87a1ed` | 6 times | 6.3 (6.1), at 55 million packets a second |
+| the longest call on a packet core, p99.99, with 30,000 busy groups and changes flowing | 100 µs | 55 µs (61) |
+| through the socket, against a bare forwarder that keeps no source ports: four mixes on 1 thread; on 8 | 90% | **72** to 92% (**66**); **86 to 88% (83)** |
+| the same with a third of the caps full | 90% | 93% (**88**); 100% (98) |
+| the same with 256 flows interleaved, on 1 thread: 1,500 bytes; mixed sizes | 90% | **68% (62); 84% (79)** |
+
+#### Attached servers
+
+`scripts/bench-attached` sends 280,000 packets a second of mixed sizes both ways through an attached router over veth, with one allocator, 30,000 groups and 1.5 million members, by Zipf's law. Full caps are offered 125%.
+It counts all CPU time of the router's kernel threads and of the daemon, for each forwarded packet. These are nanoseconds: the median (worst) of three runs of `eeb9d2ac`, on three cores of a busy host.
+
+| traffic | plain forwarding | tcx | tcx ÷ plain | XDP | packets that go to the daemon |
+| --- | --- | --- | --- | --- | --- |
+| a quarter on a full cap of 160 Mbps | 2,037 (2,219) | 3,376 (3,441) | 1.55 (1.86) | 1,750 (2,369) | 0% |
+| the same in IPv6 | 1,932 (2,014) | 3,629 (3,860) | 1.94 (2.00) | 1,531 (1,751) | 0.5% |
+| no cap full | 1,985 (2,085) | 3,271 (3,729) | 1.65 (1.95) | 1,667 (1,792) | 0% |
+| one group with room | 1,798 (1,865) | 2,780 (2,810) | 1.51 (1.57) | 1,121 (1,296) | 0% |
+| one full cap | 1,919 (2,022) | 3,401 (3,577) | 1.77 (1.99) | 1,250 (1,448) | 0% |
+| a quarter on 14 full caps of 11 Mbps | 2,029 (2,217) | 6,375 (6,777) | 3.29 (3.34) | 4,594 (5,527) | 29% |
+
+Of each attached figure, 250 to 600 ns are the daemon's tenth of a core, which does not grow with the rate. **Every target below is missed.** [The journal](kernel-speed.md) says where the time goes.
+
+| with the first row's traffic, in three later runs | target | measured |
+| --- | --- | --- |
+| tcx ÷ plain forwarding; the same with NAT | at most 1.35; 1.2 | 1.64 (1.78); 1.53 (1.55) |
+| what nftables `limit` adds ÷ what tcx adds; the same for HTB, in one earlier run | 2; 3.5 | 0.87 (0.79); 3.07 |
+| the relay ÷ tcx; ÷ XDP | 4; 10 | 2.68 (2.56); 5.13 (4.72) |
+
+Three runs of `d58c235f` on another machine, with 32 cores and Linux 6.18, were worse and more uneven: the first row's ratio was 2.35 (3.80) on one core and 2.48 (2.91) on four, where 16% of packets went to the daemon and 4% more were lost. With NAT it was 2.52 (4.02).
+By the kernel's time for each packet, four cores there carry 3.25 (3.19) times as much as one at tcx, and 3.59 (3.15) times on one full cap. The target is 3.5.
+
+On the peak workload at true rates, 1% of packets should go to the daemon. Simulated with a thirtieth of its traffic on `6a745c27`, workers held 4.2, 16.1 and 4.8%, on seeds 90217 to 90219:
+
+    tidegate lab generate p --seed SEED --seconds 4 --groups 1500 --rate 125Gbps --cap-scale 1000
+    tidegate sim run p --out out --workers 1
+
+### Larger regions
+
+These are single runs on 16 separate machines of 8 cores, with the `move` case and three zones. The strict cap held in all, and **the floor broke** in all. The allocators' tunnels were near their limit of packets a second ([the runs](shards-on-separate-machines.md)).
+
+| 1,000 servers | target | 4 Gbps, 300,000 groups of two members | the same with 2,000 writes a second; invalid, as a host was starved | 1 Gbps, 10,000 groups, and a zone is cut off |
+| --- | --- | --- | --- | --- |
+| shortfall | 0.25% | **3.5%** | **14%** | **2.2%** |
+| the same in the worst second of a zone's loss | 15% | | | 13% |
+| added delay of smooth caps, p99 | 10 ms | **127 ms** | **262 ms** | **129 ms** |
+| the emptiest second | 95% | **0%** | **0%** | **43%** |
+| the busiest thread of any allocator | 0.5 cores | **0.9** | **0.9** | **0.9** |
+
+Scaling traffic down adds to the allocators' work:
+over 1,000 servers, the default slice of a 10 Mbps cap is worth less than a packet a second, so even a quiet group needs tokens. At 10 Gbps that slice is 625 kB a second.
+1,000 servers were not measured at true rates, or with 15 million members.
+
+`scripts/bench owner` times one owner alone. With 3,000 small full caps on 96 servers, an ask takes 5.9 to 8.3 µs at 12 to a datagram, in three runs on a machine whose other cores are busy. That is 17 to 23 times the least possible, and **misses** the target of 4
+([why](cheap-asks.md)). The figures above are from before asks were made cheaper.
+
+On one machine, 1,000 real servers fill its 32 cores ([why](thousand-servers.md)). These are three runs of `6d745f3f`, on seeds 770501 to 770503. Two were invalid, and **the floor broke** in all.
+
+    tidegate lab generate s --servers 1000 --groups 10000 --rate 2Gbps --case move --seconds 15
+
+| figure | target | measured |
+| --- | --- | --- |
+| shortfall | 0.5% | **5.2% (7.1)** |
+| added delay of smooth caps, p99 | 20 ms | **250 ms (279)** |
+| leases lost | 0 | **149 (399)** |
+
+Simulated, 1,000 servers on `eeb9d2ac`'s protocol, with `--slice-threads 8` and no time charged for code. Each row is one run, and every promise held in each.
+
+| fault | load | target | measured |
+| --- | --- | --- | --- |
+| All allocators pause for 0.5 s | 4 Gbps, 10,000 groups | the floor within 2 s | every server is ready 0.2 s later; the emptiest second is 98.0% |
+| The same for 30 s, with traffic from the last second of it | the same | the same | 0.8 s; 97.3% |
+| 333 servers and an allocator are killed, and start together | 500 Mbps, 3,000 groups | ready in 5 s, and no other server loses a lease | 1.0 s, and none does; 98.7% |
+
+**4,096 servers do not work.** With no traffic, their start kept all three allocators' threads full, the owner changed over 20 times, and the region was not ready after three minutes.
+
+#### Many small full caps
+
+A small cap that is full on several servers asks its owner for nearly every packet. Shards divide that work. These caps are of 1 to 5 Mbps, and three in ten have random packets on eight servers. All start at once, and run for 8 s on three allocators.
+
+| | target | 2,000 caps on 16 servers: real processes on 32 cores, `e2c6901b`, seeds 559201 to 559203 | the same on release 0.3.0 | 10,000 on 96: simulated with `--slice-threads 8 --allocator-slowdown 1`, one run of `401b9354` |
+| --- | --- | --- | --- | --- |
+| promises; the emptiest second | all held | all held; 94.8% (94.8) | the floor broke; 19% (8) | all held; 93.6% |
+| shortfall | 0.5% | 0.49% (**0.52**) | 5.8% (8.9) | **1.1%**: 4.6% in the first second, and 0.4 to 0.6% from the fourth |
+| added delay of smooth caps, p99 | | 19 ms (19) | 270 ms (279) | 46 ms |
+| asks a second | | 242,000 (244,000) | 506,000 (511,000) | 1,260,000 |
+
+Floods of 3 to 25 times their caps on 1,000 customers at once, over 96 real servers on one machine, **cost others their floor**: in [three runs](loss-and-delay-at-peak.md#floods-on-a-thousand-customers) of `e4d560eb`, a full bystander's emptiest second was **82% (74)**, and groups under their caps lost **0.31% (0.32)**.
+
+`scripts/bench shards` finds the most asks a second that keep the floor (method, [runs](shard-threads.md#capacity)). On 32 cores, its servers were nearly full too in each larger case.
+
+| | target | measured |
+| --- | --- | --- |
+| 8 threads against 1, two runs | 6 times | 3,610,000 against 588,000, and 3,028,000 against 596,000: 6.1 and **5.1** times |
+| 6 allocators of one thread against 3, one run | 1.8 times | 2,920,000 against 1,696,000: **1.72** times |
+
+### Sizing
+
+| from the runs above | the reference region | the same at 4 Tbps | 1,000 servers, 15 million members, 1 Gbps |
+| --- | --- | --- | --- |
+| an allocator: cores; memory | 0.7 cores, or 1.5 on a shared machine; 136 MB | 0.6 cores | 0.7 cores; 610 MB |
+| a server's memory | 63 and 66 MB | not measured | 175 MB |
+| control traffic for each server | 77 and 90 kB/s | 66 kB/s | not measured |
+
+- A server also needs cores for its packets.
+- During an import, every node holds its groups twice. At the switch, an allocator briefly copies those that changed.
+- A starting server loads the whole table from a replica, so a cold start sends that N times. A change of the roster sends only the servers that it touches.
+- An allocator's disk holds its log and snapshot, and 100 days of usage. A server's holds up to 2 GiB of detail for `explain`.
+
+### Commands
+
+Wall time from start to exit, on `tidegate cluster up --servers 8` with no traffic and the groups of `tidegate lab generate peak`: 30,000, with 1.5 million members. The machine was a 32-core
+AMD EPYC virtual machine, overloaded by other work, so these are upper figures. `bench/admin_bench.cpp` times more commands, at any size.
+
+| command | runs | time |
+| --- | --- | --- |
+| `status` | 3 | 35 ms (36) |
+| `group set --wait` | 3 | 154 ms (169) |
+| `import --wait`, into an empty region | 1 | 6.4 s |
+| `export` | 3 | 0.31 s (0.44) |
+| `backup`, of 9.4 MB | 3 | 0.14 s (0.16) |
+
+### The largest calls
+
+    scripts/bench-limits --servers 16 --groups 30000
+
+The emptiest second of two other customers, who offer twice their caps, during the largest calls that the limits allow. One is thin and lives on the pool, and one
+is dense and has slices. A turn is the CPU time for which a replica's event loop served nothing else. This is one run of `5c69182` on an idle machine.
+
+| Call | Thin | Dense | Longest turn | Leases lost |
+| --- | ---: | ---: | ---: | ---: |
+| None | 99.6% | 99.5% | under 2 ms | 0 |
+| Import 30,000 groups of 50 members | 99.3% | 99.5% | under 3 ms | 0 |
+| `PUT` 200,000 scattered IPv6 /125s | 98.9% | 99.4% | under 5 ms | 0 |
+| Replace them | 99.2% | 99.4% | under 3 ms | 0 |
+| 24 such `PUT`s at once, most of which get 429 | 99.2% | 99.5% | under 5 ms | 0 |
+| 600 readers of that group | 99.4% | 99.4% | under 2 ms | 0 |
+| Delete it | 99.2% | 99.6% | under 5 ms | 0 |
+| Import 100,000 ceilings | 98.2% | 99.5% | under 5 ms | 0 |
+| Restore a backup | 99.3% | 99.4% | under 5 ms | 0 |
+| A server with an empty disk loads the table | 99.5% | 99.5% | under 3 ms | 0 |
+| With `--servers 96`: the import of 30,000 groups | 99.1% | 99.4% | under 5 ms | 0 |
+
+A call should cost others under 2% of a second, and no lease or election. On 16 servers, every call met that. One election was held while a replica that did not lead was stopped, wiped and loaded again.
+
+**A server needs about 0.15 s of a core, within a second, to follow the largest `PUT`.** Otherwise its lease lapses until it has. Servers that share a machine need that all at once.
+With the allocators and `--servers 9` on three cores of an EPYC, three runs of the `PUT` of /125s and of its replacement lost no lease, and left others at least 90.0% of a second. With `--servers 12`, one run of two lost 5 leases, and left 84.2%.
+With 96 servers on 32 quiet cores and no other groups, 16 replacements and floods of such `PUT`s at `e1862f2` left the dense customer at least 90.6%, and 16 more at least 96.8% once its two servers had a core each. [A busy host leaves far less](bugs/large-write-starves-shared-cores.md).
+With 349,000 groups, the switch at the end of an import takes a replica one turn of 6 to 10 ms. If all of them change, other writes wait about 0.3 s while another thread prepares it.
+
+Past about 700 MB, a server's table takes over 2 s to grow for the largest `PUT`.
+
+### Telemetry
+
+    ninja -C build talker_bench && build/bin/talker_bench
+
+Sampling for top talkers costs 1.4 to 2.0 ns a packet on a busy 32-core Xeon. Beside 200 Gbps in 1, 300 and 30,000 other groups, a 10 Mbps cap gets 886, 15 and 0.4 samples a second.
+
+On that machine, with 12 servers under `tidegate lab generate s --servers 12 --rate 500Mbps --groups 3750`, telemetry takes 0.08% of a core on each server, and 3.4 kB a second of its disk.
