@@ -78,7 +78,7 @@ A region of 96 servers has a fixed gap, and sends copies on a lossy path. At a l
 | A gap's pause for every copy | 21% | 0% |
 | None of a datagram over half full | 3.0% | 82% |
 | Both of those | 3.0% | 93% |
-| Fewer as a link's mean datagram grows | 16% | 0% |
+| Fewer as a link's mean datagram grows (`32966762`) | 16% | 0% |
 | **None for 16 gaps after a datagram over a quarter full** | 2.5% | 94% |
 
 The shipped rule applies from 29 servers on. With 2% of all messages lost, the reference region's peak fell short by

@@ -34,6 +34,9 @@ repeat frames that only lie unread.
 The thread's number in the bundle is gone, and with it the stray letters, the 7 µs allowed for each datagram, and the
 heeding of congestion. Shards spread at half a core again, and a full thread's go to all threads at once.
 
+A stuck thread shows by its shards' unread mail, and the receiving one may have none. So the node sends it an empty
+parcel at each review, whose age counts for every shard.
+
 No argument for safety changes. A frame in a parcel or in a joint datagram is a frame that the network delays. A shard
 still reads its mail before each frame, and it stamps what it hears with the later time at which it reads it.
 

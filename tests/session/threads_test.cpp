@@ -92,6 +92,22 @@ TEST_F(ShardThreads, AStuckThreadShowsInTheLagOfItsShardsAlone) {
   EXPECT_EQ(service.load(now, kShard).lag, 0ms);
 }
 
+TEST_F(ShardThreads, AStuckReceivingThreadShowsInTheLagOfEveryShard) {
+  const auto run_spread = [&](Duration span) {
+    for (const Instant end = now + span; now < end; run(kStep)) {
+      for (ShardId shard = 0; shard < service.shards().count; ++shard)
+        service.move(now, shard, 1 + shard % 2);
+    }
+  };
+  busy[kReceivingThread] = 1;  // So the shards do not gather on it.
+  run_spread(2s);
+  EXPECT_LE(service.load(now, kShard).lag, kStep);
+  stuck[kReceivingThread] = true;
+  run(500ms);
+  ASSERT_NE(service.load(now, kShard).thread, kReceivingThread);
+  EXPECT_GE(service.load(now, kShard).lag, 450ms);
+}
+
 TEST_F(ShardThreads, AStuckThreadIsHandedOnlyItsFirstMomentsOfFrames) {
   service.move(now, kShard, 1);
   run(5ms);

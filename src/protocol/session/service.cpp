@@ -95,6 +95,16 @@ void SliceService::tick(Instant now) {
   if (host_ == nullptr || now < reviewed_at_ + ThreadPlacement::kReviewGap) return;
   measure(now);
   place(now);
+  probe_receiving_thread(now);
+}
+
+// All shards depend on it. If it has none, no mail would show that it is stuck, so it gets an empty parcel.
+void SliceService::probe_receiving_thread(Instant now) {
+  for (ShardId shard = 0; shard < map_.count; ++shard) {
+    if (thread(kReceivingThread).runs(shard)) return;
+  }
+  ThreadInbox& inbox = exchange_->inboxes[kReceivingThread];
+  if (inbox.is_empty() && inbox.post(std::make_unique<Parcel>(now))) host_->wake_thread(kReceivingThread);
 }
 
 Instant SliceService::next_deadline() const {
@@ -152,10 +162,11 @@ void SliceService::move(Instant now, ShardId shard, SliceThreadId thread) {
 
 ShardLoad SliceService::load(Instant now, ShardId shard) const {
   const ShardMailbox& mailbox = keepers_[shard].mailbox();
+  const Instant probed_at = exchange_ ? exchange_->inboxes[kReceivingThread].waiting_since() : kNever;
   return {.owned = records_[shard].ballot != 0,
           .thread = mailbox.thread(),
           .busy = records_[shard].busy,
-          .lag = now - std::min(now, mailbox.waiting_since())};
+          .lag = now - std::min({now, mailbox.waiting_since(), probed_at})};
 }
 
 bool SliceService::allocating() const {

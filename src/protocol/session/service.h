@@ -17,8 +17,9 @@ struct ShardLoad {
   bool owned = false;
   SliceThreadId thread = 0;
   double busy = 0;  // The part of a core that it has used in the last second or so.
-  Duration
-      lag{};  // For how long its thread has left the node's word unread. Milliseconds, unless it is stuck.
+  // For how long its thread, or the receiving one, has left the node's word unread. Milliseconds, unless
+  // stuck.
+  Duration lag{};
 };
 
 // A replica's side of the slices, as the node's thread sees it. It owns the shards for which it has an owner
@@ -90,6 +91,7 @@ class SliceService {
   };
 
   void post(Instant now, ShardId shard, ShardMailbox::Content content);
+  void probe_receiving_thread(Instant now);
   void measure(Instant now);
   void place(Instant now);
 

@@ -98,8 +98,10 @@ void SliceThread::post_parcels() {
 }
 
 const wire::SliceBundle* SliceThread::receive_handed(Instant now) {
-  if (!incoming_ || incoming_->is_read()) incoming_ = exchange_->inboxes[id_].take();
-  if (!incoming_) return nullptr;
+  while (!incoming_ || incoming_->is_read()) {
+    incoming_ = exchange_->inboxes[id_].take();
+    if (!incoming_) return nullptr;
+  }
   const auto [from, bundle] = incoming_->read();
   distribute(now, from, *bundle);  // A shard may have moved on meanwhile.
   joint_->finish(static_cast<ServerIndex>(bundle->server()));
