@@ -124,6 +124,7 @@ With one full cap, 1.8 to 9.8% of packets went to the daemon with the safeguards
 | --- | --- |
 | A program that is later put in front | The kernel holds its lock on all devices while the newcomer is already running, so no daemon can be quicker. An exit could drop packets from an attached device that have no note, but that guards only the incoming side |
 | A class with a long queue speeds up | [Probes](attached-queues.md#probes) fail beside another filter, or a queue that drops what it has taken |
+| Packets between members that skip the exits | They [wait only at the exit](attached-exits.md#between-two-members). Counting each flow's packets that never get there would bound the leak, but a slow answer to ARP would then reorder the flow |
 | A new port of a bond | No netfilter hook that can be set up ahead sees a bond's ports, so the server refuses them |
 | XDP bills frames that a driver refuses | The driver gets them after the program has returned. Only a tracepoint, which would run for the whole machine, sees the refusal, and it names no frame |
 | A tunnel's note is erased by a tc filter | The priority now has a spare copy, from which a small program on the tunnel's device makes a full note again. If a filter sets that too, only the mark is left, which is the operator's |

@@ -2,13 +2,14 @@
 
 Usage: test_attach_members.py TIDEGATE_PROGRAM [TEST]
 """
+import json
 import sys
 import time
 import unittest
 
-from attached_router import MEMBERS, OUTSIDE, masquerade, skip_without_bpf
-from flows import CAP, STRICT, Flow, fullest_second
-from network import enter_own_namespaces, eventually
+from attached_router import MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf
+from flows import CAP, STRICT, Flow, answers, fullest_second
+from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
 
@@ -48,6 +49,19 @@ class BetweenMembers(RouterTest):
         self.expect_order(flow)
         self.expect_bill("egress", flow)
         self.assertEqual(self.billed("ingress", "shop"), self.billed("egress"))
+
+    def test_known_issue_caps_what_another_program_takes_past_the_exit(self):
+        self.lay_members("20Mbps", "10Gbps")
+        eventually(lambda: answers("customer", OUTSIDE[0]))
+        lan, wan = (json.loads(run(f"ip -json link show {name}", "router"))[0] for name in ("lan0", "wan0"))
+        run(f"ip link set eth0 address {lan['address']}", "internet")
+        attach_program("lan0", "ingress",  # return bpf_redirect_peer(wan0, 0)
+                       f"b7010000{wan['ifindex']:02x}000000 b702000000000000 850000009b000000 "
+                       "9500000000000000")
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            eventually(lambda: len(flow.times) > 4000)
+        if (fullest := fullest_second(flow)) > STRICT * CAP:
+            print(f"Known issue of packets that skip the exit shows: a second held {fullest / CAP:.0%}")
 
     def test_packets_of_an_address_that_changes_group_keep_their_order(self):
         self.lay()
