@@ -261,7 +261,7 @@ void give_traffic_to_all(Server& server, GroupId end) {
   for (std::uint64_t i = 0; i < end - 5; ++i) {
     const GroupId group = 5 + i * 7919 % (end - 5);
     server.gates().set_limits(server.now, group, {.caps = {kCap, kCap}, .serial = group});
-    std::ignore = passes_in_lane(server, group) || passes_in_lane(server, group);
+    if (!passes_in_lane(server, group)) std::ignore = passes_in_lane(server, group);
   }
 }
 
