@@ -241,3 +241,5 @@ A model that wrote neither change reviewed these two, and replaced both.
 | --- | --- | --- |
 | The tests of a stalled queue steer all four veth ends to one processor | Looser. A packet that comes back from the daemon is steered too, so it joined new packets on one processor, and a race between the two could no longer show | Nothing is steered. A pair counts as overtaken only if the times at which it left the router agree, and those are taken before the link can reorder |
 | The test of a successor's crash starts its flow after the handover, and kills in mid-second | Looser. No packet crossed the handover, and whenever the wait passed a whole second, the successor had taken its first sample | The flow spans the handover again. The handover itself is aimed at mid-second, and the kill follows at once |
+
+In 16 stalls on crowded cores, the packets once arrived out of order though they had left the router in order. So the links do reorder, as was guessed.
