@@ -21,7 +21,7 @@ struct HostsOptions {
   std::optional<std::string> tolerated_dead;  // A count, or "zone".
   std::uint16_t first_port = 20'000;
   // Spares a test region its certificates. Off, as its token would cross the network in the clear.
-  // Turn it on for hosts on a private network. The gain was not measured, and no journal entry covers it.
+  // Turn it on for hosts on a private network. See "Switches" in journal/admin-api.md.
   bool allow_plain_http = false;
 };
 

@@ -45,7 +45,9 @@ struct Workers {
 struct SliceCores {
   std::uint32_t count = 0;
 
-  // Shards keep moving to random threads, and threads stall for a few milliseconds.
+  // Shards keep moving to random threads, and threads stall for a few milliseconds. That finds faults in
+  // moves, which are otherwise rare. Off, as no real allocator behaves so. Turn it on after a change to
+  // session/threads. See journal/shard-threads.md.
   bool restless = false;
 };
 

@@ -215,8 +215,7 @@ void add_set(CLI::App& parent) {
       .add_flag("--no-members", settings->no_members, "Remove every member; the addresses become unlimited")
       ->excludes("--members", "--members-file");
   // Makes the group exactly what the command says, whatever it was. Off, as members that are not named lose
-  // their cap. Use it in scripts that hold the whole definition. The gain was not measured, and no journal
-  // entry covers it.
+  // their cap. Use it in scripts that hold the whole definition. See "Switches" in journal/admin-api.md.
   command.add_flag("--replace", settings->replace,
                    "Reset all that is not named, including members, ceilings and minimums. Protection stays");
   const auto write = add_write_options(command);

@@ -22,6 +22,7 @@ class Ballots {
   // Gives `ballot` to those of `shards` that have a lower one.
   void raise(Ballot ballot, ShardSet shards);
   void merge(const wire::Ballots& ballots, ShardSet only = kEveryShard);
+  void clear() { entries_.clear(); }
   void write(wire::Ballots& ballots) const;
 
   [[nodiscard]] ShardSet with(Ballot ballot) const;

@@ -6,8 +6,9 @@
 
 namespace tidegate {
 
-// A server's side of the slices: a session with each shard's owner, and the ladder of safe shares. A
-// shard that has nothing to send costs no time.
+// A server's side of the slices. It has a ShardAgent for the session with each shard's owner, and a
+// LadderKeeper, which says what the server may use as its lease runs out. A shard that has nothing to send
+// costs no time.
 class Agent {
  public:
   // A server that `never_holds` a packet has no use for tokens.
@@ -37,7 +38,7 @@ class Agent {
   [[nodiscard]] const AgentStats& stats() const { return stats_; }
 
  private:
-  // After any change of the shards in `changed`.
+  // Brings `greeted_` and the deadlines up to date. Call it after any change to those shards.
   void review(ShardSet changed);
   [[nodiscard]] ShardSet take_stirred() const;
 
@@ -51,8 +52,8 @@ class Agent {
   ShardSet every_shard_;
   ShardSet greeted_;
 
-  // The shards that have a deadline, and the earliest. next_deadline() adds those that the Policer has
-  // stirred.
+  // The shards that have a deadline, and the earliest of those deadlines. next_deadline() adds the shards for
+  // which the Policer has new reports or asks.
   mutable ShardSet busy_;
   mutable Instant deadline_ = kNever;
 };

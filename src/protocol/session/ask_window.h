@@ -9,12 +9,13 @@
 namespace tidegate {
 
 // Bounds the asks that one server has on their way to the owner: a few, and as many more as the owner has
-// taken from it in the last moments. A quick owner so gets twice as many with each round trip, and a slow one
-// has only those moments' work waiting. The excess waits on the servers, where it can be charged to the
-// customer that causes it, and not in the owner's socket, ahead of everyone's.
+// taken from it in the last moments. So the window doubles with each round trip to a quick owner, and a slow
+// owner never has more than a few milliseconds of work waiting. The excess waits on the servers, where it can
+// be charged to the customer that causes it, and not in the owner's socket, ahead of everyone's.
 class AskWindow {
  public:
-  // So many `senders` share the owner's thread. `path` is the round trip without any backlog.
+  // `senders` is how many such windows share the owner's thread. `path` is the round trip without any
+  // backlog.
   void set_terms(std::size_t senders, Duration path, Duration frame_gap);
 
   // So many asks and reports are in the stream's frames up to `sequence`.
@@ -36,7 +37,7 @@ class AskWindow {
   Duration memory_ = 1ms;
   Ring<Batch> batches_;   // Unacknowledged, oldest first.
   std::size_t asks_ = 0;  // In those.
-  double taken_ = 0;      // It fades, from `taken_at_` on.
+  double taken_ = 0;      // The asks lately acknowledged. It decays from `taken_at_` on.
   Instant taken_at_ = kLongAgo;
 };
 

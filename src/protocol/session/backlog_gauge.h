@@ -7,8 +7,9 @@
 
 namespace tidegate {
 
-// For how long frames have lately lain unread at the owner. That delays every server's alike, so it is the
-// least delay among several in a row: a bad path or a stalled server does not show.
+// Measures for how long frames have lately lain unread at the owner. A backlog delays all servers' frames
+// alike, so this takes the least delay among several frames in a row. One bad path or stalled server then
+// does not count.
 class BacklogGauge {
  public:
   // `delay` is how much longer than its path's best a frame has taken.

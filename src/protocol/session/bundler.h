@@ -31,7 +31,7 @@ class Bundler {
   // With the bundle's own fields and the Envelope, this much fits a datagram of 1,400 bytes.
   static constexpr std::size_t kMessageBytes = 1350;
 
-  // How much of that it takes.
+  // How many of those bytes the message takes.
   [[nodiscard]] static std::size_t room_for(const wire::SliceMessage& message);
 
   explicit Bundler(Outbox& outbox) : outbox_(outbox) {}
@@ -47,7 +47,7 @@ class Bundler {
   // Sends all that has been added. `label` fills in the rest of each datagram, and of each copy of it.
   void send(NodeId to, std::uint32_t copies, absl::FunctionRef<void(wire::SliceBundle&)> label);
 
-  // Shows all that has been added to `take`, instead.
+  // As send(), but gives the messages to `take`, and sends nothing.
   void hand_over(absl::FunctionRef<void(std::span<wire::SliceMessage* const>)> take);
 
   // Messages for batches are used again, so that they allocate nothing and are in the processor's cache.

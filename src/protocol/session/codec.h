@@ -8,21 +8,22 @@
 #include "policy/messages.h"
 #include "session/ordered_stream.h"
 
-// The structs of policy/messages.h, as an OrderedStream carries them. Whatever is read is within its range,
-// or is left out: in doubt a share is taken to be smaller by the server that gets it, and larger by the
-// owner.
+// Encodes and decodes the structs of policy/messages.h for an OrderedStream. A value that is read is brought
+// within its range, or left out. Errors fall on the safe side: the server takes a doubtful share to be
+// smaller, and the owner takes it to be larger.
 namespace tidegate {
 
-// No entry but an ask, an answer, a receipt or a list of addresses is larger.
+// The most bytes that one entry takes. Asks, answers, receipts and lists of addresses have their own sizes.
 inline constexpr std::size_t kEntryBytes = 96;
 
 // Ties a frame to its ballot and session.
 [[nodiscard]] std::uint64_t channel_of(Ballot ballot, std::int64_t session);
 
-// A span that surely reaches `time` from any later moment on any clock. Negative for the past.
+// The time until `time`, made long enough that a receiver which counts it from its arrival, on its own clock,
+// does not end early. Negative for the past.
 [[nodiscard]] std::int32_t micros_until(Instant now, Instant time);
 
-// One that surely does not reach back before `time`.
+// The time since `time`, made short enough that a receiver does not count back too far.
 [[nodiscard]] std::uint32_t micros_since(Instant now, Instant time);
 
 [[nodiscard]] Share granted_share(std::uint32_t share);

@@ -39,12 +39,12 @@ class JointDatagram {
   std::optional<PathGauge> path_;  // One thread's view, from which it is labelled.
 };
 
-// One thread's part in sending those. The last thread that had frames of a server's datagram sends the
-// answers of all, so the server gets as many datagrams as one thread would send. See
+// One thread's part in sending JointDatagrams. The last thread that had frames of a server's datagram sends
+// the answers of all, so the server gets as many datagrams as one thread would send. See
 // journal/joint-datagrams.md.
 class JointSender {
  public:
-  // What goes with some messages.
+  // How and when the messages of one add() are to be sent.
   struct Terms {
     NodeId route;
     Instant due;

@@ -11,9 +11,9 @@
 
 namespace tidegate {
 
-// Asks the owners for the sessions that a server lacks. An owner that does not answer may be swamped, so it
-// is asked again for only one shard at a time, and for the others once that has its session. Only a lossy
-// path, which explains the silence, gets all knocks again.
+// Sends the *knocks* by which a server asks the owners for the sessions that it lacks. An owner that does not
+// answer may be swamped, so it is asked again for only one shard at a time, and for the others once that has
+// its session. Only a lossy path, which explains the silence, gets all knocks again.
 class Knocker {
  public:
   Knocker(const LeaseTerms& terms, Links& links) : terms_(terms), links_(links) {}

@@ -21,7 +21,7 @@ class Links;
 class OrderedStream;
 
 // One end of all streams between a server and an allocator. Their frames leave together, in one datagram, and
-// are paced and timed as one. So datagrams are no more for many shards than for one.
+// are paced and timed as one. So many shards need no more datagrams than one.
 //
 // Each thread of an allocator has its own Link for its shards' streams, and a JointSender joins their frames.
 class Link {
@@ -41,8 +41,8 @@ class Link {
   // whole gap.
   [[nodiscard]] Duration spacing() const;
 
-  // When a datagram will leave anyway. More would fill a stream's window on a long path, and each is one more
-  // chance of a loss. Copies make them rarer, so that there are at most two in each frame gap.
+  // When the next datagram will leave, so that news can join it for free. Datagrams are spaced out, as more
+  // of them would fill a stream's window on a long path, and each could be lost.
   [[nodiscard]] Instant next_departure() const;
 
   // How many streams have something unsent or unacknowledged.

@@ -7,7 +7,7 @@
 
 namespace tidegate {
 
-// The part of a link's datagrams that its path loses, from the gaps in their numbers.
+// Measures the part of a link's datagrams that its path loses, from the gaps in their numbers.
 class LossGauge {
  public:
   // Numbers count from 1, and wrap round so that two bytes hold one.

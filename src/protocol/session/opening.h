@@ -17,7 +17,8 @@ namespace tidegate {
 // lease ends. One that says that it has no more than that already need not be waited for.
 class Opening {
  public:
-  // No token of an earlier owner takes longer than `token_debt` to pay for. It keeps `withheld` up to date.
+  // No token of an earlier owner takes longer than `token_debt` to pay for. The Opening keeps `withheld` up
+  // to date.
   Opening(Instant now, const Region& region, Duration token_debt, Withheld& withheld);
 
   [[nodiscard]] bool awaits(ServerIndex server) const {

@@ -14,7 +14,8 @@
 namespace tidegate {
 
 // One end of a session's stream: each batch arrives once and in order, over datagrams that may take different
-// routes. TCP cannot be relayed by a replica, and waits far too long after a loss. Its Link sends its frames.
+// routes. TCP would not do, as a replica cannot relay it, and it waits far too long after a loss. The
+// stream's Link sends its frames.
 class OrderedStream {
  public:
   // `due` is when the batch would have come if nothing had held it up; kLongAgo if that is not known.
@@ -65,8 +66,9 @@ class OrderedStream {
   // The other end's clock reads at least this at `time`. Requires that a frame has been received.
   [[nodiscard]] Stamp other_clock(Instant time) const { return heard_->reading(time); }
 
-  // The other end's clock had passed `stamp`, which it has sent, by then: even if it has stood still before
-  // or since, and however often the frame was repeated. Requires that a frame has been received.
+  // A time by which the other end's clock had surely passed `stamp`, which that end has sent. It holds even
+  // if that clock has stood still, and however often the frame was repeated. Requires that a frame has been
+  // received.
   [[nodiscard]] Instant passed_by(Stamp stamp) const;
 
  private:

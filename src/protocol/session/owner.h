@@ -18,8 +18,9 @@ struct OwnerStats {
   std::uint64_t token_entries = 0;  // Answers to asks.
 };
 
-// One replica's spell as the owner of one shard, under one ballot. It keeps a session with each server, and
-// stands between those and the accounts. It hands out nothing until its Opening allows.
+// The owner of one shard, for as long as one ballot lasts. It keeps a session with each server, gives their
+// reports and asks to the caps' accounts, and sends back grants and tokens. It hands out nothing until its
+// Opening allows.
 class Owner final : private FleetView {
  public:
   Owner(Instant now, const OwnerLease& owner_lease, Shard shard, const Region& region,
@@ -54,6 +55,7 @@ class Owner final : private FleetView {
   [[nodiscard]] Accounts& accounts() { return accounts_; }
 
  private:
+  // What the owner knows of one server.
   struct Peer {
     bool in_roster = false;
     bool live = false;  // It has greeted in its present session, and is not gone.
@@ -75,7 +77,7 @@ class Owner final : private FleetView {
     Instant shaky_until = kLongAgo;
     Instant wake_at = kNever;
 
-    // Also notes by how much.
+    // Whether the server's answer is late. It also raises `late_by`.
     bool is_overdue(Instant now) {
       if (now < stream->overdue_at()) return false;
       late_by = std::max(late_by, now - stream->overdue_at());
@@ -127,7 +129,7 @@ class Owner final : private FleetView {
   std::uint32_t sessions_ = 0;
   Opening opening_;
   Duration longest_frame_gap_{};
-  Instant replan_at_ = kNever;  // Of every account, because less is withheld than it knows.
+  Instant replan_at_ = kNever;  // When to plan every cap again, as less is withheld now.
   Accounts accounts_;
   TokenServer tokens_;
 
@@ -144,7 +146,7 @@ class Owner final : private FleetView {
     }
   } ahead_;
 
-  // These are kept only for their memory.
+  // Scratch space, kept to save allocations.
   std::vector<Receipt> receipts_;
   std::vector<std::pair<AskId, Ask>> asks_;
 };

@@ -85,7 +85,7 @@ class SliceService {
   // What the node's thread keeps of a shard.
   struct Record {
     Ballot ballot = 0;
-    std::uint64_t entries = 0;  // And messages, until the last review.
+    std::uint64_t entries = 0;  // Entries and messages up to the last review.
     double work = 0;            // See ThreadPlacement.
     double busy = 0;            // See ShardLoad.
   };

@@ -32,7 +32,11 @@ struct AgentParts {
 };
 
 // Keeps a server's session with one shard's owner. It carries the Policer's reports and asks there, and gives
-// the Policer the owner's grants and tokens.
+// the Policer the owner's grants and tokens. Reports and asks together are the server's *news*.
+//
+// A session begins in four steps. The server *knocks*, and the owner *invites* it. The server *greets* the
+// owner with the slices that it holds, and the owner *welcomes* it with its default slice. The session ends
+// with the lease or the owner, or when a server that is leaving says *farewell*.
 class ShardAgent {
  public:
   ShardAgent(Shard shard, const AgentParts& parts);
@@ -49,7 +53,8 @@ class ShardAgent {
   void offer_news(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  // For a knock at an owner that is known to be in office, so that no earlier one can add to them.
+  // Tells the owner the most that this server holds of any cap, so that it need not wait for the greeting.
+  // Call it only once that owner is known to be in office, as an earlier one could still grant more.
   void add_holdings(Instant now, wire::Knock& knock);
 
   // Whether the owner has acknowledged this lease's greeting.
@@ -59,7 +64,7 @@ class ShardAgent {
   void say_farewell(Instant now);
   [[nodiscard]] bool has_said_farewell() const;
 
-  // Asks for a new one, unless the server is leaving.
+  // Ends the session, and asks for a new one unless the server is leaving.
   void end_session(Instant now);
 
  private:

@@ -38,13 +38,15 @@ struct RegionFile {
     // On an attached server they take the packets that wait, and 0 leaves it to the number of processors.
     std::uint32_t threads = 1;
     std::uint32_t inner_mtu = kSafeInnerMtu;  // What offloaded TCP is cut to.
-    // The devices that face the members, on an attached server. It then has no `data` and no next hop.
+    // The devices that face the members, on an attached server, which then has no `data` and no next hop. It
+    // needs no tunnel, and under half of a relay's CPU. None by default, as it needs privileges and stops the
+    // machine's forwarding when it dies. Set it on a Linux router. See journal/kernel-path.md.
     std::vector<std::string> attach;
     std::string zone;
 
     // The devices between which it forwards in the driver, for a fraction of the CPU (journal/xdp.md). None
-    // by default, as those packets miss the firewall, NAT and queues. Set it on a machine that has none of
-    // them.
+    // by default, as it has been tried only on veth, and stands aside for any firewall, NAT or shaper. Set it
+    // on a machine that does nothing but route.
     std::vector<std::string> xdp;
   };
 
@@ -54,8 +56,8 @@ struct RegionFile {
   std::filesystem::path tls_certificate_file;  // Empty for plain HTTP.
   std::filesystem::path tls_key_file;
   // Serves the API beyond loopback with no certificate to issue or renew. Off, as tokens would cross the
-  // network in the clear. Turn it on only where the path is private or already encrypted. The gain was not
-  // measured, and no journal entry covers it.
+  // network in the clear. Turn it on only where the path is private or already encrypted. See "Switches" in
+  // journal/admin-api.md.
   bool allow_plain_http = false;
   // Servers never drop for want of a lease, so a fault of the allocators costs no packet. Off, as a server
   // without a lease then keeps no cap. Turn it on while a new region is tried on live traffic. The gain was
@@ -66,6 +68,8 @@ struct RegionFile {
   Rate min_cap;
   std::uint32_t max_servers = 0;
   std::uint32_t tolerated_dead = 0;
+  // Even shares then survive a dead zone. Off, as the servers of one zone alone are then held to even shares.
+  // Turn it on in a region of three zones or more. See journal/zones.md.
   bool tolerates_zone = false;                       // In place of that.
   std::map<std::string, std::string> stated_limits;  // Those of the three that the file gives, by name.
 

@@ -13,8 +13,7 @@ namespace tidegate::http {
 struct ConnectionOptions {
   std::string ca_file;  // Trusted for https. If empty, the system's authorities are.
   // Reaches an API beyond loopback that has no certificate. Off, as it exposes the token. Turn it on only for
-  // a region that sets RegionFile::allow_plain_http. The gain was not measured, and no journal entry covers
-  // it.
+  // a region that sets RegionFile::allow_plain_http. See "Switches" in journal/admin-api.md.
   bool allow_plain_http = false;
 };
 

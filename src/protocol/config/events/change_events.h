@@ -4,18 +4,20 @@
 #include "config/state/revision.h"
 #include "wire/events.pb.h"
 
-// Changes of the configuration, as data for programs.
+// Turns each change of the configuration into an event for the log of events.
 namespace tidegate {
 
-// In each list of one event.
+// An event lists at most this many members, ceilings or minimums of each kind, and is then marked truncated.
 inline constexpr std::size_t kMostListedInEvent = 256;
 
+// Describes the change of one group, as a line for people and as an event for programs.
 [[nodiscard]] Effects::Note note_of(const Revision& revision);
 
-// For Effects::Note::event.
+// An import's serialized event, for Effects::Note::event. It is `itemized` if each group has an event too.
 [[nodiscard]] std::string import_event(std::size_t created, std::size_t changed, std::size_t deleted,
                                        bool itemized);
 
+// The whole event for one of a command's notes. If the note has no event, the command itself is its body.
 [[nodiscard]] wire::Event event_of(const wire::Command& command, const Effects::Note& note);
 
 }  // namespace tidegate

@@ -8,7 +8,8 @@
 namespace tidegate {
 namespace {
 
-// Above the steps of any one change. Observations count on from here, through all versions.
+// No change has this many events. The steps of conditions count on from here, so that they sort after the
+// change whose version they share.
 constexpr std::uint64_t kLastChangeStep = 1'000'000;
 
 void write_position(EventPosition position, wire::EventLogImage::Entry& entry) {
@@ -64,7 +65,7 @@ void EventLog::add_observations(const wire::Observations& report, std::uint64_t 
     const ConditionId id = condition_id(event.condition().kind(), event.condition().subject());
     if (event.condition().ended() != is_open(id) || !turned.insert(id).second) continue;
     ++observed_;
-    // A node that was removed while it was down has not come back.
+    // The removal of a node that is down ends its condition, but must not read as the node's return.
     if (const std::optional<NodeId> node = node_of(id); node && !is_listed(*node, region)) continue;
     append({{version, kLastChangeStep + observed_}, event.SerializeAsString()});
   }

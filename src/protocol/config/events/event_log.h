@@ -14,17 +14,18 @@
 
 namespace tidegate {
 
-// An event's place, which is the same on every replica. It rests on versions, and not on a count of events,
-// because replicas may have begun from different snapshots of a release that kept none, and because a
-// recovery that gives changes up never uses a version twice.
+// An event's place in the log, which is the same on every replica, and which readers use as a cursor. It is
+// built from versions, as a count of events would not do: replicas may have begun from different snapshots of
+// a release that kept no events, and a count would repeat after a recovery that gives changes up.
 struct EventPosition {
   std::uint64_t version = 0;  // Of the change, or of the last one before it.
-  std::uint64_t step = 0;
+  std::uint64_t step = 0;     // Orders the events of one version.
 
   auto operator<=>(const EventPosition&) const = default;
 };
 
-// A condition's kind and subject in one number.
+// A *condition* is a state that begins and ends, such as a full cap or a node that is down. Its id packs its
+// kind and its subject, which is the cap's key or the node's index.
 using ConditionId = std::uint64_t;
 inline constexpr std::uint64_t kConditionKinds = 16;
 
@@ -36,10 +37,11 @@ inline constexpr std::uint64_t kConditionKinds = 16;
 }
 [[nodiscard]] constexpr std::uint64_t subject_of(ConditionId id) { return id / kConditionKinds; }
 
-// Between a node and the condition that it is down.
+// These convert between a node and the condition that it is down. A cap's condition has no node.
 [[nodiscard]] ConditionId condition_id(NodeId node);
 [[nodiscard]] std::optional<NodeId> node_of(ConditionId id);
 
+// Whether `node` is one of the region's servers or replicas.
 [[nodiscard]] bool is_listed(NodeId node, const Region& region);
 
 // The region's newest events, as part of the replicated state. It also knows which conditions have begun and
@@ -51,15 +53,17 @@ class EventLog {
 
   struct Entry {
     EventPosition position;
-    std::string bytes;
+    std::string bytes;  // A serialized wire::Event.
 
     [[nodiscard]] wire::Event event() const;
   };
 
   void add_change(std::uint64_t version, const wire::Event& event);
 
-  // Ignores a report that was made without knowledge of the one before it.
+  // Adds the beginnings and ends of conditions that a leader has observed. A report that was written before
+  // the previous one was applied is ignored, as it may be out of date.
   void add_observations(const wire::Observations& report, std::uint64_t version, const Region& region);
+  // How many beginnings and ends of conditions have ever been added.
   [[nodiscard]] std::uint64_t observed() const { return observed_; }
   [[nodiscard]] const std::vector<ConditionId>& open_conditions() const { return *open_; }
   [[nodiscard]] bool is_open(ConditionId id) const;
@@ -67,6 +71,7 @@ class EventLog {
   // Every event after forgotten() is kept.
   [[nodiscard]] EventPosition forgotten() const { return forgotten_; }
   [[nodiscard]] EventPosition newest() const { return before_last(0); }
+  // The position that the newest `count` events follow.
   [[nodiscard]] EventPosition before_last(std::size_t count) const;
   [[nodiscard]] std::size_t count_after(EventPosition position) const;
 
@@ -76,7 +81,8 @@ class EventLog {
   // A copy for another thread. It takes microseconds.
   [[nodiscard]] EventLog share() const;
 
-  // `version` is that of the snapshot, which has no log if an earlier release wrote it.
+  // The log as part of a snapshot. A snapshot of an earlier release has empty `bytes`, and its log then
+  // begins after the snapshot's `version`.
   [[nodiscard]] std::string save() const;
   [[nodiscard]] static std::optional<EventLog> load(const std::string& bytes, std::uint64_t version);
 

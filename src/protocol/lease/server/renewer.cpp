@@ -66,7 +66,7 @@ void LeaseRenewer::on_answer(Instant now, NodeId from, const wire::HeartbeatAnsw
   replica_state.path.on_answer(age, now - *sent);
   judge_path(now, *sent, answer.version() != 0 || answer.counts_early(), replica_state);
   if (*sent >= replica_state.relays_as_of) {
-    replica_state.relays = {};
+    replica_state.relays.clear();
     replica_state.relays.merge(answer.ballots(), answer.relays());
     replica_state.relays_as_of = *sent;
   }
@@ -190,7 +190,7 @@ void LeaseRenewer::revoke(Instant now) {
 }
 
 void LeaseRenewer::forget_ballots() {
-  ballots_ = {};
+  ballots_.clear();
   context_.terms.owners.clear();
 }
 
@@ -290,7 +290,8 @@ void LeaseRenewer::update_renewal() {
 
 void LeaseRenewer::choose_routes(Instant now) {
   auto& routes = context_.terms.owners;
-  const auto last_routes = std::exchange(routes, {});
+  const auto last_routes = routes;
+  routes.clear();
   for (const Ballots::Entry& entry : ballots_) {
     const auto* const last = std::ranges::find_if(
         last_routes, [&](const OwnerRoute& route) { return (route.shards & entry.shards).any(); });

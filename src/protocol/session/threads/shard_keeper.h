@@ -44,8 +44,9 @@ class ShardKeeper {
 
   // ---- For the thread that its mailbox names
 
-  // Call it before either of the next two, with the thread's links, which must outlive the shard. False if
-  // that has now moved to another thread. It moves `now` on if another thread has told it of a later time.
+  // Call it before receive() or tick(), with the thread's links, which must outlive the shard. Returns false
+  // if the shard has now moved to another thread. It moves `now` on if another thread has told it of a later
+  // time.
   [[nodiscard]] bool read_mail(Instant& now, Links& links);
   void receive(NodeId from, const wire::SliceBundle& bundle, const wire::SliceMessage& message);
   void tick();

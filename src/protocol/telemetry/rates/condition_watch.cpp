@@ -31,7 +31,8 @@ void ConditionWatch::see_caps(const Rates& rates) {
   seen_ = rates.second;
   const auto see = [this](wire::Condition::Kind kind, const CapRate& cap) {
     Sighting& sighting = sightings_[condition_id(kind, cap.key)];
-    // A logged one may begin again, if its end is on its way to the log.
+    // The end of a logged condition may already be on its way to the log, so keep this second as a new
+    // beginning.
     if (sighting.since == 0 || sighting.logged) {
       sighting.since = seen_;
       sighting.rate = cap;

@@ -15,32 +15,34 @@ namespace tidegate::telemetry {
 // A cap's condition ends once it has not been seen for so long, so one that flaps faster makes one event.
 inline constexpr Second kEasesAfter = 10;
 
-// Events that the leader sees are limited like packets, so that they crowd out neither writes nor the changes
-// in the log. Those that must wait are merged, and keep their times.
+// A token bucket limits the events about conditions, so that they neither delay writes nor push changes out
+// of the log. An event that must wait keeps its time, and repeats of it meanwhile are left out.
 inline constexpr double kObservationBurst = 20'000;
 inline constexpr double kObservationsPerSecond = 100;
 inline constexpr std::size_t kMostObservationsPerReport = 1'000;
 
-// The leader's comparison of what it sees with the conditions that the log of events holds open. It keeps
-// nothing that a new leader would need.
+// Runs on the leader, and finds the conditions (see EventLog) that have begun or ended. It compares what it
+// sees of caps and nodes with what the log holds open, so a new leader needs nothing from the old one.
 class ConditionWatch {
  public:
-  // Takes the caps that lost or marked packets. Seconds must rise, and may be skipped.
+  // Takes one second's caps that lost or marked packets. Seconds must rise, and may be skipped.
   void see_caps(const Rates& rates);
 
   // Whether each node is down. One that is left out stays as the log has it.
   void see_nodes(Second second, std::map<NodeId, bool> down);
 
-  // What `log` lacks, nodes first and then the oldest. Submit one report at a time.
+  // The events that `log` lacks, if any: those about nodes first, and then the oldest. Submit one report at a
+  // time.
   [[nodiscard]] std::optional<wire::Observations> report(Instant now, const EventLog& log,
                                                          const std::function<std::string(Serial)>& name_of);
 
  private:
+  // A cap's condition that has been seen, or that the log holds open.
   struct Sighting {
-    Second since = 0;
-    Second last = 0;
-    CapRate rate;  // In `since`.
-    bool logged = false;
+    Second since = 0;     // When it began. 0 if only the log tells of it.
+    Second last = 0;      // When it was last seen.
+    CapRate rate;         // The cap's figures in the second `since`.
+    bool logged = false;  // The log holds it open.
   };
 
   void follow(const EventLog& log);

@@ -24,7 +24,7 @@ struct RateQuery {
 struct GroupRate {
   Serial serial = 0;
   std::string name;
-  std::array<CapRate, 2> directions;  // All zero in one that had no traffic.
+  std::array<CapRate, 2> directions;  // All zero for a direction without traffic.
 };
 
 struct RatePage {
@@ -38,7 +38,7 @@ struct RatePage {
   bool more = false;
 };
 
-// It leaves the names empty.
+// Sorts the groups of `rates`, and cuts out one page. The caller fills in the groups' names.
 [[nodiscard]] RatePage page_of(const Rates& rates, const RateQuery& query);
 
 }  // namespace tidegate::telemetry

@@ -7,8 +7,8 @@ namespace {
 
 constexpr Duration kRestPerLine = 4us;
 constexpr Duration kKeptFor = 20s;
-constexpr std::size_t kMostCapsKept =
-    2'500'000;  // 160 MB, besides the newest sweep: all of the largest region.
+// Older sweeps are kept up to this many caps, or 160 MB. That holds one whole sweep of the largest region.
+constexpr std::size_t kMostCapsKept = 2'500'000;
 
 }  // namespace
 

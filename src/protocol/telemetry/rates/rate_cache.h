@@ -9,7 +9,8 @@
 
 namespace tidegate::telemetry {
 
-// Shares sweeps of all caps between readers, so that the servers' work does not grow with their number.
+// Keeps the results of sweeps (see sweep.h) and runs one at a time, so that the servers' work does not grow
+// with the number of readers.
 class RateCache {
  public:
   using Start = std::function<void(Instant now, Second second, Swept done)>;
@@ -17,8 +18,9 @@ class RateCache {
 
   explicit RateCache(Start start) : start_(std::move(start)) {}
 
-  // That second, or an earlier one while the last sweep is too recent for its cost.
+  // Gives the rates of `second`, or those of the last sweep if its rest_after() has not yet passed.
   void latest(Instant now, Second second, Done done);
+  // Gives the rates of just that second, as the later pages of a listing need.
   void exactly(Instant now, Second second, Done done);
 
   [[nodiscard]] std::size_t sweeps_waiting() const { return waiting_.size(); }

@@ -8,7 +8,8 @@
 namespace tidegate::telemetry {
 namespace {
 
-// A sender that backs off keeps a full cap above the promised floor, though seldom at 100%.
+// A cap that drops or marks packets counts as full if it is offered this part of its rate. It is under 1, as
+// a sender that backs off seldom offers the whole cap.
 constexpr double kFullFrom = 0.9;
 
 bool is_full(const Line& sum, const Traffic& traffic) {

@@ -8,22 +8,24 @@
 
 namespace tidegate::telemetry {
 
-// The provider's drops are worth an event from this part of a cap's traffic in a second.
+// Drops below the cap make an event once they are over this part of what the cap was offered in a second.
 inline constexpr double kNotableLoss = 0.01;
 
-// The lines that all servers have for one cap in one second.
+// The sum of all servers' records of one cap in one second.
 struct CapSum {
   Line line;
   std::uint64_t socket_bytes = 0;
   std::size_t servers = 0;
   std::vector<Line> ceilings;
 
-  // The server's socket lost `socket_loss` packets for each that was read.
+  // Adds one server's record. That server's socket lost `socket_loss` packets for each that was read.
   void add(const Line& more, double socket_loss);
+  // The sum, with each ceiling's drops blamed on that ceiling as far as it was full over all servers.
   [[nodiscard]] Line with_ceilings_judged() const;
   [[nodiscard]] Traffic traffic() const { return attribute(with_ceilings_judged(), socket_bytes, false); }
 };
 
+// An estimate of the bytes of this cap that a full socket lost.
 [[nodiscard]] std::uint64_t socket_bytes_of(const Line& line, double socket_loss);
 
 // One cap's bytes in one second, over all servers.

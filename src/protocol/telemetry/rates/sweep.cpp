@@ -12,7 +12,7 @@
 namespace tidegate::telemetry {
 namespace {
 
-// A line takes about ten bytes on the wire.
+// The most records that one round asks of all servers together. Each takes about ten bytes on the wire.
 constexpr std::size_t kLinesPerRound = std::size_t{128} * 1024;
 constexpr std::size_t kMostLinesPerAnswer = 4096;
 constexpr std::size_t kLinesPerRead = 512;
@@ -71,7 +71,8 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
     return rest.first(std::min(rest.size(), limit_));
   }
 
-  // Whether a cap had room for its drops depends on the servers that dropped nothing, too.
+  // With `only_losing`, a first pass finds the caps that lost packets somewhere. This starts the second,
+  // which asks every server about those, since whether a cap had room depends on all its traffic.
   void turn_to_wanted() {
     seeks_keys_ = false;
     std::ranges::sort(wanted_);
@@ -142,8 +143,8 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
   SweepOrder order_;
   Swept done_;
   std::size_t limit_;
-  bool seeks_keys_;
-  std::vector<Key> wanted_;
+  bool seeks_keys_;                  // The first pass of `only_losing` is under way.
+  std::vector<Key> wanted_;          // The caps that it has found.
   std::map<NodeId, Key> next_keys_;  // Of the servers that have answered every round.
   absl::flat_hash_map<Key, CapSum> sums_;
   Rates rates_;

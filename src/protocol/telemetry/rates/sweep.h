@@ -8,8 +8,9 @@
 #include "telemetry/gatherer.h"
 #include "telemetry/rates/rates.h"
 
-// A sweep adds up one recorded second of all servers. It goes through the keys in rounds of bounded size,
-// because the messages pass through the threads that keep the leases.
+// A *sweep* asks every server for its record of one second, and adds the answers up for each cap. It goes
+// through the caps in rounds of bounded size, because the messages pass through the threads that keep the
+// leases.
 namespace tidegate::telemetry {
 
 struct SweepOrder {
@@ -19,12 +20,13 @@ struct SweepOrder {
   bool only_losing = false;  // Only the caps that dropped or marked packets on some server.
 };
 
-// `lines` counts those asked for and received, as a measure of the cost.
+// Called when a sweep is done. `lines` counts the records that it asked for and received, as a measure of its
+// cost.
 using Swept = std::function<void(Instant now, Rates rates, std::size_t lines)>;
 
 void sweep(Instant now, Gatherer& gatherer, SweepOrder order, Swept done);
 
-// A server's side. Throws StorageError.
+// A server's answer to one question of a sweep. Throws StorageError.
 [[nodiscard]] wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log);
 
 }  // namespace tidegate::telemetry

@@ -14,11 +14,11 @@ namespace tidegate::attach {
 
 struct Barrier {
   std::map<std::string, int> attached;  // For each name, the index of the device that has the programs, or 0.
-  std::set<int> exits;                  // The other devices that have one.
+  std::set<int> exits;                  // The other devices that have an exit program.
   std::set<int> seen;                   // All of those, and the devices that can have none.
 
-  // A bridge shows its ports to no rule that can tell routed packets from the machine's own, except by these.
-  // Empty on a machine without bridges.
+  // The machine's addresses. Rules that can see a bridge's ports have no other way to tell the machine's own
+  // packets from routed ones. Empty on a machine without bridges.
   std::set<Address> own_addresses;
 
   bool operator==(const Barrier&) const = default;

@@ -20,14 +20,14 @@ class CapPages {
 
   // ---- The control thread
 
-  // The daemon's arrays. Both must come before take_up().
+  // These name the daemon's arrays, over which the pages will be mapped. Call both before take_up().
   void share(Bucket* buckets) { buckets_ = buckets; }
   void share(LaneTerms* terms) { terms_ = terms; }
 
   // Asks for all pages up to those of `cap`.
   void want(CapId cap);
 
-  // Puts the pages that have been made to use. Returns whether that is all, but for those that were refused.
+  // Puts the pages that have been made to use. Returns true unless more are still being made.
   bool take_up();
 
   // For any cap. It outlives the daemon once the cap has its pages.

@@ -20,7 +20,7 @@ class DriverWatch {
   [[nodiscard]] absl::Status look(Instant now);
 
  private:
-  // Of frames. The first three come round.
+  // One device's counts of frames. The first three wrap round.
   struct Counts {
     std::uint32_t given = 0;
     std::uint32_t sent = 0;  // With the kernel's own.

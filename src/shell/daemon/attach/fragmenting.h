@@ -17,7 +17,7 @@ class Fragmenting {
  public:
   using Start = std::array<std::byte, 8>;  // The calls read no more of an IP header.
 
-  // The router has made that IPv4 fragment.
+  // Call it for each IPv4 fragment that the router has made.
   void note(octets::Bytes ip, Instant now) {
     const std::uint32_t length = octets::read16(ip, 2);
     if ((flags(ip) & kMoreFragments) == 0 || (goes_on(now + kMemory / 2) && length > length_.get())) return;

@@ -13,7 +13,7 @@ namespace tidegate::attach {
 struct Hook {
   enum class Side : std::uint8_t { kIncoming, kOutgoing };
 
-  // Puts the program before all others, in one step in place of an earlier one of tidegate's. If it is there
+  // Puts the program before all others. It replaces an earlier one of tidegate's atomically. If it is there
   // already, but behind another, it is moved, and `stand_in` takes its packets for those few milliseconds.
   [[nodiscard]] absl::Status attach(const Fd& program, const Fd& stand_in) const;
 

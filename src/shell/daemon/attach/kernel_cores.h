@@ -42,11 +42,12 @@ class KernelCores : public KernelPath {
   // clock, and also read the reminders if it is told that some have come.
   void turn(absl::FunctionRef<bool(bool has_reminders)> trusts_clock);
 
-  // The part of a turn without which the cores stop spending. Any thread may call it, so that they go on
-  // while the control thread is busy, as a relay's workers do.
+  // Tells the cores the daemon's time, without which they soon stop spending. turn() includes it, but any
+  // thread may call it, so that they go on while the control thread is busy, as a relay's workers do.
   void follow_clock();
 
-  // From then on, a successor can bill what this daemon has not collected.
+  // Call it when the daemon begins to serve. From then on, a successor can bill what this daemon has not
+  // collected.
   void note_start(Instant now);
 
   // Sets `counters` to the packets that the kernel has decided or lost, ever.
@@ -122,7 +123,8 @@ class TableLoan {
  private:
   const Program& program_;
 
-  // Together they stand for all cores. The older moves on only a grace period after the newer has.
+  // The table frees a block only when all its readers have moved on. These two stand for all cores: the older
+  // moves on only a grace period after the newer has.
   std::array<Quiescence::Reader, 2> readers_;
   std::size_t newer_ = 0;
   GracePeriod grace_;

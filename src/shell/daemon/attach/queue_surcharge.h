@@ -12,8 +12,8 @@ namespace tidegate::attach {
 //
 // What leaves in a second is what paid in it, plus the queue's backlog at its start. So it is enough that
 // every cap gives up, over the next second, the most that it can have in the queue: the *surcharge*. That is
-// the less of two amounts. One is the queue's bytes. The other goes by the queue's order: if its packets came
-// over 100 ms, no cap has more there than 100 ms of its share and one burst.
+// the smaller of two amounts. One is the queue's bytes. The other goes by the queue's order: if its packets
+// came over 100 ms, no cap has more there than 100 ms of its share and one burst.
 class QueueSurcharge {
  public:
   // Any cap may have its packets in a queue of the whole device, and pays while they wait. A shaper's class

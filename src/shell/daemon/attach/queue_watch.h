@@ -18,7 +18,8 @@ class QueueWatch {
  public:
   QueueWatch(const Program& program, QueueBoard& board, std::vector<std::string> attached);
 
-  // Its surcharges then no longer rest on guesses about the time before it started.
+  // Whether it has run for a second, after which its surcharges no longer rest on guesses about the time
+  // before its start.
   [[nodiscard]] bool has_seen_a_second() const { return local_now() > started_at_ + 1100ms; }
 
  private:

@@ -18,7 +18,7 @@ namespace tidegate::attach {
 
 inline constexpr std::size_t kTableBytes = std::size_t{128} << 20U;
 inline constexpr std::size_t kMostTapThreads = 8;
-inline constexpr std::size_t kHandovers = 16'384;  // These two are for each of them.
+inline constexpr std::size_t kHandovers = 16'384;  // These two are for each such thread.
 inline constexpr std::size_t kReleases = 2048;
 inline constexpr std::size_t kUnpaidSources = 16'384;
 inline constexpr std::size_t kNoteSerials = 128;
@@ -81,7 +81,7 @@ struct alignas(16) CapState {
 
   std::atomic<std::uint32_t> away;    // Its packets that have been handed over and have not come back.
   std::atomic<std::uint32_t> unread;  // The places that they take in the TAP's queue.
-  Published<Tap> tap;                 // That they took.
+  Published<Tap> tap;                 // The TAP that those packets took.
   Published<bool> is_draining;        // Later packets are dropped instead, until these are back.
 };
 
@@ -162,7 +162,7 @@ struct ExitState {
   Published<std::uint32_t> probed_device;    // See ClassProbes. 0 is none.
 };
 
-// What a cap has given up. If each core counted for itself, each could leave one packet unpaid.
+// How much surcharge a cap has paid. All cores share it, or each could leave one packet unpaid.
 struct Surcharged {
   std::atomic<std::uint32_t> due;  // In parts of ExitState::kWhole of a packet.
   Published<CapId> cap;
@@ -178,14 +178,14 @@ struct Probe {
   std::array<Published<CapId>, 4> caps;  // That it has paid. 0 is none.
 };
 
-// The way to one of the daemon's threads. A flow always takes the same.
+// The way from the kernel to one of the daemon's threads. All packets of a flow go to the same thread.
 struct Detour {
   std::array<std::uint32_t, kTaps> tap_devices;
   alignas(64) std::atomic<std::uint32_t> next_handover;
   std::array<Handover, kHandovers> handovers;
 };
 
-// Of a packet that has come in without paying. See bpf/notes.h.
+// The source of a packet that has come in without paying. See bpf/notes.h.
 struct UnpaidSource {
   Address address;
   std::uint32_t ticket;  // Tells it from later packets that take its place.
@@ -269,8 +269,8 @@ struct SharedMemory {
   CapState unknown_cap;     // For packets whose cap the kernel could not tell.
   LaneTerms blocked_terms;  // For a group without pages.
 
-  // Later packets of a flow must follow those that are away, to stay in order. If all of a cap's did, a busy
-  // cap would never find the moment to come back.
+  // How many packets of each flow are at the daemon, by its hash. Later ones must follow them, to stay in
+  // order. If that went by cap and not by flow, a busy cap would never return to the kernel.
   alignas(64) std::array<std::atomic<std::uint32_t>, 65'536> flows_away;
   std::array<Published<bool>, 65'536> flows_leading_paid;  // As in the Toll of the last of those.
 
@@ -293,7 +293,8 @@ struct SharedMemory {
   std::uint8_t note_tag;  // Tells the notes of this daemon's programs from those of the last.
   std::array<Published<bool>, 4096> may_be_own;  // By an address's hash. It saves most look-ups in that map.
 
-  // By cap, of which many share one. The cores sample one packet in two to that power, for `explain`.
+  // For `explain`'s top talkers, the cores sample one packet in two to this power. It is by cap, and many
+  // caps share one entry.
   alignas(64) std::array<Published<std::uint8_t>, kTalkOdds> talk_odds;
 
   alignas(64) std::array<XdpPort, kExits> xdp_ports;  // By the device's index.

@@ -20,8 +20,8 @@ class Predecessor final : public Outbox {
   // Whether the server was running when this was made.
   [[nodiscard]] bool exists() const { return static_cast<bool>(socket_); }
 
-  // Returns once that process has let go of the server's ports and files. Returns false, and leaves it
-  // running, if this one is stopped first. It asks for that once the table is loaded and `is_ready` holds.
+  // Asks the old process to stop, once the table is loaded and `is_ready` holds. Returns when that has let go
+  // of the server's ports and files. Returns false, and leaves it running, if this process is stopped first.
   [[nodiscard]] absl::StatusOr<bool> replace(const RegionFile& file, ServerHost& host, Process& process,
                                              const Service& service, absl::FunctionRef<bool()> is_ready);
 

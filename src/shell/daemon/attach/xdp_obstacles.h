@@ -6,7 +6,8 @@
 #include "absl/status/status.h"
 #include "base/address.h"
 
-// XDP goes by a packet's destination alone. An *obstacle* is anything else that the kernel would do to it.
+// XDP only routes a packet by its destination. An *obstacle* is anything else that the kernel would do to the
+// packet, such as a firewall rule, NAT or shaping.
 namespace tidegate::attach {
 
 // Fails, and names the obstacle, unless all can be ruled out for packets between those devices.

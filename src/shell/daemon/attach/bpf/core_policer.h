@@ -55,7 +55,7 @@ int sample_apart(unsigned cap, unsigned key, unsigned long sample, unsigned leng
   CapPage* const page = page_of(*core, cap);
   LanePage* const lanes = lanes_of(cap);
   if (page == nullptr || lanes == nullptr) return 0;
-  // Before the bucket, as a later deadline says nothing of an earlier one.
+  // Read the deadline before the bucket: a deadline that is read later may not cover what the bucket held.
   const Instant small_until = shared().deadlines.until.load();
   const Instant large_until = shared().deadlines.large_until.load();
   Bucket& bucket = wrapped_at(lanes->buckets, cap);

@@ -21,7 +21,8 @@ void bill(CoreMemory& core, CapId cap, std::uint32_t length) {
   page->mark_forwarded(cap);
 }
 
-// Serials come round within a tick, so the core forgets the last packet that had this one.
+// Makes the note of a paid packet. Serials wrap round quickly, so it forgets the last packet that had this
+// one.
 Note new_note(CoreMemory& core, CapId cap) {
   wrapped_at(core.last_departures, ++core.notes).note = 0;
   return Note::paid(cap, core.notes);
@@ -52,14 +53,16 @@ bool try_send_down(Packet& packet, CoreMemory& core, Payers payers) {
   return note.try_put_on(packet);
 }
 
-// There are none if the upper device has just been given a queue.
+// The payers that try_send_down() left with this core. They are lost if the upper device has just been given
+// a queue.
 Payers payers_from_above(const CoreMemory& core, Note note) {
   if (core.descending_note == note.bits()) return core.descending_payers;
   ++shared().billing_doubts;
   return {};
 }
 
-// See ExitState::surcharge. That part of a cap's packets is picked, until they amount to its bytes.
+// Whether this packet must pay the surcharge. ExitState says what part of a cap's packets is picked, and up
+// to how many bytes.
 bool is_picked(const ExitState& exit, CapId cap, std::uint32_t length) {
   constexpr Duration kLongestPause = 100ms;  // Between two picks, for which the later ones make up.
   Surcharged& given = wrapped_at(shared().surcharged, cap);

@@ -21,7 +21,7 @@ struct Frame {
     return direction == Direction::kEgress ? header.source : header.destination;
   }
 
-  // By the addresses alone, so that fragments keep their place too.
+  // A flow's hash covers only the addresses, so that fragments stay in order too.
   [[nodiscard]] FlowHash flow(Direction direction) const {
     const std::uint64_t source = scramble(header.source.high ^ header.source.low);
     return (scramble(source ^ header.destination.high ^ header.destination.low) >> 48U) +

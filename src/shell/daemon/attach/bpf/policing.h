@@ -91,7 +91,8 @@ struct FrameWords {
 
 namespace {
 
-// It is kept off the stack, which is scarce. So it lasts only until this core runs a program again.
+// An empty Frame in the core's memory, as the stack is scarce. It lasts only until this core runs a program
+// again.
 Frame& new_frame(CoreMemory& core) {
   static_assert(sizeof(Frame) <= sizeof core.frame);
   return *std::construct_at(reinterpret_cast<Frame*>(&core.frame));

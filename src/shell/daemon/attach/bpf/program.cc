@@ -24,8 +24,8 @@ int pass_unpaid(Packet& packet, const Frame& frame) {
   return pass_with(packet, note);
 }
 
-// The firewall may keep a fragment for as long as its sender likes. And without a daemon, the machine may
-// have addresses that the program does not know of.
+// Whether the packet's source is to pay only as it leaves the machine. Fragments do, as the firewall may keep
+// them for long. So do packets while no daemon runs, as they may be for a new address of the machine's own.
 bool pays_at_exit(const CoreMemory& core, const Frame& frame) {
   return may_be_fragment(frame) || core.last_packet.get() > shared().turned_at.load() + 1s;
 }
