@@ -243,3 +243,35 @@ A model that wrote neither change reviewed these two, and replaced both.
 | The test of a successor's crash starts its flow after the handover, and kills in mid-second | Looser. No packet crossed the handover, and whenever the wait passed a whole second, the successor had taken its first sample | The flow spans the handover again. The handover itself is aimed at mid-second, and the kill follows at once |
 
 In 16 stalls on crowded cores, the packets once arrived out of order though they had left the router in order. So the links do reorder, as was guessed.
+
+## Before 0.4.0
+
+A model that wrote none of them read each changed line of an existing test from `47080383` on, and five earlier changes again. No limit on a cap, a bill or a saved change was loosened.
+
+### The earlier five
+
+| test | what had changed | verdict |
+| --- | --- | --- |
+| `EvenLongPaths.CarryDemandThatHops` | The mean of ten seeds in place of one | Looser, with reason. At `ece0142d`, 30 seeds gave 90.0 to 94.3%, with a mean of 92.1%. The old seed is the worst of them, so any change of the protocol could fail it by chance |
+| `Placement.ASurge*` | Three reviews in place of one | As strict as before again: one review, and the receiving thread must stay free |
+| `PoolStory.AsksForEverMore*` | 90% is due after 1.1 s, not 0.1 s | Looser, as the design is: wrong advice is now obeyed for a second. That is within the floor's 2 s, and the outside reproductions of stale advice pass. Nothing checks that first second |
+| `FloorKnownIssue.Rare*` | Up to 200 arrivals are tried until one misses | As strict for the other promises. They set no bound on how deep the miss is, and cannot show that it has become more frequent. `scripts/check-seeds` does that |
+| `cluster fault stop` | A second signal ends the wait for traffic to leave | As strict: a stop is as sudden as in 0.3.0, which is the harder case. `test_a_rolling_restart_loses_no_packet` plays the wait, and so did a new run: no packet of 55,816 was lost |
+
+### Looser, with reason
+
+| test | what had changed | verdict |
+| --- | --- | --- |
+| `RouterTest.expect_order` | Packets may arrive out of order if their kernel times are in order | It judges the router and not the veth. Only neighbouring arrivals are compared, so a veth could hide a rare reordering. The second checker compares all, and saw none since the mend |
+| `Shards.AreGivenNotice*`, `Shards.OneInDebtStays*` | A shard in debt moves after some seconds, and one without debt at once | They follow the quicker return. The strict cap is checked elsewhere |
+| `Placement.ShardsGatherAtOnce*`, `ShardThreads.TimeThatGoesToDatagrams*`, `BacklogGauge.TellsOverload*` and two more | Deleted | So are their mechanisms. `SliceThreads.*` now asserts what they were for: threads add no datagrams |
+| `Feed.DeltasThatComeSlowly*` | 2.3 s to set its scene, not 1.3 | The same check, and it now asserts that the scene is set |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| Four expected failures are plain tests: a tagged frame without a route, a backlog that is left behind, a shaper's class, and a server's second long pause | Stricter. The shaper's class keeps an expected failure for another filter, which has lost its bound on the excess |
+| `Shards.Return*` | Stricter: 4 s, not 8 |
+| The successor's crash | It repeats the handover until that falls in mid-second, and never repeats the check. It now has traffic through the handover |
+| The tests of the restart gate and of a record's origin are in several files | Every test has the same body |
