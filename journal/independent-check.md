@@ -973,3 +973,52 @@ Most shared their cores with other runs, so they say little about the floor. The
 The plans `clean` and `restore` held, and the judge named every falsified record.
 
 **Not tried.** The outside checker's other 25 plans, the second checker's `--whole`, 1.2 million groups, real TCP, XDP, the library, BIRD, and an expired cursor of events.
+
+## The check of 0.4.0
+
+A model that wrote none of the release listed [its promises](../docs/promises.md) again, and tested it from `47080383` on, each node its own process. It then mended one finding itself, which nobody else has checked.
+
+The second checker gained zones, changes of the limits, attached servers, networks, defaults, exempt peers, blocks, a minimum, events, bills and a long run. So a seed means other traffic from `e6330288` on.
+
+### Found
+
+| what broke | how it was found | state |
+| --- | --- | --- |
+| **A strict cap, 110%,** with no fault, by packets between two members of one attached router. Such packets also passed cap ÷ N by 3%, and waited up to 480 ms | 101.4% in the first mixed rolling upgrade, and then a scene of its own | [Fixed](attached-exits.md#between-two-members). That upgrade then had 100.2% |
+| **A strict cap, 133%,** as [a withdrawn outage policy came back](bugs/withdrawn-policy-comes-back.md) | A cold start with two zones of three | Fixed: 100.2%. A server that also loses its disk is a known issue |
+| An attached server reordered up to 9 packets of an address that changed its group | Three of the first four mixed runs with faults | Fixed, and not seen since |
+| Packets waited 0.7 s whenever another attached server on the host started | The same runs | Fixed by another model, which had found the cause: making one BPF map stalled a core |
+
+### What held
+
+| what was played | result |
+| --- | --- |
+| Three zones of tcx, XDP and relay servers roll to a mock release, back and forwards, under UDP, real TCP, writes, kills, pauses and partitions | After the fix, no cap was passed, and the TCP groups' bills were exact. On four cores, seconds fell to 82%, one free packet was lost, and two flows had a hold of up to 333 ms |
+| The outside plans `ceilings`, `recreate_threads`, `restore_threads`, `churn_threads` and `shadow_threads`, on attached servers | Four broke nothing. `restore_threads` had one moment of 87% on nine caps, while a server waited 460 ms for a core |
+| Shards that have spread over real threads, which then stall for 50 ms to 3 s, and an allocator's restarts | 100.1% at most, and exact bills. With no other allocator, a stalled thread's caps waited for it |
+| 70,000 packets a second over 130,000 groups, on each kind of server, through pauses | Every group's bill was exact, and a full cap beside them had 94 to 100.2% |
+| Planned stops of two servers and a zone, behind a router that looks every 2 s | No packet of 55,816 was lost |
+| Each outage policy, with every server cut off | Each passed what the manual says, and no blocked byte. As `even-shares` took over, a full cap had one second of 37% |
+| A cold start with two zones of three | It waits for one server of the third, as the manual says. If that zone had died 4 s earlier, it resumes at once |
+| Four servers and an allocator restart apart, on limits that were just replaced: eight ways | They passed nothing |
+| `rates` beside the packets | Within 0.3% of what was sent and of the cap |
+
+With eight servers and the same traffic, nodes use a quarter more CPU than in 0.3.0: allocators 99% of a core in place of 80, and servers 129% in place of 102, in two runs each.
+
+### The outside checks
+
+They ran on 32 cores that did nothing else.
+
+| check | on `e6330288` |
+| --- | --- |
+| The outside checker's 32 plans | 29 broke nothing, and the judge named every falsified record. `threads`: a mean of 78% for 8 s under [stalling workers](bugs/stalls-cost-the-floor.md). `storm`: 81% and holds of 359 ms, starved. `mixed`: 89.2% on paths with 10 ms and 2% loss, not starved |
+| 90 reproductions of old bugs | 84 passed, and five more once adapted to today's files and messages. `recorded-seeds` shows, on a thin even share |
+| `tests/promises --whole --seed 8500` | Exit 1 in all six regions, which shared 24 cores and starved: seconds down to 29%, and holds up to 400 ms. No cap was passed, no change or event lost, and no bill wrong. It now gives each region eight cores |
+| Two rolling upgrades on attached servers | Exit 1, for the first and third findings |
+
+### Long runs that do not count
+
+| run | result |
+| --- | --- |
+| 69 minutes on `47080383`, seed 8100 | 18 of 33 pieces held. It filled 85% of its two cores, and the others missed floors or held packets long while starved; one second of 88.8% fell just outside the rule for that. Servers levelled off at 42 to 43 MB from minute 38, though one still rose by 2.4% between the last quarters. Allocators grew from 29 to 90 MB, as their record of changes was not full |
+| 24 minutes on `e26757b3`, seed 8400 | Void from its sixth piece, as the checker added a server without its zone. With that record filled first, allocators stayed at 175 MB |

@@ -1,6 +1,7 @@
-"""The whole check at once: a region for each part of the script, and one for random faults."""
+"""The whole check: a region for each part of the script, and one for random faults."""
 
 import argparse
+import os
 import signal
 import subprocess
 import sys
@@ -10,6 +11,19 @@ import faults
 
 SIZES = [8, 12, 16, 24]
 RANDOM_SECONDS = 120
+CORES_FOR_A_REGION = 8
+
+
+def side_by_side(commands: list[tuple[str, list[str]]]) -> list[int]:
+    runs = {name: subprocess.Popen(command, stdout=subprocess.PIPE, text=True, start_new_session=True)
+            for name, command in commands}
+    try:
+        for name, process in runs.items():
+            print(f'== {name}\n{process.communicate()[0]}', flush=True)
+    finally:
+        for process in runs.values():  # Each has a session, and so a share of the cores, of its own.
+            process.send_signal(signal.SIGINT)
+    return [process.returncode for process in runs.values()]
 
 
 def run(options: argparse.Namespace) -> int:
@@ -17,21 +31,15 @@ def run(options: argparse.Namespace) -> int:
     parts['random'] = ['--seconds', str(RANDOM_SECONDS)]
     if options.upgrade_from:
         parts['upgrade'] = ['--upgrade-from', options.upgrade_from]
-    runs = {}
+    commands = []
     for seed, (part, arguments) in enumerate(parts.items(), options.seed):
         arguments += ['--seed', str(seed), '--servers', str(SIZES[seed % len(SIZES)])]
         command = [sys.executable, '-B', str(Path(__file__).parent), str(options.out / part), *arguments,
                    '--program', options.program, *['--again'] * options.again,
                    *['--zones'] * options.zones, *['--attached'] * options.attached]
-        runs[' '.join(arguments)] = subprocess.Popen(command, stdout=subprocess.PIPE, text=True,
-                                                     start_new_session=True)
-    try:
-        for name, process in runs.items():
-            print(f'== {name}\n{process.communicate()[0]}')
-    finally:
-        for process in runs.values():  # Each has a session, and so a share of the cores, of its own.
-            process.send_signal(signal.SIGINT)
-    codes = [process.returncode for process in runs.values()]
+        commands.append((' '.join(arguments), command))
+    rounds = -(-len(commands) // max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_REGION))
+    codes = [code for first in range(rounds) for code in side_by_side(commands[first::rounds])]
     code = 1 if 1 in codes else 2 if any(codes) else 0
     print(['every promise held in every region', 'a promise broke', 'a run was invalid'][code])
     return code
