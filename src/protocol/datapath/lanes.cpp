@@ -237,7 +237,7 @@ bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
     return packets_per_second(gate) > tuning::kDensePackets * tuning::kStillDense;
   // Until then, packets may be waiting long for tokens.
   const bool calm = now >= gate.lane.unsettled_at + tuning::kLaneRest &&
-                    (has_dear_queues() || now >= gate.lane.too_shallow_at + tuning::kStallMemory);
+                    now >= gate.lane.too_shallow_at + tuning::kStallMemory;
   return calm && packets_per_second(gate) > tuning::kDensePackets &&
          std::max(busy_depth(gate), jumbo_depth(gate)) <= tuning::kDeepestFullLane;
 }
@@ -301,8 +301,7 @@ void Lanes::check_depth(Instant now, Gate& gate) {
   const double elapsed = to_seconds(std::min<Duration>(now - since, kWindow));
   const bool stalled = since != kLongAgo && lost >= tuning::kHarmlessHole * elapsed;
   lane.stalls = static_cast<float>(lane.stalls * (1 - elapsed / to_seconds(kWindow)) + (stalled ? 1 : 0));
-  const bool queue_is_cheap =
-      !has_dear_queues() && !is_flood(gate) && packets_per_second(gate) < tuning::kCheapPackets;
+  const bool queue_is_cheap = !is_flood(gate) && packets_per_second(gate) < tuning::kCheapPackets;
   if (lane.stalls < (queue_is_cheap ? 1 : tuning::kMostStalls) || bucket.depth() == kDeepestBucket) {
     const bool calm = lane.stalls < 1 && now >= std::max(lane.tried_at + tuning::kLaneRest,
                                                          lane.too_shallow_at + tuning::kStallMemory);

@@ -88,8 +88,6 @@ class Lanes {
 
   [[nodiscard]] bool keeps_idle_lanes() const { return options_.threaded || options_.never_holds; }
   [[nodiscard]] bool keeps_gate(CapId cap) const { return options_.never_holds || prepares(group_of(cap)); }
-  // A packet takes 10 us on its way out of the kernel and back.
-  [[nodiscard]] bool has_dear_queues() const { return options_.kernel != nullptr; }
   [[nodiscard]] std::size_t credit_holders() const;
   [[nodiscard]] Totals count(CapId cap) const;
   [[nodiscard]] bool is_flood(const Gate& gate) const;
