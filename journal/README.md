@@ -77,6 +77,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [packet-path](packet-path.md): Each step of the packet path, and its speed.
 - [kernel-queues](kernel-queues.md): Datagrams are traced through the kernel, so that its queues break no cap or bill.
 - [kernel-path](kernel-path.md): A BPF program polices plain IP, in memory that it shares with the daemon.
+- [kernel-pages](kernel-pages.md): How the kernel gets memory for 1.2 million groups, and a small region none for them.
 - [kernel-speed](kernel-speed.md): Where an attached server's CPU goes, and what sends packets to its daemon.
 - [xdp](xdp.md): The usual packets are forwarded in the driver, by a copy of the kernel's routes.
 - [attached-queues](attached-queues.md): Queues, stacked devices and fragments behind an attached server's verdict, and what no counter can tell.

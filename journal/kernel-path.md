@@ -129,4 +129,3 @@ With one full cap, 1.8 to 9.8% of packets went to the daemon with the safeguards
 | XDP bills frames that a driver refuses | The driver gets them after the program has returned. Only a tracepoint, which would run for the whole machine, sees the refusal, and it names no frame |
 | A tunnel's note is erased by a tc filter | The priority now has a spare copy, from which a small program on the tunnel's device makes a full note again. If a filter sets that too, only the mark is left, which is the operator's |
 | CPU a packet | See [kernel-speed](kernel-speed.md) |
-| The lanes' arrays take 170 MB however few groups there are | Page them too. A page must then be mapped over the daemon's array before its first slot is used, so the control thread would have to make it |

@@ -75,6 +75,41 @@ I found nothing to gain over 50 by itself, and changed nothing. A load cannot st
 Three alternating runs before and after the checks of order and of lost frames showed no cost above the noise. tcx ÷ plain went from 1.86, 1.85 and 1.78 to 1.93, 1.42 and 1.61, and relay ÷ XDP from 5.96, 4.64 and 5.98 to 4.44, 8.29 and 4.62.
 In the three runs under 5, and only in those, 3 to 5% of the packets went to the daemon, which doubled its part. That is the largest gain left: see [below](#packets-that-go-to-the-daemon).
 
+## The limit
+
+Runs in turn differ by 300 ns on a busy host. So I ran four or five routers at once on the same three cores, each with one thing taken out, whether or not that kept the caps.
+They then share the noise, and equal programs agree within about 50 ns. They share the caches too, so misses cost about twice as much as for a router alone. No cap was full, and each figure is from two or three readings.
+
+| the kernel's nanoseconds for each packet | tcx | XDP |
+| --- | --- | --- |
+| All that is added to plain forwarding; for XDP, all | 750 to 1,260 | 1,510 to 1,590 |
+| The same with programs that decide nothing | 370 to 410 | 870 to 1,050 |
+| Saved without the barrier; by leaving only its empty chain | 170 to 310; 60 to 230 | |
+| Saved by a rule for each pair of devices, in place of its sets | 25 to 50 | |
+| Saved by taking the group from the packet, with no look-up | 315 to 340 | 295 to 360 |
+| Saved without the clock | 75 to 90 | 35 to 105 |
+| Saved by billing at the entry, with no note | 0 to 90 | |
+| Saved without the atomic exchange, or without reading the cap's state | 0 | 0 to 50 |
+| Saved by inlining the look-up; and by one base address too | 0; 0 | 0; 25 to 65 |
+| Saved by a shortest way for IPv4, inlined in the program | 20 to 65 | 40 to 70 |
+
+So I had guessed wrong that calls are what costs: no count of instructions or calls matters. In a profile of one router, 144 of the look-up's 174 ns are on the load of the table's entry.
+That is 11 MB in small pages, and BPF can neither prefetch nor work on a batch.
+
+The target leaves tcx about 690 ns. The hooks with the barrier take 390, that load 150 and the clock 80, so 70 are left for the rest of the programs and the whole daemon. With NAT the target leaves less.
+A tenth of the relay is about 900 ns, and in that profile XDP had 765 outside its programs. None of these savings was kept: the large ones each break a promise, and the small ones repeat logic.
+
+The daemon's 430 ns were these, in one run:
+
+| part | ns | |
+| --- | --- | --- |
+| The control thread: 1,000 wake-ups a second, and the usage of 25,000 caps | 223 | Looking less often would delay each report of demand |
+| Storing that usage | 88 | |
+| Reading the queues, checking the hooks, and the TAPs' idle turns, each every 4 ms | 63, 30 and 27 | The first two bound a leak, and the third keeps the kernel's clock |
+
+A list in place of the tally's tree, marks of their own for losses, and visiting gates in order took the control thread from 283 to 351 ns down to 233 to 246, in three pairs of runs. Two of the earlier three had packets at the daemon.
+[Skipping the gates of quiet caps](bugs/very-many-busy-groups.md) then cut the collection to a third. Sparing the store its sorting and searching showed in profiles, but not above the noise.
+
 ## Older kernels
 
 All of this ran on Linux 7.3. On the first other machine, with 6.18, the verifier refused the program. Debian's 6.1 and 6.12, in an emulator with nothing but a loader, showed four causes:
@@ -107,7 +142,30 @@ The simulator counts what workers hold, at true rates, on 96 servers with a part
 | --- | --- |
 | A heavy flow arrives, overflows the default slice once, and its lane rests for 100 ms | Done for caps with room. For full caps, 20 ms gave 2.6% in place of 3.4%, and none gave 3.2%. That was one seed, and the wait protects packets between two full caps, so it stays |
 | A full cap has under 25,000 packets a second on a server | None: those need the queue |
-| A dense flow has 93 to 100% of its slice, so it suits neither kind of lane | See below |
+| A dense flow has 93 to 100% of its slice, so it suits neither kind of lane | Done for caps with room: see below |
+
+A count by the state of each held packet's gate gave these parts of all packets, in runs of 4 s:
+
+| | seed 90217 | 90218 |
+| --- | --- | --- |
+| In the first 250 ms, as all flows start together | 1.6% | 1.8% |
+| Later, at 93 to 110% of a slice | 0.1% | 13.5% |
+| Later, thin flows on full caps | 1.4% | 0 |
+| Later, the 100 ms after a move | 0.5% | 0.2% |
+
+The bar of 93% stands for the estimate's noise, which is up to 3%. A bucket is 0.6% slower than its slice, so a lane that opens by mistake loses that.
+
+| a flow near its slice gets a lane | held on 90218 | shortfall |
+| --- | --- | --- |
+| Never | 15.5% | 0.104% |
+| If the estimate leaves room for four lumps | 9.4% | 0.150% |
+| If the meter's log of 300 ms would have left the bucket nearly empty | 6.6% | 0.144% |
+| **That, unless the cap is full** | **8.2%** | **0.111%** |
+
+With the estimate's error added to it, no such lane ever opened. On three scenarios with ten caps at 93 to 150%, the chosen rule took the shortfall from 0.78, 0.50 and 0.68% to 0.67, 0.58 and 0.66%.
+There, lanes from 8,000 packets a second changed one run of three. A wait of 20 ms after a move held a fifth fewer packets, but on seed 90217 it held 4.3% for 3.7%, as a slice then came out tighter.
+
+Thin flows on full caps keep their queue, because a lane costs rate. One cap of 160 Mbps that is offered 125% falls 0.03% short with a queue, and 0.35% in a lane. A cap of 11 Mbps would need a lane of 20 ms, and so lose 2%.
 
 Counting every flow over 100,000 packets a second as a flood, which always has a lane, took three seeds from 4.2, 16.1 and 4.8% to 2.9, 2.4 and 3.8%.
 But it lost 0.04 to 0.09% of the bytes under the cap, where there had been no loss. An attached server already does that once its TAPs are crowded, so I left it.
