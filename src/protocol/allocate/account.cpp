@@ -2,23 +2,10 @@
 
 #include <algorithm>
 
-#include "allocate/bounded_plan.h"
-#include "allocate/claim_judge.h"
 #include "base/prefetch.h"
 #include "lease/terms.h"
 
 namespace tidegate {
-namespace {
-
-// A flow that moves counts twice until its old server has noticed, if it had a slice there.
-[[nodiscard]] Duration time_to_prove_full(const Plan& plan) {
-  const bool may_be_move = plan.load <= 2 && std::ranges::any_of(plan.slices, [](const Plan::Slice& slice) {
-                             return slice.share > 0;
-                           });
-  return tuning::kLoadProof * (may_be_move ? 2 : 1);
-}
-
-}  // namespace
 
 void Account::set_limits(const GroupLimits& limits) {
   cap_.rate = limits.cap(direction_of(cap_.id));
@@ -45,20 +32,7 @@ void Account::report(Instant now, ServerIndex server, const Report& report) {
 }
 
 void Account::count_addresses(Instant now, ServerIndex server, const AddressList& piece) {
-  for (const AddressList::Entry& entry : piece.entries) {
-    const MemberKey before = std::exchange(last_listed_, entry.key);
-    if (before != 0 && before != entry.key) shared_until_ = now + tuning::kAddressMemory;
-  }
-  if (now >= shared_until_) return;
-  if (census_ == nullptr) {
-    census_ = std::make_unique<Census>();
-    touch();
-  }
-  const std::optional<Census::Counted> counted = census_->count(
-      now, server, piece, fleet_.minimums == nullptr ? nullptr : fleet_.minimums->find(cap_.id));
-  if (!counted) return;
-  fleet_.send(now, server, counted->answer);
-  if (counted->is_news && claims_.standing(now, server).demand_is_reported) touch();
+  if (addresses_.count(now, server, piece, claims_)) touch();
 }
 
 void Account::confirm(Instant now, ServerIndex server, Instant free_from) {
@@ -125,51 +99,6 @@ void Account::dismiss(Instant now, ServerIndex server) {
   touch();
 }
 
-void Account::replan(Instant now, std::vector<Stranded>& stranded) {
-  has_news_ = false;
-  cap_.planned_at = now;
-  const Share reserve = reserves_.update(now, fleet_);
-  ledger_.set_reserve(now, mode_ == Mode::kLoose ? 0 : reserve);
-  pool_.update_demand(now);
-  defaults_.prepare(now, claims_, fleet_);
-  if (pressed_) pressed_at_ = now;
-  Plan plan = make_plan(now, stranded);
-  if (std::exchange(pressed_, false) || plan.needs_defaults) defaults_.recall(now);
-  defaults_.note_load(now, plan.load);
-  if (!defaults_.stand() && ledger_.unlisted() > 0) {
-    recall_defaults(now);
-    plan = make_plan(now, stranded);
-  }
-  // Servers must go on holding the packets that the long queue has taken in, though the trains have ended.
-  plan.fairness.huge_trains |= pool_.judge_long_waits(now);
-  if (plan.fairness == Fairness{}) census_.reset();
-  plan.fairness.is_shared = plan.fairness != Fairness{} && now < shared_until_;
-  loaded_since_ = plan.is_loaded ? std::min(loaded_since_, now) : kNever;
-  full_proof_ = time_to_prove_full(plan);
-  if (plan.fairness.full || is_full()) cap_.full_at = now;
-  churn_.spend(now, plan.churn);
-  carry_out(now, plan);
-  adviser_.follow(now, plan, claims_, ledger_);
-  defaults_.stand() ? retire_idle(now) : defaults_.set_empty_claims_aside(now, claims_, ledger_, fleet_);
-}
-
-Instant Account::next_plan(Instant now) const {
-  const std::ptrdiff_t servers =
-      defaults_.has_claims_aside() ? std::ssize(fleet_.roster) : std::ssize(claims_);
-  const Duration gap = std::max(tuning::kShortestFrameGap, tuning::kPlanTimePerServer * servers);
-  if (has_news_) return cap_.planned_at + gap;
-  Instant next = std::min({cap_.planned_at + 2 * kWindow, ledger_.next_change(cap_.planned_at),
-                           pool_.next_plan(adviser_.has_advice())});
-  if (ledger_.is_cutting_pool() || (wants_share_ && ledger_.free(now) > 0)) next = cap_.planned_at;
-  if (!is_full()) next = std::min(next, loaded_since_ + full_proof_);
-  if (cap_.planned_at < surges_until_) next = std::min(next, surges_until_);
-  return std::max(next, cap_.planned_at + gap);
-}
-
-bool Account::at_rest(Instant now) const {
-  return claims_.size() == 0 && reserves_.empty() && pool_.at_rest(now) && ledger_.at_rest(now);
-}
-
 void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part) {
   const Standing standing = claims_.standing(now, server);
   claims_.note_ask(now, server);
@@ -205,114 +134,6 @@ std::size_t Account::claim(ServerIndex server) {
 void Account::erase_claim(ServerIndex server) {
   fleet_.servers[server].claims.erase(cap_.id);
   claims_.erase(server);
-}
-
-void Account::update_census(Instant now) {
-  if (now >= shared_until_) census_.reset();
-  if (census_ != nullptr)
-    census_->expire(now, [&](ServerIndex server) { return fleet_.servers[server].reach == Reach::kSilent; });
-  for (std::size_t i = 0; i < claims_.size(); ++i) {
-    Demand& demand = claims_[i].demand;
-    demand.bands = census_ == nullptr ? std::span<const AddressBand>() : census_->bands_of(claims_.server(i));
-    demand.guaranteed = census_ == nullptr ? 0 : census_->guaranteed_on(claims_.server(i));
-  }
-}
-
-Plan Account::make_plan(Instant now, std::vector<Stranded>& stranded) {
-  update_census(now);
-  recoverable_ = ClaimJudge(cap_, claims_, pool_, churn_, ledger_, fleet_).update(now, defaults_.stand());
-  const LedgerTerms& terms = fleet_.terms;
-  Share unclaimed = ledger_.unlisted();
-  for (const Claim& claim : claims_.all()) unclaimed -= claim.has_own_slice ? 0 : terms.default_slice;
-  Situation situation{.cap = cap_.rate,
-                      .claims = claims_.all(),
-                      .capacity = std::max(0, kLedgerLimit - cap_.stranded),
-                      .pool = ledger_.pool_share(),
-                      .overdraft = ledger_.overdraft(),
-                      .unclaimed = defaults_.stand() ? unclaimed : 0,
-                      .default_slice = terms.default_slice,
-                      .least_slice = defaults_.stand() ? terms.default_slice : 0,
-                      .largest_slice = now < terms.vouched_until ? kLedgerLimit : terms.even,
-                      .churn = churn_.allowance(now, pool_.bridges_long_hole(now)),
-                      .was_pressed_lately = now < pressed_at_ + tuning::kFullMemory,
-                      .was_full_lately = cap_.was_full_lately(now),
-                      .was_full = is_full(),
-                      .may_be_full = cap_.was_full_lately(now) || now >= loaded_since_ + full_proof_};
-  pool_.describe(now, situation);
-  if (census_ != nullptr) {
-    const auto is_pooled = [&](ServerIndex server) {
-      return fleet_.servers[server].reach != Reach::kFar && !claims_.standing(now, server).demand_is_reported;
-    };
-    situation.pooled.guaranteed = census_->guaranteed_on_all(is_pooled);
-    situation.pooled.bands = census_->bands_of_all(
-        is_pooled, pool_.discounts_asks(now) ? std::optional(situation.pooled.rate) : std::nullopt);
-  }
-  Plan plan = fleet_.planner(situation);
-  for (std::size_t i = 0; i < claims_.size() && recoverable_ > 0 && plan.load > tuning::kFullLoad; ++i) {
-    const Share held = ledger_.charged(claims_.server(i));
-    if (claims_[i].reach == Reach::kSilent && held > terms.alone)
-      stranded.push_back({cap_.id, claims_.server(i), to_fraction(held)});
-  }
-  plan = bounded(std::move(plan), claims_.size());
-  if (ledger_.reserve() > 0) cut_to_capacity(plan, situation);
-  return plan;
-}
-
-// Gives every server a claim, so that its default slice can be cut like any other.
-void Account::recall_defaults(Instant now) {
-  for (const ServerIndex server : fleet_.roster) {
-    claim(server);
-    if (fleet_.servers[server].gone && !ledger_.is_listed(server)) reclaim(now, server, true);
-  }
-}
-
-// Cuts go first, and then the pool, which serves everyone. Slices are raised with what is left.
-void Account::carry_out(Instant now, const Plan& plan) {
-  const auto propose = [&](std::size_t i) {
-    const std::optional<Grant> grant = ledger_.propose(now, claims_.server(i), plan.slices[i].share);
-    if (grant) fleet_.send(now, cap_.id, *grant);
-  };
-  const auto watch = [&](ServerIndex server, Instant next_plan) {
-    fleet_.servers[server].watched_until = std::max(fleet_.servers[server].watched_until, next_plan);
-  };
-  std::int64_t rest = kLedgerLimit - ledger_.unlisted() - ledger_.reserve();
-  for (std::size_t i = 0; i < claims_.size(); ++i) {
-    const ServerIndex server = claims_.server(i);
-    if (claims_[i].reach != Reach::kSilent && plan.slices[i].share < claims_[i].slice) propose(i);
-    claims_[i].awaits_slice = claims_[i].slice == 0 && plan.slices[i].share > 0;
-    if (plan.fairness.full && plan.slices[i].share > to_share(tuning::kFloorMargin))
-      watch(server, now + (claims_[i].is_alone ? 3 * kWindow : 2 * tuning::kLongestPlanGap));
-    const Share planned = claims_[i].reach == Reach::kSilent ? ledger_.charged(server) : plan.slices[i].share;
-    rest -= planned - (ledger_.is_listed(server) ? 0 : fleet_.terms.default_slice);
-  }
-  cap_.offered = plan.load * to_fraction(kLedgerLimit - cap_.stranded + ledger_.overdraft());
-  const bool is_short = cap_.offered > to_fraction(kLedgerLimit - cap_.stranded);
-  const Share overdraft = is_short && recoverable_ > to_share(tuning::kFinestChange) ? recoverable_ : 0;
-  const auto pool_share = static_cast<Share>(std::max<std::int64_t>(0, rest));
-  ledger_.propose_pool(now, pool_share, overdraft, mode_);
-  wants_share_ = ledger_.pool_share() < rest;
-  for (std::size_t i = 0; i < claims_.size(); ++i) {
-    if (claims_[i].reach == Reach::kSilent || plan.slices[i].share <= claims_[i].slice) continue;
-    propose(i);
-    const ServerIndex server = claims_.server(i);
-    wants_share_ |=
-        ledger_.granted(server) < plan.slices[i].share && ledger_.charged(server) == ledger_.granted(server);
-  }
-  pool_.follow(now, plan, pool_share, claims_.all());
-}
-
-void Account::retire_idle(Instant now) {
-  for (std::size_t i = claims_.size(); i-- > 0;) {
-    const ServerIndex server = claims_.server(i);
-    const ServerView& view = fleet_.servers[server];
-    if (claims_[i].demand.rate > 0 || (view.reach == Reach::kSilent && !view.gone)) continue;
-    // A server that is gone will be welcomed back with the default slice.
-    if (view.gone && now > view.lease_ended_by + tuning::kQuietTime && ledger_.is_listed(server))
-      std::ignore = ledger_.propose(now, server, fleet_.terms.default_slice);
-    const std::optional<Grant> grant = ledger_.propose_default(now, server);
-    if (grant && !view.gone) fleet_.send(now, cap_.id, *grant);
-    if (!ledger_.is_listed(server)) erase_claim(server);
-  }
 }
 
 }  // namespace tidegate

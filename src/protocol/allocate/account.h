@@ -1,15 +1,15 @@
 #pragma once
 
-#include <memory>
 #include <vector>
 
+#include "allocate/address_sharing.h"
 #include "allocate/adviser.h"
 #include "allocate/ask_queue.h"
-#include "allocate/census.h"
 #include "allocate/churn_budget.h"
 #include "allocate/claim_table.h"
 #include "allocate/default_slices.h"
 #include "allocate/fleet_view.h"
+#include "allocate/load_history.h"
 #include "allocate/pool.h"
 #include "allocate/queue_reserves.h"
 
@@ -24,7 +24,8 @@ class Account {
         fleet_(fleet),
         ledger_(fleet.terms),
         pool_(cap_, ledger_, fleet),
-        adviser_(cap_, fleet) {}
+        adviser_(cap_, fleet),
+        addresses_(cap, fleet) {}
   Account(const Account&) = delete;
   Account& operator=(const Account&) = delete;
 
@@ -61,7 +62,7 @@ class Account {
   void admit(ServerIndex server);
   void dismiss(Instant now, ServerIndex server);
 
-  // ---- Planning
+  // ---- Planning (account_plans.cpp)
 
   void replan(Instant now, std::vector<Stranded>& stranded);
   [[nodiscard]] bool has_plan() const { return cap_.planned_at != kLongAgo; }
@@ -101,7 +102,6 @@ class Account {
   std::size_t claim(ServerIndex server);  // Returns its place.
   void erase_claim(ServerIndex server);
   [[nodiscard]] Plan make_plan(Instant now, std::vector<Stranded>& stranded);
-  void update_census(Instant now);
   void recall_defaults(Instant now);
   void carry_out(Instant now, const Plan& plan);
   void retire_idle(Instant now);
@@ -113,22 +113,18 @@ class Account {
   Pool pool_;
   Adviser adviser_;
   ClaimTable claims_;  // Each server that the ledger lists has one, unless that is set aside.
+  AddressSharing addresses_;
+  LoadHistory load_;
   ChurnBudget churn_;
   DefaultSlices defaults_;
   QueueReserves reserves_;
   Share recoverable_ = 0;            // What is stranded on servers that are silent, but not gone.
   Instant surges_until_ = kLongAgo;  // Of any holder.
 
-  std::unique_ptr<Census> census_;  // Only while the cap is busy, and has several addresses.
-  MemberKey last_listed_ = 0;
-  Instant shared_until_ = kLongAgo;
-
   bool has_news_ = true;
   bool pressed_ = false;
   bool wants_share_ = false;  // Somebody is waiting for a share to come free.
   Instant pressed_at_ = kLongAgo;
-  Instant loaded_since_ = kNever;  // To about the cap.
-  Duration full_proof_{};          // For how long that must last.
 };
 
 }  // namespace tidegate
