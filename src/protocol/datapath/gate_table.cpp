@@ -1,14 +1,12 @@
 #include "datapath/gate_table.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <ranges>
 
 #include "base/check.h"
 #include "base/slots.h"
 #include "datapath/lanes.h"
-#include "policy/busy_limits.h"
 
 namespace tidegate {
 namespace {
@@ -20,72 +18,6 @@ constexpr std::int64_t kMostClosedAtOnce = 128;
 // A pass over more gates than this may outlast a lease. A turn this long shows that it has.
 constexpr std::size_t kManyGates = 100'000;
 constexpr Duration kLongTurn = 100ms;
-
-void filter_pulse(Instant now, Gate& gate) {
-  const double slice = bytes_per_second(gate.allowance.slice(), gate.allowance.cap());
-  // So much demand without a slice may be the last pulse itself, which must not be put back.
-  const double surge = tuning::kSurgeLoad * bytes_per_second(kWholeCap, gate.allowance.cap());
-  const bool is_steady = slice > 0 || gate.told.rate < surge;
-  // A flow between two full caps fills its part, though it counts only as far as the other one passes it.
-  const bool is_overloaded = gate.told.rate > slice || gate.told.limit > 0;
-  gate.pulse.follow(now, gate.demand, gate.told, gate.fairness.full && is_steady, is_overloaded);
-}
-
-// The further it is above the slice, the less a change matters.
-[[nodiscard]] bool has_new_limit(Instant now, const Gate& gate, double slice) {
-  const auto near = [&](double limit) { return limit > 0 ? std::min(limit, 2 * slice) : 2 * slice; };
-  const double told = near(gate.told.limit);
-  return std::abs(near(gate.joint.rate(now, gate.told.rate)) - told) >
-         std::max(gate.joint.tolerance() * told, (told - slice) / 2);
-}
-
-// Whether the owner would plan differently if it knew.
-[[nodiscard]] bool has_news(Instant now, const Gate& gate) {
-  if (gate.pulse.is_holding(now)) return false;
-  const double rate = gate.demand.rate() * gate.tcp.pressure();
-  const double told = gate.told.rate;
-  const double slice = bytes_per_second(gate.allowance.slice(), gate.allowance.cap());
-  if (!gate.has_own_slice && told == 0 && rate < tuning::kDefaultSliceUse * slice) return false;
-  const double doubt = tuning::kErrors * gate.demand.error();
-  // The further the slice is from the demand, the less a change matters.
-  // But a flow that pays two full caps passes only the lesser of its slices, so both must follow it.
-  // And a first report that was too high can make a cap look full.
-  const bool was_rough = rate < told && 2 * gate.demand.error() < gate.told_error;
-  const double slack = was_rough || gate.joint.is_in_use(gate.demand.last_arrival())
-                           ? 0
-                           : std::min(told, std::abs(slice - told)) / 3;
-  const double tolerance = std::max(tuning::kFinestChange * told, slack);
-  if (std::abs(rate - told) > std::max(tolerance, doubt * rate)) return true;
-  if (told == 0) return false;
-  if (has_new_limit(now, gate, slice)) return true;
-  if (gate.pays_other_caps(now) != gate.told.pays_other_caps) return true;
-  // The first trains are taken for smaller ones, and must not keep the slice that this got them.
-  const double lumps = gate.demand.lump() / gate.told.lump;
-  if (doubt > tuning::kRoughEstimate)
-    return lumps > 2 && gate.has_own_slice && slice > 0 && gate.fairness.full;
-  return lumps > 2 || lumps < 0.5;
-}
-
-// The slice gets the burst and the queue that the pool would have for the same traffic.
-void stand_in_for_pool(Instant now, const Gate& gate, Limits& limits) {
-  const double rate = gate.shaper.rate();
-  const double longest_burst = rate * to_seconds(tuning::kLongestBurst);
-  const Duration for_tcp = from_seconds(tuning::kMostLumps * tuning::kFullPacket / std::max(1.0, rate));
-  limits.queue = std::max(limits.queue, std::min(for_tcp, tuning::kShortQueue));
-  Demand demand = gate.demand.demand();
-  const double packet = std::max<double>(gate.lane.packet_bytes, tuning::kFullPacket);
-  demand.train -= std::clamp(demand.train - packet, 0.0, gate.batch_bytes());
-  if (needs_queue(demand, rate)) {
-    limits = queueing_limits(demand, rate, tuning::kLongestQueue);
-    limits.queue = needed_queue(limits.queue, demand, gate.evenness, rate);
-    limits.burst = std::min(limits.burst, longest_burst);
-    limits.most_ahead = tuning::kLongestBurst;
-  }
-  if (gate.fairness.full || now < gate.full_at + tuning::kFullMemory) return;
-  limits.burst = std::max(limits.burst, std::min(tuning::kMostLumps * gate.demand.lump(), longest_burst));
-  limits.queue = std::max(limits.queue,
-                          std::min(from_seconds(tuning::kLongestBurstBytes / rate), tuning::kLongestQueue));
-}
 
 // A packet counts as offered when its fate is known. So the last to come, which are still held, open the next
 // second's profile.
@@ -254,100 +186,6 @@ void GateTable::forfeit_lapsed(Instant now, ShardId shard) {
   }
 }
 
-std::vector<Holding> GateTable::holdings(Instant now, ShardId shard) {
-  keep_up(now);
-  std::vector<Holding> holdings;
-  for (const auto& gate : shards_[shard].gates) {
-    gate->slice_is_all = false;
-    if (gate->fairness_version != kNoFairness) gate->fairness_version = kStaleFairness;
-    if (gate->addresses != nullptr) gate->addresses->relist(now);
-    const Allowance& allowance = gate->allowance;
-    // However rough, these figures tell the owner which caps had better not start on default slices.
-    gate->demand.update(now);
-    const bool is_busy =
-        gate->told.rate > 0 || gate->demand.rate() > bytes_per_second(ladder_.even, allowance.cap());
-    gate->told = {};
-    gate->unasked_demand = 0;
-    if (!gate->has_own_slice && !is_busy && allowance.owed(now) == 0 && gate->tokens_paid_by <= now &&
-        !queued_.has(gate->cap))
-      continue;
-    holdings.push_back({.report = tell(now, *gate, is_busy),
-                        .has_own_slice = gate->has_own_slice,
-                        .slice = allowance.slice(),
-                        .owed = allowance.owed(now),
-                        .owed_until = allowance.owed_until(),
-                        .tokens_paid_by = gate->tokens_paid_by});
-  }
-  return holdings;
-}
-
-GateTable::MostHeld GateTable::most_held(Instant now, ShardId shard) const {
-  MostHeld most{.share = default_slice(shard)};
-  for (const auto& gate : shards_[shard].gates) {
-    const Allowance& allowance = gate->allowance;
-    const Share held = std::max(allowance.slice(), allowance.meter().share());
-    most.share = std::max(most.share, held + allowance.owed(now));
-    most.tokens_paid_by = std::max(most.tokens_paid_by, gate->tokens_paid_by);
-  }
-  return most;
-}
-
-GateTable::News GateTable::next_report(Instant now, ShardId shard) {
-  Ring<CapId>& due = shards_[shard].reports_due;
-  Gate* const gate = find(due.front());
-  due.pop_front();
-  gate->report_due = false;
-  News news;
-  if (std::exchange(gate->list_due, false) && gate->addresses != nullptr)
-    news.addresses = gate->addresses->list(now);
-  gate->demand.update(now);
-  filter_pulse(now, *gate);
-  if (has_news(now, *gate) || queued_.has_news(gate->cap)) {
-    news.report = report(now, gate->cap);
-  } else if (gate->told.rate > 0) {
-    silences_.wake(gate->cap, *gate, gate->demand.silent_at());
-  }
-  return news;
-}
-
-Report GateTable::report(Instant now, CapId cap) {
-  Gate& gate = open(now, cap);
-  if (gate.pulse.is_holding(now)) return {cap, gate.told, gate.fairness_version, queued_.tell(now, gate)};
-  // A few packets say too little to plan by.
-  return tell(now, gate, tuning::kErrors * gate.demand.error() < 1);
-}
-
-Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
-  const double before = gate.told.rate;
-  gate.told = has_demand ? gate.demand.demand() : Demand{};
-  gate.told.rate *= gate.tcp.pressure();
-  // However unevenly TCP sends, it keeps a slice busy, and would leave a margin in the pool idle.
-  if (gate.tcp.is_mostly_tcp()) gate.told.noise = 0;
-  if (gate.addresses != nullptr && std::max(before, gate.told.rate) > 2 * std::min(before, gate.told.rate))
-    gate.addresses->hurry(now);
-  gate.told_error = static_cast<float>(gate.demand.error());
-  gate.told.limit = gate.joint.rate(now, gate.told.rate);
-  gate.told.pays_other_caps = gate.pays_other_caps(now);
-  // A deadline in the past would look like a stall.
-  if (gate.told.rate > 0) silences_.wake(gate.cap, gate, std::max(now, gate.demand.silent_at()));
-  return {gate.cap, gate.told, gate.fairness_version, queued_.tell(now, gate)};
-}
-
-void GateTable::count_demand(Instant now, Gate& gate, double bytes, Instant arrived) {
-  gate.offered.add(arrived - collected_at_, bytes);
-  gate.evenness.add(arrived, bytes, gate.demand.lump(), gate.shaper.rate());
-  if (!gate.demand.add(arrived, bytes)) return;
-  queued_.note_traffic(gate);
-  filter_pulse(now, gate);
-  retune(now, gate);
-  if (!gate.report_due && has_news(now, gate)) queue_report(gate);
-}
-
-void GateTable::follow_kernel_queue(Instant now, bool is_held_up,
-                                    absl::FunctionRef<KernelQueue(CapId)> queue_of) {
-  queued_.follow(now, *this, is_held_up, queue_of, [&](CapId cap) { queue_report(open(now, cap)); });
-}
-
 // Silence is judged only when the report is made, so that a server which was stalled reads its packets first.
 void GateTable::tick(Instant now) {
   silences_.run(
@@ -437,54 +275,6 @@ void GateTable::follow_ladder(Instant now) {
     retune(now, gate);
   });
   if (lanes_ != nullptr) lanes_->buckets().set_ladder(now, ladder_);
-}
-
-// With a pool, what would wait for long at a slice is asked for instead.
-void GateTable::retune(Instant now, Gate& gate) const {
-  const double rate_before = gate.shaper.rate();
-  gate.shaper.follow(now, gate.allowance.meter(), gate.allowance.cap());
-  const double rate = gate.shaper.rate();
-  if (rate != rate_before) gate.overloaded_at = kLongAgo;
-  // A new lease, or the end of an even share, cuts a slice under its queue just as a grant does.
-  if (rate < rate_before) gate.cut_at = now;
-  if (gate.demand.rate() > rate) gate.overloaded_at = now;
-  const double lumps = buffer_for(gate.demand.rate(), gate.demand.lump(), rate);
-  const double cap = std::max(1.0, bytes_per_second(kWholeCap, gate.allowance.cap()));
-  Duration queue = std::clamp(from_seconds(tuning::kSliceQueueBytes / cap), tuning::kShortestSliceQueue,
-                              tuning::kLongestSliceQueue);
-  if (!has_pool(gate)) {
-    double most = tuning::kMostLumps * gate.demand.lump();
-    // A dense flow has no lulls, and its lump grows with its rate.
-    if (gate.demand.rate() >= tuning::kDenseArrivals * gate.demand.lump())
-      most = std::min(most, std::max(lumps, tuning::kLongestBurstBytes));
-    queue = std::clamp(from_seconds(most / std::max(most, rate)), queue, tuning::kLongestHold);
-  }
-  // An overloaded share with no pool behind it is paced: a burst would leave a hole in every later second.
-  const double burst =
-      gate.fairness.full && has_pool(gate)
-          ? std::min(lumps, std::max(2 * gate.demand.lump(), rate * 2 * to_seconds(tuning::kUsualStall)))
-      : !has_pool(gate) && now < gate.overloaded_at + tuning::kOverloadMemory
-          ? tuning::kPacedLumps * gate.demand.lump()
-          : lumps;
-  Limits limits{.burst = burst + rate * to_seconds(tuning::kSliceBurst),
-                .queue = queue,
-                .catch_up = tuning::kUsualStall,
-                .debt = is_leased(state_) ? tuning::kLongestDebt : tuning::kLongestHeadlessDebt};
-  if (gate.has_whole_cap() && has_pool(gate) && !gate.pays_other_caps(now))
-    stand_in_for_pool(now, gate, limits);
-  if (!has_pool(gate)) {
-    gate.tcp.adapt(limits, rate, rate);
-  } else if (gate.fairness.full || gate.has_whole_cap() || now < gate.full_at + tuning::kFullMemory) {
-    gate.tcp.adapt(limits, rate, cap);
-  }
-  gate.shaper.set_limits(limits);
-  if (lanes_ != nullptr) lanes_->review(now, gate);
-}
-
-void GateTable::queue_report(Gate& gate) {
-  if (std::exchange(gate.report_due, true)) return;
-  shards_[gate.shard].reports_due.push_back(gate.cap);
-  stirred_[gate.shard] = true;
 }
 
 void GateTable::close_some(Instant now, ShardState& shard) {
