@@ -8,10 +8,11 @@
 #include "config/feed/feed_service.h"
 #include "config/state/machine.h"
 #include "lease/timing.h"
-#include "lease/voter/roster_keeper.h"
 #include "lease/voter/service.h"
 #include "node/attester.h"
+#include "node/fleet_status.h"
 #include "node/heavy_calls.h"
+#include "node/housekeeper.h"
 #include "node/loss_guard.h"
 #include "node/region_filter.h"
 #include "node/restart_bound.h"
@@ -24,15 +25,7 @@
 namespace tidegate {
 namespace {
 
-constexpr Duration kRosterCheckGap = 50ms;
-constexpr Duration kForkRetryGap = 50ms;
-constexpr Duration kSilentAfter = 500ms;
-constexpr Duration kUpgradeGap = 10ms;
 constexpr Duration kPlacementCheckGap = 30ms;
-
-std::optional<Duration> age(Instant now, Instant then) {
-  return then == kLongAgo ? std::nullopt : std::optional(now - then);
-}
 
 absl::StatusOr<wire::CommandResult> parse_result(const absl::StatusOr<std::string>& bytes) {
   if (!bytes.ok()) return bytes.status();
@@ -56,9 +49,7 @@ class AllocatorNode::Parts {
         restart_bound(now, options.self, options.seed, replica, config, attester, outbox),
         slices(options.self, outbox),
         loss_guard(options.self, replica, config, outbox),
-        started_unix_ms(options.unix_ms),
-        must_fork(options.trust_disk),
-        next_fork(options.trust_disk ? now : kNever) {
+        housekeeper(now, options, config, lease, std::bind_front(&Parts::submit, this)) {
     slices.set_shards(shards);
     lease.set_trusts_disk(options.trust_disk);
     lease.set_attester(std::bind_front(&Attester::attest_if_recent, &attester));
@@ -75,14 +66,10 @@ class AllocatorNode::Parts {
   void follow_consensus(Instant now) {
     if (!is_behind_consensus()) return;
     if (config.version() != applied_version) apply_config(now);
-    const bool led = leader == id;
     leader = replica.leader();
     current = replica.is_current() && (current || applied_version == config.version());
     lease.set_consensus(now, current, leader);
-    if (led != (leader == id)) {
-      roster_keeper.forget();
-      brief_roster_keeper(now);
-    }
+    housekeeper.set_consensus(now, current, leader == id);
     share_owner_lease(now);
   }
 
@@ -98,7 +85,7 @@ class AllocatorNode::Parts {
     update.apply(config, note);
     slices.set_limits(now, changes);
     if (update.region_changed) apply_region(now);
-    stage_watch.follow(now, config.stage_progress());
+    housekeeper.follow_config(now);
     for (auto& spent : update.spent) disk.dispose(std::move(spent));
     applied_version = config.version();
     lease.set_version(applied_version);
@@ -111,18 +98,12 @@ class AllocatorNode::Parts {
       replicas_settle = now + lease::kSettleTime;
     lease.set_region(now, region);
     if (!slices.set_region(now, region)) lease.resign(now);
-    brief_roster_keeper(now);
+    housekeeper.follow_region(now);
     share_reach(now);
   }
 
   // Leases need a majority too, so a newcomer waits for its vote until that would cost no server its own.
   void share_reach(Instant now) { replica.set_may_promote(lease.allows_newcomer(now, config.region())); }
-
-  void brief_roster_keeper(Instant now) {
-    if (leader != id) return;
-    roster_keeper.set_region(now, config.region(), config.region_version());
-    next_roster_check = now;
-  }
 
   void share_restart_bound(Instant now) {
     if (const auto version = restart_bound.version()) lease.set_restart_bound(now, *version);
@@ -186,48 +167,6 @@ class AllocatorNode::Parts {
     gate.enter(now, ticket, std::move(turn));
   }
 
-  [[nodiscard]] Instant roster_deadline() const {
-    return roster_keeper.has_work() && !roster_step_in_flight ? next_roster_check : kNever;
-  }
-
-  void keep_roster(Instant now) {
-    next_roster_check = now + kRosterCheckGap;
-    wire::Command command;
-    if (const auto step = roster_keeper.next_limits_step(now, lease)) *command.mutable_limits() = *step;
-    if (const auto step = roster_keeper.next_step(now, lease)) *command.mutable_server() = *step;
-    if (command.body_case() == wire::Command::BODY_NOT_SET) return;
-    command.set_actor(to_string(id));
-    roster_step_in_flight = true;
-    // A step that failed is still due at the next check.
-    submit(now, command, [this](Instant, const auto&) { roster_step_in_flight = false; });
-  }
-
-  [[nodiscard]] Instant fork_deadline() const { return current && must_fork ? next_fork : kNever; }
-
-  void fork(Instant now) {
-    next_fork = kNever;
-    wire::Command command = fork_command();
-    command.set_unix_ms(started_unix_ms);
-    submit(now, command, [this](Instant then, const auto& result) {
-      must_fork &= !result.ok();
-      next_fork = then + kForkRetryGap;
-    });
-  }
-
-  [[nodiscard]] Instant stage_deadline() const {
-    return leader == id && current ? stage_watch.next_deadline() : kNever;
-  }
-
-  [[nodiscard]] Instant upgrade_deadline() const {
-    return leader == id && current && config.needs_upgrade() ? next_upgrade : kNever;
-  }
-
-  void upgrade(Instant now) {
-    next_upgrade = kNever;
-    submit(now, config.upgrade_command(),
-           [this](Instant then, const auto&) { next_upgrade = then + kUpgradeGap; });
-  }
-
   NodeId id;
   consensus::Disk& disk;
   ConfigMachine config;
@@ -242,13 +181,9 @@ class AllocatorNode::Parts {
   SliceLoads slice_loads;
   AllocatorFilter filter;
   LossGuard loss_guard;
+  Housekeeper housekeeper;
   absl::Status too_old;  // For the level that another node has shown.
 
-  // After a start on a trusted disk, servers may be ahead of the log, and must be made to load it afresh.
-  std::int64_t started_unix_ms;
-  bool must_fork;
-  Instant next_fork;
-  Instant next_upgrade = kLongAgo;
   Instant next_placement_check = kLongAgo;
 
   // What the other parts have been told of consensus.
@@ -257,11 +192,6 @@ class AllocatorNode::Parts {
   bool current = false;
 
   std::uint64_t servers_version = 0;  // The highest that one has shown.
-  StageWatch stage_watch;
-
-  RosterKeeper roster_keeper;
-  Instant next_roster_check = kNever;
-  bool roster_step_in_flight = false;
 
   // Majorities of two lists of replicas need not meet if the lists are two changes apart. So one change waits
   // until no lease can rest on the list from before the previous one.
@@ -313,7 +243,7 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
   Parts& parts = *parts_;
   if (!parts.loss_guard.status().ok()) return;
   if (message.has_consensus()) parts.replica.receive(now, from, message.consensus());
-  if (!parts.must_fork) parts.loss_guard.receive(now, from, message);
+  if (!parts.housekeeper.must_fork()) parts.loss_guard.receive(now, from, message);
   parts.servers_version = std::max(parts.servers_version, message.lease().heartbeat().version());
   parts.follow_consensus(now);
   parts.lease.set_index(parts.replica.applied_index());
@@ -335,11 +265,7 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
 void AllocatorNode::tick(Instant now) {
   Parts& parts = *parts_;
   parts.follow_consensus(now);
-  if (now >= parts.fork_deadline()) parts.fork(now);
-  if (now >= parts.upgrade_deadline()) parts.upgrade(now);
-  if (now >= parts.stage_deadline())
-    parts.submit(now, parts.stage_watch.take_abort(now), [](Instant, const auto&) {});
-  if (now >= parts.roster_deadline()) parts.keep_roster(now);
+  parts.housekeeper.tick(now);
   if (now >= parts.replicas_settle) {
     for (auto& [command, done] : std::exchange(parts.held_changes, {}))
       parts.submit(now, command, std::move(done));
@@ -369,9 +295,9 @@ Instant AllocatorNode::next_deadline() const {
   const Parts& parts = *parts_;
   if (parts.is_behind_consensus()) return kLongAgo;
   return std::min({parts.replica.next_deadline(), parts.lease.next_deadline(), parts.feed.next_deadline(),
-                   parts.slices.next_deadline(), parts.roster_deadline(), parts.fork_deadline(),
-                   parts.upgrade_deadline(), parts.gate.next_deadline(), parts.heavy_calls.next_deadline(),
-                   parts.restart_bound.next_deadline(), parts.stage_deadline(),
+                   parts.slices.next_deadline(), parts.housekeeper.next_deadline(),
+                   parts.gate.next_deadline(), parts.heavy_calls.next_deadline(),
+                   parts.restart_bound.next_deadline(),
                    parts.held_changes.empty() ? kNever : parts.replicas_settle});
 }
 
@@ -380,7 +306,7 @@ void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
   if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) return done(now, loss);
   fit_to_level(region().level, command);
   // A change that came first would be numbered as one that was given up.
-  if (parts_->must_fork) parts_->fork(now);
+  if (parts_->housekeeper.must_fork()) parts_->housekeeper.fork(now);
   // A replica that has not seen the last change of the list cannot tell how long ago that was.
   if (command.has_replicas() && command.replicas().if_region_version() > parts_->config.region_version()) {
     done(now, absl::UnavailableError("this allocator has not yet seen the last change of the fleet"));
@@ -445,42 +371,12 @@ std::vector<ReplicaEntry> AllocatorNode::introduced() const {
 std::uint64_t AllocatorNode::applied_version() const { return parts_->config.version(); }
 
 FleetStatus AllocatorNode::status(Instant now) const {
-  const Parts& parts = *parts_;
-  const lease::Ballots owners = parts.lease.owners(now);
-  FleetStatus fleet{.self = parts.id, .leader = parts.replica.leader(), .version = applied_version()};
-  for (const RosterEntry& entry : region().servers) {
-    const lease::ServerRecord record = parts.lease.record(entry.id);
-    const bool fresh = now - record.heard < kLeaseLength;
-    fleet.servers.push_back({.id = entry.id,
-                             .state = entry.state,
-                             .last_heard = age(now, record.heard),
-                             .lease_state = record.lease_state,
-                             .leased = record.is_leased(now),
-                             .ready = fresh && record.ready,
-                             .vouched = fresh && record.vouched,
-                             .applied_version = record.version,
-                             .prepared_version = record.prepared_version,
-                             .override = fresh ? record.override : Override{},
-                             .idle = record.idle,
-                             .disk_fails = fresh && record.disk_fails,
-                             .policy_in_use = fresh ? record.policy_in_use : OutagePolicy::kStop,
-                             .newest_level = fresh ? std::optional(record.newest_level) : std::nullopt});
-  }
-  for (const NodeId replica : parts.lease.replicas()) {
-    const PeerRecord peer =
-        replica == parts.id ? PeerRecord{now, serving(now), applied_version()} : parts.lease.peer(replica);
-    fleet.replicas.push_back({replica, age(now, peer.heard), peer.is_serving(now), peer.version,
-                              parts.lease.reach().missed_by(now, replica),
-                              peer.trusts_disk && peer.is_serving(now), owners.owned_by(replica)});
-    if (now < peer.heard + kSilentAfter)
-      fleet.replicas.back().newest_level = replica == parts.id ? newest_level() : peer.newest_level;
-    parts.slice_loads.describe(fleet.replicas.back());
-  }
-  fleet.shards = parts.slices.shards();
-  const auto most = std::ranges::max_element(
-      fleet.replicas, {}, [](const FleetReplica& replica) { return replica.shards.count(); });
-  if (most != fleet.replicas.end() && most->shards.any()) fleet.owner = most->id;
-  fleet.awaited.assign(reach().awaited().begin(), reach().awaited().end());
+  FleetStatus fleet{.self = parts_->id,
+                    .leader = parts_->replica.leader(),
+                    .version = applied_version(),
+                    .shards = parts_->slices.shards()};
+  describe_nodes(now, region(), parts_->lease, serving(now), fleet);
+  for (FleetReplica& replica : fleet.replicas) parts_->slice_loads.describe(replica);
   return fleet;
 }
 

@@ -1,0 +1,66 @@
+#include "node/housekeeper.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+constexpr Duration kRosterCheckGap = 50ms;
+constexpr Duration kForkRetryGap = 50ms;
+constexpr Duration kUpgradeGap = 10ms;
+
+}  // namespace
+
+void Housekeeper::set_consensus(Instant now, bool is_current, bool leads) {
+  is_current_ = is_current;
+  if (std::exchange(leads_, leads) == leads) return;
+  roster_keeper_.forget();
+  follow_region(now);
+}
+
+void Housekeeper::follow_region(Instant now) {
+  if (!leads_) return;
+  roster_keeper_.set_region(now, config_.region(), config_.region_version());
+  next_roster_check_ = now;
+}
+
+void Housekeeper::fork(Instant now) {
+  next_fork_ = kNever;
+  wire::Command command = fork_command();
+  command.set_unix_ms(started_unix_ms_);
+  submit_(now, command, [this](Instant then, const auto& result) {
+    must_fork_ &= !result.ok();
+    next_fork_ = then + kForkRetryGap;
+  });
+}
+
+void Housekeeper::tick(Instant now) {
+  if (now >= fork_deadline()) fork(now);
+  if (now >= upgrade_deadline()) upgrade(now);
+  if (now >= stage_deadline()) submit_(now, stage_watch_.take_abort(now), [](Instant, const auto&) {});
+  if (now >= roster_deadline()) keep_roster(now);
+}
+
+Instant Housekeeper::next_deadline() const {
+  return std::min({fork_deadline(), upgrade_deadline(), stage_deadline(), roster_deadline()});
+}
+
+void Housekeeper::upgrade(Instant now) {
+  next_upgrade_ = kNever;
+  submit_(now, config_.upgrade_command(),
+          [this](Instant then, const auto&) { next_upgrade_ = then + kUpgradeGap; });
+}
+
+void Housekeeper::keep_roster(Instant now) {
+  next_roster_check_ = now + kRosterCheckGap;
+  wire::Command command;
+  if (const auto step = roster_keeper_.next_limits_step(now, lease_)) *command.mutable_limits() = *step;
+  if (const auto step = roster_keeper_.next_step(now, lease_)) *command.mutable_server() = *step;
+  if (command.body_case() == wire::Command::BODY_NOT_SET) return;
+  command.set_actor(to_string(self_));
+  roster_step_in_flight_ = true;
+  // A step that failed is still due at the next check.
+  submit_(now, command, [this](Instant, const auto&) { roster_step_in_flight_ = false; });
+}
+
+}  // namespace tidegate

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include "config/import/stage_watch.h"
+#include "config/state/machine.h"
+#include "lease/voter/roster_keeper.h"
+#include "lease/voter/service.h"
+#include "node/allocator_node.h"
+
+namespace tidegate {
+
+// Submits the commands that no caller asks for. The leader moves the roster on, upgrades old groups and
+// aborts a stalled import. A replica that started on a trusted disk forks the history.
+class Housekeeper {
+ public:
+  using Submit =
+      std::function<void(Instant now, const wire::Command& command, AllocatorNode::Submitted done)>;
+
+  Housekeeper(Instant now, const consensus::ReplicaOptions& options, const ConfigMachine& config,
+              const LeaseService& lease, Submit submit)
+      : self_(options.self),
+        config_(config),
+        lease_(lease),
+        submit_(std::move(submit)),
+        started_unix_ms_(options.unix_ms),
+        must_fork_(options.trust_disk),
+        next_fork_(options.trust_disk ? now : kNever) {}
+  Housekeeper(const Housekeeper&) = delete;
+  Housekeeper& operator=(const Housekeeper&) = delete;
+
+  void set_consensus(Instant now, bool is_current, bool leads);
+  void follow_config(Instant now) { stage_watch_.follow(now, config_.stage_progress()); }
+  void follow_region(Instant now);
+
+  // After a start on a trusted disk, servers may be ahead of the log, and must be made to load it afresh.
+  [[nodiscard]] bool must_fork() const { return must_fork_; }
+  void fork(Instant now);
+
+  void tick(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+
+ private:
+  [[nodiscard]] Instant fork_deadline() const { return is_current_ && must_fork_ ? next_fork_ : kNever; }
+  [[nodiscard]] Instant upgrade_deadline() const {
+    return leads_ && is_current_ && config_.needs_upgrade() ? next_upgrade_ : kNever;
+  }
+  [[nodiscard]] Instant stage_deadline() const {
+    return leads_ && is_current_ ? stage_watch_.next_deadline() : kNever;
+  }
+  [[nodiscard]] Instant roster_deadline() const {
+    return roster_keeper_.has_work() && !roster_step_in_flight_ ? next_roster_check_ : kNever;
+  }
+  void upgrade(Instant now);
+  void keep_roster(Instant now);
+
+  NodeId self_;
+  const ConfigMachine& config_;
+  const LeaseService& lease_;
+  Submit submit_;
+  std::int64_t started_unix_ms_;
+  bool is_current_ = false;
+  bool leads_ = false;
+  bool must_fork_;
+  bool roster_step_in_flight_ = false;
+  Instant next_fork_;
+  Instant next_upgrade_ = kLongAgo;
+  Instant next_roster_check_ = kNever;
+  StageWatch stage_watch_;
+  RosterKeeper roster_keeper_;
+};
+
+}  // namespace tidegate
