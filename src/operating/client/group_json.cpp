@@ -102,22 +102,30 @@ absl::StatusOr<Rate> read_ceiling_cap(const Json& value) {
   return cap;
 }
 
-// A direction that is not named gets `unnamed`.
-absl::StatusOr<std::vector<Ceiling>> read_ceilings(Rate unnamed, const Json& value) {
-  constexpr std::string_view kWanted =
-      "a list of objects, each with a member and an ingress_cap, an egress_cap or both";
-  if (!value.is_array()) return wrong_type(kWanted, value);
-  std::vector<Ceiling> ceilings;
+// A list of members, each with an `ingress_NOUN`, an `egress_NOUN` or both. One that is not named is
+// `unnamed`.
+template <typename Entry>
+absl::StatusOr<std::vector<Entry>> read_member_rates(const Json& value, std::string_view noun,
+                                                     absl::StatusOr<Rate> (*read_rate)(const Json&),
+                                                     Rate unnamed) {
+  const std::array names{fmt::format("ingress_{}", noun), fmt::format("egress_{}", noun)};
+  const std::string wanted =
+      fmt::format("a list of objects, each with a member and an {}, an {} or both", names[0], names[1]);
+  if (!value.is_array()) return wrong_type(wanted, value);
+  std::vector<Entry> entries;
   for (const Json& item : value) {
-    if (!item.is_object() || item.size() < 2) return wrong_type(kWanted, item);
-    Ceiling& ceiling = ceilings.emplace_back(Ceiling{.caps = {unnamed, unnamed}});
+    if (!item.is_object() || item.size() < 2) return wrong_type(wanted, item);
+    auto& [member, rates] = entries.emplace_back(Entry{{}, {unnamed, unnamed}});
     FieldReader reader(item);
-    reader.required("member", ceiling.member, read_member);
-    reader.optional("ingress_cap", ceiling.caps[0], read_ceiling_cap);
-    reader.optional("egress_cap", ceiling.caps[1], read_ceiling_cap);
+    reader.required("member", member, read_member);
+    for (std::size_t i = 0; i < names.size(); ++i) reader.optional(names[i].c_str(), rates[i], read_rate);
     TIDEGATE_TRY(reader.finish());
   }
-  return ceilings;
+  return entries;
+}
+
+absl::StatusOr<std::vector<Ceiling>> read_ceilings(Rate unnamed, const Json& value) {
+  return read_member_rates<Ceiling>(value, "cap", read_ceiling_cap, unnamed);
 }
 
 Json to_json(const std::vector<Ceiling>& ceilings) {
@@ -133,20 +141,7 @@ absl::StatusOr<Rate> read_minimum_rate(const Json& value) {
 }
 
 absl::StatusOr<std::vector<Minimum>> read_minimums(const Json& value) {
-  constexpr std::string_view kWanted =
-      "a list of objects, each with a member and an ingress_rate, an egress_rate or both";
-  if (!value.is_array()) return wrong_type(kWanted, value);
-  std::vector<Minimum> minimums;
-  for (const Json& item : value) {
-    if (!item.is_object() || item.size() < 2) return wrong_type(kWanted, item);
-    Minimum& minimum = minimums.emplace_back();
-    FieldReader reader(item);
-    reader.required("member", minimum.member, read_member);
-    reader.optional("ingress_rate", minimum.rates[0], read_minimum_rate);
-    reader.optional("egress_rate", minimum.rates[1], read_minimum_rate);
-    TIDEGATE_TRY(reader.finish());
-  }
-  return minimums;
+  return read_member_rates<Minimum>(value, "rate", read_minimum_rate, {});
 }
 
 Json to_json(const std::vector<Minimum>& minimums) {

@@ -89,7 +89,6 @@ class LeaseClient {
   [[nodiscard]] LeaseState lease_state(Instant now) const;
   [[nodiscard]] Instant current_until() const;
   [[nodiscard]] lease::VersionBound newest_version() const { return renewer_.newest_version(); }
-  [[nodiscard]] bool has_current_config(Instant now) const { return now < current_until(); }
 
   // It can forward only what has no cap, and no server that it knows of can do better.
   [[nodiscard]] bool is_last_resort(Instant now) const;
