@@ -136,6 +136,12 @@ TEST(FloorOfTwoFullCaps, HoldsThoughSharedJumboPacketsLeaveAPoolIdleOnALongPath)
   for (const Violation& violation : simulate(plan, {}).violations) ADD_FAILURE() << violation.detail;
 }
 
+// Three of its seven servers are too far for tokens, and their slices would be too thin for any packet.
+TEST(FloorOfTwoFullCaps, HoldsThoughSomeSharedJumboPacketsComeToFarServers) {
+  for (const Violation& violation : simulate(random_plan(329, Family::kStorms), {}).violations)
+    ADD_FAILURE() << violation.detail;
+}
+
 TEST(FloorOfTwoFullCaps, HoldsThoughMostOfTheirSharedJumboPacketsAreRefusedByOnePool) {
   Sharers region(19, 7s);
   const std::uint32_t sender = region.script.add_group("sender", mbps(15));

@@ -26,6 +26,13 @@ constexpr std::array kFarAddresses{AddressBand{.part = 1, .addresses = 4}};
   return claim.demand.rate > tuning::kDensePackets * tuning::kFullPacket;
 }
 
+// Whether its lumps look like jumbo packets, of which a slice of `rate` could pay for none. Larger ones are
+// trains, whose packets may pass one by one.
+[[nodiscard]] bool is_too_thin_for_jumbos(const Demand& demand, double rate) {
+  return demand.lump > std::max(kSmallestBuffer, rate * to_seconds(tuning::kLongestDebt)) &&
+         demand.lump < 2 * kSmallestBuffer;
+}
+
 // What it could send, if this cap had room for all.
 [[nodiscard]] double usable(const Demand& demand) { return demand.limit > 0 ? demand.limit : demand.rate; }
 
@@ -369,6 +376,9 @@ class Division {
   // A slice of a full cap is so far below its demand that it never idles. The pool has the difference.
   [[nodiscard]] Plan::Slice dense_slice(const Claim& claim) const {
     if (claim.reach == Reach::kFar) {
+      if (far_are_short_ && situation_.asked.rate > 0 &&
+          is_too_thin_for_jumbos(claim.demand, far_rate(claim)))
+        return {settle(claim, 0, 0)};
       // No token fills what such a slice lacks, and a list of addresses is less noisy than a report.
       const bool is_exact = far_are_short_ && !claim.demand.bands.empty();
       return {settle(claim, far_rate(claim), is_exact ? tuning::kFinestChange : tuning::kFairnessChange)};
