@@ -55,6 +55,11 @@ TEST(RareSchedules, AFullCeilingKeepsItsFloorBesideAMemberThatJustFillsTheGroup)
     ADD_FAILURE() << violation.detail;
 }
 
+TEST(RareSchedules, ACeilingOfJumboPacketsKeepsItsFloorBesideHugeTrains) {
+  for (const auto& violation : simulate(random_plan(193, Family::kCeilings), {}).violations)
+    ADD_FAILURE() << violation.detail;
+}
+
 TEST(FloorKnownIssue, RareTwoFullCapsOnAShortPath) {
   expect_rare_miss("two-full-caps", {92'402'797, 92'406'589}, "floor");
 }

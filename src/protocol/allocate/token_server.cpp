@@ -118,9 +118,9 @@ void TokenServer::take_places(Instant now, Pools pools, bool holds_slice, Waiter
   for (std::size_t i = 0; i < pools.size(); ++i) {
     const Shaper& shaper = pools[i]->shaper();
     const Duration own = shaper.wait(now, shaper.rate());
-    // Trains would take each opening of the guard from a cap that has next to no queue.
-    waiter.goes_first[i] = shaper.limits().queue > shortest && shortest <= tuning::kPoolQueue;
-    if (shaper.limits().queue > shortest) skipped[i] = std::max<Duration>(0s, own - shortest);
+    // Trains would take each opening of the guard from a cap that has a shorter queue.
+    waiter.goes_first[i] = shaper.limits().queue > shortest;
+    if (waiter.goes_first[i]) skipped[i] = std::max<Duration>(0s, own - shortest);
     wait = std::max(wait, own - skipped[i]);
   }
   for (std::size_t i = 0; i < pools.size(); ++i) {
