@@ -85,6 +85,59 @@ The questions for the same 16 machines, as loopback has no limit on packets and 
 2. Does the full region work, with 15 million members and 2,000 writes a second?
 3. Does the frame gap's back-off keep the tunnels under their limit, also through the loss of a zone and a pause of all allocators?
 
-And one that takes 36 hosts, as one machine carries a twentieth of the packets:
+And one that takes 34 hosts, as one machine carries a twentieth of the packets:
 
 4. What do shards do for the reference region at its true 4 Tbps? It has only been [rehearsed](rehearsal.md) with one owner.
+
+### 1,000 servers
+
+Three sets of machines were used, and they differed more than the commits did. A hypervisor took 0 to 55% of a host's cores, and an idle host could oversleep by 40 ms.
+An allocator on such a host stalls, so the others take its shards and keep them. Each row is one run at 4 Gbps with 300,000 groups.
+
+| machines | commit | members; writes a second | allocators with shards | seed | shortfall | smooth delay, p99 | emptiest second | |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first set | `e6330288` | 600,000; none | 3 | 881101 | 0.77% | 72 ms | 69% | Invalid: the taps lost 0.19% |
+| | | 15 million; 2,008 | 3 | 881102 | 1.23% | 127 ms | 53% | Invalid: 2.3% |
+| second set | `8528e655` | 600,000; none | 3 | 881103 | 1.77% | 109 ms | 43% | Invalid: 0.18%. One packet was overdue |
+| | `88a9a8bc`, before the back-off | | 2 | | 1.50% | 78 ms | 39% | |
+| | `8528e655` | | 2 | | **1.08%** | 76 ms | 48% | |
+| third set, with 30 hosts for the servers | `5d0cd46a` | 15 million; 1,920 | 2 | 881104 | **2.1%**, and 1.2% once the writes ended | 143 ms, with the faults below | 40% | |
+
+The strict cap was proved in all, and no acknowledged write was lost. **The targets of 0.25%, 10 ms and 95% are still missed,** but the shortfall was 3.5% without writes and 14% with them.
+No slice thread was seen above half a core. With the writes, the leader's main thread took 0.6. An import of 15 million members took about two minutes, a server then held 183 MB, and an allocator 875.
+
+What runs out is still the allocators' packets. Each sends 45,000 to 79,000 a second, so the frame gap stays near its longest, and a token takes tens of milliseconds.
+In the first row, 89% of the loss was in caps that were over their limit, and those under half of it lost 0.004%. The worst were small full caps spread over hundreds of servers.
+A move from 939 servers to 41 still has dips for over 2 s. More allocators, or a faster network, were not tried.
+
+The first two runs were invalid partly through the lab's own fault. It gave each host one sender for 45,000 packets a second, but a packet that must wake its server costs about twice as much.
+It now counts wakings too.
+
+### 10,000 full caps
+
+| commit | hosts for the servers | allocators with shards | shortfall | in the last five seconds | emptiest second | overdue packets | |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `e6330288` | 12 | 1 | 5.4% | 1.3 to 2.3% | 34% | 139 | Invalid: 0.23% |
+| | 12 | 3 | 3.5% | 1.5 to 6.0% | 29% | 44 | |
+| `8528e655` | 12 | 2 | 3.9% | 1.6 to 3.3% | 43% | 643 | Invalid: 0.40% |
+| `5d0cd46a` | 12 | 3 | 5.0% | 2.3 to 4.2% | 34% | 833 | Invalid: 0.59% |
+| | 30 | not recorded | **3.3%** | 2.1 to 2.4% | 8% | 15,831 | |
+
+It had been 67%. An allocator now trades about 30,000 datagrams a second each way, and one alone carried all 10,000 caps with its eight threads at 0.6 of a core.
+So the allocators have room. The hosts' stalls are the likely rest: senders of a raised priority ran 36 to 54 ms late at p99, and a small full cap loses whatever time its server or its owner stands still.
+That was not shown apart, as no steady machines were to be had.
+
+### Faults, on `5d0cd46a`
+
+| region | faults | result |
+| --- | --- | --- |
+| 96 servers at 1 Gbps, seed 881301, 200 writes a second | A zone is cut off; all allocators lose power; one does; all three zones are apart; a zone is not heard | **Every promise held,** and the emptiest second had 95.3%. None of 12,128 acknowledged writes was lost, and no read was stale. The worst second fell short by 8.0% as the zone was cut off, 18% as one went unheard, and 31% as the three met again |
+| The last run of 1,000 above | A zone is cut off for 5 s | The worst second fell short by **40%**. The only majority left included the allocator that had lost 55% of its cores. It answered late, and 415 healthy servers lost their leases for a moment. On the zone's return, all its servers were ready within 1.2 s, and no other lost a lease |
+| | All allocators pause for 0.5 s | One second fell short by 21%, and the next by 4%. Every server had a lease again within 0.7 s |
+
+### The true 4 Tbps
+
+`lab rehearse --workers 3 --seed 881401`, with the 96 servers on 30 hosts, was **invalid**: 1.15% of its 18 billion packets were made too late. The servers took 144 cores, and the hypervisors took up to a quarter of some hosts, which left them full.
+Thirty hosts were too few, where the earlier run had 40. The strict cap was proved, and no packet was held too long, where 27,000 had been. The shortfall was 3.3%, and the emptiest second 77%.
+
+On one steady machine, with 12 servers at 200 Gbps and seed 771003, `ece0142d` fell short by 0.40% and release 0.3.0 by 0.56%. Both kept every promise.
