@@ -17,15 +17,25 @@ By the code there was a second obstacle. One server out of touch with either all
 | Hand each pool's last second to the heir | No gap at all, but a new message of any size, and a proof that no owner came between. Not built |
 | Move at once if the owner is overloaded | It needs a threshold, and leaves other regions uneven. Not built |
 | Let each shard go at a moment of its own | With hundreds of full caps in a shard, that never comes either. It was the last resort, and is deleted |
-| **Pools under notice queue in place of bursting, and the notice ends after 4 s whatever they owe** | Chosen |
+| **Pools under notice queue in place of bursting, and the notice ends after 6 s whatever they owe** | Chosen |
 
 Under notice, a pool's burst is at most 20 ms, and its queue grows by what the burst loses. The offer is made as soon as the debts are short, so an idle region needs no notice.
 The strict cap is not involved: the new owner still waits out every debt that a greeting names.
 
 Only the heir's paths matter for the gap. It takes an offer at a moment in which it is close to all servers, and a brief straggler no longer calls the offer off.
 
-On four seeds of that scene, the shards were back 2.8 to 3.6 s after the pause for seven of eight offers, and 6.8 s for one. The emptiest second had 91.4 to 93.4%, and 92.5% before.
+On four seeds of that scene, with a notice of at most 4 s, the shards were back 2.8 to 3.6 s after the pause for seven of eight offers, and 6.8 s for one. The emptiest second had 91.4 to 93.4%, and 92.5% before.
 An allocator that falls again within ten minutes still waits 8 s, and then 32.
+
+### What that broke
+
+| seed of `storms` | cause | mend |
+| --- | --- | --- |
+| 98, a second of 85% | An allocator that was being removed took the offers that its last presence had invited, and gave the shards back, 14 times | It refuses them |
+| 944, 88.6% | One owner's two ballots moved 180 ms apart, and a flow paid a cap in each | An owner's ballots wait for each other |
+| 1404, 86.6% | A notice of 4 s ended while a pool still owed 95 ms for huge trains that had stopped 2 s before | 6 s, in which a hole of 240 ms is worked off |
+
+Neither of the last two is ruled out. Two owners can still hand over within one second, and huge trains can stop just before any notice ends. Only handing the pool's log to the heir would close the gap.
 
 ## A server on a lossy path
 

@@ -192,20 +192,38 @@ TEST_F(ShardsInDebt, AreGivenNoticeAndMoveOnceTheyHavePaid) {
 }
 
 TEST_F(ShardsInDebt, MoveAllTheSameAfterAFewSeconds) {
-  run_in_debt(3s);
+  run_in_debt(5s);
   EXPECT_THAT(counts(), ElementsAre(4, 12, 8));
   run_in_debt(1s);
   EXPECT_THAT(counts(), ElementsAre(8, 8, 8));
 }
 
 TEST_F(ShardsInDebt, MoveThoughSomeServerIsOutOfTouchInEverySecond) {
-  for (std::uint16_t second = 0; second < 5; ++second) {
+  for (std::uint16_t second = 0; second < 7; ++second) {
     fleet.set_delay_of(server_id(second), 100ms);
     run_in_debt(300ms);
     fleet.set_delay_of(server_id(second), 0s);
     run_in_debt(700ms);
   }
   EXPECT_THAT(counts(), ElementsAre(8, 8, 8));
+}
+
+TEST_F(Shards, OfAllOfAnOwnersBallotsWaitForEachOther) {
+  for (const NodeId replica : {kA0, kA2}) {
+    fleet.kill(replica);
+    fleet.run(200ms);
+    fleet.start(replica);
+    fleet.run(500ms);
+  }
+  const ShardSet before = fleet.owned_shards(1);
+  ASSERT_NE(fleet.owner_lease(1, 0).ballot, fleet.owner_lease(1, 23).ballot);
+  ASSERT_TRUE(before[0] && before[23]);
+  for (int step = 0; step < 50; ++step) {
+    fleet.need_token_debt(kA1, 100ms, 0b1);
+    fleet.run(100ms);
+  }
+  EXPECT_EQ(fleet.owned_shards(1), before);
+  EXPECT_LT(until_owned({8, 8, 8}), 1s);
 }
 
 TEST_F(Shards, OfEveryBallotLeaveAReplicaOnASlowPathTogether) {

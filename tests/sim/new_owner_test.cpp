@@ -1,6 +1,7 @@
 // A new owner, and servers that neither greet it nor fall silent at once.
 #include <gtest/gtest.h>
 
+#include "sim/random_plan.h"
 #include "sim/sharing_story.h"
 #include "sim/story.h"
 
@@ -34,6 +35,14 @@ TEST(ScriptedNewOwner, DoesNotWaitForTheGreetingOfAServerOnALossyPath) {
     region.script.fault(1s, "degrade", "s15", "delay_ms=12 jitter_ms=20 loss=0.2");
     region.script.fault(3s, "stop", "owner");
     EXPECT_LT(region.play().shortfall.total.shortfall() * 5, 0.13);
+  }
+}
+
+// Two ballots of one owner that hold a flow's two caps; and the hole that huge trains have left.
+TEST(ScriptedNewOwner, CostsNoFloorInTheRecordedHandOvers) {
+  for (const std::uint64_t seed : {944, 1404}) {
+    for (const Violation& violation : simulate(random_plan(seed, Family::kStorms), {}).violations)
+      ADD_FAILURE() << seed << ": " << violation.detail;
   }
 }
 

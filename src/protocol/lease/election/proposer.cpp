@@ -12,8 +12,8 @@ constexpr Duration kMinRollCallGap = 2ms;
 
 // A full pool may owe 100 ms for an earlier burst, which its next owner would have to wait out. So shards are
 // offered once none of their pools has owed much for a moment. Among thousands of caps that moment may never
-// come, but pools that have had this much notice owe too little to cost a floor.
-constexpr Duration kLongestNotice = 4s;
+// come, so the notice ends after the time that a pool takes to work off its longest queue's hole.
+constexpr Duration kLongestNotice = 6s;
 constexpr Duration kDebtsShortFor = 200ms;
 
 }  // namespace
@@ -42,12 +42,12 @@ void Proposer::set_quorum(const Quorum& quorum) {
   short_prover_.reset(quorum_);
 }
 
-void Proposer::plan_offer(Instant now, const Offer& offer) {
+void Proposer::plan_offer(Instant now, const Offer& offer, bool is_due) {
   const bool is_moving = offer.shards.any();
   offer_planned_at_ = is_moving ? std::min(offer_planned_at_, now) : kNever;
   if (owner_lease_.ballot != 0 && std::exchange(owner_lease_.is_moving, is_moving) != is_moving)
     changed_ = true;
-  const Offer last = std::exchange(offer_, may_move(now, offer.shards) ? offer : Offer{});
+  const Offer last = std::exchange(offer_, is_due ? offer : Offer{});
   if (!covers(last.shards, offer_.shards)) call_soon(now);
 }
 

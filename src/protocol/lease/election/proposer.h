@@ -44,8 +44,10 @@ class Proposer {
   void set_quorum(const Quorum& quorum);
   void drop(ShardSet shards) { owner_lease_.shards &= ~shards; }
 
-  // Call it again and again. The offer waits up to a few seconds for the pools to repay their debts.
-  void plan_offer(Instant now, const Offer& offer);
+  // Call it again and again. Until the offer `is_due`, it only gives the pools notice.
+  void plan_offer(Instant now, const Offer& offer, bool is_due);
+  // Whether their pools have repaid their debts, or have had long enough.
+  [[nodiscard]] bool may_move(Instant now, ShardSet shards) const;
   void call_soon(Instant now);
 
   // Call it before dropping all, if this replica will not stand again, so that the others need not wait.
@@ -79,7 +81,6 @@ class Proposer {
     std::uint64_t echo = 0;
   };
 
-  [[nodiscard]] bool may_move(Instant now, ShardSet shards) const;
   void call(Instant now, std::size_t seat);
   [[nodiscard]] Instant confirmed_by_majority() const;
   void extend_owner_lease(Instant now);

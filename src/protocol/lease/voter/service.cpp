@@ -203,10 +203,14 @@ void LeaseService::judge_placement(Instant now) {
   takes_offers_ = is_eligible(now) && !is_unfit && now - close_at_ < kStillCloseFor;
 }
 
+// All ballots go together, or a flow that pays caps in two of them would be stopped twice in a second.
 void LeaseService::make_offers(Instant now) {
   const lease::Ballots known = owners(now);
+  const bool are_due = std::ranges::all_of(offices_.proposers(), [&](const lease::Proposer& proposer) {
+    return proposer.may_move(now, lineup_.offer(now, proposer.shards(), known).shards);
+  });
   for (lease::Proposer& proposer : offices_.proposers())
-    proposer.plan_offer(now, lineup_.offer(now, proposer.shards(), known));
+    proposer.plan_offer(now, lineup_.offer(now, proposer.shards(), known), are_due);
 }
 
 void LeaseService::yield_to_higher_ballots(lease::Proposer& proposer) {
