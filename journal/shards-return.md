@@ -34,8 +34,9 @@ An allocator that falls again within ten minutes still waits 8 s, and then 32.
 | 98, a second of 85% | An allocator that was being removed took the offers that its last presence had invited, and gave the shards back, 14 times | It refuses them |
 | 944, 88.6% | One owner's two ballots moved 180 ms apart, and a flow paid a cap in each | An owner's ballots wait for each other |
 | 1404, 86.6% | A notice of 4 s ended while a pool still owed 95 ms for huge trains that had stopped 2 s before | 6 s, in which a hole of 240 ms is worked off |
+| `zones` 256, 88.4% | The roster had just changed, and two servers refused the heir's invitations for the 100 ms until they had it | The heir takes no offer while a server lacks its roster |
 
-Neither of the last two is ruled out. Two owners can still hand over within one second, and huge trains can stop just before any notice ends. Only handing the pool's log to the heir would close the gap.
+Neither 944 nor 1404 is ruled out. Two owners can still hand over within one second, and huge trains can stop just before any notice ends. Only handing the pool's log to the heir would close the gap.
 
 ## A server on a lossy path
 

@@ -38,10 +38,12 @@ TEST(ScriptedNewOwner, DoesNotWaitForTheGreetingOfAServerOnALossyPath) {
   }
 }
 
-// Two ballots of one owner that hold a flow's two caps; and the hole that huge trains have left.
+// Two ballots of one owner that hold a flow's two caps; the hole that huge trains have left; and servers that
+// lack the newest roster.
 TEST(ScriptedNewOwner, CostsNoFloorInTheRecordedHandOvers) {
-  for (const std::uint64_t seed : {944, 1404}) {
-    for (const Violation& violation : simulate(random_plan(seed, Family::kStorms), {}).violations)
+  for (const auto& [family, seed] :
+       {std::pair(Family::kStorms, 944), {Family::kStorms, 1404}, {Family::kZones, 256}}) {
+    for (const Violation& violation : simulate(random_plan(seed, family), {}).violations)
       ADD_FAILURE() << seed << ": " << violation.detail;
   }
 }

@@ -57,10 +57,11 @@ Duration lateness(Instant now, const ServerRecord& record, std::uint64_t stamp) 
 void Grantor::roster_changed() {
   records_.resize(std::max(records_.size(), roster_.index_limit()));
   vouches_ = roster_.vouches();
+  version_before_roster_ = version_;
 }
 
 void Grantor::clock_stopped() {
-  roster_changed();
+  vouches_ = roster_.vouches();
   bound_ = {};
   promises_.clock_stopped();
 }
@@ -356,7 +357,9 @@ bool Grantor::has_stragglers(Instant now) const {
 
 bool Grantor::is_close_to_all(Instant now) const {
   return !has_stragglers(now) && std::ranges::all_of(roster_.servers(), [&](NodeId server) {
-    return records_[server.index].close || !records_[server.index].is_leased(now);
+    // A server greets no owner before it has that owner's roster.
+    const ServerRecord& record = records_[server.index];
+    return (record.close && record.version > version_before_roster_) || !record.is_leased(now);
   });
 }
 

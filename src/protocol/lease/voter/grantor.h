@@ -171,6 +171,7 @@ class Grantor {
   Instant broadcast_at_ = kLongAgo;
   bool open_ = false;
   std::uint64_t version_ = 0;
+  std::uint64_t version_before_roster_ = 0;  // A roster is set before the version that brings it.
   std::uint64_t index_ = 0;
   VersionBound bound_;
   Attest attest_;
