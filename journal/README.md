@@ -13,6 +13,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [pools](pools.md): Pools run on the owner, not on servers.
 - [cheap-asks](cheap-asks.md): The owner's time for an ask went on cache misses, and what cut it to a third.
 - [pay-in-advance](pay-in-advance.md): Thin flows of a cap with room get slices before they ask, and thin slices get lanes.
+- [prompt-tokens](prompt-tokens.md): A token that waits for a datagram costs its cap that time. What is left of the loss at peak, and why floods hurt others.
 - [loss-and-delay-at-peak](loss-and-delay-at-peak.md): Batches that missed their deadline or passed for trains, and caps that only looked full.
 - [fewer-numbers](fewer-numbers.md): Each tuned rule switched off: which went, which are missed, and the floors that were mended on the way.
 - [asks-by-frame](asks-by-frame.md): Fewer asks on full caps: a cap that one server carries, pushed advice, short queues, and the window that replaced the brake.
