@@ -53,7 +53,7 @@ Those flows now wait for frames: their median delay is 22 ms, where slices gave 
 | smooth delay p99, ms | 15, 94, 17 | 13, 82, 16 |
 | recovery from the move back, ms | 2,177, 0, 1,018 | **2,454, 2,675**, 0 |
 
-**So the late dips are not gone.** In a later run of the first seed, which recovered at once, the eight deepest of the first nine dips were of two kinds:
+**So the late dips are not gone.** In a later run of the first seed, which recovered at once, eight of the first nine dips were of two kinds:
 
 - 10 to 17 ms deep, 15 to 26 ms after a whole second of the wall clock. All 96 servers then collect their usage on the same 32 cores. Of the packets sent in the first 10 ms of a second, 27% took over 8 ms, against 4% at other times.
 - 8 to 18 ms deep, a whole number of seconds after the traffic began. Pacing takes 4 ms off any 100, and a pause of 5 to 7 ms is left at its end.
