@@ -46,6 +46,10 @@ void expect_rare_miss(std::string_view bug, const std::vector<std::uint64_t>& se
   });
 }
 
+TEST(FloorKnownIssue, RarePatternsOfAFlappingServer) {
+  expect_rare_miss("flapping-server", {73'202'289}, "owed");
+}
+
 // Pulses of 3 ms in every 32, on the smooth flow's server and six others.
 TEST(FloorKnownIssue, RarePatternsOfPulses) { expect_rare_miss("pulsed-flood", {77'004'362}, "owed"); }
 
