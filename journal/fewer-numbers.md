@@ -80,6 +80,8 @@ So all four stay.
 | One such cap stayed at 73% on a path of 30 ms | The weight was not judged on long paths, where every pool idles for its round trip | It allows for that time: 93%. It is judged there only if a flow under one cap can take the share, or thin shared flows lost 0.8 points |
 | A server's second silence left a second of 85% in 2 of 100 cases | Its asks had drawn the cap into the pool. When they stopped, the pool was cut, and nothing came free until the lost tokens were written off, 190 ms later | That time counts as the cost of the move, so the others use the pool meanwhile. The 16 worst of 100 went from 85 to 97%, to 92 to 99% |
 | Four thin flows at 110% had a second under 90% once in 100 to 300 stories | A flow that lost its slice was missing from the pool's estimate after 50 ms, and the cap read 81% | Its rate is added to the estimate. That mended the one failing story of the test's 80. How often the miss remains was not measured |
+| `storms` 329 had a second of 87% | Far servers held 3% of the cap, and more in each lull, in slices too thin for their jumbo packets | They get no such slice. Of 18 redraws 3 missed, and now none. Asking for more in place of that left 2 |
+| `ceilings` 193 had 87% | A ceiling's jumbo packets lost each opening of the group's guard to huge trains, as only packets of a cap with next to no queue went first | Any with a shorter queue do. Of 18 redraws 7 missed, and all now have 95% |
 | A packet waited 308 ms | The longer queue of a shard that is about to move passed for that of huge trains | It is bounded by the longest hold |
 
 These were tried for two full caps on a path of 30 ms, as switches of a line or two in the throwaway build. **One such case in ten still misses the floor,** nearly always with jumbo packets.
@@ -91,6 +93,19 @@ These were tried for two full caps on a path of 30 ms, as switches of a line or 
 | A short queue for asks that need another shard too | 9 misses for 8 |
 | Such tokens live 100 ms longer | 7 for 8, and a new miss on a short path |
 | No ask where both caps give the server a slice | No gain |
+
+## The result
+
+A peak of 1.5 Gbps on 48 servers with one moving cap, batched reads and stalls of up to 15 ms, on seeds 662001 to 662004. The second column also has other work of the same hours, but not prompt tokens.
+
+| | `47080383` | after both batches |
+| --- | --- | --- |
+| shortfall, % | 0.210, 0.292, 0.209, 0.197 | 0.251, 0.254, 0.209, 0.185 |
+| smooth delay p99, ms | 10.0, 15.1, 9.7, 10.2 | 10.2, 14.6, 9.7, 10.2 |
+| the moving cap's emptiest second, % | 99.4, 99.1, 99.1, 99.5 | **98.4**, 99.3, **98.4, 98.3**. The first batch alone gave 98.6 to 99.1 on those three seeds; no single change was found to cause it |
+
+Eight real CUBIC downloads on a path of 20 ms got 96.4 and 96.5 Mbps of 100 before, and 96.4 and 96.3 at `9948a69a`, in alternate runs on a busy machine.
+Of 1,000 new schedules at that commit, 200 each of them with two full caps, pulses and a flapping server, [one](bugs/flapping-server.md) missed a floor without huge trains.
 
 ## Wrong guesses
 

@@ -1,4 +1,4 @@
-# flapping-server: one flapping server held a group at 52 to 85%
+# flapping-server: one flapping server held a group at 52 to 85% (open in part)
 
 **How it showed.** A healthy server was offered more than the cap, and another four times as much. The second was cut off or paused again and again.
 
@@ -28,3 +28,5 @@ On a cap with room nobody counts as flapping, since its asks are the better meas
 **Its second silence.** In 3 of 150 random patterns a second had 87%. The one that was traced has long pauses: a server flaps only once its second is over, and until then its asks draw the cap into the pool, whose cut waits for its lost tokens.
 Counting it as flapping after one long silence mended three such seeds of three. That was not kept, since every server that came back would get 3% of a full cap for 1.5 s.
 The pool is now [left uncut while it may have lost tokens](../fewer-numbers.md#floors-that-were-mended): `RareSchedules.KeepTheirFloorsThroughAServersSecondLongSilence`.
+
+**Still open.** One of 200 new patterns, with pauses of 82 ms in every 458, has a second of 89.5%. It was not traced: `FloorKnownIssue.RarePatternsOfAFlappingServer`.
