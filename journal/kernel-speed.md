@@ -110,6 +110,8 @@ The daemon's 430 ns were these, in one run:
 A list in place of the tally's tree, marks of their own for losses, and visiting gates in order took the control thread from 283 to 351 ns down to 233 to 246, in three pairs of runs. Two of the earlier three had packets at the daemon.
 [Skipping the gates of quiet caps](bugs/very-many-busy-groups.md) then cut the collection to a third. Sparing the store its sorting and searching showed in profiles, but not above the noise.
 
+None of this shows in the whole benchmark, whose noise is larger: tcx ÷ plain was 1.64 before, and 1.59 to 1.68 after.
+
 ## Older kernels
 
 All of this ran on Linux 7.3. On the first other machine, with 6.18, the verifier refused the program. Debian's 6.1 and 6.12, in an emulator with nothing but a loader, showed four causes:
@@ -170,4 +172,8 @@ Thin flows on full caps keep their queue, because a lane costs rate. One cap of 
 Counting every flow over 100,000 packets a second as a flood, which always has a lane, took three seeds from 4.2, 16.1 and 4.8% to 2.9, 2.4 and 3.8%.
 But it lost 0.04 to 0.09% of the bytes under the cap, where there had been no loss. An attached server already does that once its TAPs are crowded, so I left it.
 
-One stall of its traffic also sends a full cap back to the queue for 5 s. That is for TCP's sake, and is probably why some runs of the benchmark cost far more than their median.
+One stall of its traffic also sends a full cap back to the queue for 5 s. With a simulated stall of up to 5 ms each second, that cap then falls 0.29% short, where a lane that ignores stalls loses 0.53%, and one that deepens 0.75%.
+
+I took that rule for the reason why some runs of the benchmark send their whole full cap to the daemon. So `28a68644` deepens an attached server's lane instead. On 32 quiet cores the cap still went there in two runs of three, against one without it.
+And a full cap on four cores forwarded 46, 80 and 64% of its packets, against 88, 81 and 80%. So the guess was wrong, and the rule stays.
+Those runs are not traced. My next guess is that the benchmark's bursts, as the daemon reads them, look too uneven for a lane of 4 ms.
