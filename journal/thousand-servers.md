@@ -83,7 +83,25 @@ With the gap that follows the round trip, on `6d745f3f` and new seeds, **the mac
 | 770502, invalid | 77 | 5.2% | 279 ms | 32% | 66; 3.9% |
 | 770503, invalid | 399 | 7.1% | 250 ms | 23% | not run |
 
-Longer rests did not help, and are not in. The allocators take 6 cores in the first two seconds of traffic, and about 3.7 later. The first floors break at 1 s, as soon as they are owed.
+Those longer rests did not help. The allocators take 6 cores in the first two seconds of traffic, and about 3.7 later. The first floors break at 1 s, as soon as they are owed.
+
+## Longer rests
+
+The four packets bound a rest too, so this time both bounds were stretched. 10,000 groups, 2 Gbps and the `move` case,
+for 15 s on 32 cores. The machine's own host took cores away during the first two seeds.
+
+| shortfall; leases lost | 771101 | 771102 | 771103 |
+| --- | --- | --- | --- |
+| Rests of up to 10 ms | 10.1%; 196 | 21.4%; 1,166 | 9.3%; 323 |
+| 20 ms | 11.5%; 789 | 6.0%; 423 | 1.6%; 23 |
+| 20 ms, and slice threads' rounds up to 3.2 ms apart | 7.9%; 497 | 10.9%; 465 | 2.9%; 149 |
+| **30 ms** | **4.6%; 31** | **6.8%; 423** | **1.4%; 4** |
+
+Only the last run kept the floor, and its smooth delay at p99 was 152 ms, so **the targets are still missed.** Most of
+the loss is in the first three seconds. The slower rounds gained nothing that showed, and are not in.
+
+A small region's owner takes a server for silent after 20 ms. So the stretch follows the frame gap, for which timeouts
+allow: rests reach 20 ms from 572 servers on, and 30 ms from 858.
 
 ## Wrong guesses
 

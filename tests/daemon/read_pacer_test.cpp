@@ -58,6 +58,14 @@ TEST_F(ReadPacerTest, RestsOnlyWhileCoresAreScarceAndPacketsKeepComing) {
   EXPECT_EQ(pacer_.rest_until(now_), kLongAgo);
 }
 
+TEST_F(ReadPacerTest, OnlyASparseServerOfALargeRegionRestsLonger) {
+  play(2s, 4ms, 1, 1ms);
+  EXPECT_EQ(pacer_.rest_until(now_, 3ms), now_ + ReadPacer::kLongestRest);
+  EXPECT_EQ(pacer_.rest_until(now_, 35ms), now_ + 30ms);
+  play(1s, 170us, 1, 1ms);
+  EXPECT_EQ(pacer_.rest_until(now_, 35ms), kLongAgo);
+}
+
 TEST_F(ReadPacerTest, ARestGathersOnlyAFewPackets) {
   play(1s, 1ms, 1, 1ms);
   EXPECT_NEAR(to_seconds(pacer_.rest_until(now_) - now_), 0.004, 0.0005);

@@ -13,6 +13,7 @@
 #include "daemon/relay/overflow_watch.h"
 #include "daemon/server_host.h"
 #include "net/clock.h"
+#include "session/shard_agent.h"
 
 namespace tidegate {
 namespace {
@@ -49,7 +50,8 @@ void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, DataP
       }
     }
     Instant now = local_now();
-    if (const Instant rested = port.rest_until(woke); now < std::min(due, rested)) {
+    if (const Instant rested = port.rest_until(woke, frame_gap_of(host.node().region()));
+        now < std::min(due, rested)) {
       host.loop().sleep_until(rested);
       now = local_now();
       port.note_oversleep(now - rested);

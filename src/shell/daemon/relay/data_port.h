@@ -23,8 +23,8 @@ class DataPort {
 
   // When to serve the socket again; kNever if that should wait until it is readable.
   [[nodiscard]] Instant next_read() const { return reader_.was_full() ? kLongAgo : pacer_.next_read(); }
-  [[nodiscard]] Instant rest_until(Instant woke) const {
-    return reader_.was_full() ? kLongAgo : pacer_.rest_until(woke);
+  [[nodiscard]] Instant rest_until(Instant woke, Duration frame_gap) const {
+    return reader_.was_full() ? kLongAgo : pacer_.rest_until(woke, frame_gap);
   }
   void note_oversleep(Duration by) { pacer_.note_oversleep(by); }
 

@@ -25,6 +25,10 @@ constexpr int kRestPerWait = 40;
 // wait in a queue.
 constexpr double kMostPacketsPerRest = tuning::kFewestLumps;
 
+// A large region's tokens and timeouts allow for a frame gap anyway, so its sparse servers may rest up to so
+// many times as long.
+constexpr int kMostStretch = 3;
+
 // A rest that is mostly followed by nothing to do adds a wake-up.
 constexpr int kMostRestsPerPacket = 3;
 
@@ -51,10 +55,12 @@ void ReadPacer::note_oversleep(Duration by) {
   oversleep_ += (std::min(by, kLongestGap) - oversleep_) / kSamplesAveraged;
 }
 
-Instant ReadPacer::rest_until(Instant woke) const {
+Instant ReadPacer::rest_until(Instant woke, Duration frame_gap) const {
+  const auto stretch = std::clamp<Duration::rep>(frame_gap / kLongestRest, 1, kMostStretch);
+  const Duration few_packets = from_seconds(to_seconds(spacing_) * kMostPacketsPerRest / packets_per_read_);
   const Duration rest =
-      std::min({kRestPerWait * (oversleep_ - kHarmlessOversleep), kLongestRest,
-                from_seconds(to_seconds(spacing_) * kMostPacketsPerRest / packets_per_read_)});
+      std::min({kRestPerWait * (oversleep_ - kHarmlessOversleep), stretch * kLongestRest,
+                few_packets + (stretch - 1) * std::max<Duration>(0s, few_packets - kLongestGap)});
   const Duration sparse = kMostRestsPerPacket * rest;
   return rest > 2 * kUsualGap && spacing_ < sparse && woke < last_packet_ + sparse ? woke + rest : kLongAgo;
 }

@@ -18,7 +18,7 @@ class ReadPacer {
  public:
   static constexpr Duration kUsualGap = 500us;
   static constexpr Duration kLongestGap = 3ms;
-  static constexpr Duration kLongestRest = 10ms;
+  static constexpr Duration kLongestRest = 10ms;  // But for regions of hundreds of servers.
 
   void note_read(Instant now, std::size_t packets);
 
@@ -28,8 +28,8 @@ class ReadPacer {
   // kNever while the socket should be watched instead.
   [[nodiscard]] Instant next_read() const { return paced() ? last_read_ + gap_ : kNever; }
 
-  // The end of the rest of a thread that woke at `woke`.
-  [[nodiscard]] Instant rest_until(Instant woke) const;
+  // The end of the rest of a thread that woke at `woke`. `frame_gap` is the region's longest.
+  [[nodiscard]] Instant rest_until(Instant woke, Duration frame_gap = {}) const;
 
  private:
   [[nodiscard]] bool paced() const { return gap_ > 0s; }
