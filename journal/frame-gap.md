@@ -83,3 +83,10 @@ A region of 96 servers has a fixed gap, and sends copies on a lossy path. At a l
 
 The shipped rule applies from 29 servers on. With 2% of all messages lost, the reference region's peak fell short by
 0.41% under it, and by 0.29% under the rule before it in the table.
+
+## The rules in 0.4.0
+
+- The gap is four round trips, from 4 ms up to 35 µs for each server. A late answer or a loss lengthens it by up to a factor of two, and it shrinks again within half a second.
+- With over 228 servers, urgent news, repeats and acknowledgements also wait for the gap on a path that loses datagrams.
+- In smaller regions, such a path gets each datagram several times. With over 28 servers, that stops while a server's datagrams are over a quarter full.
+- A late slice thread delays the others' answers by one gap at most, and never by over 4 ms.
