@@ -1,6 +1,8 @@
 // Workers on real threads and a real clock: how their rate grows with their number, and the longest call.
 //
 //   workers_bench [WORKERS...] [CASE...]
+//
+// "Gbps out" counts what the workers pass by themselves, and no packet that was held.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -19,6 +21,8 @@ constexpr Duration kWarmUp = 700ms;
 constexpr Duration kMeasured = 2s;
 constexpr Duration kControlGap = 100us;
 constexpr Duration kChangeGap = 1ms;
+constexpr Duration kStall = 500ms;  // It costs the lease.
+constexpr Duration kRecovery = 3s;
 
 // The last two write nothing that threads share, so they show how far the machine itself scales.
 enum class Work : std::uint8_t { kPolice, kLookUp, kLookUpOneBatch };
@@ -29,13 +33,16 @@ struct Case {
   bool times_calls = false;     // Caps and members then change all the time.
   Work work = Work::kPolice;
   std::optional<Rate> every_cap;
+  bool stalls = false;  // The control thread, as the traffic starts. The measuring begins kRecovery later.
 };
 
 constexpr std::array kCases = {
     Case{"uniform"}, Case{"one-group", kHighestCap}, Case{"one-full-group", Rate{10'000'000'000}},
     // Each default slice is about 10 Mbps.
-    Case{.name = "thin-slices", .every_cap = Rate{2'000'000'000}}, Case{"changes", std::nullopt, true},
-    Case{.name = "look-up-only", .work = Work::kLookUp},
+    Case{.name = "thin-slices", .every_cap = Rate{2'000'000'000}},
+    Case{.name = "uniform-stall", .stalls = true},
+    Case{.name = "thin-stall", .every_cap = Rate{2'000'000'000}, .stalls = true},
+    Case{"changes", std::nullopt, true}, Case{.name = "look-up-only", .work = Work::kLookUp},
     Case{.name = "cached-look-up", .work = Work::kLookUpOneBatch}};
 
 struct alignas(64) Tally {
@@ -96,7 +103,7 @@ Tally run(const Traffic& traffic, const Case& kind, std::size_t workers) {
     server.serve_region(time);
     server.serve(time);
   }
-  const Instant start = local_now() + kWarmUp;
+  const Instant start = local_now() + (kind.stalls ? kStall + kRecovery : kWarmUp);
   std::vector<Tally> tallies(workers);
   std::vector<std::jthread> threads(workers);
   const std::size_t each = traffic.packets.size() / 16;
@@ -106,6 +113,7 @@ Tally run(const Traffic& traffic, const Case& kind, std::size_t workers) {
                               std::span(traffic.packets).subspan(i % 16 * each, each), std::cref(kind), start,
                               std::ref(tallies[i]));
   }
+  if (kind.stalls) std::this_thread::sleep_for(kStall);
   control(server, traffic, kind, start + kMeasured);
   threads.clear();
   Tally sum;

@@ -7,6 +7,18 @@ namespace {
 
 constexpr Duration kRenewalGap = 50ms;
 
+// The other machines run on the server's control thread, but must not lose their leases when that is late.
+constexpr Duration kOthersLease = 60s;
+
+LeaseTerms terms_of(std::uint64_t lease, Instant until) {
+  return {.lease = lease,
+          .lease_until = until,
+          .vouched_until = until,
+          .short_lease = lease,
+          .short_lease_until = until,
+          .owners = {{.ballot = kMaxNodeIndex}}};
+}
+
 }  // namespace
 
 Server::Server(Instant now, const Traffic& traffic, std::size_t workers)
@@ -61,13 +73,8 @@ void Server::serve_region(Instant now) {
   const bool renews = now >= next_renewal_;
   if (renews) {
     next_renewal_ = now + kRenewalGap;
-    const Instant until = now + kLeaseLength;
-    terms_ = {.lease = 1,
-              .lease_until = until,
-              .vouched_until = until,
-              .short_lease = 1,
-              .short_lease_until = until,
-              .owners = {{.ballot = kMaxNodeIndex}}};
+    terms_ = terms_of(terms_.lease + (now < terms_.lease_until ? 0 : 1), now + kLeaseLength);
+    const Instant until = now + kOthersLease;
     owner_.set_owner_lease(now, {.ballot = terms_.owner(0).ballot, .until = until, .vouched_until = until});
   }
   for (const auto& [to, message] : std::exchange(others_mail_, {})) {
@@ -79,7 +86,7 @@ void Server::serve_region(Instant now) {
   }
   if (now >= owner_.next_deadline()) owner_.tick(now);
   for (std::size_t i = 1; i < members_.size(); ++i) {
-    if (renews) members_[i].agent.set_lease_terms(now, terms_);
+    if (renews) members_[i].agent.set_lease_terms(now, terms_of(1, now + kOthersLease));
     if (now >= members_[i].agent.next_deadline()) members_[i].agent.tick(now);
   }
 }

@@ -11,7 +11,7 @@
 namespace tidegate::bench {
 
 // One server's packet path and control work, in a region with a real owner of the slices. The other servers
-// are idle, messages take no time, and every lease is renewed.
+// are idle, messages take no time, and a lease that has run out is replaced at once.
 class Server : private Outbox {
  public:
   // It has lain idle for two seconds by `now`.

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "support/dice.h"
+#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -160,6 +161,24 @@ TEST_F(PlanStory, AFloodOfWhichLittlePassesOnEachServerSharesThePool) {
   situation.pooled = situation.asked = {.rate = 96 * cap()};
   settle();
   EXPECT_EQ(all_slices(), 0);
+}
+
+// Workers report on a grid, so no flow has more arrivals than that has slots.
+TEST_F(PlanStory, AFortyfoldFloodOnALargeCapGetsItsSlice) {
+  Claim& flood = offer(40);
+  flood.passing = 1.0 / 40;
+  flood.demand.lump = flood.demand.rate * to_seconds(tuning::kLaneReport);
+  settle();
+  EXPECT_GT(slice(0), 0.99);
+}
+
+TEST_F(PlanStory, KnownIssueAFortyfoldFloodOnOneGigabitGetsItsSlice) {
+  situation.cap = Rate{1'000'000'000};
+  Claim& flood = offer(40);
+  flood.passing = 1.0 / 40;
+  flood.demand.lump = flood.demand.rate * to_seconds(tuning::kLaneReport);
+  settle();
+  known_issue::fails("many-workers", [&] { EXPECT_GT(slice(0), 0.99); });
 }
 
 TEST_F(PlanStory, AFarServerGetsNothingThatASwampedPoolIsAskedFor) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <span>
 
 #include "base/cap_array.h"
 
@@ -13,12 +14,16 @@ class CapMarks {
   // Call it after the count.
   void mark(CapId cap) const { marks_[cap / kBlockCaps].store(true, std::memory_order_release); }
 
-  // Calls `visit(first, end)` for each block of caps that has been marked since the last call, as far as it
-  // lies in the given range. Only one thread may do this.
-  void take(CapId from, CapId until, const auto& visit) const {
+  // Calls `visit(first, end)` once for each block of caps that any of the `threads` has marked since the last
+  // call, as far as it lies in the given range. Only one thread may do this.
+  static void take(std::span<const CapMarks* const> threads, CapId from, CapId until, const auto& visit) {
     for (CapId block = from / kBlockCaps; block * kBlockCaps < until; ++block) {
-      if (marks_[block].load(std::memory_order_relaxed) && marks_[block].exchange(false))
-        visit(std::max(from, block * kBlockCaps), std::min(until, (block + 1) * kBlockCaps));
+      bool is_marked = false;
+      for (const CapMarks* const thread : threads) {
+        std::atomic<bool>& mark = thread->marks_[block];
+        is_marked |= mark.load(std::memory_order_relaxed) && mark.exchange(false);
+      }
+      if (is_marked) visit(std::max(from, block * kBlockCaps), std::min(until, (block + 1) * kBlockCaps));
     }
   }
 

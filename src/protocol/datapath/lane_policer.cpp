@@ -8,6 +8,12 @@ namespace {
 
 constexpr std::size_t kArrivalsKept = 16'384;  // Beyond that, demand is reported later.
 
+// The control thread reads all reports in one turn, which must stay far shorter than a lease however many
+// workers there are. So they share this room. Caps that are not watched get little of it: there can be very
+// many, and the owner does not plan by their reports.
+constexpr std::size_t kArrivalsOfAllWorkers = 4 * kArrivalsKept;
+constexpr std::size_t kUnwatchedArrivalsOfAllWorkers = 4096;
+
 }  // namespace
 
 LanePolicer::LanePolicer(Lanes& lanes, const AddressTable& addresses, std::uint64_t seed)
@@ -63,6 +69,13 @@ inline bool LanePolicer::drops_overflow(const Stop& stop) const {
 inline void LanePolicer::sample(Instant now, const Stop& stop, std::uint32_t length, std::uint64_t demand,
                                 bool has_passed) {
   rules().sample(now, stop, length, demand, has_passed);
+}
+
+inline bool LanePolicer::try_report(const Arrival& arrival) {
+  const bool is_watched = (lanes_.terms(arrival.cap).flags.get() & LaneTerms::kWatched) != 0;
+  const std::size_t room = is_watched ? kArrivalsOfAllWorkers : kUnwatchedArrivalsOfAllWorkers;
+  const std::size_t unread = kArrivalsKept - arrivals_.write_available();
+  return unread * lanes_.worker_count() < room && arrivals_.push(arrival);
 }
 
 inline void LanePolicer::note_drop(auto& route, const Stop& refuser, std::uint32_t length) {

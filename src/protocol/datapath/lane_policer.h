@@ -104,7 +104,7 @@ class LanePolicer {
   void note_counts(const Stop& stop) { drop_marks_.mark(stop.cap); }
   void note_drop(auto& route, const Stop& refuser, std::uint32_t length);
   [[nodiscard]] std::int64_t report_slot() const { return report_slot_; }
-  [[nodiscard]] bool try_report(const Arrival& arrival) { return arrivals_.push(arrival); }
+  [[nodiscard]] bool try_report(const Arrival& arrival);
   [[nodiscard]] std::uint64_t& random() { return random_; }
 
   OtherEndDrops other_end_drops_;

@@ -223,9 +223,15 @@ void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
   }
 }
 
+// Reports that wait for a control thread which is behind add up, and look like trains. Lanes that closed for
+// those would put it further behind.
+double Lanes::lump_to_fit(const Gate& gate) const {
+  return is_pressed() ? std::min<double>(gate.demand.lump(), gate.lane.packet_bytes) : gate.demand.lump();
+}
+
 // More than the control thread should be asked to carry.
 bool Lanes::is_flood(const Gate& gate) const {
-  const double bar = polled_at_ < pressed_until_ ? tuning::kDensePackets : tuning::kFloodPackets;
+  const double bar = is_pressed() ? tuning::kDensePackets : tuning::kFloodPackets;
   return packets_per_second(gate) > bar * (gate.allowance.is_lent() ? tuning::kStillDense : 1);
 }
 
@@ -266,7 +272,7 @@ bool Lanes::has_slow_room(const Gate& gate) const {
   const double seconds = to_seconds(slow_depth(gate));
   const double spare = (rate_of(gate) / (1 + seconds) - gate.demand.rate()) * seconds;
   return spare >=
-         tuning::kFewestLumps * gate.demand.lump() * (gate.allowance.is_lent() ? tuning::kStillDense : 1);
+         tuning::kFewestLumps * lump_to_fit(gate) * (gate.allowance.is_lent() ? tuning::kStillDense : 1);
 }
 
 bool Lanes::has_room(Instant now, const Gate& gate) const {
@@ -281,7 +287,7 @@ bool Lanes::has_room(Instant now, const Gate& gate) const {
     return !gate.lane.shallow && (gate.held_bytes == 0 || bucket.backlog(now) < bucket.depth() * 3 / 4);
   if (!keeps_idle_lanes() && gate.demand.last_arrival() + kWindow < now) return false;
   return gate.held_bytes == 0 && (!is_tight(gate) || (options_.threaded && may_fit_tightly(now, gate))) &&
-         (is_slow || tuning::kLaneLumps * gate.demand.lump() < depth);
+         (is_slow || tuning::kLaneLumps * lump_to_fit(gate) < depth);
 }
 
 // A lane that both drops and lies idle is too shallow for its trains, or for its workers' stalls. One stall

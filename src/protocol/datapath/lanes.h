@@ -36,6 +36,7 @@ class Lanes {
   [[nodiscard]] const AddressChances& chances() const { return gates_.address_chances(); }
   [[nodiscard]] float cap_bytes(CapId cap) const { return cap_bytes_[cap].get(); }  // A second.
   [[nodiscard]] bool never_holds() const { return options_.never_holds; }
+  [[nodiscard]] std::size_t worker_count() const { return workers_.size(); }
 
   // One worker's part of a cap, if all servers and all their workers shared it evenly.
   [[nodiscard]] float even_part() const { return even_part_.get(); }
@@ -60,6 +61,7 @@ class Lanes {
 
   // The control thread is falling behind, so for a while every dense flow keeps to its lane.
   void press(Instant now) { pressed_until_ = now + tuning::kOverloadMemory; }
+  [[nodiscard]] bool is_pressed() const { return polled_at_ < pressed_until_; }
 
   // ---- For the GateTable
 
@@ -90,6 +92,7 @@ class Lanes {
   [[nodiscard]] bool keeps_gate(CapId cap) const { return options_.never_holds || prepares(group_of(cap)); }
   [[nodiscard]] std::size_t credit_holders() const;
   [[nodiscard]] Totals count(CapId cap) const;
+  [[nodiscard]] double lump_to_fit(const Gate& gate) const;
   [[nodiscard]] bool is_flood(const Gate& gate) const;
   [[nodiscard]] bool needs_no_queue(Instant now, const Gate& gate) const;
   [[nodiscard]] Duration slow_depth(const Gate& gate) const;
@@ -106,6 +109,7 @@ class Lanes {
 
   GateTable& gates_;
   Options options_;
+  std::vector<LanePolicer*> workers_;  // Complete before any batch.
   OnLimits on_limits_;
   Published<float> even_part_;
   Published<float> call_part_;
@@ -113,7 +117,6 @@ class Lanes {
   CapArray<LaneTerms> terms_;  // Those of an ordinary cap take no memory until it has had a lane.
   CapArray<Published<float>> cap_bytes_;
   CapArray<Totals> gathered_;
-  std::vector<LanePolicer*> workers_;
   std::vector<Arrival> arrivals_;  // Kept for its memory.
 
   Instant polled_at_ = kLongAgo;

@@ -84,13 +84,25 @@ void HeldLines::remove(Ticket ticket) {
   close_if_empty(*packets_[ticket].line);
 }
 
-void HeldLines::prune() {
-  std::erase_if(with_waiters_, [&](Line* line) {
+std::span<HeldLines::Line* const> HeldLines::begin_turn(std::size_t most) {
+  const std::size_t size = with_waiters_.size();
+  turn_begin_ = size > most && turn_end_ < size ? turn_end_ : 0;
+  turn_end_ = std::min(size, turn_begin_ + most);
+  return with_waiters().subspan(turn_begin_, turn_end_ - turn_begin_);
+}
+
+void HeldLines::end_turn() {
+  const auto at = [&](std::size_t place) {
+    return with_waiters_.begin() + static_cast<std::ptrdiff_t>(place);
+  };
+  const auto kept_end = std::remove_if(at(turn_begin_), at(turn_end_), [&](Line* line) {
     if (line->first_waiting != kNone) return false;
     line->listed = false;
     close_if_empty(*line);
     return true;
   });
+  const std::size_t next = kept_end - with_waiters_.begin();
+  with_waiters_.erase(kept_end, at(std::exchange(turn_end_, next)));
 }
 
 void HeldLines::count(const Customers& customers, int change) {

@@ -67,9 +67,13 @@ class HeldLines {
   // Requires that it no longer counts in its line.
   void remove(Ticket ticket);
 
-  // The lines in which packets wait, or did. prune() takes out the latter.
+  // The lines in which packets wait, or did.
   [[nodiscard]] std::span<Line* const> with_waiters() const { return with_waiters_; }
-  void prune();
+
+  // All of those, or if they are more than `most`, the next ones in turn.
+  [[nodiscard]] std::span<Line* const> begin_turn(std::size_t most);
+  // Takes out the lines of that turn in which nothing waits any more.
+  void end_turn();
 
  private:
   static constexpr unsigned kHashBits = 12;
@@ -88,6 +92,8 @@ class HeldLines {
   std::vector<Packet> packets_;  // By ticket.
   std::vector<Ticket> free_tickets_;
   std::vector<Line*> with_waiters_;
+  std::size_t turn_begin_ = 0;  // Both are places in that.
+  std::size_t turn_end_ = 0;
   std::size_t abandoned_ = 0;
 };
 

@@ -14,6 +14,17 @@ constexpr std::array kDirections = {Direction::kIngress, Direction::kEgress};
 
 }  // namespace
 
+void UsageTally::add(const PacketOutcomes& worker) {
+  workers_.push_back(&worker);
+  forwarded_marks_.push_back(&worker.forwarded_marks());
+  loss_marks_.push_back(&worker.loss_marks());
+}
+
+void UsageTally::add(const OtherEndDrops& other_end_drops) {
+  other_end_drops_.push_back(&other_end_drops);
+  other_end_marks_.push_back(&other_end_drops.marks());
+}
+
 const GroupLimits& UsageTally::limits_of(GroupId slot) const {
   const GroupLimits& present = gates_.limits(slot);
   return slot == changing_ || present == GroupLimits{} ? former_limits_[slot] : present;
@@ -90,15 +101,13 @@ void UsageTally::gather_all(Instant now) {
   const auto losses = [this](CapId first, CapId end) {
     for (CapId cap = first; cap < end; ++cap) gather_losses(cap);
   };
-  for (const PacketOutcomes* const worker : workers_) {
-    worker->forwarded_marks().take(from, until, forwarded);
-    worker->loss_marks().take(from, until, losses);
-  }
-  for (const OtherEndDrops* const counts : other_end_drops_) counts->marks().take(from, until, losses);
+  CapMarks::take(forwarded_marks_, from, until, forwarded);
+  CapMarks::take(loss_marks_, from, until, losses);
+  CapMarks::take(other_end_marks_, from, until, losses);
   const auto drops = [&](CapId first, CapId end) {
     for (CapId cap = first; cap < end; ++cap) gates_.look_for_drops(now, cap);
   };
-  for (const CapMarks* const marks : drop_marks_) marks->take(from, until, drops);
+  CapMarks::take(drop_marks_, from, until, drops);
   if (kernel_ == nullptr) return;
   kernel_->take_marks(KernelPath::Marks::kForwarded, from, until, forwarded);
   kernel_->take_marks(KernelPath::Marks::kLosses, from, until, [&](CapId first, CapId end) {

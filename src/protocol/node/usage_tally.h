@@ -19,8 +19,8 @@ class UsageTally {
  public:
   UsageTally(GateTable& gates, KernelPath* kernel) : gates_(gates), kernel_(kernel) {}
 
-  void add(const PacketOutcomes& worker) { workers_.push_back(&worker); }
-  void add(const OtherEndDrops& other_end_drops) { other_end_drops_.push_back(&other_end_drops); }
+  void add(const PacketOutcomes& worker);
+  void add(const OtherEndDrops& other_end_drops);
   void add_drops(const CapMarks& marks) { drop_marks_.push_back(&marks); }
 
   // Call it whenever the gates have been given a slot's limits.
@@ -71,6 +71,9 @@ class UsageTally {
   KernelPath* kernel_;  // Null unless the server is attached.
   std::vector<const PacketOutcomes*> workers_;
   std::vector<const OtherEndDrops*> other_end_drops_;
+  std::vector<const CapMarks*> forwarded_marks_;
+  std::vector<const CapMarks*> loss_marks_;
+  std::vector<const CapMarks*> other_end_marks_;
   std::vector<const CapMarks*> drop_marks_;
   Instant collected_at_ = kLongAgo;
 

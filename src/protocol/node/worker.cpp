@@ -10,7 +10,8 @@ constexpr std::size_t kRun = 64;  // Packets whose waits for memory overlap.
 
 constexpr std::size_t kMostShadowPackets = kMaxHeldPackets / 2;
 
-// A release with little room still passes so many waiters on to the control thread.
+// A release with little room still looks at so many lines, and passes so many waiters on to the control
+// thread.
 constexpr std::size_t kFewestWaitersServed = 256;
 
 // A worker that holds so many is not being asked for its waiters as fast as they come.
@@ -257,11 +258,11 @@ std::size_t Worker::release(Instant now, std::span<Decision> released) {
   for (Reply reply; count < released.size() && replies_.pop(reply);)
     released[count++] = take_reply(reply, /*is_prompt=*/false);
   steps_left_ = std::max(kFewestWaitersServed, released.size() - count);
-  for (HeldLines::Line* const line : held_.with_waiters()) {
+  for (HeldLines::Line* const line : held_.begin_turn(steps_left_)) {
     if (steps_left_ == 0) break;
     count += serve_waiters(now, *line, released.subspan(count));
   }
-  held_.prune();
+  held_.end_turn();
   if (talkers_) talkers_->release(released.first(count));
   return count;
 }

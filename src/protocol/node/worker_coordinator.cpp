@@ -24,6 +24,9 @@ constexpr std::size_t kMostRequestsAtOnce =
     512;  // A round must be short, or its packets look like one train.
 constexpr std::size_t kPressingRequests = 4096;
 
+// Later packets wait behind a request even if it is too old to pass, so a round may take more of those.
+constexpr std::size_t kMostOverdueRequestsAtOnce = 8192;
+
 // The packet as the policer must see it, to tell its caps' addresses apart.
 PacketHeader between_members(const AddressTable& addresses, PacketHeader packet) {
   packet.source = addresses.as_member(packet.source);
@@ -99,7 +102,9 @@ void WorkerCoordinator::take_requests(Instant now, std::uint32_t index, OnHold o
   auto& waiting = workers_[index]->requests_;
   policer_.expect_backlog(workers_[index]->counters_.backlog_until.get());
   const std::size_t most = threaded_ ? kMostRequestsAtOnce / workers_.size() : kMaxHeldPackets;
-  for (std::size_t left = std::min(waiting.read_available(), most); left > 0; --left) {
+  const std::size_t with_overdue = lanes_.is_pressed() ? kMostOverdueRequestsAtOnce / workers_.size() : most;
+  for (std::size_t taken = 0, end = std::min(waiting.read_available(), with_overdue); taken < end; ++taken) {
+    if (taken >= most && now - waiting.front().at <= tuning::kLongestHold) break;
     Worker::Request request;
     waiting.pop(request);
     note_overflows(now, request.overflowed);

@@ -56,10 +56,12 @@ constexpr std::array kFarAddresses{AddressBand{.part = 1, .addresses = 4}};
   const bool prefers_pool = claim.demand.lump >= tuning::kLumpy * cap ||
                             (claim.has_lulls && to_seconds(claim.round_trip) < tuning::kSpreadLoss);
   const double cheapness = std::max(cheapness_of_tokens(claim), prefers_pool ? 1.0 : 0.0);
-  // What passes of a flood may be thin too.
-  const double bar =
-      std::max(tuning::kFewestDenseArrivals / claim.passing, tuning::kDenseArrivals * cheapness) *
-      (has_large_slice(claim) || claim.awaits_slice ? tuning::kStillDense : 1);
+  // What passes of a flood may be thin too, but not if it is more than tokens could carry. Packets that come
+  // so fast count as few arrivals.
+  const bool passes_fast = claim.passing * claim.demand.rate > tuning::kCheapPackets * tuning::kFullPacket;
+  const double bar = std::max(tuning::kFewestDenseArrivals / (passes_fast ? 1 : claim.passing),
+                              tuning::kDenseArrivals * cheapness) *
+                     (has_large_slice(claim) || claim.awaits_slice ? tuning::kStillDense : 1);
   return claim.reach == Reach::kNear && claim.demand.arrivals() >= bar;
 }
 
