@@ -275,3 +275,12 @@ A model that wrote none of them read each changed line of an existing test from 
 | `Shards.Return*` | Stricter: 4 s, not 8 |
 | The successor's crash | It repeats the handover until that falls in mid-second, and never repeats the check. It now has traffic through the handover |
 | The tests of the restart gate and of a record's origin are in several files | Every test has the same body |
+
+## A slow feed and a peer's tables
+
+`617ff015` changed `Feed.DeltasThatComeSlowlyAreNotGivenUpForAPeersTables` in two ways. It is rightly replaced: the checks are the same, and with the rule in `on_deltas_gone` removed it fails, as two chunks are sent.
+
+| change | verdict |
+| --- | --- |
+| The peer's answer names the version that the server asked for | Stricter. The old one named a version that the server had yet to reach, and such a batch is set aside unread |
+| The answer comes after 2.3 s of the slow path, not 1.3 | Narrower, with reason. The rule starts once repeated batches have shown that the path is slow. At 1.3 s the test fails: the server still takes the peer's tables |
