@@ -246,7 +246,7 @@ In 16 stalls on crowded cores, the packets once arrived out of order though they
 
 ## Before 0.4.0
 
-A model that wrote none of them read each changed line of an existing test from `47080383` on, and five earlier changes again. No limit on a cap, a bill or a saved change was loosened.
+A model that wrote none of them read each changed line of an existing test from `47080383` to `a4974127`, and five earlier changes again. No limit on a cap, a bill or a saved change was loosened.
 
 ### The earlier five
 
@@ -265,6 +265,8 @@ A model that wrote none of them read each changed line of an existing test from 
 | `RouterTest.expect_order` | Packets may arrive out of order if their kernel times are in order | It judges the router and not the veth. Only neighbouring arrivals are compared, so a veth could hide a rare reordering. The second checker compares all, and saw none since the mend |
 | `Shards.AreGivenNotice*`, `Shards.OneInDebtStays*` | A shard in debt moves after some seconds, and one without debt at once | They follow the quicker return. The strict cap is checked elsewhere |
 | `Placement.ShardsGatherAtOnce*`, `ShardThreads.TimeThatGoesToDatagrams*`, `BacklogGauge.TellsOverload*` and two more | Deleted | So are their mechanisms. `SliceThreads.*` now asserts what they were for: threads add no datagrams |
+| `ShardsInDebt.Move*` | A shard in debt may stay 2 s longer | They follow a longer notice, which mended a missed floor. The first still bounds the move from both sides |
+| `ShardThreads.AShardMovesWithItsSessions`, `TransportTest.ASliceMessageComes*` | No datagram names a thread, so that is not checked | The field is gone. The 2,000 moves, their checks and the four sizes are the same |
 | `Feed.DeltasThatComeSlowly*` | 2.3 s to set its scene, not 1.3 | The same check, and it now asserts that the scene is set |
 
 ### As strict, or stricter
@@ -272,6 +274,10 @@ A model that wrote none of them read each changed line of an existing test from 
 | change | verdict |
 | --- | --- |
 | Four expected failures are plain tests: a tagged frame without a route, a backlog that is left behind, a shaper's class, and a server's second long pause | Stricter. The shaper's class keeps an expected failure for another filter, which has lost its bound on the excess |
+| `FloorKnownIssue.AServersSecondLongPause` is one of those, with two more seeds | It claimed too much at first, as other patterns still miss. `FloorKnownIssue.RarePatternsOfAFlappingServer` now shows them |
+| The test of a shaper's class has a ceiling and a bystander | Stricter. The scene without a ceiling is left only in the expected failure |
+| `ManyStreams.AStreamTakesWhatIsUnacknowledged*` | Stricter: the old thread must also send nothing |
+| `RealSliceThreads.ShareACapWhileShardsMove*` waits until every thread has had a shard, not until each was heard | The same bound on the cap, which must still move between the servers in every round |
 | `Shards.Return*` | Stricter: 4 s, not 8 |
 | The successor's crash | It repeats the handover until that falls in mid-second, and never repeats the check. It now has traffic through the handover |
 | The tests of the restart gate and of a record's origin are in several files | Every test has the same body |

@@ -37,3 +37,5 @@ And packets that stayed unread while [a jump of the wall clock](wall-step-costs-
 
 **Still open.** A worker of the library that holds no packet may sleep, so its stall between two batches does not show: `AccountStory.KnownIssueASmoothPacketWaitsBehindAnotherServersBacklogs`. Only its data plane's times of arrival would tell.
 To hold no smooth packet for over 300 ms instead would drop all of them beside true huge trains, whose queue is longer. A stall of over 150 ms still adds the rest of its length to a wait, or its whole backlog would be dropped even under a cap with room.
+
+An even share holds packets for up to 280 ms, so a short wait before the server reads one can pass the limit too. The second checker saw 304 and 310 ms in outages, when free packets took 25 and 30 ms.
