@@ -1,140 +1,12 @@
 // Workers and their coordinator, with the test in the owner's place. `worker_races` runs it under the thread
 // sanitizer.
-#include <gmock/gmock.h>
-
-#include <ctime>
 #include <thread>
 
-#include "lease/timing.h"
-#include "node/worker_coordinator.h"
+#include "node/worker_plane.h"
 #include "support/dice.h"
-#include "support/known_issue.h"
 
-namespace tidegate {
+namespace tidegate::worker_test {
 namespace {
-
-constexpr Rate kCap{8'000'000'000};  // A byte a nanosecond.
-constexpr Share kEven = kWholeCap / 4;
-constexpr CapId kIn = cap_id(1, Direction::kIngress);
-
-// Group n has the addresses 10.0.n.0/24.
-PacketHeader packet_to(GroupId group, std::uint32_t length, std::uint32_t host = 1) {
-  return {Address::ipv4(0xc0000201), Address::ipv4(0x0a000000 + (group << 8U) + host), length};
-}
-
-bool no_reminders(Instant /*until*/) { return true; }
-
-auto has(Verdict verdict) { return testing::Field(&Decision::verdict, verdict); }
-
-class Server {
- public:
-  explicit Server(std::size_t workers, bool never_holds = false)
-      : coordinator(now, policer, table,
-                    {.workers = workers, .lanes = {true, never_holds}, .sample_talkers = true}) {
-    coordinator.bulletin().serves_until.set(kNever);
-    coordinator.bulletin().uncapped_until.set(kNever);
-    control();
-    gates().set_default_slice(now, 0, kEven / 2, now);
-    for (GroupId group = 1; group <= 4; ++group) {
-      table.insert({Address::ipv4(0x0a000000 + (group << 8U)), 24}, group);
-      gates().set_limits(now, group, {.caps = {kCap, kCap}, .serial = group});
-    }
-    for (int i = 0; i < 200; ++i, now += 10ms) control();
-  }
-
-  GateTable& gates() { return policer.gates(); }
-
-  void control() {
-    gates().set_ladder(now, {now + 400ms, now + 400ms, now + 800ms, now + 400ms, kLongAgo, kEven, kEven});
-    coordinator.catch_up(now);
-    coordinator.take_requests(now, [](const Charge&) {});
-    coordinator.release(now);
-    while (gates().has_reports(0)) std::ignore = gates().next_report(now, 0);
-  }
-
-  // The verdict of a batch of one.
-  Verdict offer(const PacketHeader& packet) {
-    Decision decision;
-    coordinator.worker(0).admit(now, {&packet, 1}, {&decision, 1});
-    coordinator.worker(0).sent(now);
-    return decision.verdict;
-  }
-
-  Usage usage_of(CapId cap) {
-    std::vector<Usage> usage;
-    coordinator.collect_usage(now, usage);
-    const auto found = std::ranges::find(usage, cap, &Usage::cap);
-    return found == usage.end() ? Usage{} : *found;
-  }
-
-  void make_full(const Fairness& fairness) {
-    std::ignore = gates().grant(now, kIn, kEven, now, false);
-    gates().advise(now, {kIn, 1, fairness, true});
-  }
-
-  Instant now{100s};
-  AddressTable table;
-  Policer policer{0, {.count = 1}};
-  WorkerCoordinator coordinator;
-};
-
-// One worker's data plane. It checks that each host's packets leave in order.
-class Plane {
- public:
-  explicit Plane(Worker& worker) : worker_(worker) {}
-
-  // `clock` is read before the batch, as it leaves, and after it.
-  void batch(const auto& clock, std::span<const PacketHeader> packets) {
-    const Instant now = clock();
-    std::vector<Decision> decisions(256);
-    decisions.resize(worker_.release(now, decisions));
-    for (const Decision& decision : decisions) decide(held_[decision.ticket], decision.verdict);
-    decisions.resize(packets.size());
-    worker_.admit(now, packets, decisions);
-    for (std::size_t i = 0; i < packets.size(); ++i) {
-      const Numbered packet{packets[i], ++offered};
-      if (decisions[i].verdict == Verdict::kHold) {
-        held_[decisions[i].ticket] = packet;
-        ++holds;
-      } else {
-        decide(packet, decisions[i].verdict);
-      }
-    }
-    const Instant left = clock();
-    if (leaving_ > 0 && left < worker_.send_deadline(no_reminders)) sent.emplace_back(left, leaving_);
-    leaving_ = 0;
-    worker_.sent(clock());
-  }
-
-  std::uint64_t offered = 0;
-  std::uint64_t decided = 0;
-  std::uint64_t holds = 0;
-  std::uint64_t marks = 0;
-  std::uint64_t reordered = 0;
-  std::array<std::uint64_t, 256> passed_bytes{};  // By host.
-  std::vector<std::pair<Instant, std::uint64_t>> sent;
-
- private:
-  struct Numbered {
-    PacketHeader header;
-    std::uint64_t number = 0;
-  };
-
-  void decide(const Numbered& packet, Verdict verdict) {
-    ++decided;
-    if (!passes(verdict)) return;
-    const std::size_t host = packet.header.destination.low % 256;
-    reordered += std::exchange(last_[host], packet.number) > packet.number ? 1 : 0;
-    marks += verdict == Verdict::kMark ? 1 : 0;
-    passed_bytes[host] += packet.header.length;
-    leaving_ += packet.header.length;
-  }
-
-  Worker& worker_;
-  std::vector<Numbered> held_{kMaxHeldPackets};
-  std::array<std::uint64_t, 256> last_{};
-  std::uint64_t leaving_ = 0;
-};
 
 // Offers the packets every 100 us.
 void play(Server& server, Plane& plane, Duration span, const std::vector<PacketHeader>& packets) {
@@ -224,86 +96,6 @@ TEST(Worker, ServesAFlowThatNearlyFillsItsSliceIfTheBucketIsFastEnough) {
     EXPECT_EQ(plane.holds, fits ? 0 : 100'000);
     EXPECT_EQ(plane.reordered, 0);
   }
-}
-
-// Gives the group one packet, and returns whether its lane has passed that.
-bool passes_in_lane(Server& server, GroupId group) {
-  const PacketHeader packet = packet_to(1, 100);
-  const Charge charge{kNoGroup, group, packet.length};
-  Decision decision;
-  server.coordinator.worker(0).admit(server.now, {&packet, 1}, {&charge, 1}, {&decision, 1});
-  const bool has_passed = decision.verdict == Verdict::kForward;
-  server.control();
-  std::ignore = server.coordinator.worker(0).release(server.now, {&decision, 1});
-  server.coordinator.worker(0).sent(server.now);
-  return has_passed;
-}
-
-TEST(Worker, KeepsTheLaneOfALateGroupForAsLongAsItHasTraffic) {
-  constexpr GroupId kLate = 50'000;
-  Server server(1);
-  server.table.insert({packet_to(1, 0).destination, 32}, kLate);
-  server.gates().set_limits(server.now, kLate, {.caps = {kCap, kCap}, .serial = kLate});
-  int passed = 0;
-  for (int step = 0; step < 450; ++step, server.now += 100ms) {
-    server.control();
-    if (step < 300) passed += passes_in_lane(server, kLate) ? 1 : 0;
-    if (step % 10 == 0) std::ignore = server.usage_of(kIn);
-    server.gates().tick(server.now);
-  }
-  EXPECT_GE(passed, 298);
-  EXPECT_EQ(server.gates().find(cap_id(kLate, Direction::kIngress)), nullptr);
-}
-
-// Opens the ingress gates of all groups from 5 up to that one, in a scattered order.
-void give_traffic_to_all(Server& server, GroupId end) {
-  std::ignore = server.offer(packet_to(1, 100));
-  for (std::uint64_t i = 0; i < end - 5; ++i) {
-    const GroupId group = 5 + i * 7919 % (end - 5);
-    server.gates().set_limits(server.now, group, {.caps = {kCap, kCap}, .serial = group});
-    if (!passes_in_lane(server, group)) std::ignore = passes_in_lane(server, group);
-  }
-}
-
-TEST(Worker, ShedsQuietGatesOnlyIfVeryManyHaveCostItALease) {
-  constexpr GroupId kLate = 45'000;
-  constexpr CapId kQuiet = cap_id(kLate, Direction::kIngress);
-  constexpr CapId kGranted = cap_id(kLate + 1, Direction::kIngress);
-  for (const auto& [groups, stalls] : {std::pair(70'000U, true), {70'000U, false}, {50'000U, true}}) {
-    Server server(1);
-    give_traffic_to_all(server, groups);
-    std::ignore = server.gates().grant(server.now, kGranted, kEven, server.now, false);
-    for (int i = 0; i < 300; ++i, server.now += 10ms) server.control();
-    std::ignore = server.usage_of(kQuiet);
-    ASSERT_TRUE(passes_in_lane(server, kLate));
-
-    // Only the short lease ends, after which a new gate would start with a second's savings.
-    const Instant start = server.now;
-    server.gates().set_ladder(
-        start, {start + 400ms, start + 100ms, start + 800ms, start + 400ms, kLongAgo, kEven, kEven});
-    for (server.now += stalls ? 200ms : 0ms; server.now < start + 300ms; server.now += 10ms) {
-      server.coordinator.catch_up(server.now);
-      server.coordinator.release(server.now);
-    }
-    const bool sheds = stalls && groups == 70'000;
-    EXPECT_EQ(server.gates().find(kQuiet) == nullptr, sheds);
-    EXPECT_EQ(server.gates().open(server.now, kQuiet).allowance.meter().raised_at() > start, sheds);
-    EXPECT_TRUE(server.gates().find(kGranted)->allowance.is_lent());
-    EXPECT_TRUE(server.gates().find(kIn)->allowance.is_lent());
-    EXPECT_EQ(server.usage_of(kQuiet).forwarded_bytes, 100);
-  }
-}
-
-TEST(Worker, KnownIssueTrafficInVeryManyGroupsLeavesTimeToRenewALease) {
-  Server server(1);
-  give_traffic_to_all(server, 300'000);
-  const std::clock_t before = std::clock();
-  std::ignore = server.usage_of(kIn);
-  server.now += 1s;
-  server.control();  // The lease has lapsed, and a new one comes.
-  const double seconds = static_cast<double>(std::clock() - before) / CLOCKS_PER_SEC;
-  known_issue::may_fail("very-many-busy-groups",
-                        [&] { EXPECT_LT(seconds, to_seconds(lease::kShortestLease)); });
 }
 
 TEST(Worker, DropsAFullCapsExcessByItselfAndSparesALightAddress) {
@@ -526,4 +318,4 @@ TEST(Worker, ThreadsKeepTheBoundAndTheOrderWhileSharesAndTablesChange) {
 }
 
 }  // namespace
-}  // namespace tidegate
+}  // namespace tidegate::worker_test
