@@ -53,6 +53,8 @@ Those flows now wait for frames: their median delay is 22 ms, where slices gave 
 | smooth delay p99, ms | 15, 94, 17 | 13, 82, 16 |
 | recovery from the move back, ms | 2,177, 0, 1,018 | **2,454, 2,675**, 0 |
 
+On seeds 562101 to 562103, `bbc37edf` fell short by 0.204, 0.137 and 0.131%, and release 0.3.0 by 0.268, 0.180 and 0.179%. The move back took **2,651, 2,206 and 2,003 ms**, against 2,355, 43 and 37.
+
 **So the late dips are not gone.** In a later run of the first seed, which recovered at once, eight of the first nine dips were of two kinds:
 
 - 10 to 17 ms deep, 15 to 26 ms after a whole second of the wall clock. All 96 servers then collect their usage on the same 32 cores. Of the packets sent in the first 10 ms of a second, 27% took over 8 ms, against 4% at other times.
@@ -94,7 +96,7 @@ Caps of 1 Mbps are each offered 3 to 25 times that over all 96 real servers, fro
 | 1,000 | 1 to 5% | **77%, 17%** | **3.2%** |
 
 **At 1,000 the machine is full,** and the lab calls the run invalid. Three earlier runs were alike. The allocators take about 11 cores and the senders 8, both ahead of the servers, whose packets then wait 300 ms and more.
-That is worse than [the earlier figures](loss-and-delay-at-peak.md#floods-on-a-thousand-customers). Those came from a scenario that was not kept, so whether the code is to blame is not known.
+That is worse than [the earlier figures](loss-and-delay-at-peak.md#floods-on-a-thousand-customers). Those came from a scenario that was not kept, so whether the code is to blame is not known. On this one, `bbc37edf` left 83% and 55% and lost 1.3% under the cap, where release 0.3.0 left 30% and 2% and lost 28%.
 Simulated with a core for each server and thread, and code two to three times as slow, 1,000 floods left the bystanders 96 and 95%, and cost groups under their caps nothing.
 
 Owners that are nine times too slow do collapse. Three things add to that, and none was mended:
