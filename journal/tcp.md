@@ -53,3 +53,13 @@ With four counters, a flood on another server has also left 14 Mbps: which divis
 
 - Another address's pings often have a p99 of 21 to 24 ms, so they do not always pass the queue. Nothing passes at a pool, which may be why.
 - Not measured: caps under 10 Mbps, and 1 Gbps on a long path.
+
+## The last runs of 0.4.0
+
+[The manual](../docs/performance.md#tcp) has one run of each case on `114e6b87`. Four figures are worse than on `c1e6a28e`, and the cause is not traced. Both machines were busy, and the seeds differ.
+
+| | `c1e6a28e` | `114e6b87`, seeds 504712 and 1977 |
+| --- | --- | --- |
+| Beside a flood on another server; on the same one | 47.9; 49.0 Mbps | 25.1; 42.7 |
+| One CUBIC flow at 100 Mbps and 100 ms | 94.2 Mbps | 82.3 |
+| Pings lost beside one at 10 Mbps and 100 ms | 2.6% | 12% |
