@@ -9,6 +9,7 @@ namespace tidegate {
 // and a program knows every level up to its newest. See docs/levels.md.
 using Level = std::uint32_t;
 inline constexpr Level kFirstLevel = 1;
+inline constexpr Level kSecondLevel = 2;
 
 // Messages and files leave the first level out.
 [[nodiscard]] constexpr std::uint32_t level_to_wire(Level level) { return level == kFirstLevel ? 0 : level; }

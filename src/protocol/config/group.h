@@ -23,7 +23,7 @@ namespace tidegate {
 using ConfigVersion = std::uint64_t;
 
 // What the API's commands ask for.
-inline constexpr wire::Rules kPresentRules = wire::FOURTH_RULES;
+inline constexpr wire::Rules kPresentRules = wire::FIFTH_RULES;
 
 // In place of a time, for a stage or an upload that no wall clock ends.
 inline constexpr std::int64_t kUntimed = INT64_MAX;

@@ -10,10 +10,10 @@
 namespace tidegate {
 namespace {
 
-constexpr Level kNewestLevel = 1;
+constexpr Level kNewestLevel = 2;
 
 // The newest rules that a command may ask for, by level.
-constexpr std::array<wire::Rules, kNewestLevel> kRules = {wire::FOURTH_RULES};
+constexpr std::array<wire::Rules, kNewestLevel> kRules = {wire::FOURTH_RULES, wire::FIFTH_RULES};
 static_assert(kRules.back() == wire::Rules_MAX, "new rules belong to the newest level");
 
 }  // namespace
