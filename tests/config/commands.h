@@ -14,6 +14,7 @@
 #include "config/import/import.h"
 #include "config/state/machine.h"
 #include "config/state/members.h"
+#include "wire/levels.h"
 
 // Short ways to write commands.
 namespace tidegate::test {
@@ -91,8 +92,8 @@ inline wire::Command batch(const std::vector<wire::GroupChange>& changes, const 
   return command;
 }
 
-inline Region small_region() {
-  Region region;
+inline Region small_region(Level level = newest_level()) {
+  Region region{.level = level};
   for (std::uint16_t i = 0; i < 3; ++i) {
     region.servers.push_back({server_id(i), fmt::format("127.0.0.1:10{}", i)});
     region.replicas.push_back({allocator_id(i), fmt::format("127.0.0.1:20{}", i)});
@@ -100,9 +101,9 @@ inline Region small_region() {
   return region;
 }
 
-inline std::unique_ptr<ConfigMachine> created_machine() {
+inline std::unique_ptr<ConfigMachine> created_machine(Level level = newest_level()) {
   auto machine = std::make_unique<ConfigMachine>();
-  machine->apply(create_region_command(small_region()).SerializeAsString());
+  machine->apply(create_region_command(small_region(level)).SerializeAsString());
   return machine;
 }
 

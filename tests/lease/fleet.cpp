@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "wire/levels.h"
+
 namespace tidegate::lease {
 namespace {
 
@@ -54,6 +56,7 @@ class Fleet::Node final : public Outbox {
 Fleet::Fleet(const FleetOptions& options) : shards_{options.shards}, random_(options.seed) {
   region_.tolerated_dead = options.tolerated_dead;
   region_.roster_version = 1;
+  region_.level = newest_level();
   for (std::uint16_t i = 0; i < options.servers; ++i) region_.servers.push_back({server_id(i)});
   for (std::uint16_t i = 0; i < options.replicas; ++i) region_.replicas.push_back({allocator_id(i)});
   for (const RosterEntry& entry : region_.servers) start(entry.id);

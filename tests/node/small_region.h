@@ -112,9 +112,9 @@ class SmallRegion : public testing::Test {
   }
 
   // Creates a region on empty disks, and starts the servers that do not run.
-  void found() {
+  void found(Level level = newest_level()) {
     for (const NodeId id : allocators) hosts.at(id).log = {};
-    start(allocators, {.bootstrap = bootstrap_of(small_region(), unix_ms())});
+    start(allocators, {.bootstrap = bootstrap_of(small_region(level), unix_ms())});
     for (const NodeId id : servers) {
       if (!hosts.at(id).server) start({id});
     }

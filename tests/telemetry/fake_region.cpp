@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "wire/levels.h"
 
 namespace tidegate::telemetry {
 
@@ -11,6 +12,7 @@ FakeRegion::FakeRegion(std::uint16_t servers, std::uint16_t replicas, std::uint6
       random_(seed),
       servers_host_(std::to_string(seed)),
       id_(consensus::new_region_id(seed * 4)) {
+  region_.level = newest_level();
   for (std::uint16_t index = 0; index < replicas; ++index)
     region_.replicas.push_back({allocator_id(index), std::to_string(seed) + ":" + std::to_string(index)});
   for (std::uint16_t index = 0; index < servers; ++index)

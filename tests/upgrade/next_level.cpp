@@ -1,5 +1,6 @@
 // Takes the place of wire/levels.cpp in a program that poses as the next release. At its new level, a command
 // names its actor in a field that this release does not know, on the wire and in the log.
+#include <algorithm>
 #include <string>
 
 #include "base/check.h"
@@ -21,6 +22,7 @@ constexpr std::string_view kMark = "written at the next level by ";
 Level newest_level() { return kNextLevel; }
 
 void fit_to_level(Level level, wire::Command& command) {
+  command.set_rules(std::min(command.rules(), newest_rules_at(level)));
   if (level < kNextLevel) return;
   const std::string text = std::string(kMark) + command.actor();
   command.clear_actor();

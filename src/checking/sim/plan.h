@@ -8,6 +8,7 @@
 #include "base/region.h"
 #include "scenario/scenario.h"
 #include "sim/world.h"
+#include "wire/levels.h"
 
 namespace tidegate::sim {
 
@@ -59,6 +60,7 @@ struct Plan {
   Conditions conditions;
   std::vector<Owed> owed;
 
+  Level level = newest_level();
   std::uint32_t tolerated_dead = 0;
   std::uint32_t max_servers = Region{}.max_servers;
   std::vector<NewLimits> new_limits;

@@ -9,7 +9,8 @@ namespace {
 using scenario::Random;
 
 constexpr std::int64_t kDriftRangePpm = 999;
-constexpr double kMostPacketWork = 0.3;  // Of a core.
+constexpr double kMostPacketWork = 0.3;           // Of a core.
+constexpr std::uint64_t kSeedsPerFirstLevel = 5;  // One of so many plays a region before its upgrade.
 
 // These stay within what the promises of speed assume, with room for a mild `degrade` on top.
 Conditions random_conditions(Random& random) {
@@ -154,13 +155,19 @@ Plan zones_plan(std::uint64_t seed) {
   return plan;
 }
 
-}  // namespace
-
-Plan random_plan(std::uint64_t seed, Family family) {
+Plan plan_of(std::uint64_t seed, Family family) {
   if (family == Family::kZones) return zones_plan(seed);
   if (family == Family::kShapes) return shapes_plan(seed);
   if (family == Family::kCeilings) return ceilings_plan(seed);
   return family == Family::kStorms ? storms_plan(seed) : loads_plan(seed);
+}
+
+}  // namespace
+
+Plan random_plan(std::uint64_t seed, Family family) {
+  Plan plan = plan_of(seed, family);
+  if (seed % kSeedsPerFirstLevel == 0) plan.level = kFirstLevel;
+  return plan;
 }
 
 std::vector<std::uint16_t> random_carriers(Random& random, std::size_t servers) {

@@ -1,7 +1,6 @@
 #include "wire/levels.h"
 
 #include <algorithm>
-#include <array>
 #include <climits>
 
 #include "base/status.h"
@@ -12,16 +11,16 @@ namespace {
 
 constexpr Level kNewestLevel = 2;
 
-// The newest rules that a command may ask for, by level.
-constexpr std::array<wire::Rules, kNewestLevel> kRules = {wire::FOURTH_RULES, wire::FIFTH_RULES};
-static_assert(kRules.back() == wire::Rules_MAX, "new rules belong to the newest level");
+static_assert(newest_rules_at(kNewestLevel - 1) < wire::Rules_MAX &&
+                  newest_rules_at(kNewestLevel) == wire::Rules_MAX,
+              "new rules belong to the newest level");
 
 }  // namespace
 
 Level newest_level() { return kNewestLevel; }
 
 void fit_to_level(Level level, wire::Command& command) {
-  command.set_rules(std::min(command.rules(), kRules.at(level - kFirstLevel)));
+  command.set_rules(std::min(command.rules(), newest_rules_at(level)));
 }
 
 absl::StatusOr<wire::Command> read_command(std::string_view bytes) {

@@ -12,6 +12,11 @@ namespace tidegate {
 
 [[nodiscard]] Level newest_level();
 
+// The newest that a command may ask for.
+[[nodiscard]] constexpr wire::Rules newest_rules_at(Level level) {
+  return level == kFirstLevel ? wire::FOURTH_RULES : wire::FIFTH_RULES;
+}
+
 // Makes a command one that every program of the region's level applies alike.
 void fit_to_level(Level level, wire::Command& command);
 
