@@ -48,6 +48,19 @@ TEST(CollectedTrafficTest, ACeilingIsNeitherBilledNorListedButItsDropsAreItsGrou
               testing::HasSubstr("0.0.0.9 was offered more than its ceiling"));
 }
 
+TEST(CollectedTrafficTest, ACeilingsRealDropsCountInTheSecondThatShadowModeEnds) {
+  CollectedTraffic collected = collected_with_a_ceiling();
+  for (Usage earlier : std::vector(collected.usage)) {
+    earlier.limits.shadow = true;
+    earlier.dropped_bytes = {7};
+    collected.usage.insert(collected.usage.begin(), earlier);
+  }
+  const std::vector<telemetry::Line> lines = telemetry::sorted_and_merged(sample_of(collected).lines);
+  ASSERT_EQ(lines.size(), 1);
+  EXPECT_FALSE(lines[0].shadow);
+  EXPECT_EQ(lines[0].over_ceiling, 3000);
+}
+
 TEST(CollectedTrafficTest, WhatAShadowGroupLosesWithoutALeaseIsNotBlamedOnTheNextHop) {
   const telemetry::Line line{.offered = 1000, .shadow = true, .unsent = 1000};
   telemetry::ExplainedDirection direction{.total = attribute(line, 0, false), .carriers = {{.sum = line}}};

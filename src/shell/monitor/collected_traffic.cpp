@@ -34,6 +34,7 @@ Line line_of(const Usage& usage) {
 // A packet that a ceiling drops is the only one of its packets that the group has not counted.
 Line losses_of_ceiling(const Usage& usage, const GroupLimits& group) {
   Line line = empty_line(group, direction_of(usage.cap));
+  line.shadow = usage.limits.shadow;  // As they were counted. The group's may have changed since.
   line.dropped = usage.dropped_bytes;
   line.over_ceiling = std::exchange(line.dropped[static_cast<std::size_t>(DropCause::kOverCap)], 0);
   line.offered = usage.limits.shadow ? 0 : line.all_dropped();
@@ -61,11 +62,11 @@ void add_ceilings(const CollectedTraffic& collected, telemetry::Sample& sample) 
     if (usage.limits.cap(direction_of(usage.cap)) != kUnlimited)
       sample.ceilings.push_back(line_of_ceiling(usage, lost.key));
     if (lost.all_dropped() == 0) continue;
-    losses.try_emplace(lost.key, Line{.key = lost.key}).first->second.add(lost);
+    if (const auto [sum, fresh] = losses.try_emplace(lost.key, lost); !fresh) sum->second.merge(lost);
     sample.talkers.push_back({.key = lost.key, .ceiling = usage.limits.serial, .dropped = lost.over_ceiling});
   }
   for (Line& line : sample.lines) {
-    if (const auto lost = losses.extract(line.key)) line.add(lost.mapped());
+    if (const auto lost = losses.extract(line.key)) line.merge(lost.mapped());
   }
   for (const auto& [key, lost] : losses) sample.lines.push_back(lost);
 }
