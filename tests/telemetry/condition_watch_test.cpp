@@ -11,7 +11,7 @@ using testing::ElementsAre;
 class Conditions : public testing::Test {
  protected:
   std::optional<wire::Observations> look(std::vector<CapRate> caps) {
-    watch.see_caps({.second = ++second, .caps = std::move(caps)});
+    watch.see_caps({++second, {missing.begin(), missing.end()}, std::move(caps)}, running);
     return watch.report(Instant{second * 1s}, log, [](Serial serial) { return fmt::format("g{}", serial); });
   }
 
@@ -38,6 +38,8 @@ class Conditions : public testing::Test {
   ConditionWatch watch;
   EventLog log;
   Second second = 0;
+  std::set<NodeId> missing;
+  std::set<NodeId> running;
 };
 
 TEST_F(Conditions, ACapThatFlapsFastFillsOnce) {
@@ -61,6 +63,36 @@ TEST_F(Conditions, ANewLeaderRepeatsNothingAndEndsWhatTheLastBegan) {
   watch = {};
   pass(30, {full(2)});
   EXPECT_THAT(logged(), ElementsAre("g1+1", "g2+1", "g1-4"));
+}
+
+TEST_F(Conditions, SecondsThatLackARunningServerEndNothing) {
+  pass(2, {full(1)});
+  missing = running = {server_id(0)};
+  pass(25);
+  missing.clear();
+  pass(2, {full(1)});
+  missing = {server_id(1)};
+  pass(kEasesAfter);
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-30"));
+}
+
+TEST_F(Conditions, WhatAServerDroppedUnheardGetsItsEventsOnceItIsBack) {
+  const CapRate dropping{.key = key_of(2, Direction::kIngress), .offered = 10, .dropped_below_cap = 5};
+  missing = {server_id(0)};
+  pass(5, {full(1)});
+  pass(25);
+  EXPECT_EQ(watch.second_to_revisit(), std::nullopt);
+  missing.clear();
+  pass(1);
+  while (const std::optional<Second> past = watch.second_to_revisit()) {
+    Rates rates{.second = *past};
+    if (*past <= 5) rates.caps.push_back(full(1));
+    if (*past >= 3 && *past <= 20) rates.caps.push_back(dropping);
+    watch.revisit(rates);
+    pass(1);
+  }
+  pass(kEasesAfter);
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-6", "g2+3", "g2-21"));
 }
 
 TEST_F(Conditions, AReportThatIsLostIsMadeAgainAndOneThatIsLateIsIgnored) {

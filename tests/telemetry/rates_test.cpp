@@ -41,6 +41,17 @@ std::map<Key, std::uint64_t> offer_unevenly(FakeRegion& region, std::uint64_t se
   return offered;
 }
 
+TEST(Rates, ASecondInWhichAServerLostItsDiskNamesIt) {
+  FakeRegion region(2, 3);
+  region.run(5s + 400ms);
+  const Second second = region.now();
+  region.wipe(server_id(1));
+  region.start(server_id(1));
+  region.run(4s);
+  EXPECT_THAT(region.losing_caps(second).missing, ElementsAre(server_id(1)));
+  EXPECT_THAT(region.losing_caps(second + 1).missing, ElementsAre());
+}
+
 TEST(Rates, PagesFromAnyReplicaListEachGroupOnceThoughRatesChange) {
   FakeRegion region(3, 3);
   region.run(5s);

@@ -40,6 +40,16 @@ std::map<NodeId, bool> nodes_down(const FleetStatus& fleet, const Region& region
   return down;
 }
 
+// Those that may be forwarding, and can record it.
+std::set<NodeId> running_servers(const FleetStatus& fleet) {
+  std::set<NodeId> running;
+  for (const FleetServer& server : fleet.servers) {
+    if (is_heard(server.last_heard) ? !server.disk_fails : may_be_well_unheard(fleet, server.id))
+      running.insert(server.id);
+  }
+  return running;
+}
+
 // Saving takes every replica, or half of the witnesses. A report that waited in the log for them would hold
 // up the next leader's reads.
 bool can_save(const FleetStatus& fleet) {
@@ -56,6 +66,7 @@ struct Observer::Term {
   Instant called_at = kLongAgo;
   Instant settled_at = kNever;
   Second next_second = 0;
+  bool may_revisit = false;        // Once after each new second.
   Instant next_sweep = kLongAgo;   // kNever while one is under way,
   Instant next_report = kLongAgo;  // and likewise.
 };
@@ -66,7 +77,7 @@ void Observer::lead(Instant now, const FleetStatus& fleet, const Region& region,
   if (now > std::exchange(term_->called_at, now) + kSettlingTime / 2) term_->settled_at = now + kSettlingTime;
   if (!hub.clock().can_be_read()) return;
   const Second second = hub.clock().second_at(now);
-  look_at_caps(now, second - 1, hub);  // A second later than need be, for servers that are late.
+  look_at_caps(now, second - 1, fleet, hub);  // A second later than need be, for servers that are late.
   if (now < term_->next_report || !can_save(fleet)) return;
   term_->watch.see_nodes(
       second, now >= term_->settled_at ? nodes_down(fleet, region, log) : std::map<NodeId, bool>{});
@@ -79,16 +90,30 @@ void Observer::lead(Instant now, const FleetStatus& fleet, const Region& region,
   submit_(std::move(command), [term = term_, now] { term->next_report = now + kReportGap; });
 }
 
-void Observer::look_at_caps(Instant now, Second horizon, telemetry::Hub& hub) {
-  if (now < term_->next_sweep || term_->next_second >= horizon) return;
+void Observer::look_at_caps(Instant now, Second horizon, const FleetStatus& fleet, telemetry::Hub& hub) {
+  if (now < term_->next_sweep) return;
+  if (term_->next_second >= horizon) return revisit_caps(now, hub);
   term_->next_sweep = kNever;
   hub.losing_caps(now, std::max(term_->next_second, horizon - kLookBack),
-                  [term = term_](Instant at, const telemetry::Rates& rates, std::size_t lines) {
-                    term->watch.see_caps(rates);
+                  [term = term_, running = running_servers(fleet)](Instant at, const telemetry::Rates& rates,
+                                                                   std::size_t lines) {
+                    term->watch.see_caps(rates, running);
+                    term->may_revisit = true;
                     const Duration rest = telemetry::rest_after(lines);
                     term->next_sweep = at + rest;
                     term->next_second = rates.second + 1 + 2 * rest / 1s;  // So that it does not fall behind.
                   });
+}
+
+void Observer::revisit_caps(Instant now, telemetry::Hub& hub) {
+  if (!std::exchange(term_->may_revisit, false)) return;
+  const std::optional<Second> second = term_->watch.second_to_revisit();
+  if (!second) return;
+  term_->next_sweep = kNever;
+  hub.losing_caps(now, *second, [term = term_](Instant at, const telemetry::Rates& rates, std::size_t lines) {
+    term->watch.revisit(rates);
+    term->next_sweep = at + telemetry::rest_after(lines);
+  });
 }
 
 }  // namespace tidegate::monitor

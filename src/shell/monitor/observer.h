@@ -25,7 +25,8 @@ class Observer {
  private:
   struct Term;
 
-  void look_at_caps(Instant now, telemetry::Second horizon, telemetry::Hub& hub);
+  void look_at_caps(Instant now, telemetry::Second horizon, const FleetStatus& fleet, telemetry::Hub& hub);
+  void revisit_caps(Instant now, telemetry::Hub& hub);
 
   Submit submit_;
   std::shared_ptr<Term> term_;

@@ -27,17 +27,43 @@ void add_figures(const CapRate& rate, wire::Condition& condition) {
 
 }  // namespace
 
-void ConditionWatch::see_caps(const Rates& rates) {
+void ConditionWatch::see_caps(const Rates& rates, const std::set<NodeId>& running) {
   seen_ = rates.second;
-  const auto see = [this](wire::Condition::Kind kind, const CapRate& cap) {
-    Sighting& sighting = sightings_[condition_id(kind, cap.key)];
+  if (std::ranges::any_of(rates.missing, [&](NodeId server) { return running.contains(server); }))
+    last_incomplete_ = seen_;
+  if (!rates.missing.empty()) missing_[seen_] = rates.missing;
+  if (missing_.size() > kMostSecondsRevisited) missing_.erase(missing_.begin());
+  if (missing_.empty()) noted_.clear();
+  note_conditions(rates, /*is_revisit=*/false);
+}
+
+std::optional<Second> ConditionWatch::second_to_revisit() const {
+  const auto newest = missing_.find(seen_);
+  for (const auto& [second, servers] : missing_) {
+    if (newest == missing_.end() || !std::ranges::includes(newest->second, servers)) return second;
+  }
+  return std::nullopt;
+}
+
+void ConditionWatch::revisit(const Rates& rates) {
+  missing_.erase(rates.second);
+  note_conditions(rates, /*is_revisit=*/true);
+}
+
+void ConditionWatch::note_conditions(const Rates& rates, bool is_revisit) {
+  const auto see = [&](wire::Condition::Kind kind, const CapRate& cap) {
+    const ConditionId id = condition_id(kind, cap.key);
+    if (is_revisit && noted_.contains(id) && noted_.at(id) >= rates.second) return;  // It has its event.
+    if (!missing_.empty()) noted_[id] = rates.second;
+    Sighting& sighting = sightings_[id];
     // The end of a logged condition may already be on its way to the log, so keep this second as a new
     // beginning.
     if (sighting.since == 0 || sighting.logged) {
-      sighting.since = seen_;
+      sighting.since = rates.second;
       sighting.rate = cap;
     }
-    sighting.last = seen_;
+    sighting.last = std::max(sighting.last, rates.second);
+    sighting.found = seen_;
   };
   for (const CapRate& cap : rates.caps) {
     if (cap.full) see(wire::Condition::CAP_FULL, cap);

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "absl/container/flat_hash_map.h"
@@ -15,6 +17,9 @@ namespace tidegate::telemetry {
 // A cap's condition ends once it has not been seen for so long, so one that flaps faster makes one event.
 inline constexpr Second kEasesAfter = 10;
 
+// A server that was not heard is asked for so many of the last seconds that it was missing from.
+inline constexpr std::size_t kMostSecondsRevisited = 300;
+
 // A token bucket limits the events about conditions, so that they neither delay writes nor push changes out
 // of the log. An event that must wait keeps its time, and repeats of it meanwhile are left out.
 inline constexpr double kObservationBurst = 20'000;
@@ -25,8 +30,13 @@ inline constexpr std::size_t kMostObservationsPerReport = 1'000;
 // sees of caps and nodes with what the log holds open, so a new leader needs nothing from the old one.
 class ConditionWatch {
  public:
-  // Takes one second's caps that lost or marked packets. Seconds must rise, and may be skipped.
-  void see_caps(const Rates& rates);
+  // Takes one second's caps that lost or marked packets. Seconds must rise, and may be skipped. One that
+  // lacks any of the `running` servers ends no condition.
+  void see_caps(const Rates& rates, const std::set<NodeId>& running = {});
+
+  // The oldest second that lacked a server which has answered since. Sweep it again, and pass that on.
+  [[nodiscard]] std::optional<Second> second_to_revisit() const;
+  void revisit(const Rates& rates);
 
   // Whether each node is down. One that is left out stays as the log has it.
   void see_nodes(Second second, std::map<NodeId, bool> down);
@@ -41,17 +51,22 @@ class ConditionWatch {
   struct Sighting {
     Second since = 0;     // When it began. 0 if only the log tells of it.
     Second last = 0;      // When it was last seen.
+    Second found = 0;     // The newest second by the time that was known.
     CapRate rate;         // The cap's figures in the second `since`.
     bool logged = false;  // The log holds it open.
   };
 
+  void note_conditions(const Rates& rates, bool is_revisit);
   void follow(const EventLog& log);
   [[nodiscard]] bool has_eased(const Sighting& sighting) const {
-    return seen_ - sighting.last >= kEasesAfter;
+    return seen_ - std::max({sighting.last, sighting.found, last_incomplete_}) >= kEasesAfter;
   }
 
   absl::flat_hash_map<ConditionId, Sighting> sightings_;
   Second seen_ = 0;
+  Second last_incomplete_ = 0;
+  std::map<Second, std::vector<NodeId>> missing_;   // By second, for those that may yet be revisited.
+  absl::flat_hash_map<ConditionId, Second> noted_;  // When each was last seen, in those seconds or since.
   std::map<NodeId, bool> down_;
   Second nodes_seen_ = 0;
   double allowance_ = kObservationBurst;

@@ -161,7 +161,8 @@ wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log)
   wire::Answer whole;
   wire::Answer::Rates& answer = *whole.mutable_rates();
   const Second second = question.second();
-  if (!log.seconds_from(second).contains(second)) return whole;
+  // A process on a disk that has been lost may have run in the log's first second.
+  if (!log.seconds_from(second).contains(second) || log.seconds_from(0).from == second) return whole;
   const std::vector<wire::Spell> spells = log.spells(log.with_whole_stalls({second, second + 1}));
   const std::optional<double> socket_loss = socket_loss_in(second, spells);
   if (!socket_loss) return whole;
