@@ -122,6 +122,18 @@ records which seconds of that server the interval now covers. A statement for se
 nothing, so no retry, restart or old disk can count a byte twice. Replicas compare books every 30 s, and take over an
 interval from a peer whose copy covers strictly more. `monitor_test` checks the books against the next hop, to the byte.
 
+## When a second is whole
+
+A second is whole if every server that could have forwarded in it has accounted for it. So a book needs to know the roster of that second, and has two proofs of it.
+
+- **Its replica followed the roster.** The monitor tells the book ten times a second that the replica hears its leader and a majority, and is not behind them. The book stores how far it has followed, which is never past its newest statement.
+- **A server held a lease,** and its statement names the roster.
+
+Time after the stored mark needs the second proof while the replica is not following, and for good after `--trust-disk` or a change of roster that no book saw. A server that some statement names, and of which the book has no account, is a gap at any time.
+
+Asking for the second proof in every second was weighed and not built. Each outage of the majority would stay a gap for good, and so would the time between a server's addition and its first start, although both bills are exact.
+Books used to count the steps of the roster's version instead, one for each server that came or went. A change of limits broke that count, and so does a version that leaps.
+
 ## The region's clock
 
 Intervals follow a clock that the region keeps for itself. A starting node takes it from the running ones, and from

@@ -24,3 +24,5 @@ The change would trade a false gap for a hidden loss, and was undone.
 **Third fix.** One book cannot tell the two apart, but all books together can. The leader that saw the addition stores the wait (`LateStarts`). Once every replica has booked the machine's start, it compares its book with all of them.
 If none has a second of the wait on record or doubts the start, the wait is booked as idle. While a replica is away the gap stays, and it stays for good if no leader saw the addition or that leader loses its disk first.
 A run in that wait that no node heard, on a disk that is then lost, leaves no gap, as under a new name. `ReusedNameTest.OneThatStartsLater*` and `ALateStartIsAGapUntil*` are the tests, and `AFirstRunThatOnlyOtherReplicasHeard*` now also brings the other replicas back.
+
+**Fourth fix.** Only the leader noted that the roster lacked the name, so the gap stayed if it failed during the addition. Now every replica does that hears the leader and is not behind it. What it knows may be a second old, which is within the 2 s in which a new server has no lease. `ReusedNameTest.NorIfAnyOneReplicaFails*` is the test.

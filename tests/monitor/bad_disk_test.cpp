@@ -97,6 +97,20 @@ TEST_F(BadDisk, AServerThatCannotOpenItsFileIsBilledAndItsLostTimeStaysAGap) {
   EXPECT_GT(usage()["intervals_with_gaps"], 0);
 }
 
+TEST_F(BadDisk, EveryAllocatorNamesOneThatCannotOpenItsUsage) {
+  const std::filesystem::path file = layout.disk(allocator_id(1)) / "telemetry.db";
+  fault({"stop", "a1"});
+  std::filesystem::rename(file, scratch.path() / "file");
+  std::filesystem::create_directory(file);
+  fault({"start", "a1"});
+  for (std::size_t replica = 0; replica < 3; ++replica) {
+    EXPECT_TRUE(wait_until(kPatience, [&] {
+      return get("/v1/status", {}, replica).dump().find("cannot keep usage, see the log: a1\"") !=
+             std::string::npos;
+    })) << replica;
+  }
+}
+
 TEST_F(BadDisk, AServerOnAnothersFileDoesNotBillItsTrafficAgain) {
   let_seconds_end();
   fault({"stop", "s1"});

@@ -60,6 +60,19 @@ TEST_F(Billing, MatchesTheSinkThroughRestartsANewLeaderAndLostReplicaDisks) {
   EXPECT_EQ(get("/v1/usage", {{"from", "1h"}})["groups"][0]["ingress"]["bytes"], sunk_bytes.load());
 }
 
+TEST_F(Billing, AGroupThatLivesForAMomentHasABillUnderItsName) {
+  usage(0);
+  for (int index = 0; index < 10; ++index) {
+    const std::string name = "brief" + std::to_string(index);
+    run({"group", "set", name, "--cap", "10Mbps", "--members", "10.9.0.1"});
+    run({"group", "delete", name});
+  }
+  for (int index = 0; index < 10; ++index) {
+    const std::string path = "/v1/usage/brief" + std::to_string(index);
+    EXPECT_TRUE(wait_until(kPatience, [&] { return get(path).contains("ingress"); })) << path;
+  }
+}
+
 TEST_F(Billing, ACrashIsAGapAndAnOldDiskCountsNothingTwice) {
   send_for(2s);
   fault({"save_disk", "s1"});

@@ -49,11 +49,19 @@ void FakeRegion::run(Duration span) {
 
 Instant FakeRegion::next_event(const Node& node) const {
   if (node.paused || !is_up(node.id)) return kNever;
-  if (node.hub) return node.hub->next_deadline() - node.origin;
+  if (node.hub) return std::min(node.hub->next_deadline() - node.origin, node.next_look);
   return std::min(node.recorder->next_deadline(), node.recorder->next_sample()) - node.origin;
 }
 
+// As its monitor does. Only freezing keeps the region's changes from a replica here.
+void FakeRegion::look(Node& replica) {
+  replica.next_look = now_ + 500ms;
+  if (!replica.paused && (!replica.frozen_region || replica.is_misled))
+    replica.hub->note_in_step(local(replica));
+}
+
 void FakeRegion::drive(Node& node) {
+  if (node.hub && now_ >= node.next_look) look(node);
   if (node.hub) return node.hub->tick(local(node));
   node.recorder->tick(local(node));
   if (node.recorder->next_sample() <= local(node)) sample(node, node.drained);
@@ -74,7 +82,9 @@ Sample FakeRegion::take_sample(Node& node, bool stopping) {
                 .condition = node.condition,
                 .stopping = stopping,
                 .incomplete = node.incomplete,
-                .ceilings = node.ceilings};
+                .ceilings = node.ceilings,
+                .last_packet = node.last_packet,
+                .unpoliced = node.unpoliced};
   for (const auto& [key, line] : node.traffic) {
     sample.lines.push_back(line);
     forwarded_[key] += line.forwarded;
@@ -96,6 +106,7 @@ void FakeRegion::start(NodeId id) {
   node.region = this;
   node.id = id;
   node.drained = false;
+  node.last_packet = kLongAgo;
   node.origin = 1ns * static_cast<std::int64_t>(random_() >> 14U);
   if (!node.disk && on_files_) open_file(node, std::nullopt);
   if (!node.disk) node.disk = std::make_unique<Database>(":memory:");
@@ -187,6 +198,11 @@ void FakeRegion::remove_server(NodeId server) {
   spread_region();
 }
 
+void FakeRegion::set_roster_version(std::uint64_t version) {
+  region_.roster_version = version;
+  spread_region();
+}
+
 void FakeRegion::add_replica(NodeId replica) {
   region_.replicas.push_back({replica});
   start(replica);
@@ -222,8 +238,22 @@ void FakeRegion::freeze_region(NodeId id, bool frozen) {
 void FakeRegion::spread_region() {
   for (auto& [id, node] : nodes_) {
     if (node.hub) node.hub->set_region(node.frozen_region.value_or(region_), id_);
-    if (node.recorder) node.recorder->set_region(node.frozen_region.value_or(region_), id_, node.witness);
+    if (node.hub) look(node);
+    if (node.recorder)
+      node.recorder->set_region(node.frozen_region.value_or(region_),
+                                node.has_table ? id_ : consensus::kUnknownRegion, node.witness);
   }
+}
+
+void FakeRegion::take_table_away(NodeId server) {
+  nodes_.at(server).has_table = false;
+  spread_region();
+}
+
+void FakeRegion::note_packet(NodeId server, bool unpoliced) {
+  Node& node = nodes_.at(server);
+  node.last_packet = local(node);
+  node.unpoliced = unpoliced;
 }
 
 void FakeRegion::stop_traffic() {

@@ -47,11 +47,15 @@ class FakeRegion {
   void list_server(NodeId server);  // In the roster.
   void add_server(NodeId server);   // And starts it.
   void remove_server(NodeId server);
+  void set_roster_version(std::uint64_t version);
+  [[nodiscard]] std::uint64_t roster_version() const { return region_.roster_version; }
   void add_replica(NodeId replica);
   void move_replica(NodeId replica, const std::string& host);  // At first that is the seed.
   void move_servers(const std::string& host);                  // The same.
   void remove_replica(NodeId replica);
   void freeze_region(NodeId id, bool frozen);  // It learns of no change meanwhile, through restarts too.
+  // It takes its frozen region for the newest, as when all replicas go back together.
+  void mislead(NodeId replica) { nodes_.at(replica).is_misled = true; }
   void watch_sends(std::function<void(NodeId from)> watch) { watch_ = std::move(watch); }
   void set_loss(double loss) { loss_ = loss; }
 
@@ -61,6 +65,8 @@ class FakeRegion {
   void offer_ceiling(NodeId server, const Line& line) { nodes_.at(server).ceilings.push_back(line); }
   void set_condition(NodeId server, Condition condition) { nodes_.at(server).condition = condition; }
   void set_incomplete(NodeId server, bool incomplete) { nodes_.at(server).incomplete = incomplete; }
+  void take_table_away(NodeId server);
+  void note_packet(NodeId server, bool unpoliced);  // It handles one now, even if it is paused.
   void stop_traffic();
   void stop_traffic(NodeId server);  // With its talkers and ceilings.
   [[nodiscard]] std::uint64_t forwarded(Key key) { return forwarded_[key]; }
@@ -97,6 +103,11 @@ class FakeRegion {
     bool drained = false;
     bool cut_off = false;
     bool incomplete = false;
+    bool has_table = true;
+    bool is_misled = false;
+    Instant next_look{};
+    Instant last_packet = kLongAgo;
+    bool unpoliced = false;
     std::optional<Region> frozen_region;
     consensus::RegionId witness = consensus::kUnknownRegion;  // In its witness record.
     std::map<Key, Line> traffic;
@@ -119,6 +130,7 @@ class FakeRegion {
   [[nodiscard]] Instant local(const Node& node) const { return now_ + node.origin; }
   [[nodiscard]] Instant next_event(const Node& node) const;
   void drive(Node& node);
+  void look(Node& replica);
   void deliver(const Delivery& delivery);
   [[nodiscard]] Sample take_sample(Node& node, bool stopping);
   void sample(Node& node, bool stopping);

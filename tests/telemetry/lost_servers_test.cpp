@@ -267,6 +267,7 @@ TEST_F(LostServersTest, TrustedImagesNeedProofOfTheTimeSinceAndPassThatOn) {
     region.start(replica);
   }
   region.hub(0).note_old_disk();
+  for (const NodeId replica : kReplicas) region.mislead(replica);
   region.run(40s);
   for (const NodeId replica : kReplicas) region.kill(replica);
   region.wipe(kA0);

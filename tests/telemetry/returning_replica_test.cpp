@@ -12,7 +12,7 @@ using testing::Pair;
 // before.
 class ReturningReplicaTest : public UsageTest {
  protected:
-  void drain_and_add_again(bool leader_sees_it = true) {
+  void drain_and_add_again(bool is_watched = true) {
     region.run(20s);
     region.drain(kS1);
     region.run(3s);
@@ -22,9 +22,13 @@ class ReturningReplicaTest : public UsageTest {
     region.run(10s);
     region.kill(kA2);
     region.freeze_region(kA2, true);
-    if (leader_sees_it) region.hub(0).note_current(region.time_at(kA0));
+    if (!is_watched) {
+      for (const NodeId replica : {kA0, kA1}) region.kill(replica);
+    }
     region.add_server(kS1);
     region.offer(kS1, passing(kAcme, 1000));
+    if (is_watched) return;
+    for (const NodeId replica : {kA0, kA1}) region.start(replica);
   }
 
   void expect_the_gap_to_stay() {
@@ -61,8 +65,8 @@ TEST_F(ReturningReplicaTest, NorIfNoBookHasHeardTheServerSince) {
   expect_the_gap_to_stay();
 }
 
-TEST_F(ReturningReplicaTest, NorIfNoLeaderSawItsAdditionEither) {
-  drain_and_add_again(/*leader_sees_it=*/false);
+TEST_F(ReturningReplicaTest, NorIfNoReplicaSawItsAdditionEither) {
+  drain_and_add_again(/*is_watched=*/false);
   expect_the_gap_to_stay();
 }
 

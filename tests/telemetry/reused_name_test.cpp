@@ -20,10 +20,7 @@ class ReusedNameTest : public UsageTest {
     region.run(1000s);
   }
 
-  void add_again() {
-    region.hub(0).note_current(region.time_at(kA0));
-    region.list_server(kS1);
-  }
+  void add_again() { region.list_server(kS1); }
 
   void stay_out_and_return() {
     stay_out();
@@ -60,6 +57,22 @@ TEST_F(ReusedNameTest, ANewMachineThatRunsByItsAdditionLeavesNoGap) {
     region.start(kS1);
     region.run(earlier);
     add_again();
+    region.run(70s);
+    for (std::uint16_t replica = 0; replica < 3; ++replica)
+      EXPECT_THAT(gaps(report(replica)), IsEmpty()) << "a" << replica;
+  }
+}
+
+TEST_F(ReusedNameTest, NorIfAnyOneReplicaFailsAsItIsAdded) {
+  for (const NodeId failing : {kA0, kA1, kA2}) {
+    region.run(20s);
+    region.drain(kS1);
+    region.run(3s);
+    stay_out();
+    region.start(kS1);
+    region.wipe(failing);
+    add_again();
+    region.start(failing);
     region.run(70s);
     for (std::uint16_t replica = 0; replica < 3; ++replica)
       EXPECT_THAT(gaps(report(replica)), IsEmpty()) << "a" << replica;

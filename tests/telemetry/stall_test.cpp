@@ -236,6 +236,75 @@ TEST_F(StallTest, WhatAServerForwardedBeforeItsPauseIsBilledToThatInterval) {
   region.run(1ms);
   settle();
   EXPECT_THAT(ingress(report()).bytes, ElementsAre(before + 4 * 1000, 0));
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+class PauseAcrossIntervalsTest : public StallTest {
+ protected:
+  // Returns what had been forwarded before. s1 has another 1,000 bytes to tell of when it wakes.
+  std::uint64_t pause_s1(Duration length) {
+    run_into_next_interval(-5);
+    region.run(500ms);
+    region.stop_traffic();
+    region.offer(kS1, passing(kAcme, 1000));
+    region.pause(kS1, true);
+    region.run(length);
+    return region.forwarded(kAcme);
+  }
+
+  UsageReport wake_s1() {
+    region.pause(kS1, false);
+    region.run(1ms);
+    settle();
+    return report();
+  }
+
+  static std::vector<bool> has_gaps(const UsageReport& usage) {
+    std::vector<bool> marks;
+    marks.reserve(usage.intervals.size());
+    for (const IntervalState& interval : usage.intervals) marks.push_back(!interval.gaps.empty());
+    return marks;
+  }
+};
+
+TEST_F(PauseAcrossIntervalsTest, WhatAnOpenRouterForwardedMeanwhileIsAGapInEachAndSwellsNone) {
+  const std::uint64_t before = pause_s1(700s);
+  region.note_packet(kS1, /*unpoliced=*/true);
+  const UsageReport usage = wake_s1();
+  EXPECT_THAT(ingress(usage).bytes, ElementsAre(before, 0, 0, 0));
+  EXPECT_THAT(has_gaps(usage), ElementsAre(true, true, true, true));
+}
+
+TEST_F(PauseAcrossIntervalsTest, PacketsOnWakingMarkOnlyTheTwoIntervalsThatTheyMayBelongTo) {
+  const std::uint64_t before = pause_s1(700s);
+  region.note_packet(kS1, /*unpoliced=*/false);
+  const UsageReport usage = wake_s1();
+  EXPECT_EQ(ingress(usage).total_bytes, before + 1000);
+  EXPECT_THAT(has_gaps(usage), ElementsAre(true, false, false, true));
+}
+
+TEST_F(PauseAcrossIntervalsTest, OneOfSevenHoursLeavesEarlierBytesInTheirOwnInterval) {
+  const std::uint64_t before = pause_s1(7h);
+  const UsageReport usage = wake_s1();
+  EXPECT_EQ(ingress(usage).bytes.at(0), before + 1000);
+  EXPECT_EQ(ingress(usage).total_bytes, before + 1000);
+}
+
+TEST_F(PauseAcrossIntervalsTest, OneWithStoppedClocksMarksTheIntervalThatIsTooHigh) {
+  for (const Second seconds_left : {3, 20}) {
+    region.stop_traffic();
+    run_into_next_interval(10);
+    run_into_next_interval(-seconds_left);
+    region.run(500ms);
+    freeze({kS1}, 40s);
+    region.step_wall_clock(kS1, -40s);
+    region.offer(kS1, passing(kAcme, 1000));
+    region.run(10s);
+    const UsageReport usage = report();
+    const std::size_t earlier = usage.intervals.size() - 2;
+    ASSERT_GT(ingress(usage).bytes.at(earlier), 0);
+    EXPECT_THAT(usage.intervals.at(earlier).gaps, ElementsAre(Gap{1, 1})) << seconds_left;
+  }
 }
 
 }  // namespace

@@ -446,7 +446,8 @@ ServerStatus ServerNode::status(Instant now) const {
                       .override = parts_->lease.override(now),
                       .applied_version = parts_->applied_version,
                       .counters = parts_->counters,
-                      .policy_in_use = parts_->lease.policy().in_use(now)};
+                      .policy_in_use = parts_->lease.policy().in_use(now),
+                      .last_packet = parts_->coordinator.last_packet()};
   status.counters.outage_policy_time = parts_->lease.policy().time_in_use(now);
   parts_->coordinator.add_counters(status.counters);
   const std::uint64_t won = parts_->lease.leases_won();

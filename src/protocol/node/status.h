@@ -42,6 +42,7 @@ struct ServerStatus {
   std::uint64_t applied_version = 0;
   ServerCounters counters;
   OutagePolicy policy_in_use = OutagePolicy::kStop;
+  Instant last_packet = kLongAgo;
 };
 
 // A server, as one replica sees it.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "base/excerpt.h"
 #include "lease/terms.h"
@@ -19,6 +20,9 @@ constexpr Duration kTimePerSecondAsked = 500us;  // For servers that are short o
 constexpr Duration kBusiestRoundTimeout = 400ms;
 constexpr Duration kRosterCheckTimeout = 200ms;
 constexpr std::size_t kMaxCallsInFlight = 32;
+
+// No server can join, forward and leave in so short a time, as it gets no lease in its first 2 s.
+constexpr Duration kLongestBlink = 1s;
 
 // A page of a usage report holds about this many groups times intervals, which bounds its time and memory.
 constexpr std::int64_t kUsageCells = 1'200'000;
@@ -56,9 +60,7 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
       rates_([this](Instant now, Second second, Swept done) {
         sweep(now, gatherer_, {second, servers_, silent_}, std::move(done));
       }) {
-  Second until = 0;
-  for (const auto& [server, account] : book_.accounts()) until = std::max(until, account.until);
-  clock_.set_recorded_until(until);
+  clock_.set_recorded_until(book_.booked_until());
 }
 
 void Hub::set_region(const Region& region, consensus::RegionId id) {
@@ -76,8 +78,12 @@ void Hub::set_region(const Region& region, consensus::RegionId id) {
   holdings_.set_peers(peers_);
 }
 
-void Hub::note_current(Instant now) {
-  if (clock_.is_set()) book_.note_current(roster_, clock_.second_at(now));
+void Hub::note_in_step(Instant now) {
+  const Instant before = std::exchange(in_step_at_, now);
+  const std::uint64_t previous = std::exchange(roster_in_step_, roster_.version());
+  // After a break, as after a pause, the news that it goes by may be old.
+  if (now >= before + kLongestBlink || !clock_.is_set() || !book_.is_whole() || has_old_disk_) return;
+  survive(complain_, [&] { book_.follow_roster(roster_, previous, clock_.second_at(before)); });
 }
 
 bool Hub::has_history(Instant now) const {
@@ -88,6 +94,12 @@ bool Hub::has_history(Instant now) const {
 
 bool Hub::name_groups(std::span<const NamedGroup> groups) {
   return groups.empty() || survive(complain_, [&] { book_.name(groups); });
+}
+
+std::optional<std::map<Serial, Second>> Hub::nameless() {
+  std::optional<std::map<Serial, Second>> serials;
+  survive(complain_, [&] { serials = book_.nameless(); });
+  return serials;
 }
 
 bool Hub::keep_only(Instant now, const absl::flat_hash_set<Serial>& existing) {
@@ -238,7 +250,10 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
   for (const NodeId server : servers_) query.roster.insert(server.index);
   UsagePage page;
   absl::Status chosen = storage_failure();
-  survive(complain_, [&] { chosen = choose_groups(subject, query, page); });
+  survive(complain_, [&] {
+    query.earlier_region = earlier_region(subject.first_given);
+    chosen = choose_groups(subject, query, page);
+  });
   if (!chosen.ok() && !absl::IsNotFound(chosen)) return done(chosen);
 
   Inquiry inquiry = query.groups.empty() ? Inquiry{} : ask_for_previews(query);
@@ -252,6 +267,7 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
                   const bool reported = survive(complain_, [&] {
                     if (!chosen.ok() && lacks_names(answers)) chosen = missed_groups();
                     if (!learn_tenures(answers, query)) chosen = missed_servers();
+                    query.unfollowed = unfollowed(now, query.horizon);
                     if (!query.groups.empty()) page.report = report_usage(book_, query, answers);
                   });
                   if (!reported) return done(storage_failure());
@@ -263,6 +279,21 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
                         status.ok() ? done(std::move(page)) : done(status);
                       });
                 });
+}
+
+// A serial below the region's own comes from another region's backup or records, and tells when that region
+// began to give such serials. See consensus/old_disks/history.h.
+Span Hub::earlier_region(Serial first_given) {
+  const Serial oldest = book_.oldest_serial();
+  const Second founded = book_.lost_history().founded;
+  if (oldest == 0 || oldest >= first_given || founded == 0) return {};
+  return {static_cast<Second>(oldest / consensus::kSerialStretch), founded + kFoundingTime};
+}
+
+Span Hub::unfollowed(Instant now, Second horizon) {
+  const KnownRoster& known = book_.known_roster();
+  if (now < in_step_at_ + kLongestBlink && known.covers(roster_.version())) return {};
+  return {known.followed_until(), horizon};
 }
 
 // This replica may have been away when a server joined, and its roster may still be from before.
@@ -297,7 +328,6 @@ void Hub::check_not_behind(Instant now, const Answers& heard, std::function<void
     has_missed_names = book_.has_missed_names();
   });
   if (all && !may_lack_names) return then(absl::OkStatus());
-  if (!all && !book_.known_roster().leads_to(roster_)) return then(missed_servers());
   for (const NodeId server : servers_) {
     if (majority) break;
     const auto account = book_.accounts().find(server.index);
@@ -326,7 +356,7 @@ void Hub::check_not_behind(Instant now, const Answers& heard, std::function<void
 
 absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page) {
   if (!subject.name) {
-    const Span held = book_.held(query.span, book_.accounts(), query.horizon);
+    const Span held = reported_span(book_, query, book_.accounts());
     const std::int64_t intervals = std::max<std::int64_t>(held.length() / kInterval, 1);
     const std::int64_t limit = std::min(kUsageCells / intervals, kMostGroupsPerPage);
     query.groups = book_.groups_after(subject.after, limit);
@@ -426,6 +456,7 @@ void Hub::losing_caps(Instant now, Second second, Swept done) {
 }
 
 std::string Hub::name_of(Serial serial) {
+  if (std::optional<std::string> pending = pending_name_(serial)) return *std::move(pending);
   std::string name = stand_in_for(serial);
   survive(complain_, [&] { name = book_.name_of(serial).value_or(name); });
   return name;

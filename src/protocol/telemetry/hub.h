@@ -28,10 +28,11 @@ struct UsageSubject {
   std::optional<Serial> serial;     // An earlier group of that name.
   Serial after = 0;
 
-  // By this replica's configuration, which may be old: the group that has the name, and the last serial
-  // given.
+  // By this replica's configuration, which may be old: the group that has the name, the last serial given,
+  // and the one from which the region has numbered its own groups.
   std::optional<Serial> present;
   Serial last_given = 0;
+  Serial first_given = 0;
 };
 
 struct UsagePage {
@@ -51,8 +52,9 @@ class Hub {
 
   void set_region(const Region& region, consensus::RegionId id = consensus::kUnknownRegion);
   void set_silent(std::set<NodeId> nodes) { silent_ = std::move(nodes); }
-  // The region that was set last is known to be the newest.
-  void note_current(Instant now);
+  // The replica is in touch with its leader and a majority, and has every change that they have. Call it
+  // several times a second while that lasts.
+  void note_in_step(Instant now);
   // The operator has said that every replica's disk may be old. Call it before the clock is set.
   void note_old_disk() { has_old_disk_ = book_.is_whole(); }
   [[nodiscard]] RegionClock& clock() { return clock_; }
@@ -63,6 +65,14 @@ class Hub {
 
   // Returns whether the names are stored.
   bool name_groups(std::span<const NamedGroup> groups);
+
+  // Gives the names that have yet to be stored, for all answers but bills.
+  using PendingName = std::function<std::optional<std::string>(Serial)>;
+  void set_pending_names(PendingName pending) { pending_name_ = std::move(pending); }
+
+  // The serials that have usage and no name, and a count that rises with each further one.
+  [[nodiscard]] std::optional<std::map<Serial, Second>> nameless();
+  [[nodiscard]] std::uint64_t stand_ins_made() const { return book_.stand_ins_made(); }
 
   // Every other group is deleted, so its name goes when its usage has expired. Returns whether that is
   // stored.
@@ -108,6 +118,8 @@ class Hub {
   [[nodiscard]] wire::Answer answer(Instant now, const wire::Question& question);
   [[nodiscard]] Inquiry to_servers(const wire::Question& question) const;
   [[nodiscard]] Second horizon_at(Instant now) const;
+  [[nodiscard]] Span earlier_region(Serial first_given);
+  [[nodiscard]] Span unfollowed(Instant now, Second horizon);
   [[nodiscard]] absl::Status choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page);
   [[nodiscard]] Inquiry ask_for_previews(const UsageQuery& query) const;
   [[nodiscard]] bool learn_tenures(const Answers& answers, UsageQuery& query);
@@ -119,6 +131,7 @@ class Hub {
   Database& database_;
   Outbox& outbox_;
   Complain complain_;
+  PendingName pending_name_ = [](Serial) { return std::nullopt; };
   Gatherer gatherer_;
   RegionClock clock_;
   UsageBook book_;
@@ -135,6 +148,8 @@ class Hub {
   std::vector<NodeId> peers_;
   wire::Roster roster_;
   std::set<NodeId> silent_;
+  Instant in_step_at_ = kLongAgo;
+  std::uint64_t roster_in_step_ = 0;  // The roster's version then.
   Instant next_flush_ = kLongAgo;
   bool has_old_disk_ = false;  // Until the book has noted that, which takes the region's time.
 

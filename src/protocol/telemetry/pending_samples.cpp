@@ -1,5 +1,6 @@
 #include "telemetry/pending_samples.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "telemetry/explain/ceilings.h"
@@ -23,6 +24,8 @@ void Sample::add_earlier(const Sample& earlier) {
   talkers.insert(talkers.begin(), earlier.talkers.begin(), earlier.talkers.end());
   incomplete = incomplete || earlier.incomplete;
   unconfirmed = unconfirmed || earlier.unconfirmed;
+  last_packet = std::max(last_packet, earlier.last_packet);
+  unpoliced = unpoliced || earlier.unpoliced;
   if (is_leased(condition.lease_state) && earlier.condition.lease_state != LeaseState::kLeased)
     condition.lease_state = earlier.condition.lease_state;
   condition.stalled = condition.stalled || earlier.condition.stalled;

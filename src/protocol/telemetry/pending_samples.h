@@ -18,6 +18,8 @@ struct Sample {
   bool unconfirmed = false;    // Its kernel may have dropped some of the bytes that count as forwarded.
   std::vector<Line> ceilings;  // As `lines`, which include their traffic.
   std::optional<Line> between_groups;
+  Instant last_packet = kLongAgo;  // It has forwarded nothing since.
+  bool unpoliced = false;          // It was open to all packets, which a router's kernel forwards by itself.
 
   void add_earlier(const Sample& earlier);
 };

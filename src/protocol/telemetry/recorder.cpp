@@ -96,6 +96,7 @@ void Recorder::set_region(const Region& region, consensus::RegionId of_table,
                           consensus::RegionId of_witness) {
   clock_.set_region(region);
   roster_version_ = region.roster_version;
+  has_table_ = of_table != consensus::kUnknownRegion;
   const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
   statements_.set_leaving(own == region.servers.end() ? !region.servers.empty()
                                                       : own->state == ServerState::kLeaving);
@@ -274,42 +275,78 @@ void Recorder::record(Instant taken, Sample sample) {
   const Second now = clock_.second_at(taken);
   const Second interval = interval_of(statements_.until());
   const bool sighted = statements_.has_sightings();
-  if (now - statements_.until() > kDetailRetention) statements_.resume(now - 1);
-
-  // After a stall nobody knows which second had the traffic, and giving it all to one would invent a peak.
-  const Second seconds = std::max<Second>(now - statements_.until(), 1);
+  const bool stopping = sample.stopping;
+  // No replica asks a server that has yet to be added, and a trial lets it forward.
+  const bool is_unasked = sample.incomplete && !has_table_;
   if (sample.between_groups) sample.lines.push_back(*sample.between_groups);
   sample.lines = sorted_and_merged(std::move(sample.lines));
   if (!sample.lines.empty()) newest_serial_ = std::max(newest_serial_, serial_of(sample.lines.back().key));
   sample.ceilings = sorted_and_merged(std::move(sample.ceilings));
   sample.talkers = condense(std::move(sample.talkers), random_);
-  sample.condition.averaged = seconds > 1;
-  // A server that could not even be sampled at its interval's end has forwarded nothing since.
-  const Second billed_until = interval_of(statements_.until()) + kInterval;
-  // One whose clock stood still has filed some traffic too early, before it found out.
-  const Second unchecked = clock_.take_leap();
-  const Second misfiled_after = interval_of(statements_.until() - unchecked) + kInterval;
   if (sample.condition.lease_state == LeaseState::kGrace) clock_.hurry(taken);
-  for (Second left = seconds; left > 0; --left) {
-    if (sample.incomplete || (left <= unchecked && statements_.until() >= misfiled_after))
-      statements_.doubt_next();
-    record_second(take_part(sample, left, std::clamp<Second>(billed_until - statements_.until(), 1, left)));
-  }
+  spread(std::move(sample), now);
 
-  const bool starts_or_stops = std::exchange(stopped_, sample.stopping) != sample.stopping;
-  if (sample.stopping || starts_or_stops) {
-    statements_.close(sample.stopping);
+  const bool starts_or_stops = std::exchange(stopped_, stopping) != stopping;
+  if (stopping || starts_or_stops) {
+    statements_.close(stopping);
   } else {
     statements_.close_if_due();
   }
   clock_.set_recorded_until(statements_.until());
   // The replicas come first: a drained server's removal does not wait for its disk.
-  if (starts_or_stops) {
+  if (starts_or_stops || is_unasked) {
     owed_until_ = statements_.closed_until();
     urging_gap_ = {};
-    urge_replicas(taken, sample.stopping);
+    urge_replicas(taken, stopping || is_unasked);
   }
   save(starts_or_stops || sighted || interval_of(statements_.until()) != interval);
+}
+
+// After a stall nobody knows which second had the traffic, and giving it all to one would invent a peak. All
+// that was forwarded is billed to the interval in which the stall began.
+void Recorder::spread(Sample sample, Second now) {
+  const Second from = statements_.until();
+  const Second billed_until = interval_of(from) + kInterval;
+  const bool is_too_long = now - from > kDetailRetention;
+  const Second until = is_too_long ? billed_until : std::max(now, from + 1);
+  sample.condition.averaged = now - from > 1;
+
+  // Some of that may have passed in a later interval, once the server woke. An open router may have forwarded
+  // all the while, and then so much of it would be misplaced that it is left out.
+  const bool has_bytes = std::ranges::any_of(sample.lines, &Line::forwarded);
+  const bool overran = has_bytes && sample.last_packet >= clock_.start_of(billed_until) + 500ms;
+  const Second last_busy = overran ? std::min(clock_.second_at(sample.last_packet), until - 1) : 0;
+  if (overran && sample.unpoliced) {
+    sample.lines.clear();
+    sample.incomplete = true;
+  }
+  // A server whose clock stood still has filed some traffic too early, before it found out.
+  const Second unchecked = clock_.take_leap();
+  const Second misfiled_after = interval_of(from - unchecked) + kInterval;
+  const bool misfiled = unchecked > 0 && now > misfiled_after;
+  if (misfiled && misfiled_after <= from && !statements_.has_remainder())
+    statements_.add_remainder(misfiled_after - 1, {}, /*partial=*/true);
+
+  for (Second second = from; second < until; ++second) {
+    const bool may_have_too_much = second == from && has_bytes && (overran || misfiled);
+    const bool may_have_too_little =
+        second == last_busy || second >= std::max(until - unchecked, misfiled_after);
+    if (sample.incomplete || may_have_too_much || may_have_too_little) statements_.doubt_next();
+    record_second(
+        take_part(sample, until - second, std::clamp<Second>(billed_until - second, 1, until - second)));
+  }
+  if (!is_too_long) return;
+  statements_.close(/*stopped=*/stopped_ == true);
+  statements_.resume(now - 1);
+  if (sample.incomplete || overran) statements_.doubt_next();
+  record_second({.condition = sample.condition});
+}
+
+// The statements for a long stop are old as soon as they are written.
+bool Recorder::may_expire_statements(Second now) const {
+  const bool may_be_unbooked =
+      booked_by_majority() < running_since_ && now < running_since_ + kStatementRetention;
+  return !may_be_unbooked && origin_.may_expire_statements(now);
 }
 
 void Recorder::record_second(Sample sample) {
@@ -323,7 +360,7 @@ void Recorder::record_second(Sample sample) {
   thin_ceilings(sample.ceilings, kMostCeilingLines, sample.lines);
   survive(complain_, [&] {
     if (second % 60 == 0) {
-      if (origin_.may_expire_statements(second)) log_.expire_statements(second);
+      if (may_expire_statements(second)) log_.expire_statements(second);
       log_.prune(second);
     }
     log_.append(second, sample.condition, sample.lines, sample.talkers, sample.ceilings);

@@ -68,7 +68,9 @@ class Recorder {
   void carry_over(Sample sample);
   void bill_leftover();
   void save(bool durably);
+  void spread(Sample sample, Second now);
   void record_second(Sample sample);
+  [[nodiscard]] bool may_expire_statements(Second now) const;
   [[nodiscard]] Second booked_by_majority() const;
   void note_sighting(Instant now, NodeId peer, Second second);
   void start_urging(Instant now);
@@ -91,6 +93,7 @@ class Recorder {
   RunAnnouncer announcer_;
   std::minstd_rand random_;
   std::uint64_t roster_version_ = 0;
+  bool has_table_ = false;
   Serial newest_serial_ = 0;  // Of the groups that have had traffic.
   Second inherited_until_ =
       statements_.until();  // Where the last process's record ends. 0 if that is another region's.

@@ -85,6 +85,9 @@ class AllocatorMonitor final : public Monitor {
     std::vector<std::string> problems = foreign_usage_problems_;
     if (!reported_copying_.empty())
       problems.push_back(fmt::format("copying usage: {}", fmt::join(reported_copying_, " ")));
+    if (!reported_failing_.empty())
+      problems.push_back(
+          fmt::format("cannot keep usage, see the log: {}", fmt::join(reported_failing_, " ")));
     return problems;
   }
 
@@ -260,6 +263,7 @@ class AllocatorMonitor final : public Monitor {
       }
       if (subject.name) subject.present = groups_.serial_of(*subject.name);
       subject.last_given = groups_.last_serial();
+      subject.first_given = groups_.first_serial();
       keeper_.core()->usage(later, subject, span,
                             reply_with<telemetry::UsagePage>(
                                 reply, std::bind_front(subject.name ? group_usage_json : usage_list_json,
@@ -325,11 +329,10 @@ class AllocatorMonitor final : public Monitor {
     if (seen.region != seen_.region || seen.region_id != seen_.region_id)
       keeper_.set_region(seen.region, seen.region_id);
     if (telemetry::Hub* hub = keeper_.core()) {
+      hub->set_pending_names(std::bind_front(&GroupWatch::untold_name, &groups_));
       // A replica that has just started has heard from nobody yet.
       if (seen.at - started_ > 3s) hub->set_silent(silent_nodes(seen.fleet));
-      // A leader that wakes from a pause may have been deposed.
-      if (seen.serving && seen.fleet.leader == seen.fleet.self && seen.at - seen_.at < 1s)
-        hub->note_current(seen_.at);
+      if (is_in_step(seen)) hub->note_in_step(seen.at);
       hub->note_strandings(seen.at, seen.strandings);
       groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub);
       if (seen.events) observer_.lead(seen.at, seen.fleet, seen.region, *seen.events, *hub);
@@ -352,6 +355,7 @@ class AllocatorMonitor final : public Monitor {
     for (const FleetReplica& replica : fleet.replicas) {
       if (holdings_.contains(replica.id)) holdings_[replica.id].runs = is_heard(replica.last_heard);
     }
+    note_failing_books(now, fleet.self);
     std::map<NodeId, Instant> copying;
     for (const auto& [replica, holding] : holdings_) {
       if (holding.whole || holding.silent) continue;
@@ -369,6 +373,21 @@ class AllocatorMonitor final : public Monitor {
     }
   }
 
+  // A peer's book that cannot be opened, or is on a stuck disk, does not answer.
+  void note_failing_books(Instant now, NodeId self) {
+    std::map<NodeId, Instant> failing;
+    if (!keeper_.can_write(now)) failing[self] = now;
+    for (const auto& [replica, holding] : holdings_) {
+      if (holding.runs && holding.silent) failing[replica] = now;
+    }
+    reported_failing_.clear();
+    for (auto& [replica, since] : failing) {
+      if (failing_since_.contains(replica)) since = failing_since_[replica];
+      if (now - since > kBriefCopying) reported_failing_.push_back(to_string(replica));
+    }
+    failing_since_ = std::move(failing);
+  }
+
   MonitorThread<AllocatorNode> thread_;
   Keeper<telemetry::Hub> keeper_;
   bool has_old_disk_ = thread_.host().trusts_disk;  // Until the hub has been told.
@@ -382,10 +401,12 @@ class AllocatorMonitor final : public Monitor {
   std::uint64_t openings_ = 0;
 
   std::map<NodeId, Instant> copying_since_;
+  std::map<NodeId, Instant> failing_since_;
 
-  mutable std::mutex holdings_mutex_;  // For these four.
+  mutable std::mutex holdings_mutex_;  // For these five.
   telemetry::Holdings holdings_;
   std::vector<std::string> reported_copying_;
+  std::vector<std::string> reported_failing_;
   bool has_long_copying_ = false;
   std::vector<std::string> foreign_usage_problems_;
 };

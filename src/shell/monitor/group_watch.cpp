@@ -1,6 +1,7 @@
 #include "monitor/group_watch.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 
 #include "config/state/members.h"
@@ -75,11 +76,14 @@ std::uint32_t hash_of(const std::string& name) {
 }
 
 // A million names take many seconds to store, during which the hub must still answer.
-bool name_some(std::deque<telemetry::NamedGroup>& groups, telemetry::Hub& hub) {
-  constexpr std::ptrdiff_t kMostAtOnce = 50'000;
-  const auto end = groups.begin() + std::min(std::ssize(groups), kMostAtOnce);
-  if (!hub.name_groups(std::vector(groups.begin(), end))) return false;
-  groups.erase(groups.begin(), end);
+bool name_some(absl::btree_map<telemetry::Serial, std::string>& names, telemetry::Hub& hub) {
+  constexpr std::size_t kMostAtOnce = 50'000;
+  std::vector<telemetry::NamedGroup> groups;
+  auto end = names.begin();
+  for (; end != names.end() && groups.size() < kMostAtOnce; ++end)
+    groups.push_back({end->first, end->second});
+  if (!hub.name_groups(groups)) return false;
+  names.erase(names.begin(), end);
   return true;
 }
 
@@ -92,29 +96,50 @@ void GroupWatch::observe(Instant now, std::optional<ConfigView> view, bool servi
     index(view->groups);
     groups_ = std::move(view->groups);
     version_ = view->version;
+    departures_ = std::move(view->departures);
     last_serial_ = view->last_serial;
+    first_serial_ = view->first_serial;
   }
   if (!serving || version_ == 0) return;
+  name_stand_ins(hub);
   if (!following_) following_ = hub.begin_member_changes(now, version_);
   if (now >= next_sweep_ && unnamed_.empty() && hub.keep_only(now, serials()))
     next_sweep_ = now + kSweepInterval;
 }
 
 bool GroupWatch::tell_changes(Instant now, const ConfigView& view, telemetry::Hub& hub) {
-  std::deque<telemetry::NamedGroup> fresh;
+  absl::btree_map<telemetry::Serial, std::string> fresh;
   std::deque<MemberChange> changes;
   groups_.for_each_difference(view.groups, [&](std::size_t slot) {
     const GroupPtr& before = groups_[slot];
     const GroupPtr& after = view.groups[slot];
-    if (after && !is_same_group(before, after)) fresh.push_back({after->limits.serial, after->name});
+    if (after && !is_same_group(before, after)) fresh[after->limits.serial] = after->name;
     if (following_) compare(before, after, changes);
     while (changes.size() > telemetry::MembershipLog::kMostRows) changes.pop_front();
   });
+  // Groups that came and went since the last view.
+  for (std::size_t i = std::max(departures_.count, view.departures.oldest());
+       following_ && i < view.departures.count; ++i) {
+    const Departure& departure = *view.departures[i];
+    if (departure.serial > last_serial_) fresh.try_emplace(departure.serial, departure.name);
+  }
   const bool named = name_some(fresh, hub);
-  if (named) std::ranges::move(fresh, std::back_inserter(unnamed_));
+  if (named) unnamed_.merge(fresh);
   const std::vector last(std::make_move_iterator(changes.begin()), std::make_move_iterator(changes.end()));
   following_ = following_ && named && hub.note_member_changes(now, view.version, last);
   return named;
+}
+
+// The hub has usage of groups that no view has shown, as when they came and went while this replica was away.
+void GroupWatch::name_stand_ins(telemetry::Hub& hub) {
+  if (stand_ins_seen_ == hub.stand_ins_made()) return;
+  auto nameless = hub.nameless();
+  if (!nameless) return;
+  stand_ins_seen_ = hub.stand_ins_made();
+  for (std::size_t i = departures_.oldest(); i < departures_.count && !nameless->empty(); ++i) {
+    const Departure& departure = *departures_[i];
+    if (nameless->erase(departure.serial) > 0) unnamed_.try_emplace(departure.serial, departure.name);
+  }
 }
 
 // A restore can give a serial another slot, so all that leave go first.
@@ -128,6 +153,11 @@ void GroupWatch::index(const GroupSlots& next) {
     name_hashes_[slot] = hash_of(next[slot]->name);
     if (next[slot]->limits.shadow) in_shadow_.insert(next[slot]->limits.serial);
   });
+}
+
+std::optional<std::string> GroupWatch::untold_name(telemetry::Serial serial) const {
+  const auto found = unnamed_.find(serial);
+  return found == unnamed_.end() ? std::nullopt : std::optional(found->second);
 }
 
 Serials GroupWatch::serials() const {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "absl/container/btree_map.h"
 #include "config/state/machine.h"
 #include "monitor/answers.h"
 #include "telemetry/hub.h"
@@ -23,22 +23,28 @@ class GroupWatch {
 
   // How many groups the hub has yet to be told the names of. Each observe() tells it some.
   [[nodiscard]] std::size_t unnamed() const { return unnamed_.size(); }
+  [[nodiscard]] std::optional<std::string> untold_name(telemetry::Serial serial) const;
 
   [[nodiscard]] telemetry::Serial last_serial() const { return last_serial_; }
+  [[nodiscard]] telemetry::Serial first_serial() const { return first_serial_; }
   [[nodiscard]] const Serials& in_shadow() const { return in_shadow_; }
   [[nodiscard]] std::optional<telemetry::Serial> serial_of(const std::string& name) const;
 
  private:
   [[nodiscard]] bool tell_changes(Instant now, const ConfigView& view, telemetry::Hub& hub);
+  void name_stand_ins(telemetry::Hub& hub);
   [[nodiscard]] Serials serials() const;
   void index(const GroupSlots& next);
 
   GroupSlots groups_;
-  std::vector<std::uint32_t> name_hashes_;  // By slot, so that a search by name visits few groups.
+  Departures departures_;
+  std::optional<std::uint64_t> stand_ins_seen_;  // The hub's count, when they were last looked up.
+  std::vector<std::uint32_t> name_hashes_;       // By slot, so that a search by name visits few groups.
   Serials in_shadow_;
-  std::deque<telemetry::NamedGroup> unnamed_;
+  absl::btree_map<telemetry::Serial, std::string> unnamed_;
   ConfigVersion version_ = 0;
   telemetry::Serial last_serial_ = 0;
+  telemetry::Serial first_serial_ = 0;
   bool following_ = false;  // The hub has every change of membership since it was told that the log begins.
   Instant next_sweep_ = kLongAgo;
 };

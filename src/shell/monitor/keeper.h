@@ -21,6 +21,10 @@
 
 namespace tidegate::monitor {
 
+[[nodiscard]] inline std::filesystem::path telemetry_file_in(const std::filesystem::path& directory) {
+  return directory / "telemetry.db";
+}
+
 // Keeps a Recorder or a Hub running on the node's telemetry file. A damaged file is set aside for an empty
 // one. While the file cannot be opened there is no Hub, and a Recorder runs in memory, so that the replicas
 // can book what the server forwards.
@@ -32,7 +36,7 @@ class Keeper {
 
   // Opening the file waits for the disk, so it goes through `offload`.
   Keeper(NodeId self, const std::filesystem::path& directory, Outbox& outbox, Offload offload = run_here)
-      : self_(self), path_(directory / "telemetry.db"), outbox_(outbox), offload_(std::move(offload)) {}
+      : self_(self), path_(telemetry_file_in(directory)), outbox_(outbox), offload_(std::move(offload)) {}
 
   [[nodiscard]] Core* core() { return running_ ? &running_->core : nullptr; }
   [[nodiscard]] std::uint64_t openings() const { return openings_; }

@@ -45,6 +45,18 @@ Look look_at(Instant now, AllocatorNode& node, const NodeCounters& counters, Con
   return seen;
 }
 
+bool is_in_step(const Look& seen) {
+  std::size_t heard = 0;
+  bool hears_leader = false;
+  for (const FleetReplica& replica : seen.fleet.replicas) {
+    if (!is_heard(replica.last_heard)) continue;
+    if (replica.applied_version > seen.fleet.version) return false;
+    ++heard;
+    hears_leader = hears_leader || replica.id == seen.fleet.leader;
+  }
+  return seen.serving && hears_leader && heard > seen.fleet.replicas.size() / 2;
+}
+
 std::set<NodeId> silent_nodes(const FleetStatus& fleet) {
   std::set<NodeId> silent;
   for (const FleetServer& server : fleet.servers) {

@@ -32,6 +32,9 @@ struct Look {
 [[nodiscard]] Look look_at(Instant now, AllocatorNode& node, const NodeCounters& counters,
                            ConfigVersion known);
 
+// Whether the replica hears its leader and a majority, and has applied every change that they have told of.
+[[nodiscard]] bool is_in_step(const Look& seen);
+
 [[nodiscard]] std::set<NodeId> silent_nodes(const FleetStatus& fleet);
 
 }  // namespace tidegate::monitor

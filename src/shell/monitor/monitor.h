@@ -81,6 +81,10 @@ class Monitor {
   // A server has just found that its clock may have stood still.
   virtual void note_pause() {}
 
+  // On a server's node thread, before it reads packets. After a pause, that lets the interval which has ended
+  // meanwhile be closed first.
+  virtual void before_packets(Instant /*now*/, ServerNode& /*node*/) {}
+
   // On a server: the process that crashed before this one forwarded that from `since` on, and never sampled
   // it. That was its last sample, or its start if it `is_whole_run`.
   virtual void bill_predecessor(Instant /*since*/, bool /*is_whole_run*/,
@@ -91,5 +95,9 @@ class Monitor {
   // the disk.
   virtual void finish(std::function<void()> done) { done(); }  // NOLINT(performance-unnecessary-value-param)
 };
+
+// For a server that is not running, and whose machine forwards packets all the same. The time until its next
+// start is then a gap in the bills.
+[[nodiscard]] absl::Status mark_path_open(const std::filesystem::path& directory);
 
 }  // namespace tidegate

@@ -122,6 +122,12 @@ class ServerMonitor final : public Monitor {
         });
   }
 
+  void before_packets(Instant now, ServerNode& node) override {
+    const Instant end = interval_end_;
+    if (end > now - kAlarmDelay || collected_at_ >= end - kAlarmDelay) return;
+    thread_.post([this, seen = look_at(now, node, /*collect=*/true)](Instant) { record(seen); });
+  }
+
   void bill_predecessor(Instant since, bool is_whole_run, const std::vector<Usage>& usage) override {
     thread_.post(
         [=, this](Instant) { leftover_ = {since, sample_of({.usage = usage}).lines, is_whole_run}; });
@@ -284,6 +290,9 @@ class ServerMonitor final : public Monitor {
     sample.unconfirmed = seen.status.counters.billing_doubts > last_sampled_.status.counters.billing_doubts;
     // The kernel may send its backlog after the process has ended, and nobody bills it then.
     sample.unconfirmed |= exiting && seen.status.counters.postponed_bytes > 0;
+    sample.last_packet = seen.status.last_packet;
+    sample.unpoliced =
+        seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
     totals_.add_second(sample.lines);
     last_sampled_ = {.at = seen.at, .status = seen.status, .counters = seen.counters};
     return sample;
@@ -342,6 +351,21 @@ namespace tidegate {
 
 std::unique_ptr<Monitor> Monitor::start(MonitorHost<ServerNode> host, consensus::RegionId last_region) {
   return std::make_unique<monitor::ServerMonitor>(std::move(host), last_region);
+}
+
+absl::Status mark_path_open(const std::filesystem::path& directory) {
+  const std::filesystem::path path = monitor::telemetry_file_in(directory);
+  absl::Status status;
+  if (std::error_code ignored; !std::filesystem::exists(path, ignored)) return status;
+  const auto complain = [&](const telemetry::StorageError& error) {
+    status = absl::UnavailableError(path.string() + ": " + error.what());
+  };
+  telemetry::survive(complain, [&] {
+    telemetry::Database database(path);
+    telemetry::ServerLog(database).mark_running(true);
+    database.flush();
+  });
+  return status;
 }
 
 }  // namespace tidegate

@@ -204,7 +204,7 @@ std::int64_t Coverage::digest(wire::Coverage columns) const {
   Second recorded = 0;
   for (const auto& [server, part] : parts_) recorded += count(part.recorded);
   columns.clear_stopped();  // Books do not exchange it.
-  return recorded + std::int64_t{checksum_of(columns.SerializeAsString())} * (std::int64_t{1} << 24U);
+  return recorded + std::int64_t{checksum_of(columns.SerializeAsString())} * kDigestUnit;
 }
 
 }  // namespace tidegate::telemetry

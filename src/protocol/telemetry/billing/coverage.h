@@ -67,7 +67,9 @@ class Coverage {
   // Also keeps how far each server had come in a coverage that this one exceeds and replaces.
   void succeed(const Coverage& replaced);
 
-  // Differs between two books if one of them can take something from the other.
+  // Differs between two books if one of them can take something from the other. The remainder of a division
+  // by kDigestUnit counts the recorded seconds.
+  static constexpr std::int64_t kDigestUnit = std::int64_t{1} << 24U;
   [[nodiscard]] std::int64_t digest() const { return digest(to_wire()); }
   [[nodiscard]] std::int64_t digest(
       wire::Coverage columns) const;  // For a caller that has to_wire() at hand.

@@ -68,7 +68,7 @@ StatementWriter::StatementWriter(ServerLog& log)
 
 void StatementWriter::resume(Second second) {
   if (!crashed_ && !first_) {
-    skip_to(std::max(until(), second - kStatementRetention));
+    skip_to(std::max(until(), second - kBookRetention));
     while (until() < second) {
       open_.until = std::min(interval_of(until()) + kInterval, second);
       close(until() < second);

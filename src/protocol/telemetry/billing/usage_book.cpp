@@ -47,8 +47,15 @@ UsageBook::UsageBook(Database& database)
   open_lost_history();
   open_names();
   open_accounts();
-  for (const auto& [server, account] : accounts_) compared_at_ = std::max(compared_at_, account.until);
-  booked_at_opening_ = roster_followed_until_ = compared_at_;
+  compared_at_ = booked_until();
+  // An earlier release has not stored it.
+  if (known_roster_.followed_until() == 0) known_roster_.follow_until(booked_until());
+}
+
+Second UsageBook::booked_until() const {
+  Second until = 0;
+  for (const auto& [server, account] : accounts_) until = std::max(until, account.until);
+  return until;
 }
 
 void UsageBook::open_accounts() {
@@ -108,14 +115,7 @@ void UsageBook::set_roster(const wire::Roster& roster, Second now) {
       update(server, account);
     }
   }
-  if (known_roster_.leads_to(roster)) known_roster_.raise(roster);
-  if (known_roster_.version() == roster.version()) roster_followed_until_ = now;
-}
-
-void UsageBook::note_current(const wire::Roster& roster, Second now) {
-  if (roster.version() != known_roster_.version()) return;
-  current_ = roster;
-  current_until_ = now;
+  if (!known_roster_.get()) known_roster_.raise(roster);
 }
 
 // An account has one tenure, so the time between two is booked as idle. That needs a replica that watched:
@@ -207,7 +207,6 @@ bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
     Tallies more;
     add_to(more, tallies);
     add_tallies(interval, more);
-    list_unnamed(more);
   };
   if (is_new && !statement.idle()) {
     add_bytes(start, statement.tallies());
@@ -368,9 +367,7 @@ std::int64_t UsageBook::digest(Second start) {
   return database_.integer("SELECT covered FROM intervals WHERE start = ?", start);
 }
 
-Span UsageBook::held(Span span, const ServerAccounts& accounts, Second horizon) {
-  Second began = horizon;
-  for (const auto& [server, account] : accounts) began = std::min(began, account.began);
+Span UsageBook::held(Span span, Second began, Second horizon) {
   const Second oldest = database_.integer("SELECT coalesce(min(start), ?) FROM intervals", horizon);
   const Second until = std::min(span.until, horizon + 1);
   const Second kept_from = std::min(oldest, horizon - kBookRetention + kInterval);
@@ -381,8 +378,10 @@ Span UsageBook::held(Span span, const ServerAccounts& accounts, Second horizon) 
 Second UsageBook::expiry_clock(Second now) {
   const Second oldest = database_.integer("SELECT coalesce(min(start), ?) FROM intervals", now);
   if (oldest >= now - kBookRetention) return now;
+  // Servers state the time of a leap as idle, so only intervals with recorded seconds fill a book.
   const Second last_kept = database_.integer(
-      "SELECT start FROM intervals ORDER BY start DESC LIMIT 1 OFFSET ?", kBookRetention / kInterval - 1);
+      "SELECT start FROM intervals WHERE covered % ? != 0 ORDER BY start DESC LIMIT 1 OFFSET ?",
+      Coverage::kDigestUnit, kBookRetention / kInterval - 1);
   return std::min(now, std::max(oldest, last_kept) + kBookRetention);
 }
 
@@ -411,6 +410,7 @@ void UsageBook::add_tallies(Second start, const Tallies& more) {
                   start, page, Blob{stored});
     database_.run("INSERT OR REPLACE INTO sum_checks VALUES (?, ?, ?)", start, page, checksum_of(stored));
   }
+  list_unnamed(more);
 }
 
 void UsageBook::store(Second start, const Coverage& coverage) {

@@ -42,8 +42,8 @@ class UsageBook {
   // Keeps the earliest that it is told of.
   void note_founding(Second second);
 
-  // Every book may be old, so what has happened since this one's last entry may be forgotten.
-  void note_old_disk(Second now) { note_lost({booked_at_opening_, now}); }
+  // Every book may be old, so what has happened since this one last followed the roster may be forgotten.
+  void note_old_disk(Second now) { note_lost({known_roster_.followed_until(), now}); }
   [[nodiscard]] const LostHistory& lost_history() const { return lost_; }
 
   [[nodiscard]] const ServerAccounts& accounts() const { return accounts_; }
@@ -53,6 +53,13 @@ class UsageBook {
 
   // Opens an account for each newcomer, and notes when the others went.
   void set_roster(const wire::Roster& roster, Second now);
+
+  // The region has this roster, and a moment ago it had the version `previous`. A server that the roster
+  // lacks owes nothing up to now, should its name come back.
+  void follow_roster(const wire::Roster& roster, std::uint64_t previous, Second now);
+
+  // The end of the newest statement that it has of any server.
+  [[nodiscard]] Second booked_until() const;
 
   // It has the tenures of a majority's books, as of now.
   void note_compared(Second now) { compared_at_ = now; }
@@ -64,9 +71,6 @@ class UsageBook {
   // book, each of which had booked the machine's start.
   void settle_late_start(std::uint16_t server, Span wait);
   [[nodiscard]] const LateStarts& late_starts() const { return late_starts_; }
-
-  // A server that this roster lacks owes nothing up to now, should its name come back.
-  void note_current(const wire::Roster& roster, Second now);
 
   // Learns when servers came and went.
   void adopt_tenures(const wire::Answer::Inventory& theirs);
@@ -109,8 +113,8 @@ class UsageBook {
   [[nodiscard]] wire::Answer::Inventory inventory(Second from);
   [[nodiscard]] std::int64_t digest(Second start);
 
-  // The part of a period that the book can say something about, which is no longer than its retention.
-  [[nodiscard]] Span held(Span span, const ServerAccounts& accounts, Second horizon);
+  // The part of a period, from the interval of `began` on, that lies within the book's retention.
+  [[nodiscard]] Span held(Span span, Second began, Second horizon);
 
   // Names outlive their groups for as long as their usage does. Naming a group again says that it is back.
   void name(std::span<const NamedGroup> groups);
@@ -118,6 +122,7 @@ class UsageBook {
   [[nodiscard]] wire::Answer::Names names_after(Serial after, std::size_t limit);
   void adopt(const wire::Answer::Names& names, Second now);
   [[nodiscard]] std::int64_t name_count();
+  [[nodiscard]] Serial oldest_serial();  // Named or not. 0 if it has none.
   // Whether it has failed to store names, or has usage of a group that is newer than all that it can name.
   [[nodiscard]] bool has_missed_names();
   // Each serial without a name, and a time by which its group was gone, or 0.
@@ -154,7 +159,7 @@ class UsageBook {
   [[noreturn]] void throw_damage(Second start);
   [[nodiscard]] bool lowers_a_sum(Second start, const Tallies& tallies);
   void update(std::uint16_t server, const ServerAccount& account);
-  void add_tallies(Second start, const Tallies& more);
+  void add_tallies(Second start, const Tallies& more);  // And lists their groups.
   void store(const LostHistory& lost);
   void store(const Sightings& sightings);
   void store(Second start, const Coverage& coverage);
@@ -174,8 +179,6 @@ class UsageBook {
   Second compared_at_ = 0;
   std::uint64_t stand_ins_made_ = 0;
   LostHistory lost_;
-  Second booked_at_opening_ = 0;
-  Second roster_followed_until_ = 0;  // It knows of every change of the roster before this.
   Second sealed_until_ = 0;
   bool has_unsealed_ = false;
   bool names_refused_ = false;

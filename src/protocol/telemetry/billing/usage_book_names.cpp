@@ -172,6 +172,8 @@ std::int64_t UsageBook::name_count() {
          database_.integer("SELECT count(*) FROM names WHERE name >= '#' AND name < '$'");
 }
 
+Serial UsageBook::oldest_serial() { return database_.integer("SELECT min(serial) FROM names"); }
+
 std::vector<NamedGroup> UsageBook::groups_after(Serial after, std::size_t limit) {
   std::vector<NamedGroup> groups;
   Rows rows = database_.query("SELECT * FROM names WHERE serial > ? ORDER BY serial LIMIT ?", after, limit);

@@ -32,9 +32,21 @@ void UsageBook::store(const LostHistory& lost) {
     database_.run("INSERT OR REPLACE INTO lost_periods VALUES (?, ?)", end, start);
 }
 
+// Allocators that boot from images while the servers are off take their old roster for the region's. They
+// book nothing then, so the time that counts as followed ends with the last statement.
+void UsageBook::follow_roster(const wire::Roster& roster, std::uint64_t previous, Second now) {
+  if (roster.servers().empty()) return;
+  set_roster(roster, now);
+  if (known_roster_.covers(previous)) known_roster_.raise(roster);
+  if (known_roster_.version() != roster.version()) return;
+  current_ = roster;
+  current_until_ = now;
+  known_roster_.follow_until(booked_until());
+}
+
 void UsageBook::note_all_compared(const wire::Roster& roster, Second now) {
   // The roster has changed in ways that no book saw, so all of them are old.
-  if (!known_roster_.leads_to(roster)) note_lost({roster_followed_until_, now});
+  if (!known_roster_.covers(roster.version())) note_old_disk(now);
   known_roster_.raise(roster);
 }
 

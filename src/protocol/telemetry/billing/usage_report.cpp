@@ -15,6 +15,13 @@ struct Interval {
   Tallies unbooked;
 };
 
+// Such a statement may have bytes of a lost history's groups, which show only once all its keys are booked.
+bool may_hold_orphans(const wire::Statement& statement, const LostHistory& lost) {
+  const Second start = interval_of(statement.from());
+  return statement.adopted() ||
+         (seconds_of({statement.from(), statement.until()}, start) & ~lost.seconds_in(start)).none();
+}
+
 // Does to copies what the book will do when it gets the same statements.
 std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews, ServerAccounts& accounts,
                                         LostHistory& lost) {
@@ -27,7 +34,7 @@ std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews
   Sightings sightings = book.sightings();
   for (const auto& [server, heard] : previews) {
     for (const wire::Statement& statement : heard.answer.statements().statements()) {
-      if (!is_well_formed(statement)) continue;
+      if (!is_well_formed(statement) || may_hold_orphans(statement, book.lost_history())) continue;
       const Second start = interval_of(statement.from());
       if (accounts[server.index].admit(server.index, statement, coverage_of(start)))
         add_to(intervals[start].unbooked, statement.tallies());
@@ -58,14 +65,14 @@ Span owed_part(const ServerAccount& account, bool in_roster, Span elapsed) {
 
 using MissingSeconds = std::map<std::uint16_t, Coverage::Seconds>;
 
-// Which of the `lost` seconds the surviving servers do not prove whole.
-MissingSeconds unproven(Span elapsed, const Coverage::Seconds& lost, const Coverage& coverage,
-                        const ServerAccounts& accounts) {
-  if (lost.none()) return {};
+// The seconds in which a server was in another's roster, and has not accounted for. Its own account says what
+// it owes, so this looks only at the seconds in which that may be `outdated`, or at all if it has none.
+MissingSeconds owed_by_rosters(Span elapsed, const Coverage::Seconds& outdated, const Coverage& coverage,
+                               const ServerAccounts& accounts) {
   const Coverage::Seconds past = seconds_of(elapsed, elapsed.from);
-  MissingSeconds missing = {{kUnknownServer, lost & past & ~coverage.witnessed()}};
+  MissingSeconds missing;
   for (const auto& [server, part] : coverage.parts()) {
-    Coverage::Seconds owed = part.listed & lost & ~part.covered();
+    Coverage::Seconds owed = part.listed & (accounts.contains(server) ? outdated : past) & ~part.covered();
     if (owed.none()) continue;
     // Unless it was drained, nobody knows when it stopped, so it also owes the rest of the interval.
     Second last = elapsed.from + kInterval - 1;
@@ -89,13 +96,20 @@ Coverage::Seconds undecided(std::uint16_t server, Span elapsed, const Coverage& 
 IntervalState state_of(Second start, const Coverage& coverage, const ServerAccounts& accounts,
                        const LostHistory& lost, const UsageQuery& query) {
   const Span elapsed{start, std::min(start + kInterval, query.horizon)};
-  MissingSeconds missing = unproven(elapsed, lost.seconds_in(start), coverage, accounts);
+  const Coverage::Seconds forgotten = lost.seconds_in(start);
+  const Coverage::Seconds unfollowed = seconds_of(query.unfollowed, start);
+  MissingSeconds missing = owed_by_rosters(elapsed, forgotten | unfollowed, coverage, accounts);
   for (const auto& [server, account] : accounts) {
     const Span owed = owed_part(account, query.roster.contains(server), elapsed);
     if (query.undecided.contains(server)) missing[server] |= undecided(server, elapsed, coverage, query);
     if (const Coverage::Seconds seconds = coverage.missing_seconds(server, owed); seconds.any())
       missing[server] |= seconds;
   }
+  Coverage::Seconds named;  // These need no second mark while the replica waits for news of the roster.
+  for (const auto& [server, seconds] : missing) named |= seconds;
+  missing[kUnknownServer] =
+      (forgotten | (unfollowed & ~named)) & seconds_of(elapsed, start) & ~coverage.witnessed();
+
   IntervalState state{.start = start, .open = elapsed.length() < kInterval};
   for (const auto& [server, seconds] : missing) {
     if (seconds.any() && ++state.servers_with_gaps <= kMostGapsListed)
@@ -166,13 +180,22 @@ void summarise(DirectionUsage& usage, std::ptrdiff_t ended_intervals) {
 
 }  // namespace
 
+Span reported_span(UsageBook& book, const UsageQuery& query, const ServerAccounts& accounts) {
+  Second began = query.horizon;
+  for (const auto& [server, account] : accounts) began = std::min(began, account.began);
+  for (const auto& [server, kept_aside] : query.undecided) began = std::min(began, kept_aside.from);
+  if (query.earlier_region.length() > 0) began = std::min(began, query.earlier_region.from);
+  return book.held(query.span, began, query.horizon);
+}
+
 UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers& previews) {
   ServerAccounts accounts = book.accounts();
   LostHistory lost = book.lost_history();
   const std::map<Second, Interval> previewed = add_previews(book, previews, accounts, lost);
+  lost.add(query.earlier_region);
   const KeyRange keys = query.keys();
 
-  const Span held = book.held(query.span, accounts, query.horizon);
+  const Span held = reported_span(book, query, accounts);
   Orphans orphans(book, query.last_given);
 
   UsageReport report;

@@ -53,14 +53,19 @@ struct UsageQuery {
   std::set<std::uint16_t> roster;
   Serial last_given = 0;
   std::map<std::uint16_t, Span> undecided;  // By server: time whose usage it keeps aside, which is a gap.
+  Span earlier_region;  // From when a region before this one may have billed its groups, up to the founding.
+  Span unfollowed;      // Servers may have joined in this time without this replica's knowledge.
 
   [[nodiscard]] KeyRange keys() const {
     return listed.value_or(keys_of(groups.front().serial, groups.back().serial));
   }
 };
 
+// The part of the query's span that a report has. It begins when the first server may have forwarded.
+[[nodiscard]] Span reported_span(UsageBook& book, const UsageQuery& query, const ServerAccounts& accounts);
+
 // The book's sums, and on top of them the servers' `previews` of statements that are not booked yet.
-// Intervals before the first server began, and after the horizon, are left out. Throws StorageError.
+// Throws StorageError.
 [[nodiscard]] UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers& previews);
 
 // By nearest rank: the highest value that is left once the top 5% are thrown away.

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/region.h"
+#include "telemetry/lines.h"
 #include "telemetry/storage/database.h"
 #include "wire/telemetry.pb.h"
 
@@ -20,14 +21,19 @@ class KnownRoster {
   [[nodiscard]] const std::optional<wire::Roster>& get() const { return known_; }
   [[nodiscard]] std::uint64_t version() const { return known_ ? known_->version() : 0; }
 
-  // Whether each change on the way to this roster shows in it.
-  [[nodiscard]] bool leads_to(const wire::Roster& roster) const;
+  // Whether the roster of this version is the known one, or came before it.
+  [[nodiscard]] bool covers(std::uint64_t other) const { return !known_ || other <= version(); }
 
   void raise(const wire::Roster& roster);
+
+  // The book knows of every server that ran before this second. 0 until it has been told one.
+  [[nodiscard]] Second followed_until() const { return followed_until_; }
+  void follow_until(Second second);
 
  private:
   Database& database_;
   std::optional<wire::Roster> known_;
+  Second followed_until_ = 0;
 };
 
 }  // namespace tidegate::telemetry

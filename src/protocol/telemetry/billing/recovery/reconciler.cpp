@@ -1,6 +1,7 @@
 #include "telemetry/billing/recovery/reconciler.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidegate::telemetry {
 namespace {
@@ -135,14 +136,24 @@ void Reconciler::end_round(Instant now, Second second) {
     ask_whether_region_is_new(now);
   }
   next_step_ = now + (!is_whole() ? kRetryInterval : has_all ? kRoundInterval : kMissingPeerInterval);
-  // No book knows of a server that this one does not. Its own roster's accounts may be yet to open.
-  const bool has_accounts = std::ranges::all_of(
-      roster_of_round_.servers(), [this](std::uint32_t server) { return book_.accounts().contains(server); });
-  if (has_all && has_accounts && !roster_of_round_.servers().empty())
-    book_.note_all_compared(roster_of_round_, second);
+  if (has_all) settle_roster(now, second);
   if (!has_all) late_starts_.clear();
   for (const auto& [server, wait] : late_starts_) book_.settle_late_start(server, wait);
   drop_shared_spares();
+}
+
+// No book knows of a server that this one does not. Its own roster's accounts may be yet to open.
+void Reconciler::settle_roster(Instant now, Second second) {
+  const bool has_accounts = std::ranges::all_of(
+      roster_of_round_.servers(), [this](std::uint32_t server) { return book_.accounts().contains(server); });
+  if (!has_accounts || roster_of_round_.servers().empty()) return;
+  // The others may be about to see a change that has only just been made, so they are asked once more.
+  const std::uint64_t version = roster_of_round_.version();
+  if (!book_.known_roster().covers(version) && std::exchange(unseen_roster_, version) != version) {
+    next_step_ = std::min(next_step_, now + kMissingPeerInterval);
+    return;
+  }
+  book_.note_all_compared(roster_of_round_, second);
 }
 
 void Reconciler::found() {

@@ -54,6 +54,7 @@ class Reconciler {
   void end_visit(Instant now, const Visit& visit);
   [[nodiscard]] bool lacks_for_good(Second start, const Coverage& theirs);
   void end_round(Instant now, Second second);
+  void settle_roster(Instant now, Second second);
   void found();  // No book was whole before this one.
   void drop_shared_spares();
   void discard_damage(Instant now);
@@ -69,6 +70,7 @@ class Reconciler {
   wire::Roster roster_;
   std::map<std::uint16_t, Span> late_starts_;  // Those that every peer so far in this round has booked.
   wire::Roster roster_of_round_;               // As it began.
+  std::uint64_t unseen_roster_ = 0;            // A version that no book had followed, in an earlier round.
   std::map<Second, std::map<NodeId, std::int64_t>>
       digests_;  // The peers', in this round, where spares are kept.
   std::set<NodeId> copied_;
