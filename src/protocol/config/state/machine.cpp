@@ -45,12 +45,13 @@ bool uses_key(const wire::Command& command) {
   return !command.idempotency_key().empty() && (!command.has_stage() || command.stage().commit());
 }
 
-// Equal for a command and its retry, which may carry another time or belong to another stage.
+// Equal for a command and its retry, which may have another time, level or stage.
 std::uint64_t fingerprint(wire::Command command) {
   command.clear_unix_ms();
   command.clear_actor();
   command.clear_after_heavy_version();
   command.clear_announce();
+  command.set_rules(std::min(command.rules(), newest_rules_at(kFirstLevel)));
   if (command.has_stage()) command.mutable_stage()->clear_stage();
   if (command.has_groups()) {
     for (wire::GroupChange& change : *command.mutable_groups()->mutable_changes()) change.clear_serial();
