@@ -57,8 +57,10 @@ Hop hop_of(Family family, std::uint32_t device, unsigned flags, std::string_view
   return {device, gateway.empty() ? std::nullopt : std::optional(address_of(family, gateway))};
 }
 
+// The kernel gives no notice at the moment when a route expires.
 std::vector<Hop> hops_of(Family family, const rtmsg& route, std::string_view attributes) {
   if (route.rtm_type != RTN_UNICAST ||
+      value_of<rta_cacheinfo>(find_attribute(attributes, RTA_CACHEINFO)).rta_expires != 0 ||
       !find_attribute(find_attribute(attributes, RTA_METRICS), RTAX_MTU).empty())
     return {};
   std::string_view rest = find_attribute(attributes, RTA_MULTIPATH);
