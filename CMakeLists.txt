@@ -47,6 +47,7 @@ if(BUILD_TESTING)
   tidegate_network_test(attach_kernel no_tcx)
   tidegate_network_test(attach_leaks stopped_clock no_tcx)
   tidegate_network_test(attach_operations tidegate-next)
+  tidegate_network_test(attach_reload no_tcx)
   tidegate_network_test(attach_setup no_tcx)
   tidegate_network_test(bird)
 

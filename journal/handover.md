@@ -50,3 +50,13 @@ With 30,000 groups and 1.5 million members, on three cores that also ran the all
 
 Sending the first two heartbeats at once, and not in their turns, then cut the wait for a lease from 20 to 50 ms to 5.
 I had blamed the wait in `io_destroy()` on freeing the table. What is left is mostly passes over all 60,000 gates: three as the old process leaves, and five as the new one climbs its ladder. A profile had half of the new process's samples in the function that first reads each gate, so those passes now prefetch. In two pairs of runs on a very busy host, the median went from 420 to 400 ms and from 374 to 193, which is too noisy to name a gain. [The manual](../docs/performance.md#restarting-an-attached-server) has today's figures.
+
+## All that can fail comes first
+
+The old process used to be stopped before the new one read its key, bound its ports or attached: see
+[failed-reload-stops-router](bugs/failed-reload-stops-router.md). Now `Attachment::prepare()` and `Predecessor::replace()` try each of
+those first, and nothing after the stop is fatal but a port that somebody took in between. One loop attaches, at the start and later, so
+a device that only makes a running server unready does the same to a new one.
+
+Keeping the old process alive until the new one has attached was weighed, and dropped. It must let go of its ports, files and lease for the
+new one to have them, and cannot load a second BPF program, so a way back would be a full start of the old program from a file that is gone.

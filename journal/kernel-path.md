@@ -36,6 +36,10 @@ So tables now come from an arena that is aligned to its size, and the kernel's `
 
 **No pins.** A link dies with its process unless it is pinned, and pins need a BPF file system, which `ip netns exec` hides. A program that is attached without a link belongs to the device, at tcx as at clsact. Recognising the earlier program by its name takes `CAP_SYS_ADMIN`, though. So where the unit has mounted such a file system, programs and maps are pinned too, only so that the next daemon can open them. Keeping their numbers in a file would not have done: replacing a program and mapping a map both need a descriptor.
 
+**Knowing a program without opening it.** Root also lists its programs in `/run/tidegate/programs`, and tcx can remove a program by its place in the chain. See [unit-after-root-forwards-nothing](bugs/unit-after-root-forwards-nothing.md).
+
+**The barrier is compared, not presumed.** The daemon lists its tables after writing them, and again after each change of the firewall. See [barrier-command-closes-running-router](bugs/barrier-command-closes-running-router.md).
+
 **One end at each hook.** Charging both ends on the way in would charge a packet twice if it crosses two routers, and would miss a destination behind NAT. The price is that a source pays for a packet that the destination's cap then drops.
 
 **No mark.** An extra VLAN tag carries the index of a note through the TAP, and `tc_index` carries it from there to the hook. The note restores the mark and the priority, and holds the deadline. The kernel parses and marks, so the daemon has no parser.

@@ -9,6 +9,7 @@ import json
 import os
 import pathlib
 import random
+import re
 import socket
 import subprocess
 import sys
@@ -25,6 +26,24 @@ GATEWAYS = ("100.64.0.1", "2001:db8:1::1")
 BPF_PROG_TYPE_SCHED_CLS = 3
 BPF_TCX = {"ingress": 46, "egress": 47}
 BPF_F_BEFORE = 8
+PACKAGING = pathlib.Path(__file__).parents[2] / "packaging"
+PINS = pathlib.Path("/run/tidegate/bpf")
+
+
+def unit_setting(name: str) -> list[str]:
+    return re.search(f"^{name}=(.*)", (PACKAGING / "tidegate-attached@.service").read_text(), re.M)[1].split()
+
+
+def with_units_capabilities(user: int = 0) -> list[str]:
+    """Words to put before a command."""
+    granted = "-all" + "".join(",+" + name[4:].lower() for name in unit_setting("CapabilityBoundingSet"))
+    return ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups",
+            *(f"--{kind}={granted}" for kind in ("bounding-set", "inh-caps", "ambient-caps"))]
+
+
+def mount_pins() -> None:
+    PINS.mkdir(parents=True, exist_ok=True)
+    run(f"mount -t bpf bpf {PINS}")
 
 
 def skip_without_bpf() -> None:
@@ -85,7 +104,8 @@ class AttachedRouter:
     def __init__(self, program: str, folder: pathlib.Path, environment: dict[str, str] | None = None) -> None:
         self.program, self.folder = program, folder
         self.environment = {**os.environ, **(environment or {})}
-        self.wrapper: list[str] = []  # Words to put before the server's commands.
+        self.wrapper = with_units_capabilities()  # Words to put before the server's commands.
+        mount_pins()
         self.nodes: dict[str, subprocess.Popen] = {}
         self.lay_links()
         self.write_region(["lan0"])
@@ -170,6 +190,7 @@ class AttachedRouter:
         for node in self.nodes.values():
             node.kill()
             node.wait()
+        run(f"umount {PINS}")
         run("ip link delete control")
         for host in HOSTS:
             run(f"ip netns delete {host}")

@@ -27,6 +27,10 @@ class RouterTest(unittest.TestCase):
         self.router.start_server()
         self.router.tidegate(f"group set acme --cap {cap} --members 100.64.0.2/31 2001:db8:1::/64 --wait")
 
+    def stop(self):
+        self.router.nodes["s0"].terminate()
+        self.router.nodes["s0"].wait(30)
+
     def billed(self, direction, group="acme"):
         return json.loads(self.router.tidegate(f"usage {group} --from 1h --json"))[direction]["bytes"]
 

@@ -2,20 +2,46 @@
 
 Usage: test_attach_setup.py TIDEGATE_PROGRAM NO_TCX_LIBRARY [TEST]
 """
-import pathlib
+import contextlib
+import ctypes
+import os
 import re
 import socket
 import sys
 import time
 import unittest
 
-from attached_router import MEMBERS, OUTSIDE, lay_lan, put_in_front, skip_without_bpf
+from attached_router import (BPF_TCX, MEMBERS, OUTSIDE, PACKAGING, PINS, lay_lan, lay_link, mount_pins,
+                             put_in_front, skip_without_bpf, unit_setting, with_units_capabilities)
 from flows import CAP, Flow, answers, socket_on
-from network import enter_own_namespaces, eventually, run
+from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
+
+NOBODY = 65534
+
+
+def pins():
+    return list(PINS.glob("*-*"))
+
+
+def count_programs(host, device):
+    count = ctypes.c_uint()
+    if made_on(host, lambda: ctypes.CDLL("libbpf.so.1").bpf_prog_query(
+            socket.if_nametoindex(device), BPF_TCX["egress"], 0, None, None, ctypes.byref(count))) != 0:
+        raise unittest.SkipTest("it takes tcx")
+    return count.value
+
+
+def list_rules():
+    return sorted(re.sub("comment .*", "", run("nft list ruleset", "router")).splitlines())
 
 
 class Setup(RouterTest):
+    def expect_capped_flow(self):
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            time.sleep(1.5)
+        self.expect_full_cap(flow)
+
     def test_caps_what_a_program_in_front_of_its_own_accepts(self):
         self.lay()
         put_in_front("ingress")
@@ -33,8 +59,7 @@ class Setup(RouterTest):
         with Flow(MEMBERS[0], 2 * CAP) as flow:
             time.sleep(2)
         self.expect_full_cap(flow)
-        self.router.nodes["s0"].terminate()
-        self.router.nodes["s0"].wait(30)
+        self.stop()
         self.assertTrue(answers("customer", "192.0.2.1"))
 
     def test_a_blocked_member_reaches_the_routers_local_routes_and_broadcasts(self):
@@ -69,40 +94,118 @@ class Setup(RouterTest):
 
     def test_needs_only_the_capabilities_of_its_unit(self):
         self.lay(cap=None)
-        unit = (pathlib.Path(__file__).parents[2] / "packaging/tidegate-attached@.service").read_text()
-        granted = re.search("^CapabilityBoundingSet=(.*)", unit, re.MULTILINE)[1].split()
-        self.assertNotIn("CAP_SYS_ADMIN", granted)
-        self.router.wrapper = ["setpriv", "--bounding-set", "-all" + "".join(
-            ",+" + name.removeprefix("CAP_").lower() for name in granted)]
+        self.assertNotIn("CAP_SYS_ADMIN", unit_setting("CapabilityBoundingSet"))
+        run(f"umount {PINS}")
         self.assertIn("BPF file system", self.router.run_to_end("server").stderr)
-        pins = pathlib.Path("/run/tidegate/bpf")
-        pins.mkdir(parents=True)
-        run(f"mount -t bpf bpf {pins}")
-        self.addCleanup(run, f"umount {pins}")
+        mount_pins()
 
         with socket_on("router", "10.0.0.2", socket.SOCK_STREAM, port=7400) as in_the_way:
             in_the_way.listen()
-            left = set()
-            for _ in range(2):
-                self.assertIn("in use", self.router.run_to_end("server").stderr)
-                left.add(len(list(pins.glob("*-*"))))
-            self.assertEqual(len(left), 1, "failed starts leave more and more behind")
+            self.assertIn("in use", self.router.run_to_end("server").stderr)
+            self.assertEqual(pins(), [])
 
-        self.router.start_server()
-        self.router.tidegate(f"group set acme --cap 20Mbps --members {MEMBERS[0]} --wait")
-        pinned = len(list(pins.glob("*-*")))
+        self.start()
+        pinned = len(pins())
         self.router.nodes["s0"].kill()
         self.router.nodes["s0"].wait()
         self.router.start_server()
-        with Flow(MEMBERS[0], 2 * CAP) as flow:
-            time.sleep(1.5)
-        self.expect_full_cap(flow)
-        self.assertEqual(len(list(pins.glob("*-*"))), pinned)
-        self.router.nodes["s0"].terminate()
-        self.router.nodes["s0"].wait(30)
+        self.expect_capped_flow()
+        self.assertEqual(len(pins()), pinned)
+        self.stop()
         run(self.router.node_command("detach"))
         self.assertTrue(answers("customer", OUTSIDE[0]))
-        self.assertEqual(list(pins.glob("*-*")), [])
+        self.assertEqual(pins(), [])
+
+    def test_its_unit_takes_over_from_a_trial_as_root(self):
+        for hook, environment in (("tcx", {}), ("clsact", {"LD_PRELOAD": no_tcx})):
+            with self.subTest(hook), contextlib.ExitStack() as stack:
+                stack.callback(self.doCleanups)
+                self.lay(None, environment)
+                run(f"umount {PINS}")
+                self.router.wrapper = []
+                self.start()
+                self.stop()
+                mount_pins()
+                self.router.wrapper = with_units_capabilities()
+                self.router.start_server()
+                self.expect_capped_flow()
+                self.stop()
+                self.assertEqual(self.router.run_to_end("detach").returncode, 0)
+                self.assertTrue(answers("customer", OUTSIDE[0]))
+
+    def test_the_pins_of_root_go_to_the_units_user(self):
+        self.lay(cap=None)
+        os.chown(PINS, NOBODY, NOBODY)
+        self.router.wrapper = []
+        self.router.start_server()
+        self.assertEqual({pin.stat().st_uid for pin in pins()}, {NOBODY})
+
+    def test_removing_the_package_opens_the_router_without_any_region_file(self):
+        self.lay()
+        self.stop()
+        self.assertFalse(answers("customer", OUTSIDE[0]))
+        path = f"PATH={os.path.dirname(self.program)}:{os.environ['PATH']}"
+        for said in ("is detached", "is not attached"):
+            self.assertIn(said, run(["env", path, "bash", PACKAGING / "prerm", "remove"], "router"))
+            self.assertTrue(answers("customer", OUTSIDE[0]))
+
+    def test_is_not_ready_without_a_link(self):
+        self.lay()
+        run("ip link set eth0 down", "customer")
+        eventually(lambda: not self.router.is_leased(), 20)
+        run("ip link set eth0 up", "customer")
+        eventually(self.router.is_leased)
+
+    def programs_of_moved_device(self, state):
+        self.lay()
+        run(f"ip link add guest {state} type veth peer name host", "router")
+        run("ip link set host up", "router")
+        eventually(lambda: count_programs("router", "host") == 1)
+        self.router.replace_server()
+        run("ip link set guest netns internet", "router")
+        return count_programs("internet", "guest")
+
+    def test_leaves_no_program_on_a_new_device_that_goes_to_a_container(self):
+        self.assertEqual(self.programs_of_moved_device("down"), 0)
+
+    def test_known_issue_nor_on_one_that_was_up_before(self):
+        self.assertEqual(self.programs_of_moved_device("up"), 1, "if it is 0, the known issue has gone")
+
+
+class Barrier(RouterTest):
+    def test_a_running_server_mends_whatever_is_done_to_it(self):
+        self.lay()
+        saved = self.router.folder / "saved.nft"
+        saved.write_text("flush ruleset\n" + run("nft list ruleset", "router"))
+        lay_link("wan1", "internet", ("203.0.113.1",), ("203.0.113.2",), peer="eth1")
+        run("ip route add 203.0.113.2 dev wan1", "router")
+        closed = "table inet tidegate { chain barrier { type filter hook forward priority -300; drop; }; }"
+        for damage in (["flush ruleset"], ["flush table inet tidegate"], ["flush table bridge tidegate"],
+                       ["insert rule inet tidegate barrier drop"], [f"delete table inet tidegate; {closed}"],
+                       ["add table inet tidegate { flags dormant; }"], ["--file", saved]):
+            with self.subTest(damage):
+                eventually(lambda: answers("customer", "203.0.113.2"), 20)
+                whole = list_rules()
+                run(["nft", *damage], "router")
+                eventually(lambda: list_rules() == whole, 20)
+
+    def test_its_command_mends_an_empty_one_and_leaves_a_whole_one(self):
+        self.lay()
+        self.stop()
+        whole = run("nft list ruleset", "router")
+        run(self.router.node_command("barrier"))
+        self.assertEqual(run("nft list ruleset", "router"), whole)
+        run("nft flush table inet tidegate", "router")
+        run(self.router.node_command("barrier"))
+        self.assertIn("drop", run("nft list table inet tidegate", "router"))
+
+    def test_no_name_of_a_device_is_taken_for_the_number_of_another(self):
+        self.lay(cap=None)
+        for device in ("lan0", "wan0"):
+            index = made_on("router", lambda: socket.if_nametoindex(device))
+            run(f"ip link add name {index} up type veth", "router")
+        self.start()
+        self.assertTrue(answers("customer", OUTSIDE[0]))
 
 
 if __name__ == "__main__":

@@ -20,6 +20,8 @@ from router_test import RouterTest
 
 DEVICES = ["lan0", "wan0"]
 FAR = ("203.0.113.7", "2001:db8:7::7")  # Beyond the internet's own link.
+BPF_PROG_TYPE_XDP = 6
+XDP_FLAGS_DRV_MODE = 4
 
 
 def as_on_a_wire(host, device="eth0"):
@@ -258,6 +260,41 @@ class InTheDriver(XdpTest):
                                 (f"ip route add default via {OUTSIDE[0]}", "driver"),
                                 (f"ip route add blackhole {MEMBERS[0]}", None))
         self.expect_paths_after(OUTSIDE[1], ("sysctl -w net.ipv6.conf.wan0.mtu=1400", "kernel"))
+
+    def test_skips_no_chain_for_nat_as_even_an_empty_one_translates_known_flows(self):
+        self.lay("10Gbps")
+        self.expect_paths_after(
+            OUTSIDE[0],
+            ("nft table ip nat { chain out { type nat hook postrouting priority 100; }; }", "kernel"),
+            ("nft delete table ip nat", "driver"))
+
+    def test_follows_no_route_that_has_expired(self):
+        self.lay("10Gbps")
+        run(f"ip address add {FAR[1]} dev lo", "internet")
+        self.expect_paths_after(OUTSIDE[1], (f"ip route add {FAR[1]} via {OUTSIDE[1]} expires 600", "driver"))
+        self.expect_path(FAR[1], "kernel")
+
+    def test_knows_a_device_by_any_of_its_names(self):
+        self.lay(None)
+        for device in DEVICES:
+            run(f"ip link property add dev {device} altname other-{device}", "router")
+        self.router.write_region(["other-lan0"], xdp=[f"other-{device}" for device in DEVICES])
+        self.start("10Gbps")
+        self.expect_paths_after(OUTSIDE[0], ("sysctl -w net.ipv4.conf.lan0.rp_filter=1", "kernel"),
+                                ("sysctl -w net.ipv4.ip_forward=0", None))
+
+    def test_leaves_the_xdp_program_of_another_alone(self):
+        self.lay(None)
+        libbpf, passes = ctypes.CDLL("libbpf.so.1"), bytes.fromhex("b700000002000000 9500000000000000")
+        other = libbpf.bpf_prog_load(BPF_PROG_TYPE_XDP, b"other", b"GPL", passes, 2, None)
+        self.assertEqual(made_on("router", lambda: libbpf.bpf_xdp_attach(
+            socket.if_nametoindex("wan0"), other, XDP_FLAGS_DRV_MODE, None)), 0)
+        self.assertIn("wan0: it has another XDP program", self.router.run_to_end("server").stderr)
+        self.router.write_region(["lan0"])
+        self.start()
+        self.stop()
+        run(self.router.node_command("detach"))
+        self.assertTrue(has_xdp("wan0"))
 
     def test_the_kernel_accepts_the_types_of_the_programs(self):
         """It refuses them if a function is neither inlined nor exported, and then verifies slowly."""

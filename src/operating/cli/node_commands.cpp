@@ -16,23 +16,35 @@ namespace {
 
 using NodeAction = std::function<absl::Status(const RegionFile& file, NodeId self)>;
 
+struct NodeArguments {
+  [[nodiscard]] absl::StatusOr<NodeId> self() const {
+    const std::optional<NodeId> parsed = parse_node_id(id);
+    if (parsed && parsed->role == role) return *parsed;
+    return absl::InvalidArgumentError("--id must be a name such as " + to_string(NodeId{role, 0}));
+  }
+
+  Role role = Role::kServer;
+  std::string config = "/etc/tidegate/region.json";
+  std::string id;
+};
+
+std::shared_ptr<const NodeArguments> add_node_options(CLI::App& command, Role role) {
+  const auto arguments = std::make_shared<NodeArguments>(NodeArguments{.role = role});
+  command.add_option("--config", arguments->config, "The region's configuration file")->capture_default_str();
+  command.add_option("--id", arguments->id,
+                     "This node's name in that file, such as " + to_string(NodeId{role, 0}));
+  return arguments;
+}
+
 CLI::App& add_node_command(CLI::App& app, const char* name, const char* purpose, Role role,
                            NodeAction action) {
-  struct Arguments {
-    std::string config = "/etc/tidegate/region.json";
-    std::string id;
-  };
-  const auto arguments = std::make_shared<Arguments>();
-  const std::string example = to_string(NodeId{role, 0});
   CLI::App& command = *app.add_subcommand(name, purpose);
-  command.add_option("--config", arguments->config, "The region's configuration file")->capture_default_str();
-  command.add_option("--id", arguments->id, "This node's name in that file, such as " + example)->required();
+  const auto arguments = add_node_options(command, role);
+  command.get_option("--id")->required();
   on_run(command, [=, action = std::move(action)]() -> absl::Status {
-    const std::optional<NodeId> self = parse_node_id(arguments->id);
-    if (!self || self->role != role)
-      return absl::InvalidArgumentError("--id must be a name such as " + example);
+    TIDEGATE_ASSIGN(const NodeId self, arguments->self());
     TIDEGATE_ASSIGN(const RegionFile file, load_region_file(arguments->config));
-    return action(file, *self);
+    return action(file, self);
   });
   return command;
 }
@@ -48,9 +60,14 @@ absl::Status init(const RegionFile& file, NodeId self) {
   return absl::OkStatus();
 }
 
-absl::Status detach(const RegionFile& file, NodeId self) {
-  TIDEGATE_TRY(attach::detach(file, self));
-  fmt::print("{} is detached. This machine now forwards without caps.\n", to_string(self));
+absl::Status detach(const NodeArguments& arguments) {
+  std::optional<NodeId> self;
+  if (!arguments.id.empty()) {
+    TIDEGATE_ASSIGN(self, arguments.self());
+  }
+  TIDEGATE_ASSIGN(const bool was_attached, attach::detach(arguments.config, self));
+  fmt::print("{}\n", was_attached ? "tidegate is detached. This machine now forwards without caps."
+                                  : "tidegate is not attached to this machine's devices.");
   return absl::OkStatus();
 }
 
@@ -68,9 +85,12 @@ void add_node_commands(CLI::App& app, FindSupervisor find_supervisor) {
   add_node_command(app, "barrier",
                    "Keep an attached server's devices from forwarding until it has started, as at boot",
                    Role::kServer, attach::close_devices);
-  add_node_command(app, "detach",
-                   "Take a stopped server's programs off its devices, which then forward without caps",
-                   Role::kServer, detach);
+  add_node_command(app, "reload",
+                   "Replace a running attached server by a new process, and wait until that has taken over",
+                   Role::kServer, attach::reload);
+  CLI::App& detaching = *app.add_subcommand(
+      "detach", "Take a stopped server's programs off its devices, which then forward without caps");
+  on_run(detaching, [arguments = add_node_options(detaching, Role::kServer)] { return detach(*arguments); });
   const auto trust_disk = std::make_shared<bool>();
   add_node_command(app, "allocator", "Run one allocator replica", Role::kAllocator,
                    [=](const RegionFile& file, NodeId self) {

@@ -51,6 +51,7 @@ class ServerHost {
     copy_feed_ = std::move(take);
   }
   [[nodiscard]] Outbox& outbox() { return outbox_; }
+  [[nodiscard]] const Keyring& keys() const { return control_->transport().keys(); }
 
   // Sleeps until `latest` at most, then serves the sockets and the timers. Afterwards take the node's
   // released packets, unless it has workers, and then call flush().

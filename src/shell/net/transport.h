@@ -90,6 +90,7 @@ class Transport final : public Outbox {
   [[nodiscard]] std::vector<std::pair<NodeId, Endpoint>> take_moves() { return std::exchange(moves_, {}); }
 
   void set_keys(Keyring keys);
+  [[nodiscard]] const Keyring& keys() const { return options_.keys; }
 
   // It is asked for what to add to each message.
   void set_stamper(Stamper stamper) { stamper_ = std::move(stamper); }

@@ -1,12 +1,11 @@
 #include "daemon/attach/attached_server.h"
 
-#include <fmt/ranges.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <deque>
-#include <future>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/status.h"
 #include "daemon/attach/devices.h"
 #include "daemon/attach/leftover_usage.h"
@@ -21,16 +20,6 @@
 
 namespace tidegate::attach {
 namespace {
-
-// A machine has room for one attached server, which puts a program on each of its devices.
-absl::Status check_none_runs(const RegionFile& file) {
-  for (const RegionFile::Server& server : file.servers) {
-    if (has_taps(server.id))
-      return absl::FailedPreconditionError(to_string(server.id) +
-                                           " is running on this machine: stop it first");
-  }
-  return absl::OkStatus();
-}
 
 absl::StatusOr<DeviceNames> attached_names(const RegionFile& file, NodeId self) {
   TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self));
@@ -52,7 +41,7 @@ std::uint32_t count_threads(const RegionFile::Server& entry) {
 }
 
 // Polices until the host has left.
-absl::Status serve(const RegionFile::Server& entry, const Program& program, std::vector<Taps>& taps,
+absl::Status serve(const Program& program, Attachment& attachment, std::vector<Taps>& taps,
                    KernelCores& kernel, ServerHost& host, Process& process,
                    absl::FunctionRef<void()> each_turn) {
   host.count_unread_with(std::bind_front(&KernelCores::hand_in, &kernel));
@@ -67,16 +56,10 @@ absl::Status serve(const RegionFile::Server& entry, const Program& program, std:
   kernel.note_start(local_now());
 
   // Last, so that a start which fails leaves the devices as they were. The node wins its lease meanwhile.
-  Attachment attachment(program, entry.attach, entry.xdp);
-  std::future<absl::Status> attaching = std::async(std::launch::async, &Attachment::start, &attachment);
-
+  attachment.start();
   for (Instant due = kLongAgo; !host.has_left();) {
     host.loop().run_once(due);
-    if (attaching.valid() && attaching.wait_for(0s) == std::future_status::ready) {
-      TIDEGATE_TRY(attaching.get());
-      spdlog::info("attached to {}", fmt::join(entry.attach, ", "));
-    }
-    host.node().set_can_send(attachment.is_whole() && std::ranges::all_of(ports, &TapPort::is_whole));
+    host.node().set_can_send(attachment.can_forward() && std::ranges::all_of(ports, &TapPort::is_whole));
     host.drive();
     kernel.turn(rule_out_pause);
     table.turn();
@@ -85,26 +68,31 @@ absl::Status serve(const RegionFile::Server& entry, const Program& program, std:
     due = host.flush();
     process.publish(host.gauges());
   }
+  attachment.stop();
   program.shared->usage.layout = 0;  // It has left nothing for the next daemon to bill.
   return host.node().failure();
 }
 
-}  // namespace
-
-absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor) {
+// All that can fail comes before the old process is asked to stop.
+absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor, Caller caller) {
   Service service;
   const std::filesystem::path directory = file.directory_of(entry.id);
   Predecessor predecessor(directory);
-  if (!predecessor.exists()) TIDEGATE_TRY(check_none_runs(file));
+  if (!predecessor.exists()) TIDEGATE_TRY(check_no_server_runs());
   // It would be too old once the programs are loaded.
   const std::optional<store::TakenHandover> handover = store::take_handover(directory);
   const std::string tap_prefix = unused_tap_prefix(entry.id);
-  TIDEGATE_TRY(check_devices(entry.attach));
-  TIDEGATE_TRY(check_devices(entry.xdp));
+  TIDEGATE_TRY(resolve_devices(entry.attach));
+  TIDEGATE_TRY(resolve_devices(entry.xdp));
   TIDEGATE_TRY(check_can_open_programs());
   if (!predecessor.exists()) unpin_unused();  // Or starts that keep failing would fill the memory.
+  bool is_attached = false;
+  const absl::Cleanup unpin = [&] {
+    if (!is_attached) unpin_own();
+  };
   TIDEGATE_ASSIGN(const Program program, Program::load());
-  if (predecessor.exists()) TIDEGATE_TRY(check_xdp(program, entry.xdp));
+  Attachment attachment(program, entry.attach, entry.xdp);
+  TIDEGATE_TRY(attachment.prepare());
   const std::uint32_t threads = program.shared->tap_threads = count_threads(entry);
   KernelCores kernel(program);
   std::vector<Taps> taps;
@@ -124,17 +112,23 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   TIDEGATE_TRY(routes.start());
   if (predecessor.exists()) {
     const auto is_ready = [&] { return kernel.prepare() && queues.has_seen_a_second(); };
-    TIDEGATE_ASSIGN(const bool is_replaced, predecessor.replace(file, host, process, service, is_ready));
+    TIDEGATE_ASSIGN(const bool is_replaced,
+                    predecessor.replace(file, entry, host, process, service, is_ready));
     if (!is_replaced) return absl::OkStatus();
   }
   TIDEGATE_TRY(host.start(file, process.faults()));
   if (handover) host.inherit(*handover);
   {
-    SuccessorPort successor_port(host, successor);
-    TIDEGATE_TRY(successor_port.open(directory));
+    SuccessorPort successor_port(entry, host, successor);
+    if (const absl::Status status = successor_port.open(directory); !status.ok())
+      spdlog::warn("it cannot be reloaded, only stopped and started: {}", message_of(status));
     service.watch(host.loop());
-    const auto each_turn = [&] { service.turn(host, process, successor); };
-    TIDEGATE_TRY(serve(entry, program, taps, kernel, host, process, each_turn));
+    const auto each_turn = [&] {
+      is_attached = true;
+      if (attachment.has_begun()) caller.tell_of_success();
+      service.turn(host, process, successor);
+    };
+    TIDEGATE_TRY(serve(program, attachment, taps, kernel, host, process, each_turn));
   }
   host.let_go();
   successor = Fd();
@@ -142,27 +136,56 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   return absl::OkStatus();
 }
 
-absl::Status close_devices(const RegionFile& file, NodeId self) {
-  TIDEGATE_ASSIGN(const DeviceNames names, attached_names(file, self));
-  if (has_barrier()) return absl::OkStatus();
-  Barrier closed;
-  for (const std::string& name : names) closed.attached[name] = 0;
-  return set_barrier(closed);
+absl::Status book_by_file(const std::filesystem::path& region_file, std::optional<NodeId> self,
+                          const LeftoverUsage& leftover) {
+  TIDEGATE_ASSIGN(const RegionFile file, load_region_file(region_file));
+  std::vector<NodeId> candidates;
+  for (const RegionFile::Server& server : file.servers) {
+    std::error_code ignored;
+    if (self ? server.id == *self
+             : !server.attach.empty() && std::filesystem::exists(file.directory_of(server.id), ignored))
+      candidates.push_back(server.id);
+  }
+  if (candidates.size() != 1)
+    return absl::NotFoundError("the region's file does not show which server it was");
+  return book(file, candidates.front(), leftover);
 }
 
-absl::Status detach(const RegionFile& file, NodeId self) {
+}  // namespace
+
+absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor) {
+  return run(file, entry, supervisor, Caller());
+}
+
+absl::Status reload(const RegionFile& file, NodeId self) {
   TIDEGATE_TRY(attached_names(file, self).status());
-  TIDEGATE_TRY(check_none_runs(file));
+  if (!Predecessor(file.directory_of(self)).exists())
+    return absl::FailedPreconditionError(to_string(self) + " is not running here");
+  TIDEGATE_ASSIGN(std::optional<Caller> caller, Caller::leave_waiting());
+  if (!caller) return absl::OkStatus();
+  RegionFile resolved = file;
+  return run(resolved, *std::ranges::find(resolved.servers, self, &RegionFile::Server::id), nullptr,
+             *std::move(caller));
+}
+
+absl::Status close_devices(const RegionFile& file, NodeId self) {
+  TIDEGATE_ASSIGN(const DeviceNames names, attached_names(file, self));
+  return ensure_barrier(names);
+}
+
+absl::StatusOr<bool> detach(const std::filesystem::path& region_file, std::optional<NodeId> self) {
+  TIDEGATE_TRY(check_no_server_runs());
   TIDEGATE_TRY(check_can_open_programs());
   const std::optional<LeftoverUsage> leftover = take_leftover_usage();
-  TIDEGATE_TRY(detach_from_all_devices());
+  TIDEGATE_ASSIGN(const bool had_programs, detach_from_all_devices());
   unpin_unused();
+  if (!had_programs && !has_barrier_tables()) return false;
   TIDEGATE_TRY(remove_barrier());
   // Last, as somebody who detaches a crashed server wants traffic to flow again at once.
-  if (!leftover || leftover->usage.empty()) return absl::OkStatus();
-  if (const absl::Status status = book(file, self, *leftover); !status.ok())
+  if (!leftover || leftover->usage.empty()) return true;
+  if (const absl::Status status = book_by_file(region_file, self, *leftover); !status.ok())
     spdlog::warn("its last second of usage may be lost: {}", message_of(status));
-  return absl::OkStatus();
+  return true;
 }
 
 }  // namespace tidegate::attach

@@ -1,17 +1,19 @@
 #include "daemon/attach/barrier.h"
 
 #include <fmt/ranges.h>
+#include <net/if.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
-#include <cstring>
-#include <vector>
 
+#include "absl/strings/match.h"
 #include "base/status.h"
 #include "net/fd.h"
+#include "net/secrets.h"
 
 namespace tidegate::attach {
 namespace {
@@ -26,13 +28,18 @@ std::string chain(std::string_view name, std::string_view hook, std::string_view
   return fmt::format("chain {} {{ type filter hook {} priority -300; {} }};\n", name, hook, rules);
 }
 
+// nft tries each number as a device's name first, and no name is this long.
+std::string number_of(int device) { return fmt::format(R"("{:0{}}")", device, IFNAMSIZ); }
+
 // No set may be empty, and no device has the index 0.
 std::string list_of(const std::set<int>& devices) {
-  return devices.empty() ? "0" : fmt::format("{{ {} }}", fmt::join(devices, ","));
+  std::vector<std::string> numbers;
+  std::ranges::transform(devices, std::back_inserter(numbers), number_of);
+  return devices.empty() ? number_of(0) : fmt::format("{{ {} }}", fmt::join(numbers, ","));
 }
 
 // Members' packets meet only the first two rules.
-std::string forwarding_rules(const Barrier& barrier) {
+std::string forwarding_rules(const Barrier& barrier, std::string_view stamp) {
   std::set<int> attached;
   std::set<int> exits = barrier.exits;
   std::vector<std::string> names;
@@ -43,8 +50,8 @@ std::string forwarding_rules(const Barrier& barrier) {
   }
   return fmt::format(
       "iif {0} oif {1} accept; oif {0} iif {2} accept; iif {0} drop; "
-      "iifname {{ {3} }} drop; oifname {{ {3} }} drop; iif != {2} drop; oif != {2} drop;",
-      list_of(attached), list_of(exits), list_of(barrier.seen), fmt::join(names, ","));
+      "iifname {{ {3} }} drop; oifname {{ {3} }} drop; iif != {2} drop; oif != {2} drop comment \"{4}\";",
+      list_of(attached), list_of(exits), list_of(barrier.seen), fmt::join(names, ","), stamp);
 }
 
 // A new port with an attached name passes only the machine's own IP to and from its bridge.
@@ -59,7 +66,7 @@ std::string port_chains(const Barrier& barrier) {
     for (const auto& [name, index] : barrier.attached) {
       text += fmt::format(R"({0} != {1} {0}name "{2}" meta protocol ip ip {3} != @own4 drop; )"
                           R"({0} != {1} {0}name "{2}" meta protocol ip6 ip6 {3} != @own6 drop; )",
-                          port, index, name, end);
+                          port, number_of(index), name, end);
     }
     return text;
   };
@@ -72,14 +79,15 @@ std::string port_chains(const Barrier& barrier) {
          chain("to_ports", "output", rules("oif", "saddr"));
 }
 
-std::string first_line(const Fd& file) {
-  std::array<char, 256> text{};
-  if (pread(file.get(), text.data(), text.size() - 1, 0) < 0) return {};
-  return {text.data(), std::strcspn(text.data(), "\n")};
+std::string contents_of(const Fd& file) {
+  std::string text(std::max<off_t>(0, lseek(file.get(), 0, SEEK_END)), '\0');
+  return pread(file.get(), text.data(), text.size(), 0) == std::ssize(text) ? text : std::string();
 }
 
-// All commands take effect together, or none does.
-absl::Status run_nft(const std::string& commands) {
+enum class Run : std::uint8_t { kReal, kDry };
+
+// All commands take effect together, or none does. Returns what nft prints.
+absl::StatusOr<std::string> run_nft(const std::string& commands, Run run = Run::kReal) {
   const Fd input(memfd_create("nft", MFD_CLOEXEC));
   const Fd output(memfd_create("nft", MFD_CLOEXEC));
   if (!input || !output || pwrite(input.get(), commands.data(), commands.size(), 0) != std::ssize(commands))
@@ -91,7 +99,8 @@ absl::Status run_nft(const std::string& commands) {
     posix_spawn_file_actions_adddup2(&actions, output.get(), stream);
   std::string name = "nft";
   std::string option = "--file=-";
-  const std::array<char*, 3> arguments{name.data(), option.data(), nullptr};
+  std::string check = "--check";
+  const std::array<char*, 4> arguments{name.data(), option.data(), run == Run::kDry ? check.data() : nullptr};
   pid_t child = 0;
   const int error = posix_spawnp(&child, name.c_str(), &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
@@ -99,29 +108,68 @@ absl::Status run_nft(const std::string& commands) {
 
   int result = 0;
   if (TEMP_FAILURE_RETRY(waitpid(child, &result, 0)) < 0) return errno_status("cannot wait for nft");
-  if (result == 0) return absl::OkStatus();
+  std::string text = contents_of(output);
+  if (result == 0) return text;
   return absl::FailedPreconditionError("nft cannot change the tables named `tidegate`: " +
-                                       first_line(output));
+                                       text.substr(0, text.find('\n')));
 }
 
-}  // namespace
-
-absl::Status set_barrier(const Barrier& barrier) {
+// `first` are the commands that come before the tables.
+absl::Status write(std::string_view first, const Barrier& barrier, std::string_view stamp,
+                   Run run = Run::kReal) {
   for (const auto& [name, index] : barrier.attached) {
     if (name.find_first_of("\"*\\") != std::string::npos)
       return absl::InvalidArgumentError("nftables cannot match the name " + name);
   }
-  return run_nft(fmt::format("{0}table inet tidegate {{ {1} }}\ntable bridge tidegate {{ {1}{2} }}\n",
-                             kRemoval, chain("barrier", "forward", forwarding_rules(barrier)),
-                             port_chains(barrier)));
+  const std::string forward = chain("barrier", "forward", forwarding_rules(barrier, stamp));
+  return run_nft(fmt::format("{0}table inet tidegate {{ {1} }}\ntable bridge tidegate {{ {1}{2} }}\n", first,
+                             forward, port_chains(barrier)),
+                 run)
+      .status();
 }
 
-// One call of nft can list only one chain.
-bool has_barrier() {
-  return run_nft("list chain inet tidegate barrier").ok() &&
-         run_nft("list chain bridge tidegate barrier").ok();
+// Empty unless both tables hold that text. One call of nft can list only one table.
+std::string list_tables_with(std::string_view text) {
+  const std::string routed = run_nft("list table inet tidegate").value_or("");
+  if (!absl::StrContains(routed, std::string(text))) return {};
+  const std::string bridged = run_nft("list table bridge tidegate").value_or("");
+  return absl::StrContains(bridged, std::string(text)) ? routed + bridged : std::string();
 }
 
-absl::Status remove_barrier() { return run_nft(kRemoval); }
+Barrier closed_for(const std::vector<std::string>& names) {
+  Barrier closed;
+  for (const std::string& name : names) closed.attached[name] = 0;
+  return closed;
+}
+
+}  // namespace
+
+absl::Status check_barrier(const std::vector<std::string>& names) {
+  return write(kRemoval, closed_for(names), "closed", Run::kDry);
+}
+
+// Creating fails if a running daemon has been quicker, and so never takes the place of its barrier.
+absl::Status ensure_barrier(const std::vector<std::string>& names) {
+  const absl::Status created =
+      write("create table inet tidegate; create table bridge tidegate\n", closed_for(names), "closed");
+  if (created.ok() || !list_tables_with(" drop").empty()) return absl::OkStatus();
+  return write(kRemoval, closed_for(names), "closed");
+}
+
+bool has_barrier_tables() { return absl::StrContains(run_nft("list tables").value_or(""), " tidegate\n"); }
+
+absl::Status remove_barrier() { return run_nft(kRemoval).status(); }
+
+// The stamp shows that nobody has come between the writing and the listing. Whoever has causes a notice.
+absl::Status BarrierKeeper::keep(const Barrier& wanted, bool has_firewall_changed) {
+  if (in_force_ == wanted && (!has_firewall_changed || list_tables_with("") == listing_))
+    return absl::OkStatus();
+  in_force_.reset();
+  const std::string stamp = fmt::format("stamp {:016x}", random_seed());
+  TIDEGATE_TRY(write(kRemoval, wanted, stamp));
+  listing_ = list_tables_with(stamp);
+  if (!listing_.empty()) in_force_ = wanted;
+  return absl::OkStatus();
+}
 
 }  // namespace tidegate::attach

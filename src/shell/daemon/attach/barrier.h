@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "absl/status/status.h"
 #include "base/address.h"
@@ -24,10 +26,24 @@ struct Barrier {
   bool operator==(const Barrier&) const = default;
 };
 
-// Makes the barrier, or replaces it in one step.
-[[nodiscard]] absl::Status set_barrier(const Barrier& barrier);
+// Fails unless nft would take a barrier for those devices. It changes nothing.
+[[nodiscard]] absl::Status check_barrier(const std::vector<std::string>& names);
 
-[[nodiscard]] bool has_barrier();
+// Makes a barrier that stops everything, unless there is a barrier already.
+[[nodiscard]] absl::Status ensure_barrier(const std::vector<std::string>& names);
+
+[[nodiscard]] bool has_barrier_tables();
 [[nodiscard]] absl::Status remove_barrier();
+
+// A running daemon's barrier. Others may delete it, empty it, or put another in its place.
+class BarrierKeeper {
+ public:
+  // Replaces the barrier in one step, unless the kernel has just that one.
+  [[nodiscard]] absl::Status keep(const Barrier& wanted, bool has_firewall_changed);
+
+ private:
+  std::optional<Barrier> in_force_;
+  std::string listing_;  // Of that, by nft.
+};
 
 }  // namespace tidegate::attach

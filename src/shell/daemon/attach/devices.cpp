@@ -1,6 +1,7 @@
 #include "daemon/attach/devices.h"
 
 #include <bpf/bpf.h>
+#include <fmt/ranges.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
@@ -9,6 +10,8 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
+
+#include <cstring>
 
 #include "base/status.h"
 #include "daemon/attach/own_addresses.h"
@@ -27,50 +30,85 @@ constexpr Duration kExitCheckGap = 1s;
 
 constexpr std::array kSides = {Hook::Side::kIncoming, Hook::Side::kOutgoing};
 
-absl::StatusOr<int> find_device(const std::string& name) {
+// Nothing if there is no such device.
+std::optional<ifreq> ask_about(const std::string& name, unsigned long question) {
   const Fd any(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  if (!any || ioctl(any.get(), SIOCGIFHWADDR, &request) != 0) return errno_status("cannot attach to " + name);
-  if (request.ifr_hwaddr.sa_family != ARPHRD_ETHER)
-    return absl::InvalidArgumentError("cannot attach to " + name + ": it is not an Ethernet device");
-  if (ioctl(any.get(), SIOCGIFINDEX, &request) != 0) return errno_status("cannot attach to " + name);
-  return request.ifr_ifindex;
+  return any && ioctl(any.get(), question, &request) == 0 ? std::optional(request) : std::nullopt;
 }
 
-// The hooks of all devices that have no program of tidegate's.
-absl::StatusOr<std::vector<Hook>> list_bare_hooks() {
-  TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
-  std::vector<Hook> hooks;
-  for (const Device& device : devices) {
-    for (const Hook::Side side : kSides) {
-      const Hook hook{device.index, side};
-      if (const auto program = hook.own_program(); program.ok() && !*program) hooks.push_back(hook);
-    }
-  }
-  return hooks;
+bool has_link(const std::string& name) {
+  return (static_cast<unsigned>(ask_about(name, SIOCGIFFLAGS).value_or(ifreq{}).ifr_flags) & IFF_RUNNING) !=
+         0;
+}
+
+struct Found {
+  int index = 0;
+  std::string main_name;
+};
+
+absl::StatusOr<Found> find_device(const std::string& name) {
+  const std::optional<ifreq> address = ask_about(name, SIOCGIFHWADDR);
+  if (!address) return errno_status("cannot attach to " + name);
+  if (address->ifr_hwaddr.sa_family != ARPHRD_ETHER)
+    return absl::InvalidArgumentError("cannot attach to " + name + ": it is not an Ethernet device");
+  const unsigned index = if_nametoindex(name.c_str());
+  std::array<char, IFNAMSIZ> main_name{};
+  if (if_indextoname(index, main_name.data()) == nullptr) return errno_status("cannot attach to " + name);
+  return Found{static_cast<int>(index), main_name.data()};
+}
+
+bool is_tap(const Device& device) { return device.kind == "tun" && device.name.starts_with("tg-s"); }
+
+std::vector<OwnProgram> own_programs_of(const Device& device) {
+  std::vector<OwnProgram> programs;
+  std::ranges::transform(kSides, std::back_inserter(programs),
+                         [&](Hook::Side side) { return Hook{device.index, side}.own_program(); });
+  if (device.has_xdp) programs.push_back(own_xdp_program(device.index));
+  std::erase_if(programs, std::logical_not());
+  return programs;
+}
+
+// A program would go with its device into a container, and keep all of its memory for as long as that runs.
+// Such a device is moved before it is first up, so until then it is left to the barrier.
+bool may_yet_be_moved(const Device& device) {
+  return device.master == 0 && !device.is_up && !Hook{device.index, Hook::Side::kOutgoing}.own_program();
 }
 
 }  // namespace
 
-absl::Status check_devices(const DeviceNames& names) {
-  for (const std::string& name : names) TIDEGATE_TRY(find_device(name).status());
+absl::Status resolve_devices(DeviceNames& names) {
+  for (std::string& name : names) {
+    TIDEGATE_ASSIGN(const Found device, find_device(name));
+    name = device.main_name;
+  }
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
   return check_no_bond_ports(devices, names);
 }
 
-absl::Status detach_from_all_devices() {
+absl::Status check_no_server_runs() {
+  TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
+  const auto tap = std::ranges::find_if(devices, is_tap);
+  if (tap == devices.end()) return absl::OkStatus();
+  const std::string rest = tap->name.substr(std::strlen("tg-"));
+  return absl::FailedPreconditionError(rest.substr(0, rest.find_first_of("-_")) +
+                                       " is running on this machine: stop it first");
+}
+
+absl::StatusOr<bool> detach_from_all_devices() {
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
   absl::Status result;
+  bool were_any = false;
   for (const Device& device : devices) {
-    if (const absl::Status status = detach_xdp(device.index); !status.ok())
-      result.Update(in_context(device.name, status));
-    for (const Hook::Side side : kSides) {
-      if (const absl::Status status = Hook{device.index, side}.detach(); !status.ok())
-        result.Update(in_context(device.name, status));
-    }
+    if (own_programs_of(device).empty()) continue;
+    were_any = true;
+    absl::Status status = detach_xdp(device.index);
+    for (const Hook::Side side : kSides) status.Update(Hook{device.index, side}.detach());
+    if (!status.ok()) result.Update(in_context(device.name, status));
   }
-  return result;
+  TIDEGATE_TRY(result);
+  return were_any;
 }
 
 void unpin_unused() {
@@ -78,19 +116,20 @@ void unpin_unused() {
   if (!devices.ok()) return;
   std::vector<Fd> used;
   for (const Device& device : *devices) {
-    if (device.name.starts_with("tg-")) continue;  // A TAP goes with its daemon.
-    for (const Hook::Side side : kSides) {
-      if (Fd program = Hook{device.index, side}.own_program().value_or(Fd()))
-        used.push_back(std::move(program));
+    if (is_tap(device)) continue;  // It goes with its daemon.
+    for (OwnProgram& program : own_programs_of(device)) {
+      if (program.code) used.push_back(std::move(program.code));
     }
   }
   unpin_all_but(used);
 }
 
 Attachment::Attachment(const Program& program, DeviceNames names, DeviceNames xdp_names)
-    : program_(program), names_(std::move(names)), xdp_(program, std::move(xdp_names), names_) {}
+    : program_(program), names_(std::move(names)), xdp_(program, std::move(xdp_names), names_) {
+  for (const std::string& name : names_) wanted_.attached[name] = 0;
+}
 
-absl::Status Attachment::start() {
+absl::Status Attachment::prepare() {
   TIDEGATE_ASSIGN(changes_,
                   netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR,
                                      "the devices"));
@@ -98,18 +137,26 @@ absl::Status Attachment::start() {
                   netlink::subscribe(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1U), "nftables"));
   TIDEGATE_TRY(publish_own_addresses());
   TIDEGATE_TRY(program_.pin());
-  TIDEGATE_TRY(attach_all_or_none());
-  unpin_unused();
-  is_whole_ = true;
-  thread_ = std::jthread(std::bind_front(&Attachment::follow_changes, this));
-  return absl::OkStatus();
+  for (const std::string& name : names_) {
+    TIDEGATE_ASSIGN(const Found device, find_device(name));
+    for (const Hook::Side side : kSides) {
+      if (const absl::Status status = Hook{device.index, side}.try_out(); !status.ok())
+        return in_context(name, status);
+    }
+  }
+  TIDEGATE_TRY(xdp_.try_out());
+  return check_barrier(names_);
 }
 
 absl::Status Attachment::keep_first(const Hook& hook, const Fd& code, const std::string& name) {
   if (hook.first_id() == id_of(code)) return absl::OkStatus();
   const bool is_incoming = hook.side == Hook::Side::kIncoming;
-  const absl::Status status =
+  absl::Status status =
       hook.attach(code, is_incoming ? program_.incoming_stand_in : program_.outgoing_stand_in);
+  if (const absl::Status side = hook.check_own_side(code); !side.ok()) {
+    hook.detach().IgnoreError();
+    status = side;
+  }
   const auto policed = wanted_.attached.find(name);
   if (status.ok() && (wanted_.exits.contains(hook.device) ||
                       (policed != wanted_.attached.end() && policed->second == hook.device))) {
@@ -120,40 +167,38 @@ absl::Status Attachment::keep_first(const Hook& hook, const Fd& code, const std:
 }
 
 absl::Status Attachment::attach_to(const std::string& name) {
-  TIDEGATE_ASSIGN(const int device, find_device(name));
-  const Hook incoming{device, Hook::Side::kIncoming};
-  TIDEGATE_TRY(keep_first(incoming, program_.incoming, name));
-  TIDEGATE_TRY(keep_first({device, Hook::Side::kOutgoing}, program_.outgoing, name));
-  // The older kind of queue takes filters for both sides, and puts them all on the incoming one.
-  if (incoming.first_id() == id_of(program_.outgoing))
-    return absl::FailedPreconditionError(name + ": replace its `ingress` qdisc by `clsact`");
-  wanted_.attached[name] = device;
+  TIDEGATE_ASSIGN(const Found device, find_device(name));
+  if (device.main_name != name)
+    return absl::FailedPreconditionError(name + " has been renamed to " + device.main_name);
+  TIDEGATE_TRY(keep_first({device.index, Hook::Side::kIncoming}, program_.incoming, name));
+  TIDEGATE_TRY(keep_first({device.index, Hook::Side::kOutgoing}, program_.outgoing, name));
+  wanted_.attached[name] = device.index;
   return absl::OkStatus();
 }
 
 absl::Status Attachment::attach_to_exit(const Device& device, const Fd& code) {
-  const Hook incoming{device.index, Hook::Side::kIncoming};
   TIDEGATE_TRY(keep_first({device.index, Hook::Side::kOutgoing}, code, device.name));
-  if (incoming.first_id() != id_of(code)) {
-    if (!unwraps(device) || incoming.first_id() == id_of(program_.unwrapping)) return absl::OkStatus();
-    TIDEGATE_TRY(incoming.detach());
-    const absl::Status status = incoming.attach(program_.unwrapping, Fd());
-    return status.ok() ? status : in_context(device.name, status);
-  }
+  const Hook incoming{device.index, Hook::Side::kIncoming};
+  if (!unwraps(device) || incoming.first_id() == id_of(program_.unwrapping)) return absl::OkStatus();
   TIDEGATE_TRY(incoming.detach());
-  return absl::FailedPreconditionError(device.name + ": replace its `ingress` qdisc by `clsact`");
+  const absl::Status status = incoming.attach(program_.unwrapping, Fd());
+  return status.ok() ? status : in_context(device.name, status);
 }
 
 // It tries all devices, and returns the first failure.
 absl::Status Attachment::attach_to_exits() {
-  TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
+  TIDEGATE_ASSIGN(std::vector<Device> devices, list_devices());
   absl::Status result = check_no_bond_ports(devices, names_);
+  std::erase_if(devices, [this](const Device& device) {
+    return exit_program(program_, device) != nullptr && std::ranges::count(names_, device.name) == 0 &&
+           may_yet_be_moved(device);
+  });
   std::set<int> exits;
   for (const Device& device : devices) {
     const Fd* const code = exit_program(program_, device);
     // A device with any other program on its incoming side is attached, or was once, or is one of the TAPs.
-    const Fd incoming = Hook{device.index, Hook::Side::kIncoming}.own_program().value_or(Fd());
-    if (code == nullptr || (incoming && program_name(incoming) != kUnwrappingName)) continue;
+    const OwnProgram incoming = Hook{device.index, Hook::Side::kIncoming}.own_program();
+    if (code == nullptr || (incoming && incoming.name != kUnwrappingName)) continue;
     const absl::Status status = attach_to_exit(device, *code);
     if (status.ok()) exits.insert(device.index);
     // A device that has just been deleted needs no program.
@@ -177,29 +222,16 @@ absl::Status Attachment::attach_to_exits() {
   return result;
 }
 
-absl::Status Attachment::update_barrier() {
-  if (in_force_ == wanted_) return absl::OkStatus();
-  TIDEGATE_TRY(set_barrier(wanted_));
-  in_force_ = wanted_;
-  return absl::OkStatus();
-}
-
+// It does all that it can, and returns the first failure.
 absl::Status Attachment::attach_all() {
-  for (const std::string& name : names_) TIDEGATE_TRY(attach_to(name));
-  TIDEGATE_TRY(attach_to_exits());
-  TIDEGATE_TRY(xdp_.update());
-  TIDEGATE_TRY(xdp_.detach_others());
-  return update_barrier();
-}
-
-// A device that an earlier run has policed keeps a program, or its traffic would pass without a cap.
-absl::Status Attachment::attach_all_or_none() {
-  TIDEGATE_ASSIGN(const std::vector<Hook> bare, list_bare_hooks());
-  absl::Status status = attach_all();
-  if (!status.ok()) {
-    xdp_.detach_all();
-    for (const Hook& hook : bare) hook.detach().IgnoreError();
-  }
+  netlink::discard_notices(changes_);
+  const bool has_firewall_changed = netlink::discard_notices(firewall_changes_);
+  absl::Status status = publish_own_addresses();
+  for (const std::string& name : names_) status.Update(attach_to(name));
+  status.Update(attach_to_exits());
+  status.Update(xdp_.update());
+  if (!has_begun_) status.Update(xdp_.detach_others());
+  status.Update(barrier_.keep(wanted_, has_firewall_changed));
   return status;
 }
 
@@ -238,16 +270,17 @@ void Attachment::wait_for_change(const std::stop_token& stop) {
 }
 
 void Attachment::follow_changes(const std::stop_token& stop) {
-  for (; !stop.stop_requested(); wait_for_change(stop)) {
-    netlink::discard_notices(changes_);
-    if (netlink::discard_notices(firewall_changes_) && !has_barrier()) in_force_ = {};
-    absl::Status status = publish_own_addresses();
-    for (const std::string& name : names_) status.Update(attach_to(name));
-    status.Update(attach_to_exits());
-    status.Update(xdp_.update());
-    status.Update(update_barrier());
-    if (is_whole_.exchange(status.ok()) == status.ok()) continue;
-    status.ok() ? spdlog::info("attached to every device again") : spdlog::error("{}", message_of(status));
+  for (std::optional<absl::Status> last; !stop.stop_requested(); wait_for_change(stop)) {
+    absl::Status status = attach_all();
+    is_whole_ = status.ok();
+    if (std::ranges::none_of(names_, has_link))
+      status.Update(absl::UnavailableError("no attached device has a link"));
+    if (!has_begun_) unpin_unused();
+    can_forward_ = status.ok();
+    has_begun_ = true;
+    if (std::exchange(last, status) == status) continue;
+    status.ok() ? spdlog::info("attached to {}", fmt::join(names_, ", "))
+                : spdlog::error("{}", message_of(status));
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <set>
 #include <string>
 #include <thread>
@@ -17,11 +18,15 @@ namespace tidegate::attach {
 
 using DeviceNames = std::vector<std::string>;
 
-// Fails unless each is an Ethernet device of this machine.
-[[nodiscard]] absl::Status check_devices(const DeviceNames& names);
+// Fails unless each is an Ethernet device of this machine. It replaces alternative names by main ones, which
+// are all that the firewall and the kernel's settings go by.
+[[nodiscard]] absl::Status resolve_devices(DeviceNames& names);
 
-// Removes tidegate's programs from every device of this network namespace.
-[[nodiscard]] absl::Status detach_from_all_devices();
+// A machine has room for one attached server, which puts a program on each of its devices.
+[[nodiscard]] absl::Status check_no_server_runs();
+
+// Removes tidegate's programs from every device of this network namespace. Returns whether there were any.
+[[nodiscard]] absl::StatusOr<bool> detach_from_all_devices();
 
 // Frees the programs and maps of earlier daemons, as far as no device has them any more.
 void unpin_unused();
@@ -35,20 +40,25 @@ class Attachment {
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
 
-  // If it fails, the devices that had no program of tidegate's have none afterwards.
-  [[nodiscard]] absl::Status start();
+  // Does all that can fail, and changes nothing for packets. So an earlier daemon may still be running.
+  [[nodiscard]] absl::Status prepare();
 
-  // Whether the programs are on every device. Any thread may ask.
-  [[nodiscard]] bool is_whole() const { return is_whole_; }
+  // From now on it keeps trying whatever fails.
+  void start() { thread_ = std::jthread(std::bind_front(&Attachment::follow_changes, this)); }
+  void stop() { thread_ = {}; }
+
+  // Whether it has tried every device once. Any thread may ask these two.
+  [[nodiscard]] bool has_begun() const { return has_begun_; }
+
+  // Whether the programs are on every device, and an attached one has a link.
+  [[nodiscard]] bool can_forward() const { return can_forward_; }
 
  private:
   [[nodiscard]] absl::Status keep_first(const Hook& hook, const Fd& code, const std::string& name);
   [[nodiscard]] absl::Status attach_to(const std::string& name);
   [[nodiscard]] absl::Status attach_to_exit(const Device& device, const Fd& code);
   [[nodiscard]] absl::Status attach_to_exits();
-  [[nodiscard]] absl::Status update_barrier();
   [[nodiscard]] absl::Status attach_all();
-  [[nodiscard]] absl::Status attach_all_or_none();
   [[nodiscard]] absl::Status publish_own_addresses();
   [[nodiscard]] bool is_first_on_attached_devices() const;
   void wait_for_change(const std::stop_token& stop);
@@ -58,9 +68,11 @@ class Attachment {
   DeviceNames names_;
   XdpPorts xdp_;
   Barrier wanted_;
-  Barrier in_force_;  // Empty if there is none.
+  BarrierKeeper barrier_;
   std::set<OwnAddress> own_addresses_;
-  std::atomic<bool> is_whole_ = false;
+  bool is_whole_ = false;  // The programs are on every device.
+  std::atomic<bool> has_begun_ = false;
+  std::atomic<bool> can_forward_ = false;
   Fd changes_;  // Readable when a device or an address has changed.
   Fd firewall_changes_;
   std::jthread thread_;  // Attaching waits for the kernel's locks, which the control thread must not.

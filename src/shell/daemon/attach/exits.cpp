@@ -1,6 +1,7 @@
 #include "daemon/attach/exits.h"
 
 #include <linux/rtnetlink.h>
+#include <net/if.h>
 #include <net/if_arp.h>
 
 #include <algorithm>
@@ -23,6 +24,9 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
       .kind = std::string(text_of(find_attribute(find_attribute(attributes, IFLA_LINKINFO), IFLA_INFO_KIND))),
       .master = value_of<int>(find_attribute(attributes, IFLA_MASTER))};
   device.mtu = value_of<int>(find_attribute(attributes, IFLA_MTU));
+  device.is_up = (header.ifi_flags & IFF_UP) != 0;
+  device.has_xdp =
+      value_of<std::uint8_t>(find_attribute(find_attribute(attributes, IFLA_XDP), IFLA_XDP_ATTACHED)) != 0;
   // A veth's link is its other end.
   if (device.kind != "veth" && find_attribute(attributes, IFLA_LINK_NETNSID).empty())
     device.lower = value_of<int>(find_attribute(attributes, IFLA_LINK));

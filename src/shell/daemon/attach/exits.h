@@ -16,6 +16,8 @@ struct Device {
   int lower = 0;      // The device of this namespace that it sends through, if there is just one.
   int master = 0;     // The bond or the bridge that it is a part of.
   int mtu = 0;
+  bool is_up = false;
+  bool has_xdp = false;
 };
 
 // All devices of this network namespace.

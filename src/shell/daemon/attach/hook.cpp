@@ -5,6 +5,8 @@
 #include <linux/pkt_cls.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -12,7 +14,6 @@
 #include <vector>
 
 #include "base/status.h"
-#include "daemon/attach/pins.h"
 #include "net/netlink.h"
 
 namespace tidegate::attach {
@@ -22,6 +23,7 @@ namespace {
 constexpr int kTcxIngress = 46;
 constexpr int kTcxEgress = 47;
 constexpr std::uint32_t kAttachFirst = 1U << 3U;
+constexpr std::uint32_t kAfterNumber = 1U << 4U | 1U << 5U;
 constexpr std::size_t kMostTcxPrograms = 64;
 
 constexpr std::uint32_t kFirstHandle = 0x7467;  // "tg"
@@ -31,8 +33,36 @@ constexpr std::uint32_t kAnyPriority = 0;
 struct Entry {
   std::uint32_t id = 0;
   std::uint32_t handle = 0;  // Of its filter, at clsact.
-  Fd own;                    // The program, if it is tidegate's.
+  OwnProgram own;
 };
+
+// At tcx, without opening the program: the kernel is told its place, and refuses if the chain has changed
+// since. Debian 12's libbpf knows neither form of these calls.
+bool detach_by_number(std::uint32_t device, std::uint32_t type, std::uint32_t id) {
+  std::array<std::uint32_t, kMostTcxPrograms> ids{};
+  struct {
+    std::uint32_t device, type, flags, attach_flags;
+    std::uint64_t ids;
+    std::uint32_t count, padding;
+    std::uint64_t program_flags, link_ids, link_flags, revision;
+  } query{.device = device,
+          .type = type,
+          .ids = reinterpret_cast<std::uintptr_t>(ids.data()),
+          .count = ids.size()};
+  if (syscall(SYS_bpf, BPF_PROG_QUERY, &query, sizeof query) != 0) return false;
+  const auto* const place = std::ranges::find(ids, id);
+  if (place == ids.end()) return true;
+  const bool is_first = place == ids.begin();
+  struct {
+    std::uint32_t device, program, type, flags, replaced, neighbour;
+    std::uint64_t revision;
+  } removal{.device = device,
+            .type = type,
+            .flags = is_first ? kAttachFirst : kAfterNumber,
+            .neighbour = is_first ? 0 : *(place - 1),
+            .revision = query.revision};
+  return syscall(SYS_bpf, BPF_PROG_DETACH, &removal, sizeof removal) == 0;
+}
 
 // The programs of one hook, in the order in which they run. At clsact they are the filters of the first
 // priority, of which the newest runs first.
@@ -56,7 +86,7 @@ class Chain {
 
   [[nodiscard]] absl::Status read() {
     TIDEGATE_TRY(read_ids());
-    for (Entry& entry : entries_) entry.own = open_own_program(entry.id);
+    for (Entry& entry : entries_) entry.own = find_own_program(entry.id);
     return absl::OkStatus();
   }
 
@@ -68,21 +98,24 @@ class Chain {
     return count;
   }
 
-  // In place of the first entry if that is tidegate's, and otherwise before it.
+  // In place of the first entry if that is tidegate's and can be replaced, and otherwise before it.
   [[nodiscard]] absl::Status put_first(const Fd& program) {
     const Entry* const earlier = !entries_.empty() && entries_.front().own ? &entries_.front() : nullptr;
     TIDEGATE_TRY(has_tcx_ ? put_at_tcx(program, earlier) : put_at_clsact(program, earlier));
     return read();
   }
 
+  [[nodiscard]] absl::Status remove(const Entry& entry) const {
+    const bpf_tc_hook clsact = clsact_hook();
+    const bpf_tc_opts filter = filter_with(entry.handle);
+    const bool is_removed = has_tcx_ ? detach_by_number(hook_.device, tcx_type(), entry.id)
+                                     : bpf_tc_detach(&clsact, &filter) == 0;
+    return is_removed ? absl::OkStatus() : errno_status("cannot detach");
+  }
+
   [[nodiscard]] absl::Status remove_own(std::size_t from) {
     for (const Entry& entry : std::span(entries_).subspan(std::min(from, entries_.size()))) {
-      if (!entry.own) continue;
-      const bpf_tc_hook clsact = clsact_hook();
-      const bpf_tc_opts filter = filter_with(entry.handle);
-      if ((has_tcx_ ? bpf_prog_detach2(entry.own.get(), hook_.device, tcx_type())
-                    : bpf_tc_detach(&clsact, &filter)) != 0)
-        return errno_status("cannot detach");
+      if (entry.own) TIDEGATE_TRY(remove(entry));
     }
     return read();
   }
@@ -125,9 +158,10 @@ class Chain {
   }
 
   [[nodiscard]] absl::Status put_at_tcx(const Fd& program, const Entry* earlier) const {
+    const bool replaces = earlier != nullptr && earlier->own.code;
     const struct bpf_prog_attach_opts options{.sz = sizeof options,
-                                              .flags = earlier != nullptr ? BPF_F_REPLACE : kAttachFirst,
-                                              .replace_prog_fd = earlier != nullptr ? earlier->own.get() : 0};
+                                              .flags = replaces ? BPF_F_REPLACE : kAttachFirst,
+                                              .replace_prog_fd = replaces ? earlier->own.code.get() : 0};
     if (bpf_prog_attach_opts(program.get(), hook_.device, tcx_type(), &options) != 0)
       return errno_status("cannot attach at tcx");
     return absl::OkStatus();
@@ -166,6 +200,28 @@ absl::Status Hook::attach(const Fd& program, const Fd& stand_in) const {
   return chain.remove_own(1);
 }
 
+absl::Status Hook::try_out() const {
+  if (own_program()) return absl::OkStatus();
+  const std::array<bpf_insn, 2> go_on = {
+      {{.code = BPF_ALU64 | BPF_MOV, .imm = TC_ACT_UNSPEC}, {.code = BPF_JMP | BPF_EXIT}}};
+  const Fd trial(bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "trial", "", go_on.data(), go_on.size(), nullptr));
+  if (!trial) return errno_status("cannot load a BPF program");
+  Chain chain(*this);
+  TIDEGATE_TRY(chain.read());
+  TIDEGATE_TRY(chain.put_first(trial));
+  absl::Status status = check_own_side(trial);
+  for (const Entry& entry : chain.entries()) {
+    if (entry.id == id_of(trial)) status.Update(chain.remove(entry));
+  }
+  return status;
+}
+
+absl::Status Hook::check_own_side(const Fd& program) const {
+  if (side == Side::kIncoming || Hook{device, Side::kIncoming}.first_id() != id_of(program))
+    return absl::OkStatus();
+  return absl::FailedPreconditionError("replace its `ingress` qdisc by `clsact`");
+}
+
 std::uint32_t Hook::first_id() const {
   Chain chain(*this);
   return chain.read_ids().ok() && !chain.entries().empty() ? chain.entries().front().id : 0;
@@ -173,13 +229,13 @@ std::uint32_t Hook::first_id() const {
 
 absl::StatusOr<std::size_t> Hook::count_all() const { return Chain(*this).count_all(); }
 
-absl::StatusOr<Fd> Hook::own_program() const {
+OwnProgram Hook::own_program() const {
   Chain chain(*this);
-  TIDEGATE_TRY(chain.read_ids());
+  if (!chain.read_ids().ok()) return {};
   for (const Entry& entry : chain.entries()) {
-    if (Fd program = open_own_program(entry.id)) return program;
+    if (OwnProgram program = find_own_program(entry.id)) return program;
   }
-  return Fd();
+  return {};
 }
 
 absl::Status Hook::detach() const {

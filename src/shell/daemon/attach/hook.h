@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "absl/status/statusor.h"
+#include "daemon/attach/pins.h"
 #include "net/fd.h"
 
 namespace tidegate::attach {
@@ -17,17 +18,24 @@ struct Hook {
   // already, but behind another, it is moved, and `stand_in` takes its packets for those few milliseconds.
   [[nodiscard]] absl::Status attach(const Fd& program, const Fd& stand_in) const;
 
+  // Fails if attach() would. It leaves the hook as it was, and does nothing to packets.
+  [[nodiscard]] absl::Status try_out() const;
+
   // The kernel's number for the program that runs first, whoever's it is, or 0.
   [[nodiscard]] std::uint32_t first_id() const;
 
   // How many programs and tc filters there are, whoever's they are.
   [[nodiscard]] absl::StatusOr<std::size_t> count_all() const;
 
-  // No descriptor if tidegate has no program here.
-  [[nodiscard]] absl::StatusOr<Fd> own_program() const;
+  // It has no name if tidegate has no program here.
+  [[nodiscard]] OwnProgram own_program() const;
 
   // Removes tidegate's programs, and no other.
   [[nodiscard]] absl::Status detach() const;
+
+  // The older kind of queue takes filters for both sides, and puts them all on the incoming one. So this
+  // fails if the program that was just attached here is there too.
+  [[nodiscard]] absl::Status check_own_side(const Fd& program) const;
 
   int device = 0;
   Side side = Side::kIncoming;

@@ -92,9 +92,9 @@ std::optional<LeftoverUsage> take_from(const Fd& program) {
 
 std::optional<LeftoverUsage> take_leftover_usage() {
   for (const Device& device : list_devices().value_or(std::vector<Device>{})) {
-    const absl::StatusOr<Fd> program = Hook{device.index, Hook::Side::kOutgoing}.own_program();
-    if (!program.ok() || !*program) continue;
-    if (std::optional<LeftoverUsage> found = take_from(*program)) return found;
+    const OwnProgram program = Hook{device.index, Hook::Side::kOutgoing}.own_program();
+    if (!program.code) continue;
+    if (std::optional<LeftoverUsage> found = take_from(program.code)) return found;
   }
   return std::nullopt;
 }

@@ -1,19 +1,25 @@
 #include "daemon/attach/pins.h"
 
 #include <bpf/bpf.h>
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <array>
 #include <filesystem>
 #include <mutex>
 #include <set>
 
+#include "absl/strings/numbers.h"
+
 namespace tidegate::attach {
 namespace {
 
 constexpr const char* kFolder = "/run/tidegate/bpf";
+constexpr const char* kNameFolder = "/run/tidegate/programs";
 
 bool has_folder() {
   struct statfs system{};
@@ -22,6 +28,7 @@ bool has_folder() {
 
 std::string program_path(std::uint32_t id) { return fmt::format("{}/program-{}", kFolder, id); }
 std::string map_path(std::uint32_t id) { return fmt::format("{}/map-{}", kFolder, id); }
+std::string name_path(std::uint32_t id) { return fmt::format("{}/{}", kNameFolder, id); }
 
 struct OwnPins {
   std::mutex mutex;
@@ -45,14 +52,47 @@ absl::Status pin(const Fd& object, const std::string& path) {
   const std::scoped_lock lock(own_pins().mutex);
   if (bpf_obj_pin(object.get(), path.c_str()) != 0) return errno_status("cannot make " + path);
   own_pins().paths.insert(path);
+  // Only root may give it away. The service's user can then open what sudo has left.
+  if (struct stat folder{}; stat(kFolder, &folder) == 0)
+    std::ignore = chown(path.c_str(), folder.st_uid, folder.st_gid);
   return absl::OkStatus();
+}
+
+std::string program_name(const Fd& program) { return info_of<bpf_prog_info>(program).name; }
+
+// For all to read, whatever the umask. A process that may not write there has pins.
+void write_name(const Fd& program) {
+  constexpr mode_t kReadable = 0755;
+  for (const char* const folder : {"/run/tidegate", kNameFolder}) {
+    if (mkdir(folder, kReadable) == 0) chmod(folder, kReadable);
+  }
+  const Fd file(open(name_path(id_of(program)).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0));
+  if (file && fchmod(file.get(), DEFFILEMODE & kReadable) == 0)
+    std::ignore = write_all(file.get(), program_name(program));
+}
+
+void remove_names_of_gone_programs() {
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator(kNameFolder, ignored)) {
+    std::uint32_t id = 0;
+    if (absl::SimpleAtoi(file.path().filename().string(), &id) && !Fd(bpf_prog_get_fd_by_id(id)) &&
+        errno == ENOENT)
+      std::filesystem::remove(file.path(), ignored);
+  }
+}
+
+void remove_pins_but(const std::set<std::string>& kept) {
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator(kFolder, ignored)) {
+    const std::string name = file.path().filename();
+    if ((name.starts_with("program-") || name.starts_with("map-")) && !kept.contains(file.path()))
+      std::filesystem::remove(file.path(), ignored);
+  }
 }
 
 }  // namespace
 
 std::uint32_t id_of(const Fd& program) { return info_of<bpf_prog_info>(program).id; }
-
-std::string program_name(const Fd& program) { return info_of<bpf_prog_info>(program).name; }
 
 absl::Status check_can_open_programs() {
   // No program has the number 0, but the kernel looks at the privilege first.
@@ -61,11 +101,19 @@ absl::Status check_can_open_programs() {
       "attaching takes root, or a BPF file system at {}, as tidegate-attached@.service has", kFolder));
 }
 
-absl::Status pin_program(const Fd& program) { return pin(program, program_path(id_of(program))); }
+absl::Status pin_program(const Fd& program) {
+  write_name(program);
+  return pin(program, program_path(id_of(program)));
+}
+
 absl::Status pin_map(const Fd& map) { return pin(map, map_path(info_of<bpf_map_info>(map).id)); }
 
+void unpin_own() {
+  const std::scoped_lock lock(own_pins().mutex);
+  for (const std::string& path : std::exchange(own_pins().paths, {})) unlink(path.c_str());
+}
+
 void unpin_all_but(const std::vector<Fd>& programs) {
-  if (!has_folder()) return;
   std::set<std::string> kept;
   for (const Fd& program : programs) {
     if (!kept.insert(program_path(id_of(program))).second) continue;
@@ -76,19 +124,16 @@ void unpin_all_but(const std::vector<Fd>& programs) {
   }
   const std::scoped_lock lock(own_pins().mutex);
   kept.insert(own_pins().paths.begin(), own_pins().paths.end());
-  std::error_code ignored;
-  for (const auto& file : std::filesystem::directory_iterator(kFolder, ignored)) {
-    const std::string name = file.path().filename();
-    if ((name.starts_with("program-") || name.starts_with("map-")) && !kept.contains(file.path()))
-      std::filesystem::remove(file.path(), ignored);
-  }
+  remove_pins_but(kept);
+  remove_names_of_gone_programs();
 }
 
-Fd open_own_program(std::uint32_t id) {
-  Fd program(bpf_obj_get(program_path(id).c_str()));
-  if (!program) program = Fd(bpf_prog_get_fd_by_id(id));
-  if (program && program_name(program).starts_with("tidegate_")) return program;
-  return {};
+OwnProgram find_own_program(std::uint32_t id) {
+  Fd code(bpf_obj_get(program_path(id).c_str()));
+  if (!code) code = Fd(bpf_prog_get_fd_by_id(id));
+  std::string name = code ? program_name(code) : read_small_file(name_path(id)).value_or("");
+  if (!name.starts_with("tidegate_")) return {};
+  return {std::move(name), std::move(code)};
 }
 
 Fd open_map(std::uint32_t id) {

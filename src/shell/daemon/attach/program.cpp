@@ -156,7 +156,7 @@ absl::StatusOr<Program> Program::load() {
 
 absl::Status Program::pin() const {
   for (const Fd* const code : {&incoming, &outgoing, &ethernet_exit, &ip_exit, &unwrapping,
-                               &incoming_stand_in, &outgoing_stand_in, &returning})
+                               &incoming_stand_in, &outgoing_stand_in, &early, &returning})
     TIDEGATE_TRY(pin_program(*code));
   TIDEGATE_TRY(pin_map(shared_map));
   return pin_map(page_map);

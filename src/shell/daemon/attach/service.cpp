@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <cstdlib>
 #include <system_error>
@@ -35,6 +36,29 @@ const char* notify_socket() { return secure_getenv("NOTIFY_SOCKET"); }
 }
 
 }  // namespace
+
+// It forks twice, so that the server is the child of systemd, which then sees it end.
+absl::StatusOr<std::optional<Caller>> Caller::leave_waiting() {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    return errno_status("cannot fork");
+  const Fd own(ends[0]);
+  Fd servers(ends[1]);
+  const pid_t child = fork();
+  if (child < 0) return errno_status("cannot fork");
+  if (child == 0) {
+    if (setsid() < 0 || fork() != 0) _exit(0);
+    return Caller(std::move(servers));
+  }
+  servers = Fd();
+  waitpid(child, nullptr, 0);
+  if (char sign = 0; TEMP_FAILURE_RETRY(read(own.get(), &sign, 1)) == 1) return std::nullopt;
+  return absl::AbortedError("the new process has ended without taking over");
+}
+
+void Caller::tell_of_success() {
+  if (line_) send(std::exchange(line_, Fd()).get(), "", 1, MSG_NOSIGNAL);
+}
 
 Service::Service() : signals_(open_signals({kRestart})) {
   if (notify_socket() == nullptr) return;

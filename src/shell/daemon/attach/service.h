@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <optional>
+
 #include "base/time.h"
 #include "daemon/process.h"
 #include "daemon/server_host.h"
@@ -9,12 +11,29 @@
 
 namespace tidegate::attach {
 
+// A process that has started the server in the background, and waits to learn whether it has taken over.
+class Caller {
+ public:
+  Caller() = default;  // Nobody waits.
+
+  // Forks, and returns the caller in the new process. In the caller it returns nothing once the new process
+  // has told of success, and fails if that ends first. It must come before any thread.
+  [[nodiscard]] static absl::StatusOr<std::optional<Caller>> leave_waiting();
+
+  void tell_of_success();
+
+ private:
+  explicit Caller(Fd line) : line_(std::move(line)) {}
+
+  Fd line_;
+};
+
 // Makes `systemctl restart` as quick as a takeover. systemd starts the new process only once the old *main*
 // process has ended. So under systemd the main process is a mere parent, which passes signals on to the
 // server. At the signal of a restart it ends alone, and the server forwards on until it is replaced.
 class Service {
  public:
-  // Under systemd it forks, and returns only in the child. It must come before any thread or descriptor.
+  // Under systemd it forks, and returns only in the child. It must come before any thread or socket.
   Service();
 
   // Has the loop take the signal of a restart. This must outlive the loop.

@@ -20,9 +20,16 @@ constexpr const char* kSocketName = "successor.socket";
 constexpr int kBufferBytes = 16 << 20;  // The feed asks again for what does not fit.
 constexpr Duration kReadinessPoll = 20ms;
 
-// Each message is this, and then perhaps an Envelope. Two releases share it, so it never changes.
+// Each message is this, and then perhaps a body. Two releases share it, so it never changes, and kinds that a
+// release does not know are ignored.
 struct Header {
-  enum Kind : std::uint8_t { kFeed, kStop, kOtherRelease };
+  enum Kind : std::uint8_t {
+    kFeed,  // With an Envelope.
+    kStop,
+    kOtherRelease,
+    kKeyProof,   // With an empty frame, or with nothing in answer to one that was not authentic.
+    kAddresses,  // With the old process's `control` and `health`, and a space between them.
+  };
 
   std::uint32_t version = kControlVersion;
   Kind kind = kFeed;
@@ -32,6 +39,7 @@ struct Header {
 
 struct Message {
   Header header;
+  std::string body;
   wire::Envelope envelope;
 
   [[nodiscard]] NodeId node() const { return {header.role, header.index}; }
@@ -48,14 +56,14 @@ bool reach(const Fd& socket, const std::filesystem::path& directory, decltype(&c
   return connect_or_bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
-bool write(const Fd& socket, Header header, const wire::Envelope& envelope = {}) {
-  std::string bytes(reinterpret_cast<const char*>(&header), sizeof header);
-  envelope.AppendToString(&bytes);
+bool write(const Fd& socket, Header header, const std::string& body = {}) {
+  const std::string bytes = std::string(reinterpret_cast<const char*>(&header), sizeof header) + body;
   return ::send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) >= 0;
 }
 
 void write_feed(const Fd& socket, NodeId node, const wire::Envelope& envelope) {
-  if (envelope.has_feed()) write(socket, {.role = node.role, .index = node.index}, envelope);
+  if (envelope.has_feed())
+    write(socket, {.role = node.role, .index = node.index}, envelope.SerializeAsString());
 }
 
 // Calls `take` for one message, if one has come. Returns false once the other end has closed.
@@ -66,8 +74,48 @@ bool read_one(const Fd& socket, const auto& take) {
   Message message;
   if (recv(socket.get(), bytes.data(), bytes.size(), 0) != size || bytes.size() < sizeof(Header)) return true;
   std::memcpy(&message.header, bytes.data(), sizeof(Header));
-  if (message.envelope.ParseFromString(bytes.substr(sizeof(Header)))) take(message);
+  message.body = bytes.substr(sizeof(Header));
+  if (message.header.kind != Header::kFeed || message.envelope.ParseFromString(message.body)) take(message);
   return true;
+}
+
+// The old process's. Release 0.4.0 does not tell them.
+struct Addresses {
+  Endpoint control;
+  Endpoint health;
+};
+
+std::optional<Addresses> parse_addresses(std::string_view text) {
+  const std::size_t space = text.find(' ');
+  const auto control = Endpoint::parse(text.substr(0, space));
+  const auto health = Endpoint::parse(text.substr(space + 1));
+  return control.ok() && health.ok() ? std::optional(Addresses{*control, *health}) : std::nullopt;
+}
+
+// A port that is in use will do if it may be the old process's, which is `held`.
+absl::Status check_bound(const absl::StatusOr<Fd>& socket, const Endpoint& wanted, const Endpoint* held) {
+  if (socket.ok() || socket.status().code() != absl::ErrnoToStatusCode(EADDRINUSE)) return socket.status();
+  const bool may_be_held =
+      held == nullptr || (held->port() == wanted.port() &&
+                          (held->is_wildcard() || wanted.is_wildcard() || held->has_host_of(wanted)));
+  return may_be_held ? absl::OkStatus() : socket.status();
+}
+
+absl::Status check_ports(const RegionFile::Server& entry, const std::optional<Addresses>& old,
+                         const Region& region) {
+  TIDEGATE_ASSIGN(const Endpoint control, Endpoint::resolve(entry.control));
+  TIDEGATE_ASSIGN(const Endpoint health, Endpoint::resolve(entry.health));
+  const absl::StatusOr<Fd> streams = listen_tcp(control);
+  TIDEGATE_TRY(check_bound(streams, control, old ? &old->control : nullptr));
+  TIDEGATE_TRY(check_bound(bind_udp(control), control, old ? &old->control : nullptr));
+  TIDEGATE_TRY(check_bound(listen_tcp(health), health, old ? &old->health : nullptr));
+  const auto listed = std::ranges::find(region.servers, entry.id, &RosterEntry::id);
+  if (!streams.ok() || (listed != region.servers.end() && listed->address == control.to_string()))
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("control: {} is neither the running server's address nor the roster's. To move the server, "
+                  "stop it first",
+                  entry.control));
 }
 
 }  // namespace
@@ -78,38 +126,51 @@ Predecessor::Predecessor(const std::filesystem::path& directory) : socket_(open_
 
 void Predecessor::send(NodeId to, const wire::Envelope& message) { write_feed(socket_, to, message); }
 
-absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, ServerHost& host, Process& process,
-                                          const Service& service, absl::FunctionRef<bool()> is_ready) {
+absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFile::Server& entry,
+                                          ServerHost& host, Process& process, const Service& service,
+                                          absl::FunctionRef<bool()> is_ready) {
+  TIDEGATE_ASSIGN(const Keyring keys, Keyring::load(file.key_file));
   spdlog::info("it is running already: loading the table, to take over");
+  // The answers come before any of the table.
+  write(socket_, {.kind = Header::kKeyProof}, seal_frame(keys, entry.id, entry.id, {}));
   ServerNode& node = host.stand_by(file, *this);
   bool is_there = true;
-  bool is_other_release = false;
+  absl::Status refusal;
+  std::optional<Addresses> old_addresses;
   const auto take = [&](const Message& message) {
-    is_other_release |= message.header.kind == Header::kOtherRelease;
+    if (message.header.kind == Header::kOtherRelease)
+      refusal =
+          absl::FailedPreconditionError("the running server speaks another control protocol: stop it first");
+    if (message.header.kind == Header::kKeyProof && !open_frame(keys, entry.id, message.body))
+      refusal = absl::FailedPreconditionError(file.key_file.string() +
+                                              " does not match the running server's cluster keys");
+    if (message.header.kind == Header::kAddresses) old_addresses = parse_addresses(message.body);
     if (message.envelope.has_feed() && node.admits(local_now(), message.node(), message.envelope))
       node.receive(local_now(), message.node(), message.envelope);
   };
   host.loop().watch(socket_, EventLoop::Lane::kUrgent, [&] { is_there = read_one(socket_, take); });
 
   bool has_asked = false;
-  while (is_there && !is_other_release && node.failure().ok() && (has_asked || !process.stop_requested())) {
+  while (is_there && refusal.ok() && node.failure().ok() && (has_asked || !process.stop_requested())) {
     host.loop().run_once(std::min(node.next_deadline(), local_now() + kReadinessPoll));
     const Instant now = local_now();
     if (now >= node.next_deadline()) node.tick(now);
     // A node that is still preparing its caps is due again at once.
     if (has_asked || node.status(now).applied_version == 0 || node.next_deadline() <= now || !is_ready())
       continue;
+    refusal.Update(check_ports(entry, old_addresses, node.region()));
+    if (!refusal.ok()) continue;
     service.become_main();
     has_asked = write(socket_, {.kind = Header::kStop});
   }
   host.loop().forget(socket_);
-  if (is_other_release)
-    return absl::FailedPreconditionError("the running server speaks another control protocol: stop it first");
+  TIDEGATE_TRY(refusal);
   TIDEGATE_TRY(node.failure());
   return !is_there;
 }
 
-SuccessorPort::SuccessorPort(ServerHost& host, Fd& successor) : host_(host), successor_(successor) {}
+SuccessorPort::SuccessorPort(const RegionFile::Server& entry, ServerHost& host, Fd& successor)
+    : entry_(entry), host_(host), successor_(successor) {}
 
 SuccessorPort::~SuccessorPort() {
   host_.copy_feed_to(nullptr);
@@ -129,7 +190,7 @@ absl::Status SuccessorPort::open(const std::filesystem::path& directory) {
   return absl::OkStatus();
 }
 
-// A second successor sees its connection end, and then finds the ports taken.
+// A second successor sees its connection end, and finds the TAP devices or the ports taken.
 void SuccessorPort::accept() {
   Fd connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
   if (!connection || successor_) return;
@@ -144,6 +205,11 @@ void SuccessorPort::read() {
       write(successor_, {.kind = Header::kOtherRelease});
     } else if (message.header.kind == Header::kStop) {
       host_.leave();
+    } else if (message.header.kind == Header::kKeyProof) {
+      const bool is_authentic = open_frame(host_.keys(), entry_.id, message.body).has_value();
+      write(successor_, {.kind = Header::kKeyProof},
+            is_authentic ? seal_frame(host_.keys(), entry_.id, entry_.id, {}) : "");
+      write(successor_, {.kind = Header::kAddresses}, entry_.control + " " + entry_.health);
     } else if (message.envelope.has_feed() && message.header.index < kMaxNodeIndex) {
       host_.outbox().send(message.node(), message.envelope);
     }

@@ -9,7 +9,8 @@
 
 // A server that is started while it already runs takes over from that process. The two talk through a socket
 // in the server's directory. The old one goes on forwarding, and passes the feed on, until the new one has
-// loaded its programs and its table. Only then is it asked to stop.
+// loaded its programs and its table. Only then, and only if its key and its ports will do, is the old one
+// asked to stop.
 namespace tidegate::attach {
 
 // The new process's end.
@@ -22,8 +23,9 @@ class Predecessor final : public Outbox {
 
   // Asks the old process to stop, once the table is loaded and `is_ready` holds. Returns when that has let go
   // of the server's ports and files. Returns false, and leaves it running, if this process is stopped first.
-  [[nodiscard]] absl::StatusOr<bool> replace(const RegionFile& file, ServerHost& host, Process& process,
-                                             const Service& service, absl::FunctionRef<bool()> is_ready);
+  [[nodiscard]] absl::StatusOr<bool> replace(const RegionFile& file, const RegionFile::Server& entry,
+                                             ServerHost& host, Process& process, const Service& service,
+                                             absl::FunctionRef<bool()> is_ready);
 
   void send(NodeId to, const wire::Envelope& message) override;
 
@@ -35,7 +37,7 @@ class Predecessor final : public Outbox {
 class SuccessorPort {
  public:
   // `successor` is its connection. Close that only after the host has ended.
-  SuccessorPort(ServerHost& host, Fd& successor);
+  SuccessorPort(const RegionFile::Server& entry, ServerHost& host, Fd& successor);
   SuccessorPort(const SuccessorPort&) = delete;
   SuccessorPort& operator=(const SuccessorPort&) = delete;
   ~SuccessorPort();
@@ -47,6 +49,7 @@ class SuccessorPort {
   void read();
   void pass_on(NodeId from, const wire::Envelope& message);
 
+  const RegionFile::Server& entry_;
   ServerHost& host_;
   Fd listener_;
   Fd& successor_;

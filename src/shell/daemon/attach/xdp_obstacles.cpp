@@ -49,8 +49,8 @@ absl::Status check_device(Family family, const Device& device) {
   if (device.master != 0) return absl::FailedPreconditionError("it is a port of another device");
   for (const Hook::Side side : {Hook::Side::kIncoming, Hook::Side::kOutgoing}) {
     TIDEGATE_ASSIGN(const std::size_t filters, (Hook{device.index, side}.count_all()));
-    const bool has_own = side == Hook::Side::kOutgoing ||
-                         (filters > 0 && Hook{device.index, side}.own_program().value_or(Fd()));
+    const bool has_own =
+        side == Hook::Side::kOutgoing || (filters > 0 && Hook{device.index, side}.own_program());
     if (filters > (has_own ? 1 : 0))
       return absl::FailedPreconditionError("it has other tc filters or programs");
   }
@@ -111,7 +111,8 @@ bool is_on_the_way(Family family, std::uint8_t its_family, std::string_view chai
                                           number != NF_INET_LOCAL_IN && number != NF_INET_LOCAL_OUT);
 }
 
-// A chain that has no rules and accepts all is common, and harmless.
+// A chain that has no rules and accepts all is common, and harmless. But one for NAT goes on translating the
+// flows that it knows.
 absl::Status check_chain(const nfgenmsg& header, std::string_view chain) {
   const std::string_view table = text_of(find_attribute(chain, NFTA_CHAIN_TABLE));
   const std::string_view name = text_of(find_attribute(chain, NFTA_CHAIN_NAME));
@@ -121,7 +122,8 @@ absl::Status check_chain(const nfgenmsg& header, std::string_view chain) {
   const std::string its_rules = netlink::bytes_of(header) +
                                 netlink::attribute(NFTA_RULE_TABLE, padded(table)) +
                                 netlink::attribute(NFTA_RULE_CHAIN, padded(name));
-  bool acts = be32toh(value_of<std::uint32_t>(find_attribute(chain, NFTA_CHAIN_POLICY))) != NF_ACCEPT;
+  bool acts = be32toh(value_of<std::uint32_t>(find_attribute(chain, NFTA_CHAIN_POLICY))) != NF_ACCEPT ||
+              text_of(find_attribute(chain, NFTA_CHAIN_TYPE)) == "nat";
   TIDEGATE_TRY(netlink::dump(
       NFNL_SUBSYS_NFTABLES << 8U | NFT_MSG_GETRULE, its_rules, [&](std::string_view) { acts = true; },
       NETLINK_NETFILTER));
@@ -164,6 +166,10 @@ absl::Status check_no_obstacle(Family family, const std::vector<std::string>& de
   TIDEGATE_TRY(check_rules(family));
   TIDEGATE_ASSIGN(std::vector<Device> named, list_devices());
   std::erase_if(named, [&](const Device& device) { return std::ranges::count(devices, device.name) == 0; });
+  for (const std::string& name : devices) {
+    if (std::ranges::count(named, name, &Device::name) == 0)
+      return absl::FailedPreconditionError("no device has the main name " + name);
+  }
   for (const Device& device : named) {
     if (const absl::Status status = check_device(family, device); !status.ok())
       return in_context(device.name, status);

@@ -12,7 +12,6 @@
 
 #include "base/status.h"
 #include "daemon/attach/exits.h"
-#include "daemon/attach/pins.h"
 
 namespace tidegate::attach {
 namespace {
@@ -21,33 +20,28 @@ namespace {
 constexpr unsigned kInDriver = XDP_FLAGS_DRV_MODE;
 
 struct Present {
-  Fd code;  // None if the device has no program.
-  bool is_own = false;
+  std::uint32_t id = 0;  // 0 if the device has no program.
+  OwnProgram own;
 };
 
 absl::StatusOr<Present> find_present(int device) {
   std::uint32_t id = 0;
   if (bpf_xdp_query_id(device, kInDriver, &id) != 0) return errno_status("cannot ask for its XDP program");
-  if (id == 0) return Present{};
-  Fd code(bpf_prog_get_fd_by_id(id));
-  bpf_prog_info info{};
-  std::uint32_t size = sizeof info;
-  if (!code || bpf_obj_get_info_by_fd(code.get(), &info, &size) != 0)
-    return errno_status("cannot look at its XDP program");
-  return Present{std::move(code), std::string_view(info.name) == "tidegate_xdp"};
+  return id == 0 ? Present{} : Present{id, find_own_program(id)};
 }
 
-// Fails if somebody has changed the device's program since `present` was found.
+// Fails if somebody has changed the device's program since `present` was found, as far as that can be told.
 int replace(int device, const Present& present, int code) {
   const bpf_xdp_attach_opts options{.sz = sizeof options,
-                                    .old_prog_fd = present.code ? present.code.get() : 0};
-  return bpf_xdp_attach(device, code, kInDriver | (present.code ? 0 : XDP_FLAGS_UPDATE_IF_NOEXIST), &options);
+                                    .old_prog_fd = present.own.code ? present.own.code.get() : 0};
+  return bpf_xdp_attach(device, code, kInDriver | (present.id != 0 ? 0 : XDP_FLAGS_UPDATE_IF_NOEXIST),
+                        &options);
 }
 
 absl::Status attach_xdp(int device, const Fd& code) {
   TIDEGATE_ASSIGN(const Present present, find_present(device));
-  if (present.code && !present.is_own) return absl::FailedPreconditionError("it has another XDP program");
-  if (present.code && id_of(present.code) == id_of(code)) return absl::OkStatus();
+  if (present.id == id_of(code)) return absl::OkStatus();
+  if (present.id != 0 && !present.own) return absl::FailedPreconditionError("it has another XDP program");
   return replace(device, present, code.get()) == 0 ? absl::OkStatus()
                                                    : errno_status("its driver refuses the XDP program");
 }
@@ -55,25 +49,27 @@ absl::Status attach_xdp(int device, const Fd& code) {
 // Only a trial tells. Meanwhile the program passes every packet up, as it knows of no port.
 absl::Status try_xdp(int device, const Fd& code) {
   TIDEGATE_ASSIGN(const Present present, find_present(device));
-  if (present.is_own) return absl::OkStatus();
+  if (present.own) return absl::OkStatus();
   TIDEGATE_TRY(attach_xdp(device, code));
   return detach_xdp(device);
 }
 
 }  // namespace
 
-absl::Status check_xdp(const Program& program, const std::vector<std::string>& names) {
-  for (const std::string& name : names) {
-    const absl::Status status = try_xdp(static_cast<int>(if_nametoindex(name.c_str())), program.early);
-    if (!status.ok()) return in_context(name, status);
-  }
-  return absl::OkStatus();
-}
+OwnProgram own_xdp_program(int device) { return find_present(device).value_or(Present{}).own; }
 
 absl::Status detach_xdp(int device) {
   TIDEGATE_ASSIGN(const Present present, find_present(device));
-  if (!present.is_own || replace(device, present, -1) == 0) return absl::OkStatus();
+  if (!present.own || replace(device, present, -1) == 0) return absl::OkStatus();
   return errno_status("cannot remove the XDP program");
+}
+
+absl::Status XdpPorts::try_out() const {
+  for (const std::string& name : names_) {
+    const absl::Status status = try_xdp(static_cast<int>(if_nametoindex(name.c_str())), program_.early);
+    if (!status.ok()) return in_context(name, status);
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<int> XdpPorts::open_port(const std::string& name) {
@@ -124,10 +120,6 @@ absl::Status XdpPorts::detach_others() const {
       result.Update(in_context(device.name, status));
   }
   return result;
-}
-
-void XdpPorts::detach_all() {
-  for (const int device : std::exchange(devices_, {})) detach_xdp(device).IgnoreError();
 }
 
 }  // namespace tidegate::attach

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "daemon/attach/pins.h"
 #include "daemon/attach/program.h"
 
 // The devices between which an attached server forwards in the driver: see bpf/xdp.h.
@@ -12,13 +13,16 @@ namespace tidegate::attach {
 // Removes tidegate's XDP program from the device, if it has one.
 [[nodiscard]] absl::Status detach_xdp(int device);
 
-// Fails unless each device would take the program. It leaves them all as they were.
-[[nodiscard]] absl::Status check_xdp(const Program& program, const std::vector<std::string>& names);
+// It has no name if the device has no XDP program of tidegate's.
+[[nodiscard]] OwnProgram own_xdp_program(int device);
 
 class XdpPorts {
  public:
   XdpPorts(const Program& program, std::vector<std::string> names, std::vector<std::string> facing_members)
       : program_(program), names_(std::move(names)), facing_members_(std::move(facing_members)) {}
+
+  // Fails unless each device would take the program. It leaves them all as they were.
+  [[nodiscard]] absl::Status try_out() const;
 
   // Puts the program on the named devices, and tells it of them. It tries all, and returns the first failure.
   // Call it after each change of a device, once the programs at tcx are in place.
@@ -26,8 +30,6 @@ class XdpPorts {
 
   // Removes the program from all devices that update() has not just given it to, as an earlier run may have.
   [[nodiscard]] absl::Status detach_others() const;
-
-  void detach_all();
 
  private:
   [[nodiscard]] absl::StatusOr<int> open_port(const std::string& name);

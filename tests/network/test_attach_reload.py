@@ -1,0 +1,132 @@
+"""A reload that fails, at whichever step, leaves the running server alone.
+
+Usage: test_attach_reload.py TIDEGATE_PROGRAM NO_TCX_LIBRARY [TEST]
+
+TIDEGATE_LAST_RELEASE may name the last release's program, which then hands over to this one and back.
+"""
+import contextlib
+import json
+import os
+import pathlib
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import time
+import unittest
+
+from attached_router import MEMBERS, OUTSIDE, PINS, skip_without_bpf, unit_setting
+from flows import CAP, Flow, answers, socket_on
+from network import enter_own_namespaces, eventually, run
+from router_test import RouterTest
+
+
+class Reload(RouterTest):
+    def reload(self):
+        """As the unit does. The new process keeps its standard error, so that is a file."""
+        log = self.router.folder / "reload.log"
+        with open(log, "w") as file:
+            code = subprocess.run(self.router.node_command(unit_setting("ExecReload")[1]), stderr=file,
+                                  env=self.router.environment, timeout=120).returncode
+        return code, log.read_text()
+
+    def stop_reloaded_server(self):
+        for pid in run("ip netns pids router").split():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(pid), signal.SIGKILL)
+
+    def expect_refusal(self, cause, devices=("lan0",), region=None, **settings):
+        with self.subTest(cause):
+            self.router.write_region(list(devices), **settings)
+            file = self.router.folder / "region.json"
+            file.write_text(json.dumps({**json.loads(file.read_text()), **(region or {})}))
+            pinned = set(PINS.iterdir())
+            code, log = self.reload()
+            self.assertIn(cause, log)
+            self.assertNotEqual(code, 0)
+            self.assertIsNone(self.router.nodes["s0"].poll())
+            self.assertEqual(set(PINS.iterdir()), pinned)
+
+    def test_each_mistake_is_found_while_the_old_process_forwards(self):
+        self.lay("10Gbps", {"LD_PRELOAD": no_tcx})
+        self.addCleanup(self.stop_reloaded_server)
+        folder = self.router.folder
+        (folder / "other.key").write_text("k" * 64)
+        for device in ("old", "busy", 'a"b'):
+            run(["ip", "link", "add", device, "type", "veth"], "router")
+        run("tc qdisc add dev old ingress", "router")
+        run("tc qdisc add dev busy clsact", "router")
+        run("tc filter add dev busy ingress prio 1 protocol ip u32 match u32 0 0", "router")
+        for tool in ("ip", "setpriv"):
+            (folder / tool).symlink_to(shutil.which(tool))
+        stranger = self.enterContext(socket_on("router", "10.0.0.2", socket.SOCK_STREAM, port=7481))
+        stranger.listen()
+
+        with Flow(MEMBERS[0], CAP / 10) as flow:
+            self.expect_refusal("no such setting", thraeds=2)
+            self.expect_refusal("No such device", ["lan0", "lan9"])
+            self.expect_refusal("old: replace its `ingress` qdisc", ["lan0", "old"])
+            self.expect_refusal("busy: cannot add a tc filter", ["lan0", "busy"])
+            self.expect_refusal("cannot match the name", ["lan0", 'a"b'])
+            self.expect_refusal("nowhere.key", region={"key_file": "nowhere.key"})
+            self.expect_refusal("other.key does not match", region={"key_file": "other.key"})
+            self.expect_refusal("is not running here", region={"data_dir": "elsewhere"})
+            self.expect_refusal("10.0.0.22:7400", control="10.0.0.22:7400")
+            self.expect_refusal("nor the roster's", control="10.0.0.2:7401")
+            self.expect_refusal("10.0.0.22:7480", health="10.0.0.22:7480")
+            self.expect_refusal("10.0.0.2:7481: Address already in use", health="10.0.0.2:7481")
+            self.router.environment["PATH"] = str(folder)
+            self.expect_refusal("cannot run nft")
+        self.assertEqual(len(flow.times), flow.sent)
+
+        self.router.environment["PATH"] = os.environ["PATH"]
+        self.router.write_region(["lan0"], health="0.0.0.0:7480")
+        self.assertEqual(self.reload()[0], 0)
+        self.assertEqual(self.router.nodes["s0"].wait(30), 0)
+        eventually(self.router.is_leased)
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+
+    def test_a_device_that_takes_no_program_ends_neither_the_old_process_nor_the_new(self):
+        self.lay("10Gbps", {"LD_PRELOAD": no_tcx})
+        self.addCleanup(self.stop_reloaded_server)
+        run("ip link add odd type veth", "router")
+        run("tc qdisc add dev odd ingress", "router")
+        run("ip link set odd up", "router")
+        eventually(lambda: not self.router.is_leased())
+        self.assertEqual(self.reload()[0], 0)
+        eventually(lambda: answers("customer", OUTSIDE[0]))
+        run("ip link delete odd", "router")
+        eventually(self.router.is_leased)
+
+    def test_a_second_reload_gives_way_to_the_first(self):
+        self.lay()
+        self.router.nodes["a0"].send_signal(signal.SIGSTOP)  # So the first cannot load a table.
+        with subprocess.Popen(self.router.node_command("server"), stderr=subprocess.PIPE, text=True) as first:
+            try:
+                self.assertIn("running already", first.stderr.readline())
+                self.expect_refusal("resource busy")
+            finally:
+                first.kill()
+
+    @unittest.skipUnless(os.environ.get("TIDEGATE_LAST_RELEASE"), "it takes the last release")
+    def test_the_last_release_hands_over_and_takes_over(self):
+        programs = (str(pathlib.Path(os.environ["TIDEGATE_LAST_RELEASE"]).absolute()), self.program)
+        self.program = programs[0]
+        self.lay()
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            for self.router.program in programs[::-1] * 2:
+                time.sleep(1.2)
+                self.router.replace_server()
+            replaced = time.time()
+            time.sleep(2)
+        self.expect_full_cap(flow)
+        self.expect_full_cap(flow, since=replaced)
+        self.expect_bill("egress", flow)
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program, no_tcx = sys.argv.pop(1), sys.argv.pop(1)
+    unittest.main()
