@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
+#include <span>
 
 #include "base/status.h"
 
@@ -71,6 +73,17 @@ TEST(RegionFile, ToleratesOneDeadServerInTwenty) {
   for (const auto& [servers, dead] : {std::pair{4, 0}, {5, 1}, {20, 1}, {21, 2}, {96, 5}}) {
     EXPECT_EQ(parsed(region_with(servers)).tolerated_dead, dead) << servers;
   }
+}
+
+TEST(RegionFile, AServersSeedsAreAllItsPeersAndTheFirstAreOfEveryZone) {
+  RegionFile file;
+  for (std::uint16_t i = 0; i < 96; ++i)
+    file.servers.push_back({.id = server_id(i), .zone = std::to_string(i % 3)});
+  const std::vector<NodeId> seeds = file.seeds_of(server_id(2));
+  EXPECT_EQ(std::set(seeds.begin(), seeds.end()).size(), 95);
+  for (int zone = 0; zone < 3; ++zone)
+    EXPECT_GE(std::ranges::count(std::span(seeds).first(32), zone, [](NodeId id) { return id.index % 3; }),
+              10);
 }
 
 TEST(RegionFile, FoundsASortedRoster) {

@@ -8,10 +8,12 @@
 #include <set>
 #include <stdexcept>
 
+#include "base/spread.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "config/state/fleet.h"
 #include "config/state/region_limits.h"
+#include "lease/clock_stop/peer_watch.h"
 #include "net/endpoint.h"
 #include "net/fd.h"
 #include "wire/levels.h"
@@ -20,9 +22,6 @@ namespace tidegate {
 namespace {
 
 using nlohmann::json;
-
-// A start resolves the name of each.
-constexpr std::size_t kSeedPeers = 32;
 
 // Reads one JSON object, and throws at the first thing that is wrong with it.
 class Fields {
@@ -241,14 +240,19 @@ std::vector<NodeId> RegionFile::allocator_ids() const {
   return ids;
 }
 
-// Each server takes other peers, far apart in the list, because neighbours tend to fail together.
+// Each server begins with other peers, and no long run of them shares a zone or a rack.
 std::vector<NodeId> RegionFile::seeds_of(NodeId node) const {
   std::vector<NodeId> seeds = allocator_ids();
   if (node.role != Role::kServer) return seeds;
-  const std::size_t count = std::min(servers.size(), kSeedPeers);
-  for (std::size_t i = 0; i < count; ++i) {
-    const NodeId peer = servers[(node.index + i * servers.size() / count) % servers.size()].id;
-    if (peer != node) seeds.push_back(peer);
+  std::vector<Placed> peers;
+  for (std::size_t i = 0; i < servers.size(); ++i) {
+    const Server& peer = servers[(node.index + i) % servers.size()];
+    if (peer.id != node) peers.push_back({peer.id, peer.zone});
+  }
+  while (!peers.empty()) {
+    const std::vector<NodeId> picked = pick_spread(peers, lease::PeerWatch::kSeedsReminded);
+    seeds.insert(seeds.end(), picked.begin(), picked.end());
+    std::erase_if(peers, [&](const Placed& peer) { return std::ranges::binary_search(picked, peer.id); });
   }
   return seeds;
 }

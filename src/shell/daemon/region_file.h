@@ -81,7 +81,7 @@ struct RegionFile {
   [[nodiscard]] absl::StatusOr<Server> server(NodeId id) const;
   [[nodiscard]] std::vector<NodeId> allocator_ids() const;
 
-  // Whom a node can ask before it has a configuration: the allocators, and for a server some of its peers.
+  // Whom a node can ask before it has a configuration: the allocators, and for a server its peers.
   [[nodiscard]] std::vector<NodeId> seeds_of(NodeId node) const;
 };
 
