@@ -88,6 +88,22 @@ TEST_F(RecordFilesTest, OnlyTheFirstTwoWritesMakeNewFiles) {
   }
 }
 
+TEST_F(RecordFilesTest, EvenThoseTakeFilesThatWereSetAsideAtTheStart) {
+  namespace fs = std::filesystem;
+  EXPECT_EQ(start().read("one"), "");
+  const ScratchDir links;
+  for (const fs::directory_entry& file : fs::directory_iterator(scratch.path())) {
+    EXPECT_GT(file.file_size(), 0);
+    fs::create_hard_link(file, links.path() / file.path().filename());
+  }
+  for (const char* bytes : {"first", "second", "third"}) {
+    ASSERT_TRUE(write("one", bytes).ok());
+    EXPECT_EQ(fs::hard_link_count(scratch.path() / "one.record"), 2);
+    EXPECT_EQ(start().read("one"), bytes);
+  }
+  EXPECT_EQ(std::distance(fs::directory_iterator(scratch.path()), {}), 2);
+}
+
 TEST_F(RecordFilesTest, AFailedWriteSaysSoAndKeepsTheRecord) {
   start();
   ASSERT_TRUE(write("one", "first").ok());

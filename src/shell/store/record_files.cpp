@@ -1,6 +1,8 @@
 #include "store/record_files.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -17,6 +19,32 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A record's first two writes each need a new file, for the record and then for its spare. The disk may be
+// full by then, so a file is set aside for each at the start.
+constexpr int kFilesPerRecord = 2;
+constexpr off_t kRoomBytes = 4096;
+
+fs::path spare_of(fs::path record) { return record += ".new"; }
+fs::path room_of(fs::path record, int write) { return record += ".room" + std::to_string(write); }
+
+int files_made(const fs::path& record) {
+  std::error_code error;
+  return static_cast<int>(fs::exists(record, error)) + static_cast<int>(fs::exists(spare_of(record), error));
+}
+
+void set_room_aside(const fs::path& record) {
+  for (int write = files_made(record); write < kFilesPerRecord; ++write) {
+    const Fd file(::open(room_of(record, write).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (file) std::ignore = ::posix_fallocate(file.get(), 0, kRoomBytes);
+  }
+}
+
+void take_room(const fs::path& record) {
+  std::error_code error;
+  if (!fs::exists(spare_of(record), error))
+    fs::rename(room_of(record, files_made(record)), spare_of(record), error);
+}
+
 // A file is sealed as a snapshot is, round the server's name and the record.
 class RecordFiles final : public ServerDisk {
  public:
@@ -28,6 +56,7 @@ class RecordFiles final : public ServerDisk {
 
   std::string read(const std::string& name) override {
     writers_.try_emplace(name);
+    set_room_aside(path_of(name));
     absl::StatusOr<std::string> record = load(path_of(name));
     if (record.ok()) return *std::move(record);
     if (!absl::IsNotFound(record.status()))
@@ -38,6 +67,7 @@ class RecordFiles final : public ServerDisk {
   void write(const std::string& name, std::string bytes, Done done) override {
     Writer& writer = writers_[name];
     boost::asio::post(writer.thread, [this, &writer, name, bytes = std::move(bytes), done = std::move(done)] {
+      take_room(path_of(name));
       absl::Status status = writer.is_synced ? absl::OkStatus() : sync_directory(directory_);
       if (status.ok()) status = swap_in(path_of(name), consensus::seal_snapshot({}, label_ + bytes));
       writer.is_synced = status.ok();
