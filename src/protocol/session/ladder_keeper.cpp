@@ -33,6 +33,10 @@ void LadderKeeper::meet_owner(Instant now, ShardId shard) {
   }
   // An earlier owner may have given that part to others, and this one would confirm it.
   gates_.forfeit_lapsed(now, shard);
+  agree_on_roster(now, shard);
+}
+
+void LadderKeeper::agree_on_roster(Instant now, ShardId shard) {
   owners_[shard].even = ladder_.even;
   owners_[shard].alone = alone_;
   update(now);

@@ -23,6 +23,9 @@ class LadderKeeper {
   // Call it before greeting a shard's owner. It gives up whatever an earlier owner may have taken back.
   void meet_owner(Instant now, ShardId shard);
 
+  // The shard's owner goes by this server's roster, and so keeps as much back for it.
+  void agree_on_roster(Instant now, ShardId shard);
+
   // The shard's owner has heard of this short lease, and has sent every cut that it made on an earlier one.
   void confirm_short_lease(Instant now, ShardId shard, std::uint64_t short_lease);
 

@@ -79,7 +79,16 @@ bool Owner::follow_roster(Instant now, const Region& region) {
     servers[server] = {.gone = true};
     accounts_.for_each(now, [&](Account& account) { account.admit(server); });
   }
+  announces_roster_ = region.level >= kSecondLevel;
+  for (const ServerIndex server : roster) {
+    if (peers_[server].live) announce_roster(now, server);
+  }
   return true;
+}
+
+// A server keeps to the even share of the roster that it was invited under, unless it is told of a later one.
+void Owner::announce_roster(Instant now, ServerIndex server) {
+  if (announces_roster_) batch(server, now).set_roster_version(roster_version_);
 }
 
 void Owner::tick(Instant now) {
@@ -211,6 +220,7 @@ void Owner::open(Instant now) {
 
 void Owner::welcome(Instant now, ServerIndex server) {
   accounts_.for_each_claimed_by(now, server, [&](Account& account) { account.restate(now, server); });
+  announce_roster(now, server);
   wire::Welcome& welcome = *batch(server, now).mutable_welcome();
   welcome.set_default_slice(terms.default_slice);
   welcome.set_age_us(micros_since(now, terms.known_since));

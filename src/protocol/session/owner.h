@@ -99,6 +99,7 @@ class Owner final : private FleetView {
   void open(Instant now);
   void replan_soon(Instant now);
   void welcome(Instant now, ServerIndex server);
+  void announce_roster(Instant now, ServerIndex server);
 
   // ---- Sessions (owner_sessions.cpp)
   void invite(Instant now, NodeId from, ServerIndex server, const wire::Knock& knock);
@@ -121,6 +122,7 @@ class Owner final : private FleetView {
   Ballot ballot_;
   Shard shard_;
   std::uint64_t roster_version_;
+  bool announces_roster_ = false;
   Links* links_;
   OwnerStats& stats_;
 

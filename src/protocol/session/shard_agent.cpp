@@ -34,6 +34,10 @@ void ShardAgent::set_region(const Region& region) {
   servers_ = std::max<std::size_t>(1, region.servers.size());
 }
 
+void ShardAgent::follow_owners_roster(Instant now) {
+  if (session_ && session_->owners_roster == roster_version_) ladder_.agree_on_roster(now, shard_.id);
+}
+
 void ShardAgent::prepare_for(Instant now, const LeaseTerms& terms) {
   const OwnerRoute last = std::exchange(owner_, terms.owner(shard_.id));
   if (terms.lease != terms_.lease || owner_.ballot != last.ballot) end_session(now);
@@ -163,6 +167,10 @@ void ShardAgent::apply(Instant now, const wire::SliceBatch& batch) {
     if (shard_.has(piece.cap())) gates.take_answer(now, read(piece));
   }
   if (batch.has_short_lease()) ladder_.confirm_short_lease(now, shard_.id, batch.short_lease());
+  if (batch.roster_version() != 0) {
+    session_->owners_roster = batch.roster_version();
+    follow_owners_roster(now);
+  }
   if (batch.has_too_far()) gates.set_pool_far(shard_.id, batch.too_far());
   session_->tokens.read_answers(now, batch, [&](Answer answer) {
     // A new owner that cannot hear this server reuses the pools once the short lease is over.

@@ -42,6 +42,7 @@ class ShardAgent {
   ShardAgent(Shard shard, const AgentParts& parts);
 
   void set_region(const Region& region);
+  void follow_owners_roster(Instant now);  // Call it once the LadderKeeper has that region too.
 
   // Call it just before the LadderKeeper gets these terms.
   void prepare_for(Instant now, const LeaseTerms& terms);
@@ -77,6 +78,7 @@ class ShardAgent {
     bool window_is_full = false;  // No ask or report may be made before the next acknowledgement.
     std::uint64_t greeting = 0;   // Its last frame, until that is acknowledged.
     bool welcomed = false;
+    std::optional<std::uint64_t> owners_roster;  // If it has changed since the invitation.
 
     // These wait until no other thread can be sending on what was given up.
     std::vector<CapId> unconfirmed_cuts;
