@@ -130,6 +130,29 @@ TEST_F(OrderlyStopTest, TheNextProcessSavesNothingBehindItsSponsorsBackWhileTheW
   EXPECT_TRUE(writes(first));
 }
 
+// The sponsor's side hears just what it would if the replica had been off meanwhile.
+TEST_F(OrderlyStopTest, KnownIssueItsDiskIsNotBelievedOnceAProcessHasRunOnAnotherBesideTheZone) {
+  World& world = begin_without_a_zone();
+  const DiskContents other = world.disk(first);
+  stop(first);
+  const DiskContents own = world.disk(first);
+  world.heal();
+  for (const NodeId node : {a(leader), s(5), s(6), s(7)}) world.isolate(node);
+  restart_on(first, other);
+  ASSERT_TRUE(becomes_current(first, 5s));
+  ASSERT_TRUE(writes(first));
+  const std::size_t saved = world.history().size();
+
+  world.kill(a(first));
+  cut_off_the_zone();
+  world.disk(first) = own;
+  known_issue::fails("second-disk-outruns-sponsor", [&] { EXPECT_FALSE(continues(first)); });
+  EXPECT_FALSE(writes(first));
+  world.heal();
+  ASSERT_TRUE(becomes_current(first, 5s));
+  EXPECT_GE(world.history().size(), saved);
+}
+
 TEST_F(OrderlyStopTest, AColdStartWithEveryServerDoesNotWaitForTheSponsor) {
   start_cold_without_the_sponsor(/*servers=*/8);
   EXPECT_TRUE(becomes_current(first, 2s));

@@ -148,6 +148,23 @@ TEST_F(GateTest, AnOldDiskIsNotCurrentUntilItHasAllThatItMayHaveForgotten) {
   EXPECT_TRUE(becomes_current(first, 2s));
 }
 
+TEST_F(GateTest, AReplicaIsNotSavedUntilItsNewDiskHasTheLogNorWhileThatIsStuck) {
+  World& world = begin();
+  ASSERT_TRUE(writes(leader, 3));
+  world.set_disk_fault(first, World::DiskFault::kStuck);
+  restart_on(first, {});
+  const auto is_saved = [&] { return world.replica(first).status().is_saved; };
+  EXPECT_FALSE(world.run_until(is_saved, 2s));
+  world.set_disk_fault(first, World::DiskFault::kNone);
+  EXPECT_TRUE(world.run_until(is_saved, 2s));
+
+  world.set_disk_fault(first, World::DiskFault::kStuck);
+  ASSERT_TRUE(writes(leader));
+  EXPECT_TRUE(is_saved());
+  world.run_for(4s);
+  EXPECT_FALSE(is_saved());
+}
+
 TEST_F(GateTest, ChangesMadeWhileNoServerRanSurviveAnOldDisk) {
   World& world = begin();
   const DiskContents old = world.disk(first);

@@ -1,4 +1,8 @@
 // What servers do while they can prove nothing. The region has three, so K is 0.
+#include <gmock/gmock.h>
+
+#include <set>
+
 #include "node/small_region.h"
 #include "packet/header.h"
 #include "support/known_issue.h"
@@ -30,15 +34,22 @@ class StandingPolicy : public SmallRegion {
   // s0 has had the policy withdrawn, and a2 has not. Those two then hear only each other.
   void leave_s0_with_a_replica_that_is_behind() {
     found_with(kEvenShares);
-    filter = [](NodeId from, NodeId to, const wire::Envelope&) {
-      return from != allocator_id(2) && to != allocator_id(2);
-    };
+    isolate({allocator_id(2)});
     run(2s);
     set_policy(kStop);
-    filter = [](NodeId from, NodeId to, const wire::Envelope&) {
-      const auto is_apart = [](NodeId node) { return node == server_id(0) || node == allocator_id(2); };
-      return is_apart(from) == is_apart(to);
+    isolate({server_id(0), allocator_id(2)});
+  }
+
+  void isolate(const std::set<NodeId>& side) {
+    filter = [side](NodeId from, NodeId to, const wire::Envelope&) {
+      return side.contains(from) == side.contains(to);
     };
+  }
+
+  void restart_s0_beside_a2() {
+    isolate({server_id(0), allocator_id(2)});
+    start({server_id(0)});
+    run(4s);
   }
 
   void cut_everything() {
@@ -183,12 +194,137 @@ TEST_F(StandingPolicy, ThatWasWithdrawnDoesNotComeBackWithAnOlderTable) {
   EXPECT_FALSE(status().ready);
 }
 
-TEST_F(StandingPolicy, KnownIssueNorIfTheServerHasLostItsDisk) {
+TEST_F(StandingPolicy, NorIfTheServerHasLostItsDisk) {
   leave_s0_with_a_replica_that_is_behind();
+  s(0).records.clear();
+  for (int restart = 0; restart < 2; ++restart) {
+    start({server_id(0)});
+    run(4s);
+    EXPECT_EQ(offer(kMember), 0);
+  }
+}
+
+TEST_F(StandingPolicy, NorIfTheServerWasDownForAsLongAsItStood) {
+  found_with(kStop);
+  kill({server_id(0)});
+  set_policy(kEvenShares);
+  isolate({allocator_id(2)});
+  run(2s);
+  set_policy(kStop);
+  start({server_id(0)});
+  run(2s);
+  restart_s0_beside_a2();
+  ASSERT_EQ(s(0).server->region().outage_policy, kEvenShares);
+  EXPECT_EQ(offer(kMember), 0);
+}
+
+// Its disk and all that it reaches are as they would be if it had been off since the image was taken.
+TEST_F(StandingPolicy, KnownIssueNorIfItsDiskIsFromWhenThePolicyStood) {
+  found_with(kEvenShares);
+  const auto image = s(0).records;
+  isolate({allocator_id(2)});
+  run(2s);
+  set_policy(kStop);
+  s(0).records = image;
+  restart_s0_beside_a2();
+  const std::uint64_t bits = offer(kMember);
+  EXPECT_LE(bits, kCap / 3);
+  known_issue::fails("withdrawn-policy-comes-back", [&] { EXPECT_EQ(bits, 0); });
+}
+
+TEST_F(StandingPolicy, IsFollowedOnAnEmptyDiskIfAPeerGoesByTheSameTable) {
+  found_with(kEvenShares);
+  kill({allocator_id(0), allocator_id(1), allocator_id(2), server_id(2)});
   s(0).records.clear();
   start({server_id(0)});
   run(4s);
-  known_issue::fails("withdrawn-policy-comes-back", [&] { EXPECT_EQ(offer(kMember), 0); });
+  expect_even_share();
+}
+
+TEST_F(StandingPolicy, IsFollowedOnItsOwnDiskByAReplicasTableThatLacksNothing) {
+  found_with(kEvenShares);
+  kill(all);
+  start({allocator_id(2), server_id(0)});
+  run(4s);
+  expect_even_share();
+}
+
+TEST_F(StandingPolicy, UndoesNoChangeThatAServerHadAppliedBeforeItsRestart) {
+  found_with(kEvenShares);
+  isolate({allocator_id(2)});
+  run(2s);
+  ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
+  run(200ms);
+  restart_s0_beside_a2();
+  ASSERT_LT(status().applied_version, a(0).allocator->applied_version());
+  EXPECT_EQ(offer(kInNoGroup), 0);
+  EXPECT_FALSE(status().ready);
+
+  s(0).server->set_override(now, {OverrideMode::kEvenShares, 1h});
+  run(1s);
+  expect_even_share();
+}
+
+// The peer that comes first in the roster is as far behind as the replica.
+TEST_F(StandingPolicy, IsFollowedByANewerTableThatOnlyOnePeerHas) {
+  found_with(kEvenShares);
+  isolate({allocator_id(2), server_id(1)});
+  run(2s);
+  ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
+  run(200ms);
+  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+    const auto [one, other] = std::minmax(from.index, to.index);
+    if (from.role == to.role) return from.role == Role::kServer ? one == 0 : other < 2;
+    return (from.role == Role::kServer ? from : to) == server_id(2)
+               ? from != allocator_id(2) && to != allocator_id(2)
+               : from == allocator_id(2) || to == allocator_id(2);
+  };
+  start({server_id(0)});
+  run(4s);
+  EXPECT_EQ(status().applied_version, a(0).allocator->applied_version());
+  EXPECT_NEAR(offer(kInNoGroup), kCap / 3.0, kCap / 30.0);
+}
+
+class RemovedWhileCutOff : public StandingPolicy {
+ protected:
+  void SetUp() override {
+    found_with(kEvenShares);
+    isolate({server_id(0)});
+    wire::Command command;
+    command.mutable_server()->set_step(wire::ServerChange::MARK_STOPPED);
+    a(0).allocator->submit(now, command, [](Instant, const auto&) {});
+    run(6s);
+    ASSERT_EQ(a(0).allocator->region().servers.size(), 2);
+    ASSERT_TRUE(status().ready);
+  }
+
+  void expect_stopped() {
+    EXPECT_EQ(offer(kMember), 0);
+    EXPECT_EQ(offer(kInNoGroup), 0);
+    EXPECT_FALSE(status().ready);
+  }
+};
+
+TEST_F(RemovedWhileCutOff, AServerStopsOnceItReachesAReplicaAndIsNamedWhileItRuns) {
+  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+    return from.role == Role::kAllocator || to.role == Role::kAllocator;
+  };
+  run(1s);
+  expect_stopped();
+  EXPECT_THAT(a(1).allocator->problems(now), testing::ElementsAre(testing::EndsWith(": s0")));
+  EXPECT_THAT(a(1).allocator->introduced(),
+              testing::Contains(ReplicaEntry{server_id(0), small_region().servers[0].address}));
+  kill({server_id(0)});
+  run(3s);
+  EXPECT_THAT(a(1).allocator->problems(now), testing::IsEmpty());
+}
+
+TEST_F(RemovedWhileCutOff, OrOnlyAPeer) {
+  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+    return from.role == to.role || (from != server_id(0) && to != server_id(0));
+  };
+  run(1s);
+  expect_stopped();
 }
 
 TEST_F(StandingPolicy, OfARegionThatIsCreatedAnewHoldsThoughTheOldOneWithdrewItLater) {

@@ -58,8 +58,10 @@ class SmallRegion : public testing::Test {
       later([=, this] { done(test.now, job()); });
     }
     std::uint64_t recall() override { return recalled; }
+    void remember(std::uint64_t number) override { recalled = has_memory ? number : recalled; }
     std::string read(const std::string& name) override { return records[name]; }
     void write(const std::string& name, std::string bytes, Done done) override {
+      if (is_full) return offload([] { return absl::ResourceExhaustedError("full"); }, done);
       records[name] = std::move(bytes);
       offload(absl::OkStatus, done);
     }
@@ -69,6 +71,8 @@ class SmallRegion : public testing::Test {
     consensus::DiskContents log;
     std::map<std::string, std::string> records;
     std::uint64_t recalled = 0;  // As after a reboot, unless a test sets it.
+    bool has_memory = false;
+    bool is_full = false;  // No record can be written.
     bool frozen = false;
     std::vector<std::function<void()>> due;
     std::optional<AllocatorNode> allocator;

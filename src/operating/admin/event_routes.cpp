@@ -86,7 +86,8 @@ class WaitingRoom {
       }
       if (now < reader.waits_until && node.replica().leader()) return false;
       // A replica that is cut off must not say that nothing has happened.
-      link.read(reader.reply, [reader](Instant, AllocatorNode& current) { Pages(current).answer(reader); });
+      link.read_events(reader.reply,
+                       [reader](Instant, AllocatorNode& current) { Pages(current).answer(reader); });
       return true;
     });
     is_looking_ = false;
@@ -144,7 +145,7 @@ absl::Status get_events(const std::shared_ptr<WaitingRoom>& room, const NodeLink
   TIDEGATE_ASSIGN(const Duration wait, wait_parameter(request));
   Reader reader{.limit = limit, .abandoned = request.abandoned, .reply = reply};
   if (wait > 0s) reader.waits_until = local_now() + wait;
-  link.read(reply, [room, cursor, reader](Instant now, AllocatorNode& node) mutable {
+  link.read_events(reply, [room, cursor, reader](Instant now, AllocatorNode& node) mutable {
     const EventLog& log = node.config().events();
     if (cursor && (cursor->region != node.replica().region() || cursor->position > log.newest())) {
       return reader.reply(http::error_response(http::expired_error(

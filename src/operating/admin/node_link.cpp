@@ -3,15 +3,27 @@
 #include "node/allocator_node.h"
 
 namespace tidegate::admin {
+namespace {
+
+NodeTask after_read(http::Reply reply, NodeTask task, consensus::Reading reading) {
+  return [reply = std::move(reply), task = std::move(task), reading](Instant now, AllocatorNode& node) {
+    const auto done = [reply, task, &node](Instant then, const absl::Status& status) {
+      status.ok() ? task(then, node) : reply(http::error_response(status));
+    };
+    node.read(now, done, reading);
+  };
+}
+
+}  // namespace
 
 NodeLink::NodeLink(PostToNode post) : state_(std::make_shared<State>(std::move(post))) {}
 
 void NodeLink::read(http::Reply reply, NodeTask task) const {
-  peek([reply = std::move(reply), task = std::move(task)](Instant now, AllocatorNode& node) {
-    node.read(now, [reply, task, &node](Instant then, const absl::Status& status) {
-      status.ok() ? task(then, node) : reply(http::error_response(status));
-    });
-  });
+  peek(after_read(std::move(reply), std::move(task), consensus::Reading::kChanges));
+}
+
+void NodeLink::read_events(http::Reply reply, NodeTask task) const {
+  peek(after_read(std::move(reply), std::move(task), consensus::Reading::kAll));
 }
 
 void NodeLink::read_in_turn(http::Reply reply, NodeTask task) const {

@@ -28,7 +28,10 @@ class NodeLink {
   // Sees every change acknowledged before the call. If that cannot be had, it answers `reply` instead.
   void read(http::Reply reply, NodeTask task) const;
 
-  // The same for a task that can take a millisecond. Reads end in batches, so it is queued again.
+  // The same, and it sees every event too.
+  void read_events(http::Reply reply, NodeTask task) const;
+
+  // As read(), for a task that can take a millisecond. Reads end in batches, so it is queued again.
   void read_in_turn(http::Reply reply, NodeTask task) const;
 
   void submit(wire::Command command, Submitted done) const;

@@ -298,8 +298,9 @@ absl::Status get_health(const NodeLink& link, const Request& /*request*/, const 
 absl::Status readiness(Instant now, const AllocatorNode& node) {
   if (!node.serving(now)) return absl::UnavailableError("this replica is catching up");
   if (!node.replica().leader()) return absl::UnavailableError("this replica knows of no leader");
-  if (!node.replica().status().can_write)
-    return absl::UnavailableError("this replica cannot write to its disk");
+  const consensus::ReplicaStatus status = node.replica().status();
+  if (!status.can_write) return absl::UnavailableError("this replica cannot write to its disk");
+  if (!status.is_saved) return absl::UnavailableError("this replica waits for its disk");
   return absl::OkStatus();
 }
 

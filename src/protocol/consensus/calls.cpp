@@ -35,7 +35,7 @@ void Calls::submit(Instant now, std::string command, Replica::Result done) {
   }
 }
 
-void Calls::read(Instant now, Replica::Done done) {
+void Calls::read(Instant now, Replica::Done done, Reading reading) {
   if (reads_.size() >= kMaxWaitingCalls) {
     refuse(absl::ResourceExhaustedError("too many reads are waiting; try again later"),
            [done = std::move(done)](Instant at, const absl::StatusOr<std::string>& result) {
@@ -43,8 +43,24 @@ void Calls::read(Instant now, Replica::Done done) {
            });
     return;
   }
-  reads_.push_back({++sequence_, std::move(done), now + timeout_});
+  reads_.push_back({++sequence_, std::move(done), now + timeout_, reading});
   deadline_ = kLongAgo;
+}
+
+bool Calls::has_reads_of_changes() const {
+  return std::ranges::find(reads_, Reading::kChanges, &Read::reading) != reads_.end();
+}
+
+void Calls::finish_reads_of_changes(Instant now, Instant as_of) {
+  std::vector<Replica::Done> finished;
+  for (Read& read : std::exchange(reads_, {})) {
+    if (read.reading == Reading::kChanges && read.expires_at - timeout_ <= as_of) {
+      finished.push_back(std::move(read.done));
+    } else {
+      reads_.push_back(std::move(read));
+    }
+  }
+  for (const Replica::Done& done : finished) done(now, absl::OkStatus());
 }
 
 void Calls::refuse(absl::Status status, Replica::Result done) {

@@ -32,7 +32,11 @@ class Calls {
   Calls(std::uint64_t session, Duration timeout, Messenger& messenger, std::function<std::string()> explain);
 
   void submit(Instant now, std::string command, Replica::Result done);
-  void read(Instant now, Replica::Done done);
+  void read(Instant now, Replica::Done done, Reading reading);
+
+  // Ends those from before `as_of`, for a replica that has applied every change saved by then.
+  [[nodiscard]] bool has_reads_of_changes() const;
+  void finish_reads_of_changes(Instant now, Instant as_of);
 
   // Fails a call at the next tick.
   void refuse(absl::Status status, Replica::Result done);
@@ -69,6 +73,7 @@ class Calls {
     std::uint64_t sequence = 0;
     Replica::Done done;
     Instant expires_at;
+    Reading reading = Reading::kAll;
     std::optional<Index> index;
   };
 

@@ -41,7 +41,7 @@ Instant Replica::next_deadline() const { return core_->next_deadline(); }
 void Replica::submit(Instant now, std::string command, Result done) {
   core_->submit(now, std::move(command), std::move(done));
 }
-void Replica::read(Instant now, Done done) { core_->read(now, std::move(done)); }
+void Replica::read(Instant now, Done done, Reading reading) { core_->read(now, std::move(done), reading); }
 void Replica::backup(Instant now, Result done) { core_->backup(now, std::move(done)); }
 bool Replica::is_leader() const { return core_->is_leader(); }
 std::optional<NodeId> Replica::leader() const { return core_->leader(); }

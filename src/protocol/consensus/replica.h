@@ -59,6 +59,7 @@ struct ReplicaStatus {
   std::optional<NodeId> leader;
   bool current = false;
   bool can_write = true;  // Otherwise it falls behind with the next change.
+  bool is_saved = false;  // Its disk has all with which it became current, and is not stuck.
   Term term = 0;
   Index last_index = 0;
   Index applied_index = 0;
@@ -68,11 +69,17 @@ struct ReplicaStatus {
   std::vector<MemberStatus> members;
 };
 
+// A majority that lacks only reports of events can have no leader, but it can still read the changes.
+enum class Reading : std::uint8_t { kAll, kChanges };
+
 // Every change that was saved before `as_of` is applied here, or lies in the log no later than `unapplied`.
 struct Horizon {
   Instant as_of = kLongAgo;
   Index unapplied = 0;
   Index acknowledged = 0;  // The same for the changes that were acknowledged by then. It is never higher.
+
+  // In place of `as_of`, from a replica that cannot rule out that its disk is old.
+  Instant unchecked_as_of = kLongAgo;
 };
 
 // One allocator's part in keeping the configuration. It does no IO and reads no clock. Check next_deadline()
@@ -103,7 +110,7 @@ class Replica {
 
   // Works on any replica. When `done` gets OK, the state machine holds every command that a leader had
   // applied, or that any caller had seen, before this call.
-  void read(Instant now, Done done);
+  void read(Instant now, Done done, Reading reading = Reading::kAll);
 
   // The bytes of a checksummed backup, as fresh as a read. open_backup() undoes it.
   void backup(Instant now, Result done);

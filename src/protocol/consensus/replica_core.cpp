@@ -149,8 +149,10 @@ Horizon Replica::Core::poll_witnesses(Instant now) {
     return contains(log_.members(up_to).voters(), messenger_.self());
   };
   if (!is_voter(log_.stable()) || !is_voter(log_.last_index())) return {};
-  if (!current_ && !gate_.has_longest_log()) return {};
+  if (!current_ && gate_.knows_longer_log()) return {};
   Horizon horizon = poll_.horizon(applier_.applied(), own_term_, current_);
+  if (!current_ && !gate_.has_heard_majority())
+    return {.unapplied = UINT64_MAX, .acknowledged = horizon.acknowledged, .unchecked_as_of = horizon.as_of};
   // A leader may yet save a change by what the last process had synced. It cannot acknowledge it so.
   if (!gate_.passed()) horizon.unapplied = UINT64_MAX;
   return horizon;
@@ -349,10 +351,20 @@ void Replica::Core::serve_calls(Instant now) {
   const bool ahead_of_leader = !raft_.is_leader() && served_through_ > raft_.announced_stable();
   calls_.tick(now, leader ? std::optional(Calls::Leader{*leader, log_.term()}) : std::nullopt,
               ahead_of_leader ? std::nullopt : std::optional(served_through_));
+  if (!leader && gate_.waits_behind_fence()) read_without_leader(now);
   // A change that it has forgotten may become stable after that read.
+  if (!current_) current_from_ = {log_.term(), log_.last_index()};
   current_ |= has_read_ && raft_.has_min_log();
   has_news_ = false;
   for (const Message& message : messenger_.take_own_messages()) receive(now, options_.self, message);
+}
+
+// No leader from before the fence can show a reader anything more, and no later one can save a change without
+// this replica or the witnesses.
+void Replica::Core::read_without_leader(Instant now) {
+  if (!calls_.has_reads_of_changes() || poll_witnesses(now).as_of == kLongAgo) return;
+  const Horizon horizon = poll_.horizon(applier_.applied(), own_term_, current_);
+  if (horizon.unapplied == 0) calls_.finish_reads_of_changes(now, horizon.as_of);
 }
 
 void Replica::Core::become_current(Instant now) {
@@ -403,12 +415,20 @@ std::string Replica::Core::explain_delay() const {
                        : known;
 }
 
+// Until then its disk is as good as lost, and the loss of another could leave a majority on old ones.
+bool Replica::Core::is_saved() const {
+  return current_ && log_.durable_term() >= current_from_.term &&
+         log_.durable_index() >= std::min(current_from_.index, log_.last_index()) &&
+         now_ - options_.call_timeout <= log_.waiting_since();
+}
+
 ReplicaStatus Replica::Core::status() const {
   ReplicaStatus status{.phase = raft_.joined() ? "follower" : "recovering",
                        .problem = problem(),
                        .leader = leader(),
                        .current = current_,
                        .can_write = log_.disk_status().ok(),
+                       .is_saved = is_saved(),
                        .term = log_.term(),
                        .last_index = log_.last_index(),
                        .applied_index = applier_.applied(),

@@ -34,7 +34,9 @@ class Replica::Core {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
   void submit(Instant now, std::string command, Result done);
-  void read(Instant now, Done done) { calls_.read(now, std::move(done)); }
+  void read(Instant now, Done done, Reading reading = Reading::kAll) {
+    calls_.read(now, std::move(done), reading);
+  }
 
   void backup(Instant now, Result done);
   [[nodiscard]] News& news() { return news_; }
@@ -72,6 +74,8 @@ class Replica::Core {
   [[nodiscard]] std::string why_it_leads() const;
   void lead(Instant now);
   void serve_calls(Instant now);
+  void read_without_leader(Instant now);
+  [[nodiscard]] bool is_saved() const;
   void become_current(Instant now);
   void note_failure();
   [[nodiscard]] bool catches_up_alone() const { return !current_ && (!leader() || log_.awaiting_sync()); }
@@ -104,6 +108,7 @@ class Replica::Core {
   Index served_through_ = 0;
   bool has_read_ = false;
   bool current_ = false;
+  Position current_from_;  // Its term and last entry when it became so.
   bool finishing_replica_change_ = false;
   Instant stop_by_ = kNever;
 

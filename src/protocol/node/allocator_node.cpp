@@ -230,6 +230,11 @@ void AllocatorNode::stamp(wire::Envelope& message) const {
 
 std::vector<std::string> AllocatorNode::problems(Instant now) const {
   std::vector<std::string> lines = parts_->filter.strangers().problems(now);
+  std::string outsiders;
+  for (const NodeId server : parts_->lease.outsiders().heard(now)) outsiders += " " + to_string(server);
+  if (!outsiders.empty())
+    lines.push_back("ran on by a table from before they left the roster; stop them, or add them:" +
+                    outsiders);
   if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) lines.emplace_back(loss.message());
   return lines;
 }
@@ -322,9 +327,9 @@ void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
   }
 }
 
-void AllocatorNode::read(Instant now, Done done) {
+void AllocatorNode::read(Instant now, Done done, consensus::Reading reading) {
   if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) return done(now, loss);
-  parts_->replica.read(now, std::move(done));
+  parts_->replica.read(now, std::move(done), reading);
 }
 
 void AllocatorNode::backup(Instant now, consensus::Replica::Result done) {
@@ -359,11 +364,12 @@ const Region& AllocatorNode::region() const { return parts_->config.region(); }
 
 std::uint64_t AllocatorNode::region_changes() const {
   return parts_->config.region_version() + parts_->replica.introduced_changes() +
-         parts_->lease.introductions().changes();
+         parts_->lease.introductions().changes() + parts_->lease.outsiders().changes();
 }
 
 std::vector<ReplicaEntry> AllocatorNode::introduced() const {
   std::vector<ReplicaEntry> nodes = parts_->replica.introduced();
+  parts_->lease.outsiders().append_to(nodes);
   parts_->lease.introductions().append_to(nodes);
   return nodes;
 }

@@ -59,8 +59,9 @@ class AllocatorNode {
   // `done` gets a result once the change is saved. The result may be a refusal.
   void submit(Instant now, wire::Command command, Submitted done);
 
-  // Inside a successful `done`, config() holds every change acknowledged before this call.
-  void read(Instant now, Done done);
+  // Inside a successful `done`, config() holds every change acknowledged before this call. For its
+  // events too, ask for kAll.
+  void read(Instant now, Done done, consensus::Reading reading = consensus::Reading::kChanges);
   void backup(Instant now, consensus::Replica::Result done);
   [[nodiscard]] const ConfigMachine& config() const;
 

@@ -33,12 +33,12 @@ const wire::Attestation& Attester::attest(Instant now) {
 void Attester::look_again(Instant now) {
   look_at_ = now + kLookGap;
   const consensus::Horizon horizon = replica_.poll_witnesses(now);
-  bound_ = {config_.version(), horizon.as_of};
+  bound_ = {config_.version(), std::max(horizon.as_of, horizon.unchecked_as_of)};
   wire::Attestation& attestation = *sender_.message().mutable_attestation();
   attestation.set_index(horizon.unapplied);
   attestation.set_acknowledged_index(horizon.acknowledged);
   const bool stays = std::ranges::count(lease::attesters_of(config_.region()), self_) > 0;
-  attestation.set_region_version(stays ? config_.region_version() : 0);
+  attestation.set_region_version(stays && horizon.unchecked_as_of == kLongAgo ? config_.region_version() : 0);
   attestation.set_none_enforces(
       std::ranges::none_of(config_.region().servers, [&](const RosterEntry& server) {
         const lease::ServerRecord record = leases_.record(server.id);

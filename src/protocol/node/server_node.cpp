@@ -72,10 +72,10 @@ class ServerNode::Parts {
     return std::max(lease.current_until(), lease.terms().lease_until);
   }
 
-  // A first table has no older caps to keep.
+  // A table that no packet has gone by has no caps to keep.
   [[nodiscard]] WithheldRaises::Table table_at(Instant now) const {
     using enum WithheldRaises::Table;
-    if (now < current_until() || applied_version == 0) return kCurrent;
+    if (now < current_until() || lease.awaits_first_table()) return kCurrent;
     return feed.is_provisional() ? kProvisional : kInDoubt;
   }
 
@@ -118,6 +118,7 @@ class ServerNode::Parts {
     std::construct_at(&witness, options.seed, options.disk, outbox);
     std::destroy_at(&lease);
     std::construct_at(&lease, now, id, options.seed, options.disk, outbox);
+    lease.own_disk();
     started = now;
     start_lease(now);
     if (applied_version == 0) return;

@@ -308,14 +308,17 @@ bool RestartGate::replicas_reached(Instant now, Term term) const {
   return 2 * count_replicas(now, term) > voters_.size();
 }
 
-bool RestartGate::has_longest_log() const {
-  std::size_t answers = 0;
-  for (const NodeIndex voter : voters_) {
-    const auto peer = peers_.find(voter);
-    if (peer != peers_.end() && log_.last() < position_of(peer->second.answer.last())) return false;
-    answers += peer != peers_.end() || voter == messenger_.self() ? 1 : 0;
-  }
+bool RestartGate::has_heard_majority() const {
+  const std::size_t answers = std::ranges::count_if(
+      voters_, [&](NodeIndex voter) { return peers_.contains(voter) || voter == messenger_.self(); });
   return 2 * answers > voters_.size();
+}
+
+bool RestartGate::knows_longer_log() const {
+  return std::ranges::any_of(voters_, [&](NodeIndex voter) {
+    const auto peer = peers_.find(voter);
+    return peer != peers_.end() && log_.last() < position_of(peer->second.answer.last());
+  });
 }
 
 bool RestartGate::leader_answered() const {

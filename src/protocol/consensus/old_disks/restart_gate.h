@@ -49,9 +49,15 @@ class RestartGate {
 
   [[nodiscard]] bool passed() const { return passed_; }
 
-  // A majority of the voters has answered, and none with a longer log. One of them is on no old disk, so this
-  // log has what was on every voter at the start. A gate that is passed by witnesses does not show that.
-  [[nodiscard]] bool has_longest_log() const;
+  // A majority and most witnesses have its fence, and this log is still short of the minimum log.
+  [[nodiscard]] bool waits_behind_fence() const {
+    return !passed_ && min_log_ && replicas_fenced_ && witnesses_reached(fence_);
+  }
+
+  // Of a majority of the voters, one is on no old disk. So if they have answered, and none with a longer log,
+  // this log has what was on every voter at the start. A gate that is passed by witnesses does not show that.
+  [[nodiscard]] bool has_heard_majority() const;
+  [[nodiscard]] bool knows_longer_log() const;
 
   // Why the gate is not passed yet. Empty once it is.
   [[nodiscard]] std::string problem() const;

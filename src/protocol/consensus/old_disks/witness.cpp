@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration kDiskIsBrokenAfter = 2s;
 
+std::optional<Position> last_change_in(const auto& message) {
+  return message.has_last_change() ? std::optional(position_of(message.last_change())) : std::nullopt;
+}
+
 }  // namespace
 
 Witness::Witness(std::uint64_t seed, ServerDisk& disk, Outbox& outbox)
@@ -16,6 +20,7 @@ Witness::Witness(std::uint64_t seed, ServerDisk& disk, Outbox& outbox)
   if (!restored_) return;
   synced_ = latest_ = {.term = record.term(),
                        .position = position_of(record.position()),
+                       .last_change = last_change_in(record),
                        .set_position = position_of(record.witnesses().position()),
                        .set = record.witnesses().data(),
                        .region = stored_region_id(record.region()),
@@ -70,6 +75,7 @@ void Witness::note(const wire::WitnessClaim& claim) {
   const Position committed = position_of(claim.committed());
   if (committed < latest_.position) return;
   latest_.position = committed;
+  latest_.last_change = last_change_in(claim);
   if (claim.has_witnesses()) {
     latest_.set_position = position_of(claim.witnesses().position());
     latest_.set = claim.witnesses().data();
@@ -81,6 +87,7 @@ void Witness::save(Instant now) {
   wire::WitnessRecord record;
   record.set_term(latest_.term);
   set_position(record.mutable_position(), latest_.position);
+  if (latest_.last_change) set_position(record.mutable_last_change(), *latest_.last_change);
   set_position(record.mutable_witnesses()->mutable_position(), latest_.set_position);
   record.mutable_witnesses()->set_data(latest_.set);
   record.set_region(latest_.region);
@@ -111,6 +118,7 @@ void Witness::testify(NodeId to, const std::optional<wire::GateAsk>& ask) {
   }
   testimony.set_term(synced_.term);
   set_position(testimony.mutable_position(), synced_.position);
+  if (synced_.last_change) set_position(testimony.mutable_last_change(), *synced_.last_change);
   set_position(testimony.mutable_witnesses()->mutable_position(), synced_.set_position);
   set_position(testimony.mutable_stable()->mutable_position(), synced_.stable);
   testimony.mutable_stable()->set_digest(synced_.stable_digest);

@@ -46,6 +46,7 @@ class Witness {
     bool informed = false;  // The fields below are at least what this server said before it last started.
     Term term = 0;          // It witnesses nothing for a leader of a lower term.
     Position position;
+    std::optional<Position> last_change;  // See wire::WitnessClaim.
     Position set_position;
     std::string set;  // The newest list of witnesses that it was told of, as it came.
     RegionId region = kUnknownRegion;

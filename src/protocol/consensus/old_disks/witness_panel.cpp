@@ -1,11 +1,11 @@
 #include "consensus/old_disks/witness_panel.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <set>
 #include <vector>
 
+#include "base/spread.h"
+#include "consensus/old_disks/saved_changes.h"
 #include "consensus/old_disks/witness_quorum.h"
 
 namespace tidegate::consensus {
@@ -22,16 +22,6 @@ constexpr Duration kPausePerClaim = 100us;
 constexpr Duration kRepeatClaimAfter = 40ms;
 
 constexpr Duration kRestLasts = 10min;
-
-// A batch begins with the random session and the sequence of its first command.
-constexpr std::size_t kDigestedBytes = 32;
-
-// Zero if the entry is not there.
-std::uint64_t digest_of(const Log& log, Index index) {
-  if (index < log.first_index() || index > log.last_index()) return 0;
-  const std::string& data = *log.at(index).data;
-  return XXH3_64bits(data.data(), std::min(data.size(), kDigestedBytes)) | 1U;
-}
 
 bool has_saved(const Log& log, const wire::SavedChange& change) {
   const std::uint64_t digest = digest_of(log, change.position().index());
@@ -80,6 +70,17 @@ void WitnessPanel::find_last_saved() {
   last_saved_.set_digest(digest_of(log_, index));
 }
 
+// A snapshot that has replaced entries which were not looked at may hold a change at its very end.
+Position WitnessPanel::last_change(Index committed) {
+  for (Index index = committed; index > looked_through_; --index) {
+    if (index >= log_.first_index() && !is_change(log_, index)) continue;
+    last_change_ = index >= log_.first_index() ? log_.position_at(index) : log_.snapshot();
+    break;
+  }
+  looked_through_ = std::max(looked_through_, committed);
+  return last_change_;
+}
+
 void WitnessPanel::check_stable(NodeIndex server, const wire::Testimony& testimony) {
   const bool given_up = testimony.stable().position().term() / kTermStretch < log_.term() / kTermStretch;
   servers_[server].agrees = given_up || has_saved(log_, testimony.stable());
@@ -98,6 +99,7 @@ std::set<NodeIndex> WitnessPanel::witnesses_of_loss() const {
 
 void WitnessPanel::tick(Instant now, const Region& region, Index committed, Instant needed_at,
                         std::uint64_t confirmed_round) {
+  names_last_change_ = region.level >= kSecondLevel;
   if (const wire::ListEntry& entry = log_.witnesses_entry(committed);
       entry.position().index() != set_entry_.position().index()) {
     set_entry_ = entry;
@@ -141,6 +143,7 @@ void WitnessPanel::claim(NodeIndex index, Index committed, std::uint64_t confirm
   wire::WitnessClaim& claim = *message.mutable_claim();
   claim.set_term(log_.term());
   set_position(claim.mutable_committed(), log_.position_at(committed));
+  if (names_last_change_) set_position(claim.mutable_last_change(), last_change(committed));
   if (server.agrees) *claim.mutable_stable() = last_saved_;
   if (server.set_position != position_of(set_entry_.position())) *claim.mutable_witnesses() = set_entry_;
 
@@ -189,17 +192,15 @@ std::optional<wire::WitnessSet> WitnessPanel::next_set(Instant now, const Region
     *next.mutable_current() = newest.current();
     return next;
   }
-  std::vector<NodeIndex> alive;
+  std::vector<Placed> alive;
   for (const RosterEntry& server : region.servers) {
     const NodeIndex index = server.id.index;
     if (is_alive(now, index) || resting.contains(now, index) ||
         (too_early && contains(newest.current(), index)))
-      alive.push_back(index);
+      alive.push_back({server.id, server.zone});
   }
-  // Spread over the roster, whose neighbours tend to share a rack.
-  const std::size_t count = std::min(alive.size(), kMaxWitnesses);
-  for (std::size_t i = 0; i < count; ++i) next.add_current(alive[i * alive.size() / count]);
-  if (count == 0 || std::ranges::equal(next.current(), newest.current())) {
+  for (const NodeId server : pick_spread(alive, kMaxWitnesses)) next.add_current(server.index);
+  if (alive.empty() || std::ranges::equal(next.current(), newest.current())) {
     *next.mutable_current() = newest.current();
     return next.required() == newest.required() ? std::nullopt : std::optional(next);
   }

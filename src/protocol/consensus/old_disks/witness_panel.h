@@ -63,6 +63,7 @@ class WitnessPanel {
   };
 
   void find_last_saved();
+  [[nodiscard]] Position last_change(Index committed);
   void check_stable(NodeIndex server, const wire::Testimony& testimony);
   void claim(NodeIndex index, Index committed, std::uint64_t confirmed_round);
   void claim_from_set(Instant now, Index committed, std::uint64_t confirmed_round);
@@ -74,6 +75,9 @@ class WitnessPanel {
   Instant started_at_;
   std::map<NodeIndex, Server> servers_;
   wire::SavedChange last_saved_;
+  bool names_last_change_ = false;
+  Position last_change_;  // Up to `looked_through_`.
+  Index looked_through_ = 0;
   std::set<NodeIndex> ahead_;
   bool loss_is_proved_ = false;
 

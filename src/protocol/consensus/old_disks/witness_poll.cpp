@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "consensus/old_disks/saved_changes.h"
 #include "consensus/old_disks/witness_quorum.h"
-#include "wire/config.pb.h"
 
 namespace tidegate::consensus {
 namespace {
@@ -14,15 +14,6 @@ constexpr Duration kPollEvery = 150ms;
 
 // Each leader has one report in flight. A replica that replays its log has thousands, too many to parse.
 constexpr Index kMostReportsSkipped = 8;
-
-// A report for the log of events changes nothing that a server obeys, so one in flight must stop no traffic.
-bool only_reports(const std::string& entry) {
-  wire::CommandBatch batch;
-  return batch.ParseFromString(entry) && std::ranges::all_of(batch.items(), [](const auto& item) {
-           wire::Command command;
-           return command.ParseFromString(item.command()) && command.has_observations();
-         });
-}
 
 }  // namespace
 
@@ -51,7 +42,14 @@ void WitnessPoll::on_testimony(Instant now, NodeIndex server, const wire::Testim
     evidence.position = position_of(testimony.position());
     evidence.list = position_of(testimony.witnesses().position());
   }
-  witnessed_ = std::max(witnessed_, position_of(testimony.position()));
+  const Position change =
+      position_of(testimony.has_last_change() ? testimony.last_change() : testimony.position());
+  if (position_of(testimony.position()) > witnessed_) {
+    witnessed_ = position_of(testimony.position());
+    witnessed_change_ = change;
+  }
+  if (position_of(testimony.stable().position()) > position_of(saved_.position()))
+    saved_ = testimony.stable();
   learn_witnesses(testimony.witnesses());
 }
 
@@ -67,8 +65,9 @@ Horizon WitnessPoll::horizon(Index applied, Term led, bool current) const {
   // or it would have put an entry of its own in this log.
   Index held = log_.last_index();
   while (held > log_.stable() && log_.last().term == led && log_.at(held).term == led) --held;
-  const bool follows_log = witnessed_.index <= applied || log_.holds(witnessed_);
-  const Index witnessed = follows_log ? last_command(applied, witnessed_.index) : witnessed_.index;
+  const Position newest = newest_that_counts();
+  const bool follows_log = newest.index <= applied || log_.holds(newest);
+  const Index witnessed = follows_log ? last_command(applied, newest.index) : newest.index;
   // Unless the witnesses know of an acknowledged change, every voter has been told that it is stable.
   const Index told =
       current ? log_.stable() : std::max(log_.stable(), log_.acknowledgeable_without_witnesses(held));
@@ -76,15 +75,29 @@ Horizon WitnessPoll::horizon(Index applied, Term led, bool current) const {
           std::max(last_command(applied, told), witnessed)};
 }
 
+// A log that has missed only reports of events has all that matters to servers.
+Position WitnessPoll::newest_that_counts() const {
+  return log_.holds(witnessed_) ? witnessed_ : witnessed_change_;
+}
+
 Index WitnessPoll::shown_stable() const {
-  if (witnessed_.index <= log_.stable() || !log_.holds(witnessed_)) return 0;
-  const wire::ListEntry& list = log_.witnesses_entry(witnessed_.index);
+  const Position saved = position_of(saved_.position());
+  const bool holds_saved =
+      log_.holds(saved) && saved_.digest() != 0 && digest_of(log_, saved.index) == saved_.digest();
+  return std::max(holds_saved ? saved.index : 0, known_to_half());
+}
+
+Index WitnessPoll::known_to_half() const {
+  const Position newest = newest_that_counts();
+  if (newest.index <= log_.stable() || !log_.holds(newest)) return 0;
+  const wire::ListEntry& list =
+      log_.witnesses_entry(log_.holds(witnessed_) ? newest.index : log_.last_index());
   const auto knows = [&](NodeIndex server) {
     const auto found = testimonies_.find(server);
     return found != testimonies_.end() && found->second.position == witnessed_ &&
            found->second.list == position_of(list.position());
   };
-  return half_of(witness_set_of(list), knows) ? witnessed_.index : 0;
+  return half_of(witness_set_of(list), knows) ? newest.index : 0;
 }
 
 Instant WitnessPoll::answered_as_of() const {
@@ -105,7 +118,7 @@ Instant WitnessPoll::answered_as_of() const {
 Index WitnessPoll::last_command(Index after, Index up_to) const {
   for (Index index = up_to; index > after; --index) {
     if (log_.at(index).kind != EntryKind::kCommands) continue;
-    if (up_to - index >= kMostReportsSkipped || !only_reports(*log_.at(index).data)) return index;
+    if (up_to - index >= kMostReportsSkipped || is_change(log_, index)) return index;
   }
   return 0;
 }

@@ -27,8 +27,8 @@ class WitnessPoll {
   // that its earlier processes knew to be stable.
   [[nodiscard]] Horizon horizon(Index applied, Term led, bool current) const;
 
-  // The newest entry that a witness has named, if this log holds it and half of them know of it; else zero.
-  // It is stable, though its leader may have died before it said so.
+  // The newest entry of this log that a leader has told one witness to be stable, or that half of them know
+  // of; else zero. This replica may never have been told that it is stable, or have forgotten that.
   [[nodiscard]] Index shown_stable() const;
 
  private:
@@ -41,6 +41,8 @@ class WitnessPoll {
   };
 
   void learn_witnesses(const wire::ListEntry& entry);
+  [[nodiscard]] Position newest_that_counts() const;
+  [[nodiscard]] Index known_to_half() const;
   [[nodiscard]] Instant answered_as_of() const;
   [[nodiscard]] Index last_command(Index after, Index up_to) const;
 
@@ -54,6 +56,8 @@ class WitnessPoll {
   Position witnesses_position_;
   std::map<NodeIndex, Evidence> testimonies_;
   Position witnessed_;
+  Position witnessed_change_;  // The last up to `witnessed_` that is no report of events, or a later entry.
+  wire::SavedChange saved_;
 };
 
 }  // namespace tidegate::consensus

@@ -61,7 +61,7 @@ void PeerWatch::answer(Instant now, NodeId peer, const Majority& majority) {
   const auto& owners = context_.terms.owners;
   const auto owner = owners.empty() ? replicas_.end() : replicas_.find(owner_of(owners.front().ballot));
   reply.set_owner_digest(owner == replicas_.end() ? 0 : owner->second);
-  reply.set_version(context_.version);
+  reply.set_version(context_.trusts_table ? context_.version : 0);
   replies_.send(peer);
 }
 
@@ -78,6 +78,7 @@ void PeerWatch::on_reply(Instant now, NodeId peer, const wire::RollCallReply& re
 void PeerWatch::set_seeds(Instant now, const std::vector<NodeId>& seeds, bool has_run_before) {
   seeds_ = seeds;
   std::erase_if(seeds_, [&](NodeId seed) { return seed.role != Role::kServer || seed == context_.self; });
+  if (seeds_.size() > kSeedsReminded) seeds_.resize(kSeedsReminded);
   started_ = now;
   next_seeds_round_ = now + (has_run_before ? kReminderGap : kTimeForFirstTable);
 }

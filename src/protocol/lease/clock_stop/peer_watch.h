@@ -24,6 +24,8 @@ namespace tidegate::lease {
 // the one that could lend it a table may be asleep.
 class PeerWatch {
  public:
+  static constexpr std::size_t kSeedsReminded = 32;  // The first so many servers among the seeds.
+
   explicit PeerWatch(ServerContext& context)
       : context_(context), reminders_(context.outbox), calls_(context.outbox), replies_(context.outbox) {}
 
@@ -32,7 +34,7 @@ class PeerWatch {
   // Whether the peer's owner is none of this server's replicas, at the address that it has for that one.
   [[nodiscard]] bool has_unknown_owner(const wire::RollCallReply& reply) const;
 
-  // To a peer's reminder or roll call.
+  // To a peer's reminder or roll call. It names no version that this server would not forward by.
   void answer(Instant now, NodeId peer, const Majority& majority);
   void on_reply(Instant now, NodeId peer, const wire::RollCallReply& reply);
 

@@ -33,6 +33,9 @@ void AttestationSeeker::on_answer(Instant now, NodeId from, const wire::Heartbea
 
 void AttestationSeeker::on_attestation(Instant asked, const wire::Attestation& attestation) {
   const VersionBound bound = VersionBound::read(asked, attestation.bound());
+  const bool is_unchecked = attestation.index() == UINT64_MAX;
+  if (is_unchecked && bound.version <= context_.version && attestation.acknowledged_index() <= held_.index)
+    unchecked_as_of_ = std::max(unchecked_as_of_, bound.as_of);
   if (bound.version > context_.version || attestation.index() > held_.index) return;
   as_of_ = std::max(as_of_, bound.as_of);
   if (attestation.none_enforces()) none_enforces_as_of_ = std::max(none_enforces_as_of_, bound.as_of);

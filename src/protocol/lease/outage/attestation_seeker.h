@@ -24,11 +24,14 @@ class AttestationSeeker {
   void version_changed();
 
   void on_answer(Instant now, NodeId from, const wire::HeartbeatAnswer& answer);
-  void forget() { as_of_ = none_enforces_as_of_ = kLongAgo; }
+  void forget() { as_of_ = none_enforces_as_of_ = unchecked_as_of_ = kLongAgo; }
   void start_over() { held_ = heard_ = {}; }
 
   // The server has every change that was saved before then.
   [[nodiscard]] Instant as_of() const { return as_of_; }
+
+  // The same for the changes that were acknowledged, by a replica whose disk may be old.
+  [[nodiscard]] Instant unchecked_as_of() const { return unchecked_as_of_; }
 
   // No server in an attester's reach could then do better than this one.
   [[nodiscard]] Instant none_enforces_as_of() const { return none_enforces_as_of_; }
@@ -50,6 +53,7 @@ class AttestationSeeker {
   Mark heard_;  // The newest, which the server may still lack.
   Instant as_of_ = kLongAgo;
   Instant none_enforces_as_of_ = kLongAgo;
+  Instant unchecked_as_of_ = kLongAgo;
 };
 
 }  // namespace tidegate::lease

@@ -19,7 +19,10 @@ OutageRecord::OutageRecord(ServerDisk& disk) : disk_(disk) {
 }
 
 void OutageRecord::keep(Instant now, std::uint64_t version) {
-  if (std::exchange(remembered_, version) != version) disk_.remember(version);
+  if (std::exchange(remembered_, version) != version) {
+    disk_.remember(version);
+    if (version != 0) has_memory_ = disk_.recall() == version;
+  }
   if ((version == written_ && synced_) || now < write_from_) return;
   written_ = version;
   synced_ = false;

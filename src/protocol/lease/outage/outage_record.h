@@ -23,14 +23,17 @@ class OutageRecord {
   // Call it again and again: that also repeats a write that has failed.
   void keep(Instant now, std::uint64_t version);
 
-  // The disk surely says zero.
-  [[nodiscard]] bool is_clear() const { return written_ == 0 && synced_; }
+  // No later process can inherit a version, as the disk or the memory surely says zero.
+  [[nodiscard]] bool is_clear() const {
+    return (written_ == 0 && synced_) || (remembered_ == 0 && has_memory_);
+  }
 
  private:
   ServerDisk& disk_;
   std::optional<std::uint64_t> remembered_;  // By this process, which may have failed to read the last one's.
   std::uint64_t inherited_ = 0;
   std::uint64_t written_ = 0;
+  bool has_memory_ = false;  // It has read back a version that it had put there.
   bool synced_ = true;
   Instant write_from_ = kLongAgo;
 };

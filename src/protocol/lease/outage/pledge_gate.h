@@ -12,6 +12,8 @@ namespace tidegate::lease {
 // Any of these shows that:
 //
 // - A lease, or other proof that the server has every change from before its start.
+// - The word of an allocator that has restarted alone, and of most witnesses, if its VersionRecord agrees.
+//   Either disk may be old, but a change is forgotten only if both are.
 // - A proof of N - K pledges from others. If K + 1 servers had a version, one of those others did.
 // - The version in its OutageRecord, together with a peer's word that the same outage still lasts. Without
 //   that word, the record could be from an earlier outage, and the server have run on another machine since.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/spread.h"
 #include "lease/timing.h"
 
 namespace tidegate::lease {
@@ -22,12 +23,13 @@ constexpr Duration kLostPoll = kPledgeGap;
 
 // Those of one window lie far apart in the roster, because neighbours tend to fail together.
 std::vector<NodeId> spread_out(const std::vector<NodeId>& servers, std::size_t count) {
-  count = std::min(count, servers.size());
-  const std::size_t windows = (count + kWindow - 1) / kWindow;
+  std::vector<Placed> placed;
+  for (const NodeId server : servers) placed.push_back({.id = server});
+  const std::vector<NodeId> spread = pick_spread(placed, count);
+  const std::size_t windows = (spread.size() + kWindow - 1) / kWindow;
   std::vector<NodeId> picked;
   for (std::size_t window = 0; window < windows; ++window) {
-    for (std::size_t i = window; i < count; i += windows)
-      picked.push_back(servers[i * servers.size() / count]);
+    for (std::size_t i = window; i < spread.size(); i += windows) picked.push_back(spread[i]);
   }
   return picked;
 }
@@ -70,7 +72,7 @@ void ProofSeeker::on_proof(Instant now, NodeId from, const wire::Pledges& proof)
   const bool alone = now >= std::max(proof_.passed(), context_.terms.lease_until + kGraceLength);
   if (alone && until < now + kPledgeGap) return;
   if (proof_.passed() - now < kLowProof) favourite_ = from;
-  proof_.offer(proof.version(), until, context_.version);
+  proof_.offer(std::max(proof.version(), context_.least_version), until, context_.version);
   publish();
 }
 

@@ -23,8 +23,7 @@ void StandingPolicy::update(Instant now, const Proofs& proofs) {
   // long.
   const bool has_tried = proofs.wants_lease &&
                          now >= std::max(trying_since_ + kGraceLength - kLead, proofs.earlier_process_done);
-  if (proofs.has_lease && proofs.table_version != 0) record_.keep(now, policy_, proofs.table_version);
-  const OutagePolicy allowed = record_.limit(policy_, proofs.table_version);
+  const OutagePolicy allowed = proofs.trusts_table ? policy_ : OutagePolicy::kStop;
   if (allowed != OutagePolicy::kStop && has_tried && now + kLead >= proved_until(allowed)) {
     assumed_ = allowed;
     // A little at a time, so that it ends soon after a lease, and in the kernel of a daemon that has died.

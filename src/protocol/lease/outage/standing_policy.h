@@ -2,7 +2,6 @@
 
 #include "base/outage_policy.h"
 #include "base/time.h"
-#include "lease/outage/policy_record.h"
 
 namespace tidegate::lease {
 
@@ -11,15 +10,12 @@ class StandingPolicy {
  public:
   // What the server can prove.
   struct Proofs {
-    std::uint64_t table_version = 0;
-    bool has_lease = false;
+    bool trusts_table = false;     // See VersionRecord::speaks_for().
     bool wants_lease = false;      // It is active in its table's roster, and has no lease.
     Instant earlier_process_done;  // By then, all that its last process sent or promised is over.
     Instant uncapped_until;
     Instant even_share_until;
   };
-
-  explicit StandingPolicy(ServerDisk& disk) : record_(disk) {}
 
   void set(OutagePolicy policy) { policy_ = policy; }
 
@@ -37,7 +33,6 @@ class StandingPolicy {
   [[nodiscard]] Duration time_in_use(Instant now) const;
 
  private:
-  PolicyRecord record_;
   OutagePolicy policy_ = OutagePolicy::kStop;   // The table's.
   OutagePolicy assumed_ = OutagePolicy::kStop;  // The policy that last moved `assumed_until_`.
   Instant assumed_until_ = kLongAgo;

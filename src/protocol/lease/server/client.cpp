@@ -15,7 +15,8 @@ LeaseClient::LeaseClient(Instant now, NodeId self, std::uint64_t seed, ServerDis
       seeker_(context_),
       attestations_(context_),
       pledge_gate_(now, context_, disk),
-      policy_(disk),
+      record_(disk),
+      scout_(context_),
       pledges_(outbox_) {}
 
 void LeaseClient::set_region(const Region& region) {
@@ -51,7 +52,7 @@ void LeaseClient::start_over(Instant now) {
   set_region({});
   attestations_.start_over();
   pledge_gate_.start_over();
-  has_had_even_share_ = false;
+  has_had_even_share_ = has_served_ = false;
   settle(now);
 }
 
@@ -72,10 +73,23 @@ Override LeaseClient::override(Instant now) const {
   return {override_mode_, override_until_ == kNever ? 0s : override_until_ - now};
 }
 
+void LeaseClient::keep_record(Instant now) {
+  if (context_.version != 0) {
+    if (now < std::max(terms().lease_until, current_until())) record_.note_current(context_.version);
+    if (now < seeker_.proved_until()) record_.note_company();
+    if (owns_disk_) record_.keep(now, context_.version);
+  }
+  context_.least_version = record_.least_version();
+  context_.trusts_table = record_.speaks_for(context_.version);
+}
+
 // Brings the rest of the LeaseTerms in line with whatever has just changed.
 void LeaseClient::settle(Instant now) {
   LeaseTerms& terms = context_.terms;
-  pledge_gate_.update(now, current_until() - at_most(lease::kMaxConfigLag), now < seeker_.proved_until());
+  keep_record(now);
+  const Instant unchecked = record_.proves(context_.version) ? attestations_.unchecked_as_of() : kLongAgo;
+  pledge_gate_.update(now, std::max(unchecked, current_until() - at_most(lease::kMaxConfigLag)),
+                      now < seeker_.proved_until());
   context_.override = override(now);
   const OverrideMode mode = context_.override.mode;
 
@@ -85,8 +99,7 @@ void LeaseClient::settle(Instant now) {
         std::max(terms.headless_until, std::min(override_until_, now + lease::kLongestPledge));
   }
   const Instant even_share_until = std::max(terms.lease_until + kGraceLength, context_.proved_headless_until);
-  policy_.update(now, {.table_version = context_.version,
-                       .has_lease = now < terms.lease_until,
+  policy_.update(now, {.trusts_table = context_.trusts_table,
                        .wants_lease = is_active() && now >= terms.lease_until,
                        .earlier_process_done =
                            terms.lease == 0 ? pledge_gate_.seeks_from() + lease::kPledgeLength : kLongAgo,
@@ -99,6 +112,10 @@ void LeaseClient::settle(Instant now) {
                                                  current_until(), policy_.uncapped_until()})
                                      : kLongAgo;
 
+  has_served_ |= now < terms.uncapped_until && context_.version >= context_.least_version;
+  needs_peers_table_ = now >= std::max({terms.lease_until, current_until(), seeker_.proved_until()}) &&
+                       (terms.lease == 0 || context_.policy_in_use != OutagePolicy::kStop);
+
   // Full service begins only once the owner knows of the lease.
   if (greeted_ || now < terms.open_from) terms.open_from = std::min(terms.lease_until, terms.vouched_until);
   const bool opens = mode == OverrideMode::kForwardAll || mode == OverrideMode::kTrial;
@@ -106,6 +123,7 @@ void LeaseClient::settle(Instant now) {
 }
 
 void LeaseClient::receive(Instant now, NodeId from, const wire::LeaseMessage& message) {
+  own_disk();
   dispatch(now, from, message);
   deliver_own(now);
   settle(now);
@@ -127,10 +145,14 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
     note_others_served(now);
   follow_revocation();
   pledge_gate_.on_request(message.has_pledge_request() ? message.pledge_request() : message.proof_request());
-  if (!context_.roster.contains(from)) return;
-  if (message.reminder().wants_reply() || message.has_roll_call())
+  // A server that this roster lacks may have no other way to learn so.
+  if (from.role == Role::kServer && context_.version != 0 &&
+      (message.reminder().wants_reply() || message.has_roll_call()))
     watch_.answer(now, from, renewer_.majority());
+  if (!context_.roster.contains(from)) return;
   if (message.has_roll_call_reply()) watch_.on_reply(now, from, message.roll_call_reply());
+  if (const auto shown = message.roll_call_reply().version(); shown != 0 && shown <= context_.version)
+    record_.note_company();
   if (message.has_pledge_request()) {
     now >= std::max(seeks_from(), pledge_gate_.pledges_from()) ? pledge(now, from, message.pledge_request())
                                                                : decline(now, from, message.pledge_request());
@@ -224,6 +246,7 @@ void LeaseClient::tick(Instant now, bool ready) {
   context_.wants_attestation = now >= attests_from();
   renewer_.tick(now, lease_state(now), ready);
   watch_.tick(now, renewer_.majority());
+  scout_.tick(now, now >= pledge_gate_.seeks_from() && needs_peers_table_);
   if (now < seeks_from()) return;
   seeker_.tick(now);
   deliver_own(now);
@@ -235,7 +258,7 @@ void LeaseClient::tick(Instant now, bool ready) {
 Instant LeaseClient::next_deadline() const {
   const Instant pledging = std::min(seeker_.next_deadline(), collector_.next_deadline());
   return std::min({renewer_.next_deadline(), watch_.next_deadline(renewer_.majority()),
-                   std::max(seeks_from(), pledging)});
+                   scout_.next_deadline(), std::max(seeks_from(), pledging)});
 }
 
 LeaseState LeaseClient::lease_state(Instant now) const {
@@ -274,8 +297,10 @@ std::uint64_t LeaseClient::version_in(const wire::LeaseMessage& message) const {
     return std::max(message.answer().version(), message.answer().attestation().bound().version());
   if (message.has_pledge()) return message.pledge().version();
   if (message.has_proof()) return message.proof().version();
-  // A leased peer is spared, unless its owner shows that the replicas are not those of this server's table.
-  return watch_.has_unknown_owner(message.roll_call_reply()) ? message.roll_call_reply().version() : 0;
+  // A leased peer is spared, unless this server has no better source, or that peer's owner shows that the
+  // replicas are not those of this server's table.
+  const wire::RollCallReply& reply = message.roll_call_reply();
+  return needs_peers_table_ || watch_.has_unknown_owner(reply) ? reply.version() : 0;
 }
 
 }  // namespace tidegate

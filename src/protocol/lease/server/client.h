@@ -11,6 +11,8 @@
 #include "lease/outage/pledge_gate.h"
 #include "lease/outage/proof_seeker.h"
 #include "lease/outage/standing_policy.h"
+#include "lease/outage/table_scout.h"
+#include "lease/outage/version_record.h"
 #include "lease/server/renewer.h"
 
 namespace tidegate {
@@ -35,6 +37,12 @@ class LeaseClient {
   // Its first table may hold a change that was undone long ago. So it neither pledges nor takes its first
   // even share until it has caught up with the replicas that it hears.
   void doubt_table(Instant now) { table_doubted_at_ = now; }
+
+  // The server's last process has ended. Any message shows that too. No record is written before.
+  void own_disk() { owns_disk_ = true; }
+
+  // Whether it has yet to forward by a table that is as new as its last process's.
+  [[nodiscard]] bool awaits_first_table() const { return !has_served_; }
 
   // Gives up the configuration, which was a lost region's, and revokes all that rested on it.
   void start_over(Instant now);
@@ -114,6 +122,7 @@ class LeaseClient {
   void pledge(Instant now, NodeId collector, const wire::PledgeRequest& request);
   void decline(Instant now, NodeId collector, const wire::PledgeRequest& request);
   void settle(Instant now);
+  void keep_record(Instant now);
   [[nodiscard]] bool is_leaving() const;
   [[nodiscard]] Instant seeks_from() const;
   [[nodiscard]] Instant attests_from() const;
@@ -126,11 +135,16 @@ class LeaseClient {
   lease::ProofSeeker seeker_;
   lease::AttestationSeeker attestations_;
   lease::PledgeGate pledge_gate_;
+  lease::VersionRecord record_;
+  lease::TableScout scout_;
   lease::StandingPolicy policy_;
   lease::Sender pledges_;
 
   std::uint64_t revocations_ = 0;
   bool greeted_ = false;
+  bool owns_disk_ = false;
+  bool has_served_ = false;
+  bool needs_peers_table_ = false;  // Neither a replica nor a proof keeps it current, and it needs to be.
   Instant table_doubted_at_ = kLongAgo;
   bool has_had_even_share_ = false;
   OverrideMode override_mode_ = OverrideMode::kNone;

@@ -26,6 +26,8 @@ struct ServerContext {
   Override override;                 // Likewise.
   OutagePolicy policy_in_use{};      // Likewise.
   std::uint64_t outage_version = 0;  // See wire::PledgeRequest.
+  std::uint64_t least_version = 0;   // See VersionRecord.
+  bool trusts_table = true;          // Likewise.
   LeaseTerms terms;
 
   // As much of the terms' `headless_until` as pledges prove. An override adds to that without proof.

@@ -219,6 +219,15 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
   answer(now, from, heartbeat, {.eligible = eligible, .counts = counts, .late = late});
 }
 
+void Grantor::tell_version(Instant now, NodeId to, const wire::Heartbeat& heartbeat) {
+  Sender sender(outbox_);
+  wire::HeartbeatAnswer& answer = *sender.message().mutable_answer();
+  answer.set_echo(heartbeat.stamp());
+  answer.set_stamp(stamper_.stamp(now));
+  answer.set_version(version_);
+  sender.send(to);
+}
+
 void Grantor::answer(Instant now, NodeId to, const wire::Heartbeat& heartbeat, Verdict verdict) {
   const ServerRecord& record = records_[to.index];
   wire::HeartbeatAnswer& answer = *answers_.message().mutable_answer();

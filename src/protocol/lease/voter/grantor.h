@@ -105,6 +105,9 @@ class Grantor {
 
   void on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat);
 
+  // All that a server outside the roster is told, so that it fetches the table which says so.
+  void tell_version(Instant now, NodeId to, const wire::Heartbeat& heartbeat);
+
   void on_reminder_request(Instant now, NodeId from, const wire::ReminderRequest& request);
 
   // `own` are the ballots that this replica stands with. It confirms no lower ones for their shards.

@@ -40,6 +40,7 @@ void LeaseService::set_region(Instant now, const Region& region) {
   const bool same_roster =
       old.version() == roster_.version() && old.servers() == roster_.servers() && !quorum_.members().empty();
   quorum_ = lease::Quorum(region);
+  outsiders_.follow(roster_);
   being_removed_ = !region.next_replicas.empty() &&
                    std::ranges::count(region.next_replicas, self_, &ReplicaEntry::id) == 0;
   takes_offers_ &= !being_removed_;
@@ -102,6 +103,11 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
     check_clock(now, message.heartbeat().echo(), message.heartbeat().held_us());
     grantor_.is_current(now) ? introductions_.forget()
                              : introductions_.on_heartbeat(from, message.heartbeat());
+    if (open_ && !roster_.contains(from) && message.heartbeat().version() < version_) {
+      outsiders_.on_heartbeat(now, from, message.heartbeat());
+      return grantor_.tell_version(now, from, message.heartbeat());
+    }
+    if (!roster_.contains(from)) outsiders_.note_heard(now, from);
     grantor_.on_heartbeat(now, from, message.heartbeat());
     if (const lease::ServerRecord known = grantor_.record(from); known.heard == now)
       lag_.shown(now, known.version, version_);

@@ -15,6 +15,7 @@
 #include "lease/voter/config_lag.h"
 #include "lease/voter/grantor.h"
 #include "lease/voter/introductions.h"
+#include "lease/voter/outsiders.h"
 #include "lease/voter/reachability.h"
 
 namespace tidegate {
@@ -90,6 +91,7 @@ class LeaseService {
   }
   [[nodiscard]] const lease::Reachability& reach() const { return reach_; }
   [[nodiscard]] const lease::Introductions& introductions() const { return introductions_; }
+  [[nodiscard]] const lease::Outsiders& outsiders() const { return outsiders_; }
 
  private:
   void dispatch(Instant now, NodeId from, const wire::LeaseMessage& message);
@@ -121,6 +123,7 @@ class LeaseService {
   lease::Election election_;
   lease::ConfigLag lag_;
   lease::Introductions introductions_;
+  lease::Outsiders outsiders_;
 
   bool trusts_disk_ = false;
   bool current_ = false;

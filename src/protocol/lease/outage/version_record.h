@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/server_disk.h"
+#include "base/time.h"
+
+namespace tidegate::lease {
+
+// The newest version that a server has applied, on its disk. A restarted server may get an older table from a
+// node that is behind, and must not go back on a change by forwarding by that one.
+//
+// A record that is missing, or that takes no write, may have lost any change. So it speaks for a table only
+// once this process has written it, or has had other word that the table will do.
+class VersionRecord {
+ public:
+  explicit VersionRecord(ServerDisk& disk);
+
+  // Call it again and again with the version in force, once no earlier process can be writing.
+  void keep(Instant now, std::uint64_t version);
+
+  // The allocators say that the table is current. That outranks a record from a region that is gone.
+  void note_current(std::uint64_t version);
+
+  // Other servers go by a table that is no newer.
+  void note_company() { is_borne_out_ = true; }
+
+  [[nodiscard]] std::uint64_t least_version() const { return version_; }
+
+  // Whether this version lacks nothing that the server has ever applied, as far as it can know.
+  [[nodiscard]] bool speaks_for(std::uint64_t version) const { return is_borne_out_ && version >= version_; }
+
+  // The same, by the server's own disk alone.
+  [[nodiscard]] bool proves(std::uint64_t version) const { return was_found_ && speaks_for(version); }
+
+ private:
+  ServerDisk& disk_;
+  std::uint64_t version_ = 0;
+  bool was_found_ = false;
+  bool is_borne_out_ = false;
+  std::optional<std::uint64_t> written_;  // By this process.
+  Instant write_from_ = kLongAgo;
+};
+
+}  // namespace tidegate::lease
