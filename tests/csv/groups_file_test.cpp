@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/units.h"
+#include "support/known_issue.h"
 
 #include <array>
 #include <random>
@@ -110,6 +111,34 @@ TEST(GroupsFile, RefusesARowThatEndsBeforeItsMembers) {
                 ElementsAre(StartsWith("line 2: the row ends before its members cell")));
   }
   EXPECT_THAT(problems_in(groups_header({.ceilings = true}) + "a,strict,10Mbps,10Mbps,\n,,\n"), IsEmpty());
+}
+
+TEST(GroupsFile, AnExportThatIsCutAnywhereLosesNoMemberOfAGroup) {
+  std::vector<GroupDefinition> groups = sample();
+  groups[1].members = parse_members("10.0.0.11 10.0.1.0/24 10.0.2.1").value();
+  const std::string whole = write_groups(groups);
+  for (std::size_t size = 0; size <= whole.size(); ++size) {
+    const GroupsFile file = read_groups(whole.substr(0, size));
+    for (std::size_t i = 0; i < file.groups.size() && file.problems.empty(); ++i)
+      EXPECT_EQ(file.groups[i].members, groups[i].members) << size;
+  }
+}
+
+TEST(GroupsFile, ATypedFileNeedsNoLastLineEnd) {
+  const std::string row = "strict,10Mbps,10Mbps,10.0.0.";
+  EXPECT_THAT(problems_in(kHeader + "a," + row + "1"), IsEmpty());
+  EXPECT_THAT(problems_in(groups_header({}) + "a," + row + "1,false"), IsEmpty());
+  EXPECT_THAT(problems_in(groups_header({}) + "a," + row + "1\nb," + row + "2"), IsEmpty());
+  EXPECT_THAT(problems_in(groups_header({}) + "a," + row + "1,false\nb," + row + "2"),
+              ElementsAre(StartsWith("line 3: the file ends in the middle of this row")));
+}
+
+TEST(GroupsFile, KnownIssueAFileThatIsCutInItsLastColumnPassesAsWhole) {
+  const GroupsFile file =
+      read_groups(kHeader + "a,strict,10Mbps,10Mbps,10.0.1.1 10.0.1.2\nb,strict,10Mbps,10Mbps,10.0.0.1 ");
+  ASSERT_EQ(file.groups.at(0).members.size(), 2) << "only the last row is short";
+  known_issue::fails("cut-file-passes-as-whole",
+                     [&] { EXPECT_THAT(file.problems, testing::Not(IsEmpty())); });
 }
 
 TEST(GroupsFile, StopsAtAnEndlessRow) {

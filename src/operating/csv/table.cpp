@@ -152,8 +152,8 @@ class RowArranger {
     while (header_.names.back().empty()) header_.names.pop_back();
   }
 
-  [[nodiscard]] absl::Status read(std::size_t line, std::vector<std::string> cells,
-                                  const RowReader& read_row) const {
+  [[nodiscard]] absl::Status read(std::size_t line, std::vector<std::string> cells, bool has_line_end,
+                                  const RowReader& read_row) {
     const std::size_t written = cells.size();
     while (!cells.empty() && cells.back().empty()) cells.pop_back();
     if (cells.empty()) return absl::OkStatus();
@@ -162,6 +162,11 @@ class RowArranger {
           fmt::format("the row ends before its {} cell. Check that the file is whole; for an empty cell, "
                       "write the '{}' before it",
                       last_needed_, header_.separator));
+    }
+    // Programs write every cell, and end every line.
+    if (written < header_.names.size() && !std::exchange(has_short_rows_, true) && !has_line_end) {
+      return absl::InvalidArgumentError(
+          "the file ends in the middle of this row. Check that it is whole; if it is, end the line");
     }
     if (cells.size() > header_.names.size()) {
       return absl::InvalidArgumentError(
@@ -184,6 +189,7 @@ class RowArranger {
   std::vector<std::size_t> positions_;  // Past the header's end for an absent column.
   std::size_t fewest_cells_ = 0;
   std::string_view last_needed_;  // The column that sets it.
+  bool has_short_rows_ = false;
 };
 
 std::vector<Problem> rows_above(const Header& header, Lines lines, const RowArranger& arranger,
@@ -208,7 +214,7 @@ std::vector<Problem> read_text(std::string_view text, std::span<const Column> co
   const Header header = find_header(lines, columns);
   if (auto problem = check_header(header, columns)) return {*std::move(problem)};
 
-  const RowArranger arranger(header, columns);
+  RowArranger arranger(header, columns);
   Splitter splitter(header.separator, CSV_STRICT | CSV_REPALL_NL);
   std::vector<Problem> problems = rows_above(header, {text}, arranger, is_row);
   std::size_t row_line = lines.number + 1;
@@ -222,7 +228,8 @@ std::vector<Problem> read_text(std::string_view text, std::span<const Column> co
     if (!splitter.feed_line(line)) break;
     auto cells = splitter.take_row();
     if (!cells) continue;
-    const absl::Status status = arranger.read(row_line, *std::move(cells), read_row);
+    const bool has_line_end = line.end() != text.end();
+    const absl::Status status = arranger.read(row_line, *std::move(cells), has_line_end, read_row);
     if (!status.ok()) problems.push_back({row_line, std::string(status.message())});
     row_line = lines.number + 1;
     row_start = lines.rest.data();
