@@ -4,6 +4,7 @@
 #include <set>
 
 #include "node/small_region.h"
+#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -169,6 +170,21 @@ TEST_F(BusyWriters, OneServerThatGetsNothingDoesNotStopWrites) {
   EXPECT_GE(saved[400], 10);
   EXPECT_GT(saved[1], 1000);
   EXPECT_LT(slowest_to_bind / 1ms, 1000);
+}
+
+TEST_F(BusyWriters, KnownIssueAServerWithoutALeaseGetsNewChangesOnlyAfterThoseThatItMissed) {
+  paths[0] = {10ms, 5, /*loss=*/1};
+  watched = {0};
+  add_writers(9, 400);
+  play(10s);
+  writers.assign(9, {0});
+  paths[0].loss = 0;
+  acknowledged.clear();
+  slowest_to_bind = {};
+  play(10s);
+  EXPECT_EQ(s(0).server->status(now).lease_state, LeaseState::kLeased);
+  EXPECT_LT(slowest_to_bind / 1ms, 8000);
+  known_issue::fails("unleased-server-binds-late", [&] { EXPECT_LT(slowest_to_bind / 1ms, 2000); });
 }
 
 TEST_F(BusyWriters, RestartedServersCatchUpOnSlowLinks) {
