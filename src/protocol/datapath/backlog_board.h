@@ -2,15 +2,19 @@
 
 #include <array>
 
+#include "base/cap_array.h"
 #include "base/published.h"
 #include "datapath/backlog_debt.h"
+#include "packet/verdict.h"
 
 namespace tidegate {
 
 // Shows the control thread what one forwarding thread has waiting in the kernel.
 class BacklogBoard {
  public:
-  void add(const BacklogDebt::Caps& caps, std::int64_t bytes) {
+  // `caps` are those of the packet's that are enforced.
+  void add(const Charge& charge, const BacklogDebt::Caps& caps, std::int64_t bytes) {
+    for (const GroupId slot : {charge.source, charge.destination}) by_slot_[slot].add(bytes);
     for (const BacklogDebt::Cap& cap : caps) bytes_[cap.id % bytes_.size()].add(bytes);
   }
   void set_oldest(Instant sent_at) { oldest_.update(sent_at); }
@@ -18,12 +22,16 @@ class BacklogBoard {
   // Some caps share a count.
   [[nodiscard]] std::int64_t bytes(CapId cap) const { return bytes_[cap % bytes_.size()].get(); }
 
+  // Whether a packet that is charged to the slot has yet to be counted.
+  [[nodiscard]] bool has_any(GroupId slot) const { return by_slot_[slot].get() != 0; }
+
   // kNever unless a packet has waited for longer than a working link takes.
   [[nodiscard]] Instant oldest() const { return oldest_.get(); }
 
  private:
   alignas(64) Published<Instant> oldest_{kNever};
   alignas(64) std::array<Published<std::int64_t>, 4096> bytes_{};
+  CapArray<Published<std::int64_t>> by_slot_;
 };
 
 }  // namespace tidegate

@@ -64,8 +64,19 @@ class ServerNode::Parts {
     region_changed |= update.region_changed;
     for (const auto& [group, limits] : update.coming_cuts) raises.cut_early(now, group, limits);
     update.apply(feed, [&](GroupId group, const GroupLimits& limits) {
-      raises.set_limits(now, group, limits, table_at(now));
+      coordinator.expect_limits(now, group, limits);
+      raises.set_limits(now, group, coordinator.allowed(group, limits), table_at(now));
     });
+  }
+
+  [[nodiscard]] GroupLimits limits(GroupId slot) const {
+    return coordinator.allowed(slot, feed.limits(slot));
+  }
+
+  // A new group has no older caps to keep.
+  void open_rested_slots(Instant now) {
+    for (const GroupId slot : coordinator.take_rested_slots(now))
+      raises.set_limits(now, slot, feed.limits(slot), WithheldRaises::Table::kCurrent);
   }
 
   [[nodiscard]] Instant current_until() const {
@@ -80,14 +91,14 @@ class ServerNode::Parts {
   }
 
   void release_raises(Instant now) {
-    if (now < current_until()) raises.review(now, feed, WithheldRaises::Table::kCurrent);
+    if (now < current_until()) raises.review(now, *this, WithheldRaises::Table::kCurrent);
   }
 
   // The version goes last, because the lease client tells others that it is in force.
   void apply_config(Instant now) {
     apply_limits(now);
     if (feed.version() == applied_version || feed.is_provisional()) return;
-    raises.review(now, feed, table_at(now));
+    raises.review(now, *this, table_at(now));
     coordinator.follow_table(now);
     if (std::exchange(region_changed, false) || applied_version == 0) {
       ++region_changes;
@@ -300,6 +311,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
 void ServerNode::tick(Instant now) {
   Parts& parts = *parts_;
   if (parts.threaded && !parts.in_doubt) serve_workers(now);
+  parts.open_rested_slots(now);
   if (now >= parts.lease_deadline()) {
     parts.lease.set_prepared_version(parts.feed.prepared_version());
     parts.lease.set_disk_fails(!parts.can_store || parts.witness.is_disk_broken(now));

@@ -27,10 +27,28 @@ void UsageTally::add(const OtherEndDrops& other_end_drops) {
 
 const GroupLimits& UsageTally::limits_of(GroupId slot) const {
   const GroupLimits& present = gates_.limits(slot);
-  return slot == changing_ || present == GroupLimits{} ? former_limits_[slot] : present;
+  return slot == changing_ || present == GroupLimits{} || kept_.contains(slot) ? former_limits_[slot]
+                                                                               : present;
+}
+
+void UsageTally::keep_books(GroupId slot) {
+  former_limits_[slot] = limits_of(slot);
+  kept_.insert(slot);
+}
+
+void UsageTally::close_books(GroupId slot) {
+  kept_.erase(slot);
+  follow_limits(slot, {});
+}
+
+bool UsageTally::any_part(GroupId slot, absl::FunctionRef<bool(GroupId)> condition) const {
+  return condition(slot) ||
+         std::any_of(ceilings_.lower_bound({slot, kNoGroup}), ceilings_.lower_bound({slot + 1, kNoGroup}),
+                     [&](const auto& ceiling) { return condition(ceiling.second); });
 }
 
 void UsageTally::follow_limits(GroupId slot, const GroupLimits& last) {
+  if (kept_.contains(slot)) return;
   const GroupLimits& limits = gates_.limits(slot);
   const auto remember_last = [&] {
     if (last != GroupLimits{}) former_limits_[slot] = last;

@@ -5,6 +5,7 @@
 
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
 #include "datapath/gate_table.h"
 #include "datapath/kernel_path.h"
 #include "datapath/other_end_drops.h"
@@ -25,6 +26,14 @@ class UsageTally {
 
   // Call it whenever the gates have been given a slot's limits.
   void follow_limits(GroupId slot, const GroupLimits& last);
+
+  // Until close_books(), whatever is counted in the slot is its last group's, so nothing else may pass there.
+  void keep_books(GroupId slot);
+  void close_books(GroupId slot);
+  [[nodiscard]] const absl::btree_set<GroupId>& kept_books() const { return kept_; }
+
+  // Whether the slot, or a ceiling that is counted with it, meets the condition.
+  [[nodiscard]] bool any_part(GroupId slot, absl::FunctionRef<bool(GroupId)> condition) const;
 
   // Appends each cap's traffic since the last call. Held packets wait meanwhile, on all servers at once, so a
   // cap without traffic must cost next to nothing.
@@ -80,8 +89,9 @@ class UsageTally {
   // By slot: a deleted group's limits stay until the slot is used again, for the packets that were just
   // leaving.
   CapArray<GroupLimits> former_limits_;
-  GroupId changing_ = kNoGroup;  // Its usage under its former limits is being handed in.
-  GroupId slots_ = 1;            // Past every slot that has had limits.
+  absl::btree_set<GroupId> kept_;  // They stay with their former limits, though they have others.
+  GroupId changing_ = kNoGroup;    // Its usage under its former limits is being handed in.
+  GroupId slots_ = 1;              // Past every slot that has had limits.
   absl::btree_set<std::pair<GroupId, GroupId>> ceilings_;  // Each after its group.
 
   // The totals, as last read. Losses are kept apart because most caps never have any, and so take no memory.

@@ -49,6 +49,7 @@ Worker::Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const B
 void Worker::begin(Instant now) {
   reader_.quiescent();
   if (std::exchange(in_batch_, true)) return;
+  ++batches_;  // Either the control thread sees this, or the batch sees its table_version().
   look_for_stall(now);
   table_revocations_ = lanes_.buckets().revocations();
   const Instant uncapped_until = bulletin_.uncapped_until.get();
@@ -67,9 +68,10 @@ void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span
   std::array<Charge, kRun> charges;
   for (std::size_t first = 0; first < packets.size(); first += kRun) {
     const std::size_t count = std::min(kRun, packets.size() - first);
+    const std::uint32_t version = table_version();
     classify(packets.subspan(first, count), std::span(charges).first(count));
     admit(now, packets.subspan(first, count), std::span(charges).first(count),
-          decisions.subspan(first, count));
+          decisions.subspan(first, count), version);
   }
 }
 
@@ -85,20 +87,49 @@ void Worker::find_customers(std::span<const PacketHeader> packets, std::span<Cha
 
 void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
                    std::span<Decision> decisions) {
+  admit(now, packets, charges, decisions, table_version_);
+}
+
+// `charged_at` is a version of the table that is no later than the charges.
+void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+                   std::span<Decision> decisions, std::uint32_t charged_at) {
   if (packets.empty()) return;
   begin(now);
   counters_.last_packet.set(now);
-  if (bulletin_.is_open(now)) {
-    pass_unpoliced(now, packets, charges, decisions);
-  } else if (now < bulletin_.serves_until.get()) {
-    police(now, packets, charges, decisions);
-  } else {
+  if (!bulletin_.is_open(now) && now >= bulletin_.serves_until.get()) {
     std::ranges::fill(decisions.first(packets.size()), Decision{Verdict::kDrop});
     counters_.out_of_service_packets.add(packets.size());
     return;
   }
-  outcomes_.pass(charges, decisions);
+  decide(now, packets, charges, decisions);
+  if (table_version() == charged_at) {
+    outcomes_.pass(charges, decisions);
+  } else {
+    for (std::size_t i = 0; i < packets.size(); ++i)
+      pass_or_decide_again(now, packets[i], charges[i], decisions[i], i);
+  }
   if (talkers_) talkers_->admit(now, packets, charges, decisions);
+}
+
+void Worker::decide(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+                    std::span<Decision> decisions) {
+  bulletin_.is_open(now) ? pass_unpoliced(now, packets, charges, decisions)
+                         : police(now, packets, charges, decisions);
+}
+
+// Once an address has left a slot, the slot's limits may rise, or be another group's. So a packet passes only
+// if it is still in the slots that let it.
+void Worker::pass_or_decide_again(Instant now, const PacketHeader& header, Charge charge, Decision& decision,
+                                  std::size_t place) {
+  const auto has_paid = [this](GroupId paid, GroupId due) { return due == paid || due == customer_of(paid); };
+  while (passes(decision.verdict)) {
+    const Charge present = charge_of(header);
+    if (has_paid(charge.source, present.source) && has_paid(charge.destination, present.destination))
+      return outcomes_.pass(present);
+    charge = present;
+    decide(now, {&header, 1}, {&charge, 1}, {&decision, 1});
+    if (decision.verdict == Verdict::kHold) held_[decision.ticket].place = place;
+  }
 }
 
 // A block needs no share, so it holds whatever the server can prove.
@@ -310,6 +341,7 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
     const Charge charge{line.source, line.destination, header.length};
     if (line.deferred == 0) policer_.stop_waiting(charge);
     LanePolicer::Ruling ruling{Verdict::kDrop};
+    const std::uint32_t version = table_version();
     if (line.abandoned) {
       policer_.drop(now, header, charge);
     } else if (now < bulletin_.serves_until.get() && !drop_if_regrouped(header, charge)) {
@@ -319,6 +351,8 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
       defer(now, ticket, ruling.overflowed);
       continue;
     }
+    if (passes(ruling.verdict) && table_version() != version && drop_if_regrouped(header, charge))
+      ruling.verdict = Verdict::kDrop;
     if (passes(ruling.verdict)) outcomes_.pass(charge);
     held_.remove(ticket);
     released[count++] = {ruling.verdict, ticket};
@@ -363,6 +397,7 @@ void Worker::sent(Instant now) {
   if (!std::exchange(in_batch_, false)) return;
   policer_.worker_credit().land(now);
   outcomes_.land();
+  batches_.store(batches_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
   replies_sent_.store(replies_taken_, std::memory_order_release);
   used_credit_ = false;
   table_version_ = table_version();

@@ -154,6 +154,12 @@ class Worker {
   void look_for_stall(Instant now);
   [[nodiscard]] Instant paid_until() const;
   [[nodiscard]] Instant table_deadline() const;
+  void admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+             std::span<Decision> decisions, std::uint32_t charged_at);
+  void decide(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
+              std::span<Decision> decisions);
+  void pass_or_decide_again(Instant now, const PacketHeader& header, Charge charge, Decision& decision,
+                            std::size_t place);
   void pass_unpoliced(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
                       std::span<Decision> decisions);
   void police(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
@@ -205,6 +211,7 @@ class Worker {
   BacklogBoard backlog_;
   alignas(64) Counters counters_;
   alignas(64) std::atomic<std::uint64_t> replies_sent_ = 0;  // Their packets have left, or been dropped.
+  std::atomic<std::uint64_t> batches_ = 0;  // Counts their beginnings and ends, so it is odd during one.
   boost::lockfree::spsc_queue<Request> requests_;
   boost::lockfree::spsc_queue<Reply> replies_;
   boost::lockfree::spsc_queue<ShadowPacket> shadow_packets_;

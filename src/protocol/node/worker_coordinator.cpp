@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "config/tables/update.h"
 #include "datapath/exemptions.h"
 
 namespace tidegate {
@@ -18,6 +19,9 @@ constexpr Duration kIdleAfter = 1s;
 
 // From a verdict here to its packet's leaving: the rest of this round, a worker's nap, and its batch.
 constexpr Duration kHandOverTime = 5ms;
+
+// A packet that has paid in the kernel is billed as it leaves, within two of the kernel's longest ticks.
+constexpr Duration kLongestWayThroughKernel = 20ms;
 
 constexpr std::size_t kRun = 64;
 constexpr std::size_t kMostRequestsAtOnce =
@@ -45,12 +49,14 @@ WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const Addres
       lanes_(policer.gates(), options.lanes, std::bind_front(&WorkerCoordinator::follow_limits, this)),
       threaded_(options.lanes.threaded),
       replies_(options.workers),
-      usage_(policer.gates(), kernel_) {
+      usage_(policer.gates(), kernel_),
+      rests_(kernel_ == nullptr ? 0ms : kLongestWayThroughKernel) {
   // A data plane's flows may outlive this server, or be shared with another, and so may the versions in them.
   bulletin_.table_version = std::max(static_cast<std::uint32_t>(options.seed), 1U);
   for (std::size_t i = 0; i < options.workers; ++i) {
     workers_.push_back(std::make_unique<Worker>(now, lanes_, addresses, bulletin_, options.seed + i,
                                                 options.sample_talkers));
+    rests_.add_worker(workers_.back()->batches_);
     usage_.add(workers_.back()->outcomes_);
     usage_.add(workers_.back()->policer_.other_end_drops());
     usage_.add_drops(workers_.back()->policer_.drop_marks());
@@ -237,7 +243,10 @@ void WorkerCoordinator::land(Instant now) {
 }
 
 Instant WorkerCoordinator::next_deadline() const {
-  if (!threaded_) return workers_.front()->has_releases() ? kLongAgo : lanes_.next_deadline();
+  if (!threaded_) {
+    const Instant rested = usage_.kept_books().empty() ? kNever : rests_checked_ + kIdlePoll;
+    return workers_.front()->has_releases() ? kLongAgo : std::min(lanes_.next_deadline(), rested);
+  }
   if (behind_) return served_at_;
   const bool busy = flying_ > 0 || last_packet_of_workers() + kIdleAfter > served_at_;
   const Duration gap = many_requests_ ? kPressedPoll : busy ? kBusyPoll : kIdlePoll;
@@ -272,6 +281,35 @@ void WorkerCoordinator::outdate_charges() {
 void WorkerCoordinator::follow_table(Instant now) {
   outdate_charges();
   for (const Ticket ticket : held_.regrouped(classifier_)) policer_.evict(now, ticket);
+}
+
+void WorkerCoordinator::expect_limits(Instant now, GroupId slot, const GroupLimits& limits) {
+  const std::uint64_t present = policer_.gates().limits(slot).serial;
+  if (limits.serial == present) return;
+  if (present != 0) rests_.begin(slot);
+  if (limits.serial == 0) return;
+  rests_.advance(rests_checked_ = now);
+  if (is_resting(slot)) usage_.keep_books(slot);
+}
+
+GroupLimits WorkerCoordinator::allowed(GroupId slot, const GroupLimits& limits) const {
+  return limits.serial != 0 && usage_.kept_books().contains(slot) ? blocked(limits) : limits;
+}
+
+std::vector<GroupId> WorkerCoordinator::take_rested_slots(Instant now) {
+  rests_.advance(rests_checked_ = now);
+  std::vector<GroupId> slots;
+  std::ranges::copy_if(usage_.kept_books(), std::back_inserter(slots),
+                       [&](GroupId slot) { return !is_resting(slot); });
+  for (const GroupId slot : slots) usage_.close_books(slot);
+  return slots;
+}
+
+bool WorkerCoordinator::is_resting(GroupId slot) const {
+  return rests_.is_resting(slot) || usage_.any_part(slot, [this](GroupId part) {
+    return std::ranges::any_of(workers_,
+                               [part](const auto& worker) { return worker->backlog_.has_any(part); });
+  });
 }
 
 void WorkerCoordinator::collect_usage(Instant now, std::vector<Usage>& usage) {

@@ -9,6 +9,7 @@
 
 #include "datapath/policer.h"
 #include "node/held_addresses.h"
+#include "node/slot_rests.h"
 #include "node/status.h"
 #include "node/usage_tally.h"
 #include "node/worker.h"
@@ -57,6 +58,14 @@ class WorkerCoordinator {
   void follow_table(Instant now);
   void outdate_charges();
 
+  // Call the first before a slot is given limits, and give it the second's in their place. A slot stays
+  // blocked for a new group while packets of its last one may yet be counted in it.
+  void expect_limits(Instant now, GroupId slot, const GroupLimits& limits);
+  [[nodiscard]] GroupLimits allowed(GroupId slot, const GroupLimits& limits) const;
+
+  // Those that need stay blocked no longer. Give them their limits again.
+  [[nodiscard]] std::vector<GroupId> take_rested_slots(Instant now);
+
   void collect_usage(Instant now, std::vector<Usage>& usage);
   void collect_talks(std::vector<Talk>& talks);
   void add_counters(ServerCounters& counters) const;
@@ -88,6 +97,7 @@ class WorkerCoordinator {
   [[nodiscard]] Instant last_packet_of_workers() const;
   void follow_limits(GroupId slot, const GroupLimits& before);
   void follow_exemption(GroupId slot);
+  [[nodiscard]] bool is_resting(GroupId slot) const;
 
   Policer& policer_;
   const AddressTable& addresses_;
@@ -112,6 +122,8 @@ class WorkerCoordinator {
   bool many_requests_ = false;
 
   UsageTally usage_;
+  SlotRests rests_;
+  Instant rests_checked_ = kLongAgo;
 };
 
 }  // namespace tidegate

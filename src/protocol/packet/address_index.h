@@ -21,11 +21,13 @@ struct AddressIndex {
 
   // The address's group at this rank, or its ceiling if it has one. It must not be IPv4-mapped.
   [[nodiscard]] GroupId slot_of(const Address& address) const {
-    const GroupId group = find(address);
-    const AddressIndex* const ceilings = observe(visible_ceilings);
-    if (ceilings == nullptr || !ceilings->is_parent(group)) return group;
-    const GroupId ceiling = ceilings->find(address);
-    return ceiling == kNoGroup ? group : ceiling;
+    return regroupings.undisturbed([&] {
+      const GroupId group = find(address);
+      const AddressIndex* const ceilings = observe(visible_ceilings);
+      if (ceilings == nullptr || !ceilings->is_parent(group)) return group;
+      const GroupId ceiling = ceilings->find(address);
+      return ceiling == kNoGroup ? group : ceiling;
+    });
   }
 
   // Members move from `ipv4` to `dense`, so it looks in that order.

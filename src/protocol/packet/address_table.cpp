@@ -30,6 +30,7 @@ void AddressTable::update(Families& families, absl::FunctionRef<void()> change) 
   for (Quiescence::Disposal& dispose : families.garbage)
     withheld_ != nullptr ? withheld_->push_back(std::move(dispose)) : quiescence_->retire(std::move(dispose));
   families.garbage.clear();
+  if (look_) look_();
 }
 
 Garbage AddressTable::update_from_afar(absl::FunctionRef<void()> updates) {
@@ -88,13 +89,9 @@ void AddressTable::erase(const Prefix& prefix, bool may_shrink) {
 void AddressTable::insert_ceiling(const Prefix& prefix, GroupId slot, GroupId parent) {
   check(slot != kNoGroup && parent != kNoGroup && parent < kMaxGroups, "a ceiling has a slot and a group");
   Families& ceilings = families_->turn_to(rank_of(prefix)).make_ceilings();
-  update(ceilings, [&] { ceilings.insert_hashed(prefix, slot); });
-  expect_ceilings(parent, prefix.base.scope);
-}
-
-void AddressTable::expect_ceilings(GroupId parent, Scope scope) {
-  std::uint64_t& bits = families_->turn_to(scope.rank()).make_ceilings().parents.at(parent / 64);
+  std::uint64_t& bits = ceilings.parents.at(parent / 64);
   publish(bits, bits | std::uint64_t{1} << parent % 64);
+  update(ceilings, [&] { ceilings.insert_hashed(prefix, slot); });
 }
 
 void AddressTable::erase_ceiling(const Prefix& prefix) {
@@ -102,21 +99,26 @@ void AddressTable::erase_ceiling(const Prefix& prefix) {
   update(ceilings, [&] { ceilings.erase_hashed(prefix, /*may_shrink=*/true); });
 }
 
-// The lowest rank's bridge ends last, so an address never falls back on a member that is leaving too.
+// The lowest rank's bridges end last, so an address never falls back on a member that is leaving too. And a
+// ceiling outlasts its member.
 // NOLINTNEXTLINE(misc-no-recursion): once for each rank.
-void AddressTable::bridge_ranks(std::span<Prefix> leaving, bool of_ceilings,
+void AddressTable::bridge_ranks(std::size_t rank, std::span<Prefix> members, std::span<Prefix> ceilings,
                                 absl::FunctionRef<void()> updates) {
-  if (leaving.empty()) return updates();
-  const std::size_t rank = rank_of(std::ranges::min(leaving, {}, rank_of));
-  const auto others =
-      std::ranges::partition(leaving, [&](const Prefix& one) { return rank_of(one) == rank; });
-  Families& members = families_->turn_to(rank);
-  bridge(of_ceilings ? members.make_ceilings() : members, {leaving.begin(), others.begin()},
-         [&] { bridge_ranks(others, of_ceilings, updates); });
+  if (members.empty() && ceilings.empty()) return updates();
+  const auto is_here = [rank](const Prefix& one) { return rank_of(one) == rank; };
+  const std::span later_members = std::ranges::partition(members, is_here);
+  const std::span later_ceilings = std::ranges::partition(ceilings, is_here);
+  bridge(rank, /*of_ceilings=*/true, {ceilings.begin(), later_ceilings.begin()}, [&] {
+    bridge(rank, /*of_ceilings=*/false, {members.begin(), later_members.begin()},
+           [&] { bridge_ranks(rank + 1, later_members, later_ceilings, updates); });
+  });
 }
 
-void AddressTable::bridge(Families& families, std::span<Prefix> leaving, absl::FunctionRef<void()> updates) {
+void AddressTable::bridge(std::size_t rank, bool of_ceilings, std::span<Prefix> leaving,
+                          absl::FunctionRef<void()> updates) {
   constexpr std::size_t kLookAhead = 32;
+  if (leaving.empty()) return updates();
+  Families& families = of_ceilings ? families_->turn_to(rank).make_ceilings() : families_->turn_to(rank);
   for (Prefix& member : leaving) member = families.stored(member);
   std::ranges::sort(leaving);
   const auto old = std::make_shared<AddressIndex::Leaving>();
@@ -130,7 +132,9 @@ void AddressTable::bridge(Families& families, std::span<Prefix> leaving, absl::F
       publish(families.leaving, old.get());
       updates();
       families.regroupings.raise();
-      families_->regroupings.raise();  // For a look-up that has already missed the member in another rank.
+      // For a look-up that has already been to the ceiling's members, or to another rank.
+      families_->turn_to(rank).regroupings.raise();
+      families_->regroupings.raise();
       publish(families.leaving, nullptr);
     });
     families.garbage.emplace_back([old] {});
@@ -142,6 +146,7 @@ void AddressTable::replace_with(AddressTable& next) {
   publish(*visible_, families_.get());
   *next.visible_ = next.families_.get();
   quiescence_->retire([old = next.families_] {});
+  if (look_) look_();
 }
 
 GroupId AddressTable::find(const Address& address) const {
@@ -168,8 +173,7 @@ void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Cha
     for (bool is_done = false; !is_done;) {
       const std::uint64_t before = families.regroupings.get();
       families.find_slots(pass, &charges[first]);
-      if (!observe(families.has_ranks)) break;
-      families.add_other_ranks(pass, &charges[first]);
+      if (observe(families.has_ranks)) families.add_other_ranks(pass, &charges[first]);
       is_done = families.regroupings.get() == before;
     }
   }

@@ -67,24 +67,21 @@ class AddressTable {
   void insert_ceiling(const Prefix& prefix, GroupId slot, GroupId parent);
   void erase_ceiling(const Prefix& prefix);
 
-  // Has the group's packets take that look-up from now on. Inserting a ceiling does so too.
-  void expect_ceilings(GroupId parent, Scope scope = {});
-
-  // Runs `updates`, which erases `leaving` and inserts others. Until it returns, an address of `leaving` that
-  // has no new group is found in its old one, so one that moves is never in none. Insert lower ranks first,
-  // or an address may pass through a group that it neither had nor gets.
-  void regroup(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates) {
-    bridge_ranks(leaving, /*of_ceilings=*/false, updates);
-  }
-
-  // The same for ceilings, so an address that goes from one to another is never under none.
-  void regroup_ceilings(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates) {
-    bridge_ranks(leaving, /*of_ceilings=*/true, updates);
+  // Runs `updates`, which erases the members in `leaving` and the ceilings in `leaving_ceilings`, and inserts
+  // others. Until it returns, an address that has no new group or ceiling is found in its old one. So that
+  // each goes straight from its old slot to its new one, insert lower ranks first, and in each rank its
+  // ceilings.
+  void regroup(std::vector<Prefix> leaving, absl::FunctionRef<void()> updates,
+               std::vector<Prefix> leaving_ceilings = {}) {
+    bridge_ranks(0, leaving, leaving_ceilings, updates);
   }
 
   // Takes on all that `next` holds, at one instant. `next` is left with the old memory, and may only be
   // destroyed.
   void replace_with(AddressTable& next);
+
+  // For tests of what other threads can see: calls `look` after each single update.
+  void watch(std::function<void()> look) const { look_ = std::move(look); }
 
   // kNoGroup for an address in no group.
   [[nodiscard]] GroupId find(const Address& address) const;
@@ -121,13 +118,16 @@ class AddressTable {
 
   void update(Families& families, absl::FunctionRef<void()> change);
 
-  void bridge_ranks(std::span<Prefix> leaving, bool of_ceilings, absl::FunctionRef<void()> updates);
-  void bridge(Families& families, std::span<Prefix> leaving, absl::FunctionRef<void()> updates);
+  void bridge_ranks(std::size_t rank, std::span<Prefix> members, std::span<Prefix> ceilings,
+                    absl::FunctionRef<void()> updates);
+  void bridge(std::size_t rank, bool of_ceilings, std::span<Prefix> leaving,
+              absl::FunctionRef<void()> updates);
 
   std::shared_ptr<Families> families_;
   std::shared_ptr<const AddressIndex*> visible_;
   std::unique_ptr<Quiescence> quiescence_;
   Garbage* withheld_ = nullptr;
+  mutable std::function<void()> look_;
 };
 
 }  // namespace tidegate

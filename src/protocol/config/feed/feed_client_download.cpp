@@ -145,6 +145,8 @@ void FeedClient::resume(Instant now, NodeId source) {
     const ConfigVersion heard = sources_.version_of(source);
     return apply_or_gather(now, source, std::max(heard, unapplied_.goal()));
   }
+  tables_.open_slots(download_->tables, update_);
+  put_in_force_(now);
   tables_.replace_with(std::move(download_->tables), update_);
   log_.reset(download_->version);
   advanced(now, source);

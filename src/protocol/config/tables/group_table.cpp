@@ -29,12 +29,12 @@ class TableWriter {
     if (count_ == waiting_.size()) flush();
   }
 
- private:
   void flush() {
     for (const auto& [member, holder] : std::span(waiting_).first(std::exchange(count_, 0)))
       holder == kNoGroup ? table_.erase(member, may_shrink_) : table_.insert(member, holder);
   }
 
+ private:
   AddressTable& table_;
   bool may_shrink_;
   std::array<std::pair<Prefix, GroupId>, 48> waiting_;
@@ -52,16 +52,17 @@ void for_each_removed(const wire::TableEdit& edit, const auto& visit) {
   }
 }
 
-// In a delta, lower ranks come first: see AddressTable::regroup().
-void for_each_added(const wire::TableEdit& edit, const auto& visit) {
-  const bool by_rank = edit.has_scopes();
-  for (std::size_t rank = 0; rank < (by_rank ? std::size_t{Scope::kRanks} : 1); ++rank) {
-    for (const wire::GroupEdit& group : edit.groups()) {
-      GapReader added(group.added_gaps());
-      for (Prefix member; has_valid_slots(group) && added.read(member);) {
-        if (!by_rank || member.base.scope.rank() == rank) visit(member, group.id());
-      }
-    }
+GroupLimits limits_in(const wire::GroupEdit& group) {
+  GroupLimits limits = limits_of(group, group.serial());
+  limits.parent = group.parent();
+  return limits;
+}
+
+void for_each_added(const wire::TableEdit& edit, bool of_ceilings, const auto& visit) {
+  for (const wire::GroupEdit& group : edit.groups()) {
+    if (!has_valid_slots(group) || (group.parent() != kNoGroup) != of_ceilings) continue;
+    GapReader added(group.added_gaps());
+    for (Prefix member; added.read(member);) visit(member, group);
   }
 }
 
@@ -72,29 +73,41 @@ std::vector<Prefix> removed_ceilings(const wire::TableEdit& edit) {
   return members;
 }
 
-// The members that the edit adds, leaving out ceilings.
-std::vector<Prefix> additions(const wire::TableEdit& edit) {
-  std::vector<Prefix> members;
-  for (const wire::GroupEdit& group : edit.groups()) {
-    GapReader reader(group.added_gaps());
-    for (Prefix member; group.parent() == kNoGroup && reader.read(member);) members.push_back(member);
-  }
-  return members;
+bool has_scopes(const wire::TableEdit& edit, std::span<const Prefix> old_ceilings) {
+  const auto has_scope = [](const Prefix& member) { return !member.base.scope.is_plain(); };
+  bool found = edit.has_scopes() || std::ranges::any_of(old_ceilings, has_scope);
+  for_each_added(edit, /*of_ceilings=*/true,
+                 [&](const Prefix& member, const auto&) { found |= has_scope(member); });
+  return found;
 }
 
 // The members that the edit removes, and some of whose addresses it adds again. With several scopes, any may
 // be.
-std::vector<Prefix> moving(const wire::TableEdit& edit) {
+std::vector<Prefix> moving(const wire::TableEdit& edit, bool by_rank) {
   std::vector<Prefix> members;
   if (edit.removed().empty()) return members;
-  const std::vector<Prefix> added = cover_of(additions(edit));
+  std::vector<Prefix> added;
+  for_each_added(edit, /*of_ceilings=*/false,
+                 [&](const Prefix& member, const auto&) { added.push_back(member); });
+  added = cover_of(std::move(added));
   for_each_removed(edit, [&](const Prefix& member) {
-    if (edit.has_scopes() || !overlapping(added, member).empty()) members.push_back(member);
+    if (by_rank || !overlapping(added, member).empty()) members.push_back(member);
   });
   return members;
 }
 
 }  // namespace
+
+GroupLimits limits_between(const GroupLimits& before, const GroupLimits& after) {
+  if (before == GroupLimits{}) return after;
+  if (after == GroupLimits{}) return before;
+  if (before.serial != after.serial || before.parent != after.parent) return blocked(before);
+  GroupLimits between = before.shadow ? after : before;
+  between.mode = std::min(before.mode, after.mode);
+  if (before.shadow == after.shadow)
+    std::ranges::transform(before.caps, after.caps, between.caps.begin(), std::ranges::min);
+  return between;
+}
 
 void GroupTable::edit(const wire::TableEdit& edit, ConfigUpdate* update) {
   if (edit.has_shape()) addresses_.prepare(to_plan(edit.shape()));
@@ -111,14 +124,24 @@ Garbage GroupTable::grow_from_afar(const TableRoom& room, bool& more) {
   return addresses_.update_from_afar([&] { more = addresses_.grow_for(room); });
 }
 
-void GroupTable::set_limits(const wire::TableEdit& edit, bool in_use, ConfigUpdate* update) {
+void GroupTable::open_slots(const wire::TableEdit& edit, ConfigUpdate* update) {
   for (const wire::GroupEdit& group : edit.groups()) {
-    if (!has_valid_slots(group)) continue;
-    cover_slot(limits_, group.id());
-    if (in_use != (group.ingress_cap() != 0)) continue;
-    GroupLimits next = limits_of(group, group.serial());
-    next.parent = group.parent();
-    set_limits(group.id(), next, update);
+    if (has_valid_slots(group))
+      set_limits(group.id(), limits_between(limits(group.id()), limits_in(group)), update);
+  }
+}
+
+void GroupTable::close_slots(const wire::TableEdit& edit, ConfigUpdate* update) {
+  for (const wire::GroupEdit& group : edit.groups()) {
+    if (has_valid_slots(group)) set_limits(group.id(), limits_in(group), update);
+  }
+}
+
+void GroupTable::open_slots(const GroupTable& next, ConfigUpdate& update) {
+  if (next.slots() > slots()) cover_slot(limits_, next.slots() - 1);
+  for (GroupId id = 1; id < next.slots(); ++id) {
+    const GroupLimits between = limits_between(limits_[id], next.limits(id));
+    if (std::exchange(limits_[id], between) != between) update.mark_switched(id);
   }
 }
 
@@ -128,30 +151,33 @@ void GroupTable::set_limits(GroupId id, const GroupLimits& limits, ConfigUpdate*
 }
 
 void GroupTable::regroup(const wire::TableEdit& edit) {
-  addresses_.regroup(moving(edit),
-                     [&] { addresses_.regroup_ceilings(removed_ceilings(edit), [&] { write(edit); }); });
+  const std::vector<Prefix> old_ceilings = removed_ceilings(edit);
+  const bool by_rank = has_scopes(edit, old_ceilings);
+  addresses_.regroup(
+      moving(edit, by_rank), [&] { write(edit, old_ceilings, by_rank); }, old_ceilings);
 }
 
-void GroupTable::write(const wire::TableEdit& edit) {
+// In the order that AddressTable::regroup() asks for.
+void GroupTable::write(const wire::TableEdit& edit, std::span<const Prefix> old_ceilings, bool by_rank) {
   const auto adds = [](const wire::GroupEdit& group) { return !group.added_gaps().empty(); };
   TableWriter writer(addresses_, /*may_shrink=*/std::ranges::none_of(edit.groups(), adds));
-  const auto add = [&](const Prefix& member, GroupId slot) {
-    const GroupId parent = limits_[slot].parent;
+  const auto add = [&](const Prefix& member, GroupId slot, GroupId parent) {
     parent == kNoGroup ? writer.write(member, slot) : addresses_.insert_ceiling(member, slot, parent);
   };
-  // An address that moves here keeps its old ceiling until it gets the new one.
-  for (const wire::GroupEdit& group : edit.groups()) {
-    if (!has_valid_slots(group) || group.parent() == kNoGroup) continue;
-    if (Prefix member; GapReader(group.added_gaps()).read(member))
-      addresses_.expect_ceilings(group.parent(), member.base.scope);
-  }
-  for (const Prefix& member : removed_ceilings(edit)) addresses_.erase_ceiling(member);
+  for (const Prefix& member : old_ceilings) addresses_.erase_ceiling(member);
   for_each_removed(edit, [&](const Prefix& member) { writer.write(member, kNoGroup); });
-  for_each_added(edit, add);
+  for (std::size_t rank = 0; rank < (by_rank ? std::size_t{Scope::kRanks} : 1); ++rank) {
+    for (const bool of_ceilings : {true, false}) {
+      for_each_added(edit, of_ceilings, [&](const Prefix& member, const wire::GroupEdit& group) {
+        if (!by_rank || member.base.scope.rank() == rank) add(member, group.id(), group.parent());
+      });
+    }
+    writer.flush();
+  }
   std::string_view pieces = edit.pieces();
   for (const GroupId holder : edit.holders()) {
     const auto piece = take_member(pieces);
-    if (piece && holder != kNoGroup && holder < limits_.size()) add(*piece, holder);
+    if (piece && holder != kNoGroup && holder < limits_.size()) add(*piece, holder, limits_[holder].parent);
   }
 }
 

@@ -33,6 +33,10 @@ class SnapshotLoad {
 // apply() makes a light delta whole. Another thread writes a heavy one's members into the table in force, so
 // each address goes straight from its old group to its new one, but not all at once. Imports and snapshots
 // are built in a second table, which then takes the place of the first.
+//
+// Invariant: no address is ever freer than it is both before and after a change. So every change first sets
+// the stricter of each slot's old and new limits, then moves the addresses, and only then sets the new
+// limits.
 class ServerTables {
  public:
   // `urgent` is for heavy deltas, which every later change waits for.
@@ -53,7 +57,10 @@ class ServerTables {
   // `next` must not be busy.
   void find_cuts(const SnapshotLoad& next, ConfigUpdate& update) const;
 
-  // `next` must not be busy, nor this changing().
+  // These two likewise. `next` must not be busy, nor this changing().
+  void open_slots(const SnapshotLoad& next, ConfigUpdate& update) {
+    live_->open_slots(next.live_->table(), update);
+  }
   void replace_with(SnapshotLoad next, ConfigUpdate& update);
 
   // The version of the oldest step of an import that is not in the staged table yet, if there is one.
@@ -67,9 +74,9 @@ class ServerTables {
   // Whether addresses may be changing group on another thread.
   [[nodiscard]] bool is_writing() const { return heavy_begun_; }
 
-  // Goes on with clearing the limits of groups that an import deleted. Call it every millisecond while
+  // Goes on with the limits that an import raised or ended. Call it every millisecond while
   // changing().
-  void close_some(ConfigUpdate& update) { switch_.close_some(update); }
+  void close_some(ConfigUpdate& update) { switch_.close_some(*live_, update); }
 
   // Goes on with the growing that a delta asked for. Call it every millisecond while there is some and no
   // delta waits.

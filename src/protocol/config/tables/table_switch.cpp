@@ -20,14 +20,12 @@ bool TableSwitch::approach(GroupTable& live, const GroupTable& next, ConfigUpdat
     const GroupLimits before = live.limits(next_slot_);
     const GroupLimits after = next.limits(next_slot_);
     if (before == after) continue;
-    if (after == GroupLimits{}) {
-      deleted_.push_back(next_slot_);
-    } else if (before != GroupLimits{} && before.serial != after.serial) {
-      reused_.push_back(next_slot_);
-    } else {
-      live.set_limits(next_slot_, after, &update);
-      cost += kComparisonsPerChange;
-    }
+    const GroupLimits between = limits_between(before, after);
+    if (between != after)
+      (after != GroupLimits{} && between.serial != after.serial ? reused_ : later_).push_back(next_slot_);
+    if (between == before) continue;
+    live.set_limits(next_slot_, between, &update);
+    cost += kComparisonsPerChange;
   }
   return true;
 }
@@ -38,12 +36,12 @@ void TableSwitch::finish(GroupTable& live, GroupTable& next, ConfigUpdate& updat
   next_slot_ = kNoGroup;
   live.replace_with(next);
   for (const GroupId slot : std::exchange(reused_, {})) update.set_limits(slot, live.limits(slot));
-  close_some(update);
+  close_some(live, update);
 }
 
-void TableSwitch::close_some(ConfigUpdate& update) {
-  for (std::size_t count = 0; closing() && count < kChangesPerCall; ++count, deleted_.pop_back())
-    update.set_limits(deleted_.back(), {});
+void TableSwitch::close_some(const GroupTable& live, ConfigUpdate& update) {
+  for (std::size_t count = 0; closing() && count < kChangesPerCall; ++count, later_.pop_back())
+    update.set_limits(later_.back(), live.limits(later_.back()));
 }
 
 }  // namespace tidegate

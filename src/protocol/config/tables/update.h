@@ -10,6 +10,11 @@
 
 namespace tidegate {
 
+// The same slot, while nothing may pass it.
+[[nodiscard]] inline GroupLimits blocked(const GroupLimits& limits) {
+  return {.caps = {kBlocked, kBlocked}, .serial = limits.serial, .parent = limits.parent};
+}
+
 // What has changed for enforcement since it was last taken.
 class ConfigUpdate {
  public:

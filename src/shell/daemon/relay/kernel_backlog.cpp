@@ -9,8 +9,8 @@ void KernelBacklog::settle(Instant now) {
   debt_.advance(now, delayed_since != kNever);  // First, as those packets may have waited into a new period.
   for (const auto& [payer, has_left, is_in_doubt] : outcomes) {
     debt_.remove(payer.caps, payer.charge.length);
-    worker_.backlog().add(payer.caps, -std::int64_t{payer.charge.length});
     worker_.settle(payer.charge, has_left);
+    worker_.backlog().add(payer.charge, payer.caps, -std::int64_t{payer.charge.length});
     if (is_in_doubt) worker_.doubt_bill();
   }
 }
@@ -38,7 +38,7 @@ void KernelBacklog::add_unconfirmed() {
     payer->charge = worker_.postpone(header_of(datagram));
     payer->caps = worker_.enforced_caps(payer->charge);
     debt_.add(payer->caps, payer->charge.length);
-    worker_.backlog().add(payer->caps, payer->charge.length);
+    worker_.backlog().add(payer->charge, payer->caps, payer->charge.length);
   }
 }
 

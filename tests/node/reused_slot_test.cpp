@@ -1,0 +1,115 @@
+// A slot passes to a new group while packets of the old one are still on their way.
+#include <gtest/gtest.h>
+
+#include "node/small_region.h"
+#include "node/worker.h"
+
+namespace tidegate::test {
+namespace {
+
+constexpr std::uint32_t kLength = 1000;
+constexpr Address kOutside = Address::ipv4(0xc0000201);
+constexpr PacketHeader kOld{kOutside, Address::ipv4(0x0a000001), kLength};
+constexpr PacketHeader kNew{kOutside, Address::ipv4(0x0a000002), kLength};
+
+wire::GroupChange unlimited(const std::string& name, const std::string& members) {
+  wire::GroupChange change = put(name, members, kUnlimited.bits_per_second);
+  change.mutable_put()->set_may_be_unlimited(true);
+  return change;
+}
+
+// Server 0 has two workers, which the test drives.
+class ReusedSlot : public SmallRegion {
+ protected:
+  ReusedSlot() {
+    s(0).server.emplace(
+        now, ServerOptions{.id = servers[0], .seeds = all, .seed = 7, .disk = s(0), .workers = 2}, s(0));
+    found();
+    EXPECT_EQ(save(unlimited("old", "10.0.0.1")), absl::OkStatus());
+    run(1s);
+    old_group = a(0).allocator->config().find("old");
+  }
+
+  Worker& worker(std::size_t index) { return s(0).server->worker(index); }
+
+  bool admits(std::size_t index, const PacketHeader& packet) {
+    Decision decision;
+    worker(index).admit(now, {&packet, 1}, {&decision, 1});
+    return passes(decision.verdict);
+  }
+
+  bool forwards(const PacketHeader& packet) {
+    const bool has_passed = admits(1, packet);
+    worker(1).sent(now);
+    return has_passed;
+  }
+
+  // Returns the new group's serial.
+  std::uint64_t give_slot_away() {
+    EXPECT_EQ(save(erase("old")), absl::OkStatus());
+    for (;; std::ignore = save(erase("new"))) {
+      EXPECT_EQ(save(unlimited("new", "10.0.0.2")), absl::OkStatus());
+      if (a(0).allocator->config().find("new")->id == old_group->id) break;
+    }
+    run(100ms);
+    return a(0).allocator->config().find("new")->limits.serial;
+  }
+
+  // Once nothing is on its way, the new group passes one packet.
+  void expect_bills(std::uint64_t old_bytes, std::uint64_t new_serial) {
+    run(5ms);
+    EXPECT_TRUE(forwards(kNew));
+    std::vector<Usage> usage;
+    s(0).server->collect_usage(now, usage);
+    std::map<std::uint64_t, std::uint64_t> bills;
+    for (const Usage& entry : usage) bills[entry.limits.serial] += entry.forwarded_bytes;
+    EXPECT_EQ(bills[old_group->limits.serial], old_bytes);
+    EXPECT_EQ(bills[new_serial], kLength);
+  }
+
+  GroupPtr old_group;
+};
+
+TEST_F(ReusedSlot, ABatchInHandIsBilledToTheOldGroup) {
+  ASSERT_TRUE(admits(0, kOld));
+  ASSERT_TRUE(admits(0, kOld));
+  const std::uint64_t serial = give_slot_away();
+  EXPECT_FALSE(forwards(kNew));
+  worker(0).sent(now);
+  expect_bills(2 * kLength, serial);
+}
+
+TEST_F(ReusedSlot, SoIsAPacketThatWaitsInTheKernel) {
+  ASSERT_TRUE(admits(0, kOld));
+  const Charge charge = worker(0).postpone(kOld);
+  worker(0).backlog().add(charge, {}, kLength);
+  worker(0).sent(now);
+  const std::uint64_t serial = give_slot_away();
+  worker(0).settle(charge, /*has_left=*/true);
+  worker(0).backlog().add(charge, {}, -std::int64_t{kLength});
+  expect_bills(kLength, serial);
+}
+
+TEST_F(ReusedSlot, AWorkerThatHasFallenIdleHoldsNothingUp) {
+  ASSERT_TRUE(admits(0, kOld));
+  worker(0).sent(now);
+  expect_bills(kLength, give_slot_away());
+}
+
+TEST_F(ReusedSlot, APacketThatWasLookedUpBeforeTheChangeGoesByTheNewTable) {
+  Charge charge;
+  worker(0).classify({&kOld, 1}, {&charge, 1});
+  const std::uint64_t serial = give_slot_away();
+  wire::Command block = batch({put("blocked", "10.0.0.1", kBlocked.bits_per_second)});
+  block.set_rules(kPresentRules);
+  a(0).allocator->submit(now, block, [](Instant, const auto&) {});
+  run(100ms);
+  Decision decision;
+  worker(0).admit(now, {&kOld, 1}, {&charge, 1}, {&decision, 1});
+  EXPECT_FALSE(passes(decision.verdict));
+  worker(0).sent(now);
+  expect_bills(0, serial);
+}
+
+}  // namespace
+}  // namespace tidegate::test
