@@ -37,6 +37,24 @@ TEST(SafeShare, ALostMajorityGoesStraightToHeadlessDespiteKDeadServers) {
   }
 }
 
+// As after a recovery from old disks, in a region at level 1.
+TEST(SafeShare, ARosterWhoseNumberIsGivenAgainIsCountedAnew) {
+  Fleet fleet({.servers = 5});
+  Region five = fleet.region();
+  five.roster_version = 2;
+  Region three = five;
+  three.servers.resize(3);
+  fleet.kill(server_id(3));
+  fleet.kill(server_id(4));
+  fleet.set_region(three);
+  fleet.run(2s);
+  fleet.set_region(five);
+  fleet.run(2s);
+  lose_majority(fleet);
+  fleet.run(3s);
+  EXPECT_EQ(fleet.count(LeaseState::kHeadless), 0);
+}
+
 TEST(SafeShare, StaysHeadlessOnALossyNetwork) {
   Fleet fleet({.servers = 12});
   fleet.run(2s);

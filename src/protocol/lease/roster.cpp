@@ -3,7 +3,7 @@
 namespace tidegate::lease {
 
 Roster::Roster(const Region& region)
-    : version_(region.roster_version),
+    : key_(region),
       limits_version_(region.limits_version),
       vouches_(region, ServerQuorum::Word::kVouch),
       pledges_(region, ServerQuorum::Word::kPledge),

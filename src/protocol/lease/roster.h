@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/region.h"
+#include "base/roster_key.h"
 #include "lease/server_quorum.h"
 
 namespace tidegate::lease {
@@ -17,7 +17,8 @@ class Roster {
   explicit Roster(const Region& region);
 
   [[nodiscard]] const std::vector<NodeId>& servers() const { return servers_; }
-  [[nodiscard]] std::uint64_t version() const { return version_; }
+  [[nodiscard]] std::uint64_t version() const { return key_.version; }
+  [[nodiscard]] const RosterKey& key() const { return key_; }
 
   // Every server's index is below this.
   [[nodiscard]] std::size_t index_limit() const { return states_.size(); }
@@ -41,7 +42,7 @@ class Roster {
  private:
   std::vector<NodeId> servers_;
   std::vector<std::optional<ServerState>> states_;
-  std::uint64_t version_ = 0;
+  RosterKey key_;
   std::uint64_t limits_version_ = 0;
   ServerQuorum vouches_;
   ServerQuorum pledges_;

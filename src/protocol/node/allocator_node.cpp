@@ -17,6 +17,7 @@
 #include "node/region_filter.h"
 #include "node/restart_bound.h"
 #include "node/slice_loads.h"
+#include "node/split_watch.h"
 #include "node/write_gate.h"
 #include "session/service.h"
 #include "wire/levels.h"
@@ -66,7 +67,7 @@ class AllocatorNode::Parts {
   void follow_consensus(Instant now) {
     if (!is_behind_consensus()) return;
     if (config.version() != applied_version) apply_config(now);
-    leader = replica.leader();
+    if (std::exchange(leader, replica.leader()) != leader) housekeeper.note_election(now);
     current = replica.is_current() && (current || applied_version == config.version());
     lease.set_consensus(now, current, leader);
     housekeeper.set_consensus(now, current, leader == id);
@@ -89,6 +90,7 @@ class AllocatorNode::Parts {
     for (auto& spent : update.spent) disk.dispose(std::move(spent));
     applied_version = config.version();
     lease.set_version(applied_version);
+    lease.set_digest(split_watch.own_digest());
     if (update.heavy) lease.announce_soon(now);
   }
 
@@ -179,6 +181,7 @@ class AllocatorNode::Parts {
   RestartBound restart_bound;
   SliceService slices;
   SliceLoads slice_loads;
+  SplitWatch split_watch{config};
   AllocatorFilter filter;
   LossGuard loss_guard;
   Housekeeper housekeeper;
@@ -236,6 +239,7 @@ std::vector<std::string> AllocatorNode::problems(Instant now) const {
     lines.push_back("ran on by a table from before they left the roster; stop them, or add them:" +
                     outsiders);
   if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) lines.emplace_back(loss.message());
+  if (auto split = parts_->split_watch.problem(now, parts_->id)) lines.push_back(*std::move(split));
   return lines;
 }
 
@@ -256,6 +260,7 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
   if (message.has_slice()) parts.lease.note_other_work(now);
   if (message.lease().presence().has_slice_load())
     parts.slice_loads.note(from, message.lease().presence().slice_load());
+  if (message.lease().has_presence()) parts.split_watch.note(now, from, message.lease().presence());
   if (message.lease().has_attestation_request())
     parts.attester.answer(now, from, message.lease().attestation_request());
   if (message.lease().has_attestation() && from.role == Role::kAllocator) {
@@ -309,7 +314,19 @@ Instant AllocatorNode::next_deadline() const {
 void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
   parts_->follow_consensus(now);
   if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) return done(now, loss);
+  if (parts_->current || region().level == newest_level() || !(command.has_groups() || command.has_stage()))
+    return submit_at_level(now, std::move(command), std::move(done));
+  // A replica that has just started may have yet to find the region's level in its log.
+  read(now, [this, command = std::move(command), done](Instant then, const absl::Status& status) mutable {
+    status.ok() ? submit_at_level(then, std::move(command), done) : done(then, status);
+  });
+}
+
+void AllocatorNode::submit_at_level(Instant now, wire::Command command, Submitted done) {
+  parts_->follow_consensus(now);
   fit_to_level(region().level, command);
+  if (region().level >= kSecondLevel && (command.has_groups() || command.stage().has_add()))
+    command.set_least_serial(parts_->housekeeper.least_serial());
   // A change that came first would be numbered as one that was given up.
   if (parts_->housekeeper.must_fork()) parts_->housekeeper.fork(now);
   // A replica that has not seen the last change of the list cannot tell how long ago that was.

@@ -99,6 +99,9 @@ class AllocatorNode {
 
  private:
   class Parts;
+
+  void submit_at_level(Instant now, wire::Command command, Submitted done);
+
   std::unique_ptr<Parts> parts_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "config/import/stage_watch.h"
 #include "config/state/machine.h"
+#include "consensus/old_disks/history.h"
 #include "lease/voter/roster_keeper.h"
 #include "lease/voter/service.h"
 #include "node/allocator_node.h"
@@ -25,6 +26,8 @@ class Housekeeper {
         lease_(lease),
         submit_(std::move(submit)),
         started_unix_ms_(options.unix_ms),
+        started_(now),
+        elected_(now),
         must_fork_(options.trust_disk),
         next_fork_(options.trust_disk ? now : kNever) {}
   Housekeeper(const Housekeeper&) = delete;
@@ -37,6 +40,13 @@ class Housekeeper {
   // After a start on a trusted disk, servers may be ahead of the log, and must be made to load it afresh.
   [[nodiscard]] bool must_fork() const { return must_fork_; }
   void fork(Instant now);
+
+  // While the servers are off, replicas cannot tell that they have all gone back to old disks. But that takes
+  // an election, and every serial that was given before it is lower than this.
+  void note_election(Instant now) { elected_ = now; }
+  [[nodiscard]] std::uint64_t least_serial() const {
+    return consensus::stretch_at(started_unix_ms_ + (elected_ - started_) / 1ms, consensus::kSerialStretch);
+  }
 
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
@@ -60,6 +70,8 @@ class Housekeeper {
   const LeaseService& lease_;
   Submit submit_;
   std::int64_t started_unix_ms_;
+  Instant started_;
+  Instant elected_;  // When this replica last saw the leader change.
   bool is_current_ = false;
   bool leads_ = false;
   bool must_fork_;

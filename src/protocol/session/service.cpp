@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/roster_key.h"
 
 namespace tidegate {
 namespace {
@@ -41,7 +42,7 @@ void SliceService::post(Instant now, ShardId shard, ShardMailbox::Content conten
 }
 
 bool SliceService::set_region(Instant now, const Region& region) {
-  const bool same_roster = has_same_roster(*region_, region);
+  const bool same_roster = RosterKey(*region_) == RosterKey(region);
   region_ = std::make_shared<const Region>(region);
   for (ShardId shard = 0; shard < map_.count; ++shard) post(now, shard, region_);
   const bool owns = std::ranges::any_of(records_, [](const Record& record) { return record.ballot != 0; });

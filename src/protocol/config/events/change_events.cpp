@@ -16,9 +16,7 @@ void write_settings(const Group& group, wire::GroupEvent::Settings& settings) {
   settings.set_ceiling_count(group.ceilings.size());
 }
 
-}  // namespace
-
-Effects::Note note_of(const Revision& revision) {
+Effects::Note describe(const Revision& revision) {
   wire::Event event;
   event.set_serial(revision.either().limits.serial);
   wire::GroupEvent& change = *event.mutable_group_change();
@@ -48,6 +46,13 @@ Effects::Note note_of(const Revision& revision) {
     *change.add_set_minimums() = to_spec(*find_minimum(after, member));
   return {
       .group = revision.either().name, .summary = summarize(revision), .event = event.SerializeAsString()};
+}
+
+}  // namespace
+
+Effects::Note note_of(const Revision& revision, wire::Rules rules) {
+  const std::optional<Revision> listed = rules >= wire::FIFTH_RULES ? as_listed(revision) : std::nullopt;
+  return describe(listed ? *listed : revision);
 }
 
 std::string import_event(std::size_t created, std::size_t changed, std::size_t deleted, bool itemized) {

@@ -11,7 +11,7 @@ namespace tidegate {
 inline constexpr std::size_t kMostListedInEvent = 256;
 
 // Describes the change of one group, as a line for people and as an event for programs.
-[[nodiscard]] Effects::Note note_of(const Revision& revision);
+[[nodiscard]] Effects::Note note_of(const Revision& revision, wire::Rules rules);
 
 // An import's serialized event, for Effects::Note::event. It is `itemized` if each group has an event too.
 [[nodiscard]] std::string import_event(std::size_t created, std::size_t changed, std::size_t deleted,

@@ -80,8 +80,9 @@ std::optional<Refusal> preview_row(const ImportRow& row, const GroupPtr& before,
   if (before && before->is_like(*after)) {
     ++preview.unchanged;
   } else {
+    const Revision revision(before, after, std::move(cover));
     (before ? preview.changed : preview.created)
-        .push_back({row.name, summarize({before, after, std::move(cover)})});
+        .push_back({row.name, summarize(as_listed(revision).value_or(revision))});
   }
   return std::nullopt;
 }

@@ -22,9 +22,13 @@ struct Stage {
   std::vector<bool> imported;  // By GroupId.
   Catalog catalog;
   wire::ImportSource source = wire::UNSTATED_SOURCE;
-  ConfigVersion last_step = 0;  // Only for a StageWatch, so a snapshot lacks it.
+  std::vector<bool> states_protection;  // By GroupId. Other imported groups follow the live one's.
+  ConfigVersion last_step = 0;          // Only for a StageWatch, so a snapshot lacks it.
 
   [[nodiscard]] bool is_imported(GroupId slot) const { return slot < imported.size() && imported[slot]; }
+  [[nodiscard]] bool has_own_protection(GroupId slot) const {
+    return slot < states_protection.size() && states_protection[slot];
+  }
 };
 
 }  // namespace tidegate

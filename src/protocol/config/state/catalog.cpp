@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "config/state/ceilings.h"
+#include "config/state/digests.h"
 #include "config/state/members.h"
 
 namespace tidegate {
@@ -131,6 +132,7 @@ void Catalog::put(GroupId id, GroupPtr group) {
   if (!before) names_.emplace(group->name, id);
   if (!group) names_.erase(before->name);
   member_count_ += members_in(group) - members_in(before);
+  digest_ += digest_of(group) - digest_of(before);
   with_mapped_members_.erase(id);
   if (group && group->has_mapped_members) with_mapped_members_.insert(id);
   minimum_count_ += minimums_in(group).size() - minimums_in(before).size();
@@ -150,6 +152,13 @@ void Catalog::set_outline(GroupId id, const std::optional<Outline>& outline) {
 
 GroupId Catalog::first_free(GroupId from) const {
   return is_taken(from) ? static_cast<GroupId>(std::min(free_.find_next(from), free_.size())) : from;
+}
+
+GroupId Catalog::first_group(GroupId from) const {
+  for (GroupId id = from; id < slots_.extent(); ++id) {
+    if (slots_[id]) return id;
+  }
+  return kMaxGroups;
 }
 
 bool Catalog::enforces_otherwise(GroupId id, const Catalog& before) const {

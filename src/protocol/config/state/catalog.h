@@ -57,7 +57,7 @@ class Catalog {
 
   [[nodiscard]] std::vector<GroupPtr> list(std::string_view after, std::size_t limit) const;
   [[nodiscard]] const GroupSlots& slots() const { return slots_; }
-  // Past every slot.
+  // Past every slot. It differs between replicas, so it may only end a loop.
   [[nodiscard]] GroupId extent() const { return static_cast<GroupId>(outlines_.extent()); }
   [[nodiscard]] const MemberIndex& index() const;  // Only while settled.
   [[nodiscard]] TablePlan table_plan() const { return index_.census().plan(); }
@@ -65,6 +65,8 @@ class Catalog {
   [[nodiscard]] std::size_t slots_taken() const { return names_.size() + ceiling_count_; }
   [[nodiscard]] bool is_taken(GroupId id) const { return id < free_.size() && !free_[id]; }
   [[nodiscard]] GroupId first_free(GroupId from) const;
+  [[nodiscard]] GroupId first_group(GroupId from) const;          // kMaxGroups if there is none.
+  [[nodiscard]] std::uint64_t digest() const { return digest_; }  // The sum of the groups' digest_of().
   [[nodiscard]] bool has_members_on_networks() const { return index_.census().has_networks(); }
   [[nodiscard]] std::size_t member_count() const { return member_count_; }
   [[nodiscard]] const absl::btree_set<GroupId>& with_mapped_members() const { return with_mapped_members_; }
@@ -101,6 +103,7 @@ class Catalog {
   std::size_t member_count_ = 0;
   std::size_t ceiling_count_ = 0;
   std::size_t minimum_count_ = 0;
+  std::uint64_t digest_ = 0;
 
   std::vector<Revision> unsettled_;
   std::deque<Chore> chores_;  // What the index lacks of those, removals first.

@@ -31,6 +31,9 @@ constexpr std::size_t kEarlierGroupCount = 450'000;
 constexpr std::size_t kMembersPerCarry = 4'000;
 constexpr std::size_t kGroupsPerCarry = 1'000;
 
+// A full step ends the walk only if it stops at a multiple of this. Saved imports depend on it.
+constexpr GroupId kWalkStride = 512;
+
 // An import is recorded group by group only as far as that keeps the record short.
 constexpr std::size_t kMostGroupsNoted = 1'000;
 constexpr std::size_t kMostMembersCompared = 40'000;
@@ -72,20 +75,32 @@ Differences compare(const Catalog& live, const Catalog& next, std::vector<GroupI
   return differences;
 }
 
-void note_import(std::string_view kind, const Catalog& live, const Catalog& next,
-                 const Differences& differences, ChangePlan& plan) {
+Effects::Note note_of_import(std::string_view kind, const Differences& differences, bool itemized) {
   const auto& [created, changed, deleted, slots, refusal] = differences;
+  return {.summary =
+              fmt::format("{}: {} groups created, {} changed, {} deleted", kind, created, changed, deleted),
+          .any_group = !itemized,
+          .event = import_event(created, changed, deleted, itemized)};
+}
+
+void note_import(std::string_view kind, const Catalog& live, const Catalog& next,
+                 const Differences& differences, wire::Rules rules, ChangePlan& plan) {
+  const std::vector<GroupId>& slots = differences.first;
   std::size_t members = 0;
   for (const GroupId id : slots) members += members_in(live.find(id)) + members_in(next.find(id));
   const bool itemized = slots.size() <= kMostGroupsNoted && members <= kMostMembersCompared;
-  for (const GroupId id : std::span(slots).first(itemized ? slots.size() : 0)) {
-    const Revision revision(live.find(id), next.find(id));
-    plan.notes.push_back(note_of(revision));
-  }
-  plan.notes.push_back({.summary = fmt::format("{}: {} groups created, {} changed, {} deleted", kind, created,
-                                               changed, deleted),
-                        .any_group = !itemized,
-                        .event = import_event(created, changed, deleted, itemized)});
+  for (const GroupId id : std::span(slots).first(itemized ? slots.size() : 0))
+    plan.notes.push_back(note_of({live.find(id), next.find(id)}, rules));
+  plan.notes.push_back(note_of_import(kind, differences, itemized));
+}
+
+wire::ImportCounts counts_of(const Differences& differences, std::size_t rows) {
+  wire::ImportCounts counts;
+  counts.set_created(differences.created);
+  counts.set_changed(differences.changed);
+  counts.set_deleted(differences.deleted);
+  counts.set_unchanged(rows - differences.created - differences.changed);
+  return counts;
 }
 
 }  // namespace
@@ -110,7 +125,7 @@ std::size_t ChangePlanner::weigh(const wire::Command& command) const {
     return live_.extent() + stage_->catalog.extent() + live_.member_count() + stage_->catalog.member_count();
   if (!command.stage().carry()) return weigh(command.stage().add());
   std::size_t weight = 0;
-  for (const GroupPtr& group : walk().first) weight += kSlotWeight + (stage_->replace ? 0 : group->weight());
+  for (const GroupPtr& group : walk().groups) weight += kSlotWeight + (stage_->replace ? 0 : group->weight());
   return weight;
 }
 
@@ -149,7 +164,9 @@ std::size_t ChangePlanner::weight_of_group(std::string_view name) const {
 
 ChangePlan ChangePlanner::plan(const wire::Command& command) && {
   rules_ = command.rules();
-  if (command.has_groups()) plan_.refusal = change(command.groups());
+  least_serial_ = command.least_serial();
+  if (command.has_groups())
+    plan_.refusal = change(command.groups(), command.may_be_staged() && rules_ >= wire::FIFTH_RULES);
   if (command.stage().has_begin())
     plan_.empty_stage = std::make_unique<Catalog>(to_plan(command.stage().begin().shape()));
   if (is_staging(command)) plan_.refusal = advance(command.stage());
@@ -171,23 +188,38 @@ std::optional<Refusal> ChangePlanner::amend(const Catalog& catalog, std::vector<
   return std::nullopt;
 }
 
-std::optional<Refusal> ChangePlanner::change(const wire::GroupChanges& changes) {
+std::optional<Refusal> ChangePlanner::change(const wire::GroupChanges& changes, bool is_import) {
   Draft draft(live_, min_cap_, rules_);
   if (auto refusal = draft.change_all(changes)) return refusal;
   std::vector<Revision> revisions = std::move(draft).revisions([&](Group& group) {
     group.version = version_;
     number(group);
   });
+  const std::size_t rows = revisions.size();
+  std::erase_if(revisions, [&](const Revision& revision) {
+    return is_import && revision.before && revision.after && revision.before->is_like(*revision.after);
+  });
   if (auto refusal = amend(live_, std::move(revisions))) return refusal;
   plan_.room = room_for(plan_.live.revisions);
   for (const Revision& revision : plan_.live.revisions) {
-    plan_.notes.push_back(note_of(revision));
+    plan_.notes.push_back(note_of(revision, rules_));
     const GroupPtr& before = revision.before;
     if (before && (!revision.after || revision.after->limits.serial != before->limits.serial))
       plan_.departures.push_back({before->name, before->limits.serial});
   }
+  if (is_import) {
+    Differences differences;
+    for (const Revision& revision : plan_.live.revisions)
+      ++(revision.before ? differences.changed : differences.created);
+    plan_.counts = counts_of(differences, rows);
+    plan_.notes.push_back(note_of_import("import", differences, /*itemized=*/true));
+  }
   if (stage_ != nullptr) plan_.stage_conflict = amend(stage_->catalog, mirror(plan_.live.revisions));
   return std::nullopt;
+}
+
+std::uint64_t ChangePlanner::next_serial() {
+  return plan_.numbering.serial = std::max(plan_.numbering.serial + 1, least_serial_);
 }
 
 void ChangePlanner::number_ceilings(Group& group) {
@@ -201,7 +233,7 @@ void ChangePlanner::number_ceilings(Group& group) {
     }
     if (ceiling.id == kNoGroup) {
       const GroupId slot = rules_ < wire::THIRD_RULES ? free_slot() : free_slot_beside(group.id);
-      ceiling = {ceiling, slot, ++plan_.numbering.serial};
+      ceiling = {ceiling, slot, next_serial()};
     }
   }
 }
@@ -219,7 +251,7 @@ void ChangePlanner::number_group(Group& group) {
   const bool inherits = namesake || (stage_ != nullptr && stage_->source == wire::UNSTATED_SOURCE);
   if (!namesake && stage_ != nullptr) namesake = stage_->catalog.find(group.name);
   if (group.limits.serial == 0)
-    group.limits.serial = namesake && inherits ? namesake->limits.serial : ++plan_.numbering.serial;
+    group.limits.serial = namesake && inherits ? namesake->limits.serial : next_serial();
   group.id = namesake ? namesake->id : free_slot();
 }
 
@@ -266,10 +298,13 @@ std::vector<Revision> ChangePlanner::mirror(std::span<const Revision> revisions)
       // The import takes effect later, so it wins, and its version must be the higher.
       auto renumbered = std::make_shared<Group>(*staged);
       renumbered->version = version_ + 1;
-      // But for new protection, of which its row may say nothing.
-      renumbered->is_protected |= is_protected(revision.after) && !is_protected(revision.before);
+      // But for protection, of which its row may say nothing.
+      const bool protects = is_protected(revision.after);
+      if (protects != is_protected(revision.before) &&
+          (rules_ < wire::FIFTH_RULES ? protects : !stage_->has_own_protection(id)))
+        renumbered->is_protected = protects;
       if (stage_->source == wire::TABLE_SOURCE)
-        renumbered->limits.serial = revision.after ? revision.after->limits.serial : ++plan_.numbering.serial;
+        renumbered->limits.serial = revision.after ? revision.after->limits.serial : next_serial();
       if (stage_->source == wire::BACKUP_SOURCE && !revision.before)
         plan_.departures.push_back({staged->name, revision.after->limits.serial});
       mirrored.emplace_back(staged, std::move(renumbered));
@@ -301,7 +336,11 @@ std::optional<Refusal> ChangePlanner::stage_groups(const wire::GroupChanges& cha
   std::vector<Revision> revisions = std::move(draft).revisions([&](Group& group) {
     number(group);
     const GroupPtr& live = live_.find(group.id);
-    if (!state_protection.contains(group.name)) group.is_protected = is_protected(live);
+    if (!state_protection.contains(group.name)) {
+      group.is_protected = is_protected(live);
+    } else if (rules_ >= wire::FIFTH_RULES) {
+      plan_.protection_stated.push_back(group.id);
+    }
     group.version = live && live->is_like(group) ? live->version : version_;
     if (live && live->limits.serial != group.limits.serial)
       plan_.departures.push_back({live->name, live->limits.serial});
@@ -309,21 +348,27 @@ std::optional<Refusal> ChangePlanner::stage_groups(const wire::GroupChanges& cha
   return amend(stage_->catalog, std::move(revisions));
 }
 
-std::pair<std::vector<GroupPtr>, GroupId> ChangePlanner::walk() const {
-  std::vector<GroupPtr> groups;
+ChangePlanner::Walk ChangePlanner::walk() const {
+  Walk walk;
   std::size_t members = 0;
-  GroupId id = std::max<GroupId>(stage_->replace ? stage_->departed_below : stage_->carried_below, 1);
-  for (; id < live_.slots().extent() && members < kMembersPerCarry && groups.size() < kGroupsPerCarry; ++id) {
-    if (stage_->is_imported(id) || !live_.find(id)) continue;
-    groups.push_back(live_.find(id));
-    if (!stage_->replace) members += groups.back()->member_count + groups.back()->ceilings.size();
+  for (GroupId id = live_.first_group(stage_->replace ? stage_->departed_below : stage_->carried_below);
+       id < kMaxGroups; id = live_.first_group(id + 1)) {
+    if (stage_->is_imported(id)) continue;
+    const GroupPtr& group = walk.groups.emplace_back(live_.find(id));
+    if (!stage_->replace) members += group->member_count + group->ceilings.size();
+    walk.is_full = members >= kMembersPerCarry || walk.groups.size() == kGroupsPerCarry;
+    if (!walk.is_full) continue;
+    if ((id + 1) % kWalkStride != 0 || live_.first_group(id + 1) < kMaxGroups) walk.next = id + 1;
+    break;
   }
-  return {std::move(groups), id < live_.slots().extent() ? id : kMaxGroups};
+  return walk;
 }
 
 std::optional<Refusal> ChangePlanner::carry() {
-  const auto [groups, next] = walk();
+  const auto [groups, next, is_full] = walk();
   plan_.walked_below = next;
+  // Even after the last group, as a replica of an earlier release may not have seen that it was the last.
+  plan_.walks_on = is_full;
   std::vector<Revision> revisions;
   for (const GroupPtr& group : groups) {
     if (stage_->replace) {
@@ -336,9 +381,8 @@ std::optional<Refusal> ChangePlanner::carry() {
 }
 
 std::optional<Refusal> ChangePlanner::commit(const wire::StageStep& step) {
-  // An earlier release, whose snapshot this stage may be from, had a lower kMaxGroups.
-  const std::size_t end = std::clamp<std::size_t>(live_.slots().extent(), 1, kMaxGroups);
-  if (!stage_->replace && stage_->carried_below < end) {
+  if (!stage_->replace &&
+      (stage_->carried_below == 0 || live_.first_group(stage_->carried_below) < kMaxGroups)) {
     return out_of_order("the other groups have not all been carried over");
   }
   const Differences differences = compare(live_, stage_->catalog, plan_.switched);
@@ -347,16 +391,12 @@ std::optional<Refusal> ChangePlanner::commit(const wire::StageStep& step) {
     if (auto refusal = check_deletions(differences.deleted, live_.group_count());
         refusal && !step.allow_mass_delete())
       return refusal;
-    wire::ImportCounts& counts = plan_.counts.emplace();
-    counts.set_created(differences.created);
-    counts.set_changed(differences.changed);
-    counts.set_deleted(differences.deleted);
-    counts.set_unchanged(std::ranges::count(stage_->imported, true) - differences.created -
-                         differences.changed);
+    plan_.counts = counts_of(differences, std::ranges::count(stage_->imported, true));
   }
   // Earlier logs leave a group with the version at which it was staged.
   if (stage_->source != wire::UNSTATED_SOURCE) plan_.stamped = stage_->catalog.stamp(live_, version_);
-  note_import(stage_->replace ? "replaced all groups" : "import", live_, stage_->catalog, differences, plan_);
+  note_import(stage_->replace ? "replaced all groups" : "import", live_, stage_->catalog, differences, rules_,
+              plan_);
   return std::nullopt;
 }
 

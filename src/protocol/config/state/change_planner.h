@@ -47,9 +47,11 @@ struct ChangePlan {
   std::optional<Refusal> stage_conflict;  // Why a live change ends the stage.
   std::vector<Departure> departures;
   std::vector<Effects::Note> notes;
-  std::unique_ptr<Catalog> empty_stage;  // For a step that begins one.
-  GroupId walked_below = 0;              // After a step that carries.
-  std::vector<GroupId> switched;         // The slots whose limits a commit changes.
+  std::unique_ptr<Catalog> empty_stage;    // For a step that begins one.
+  GroupId walked_below = 0;                // After a step that carries,
+  bool walks_on = false;                   // and whether another is to follow.
+  std::vector<GroupId> protection_stated;  // The slots of a step's rows that state it.
+  std::vector<GroupId> switched;           // The slots whose limits a commit changes.
   std::optional<wire::ImportCounts> counts;
   std::optional<Catalog::Stamped> stamped;  // The staged groups as a commit makes them live.
 };
@@ -76,16 +78,22 @@ class ChangePlanner {
   [[nodiscard]] std::size_t weight_of_group(std::string_view name) const;
 
   [[nodiscard]] std::optional<Refusal> amend(const Catalog& catalog, std::vector<Revision> revisions);
-  [[nodiscard]] std::optional<Refusal> change(const wire::GroupChanges& changes);
+  [[nodiscard]] std::optional<Refusal> change(const wire::GroupChanges& changes, bool is_import);
   [[nodiscard]] std::optional<Refusal> advance(const wire::StageStep& step);
   [[nodiscard]] std::optional<Refusal> stage_groups(const wire::GroupChanges& changes);
   [[nodiscard]] std::optional<Refusal> carry();
   [[nodiscard]] std::optional<Refusal> commit(const wire::StageStep& step);
   [[nodiscard]] std::vector<Revision> mirror(std::span<const Revision> revisions);
 
-  // The next few live groups that are not imported, and the slot at which to go on.
-  [[nodiscard]] std::pair<std::vector<GroupPtr>, GroupId> walk() const;
+  // The next few live groups that are not imported.
+  struct Walk {
+    std::vector<GroupPtr> groups;
+    GroupId next = kMaxGroups;  // The slot at which to go on.
+    bool is_full = false;       // One step takes no more.
+  };
+  [[nodiscard]] Walk walk() const;
 
+  [[nodiscard]] std::uint64_t next_serial();
   void number(Group& group);
   void number_ceilings(Group& group);
   void number_group(Group& group);
@@ -99,7 +107,8 @@ class ChangePlanner {
   Rate min_cap_;
   ConfigVersion version_;
   ChangePlan plan_;
-  wire::Rules rules_ = kPresentRules;
+  wire::Rules rules_ = wire::FIRST_RULES;
+  std::uint64_t least_serial_ = 0;
   absl::flat_hash_set<GroupId> given_;  // Slots that this command has handed out.
   std::bitset<kSlotColumns> full_columns_;
   bool out_of_slots_ = false;

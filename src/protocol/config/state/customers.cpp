@@ -21,6 +21,11 @@ void retire(Catalog catalog, Effects& effects) {
   if (is_slow_to_free(catalog)) effects.update.spent.push_back(std::make_shared<Catalog>(std::move(catalog)));
 }
 
+void mark(std::vector<bool>& slots, GroupId slot) {
+  if (slot >= slots.size()) slots.resize(slot + 1);
+  slots[slot] = true;
+}
+
 }  // namespace
 
 GroupSlots Customers::share_staged() const { return stage_ ? stage_->catalog.slots().share() : GroupSlots(); }
@@ -63,6 +68,7 @@ std::optional<Refusal> Customers::change(ChangePlan plan, Effects& effects) {
 
 void Customers::take_records(ChangePlan& plan, Effects& effects) {
   effects.notes = std::move(plan.notes);
+  if (plan.counts) *effects.result.mutable_counts() = *plan.counts;
   for (Departure& departure : plan.departures) departures_.append(std::move(departure));
 }
 
@@ -111,19 +117,16 @@ void Customers::advance(const wire::StageStep& step, ChangePlan plan, Effects& e
   if (step.commit()) return commit(plan, effects);
   if (step.carry()) {
     (stage_->replace ? stage_->departed_below : stage_->carried_below) = plan.walked_below;
-    effects.result.set_more(plan.walked_below != kMaxGroups);
+    effects.result.set_more(plan.walks_on);
   } else {
-    for (const Revision& revision : plan.staged.revisions) {
-      stage_->imported.resize(std::max<std::size_t>(stage_->imported.size(), revision.after->id + 1));
-      stage_->imported[revision.after->id] = true;
-    }
+    for (const Revision& revision : plan.staged.revisions) mark(stage_->imported, revision.after->id);
+    for (const GroupId slot : plan.protection_stated) mark(stage_->states_protection, slot);
   }
   revise_stage(std::move(plan.staged), effects);
 }
 
 void Customers::commit(ChangePlan& plan, Effects& effects) {
   for (const GroupId id : plan.switched) effects.update.mark_switched(id);
-  if (plan.counts) *effects.result.mutable_counts() = *plan.counts;
   effects.delta.set_stage_end(wire::Delta::COMMIT);
   if (plan.stamped) {
     stage_->catalog.swap(*plan.stamped);
@@ -171,6 +174,7 @@ wire::CustomersImage Customers::save() const {
   image.set_carried_below(stage_->carried_below);
   image.set_departed_below(stage_->departed_below);
   image.mutable_imported()->Add(stage_->imported.begin(), stage_->imported.end());
+  image.mutable_states_protection()->Add(stage_->states_protection.begin(), stage_->states_protection.end());
   return image;
 }
 
@@ -186,10 +190,15 @@ std::optional<Refusal> Customers::load(const wire::CustomersImage& image, Catalo
   first_serial_ = image.first_serial();
   stage_failure_ = image.stage_failure();
   if (image.stage() != 0) {
-    stage_ = Stage{
-        image.stage(),         image.replace(),        image.last_step_unix_ms(),
-        image.carried_below(), image.departed_below(), {image.imported().begin(), image.imported().end()},
-        std::move(staged),     image.source()};
+    stage_ = Stage{.id = image.stage(),
+                   .replace = image.replace(),
+                   .last_step_unix_ms = image.last_step_unix_ms(),
+                   .carried_below = image.carried_below(),
+                   .departed_below = image.departed_below(),
+                   .imported = {image.imported().begin(), image.imported().end()},
+                   .catalog = std::move(staged),
+                   .source = image.source(),
+                   .states_protection = {image.states_protection().begin(), image.states_protection().end()}};
   } else if (staged.group_count() > 0) {
     return Refusal{.message = "groups are staged, but there is no stage"};
   }

@@ -138,9 +138,11 @@ std::optional<Refusal> Draft::patch_members(const wire::GroupPatch& patch, Sketc
 
   if (auto refusal = count_work(sketch.group->member_count + kRewriteWeight * added->size())) return refusal;
   if (sketch.cover.empty()) sketch.cover = sketch.group->cover();
+  const bool removes = !removed->empty();
   if (auto refusal = remove(*std::move(removed), sketch)) return refusal;
   if (auto refusal = take_from_others(*moved, sketch)) return refusal;
-  return add(*added, sketch);
+  if (auto refusal = add(*added, sketch)) return refusal;
+  return removes && rules_ >= wire::FIFTH_RULES ? prune(sketch) : std::nullopt;
 }
 
 std::optional<Refusal> Draft::remove(std::vector<Prefix> members, Sketch& sketch) {
@@ -150,7 +152,7 @@ std::optional<Refusal> Draft::remove(std::vector<Prefix> members, Sketch& sketch
       return Refusal{.field = "remove", .message = to_string(member) + " is not a member of this group"};
     }
   }
-  return cut(cover_of(std::move(members)), sketch);
+  return cut(cover_of(std::move(members)), sketch, /*prunes=*/rules_ < wire::FIFTH_RULES);
 }
 
 std::optional<Refusal> Draft::add(const std::vector<Prefix>& members, Sketch& sketch) {
@@ -188,21 +190,25 @@ std::optional<Refusal> Draft::take_from_others(std::vector<Prefix> members, cons
   }
   for (auto& [name, sketch] : sketches_) {
     if (&sketch == &taker || !intersect(sketch.cover, holes)) continue;
-    if (auto refusal = cut(holes, sketch)) return refusal;
+    if (auto refusal = cut(holes, sketch, /*prunes=*/true)) return refusal;
   }
   return std::nullopt;
 }
 
-std::optional<Refusal> Draft::cut(std::span<const Prefix> holes, Sketch& sketch) {
+std::optional<Refusal> Draft::cut(std::span<const Prefix> holes, Sketch& sketch, bool prunes) {
   const MappedPiece mapped = rules_ == wire::FIRST_RULES ? MappedPiece::kKept : MappedPiece::kDropped;
   const auto rest = cut_out(sketch.group->members(), holes, kMaxGroupMembers, mapped);
   if (!rest) return too_many_members(sketch.group->name);
   const std::size_t pieces_gained = rest->size() - std::min(rest->size(), sketch.group->member_count);
   sketch.cover = cut_out(sketch.cover, holes, kMaxGroupMembers, mapped).value();
   sketch.group->set_members(*rest, sketch.cover);
-  if (auto refusal = prune_ceilings(sketch.cover, *sketch.group)) return refusal;
-  prune_minimums(sketch.cover, sketch.group->minimums);
+  if (auto refusal = prunes ? prune(sketch) : std::nullopt) return refusal;
   return count_work(pieces_gained);
+}
+
+std::optional<Refusal> Draft::prune(Sketch& sketch) {
+  prune_minimums(sketch.cover, sketch.group->minimums);
+  return prune_ceilings(sketch.cover, *sketch.group);
 }
 
 std::optional<Refusal> Draft::count_work(std::size_t members) {

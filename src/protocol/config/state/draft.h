@@ -37,7 +37,9 @@ class Draft {
   std::optional<Refusal> remove(std::vector<Prefix> members, Sketch& sketch);
   static std::optional<Refusal> add(const std::vector<Prefix>& members, Sketch& sketch);
   std::optional<Refusal> take_from_others(std::vector<Prefix> members, const Sketch& taker);
-  std::optional<Refusal> cut(std::span<const Prefix> holes, Sketch& sketch);
+  std::optional<Refusal> cut(std::span<const Prefix> holes, Sketch& sketch, bool prunes);
+  [[nodiscard]] static std::optional<Refusal> prune(
+      Sketch& sketch);  // The ceilings and minimums of what left.
   std::optional<Refusal> count_work(std::size_t members);
 
   const Catalog& catalog_;

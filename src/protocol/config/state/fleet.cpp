@@ -369,6 +369,13 @@ std::optional<Refusal> Fleet::change(const wire::LimitsChange& change, const Cat
   return adopt(std::move(next), std::move(summary), *this, effects);
 }
 
+// Each step of these numbers takes a version, so the version is past all that were given up.
+void Fleet::leap_numbers(Effects& effects) {
+  if (region.level < kSecondLevel) return;
+  region.roster_version = region.limits_version = version = effects.version;
+  effects.update.region_changed = true;
+}
+
 std::optional<Refusal> Fleet::raise_level(Level level, Effects& effects) {
   Region next = region;
   next.level = std::max(region.level, level);

@@ -34,6 +34,7 @@ struct Fleet {
   [[nodiscard]] std::optional<Refusal> change(const wire::ZoneChange& change, Effects& effects);
   [[nodiscard]] std::optional<Refusal> change(const wire::LimitsChange& change, const Catalog& groups,
                                               Effects& effects);
+  void leap_numbers(Effects& effects);  // For a fork, after which servers load the region anew.
   [[nodiscard]] std::optional<Refusal> raise_level(Level level, Effects& effects);
   [[nodiscard]] std::optional<Refusal> set_outage_policy(OutagePolicy policy, Effects& effects);
 };

@@ -51,6 +51,7 @@ std::uint64_t fingerprint(wire::Command command) {
   command.clear_actor();
   command.clear_after_heavy_version();
   command.clear_announce();
+  command.clear_least_serial();
   command.set_rules(std::min(command.rules(), newest_rules_at(kFirstLevel)));
   if (command.has_stage()) command.mutable_stage()->clear_stage();
   if (command.has_groups()) {
@@ -68,6 +69,11 @@ wire::CommandResult overtaken() {
   wire::CommandResult result = to_result(out_of_order("another large change came first"));
   result.set_overtaken(true);
   return result;
+}
+
+// Replicas that differ on a change of the fleet differ in its version.
+std::uint64_t digest_of(const ConfigState& state) {
+  return state.customers.live().digest() + state.fleet.version;
 }
 
 ChangePlanner planner_for(const ConfigState& state) {
@@ -102,6 +108,7 @@ void fork(ConfigState& state, Effects& effects) {
     effects.version = consensus::leap(effects.version, consensus::kVersionStretch, effects.unix_ms);
     state.customers.leap_serials(effects.unix_ms);
   }
+  state.fleet.leap_numbers(effects);
   effects.notes.push_back(
       {"", "resumed from a disk that may lack the last changes; servers load the groups anew"});
 }
@@ -245,6 +252,7 @@ wire::CommandResult ConfigMachine::enact(PlannedCommand& planned) {
   state_->customers.expire_stage(effects);
   state_->uploads.expire(effects.unix_ms, region());
   state_->version = effects.version;
+  digests_.add(version(), digest_of(*state_));
   effects.delta.set_version(effects.version);
   if (command.has_after_heavy_version() && effects.live_weight > kLightWeight)
     state_->last_heavy_version = effects.version;
@@ -351,6 +359,8 @@ void ConfigMachine::restore(Decoded& state) {
   std::swap(deltas_, decoded.deltas);
   std::swap(state_, other);
   deltas_.reset(version());
+  digests_ = {};
+  digests_.add(version(), digest_of(*state_));
   update_.region_changed |= region() != other->fleet.region;
   const Catalog& before = other->customers.live();
   const Catalog& after = state_->customers.live();

@@ -13,6 +13,7 @@
 #include "config/group.h"
 #include "config/import/stage_watch.h"
 #include "config/state/departures.h"
+#include "config/state/digests.h"
 #include "config/state/history.h"
 #include "config/tables/update.h"
 #include "consensus/state_machine.h"
@@ -108,6 +109,11 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] bool is_heavy(const wire::Command& command) const;
   [[nodiscard]] ConfigVersion last_heavy_version() const;
 
+  // Of the groups and the fleet at a recent version. It is the same on every replica.
+  [[nodiscard]] std::optional<std::uint64_t> digest_at(ConfigVersion version) const {
+    return digests_.at(version);
+  }
+
   // Takes microseconds.
   [[nodiscard]] ConfigView view() const;
 
@@ -128,6 +134,7 @@ class ConfigMachine final : public consensus::StateMachine {
 
   std::shared_ptr<ConfigState> state_;  // Shared with a command that is being prepared.
   DeltaLog deltas_;
+  RecentDigests digests_;
   ConfigUpdate update_;
   absl::Status failure_;
 };

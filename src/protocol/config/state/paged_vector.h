@@ -22,7 +22,7 @@ class PagedArray {
   PagedArray& operator=(const PagedArray&) = delete;
   ~PagedArray() = default;
 
-  // Every item lies below this index.
+  // Every item lies below this index. It never falls, so equal arrays may differ in it.
   [[nodiscard]] std::size_t extent() const { return pages_.size() * kPageItems; }
 
   // A default value wherever nothing was set.
@@ -64,7 +64,7 @@ class PagedArray {
   }
 
  private:
-  static constexpr std::size_t kPageItems = 512;  // Saved imports depend on it, through extent().
+  static constexpr std::size_t kPageItems = 512;
   static constexpr std::size_t kRunItems = 32;
   using Run = std::array<Value, kRunItems>;
   using Runs = std::array<std::shared_ptr<Run>, kPageItems / kRunItems>;

@@ -88,6 +88,28 @@ Revision::Revision(GroupPtr before_change, GroupPtr after_change, std::vector<Pr
   std::ranges::set_difference(cover, old_cover, std::back_inserter(added));
 }
 
+std::optional<Revision> as_listed(const Revision& revision) {
+  const auto nests = [](const GroupPtr& group) {
+    return group && !group->packed_cover.empty() &&
+           group->packed_cover.size() != group->packed_members.size();
+  };
+  if (!nests(revision.before) && !nests(revision.after)) return std::nullopt;
+  const auto sorted_members = [](const GroupPtr& group) {
+    std::vector<Prefix> members = group ? group->members() : std::vector<Prefix>();
+    std::ranges::sort(members);
+    members.erase(std::ranges::unique(members).begin(), members.end());
+    return members;
+  };
+  const std::vector<Prefix> before = sorted_members(revision.before);
+  const std::vector<Prefix> after = sorted_members(revision.after);
+  Revision listed = revision;
+  listed.removed.clear();
+  listed.added.clear();
+  std::ranges::set_difference(before, after, std::back_inserter(listed.removed));
+  std::ranges::set_difference(after, before, std::back_inserter(listed.added));
+  return listed;
+}
+
 std::vector<Prefix> ceilings_lacking(const Group& from, const Group& in, bool with_caps) {
   std::vector<Prefix> members;
   for (const Ceiling& ceiling : from.ceilings) {

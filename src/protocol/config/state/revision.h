@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,10 @@ struct Revision {
 
   [[nodiscard]] const Group& either() const { return after ? *after : *before; }
 };
+
+// The same, with the difference between the lists of members in place of the covers'. Nothing if that is the
+// same, as it is unless one member of a group lies inside another.
+[[nodiscard]] std::optional<Revision> as_listed(const Revision& revision);
 
 // The members that have a ceiling in one group and none in the other or, `with_caps`, a different one. It
 // goes by their addresses, as those of a dry run have no slots.

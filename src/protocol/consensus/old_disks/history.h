@@ -4,8 +4,9 @@
 #include <cstdint>
 
 // What tells one history of changes from another. Two regions differ by an id. Within a region, a recovery
-// that gives changes up leaps to a new *stretch* of terms, versions and serials, so that whatever it gave up
-// is older than all that follows, and no number is given twice.
+// that gives changes up leaps to a new *stretch* of terms, versions, rosters and serials, so that whatever it
+// gave up is older than all that follows, and no number is given twice. Replicas may give out serials before
+// anyone knows that their disks are old, so serials also leap after each election.
 namespace tidegate::consensus {
 
 using RegionId = std::uint32_t;
@@ -33,9 +34,13 @@ inline constexpr std::uint64_t kSerialStretch = 65'536;
 
 // A disk cannot tell what was numbered after it, so each second of the wall clock has a stretch. That also
 // orders two recoveries from one disk.
+[[nodiscard]] constexpr std::uint64_t stretch_at(std::int64_t unix_ms, std::uint64_t length) {
+  return static_cast<std::uint64_t>(std::clamp<std::int64_t>(unix_ms / 1000, 1'000'000'000, 4'000'000'000)) *
+         length;
+}
+
 [[nodiscard]] constexpr std::uint64_t leap(std::uint64_t last, std::uint64_t length, std::int64_t unix_ms) {
-  const std::int64_t second = std::clamp<std::int64_t>(unix_ms / 1000, 1'000'000'000, 4'000'000'000);
-  return std::max(stretch_after(last, length), static_cast<std::uint64_t>(second) * length);
+  return std::max(stretch_after(last, length), stretch_at(unix_ms, length));
 }
 
 }  // namespace tidegate::consensus

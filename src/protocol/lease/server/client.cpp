@@ -20,7 +20,7 @@ LeaseClient::LeaseClient(Instant now, NodeId self, std::uint64_t seed, ServerDis
       pledges_(outbox_) {}
 
 void LeaseClient::set_region(const Region& region) {
-  const bool same_roster = context_.roster.version() == region.roster_version && context_.version != 0;
+  const bool same_roster = context_.roster.key() == RosterKey(region) && context_.version != 0;
   context_.roster = lease::Roster(region);
   renewer_.set_region(region);
   watch_.set_replicas(region);

@@ -37,8 +37,7 @@ LeaseService::LeaseService(Instant now, NodeId self, std::uint64_t seed, ShardMa
 
 void LeaseService::set_region(Instant now, const Region& region) {
   const lease::Roster old = std::exchange(roster_, lease::Roster(region));
-  const bool same_roster =
-      old.version() == roster_.version() && old.servers() == roster_.servers() && !quorum_.members().empty();
+  const bool same_roster = old.key() == roster_.key();
   quorum_ = lease::Quorum(region);
   outsiders_.follow(roster_);
   being_removed_ = !region.next_replicas.empty() &&
@@ -281,6 +280,7 @@ void LeaseService::announce(Instant now) {
   presence.set_serving(serving(now));
   presence.set_stamp(stamper_.stamp(now));
   presence.set_version(version_);
+  presence.set_digest(digest_);
   presence.set_takes_offers(takes_offers_ && leave_by_ == kNever);
   presence.set_trusts_disk(trusts_disk_);
   presence.set_newest_level(level_to_wire(newest_level()));

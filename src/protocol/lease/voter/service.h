@@ -62,6 +62,7 @@ class LeaseService {
   void note_other_work(Instant now) { stalls_.note(now); }
 
   // It only passes this on to the other replicas.
+  void set_digest(std::uint64_t digest) { digest_ = digest; }  // Of the configuration at that version.
   void set_slice_load(wire::SliceLoad load) { slice_load_ = std::move(load); }
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
@@ -141,6 +142,7 @@ class LeaseService {
   bool takes_offers_ = false;
   Instant close_at_ = kLongAgo;  // When it was last close to all servers.
   wire::SliceLoad slice_load_;
+  std::uint64_t digest_ = 0;
   Instant next_placement_;
   Instant leave_by_ = kNever;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/roster_key.h"
+
 namespace tidegate {
 namespace {
 
@@ -54,7 +56,7 @@ void ShardKeeper::take(Instant /*posted*/, const ShardMailbox::Minimums& minimum
 }
 
 void ShardKeeper::take(Instant /*posted*/, const std::shared_ptr<const Region>& region) {
-  const bool same_roster = has_same_roster(*std::exchange(region_, region), *region);
+  const bool same_roster = RosterKey(*std::exchange(region_, region)) == RosterKey(*region);
   if (same_roster || !owner_ || owner_->follow_roster(now_, *region)) return;
   owner_.reset();
   figures_.abandoned.set(last_ballot_);

@@ -13,10 +13,6 @@
 
 namespace tidegate {
 
-[[nodiscard]] inline bool has_same_roster(const Region& one, const Region& other) {
-  return one.roster_version == other.roster_version && one.servers.size() == other.servers.size();
-}
-
 // All that an allocator has for one shard: its limits, and its Owner while there is an owner lease. One
 // thread at a time runs it. The others reach it through its mailbox, and read what it publishes.
 //

@@ -1,0 +1,59 @@
+#include "config/state/digests.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <initializer_list>
+
+#include "config/state/members.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kVersionsKept = 4'096;
+
+class Digest {
+ public:
+  void add(std::string_view bytes) { value_ = XXH3_64bits_withSeed(bytes.data(), bytes.size(), value_); }
+  void add(std::initializer_list<std::uint64_t> words) {
+    value_ = XXH3_64bits_withSeed(words.begin(), words.size() * sizeof(std::uint64_t), value_);
+  }
+  void add(const Prefix& member, const std::array<Rate, 2>& rates) {
+    add(pack_members({&member, 1}));
+    add({rates[0].bits_per_second, rates[1].bits_per_second});
+  }
+  [[nodiscard]] std::uint64_t value() const { return value_; }
+
+ private:
+  std::uint64_t value_ = 0;
+};
+
+}  // namespace
+
+std::uint64_t digest_of(const GroupPtr& group) {
+  if (!group) return 0;
+  const GroupLimits& limits = group->limits;
+  Digest digest;
+  digest.add(group->name);
+  digest.add({group->id, limits.serial, limits.caps[0].bits_per_second, limits.caps[1].bits_per_second,
+              static_cast<std::uint64_t>(limits.mode), limits.shadow, group->is_protected});
+  digest.add(group->disjoint());
+  for (const PlacedCeiling& ceiling : group->ceilings) {
+    digest.add(ceiling.member, ceiling.caps);
+    digest.add({ceiling.id, ceiling.serial});
+  }
+  for (const Minimum& minimum : group->minimums) digest.add(minimum.member, minimum.rates);
+  return digest.value();
+}
+
+void RecentDigests::add(ConfigVersion version, std::uint64_t digest) {
+  if (digests_.size() == kVersionsKept) digests_.pop_front();
+  digests_.emplace_back(version, digest);
+}
+
+std::optional<std::uint64_t> RecentDigests::at(ConfigVersion version) const {
+  const auto found = std::ranges::lower_bound(digests_, std::pair(version, std::uint64_t{0}));
+  return found != digests_.end() && found->first == version ? std::optional(found->second) : std::nullopt;
+}
+
+}  // namespace tidegate
