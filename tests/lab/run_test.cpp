@@ -29,7 +29,8 @@ TEST(LabRun, AccountsForEveryPacketAndGivesTheSameReportFromItsRecords) {
                          .rate = {bytes * 800U},
                          .bytes = bytes,
                          .servers = {1, 2},
-                         .ecn = bytes == 64});
+                         .ecn = bytes == 64,
+                         .tcp = bytes != 64});
   }
   const LabRun run(made);
   const Program::Outcome outcome = run_tidegate(run.command());

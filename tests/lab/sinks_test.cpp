@@ -19,7 +19,7 @@ std::pair<std::uint64_t, std::uint64_t> deliver(Family family, bool markable, un
   const Address address = scenario::outside_address(family);
   std::array<std::byte, kVxlanOverhead + 100> datagram{};
   build_vxlan({address, address, 100, markable}, datagram);
-  const Identity identity{log.run(), 0, 100, markable, seal_of(datagram.data(), family)};
+  const Identity identity{log.run(), 0, 100, markable, seal_of(datagram.data(), family, false)};
   std::memcpy(&datagram[vxlan_payload_offset(family)], &identity, sizeof identity);
   datagram[kVxlanOverhead + 1] |= static_cast<std::byte>(family == Family::kIpv6 ? bits << 4U : bits);
   if (readdressed) datagram[vxlan_payload_offset(family) - 9] ^= std::byte{1};

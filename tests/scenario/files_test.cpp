@@ -58,6 +58,20 @@ TEST(Files, TheEcnColumnIsOptionalAndChecked) {
   EXPECT_THAT(message_of(read_scenario(folder.path()).status()), HasSubstr("traffic.csv:3: ecn:"));
 }
 
+TEST(Files, TheTcpColumnNeedsRoomForItsHeader) {
+  const ScratchDir folder;
+  Scenario made = read_scenario(kExamples / "demo").value();
+  Row& row = made.rows[1];
+  row.tcp = true;
+  row.source = row.destination = *parse_address("2001:db8::1");
+  row.bytes = kSmallestTcpOverIpv6;
+  ASSERT_EQ(write_scenario(made, folder.path()), absl::OkStatus());
+  EXPECT_TRUE(read_scenario(folder.path()).value() == made);
+  --row.bytes;
+  ASSERT_EQ(write_scenario(made, folder.path()), absl::OkStatus());
+  EXPECT_THAT(message_of(read_scenario(folder.path()).status()), HasSubstr("traffic.csv:3: bytes: TCP"));
+}
+
 TEST(Files, APointThatMaySeparateThousandsIsNotTakenForAFraction) {
   const ScratchDir folder;
   std::filesystem::copy(kExamples / "demo", folder.path());

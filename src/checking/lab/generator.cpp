@@ -56,10 +56,10 @@ std::size_t Generator::fill_batch(const Dispatcher::Batch& dealt, Duration now) 
       continue;
     }
     const std::span buffer = std::span(buffers_).subspan(count * kBufferBytes, kBufferBytes);
-    const std::size_t length = build_vxlan({row.source, row.destination, packet.bytes, row.ecn}, buffer);
+    const std::size_t length = build_vxlan(row.header(packet.bytes), buffer);
     const Identity identity{log_.run(), number, packet.bytes, row.ecn,
-                            seal_of(buffer.data(), row.source.family)};
-    std::memcpy(&buffer[vxlan_payload_offset(row.source.family)], &identity, sizeof identity);
+                            seal_of(buffer.data(), row.source.family, row.tcp)};
+    std::memcpy(&buffer[vxlan_payload_offset(row.source.family, row.tcp)], &identity, sizeof identity);
     batch_[count++] = {packet.server, identity.number, {buffer.data(), length}};
     bytes += packet.bytes;
   }

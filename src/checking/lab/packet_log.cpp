@@ -10,9 +10,9 @@ namespace tidegate::lab {
 
 using audit::PacketRecord;
 
-std::uint32_t seal_of(const void* datagram, Family family) {
+std::uint32_t seal_of(const void* datagram, Family family, bool is_tcp) {
   const std::size_t addresses = kVxlanOverhead + (family == Family::kIpv4 ? 12 : 8);
-  const std::string_view headers(static_cast<const char*>(datagram), vxlan_payload_offset(family));
+  const std::string_view headers(static_cast<const char*>(datagram), vxlan_payload_offset(family, is_tcp));
   return static_cast<std::uint32_t>(std::hash<std::string_view>{}(headers.substr(addresses)));
 }
 

@@ -11,7 +11,7 @@
 
 namespace tidegate::lab {
 
-// What each packet carries as its payload. It fits a 64-byte IPv6 packet.
+// What each packet carries as its payload. It fits a 64-byte IPv6 packet of UDP.
 struct Identity {
   std::uint32_t run = 0;
   std::uint32_t number = 0;  // Of its record.
@@ -22,7 +22,7 @@ struct Identity {
 static_assert(sizeof(Identity) == 16);
 
 // A digest of the inner packet's addresses and ports, which no server may change.
-[[nodiscard]] std::uint32_t seal_of(const void* datagram, Family family);
+[[nodiscard]] std::uint32_t seal_of(const void* datagram, Family family, bool is_tcp);
 
 // A record of every packet of a run. Generators and sinks write to it at once, never to the same field.
 class PacketLog {

@@ -52,7 +52,7 @@ class Sinks::Reader {
   static constexpr std::size_t kBatch = 64;
 
   struct Slot {
-    std::array<unsigned char, vxlan_payload_offset(Family::kIpv6) + sizeof(Identity)> start{};
+    std::array<unsigned char, vxlan_payload_offset(Family::kIpv6, true) + sizeof(Identity)> start{};
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
     iovec piece{};
   };
@@ -60,11 +60,12 @@ class Sinks::Reader {
   std::uint16_t note(const Slot& slot, const mmsghdr& message) {
     const cmsghdr* const stamp = CMSG_FIRSTHDR(&message.msg_hdr);
     const Family family = slot.start[kVxlanOverhead] >> 4U == 6 ? Family::kIpv6 : Family::kIpv4;
+    const bool is_tcp = slot.start[kVxlanOverhead + (family == Family::kIpv6 ? 6 : 9)] == IPPROTO_TCP;
     Identity identity;
     timespec time{};
     unsigned ecn = kNotCapable;
     if (stamp != nullptr && message.msg_len >= kVxlanOverhead + scenario::kSmallestPacket) {
-      std::memcpy(&identity, &slot.start[vxlan_payload_offset(family)], sizeof identity);
+      std::memcpy(&identity, &slot.start[vxlan_payload_offset(family, is_tcp)], sizeof identity);
       std::memcpy(&time, CMSG_DATA(stamp), sizeof time);
       ecn = (slot.start[kVxlanOverhead + 1] >> (family == Family::kIpv6 ? 4U : 0U)) & 3U;
     }
@@ -76,7 +77,7 @@ class Sinks::Reader {
     }
     const bool ecn_right = identity.markable != 0 ? ecn >= kCapable : ecn == kNotCapable;
     if (arrival == PacketLog::Arrival::kRepeat || message.msg_len != kVxlanOverhead + identity.bytes ||
-        !ecn_right || identity.seal != seal_of(slot.start.data(), family))
+        !ecn_right || identity.seal != seal_of(slot.start.data(), family, is_tcp))
       ++sinks_.spoilt_;
     if (ecn == kCongested) ++sinks_.marked_;
     return identity.bytes;

@@ -11,11 +11,13 @@
 #include "base/group.h"
 #include "base/time.h"
 #include "csv/group_definition.h"
+#include "packet/header.h"
 #include "scenario/fault.h"
 
 namespace tidegate::scenario {
 
 inline constexpr std::uint16_t kSmallestPacket = 64;
+inline constexpr std::uint16_t kSmallestTcpOverIpv6 = 76;  // With room for the lab's payload.
 inline constexpr std::uint16_t kLargestPacket = 9000;
 inline constexpr std::uint16_t kImix = 0;  // As a length: 64, 576 and 1500 bytes, 7:4:1.
 inline constexpr std::array<std::uint16_t, 12> kImixLengths = {64, 64,  64,  64,  64,  64,
@@ -40,8 +42,12 @@ struct Row {
   std::uint32_t burst = 1;             // Packets back to back; 1 unless the pacing is kBurst.
   std::vector<std::uint16_t> servers;  // Sorted, without repeats, and not empty.
   bool ecn = false;                    // Its packets may be marked. It ignores the marks.
+  bool tcp = false;                    // Its packets are TCP's, though it never backs off.
 
   bool operator==(const Row&) const = default;
+  [[nodiscard]] PacketHeader header(std::uint32_t length) const {
+    return {source, destination, length, ecn, tcp ? kSomeTcpFlow : kNotTcp};
+  }
   [[nodiscard]] double mean_bytes() const { return bytes == kImix ? kImixMeanBytes : bytes; }
   [[nodiscard]] std::uint16_t largest_bytes() const { return bytes == kImix ? 1500 : bytes; }
   [[nodiscard]] double packets_per_second() const {

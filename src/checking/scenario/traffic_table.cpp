@@ -21,17 +21,19 @@ enum TrafficColumn : std::uint8_t {
   kBytes,
   kPacing,
   kServers,
-  kEcn
+  kEcn,
+  kTcp
 };
-constexpr std::array<csv::Column, 9> kColumns = {{{"start_ms"},
-                                                  {"end_ms"},
-                                                  {"src"},
-                                                  {"dst"},
-                                                  {"bps"},
-                                                  {"bytes"},
-                                                  {"pacing"},
-                                                  {"servers"},
-                                                  {"ecn", false}}};
+constexpr std::array<csv::Column, 10> kColumns = {{{"start_ms"},
+                                                   {"end_ms"},
+                                                   {"src"},
+                                                   {"dst"},
+                                                   {"bps"},
+                                                   {"bytes"},
+                                                   {"pacing"},
+                                                   {"servers"},
+                                                   {"ecn", false},
+                                                   {"tcp", false}}};
 constexpr std::uint32_t kLongestBurst = 100'000;
 
 absl::Status read_times(const csv::Row& line, Row& row) {
@@ -86,11 +88,19 @@ absl::Status read_pacing(const csv::Row& line, Row& row) {
                          kLongestBurst);
 }
 
-absl::Status read_ecn(const csv::Row& line, Row& row) {
-  const std::string text = lowered(line.cells[kEcn]);
-  row.ecn = text == "yes";
-  return row.ecn || text == "no" || text.empty() ? absl::OkStatus()
-                                                 : invalid("ecn: {} is neither yes nor no", excerpt(text));
+absl::Status read_flag(const csv::Row& line, TrafficColumn column, bool& flag) {
+  const std::string text = lowered(line.cells[column]);
+  flag = text == "yes";
+  if (flag || text == "no" || text.empty()) return absl::OkStatus();
+  return invalid("{}: {} is neither yes nor no", kColumns.at(column).name, excerpt(text));
+}
+
+absl::Status read_flags(const csv::Row& line, Row& row) {
+  absl::Status status = read_flag(line, kEcn, row.ecn);
+  status.Update(read_flag(line, kTcp, row.tcp));
+  if (row.tcp && row.source.family == Family::kIpv6 && row.bytes < kSmallestTcpOverIpv6)
+    status.Update(invalid("bytes: TCP over IPv6 needs a length of {} or more", kSmallestTcpOverIpv6));
+  return status;
 }
 
 absl::Status read_servers(std::string_view text, std::uint16_t fleet, Row& row) {
@@ -118,7 +128,7 @@ std::vector<csv::Problem> read_traffic(std::string_view bytes, Scenario& scenari
   return csv::read_table(bytes, kColumns, [&](const csv::Row& line) {
     Row row;
     absl::Status status;
-    for (const auto read : {read_times, read_addresses, read_rate, read_length, read_pacing, read_ecn})
+    for (const auto read : {read_times, read_addresses, read_rate, read_length, read_pacing, read_flags})
       status.Update(read(line, row));
     status.Update(read_servers(line.cells[kServers], scenario.servers, row));
     if (status.ok()) scenario.rows.push_back(std::move(row));
@@ -129,13 +139,16 @@ std::vector<csv::Problem> read_traffic(std::string_view bytes, Scenario& scenari
 std::string write_traffic(const Scenario& scenario) {
   std::string text = "start_ms,end_ms,src,dst,bps,bytes,pacing,servers";
   const bool any_ecn = std::ranges::any_of(scenario.rows, &Row::ecn);
-  text += any_ecn ? ",ecn\n" : "\n";
+  const bool any_tcp = std::ranges::any_of(scenario.rows, &Row::tcp);
+  if (any_ecn) text += ",ecn";
+  text += any_tcp ? ",tcp\n" : "\n";
   for (const Row& row : scenario.rows) {
     text += fmt::format("{},{},{},{},{},{},{},{}", to_millis(row.start), to_millis(row.end),
                         to_string(row.source), to_string(row.destination), row.rate.bits_per_second,
                         row.bytes == kImix ? "imix" : std::to_string(row.bytes), pacing_text(row),
                         format_index_ranges(row.servers, ""));
     if (any_ecn) text += row.ecn ? ",yes" : ",no";
+    if (any_tcp) text += row.tcp ? ",yes" : ",no";
     text += '\n';
   }
   return text;

@@ -48,6 +48,7 @@ const std::map<std::string, Family> kFamilies{{"storms", Family::kStorms},
 struct Schedules {
   std::string family = "storms";
   bool random_planner = false;
+  bool tcp = false;
   Workers workers;
   ShardMap shards;
   SliceCores slice_threads;
@@ -57,6 +58,7 @@ struct Schedules {
   [[nodiscard]] Plan plan(std::uint64_t seed) const {
     Plan plan = random_plan(seed, kFamilies.at(family));
     plan.conditions.random_planner = random_planner;
+    for (scenario::Row& row : plan.scenario.rows) row.tcp = tcp;
     plan.conditions.workers = workers;
     plan.conditions.shards = shards;
     if (slice_threads.count > 0) plan.conditions.slice_threads = slice_threads;
@@ -128,6 +130,7 @@ std::string options_of(const Schedules& schedules) {
   const Workers& workers = schedules.workers;
   std::string options = "--family " + schedules.family;
   if (schedules.random_planner) options += " --random-planner";
+  if (schedules.tcp) options += " --tcp";
   if (schedules.shards.count != ShardMap{}.count)
     options += fmt::format(" --shards {}", schedules.shards.count);
   if (schedules.slice_threads.count > 0)
@@ -240,6 +243,7 @@ void add_schedules(CLI::App& command, Schedules& target) {
       ->check(CLI::IsMember(kFamilies));
   command.add_flag("--random-planner", target.random_planner,
                    "Divide the caps at random, and check no delay, and no floor but that of even shares");
+  command.add_flag("--tcp", target.tcp, "Send the same packets as TCP, which does not back off");
   command
       .add_option("--age-minutes", target.age_minutes,
                   "Let the region run for this long first, with no traffic")

@@ -175,8 +175,7 @@ void Simulation::play_traffic() {
     const scenario::Row& row = scenario.rows[packet.row];
     ServerProcess& server = fleet_.server(packet.server);
     world_.packets.push_back(record_of(packet));
-    server.offer(static_cast<std::uint32_t>(world_.packets.size() - 1),
-                 {row.source, row.destination, packet.bytes, row.ecn});
+    server.offer(static_cast<std::uint32_t>(world_.packets.size() - 1), row.header(packet.bytes));
     if (schedule.done() || schedule.packet().at != packet.at || schedule.packet().server != packet.server) {
       server.notice_packets();
     }

@@ -34,6 +34,7 @@ constexpr unsigned kNonceOption = 14;
 constexpr unsigned kUnroutedHopLimit = 255;
 constexpr unsigned kHopLimit = 64;
 constexpr unsigned kDiscardPort = 9;
+constexpr unsigned kPlainTcpSegment = 0x5010;  // No options, and only the ACK flag.
 
 bool is_vlan_tag(unsigned type) {
   return type == kEtherCustomerVlan || type == kEtherServiceVlan || type == kEtherOldServiceVlan;
@@ -56,7 +57,7 @@ PacketFault parse_arp(Bytes arp, PacketHeader& header, Scope network) {
 void build_ipv4(const PacketHeader& header, std::span<std::byte> ip) {
   write16(ip, 0, header.markable ? 0x4502 : 0x4500);
   write16(ip, 2, header.length);
-  write16(ip, 8, kHopLimit << 8U | kUdp);
+  write16(ip, 8, kHopLimit << 8U | (header.is_tcp() ? kTcp : kUdp));
   store_address(header.source, &ip[12]);
   store_address(header.destination, &ip[16]);
   set_ipv4_checksum(ip);
@@ -65,7 +66,7 @@ void build_ipv4(const PacketHeader& header, std::span<std::byte> ip) {
 void build_ipv6(const PacketHeader& header, std::span<std::byte> ip) {
   write16(ip, 0, header.markable ? 0x6020 : 0x6000);
   write16(ip, 4, header.length - kIpv6HeaderBytes);
-  write16(ip, 6, kUdp << 8U | kHopLimit);
+  write16(ip, 6, (header.is_tcp() ? kTcp : kUdp) << 8U | kHopLimit);
   store_address(header.source, &ip[8]);
   store_address(header.destination, &ip[24]);
 }
@@ -156,7 +157,7 @@ void mark_congestion(Writable datagram) { mark_ip_congestion(datagram.subspan(in
 std::size_t build_vxlan(const PacketHeader& header, std::span<std::byte> buffer) {
   const Family family = header.source.family;
   const std::size_t size = kVxlanOverhead + header.length;
-  const std::size_t payload = vxlan_payload_offset(family);
+  const std::size_t payload = vxlan_payload_offset(family, header.is_tcp());
   check(header.destination.family == family, "a packet's addresses are of one family");
   check(payload <= size && size <= buffer.size() && header.length <= 0xffff, "the packet's length fits");
 
@@ -170,10 +171,14 @@ std::size_t build_vxlan(const PacketHeader& header, std::span<std::byte> buffer)
   write16(buffer, kEtherTypeOffset, family == Family::kIpv4 ? kEtherIpv4 : kEtherIpv6);
   (family == Family::kIpv4 ? build_ipv4 : build_ipv6)(header, buffer.subspan(kVxlanOverhead));
 
-  const std::size_t udp = payload - 8;
-  write16(buffer, udp, kDiscardPort);
-  write16(buffer, udp + 2, kDiscardPort);
-  write16(buffer, udp + 4, size - udp);
+  const std::size_t ports = vxlan_payload_offset(family) - 8;
+  write16(buffer, ports, kDiscardPort);
+  write16(buffer, ports + 2, kDiscardPort);
+  if (header.is_tcp()) {
+    write16(buffer, ports + 12, kPlainTcpSegment);
+  } else {
+    write16(buffer, ports + 4, size - ports);
+  }
   return size;
 }
 

@@ -52,14 +52,14 @@ void mark_congestion(std::span<std::byte> datagram);
 // The bytes that build_vxlan() puts before the IP packet.
 inline constexpr std::size_t kVxlanOverhead = 22;
 
-// Where the inner UDP payload starts in a datagram from build_vxlan().
-[[nodiscard]] constexpr std::size_t vxlan_payload_offset(Family family) {
-  return kVxlanOverhead + (family == Family::kIpv4 ? 20 : 40) + 8;
+// Where the inner payload starts in a datagram from build_vxlan().
+[[nodiscard]] constexpr std::size_t vxlan_payload_offset(Family family, bool is_tcp = false) {
+  return kVxlanOverhead + (family == Family::kIpv4 ? 20 : 40) + (is_tcp ? 20 : 8);
 }
 
-// Writes the headers of a datagram that carries a UDP packet of `header.length` IP bytes, and returns its
-// size. The payload is left as it is in `buffer`, and has no checksum. Both addresses must be of one family,
-// the length must cover the headers, and the datagram must fit.
+// Writes the headers of a datagram that carries a UDP or TCP packet of `header.length` IP bytes, and returns
+// its size. The payload is left as it is in `buffer`, and has no checksum. Both addresses must be of one
+// family, the length must cover the headers, and the datagram must fit.
 std::size_t build_vxlan(const PacketHeader& header, std::span<std::byte> buffer);
 
 }  // namespace tidegate
