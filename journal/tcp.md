@@ -23,7 +23,8 @@ By its protocol number. Other traffic would only fill a longer queue, so it must
 - *By loss:* give the long queue while little is dropped. BBR loses a fifth of its packets at a short queue and none at a long one, so it would stay where it began. Probing would give every flood the long queue now and then. Not built.
 - *By the pattern of arrivals:* the gauge of evenness that small caps use could not tell TCP from random arrivals.
 
-The price is that QUIC gets the short queue, and that the simulator, which sends no TCP, tests none of this. `tests/datapath/tcp_test.cpp` and `scripts/bench-tcp` do.
+The price is that QUIC gets the short queue. TCP that does not back off [gets the usual buffer back](bugs/tcp-bursts-miss-the-floor.md).
+The simulator and the lab can send such TCP. Only `scripts/bench-tcp` has senders that back off.
 
 ## Passing the queue
 

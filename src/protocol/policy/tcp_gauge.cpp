@@ -4,6 +4,14 @@
 #include <utility>
 
 namespace tidegate {
+namespace {
+
+// In bytes. A longer burst would return as a hole a second later, and TCP would take that for congestion.
+[[nodiscard]] double short_burst(double share) {
+  return 2 * tuning::kFullPacket + share * to_seconds(tuning::kSliceBurst);
+}
+
+}  // namespace
 
 void TcpGauge::count(Instant now, double bytes, bool is_tcp, const Shaper& shaper) {
   if (!is_tcp && tcp_part_ == 0) return;
@@ -13,20 +21,36 @@ void TcpGauge::count(Instant now, double bytes, bool is_tcp, const Shaper& shape
   const double gap = to_seconds(std::min<Duration>(now - std::exchange(counted_at_, now), kWindow));
   const double wait = to_seconds(std::min(shaper.wait(now, shaper.rate()), tuning::kTcpQueue));
   wait_ += static_cast<float>((wait - wait_) * gap / (gap + 2 * to_seconds(tuning::kTcpQueue)));
+  if (shaper.rate() > 0) count_waste(gap, bytes, shaper.rate());
+}
+
+// Senders that back off overflow too little to matter, and a steady flood has no lulls.
+void TcpGauge::count_waste(double gap, double bytes, double share) {
+  const double wasted = std::clamp<double>(gap - backlog_, 0, overflow_);
+  double backlog = std::max(0.0, backlog_ - gap);
+  double overflow = overflow_ - wasted;
+  const bool fits = backlog <= short_burst(share) / share + to_seconds(tuning::kTcpQueue);
+  (fits ? backlog : overflow) += bytes / share;
+  const auto faded = [&](double seconds) {
+    return static_cast<float>(
+        std::clamp(seconds - tuning::kHarmlessHole * gap, 0.0, to_seconds(tuning::kLongestQueue)));
+  };
+  backlog_ = static_cast<float>(std::min(backlog, to_seconds(tuning::kLongestQueue)));
+  overflow_ = faded(overflow);
+  margin_ = faded(margin_ + tuning::kFewestLumps * wasted);
 }
 
 double TcpGauge::pressure() const {
   return is_mostly_tcp() ? 1 + tuning::kTcpPressure * wait_ / to_seconds(tuning::kTcpQueue) : 1;
 }
 
-// A burst would return as a hole a second later, and TCP would take that for congestion.
 void TcpGauge::adapt(Limits& limits, double share, double cap) const {
   if (!is_mostly_tcp()) return;
-  limits.burst = std::min(limits.burst, 2 * tuning::kFullPacket + share * to_seconds(tuning::kSliceBurst));
-  limits.queue = std::clamp(from_seconds(kSmallestBuffer / std::max(kSmallestBuffer, cap)), tuning::kTcpQueue,
-                            tuning::kLongestQueue);
-  limits.light_queue = tuning::kLongestSliceQueue;
-  limits.lump = 0;
+  limits.burst = std::min(limits.burst, short_burst(share) + share * margin_);
+  const Duration shortest = std::clamp(from_seconds(kSmallestBuffer / std::max(kSmallestBuffer, cap)),
+                                       tuning::kTcpQueue, tuning::kLongestQueue);
+  limits.queue = std::clamp(limits.queue, shortest, shortest + from_seconds(margin_));
+  limits.lump = std::min(limits.lump, share * margin_);
 }
 
 }  // namespace tidegate

@@ -8,6 +8,9 @@ namespace tidegate {
 //
 // TCP needs a queue to keep a share busy after it has backed off, where other traffic would only fill the
 // queue. And TCP never offers more than it is given, so only its queue shows that it wants more.
+//
+// But many short connections do not back off, and their trains overflow so short a queue between lulls. So
+// the gauge works out what that queue would waste, and gives back as much of the usual buffer as it takes.
 class TcpGauge {
  public:
   // `bytes` have been offered to `shaper`.
@@ -23,8 +26,14 @@ class TcpGauge {
   void adapt(Limits& limits, double share, double cap) const;
 
  private:
+  void count_waste(double gap, double bytes, double share);
+
   float tcp_part_ = 0;  // Of the latest bytes.
   float wait_ = 0;      // Seconds, on average.
+  // Seconds of the share. The first two are of a short queue, whatever the real one is.
+  float backlog_ = 0;
+  float overflow_ = 0;  // That no lull has had a use for yet.
+  float margin_ = 0;    // That the buffer needs beyond such a queue.
   Instant counted_at_ = kLongAgo;
 };
 

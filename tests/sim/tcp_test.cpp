@@ -1,0 +1,48 @@
+// TCP that does not back off, as that of many short connections, is owed the floor like other traffic.
+#include "sim/sharing_story.h"
+
+namespace tidegate::sim {
+namespace {
+
+struct Trains {
+  std::uint64_t cap_mbps;
+  std::uint64_t offered_mbps;
+  std::uint32_t packets;  // In each.
+  std::uint16_t servers;
+  Pacing pacing = Pacing::kPoisson;
+  int delay_ms = 0;
+};
+
+class TcpTrains : public testing::TestWithParam<Trains> {};
+
+TEST_P(TcpTrains, KeepTheFloor) {
+  const Trains& given = GetParam();
+  Sharers region(8, 9s);
+  region.offer_trains(region.script.add_group("acme", mbps(given.cap_mbps)), mbps(given.offered_mbps), 1400,
+                      given.packets, server_range(0, given.servers));
+  region.last_row().pacing = given.pacing;
+  region.last_row().tcp = true;
+  if (given.delay_ms > 0) region.lengthen_paths(given.delay_ms);
+  region.expect_floor_above(0.9);
+}
+
+INSTANTIATE_TEST_SUITE_P(AtThePool, TcpTrains,
+                         testing::Values(Trains{10, 15, 20, 4}, Trains{40, 60, 45, 4, Pacing::kPoisson, 5},
+                                         Trains{10, 15, 20, 8, Pacing::kBurst}));
+INSTANTIATE_TEST_SUITE_P(OnOneServer, TcpTrains, testing::Values(Trains{10, 15, 20, 1}));
+
+TEST(PacedTcp, WaitsInNoLongerAQueueThanItNeeds) {
+  Sharers region(4, 5s);
+  region.offer(region.script.add_group("acme", mbps(10)), mbps(12), 1400, {0});
+  region.last_row().pacing = Pacing::kEven;
+  region.last_row().tcp = true;
+  std::uint32_t longest_us = 0;
+  for (const audit::PacketRecord& packet : simulate(region.plan, {}).packets) {
+    if (packet.sent_us > 3'000'000 && packet.received_us < audit::PacketRecord::kLostByHarness)
+      longest_us = std::max(longest_us, packet.received_us - packet.sent_us);
+  }
+  EXPECT_NEAR(longest_us, 20'000, 10'000);
+}
+
+}  // namespace
+}  // namespace tidegate::sim
