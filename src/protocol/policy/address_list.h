@@ -13,7 +13,8 @@ namespace tidegate {
 // first go through AddressTable::as_member().
 using MemberKey = std::uint32_t;
 
-[[nodiscard]] constexpr MemberKey key_of(const Address& address) {
+[[nodiscard]] constexpr MemberKey key_of(const Address& given) {
+  const Address address = unmapped(given);
   constexpr std::uint64_t kGolden = 0x9e37'79b9'7f4a'7c15;
   const std::uint64_t network = address.scope.has_network() ? address.scope.network() + 1 : 0;
   const std::uint64_t mixed = ((network * kGolden + address.high) * kGolden + address.low) * kGolden;
