@@ -24,6 +24,17 @@ Letting them yield whenever the fair rate is under a packet's worth did not help
 
 A plan gets the traffic within minimums as a rate, and not as a part of the server's demand. As a part it would have grown with a flood beside it, and by the 30% that TCP's queue counts for.
 
+## A rank of its own
+
+A minimum first only raised its address's fair rate, so its packets were at best light, as those of [a mild flood](bugs/mild-flood-starves-a-minimum.md) and [a scan](bugs/scan-starves-a-minimum.md) were.
+Now an address earns *rights* at its minimum, as it earns credit at the fair rate. A packet that finds rights spends them on arrival, and has the highest rank.
+It is taken in until the queue is 100 ms longer than others may find it. The queue stays first come first served, so those are shut out until it has drained, and no room lies idle in reserve.
+
+- Rights are spent on arrival, and not on passing. At a round trip of 40 ms, the packets on their way would otherwise not count.
+- Where minimums alone fill a slice, a long wait there takes room from nobody, and runs out the tokens of the packets behind. They then wait as light ones do, and the rest asks the pool. This, and no longer dropping such a packet for being in the way of a token, took the misses in 120 random cases from 9 to 2.
+- Lanes have no queue, and so no such rank. A cap with a minimum in use therefore keeps its queue up to 100,000 packets a second, as TCP does. Beyond that, a scan's addresses still yield by thresholds, which is why `must_yield()` stays.
+- The rank is the fourth value of an ask's two bits, and is sent from level 2 on. At level 1 it holds at slices, and is light at the pool.
+
 ## Figures
 
 `Minimums` in the simulator, one seed. Each cell is the poorest second from 2 s after the address began, over its minimum, or over what it offered if that was less. The group kept its floor in all.

@@ -112,6 +112,28 @@ TEST_F(AddressSharesStory, AddressesTooThinToMeasureYieldToAMinimumThatIsInUse) 
   EXPECT_LT(shares->newcomers_chance(), 0.01);
 }
 
+TEST_F(AddressSharesStory, AFloodedAddressHasJustItsMinimumRankedFirst) {
+  constexpr float kMinimum = 2e6;
+  share(1, 0);
+  shares->take_answer(now, {.cap = kCap, .entries = {{.key = 1, .minimum = kMinimum}}});
+  double guaranteed = 0;
+  for (const Instant end = now + 2s; now < end; now += 100us) {
+    const bool is_guaranteed = shares->odds(now, 1).is_guaranteed;
+    shares->count_offered(1, 1000);
+    if (is_guaranteed) shares->count_guaranteed(1, 1000);
+    guaranteed += is_guaranteed ? 1000 : 0;
+  }
+  EXPECT_NEAR(guaranteed / 2, kMinimum, kMinimum / 100);
+}
+
+// Minimums and shares go by the key.
+TEST(MemberKey, IsTheSameForTheMappedFormOfAnAddress) {
+  const Address plain = Address::ipv4(0x0a00'0001);
+  Address mapped = *parse_address("::1");
+  mapped.low = 0xffff'0a00'0001;
+  EXPECT_EQ(key_of(mapped), key_of(plain));
+}
+
 TEST_F(AddressSharesStory, LeavesNothingBehind) {
   play(1, 10ms, 3e6, 0.3);
   shares->publish(1);

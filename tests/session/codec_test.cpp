@@ -41,7 +41,7 @@ TEST_F(Codec, AsksArriveWholeAndAreNumberedInOrder) {
   std::vector<Ask> asks(500);
   for (Ask& ask : asks) {
     ask.bytes = 1 + dice.below(1 << 28);
-    ask.precedence = {static_cast<Priority>(dice.below(3)), dice.one_in(2), dice.one_in(2)};
+    ask.precedence = {static_cast<Priority>(dice.below(4)), dice.one_in(2), dice.one_in(2)};
     ask.in_train = dice.one_in(2);
     ask.after_stall = dice.one_in(2);
     for (std::uint32_t part = dice.below(kMostCaps) + 1; part > 0; --part) {

@@ -15,7 +15,7 @@ namespace tidegate {
   plan.fairness.fair_rate = within(plan.fairness.fair_rate, 0, kMostBytes);
   Limits& pool = plan.pool;
   for (double* const bytes : {&pool.burst, &pool.lump, &pool.spread}) *bytes = within(*bytes, 0, kMostBytes);
-  for (Duration* const span : {&pool.queue, &pool.catch_up, &pool.debt, &pool.most_ahead, &pool.light_queue})
+  for (Duration* const span : {&pool.queue, &pool.catch_up, &pool.debt, &pool.most_ahead})
     *span = within(*span, 0s, kWindow);
   return plan;
 }

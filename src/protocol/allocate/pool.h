@@ -30,8 +30,8 @@ class Pool {
   [[nodiscard]] Fit fit(Instant now, ServerIndex server, const Standing& standing, const Ask& ask);
 
   [[nodiscard]] Shaper& shaper() { return shaper_; }
-  [[nodiscard]] Duration longest_wait(Instant now) const {
-    return cap_.is_full() && !awaits_share(now) ? shaper_.limits().queue + tuning::kLightQueue
+  [[nodiscard]] Duration longest_wait(Instant now, Priority priority) const {
+    return cap_.is_full() && !awaits_share(now) ? shaper_.limits().queue + extra_queue(priority)
                                                 : tuning::kLongestHold;
   }
   void send(Instant now, std::uint32_t bytes, Duration late) {

@@ -14,7 +14,7 @@ bool Pool::note_asker(Instant now, ServerIndex server) {
 
 bool Pool::note_ask(Instant now, ServerIndex server, const Standing& standing, const Ask& ask,
                     const Ask::Part& part) {
-  if (ask.precedence.priority == Priority::kLight) light_asked_at_ = now;
+  if (ask.precedence.is_favoured()) light_asked_at_ = now;
   tcp_.count(now, ask.bytes, ask.precedence.is_tcp, shaper_);
   if (!standing.demand_is_reported || (ask.age == 0s && part.demand < ask.bytes)) unreported_at_ = now;
   const bool arrives = std::exchange(last_asker_, server) != server || !ask.in_train;
@@ -83,7 +83,7 @@ Fit Pool::fit_full_cap(Instant now, Reach reach, const Standing& standing, const
   const bool shaky = reach == Reach::kShaky || standing.flaps;
   if (standing.flaps && pooled_.rate() > shaper_.rate()) queue = std::min(queue, tuning::kPoolQueue);
   if (shaky && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
-  const bool is_light = ask.precedence.priority == Priority::kLight;
+  const bool is_light = ask.precedence.is_favoured();
 
   // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
   // But it must be able to fill their pauses.

@@ -97,7 +97,8 @@ AskQueue* TokenServer::find_queue(const QueueKey& key) {
 // Refuses the ask unless every pool has room for it.
 void TokenServer::admit(Instant now, Pools pools, const Ask& ask, Waiter& waiter) {
   for (std::size_t i = 0; i < pools.size(); ++i) {
-    waiter.deadline = std::max(waiter.deadline, now + pools[i]->pool().longest_wait(now));
+    waiter.deadline =
+        std::max(waiter.deadline, now + pools[i]->pool().longest_wait(now, ask.precedence.priority));
     waiter.fit = std::min(waiter.fit, pools[i]->fit(now, waiter.server, ask));
     if (waiter.fit == Fit::kNoRoom)
       return fleet_.send(now, waiter.server,

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "enforce/share.h"
-
 namespace tidegate {
 namespace {
 
@@ -21,8 +19,9 @@ constexpr std::size_t kFewestAddresses = 4;
 constexpr double kShortestPacket = 20;
 constexpr float kYieldingPart = 0.02F;  // Of the cap's chance. Lanes count no demand at a chance of 0.
 
-// A sender that is further beyond the fair rate may be owed much, but is never light.
-[[nodiscard]] bool is_near(double room) { return room * tuning::kSteadySwing >= 1; }
+[[nodiscard]] double largest_lately(double before, double bytes) {
+  return std::max({tuning::kFullPacket, bytes, 0.99 * before});
+}
 
 [[nodiscard]] std::size_t most_addresses(const AddressRoom& room) {
   return room.addresses < kMostAddressesOfServer ? kMostAddressesOfCap : kFewestAddresses;
@@ -49,7 +48,7 @@ Odds AddressShares::odds(Instant now, MemberKey key) {
     least_credit_ = std::min(credit, least_credit_ + room / tuning::kMostLumps);
     most_credit_ = std::max(credit, most_credit_ - room / tuning::kMostLumps);
   }
-  return odds_of(*entry);
+  return with_minimum_first(*entry, odds_of(*entry));
 }
 
 void AddressShares::count_offered(MemberKey key, double bytes) {
@@ -60,10 +59,18 @@ void AddressShares::count_offered(MemberKey key, double bytes) {
     newcomers_.here += rise;
 }
 
+void AddressShares::count_guaranteed(MemberKey key, double bytes) {
+  guaranteed_.here += static_cast<float>(bytes / memory_);
+  Entry* const entry = find(key);
+  if (entry == nullptr) return;
+  entry->rights -= static_cast<float>(bytes);
+  entry->length = static_cast<float>(largest_lately(entry->length, bytes));
+}
+
 void AddressShares::count_passed(MemberKey key, double bytes) {
   Entry* const entry = find(key);
   if (entry == nullptr) return;
-  lump_ = std::max({tuning::kFullPacket, bytes, 0.99 * lump_});
+  lump_ = largest_lately(lump_, bytes);
   entry->credit = static_cast<float>(std::max(entry->credit - bytes, -credit_range(*entry)));
 }
 
@@ -176,8 +183,10 @@ void AddressShares::keep_up(Instant now) {
   if (now == std::exchange(now_, now)) return;
   const double shortest = std::max(to_seconds(kShortestListGap) / 2, seconds_for(tuning::kFewestLumps));
   memory_ = std::min(std::max(to_seconds(now - began_at_) / kMemoriesPerList, shortest), longest_memory());
-  if (newcomers_.here > 0) age(newcomers_);
-  newcomers_.at = now;
+  for (Entry* const sum : {&newcomers_, &guaranteed_}) {
+    if (sum->here > 0) age(*sum);
+    sum->at = now;
+  }
 }
 
 // As its rate fades, so does the part of its traffic that is here. What it earns is the integral of that.
@@ -191,22 +200,36 @@ void AddressShares::age(Entry& entry) const {
   const double elsewhere = std::max(1.0F, entry.elsewhere);
   // If all are in debt, the fair rate is too low, and a flood's debt could not be told from theirs.
   const double rate = fairness_.fair_rate * (1 - tuning::kFairnessChange * std::min(0.0, most_credit_));
-  const double earned =
-      (entry.minimum + rate) * memory_ * std::log((before + elsewhere) / (after + elsewhere));
+  const double seconds_here = memory_ * std::log((before + elsewhere) / (after + elsewhere));
+  const double earned = (entry.minimum + rate) * seconds_here;
+  entry.rights =
+      static_cast<float>(std::min(entry.rights + entry.minimum * seconds_here, most_rights(entry)));
   entry.credit =
       fairness_.fair_rate == 0 ? 0 : static_cast<float>(std::min(entry.credit + earned, credit_range(entry)));
 }
 
 double AddressShares::credit_range(const Entry& entry) const {
-  const double part = (entry.here + 1.0) / (entry.here + entry.elsewhere + 1.0);
-  return std::max(tuning::kFewestLumps * lump_,
-                  part * (entry.minimum + fairness_.fair_rate) * to_seconds(tuning::kAddressSpan));
+  return std::max(tuning::kFewestLumps * lump_, entry.part_here() * (entry.minimum + fairness_.fair_rate) *
+                                                    to_seconds(tuning::kAddressSpan));
+}
+
+double AddressShares::most_rights(const Entry& entry) const {
+  const double overall =
+      std::max(tuning::kMostLumps * entry.length, entry.minimum * to_seconds(tuning::kAddressSpan));
+  return std::max(tuning::kFewestLumps * entry.length, entry.part_here() * overall);
+}
+
+// A sender that is further beyond the fair rate may be owed much, but is never light. Nor is one that is
+// about as far beyond it as all traffic is beyond the cap: nobody else could make room for the quiet ones.
+bool AddressShares::is_near(double room) const {
+  const double caps_room = std::min(1.0, pressure_ * Odds::alike(fairness_).passing);
+  return room >= std::max(1 / tuning::kSteadySwing, tuning::kSteadySwing * caps_room);
 }
 
 // To a minimum that is in use. A sweep's addresses are too thin to measure, and would all pass for light
 // ones.
 bool AddressShares::must_yield(const Entry& entry) const {
-  if (now_ >= guaranteed_at_ + kWindow || entry.minimum > 0) return false;
+  if (!has_minimum_in_use() || entry.minimum > 0) return false;
   const bool was_idle = entry.here * memory_ < kShortestPacket;
   return seconds_for(1) > longest_memory() || (was_idle && entries_.size() >= most_addresses(room_) / 4);
 }
@@ -228,6 +251,17 @@ Odds AddressShares::odds_of(const Entry& entry) const {
   const double most = entry.is_answered ? 1 : newcomers_chance();
   return {static_cast<float>(std::min(most, room)), static_cast<float>(std::min(most, chance)),
           !keeps_near && own < std::min(-0.5, most_credit_ - 0.5)};
+}
+
+// What goes first leaves a smaller chance to the rest of the address's packets.
+Odds AddressShares::with_minimum_first(const Entry& entry, Odds odds) const {
+  if (entry.minimum == 0) return odds;
+  if (entry.rights >= 0) return {.passing = odds.passing, .is_guaranteed = true};
+  const double within = entry.minimum / std::max(1.0F, entry.here + entry.elsewhere);
+  if (within >= 1) return odds;
+  const double rest = std::max(0.0, odds.chance - within) / (1 - within);
+  odds.chance = static_cast<float>(rest * (is_near(room_for(entry)) ? 1 : tuning::kFairPart));
+  return odds;
 }
 
 // In a lane no light packet can wait. So credit must not let a flood's fair packets fill it.

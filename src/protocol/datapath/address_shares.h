@@ -7,6 +7,7 @@
 
 #include "base/cap_array.h"
 #include "datapath/address_chances.h"
+#include "enforce/share.h"
 #include "policy/fairness.h"
 
 namespace tidegate {
@@ -23,7 +24,8 @@ struct AddressRoom {
 struct Odds {
   float passing = 1;  // The part of its packets that the cap is likely to pass.
   float chance = 1;   // That its next packet is within its fair rate. 1 if it keeps within that by itself.
-  bool is_overdrawn = false;  // It offers far more than its fair rate, and has had more than others like it.
+  bool is_overdrawn = false;   // It offers far more than its fair rate, and has had more than others like it.
+  bool is_guaranteed = false;  // Its next packet is within its minimum.
 
   // If the cap makes no difference between addresses.
   [[nodiscard]] static Odds alike(const Fairness& fairness) {
@@ -37,7 +39,8 @@ struct Odds {
 // spends it on the packets that pass. Its chance is the fair rate over what it is offered on all servers,
 // raised while it has credit and lowered while it is in debt. So luck, and errors in the rates, even out.
 //
-// The fair rate of an address that has a minimum is higher by that much.
+// The fair rate of an address that has a minimum is higher by that much. It also earns *rights* at the
+// minimum, in the same way, and spends them on the packets that go before all others.
 //
 // The Policer counts every packet here. Lanes count samples, and read the chances from AddressChances.
 // While the cap has only one address, that has the cap's own chance, and is listed just once.
@@ -50,16 +53,25 @@ class AddressShares {
 
   // ---- Packets
 
-  // Brings the address up to date, so it must come before the other three.
+  // Brings the address up to date, so it must come before the others.
   [[nodiscard]] Odds odds(Instant now, MemberKey key);
   void count_offered(MemberKey key, double bytes);
+  void count_guaranteed(MemberKey key, double bytes);
   void count_passed(MemberKey key, double bytes);
   void publish(MemberKey key);  // To the lanes, from now on.
+
+  // Bytes a second that have lately been within minimums here.
+  [[nodiscard]] double guaranteed_rate() const { return guaranteed_.here; }
+
+  [[nodiscard]] bool has_minimum_in_use() const { return now_ < guaranteed_at_ + kWindow; }
 
   // For an address of which the owner has said nothing yet.
   [[nodiscard]] float newcomers_chance() const;
 
   // ---- The owner
+
+  // It is told of so many times the traffic that is here. See TcpGauge.
+  void set_pressure(double pressure) { pressure_ = pressure; }
 
   void advise(Instant now, const Fairness& fairness);
   void take_answer(Instant now, const AddressList& answer);
@@ -88,9 +100,13 @@ class AddressShares {
     float here = 0;  // Bytes a second, as of `at`.
     float elsewhere = 0;
     float minimum = 0;
-    float credit = 0;  // Bytes.
+    float credit = 0;                    // Bytes.
+    float rights = 0;                    // Likewise.
+    float length = tuning::kFullPacket;  // Of the packets that lately spent those.
     Instant at;
     Instant seen_at;
+
+    [[nodiscard]] double part_here() const { return (here + 1.0) / (here + elsewhere + 1.0); }
   };
 
   [[nodiscard]] bool is_divided() const { return fairness_.is_shared || entries_.size() > 1; }
@@ -100,9 +116,12 @@ class AddressShares {
   void keep_up(Instant now);
   void age(Entry& entry) const;
   [[nodiscard]] double credit_range(const Entry& entry) const;
+  [[nodiscard]] double most_rights(const Entry& entry) const;
+  [[nodiscard]] bool is_near(double room) const;
   [[nodiscard]] bool must_yield(const Entry& entry) const;
   [[nodiscard]] double room_for(const Entry& entry) const;
   [[nodiscard]] Odds odds_of(const Entry& entry) const;
+  [[nodiscard]] Odds with_minimum_first(const Entry& entry, Odds odds) const;
   void republish(const Entry& entry);
   [[nodiscard]] double seconds_for(double packets) const;
   [[nodiscard]] double longest_memory() const;
@@ -113,7 +132,9 @@ class AddressShares {
   std::vector<Entry> entries_;
   absl::flat_hash_map<MemberKey, std::uint32_t> places_;
   std::uint32_t last_found_ = 0;
-  Entry newcomers_;  // As one: the addresses without an answer that would be light, if they were only here.
+  Entry newcomers_;   // As one: the addresses without an answer that would be light, if they were only here.
+  Entry guaranteed_;  // Likewise: all that is within minimums.
+  double pressure_ = 1;
 
   Instant now_ = kLongAgo;
   double memory_ = 1;                  // The seconds over which rates are averaged now.

@@ -19,7 +19,7 @@ constexpr double kTimesFairBetweenShards = 1.1;
 
 // Whether the owner's advice gives the packet a fair chance of a token.
 [[nodiscard]] bool is_likely_to_pass(const Gate& gate, const Packet& packet, const AskCase& ask) {
-  if (gate.slice_is_all) return packet.precedence.priority == Priority::kLight;
+  if (gate.slice_is_all) return packet.precedence.is_favoured();
   if (!ask.meets_full_cap) return true;
   // Huge trains leave their part of the pool idle for long, and a dense flow's excess can fill it.
   if (gate.fairness.huge_trains && has_granted_slice(gate)) return true;

@@ -197,10 +197,12 @@ void Policer::serve(Instant now, Queue& queue) {
     if (next == now) continue;
     const HeldPacket& packet = queues_[queue.first];
     // A token that runs out behind this packet is lost to a full cap for as long as it lived. A light packet
-    // has a longer queue, and is worth that.
+    // has a longer queue, and is worth that. One within a minimum is worth the token.
     const Duration patience =
-        tuning::kOverdue / 2 + (packet.precedence.priority == Priority::kLight ? tuning::kLightQueue : 0s);
-    const Instant in_the_way = queue.paid != kNoTicket && queue.paid != queue.first && meets_full(queue.path)
+        tuning::kOverdue / 2 + (packet.precedence.is_favoured() ? tuning::kLightQueue : 0s);
+    const Instant in_the_way = queue.paid != kNoTicket && queue.paid != queue.first &&
+                                       meets_full(queue.path) &&
+                                       packet.precedence.priority != Priority::kGuaranteed
                                    ? queue.paid_at + patience
                                    : kNever;
     if (now >= in_the_way) {

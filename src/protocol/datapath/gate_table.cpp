@@ -139,6 +139,7 @@ void GateTable::take_answer(Instant now, const AddressList& answer) {
 
 Odds GateTable::odds(Instant now, Gate& gate, MemberKey key) {
   if (gate.addresses == nullptr) return {};
+  gate.addresses->set_pressure(gate.tcp.pressure());
   const Odds odds = gate.addresses->odds(now, key);
   schedule_list(now, gate);
   return odds;

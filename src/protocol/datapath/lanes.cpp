@@ -237,7 +237,9 @@ bool Lanes::is_flood(const Gate& gate) const {
 
 // Whether nothing but its slice is coming for an overloaded flow, and it is dense enough to need no queue.
 bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
-  if (gate.tcp.is_mostly_tcp() && packets_per_second(gate) < tuning::kCheapPackets) return false;
+  const bool has_minimum = gate.addresses != nullptr && gate.addresses->has_minimum_in_use();
+  if ((gate.tcp.is_mostly_tcp() || has_minimum) && packets_per_second(gate) < tuning::kCheapPackets)
+    return false;
   if (gates_.has_pool(gate) ? !gate.slice_is_all : gate.demand.rate() < rate_of(gate)) return false;
   if (gate.allowance.is_lent() && gate.lane.shallow)
     return packets_per_second(gate) > tuning::kDensePackets * tuning::kStillDense;

@@ -45,6 +45,19 @@ namespace {
          std::ranges::count_if(odds.first(path.size), [](const Odds& each) { return each.chance < 1; }) == 1;
 }
 
+// Returns whether the packet is within a minimum at any of its caps.
+[[nodiscard]] bool spend_rights(const Path& path, std::span<const Odds> odds, const Packet& packet) {
+  for (std::size_t i = 0; i < path.size; ++i) {
+    if (odds[i].is_guaranteed) path[i].addresses->count_guaranteed(packet.key_at(path[i]), packet.length);
+  }
+  return std::ranges::any_of(odds, &Odds::is_guaranteed);
+}
+
+[[nodiscard]] bool minimums_fill_slice(const Gate& gate) {
+  return gate.addresses == nullptr ||
+         (!gate.slice_is_all && gate.addresses->guaranteed_rate() > tuning::kFairPart * gate.shaper.rate());
+}
+
 // Books the packet at each slice that has room for it. The other caps' pools will be asked.
 void take_places(Instant now, const Path& path, Packet& packet) {
   for (std::size_t i = 0; i < path.size; ++i) {
@@ -185,6 +198,9 @@ bool Policer::fits_slice(Instant now, const Gate& gate, Packet& packet, Duration
   // A slice that overflows is no sign of congestion while its cap has room.
   Precedence precedence = packet.precedence;
   precedence.markable &= gate.fairness.full;
+  // A longer wait only takes room from other traffic. Where there is none, the pool has what the slice lacks.
+  if (precedence.priority == Priority::kGuaranteed && minimums_fill_slice(gate))
+    precedence.priority = Priority::kLight;
   const Fit fit = gate.shaper.fit(now, gate.allowance.meter(), packet.length, precedence,
                                   gate.shaper.limits().queue, held_up);
   packet.marked |= fit == Fit::kMarked;
@@ -224,14 +240,13 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
     if (gate.addresses != nullptr) gate.addresses->count_offered(gate.last_key, passing * packet.length);
     gates_.count_demand(now, gate, passing * packet.length, now);
   }
-  if (least.chance == 1) {
-    if (is_thinned) packet.precedence.priority = Priority::kLight;
-    return 0;
-  }
-  const double luck = draw(random_);
+  const double luck = least.chance == 1 ? 0 : draw(random_);
   if (luck >= least.chance) {
     packet.precedence.priority = Priority::kExcess;
-  } else if (is_light_past_ceiling(path, odds, packet.strictest)) {
+  } else if (spend_rights(path, odds, packet)) {
+    packet.precedence.priority = Priority::kGuaranteed;
+    return 0;
+  } else if (least.chance == 1 ? is_thinned : is_light_past_ceiling(path, odds, packet.strictest)) {
     packet.precedence.priority = Priority::kLight;
   }
   // Credit changes whose packets go first, but not how many are worth asking for.

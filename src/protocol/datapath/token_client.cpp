@@ -52,7 +52,7 @@ constexpr double kMostRunBytes = 1 << 28;
     Gate& gate = path[i];
     // A light flow's slice stands still behind its ask, too.
     const bool holds_slice =
-        !has(first.unplaced, i) || (first.precedence.priority == Priority::kLight && gate.shaper.rate() > 0);
+        !has(first.unplaced, i) || (first.precedence.is_favoured() && gate.shaper.rate() > 0);
     // Trains gain nothing by passing each other, and would leave the pool in larger bursts.
     ask.holds_slice |= holds_slice && gate.fairness.full && !is_lumpy(gate);
     if (!has(wanted.pays, i)) continue;
@@ -128,7 +128,11 @@ std::vector<Ticket> TokenClient::ask(Instant now, ShardId shard, Duration gap, s
   for (std::size_t i = first_new; i < asks.size(); ++i) {
     const HeldPacket& first = queues_[asks[i].packets.front()];
     const Duration age = now > first.due_since + gap + tuning::kOverdue ? now - first.arrived : 0s;
-    send(describe(queue->path, first, asks[i].token, age, age == 0s || first.due_since > turn.behind_since));
+    Ask ask =
+        describe(queue->path, first, asks[i].token, age, age == 0s || first.due_since > turn.behind_since);
+    // The first level has no higher rank.
+    if (level_ < kSecondLevel) ask.precedence.priority = std::min(ask.precedence.priority, Priority::kLight);
+    send(ask);
   }
   if (next != kNoTicket) {
     queue->asks_due[shard] = true;

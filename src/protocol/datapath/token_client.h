@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/level.h"
 #include "base/ring.h"
 #include "base/shard_set.h"
 #include "datapath/ask_order.h"
@@ -43,6 +44,8 @@ class TokenClient {
   [[nodiscard]] ShardSet take_stirred() { return std::exchange(stirred_, {}); }
 
   // ---- Asking
+
+  void set_level(Level level) { level_ = level; }
 
   // Notes that the queue has packets that need an ask for these places of its path.
   void want(Queue& queue, PathMask places);
@@ -128,6 +131,7 @@ class TokenClient {
   Ring<std::pair<SessionId, AskId>> granted_;  // Roughly in order of expiry.
   Spent spent_;
   ShardSet stirred_;
+  Level level_ = kFirstLevel;
 };
 
 }  // namespace tidegate

@@ -12,7 +12,8 @@ namespace tidegate {
 enum class Priority : std::uint8_t {
   kExcess,
   kFair,
-  kLight,  // Of an address that keeps within the fair rate.
+  kLight,       // Of an address that keeps within the fair rate, while busier ones do not.
+  kGuaranteed,  // Within its address's minimum.
 };
 
 struct Precedence {
@@ -22,6 +23,7 @@ struct Precedence {
   bool is_overdrawn = false;  // Its address is deep in debt: see AddressShares. Pools are not told.
 
   bool operator==(const Precedence&) const = default;
+  [[nodiscard]] bool is_favoured() const { return priority >= Priority::kLight; }
 };
 
 // What a busy cap tells its servers. One fair rate holds for all addresses, over all servers.

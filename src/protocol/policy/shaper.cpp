@@ -61,8 +61,7 @@ Fit Shaper::fit(Instant now, const Meter& meter, std::uint32_t bytes, Precedence
                now + queue + more + held_up,
                price_.of(queued_ - postponed_ + needed + static_cast<std::uint64_t>(kept * reserve)));
   };
-  if (precedence.priority == Priority::kLight)
-    return fits(0, limits_.light_queue) ? Fit::kRoom : Fit::kNoRoom;
+  if (precedence.is_favoured()) return fits(0, extra_queue(precedence.priority)) ? Fit::kRoom : Fit::kNoRoom;
   const double kept = reserves_left_by(precedence);
   if (fits(precedence.markable ? 1 : kept)) return Fit::kRoom;
   return precedence.markable && fits(kept / 2) ? Fit::kMarked : Fit::kNoRoom;

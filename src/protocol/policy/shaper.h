@@ -17,13 +17,17 @@ struct Limits {
   Duration catch_up = tuning::kPoolQueue;  // Beyond the burst, for packets that were held up.
   Duration debt = tuning::kLongestDebt;    // Neither a burst nor a packet may take longer to pay.
   Duration most_ahead = kWindow;  // Burst and catch-up together, which return as one hole a second later.
-  Duration light_queue = tuning::kLightQueue;  // How much longer the packets of light addresses may wait.
-  bool is_crowded = false;  // By many busy addresses, each too thin on a server for its debt to count.
+  bool is_crowded = false;        // By many busy addresses, each too thin on a server for its debt to count.
   Duration receipt_wait{};  // Tokens stay reserved this much longer in a large region, though they are used.
 
   // Such a queue is only for the guard. Waiting in it for a turn would cost a token a datagram of its own.
   [[nodiscard]] bool has_brief_queue() const { return queue <= tuning::kPoolQueue; }
 };
+
+// How much longer than others a favoured packet may wait. All minimums may use kAddressSpan's worth at once.
+[[nodiscard]] constexpr Duration extra_queue(Priority priority) {
+  return priority == Priority::kGuaranteed ? tuning::kAddressSpan : tuning::kLightQueue;
+}
 
 // In bytes, for packets that come singly.
 inline constexpr double kSmallestBuffer = tuning::kFewestLumps * tuning::kFullPacket;

@@ -53,8 +53,7 @@ AskId take_step(AskId& last, std::uint32_t step) {
 [[nodiscard]] Ask read_ask(WordReader& words) {
   const std::uint32_t head = words.next();
   Ask ask{.bytes = words.next(),
-          .precedence = {std::min(static_cast<Priority>(head & 3U), Priority::kLight), (head & 4U) != 0,
-                         (head & 1024U) != 0},
+          .precedence = {static_cast<Priority>(head & 3U), (head & 4U) != 0, (head & 1024U) != 0},
           .after_stall = (head & 256U) != 0,
           .age = (head & 64U) != 0 ? std::min<Duration>(1ms * words.next(), kLongestSpan) : 0s,
           .in_train = (head & 8U) != 0,
