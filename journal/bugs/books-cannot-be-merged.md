@@ -17,3 +17,5 @@ Releases up to 0.2.0 stored only how many seconds an interval had, so no spare i
 One book's spares are enough, so two books stay apart only if both have dropped theirs before they meet. After the upgrade each replica reads a peer's coverage once more for every interval whose digest has changed.
 
 **Ruled out.** Sums for each server take 96 times the space in the largest region, and two days of statements about 6 GB. Dropping spares once a majority agrees fails if one of that majority then loses its disk.
+
+**Still open.** Two books that have both dropped their spares stay apart, each too low and with a gap. Two sums do not determine their union, so any bound on the spares leaves such a case. `MergingTest.KnownIssue*` shows it.

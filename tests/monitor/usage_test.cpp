@@ -198,6 +198,21 @@ TEST_F(Billing, WhatIsForwardedJustAfterTheFirstTableIsNoGap) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return usage(0)["intervals_with_gaps"] == 0; }));
 }
 
+// Allocators that have restarted since its removal have no address for it, so it gets no table.
+TEST_F(Billing, WhatAnUnaddedServerForwardsOnTrialIsAGap) {
+  json file = json::parse(std::ifstream(layout.region_file()));
+  file["trial"] = true;
+  std::ofstream(layout.region_file()) << file;
+  run({"fleet", "drain", "s0"});
+  fault({"stop", "s0"});
+  fault({"stop", "a0-2"});
+  fault({"start", "a0-2"});
+  ASSERT_TRUE(wait_until(kPatience, [&] { return usage(0)["intervals_with_gaps"] == 0; }));
+  fault({"start", "s0"});
+  ASSERT_TRUE(sink_gets_more_via(0));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return usage(0)["intervals_with_gaps"] > 0; }));
+}
+
 TEST_F(Billing, ServersThatRestartWithoutAMajorityLoseNothing) {
   fault({"kill", "a1-2"});
   ASSERT_TRUE(wait_until(kPatience, [&] {

@@ -239,15 +239,8 @@ void FakeRegion::spread_region() {
   for (auto& [id, node] : nodes_) {
     if (node.hub) node.hub->set_region(node.frozen_region.value_or(region_), id_);
     if (node.hub) look(node);
-    if (node.recorder)
-      node.recorder->set_region(node.frozen_region.value_or(region_),
-                                node.has_table ? id_ : consensus::kUnknownRegion, node.witness);
+    if (node.recorder) node.recorder->set_region(node.frozen_region.value_or(region_), id_, node.witness);
   }
-}
-
-void FakeRegion::take_table_away(NodeId server) {
-  nodes_.at(server).has_table = false;
-  spread_region();
 }
 
 void FakeRegion::note_packet(NodeId server, bool unpoliced) {

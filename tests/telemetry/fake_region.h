@@ -65,7 +65,6 @@ class FakeRegion {
   void offer_ceiling(NodeId server, const Line& line) { nodes_.at(server).ceilings.push_back(line); }
   void set_condition(NodeId server, Condition condition) { nodes_.at(server).condition = condition; }
   void set_incomplete(NodeId server, bool incomplete) { nodes_.at(server).incomplete = incomplete; }
-  void take_table_away(NodeId server);
   void note_packet(NodeId server, bool unpoliced);  // It handles one now, even if it is paused.
   void stop_traffic();
   void stop_traffic(NodeId server);  // With its talkers and ceilings.
@@ -103,7 +102,6 @@ class FakeRegion {
     bool drained = false;
     bool cut_off = false;
     bool incomplete = false;
-    bool has_table = true;
     bool is_misled = false;
     Instant next_look{};
     Instant last_packet = kLongAgo;

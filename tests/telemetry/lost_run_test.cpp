@@ -62,6 +62,22 @@ TEST_F(LostRunTest, AnOldDiskLeavesTheSecondOfTheCrashInTheGap) {
   expect_gap_everywhere(3);
 }
 
+TEST_F(LostRunTest, AllOfALongStopAfterARunThatOnlyPeersHeardIsAGap) {
+  stop_and_copy_its_disk();
+  const Second began = region.now();
+  for (const std::uint16_t peer : {0, 2, 3}) cut_from_replicas(server_id(peer), true);
+  run_unheard(10s);
+  for (const std::uint16_t peer : {0, 2, 3}) region.stop(server_id(peer));
+  for (const NodeId replica : {kA0, kA1, kA2}) region.kill(replica);
+  region.run(120h);
+  for (const NodeId node : {kA0, kA1, kA2, kS1}) region.start(node);
+  region.run(10s);
+  for (const std::uint16_t peer : {0, 2, 3}) cut_from_replicas(server_id(peer), false);
+  start_the_rest();
+  region.run(10s);
+  EXPECT_THAT(gaps(report()), ElementsAre(Pair(1, Ge(region.now() - began - 30))));
+}
+
 // s1 starts on another disk within the second of a stop. The books ask once that second is over.
 void restart_as_the_second_ends(FakeRegion& region, const std::function<void()>& change_disk) {
   region.run(20s + 200ms);

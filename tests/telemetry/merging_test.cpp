@@ -1,4 +1,5 @@
 // Books that each hold something that the other lacks.
+#include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
@@ -88,6 +89,23 @@ TEST_F(MergingTest, SoTheyDoIfOneServerLostTwoDisks) {
     region.start(kS1);
   }
   expect_the_union_everywhere();
+}
+
+TEST_F(MergingTest, KnownIssueSoTheyDoAfterBothHaveDroppedTheirSpares) {
+  part_replicas(true);
+  lose_after_it_alone_heard(kA0, server_id(0));
+  lose_after_it_alone_heard(kA1, kS1);
+  run_into_next_interval(100);
+  for (const NodeId replica : {kA0, kA1, kA2}) SpareStatements(region.disk(replica)).trim(0);
+  part_replicas(false);
+  run_into_next_interval(130);
+  settle();
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    EXPECT_LE(ingress(report(replica)).total_bytes, region.forwarded(kAcme));
+    EXPECT_THAT(report(replica).intervals.at(0).gaps, testing::SizeIs(2));
+  }
+  known_issue::fails("books-cannot-be-merged",
+                     [&] { EXPECT_EQ(report(0).intervals.at(0).gaps, report(1).intervals.at(0).gaps); });
 }
 
 TEST_F(MergingTest, SparesAreKeptUntilEveryReplicaHasTheSameSums) {

@@ -144,13 +144,17 @@ TEST_F(UnprovenTimeTest, ARosterThatChangesOnlyItsNumberCostsNoBill) {
 }
 
 TEST_F(UnprovenTimeTest, WhatAServerForwardsBeforeItIsAddedIsAGap) {
-  region.start(kS4);
-  region.take_table_away(kS4);
-  region.run(20s);
-  expect_gaps(IsEmpty());
-  region.set_incomplete(kS4, true);
+  wire::TelemetryMessage message;
+  *message.mutable_answer() = word_of_unbilled_second();
+  for (int second = 0; second < 10; ++second) {
+    region.run(1s);
+    region.hub(0).receive(region.time_at(kA0), kS4, message);
+  }
+  region.run(40s);
+  expect_gaps(ElementsAre(Pair(4, 11)));
+  region.add_server(kS4);
   region.run(10s);
-  expect_gaps(ElementsAre(Pair(4, Ge(10))));
+  expect_gaps(ElementsAre(Pair(4, 11)));
 }
 
 TEST_F(UnprovenTimeTest, APlannedStopOfDaysLeavesNoGap) {

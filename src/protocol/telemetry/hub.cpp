@@ -9,6 +9,7 @@
 #include "base/excerpt.h"
 #include "lease/terms.h"
 #include "telemetry/billing/recovery/roster_check.h"
+#include "telemetry/billing/recovery/run_announcer.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -138,6 +139,11 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
       region_ids_.learn(message.answer().inventory());
     } else if (from.role == Role::kServer && message.answer().has_running_since()) {
       if (clock_.is_set()) book_.note_running(from.index, clock_.second_at(now));
+    } else if (from.role == Role::kServer && is_word_of_unbilled_second(message.answer())) {
+      // The sender's seconds need not begin when the region's do.
+      for (const Instant time : {now - 1s, now}) {
+        if (clock_.is_set()) book_.doubt(from.index, clock_.second_at(time));
+      }
     } else if (from.role == Role::kServer && book_.is_whole()) {
       const wire::Answer::Statements& list = message.answer().statements();
       if (list.has_foreign_usage()) foreign_usage_.note(from, list.foreign_usage());

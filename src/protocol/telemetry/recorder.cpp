@@ -96,7 +96,6 @@ void Recorder::set_region(const Region& region, consensus::RegionId of_table,
                           consensus::RegionId of_witness) {
   clock_.set_region(region);
   roster_version_ = region.roster_version;
-  has_table_ = of_table != consensus::kUnknownRegion;
   const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
   statements_.set_leaving(own == region.servers.end() ? !region.servers.empty()
                                                       : own->state == ServerState::kLeaving);
@@ -276,8 +275,6 @@ void Recorder::record(Instant taken, Sample sample) {
   const Second interval = interval_of(statements_.until());
   const bool sighted = statements_.has_sightings();
   const bool stopping = sample.stopping;
-  // No replica asks a server that has yet to be added, and a trial lets it forward.
-  const bool is_unasked = sample.incomplete && !has_table_;
   if (sample.between_groups) sample.lines.push_back(*sample.between_groups);
   sample.lines = sorted_and_merged(std::move(sample.lines));
   if (!sample.lines.empty()) newest_serial_ = std::max(newest_serial_, serial_of(sample.lines.back().key));
@@ -294,10 +291,10 @@ void Recorder::record(Instant taken, Sample sample) {
   }
   clock_.set_recorded_until(statements_.until());
   // The replicas come first: a drained server's removal does not wait for its disk.
-  if (starts_or_stops || is_unasked) {
+  if (starts_or_stops) {
     owed_until_ = statements_.closed_until();
     urging_gap_ = {};
-    urge_replicas(taken, stopping || is_unasked);
+    urge_replicas(taken, stopping);
   }
   save(starts_or_stops || sighted || interval_of(statements_.until()) != interval);
 }

@@ -83,14 +83,15 @@ void ServerHost::start_monitor(const RegionFile& file) {
     count_unread(local_now());
     return gauges().counters;
   };
-  monitor_ = Monitor::start(
-      MonitorHost<ServerNode>{.self = self_,
-                              .directory = file.directory_of(self_),
-                              .post = visitor(),
-                              .outbox = &control_->transport(),
-                              .counters = counters,
-                              .last_stalled = std::bind_front(&ServerHost::last_stalled, this)},
-      node_->expected_region());
+  monitor_ =
+      Monitor::start(MonitorHost<ServerNode>{.self = self_,
+                                             .directory = file.directory_of(self_),
+                                             .post = visitor(),
+                                             .outbox = &control_->transport(),
+                                             .counters = counters,
+                                             .last_stalled = std::bind_front(&ServerHost::last_stalled, this),
+                                             .allocators = file.allocator_ids()},
+                     node_->expected_region());
 }
 
 void ServerHost::count_unread(Instant now) {

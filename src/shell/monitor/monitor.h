@@ -43,6 +43,8 @@ struct MonitorHost {
   std::function<Instant(Instant now)> last_stalled;
 
   bool trusts_disk = false;  // The allocator was started with --trust-disk.
+
+  std::vector<NodeId> allocators;  // On a server: those of its file, which it knows without a table.
 };
 
 // Runs a node's telemetry on a thread of its own, so that neither its disk nor its queries can delay a lease.

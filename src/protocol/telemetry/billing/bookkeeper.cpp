@@ -53,7 +53,6 @@ void Bookkeeper::ask(NodeId server) {
 
 // The empty seconds of a server outside the roster can wait. Under a removed server's name they would stretch
 // the old tenure up to now. Under one that the book has lost, they would pass for that server's beginning.
-// Partial ones are not empty: they have bytes that it could put down to no group.
 bool Bookkeeper::awaits_addition(NodeId server, const wire::Answer::Statements& list) const {
   const auto account = book_.accounts().find(server.index);
   const bool is_known = account != book_.accounts().end();
@@ -62,7 +61,7 @@ bool Bookkeeper::awaits_addition(NodeId server, const wire::Answer::Statements& 
   const Second left = is_known ? account->second.served_until() : 0;
   return !list.statements().empty() &&
          std::ranges::all_of(list.statements(), [&](const wire::Statement& statement) {
-           return statement.tallies().bytes().empty() && !statement.partial() && statement.from() > left;
+           return statement.tallies().bytes().empty() && statement.from() > left;
          });
 }
 

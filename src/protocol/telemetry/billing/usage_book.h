@@ -88,6 +88,9 @@ class UsageBook {
   // See telemetry/billing/recovery/sightings.h.
   void note_running(std::uint16_t server, Second second);
 
+  // The server has forwarded bytes in this second that no statement will have. It need have no account.
+  void doubt(std::uint16_t server, Second second);
+
   // The server has said that it forwards nothing after the statements that have been added.
   void note_drained(std::uint16_t server);
 

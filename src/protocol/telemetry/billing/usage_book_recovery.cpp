@@ -74,6 +74,12 @@ void UsageBook::settle_late_start(std::uint16_t server, Span wait) {
   late_starts_.forget(server);
 }
 
+void UsageBook::doubt(std::uint16_t server, Second second) {
+  Coverage covered = coverage(interval_of(second));
+  covered.doubt(server, second);
+  store(interval_of(second), covered);
+}
+
 void UsageBook::excuse(std::uint16_t server, Span span) {
   for (Second from = span.from; from < span.until; from = interval_of(from) + kInterval) {
     Coverage covered = coverage(interval_of(from));

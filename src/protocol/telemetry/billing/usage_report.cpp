@@ -105,6 +105,9 @@ IntervalState state_of(Second start, const Coverage& coverage, const ServerAccou
     if (const Coverage::Seconds seconds = coverage.missing_seconds(server, owed); seconds.any())
       missing[server] |= seconds;
   }
+  for (const auto& [server, part] : coverage.parts()) {
+    if (part.doubted.any()) missing[server] |= part.doubted & seconds_of(elapsed, start);
+  }
   Coverage::Seconds named;  // These need no second mark while the replica waits for news of the roster.
   for (const auto& [server, seconds] : missing) named |= seconds;
   missing[kUnknownServer] =

@@ -24,6 +24,17 @@ wire::Answer word_of_run(Second second) {
 
 Duration next_urging_gap(Duration last) { return std::clamp(2 * last, kFirstGap, kLongestGap); }
 
+wire::Answer word_of_unbilled_second() {
+  wire::Answer answer;
+  answer.mutable_statements()->add_statements()->set_partial(true);
+  return answer;
+}
+
+bool is_word_of_unbilled_second(const wire::Answer& answer) {
+  const auto& statements = answer.statements().statements();
+  return statements.size() == 1 && statements[0].partial() && statements[0].until() == kThisSecond;
+}
+
 void RunAnnouncer::set_region(const Region& region) {
   peers_.clear();
   replicas_.clear();

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/node_id.h"
-#include "telemetry/explain/server_log.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -13,8 +12,8 @@ void doubt_run(std::uint16_t server, Second since, ServerAccount& account,
   const auto part_at = [&](Second second) { return coverage_of(interval_of(second)).part(server); };
   if (part_at(since).recorded[since % kInterval]) return;
   account.began = std::min(account.began, since);
-  // A server states idle time only this far back, and a peer keeps its word as long.
-  Second second = std::max(since, account.until - 2 * kStatementRetention);
+  // A server states idle time only this far back.
+  Second second = std::max(since, account.until - kBookRetention);
   for (; second < account.until; ++second) {
     const Coverage::Part part = part_at(second);
     if (part.recorded[second % kInterval]) break;
