@@ -12,7 +12,7 @@ import urllib.request
 
 from attached_router import MEMBERS, NEIGHBOUR, skip_without_bpf
 from flows import CAP, STRICT, Flow, fullest_second
-from network import enter_own_namespaces, eventually
+from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
 
@@ -50,6 +50,28 @@ class Operations(RouterTest):
             self.router.nodes["s0"].send_signal(signal.SIGINT)
             self.assertEqual(self.router.nodes["s0"].wait(60), 0)
         self.expect_bill("egress", flow)
+
+    def test_time_in_which_the_router_was_open_is_a_gap(self):
+        def detach_and_boot():
+            run(self.router.node_command("detach"))
+            run(self.router.node_command("barrier"))
+
+        def gap_after_a_stop(meanwhile):
+            self.stop()
+            meanwhile()
+            time.sleep(4)
+            self.router.start_server()
+            time.sleep(3)  # For its first statements.
+            return self.gap_seconds()
+
+        self.lay()
+        time.sleep(2)
+        before = gap_after_a_stop(lambda: None)
+        self.assertLess(before, 3)
+        for open_it in (detach_and_boot, lambda: run("nft flush ruleset", "router")):
+            after = gap_after_a_stop(open_it)
+            self.assertGreaterEqual(after, before + 3)
+            before = after
 
     def test_each_outage_policy(self):
         self.lay()

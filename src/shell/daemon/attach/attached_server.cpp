@@ -86,6 +86,11 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   TIDEGATE_TRY(resolve_devices(entry.xdp));
   TIDEGATE_TRY(check_can_open_programs());
   if (!predecessor.exists()) unpin_unused();  // Or starts that keep failing would fill the memory.
+  // The machine has been detached, or has booted without the barrier.
+  if (!predecessor.exists() && !has_barrier_tables()) {
+    if (const absl::Status status = mark_path_open(directory); !status.ok())
+      spdlog::warn("its bills may lack a gap for the time since its stop: {}", message_of(status));
+  }
   bool is_attached = false;
   const absl::Cleanup unpin = [&] {
     if (!is_attached) unpin_own();
@@ -136,8 +141,8 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   return absl::OkStatus();
 }
 
-absl::Status book_by_file(const std::filesystem::path& region_file, std::optional<NodeId> self,
-                          const LeftoverUsage& leftover) {
+absl::Status close_usage_by_file(const std::filesystem::path& region_file, std::optional<NodeId> self,
+                                 const std::optional<LeftoverUsage>& leftover) {
   TIDEGATE_ASSIGN(const RegionFile file, load_region_file(region_file));
   std::vector<NodeId> candidates;
   for (const RegionFile::Server& server : file.servers) {
@@ -148,7 +153,7 @@ absl::Status book_by_file(const std::filesystem::path& region_file, std::optiona
   }
   if (candidates.size() != 1)
     return absl::NotFoundError("the region's file does not show which server it was");
-  return book(file, candidates.front(), leftover);
+  return close_usage(file, candidates.front(), leftover);
 }
 
 }  // namespace
@@ -182,9 +187,8 @@ absl::StatusOr<bool> detach(const std::filesystem::path& region_file, std::optio
   if (!had_programs && !has_barrier_tables()) return false;
   TIDEGATE_TRY(remove_barrier());
   // Last, as somebody who detaches a crashed server wants traffic to flow again at once.
-  if (!leftover || leftover->usage.empty()) return true;
-  if (const absl::Status status = book_by_file(region_file, self, *leftover); !status.ok())
-    spdlog::warn("its last second of usage may be lost: {}", message_of(status));
+  if (const absl::Status status = close_usage_by_file(region_file, self, leftover); !status.ok())
+    spdlog::warn("its last usage may be lost, or its bills lack a gap from now on: {}", message_of(status));
   return true;
 }
 

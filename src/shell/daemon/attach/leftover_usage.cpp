@@ -88,25 +88,7 @@ std::optional<LeftoverUsage> take_from(const Fd& program) {
                        !shared.usage.has_collected, uncollected(page_map, shared.paged_caps)};
 }
 
-}  // namespace
-
-std::optional<LeftoverUsage> take_leftover_usage() {
-  for (const Device& device : list_devices().value_or(std::vector<Device>{})) {
-    const OwnProgram program = Hook{device.index, Hook::Side::kOutgoing}.own_program();
-    if (!program.code) continue;
-    if (std::optional<LeftoverUsage> found = take_from(program.code)) return found;
-  }
-  return std::nullopt;
-}
-
 absl::Status book(const RegionFile& file, NodeId self, const LeftoverUsage& leftover) {
-  // As the directory's owner, or the service could not read the files that this writes there.
-  const uid_t user = geteuid();
-  struct stat directory{};
-  if (stat(file.directory_of(self).c_str(), &directory) != 0 || seteuid(directory.st_uid) != 0)
-    return errno_status("cannot use " + file.directory_of(self).string());
-  const absl::Cleanup restore = [user] { std::ignore = seteuid(user); };
-
   std::optional<Process> outliving;  // The host's threads use its log.
   ServerHost host(self, {});
   const Process& process = outliving.emplace(host.loop(), self, nullptr);
@@ -120,6 +102,30 @@ absl::Status book(const RegionFile& file, NodeId self, const LeftoverUsage& left
     if (was_leased || process.stop_requested() || local_now() >= end) host.leave();
   }
   return was_leased ? absl::OkStatus() : absl::UnavailableError("the allocators gave it no lease");
+}
+
+}  // namespace
+
+std::optional<LeftoverUsage> take_leftover_usage() {
+  for (const Device& device : list_devices().value_or(std::vector<Device>{})) {
+    const OwnProgram program = Hook{device.index, Hook::Side::kOutgoing}.own_program();
+    if (!program.code) continue;
+    if (std::optional<LeftoverUsage> found = take_from(program.code)) return found;
+  }
+  return std::nullopt;
+}
+
+absl::Status close_usage(const RegionFile& file, NodeId self, const std::optional<LeftoverUsage>& leftover) {
+  // As the directory's owner, or the service could not read the files that this writes there.
+  const uid_t user = geteuid();
+  struct stat directory{};
+  if (stat(file.directory_of(self).c_str(), &directory) != 0 || seteuid(directory.st_uid) != 0)
+    return errno_status("cannot use " + file.directory_of(self).string());
+  const absl::Cleanup restore = [user] { std::ignore = seteuid(user); };
+
+  absl::Status status = leftover && !leftover->usage.empty() ? book(file, self, *leftover) : absl::OkStatus();
+  status.Update(mark_path_open(file.directory_of(self)));
+  return status;
 }
 
 }  // namespace tidegate::attach

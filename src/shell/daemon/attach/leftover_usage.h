@@ -19,8 +19,9 @@ struct LeftoverUsage {
 // Reads it from the memory of the program that is still attached to some device. It can be taken only once.
 [[nodiscard]] std::optional<LeftoverUsage> take_leftover_usage();
 
-// For a server that will not start again: runs it, with no packets, until it has recorded that usage and the
-// allocators have booked it, or for ten seconds at most.
-[[nodiscard]] absl::Status book(const RegionFile& file, NodeId self, const LeftoverUsage& leftover);
+// For a server that has been detached: makes the time until its next start a gap in the bills. If it has left
+// usage, this first runs it, with no packets, until the allocators have booked that, or for ten seconds.
+[[nodiscard]] absl::Status close_usage(const RegionFile& file, NodeId self,
+                                       const std::optional<LeftoverUsage>& leftover);
 
 }  // namespace tidegate::attach
