@@ -8,7 +8,7 @@
 
 **Fix.** A sample carries the time of the server's last packet. If that is over half a second past the interval's end, both intervals are marked. If the server was open meanwhile, every interval between is marked, and the bytes are left out, as they are after a crash. A relay on one thread now closes the interval before it reads the packets that waited, and so stays exact.
 
-**Tests.** `PauseAcrossIntervalsTest.WhatAnOpenRouter*` and `PauseAcrossIntervalsTest.PacketsOnWaking*`.
+**Tests.** `PauseAcrossIntervalsTest.WhatAnOpenRouter*`, `PauseAcrossIntervalsTest.PacketsOnWaking*` and `BadDisk.APausedServerBills*`.
 
 **Cost.** The bytes of an open server's pause across an interval's end are not billed.
 

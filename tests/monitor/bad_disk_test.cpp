@@ -167,6 +167,30 @@ TEST_F(BadDisk, AServerWhoseDiskIsStuckBillsEachIntervalItsOwnBytes) {
   EXPECT_EQ(intervals.back()["ingress_bytes"], sunk_bytes - early) << intervals;
 }
 
+TEST_F(BadDisk, APausedServerBillsWhatWaitedForItToTheIntervalInWhichItWakes) {
+  restart_before_an_intervals_end(8);
+  const Instant earliest_end = local_now() + 7s;
+  ASSERT_TRUE(settles());
+  const Instant latest_end = local_now() + 9s;
+  send_for(500ms);
+  sleep_for(100ms);
+  fault({"pause", "s0"});
+  const bool in_time = local_now() + 1s < earliest_end;
+  sleep_for(latest_end - local_now());
+  const std::uint64_t early = sunk_bytes;
+  send_for(200ms);
+  fault({"resume", "s0"});
+  if (!in_time) GTEST_SKIP() << "the region took too long to start";
+
+  let_seconds_end();
+  const json answer = usage();
+  const json& intervals = answer["intervals"];
+  ASSERT_GT(early, 0);
+  EXPECT_EQ(intervals.at(intervals.size() - 2)["ingress_bytes"], early) << intervals;
+  EXPECT_EQ(intervals.back()["ingress_bytes"], sunk_bytes - early) << intervals;
+  for (const json& gap : intervals.back()["gaps"]) EXPECT_NE(gap["server"], "s0") << intervals;
+}
+
 TEST_F(BadDisk, AServerThatIsStoppedWhileItsDiskIsStuckLosesNothing) {
   let_seconds_end();
   const pid_t thread = monitor_of(server_id(0));

@@ -198,16 +198,22 @@ TEST_F(Billing, WhatIsForwardedJustAfterTheFirstTableIsNoGap) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return usage(0)["intervals_with_gaps"] == 0; }));
 }
 
-// Allocators that have restarted since its removal have no address for it, so it gets no table.
+// No other node has an address for it, so it gets no table.
 TEST_F(Billing, WhatAnUnaddedServerForwardsOnTrialIsAGap) {
   json file = json::parse(std::ifstream(layout.region_file()));
   file["trial"] = true;
-  std::ofstream(layout.region_file()) << file;
+  json without_s0 = file;
+  without_s0["servers"].erase(0);
+  std::ofstream(layout.region_file()) << without_s0;
   run({"fleet", "drain", "s0"});
-  fault({"stop", "s0"});
+  fault({"stop", "s0-2"});
   fault({"stop", "a0-2"});
   fault({"start", "a0-2"});
+  fault({"start", "s1-2"});
   ASSERT_TRUE(wait_until(kPatience, [&] { return usage(0)["intervals_with_gaps"] == 0; }));
+  ASSERT_TRUE(wait_until(kPatience,
+                         [&] { return cluster->is_ready(server(1).id) && cluster->is_ready(server(2).id); }));
+  std::ofstream(layout.region_file()) << file;
   fault({"start", "s0"});
   ASSERT_TRUE(sink_gets_more_via(0));
   EXPECT_TRUE(wait_until(kPatience, [&] { return usage(0)["intervals_with_gaps"] > 0; }));

@@ -373,12 +373,13 @@ class AllocatorMonitor final : public Monitor {
     }
   }
 
-  // A peer's book that cannot be opened, or is on a stuck disk, does not answer.
+  // A peer's book that cannot be opened, or is on a stuck disk, does not answer. Nor may any in time, while
+  // all store the names of a large import.
   void note_failing_books(Instant now, NodeId self) {
     std::map<NodeId, Instant> failing;
     if (!keeper_.can_write(now)) failing[self] = now;
     for (const auto& [replica, holding] : holdings_) {
-      if (holding.runs && holding.silent) failing[replica] = now;
+      if (holding.runs && holding.silent && groups_.unnamed() == 0) failing[replica] = now;
     }
     reported_failing_.clear();
     for (auto& [replica, since] : failing) {

@@ -262,8 +262,6 @@ class ServerMonitor final : public Monitor {
     if (!changed || !seen.region) return;
     region_changes_ = seen.region_changes;
     region_id_ = seen.region_id;
-    is_in_roster_ =
-        std::ranges::binary_search(seen.region->servers, thread_.host().self, {}, &RosterEntry::id);
     if (startup_recorder_) startup_recorder_->set_region(*seen.region);
     keeper_.set_region(*std::move(seen.region), seen.region_id, last_region_);
   }
@@ -284,6 +282,10 @@ class ServerMonitor final : public Monitor {
     sample.incomplete =
         last_sampled_.status.applied_version == 0 &&
         seen.status.counters.unattributed_packets > last_sampled_.status.counters.unattributed_packets;
+    if (sample.incomplete && seen.status.applied_version == 0) {
+      for (const NodeId allocator : thread_.host().allocators)
+        telemetry::send_answer(thread_, allocator, 0, telemetry::word_of_unbilled_second());
+    }
     // The outage policy goes by a table that may be old, so these bytes may be another group's by now.
     sample.incomplete |=
         seen.status.counters.outage_policy_time > last_sampled_.status.counters.outage_policy_time &&
@@ -295,12 +297,6 @@ class ServerMonitor final : public Monitor {
     sample.last_packet = seen.status.last_packet;
     sample.unpoliced =
         seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
-    const bool has_bytes =
-        sample.incomplete || std::ranges::any_of(sample.lines, &telemetry::Line::forwarded);
-    if (sample.unpoliced && has_bytes && !is_in_roster_) {
-      for (const NodeId allocator : thread_.host().allocators)
-        telemetry::send_answer(thread_, allocator, 0, telemetry::word_of_unbilled_second());
-    }
     totals_.add_second(sample.lines);
     last_sampled_ = {.at = seen.at, .status = seen.status, .counters = seen.counters};
     return sample;
@@ -335,7 +331,6 @@ class ServerMonitor final : public Monitor {
   Instant last_look_ = kLongAgo;
   std::uint64_t region_changes_ = 0;
   consensus::RegionId region_id_ = consensus::kUnknownRegion;
-  bool is_in_roster_ = false;  // As far as it knows.
   bool looking_ = false;
   bool finished_ = false;
   std::uint64_t openings_ = 0;

@@ -14,8 +14,8 @@ inline constexpr Second kThisSecond = 0;
 // How long a server waits before it repeats word of its run. It starts from no gap.
 [[nodiscard]] Duration next_urging_gap(Duration last);
 
-// No replica asks a server outside the roster for statements, and it may not even know the time. But a trial
-// or an override lets it forward. It sends this after each such second: a partial statement without a time.
+// A server that has yet to be added may get no answers, and so have no table and no time. But a trial or an
+// override lets it forward. It sends this after each such second: a partial statement without a time.
 [[nodiscard]] wire::Answer word_of_unbilled_second();
 [[nodiscard]] bool is_word_of_unbilled_second(const wire::Answer& answer);
 
