@@ -109,6 +109,23 @@ TEST_F(Identity, AnOlderRegionsBackupLeavesAGroupThatExistsItsSerial) {
   EXPECT_EQ(serials(), (std::map<std::string, std::uint64_t>{{"g0", 1}, {"g1", own}}));
 }
 
+TEST_F(Identity, ASecondRestoreIntoANewRegionGivesItsOwnSerials) {
+  must(put("acme", ""));
+  const std::vector<ImportRow> older = backup();
+  must(erase("acme"));
+  must(put("acme", ""));
+  const auto before = serials();
+  const std::vector<ImportRow> last = backup();
+  wire::Command create = create_region_command(small_region());
+  create.set_unix_ms(1'800'000'000'000);
+  machine = std::make_unique<ConfigMachine>();
+  ASSERT_EQ(machine->execute(create).code(), 0);
+  load(older);
+  ASSERT_NE(serials(), before);
+  load(last);
+  EXPECT_EQ(serials(), before);
+}
+
 TEST_F(Identity, ARestoreGivesBackASerialThatARecoveryGaveUp) {
   for (const bool created_again_after_it : {false, true}) {
     wire::Command create = create_region_command(small_region());

@@ -1,7 +1,6 @@
 #include "config/state/identity.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <string_view>
 
@@ -15,7 +14,7 @@ constexpr std::uint64_t kHighestSerial = std::uint64_t{1} << 48U;  // Leaves roo
 void keep_identities(const ConfigView& current, std::vector<ImportRow>& rows) {
   absl::flat_hash_map<std::uint64_t, std::string_view> name_of;
   absl::flat_hash_map<std::string_view, std::uint64_t> lost;
-  absl::flat_hash_set<std::string_view> live;
+  absl::flat_hash_map<std::string_view, std::uint64_t> live;
   for (std::size_t i = current.departures.oldest(); i < current.departures.count; ++i) {
     const Departure& departure = *current.departures[i];
     name_of[departure.serial] = departure.name;
@@ -24,7 +23,7 @@ void keep_identities(const ConfigView& current, std::vector<ImportRow>& rows) {
   for (std::size_t id = 0; id < current.groups.extent(); ++id) {
     if (const GroupPtr& group = current.groups[id]) {
       name_of[group->limits.serial] = group->name;
-      live.insert(group->name);
+      live[group->name] = group->limits.serial;
     }
   }
   for (ImportRow& row : rows) {
@@ -34,7 +33,9 @@ void keep_identities(const ConfigView& current, std::vector<ImportRow>& rows) {
     const bool never_given = row.serial > current.last_serial ||
                              (row.serial < current.first_serial && current.departures.oldest() == 0 &&
                               !name_of.contains(row.serial));
-    const bool foreign = exists ? never_given : row.serial > kHighestSerial;
+    // Nor is a group's present serial this region's, if an earlier restore brought it.
+    const bool has_own = exists && live.at(row.name) >= current.first_serial;
+    const bool foreign = has_own ? never_given : row.serial > kHighestSerial;
     if (row.serial != 0 && (foreign || name_of.try_emplace(row.serial, row.name).first->second != row.name))
       row.serial = 0;
     if (const auto found = lost.find(row.name); row.serial == 0 && !exists && found != lost.end())
