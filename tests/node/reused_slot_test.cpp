@@ -1,6 +1,7 @@
-// A slot passes to a new group while packets of the old one are still on their way.
+// A slot passes to a new group, or the server stops, while packets are still on their way.
 #include <gtest/gtest.h>
 
+#include "lease/timing.h"
 #include "node/small_region.h"
 #include "node/worker.h"
 
@@ -109,6 +110,29 @@ TEST_F(ReusedSlot, APacketThatWasLookedUpBeforeTheChangeGoesByTheNewTable) {
   EXPECT_FALSE(passes(decision.verdict));
   worker(0).sent(now);
   expect_bills(0, serial);
+}
+
+using LastBatch = ReusedSlot;
+
+TEST_F(LastBatch, APlannedStopWaitsUntilItIsCounted) {
+  ASSERT_TRUE(admits(0, kOld));
+  ServerNode& server = *s(0).server;
+  server.leave(now);
+  run(100ms);
+  EXPECT_FALSE(forwards(kOld));
+  EXPECT_FALSE(server.has_left(now));
+  worker(0).sent(now);
+  EXPECT_TRUE(server.has_left(now));
+  EXPECT_EQ(server.status(now).counters.billing_doubts, 0);
+}
+
+TEST_F(LastBatch, OneThatNeverEndsLeavesAGap) {
+  ASSERT_TRUE(admits(0, kOld));
+  ServerNode& server = *s(0).server;
+  server.leave(now);
+  run(kLeaseLength);
+  EXPECT_TRUE(server.has_left(now));
+  EXPECT_EQ(server.status(now).counters.billing_doubts, 1);
 }
 
 }  // namespace

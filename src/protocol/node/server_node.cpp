@@ -233,7 +233,8 @@ class ServerNode::Parts {
   bool region_changed = false;  // Since `applied_version`.
   LeaseTerms shared_terms;
   bool leaving = false;
-  bool has_handed_over = false;  // The next process would not know of a later pledge.
+  Instant last_batches_due = kNever;  // After that, a worker that is stuck in one leaves a gap in the bills.
+  bool has_handed_over = false;       // The next process would not know of a later pledge.
   bool drained = false;
   bool in_doubt = false;  // Of its clock. No packet may leave, so a verdict would only waste what it spends.
   bool ready_before_doubt = false;
@@ -422,10 +423,14 @@ void ServerNode::leave(Instant now) {
   parts_->lease.stop_renewing();
   parts_->slices.leave(now);
   parts_->post_bulletin(now);
+  parts_->coordinator.note_last_batches();
+  parts_->last_batches_due = now + kLeaseLength;
 }
 
 bool ServerNode::has_left(Instant now) const {
-  return parts_->leaving && (now >= terms().lease_until || parts_->slices.has_left());
+  const Parts& parts = *parts_;
+  return parts.leaving && (now >= terms().lease_until || parts.slices.has_left()) &&
+         (now >= parts.last_batches_due || parts.coordinator.have_last_batches_ended());
 }
 
 std::optional<std::string> ServerNode::hand_over(Instant now) {
@@ -463,6 +468,8 @@ ServerStatus ServerNode::status(Instant now) const {
                       .last_packet = parts_->coordinator.last_packet()};
   status.counters.outage_policy_time = parts_->lease.policy().time_in_use(now);
   parts_->coordinator.add_counters(status.counters);
+  if (now >= parts_->last_batches_due && !parts_->coordinator.have_last_batches_ended())
+    ++status.counters.billing_doubts;
   const std::uint64_t won = parts_->lease.leases_won();
   status.counters.demand_entries = parts_->slices.stats().demand_entries;
   status.counters.token_requests = parts_->slices.stats().token_requests;

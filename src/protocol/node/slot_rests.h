@@ -2,11 +2,11 @@
 
 #include <atomic>
 #include <cstdint>
-#include <vector>
 
 #include "base/cap_array.h"
 #include "base/group.h"
 #include "base/time.h"
+#include "node/batch_watch.h"
 
 namespace tidegate {
 
@@ -17,8 +17,7 @@ class SlotRests {
   // A rest lasts at least `shortest`.
   explicit SlotRests(Duration shortest) : shortest_(shortest) {}
 
-  // The worker keeps the count odd during each batch.
-  void add_worker(const std::atomic<std::uint64_t>& batches) { workers_.push_back({&batches}); }
+  void add_worker(const std::atomic<std::uint64_t>& batches) { batches_.add_worker(batches); }
 
   // Call it once no address leads to the slot as that group's, and the table's version has changed.
   void begin(GroupId slot) { rounds_[slot] = wanted_ = begun_ + 1; }
@@ -29,13 +28,8 @@ class SlotRests {
   [[nodiscard]] bool is_resting(GroupId slot) const { return rounds_[slot] > ended_; }
 
  private:
-  struct Watched {
-    const std::atomic<std::uint64_t>* batches;
-    std::uint64_t seen = 0;  // As the round began.
-  };
-
   Duration shortest_;
-  std::vector<Watched> workers_;
+  BatchWatch batches_;  // As the round began.
 
   // Slots rest together, in one round at a time.
   CapArray<std::uint64_t> rounds_;  // By slot.

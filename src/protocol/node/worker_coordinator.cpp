@@ -56,6 +56,7 @@ WorkerCoordinator::WorkerCoordinator(Instant now, Policer& policer, const Addres
   for (std::size_t i = 0; i < options.workers; ++i) {
     workers_.push_back(std::make_unique<Worker>(now, lanes_, addresses, bulletin_, options.seed + i,
                                                 options.sample_talkers));
+    last_batches_.add_worker(workers_.back()->batches_);
     rests_.add_worker(workers_.back()->batches_);
     usage_.add(workers_.back()->outcomes_);
     usage_.add(workers_.back()->policer_.other_end_drops());
@@ -310,6 +311,11 @@ bool WorkerCoordinator::is_resting(GroupId slot) const {
     return std::ranges::any_of(workers_,
                                [part](const auto& worker) { return worker->backlog_.has_any(part); });
   });
+}
+
+void WorkerCoordinator::note_last_batches() {
+  outdate_charges();  // So that a batch which is not noted sees that bulletin.
+  last_batches_.note_batches();
 }
 
 void WorkerCoordinator::collect_usage(Instant now, std::vector<Usage>& usage) {

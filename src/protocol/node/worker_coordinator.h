@@ -66,6 +66,10 @@ class WorkerCoordinator {
   // Those that need stay blocked no longer. Give them their limits again.
   [[nodiscard]] std::vector<GroupId> take_rested_slots(Instant now);
 
+  // Call the first once the bulletin lets no more packets pass. A worker may still have some in hand.
+  void note_last_batches();
+  [[nodiscard]] bool have_last_batches_ended() const { return last_batches_.have_ended(); }
+
   void collect_usage(Instant now, std::vector<Usage>& usage);
   void collect_talks(std::vector<Talk>& talks);
   void add_counters(ServerCounters& counters) const;
@@ -122,6 +126,7 @@ class WorkerCoordinator {
   bool many_requests_ = false;
 
   UsageTally usage_;
+  BatchWatch last_batches_;
   SlotRests rests_;
   Instant rests_checked_ = kLongAgo;
 };
