@@ -90,6 +90,34 @@ TEST_F(GateTest, TheOperatorCanVouchForAColdStartWithoutOneReplica) {
   EXPECT_TRUE(writes(first));
 }
 
+TEST_F(GateTest, TheOperatorsWordKeepsTheNewestLogThoughItsReplicaStartsLast) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    World& world = begin({.seed = seed, .latecomers_wait = 5s});
+    const std::vector<DiskContents> old{world.disk(first), world.disk(second)};
+    ASSERT_TRUE(writes(leader, 3));
+    const std::vector<std::string> saved = world.machine(leader).commands();
+    for (int i = 0; i < 3; ++i) world.kill(a(i));
+    if (seed % 2 == 0) kill_servers(0, 5);
+    world.disk(first) = old[0];
+    world.disk(second) = old[1];
+    for (const int replica : {first, second, leader}) {
+      world.run_for(3s);
+      world.start(a(replica), /*trust_disk=*/replica != leader || seed % 3 != 0);
+    }
+    ASSERT_TRUE(becomes_current(first, 4s));
+    EXPECT_EQ(world.machine(first).commands(), saved);
+  }
+}
+
+TEST_F(GateTest, TheOperatorsWordNamesAMissingReplicaAndThenGoesOnWithoutIt) {
+  World& world = begin({.latecomers_wait = 5s});
+  for (int i = 0; i < 3; ++i) world.kill(a(i));
+  for (const int replica : {first, second}) world.start(a(replica), /*trust_disk=*/true);
+  world.run_for(4s);
+  EXPECT_THAT(world.replica(first).status().problem, HasSubstr("they start: " + to_string(a(leader))));
+  EXPECT_TRUE(becomes_current(first, 2s));
+}
+
 TEST_F(GateTest, AReplicaThatHoldsWhatTheOperatorGaveUpStopsAndSaysSo) {
   for (const std::size_t snapshot_after_bytes : {2'000, 1'000'000}) {
     World& world = begin({.snapshot_after_bytes = snapshot_after_bytes});

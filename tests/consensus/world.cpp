@@ -25,6 +25,7 @@ class World::Host final : public Outbox, public Disk, public ServerDisk {
         .self = id_,
         .seed = world_.random_(),
         .trust_disk = trust_disk,
+        .latecomers_wait = world.latecomers_wait,
         .snapshot_after_bytes = world.snapshot_after_bytes,
         .snapshot_chunk_bytes = std::min<std::size_t>(world.snapshot_after_bytes / 8, 256 << 10)};
     for (int i = 0; i < world.replicas; ++i)

@@ -32,6 +32,8 @@ struct WorldOptions {
 
   // Each replica keeps polling the witnesses, as for servers without a lease. What it finds is checked.
   bool attests = false;
+
+  Duration latecomers_wait{};  // See ReplicaOptions.
 };
 
 // Whether the transport may send it by TCP.

@@ -40,7 +40,8 @@ struct ReplicaOptions {
   // It gains a region that would otherwise wait for ever, so turn it on only once the missing disks are lost
   // for good. The gain was not measured. See journal/old-disks.md.
   bool trust_disk = false;
-  std::int64_t unix_ms = 0;  // The wall clock at the start, for leap().
+  Duration latecomers_wait{};  // With that: from when a majority runs, for the others and their logs.
+  std::int64_t unix_ms = 0;    // The wall clock at the start, for leap().
 
   Duration call_timeout = 3s;
   std::size_t snapshot_after_bytes = std::size_t{2} << 20;  // Of log; more for a large state.

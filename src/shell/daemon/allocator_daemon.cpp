@@ -128,6 +128,7 @@ absl::Status AllocatorDaemon::open_node(const RegionFile& file, bool trust_disk)
                                     .seed = random_seed(),
                                     .peers = file.allocator_ids(),
                                     .trust_disk = trust_disk,
+                                    .latecomers_wait = 5s,  // An operator starts them one by one.
                                     .unix_ms = unix_ms};
   if (std::filesystem::exists(founding_mark(file, self_))) {
     founding_mark_ = founding_mark(file, self_);

@@ -176,22 +176,28 @@ void RestartGate::try_replicas(Instant now) {
   const bool expects_witnesses = !witnesses_.current().empty() && !leader_answered() && !witnesses_reached(0);
   if (expects_witnesses && now < started_at_ + kHeadStart) return;
 
-  Position min_log = witnessed_position();
   for (const NodeIndex voter : voters_) {
-    if (voter == messenger_.self()) continue;
-    const auto peer = peers_.find(voter);
-    if (peer == peers_.end()) return;
-    // One that does not campaign may have a log that no candidate matches. Voters change only when enough of
-    // those that remain hold everything, so its log is not needed.
-    if (peer->second.answer.is_voter()) min_log = std::max(min_log, position_of(peer->second.answer.last()));
+    if (voter != messenger_.self() && !peers_.contains(voter)) return;
   }
+  const Position min_log = std::max(witnessed_position(), longest_log());
   const bool all_empty = log_.last_index() == 0 && voters_position_.index == 0;
   if (options_.bootstrap && !min_log_ && all_empty) found_region();
   join(now, min_log);
 }
 
+// The operator's word gives up what no running replica holds, and the order of their starts must not decide
+// which those are. It cannot wait for good, as a replica without that word may be unable to lead.
+bool RestartGate::awaits_latecomers(Instant now) {
+  if (!options_.trust_disk) return false;
+  if (latecomers_until_ == kNever && replicas_reached(now, 0))
+    latecomers_until_ = now + options_.latecomers_wait;
+  return now < latecomers_until_;
+}
+
 void RestartGate::try_witnesses(Instant now) {
+  const bool is_patient = awaits_latecomers(now);
   if (fence_ == 0) {
+    if (is_patient && count_replicas(now, 0) < voters_.size()) return;
     const Instant not_before =
         std::max(fence_after_, leader_answered() ? started_at_ + kHeadStartUnderLeader : now);
     if (now < not_before || voters_position_.index == 0 || !replicas_reached(now, 0) || !witnesses_agree(0)) {
@@ -204,7 +210,7 @@ void RestartGate::try_witnesses(Instant now) {
   }
   if (!spread_fence(now)) return;
   if (awaits_sponsor()) orderly_stop_.revoke();
-  join(now, options_.trust_disk ? Position{} : witnessed_position());
+  join(now, !options_.trust_disk ? witnessed_position() : is_patient ? longest_log() : Position{});
 }
 
 void RestartGate::try_confirming(Instant now) {
@@ -258,6 +264,17 @@ Term RestartGate::highest_term() const {
   for (const auto& [index, peer] : peers_) term = std::max(term, peer.answer.term());
   for (const auto& [index, evidence] : testimonies_) term = std::max(term, evidence.term);
   return term;
+}
+
+// One that does not campaign may have a log that no candidate matches. Voters change only when enough of
+// those that remain hold everything, so its log is not needed.
+Position RestartGate::longest_log() const {
+  Position longest;
+  for (const auto& [index, peer] : peers_) {
+    if (voters_.contains(index) && peer.answer.is_voter())
+      longest = std::max(longest, position_of(peer.answer.last()));
+  }
+  return longest;
 }
 
 Position RestartGate::witnessed_position() const {
@@ -345,6 +362,8 @@ std::string RestartGate::problem() const {
       absl::StrAppend(&silent, silent.empty() ? "a" : ", a", voter);
   }
   if (silent.empty()) return "checking that the disk is not old";
+  if (options_.trust_disk)
+    return absl::StrCat("about to give up the changes that only these may hold, unless they start: ", silent);
   return absl::StrCat("cannot rule out an old disk: waiting for ", silent,
                       ", or for a majority of replicas and most of the servers that ran with them (three "
                       "quarters, if they have restarted)",

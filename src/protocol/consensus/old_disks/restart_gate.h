@@ -79,6 +79,7 @@ class RestartGate {
   void ask();
   void judge(Instant now);
   void try_replicas(Instant now);
+  [[nodiscard]] bool awaits_latecomers(Instant now);
   void try_witnesses(Instant now);
   void try_confirming(Instant now);
   [[nodiscard]] bool spread_fence(Instant now);
@@ -87,6 +88,7 @@ class RestartGate {
 
   [[nodiscard]] bool has_questions() const { return !passed_ || raft_.has_unconfirmed_fence(); }
   [[nodiscard]] Term highest_term() const;
+  [[nodiscard]] Position longest_log() const;  // Of the other voters that have answered.
   [[nodiscard]] Position witnessed_position() const;
   [[nodiscard]] bool has_testified(NodeIndex server, Term term) const;
   [[nodiscard]] bool has_testified_informed(NodeIndex server, Term term) const;
@@ -109,6 +111,7 @@ class RestartGate {
   Instant started_at_;
   Instant ask_at_;
   Instant fence_after_;
+  Instant latecomers_until_ = kNever;
 
   // The newest lists that anybody has named.
   std::set<NodeIndex> voters_;
