@@ -38,7 +38,7 @@ The other changes were not run alone. In `OverloadOfAHost.*`, 34 of 400 servers 
 
 ## What it costs
 
-For 5 s after an answer that took over 50 ms, a server that is cut off reminds only its next 600 ÷ N peers, for up to twice that time. A paused machine further along the roster is told so much later.
+For 5 s after an answer that took over 50 ms, a server that is cut off reminds only its next 600 ÷ N peers, for up to twice that time. [That leaks](bugs/slow-peer-reminds-late.md), so the first silence in 5 s is now exempt.
 Regions of up to 24 servers are not affected.
 
 ## What is left

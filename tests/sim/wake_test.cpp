@@ -95,6 +95,18 @@ TEST_P(ScriptedWake, AServerThatWakesSoonAfterItWasCutOffWithAPeerLeaksNothing) 
   expect_no_leak();
 }
 
+// The peer has lately been on a slow path, and s0 is the last that it comes to.
+TEST_P(ScriptedWake, AServerThatIsCutOffWithAPeerWhoseAnswersWereSlowLeaksNothing) {
+  story.plan.scenario.duration = 5s;
+  story.plan.scenario.servers = 64;
+  story.flood({0, 2});
+  story.script.fault(500ms, "degrade", "s1", "delay_ms=200");
+  story.script.fault(1500ms, "heal");
+  story.script.fault(2500ms, "partition", "s0-1");
+  story.mishap(2500ms, kStoppedClock, "s0", 100ms + GetParam() * 200ms);
+  expect_no_leak();
+}
+
 // The peer's lease has only just ended when it wakes, so few reminders have come.
 TEST(ScriptedWakeOnAShortPath, AServerThatWakesJustAfterItsCutOffPeersLeaseEndsLeaksNothing) {
   Story story(8s);
@@ -186,6 +198,24 @@ TEST(ScriptedWakeKnownIssue, AServerThatNobodyCanReachLeaksNothing) {
   EXPECT_LE(worst, 1.01 + 0.4 / 2 + 0.4 / 4)
       << "more than its slice for a lease, and its even share for a grace";
   known_issue::fails("cut-off-wake-leaks", [&] { EXPECT_LE(worst, 1.01); });
+}
+
+// To the peer, this is a full link once more, which reminders to the whole roster would keep full.
+TEST(ScriptedWakeKnownIssue, NorOneThatIsCutOffWithAPeerWhoseSlowPathKeepsFailing) {
+  Story story(6s);
+  story.plan.scenario.servers = 64;
+  story.plan.conditions.delay = 10ms;
+  story.plan.conditions.clocks_stop_out_of_reach = true;
+  story.flood({0, 2});
+  for (const Duration from : {500ms, 2000ms}) {
+    story.script.fault(from, "degrade", "s1", "delay_ms=200");
+    story.script.fault(from + 1s, "heal");
+  }
+  story.script.fault(4s, "partition", "s0-1");
+  story.mishap(4s, kStoppedClock, "s0", 500ms);
+  const double worst = simulate(story.plan, {}).report.worst_strict_window.value;
+  EXPECT_LE(worst, 1.01 + 0.17 / 2) << "more than its slice for a short lease";
+  known_issue::fails("slow-peer-reminds-late", [&] { EXPECT_LE(worst, 1.01); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ScriptedWake, testing::Range<std::uint64_t>(1, 4));

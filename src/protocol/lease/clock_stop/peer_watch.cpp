@@ -17,7 +17,8 @@ constexpr std::size_t kFirstReach = 2;
 constexpr std::int64_t kMostWidenings = 8;
 
 // Where answers have lately been slow, the link may be full, and reminders to the whole roster would keep it
-// so. While a reply may yet come, all servers together then send at most so many in a round.
+// so. While a reply may yet come, all servers together then send at most so many in a round. But a sleeper
+// cannot wait once the answers have stopped altogether, so that holds only if they keep stopping.
 constexpr std::size_t kRemindersOnSlowPaths = 600;
 
 // A second of any cap has room for a stop of this length.
@@ -95,8 +96,14 @@ std::size_t PeerWatch::peers_to_try(Instant now, const Majority& majority, Durat
   const std::int64_t widenings = unheard_ - std::min(majority.round_trip, kQuickRoundTrip) / gap;
   const std::size_t count = kFirstReach << (3 * std::clamp<std::int64_t>(widenings, 0, kMostWidenings));
   const Duration slowest = round_trip_.at(now);
-  if (slowest <= kQuickRoundTrip || unheard_ * gap > 2 * slowest) return count;
+  if (slowest <= kQuickRoundTrip || ignores_budget_ || unheard_ * gap > 2 * slowest) return count;
   return std::clamp(kRemindersOnSlowPaths / context_.roster.servers().size(), kFirstReach, count);
+}
+
+void PeerWatch::judge_silence(Instant now, const Majority& majority) {
+  const bool is_silent = now >= majority.newest.at + kRemindAfter && round_trip_.at(now) > kQuickRoundTrip;
+  ignores_budget_ = is_silent && (ignores_budget_ || now >= slow_silence_at_ + kSlowPathsRemembered);
+  if (is_silent) slow_silence_at_ = now;
 }
 
 void PeerWatch::tick(Instant now, const Majority& majority) {
@@ -106,8 +113,10 @@ void PeerWatch::tick(Instant now, const Majority& majority) {
     began_ = kNever;
     unheard_ = 0;
     found_at_ = 0;
+    ignores_budget_ = false;
   }
   if (now < std::max(next_round_, majority.overdue_at)) return;
+  judge_silence(now, majority);
   if (began_ == kNever) {
     began_ = now;
     spell_ = context_.stamper.stamp(now);

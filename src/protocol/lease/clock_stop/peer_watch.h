@@ -46,6 +46,9 @@ class PeerWatch {
   }
 
  private:
+  static constexpr Duration kSlowPathsRemembered = 5s;
+
+  void judge_silence(Instant now, const Majority& majority);
   [[nodiscard]] std::size_t peers_to_try(Instant now, const Majority& majority, Duration gap) const;
   void remind_seeds(Instant now);
   void remind(Instant now, NodeId peer, const Sighting& newest);
@@ -63,7 +66,9 @@ class PeerWatch {
 
   std::vector<Sighting> peers_;  // By server: its newest reply, as it arrived.
   Sighting passed_on_;           // The newest of a replica's stamps in any reply, as it first arrived.
-  Peak round_trip_{5s};          // To a majority.
+  Peak round_trip_{kSlowPathsRemembered};  // To a majority.
+  Instant slow_silence_at_ = kLongAgo;     // When no replica last answered, though they had been slow.
+  bool ignores_budget_ = false;            // In the first such silence for a while.
   Instant next_round_ = kLongAgo;
   std::uint64_t spell_ = 0;   // See wire::Reminder.
   Instant began_ = kNever;    // That spell.
