@@ -230,11 +230,26 @@ TEST(ScriptedUncapped, StopOnTheSideThatHasTooFewWitnesses) {
   EXPECT_EQ(story.stranger_passed(0), 0);
 }
 
+// Each try of the change that goes to a2 costs a second, so the time is counted from its answer.
 TEST(ScriptedUncapped, StopOnAServerThatLacksWhatTheWitnessesKnow) {
-  Outage story(6s);
+  Outage story(10s);
   story.script.fault(1500ms, "partition", "s0 a2", "a0-1");
   story.enrol_stranger(2s);
-  EXPECT_EQ(story.stranger_passed(0), 0);
+  Duration saved_at = kForever;
+  const auto note_answer = [&](std::string_view line) {
+    if (line.ends_with(": OK") && line.find("CHANGE") != std::string_view::npos)
+      saved_at = from_seconds(std::stod(std::string(line)));
+  };
+  story.flood({0}, 2s);
+  story.plan.scenario.rows.back().destination = story.stranger.base;
+  const Outcome outcome = simulate(story.plan, {}, {.write = note_answer});
+  EXPECT_TRUE(outcome.violations.empty());
+  ASSERT_LT(saved_at, 7s);
+  const auto passed_late = [&](const audit::PacketRecord& packet) {
+    return packet.received() && micros(packet.sent_us) >= saved_at + 2s;
+  };
+  ASSERT_FALSE(outcome.packets.empty());
+  EXPECT_EQ(std::ranges::count_if(outcome.packets, passed_late), 0);
 }
 
 // Here every replica stores the change, and no witness hears of it.

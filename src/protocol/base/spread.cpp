@@ -7,13 +7,13 @@
 namespace tidegate {
 namespace {
 
-// One from each of `count` equal stretches. The draws are the same in every process.
+// The first, and one from each further stretch. The draws are the same in every process.
 void pick_within(std::span<const Placed> zone, std::size_t count, std::vector<NodeId>& picked) {
   std::mt19937 random(count);
   for (std::size_t i = 0; i < count; ++i) {
     const std::size_t first = i * zone.size() / count;
     const std::size_t length = (i + 1) * zone.size() / count - first;
-    picked.push_back(zone[first + random() % length].id);
+    picked.push_back(zone[i == 0 ? 0 : first + random() % length].id);
   }
 }
 
