@@ -13,6 +13,7 @@ fleet would take even shares of the old cap. Any one of these shows that:
 | proof | needs | covers |
 | --- | --- | --- |
 | An [attestation](#traffic-without-a-cap) | one replica that has passed its restart gate, and most witnesses | any number of restarts, before or during the outage |
+| The word of a replica that has restarted alone, and [its own record of versions](bugs/one-started-allocator-frees-no-pledge.md) | most witnesses; its own disk or that replica's not old | any number of restarts and reboots |
 | N − K pledges from others | no replica and no disk | up to K restarts or wipes at a time |
 | Its outage record, and a peer's word that the same outage still lasts | no replica; one peer that has held an even share and still has its table | any number of restarts during the outage, but no reboot |
 

@@ -13,7 +13,7 @@ A restarted server that pledged with a table from a stale peer would undo that, 
 | option | outcome |
 | --- | --- |
 | Pledge with any table | Undoes the cut. Taking the rule out fails `ACutDuringABriefReturnOfTheAllocatorsIsNotUndone` |
-| Sync each version to disk, and trust that | Not built. It costs every server a write for every change, and one old disk among the K + 1 undoes the cut |
+| Sync each version to disk, and trust that | Never by itself, as one old disk among the K + 1 undoes the cut. It was built later, to [forbid older tables](bugs/restart-under-policy-undoes-block.md), and counts [together with a lone replica](bugs/one-started-allocator-frees-no-pledge.md) |
 | Ask N − K others for their pledges | Kept. It needs no disk, but covers only K restarts at a time, and none when K is 0 |
 | Ask one replica and most witnesses | Kept. It covers any number of restarts, but needs a replica |
 | Write the version only during an outage, and believe it only while a peer is still in that outage | Kept, for no replica and more than K restarts |

@@ -12,6 +12,6 @@ Whoever replaces disks one at a time, and waits for `/readyz` in between, could 
 **Cost.** Readiness can come one append later.
 
 **What is left.** Ready speaks of the log in memory, since a replica with a full or stuck disk is meant to go on serving. Seed 115097 takes such a replica, whose disk never received its vote, to have recovered, and rewinds a second one.
-That is a majority on old disks, and one term then has two leaders, though the first had saved nothing. Go by `status`, which names a disk that does not write.
+That is a majority on old disks, and one term then has two leaders, though the first had saved nothing. `/readyz` [now waits for the disk](ready-with-a-stuck-disk.md) too.
 
 **Review.** By reading only. The fix can only make a replica current later, and any later leader's first entry reaches the minimum log, so it cannot wait for good under a leader. Nothing was found.

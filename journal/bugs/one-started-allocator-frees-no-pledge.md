@@ -1,0 +1,14 @@
+# one-started-allocator-frees-no-pledge: the manual's remedy for an outage did nothing
+
+**Found by** the tester of zones and outages (a model).
+
+**How it showed.** All allocators and two servers of six crashed. The servers and one allocator were started again, and nothing was forwarded.
+
+**Cause.** A restarted server pledges only on proof that it has forgotten no cut. An allocator that has restarted alone cannot rule out that its disk is old, so it gave none.
+
+**Fix.** It now says what its log and most witnesses show, marked as unchecked. That frees a pledge, and nothing else, if the server's table is also no older than [its own record](restart-under-policy-undoes-block.md). Nodes of 0.4.0 make no use of such a word.
+A cut can then be forgotten only if that allocator's disk is old, and the disk of every server that had applied it is old too, and no witness in reach has heard of it. No rule can do better, as that looks just like the case which must work.
+
+**Tests.** `OutageRestarts.OneReplicaThatIsStartedFreesThePledgesOfRebootedServers`, `Disks/CutThatOnlyS0Knew.*`.
+
+**Cost.** The assumption above. A second allocator is still needed if the first lacks a change or holds an unfinished one, or if the servers have lost their disks.
