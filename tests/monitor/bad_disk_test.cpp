@@ -167,6 +167,27 @@ TEST_F(BadDisk, AServerWhoseDiskIsStuckBillsEachIntervalItsOwnBytes) {
   EXPECT_EQ(intervals.back()["ingress_bytes"], sunk_bytes - early) << intervals;
 }
 
+TEST_F(BadDisk, AServerWhoseDiskIsStuckForSomeSecondsKeepsThemApart) {
+  let_seconds_end();
+  let_seconds_end();
+  const pid_t thread = monitor_of(server_id(0));
+  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) GTEST_SKIP() << "ptrace is not allowed here";
+  ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
+  waitpid(thread, nullptr, __WALL);
+  send_for(500ms);
+  sleep_for(6s);
+  ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
+
+  ASSERT_GT(sunk_bytes, 0);
+  json explained;
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    explained = get("/v1/explain/acme", {{"window", "4s"}});
+    return explained["complete"] == true;
+  })) << explained;
+  EXPECT_EQ(explained["ingress"]["forwarded"]["bytes"], 0) << explained;
+  EXPECT_EQ(get("/v1/explain/acme", {{"window", "1m"}}).dump().find("\"averaged\""), std::string::npos);
+}
+
 TEST_F(BadDisk, APausedServerBillsWhatWaitedForItToTheIntervalInWhichItWakes) {
   restart_before_an_intervals_end(8);
   const Instant earliest_end = local_now() + 7s;

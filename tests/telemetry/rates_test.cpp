@@ -52,6 +52,19 @@ TEST(Rates, ASecondInWhichAServerLostItsDiskNamesIt) {
   EXPECT_THAT(region.losing_caps(second + 1).missing, ElementsAre());
 }
 
+TEST(Rates, SoDoSecondsThatShareOneLateSample) {
+  FakeRegion region(2, 3);
+  region.run(5s + 400ms);
+  const Second first = region.now();
+  region.pause(server_id(1), true);
+  region.run(3s);
+  region.pause(server_id(1), false);
+  region.run(4s);
+  for (Second second = first - 1; second <= first + 4; ++second)
+    EXPECT_EQ(region.losing_caps(second).missing.size(), second >= first && second <= first + 3)
+        << second - first;
+}
+
 TEST(Rates, PagesFromAnyReplicaListEachGroupOnceThoughRatesChange) {
   FakeRegion region(3, 3);
   region.run(5s);

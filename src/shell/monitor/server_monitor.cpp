@@ -21,8 +21,10 @@ constexpr Duration kStartingLookInterval = 100ms;
 // How long a server that has stopped waits for the replicas to book its last statements.
 constexpr Duration kBookingPatience = 500ms;
 
-// Lets the monitor's own sample at an interval's end come first.
+// Lets the monitor's own sample come first.
 constexpr Duration kAlarmDelay = 20ms;
+
+constexpr Duration kIntervalLength = telemetry::kInterval * 1s;
 
 // Its thread takes a turn every second.
 constexpr Duration kStuckAfter = 10s;
@@ -45,6 +47,15 @@ consensus::RegionId region_id_of(const ServerNode& node) {
   wire::Envelope message;
   node.stamp(message);
   return message.region();
+}
+
+// Of the moments from `first` on that are `step` apart, the last that has come by `time`.
+Instant last_by(Instant time, Instant first, Duration step) {
+  return first > time ? kLongAgo : time - (time - first) % step;
+}
+
+Instant first_after(Instant time, Instant first, Duration step) {
+  return first > time ? first : last_by(time, first, step) + step;
 }
 
 bool is_unvouched(const ServerStatus& status) {
@@ -80,7 +91,7 @@ class ServerMonitor final : public Monitor {
     keeper_.set_region(Region{}, consensus::kUnknownRegion, last_region_);
     thread_.start([this](Instant now) { return turn(now); });
     absl::Cleanup undo = [this] { thread_.stop(); };  // No destructor runs if the second thread cannot start.
-    alarm_.start([this](Instant now) { return sample_at_interval_end(now); }, "alarm");
+    alarm_.start([this](Instant now) { return sample_if_overdue(now); }, "alarm");
     std::move(undo).Cancel();
   }
   ~ServerMonitor() override {
@@ -124,8 +135,9 @@ class ServerMonitor final : public Monitor {
 
   void before_packets(Instant now, ServerNode& node) override {
     const Instant end = interval_end_;
-    if (end > now - kAlarmDelay || collected_at_ >= end - kAlarmDelay) return;
-    thread_.post([this, seen = look_at(now, node, /*collect=*/true)](Instant) { record(seen); });
+    if (end > now - kAlarmDelay) return;
+    if (std::optional<Look> seen = sample_unless_taken(now, node, end))
+      thread_.post([this, seen = *std::move(seen)](Instant) mutable { record_late(seen); });
   }
 
   void bill_predecessor(Instant since, bool is_whole_run, const std::vector<Usage>& usage) override {
@@ -172,6 +184,7 @@ class ServerMonitor final : public Monitor {
     if (recorder != nullptr && !leftover_.lines.empty())
       recorder->take_leftover(std::exchange(leftover_, {}));
     const Instant end = recorder != nullptr ? recorder->interval_end(now) : kNever;
+    next_sample_ = end != kNever ? recorder->next_sample() : kNever;
     if (interval_end_.exchange(end) > end) alarm_.post([](Instant) {});
   }
 
@@ -211,21 +224,39 @@ class ServerMonitor final : public Monitor {
     return kNever;
   }
 
-  // On a thread of its own. While the monitor waits for its disk, the server forwards on, and one sample that
-  // spanned two intervals could not be billed.
-  Instant sample_at_interval_end(Instant now) {
-    Instant end = interval_end_;
-    while (end != kNever && end <= alarm_rang_) end += telemetry::kInterval * 1s;
-    if (end > now - kAlarmDelay) return std::min(end, now + 1s) + kAlarmDelay;
-    alarm_rang_ = now;
-    thread_.visit_node(
-        [this, end](Instant at, ServerNode& node) {
-          return look_at(at, node, collected_at_ < end - kAlarmDelay);
-        },
-        [this](Instant, const Look& seen) {
-          if (seen.collected) record(seen);
-        });
-    return now;
+  // On a thread of its own. While the monitor waits for its disk, the server forwards on. A sample of several
+  // seconds gives no rates, and one that spanned two intervals could not be billed. The samples wait in
+  // memory, so after a while it takes only those at the intervals' ends.
+  Instant sample_if_overdue(Instant now) {
+    const Instant time = now - kAlarmDelay;
+    const Instant first_due = next_sample_;
+    const Instant second =
+        last_by(std::min(time, first_due == kNever ? time : first_due + kStuckAfter), first_due, 1s);
+    const Instant due = std::max(second, last_by(time, interval_end_, kIntervalLength));
+    if (due > alarm_rang_) {
+      alarm_rang_ = due;
+      thread_.visit_node(
+          [this, due](Instant at, ServerNode& node) { return sample_unless_taken(at, node, due); },
+          [this](Instant, std::optional<Look> seen) {
+            if (seen) record_late(*seen);
+          });
+    }
+    return std::min({first_after(time, first_due, 1s), first_after(time, interval_end_, kIntervalLength),
+                     now + 1s}) +
+           kAlarmDelay;
+  }
+
+  // On the node's thread.
+  std::optional<Look> sample_unless_taken(Instant now, ServerNode& node, Instant due) {
+    if (collected_at_ >= due - kAlarmDelay) return std::nullopt;
+    Look seen = look_at(now, node, /*collect=*/true);
+    seen.region = node.region();
+    return seen;
+  }
+
+  void record_late(Look& seen) {
+    follow_region(seen);
+    record(seen);
   }
 
   // On the node's thread.
@@ -340,6 +371,7 @@ class ServerMonitor final : public Monitor {
 
   std::atomic<Instant> can_store_until_ = local_now() + kStuckAfter;
   std::atomic<bool> has_marked_run_ = false;
+  std::atomic<Instant> next_sample_ = kNever;
   std::atomic<Instant> interval_end_ = kNever;
   Instant alarm_rang_ = kLongAgo;  // On the alarm's thread.
 

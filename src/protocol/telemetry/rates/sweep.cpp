@@ -163,6 +163,12 @@ wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log)
   const Second second = question.second();
   // A process on a disk that has been lost may have run in the log's first second.
   if (!log.seconds_from(second).contains(second) || log.seconds_from(0).from == second) return whole;
+  // The server forwarded on while its samples were held up, and the late one took part of the next second
+  // too.
+  const auto is_blurred = [second](const wire::Spell& spell) {
+    return spell.averaged() && !spell.stalled() && spell.from() <= second && second <= spell.until();
+  };
+  if (std::ranges::any_of(log.spells({second - 1, second + 1}), is_blurred)) return whole;
   const std::vector<wire::Spell> spells = log.spells(log.with_whole_stalls({second, second + 1}));
   const std::optional<double> socket_loss = socket_loss_in(second, spells);
   if (!socket_loss) return whole;
