@@ -37,7 +37,7 @@ std::uint64_t digest_of(const GroupPtr& group) {
   digest.add(group->name);
   digest.add({group->id, limits.serial, limits.caps[0].bits_per_second, limits.caps[1].bits_per_second,
               static_cast<std::uint64_t>(limits.mode), limits.shadow, group->is_protected});
-  digest.add(group->disjoint());
+  digest.add(group->packed_members);
   for (const PlacedCeiling& ceiling : group->ceilings) {
     digest.add(ceiling.member, ceiling.caps);
     digest.add({ceiling.id, ceiling.serial});
