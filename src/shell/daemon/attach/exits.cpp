@@ -27,9 +27,10 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
   device.is_up = (header.ifi_flags & IFF_UP) != 0;
   device.has_xdp =
       value_of<std::uint8_t>(find_attribute(find_attribute(attributes, IFLA_XDP), IFLA_XDP_ATTACHED)) != 0;
-  // A veth's link is its other end.
-  if (device.kind != "veth" && find_attribute(attributes, IFLA_LINK_NETNSID).empty())
-    device.lower = value_of<int>(find_attribute(attributes, IFLA_LINK));
+  device.leads_elsewhere = !find_attribute(attributes, IFLA_LINK_NETNSID).empty();
+  if (!device.leads_elsewhere)
+    (device.kind == "veth" ? device.peer : device.lower) =
+        value_of<int>(find_attribute(attributes, IFLA_LINK));
   return device;
 }
 

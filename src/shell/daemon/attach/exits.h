@@ -18,6 +18,8 @@ struct Device {
   int mtu = 0;
   bool is_up = false;
   bool has_xdp = false;
+  int peer = 0;                  // The other end of a veth, if that is in this namespace.
+  bool leads_elsewhere = false;  // What it sends goes on in another namespace.
 };
 
 // All devices of this network namespace.

@@ -147,7 +147,6 @@ absl::StatusOr<Program> Program::load() {
   }
   TIDEGATE_ASSIGN(program.first_pages, program.add_pages(0));
   program.shared->blocked_terms.flags.set(LaneTerms::kBlocked);
-  program.shared->note_tag = static_cast<std::uint8_t>(id_of(program.incoming));
   std::construct_at(&program.shared->bulletin);
   std::construct_at(&program.shared->deadlines);
   table_arena::open(program.shared->table, program.shared->blocks_outside_table);

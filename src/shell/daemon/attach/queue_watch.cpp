@@ -3,10 +3,10 @@
 #include <linux/gen_stats.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
+#include <spdlog/spdlog.h>
 
 #include <set>
 
-#include "daemon/attach/exits.h"
 #include "net/clock.h"
 #include "net/netlink.h"
 
@@ -43,63 +43,65 @@ bool drops_only_newcomers(std::string_view kind) {
   return std::ranges::count(kKinds, kind) > 0;
 }
 
-// Whether it hands frames to the devices below as they are. A tunnel does not.
-bool passes_frames_down(const Device& device) {
-  constexpr std::array kKinds = {"vlan", "macvlan", "macvtap", "ipvlan", "ipvtap", "bond", "team", "bridge"};
-  return std::ranges::count(kKinds, device.kind) > 0;
-}
-
 }  // namespace
 
 QueueWatch::QueueWatch(const Program& program, QueueBoard& board, std::vector<std::string> attached)
     : shared_(*program.shared),
       board_(board),
       probes_(program),
-      attached_(std::move(attached)),
+      layout_{.attached = std::move(attached)},
       thread_(std::bind_front(&QueueWatch::run, this)) {}
 
 void QueueWatch::run(const std::stop_token& stop) {
-  const absl::StatusOr<Fd> changes = netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK, "the devices");
+  const absl::StatusOr<Fd> changes =
+      netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_TC, "the devices");
   for (Instant devices_due = kLongAgo; !stop.stop_requested();) {
     const Instant now = local_now();
-    if ((changes.ok() && netlink::discard_notices(*changes)) || now >= devices_due) {
-      read_devices();
+    const bool has_changed = (changes.ok() && netlink::discard_notices(*changes)) || now >= devices_due;
+    if (has_changed) {
+      read_layout(layout_).IgnoreError();
       devices_due = now + kDeviceGap;
     }
     const auto qdiscs = static_cast<std::int64_t>(read_queues());
+    if (learn_from_packets() || has_changed) place_exits();
     looked_at_ = now;
     publish(local_now());
     std::this_thread::sleep_for(kLookGap + qdiscs * kGapForEachQdisc);
   }
 }
 
-// A bridge is not held to its ports' queues, as one stuck guest would then cost all the others their caps.
-void QueueWatch::read_devices() {
-  const absl::StatusOr<std::vector<Device>> devices = list_devices();
-  if (!devices.ok()) return;
-  std::map<int, Device> by_index;
-  for (const Device& device : *devices) by_index[device.index] = device;
-  std::multimap<int, int> lowers;
-  for (const Device& device : *devices) {
-    if (device.lower != 0) lowers.emplace(device.index, device.lower);
-    if (const std::string& kind = by_index[device.master].kind; kind == "bond" || kind == "team")
-      lowers.emplace(device.master, device.index);
+// Returns whether there is anything new. A device that is deleted takes its part with it.
+bool QueueWatch::learn_from_packets() {
+  std::set<int> to;
+  std::set<int> from;
+  for (const Device& device : layout_.devices) {
+    const ExitState& state = wrapped_at(shared_.exits, device.index);
+    if (std::cmp_equal(state.returned_to.get(), device.index)) to.insert(device.index);
+    if (std::cmp_equal(state.returned_from.get(), device.index)) from.insert(device.index);
   }
+  const bool is_new = to != layout_.returned_to || from != layout_.returned_from;
+  layout_.returned_to = std::move(to);
+  layout_.returned_from = std::move(from);
+  return is_new;
+}
 
-  for (auto& [index, place] : places_) place.exits.clear();
-  for (const Device& device : *devices) {
-    Exit exit{.device = device.index, .below = {device.index}};
-    for (std::size_t i = 0; i < exit.below.size(); ++i) {
-      const Device& next = by_index[exit.below[i]];
-      for (auto [lower, end] = lowers.equal_range(next.index); lower != end; ++lower) {
-        if (std::ranges::count(exit.below, lower->second) == 0) exit.below.push_back(lower->second);
-      }
-      if (!passes_frames_down(device)) continue;
-      exit.has_bridge_below |= next.kind == "bridge";
-      exit.has_attached_below |= i > 0 && std::ranges::count(attached_, next.name) > 0;
-    }
-    places_[device.index % kExits].exits.push_back(std::move(exit));
+void QueueWatch::place_exits() {
+  layout_.timed.clear();
+  for (const auto& [device, queues] : queues_) {
+    if (queues.is_timed) layout_.timed.insert(device);
   }
+  for (auto& [index, place] : places_) place.exits.clear();
+  for (Exit& exit : sort_exits(layout_)) places_[exit.device % kExits].exits.push_back(std::move(exit));
+}
+
+// Devices that share a place have room for the traits of one. Those that decide bills go first.
+DeviceTraits QueueWatch::traits_of(const Place& place) const {
+  const auto weight = [](const Exit& exit) { return exit.traits & ~std::uint32_t{kForeign}; };
+  const auto exit = std::ranges::max_element(place.exits, {}, weight);
+  if (exit == place.exits.end()) return {};
+  const bool has_queue =
+      std::ranges::any_of(exit->below, [&](int device) { return queues_.contains(device); });
+  return {static_cast<std::uint32_t>(exit->device), exit->traits | (has_queue ? kHasQueue : 0)};
 }
 
 // Returns how many qdiscs there are. The kernel lists a device's root before its others.
@@ -138,6 +140,7 @@ std::size_t QueueWatch::read_queues() {
       all = {std::min(all.oldest, held.oldest), std::max(all.seconds, held.seconds)};
     if (scope == Scope::kClass && held.bytes > 0) queues.in_classes.push_back(held);
     queues.may_drop_later |= !drops_only_newcomers(qdisc.kind);
+    queues.is_timed |= qdisc.kind == "fq" || qdisc.kind == "etf" || qdisc.kind == "taprio";
   };
   const std::string request = netlink::bytes_of(tcmsg{}) + netlink::attribute(TCA_DUMP_INVISIBLE, "");
   if (!netlink::dump(RTM_GETQDISC, request, take).ok()) present.merge(queues_);
@@ -154,11 +157,6 @@ std::size_t QueueWatch::read_queues() {
   }
   queues_ = std::move(present);
   return qdiscs;
-}
-
-// Only the lowest device shows which port of a bridge a packet takes, or whether a cap there drops it.
-bool QueueWatch::leaves_all_to_lower_devices(const Exit& exit) const {
-  return (exit.has_bridge_below || exit.has_attached_below) && !queues_.contains(exit.device);
 }
 
 ClassProbes::SlowClasses QueueWatch::slow_classes() const {
@@ -197,6 +195,13 @@ KernelQueue QueueWatch::set_surcharge(Instant now, Place& place, ExitState& stat
   return {oldest, seconds, std::min(bytes, static_cast<double>(backlog))};
 }
 
+void QueueWatch::name_unproved(int index) {
+  const auto device = std::ranges::find(layout_.devices, index, &Device::index);
+  if (device == layout_.devices.end() || !named_.insert(index).second) return;
+  spdlog::warn("{}: cannot tell what becomes of its packets, so bills have gaps while members use it",
+               device->name);
+}
+
 void QueueWatch::publish(Instant now) {
   std::set<const Queues*> dropping;  // Of those that members' packets have lately gone into.
   std::int64_t refusals = 0;
@@ -215,10 +220,15 @@ void QueueWatch::publish(Instant now) {
     is_in_doubt |= refused > 0 && !state.is_traced.get();
     refusals += refused;
 
-    int upper_device = 0;
+    const DeviceTraits traits = traits_of(place);
+    state.traits.update(traits);
     for (const Exit& exit : place.exits) {
-      if (leaves_all_to_lower_devices(exit)) upper_device = exit.device;
-      is_in_doubt |= exit.has_attached_below && place.used_at == now;
+      const bool has_lost_traits =
+          (exit.traits & kSendsDown) != 0 && std::cmp_not_equal(traits.device, exit.device);
+      if ((!exit.is_proved || has_lost_traits) && place.used_at == now) {
+        is_in_doubt = true;
+        name_unproved(exit.device);
+      }
       for (const int device : exit.below) {
         if (const auto lost = discarded_.find(device); lost != discarded_.end())
           is_in_doubt |= place.used_at >= lost->second;
@@ -228,7 +238,6 @@ void QueueWatch::publish(Instant now) {
         if (found->second.empty_at < place.used_at + kTraceTime) dropping.insert(&found->second);
       }
     }
-    state.upper_device.update(upper_device);
     const KernelQueue surcharged = set_surcharge(now, place, state);
     place.holds_members =
         surcharged.seconds > 0 && (place.holds_members || place.used_at + kTraceTime > surcharged.oldest);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "daemon/attach/class_probes.h"
+#include "daemon/attach/layout.h"
 #include "daemon/attach/queue_board.h"
 #include "daemon/attach/queue_surcharge.h"
 #include "net/clock.h"
@@ -32,15 +33,9 @@ class QueueWatch {
     Instant empty_at = kLongAgo;
     bool is_per_ring = false;             // The root has a child for each of the driver's transmit queues.
     bool may_drop_later = false;          // Some qdisc may drop a packet that it has taken.
+    bool is_timed = false;                // As in Layout.
     KernelQueue in_order;                 // What those hold that any cap's packets may pass...
     std::vector<KernelQueue> in_classes;  // ...and each of the others that is slow.
-  };
-
-  struct Exit {
-    int device = 0;
-    std::vector<int> below;         // It and the others whose queues all its packets may pass.
-    bool has_bridge_below = false;  // Or it is one.
-    bool has_attached_below = false;
   };
 
   // One item of SharedMemory::exits.
@@ -54,18 +49,21 @@ class QueueWatch {
   };
 
   void run(const std::stop_token& stop);
-  void read_devices();
+  [[nodiscard]] bool learn_from_packets();
+  void place_exits();
+  [[nodiscard]] DeviceTraits traits_of(const Place& place) const;
   [[nodiscard]] std::size_t read_queues();
+  void name_unproved(int index);
   void publish(Instant now);
   KernelQueue set_surcharge(Instant now, Place& place, ExitState& state);
   [[nodiscard]] ClassProbes::SlowClasses slow_classes() const;
-  [[nodiscard]] bool leaves_all_to_lower_devices(const Exit& exit) const;
   void account_for(std::int64_t drops, std::int64_t refusals);
 
   SharedMemory& shared_;
   QueueBoard& board_;
   ClassProbes probes_;
-  std::vector<std::string> attached_;
+  Layout layout_;
+  std::set<int> named_;  // The unproved exits that the log has named.
   Instant started_at_ = local_now();
   Instant looked_at_ = started_at_ - 3s;  // So a backlog from before the start is taken to be old.
   std::map<int, Queues> queues_;          // By device, for those that have any.

@@ -6,6 +6,8 @@
 #include <cstdint>
 
 #include "daemon/attach/fragmenting.h"
+#include "daemon/attach/passage.h"
+#include "daemon/attach/traits.h"
 #include "datapath/bulletin.h"
 #include "datapath/lane_rules.h"
 #include "enforce/buckets.h"
@@ -21,7 +23,7 @@ inline constexpr std::size_t kMostTapThreads = 8;
 inline constexpr std::size_t kHandovers = 16'384;  // These two are for each such thread.
 inline constexpr std::size_t kReleases = 2048;
 inline constexpr std::size_t kUnpaidSources = 16'384;
-inline constexpr std::size_t kNoteSerials = 128;
+inline constexpr std::size_t kPassages = 32'768;  // For each core.
 inline constexpr std::size_t kTalkOdds = 1024;
 inline constexpr std::size_t kProbes = 16'384;
 inline constexpr std::size_t kExits = 4096;
@@ -73,7 +75,8 @@ class CoreQueue {
 // the first, as a small cap cannot pass 64 KB at once. The second takes them whole, which is far cheaper.
 enum Tap : std::uint8_t { kCuttingTap, kWholeTap, kTaps };
 
-using FlowHash = std::uint16_t;
+// Where a packet that is at the daemon was taken out of the kernel. kLeadsPaid is at the exit too: see Toll.
+enum class Wait : std::uint8_t { kNone, kAtEntry, kAtExit, kLeadsPaid };
 
 // What the daemon and all cores know of one cap, beside its lane.
 struct alignas(16) CapState {
@@ -83,35 +86,7 @@ struct alignas(16) CapState {
   std::atomic<std::uint32_t> unread;  // The places that they take in the TAP's queue.
   Published<Tap> tap;                 // The TAP that those packets took.
   Published<bool> is_draining;        // Later packets are dropped instead, until these are back.
-};
-
-// The caps that a packet is to be billed to. 0 is none.
-struct Payers {
-  CapId source = 0;
-  CapId destination = 0;
-
-  [[nodiscard]] bool empty() const { return (source | destination) == 0; }
-};
-
-// Which caps a packet has to pay, and on which side of its device.
-struct Toll {
-  Direction direction;
-  bool is_incoming = false;
-  bool leads_paid = false;  // Later packets of its flow may have paid at the entry, and must still follow it.
-  bool pays_both = false;   // If it waits, its destination pays together with its source.
-
-  // For the bill of a packet that is going out: the cap that its source has paid, or, if that is still to
-  // pay, the ticket of its UnpaidSource. 0 is none.
-  std::uint32_t source = 0;
-};
-
-// Where a packet was taken out of the kernel, and what it would lose on its way through a TAP.
-struct Origin {
-  std::uint32_t device;
-  std::uint32_t mark;
-  std::uint32_t priority;
-  std::uint32_t tick;  // Of the kernel's timer.
-  Toll toll;
+  Published<std::uint16_t> starved;   // See bpf/starving.h.
 };
 
 // Describes a packet on its way to the daemon. The frame has the index of this in an extra, outer VLAN tag.
@@ -133,6 +108,7 @@ struct alignas(64) Handover {
 
   std::atomic<std::uint32_t> state;
   std::uint32_t age;      // How often the daemon has found it sent, but missing from the TAPs.
+  std::uint32_t read;     // Of its segments.
   std::uint32_t awaited;  // Once it is read: its segments that count as away, and have yet to come.
   Packet packet;
 };
@@ -147,6 +123,7 @@ struct Release {
   Payers payers;  // That it has paid at the daemon, and that the kernel is to bill.
   Origin origin;
   Instant deadline;
+  std::uint64_t note;  // That the packet carries from the TAP to its hook.
 };
 
 // What the daemon and the programs tell each other of the queues behind one device's outgoing hook.
@@ -158,8 +135,10 @@ struct ExitState {
   Published<bool> is_used;                   // A member's packet has come since the daemon last looked.
   Published<std::uint32_t> surcharge_bytes;  // No cap gives up more in a second.
   std::atomic<std::uint32_t> refusals;       // Traced packets that were not taken, ever.
-  Published<std::uint32_t> upper_device;     // This one leaves all that to the devices below it. 0 is none.
   Published<std::uint32_t> probed_device;    // See ClassProbes. 0 is none.
+  Published<DeviceTraits> traits;
+  Published<std::uint32_t> returned_to;    // An IFB device has handed a packet back to this outgoing hook...
+  Published<std::uint32_t> returned_from;  // ...and this is such an IFB device. 0 is none.
 };
 
 // How much surcharge a cap has paid. All cores share it, or each could leave one packet unpaid.
@@ -185,13 +164,6 @@ struct Detour {
   std::array<Handover, kHandovers> handovers;
 };
 
-// The source of a packet that has come in without paying. See bpf/notes.h.
-struct UnpaidSource {
-  Address address;
-  std::uint32_t ticket;  // Tells it from later packets that take its place.
-  std::uint32_t exit;    // The device by which it first left. 0 is none yet.
-};
-
 // The key of the map of the machine's own addresses.
 struct OwnAddress {
   explicit OwnAddress(const Address& address)
@@ -208,7 +180,7 @@ struct OwnAddress {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or the pages, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0016;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0017;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -272,7 +244,7 @@ struct SharedMemory {
   // How many packets of each flow are at the daemon, by its hash. Later ones must follow them, to stay in
   // order. If that went by cap and not by flow, a busy cap would never return to the kernel.
   alignas(64) std::array<std::atomic<std::uint32_t>, 65'536> flows_away;
-  std::array<Published<bool>, 65'536> flows_leading_paid;  // As in the Toll of the last of those.
+  std::array<Published<Wait>, 65'536> flows_waiting;  // Of the last of those.
 
   Bulletin bulletin;
   CreditDeadlines deadlines;
@@ -290,7 +262,6 @@ struct SharedMemory {
   std::atomic<std::uint64_t> reminders_come;  // A filter on their socket counts them.
   std::atomic<std::uint32_t> paged_caps;      // Each cap below this has its pages.
   std::uint32_t tap_threads;
-  std::uint8_t note_tag;  // Tells the notes of this daemon's programs from those of the last.
   std::array<Published<bool>, 4096> may_be_own;  // By an address's hash. It saves most look-ups in that map.
 
   // For `explain`'s top talkers, the cores sample one packet in two to this power. It is by cap, and many
@@ -310,7 +281,7 @@ struct SharedMemory {
 
   // The sources of the latest packets for the machine's own addresses. See bpf/notes.h.
   alignas(64) std::atomic<std::uint32_t> next_unpaid_source;
-  std::array<UnpaidSource, kUnpaidSources> unpaid_sources;
+  std::array<Address, kUnpaidSources> unpaid_sources;
 
   UsageNotes usage;
 };
@@ -379,9 +350,15 @@ static_assert(sizeof(LanePage) <= sizeof(CapPage) && sizeof(UsagePage) <= sizeof
 
 // All else that only one core writes.
 struct CoreMemory {
-  struct Departure {
-    std::uint64_t note;
-    std::uint32_t device;
+  // The last packet that may have further copies. They share what the first has paid.
+  struct Flood {
+    std::uint64_t print;    // A hash of its headers.
+    std::uint64_t devices;  // A bit for each that has had a copy.
+    std::uint64_t root;
+    std::uint32_t tick;
+    std::uint32_t number;  // For Tab::flood.
+    Payers payers;
+    int action;  // What the program returned for it.
   };
   struct TalkSample {
     Address member;
@@ -399,7 +376,7 @@ struct CoreMemory {
   std::uint32_t page_item;                 // Which of the items are its CapPages.
   Published<bool> is_lost;                 // The look-up in hand has given up.
   Published<std::uint32_t> traced_device;  // Its next packet is the copy of one that has paid. 0 is none.
-  std::uint64_t notes;                     // That it has written for paid packets.
+  std::uint64_t notes;                     // That it has written.
   Published<std::uint64_t> departures;     // Packets that it has had to bill.
   std::uint64_t random;
   std::uint64_t decisions;
@@ -419,12 +396,11 @@ struct CoreMemory {
   Published<std::uint64_t> unknown_passed_bytes;
   Published<std::uint64_t> unpoliced_packets;
 
-  std::array<std::uint64_t, 16> frame;                      // See new_frame().
+  std::array<std::uint64_t, 20> frame;                      // See new_frame().
   std::array<Published<std::uint32_t>, kExits> xdp_frames;  // Given to each of the XdpPorts, ever.
 
-  std::uint64_t descending_note;  // These two are of the packet on its way down from an upper device.
-  Payers descending_payers;
-  std::array<Departure, kNoteSerials> last_departures;  // By the note's serial.
+  std::array<Flood, 2> floods;  // At other devices, and at attached ones.
+  std::array<Passage, kPassages> passages;
   CoreQueue<Arrival, 4096> arrivals;
   CoreQueue<Shadow, 2048> shadows;
   CoreQueue<TalkSample, 1024> talks;

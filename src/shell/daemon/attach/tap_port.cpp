@@ -127,6 +127,7 @@ void TapPort::release(Instant now) {
 
 void TapPort::admit(Instant now) {
   counters_.received.add(arrived_.size());
+  std::erase_if(arrived_, std::bind_front(&TapPort::joins_first_copy, this));
   headers_.clear();
   for (TakenPacket& packet : arrived_) {
     if (worker_.has_exemptions() && !packet.origin.toll.pays_both) uncharge_if_exempt(worker_, packet);
@@ -138,8 +139,34 @@ void TapPort::admit(Instant now) {
   arrived_.clear();
 }
 
+// A copy that comes after the first has gone pays for itself.
+bool TapPort::joins_first_copy(TakenPacket& packet) {
+  if (packet.flood == 0) return false;
+  const auto [others, is_first] = copies_.try_emplace(packet.flood);
+  if (is_first) return false;
+  if (held_bytes_ + packet.bytes.size() > kMaxHeldBytes) packet.bytes = std::vector<std::byte>();
+  held_bytes_ += packet.bytes.size();
+  others->second.push_back(std::move(packet));
+  return true;
+}
+
+// Sends them as the first has been, or without a Release, drops them.
+void TapPort::end_copies(const TakenPacket& first, const Release* release) {
+  if (first.flood == 0) return;
+  const auto others = copies_.extract(first.flood);
+  for (TakenPacket& copy : others.mapped()) {
+    held_bytes_ -= copy.bytes.size();
+    copy.origin.toll = first.origin.toll;
+    if (release != nullptr && !copy.bytes.empty()) std::ignore = has_passed(taps_.write_copy(copy, *release));
+    taps_.finish(copy);
+  }
+}
+
 void TapPort::carry_out(TakenPacket packet, Decision decision) {
-  if (decision.verdict == Verdict::kDrop) return taps_.finish(packet);
+  if (decision.verdict == Verdict::kDrop) {
+    end_copies(packet, nullptr);
+    return taps_.finish(packet);
+  }
   if (passes(decision.verdict))
     return leaving_.push_back({std::move(packet), decision.verdict == Verdict::kMark});
   if (held_bytes_ + packet.bytes.size() > kMaxHeldBytes) packet.bytes = std::vector<std::byte>();
@@ -160,9 +187,11 @@ Instant TapPort::deadline_of(const TakenPacket& packet) {
 void TapPort::send() {
   for (Leaving& leaving : leaving_) {
     leaving.charge = worker_.postpone(leaving.packet.header);
-    if (leaving.packet.bytes.empty() || has_changed_cap(leaving.packet, leaving.charge)) continue;
-    leaving.release = &taps_.write(leaving.packet, payers_in(kernel_, leaving.charge),
-                                   leaving.marks_congestion, deadline_of(leaving.packet));
+    if (!leaving.packet.bytes.empty() && !has_changed_cap(leaving.packet, leaving.charge)) {
+      leaving.release = &taps_.write(leaving.packet, payers_in(kernel_, leaving.charge),
+                                     leaving.marks_congestion, deadline_of(leaving.packet));
+    }
+    end_copies(leaving.packet, leaving.release);
   }
   for (const Leaving& leaving : leaving_) {
     const bool has_left = leaving.release != nullptr && has_passed(*leaving.release);

@@ -4,6 +4,7 @@
 #include <thread>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "daemon/attach/kernel_cores.h"
 #include "daemon/attach/taps.h"
 #include "daemon/server_host.h"
@@ -35,6 +36,8 @@ class TapPort {
   void release(Instant now);
   void admit(Instant now);
   void carry_out(TakenPacket packet, Decision decision);
+  [[nodiscard]] bool joins_first_copy(TakenPacket& packet);
+  void end_copies(const TakenPacket& first, const Release* release);
   void send();
   [[nodiscard]] Instant deadline_of(const TakenPacket& packet);
   void sleep();
@@ -47,6 +50,9 @@ class TapPort {
   PacketCounters& counters_;
   std::vector<TakenPacket> held_;  // By ticket.
   std::size_t held_bytes_ = 0;
+
+  // By TakenPacket::flood, for each such packet that is here: the further copies that share its fate.
+  absl::flat_hash_map<std::uint64_t, std::vector<TakenPacket>> copies_;
 
   // The batch in hand.
   std::vector<TakenPacket> arrived_;

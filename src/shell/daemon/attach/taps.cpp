@@ -158,12 +158,15 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
     if (shared_->fragmenting.goes_on(shared_->turned_at))
       header.length += shared_->fragmenting.added_to(ip, ip.size());
   }
+  const std::uint64_t flood =
+      packet.origin.tab.flood == 0 ? 0 : std::uint64_t{packet.origin.tab.flood} << 32U | handover.read++;
   return TakenPacket{
-      {bytes.begin(), bytes.end()}, header, packet.origin, packet.cap, packet.flow, tap, ip_offset};
+      {bytes.begin(), bytes.end()}, header, packet.origin, packet.cap, packet.flow, tap, ip_offset, flood};
 }
 
 void Taps::note_read(Handover& handover) {
   handover.state = Handover::kRead;
+  handover.read = 0;
   handover.awaited = handover.packet.places;
   pages_->state(handover.packet.cap).unread -= handover.packet.places;
   lately_read_.push_back(&handover);
@@ -182,7 +185,16 @@ void Taps::stop_awaiting(Handover& handover) {
 }
 
 Release& Taps::write(TakenPacket& packet, Payers payers, bool marks_congestion, Instant deadline) {
-  const std::uint32_t index = thread_ * kReleases + next_release_++ % kReleases;
+  return write_at(1 + next_release_++ % (kReleases - 1), packet, payers, marks_congestion, deadline);
+}
+
+Release& Taps::write_copy(TakenPacket& copy, const Release& first) {
+  return write_at(0, copy, first.payers, first.marks_congestion, first.deadline);
+}
+
+Release& Taps::write_at(std::uint32_t place, TakenPacket& packet, Payers payers, bool marks_congestion,
+                        Instant deadline) {
+  const std::uint32_t index = thread_ * kReleases + place;
   Release& release = shared_->releases[index];
   release.marks_congestion = marks_congestion;
   release.payers = payers;

@@ -20,6 +20,7 @@ struct TakenPacket {
   FlowHash flow = 0;
   Tap tap = kCuttingTap;
   std::size_t ip_offset = 0;  // In `bytes`.
+  std::uint64_t flood = 0;    // The same for the copies of one packet or segment. 0 if it has none.
 };
 
 // Whether that server's daemon runs in this network namespace.
@@ -45,8 +46,13 @@ class Taps {
   bool read(std::size_t most, std::vector<TakenPacket>& packets);
 
   // Sends a packet back. The kernel drops it unless it reaches its hook by the deadline, and says so in the
-  // result, which is reused after kReleases more calls. It bills `payers` if the packet leaves the machine.
+  // result, which is reused after kReleases - 1 more calls. It bills `payers` if the packet leaves the
+  // machine.
   [[nodiscard]] Release& write(TakenPacket& packet, Payers payers, bool marks_congestion, Instant deadline);
+
+  // The same for a further copy of a packet that has been written. Its result is reused by the next such
+  // call.
+  [[nodiscard]] Release& write_copy(TakenPacket& copy, const Release& first);
 
   // Call it for each packet, once it has passed its hook or been dropped. Later ones may then overtake it.
   void finish(const TakenPacket& packet) { shared_->add_away(pages_->state(packet.cap), packet.flow, -1); }
@@ -61,6 +67,8 @@ class Taps {
   [[nodiscard]] absl::Status make(Tap tap);
   [[nodiscard]] bool is_up(const std::string& name) const;
   [[nodiscard]] std::optional<TakenPacket> describe(Tap tap, std::span<const std::byte> bytes);
+  Release& write_at(std::uint32_t place, TakenPacket& packet, Payers payers, bool marks_congestion,
+                    Instant deadline);
   void note_read(Handover& handover);
   void count_away(const Handover& handover, int segments);
   void stop_awaiting(Handover& handover);

@@ -7,6 +7,16 @@
 // Gives a frame a delivery time. The kernel allows that only if the frame's type is IPv4 or IPv6.
 namespace tidegate::attach {
 
+[[nodiscard]] inline bool is_plain_ip(const Packet& packet) {
+  return packet.protocol == htobe16(ETH_P_IP) || packet.protocol == htobe16(ETH_P_IPV6);
+}
+
+// Linux hides that of an incoming packet from a program that never asks for its type.
+[[nodiscard]] inline std::uint64_t delivery_time(const Packet& packet) {
+  asm volatile("" : : "r"(packet.tstamp_type));
+  return packet.tstamp;
+}
+
 [[nodiscard]] inline bool try_set_delivery_time(Packet& packet, std::uint64_t time) {
   return call<BPF_FUNC_skb_set_tstamp>(&packet, time, unsigned{BPF_SKB_TSTAMP_DELIVERY_MONO}) == 0;
 }
@@ -23,7 +33,7 @@ namespace tidegate::attach {
          push_tag(packet) && pop_tag(packet);
 }
 
-// For an incoming frame with a second VLAN tag, PPPoE or MPLS, which is given the type of IPv4 for a moment.
+// For a frame with a second VLAN tag, PPPoE or MPLS, which is given the type of IPv4 for a moment.
 // It fails only for lack of memory, and the frame is then spoilt.
 extern "C" [[gnu::noinline]] int set_wrapped_delivery_time(__sk_buff* packet, unsigned long time) {
   const std::uint16_t type = packet->protocol;

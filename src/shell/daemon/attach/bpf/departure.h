@@ -1,7 +1,6 @@
 #pragma once
 
-#include "daemon/attach/bpf/notes.h"
-#include "daemon/attach/bpf/policing.h"
+#include "daemon/attach/bpf/arrival.h"
 
 // The last step of a packet that has paid: it goes into its device's queue, and is billed if that takes it.
 namespace tidegate::attach {
@@ -13,6 +12,9 @@ constexpr std::uint64_t kTraceGap = 1024;
 // A queue's answer that it has dropped a packet, which may be another than the one that it was given.
 constexpr long kCongested = 2;  // NET_XMIT_CN
 
+// From send_down().
+constexpr int kNoNote = -3;
+
 void bill(CoreMemory& core, CapId cap, std::uint32_t length) {
   if (cap == 0) return;
   CapPage* const page = page_of(core, cap);
@@ -21,44 +23,66 @@ void bill(CoreMemory& core, CapId cap, std::uint32_t length) {
   page->mark_forwarded(cap);
 }
 
-// Makes the note of a paid packet. Serials wrap round quickly, so it forgets the last packet that had this
-// one.
-Note new_note(CoreMemory& core, CapId cap) {
-  wrapped_at(core.last_departures, ++core.notes).note = 0;
-  return Note::paid(cap, core.notes);
+// How a packet stands to the others that have its root.
+enum class Claim : std::uint8_t {
+  kFirst,
+  kPiece,  // An earlier one took the same way, so both are fragments or segments of one packet.
+  kCopy,   // One that took another way has been billed, as when a bridge floods.
+};
+
+Claim claim_on(const Passage* root, std::uint32_t path) {
+  if (root == nullptr || root->billed_path == 0) return Claim::kFirst;
+  return root->billed_path == path ? Claim::kPiece : Claim::kCopy;
 }
 
-// Whether the packet has already left by another device, as when it is mirrored, or flooded by a bridge.
-bool is_second_copy(const Packet& packet, CoreMemory& core, Note note) {
-  CoreMemory::Departure& last = wrapped_at(core.last_departures, note.serial());
-  if (last.note == note.bits()) return last.device != packet.ifindex;
-  last = {note.bits(), packet.ifindex};
-  return false;
+Passage* root_of(const Tab& tab) { return tab.root == 0 ? nullptr : Note(tab.root).passage(); }
+
+std::uint16_t short_path(const Tab& tab) { return tab.path >> 16U | 1U; }
+
+Claim take_claim(const Tab& tab) {
+  Passage* const root = root_of(tab);
+  const Claim claim = claim_on(root, tab.path);
+  if (root == nullptr || claim != Claim::kFirst) return claim;
+  root->billed_path = tab.path;
+  if (root->lost_path != 0 && root->lost_path != short_path(tab)) ++shared().billing_doubts;
+  return claim;
 }
 
-// The same for a packet that came in unpaid. Each of its copies must pay, as any may be the real one.
-bool is_second_copy(const Packet& packet, std::uint32_t unpaid_ticket) {
-  UnpaidSource& source = wrapped_at(shared().unpaid_sources, unpaid_ticket);
-  if (unpaid_ticket == 0 || source.ticket != unpaid_ticket) return false;
-  if (source.exit == 0) source.exit = packet.ifindex;
-  return source.exit != packet.ifindex;
+// All pieces of a wrapped packet stand for the same bytes.
+void bill_end(CoreMemory& core, CapId cap, std::uint32_t wrapped_bytes, std::uint32_t length, Claim claim) {
+  if (claim == Claim::kFirst || (claim == Claim::kPiece && wrapped_bytes == 0))
+    bill(core, cap, wrapped_bytes != 0 ? wrapped_bytes : length);
 }
 
-// An upper device, such as a VLAN or a bridge, has no queue. So this core takes the packet to the device
-// below at once, and the note need only say that the core has its payers.
-bool try_send_down(Packet& packet, CoreMemory& core, Payers payers) {
-  const Note note = new_note(core, 0);
-  core.descending_note = note.bits();
-  core.descending_payers = payers;
-  return note.try_put_on(packet);
+// Each packet that goes into a tunnel is a root of its own, as it may come out in pieces.
+void wrap(Tab& tab, std::uint32_t length) {
+  if (!tab.is_wrapped()) {
+    if (take_claim(tab) == Claim::kCopy) tab.payers = {};
+    tab.root = 0;
+  }
+  if (tab.payers.source != 0 && tab.source_bytes == 0) tab.source_bytes = length;
+  if (tab.payers.destination != 0 && tab.destination_bytes == 0) tab.destination_bytes = length;
 }
 
-// The payers that try_send_down() left with this core. They are lost if the upper device has just been given
-// a queue.
-Payers payers_from_above(const CoreMemory& core, Note note) {
-  if (core.descending_note == note.bits()) return core.descending_payers;
-  ++shared().billing_doubts;
-  return {};
+Passage::Kind kind_below(const Frame& frame, Standing standing, std::uint32_t traits) {
+  if (standing == Standing::kOwn) return Passage::kOwn;
+  if (standing == Standing::kUnpaid) return Passage::kUnpaid;
+  if (standing == Standing::kWaiting) return Passage::kWaiting;
+  return !frame.is_late && (frame.has_waited || (traits & kHasQueue) != 0) ? Passage::kQueued
+                                                                           : Passage::kPaid;
+}
+
+// For a packet that has paid and is dropped. If another of its pieces or copies is billed, that may be wrong.
+// A bridge's copies are all alike to their source, but only one reaches the destination.
+void note_loss(const Packet& packet, const Tab& tab, std::uint32_t length) {
+  Passage* const root = root_of(tab);
+  if (root == nullptr) return;
+  const Claim claim = claim_on(root, tab.path);
+  const bool is_piece = claim == Claim::kPiece || length < std::max(tab.source_bytes, tab.destination_bytes);
+  if (tab.is_wrapped() && is_piece) ++shared().billing_doubts;
+  if (tab.payers.destination == 0 && has_trait(packet.ifindex, kPort)) return;
+  root->lost_path = short_path(tab);
+  if (claim == Claim::kCopy) ++shared().billing_doubts;
 }
 
 // Whether this packet must pay the surcharge. ExitState says what part of a cap's packets is picked, and up
@@ -90,6 +114,18 @@ void count_entry(const Packet& packet, const ExitState& exit, CapId cap, std::ui
   given.device.update(packet.ifindex);
   given.entered += length;
 }
+
+}  // namespace
+
+// The verifier wants a result.
+extern "C" [[gnu::noinline]] int count_entries(__sk_buff* packet, unsigned cap, unsigned length) {
+  const ExitState& exit = wrapped_at(shared().exits, packet->ifindex);
+  count_entry(*packet, exit, cap, length);
+  count_entry(*packet, exit, parent_of(cap), length);
+  return 0;
+}
+
+namespace {
 
 // A packet that is picked either pays for the others or is dropped. So a cap with room loses nothing.
 [[gnu::always_inline]] bool pays_surcharge(CoreMemory& core, Frame& frame, CapId cap, const ExitState& exit) {
@@ -127,40 +163,92 @@ void try_probe(Packet& packet, Payers payers) {
 
 // The packet is no longer in the queue. Returns how many of its bytes a socket is to keep.
 int end_probe(const Packet& packet) {
-  if (packet.tc_index != 0) wrapped_at(shared().probes, packet.tc_index).device.store(0);
+  std::uint32_t device = packet.ifindex;
+  if (packet.tc_index != 0 && packet.tc_index < kProbes)
+    wrapped_at(shared().probes, packet.tc_index).device.compare_exchange_strong(device, 0);
   return 0;
 }
 
-[[gnu::always_inline]] int depart(Packet& packet, CoreMemory& core, Frame& frame, Payers payers) {
-  if (payers.empty()) return kGoOn;
-  ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
-  if (exit.upper_device.get() == packet.ifindex && try_send_down(packet, core, payers)) return kGoOn;
-  core.departures.add(1);
-  exit.is_used.update(true);
-  const bool is_surcharged = exit.surcharge.get() != 0;
-  if (is_surcharged && !(pays_surcharge(core, frame, payers.source, exit) &&
-                         pays_surcharge(core, frame, payers.destination, exit)))
-    return kDrop;
+// Frees a packet whose copy has gone in its place. Its sender must hear of no loss, or it would give up the
+// rest of a datagram that it is cutting. Only a redirect does that at both tcx and clsact.
+int discard_original() { return call<BPF_FUNC_redirect>(0, 0UL); }
 
-  const std::uint32_t length = frame.header.length;  // A copy overwrites the frame.
-  const bool is_traced = exit.is_traced.get() || core.departures.get() % kTraceGap == 0;
-  if (is_traced && exit.probed_device.get() == packet.ifindex) try_probe(packet, payers);
-  if (is_traced && !is_copy_accepted(packet, core)) {
-    end_probe(packet);
+}  // namespace
+
+extern "C" {
+// Gives the packet a note for the device below. Returns kNoNote if it can carry none.
+[[gnu::noinline]] int send_down(__sk_buff* packet, FrameWords* words, unsigned traits, unsigned standing) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || words == nullptr) return kDrop;
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  if (frame.link_bytes == 0 && !is_plain_ip(*packet)) return kNoNote;
+  if ((traits & kWraps) != 0) wrap(frame.tab, frame.header.length);
+  const Passage::Kind kind = kind_below(frame, static_cast<Standing>(standing), traits);
+  return Note::write(*packet, *core, frame, kind).put_on(*packet) ? kGoOn : kDrop;
+}
+
+// Puts the packet into its device's queue. If that `is_last`, it bills the packet too.
+[[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, int is_last) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || words == nullptr) return kDrop;
+  // A copy overwrites the frame.
+  const Tab tab = reinterpret_cast<Frame&>(*words).tab;
+  const std::uint32_t length = reinterpret_cast<Frame&>(*words).header.length;
+  ExitState& exit = wrapped_at(shared().exits, packet->ifindex);
+  core->departures.add(1);
+  exit.is_used.update(true);
+
+  const bool is_traced = exit.is_traced.get() || core->departures.get() % kTraceGap == 0;
+  if (is_traced && exit.probed_device.get() == packet->ifindex) try_probe(*packet, tab.payers);
+  if (is_traced && !is_copy_accepted(*packet, *core)) {
+    end_probe(*packet);
     ++exit.refusals;
-    count_unsent(core, payers.source, length);
-    count_unsent(core, payers.destination, length);
+    count_unsent(*core, tab.payers.source, length);
+    count_unsent(*core, tab.payers.destination, length);
+    note_loss(*packet, tab, length);
     return kDrop;
   }
-  bill(core, payers.source, length);
-  bill(core, payers.destination, length);
-  if (is_surcharged) {
-    count_entry(packet, exit, payers.source, length);
-    count_entry(packet, exit, parent_of(payers.source), length);
-    count_entry(packet, exit, payers.destination, length);
-    count_entry(packet, exit, parent_of(payers.destination), length);
+  if (is_last != 0) {
+    const Claim claim = take_claim(tab);
+    bill_end(*core, tab.payers.source, tab.source_bytes, length, claim);
+    bill_end(*core, tab.payers.destination, tab.destination_bytes, length, claim);
   }
-  return is_traced ? kDrop : kGoOn;
+  if (exit.surcharge.get() != 0) {
+    count_entries(packet, tab.payers.source, length);
+    count_entries(packet, tab.payers.destination, length);
+  }
+  return is_traced ? discard_original() : kGoOn;
+}
+}
+
+namespace {
+
+// Whether the device below could not tell by itself what the packet is.
+bool needs_note_below(const Packet& packet, const Frame& frame, std::uint32_t traits, Standing standing) {
+  if (standing == Standing::kOwn) return (traits & kReenters) != 0 || packet.ingress_ifindex != 0;
+  return standing != Standing::kPaid || !frame.tab.payers.empty() || (traits & kWraps) != 0 ||
+         wrapped_at(shared().exits, packet.ifindex).returned_to.get() == packet.ifindex;
+}
+
+// An upper device, such as a bridge or a tunnel, leaves the bill to the device below. Each queue on the way
+// takes its own surcharge.
+[[gnu::always_inline]] int depart(Packet& packet, CoreMemory& core, Frame& frame, std::uint32_t traits,
+                                  Standing standing) {
+  const ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
+  frame.tab.path = (frame.tab.path + packet.ifindex) * 0x9e37'79b1U;
+  if (exit.surcharge.get() != 0 && !(pays_surcharge(core, frame, frame.tab.payers.source, exit) &&
+                                     pays_surcharge(core, frame, frame.tab.payers.destination, exit))) {
+    note_loss(packet, frame.tab, frame.header.length);
+    return kDrop;
+  }
+  int is_last = 1;
+  if ((traits & kSendsDown) != 0 && needs_note_below(packet, frame, traits, standing)) {
+    const int action = send_down(&packet, words_of(frame), traits, static_cast<unsigned>(standing));
+    if (action == kDrop || (action == kGoOn && (traits & kHasQueue) == 0)) return action;
+    is_last = action == kNoNote ? 1 : 0;
+    if (action == kNoNote && !frame.tab.payers.empty()) ++shared().billing_doubts;
+  }
+  return frame.tab.payers.empty() ? kGoOn : enqueue(&packet, words_of(frame), is_last);
 }
 
 }  // namespace

@@ -1,16 +1,13 @@
 #pragma once
 
-#include "daemon/attach/bpf/frame.h"
+#include "daemon/attach/bpf/notes.h"
+#include "daemon/attach/bpf/tunnel_key.h"
 
 // The way of a packet to the daemon and back.
 namespace tidegate::attach {
 
 // One cap's flood may take only this part of the handovers, and as many places in a TAP's queue.
 inline constexpr std::uint32_t kMostUnread = kHandovers / 4;
-
-// A packet that comes back has this bit and the index of its Release in `tc_index`. That field survives a
-// redirect, and neither routing nor the firewall uses it, so the operator keeps the whole mark.
-inline constexpr std::uint32_t kReleasedBit = 0x8000;
 
 // An offloaded packet stays whole for a cap of 200 Mbps or more, of which it takes under 3 ms. In segments,
 // faster TCP would look dense enough to need no queue.
@@ -36,11 +33,11 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
          wrapped_at(shared().flows_away, frame.flow(direction)).load() != 0;
 }
 
-// Whether its flow has packets at the daemon, of which the last has that Toll::leads_paid.
-[[nodiscard]] inline bool is_behind(const Frame& frame, CapId cap, bool leads_paid) {
+// Where the last of its flow's packets at the daemon has come from.
+[[nodiscard]] inline Wait wait_ahead(const Frame& frame, CapId cap) {
   const CapState* const state = state_of(cap);
-  return state != nullptr && must_follow(frame, *state, direction_of(cap)) &&
-         wrapped_at(shared().flows_leading_paid, frame.flow(direction_of(cap))).get() == leads_paid;
+  if (state == nullptr || !must_follow(frame, *state, direction_of(cap))) return Wait::kNone;
+  return wrapped_at(shared().flows_waiting, frame.flow(direction_of(cap))).get();
 }
 
 [[nodiscard]] inline bool has_lane(CapId cap) {
@@ -87,18 +84,30 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
     return kDrop;
   const Tap tap = must_cut ? kCuttingTap : state->tap.get();
   handover.age = 0;
-  handover.packet = {
-      .source = frame.header.source,
-      .destination = frame.header.destination,
-      .origin = {packet.ifindex, packet.mark, packet.priority, static_cast<std::uint32_t>(tick()), toll},
-      .cap = cap,
-      .length = frame.header.length,
-      .flow = flow,
-      .places = places_in(tap, frame),
-      .link_bytes = link_bytes,
-      .is_offloaded = packet.gso_size != 0,
-      .markable = frame.header.markable};
-  wrapped_at(shared().flows_leading_paid, flow).update(toll.leads_paid);
+  Handover::Packet& held = handover.packet;
+  held.source = frame.header.source;
+  held.destination = frame.header.destination;
+  held.origin.device = packet.ifindex;
+  held.origin.mark = packet.mark;
+  held.origin.priority = packet.priority;
+  held.origin.tick = tick();
+  held.origin.toll = toll;
+  held.origin.tab = frame.tab;
+  held.cap = cap;
+  held.length = frame.header.length;
+  held.flow = flow;
+  held.places = places_in(tap, frame);
+  held.link_bytes = link_bytes;
+  held.is_offloaded = packet.gso_size != 0;
+  held.markable = frame.header.markable;
+  if (!keep_tunnel_key(packet, held.origin)) {
+    handover.state.store(Handover::kFree);
+    return kDrop;
+  }
+  wrapped_at(shared().flows_waiting, flow)
+      .update(toll.is_incoming  ? Wait::kAtEntry
+              : toll.leads_paid ? Wait::kLeadsPaid
+                                : Wait::kAtExit);
   shared().add_away(*state, flow, handover.packet.places);
   state->unread += handover.packet.places;
   handover.state.store(Handover::kSent);
@@ -108,29 +117,32 @@ inline constexpr std::uint32_t kReleasedBit = 0x8000;
 // Sends a packet that the daemon has written to a TAP back to the hook that it came from.
 [[nodiscard]] inline int send_back(Packet& packet) {
   const std::uint32_t index = packet.vlan_tci % (kMostTapThreads * kReleases);
-  const Release& release = wrapped_at(shared().releases, index);
+  Release& release = wrapped_at(shared().releases, index);
   if (packet.vlan_present == 0 || release.state.load() != Release::kPending ||
       call<BPF_FUNC_skb_vlan_pop>(&packet) != 0)
     return kDrop;
-  packet.tc_index = kReleasedBit | index;
+  release.note = Note::for_release(index).bits();
+  if (!Note(release.note).put_on(packet)) return kDrop;
   return call<BPF_FUNC_redirect>(release.origin.device,
                                  release.origin.toll.is_incoming ? BPF_F_INGRESS : 0UL);
 }
 
-[[nodiscard]] inline bool is_released(const Packet& packet) { return (packet.tc_index & kReleasedBit) != 0; }
+[[nodiscard]] inline bool is_released(const Packet& packet) { return Note::on(packet).is_release(); }
 [[nodiscard]] inline Release& release_of(const Packet& packet) {
-  return wrapped_at(shared().releases, packet.tc_index);
+  return wrapped_at(shared().releases, packet.tstamp);
 }
 
 // At that hook: lets the packet go on, once, if it is in time.
-[[nodiscard]] inline int take_back(Packet& packet, const Frame& frame) {
+extern "C" [[gnu::noinline]] int take_back(__sk_buff* context, FrameWords* words) {
+  Packet& packet = *context;
   Release& release = release_of(packet);
-  packet.tc_index = 0;
   std::uint32_t state = release.state.load();
-  if (state != Release::kPending) return kDrop;
+  if (words == nullptr || state != Release::kPending || release.note != packet.tstamp) return kDrop;
+  Note::remove_from(packet);
+  if (!restore_tunnel_key(packet, release.origin)) return kDrop;
   packet.mark = release.origin.mark;
   packet.priority = release.origin.priority;
-  if (release.marks_congestion) mark_congestion(packet, frame);
+  if (release.marks_congestion) mark_congestion(packet, reinterpret_cast<Frame&>(*words));
   const bool is_in_time = Clock::read().latest() < release.deadline;
   const bool decides =
       release.state.compare_exchange_strong(state, is_in_time ? Release::kPassed : Release::kDropped);

@@ -16,6 +16,12 @@ struct Frame {
   std::uint32_t segments = 1;
   std::uint32_t ip_header_bytes = 0;
   std::uint32_t protocol = 0;  // That follows the IP header. kFragment for a fragment of IPv4 too.
+  Tab tab;
+  std::uint8_t link_bytes = ETH_HLEN;  // Of its device's own header.
+  std::uint8_t hop_limit = 0;
+  bool is_at_entry = false;
+  bool has_waited = false;  // Inside the machine, since its last program...
+  bool is_late = false;     // ...and no surcharge has paid for that.
 
   [[nodiscard]] Address member(Direction direction) const {
     return direction == Direction::kEgress ? header.source : header.destination;
@@ -23,17 +29,31 @@ struct Frame {
 
   // A flow's hash covers only the addresses, so that fragments stay in order too.
   [[nodiscard]] FlowHash flow(Direction direction) const {
+    if (direction == Direction::kEgress && tab.entry_flow != 0) return tab.entry_flow;
     const std::uint64_t source = scramble(header.source.high ^ header.source.low);
     return (scramble(source ^ header.destination.high ^ header.destination.low) >> 48U) +
            static_cast<unsigned>(direction);
   }
 };
 
+// A Frame as an exported function takes it: see policing.h.
+extern "C" {
+struct FrameWords {
+  unsigned long words[sizeof(Frame) / sizeof(long)];
+};
+}
+
 enum class Content { kIp, kOther, kMalformed };
 
-// The kernel cuts off what follows the stated length. BIG TCP and jumbograms state none.
+// For a packet whose stated length is all that counts.
+inline constexpr std::uint32_t kAnyLength = UINT32_MAX;
+
+// A bridge passes on what follows the stated length, so only Ethernet's padding and checksum are free. BIG
+// TCP and jumbograms state none.
 inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field, std::uint32_t left_out) {
-  frame.header.length = field == 0 ? present : std::min(field + left_out, present);
+  const std::uint32_t padded = std::max<std::uint32_t>(field + left_out, ETH_ZLEN - ETH_HLEN) + ETH_FCS_LEN;
+  const bool is_stated = field != 0 && (present <= padded || present == kAnyLength);
+  frame.header.length = is_stated ? std::min(field + left_out, present) : present;
 }
 
 // `load` fills in an array with the start of the IP packet, of which `present` bytes are there.
@@ -43,6 +63,7 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
   frame.header.source = load_address(Family::kIpv4, &ip[12]);
   frame.header.destination = load_address(Family::kIpv4, &ip[16]);
   frame.header.markable = (octets::read8(ip, 1) & 0x03U) != 0;
+  frame.hop_limit = octets::read8(ip, 8);
   frame.ip_header_bytes = octets::ipv4_header_bytes(ip);
   frame.protocol = (octets::read16(ip, 6) & 0x3fffU) != 0 ? kFragment : octets::read8(ip, 9);
   set_length(frame, present, octets::read16(ip, 2), 0);
@@ -55,6 +76,7 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
   frame.header.source = load_address(Family::kIpv6, &ip[8]);
   frame.header.destination = load_address(Family::kIpv6, &ip[24]);
   frame.header.markable = (octets::read8(ip, 1) & 0x30U) != 0;
+  frame.hop_limit = octets::read8(ip, 7);
   frame.ip_header_bytes = ip.size();
   frame.protocol = octets::read8(ip, 6);
   set_length(frame, present, octets::read16(ip, 4), ip.size());
@@ -99,16 +121,18 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
 
 // ---- Any frame
 
-// The kernel's own count is taken where it is higher, as for a tunnel inside a tunnel.
-inline void charge_segments(Packet& packet, Frame& frame) {
-  const std::uint32_t repeated =
-      end_of_headers(packet, {frame.ip_offset + frame.ip_header_bytes, frame.protocol}) - frame.ip_offset;
-  if (frame.header.length <= repeated) return;
-  frame.segments = packet.gso_segs;
-  if (frame.segments == 0) frame.segments = (frame.header.length - repeated - 1) / packet.gso_size + 1;
-  frame.header.length += (frame.segments - 1) * repeated;
+// The kernel's own count is taken where it is higher, as for a tunnel with long options. Returns false if the
+// headers are too many to follow.
+[[nodiscard]] inline bool charge_segments(Packet& packet, Frame& frame) {
+  const NextHeader next =
+      skip_ipv6_options(packet, {frame.ip_offset + frame.ip_header_bytes, frame.protocol});
+  if (is_ipv6_option(next.protocol)) return false;
+  const std::uint32_t payload = find_payload(packet, frame.ip_offset, next);
+  frame.segments = packet.gso_segs != 0 ? packet.gso_segs : segments_from(packet, payload);
+  frame.header.length += (frame.segments - 1) * (payload - frame.ip_offset);
   const std::uint32_t link_bytes = frame.segments * frame.ip_offset;
   if (packet.wire_len > frame.header.length + link_bytes) frame.header.length = packet.wire_len - link_bytes;
+  return true;
 }
 
 [[nodiscard]] inline Content parse(Packet& packet, Frame& frame) {
@@ -121,8 +145,7 @@ inline void charge_segments(Packet& packet, Frame& frame) {
   if (!(link.type() == ETH_P_IP ? parse_ipv4(load_ip, present, frame) : parse_ipv6(load_ip, present, frame)))
     return Content::kMalformed;
   frame.header.tcp_flow = frame.protocol == octets::kTcp ? kSomeTcpFlow : kNotTcp;
-  if (packet.gso_size != 0) charge_segments(packet, frame);
-  return Content::kIp;
+  return packet.gso_size == 0 || charge_segments(packet, frame) ? Content::kIp : Content::kMalformed;
 }
 
 // "Congestion experienced", in the first two bytes of an IP header.
@@ -153,6 +176,19 @@ inline void mark_congestion(Packet& packet, const Frame& frame) {
 [[nodiscard]] inline bool stays_on_link(const Address& address) {
   if (address.family == Family::kIpv4) return address.low == 0xffff'ffff || address.low >> 8U == 0xe0'0000;
   return address.high >> 54U == 0xfe80U >> 6U || (address.high >> 48U & 0xff0fU) == 0xff02;
+}
+
+[[nodiscard]] inline bool is_multicast(const Address& address) {
+  return address.family == Family::kIpv4 ? address.low >> 28U == 0xe : address.high >> 56U == 0xff;
+}
+
+// Only a bridge passes it on with this hop limit.
+[[nodiscard]] inline bool is_neighbour_discovery(Packet& packet, const Frame& frame) {
+  constexpr unsigned kIcmp = 58;
+  std::uint8_t type = 0;
+  return frame.protocol == kIcmp && frame.hop_limit == 255 &&
+         frame.header.destination.family == Family::kIpv6 &&
+         load(packet, frame.ip_offset + frame.ip_header_bytes, type) && type >= 133 && type <= 137;
 }
 
 [[nodiscard]] inline bool is_own(const Address& address) {

@@ -39,10 +39,23 @@ Result call(Arguments... arguments) {
 
 [[nodiscard]] inline SharedMemory& shared() { return *reinterpret_cast<SharedMemory*>(shared_bytes); }
 
-[[nodiscard]] inline CoreMemory* this_core() {
+[[nodiscard]] inline CoreMemory* core_at(std::uint32_t index) {
   // It fills a word of the stack, as older verifiers forget a loop's counter that shares one with it.
-  alignas(8) const std::array<std::uint32_t, 2> number{call<BPF_FUNC_get_smp_processor_id, std::uint32_t>()};
+  alignas(8) const std::array<std::uint32_t, 2> number{index};
   return call<BPF_FUNC_map_lookup_elem, CoreMemory*>(&cores, &number);
+}
+
+[[nodiscard]] inline CoreMemory* this_core() {
+  return core_at(call<BPF_FUNC_get_smp_processor_id, std::uint32_t>());
+}
+
+[[nodiscard]] inline std::uint32_t traits_of(std::uint32_t device) {
+  const DeviceTraits known = wrapped_at(shared().exits, device).traits.get();
+  return known.device == device ? known.traits : 0;
+}
+
+[[nodiscard]] inline bool has_trait(std::uint32_t device, Trait trait) {
+  return (traits_of(device) & trait) != 0;
 }
 
 [[nodiscard]] inline bool has_pages(GroupId slot) { return slot < shared().paged_caps.load() / 2; }
@@ -65,6 +78,13 @@ template <typename Page>
 }
 
 [[nodiscard]] inline std::uint64_t tick() { return call<BPF_FUNC_jiffies64, std::uint64_t>(); }
+
+// Between readings that are so far apart lies a whole tick of the kernel's timer.
+inline constexpr std::uint32_t kLateTicks = 2;
+
+[[nodiscard]] inline bool is_late(std::uint32_t since) {
+  return static_cast<std::uint32_t>(tick()) - since >= kLateTicks;
+}
 
 // The daemon's clock, as far as the kernel can tell it. BPF has only clocks that a time daemon may slew by a
 // tenth, so the error grows from the daemon's last turn on.

@@ -4,6 +4,7 @@
 #include "daemon/attach/bpf/detour.h"
 #include "daemon/attach/bpf/look_up.h"
 #include "daemon/attach/bpf/pause.h"
+#include "daemon/attach/bpf/starving.h"
 #include "datapath/exemptions.h"
 
 // Has one end of a packet pay its caps.
@@ -18,8 +19,8 @@ struct Outcome {
   Verdict verdict = Verdict::kHold;  // kHold hands it to the daemon.
   bool may_draw = false;
   bool needs_lanes = false;  // They have yet to give the verdict.
-  bool unused = false;
-  CapId cap = 0;  // 0 if it is not known.
+  bool is_starved = false;   // It has not paid, as its cap pays at the exit for now.
+  CapId cap = 0;             // 0 if it is not known.
 };
 
 // Between two members, both caps must pay at once, or packets that have paid one would wait for the other and
@@ -42,10 +43,6 @@ inline constexpr auto kTermsOf = [](CapId cap) -> const LaneTerms& {
 // its caller. It understands only C's types, so structs go in and out as plain words. All else is inlined.
 // A chain of calls has 512 bytes of stack, so only a program itself may call police_in_lanes().
 extern "C" {
-struct FrameWords {
-  unsigned long words[sizeof(Frame) / sizeof(long)];
-};
-
 [[gnu::noinline]] int parse_frame(__sk_buff* packet, FrameWords* frame) {
   return static_cast<int>(frame == nullptr ? Content::kMalformed
                                            : parse(*packet, reinterpret_cast<Frame&>(*frame)));
@@ -71,7 +68,7 @@ struct FrameWords {
   return charged_slot(kTermsOf, shared().bulletin.exempt_slots.get(), cap, peer);
 }
 
-[[gnu::noinline]] int hand_over_apart(__sk_buff* packet, FrameWords* words, unsigned long toll,
+[[gnu::noinline]] int hand_over_apart(__sk_buff* packet, FrameWords* words, unsigned toll,
                                       unsigned long outcome, int must_cut) {
   if (words == nullptr) return kDrop;
   const auto held = std::bit_cast<Outcome>(outcome);
@@ -147,8 +144,9 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
     core.unknown_passed_bytes.add(frame.header.length);
     return {Verdict::kForward};
   }
-  const CapState* const state = state_of(cap);
+  CapState* const state = state_of(cap);
   if (state == nullptr) return {};
+  if (frame.is_at_entry && is_starved(*state, clock.now)) return {.is_starved = true, .cap = cap};
   // A packet whose slot is known pays a second time, and is ahead of those that are at the daemon.
   if (!is_current || (known_slot == kNoGroup && must_follow(frame, *state, direction)))
     return {.may_draw = may_draw, .cap = cap};
@@ -159,23 +157,30 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
 
 bool is_member(GroupId slot) { return slot != kNoGroup && slot != kUnknownSlot; }
 
-// Whether a packet that is to pay again can go to the daemon for that. NAT must have left it its address, and
-// no packet of its flow that has come in since may be ahead of it there.
+// Whether a packet that is to pay again can go to the daemon for that. Its address must still have that cap,
+// and no packet of its flow that has come in since may be ahead of it there.
 bool can_wait_again(const Frame& frame, CapId cap) {
-  return !is_behind(frame, cap, /*leads_paid=*/false) && slot_of(frame.header.source) == group_of(cap);
+  const Wait ahead = wait_ahead(frame, cap);
+  return (ahead == Wait::kNone || ahead == Wait::kLeadsPaid) && slot_of(frame.header.source) == group_of(cap);
 }
 
 // A packet that has paid its source and must wait for its destination pays its source again. Later ones
-// follow it, and so pay only once.
+// follow it, and so pay only once. A flow of a starved cap first loses what would overtake its packets that
+// wait at the entry.
 int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
-  if (toll.direction == Direction::kIngress && toll.source != 0 && can_wait_again(frame, toll.source)) {
-    outcome.cap = toll.source;
+  if (const CapId source = frame.tab.payers.source;
+      toll.direction == Direction::kIngress && source != 0 && can_wait_again(frame, source)) {
+    outcome.cap = source;
     toll = {.direction = Direction::kEgress, .leads_paid = true, .pays_both = true};
   }
   const GroupId peer = toll.is_incoming || toll.pays_both ? slot_of(frame.header.destination) : kNoGroup;
-  if (toll.is_incoming && is_member(peer) && outcome.cap != 0) return kWaitsAtExit;
+  if (toll.is_incoming && outcome.cap != 0) {
+    const Wait ahead = wait_ahead(frame, outcome.cap);
+    if (outcome.is_starved) return ahead == Wait::kAtEntry ? kDrop : kWaitsAtExit;
+    if (is_member(peer) || ahead == Wait::kLeadsPaid) return kWaitsAtExit;
+  }
   const bool must_cut = is_member(peer) && tap_for(cap_id(peer, Direction::kIngress)) == kCuttingTap;
-  return hand_over_apart(&packet, words_of(frame), std::bit_cast<unsigned long>(toll),
+  return hand_over_apart(&packet, words_of(frame), std::bit_cast<unsigned>(toll),
                          std::bit_cast<unsigned long>(outcome), must_cut);
 }
 
@@ -218,7 +223,7 @@ extern "C" {
 }
 
 // For any verdict but kForward.
-[[gnu::noinline]] int drop_hold_or_mark(__sk_buff* packet, FrameWords* words, unsigned long toll,
+[[gnu::noinline]] int drop_hold_or_mark(__sk_buff* packet, FrameWords* words, unsigned toll,
                                         unsigned long outcome) {
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr) return kDrop;
@@ -264,7 +269,7 @@ std::uint64_t climbing_bit(const Frame& frame, Direction direction) {
     core.passed_packets.add(1);
     return {kGoOn, outcome.cap};
   }
-  return {drop_hold_or_mark(&packet, words_of(frame), std::bit_cast<unsigned long>(toll),
+  return {drop_hold_or_mark(&packet, words_of(frame), std::bit_cast<unsigned>(toll),
                             std::bit_cast<unsigned long>(outcome)),
           outcome.cap};
 }
@@ -277,6 +282,13 @@ std::uint64_t climbing_bit(const Frame& frame, Direction direction) {
   frame.header.length = length;
   if (verdict == Verdict::kHold) count_unsent(core, cap, length);
   return passes(verdict);
+}
+
+// Packets that have waited leave together, on top of those that pay meanwhile. So they pay again.
+[[gnu::always_inline]] bool pays_for_delay(CoreMemory& core, Frame& frame, CapId cap) {
+  if (cap == 0 || try_pay_again(core, frame, cap, frame.header.length)) return true;
+  note_starving(cap, /*has_failed=*/1);
+  return false;
 }
 
 }  // namespace

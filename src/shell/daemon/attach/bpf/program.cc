@@ -4,7 +4,6 @@
 // its destination's ingress cap. So each end is charged once, and by its address on the members' side of NAT.
 // Both are billed only as the packet leaves the machine, by whichever device.
 #include "daemon/attach/bpf/departure.h"
-#include "daemon/attach/bpf/notes.h"
 #include "daemon/attach/bpf/xdp.h"
 
 namespace tidegate::attach {
@@ -16,18 +15,31 @@ int pass_unless_malformed(CoreMemory& core, Content content) {
   return kDrop;
 }
 
-int pass_with(Packet& packet, Note note) { return note.put_on_incoming(packet) ? kGoOn : kDrop; }
+}  // namespace
 
-int pass_unpaid(Packet& packet, const Frame& frame) {
-  const Note note = Note::unpaid(frame.header.source);
-  note.put_short_copy_on(packet);
-  return pass_with(packet, note);
+extern "C" [[gnu::noinline]] int pass_with_note(__sk_buff* packet, FrameWords* words, unsigned kind) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || words == nullptr) return kDrop;
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  frame.tab.entry_flow = frame.flow(Direction::kEgress);
+  return Note::write(*packet, *core, frame, static_cast<Passage::Kind>(kind)).put_on(*packet) ? kGoOn : kDrop;
+}
+
+namespace {
+
+// The machine may forward it all the same: after destination NAT, out of a tunnel, or because it has given
+// the address up.
+int pass_to_machine(Packet& packet, Frame& frame) {
+  ShortNote::put_on(packet, frame.header.source);
+  return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
 }
 
 // Whether the packet's source is to pay only as it leaves the machine. Fragments do, as the firewall may keep
-// them for long. So do packets while no daemon runs, as they may be for a new address of the machine's own.
-bool pays_at_exit(const CoreMemory& core, const Frame& frame) {
-  return may_be_fragment(frame) || core.last_packet.get() > shared().turned_at.load() + 1s;
+// them for long. So do packets that may be for the machine itself: multicast, and any while no daemon runs,
+// as there may be a new address. Neighbour discovery does not leave at all, or for nothing.
+bool pays_at_exit(Packet& packet, const CoreMemory& core, const Frame& frame) {
+  return may_be_fragment(frame) || is_multicast(frame.header.destination) ||
+         core.last_packet.get() > shared().turned_at.load() + 1s || is_neighbour_discovery(packet, frame);
 }
 
 // Fragments that come in have unpaid notes, so the machine has made any whose note is paid.
@@ -50,123 +62,189 @@ int police_incoming(Packet& packet) {
   if (const Content content = read(packet, frame); content != Content::kIp)
     return pass_unless_malformed(*core, content);
 
+  // A later tcx program that accepts the packet puts the second of these in the first.
+  packet.tc_index = 0;
+  packet.tc_classid = 0;
   Payment payment;
   if (is_released(packet)) {
     payment.cap = release_of(packet).payers.source;
-    payment.action = take_back(packet, frame);
+    payment.action = take_back(&packet, words_of(frame));
   } else if (is_own(frame.header.destination)) {
-    return pass_unpaid(packet, frame);
+    return pass_to_machine(packet, frame);
   } else {
-    packet.tc_index = 0;
-    if (pays_at_exit(*core, frame)) return pass_with(packet, Note::unpaid(frame.header.source));
+    if (pays_at_exit(packet, *core, frame)) return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
     charge_fragments_ahead(packet, *core, frame);
+    frame.is_at_entry = true;
     payment = police(packet, *core, frame, {Direction::kEgress, /*is_incoming=*/true});
-    if (payment.action == kWaitsAtExit) return pass_with(packet, Note::unpaid(frame.header.source).waiting());
+    if (payment.action == kWaitsAtExit) return pass_with_note(&packet, words_of(frame), Passage::kWaiting);
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;
-  return pass_with(packet, new_note(*core, payment.cap));
+  frame.tab.payers.source = payment.cap;
+  return pass_with_note(&packet, words_of(frame), Passage::kPaid);
 }
 
-// What the machine sends has come in at no device. Nor have the fragments that it makes of a forwarded IPv6
-// packet, after its firewall has put that together. But those belong to no socket. Their source address
-// proves nothing, as Linux forwards IPv6 packets that claim to be from itself.
-bool is_sent_by_machine(const Packet& packet, const Frame& frame) {
-  return packet.ingress_ifindex == 0 &&
-         (packet.sk != nullptr || frame.header.destination.family == Family::kIpv4 ||
-          !may_be_fragment(frame));
+// For a packet that has just been unwrapped.
+int restore_note(Packet& packet) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || !ShortNote::has_spare(packet) || Note::on(packet).exists()) return kGoOn;
+  Frame& frame = new_frame(*core);
+  frame.header.source = ShortNote::spare_source(packet);
+  std::ignore = Note::write(packet, *core, frame, Passage::kUnpaid).try_put_on(packet);
+  return kGoOn;
 }
 
-// Packets that have waited leave together, on top of those that pay meanwhile. So they pay again.
-[[gnu::always_inline]] int follow_note(Packet& packet, CoreMemory& core, Frame& frame, Payers& payers,
-                                       bool destination_must_pay) {
-  const Note note = Note::take_from(packet);
-  if (stays_on_link(frame.header.destination)) return kGoOn;
-  if (note.is_stale()) return kDrop;
-  if (note.is_unpaid()) {
-    frame.header.source = note.unpaid_source();
-  } else {
-    if (is_second_copy(packet, core, note)) return kGoOn;
-    if (note.cap() == 0) {
-      payers = payers_from_above(core, note);
-      return kGoOn;
+// What is left to do for a packet at an outgoing hook.
+struct Dues {
+  bool source = false;       // Either for the first time, or again after a wait at the daemon.
+  bool leads_paid = false;   // As in Toll.
+  bool source_now = false;   // Again, and without waiting.
+  bool destination = false;  // For the first time.
+};
+
+}  // namespace
+
+extern "C" [[gnu::noinline]] unsigned dues_of(__sk_buff* packet, FrameWords* words, unsigned number,
+                                              int faces_members) {
+  if (words == nullptr) return 0;
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  const auto standing = static_cast<Standing>(number);
+  if (standing == Standing::kOwn || is_neighbour_discovery(*packet, frame)) return 0;
+  Dues dues{.destination = faces_members != 0 && frame.tab.payers.destination == 0};
+  if (standing == Standing::kUnpaid || standing == Standing::kWaiting) {
+    dues.source = !stays_on_link(frame.header.destination);
+    dues.leads_paid = standing == Standing::kWaiting;
+  } else if (const CapId cap = frame.tab.payers.source; cap != 0) {
+    if (frame.protocol == kFragment && !frame.tab.is_wrapped()) note_own_fragment(*packet, frame);
+    if (frame.has_waited && slot_of(frame.header.source) != group_of(cap)) {
+      frame.tab.payers.source = 0;  // The slot may be another group's by now.
+      dues.source = true;
+    } else if (frame.is_late || (!frame.tab.is_wrapped() && wait_ahead(frame, cap) == Wait::kLeadsPaid)) {
+      dues.source = dues.leads_paid = can_wait_again(frame, cap);
+      dues.source_now = !dues.source;
     }
-    payers.source = note.cap();
-    if (frame.protocol == kFragment) note_own_fragment(packet, frame);
-    if (!note.is_late() && !is_behind(frame, note.cap(), /*leads_paid=*/true)) return kGoOn;
-    if (!can_wait_again(frame, note.cap()))
-      return try_pay_again(core, frame, note.cap(), frame.header.length) ? kGoOn : kDrop;
   }
-  const Toll toll{.direction = Direction::kEgress,
-                  .leads_paid = !note.is_unpaid() || note.is_waiting(),
-                  .pays_both = destination_must_pay,
-                  .source = note.is_unpaid() ? note.unpaid_ticket() : 0};
-  const Payment payment = police(packet, core, frame, toll);
-  payers.source = payment.action == kGoOn && !is_second_copy(packet, toll.source) ? payment.cap : 0;
+  return std::bit_cast<unsigned>(dues);
+}
+
+// Fills in the Tab of a packet that the daemon has sent back. One that has waited for its destination alone,
+// and for long, has its source pay again.
+extern "C" [[gnu::noinline]] unsigned dues_after_release(__sk_buff* packet, FrameWords* words,
+                                                         int faces_members) {
+  if (words == nullptr) return 0;
+  Tab& tab = reinterpret_cast<Frame&>(*words).tab;
+  const Release& release = release_of(*packet);
+  const Toll toll = release.origin.toll;
+  const bool is_for_source = toll.direction == Direction::kEgress;
+  tab = release.origin.tab;
+  if (is_for_source) tab.payers.source = release.payers.source;
+  if (!is_for_source || toll.pays_both) tab.payers.destination = release.payers.destination;
+  return std::bit_cast<unsigned>(Dues{
+      .source_now = !is_for_source && is_late(release.origin.tick),
+      .destination = faces_members != 0 && is_for_source && !toll.pays_both && tab.payers.destination == 0});
+}
+
+namespace {
+
+template <bool kFacesMembers>
+[[gnu::always_inline]] int pay(Packet& packet, CoreMemory& core, Frame& frame, Dues dues) {
+  if (dues.source_now && !pays_for_delay(core, frame, frame.tab.payers.source)) return kDrop;
+  if (frame.is_late && !pays_for_delay(core, frame, frame.tab.payers.destination)) return kDrop;
+  if (dues.source) {
+    const Payment payment = police(
+        packet, core, frame,
+        {.direction = Direction::kEgress, .leads_paid = dues.leads_paid, .pays_both = dues.destination});
+    if (frame.is_late) note_starving(payment.cap, /*has_failed=*/0);
+    if (payment.action != kGoOn) return payment.action;
+    frame.tab.payers.source = payment.cap;
+  }
+  if (!kFacesMembers || !dues.destination) return kGoOn;
+  const Payment payment = police(packet, core, frame, {.direction = Direction::kIngress});
+  frame.tab.payers.destination = payment.cap;
   return payment.action;
 }
 
-// After NAT, a packet waits for its destination alone. If that takes long, its source pays again afterwards.
+// Copies of one packet pay once. If the first is at the daemon, the others follow it, and join it there.
 template <bool kFacesMembers>
-[[gnu::always_inline]] int follow_release(Packet& packet, CoreMemory& core, Frame& frame, Payers& payers,
-                                          bool& destination_must_pay) {
-  const Release& release = release_of(packet);
-  const Toll& toll = release.origin.toll;
-  payers = release.payers;
-  if (take_back(packet, frame) != kGoOn) return kDrop;
-  if (!kFacesMembers || toll.direction == Direction::kEgress) {
-    destination_must_pay &= !toll.pays_both;
-    if (is_second_copy(packet, toll.source)) payers.source = 0;
-    return kGoOn;
+[[gnu::always_inline]] int pay_once(Packet& packet, CoreMemory& core, Frame& frame, Dues dues,
+                                    bool may_be_copy) {
+  CoreMemory::Flood& flood = core.floods[kFacesMembers ? 1 : 0];
+  if (may_be_copy && joins_flood(&packet, words_of(frame), kFacesMembers) != 0 &&
+      (flood.action == kGoOn || flood.action == kDrop)) {
+    frame.tab.payers = flood.payers;
+    return flood.action;
   }
-  destination_must_pay = false;
-  payers.source = toll.source;
-  const bool is_late = payers.source != 0 && static_cast<std::uint32_t>(tick()) - release.origin.tick > 1;
-  return !is_late || try_pay_again(core, frame, payers.source, frame.header.length) ? kGoOn : kDrop;
+  const int action = pay<kFacesMembers>(packet, core, frame, dues);
+  if (frame.tab.flood != 0 && frame.tab.flood == flood.number) {
+    flood.action = action;
+    flood.payers = frame.tab.payers;
+  }
+  return action;
 }
 
 // A device that faces the members has every forwarded packet pay its destination's cap.
 template <bool kFacesMembers>
-[[gnu::always_inline]] int police_outgoing(Packet& packet, std::uint32_t link_bytes) {
-  if (!kFacesMembers && !is_released(packet) && !Note::is_on(packet)) return kGoOn;
+[[gnu::always_inline]] int police_outgoing(Packet& packet, std::uint8_t link_bytes) {
+  if (has_trait(packet.ingress_ifindex, kReturns) && has_returned(&packet) != 0) return kGoOn;
+  const std::uint32_t traits = traits_of(packet.ifindex);
+  if (!kFacesMembers && (traits & kSendsDown) == 0 && !Note::on(packet).exists() && !ShortNote::is_on(packet))
+    return kGoOn;
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
-  if (kFacesMembers && core->traced_device.get() == packet.ifindex) return kGoOn;
+  if (core->traced_device.get() == packet.ifindex) return kGoOn;
   Frame& frame = new_frame(*core);
-  frame.ip_offset = link_bytes;
-  if (const Content content = read(packet, frame); content != Content::kIp) {
-    if (Note::is_on(packet)) std::ignore = Note::take_from(packet);
-    return pass_unless_malformed(*core, content);
-  }
+  frame.ip_offset = frame.link_bytes = link_bytes;
+  const Content content = read(packet, frame);
+  if (content == Content::kMalformed) return pass_unless_malformed(*core, content);
 
-  Payers payers;
-  bool destination_must_pay = kFacesMembers && !is_sent_by_machine(packet, frame);
-  if (is_released(packet)) {
-    if (follow_release<kFacesMembers>(packet, *core, frame, payers, destination_must_pay) != kGoOn)
+  Dues dues;
+  Standing standing = Standing::kPaid;
+  const bool is_back = is_released(packet);
+  if (is_back) {
+    dues = std::bit_cast<Dues>(dues_after_release(&packet, words_of(frame), kFacesMembers));
+    if (take_back(&packet, words_of(frame)) != kGoOn) return kDrop;
+  } else {
+    standing = static_cast<Standing>(take_notes(&packet, words_of(frame)));
+    if (standing == Standing::kLost) {
+      core->overflowed_packets.add(1);
       return kDrop;
-  } else if (Note::is_on(packet)) {
-    if (const int action = follow_note(packet, *core, frame, payers, destination_must_pay); action != kGoOn)
+    }
+    if (content == Content::kOther) frame.tab = {};
+  }
+  // The device below sees the same packet, and can have both its ends pay at once.
+  const bool pays_below = !kFacesMembers && (traits & (kSendsDown | kWraps)) == kSendsDown && !is_back;
+  if (!pays_below) {
+    ShortNote::remove_from(packet);
+    if (!is_back && content == Content::kIp)
+      dues = std::bit_cast<Dues>(
+          dues_of(&packet, words_of(frame), static_cast<unsigned>(standing), kFacesMembers));
+    const bool may_be_copy = !is_back && std::bit_cast<unsigned>(dues) != 0 &&
+                             ((traits & kPort) != 0 || is_multicast(frame.header.destination));
+    if (const int action = pay_once<kFacesMembers>(packet, *core, frame, dues, may_be_copy); action != kGoOn)
       return action;
+    frame.has_waited = frame.is_late = false;
+    if (standing != Standing::kOwn) standing = Standing::kPaid;
   }
-  if (destination_must_pay) {
-    const Payment payment =
-        police(packet, *core, frame, {.direction = Direction::kIngress, .source = payers.source});
-    if (payment.action != kGoOn) return payment.action;
-    payers.destination = payment.cap;
-  }
-  return depart(packet, *core, frame, payers);
+  return depart(packet, *core, frame, traits, standing);
 }
 
 // These two stand in while the others are moved: see Hook::attach(). They pass only the machine's own
 // packets.
 int stop_incoming(Packet& packet) {
-  Frame frame;
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return kDrop;
+  Frame& frame = new_frame(*core);
   const Content content = read(packet, frame);
   if (content != Content::kIp) return content == Content::kOther ? kGoOn : kDrop;
-  return !is_released(packet) && is_own(frame.header.destination) ? pass_unpaid(packet, frame) : kDrop;
+  return !is_released(packet) && is_own(frame.header.destination) ? pass_to_machine(packet, frame) : kDrop;
 }
 
-int stop_outgoing(const Packet& packet) {
-  return packet.ingress_ifindex == 0 && !Note::is_on(packet) ? kGoOn : kDrop;
+// It may stand in at a device without Ethernet headers, where the parser then finds no fragment.
+int stop_outgoing(Packet& packet) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return kDrop;
+  Frame& frame = new_frame(*core);
+  std::ignore = read(packet, frame);
+  return static_cast<Standing>(take_notes(&packet, words_of(frame))) == Standing::kOwn ? kGoOn : kDrop;
 }
 
 }  // namespace
@@ -176,10 +254,7 @@ extern "C" {
 [[gnu::section("tc")]] int tidegate_out(Packet* packet) { return police_outgoing<true>(*packet, ETH_HLEN); }
 [[gnu::section("tc")]] int tidegate_exit(Packet* packet) { return police_outgoing<false>(*packet, ETH_HLEN); }
 [[gnu::section("tc")]] int tidegate_ipexit(Packet* packet) { return police_outgoing<false>(*packet, 0); }
-[[gnu::section("tc")]] int tidegate_unwrap(Packet* packet) {
-  Note::restore_on(*packet);
-  return kGoOn;
-}
+[[gnu::section("tc")]] int tidegate_unwrap(Packet* packet) { return restore_note(*packet); }
 [[gnu::section("tc")]] int tidegate_no_in(Packet* packet) { return stop_incoming(*packet); }
 [[gnu::section("tc")]] int tidegate_no_out(Packet* packet) { return stop_outgoing(*packet); }
 [[gnu::section("tc")]] int tidegate_back(Packet* packet) { return send_back(*packet); }

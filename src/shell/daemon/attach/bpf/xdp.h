@@ -39,14 +39,14 @@ bool is_usual_source(const Address& source) {
 // on.
 bool read_usual(const xdp_md& context, const XdpPort& port, Frame& frame) {
   constexpr std::uint32_t kLongest = 16'383;  // More than a driver puts in one buffer.
-  constexpr std::uint32_t kLeastPayload = ETH_ZLEN - ETH_HLEN;
+  constexpr std::uint64_t kLeastPayload = ETH_ZLEN - ETH_HLEN;
   const std::byte* const start = start_of(context);
   if (!has_plain_headers(context, start)) return false;
   const auto& ethernet = *reinterpret_cast<const Ethernet*>(start);
   const auto& [first, second, third] = ethernet.destination;
   if (std::bit_cast<std::uint64_t>(std::array<std::uint16_t, 4>{first, second, third}) !=
           port.address.get() ||
-      !parse_plain(start, be16toh(ethernet.type), UINT32_MAX, frame))
+      !parse_plain(start, be16toh(ethernet.type), kAnyLength, frame))
     return false;
 
   const octets::Bytes ip(start + ETH_HLEN, octets::kIpv6HeaderBytes);
@@ -55,8 +55,8 @@ bool read_usual(const xdp_md& context, const XdpPort& port, Frame& frame) {
                                   header_sum(ip.data()) == 0xffff
                             : octets::read8(ip, 0) >> 4U == 6 && octets::read8(ip, kHopLimitOffset) > 1 &&
                                   !is_ipv6_option(frame.protocol);
-  const std::uint32_t length = frame.header.length;
-  return is_sound && length <= kLongest && has_bytes(context, ip.data(), length) &&
+  const std::uint64_t length = wrapped<kLongest + 1>(frame.header.length);
+  return is_sound && length == frame.header.length && has_bytes(context, ip.data(), length) &&
          !has_bytes(context, ip.data(), std::max(length, kLeastPayload) + 1) &&
          is_usual_source(frame.header.source);
 }

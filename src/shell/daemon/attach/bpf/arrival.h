@@ -1,0 +1,109 @@
+#pragma once
+
+#include "daemon/attach/bpf/policing.h"
+
+// The first step at a device's outgoing hook: what is known of the packet that has come there?
+namespace tidegate::attach {
+
+enum class Standing : std::uint8_t {
+  kOwn,   // The machine has sent it.
+  kPaid,  // Its source has, or need not.
+  kUnpaid,
+  kWaiting,  // As in Passage::Kind.
+  kLost,     // Its note names no Passage.
+};
+
+// What the machine sends has come in at no device. Nor have the fragments that it makes of a forwarded IPv6
+// packet, after its firewall has put that together. But those belong to no socket. Their source address
+// proves nothing, as Linux forwards IPv6 packets that claim to be from itself. A packet that a tunnel has
+// wrapped looks the same, but has a note.
+[[nodiscard]] inline bool is_sent_by_machine(const Packet& packet, const Frame& frame) {
+  return packet.ingress_ifindex == 0 &&
+         (packet.sk != nullptr || frame.header.destination.family == Family::kIpv4 ||
+          !may_be_fragment(frame));
+}
+
+// A filter mirrors a packet before the router lowers its hop limit, and makes its own device the incoming
+// one.
+[[nodiscard]] inline bool is_mirrored(const Packet& packet, const Frame& frame, const Passage& passage) {
+  return has_trait(packet.ifindex, kMonitor) &&
+         (passage.tab.path == 0 ? frame.hop_limit == passage.hop_limit
+                                : packet.ingress_ifindex == passage.device);
+}
+
+[[nodiscard]] inline Standing read_passage(const Packet& packet, Frame& frame, const Passage& passage) {
+  if (passage.kind == Passage::kOwn) return Standing::kOwn;
+  if (is_mirrored(packet, frame, passage)) return Standing::kPaid;
+  frame.tab = passage.tab;
+  const bool is_unpaid = passage.kind == Passage::kUnpaid || passage.kind == Passage::kWaiting;
+  if (!is_unpaid && frame.tab.payers.empty()) return Standing::kPaid;
+  frame.header.source = passage.source;
+  frame.has_waited = is_late(passage.tick);
+  frame.is_late = frame.has_waited && passage.kind != Passage::kQueued;
+  if (is_unpaid) return passage.kind == Passage::kUnpaid ? Standing::kUnpaid : Standing::kWaiting;
+  return Standing::kPaid;
+}
+
+[[nodiscard]] inline Standing read_notes(Packet& packet, Frame& frame) {
+  if (const Note note = Note::on(packet); note.exists()) {
+    Note::remove_from(packet);
+    const Passage* const passage = note.passage();
+    return passage == nullptr ? Standing::kLost : read_passage(packet, frame, *passage);
+  }
+  if (is_sent_by_machine(packet, frame)) return Standing::kOwn;
+  if (!ShortNote::is_on(packet) || has_trait(packet.ingress_ifindex, kForeign)) return Standing::kPaid;
+  frame.header.source = ShortNote::source(packet);
+  return Standing::kUnpaid;
+}
+
+extern "C" {
+// Takes the packet's note off, and fills in the frame's Tab and its source before NAT. Returns a Standing.
+[[gnu::noinline]] int take_notes(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr) return static_cast<int>(Standing::kLost);
+  return static_cast<int>(read_notes(*packet, reinterpret_cast<Frame&>(*words)));
+}
+
+// Whether the packet has passed this hook before, and a filter has sent it through an IFB device since. If
+// so, the daemon learns that such a queue lies behind this device.
+[[gnu::noinline]] int has_returned(__sk_buff* packet) {
+  const Note note = Note::on(*packet);
+  if (note.exists()) {
+    const Passage* const passage = note.passage();
+    if (passage == nullptr || passage->device != packet->ifindex) return 0;
+  }
+  wrapped_at(shared().exits, packet->ifindex).returned_to.update(packet->ifindex);
+  wrapped_at(shared().exits, packet->ingress_ifindex).returned_from.update(packet->ingress_ifindex);
+  return 1;
+}
+
+// Whether the packet is a further copy of the one in `flood`. Otherwise it takes that one's place. A core
+// sends all copies in a row, each to another device.
+[[gnu::noinline]] int joins_flood(__sk_buff* packet, FrameWords* words, int faces_members) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || words == nullptr) return 0;
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  CoreMemory::Flood& flood = wrapped_at(core->floods, faces_members);
+  std::uint64_t link_address = 0;
+  std::uint64_t start = 0;
+  if (frame.link_bytes != 0) call<BPF_FUNC_skb_load_bytes>(packet, 0, &link_address, ETH_ALEN);
+  std::ignore = load(*packet, frame.ip_offset, start);
+  const std::uint64_t print = scramble(scramble(scramble(link_address + frame.header.length) ^ start) +
+                                       frame.flow(Direction::kIngress));
+  const std::uint64_t device = std::uint64_t{1} << packet->ifindex % 64U;
+  const bool is_copy = flood.print == print && (flood.devices & device) == 0 && !is_late(flood.tick) &&
+                       (frame.tab.root == 0 || frame.tab.root == flood.root);
+  if (!is_copy) {
+    flood = {.print = print,
+             .root = frame.tab.root != 0 ? frame.tab.root
+                                         : Note::write(*packet, *core, frame, Passage::kPaid).bits(),
+             .tick = static_cast<std::uint32_t>(tick()),
+             .number = call<BPF_FUNC_get_prandom_u32, std::uint32_t>() | 1U};
+  }
+  flood.devices |= device;
+  frame.tab.root = flood.root;
+  frame.tab.flood = flood.number;
+  return is_copy ? 1 : 0;
+}
+}
+
+}  // namespace tidegate::attach

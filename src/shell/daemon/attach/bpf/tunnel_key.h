@@ -1,0 +1,49 @@
+#pragma once
+
+#include "daemon/attach/bpf/kernel.h"
+
+// A tunnel in `external` mode learns its far end from each packet's route, which a packet loses on its way
+// through a TAP. So its Origin keeps that key.
+namespace tidegate::attach {
+
+static_assert(sizeof(bpf_tunnel_key) >= sizeof Origin::tunnel_key);
+
+// Of the key's flags, in network order: see Linux's if_tunnel.h.
+inline constexpr unsigned kTunnelChecksum = 0x01;
+inline constexpr unsigned kTunnelSequence = 0x08;
+inline constexpr unsigned kTunnelDontFragment = 0x0100;
+inline constexpr unsigned kTunnelOptions = 0x5800;
+
+[[nodiscard]] inline bpf_tunnel_key& key_in(auto& origin) {
+  return reinterpret_cast<bpf_tunnel_key&>(origin.tunnel_key);
+}
+
+// Returns false if the key cannot be put back. Options cannot, and Linux has room for only one such key on
+// each core, so the next packet would overwrite that of one in a queue.
+[[nodiscard]] inline bool keep_tunnel_key(Packet& packet, Origin& origin) {
+  const auto read = [&](std::uint64_t family) {
+    return call<BPF_FUNC_skb_get_tunnel_key>(&packet, &origin.tunnel_key, sizeof origin.tunnel_key,
+                                             family | BPF_F_TUNINFO_FLAGS) == 0;
+  };
+  origin.tunnel_version = 0;
+  if (origin.toll.is_incoming || !has_trait(packet.ifindex, kWraps)) return true;
+  origin.tunnel_version = read(0) ? 4 : read(BPF_F_TUNINFO_IPV6) ? 6 : 0;
+  return origin.tunnel_version == 0 || ((be16toh(key_in(origin).tunnel_flags) & kTunnelOptions) == 0 &&
+                                        !has_trait(packet.ifindex, kHasQueue));
+}
+
+// Linux gives a key as its receiver sees it, and takes one as its sender does.
+[[nodiscard]] inline bool restore_tunnel_key(Packet& packet, Origin& origin) {
+  if (origin.tunnel_version == 0) return true;
+  bpf_tunnel_key& key = key_in(origin);
+#pragma unroll
+  for (unsigned i = 0; i < 4; ++i) std::swap(key.remote_ipv6[i], key.local_ipv6[i]);
+  const unsigned had = be16toh(std::exchange(key.tunnel_flags, 0));
+  const std::uint64_t flags = (origin.tunnel_version == 6 ? BPF_F_TUNINFO_IPV6 : 0) |
+                              ((had & kTunnelChecksum) == 0 ? BPF_F_ZERO_CSUM_TX : 0) |
+                              ((had & kTunnelSequence) != 0 ? BPF_F_SEQ_NUMBER : 0) |
+                              ((had & kTunnelDontFragment) != 0 ? BPF_F_DONT_FRAGMENT : 0);
+  return call<BPF_FUNC_skb_set_tunnel_key>(&packet, &key, sizeof origin.tunnel_key, flags) == 0;
+}
+
+}  // namespace tidegate::attach

@@ -1,0 +1,183 @@
+#include "daemon/attach/layout.h"
+
+#include <linux/pkt_cls.h>
+#include <linux/rtnetlink.h>
+#include <linux/tc_act/tc_mirred.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/status.h"
+#include "daemon/attach/hook.h"
+#include "net/netlink.h"
+
+namespace tidegate::attach {
+namespace {
+
+// What a device does with the packets that it is given.
+enum class Way : std::uint8_t {
+  kOut,      // They leave the namespace, by it or by its fixed lower device.
+  kStacked,  // It hands frames to the devices below as they are.
+  kBridge,
+  kTunnel,  // Of those that keep a packet's delivery time.
+  kPair,    // A veth with both ends here.
+  kUnknown,
+};
+
+bool is_one_of(const Device& device, std::initializer_list<std::string_view> kinds) {
+  return std::ranges::count(kinds, device.kind) > 0;
+}
+
+Way way_of(const Device& device) {
+  if (device.leads_elsewhere || is_one_of(device, {"", "dsa", "dummy", "ifb", "macsec", "netkit", "tun"}))
+    return Way::kOut;
+  if (device.kind == "veth") return Way::kPair;
+  if (device.kind == "bridge") return Way::kBridge;
+  if (is_one_of(device, {"bond", "ipvlan", "ipvtap", "macvlan", "macvtap", "team", "vlan"}))
+    return Way::kStacked;
+  if (is_one_of(device, {"bareudp", "erspan", "geneve", "gre", "gretap", "ip6erspan", "ip6gre", "ip6gretap",
+                         "ip6tnl", "ipip", "sit", "vxlan"}))
+    return Way::kTunnel;
+  return Way::kUnknown;
+}
+
+class Sorter {
+ public:
+  explicit Sorter(const Layout& layout) : layout_(layout) {
+    for (const Device& device : layout.devices) by_index_[device.index] = device;
+    for (const Device& device : layout.devices) {
+      if (device.lower != 0) lowers_.emplace(device.index, device.lower);
+      if (is_one_of(by_index_[device.master], {"bond", "team"})) lowers_.emplace(device.master, device.index);
+    }
+  }
+
+  Exit exit_of(const Device& device) {
+    const Way way = way_of(device);
+    const std::vector<int> stack = stack_from(device.index);
+    const bool goes_on = has_more_to_do(device) || (way == Way::kStacked && needs_program_below(stack));
+    const bool is_known = way != Way::kUnknown && !(goes_on && layout_.timed.contains(device.index));
+    Exit exit{.device = device.index, .traits = traits_of(device), .below = stack, .is_proved = is_known};
+    if (!is_known) {
+      exit.below.clear();
+      for (const Device& any : layout_.devices) exit.below.push_back(any.index);
+      return exit;
+    }
+    if (goes_on) {
+      exit.traits |= kSendsDown | (way == Way::kPair ? kReenters : 0);
+      exit.below = {device.index};
+    }
+    add_detours(exit.below);
+    // Packets that have not been routed come to it by other ways too, so a mirror's copy may take their bill.
+    if (layout_.mirrored_to.contains(device.index) && (exit.traits & kMonitor) == 0) exit.is_proved = false;
+    return exit;
+  }
+
+ private:
+  [[nodiscard]] bool is_attached(const Device& device) const {
+    return std::ranges::count(layout_.attached, device.name) > 0;
+  }
+
+  // Whether its packets stay in the machine, for a device that is not known beforehand. An attached end of a
+  // veth would write a new note.
+  bool has_more_to_do(const Device& device) {
+    const Way way = way_of(device);
+    return way == Way::kBridge || way == Way::kTunnel ||
+           (way == Way::kPair && !is_attached(by_index_[device.peer]));
+  }
+
+  bool needs_program_below(const std::vector<int>& stack) {
+    return std::any_of(stack.begin() + 1, stack.end(), [&](int index) {
+      const Device& lower = by_index_[index];
+      return is_attached(lower) || has_more_to_do(lower) || way_of(lower) == Way::kUnknown;
+    });
+  }
+
+  // The device, and all that are fixed below it.
+  [[nodiscard]] std::vector<int> stack_from(int device) const {
+    std::vector<int> stack{device};
+    for (std::size_t i = 0; i < stack.size(); ++i) {
+      for (auto [lower, end] = lowers_.equal_range(stack[i]); lower != end; ++lower)
+        add(stack, lower->second);
+    }
+    return stack;
+  }
+
+  // A filter behind the program may send packets through other devices. IFB devices also queue incoming
+  // packets, so they count only once the programs have seen one hand a packet back.
+  void add_detours(std::vector<int>& below) {
+    const auto has_any_of = [&](const std::set<int>& devices) {
+      return std::ranges::any_of(below, [&](int device) { return devices.contains(device); });
+    };
+    if (has_any_of(layout_.filtered)) {
+      for (const int target : layout_.redirected_to) {
+        if (by_index_[target].kind == "ifb") continue;
+        for (const int device : stack_from(target)) add(below, device);
+      }
+    }
+    if (!has_any_of(layout_.returned_to)) return;
+    for (const int device : layout_.returned_from) add(below, device);
+  }
+
+  std::uint32_t traits_of(const Device& device) {
+    const bool is_port = by_index_[device.master].kind == "bridge";
+    const bool is_monitor = layout_.mirrored_to.contains(device.index) && !is_port &&
+                            !layout_.redirected_to.contains(device.index);
+    const bool is_foreign =
+        !is_attached(device) && device.peer == 0 && is_one_of(device, {"", "tun", "veth"});
+    return (is_port ? kPort : 0) | (is_monitor ? kMonitor : 0) | (is_foreign ? kForeign : 0) |
+           (device.kind == "ifb" ? kReturns : 0) | (way_of(device) == Way::kTunnel ? kWraps : 0);
+  }
+
+  static void add(std::vector<int>& devices, int device) {
+    if (std::ranges::count(devices, device) == 0) devices.push_back(device);
+  }
+
+  const Layout& layout_;
+  std::map<int, Device> by_index_;
+  std::multimap<int, int> lowers_;
+};
+
+// The kernel numbers the actions of each message from 0.
+void read_mirred_actions(std::string_view entry, Layout& layout) {
+  using netlink::find_attribute;
+  const std::string_view table =
+      find_attribute(entry.substr(std::min(entry.size(), sizeof(tcamsg))), TCA_ROOT_TAB);
+  for (std::uint16_t number = 0; number <= TCA_ACT_MAX_PRIO; ++number) {
+    const auto mirred = netlink::value_of<tc_mirred>(
+        find_attribute(find_attribute(find_attribute(table, number), TCA_ACT_OPTIONS), TCA_MIRRED_PARMS));
+    if (mirred.eaction == TCA_EGRESS_MIRROR) layout.mirrored_to.insert(static_cast<int>(mirred.ifindex));
+    if (mirred.eaction == TCA_EGRESS_REDIR) layout.redirected_to.insert(static_cast<int>(mirred.ifindex));
+  }
+}
+
+}  // namespace
+
+std::vector<Exit> sort_exits(const Layout& layout) {
+  Sorter sorter(layout);
+  std::vector<Exit> exits;
+  exits.reserve(layout.devices.size());
+  for (const Device& device : layout.devices) exits.push_back(sorter.exit_of(device));
+  return exits;
+}
+
+absl::Status read_layout(Layout& layout) {
+  using netlink::attribute;
+  TIDEGATE_ASSIGN(layout.devices, list_devices());
+  layout.mirrored_to = layout.redirected_to = layout.filtered = {};
+  const std::string kind = attribute(TCA_ACT_KIND, std::string("mirred\0\0", 8));
+  // It fails on a kernel without tc actions, which then has none.
+  netlink::dump(RTM_GETACTION, netlink::bytes_of(tcamsg{}) + attribute(TCA_ROOT_TAB, attribute(1, kind)),
+                [&](std::string_view entry) { read_mirred_actions(entry, layout); })
+      .IgnoreError();
+  const auto is_target = [&](const Device& device) {
+    return device.kind != "ifb" && layout.redirected_to.contains(device.index);
+  };
+  if (std::ranges::none_of(layout.devices, is_target)) return absl::OkStatus();
+  for (const Device& device : layout.devices) {
+    if (Hook{device.index, Hook::Side::kOutgoing}.count_all().value_or(0) > 1)
+      layout.filtered.insert(device.index);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tidegate::attach

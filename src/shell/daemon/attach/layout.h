@@ -1,0 +1,40 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "daemon/attach/exits.h"
+#include "daemon/attach/traits.h"
+
+// Works out what lies between each device's outgoing hook and the wire.
+namespace tidegate::attach {
+
+// All that this goes by. The sets are of devices' indexes.
+struct Layout {
+  std::vector<Device> devices;
+  std::vector<std::string> attached;
+  std::set<int> mirrored_to;    // By some tc action.
+  std::set<int> redirected_to;  // The same.
+  std::set<int> filtered;       // They have other outgoing filters than the program.
+  std::set<int> timed;          // Their queues send by delivery time, so no note may enter those.
+  std::set<int> returned_to;    // These two are as in ExitState.
+  std::set<int> returned_from;
+};
+
+struct Exit {
+  int device = 0;
+  std::uint32_t traits = 0;  // All but kHasQueue.
+  std::vector<int> below;    // It and the others whose queues its packets may pass before the next program.
+
+  // Whether a packet that it takes is known to leave, but for those queues. If not, the bill has a gap while
+  // members' packets use it.
+  bool is_proved = true;
+};
+
+[[nodiscard]] std::vector<Exit> sort_exits(const Layout& layout);
+
+// Fills in `devices`, `mirrored_to`, `redirected_to` and `filtered` from the kernel.
+[[nodiscard]] absl::Status read_layout(Layout& layout);
+
+}  // namespace tidegate::attach

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/address.h"
+#include "base/group.h"
+
+// What an attached server remembers of one packet while that is inside the machine. Both the kernel's program
+// and the daemon compile this.
+namespace tidegate::attach {
+
+using FlowHash = std::uint16_t;
+
+// The caps that a packet is to be billed to. 0 is none.
+struct Payers {
+  CapId source = 0;
+  CapId destination = 0;
+
+  [[nodiscard]] bool empty() const { return (source | destination) == 0; }
+};
+
+// What a packet has paid so far, and is to be billed for when it leaves.
+struct Tab {
+  Payers payers;
+  std::uint32_t source_bytes = 0;  // These two are its length before a tunnel wrapped it, for an end that
+  std::uint32_t destination_bytes = 0;  // had paid by then. With 0, that end is billed what leaves.
+  std::uint64_t root = 0;               // The note of the Passage that its copies share. 0 is none.
+  std::uint32_t path = 0;               // A hash of the devices that it has gone out of. Copies differ in it.
+  std::uint32_t flood = 0;              // The same for all copies that may pay together. 0 is none.
+  FlowHash entry_flow = 0;              // Its flow before NAT. 0 is unknown.
+
+  [[nodiscard]] bool is_wrapped() const { return (source_bytes | destination_bytes) != 0; }
+};
+
+// Describes a packet between two of the machine's devices. The packet carries its `note`: see bpf/notes.h.
+struct Passage {
+  enum Kind : std::uint8_t {
+    kPaid,     // Its source has, or need not.
+    kQueued,   // The same, and it has paid for the queue that it is in.
+    kUnpaid,   // Its source pays at the exit.
+    kWaiting,  // The same, and later packets of its flow wait behind it there.
+    kOwn,      // The machine itself has sent it.
+  };
+
+  std::uint64_t note;
+  Address source;  // Before NAT.
+  Tab tab;
+  std::uint32_t device;       // Whose program wrote this.
+  std::uint32_t tick;         // Of the kernel's timer.
+  std::uint32_t billed_path;  // In a root: that of the copy which was billed. 0 is none yet.
+  std::uint16_t lost_path;    // In a root: a short form of that of a copy which was dropped.
+  std::uint8_t hop_limit;
+  Kind kind;
+};
+
+// Which caps a packet has to pay, and on which side of its device.
+struct alignas(4) Toll {
+  Direction direction;
+  bool is_incoming = false;
+  bool leads_paid = false;  // Later packets of its flow may have paid at the entry, and must still follow it.
+  bool pays_both = false;   // If it waits, its destination pays together with its source.
+};
+
+// Where a packet was taken out of the kernel, and what it would lose on its way through a TAP.
+struct Origin {
+  std::uint32_t device;
+  std::uint32_t mark;
+  std::uint32_t priority;
+  std::uint32_t tick;  // Of the kernel's timer.
+  Toll toll;
+  Tab tab;
+  std::array<std::uint32_t, 11> tunnel_key;  // See bpf/tunnel_key.h.
+  std::uint8_t tunnel_version;               // Of IP. 0 if its route has no such key.
+};
+
+}  // namespace tidegate::attach

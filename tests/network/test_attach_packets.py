@@ -1,0 +1,136 @@
+"""Unusual packets at an attached router: what their senders can choose must change no charge and no bill.
+
+Usage: test_attach_packets.py TIDEGATE_PROGRAM [TEST]
+"""
+import itertools
+import select
+import socket
+import struct
+import sys
+import time
+import unittest
+
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, masquerade, skip_without_bpf, slow_down
+from flows import CAP, LENGTH, SO_RCVBUFFORCE, UDP_SEGMENT, Flow, answers, socket_on, socket_pair
+from layouts import bridge_over, on_router
+from network import enter_own_namespaces, eventually, made_on, run
+from router_test import RouterTest
+
+SO_TXTIME = 61
+
+
+def drain(receiver):
+    """The lengths of all that comes until it falls silent."""
+    lengths = []
+    while select.select([receiver], [], [], 0.5)[0]:
+        lengths.append(len(receiver.recv(65_536)))
+    return lengths
+
+
+class Packets(RouterTest):
+    def expect_bytes(self, direction, count):
+        eventually(lambda: self.billed(direction) >= count > 0, 20)
+        self.assertEqual(self.billed(direction), count)
+
+    def lay_as_bridge(self, cap):
+        self.lay(cap=None)
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip link set wan0 master br0")
+        self.start(cap)
+
+    def test_a_payload_that_looks_like_a_tunnel_is_charged_as_its_segments(self):
+        self.lay("10Gbps")
+        sender, receiver = socket_pair(MEMBERS[0], False, socket.SOCK_DGRAM)
+        with sender, receiver:
+            receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
+            sender.setsockopt(socket.SOL_UDP, UDP_SEGMENT, 2)
+            for offset, first, protocol in itertools.product((0, 40, 88), (0x40, 0x45, 0x4f), (0, 6, 17)):
+                payload = bytearray(128)
+                struct.pack_into("!BxH5xB", payload, offset, first, len(payload) - offset, protocol)
+                sender.sendto(payload, receiver.getsockname())
+            self.expect_bytes("egress", sum(28 + length for length in drain(receiver)))
+
+    def test_bytes_behind_the_stated_length_are_charged_across_a_bridge(self):
+        self.lay_as_bridge("10Gbps")
+        sender, receiver = (made_on(host, lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
+                            for host in ("customer", "internet"))
+        ip = struct.pack("!HHIBBH4s4s", 0x4500, 20, 0, 64, 253, 0, *map(socket.inet_aton, (MEMBERS[0], OUTSIDE[0])))
+        on_router("sysctl -e -w net.bridge.bridge-nf-call-iptables=0")  # That would cut them off.
+        with sender, receiver:
+            sender.bind(("eth0", 0))
+            receiver.bind(("eth0", 0x0800))
+            for _ in range(20):
+                sender.send(bytes.fromhex("020000000002 020000000001 0800") + ip.ljust(LENGTH, b"\0"))
+            self.expect_bytes("egress", LENGTH * drain(receiver).count(14 + LENGTH))
+
+    def test_a_delivery_time_that_looks_like_a_note_bills_nobody(self):
+        self.lay("10Gbps")
+        run("ip address add 100.64.0.77/24 dev eth0", "customer")
+        self.assertTrue(answers("router", OUTSIDE[0]) and answers("router", MEMBERS[0]))
+        for host, source in ("router", "0.0.0.0"), ("customer", "100.64.0.77"), ("internet", OUTSIDE[0]):
+            target = "100.64.0.77" if host == "internet" else OUTSIDE[0]
+            with socket_on(host, source, socket.SOCK_DGRAM) as sender:
+                sender.setsockopt(socket.SOL_SOCKET, SO_TXTIME, struct.pack("iI", time.CLOCK_MONOTONIC, 0))
+                for second_byte, low_bits in itertools.product(range(256), range(6)):
+                    when = struct.pack("Q", 0x74 << 56 | second_byte << 48 | low_bits)
+                    sender.sendmsg([bytes(100)], [(socket.SOL_SOCKET, SO_TXTIME, when)], 0, (target, 9))
+        with Flow(MEMBERS[0], CAP) as flow:
+            eventually(lambda: flow.times)
+        self.expect_bill("egress", flow)
+        self.assertEqual(self.billed("ingress"), 0)
+
+    def test_datagrams_that_the_router_cuts_arrive_whole_while_it_traces(self):
+        self.lay("10Gbps")
+        masquerade()
+        slow_down("wan0", "1gbit")
+        on_router("tc class add dev wan0 parent 1: classid 1:2 htb rate 8kbit",
+                  "tc qdisc add dev wan0 parent 1:2 pfifo limit 1",
+                  "tc filter add dev wan0 parent 1: protocol ipv6 u32 match u32 0 0 classid 1:2")
+        sender, receiver = socket_pair(MEMBERS[0], False, socket.SOCK_DGRAM)
+        with sender, receiver, Flow(MEMBERS[1], CAP / 10) as refused:
+            eventually(lambda: refused.sent > 50)
+            for _ in range(20):
+                sender.sendto(bytes(4000), receiver.getsockname())
+                time.sleep(0.005)
+            self.assertEqual(drain(receiver), [4000] * 20)
+
+    def test_the_router_hears_its_multicast_groups_from_a_blocked_member(self):
+        self.lay("blocked")
+        group = "239.192.0.7"
+        with (socket_on("customer", MEMBERS[0], socket.SOCK_DGRAM) as sender,
+              socket_on("router", "0.0.0.0", socket.SOCK_DGRAM, 9) as receiver):
+            receiver.setsockopt(socket.SOL_IP, socket.IP_ADD_MEMBERSHIP,
+                                socket.inet_aton(group) + socket.inet_aton(GATEWAYS[0]))
+            sender.sendto(b"time", (group, 9))
+            self.assertEqual(drain(receiver), [4])
+
+    def test_a_member_finds_its_neighbours_across_a_bridge_though_its_ingress_is_blocked(self):
+        self.lay_as_bridge("10Gbps")
+        self.router.tidegate("group set acme --ingress-cap blocked --wait")
+        neighbour = "2001:db8:1::9"
+        run(f"ip address add {neighbour}/64 dev eth0 nodad", "internet")
+        ends = [socket_on(host, address, socket.SOCK_DGRAM)
+                for host, address in (("customer", MEMBERS[1]), ("internet", neighbour))]
+        with Flow(MEMBERS[1], CAP / 10, sockets=ends) as flow:
+            eventually(lambda: flow.times, 10)
+        self.expect_bill("egress", flow)
+
+    def test_known_issue_a_filter_sees_where_a_packet_that_has_waited_came_in(self):
+        self.lay()
+        slow_down("lan0", "1gbit")
+        on_router("tc class add dev lan0 parent 1: classid 1:2 htb rate 1gbit",
+                  "tc filter add dev lan0 parent 1: protocol ip u32 match u32 0 0 indev wan0 classid 1:2")
+        with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow:
+            time.sleep(2)
+        self.expect_full_cap(flow)
+        self.expect_bill("ingress", flow)
+        matched = int(run("tc -s class show dev lan0 classid 1:2", "router").split(" pkt")[0].split()[-1])
+        if matched < len(flow.times):
+            print(f"Known issue of the incoming device shows: {matched} of {len(flow.times)} packets matched")
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program = sys.argv.pop(1)
+    unittest.main()
