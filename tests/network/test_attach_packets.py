@@ -3,10 +3,12 @@
 Usage: test_attach_packets.py TIDEGATE_PROGRAM [TEST]
 """
 import itertools
+import json
 import select
 import socket
 import struct
 import sys
+import threading
 import time
 import unittest
 
@@ -94,6 +96,30 @@ class Packets(RouterTest):
                 time.sleep(0.005)
             self.assertEqual(drain(receiver), [4000] * 20)
 
+    def test_a_download_is_not_exempt_for_the_address_that_nat_gives_it(self):
+        self.lay()
+        masquerade()
+        self.router.tidegate(f"group set own --mode exempt --members {GATEWAYS[0]} --wait")
+        with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow:
+            time.sleep(2)
+        self.expect_full_cap(flow)
+        self.expect_bill("ingress", flow)
+
+    def test_offloaded_tcp_under_a_large_ceiling_is_cut_for_its_small_group(self):
+        self.lay()
+        self.router.tidegate(f"ceiling set acme {MEMBERS[0]} --cap 1Gbps --wait")
+        sender, listener = socket_pair(MEMBERS[0], False, socket.SOCK_STREAM)
+        with sender, listener:
+            listener.listen()
+            sender.connect(listener.getsockname())
+            threading.Thread(target=sender.sendall, args=(bytes(2_000_000),)).start()
+            with listener.accept()[0] as receiver, receiver.makefile("rb") as reader:
+                reader.read(2_000_000)
+        taps = json.loads(run("ip -json -stats link", "router"))
+        whole = sum(one["stats64"]["tx"]["bytes"] for one in taps if "whole" in one["ifname"])
+        self.assertGreater(self.router.handed_over(), 100)
+        self.assertLess(whole, 10_000)  # The machine itself sends a little to every device.
+
     def test_the_router_hears_its_multicast_groups_from_a_blocked_member(self):
         self.lay("blocked")
         group = "239.192.0.7"
@@ -114,6 +140,15 @@ class Packets(RouterTest):
         with Flow(MEMBERS[1], CAP / 10, sockets=ends) as flow:
             eventually(lambda: flow.times, 10)
         self.expect_bill("egress", flow)
+
+    def test_a_blocked_catch_all_group_does_not_stop_what_stays_on_a_bridges_link(self):
+        self.lay_as_bridge("blocked")
+        self.router.tidegate("group set acme --members default:0.0.0.0/0 --wait")
+        with (socket_on("internet", OUTSIDE[0], socket.SOCK_DGRAM) as sender,
+              socket_on("customer", "0.0.0.0", socket.SOCK_DGRAM, 68) as receiver):
+            sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+            sender.sendto(b"offer", ("255.255.255.255", 68))
+            self.assertEqual(drain(receiver), [5])
 
     def test_known_issue_a_filter_sees_where_a_packet_that_has_waited_came_in(self):
         self.lay()

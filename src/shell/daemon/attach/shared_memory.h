@@ -104,6 +104,7 @@ struct alignas(64) Handover {
     std::uint8_t link_bytes;  // Before its IP header, without the extra tag.
     bool is_offloaded;        // It may arrive as several segments.
     bool markable;
+    bool hides_peer;  // See hides_peer().
   };
 
   std::atomic<std::uint32_t> state;

@@ -5,7 +5,6 @@
 
 #include "base/status.h"
 #include "net/clock.h"
-#include "packet/ip.h"
 
 namespace tidegate::attach {
 namespace {
@@ -27,11 +26,9 @@ constexpr Duration kCrowdedAfter = 20ms;
 constexpr Duration kLongestReturn = 10ms;
 constexpr Duration kReturnPoll = 20us;
 
-// The header names only the member's end, so the other is read from the packet.
+// The header names only the member's end.
 void uncharge_if_exempt(Worker& worker, TakenPacket& packet) {
-  PacketHeader ends{kNoAddress, kNoAddress};
-  std::ignore =
-      parse_ip(std::span(packet.bytes).subspan(std::min(packet.ip_offset, packet.bytes.size())), ends);
+  PacketHeader ends{packet.peer, packet.peer};
   const bool is_egress = packet.origin.toll.direction == Direction::kEgress;
   Address PacketHeader::* const member = is_egress ? &PacketHeader::source : &PacketHeader::destination;
   ends.*member = packet.header.*member;

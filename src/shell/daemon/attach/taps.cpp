@@ -58,8 +58,6 @@ bool is_in_use(const std::string& prefix) {
 
 }  // namespace
 
-bool has_taps(NodeId server) { return std::ranges::any_of(prefixes_of(server), is_in_use); }
-
 std::string unused_tap_prefix(NodeId server) {
   const auto [first, second] = prefixes_of(server);
   return is_in_use(first) ? second : first;
@@ -160,8 +158,11 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
   }
   const std::uint64_t flood =
       packet.origin.tab.flood == 0 ? 0 : std::uint64_t{packet.origin.tab.flood} << 32U | handover.read++;
+  const Address peer = toll.direction == Direction::kEgress ? packet.destination
+                       : packet.hides_peer                  ? kNoAddress
+                                                            : packet.source;
   return TakenPacket{
-      {bytes.begin(), bytes.end()}, header, packet.origin, packet.cap, packet.flow, tap, ip_offset, flood};
+      {bytes.begin(), bytes.end()}, header, packet.origin, packet.cap, packet.flow, tap, peer, flood};
 }
 
 void Taps::note_read(Handover& handover) {

@@ -19,12 +19,9 @@ struct TakenPacket {
   CapId cap = 0;
   FlowHash flow = 0;
   Tap tap = kCuttingTap;
-  std::size_t ip_offset = 0;  // In `bytes`.
-  std::uint64_t flood = 0;    // The same for the copies of one packet or segment. 0 if it has none.
+  Address peer;             // Its other end, which may be exempt. kNoAddress if NAT has hidden it.
+  std::uint64_t flood = 0;  // The same for the copies of one packet or segment. 0 if it has none.
 };
-
-// Whether that server's daemon runs in this network namespace.
-[[nodiscard]] bool has_taps(NodeId server);
 
 // How the names of its devices are to begin. A daemon that takes over cannot use those of the running one.
 [[nodiscard]] std::string unused_tap_prefix(NodeId server);

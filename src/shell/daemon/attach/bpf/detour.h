@@ -10,14 +10,19 @@ namespace tidegate::attach {
 inline constexpr std::uint32_t kMostUnread = kHandovers / 4;
 
 // An offloaded packet stays whole for a cap of 200 Mbps or more, of which it takes under 3 ms. In segments,
-// faster TCP would look dense enough to need no queue.
-[[nodiscard]] inline Tap tap_for(CapId cap) {
-  LanePage* const lanes = lanes_of(cap);
-  if (lanes == nullptr) return kCuttingTap;
+// faster TCP would look dense enough to need no queue. A ceiling's group must be that large too.
+extern "C" [[gnu::noinline]] int stays_whole(unsigned cap) {
   // BPF has no floating point, but positive numbers are in the order of their bits.
-  const auto bytes = std::bit_cast<std::uint32_t>(wrapped_at(lanes->terms, cap).cap_bytes.get());
-  return bytes >= std::bit_cast<std::uint32_t>(25e6F) ? kWholeTap : kCuttingTap;
+  const auto is_large = [](const LaneTerms& terms) {
+    return std::bit_cast<std::uint32_t>(terms.cap_bytes.get()) >= std::bit_cast<std::uint32_t>(25e6F);
+  };
+  const LaneTerms& terms = kTermsOf(cap);
+  const GroupId parent = terms.parent.get();
+  return is_large(terms) && (parent == kNoGroup || is_large(kTermsOf(cap_id(parent, direction_of(cap))))) ? 1
+                                                                                                          : 0;
 }
+
+[[nodiscard]] inline Tap tap_for(CapId cap) { return stays_whole(cap) != 0 ? kWholeTap : kCuttingTap; }
 
 // The places that a packet takes in that TAP's queue. Only TCP can stay whole.
 [[nodiscard]] inline std::uint16_t places_in(Tap tap, const Frame& frame) {
@@ -100,6 +105,7 @@ inline constexpr std::uint32_t kMostUnread = kHandovers / 4;
   held.link_bytes = link_bytes;
   held.is_offloaded = packet.gso_size != 0;
   held.markable = frame.header.markable;
+  held.hides_peer = hides_peer(frame, toll.direction);
   if (!keep_tunnel_key(packet, held.origin)) {
     handover.state.store(Handover::kFree);
     return kDrop;

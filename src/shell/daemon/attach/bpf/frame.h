@@ -198,4 +198,10 @@ inline void mark_congestion(Packet& packet, const Frame& frame) {
          call<BPF_FUNC_map_lookup_elem, void*>(&own_addresses, &key) != nullptr;
 }
 
+// A forwarded packet has the machine's own address only from NAT or a tunnel. It may be from anybody, so it
+// does not count as exempt.
+[[nodiscard]] inline bool hides_peer(const Frame& frame, Direction direction) {
+  return direction == Direction::kIngress && is_own(frame.header.source);
+}
+
 }  // namespace tidegate::attach

@@ -77,6 +77,12 @@ template <typename Page>
   return lanes == nullptr ? nullptr : &wrapped_at(lanes->states, cap);
 }
 
+// A ceiling's group may have no pages yet. It then counts as blocked, which leaves the packet to the daemon.
+inline constexpr auto kTermsOf = [](CapId cap) -> const LaneTerms& {
+  LanePage* const lanes = has_pages(group_of(cap)) ? lanes_of(cap) : nullptr;
+  return lanes == nullptr ? shared().blocked_terms : wrapped_at(lanes->terms, cap);
+};
+
 [[nodiscard]] inline std::uint64_t tick() { return call<BPF_FUNC_jiffies64, std::uint64_t>(); }
 
 // Between readings that are so far apart lies a whole tick of the kernel's timer.

@@ -33,12 +33,6 @@ struct Payment {
   CapId cap = 0;
 };
 
-// A ceiling's group may have no pages yet. It then counts as blocked, which leaves the packet to the daemon.
-inline constexpr auto kTermsOf = [](CapId cap) -> const LaneTerms& {
-  LanePage* const lanes = has_pages(group_of(cap)) ? lanes_of(cap) : nullptr;
-  return lanes == nullptr ? shared().blocked_terms : wrapped_at(lanes->terms, cap);
-};
-
 // The kernel's verifier checks an exported function once, where it would follow any other along every path of
 // its caller. It understands only C's types, so structs go in and out as plain words. All else is inlined.
 // A chain of calls has 512 bytes of stack, so only a program itself may call police_in_lanes().
@@ -111,7 +105,9 @@ GroupId slot_of(const Address& member) {
 // The slot that pays for the member's end. The other end is looked up only while some group is exempt.
 GroupId paying_slot(const Frame& frame, Direction direction) {
   const GroupId slot = slot_of(frame.member(direction));
-  if (shared().bulletin.exempt_slots.get() == 0 || slot == kNoGroup || slot == kUnknownSlot) return slot;
+  if (shared().bulletin.exempt_slots.get() == 0 || slot == kNoGroup || slot == kUnknownSlot ||
+      hides_peer(frame, direction))
+    return slot;
   const GroupId peer =
       slot_of(frame.member(direction == Direction::kEgress ? Direction::kIngress : Direction::kEgress));
   if (peer == kUnknownSlot) return kUnknownSlot;

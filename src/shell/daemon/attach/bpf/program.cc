@@ -109,9 +109,10 @@ extern "C" [[gnu::noinline]] unsigned dues_of(__sk_buff* packet, FrameWords* wor
   auto& frame = reinterpret_cast<Frame&>(*words);
   const auto standing = static_cast<Standing>(number);
   if (standing == Standing::kOwn || is_neighbour_discovery(*packet, frame)) return 0;
-  Dues dues{.destination = faces_members != 0 && frame.tab.payers.destination == 0};
+  const bool is_free = stays_on_link(frame.header.destination);
+  Dues dues{.destination = faces_members != 0 && !is_free && frame.tab.payers.destination == 0};
   if (standing == Standing::kUnpaid || standing == Standing::kWaiting) {
-    dues.source = !stays_on_link(frame.header.destination);
+    dues.source = !is_free;
     dues.leads_paid = standing == Standing::kWaiting;
   } else if (const CapId cap = frame.tab.payers.source; cap != 0) {
     if (frame.protocol == kFragment && !frame.tab.is_wrapped()) note_own_fragment(*packet, frame);
