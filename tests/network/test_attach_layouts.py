@@ -44,8 +44,9 @@ TABLE = [
     Row((wiring.floating_address, wiring.bridge_with_a_queue)),
     Row((wiring.download, wiring.routing_bridge, wiring.flooding)),
     Row((wiring.two_bridges,)),
-    Row((wiring.frames_for_others,), known_floor=0.15),
-    Row((wiring.refused_source,), known_floor=0.15),
+    Row((wiring.frames_for_others,)),
+    Row((wiring.refused_source,)),
+    Row((wiring.frames_for_others, wiring.mirror), known_floor=0.15),
 ]
 
 

@@ -50,18 +50,39 @@ class BetweenMembers(RouterTest):
         self.expect_bill("egress", flow)
         self.assertEqual(self.billed("ingress", "shop"), self.billed("egress"))
 
-    def test_known_issue_caps_what_another_program_takes_past_the_exit(self):
+    def redirect_past_the_exit(self, code=""):
         self.lay_members("20Mbps", "10Gbps")
         eventually(lambda: answers("customer", OUTSIDE[0]))
         lan, wan = (json.loads(run(f"ip -json link show {name}", "router"))[0] for name in ("lan0", "wan0"))
         run(f"ip link set eth0 address {lan['address']}", "internet")
         attach_program("lan0", "ingress",  # return bpf_redirect_peer(wan0, 0)
-                       f"b7010000{wan['ifindex']:02x}000000 b702000000000000 850000009b000000 "
+                       f"{code} b7010000{wan['ifindex']:02x}000000 b702000000000000 850000009b000000 "
                        "9500000000000000")
+
+    def test_caps_what_another_program_takes_past_the_exit(self):
+        self.redirect_past_the_exit()
         with Flow(MEMBERS[0], 2 * CAP) as flow:
             eventually(lambda: len(flow.times) > 4000)
+        self.expect_full_cap(flow)
+
+    def test_known_issue_caps_a_flow_of_which_only_a_part_is_taken_past_the_exit(self):
+        self.redirect_past_the_exit("8500000007000000 4500020003000000 b7000000ffffffff "
+                                    "9500000000000000")  # if (random() % 4 == 0) return TCX_NEXT
+        with Flow(MEMBERS[0], 8 * CAP) as flow:
+            time.sleep(2)
+        self.assertLessEqual(fullest_second(flow), 5 * STRICT * CAP)
         if (fullest := fullest_second(flow)) > STRICT * CAP:
             print(f"Known issue of packets that skip the exit shows: a second held {fullest / CAP:.0%}")
+
+    def test_packets_keep_their_order_when_their_peer_becomes_exempt_or_a_member(self):
+        self.lay()
+        for terms in 3 * ("--mode exempt", "--cap 1Gbps"):
+            with Flow(MEMBERS[0], 2 * CAP) as flow:
+                time.sleep(0.02)
+                self.router.tidegate(f"group set peer {terms} --members {OUTSIDE[0]} --wait")
+                time.sleep(0.1)
+            self.expect_order(flow)
+            self.router.tidegate("group delete peer --wait")
 
     def test_packets_of_an_address_that_changes_group_keep_their_order(self):
         self.lay()

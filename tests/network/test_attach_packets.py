@@ -130,6 +130,16 @@ class Packets(RouterTest):
             sender.sendto(b"time", (group, 9))
             self.assertEqual(drain(receiver), [4])
 
+    def test_a_blocked_member_reaches_all_of_the_routers_own_prefixes(self):
+        self.lay(cap=None)
+        on_router("ip address add 192.0.2.1/23 dev lo", "ip route add local 2001:db8:9::/64 dev lo")
+        self.start("blocked")
+        for member, own in zip(MEMBERS, ("192.0.3.53", "2001:db8:9::53")):
+            with (socket_on("customer", member, socket.SOCK_DGRAM) as sender,
+                  socket_on("router", own, socket.SOCK_DGRAM) as receiver):
+                sender.sendto(b"name", receiver.getsockname())
+                self.assertEqual(drain(receiver), [4])
+
     def test_a_member_finds_its_neighbours_across_a_bridge_though_its_ingress_is_blocked(self):
         self.lay_as_bridge("10Gbps")
         self.router.tidegate("group set acme --ingress-cap blocked --wait")

@@ -59,8 +59,8 @@ std::string port_chains(const Barrier& barrier) {
   if (barrier.own_addresses.empty()) return {};
   std::string ipv4 = "0.0.0.0, 224.0.0.0/24, 255.255.255.255";
   std::string ipv6 = "::, fe80::/10, ff02::/16";
-  for (const Address& address : barrier.own_addresses)
-    (address.family == Family::kIpv4 ? ipv4 : ipv6) += ", " + to_string(address);
+  for (const Prefix& prefix : barrier.own_addresses)
+    (prefix.base.family == Family::kIpv4 ? ipv4 : ipv6) += ", " + to_string(prefix);
   const auto rules = [&](const char* port, const char* end) {
     std::string text;
     for (const auto& [name, index] : barrier.attached) {

@@ -21,7 +21,7 @@ struct Barrier {
 
   // The machine's addresses. Rules that can see a bridge's ports have no other way to tell the machine's own
   // packets from routed ones. Empty on a machine without bridges.
-  std::set<Address> own_addresses;
+  std::set<Prefix> own_addresses;
 
   bool operator==(const Barrier&) const = default;
 };

@@ -216,9 +216,7 @@ absl::Status Attachment::attach_to_exits() {
   for (const Device& device : devices) wanted_.seen.insert(device.index);
   wanted_.own_addresses.clear();
   if (std::ranges::count(devices, "bridge", &Device::kind) == 0) return result;
-  for (const OwnAddress& own : own_addresses_)
-    wanted_.own_addresses.insert(
-        {.family = static_cast<Family>(own.family), .high = own.high, .low = own.low});
+  wanted_.own_addresses = own_addresses_;
   return result;
 }
 
@@ -236,17 +234,19 @@ absl::Status Attachment::attach_all() {
 }
 
 absl::Status Attachment::publish_own_addresses() {
-  TIDEGATE_ASSIGN(const std::set<OwnAddress> present, list_own_addresses());
+  TIDEGATE_ASSIGN(const std::set<Prefix> present, list_own_addresses());
   const int map = program_.own_address_map.get();
-  std::erase_if(own_addresses_, [&](const OwnAddress& address) {
-    return !present.contains(address) && bpf_map_delete_elem(map, &address) == 0;
+  std::erase_if(own_addresses_, [&](const Prefix& address) {
+    const TrieKey key(address);
+    return !present.contains(address) && bpf_map_delete_elem(map, &key) == 0;
   });
-  for (const OwnAddress& address : present) {
+  for (const Prefix& address : present) {
     if (own_addresses_.contains(address)) continue;
+    const TrieKey key(address);
     const char nothing = 0;
-    if (bpf_map_update_elem(map, &address, &nothing, BPF_ANY) != 0)
+    if (bpf_map_update_elem(map, &key, &nothing, BPF_ANY) != 0)
       return errno_status("cannot tell the kernel this machine's addresses");
-    wrapped_at(program_.shared->may_be_own, address.hash()).set(true);
+    program_.shared->own_filter.add(address);
     own_addresses_.insert(address);
   }
   return absl::OkStatus();

@@ -69,7 +69,7 @@ class Attachment {
   XdpPorts xdp_;
   Barrier wanted_;
   BarrierKeeper barrier_;
-  std::set<OwnAddress> own_addresses_;
+  std::set<Prefix> own_addresses_;
   bool is_whole_ = false;  // The programs are on every device.
   std::atomic<bool> has_begun_ = false;
   std::atomic<bool> can_forward_ = false;

@@ -3,6 +3,7 @@
 #include <linux/pkt_cls.h>
 #include <linux/rtnetlink.h>
 #include <linux/tc_act/tc_mirred.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <map>
@@ -124,8 +125,10 @@ class Sorter {
                             !layout_.redirected_to.contains(device.index);
     const bool is_foreign =
         !is_attached(device) && device.peer == 0 && is_one_of(device, {"", "tun", "veth"});
-    return (is_port ? kPort : 0) | (is_monitor ? kMonitor : 0) | (is_foreign ? kForeign : 0) |
-           (device.kind == "ifb" ? kReturns : 0) | (way_of(device) == Way::kTunnel ? kWraps : 0);
+    const bool is_guarded = layout_.guarded.contains(device.index) && (is_port || device.master == 0);
+    return (is_guarded ? kGuarded : 0) | (is_port ? kPort : 0) | (is_monitor ? kMonitor : 0) |
+           (is_foreign ? kForeign : 0) | (device.kind == "ifb" ? kReturns : 0) |
+           (way_of(device) == Way::kTunnel ? kWraps : 0);
   }
 
   static void add(std::vector<int>& devices, int device) {
@@ -150,6 +153,20 @@ void read_mirred_actions(std::string_view entry, Layout& layout) {
   }
 }
 
+// A macvlan in another namespace shows only by the link address that it adds to its lower device.
+bool is_guarded(const Device& device) {
+  bool has_others = false;
+  const auto take = [&](std::string_view entry) {
+    const std::string_view address =
+        netlink::find_attribute(entry.substr(std::min(entry.size(), sizeof(ndmsg))), NDA_LLADDR);
+    has_others |= (netlink::value_of<ndmsg>(entry).ndm_flags & NTF_SELF) != 0 &&
+                  netlink::value_of<std::uint8_t>(address) % 2 == 0;
+  };
+  const ifinfomsg question{.ifi_family = AF_BRIDGE, .ifi_index = device.index};
+  return Hook{device.index, Hook::Side::kIncoming}.count_all().value_or(0) == 1 &&
+         netlink::dump(RTM_GETNEIGH, netlink::bytes_of(question), take).ok() && !has_others;
+}
+
 }  // namespace
 
 std::vector<Exit> sort_exits(const Layout& layout) {
@@ -163,7 +180,11 @@ std::vector<Exit> sort_exits(const Layout& layout) {
 absl::Status read_layout(Layout& layout) {
   using netlink::attribute;
   TIDEGATE_ASSIGN(layout.devices, list_devices());
-  layout.mirrored_to = layout.redirected_to = layout.filtered = {};
+  layout.mirrored_to = layout.redirected_to = layout.filtered = layout.guarded = {};
+  for (const Device& device : layout.devices) {
+    if (std::ranges::count(layout.attached, device.name) > 0 && is_guarded(device))
+      layout.guarded.insert(device.index);
+  }
   const std::string kind = attribute(TCA_ACT_KIND, std::string("mirred\0\0", 8));
   // It fails on a kernel without tc actions, which then has none.
   netlink::dump(RTM_GETACTION, netlink::bytes_of(tcamsg{}) + attribute(TCA_ROOT_TAB, attribute(1, kind)),

@@ -17,6 +17,7 @@ struct Layout {
   std::set<int> mirrored_to;    // By some tc action.
   std::set<int> redirected_to;  // The same.
   std::set<int> filtered;       // They have other outgoing filters than the program.
+  std::set<int> guarded;        // Attached, with no other incoming filter and no link address but their own.
   std::set<int> timed;          // Their queues send by delivery time, so no note may enter those.
   std::set<int> returned_to;    // These two are as in ExitState.
   std::set<int> returned_from;
@@ -34,7 +35,7 @@ struct Exit {
 
 [[nodiscard]] std::vector<Exit> sort_exits(const Layout& layout);
 
-// Fills in `devices`, `mirrored_to`, `redirected_to` and `filtered` from the kernel.
+// Fills in `devices`, `mirrored_to`, `redirected_to`, `filtered` and `guarded` from the kernel.
 [[nodiscard]] absl::Status read_layout(Layout& layout);
 
 }  // namespace tidegate::attach

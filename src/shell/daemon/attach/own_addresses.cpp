@@ -9,34 +9,32 @@
 namespace tidegate::attach {
 namespace {
 
-constexpr std::size_t kMostHostBits = 8;
-constexpr std::size_t kMostWithPrefixes = 16'384;  // The rest of the kernel's map is for single addresses.
-
-void add(std::string_view bytes, std::size_t host_bits, std::set<OwnAddress>& addresses) {
-  if ((bytes.size() != 4 && bytes.size() != 16) || host_bits > kMostHostBits ||
-      (host_bits > 0 && addresses.size() >= kMostWithPrefixes))
-    return;
-  Address address = load_address(bytes.size() == 4 ? Family::kIpv4 : Family::kIpv6, bytes.data());
-  for (unsigned i = 0; i < 1U << host_bits; ++i, ++address.low) addresses.emplace(address);
+// The kernel leaves out the base of a default route.
+Prefix prefix_of(std::uint8_t number, std::string_view bytes, std::uint8_t length) {
+  const auto base = netlink::value_of<std::array<std::byte, 16>>(bytes);
+  return {load_address(number == AF_INET ? Family::kIpv4 : Family::kIpv6, base.data()), length};
 }
 
 }  // namespace
 
 // A device that is down has addresses, but may have no routes for them.
-absl::StatusOr<std::set<OwnAddress>> list_own_addresses() {
+absl::StatusOr<std::set<Prefix>> list_own_addresses() {
   using netlink::find_attribute;
-  std::set<OwnAddress> addresses;
-  TIDEGATE_TRY(netlink::list(RTM_GETADDR, ifaddrmsg{}, [&](const ifaddrmsg&, std::string_view attributes) {
-    const std::string_view local =
-        find_attribute(attributes, IFA_LOCAL);  // With it, the other is the peer's.
-    add(local.empty() ? find_attribute(attributes, IFA_ADDRESS) : local, 0, addresses);
-  }));
+  std::set<Prefix> addresses;
+  TIDEGATE_TRY(
+      netlink::list(RTM_GETADDR, ifaddrmsg{}, [&](const ifaddrmsg& header, std::string_view attributes) {
+        const std::string_view local =
+            find_attribute(attributes, IFA_LOCAL);  // With it, the other is the peer's.
+        const std::string_view bytes = local.empty() ? find_attribute(attributes, IFA_ADDRESS) : local;
+        if (header.ifa_family == AF_INET || header.ifa_family == AF_INET6)
+          addresses.insert(prefix_of(header.ifa_family, bytes, 8 * bytes.size()));
+      }));
   const auto take_route = [&](std::string_view entry) {
     const auto route = netlink::value_of<rtmsg>(entry);
     if (route.rtm_type != RTN_LOCAL && route.rtm_type != RTN_BROADCAST && route.rtm_type != RTN_ANYCAST)
       return;
     const std::string_view base = find_attribute(entry.substr(sizeof route), RTA_DST);
-    add(base, 8 * base.size() - route.rtm_dst_len, addresses);
+    addresses.insert(prefix_of(route.rtm_family, base, route.rtm_dst_len));
   };
   for (const std::uint8_t family : {AF_INET, AF_INET6}) {
     const absl::Status status = netlink::dump(

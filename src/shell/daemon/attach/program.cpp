@@ -130,9 +130,9 @@ absl::StatusOr<Program> Program::load() {
                   make_map(BPF_MAP_TYPE_ARRAY, "tidegate_cores", 4, sizeof(CoreMemory), cores));
   TIDEGATE_ASSIGN(program.page_map, make_page_map(cores));
   TIDEGATE_ASSIGN(program.own_address_map,
-                  make_map(BPF_MAP_TYPE_HASH, "tidegate_own", sizeof(OwnAddress), 1, kMostOwnAddresses));
+                  make_map(BPF_MAP_TYPE_LPM_TRIE, "tidegate_own", sizeof(TrieKey), 1, kMostOwnAddresses));
   // With room for old and new routes while they change.
-  TIDEGATE_ASSIGN(program.route_map, make_map(BPF_MAP_TYPE_LPM_TRIE, "tidegate_routes", sizeof(XdpRoute::Key),
+  TIDEGATE_ASSIGN(program.route_map, make_map(BPF_MAP_TYPE_LPM_TRIE, "tidegate_routes", sizeof(TrieKey),
                                               sizeof(XdpRoute), 4 * kXdpRoutes));
   TIDEGATE_TRY(load_code(program));
 

@@ -51,7 +51,7 @@ struct Program {
   Fd shared_map;
   Fd core_map;
   Fd page_map;         // Of arrays of PageItems.
-  Fd own_address_map;  // A set of OwnAddress.
+  Fd own_address_map;  // A trie of the machine's own prefixes.
   Fd route_map;        // Of XdpRoute.
   SharedMemory* shared = nullptr;
   std::span<CoreMemory> cores;

@@ -96,7 +96,7 @@ void QueueWatch::place_exits() {
 
 // Devices that share a place have room for the traits of one. Those that decide bills go first.
 DeviceTraits QueueWatch::traits_of(const Place& place) const {
-  const auto weight = [](const Exit& exit) { return exit.traits & ~std::uint32_t{kForeign}; };
+  const auto weight = [](const Exit& exit) { return exit.traits & ~std::uint32_t{kForeign | kGuarded}; };
   const auto exit = std::ranges::max_element(place.exits, {}, weight);
   if (exit == place.exits.end()) return {};
   const bool has_queue =

@@ -101,12 +101,12 @@ absl::Status RouteCopier::write(Copy& copy, const std::map<Prefix, XdpRoute>& wa
   for (const auto& [prefix, route] : std::views::reverse(wanted)) {
     if (const auto known = copy.routes.find(prefix); known != copy.routes.end() && known->second == route)
       continue;
-    const XdpRoute::Key key(prefix);
+    const TrieKey key(prefix);
     if (bpf_map_update_elem(map, &key, &route, BPF_ANY) != 0) return errno_status("cannot copy a route");
     copy.routes[prefix] = route;
   }
   std::erase_if(copy.routes, [&](const auto& entry) {
-    const XdpRoute::Key key(entry.first);
+    const TrieKey key(entry.first);
     return !wanted.contains(entry.first) && bpf_map_delete_elem(map, &key) == 0;
   });
   return absl::OkStatus();

@@ -151,6 +151,14 @@ struct Surcharged {
   std::atomic<std::uint64_t> entered;  // Bytes that it has sent there during surcharges, ever.
 };
 
+// The attached device by which a source's packets have last come in, and gone on to an exit.
+struct alignas(8) Entrance {
+  std::uint32_t source = 0;  // Another hash of it.
+  std::uint32_t device = 0;
+
+  bool operator==(const Entrance&) const = default;
+};
+
 // A packet that has gone into a device's queue, and has not been seen to leave it. See ClassProbes.
 struct Probe {
   std::atomic<std::uint32_t> device;  // 0 if there is no such packet.
@@ -165,17 +173,42 @@ struct Detour {
   std::array<Handover, kHandovers> handovers;
 };
 
-// The key of the map of the machine's own addresses.
-struct OwnAddress {
-  explicit OwnAddress(const Address& address)
-      : family(static_cast<std::uint64_t>(address.family)), high(address.high), low(address.low) {}
+// A prefix as the kernel's tries take it: a length, and the bits that it counts.
+struct TrieKey {
+  explicit TrieKey(const Prefix& prefix)
+      : length(32 + prefix.length),
+        family(static_cast<std::uint32_t>(prefix.base.family)),
+        address{htobe64(prefix.base.family == Family::kIpv4 ? prefix.base.low << 32U : prefix.base.high),
+                htobe64(prefix.base.family == Family::kIpv4 ? 0 : prefix.base.low)} {}
 
-  [[nodiscard]] std::uint64_t hash() const { return scramble(high ^ low) >> 32U; }
-  auto operator<=>(const OwnAddress&) const = default;
+  std::uint32_t length;
+  std::uint32_t family;
+  std::array<std::uint64_t, 2> address;
+};
 
-  std::uint64_t family;
-  std::uint64_t high;
-  std::uint64_t low;
+// Saves most look-ups in the trie of the machine's own prefixes. It forgets none.
+class OwnFilter {
+ public:
+  void add(const Prefix& prefix) {
+    if (prefix.host_bits() == 0) return by_hash(prefix.base).set(true);
+    for (std::size_t i = start_of(prefix.base); i <= start_of(prefix.last()); ++i) starts_[i].set(true);
+  }
+
+  [[nodiscard]] bool may_hold(const Address& address) {
+    return by_hash(address).get() || wrapped_at(starts_, start_of(address)).get();
+  }
+
+ private:
+  // The family and the first byte.
+  [[nodiscard]] static std::size_t start_of(const Address& address) {
+    return address.family == Family::kIpv4 ? address.low >> 24U : 256 + (address.high >> 56U);
+  }
+  [[nodiscard]] Published<bool>& by_hash(const Address& address) {
+    return wrapped_at(singles_, scramble(address.high ^ address.low) >> 32U);
+  }
+
+  std::array<Published<bool>, 4096> singles_;
+  std::array<Published<bool>, 512> starts_;
 };
 
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
@@ -200,19 +233,6 @@ struct XdpPort {
 struct XdpRoute {
   static constexpr std::size_t kMostHops = 16;
   using LinkAddress = std::array<std::uint16_t, 3>;
-
-  // As the kernel's tries take it: a length, and the bits that it counts.
-  struct Key {
-    explicit Key(const Prefix& prefix)
-        : length(32 + prefix.length),
-          family(static_cast<std::uint32_t>(prefix.base.family)),
-          address{htobe64(prefix.base.family == Family::kIpv4 ? prefix.base.low << 32U : prefix.base.high),
-                  htobe64(prefix.base.family == Family::kIpv4 ? 0 : prefix.base.low)} {}
-
-    std::uint32_t length;
-    std::uint32_t family;
-    std::array<std::uint64_t, 2> address;
-  };
 
   struct Hop {
     std::uint32_t device = 0;  // With none, the kernel forwards the packet.
@@ -245,7 +265,9 @@ struct SharedMemory {
   // How many packets of each flow are at the daemon, by its hash. Later ones must follow them, to stay in
   // order. If that went by cap and not by flow, a busy cap would never return to the kernel.
   alignas(64) std::array<std::atomic<std::uint32_t>, 65'536> flows_away;
-  std::array<Published<Wait>, 65'536> flows_waiting;  // Of the last of those.
+  std::array<Published<Wait>, 65'536> flows_waiting;         // Of the last of those.
+  std::array<Published<std::uint8_t>, 65'536> flows_unseen;  // See may_wait_at_exit().
+  std::array<Published<Entrance>, 65'536> entrances;         // By a hash of the source.
 
   Bulletin bulletin;
   CreditDeadlines deadlines;
@@ -263,7 +285,7 @@ struct SharedMemory {
   std::atomic<std::uint64_t> reminders_come;  // A filter on their socket counts them.
   std::atomic<std::uint32_t> paged_caps;      // Each cap below this has its pages.
   std::uint32_t tap_threads;
-  std::array<Published<bool>, 4096> may_be_own;  // By an address's hash. It saves most look-ups in that map.
+  OwnFilter own_filter;
 
   // For `explain`'s top talkers, the cores sample one packet in two to this power. It is by cap, and many
   // caps share one entry.

@@ -27,14 +27,19 @@ constexpr Duration kLongestReturn = 10ms;
 constexpr Duration kReturnPoll = 20us;
 
 // The header names only the member's end.
-void uncharge_if_exempt(Worker& worker, TakenPacket& packet) {
-  PacketHeader ends{packet.peer, packet.peer};
+Address& member_of(TakenPacket& packet) {
+  return packet.origin.toll.direction == Direction::kEgress ? packet.header.source
+                                                            : packet.header.destination;
+}
+
+bool is_exempt(Worker& worker, TakenPacket& packet) {
+  if (!worker.has_exemptions() || packet.origin.toll.pays_both) return false;
   const bool is_egress = packet.origin.toll.direction == Direction::kEgress;
-  Address PacketHeader::* const member = is_egress ? &PacketHeader::source : &PacketHeader::destination;
-  ends.*member = packet.header.*member;
+  PacketHeader ends{packet.peer, packet.peer};
+  (is_egress ? ends.source : ends.destination) = member_of(packet);
   Charge charge;
   worker.classify({&ends, 1}, {&charge, 1});
-  if ((is_egress ? charge.source : charge.destination) == kNoGroup) packet.header.*member = kNoAddress;
+  return (is_egress ? charge.source : charge.destination) == kNoGroup;
 }
 
 // Waits for the kernel's word on a packet. Without one by the deadline, it sees to it that the packet is
@@ -117,8 +122,10 @@ void TapPort::release(Instant now) {
   decisions_.resize(std::min(worker_.held(), kMostReleased));
   decisions_.resize(worker_.release(now, decisions_));
   for (const Decision& decision : decisions_) {
-    held_bytes_ -= held_[decision.ticket].bytes.size();
-    carry_out(std::move(held_[decision.ticket]), decision);
+    TakenPacket& packet = held_[decision.ticket];
+    held_bytes_ -= packet.bytes.size();
+    if (is_exempt(worker_, packet)) packet.bytes.clear();  // Later ones may have passed it since.
+    carry_out(std::move(packet), decision);
   }
 }
 
@@ -127,7 +134,7 @@ void TapPort::admit(Instant now) {
   std::erase_if(arrived_, std::bind_front(&TapPort::joins_first_copy, this));
   headers_.clear();
   for (TakenPacket& packet : arrived_) {
-    if (worker_.has_exemptions() && !packet.origin.toll.pays_both) uncharge_if_exempt(worker_, packet);
+    if (is_exempt(worker_, packet)) member_of(packet) = kNoAddress;
     headers_.push_back(packet.header);
   }
   decisions_.resize(headers_.size());

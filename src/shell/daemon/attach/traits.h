@@ -14,6 +14,7 @@ enum Trait : std::uint16_t {
   kMonitor = 1U << 5U,    // A filter mirrors packets to it.
   kReturns = 1U << 6U,    // It hands packets back to the hook that redirected them, as an IFB device does.
   kForeign = 1U << 7U,    // What comes in at it has come from outside, and past no program.
+  kGuarded = 1U << 8U,    // It is attached, and nothing takes what comes in at it past the exits.
 };
 
 struct alignas(8) DeviceTraits {

@@ -35,6 +35,8 @@ enum class Standing : std::uint8_t {
   if (passage.kind == Passage::kOwn) return Standing::kOwn;
   if (is_mirrored(packet, frame, passage)) return Standing::kPaid;
   frame.tab = passage.tab;
+  if (frame.tab.path == 0 && frame.tab.entry_flow != 0)
+    note_arrival(passage.source, frame.tab.entry_flow, passage.device);
   const bool is_unpaid = passage.kind == Passage::kUnpaid || passage.kind == Passage::kWaiting;
   if (!is_unpaid && frame.tab.payers.empty()) return Standing::kPaid;
   frame.header.source = passage.source;

@@ -193,9 +193,9 @@ inline void mark_congestion(Packet& packet, const Frame& frame) {
 
 [[nodiscard]] inline bool is_own(const Address& address) {
   if (stays_on_link(address)) return true;
-  const OwnAddress key(address);
-  return wrapped_at(shared().may_be_own, key.hash()).get() &&
-         call<BPF_FUNC_map_lookup_elem, void*>(&own_addresses, &key) != nullptr;
+  if (!shared().own_filter.may_hold(address)) return false;
+  const TrieKey key(Prefix::single(address));
+  return call<BPF_FUNC_map_lookup_elem, void*>(&own_addresses, &key) != nullptr;
 }
 
 // A forwarded packet has the machine's own address only from NAT or a tunnel. It may be from anybody, so it

@@ -17,7 +17,7 @@ alignas(64) char shared_bytes[sizeof(tidegate::attach::SharedMemory)];
   int (*type)[BPF_MAP_TYPE_ARRAY_OF_MAPS];
 } cap_pages;
 [[gnu::section(".maps")]] struct OwnMap {
-  int (*type)[BPF_MAP_TYPE_HASH];
+  int (*type)[BPF_MAP_TYPE_LPM_TRIE];
 } own_addresses;
 [[gnu::section(".maps")]] struct RouteMap {
   int (*type)[BPF_MAP_TYPE_LPM_TRIE];

@@ -2,6 +2,7 @@
 
 #include "daemon/attach/bpf/core_policer.h"
 #include "daemon/attach/bpf/detour.h"
+#include "daemon/attach/bpf/entrances.h"
 #include "daemon/attach/bpf/look_up.h"
 #include "daemon/attach/bpf/pause.h"
 #include "daemon/attach/bpf/starving.h"
@@ -173,7 +174,8 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
   if (toll.is_incoming && outcome.cap != 0) {
     const Wait ahead = wait_ahead(frame, outcome.cap);
     if (outcome.is_starved) return ahead == Wait::kAtEntry ? kDrop : kWaitsAtExit;
-    if (is_member(peer) || ahead == Wait::kLeadsPaid) return kWaitsAtExit;
+    const bool pays_two = ahead == Wait::kLeadsPaid || (is_member(peer) && ahead != Wait::kAtEntry);
+    if (pays_two && may_wait_at_exit(frame)) return kWaitsAtExit;
   }
   const bool must_cut = is_member(peer) && tap_for(cap_id(peer, Direction::kIngress)) == kCuttingTap;
   return hand_over_apart(&packet, words_of(frame), std::bit_cast<unsigned>(toll),

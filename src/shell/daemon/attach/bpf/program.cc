@@ -39,7 +39,8 @@ int pass_to_machine(Packet& packet, Frame& frame) {
 // as there may be a new address. Neighbour discovery does not leave at all, or for nothing.
 bool pays_at_exit(Packet& packet, const CoreMemory& core, const Frame& frame) {
   return may_be_fragment(frame) || is_multicast(frame.header.destination) ||
-         core.last_packet.get() > shared().turned_at.load() + 1s || is_neighbour_discovery(packet, frame);
+         core.last_packet.get() > shared().turned_at.load() + 1s || is_neighbour_discovery(packet, frame) ||
+         is_likely_stray(packet, frame);
 }
 
 // Fragments that come in have unpaid notes, so the machine has made any whose note is paid.

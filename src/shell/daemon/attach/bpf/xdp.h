@@ -62,8 +62,7 @@ bool read_usual(const xdp_md& context, const XdpPort& port, Frame& frame) {
 }
 
 XdpRoute::Hop next_hop(const Frame& frame) {
-  const XdpRoute::Key key(
-      Prefix{frame.header.destination, is_ipv4(frame) ? std::uint8_t{32} : std::uint8_t{128}});
+  const TrieKey key(Prefix{frame.header.destination, is_ipv4(frame) ? std::uint8_t{32} : std::uint8_t{128}});
   XdpRoute* const route = call<BPF_FUNC_map_lookup_elem, XdpRoute*>(&routes, &key);
   if (route == nullptr) return {};
   return wrapped_at(route->hops, frame.flow(Direction::kIngress) * route->count >> 16U);
