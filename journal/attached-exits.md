@@ -20,6 +20,8 @@ The first is the simpler, and I began by preferring it. But frames that are not 
 
 ## The note
 
+The note has since come to [name a record](attached-passages.md), which replaced the serials and keeps the source before NAT.
+
 | field | why not |
 | --- | --- |
 | The mark | It is the operator's |

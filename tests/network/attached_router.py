@@ -101,6 +101,8 @@ def masquerade():
 
 
 class AttachedRouter:
+    min_cap = "10Mbps"
+
     def __init__(self, program: str, folder: pathlib.Path, environment: dict[str, str] | None = None) -> None:
         self.program, self.folder = program, folder
         self.environment = {**os.environ, **(environment or {})}
@@ -129,7 +131,7 @@ class AttachedRouter:
 
     def write_region(self, devices: list[str], **settings) -> None:
         (self.folder / "new.json").write_text(json.dumps({
-            "data_dir": "disks", "min_cap": "10Mbps",
+            "data_dir": "disks", "min_cap": self.min_cap,
             "allocators": [{"id": "a0", "control": "10.0.0.1:7400", "admin": "127.0.0.1:7443"}],
             "servers": [{"id": "s0", "control": "10.0.0.2:7400", "health": "10.0.0.2:7480",
                          "attach": devices, "threads": 2, **settings}]}))

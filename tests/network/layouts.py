@@ -1,4 +1,4 @@
-"""The ways in which providers wire a router. Each function changes the plain one, before its server starts."""
+"""Ways in which providers wire a router. Each function changes the plain one, before its server starts."""
 import dataclasses
 import json
 
@@ -121,8 +121,8 @@ def incoming_queue(scene):
 
 
 def bridge_over(port, gateway):
-    on_router(f"ip address flush dev {port}", "ip link add br0 up type bridge", f"ip link set {port} master br0",
-              f"ip address add {gateway}/24 dev br0")
+    on_router(f"ip address flush dev {port}", "ip link add br0 up type bridge",
+              f"ip link set {port} master br0", f"ip address add {gateway}/24 dev br0")
 
 
 def routing_bridge(scene):

@@ -1,4 +1,4 @@
-"""One judge for all the ways to wire an attached router: the cap, the floor, order, the bill and its own packets.
+"""One judge for all ways to wire an attached router: the cap, the floor, order, the bill, its own packets.
 
 Usage: test_attach_layouts.py TIDEGATE_PROGRAM NO_TCX_LIBRARY [TEST]
 """
@@ -23,7 +23,7 @@ FLOOR = 0.9
 class Row:
     steps: tuple
     at_clsact: bool = False
-    known_floor: float = 0  # A known issue keeps this layout from the floor, but not from this part of the cap.
+    known_floor: float = 0  # A known issue keeps it from the floor, but not from this part of the cap.
 
     def name(self):
         return "_and_".join(step.__name__ for step in self.steps) + "_at_clsact" * self.at_clsact

@@ -66,9 +66,10 @@ class BetweenMembers(RouterTest):
         self.expect_full_cap(flow)
 
     def test_known_issue_caps_a_flow_of_which_only_a_part_is_taken_past_the_exit(self):
-        self.redirect_past_the_exit("8500000007000000 4500020003000000 b7000000ffffffff "
-                                    "9500000000000000")  # if (random() % 4 == 0) return TCX_NEXT
-        with Flow(MEMBERS[0], 8 * CAP) as flow:
+        # if (the packet's number % 4 == 0) return TCX_NEXT
+        self.redirect_past_the_exit("bf16000000000000 300000002a000000 4500020003000000 b7000000ffffffff "
+                                    "9500000000000000")
+        with Flow(MEMBERS[0], 3 * CAP) as flow:
             time.sleep(2)
         self.assertLessEqual(fullest_second(flow), 5 * STRICT * CAP)
         if (fullest := fullest_second(flow)) > STRICT * CAP:

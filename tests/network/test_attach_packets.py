@@ -56,7 +56,8 @@ class Packets(RouterTest):
         self.lay_as_bridge("10Gbps")
         sender, receiver = (made_on(host, lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
                             for host in ("customer", "internet"))
-        ip = struct.pack("!HHIBBH4s4s", 0x4500, 20, 0, 64, 253, 0, *map(socket.inet_aton, (MEMBERS[0], OUTSIDE[0])))
+        ends = map(socket.inet_aton, (MEMBERS[0], OUTSIDE[0]))
+        ip = struct.pack("!HHIBBH4s4s", 0x4500, 20, 0, 64, 253, 0, *ends)
         on_router("sysctl -e -w net.bridge.bridge-nf-call-iptables=0")  # That would cut them off.
         with sender, receiver:
             sender.bind(("eth0", 0))
@@ -95,6 +96,20 @@ class Packets(RouterTest):
                 sender.sendto(bytes(4000), receiver.getsockname())
                 time.sleep(0.005)
             self.assertEqual(drain(receiver), [4000] * 20)
+
+    def test_fragments_keep_their_place_after_destination_nat(self):
+        self.lay(cap=None)
+        self.router.write_region(["lan0"], threads=8)
+        self.start()
+        run(["nft", "table ip front { chain in { type nat hook prerouting priority -100; "
+             f"ip daddr 203.0.113.8 dnat to {OUTSIDE[0]}; }}; }}"], "router")
+        flow = Flow(MEMBERS[0], 0.9 * CAP)
+        flow.send = lambda payload: flow.sender.sendto(payload * (1 if flow.sent % 10 else 3),
+                                                       ("203.0.113.8", flow.target[1]))
+        with flow:
+            time.sleep(4)
+        self.assertGreater(len(flow.times), flow.sent / 2)
+        self.expect_order(flow)
 
     def test_a_download_is_not_exempt_for_the_address_that_nat_gives_it(self):
         self.lay()

@@ -9,14 +9,16 @@ import struct
 import sys
 import time
 import unittest
+import unittest.mock
 
-from attached_router import (MEMBERS, OUTSIDE, attach_program, lay_link, masquerade, skip_without_bpf,
-                             slow_down, speed_up)
-from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second
+from attached_router import (MEMBERS, OUTSIDE, AttachedRouter, attach_program, lay_link, masquerade,
+                             skip_without_bpf, slow_down, speed_up)
+from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
 IP_MTU_DISCOVER = 10
+SO_SNDBUFFORCE = 32
 MORE_FRAGMENTS = 0x2000
 
 
@@ -87,6 +89,18 @@ class Queues(RouterTest):
             speed_up("wan0")
             time.sleep(1)
         self.assertGreater(len(flow.times), 0.99 * flow.sent)
+
+    @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
+    def test_a_slow_queue_costs_a_small_cap_with_room_next_to_nothing(self):
+        self.lay("2Mbps")
+        run("tc qdisc add dev wan0 root tbf rate 40mbit burst 10k limit 10m", "router")
+        with Flow(MEMBERS[0], CAP / 20) as flow, socket_on("router", "0.0.0.0", socket.SOCK_DGRAM) as own:
+            own.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 24)
+            for _ in range(12):
+                for _ in range(300):
+                    own.sendto(bytes(LENGTH), (OUTSIDE[0], 9))
+                time.sleep(0.25)
+        self.assertGreater(len(flow.times), 0.96 * flow.sent)
 
     def test_a_packet_can_pay_the_surcharge_while_later_ones_are_at_the_daemon(self):
         """It cannot if it is released before the control thread has woken, so some pauses do lose packets."""

@@ -57,10 +57,14 @@ class Sorter {
     const std::vector<int> stack = stack_from(device.index);
     const bool goes_on = has_more_to_do(device) || (way == Way::kStacked && needs_program_below(stack));
     const bool is_known = way != Way::kUnknown && !(goes_on && layout_.timed.contains(device.index));
-    Exit exit{.device = device.index, .traits = traits_of(device), .below = stack, .is_proved = is_known};
+    Exit exit{.device = device.index, .traits = traits_of(device), .below = stack};
     if (!is_known) {
-      exit.below.clear();
-      for (const Device& any : layout_.devices) exit.below.push_back(any.index);
+      // PPP, mostly over Ethernet, passes no firewall on its way there.
+      exit.is_proved = device.kind == "ppp";
+      exit.below = {device.index};
+      for (const Device& any : layout_.devices) {
+        if (any.index != device.index && way_of(any) != Way::kUnknown) exit.below.push_back(any.index);
+      }
       return exit;
     }
     if (goes_on) {
@@ -125,8 +129,8 @@ class Sorter {
                             !layout_.redirected_to.contains(device.index);
     const bool is_foreign =
         !is_attached(device) && device.peer == 0 && is_one_of(device, {"", "tun", "veth"});
-    const bool is_guarded = layout_.guarded.contains(device.index) && (is_port || device.master == 0);
-    return (is_guarded ? kGuarded : 0) | (is_port ? kPort : 0) | (is_monitor ? kMonitor : 0) |
+    const bool guarded = layout_.guarded.contains(device.index) && (is_port || device.master == 0);
+    return (guarded ? kGuarded : 0) | (is_port ? kPort : 0) | (is_monitor ? kMonitor : 0) |
            (is_foreign ? kForeign : 0) | (device.kind == "ifb" ? kReturns : 0) |
            (way_of(device) == Way::kTunnel ? kWraps : 0);
   }
@@ -153,6 +157,16 @@ void read_mirred_actions(std::string_view entry, Layout& layout) {
   }
 }
 
+}  // namespace
+
+std::vector<Exit> sort_exits(const Layout& layout) {
+  Sorter sorter(layout);
+  std::vector<Exit> exits;
+  exits.reserve(layout.devices.size());
+  for (const Device& device : layout.devices) exits.push_back(sorter.exit_of(device));
+  return exits;
+}
+
 // A macvlan in another namespace shows only by the link address that it adds to its lower device.
 bool is_guarded(const Device& device) {
   bool has_others = false;
@@ -167,24 +181,10 @@ bool is_guarded(const Device& device) {
          netlink::dump(RTM_GETNEIGH, netlink::bytes_of(question), take).ok() && !has_others;
 }
 
-}  // namespace
-
-std::vector<Exit> sort_exits(const Layout& layout) {
-  Sorter sorter(layout);
-  std::vector<Exit> exits;
-  exits.reserve(layout.devices.size());
-  for (const Device& device : layout.devices) exits.push_back(sorter.exit_of(device));
-  return exits;
-}
-
 absl::Status read_layout(Layout& layout) {
   using netlink::attribute;
   TIDEGATE_ASSIGN(layout.devices, list_devices());
-  layout.mirrored_to = layout.redirected_to = layout.filtered = layout.guarded = {};
-  for (const Device& device : layout.devices) {
-    if (std::ranges::count(layout.attached, device.name) > 0 && is_guarded(device))
-      layout.guarded.insert(device.index);
-  }
+  layout.mirrored_to = layout.redirected_to = layout.filtered = {};
   const std::string kind = attribute(TCA_ACT_KIND, std::string("mirred\0\0", 8));
   // It fails on a kernel without tc actions, which then has none.
   netlink::dump(RTM_GETACTION, netlink::bytes_of(tcamsg{}) + attribute(TCA_ROOT_TAB, attribute(1, kind)),

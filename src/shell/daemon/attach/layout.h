@@ -17,7 +17,7 @@ struct Layout {
   std::set<int> mirrored_to;    // By some tc action.
   std::set<int> redirected_to;  // The same.
   std::set<int> filtered;       // They have other outgoing filters than the program.
-  std::set<int> guarded;        // Attached, with no other incoming filter and no link address but their own.
+  std::set<int> guarded;        // See is_guarded().
   std::set<int> timed;          // Their queues send by delivery time, so no note may enter those.
   std::set<int> returned_to;    // These two are as in ExitState.
   std::set<int> returned_from;
@@ -35,7 +35,10 @@ struct Exit {
 
 [[nodiscard]] std::vector<Exit> sort_exits(const Layout& layout);
 
-// Fills in `devices`, `mirrored_to`, `redirected_to`, `filtered` and `guarded` from the kernel.
+// Fills in `devices`, `mirrored_to`, `redirected_to` and `filtered` from the kernel.
 [[nodiscard]] absl::Status read_layout(Layout& layout);
+
+// Whether an attached device has no other incoming filter, and no link address but its own.
+[[nodiscard]] bool is_guarded(const Device& device);
 
 }  // namespace tidegate::attach

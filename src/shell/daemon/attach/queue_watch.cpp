@@ -19,7 +19,8 @@ constexpr Duration kLookGap = 4ms;
 constexpr Duration kGapForEachQdisc = 50us;
 
 constexpr Duration kDeviceGap = 1s;
-constexpr Duration kTraceTime = 2s;  // After the last sign of delay or loss.
+constexpr Duration kGuardGap = 100ms;  // For all attached devices, but each look checks only one.
+constexpr Duration kTraceTime = 2s;    // After the last sign of delay or loss.
 
 struct Qdisc {
   std::string_view kind;
@@ -63,7 +64,8 @@ void QueueWatch::run(const std::stop_token& stop) {
       devices_due = now + kDeviceGap;
     }
     const auto qdiscs = static_cast<std::int64_t>(read_queues());
-    if (learn_from_packets() || has_changed) place_exits();
+    const bool has_learnt = learn_from_packets();
+    if (check_next_guard(now) || has_learnt || has_changed) place_exits();
     looked_at_ = now;
     publish(local_now());
     std::this_thread::sleep_for(kLookGap + qdiscs * kGapForEachQdisc);
@@ -83,6 +85,17 @@ bool QueueWatch::learn_from_packets() {
   layout_.returned_to = std::move(to);
   layout_.returned_from = std::move(from);
   return is_new;
+}
+
+// The kernel tells of no new tcx program or link address. Returns whether the answer has changed.
+bool QueueWatch::check_next_guard(Instant now) {
+  if (now < guard_due_ || layout_.attached.empty()) return false;
+  guard_due_ = now + kGuardGap / std::ssize(layout_.attached);
+  const std::string& name = layout_.attached[guards_checked_++ % layout_.attached.size()];
+  const auto device = std::ranges::find(layout_.devices, name, &Device::name);
+  if (device == layout_.devices.end()) return false;
+  return is_guarded(*device) ? layout_.guarded.insert(device->index).second
+                             : layout_.guarded.erase(device->index) > 0;
 }
 
 void QueueWatch::place_exits() {

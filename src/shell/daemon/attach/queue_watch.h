@@ -50,6 +50,7 @@ class QueueWatch {
 
   void run(const std::stop_token& stop);
   [[nodiscard]] bool learn_from_packets();
+  [[nodiscard]] bool check_next_guard(Instant now);
   void place_exits();
   [[nodiscard]] DeviceTraits traits_of(const Place& place) const;
   [[nodiscard]] std::size_t read_queues();
@@ -63,6 +64,8 @@ class QueueWatch {
   QueueBoard& board_;
   ClassProbes probes_;
   Layout layout_;
+  Instant guard_due_ = kLongAgo;
+  std::size_t guards_checked_ = 0;
   std::set<int> named_;  // The unproved exits that the log has named.
   Instant started_at_ = local_now();
   Instant looked_at_ = started_at_ - 3s;  // So a backlog from before the start is taken to be old.

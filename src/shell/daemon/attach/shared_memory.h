@@ -142,6 +142,12 @@ struct ExitState {
   Published<std::uint32_t> returned_from;  // ...and this is such an IFB device. 0 is none.
 };
 
+// What a picked packet has left for the next of its cap that the daemon decides.
+struct alignas(8) SurchargeDebt {
+  CapId cap = 0;            // 0 is none.
+  std::uint32_t bytes = 0;  // 0 while a packet at the daemon is to pay them.
+};
+
 // How much surcharge a cap has paid. All cores share it, or each could leave one packet unpaid.
 struct Surcharged {
   std::atomic<std::uint32_t> due;  // In parts of ExitState::kWhole of a packet.
@@ -149,6 +155,7 @@ struct Surcharged {
   Published<Instant> until;         // That cap has given up ExitState::surcharge_bytes a second until then.
   Published<std::uint32_t> device;  // Of those that the cap uses, the one with the highest surcharge.
   std::atomic<std::uint64_t> entered;  // Bytes that it has sent there during surcharges, ever.
+  std::atomic<std::uint64_t> debt;     // A SurchargeDebt.
 };
 
 // The attached device by which a source's packets have last come in, and gone on to an exit.

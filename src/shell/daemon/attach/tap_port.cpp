@@ -135,6 +135,7 @@ void TapPort::admit(Instant now) {
   headers_.clear();
   for (TakenPacket& packet : arrived_) {
     if (is_exempt(worker_, packet)) member_of(packet) = kNoAddress;
+    taps_.take_on_debt(packet);
     headers_.push_back(packet.header);
   }
   decisions_.resize(headers_.size());
@@ -167,6 +168,7 @@ void TapPort::end_copies(const TakenPacket& first, const Release* release) {
 }
 
 void TapPort::carry_out(TakenPacket packet, Decision decision) {
+  if (decision.verdict != Verdict::kHold) taps_.settle_debt(packet, passes(decision.verdict));
   if (decision.verdict == Verdict::kDrop) {
     end_copies(packet, nullptr);
     return taps_.finish(packet);

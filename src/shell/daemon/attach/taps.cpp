@@ -208,6 +208,23 @@ Release& Taps::write_at(std::uint32_t place, TakenPacket& packet, Payers payers,
   return release;
 }
 
+void Taps::take_on_debt(TakenPacket& packet) {
+  std::atomic<std::uint64_t>& word = wrapped_at(shared_->surcharged, packet.cap).debt;
+  std::uint64_t seen = word.load();
+  const auto debt = std::bit_cast<SurchargeDebt>(seen);
+  if (debt.bytes == 0 || debt.cap != packet.cap || packet.origin.toll.pays_both ||
+      !word.compare_exchange_strong(seen, std::bit_cast<std::uint64_t>(SurchargeDebt{debt.cap, 0})))
+    return;
+  packet.debt = debt.bytes;
+  packet.header.length += debt.bytes;
+}
+
+void Taps::settle_debt(const TakenPacket& packet, bool has_paid) {
+  if (packet.debt == 0) return;
+  wrapped_at(shared_->surcharged, packet.cap).debt =
+      std::bit_cast<std::uint64_t>(has_paid ? SurchargeDebt{} : SurchargeDebt{packet.cap, packet.debt});
+}
+
 std::size_t Taps::forget_lost() {
   std::size_t lost = 0;
   for (Handover& handover : detour_->handovers) {

@@ -21,6 +21,7 @@ struct TakenPacket {
   Tap tap = kCuttingTap;
   Address peer;             // Its other end, which may be exempt. kNoAddress if NAT has hidden it.
   std::uint64_t flood = 0;  // The same for the copies of one packet or segment. 0 if it has none.
+  std::uint32_t debt = 0;   // The part of its length that is a SurchargeDebt.
 };
 
 // How the names of its devices are to begin. A daemon that takes over cannot use those of the running one.
@@ -50,6 +51,11 @@ class Taps {
   // The same for a further copy of a packet that has been written. Its result is reused by the next such
   // call.
   [[nodiscard]] Release& write_copy(TakenPacket& copy, const Release& first);
+
+  // Adds its cap's SurchargeDebt to the packet's charge, if there is one. It is still owed unless the packet
+  // `has_paid`.
+  void take_on_debt(TakenPacket& packet);
+  void settle_debt(const TakenPacket& packet, bool has_paid);
 
   // Call it for each packet, once it has passed its hook or been dropped. Later ones may then overtake it.
   void finish(const TakenPacket& packet) { shared_->add_away(pages_->state(packet.cap), packet.flow, -1); }

@@ -127,12 +127,23 @@ extern "C" [[gnu::noinline]] int count_entries(__sk_buff* packet, unsigned cap, 
 
 namespace {
 
+// Only the daemon knows whether a cap without a lane has room. Such a cap may owe for one packet at a time.
+bool try_owe(CapId cap, std::uint32_t bytes) {
+  std::uint64_t none = 0;
+  return wrapped_at(shared().surcharged, cap)
+      .debt.compare_exchange_strong(none, std::bit_cast<std::uint64_t>(SurchargeDebt{cap, bytes}));
+}
+
 // A packet that is picked either pays for the others or is dropped. So a cap with room loses nothing.
 [[gnu::always_inline]] bool pays_surcharge(CoreMemory& core, Frame& frame, CapId cap, const ExitState& exit) {
   if (cap == 0 || !is_picked(exit, cap, frame.header.length)) return true;
   const std::uint64_t bytes =
       std::uint64_t{frame.header.length} * ExitState::kWhole / (ExitState::kWhole - exit.surcharge.get());
-  return try_pay_again(core, frame, cap, bytes);
+  const Verdict verdict = pay_again(core, frame, cap, bytes);
+  if (verdict != Verdict::kHold) return passes(verdict);
+  if (frame.segments == 1 && bytes <= 2 * frame.header.length && try_owe(cap, bytes)) return true;
+  count_unsent(core, cap, frame.header.length);
+  return false;
 }
 
 // A program does not learn what becomes of a packet that it passes, but it does for a copy that it sends.

@@ -28,12 +28,13 @@ inline void note_arrival(const Address& source, FlowHash flow, std::uint32_t dev
   return usual.source == static_cast<std::uint32_t>(hash) && usual.device != packet.ifindex;
 }
 
-// A packet that is taken past the exits would never pay. So a flow may have only a few on their way there,
-// for cores that work on it at once, until one of its packets is seen at an exit.
-[[nodiscard]] inline bool may_wait_at_exit(const Frame& frame) {
-  constexpr std::uint8_t kMostUnseen = 4;
+// A packet that is taken past the exits would never pay. So a flow may have only so many on their way there,
+// until one of its packets is seen at an exit: a few for cores that work on it at once, or a batch for a
+// queue.
+[[nodiscard]] inline bool may_wait_at_exit(const Frame& frame, bool has_queue_ahead) {
+  const std::uint8_t most = has_queue_ahead ? UINT8_MAX : 4;
   Published<std::uint8_t>& unseen = wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress));
-  if (unseen.get() >= kMostUnseen) return false;
+  if (unseen.get() >= most) return false;
   unseen.add(1);
   return true;
 }

@@ -173,9 +173,10 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
   const GroupId peer = toll.is_incoming || toll.pays_both ? slot_of(frame.header.destination) : kNoGroup;
   if (toll.is_incoming && outcome.cap != 0) {
     const Wait ahead = wait_ahead(frame, outcome.cap);
-    if (outcome.is_starved) return ahead == Wait::kAtEntry ? kDrop : kWaitsAtExit;
+    if (outcome.is_starved && may_wait_at_exit(frame, /*has_queue_ahead=*/true))
+      return ahead == Wait::kAtEntry ? kDrop : kWaitsAtExit;
     const bool pays_two = ahead == Wait::kLeadsPaid || (is_member(peer) && ahead != Wait::kAtEntry);
-    if (pays_two && may_wait_at_exit(frame)) return kWaitsAtExit;
+    if (pays_two && may_wait_at_exit(frame, /*has_queue_ahead=*/false)) return kWaitsAtExit;
   }
   const bool must_cut = is_member(peer) && tap_for(cap_id(peer, Direction::kIngress)) == kCuttingTap;
   return hand_over_apart(&packet, words_of(frame), std::bit_cast<unsigned>(toll),
@@ -272,19 +273,20 @@ std::uint64_t climbing_bit(const Frame& frame, Direction direction) {
           outcome.cap};
 }
 
-// Has a packet that has paid `cap` pay `bytes` more. It cannot wait for that, and must be dropped if it
-// fails.
-[[gnu::always_inline]] bool try_pay_again(CoreMemory& core, Frame& frame, CapId cap, std::uint32_t bytes) {
+// Has a packet that has paid `cap` pay `bytes` more. It cannot wait for that.
+[[gnu::always_inline]] Verdict pay_again(CoreMemory& core, Frame& frame, CapId cap, std::uint32_t bytes) {
   const std::uint32_t length = std::exchange(frame.header.length, bytes);
   const Verdict verdict = decide(core, frame, direction_of(cap), group_of(cap)).verdict;
   frame.header.length = length;
-  if (verdict == Verdict::kHold) count_unsent(core, cap, length);
-  return passes(verdict);
+  return verdict;
 }
 
 // Packets that have waited leave together, on top of those that pay meanwhile. So they pay again.
 [[gnu::always_inline]] bool pays_for_delay(CoreMemory& core, Frame& frame, CapId cap) {
-  if (cap == 0 || try_pay_again(core, frame, cap, frame.header.length)) return true;
+  if (cap == 0) return true;
+  const Verdict verdict = pay_again(core, frame, cap, frame.header.length);
+  if (passes(verdict)) return true;
+  if (verdict == Verdict::kHold) count_unsent(core, cap, frame.header.length);
   note_starving(cap, /*has_failed=*/1);
   return false;
 }

@@ -196,7 +196,8 @@ template <bool kFacesMembers>
   Frame& frame = new_frame(*core);
   frame.ip_offset = frame.link_bytes = link_bytes;
   const Content content = read(packet, frame);
-  if (content == Content::kMalformed) return pass_unless_malformed(*core, content);
+  if (content == Content::kMalformed && (kFacesMembers || Note::on(packet).exists()))
+    return pass_unless_malformed(*core, content);
 
   Dues dues;
   Standing standing = Standing::kPaid;
@@ -210,7 +211,7 @@ template <bool kFacesMembers>
       core->overflowed_packets.add(1);
       return kDrop;
     }
-    if (content == Content::kOther) frame.tab = {};
+    if (content != Content::kIp) frame.tab = {};
   }
   // The device below sees the same packet, and can have both its ends pay at once.
   const bool pays_below = !kFacesMembers && (traits & (kSendsDown | kWraps)) == kSendsDown && !is_back;
