@@ -83,6 +83,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [xdp](xdp.md): The usual packets are forwarded in the driver, by a copy of the kernel's routes.
 - [attached-queues](attached-queues.md): Queues, stacked devices and fragments behind an attached server's verdict, and what no counter can tell.
 - [attached-exits](attached-exits.md): An attached server charges at the entry, and bills at the exit by a note in the packet.
+- [attached-passages](attached-passages.md): A note names a record, which follows a packet through bridges and tunnels to the last exit.
 - [handover](handover.md): A server that stops in order leaves its debts to the next process, which need not wait.
 - [address-table](address-table.md): The table that finds an address's group.
 - [workers](workers.md): Packets are policed on many cores without a lock.
