@@ -109,7 +109,11 @@ bool forbid_fragments(const Fd& socket, int family) {
 
 std::optional<QueuedError> take_queued_error(const Fd& socket) {
   alignas(cmsghdr) std::array<char, 256> control{};
-  msghdr report{.msg_control = control.data(), .msg_controllen = control.size()};
+  sockaddr_in6 name{};
+  msghdr report{.msg_name = &name,
+                .msg_namelen = sizeof name,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
   if (recvmsg(socket.get(), &report, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return std::nullopt;
   return error_in(report);
 }
@@ -125,15 +129,19 @@ QueuedError error_in(msghdr& report) {
     std::memcpy(sender.data(), CMSG_DATA(part) + sizeof error,
                 std::min(part->cmsg_len - CMSG_LEN(sizeof error), sizeof(sockaddr_in6)));
   }
-  return {error, sender};
+  Endpoint destination;
+  std::memcpy(destination.data(), report.msg_name,
+              std::min<std::size_t>(report.msg_namelen, sizeof(sockaddr_in6)));
+  return {error, sender, destination};
 }
 
 std::optional<std::size_t> reported_mtu(const sock_extended_err& error) {
   if (error.ee_errno != EMSGSIZE || error.ee_info >= UINT16_MAX) return std::nullopt;
   // RFC 8201 has a host discard an error that reports less than IPv6's minimum.
   if (error.ee_origin == SO_EE_ORIGIN_ICMP6 && error.ee_info >= 1280) return error.ee_info;
-  // Routers older than RFC 1191 report 0. Every IPv4 host takes 576 bytes.
-  if (error.ee_origin == SO_EE_ORIGIN_ICMP) return error.ee_info >= 68 ? error.ee_info : 576;
+  // Routers older than RFC 1191 report 0. Every IPv4 host takes 576 bytes. Like Linux, it believes no less
+  // than 552, so that no error can stop small packets.
+  if (error.ee_origin == SO_EE_ORIGIN_ICMP) return error.ee_info >= 68 ? std::max(error.ee_info, 552U) : 576;
   return std::nullopt;
 }
 

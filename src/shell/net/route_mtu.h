@@ -36,13 +36,19 @@ namespace tidegate {
 [[nodiscard]] bool forbid_fragments(const Fd& socket, int family);
 
 struct QueuedError : sock_extended_err {
-  Endpoint sender;  // Of an ICMP error.
+  // A socket that is not connected gets every ICMP error that quotes its port, whatever else that says.
+  [[nodiscard]] bool is_about_datagram_to(const Endpoint& to) const {
+    return destination.host() == to.host() && destination.port() == to.port();
+  }
+
+  Endpoint sender;       // Of an ICMP error.
+  Endpoint destination;  // Of the datagram that it quotes.
 };
 
 // Takes one entry from a socket's error queue, if it has any.
 [[nodiscard]] std::optional<QueuedError> take_queued_error(const Fd& socket);
 
-// The entry in a message that has been read from that queue.
+// The entry in a message that has been read from that queue, with room for a name.
 [[nodiscard]] QueuedError error_in(msghdr& report);
 
 // The MTU that such an entry gives, if it is a router's ICMP error about a datagram that was too big.

@@ -46,10 +46,10 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
   hop.source_ = reaches ? listen : any;
   const bool bare_stamps = !stamps_may_carry_packets();
   while (hop.outlets_->size() < kOutlets) {
-    const Fd& outlet =
-        hop.outlets_
-            ->emplace_back(open_udp_sender(hop.source_), hop.signs_->reported_mtu, hop.signs_->misjudged)
-            .socket();
+    const Fd& outlet = hop.outlets_
+                           ->emplace_back(open_udp_sender(hop.source_), address, hop.signs_->reported_mtu,
+                                          hop.signs_->misjudged)
+                           .socket();
     if (!outlet || !forbid_fragments(outlet, address.family()) ||
         !report_send_errors(outlet, address.family())) {
       return errno_status("cannot open a socket for " + address.to_string());

@@ -32,6 +32,7 @@ struct Report {
   std::array<char, 384> packet;  // The outer headers, and then at least kHeadBytes.
   alignas(cmsghdr) std::array<char, 256> control;
   iovec part;
+  sockaddr_in6 name;
 };
 
 bool is_settled(const std::shared_ptr<Trace>& trace) { return trace->fate != Trace::Fate::kHeld; }
@@ -122,7 +123,9 @@ bool Outlet::read_reports() {
     for (int i = 0; i < kReportsPerRead; ++i) {
       Report& report = reports[i];
       report.part = {report.packet.data(), report.packet.size()};
-      headers[i].msg_hdr = {.msg_iov = &report.part,
+      headers[i].msg_hdr = {.msg_name = &report.name,
+                            .msg_namelen = sizeof report.name,
+                            .msg_iov = &report.part,
                             .msg_iovlen = 1,
                             .msg_control = report.control.data(),
                             .msg_controllen = report.control.size()};
@@ -131,7 +134,8 @@ bool Outlet::read_reports() {
         recvmmsg(socket_.get(), headers.data(), kReportsPerRead, MSG_ERRQUEUE | MSG_DONTWAIT, nullptr);
     for (int i = 0; i < count; ++i) {
       const QueuedError error = error_in(headers[i].msg_hdr);
-      if (const std::optional<std::size_t> mtu = reported_mtu(error)) reported_mtu_ = *mtu;
+      if (const std::optional<std::size_t> mtu = reported_mtu(error); mtu && error.is_about_datagram_to(to_))
+        reported_mtu_ = *mtu;
       if (error.ee_origin != SO_EE_ORIGIN_TIMESTAMPING) continue;
       stamped_ = true;
       if (error.ee_info == SCM_TSTAMP_SND) note_departure({reports[i].packet.data(), headers[i].msg_len});

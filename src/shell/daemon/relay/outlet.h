@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "net/endpoint.h"
 #include "net/fd.h"
 
 namespace tidegate {
@@ -45,10 +46,10 @@ struct Trace {
 // them may find out the fate of another's datagram.
 class Outlet {
  public:
-  // The MTU of each ICMP error that it reads is stored in `reported_mtu`. It sets `misjudged` when a stamp
-  // comes for a datagram that it had taken for lost.
-  Outlet(Fd socket, std::atomic<std::size_t>& reported_mtu, std::atomic<bool>& misjudged)
-      : socket_(std::move(socket)), reported_mtu_(reported_mtu), misjudged_(misjudged) {}
+  // The MTU of each ICMP error about a datagram to `to` is stored in `reported_mtu`. It sets `misjudged` when
+  // a stamp comes for a datagram that it had taken for lost.
+  Outlet(Fd socket, const Endpoint& to, std::atomic<std::size_t>& reported_mtu, std::atomic<bool>& misjudged)
+      : socket_(std::move(socket)), to_(to), reported_mtu_(reported_mtu), misjudged_(misjudged) {}
 
   [[nodiscard]] const Fd& socket() const { return socket_; }
   [[nodiscard]] bool holds_a_datagram() const { return held_memory() > 0; }
@@ -77,6 +78,7 @@ class Outlet {
   void note_departure(std::string_view packet);
 
   Fd socket_;
+  Endpoint to_;
   std::atomic<std::size_t>& reported_mtu_;
   std::atomic<bool>& misjudged_;
   std::atomic<bool> stamped_ = false;

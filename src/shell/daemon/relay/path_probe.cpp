@@ -52,6 +52,7 @@ void PathProbe::read_answers(Instant now, const Socket& socket) {
   for (std::size_t i = 0; i < kMostLinks; ++i) {
     const std::optional<QueuedError> error = take_queued_error(socket->socket);
     if (!error) return;
+    if (!error->is_about_datagram_to(hop_.address().with_port(socket->port))) continue;
     if (error->ee_errno != EMSGSIZE && error->sender.host() == hop_.address().host())
       unanswered_since_ = kNever;
     if (const std::optional<std::size_t> mtu = reported_mtu(*error)) note_link(now, *mtu, socket);
