@@ -91,8 +91,9 @@ TEST_F(Library, DropsAPacketOfALengthThatNoIpPacketHas) {
 
 class LibraryNeighbours : public Library {
  protected:
-  void open(Rate cap, std::uint32_t workers = 2) {
+  void open(Rate cap, std::uint32_t workers = 2, std::optional<Rate> egress_cap = {}) {
     GroupDefinition group = group_with_cap(cap);
+    group.limits.caps.at(static_cast<std::size_t>(Direction::kEgress)) = egress_cap.value_or(cap);
     group.members = {parse_prefix("2001:db8::/64").value()};
     ASSERT_TRUE(api(30s).put_group(group).ok());
     server_.emplace(config, tidegate_options{.workers = workers});
@@ -107,6 +108,39 @@ class LibraryNeighbours : public Library {
     now_ns_ += gap.count();
     return tidegate_worker_passes_uncharged(server_->worker(), now_ns_, datagram.data(), datagram.size(),
                                             &from);
+  }
+
+  void put(const std::string& name, const char* member, Mode mode = Mode::kStrict) {
+    GroupDefinition group = group_with_cap(mode == Mode::kExempt ? kUnlimited : Rate{10'000'000});
+    group.name = name;
+    group.limits.mode = mode;
+    group.members = {parse_member(member).value()};
+    ASSERT_EQ(api(30s).put_group(group).status(), absl::OkStatus());
+  }
+
+  // How many of 40 quiet packets pass in ten seconds, beside a flood of 2,000 a second from the same tunnel.
+  int passed_beside(const std::function<std::string(std::uint32_t)>& flood, const std::string& quiet) {
+    int passed = 0;
+    for (std::uint32_t i = 1; i <= 20'000; ++i) {
+      passes(flood(i % 8), 500us);
+      passed += i % 500 == 0 && passes(quiet, 0s) ? 1 : 0;
+    }
+    return passed;
+  }
+
+  static constexpr std::uint32_t kNoisy = 0x0a00'0101;
+  const Address quiet = Address::ipv4(0x0a00'0201);
+  const Address gateway = Address::ipv4(0x0a00'0001);
+
+  void expect_fair_arp_with_gateway_in(Mode mode) {
+    put("noisy", "10.0.1.0/24");
+    put("quiet", "10.0.2.0/24");
+    put("own", "default:10.0.0.0/8", mode);
+    ASSERT_NO_FATAL_FAILURE(open(Rate{10'000'000}));
+    const auto request = [&](std::uint32_t i) { return arp_datagram(i, Address::ipv4(kNoisy + i), gateway); };
+    const auto answer = [&](std::uint32_t i) { return arp_datagram(99, gateway, Address::ipv4(kNoisy + i)); };
+    EXPECT_EQ(passed_beside(request, arp_datagram(50, quiet, gateway)), 40);
+    EXPECT_EQ(passed_beside(answer, arp_datagram(99, gateway, quiet)), 40);
   }
 
  private:
@@ -140,6 +174,31 @@ TEST_F(LibraryNeighbours, AFloodFromManySendersStaysWithinTheCapsSlack) {
   constexpr int kPartOfEachWorker = 100'000'000 / 8 / 500 / 2;
   EXPECT_LE(bytes, kPartOfEachWorker);
   EXPECT_GE(bytes, kPartOfEachWorker * 9 / 10);
+}
+
+TEST_F(LibraryNeighbours, AFloodSilencesNobodyBesideAnExemptGateway) {
+  expect_fair_arp_with_gateway_in(Mode::kExempt);
+}
+
+TEST_F(LibraryNeighbours, AFloodSilencesNobodyBesideAGatewayThatADefaultHolds) {
+  expect_fair_arp_with_gateway_in(Mode::kStrict);
+}
+
+TEST_F(LibraryNeighbours, AStrangerThatAsksForACustomerLeavesItItsOwnPart) {
+  put("quiet", "10.0.2.0/24");
+  ASSERT_NO_FATAL_FAILURE(open(Rate{10'000'000}));
+  const auto request = [&](std::uint32_t i) { return arp_datagram(i, Address::ipv4(kNoisy + i), quiet); };
+  EXPECT_EQ(passed_beside(request, arp_datagram(50, quiet, gateway)), 40);
+}
+
+TEST_F(LibraryNeighbours, ABlockOfOneDirectionLeavesTheOtherItsNeighbours) {
+  ASSERT_NO_FATAL_FAILURE(open(Rate{10'000'000}, 2, kBlocked));
+  EXPECT_TRUE(passes(advertisement_datagram(1), 1s));
+}
+
+TEST_F(LibraryNeighbours, ABlockOfBothPassesNoDiscovery) {
+  ASSERT_NO_FATAL_FAILURE(open(kBlocked));
+  EXPECT_FALSE(passes(advertisement_datagram(1), 1s));
 }
 
 TEST_F(LibraryNeighbours, KnownIssueATinyShareHasNoSlackForOnePacket) {

@@ -1,10 +1,13 @@
 // The library's calls that run a whole batch, and its watch on data planes that take the steps themselves.
 #include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <map>
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "absl/strings/escaping.h"
 #include "cluster/embedded_server.h"
 #include "net/clock.h"
 #include "packet/octets.h"
@@ -183,6 +186,24 @@ TEST_P(Batches, AStepThatIsLeftOutMakesTheServerUnreadyAndIsNamed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Workers, Batches, testing::Values(0, 1));
+
+TEST(PlainIp, IsParsedAndMarkedFromItsFirstFortyBytes) {
+  const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
+  auto* const memory =
+      static_cast<char*>(mmap(nullptr, 2 * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  ASSERT_EQ(mprotect(memory + page, page, PROT_NONE), 0);
+  char* const ip = memory + page - 40;
+  // TCP segments of 100 bytes: one in IPv6, and one in IPv4 with the most options.
+  for (const char* const start : {"60200000003c0640", "4f02006400000000400600"}) {
+    std::fill_n(ip, 40, 0);
+    absl::HexStringToBytes(start).copy(ip, 40);
+    tidegate_packet packet;
+    ASSERT_TRUE(tidegate_parse_ip(ip, 100, &packet));
+    EXPECT_EQ(packet.length, 100);
+    tidegate_mark_ip(ip, 100);
+  }
+  munmap(memory, 2 * page);
+}
 
 TEST(PlainIp, IsParsedAndMarkedInBothFamilies) {
   for (const Address& address : {kMember, parse_prefix("2001:db8::1").value().base}) {

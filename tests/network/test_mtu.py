@@ -9,10 +9,12 @@ VXLAN runs between the border and the customer, which routes for its guest.
 Usage: test_mtu.py TIDEGATE_PROGRAM [TEST...]
 """
 import contextlib
+import ipaddress
 import json
 import pathlib
 import random
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -305,6 +307,47 @@ class OverIpv4(unittest.TestCase):
         eventually(lambda: explained()["offered"]["bytes"] >= 64 * self.full, 20)
         self.assertGreaterEqual(explained()["forwarded"]["bytes"], self.full, "The known issue is gone.")
         print("Known issue path-mtu shows: packets that a narrow link dropped count as forwarded")
+
+    def forge_errors(self, to, port, mtu):
+        """From the router to s0, about a datagram from each of its ports."""
+        def packed(address):
+            return ipaddress.ip_address(address).packed
+
+        if ":" in to:
+            kind, error = (socket.AF_INET6, socket.IPPROTO_ICMPV6), struct.pack("!BBHI", 2, 0, 0, mtu)
+            quoted = struct.pack("!IHBB", 6 << 28, 1460, socket.IPPROTO_UDP, 64)
+        else:
+            kind, error = (socket.AF_INET, socket.IPPROTO_ICMP), struct.pack("!BBHI", 3, 4, 0, mtu)
+            quoted = struct.pack("!HHIBBH", 0x4500, 1500, 0x4000, 64, socket.IPPROTO_UDP, 0)
+        with socket.socket(kind[0], socket.SOCK_RAW, kind[1]) as raw:
+            for line in run("ss -Huan", "s0").splitlines():
+                source, _, own_port = line.split()[3].rpartition(":")
+                if source.strip("[]") != self.ANYCAST:
+                    continue
+                message = bytearray(error + quoted + packed(self.ANYCAST) + packed(to)
+                                    + struct.pack("!4H", int(own_port), port, 1480, 0))
+                struct.pack_into("!H", message, 2, -int.from_bytes(message, "big") % 0xffff)
+                raw.sendto(message, (self.ANYCAST, 0))
+
+    def expect_to_pass_for_a_while(self, size):
+        for _ in range(10):
+            self.assertEqual(burst(size), 64)
+            time.sleep(0.1)
+
+    def test_errors_about_other_traffic_are_ignored(self):
+        self.send_all_through_s0()
+        self.assertEqual(burst(self.full), 64)
+        for to, port in (self.CORE, 4789), (self.CUSTOMER, 9):
+            self.forge_errors(to, port, 1300)
+            self.expect_to_pass_for_a_while(self.full)
+
+    def test_no_error_stops_small_packets(self):
+        self.send_all_through_s0()
+        self.assertEqual(burst(self.full), 64)
+        self.forge_errors(self.CUSTOMER, 4789, 68)
+        self.expect_to_pass_for_a_while(500)
+        self.forge_errors(self.CUSTOMER, 4789, 1300)
+        eventually(lambda: burst(self.full) == 0, 15)  # So such errors do reach the server.
 
     def test_a_flood_gets_few_errors(self):
         set_mtu("customer", 1400)

@@ -64,7 +64,7 @@ std::vector<int> shares(std::uint32_t floods,
     const Instant now = Instant{} + i * 100us;
     const std::uint32_t customer = i % 5000 == 4999 ? 0 : 1 + i % floods;
     NeighbourSender sender = sender_of(customer == 0 ? 0 : 1 + i % 97);
-    sender.customer = GroupId{customer + 1};
+    sender.party.customer = GroupId{customer + 1};
     passed[customer] += limiter.admit(now, sender) && now >= Instant{5s} ? 1 : 0;
   }
   return passed;
@@ -97,10 +97,10 @@ TEST(NeighbourLimiter, AFloodSilencesNoneOfThirtyThousandCustomers) {
   std::vector<GroupId> silenced;
   for (GroupId customer = 2; customer <= 30'000; ++customer) {
     for (int i = 0; i < 20; ++i) {
-      sender.customer = 1;
+      sender.party.customer = 1;
       std::ignore = limiter.admit(now += 5ms, sender);
     }
-    sender.customer = customer;
+    sender.party.customer = customer;
     if (!limiter.admit(now, sender) && customer > 100) silenced.push_back(customer);
   }
   EXPECT_EQ(silenced, std::vector<GroupId>());

@@ -22,6 +22,15 @@ void Classifier::find_customers(std::span<const PacketHeader> packets, std::span
   }
 }
 
+Party Classifier::party_of(const PacketHeader& packet) const {
+  Charge ends;
+  find_customers({&packet, 1}, {&ends, 1});
+  const bool is_senders = ends.destination == kNoGroup ||
+                          (ends.source != kNoGroup &&
+                           (addresses_.is_named(packet.source) || !addresses_.is_named(packet.destination)));
+  return {customer_of(is_senders ? ends.source : ends.destination), !is_senders};
+}
+
 bool Classifier::is_blocked(const Charge& charge) const {
   return tidegate::is_blocked(terms_in(lanes_), cap_id(charge.source, Direction::kEgress)) ||
          tidegate::is_blocked(terms_in(lanes_), cap_id(charge.destination, Direction::kIngress));

@@ -5,6 +5,7 @@
 #include "datapath/bulletin.h"
 #include "datapath/lanes.h"
 #include "packet/address_table.h"
+#include "packet/neighbour_limiter.h"
 
 namespace tidegate {
 
@@ -28,8 +29,18 @@ class Classifier {
   // As classify(), but a customer's address keeps its slot though the other end is exempt.
   void find_customers(std::span<const PacketHeader> packets, std::span<Charge> charges) const;
 
+  // Its sender's, unless that may be a gateway, which serves many customers: an address in no group, in an
+  // exempt one, or held only by a default.
+  [[nodiscard]] Party party_of(const PacketHeader& packet) const;
+
   [[nodiscard]] bool has_exemptions() const { return bulletin_.exempt_slots.get() != 0; }
   [[nodiscard]] bool is_blocked(const Charge& charge) const;
+
+  // The group of a slot that classify() gave, which may be a ceiling's.
+  [[nodiscard]] GroupId customer_of(GroupId slot) const {
+    const GroupId parent = lanes_.terms(cap_id(slot, Direction::kIngress)).parent.get();
+    return parent == kNoGroup ? slot : parent;
+  }
 
  private:
   void exempt(std::span<Charge> charges) const;

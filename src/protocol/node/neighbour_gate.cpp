@@ -23,23 +23,28 @@ std::optional<Instant> take_one(Instant now, Instant full_at, double bytes) {
 
 bool NeighbourGate::admit(Instant now, std::span<const std::byte> datagram, const PacketHeader& header,
                           const TunnelSource& from) {
+  const NeighbourSender sender{from.host, from.port, source_mac(datagram), header.source,
+                               worker_.party_of(header)};
+  if (header.source.family == Family::kIpv4) return senders_.admit(now, sender);
   Charge groups;
   worker_.classify({&header, 1}, {&groups, 1});
-  const GroupId customer =
-      worker_.customer_of(groups.source != kNoGroup ? groups.source : groups.destination);
-  const NeighbourSender sender{from.host, from.port, source_mac(datagram), header.source, customer};
-  const bool is_arp = header.source.family == Family::kIpv4;
-  return is_arp ? senders_.admit(now, sender) : admit_discovery(now, groups, sender);
+  return admit_discovery(now, groups, sender);
 }
 
 bool NeighbourGate::admit_discovery(Instant now, const Charge& groups, const NeighbourSender& sender) {
   boost::container::static_vector<std::pair<CapId, Instant>, 4> taken;
+  bool crosses_block = false;
   for (const Direction direction : {Direction::kEgress, Direction::kIngress}) {
     const GroupId member = direction == Direction::kEgress ? groups.source : groups.destination;
     if (member == kNoGroup) continue;
     // Without a ceiling the two slots are the same, and its bucket is set to the same time twice.
     for (const GroupId slot : {member, worker_.customer_of(member)}) {
-      const CapId cap = cap_id(slot, direction);
+      CapId cap = cap_id(slot, direction);
+      if (worker_.is_blocked(cap)) {  // The other direction needs its neighbours too.
+        cap = cap_id(slot, direction == Direction::kEgress ? Direction::kIngress : Direction::kEgress);
+        crosses_block = true;
+      }
+      if (worker_.is_blocked(cap)) return false;
       const std::optional<double> even_bytes = worker_.even_bytes_of(cap);
       if (!even_bytes) continue;
       const std::optional<Instant> full_at = take_one(now, full_at_[cap], kUnchargedPart * *even_bytes);
@@ -48,7 +53,7 @@ bool NeighbourGate::admit_discovery(Instant now, const Charge& groups, const Nei
     }
   }
   // A packet that meets no cap needs no exemption, and so leaves its sender's room to those that do.
-  if (taken.empty() || !senders_.admit(now, sender)) return false;
+  if ((taken.empty() && !crosses_block) || !senders_.admit(now, sender)) return false;
   for (const auto& [cap, full_at] : taken) full_at_[cap] = full_at;
   return true;
 }

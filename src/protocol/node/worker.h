@@ -43,11 +43,14 @@ class Worker {
   // See Classifier.
   void find_customers(std::span<const PacketHeader> packets, std::span<Charge> charges);
   [[nodiscard]] bool has_exemptions() const { return classifier_.has_exemptions(); }
+  [[nodiscard]] GroupId customer_of(GroupId slot) const { return classifier_.customer_of(slot); }
+  [[nodiscard]] Party party_of(const PacketHeader& packet) {
+    reader_.quiescent();
+    return classifier_.party_of(packet);
+  }
 
-  // The group of a slot that classify() gave, which may be a ceiling's.
-  [[nodiscard]] GroupId customer_of(GroupId slot) const {
-    const GroupId parent = lanes_.terms(cap_id(slot, Direction::kIngress)).parent.get();
-    return parent == kNoGroup ? slot : parent;
+  [[nodiscard]] bool is_blocked(CapId cap) const {
+    return (lanes_.terms(cap).flags.get() & LaneTerms::kBlocked) != 0;
   }
 
   // This worker's bytes a second, if all workers of the region shared the cap evenly. None if it is

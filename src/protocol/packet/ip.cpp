@@ -40,6 +40,31 @@ TcpFlow ipv6_flow(Bytes ip) {
   return is_extended ? kUnknownFlow : kNotTcp;
 }
 
+PacketFault parse_fixed_ipv4(Bytes ip, PacketHeader& header, Scope network) {
+  if (ip.size() < kIpv4HeaderBytes) return PacketFault::kTruncated;
+  const std::size_t header_bytes = ipv4_header_bytes(ip);
+  header.length = is_big_tcp(ip, read16(ip, 2), read8(ip, 9)) ? ip.size() : read16(ip, 2);
+  if (read8(ip, 0) >> 4U != 4 || header_bytes < kIpv4HeaderBytes || header.length < header_bytes) {
+    return PacketFault::kBadIpHeader;
+  }
+  header.source = load_address(Family::kIpv4, &ip[12]).in(network);
+  header.destination = load_address(Family::kIpv4, &ip[16]).in(network);
+  header.markable = (ip[1] & kIpv4Ecn) != std::byte{0};
+  return check_length(ip, header.length);
+}
+
+PacketFault parse_fixed_ipv6(Bytes ip, PacketHeader& header, Scope network) {
+  if (ip.size() < kIpv6HeaderBytes) return PacketFault::kTruncated;
+  if (std::to_integer<unsigned>(ip[0]) >> 4U != 6) return PacketFault::kBadIpHeader;
+  header.length = is_big_tcp(ip, read16(ip, 4), read8(ip, 6)) ? ip.size() : kIpv6HeaderBytes + read16(ip, 4);
+  header.source = load_address(Family::kIpv6, &ip[8]).in(network);
+  header.destination = load_address(Family::kIpv6, &ip[24]).in(network);
+  header.markable = (ip[1] & kIpv6Ecn) != std::byte{0};
+  return check_length(ip, header.length);
+}
+
+bool says_ipv6(Bytes ip) { return !ip.empty() && read8(ip, 0) >> 4U == 6; }
+
 }  // namespace
 
 TcpFlow tcp_flow_of(Bytes ip) {
@@ -54,32 +79,23 @@ PacketFault check_length(Bytes ip, std::size_t length) {
 }
 
 PacketFault parse_ipv4(Bytes ip, PacketHeader& header, Scope network) {
-  if (ip.size() < kIpv4HeaderBytes) return PacketFault::kTruncated;
-  const std::size_t header_bytes = ipv4_header_bytes(ip);
-  header.length = is_big_tcp(ip, read16(ip, 2), read8(ip, 9)) ? ip.size() : read16(ip, 2);
-  if (read8(ip, 0) >> 4U != 4 || header_bytes < kIpv4HeaderBytes || header.length < header_bytes) {
-    return PacketFault::kBadIpHeader;
-  }
-  header.source = load_address(Family::kIpv4, &ip[12]).in(network);
-  header.destination = load_address(Family::kIpv4, &ip[16]).in(network);
-  header.markable = (ip[1] & kIpv4Ecn) != std::byte{0};
-  header.tcp_flow = ipv4_flow(ip);
-  return check_length(ip, header.length);
+  const PacketFault fault = parse_fixed_ipv4(ip, header, network);
+  if (fault == PacketFault::kNone) header.tcp_flow = ipv4_flow(ip);
+  return fault;
 }
 
 PacketFault parse_ipv6(Bytes ip, PacketHeader& header, Scope network) {
-  if (ip.size() < kIpv6HeaderBytes) return PacketFault::kTruncated;
-  if (std::to_integer<unsigned>(ip[0]) >> 4U != 6) return PacketFault::kBadIpHeader;
-  header.length = is_big_tcp(ip, read16(ip, 4), read8(ip, 6)) ? ip.size() : kIpv6HeaderBytes + read16(ip, 4);
-  header.source = load_address(Family::kIpv6, &ip[8]).in(network);
-  header.destination = load_address(Family::kIpv6, &ip[24]).in(network);
-  header.markable = (ip[1] & kIpv6Ecn) != std::byte{0};
-  header.tcp_flow = ipv6_flow(ip);
-  return check_length(ip, header.length);
+  const PacketFault fault = parse_fixed_ipv6(ip, header, network);
+  if (fault == PacketFault::kNone) header.tcp_flow = ipv6_flow(ip);
+  return fault;
 }
 
 PacketFault parse_ip(Bytes ip, PacketHeader& header) {
-  return !ip.empty() && read8(ip, 0) >> 4U == 6 ? parse_ipv6(ip, header) : parse_ipv4(ip, header);
+  return says_ipv6(ip) ? parse_ipv6(ip, header) : parse_ipv4(ip, header);
+}
+
+PacketFault parse_fixed_ip(Bytes ip, PacketHeader& header) {
+  return says_ipv6(ip) ? parse_fixed_ipv6(ip, header, {}) : parse_fixed_ipv4(ip, header, {});
 }
 
 void mark_ip_congestion(Writable ip) {

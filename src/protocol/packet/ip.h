@@ -6,7 +6,7 @@
 
 #include "packet/header.h"
 
-// Reads and marks a plain IPv4 or IPv6 packet. Only its fixed header is touched.
+// Reads and marks a plain IPv4 or IPv6 packet. Only its fixed header and TCP's ports are touched.
 namespace tidegate {
 
 // Why some bytes yield no packet to police.
@@ -28,7 +28,10 @@ enum class PacketFault : std::uint8_t {
 [[nodiscard]] PacketFault parse_ipv6(std::span<const std::byte> ip, PacketHeader& header, Scope network = {});
 [[nodiscard]] PacketFault parse_ip(std::span<const std::byte> ip, PacketHeader& header);
 
-// As those three find it, for a caller that knows the rest already.
+// As that, but it reads only the fixed header, and so leaves `tcp_flow` alone.
+[[nodiscard]] PacketFault parse_fixed_ip(std::span<const std::byte> ip, PacketHeader& header);
+
+// As the first three find it, for a caller that knows the rest already.
 [[nodiscard]] TcpFlow tcp_flow_of(std::span<const std::byte> ip);
 
 // Sets "congestion experienced" (RFC 3168) in a packet that has been accepted, and is markable.

@@ -48,7 +48,7 @@ bool NeighbourLimiter::admit(Instant now, const NeighbourSender& sender) {
     const std::size_t first = kind * kBucketsPerKind;
     const std::size_t hash = mix(tunnel, name);
     const auto use = [&](std::size_t row, std::size_t places) {
-      return &uses_[2 * (first + (hash % places + sender.customer) % places) + row];
+      return &uses_[2 * (first + (hash % places + sender.party.number()) % places) + row];
     };
     return Limit{full_at_[first + hash % kBucketsPerKind],
                  {use(0, kBucketsPerKind), use(1, kBucketsPerKind - 1)},

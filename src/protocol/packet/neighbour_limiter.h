@@ -10,12 +10,22 @@
 
 namespace tidegate {
 
+// On whose part of a shared limit a packet counts.
+struct Party {
+  GroupId customer = kNoGroup;
+  bool is_from_others = false;  // The customer is its target, and not its sender.
+
+  [[nodiscard]] std::uint64_t number() const {
+    return 2 * std::uint64_t{customer} + (is_from_others ? 1 : 0);
+  }
+};
+
 struct NeighbourSender {
   Address tunnel;  // The outer source address and port.
   std::uint16_t port = 0;
   std::uint64_t mac = 0;  // What the frame claims.
   Address address;
-  GroupId customer = kNoGroup;  // The group of that address, or else of the one that it asks for or answers.
+  Party party;
 };
 
 // Limits how much ARP and IPv6 neighbour discovery a sender may pass uncharged. The two are counted apart. A

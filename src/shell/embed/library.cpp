@@ -103,7 +103,7 @@ bool tidegate_parse_vxlan(const void* datagram, size_t size, tidegate_packet* pa
 }
 
 bool tidegate_parse_ip(const void* ip, size_t size, tidegate_packet* packet) {
-  return parse_with(parse_ip, ip, size, packet);
+  return parse_with(parse_fixed_ip, ip, size, packet);
 }
 
 bool tidegate_passes_uncharged(tidegate_server* server, const void* datagram, size_t size,

@@ -135,12 +135,8 @@ void DataPort::drop_too_big(Instant now, const Datagram& datagram, const PacketH
   counters_.too_big.add(1);
   const Endpoint* const sender = reader_.sender_of_long(datagram);
   if (sender == nullptr) return;
-  Charge groups;
-  worker_.classify({&header, 1}, {&groups, 1});
-  const GroupId customer =
-      worker_.customer_of(groups.source != kNoGroup ? groups.source : groups.destination);
-  too_big_replies_.reply(
-      now, {datagram, header, *sender, customer, writer_.longest_datagram(datagram.onward.hop)});
+  too_big_replies_.reply(now, {datagram, header, *sender, worker_.party_of(header),
+                               writer_.longest_datagram(datagram.onward.hop)});
 }
 
 void DataPort::pass(Datagram datagram, const PacketHeader& header, Verdict verdict) {

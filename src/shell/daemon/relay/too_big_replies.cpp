@@ -38,7 +38,7 @@ bool TooBigReplies::is_within_limits(Instant now, const Dropped& packet) {
   if (now < replied_at + kRepeatGap) return false;
   if (!limiter_) limiter_.emplace();
   const NeighbourSender sender{packet.sender.host(), packet.sender.port(), pair, packet.header.source,
-                               packet.customer};
+                               packet.party};
   if (!limiter_->admit(now, sender)) return false;
   replied_at = now;
   return true;

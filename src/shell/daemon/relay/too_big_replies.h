@@ -18,7 +18,7 @@ class TooBigReplies {
     const Datagram& datagram;
     const PacketHeader& header;
     const Endpoint& sender;  // The outer source.
-    GroupId customer;
+    Party party;
     std::size_t longest_datagram;  // That would have fitted.
   };
 
