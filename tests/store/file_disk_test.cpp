@@ -1,7 +1,10 @@
 #include <SQLiteCpp/Database.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
+#include <map>
 #include <random>
 
 #include "absl/strings/str_cat.h"
@@ -48,6 +51,23 @@ class FileDiskTest : public testing::Test {
   TestDisk disk;
   std::string snapshot = consensus::seal_snapshot({}, "the state");
 };
+
+TEST_F(FileDiskTest, WhatRootWritesBelongsToTheOwnerOfTheDirectory) {
+  constexpr uid_t kService = 65'534;
+  if (chown(scratch.path().c_str(), kService, kService) != 0) GTEST_SKIP() << "it takes root";
+  const fs::path services = scratch.path() / "a1";
+  ASSERT_EQ(disk.open(services), absl::OkStatus());
+  ASSERT_EQ(disk.write(entries_from(1, 3, 10)), absl::OkStatus());
+  ASSERT_EQ(disk.save_snapshot(snapshot), absl::OkStatus());
+  std::map<std::string, uid_t> owners;
+  for (const fs::directory_entry& file : fs::directory_iterator(services)) {
+    struct stat facts{};
+    ASSERT_EQ(stat(file.path().c_str(), &facts), 0);
+    owners[file.path().filename()] = facts.st_uid;
+  }
+  EXPECT_THAT(owners,
+              AllOf(testing::SizeIs(testing::Ge(4)), testing::Each(testing::Pair(testing::_, kService))));
+}
 
 TEST_F(FileDiskTest, AgreesWithTheReferenceOnRandomWrites) {
   ASSERT_EQ(disk.save_snapshot(snapshot), absl::OkStatus());

@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <system_error>
 
+#include "base/file_owner.h"
 #include "base/status.h"
 
 namespace tidegate {
@@ -25,19 +26,12 @@ bool sync_folder_of(const fs::path& path) {
   return (folder && fsync(folder.get()) == 0) || errno == EACCES || errno == EINVAL;
 }
 
-// Only root may give a file away. Anybody else's stays theirs.
-void give_to_owner_of_folder(const Fd& file, const fs::path& path) {
-  struct stat folder{};
-  if (stat(folder_of(path).c_str(), &folder) == 0)
-    std::ignore = fchown(file.get(), folder.st_uid, folder.st_gid);
-}
-
 absl::Status replace_file(const fs::path& path, std::string_view contents, const struct stat* old) {
   std::string draft = path.string() + ".XXXXXX";
   const Fd file(mkostemp(draft.data(), O_CLOEXEC));
   if (!file) return errno_status("cannot create " + path.string());
   if (old == nullptr) {
-    give_to_owner_of_folder(file, path);
+    give_to_owner_of_folder(draft);
   } else if (fchown(file.get(), old->st_uid, old->st_gid) == 0) {
     fchmod(file.get(), S_IRUSR | S_IWUSR | (old->st_mode & S_IRGRP));
   }
@@ -55,7 +49,7 @@ absl::Status make_directory(const fs::path& directory, mode_t mode) {
   if (directory.empty() || fs::is_directory(directory, error)) return absl::OkStatus();
   TIDEGATE_TRY(make_directory(directory.parent_path(), ACCESSPERMS));
   if (mkdir(directory.c_str(), mode) == 0) {
-    give_to_owner_of_folder(Fd(open(directory.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC)), directory);
+    give_to_owner_of_folder(directory);
     if (sync_folder_of(directory)) return absl::OkStatus();
   }
   absl::Status failure = errno_status("cannot create " + directory.string());

@@ -11,6 +11,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/file_owner.h"
 #include "base/status.h"
 #include "net/fd.h"
 #include "store/damage.h"
@@ -105,6 +106,7 @@ class FileDisk final : public consensus::Disk {
 absl::StatusOr<Fd> lock_directory(const fs::path& directory) {
   const fs::path path = directory / kLockName;
   Fd lock(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (lock) give_to_owner_of_folder(path);
   if (lock && ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
   if (errno == EWOULDBLOCK)
     return absl::FailedPreconditionError(directory.string() + " is in use by another process");

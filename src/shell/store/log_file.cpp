@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "absl/strings/str_cat.h"
+#include "base/file_owner.h"
 #include "base/status.h"
 #include "store/damage.h"
 
@@ -91,6 +92,7 @@ absl::StatusOr<std::unique_ptr<LogFile>> LogFile::open(const std::filesystem::pa
 absl::Status LogFile::prepare(NodeId owner) {
   database_ =
       std::make_unique<SQLite::Database>(path_.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE);
+  give_to_owner_of_folder(path_);  // SQLite then does the same for its other files.
 
   // An exclusive lock spares the shared-memory file. The limit gives space back after a burst.
   database_->exec("PRAGMA locking_mode = EXCLUSIVE");

@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <fstream>
 
+#include "base/file_owner.h"
 #include "base/status.h"
 #include "consensus/snapshots/snapshot_format.h"
 #include "net/fd.h"
@@ -23,6 +24,7 @@ constexpr std::size_t kSyncEveryBytes = std::size_t{4} << 20;
 absl::Status write_synced(const std::filesystem::path& path, std::string_view bytes) {
   const Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return errno_status("cannot create " + path.string());
+  give_to_owner_of_folder(path);
   // An old file keeps its blocks. Only a longer one is cut.
   if (struct stat old{}; ::fstat(file.get(), &old) != 0 ||
                          (old.st_size > std::ssize(bytes) && ::ftruncate(file.get(), std::ssize(bytes)) != 0))

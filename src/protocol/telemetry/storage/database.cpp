@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sqlite3.h>
 
+#include "base/file_owner.h"
+
 namespace tidegate::telemetry {
 namespace {
 
@@ -35,6 +37,7 @@ void Database::set_aside(const std::filesystem::path& path) {
 
 Database::Database(const std::filesystem::path& path)
     : sqlite_(path.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE | SQLite::OPEN_NOMUTEX) {
+  give_to_owner_of_folder(path);  // SQLite then does the same for its other files.
   // With exclusive locking there is no shared-memory file, which could fault on a full disk.
   sqlite_.exec(
       "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"

@@ -8,6 +8,7 @@
 
 #include <cstring>
 
+#include "base/file_owner.h"
 #include "base/status.h"
 #include "net/clock.h"
 #include "net/frame.h"
@@ -184,6 +185,7 @@ absl::Status SuccessorPort::open(const std::filesystem::path& directory) {
   unlink((directory / kSocketName).c_str());
   if (!reach(listener, directory, bind) || listen(listener.get(), 1) != 0)
     return errno_status("cannot listen at " + (directory / kSocketName).string());
+  give_to_owner_of_folder(directory / kSocketName);
   listener_ = std::move(listener);
   host_.loop().watch(listener_, EventLoop::Lane::kBulk, [this] { accept(); });
   host_.copy_feed_to(std::bind_front(&SuccessorPort::pass_on, this));
