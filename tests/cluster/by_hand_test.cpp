@@ -11,6 +11,7 @@ using testing::HasSubstr;
 
 TEST_F(ByHand, ARegionIsCreatedOnceAndOnlyOnRequest) {
   EXPECT_THAT(run_tidegate(command("server", "s0")).output, HasSubstr("cluster.key"));
+  std::filesystem::create_directories(scratch.path() / "disks/a0/lost+found");
   ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
   Program allocator(command("allocator", "a0"));
   Program server(command("server", "s0"));

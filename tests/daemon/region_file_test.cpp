@@ -132,6 +132,15 @@ TEST(RegionFile, OnlyAFoundersMustListMoreServersThanMayBeDead) {
               testing::HasSubstr("more servers than the 2"));
 }
 
+TEST(RegionFile, OnlyAFoundersMustHaveRoomForItsServers) {
+  json file = region_with(30);
+  file["max_servers"] = 1;
+  EXPECT_THAT(message_of(founding_region(parsed(file)).status()),
+              testing::HasSubstr("max_servers allows at most 1"));
+  EXPECT_THAT(ignored_limits(parsed(file).stated_limits, founding_region(parsed(region_with(30))).value()),
+              testing::ElementsAre(testing::HasSubstr("ignoring max_servers 1")));
+}
+
 TEST(RegionFile, NamesTheFieldAndTheCause) {
   const std::vector<std::tuple<std::string, json, std::string>> mistakes = {
       {"/nexthop", "x", "nexthop: there is no such setting"},

@@ -1,5 +1,7 @@
 #include "daemon/founding.h"
 
+#include <algorithm>
+
 #include "base/status.h"
 #include "net/fd.h"
 #include "net/secrets.h"
@@ -18,7 +20,10 @@ absl::StatusOr<std::vector<fs::path>> prepare_founding(const RegionFile& file, N
   const fs::path directory = file.directory_of(allocator);
   const fs::path mark = founding_mark(file, allocator);
   TIDEGATE_TRY(make_private_directory(directory));
-  if (!fs::is_empty(directory) && !fs::exists(mark)) {
+  const auto is_used = [](const fs::directory_entry& entry) {
+    return entry.path().filename() != "lost+found";
+  };
+  if (std::any_of(fs::directory_iterator(directory), {}, is_used) && !fs::exists(mark)) {
     return absl::FailedPreconditionError(directory.string() + " is not empty: this allocator has run before");
   }
   std::vector<fs::path> created;

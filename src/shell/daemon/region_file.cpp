@@ -155,15 +155,15 @@ void read_limits(const Fields& top, RegionFile& file) {
   }
   file.min_cap = *min_cap;
   const std::size_t servers = file.servers.size();
+  // The region may have outgrown these, and the file of a node that joins need not list every server. Only a
+  // founder's are checked against its roster.
   file.max_servers =
-      top.number("max_servers", std::max<std::size_t>(Region{}.max_servers, servers), servers, kMaxNodeIndex);
+      top.number("max_servers", std::max<std::size_t>(Region{}.max_servers, servers), 1, kMaxNodeIndex);
   file.tolerates_zone = top.has_text("tolerated_dead");
   if (file.tolerates_zone && top.text("tolerated_dead") != "zone")
     top.refuse("tolerated_dead", R"(it must be a whole number, or "zone")");
   if (file.tolerates_zone) return;
-  // The file of a node that joins need not list every server. A founder's is checked against its roster.
-  file.tolerated_dead =
-      top.number("tolerated_dead", default_tolerated_dead(servers), 0, file.max_servers - 1);
+  file.tolerated_dead = top.number("tolerated_dead", default_tolerated_dead(servers), 0, kMaxNodeIndex - 1);
 }
 
 std::map<std::string, std::string> limits_as_text(const auto& region, std::string tolerance) {
