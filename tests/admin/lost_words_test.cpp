@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "admin/live_region.h"
 #include "client/api_client.h"
 
@@ -46,6 +48,34 @@ TEST_F(LostWords, ALineEndInAValueDropsNoCondition) {
   EXPECT_EQ(erase("", "--if-version 1 --idempotency-key 'key\r\n'").exit_code, 2);
   EXPECT_TRUE(exists());
   EXPECT_EQ(erase("\r", "").exit_code, 0);
+}
+
+TEST_F(LostWords, ARestoreGivesTheVersionOfItsLastStep) {
+  create();
+  ASSERT_EQ(run("tidegate backup backup && tidegate outage-policy even-shares").exit_code, 0);
+  const int before = call("GET", "/v1/status").json["version"];
+  const Outcome restored = run("tidegate restore backup --discard-later-changes --json");
+  ASSERT_EQ(restored.exit_code, 0) << restored.output;
+  const std::string answer = restored.output.substr(restored.output.find('{'));
+  EXPECT_GT(nlohmann::json::parse(answer)["version"], before);
+}
+
+TEST_F(LostWords, TokenCommandsThatRunTogetherAllTakeEffect) {
+  const Outcome added =
+      run("for n in $(seq 30); do tidegate token add many t$n read >/dev/null & done; wait; grep -c ' read ' "
+          "many");
+  EXPECT_EQ(added.output, "30\n");
+}
+
+TEST_F(LostWords, AnAllocatorThatHasJustWokenTakesNoRunningServerForPoweredOff) {
+  fault("partition", "s1", "a0");
+  fault("pause", "a0");
+  std::this_thread::sleep_for(1200ms);
+  fault("resume", "a0");
+  int status = 0;
+  EXPECT_TRUE(
+      eventually([&] { return (status = call("DELETE", "/v1/servers/s1?powered_off=true").status) != 503; }));
+  EXPECT_EQ(status, 409);
 }
 
 TEST_F(LostWords, AChangeThatIsSavedBeforeAClosedPipeExitsAsSaved) {

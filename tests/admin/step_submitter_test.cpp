@@ -1,6 +1,6 @@
 #include "admin/step_submitter.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <deque>
 
@@ -15,11 +15,15 @@ class StepSubmitterTest : public testing::Test {
   const absl::Status not_made = absl::UnavailableError("was not made");
   std::deque<absl::StatusOr<wire::CommandResult>> tries;
   wire::Command command;
+  std::stop_source caller;
+  bool hangs_up_during_a_try = false;
   StepSubmitter submitter{[this](const wire::Command&) {
-    auto outcome = std::move(tries.front());
-    tries.pop_front();
-    return outcome;
-  }};
+                            if (hangs_up_during_a_try) caller.request_stop();
+                            auto outcome = std::move(tries.front());
+                            tries.pop_front();
+                            return outcome;
+                          },
+                          caller.get_token()};
 };
 
 TEST_F(StepSubmitterTest, NeverDeniesACommitThatMayStillBeMade) {
@@ -42,7 +46,24 @@ TEST_F(StepSubmitterTest, RemembersAnUndecidedBatchThroughLaterSteps) {
   EXPECT_TRUE(submitter.submit(command).ok());
   command.mutable_stage()->mutable_begin();
   EXPECT_EQ(submitter.submit(command).status(), undecided);
-  EXPECT_EQ(submitter.failure(absl::AbortedError("hung up")), undecided);
+  caller.request_stop();
+  EXPECT_EQ(submitter.submit(command).status(), undecided);
+}
+
+TEST_F(StepSubmitterTest, NeverCallsAnImportSavedForAStepThatOnlyPreparesIt) {
+  command.mutable_stage()->mutable_begin();
+  tries.assign(3, absl::DeadlineExceededError("the change is saved"));
+  const absl::Status outcome = submitter.submit(command).status();
+  EXPECT_TRUE(absl::IsUnavailable(outcome));
+  EXPECT_THAT(std::string(outcome.message()), testing::HasSubstr("changed nothing"));
+}
+
+TEST_F(StepSubmitterTest, MakesNoFurtherTryOnceTheCallerHasHungUp) {
+  command.mutable_groups();
+  tries = {absl::ResourceExhaustedError("busy"), wire::CommandResult()};
+  hangs_up_during_a_try = true;
+  EXPECT_TRUE(absl::IsAborted(submitter.submit(command).status()));
+  EXPECT_EQ(tries.size(), 1);
 }
 
 }  // namespace

@@ -53,6 +53,15 @@ TEST(ApiClient, RepeatsAWriteElsewhereUnderTheSameKey) {
   EXPECT_NE(well.keys().at(0), well.keys().at(1));
 }
 
+TEST(ApiClient, TakesNoLongCallPastAReplicaThatIsBusyWithAnother) {
+  FakeReplica busy(http::error_response(absl::ResourceExhaustedError("busy with another import")));
+  FakeReplica idle({.body = R"({"version": 7})"});
+  ApiClient client = ApiClient::create({.endpoints = {busy.url(), idle.url()}, .patience = 300ms}).value();
+  EXPECT_THAT(client.call({.method = "DELETE", .path = "/v1/groups/acme"}, kBulkAttempt).status().message(),
+              HasSubstr("busy"));
+  EXPECT_THAT(idle.keys(), SizeIs(0));
+}
+
 TEST(ApiClient, DoesNotRepeatARefusal) {
   FakeReplica replica(http::error_response(absl::FailedPreconditionError("if_version: it is 9")));
   ApiClient client = ApiClient::create({.endpoints = {replica.url()}}).value();

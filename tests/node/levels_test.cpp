@@ -127,6 +127,8 @@ TEST(UpgradeProgress, NamesEachNodeThatItWaitsFor) {
   EXPECT_EQ(refusal(true), "OK");
   fleet.servers[1].newest_level = 2;
   EXPECT_EQ(Upgrade(fleet, {}).state(), "ready");
+  fleet.servers[2].newest_level = 1;  // It is heard, and so has yet to finish its drain.
+  EXPECT_THAT(refusal(true), testing::EndsWith("upgrade them first: s2"));
 }
 
 }  // namespace

@@ -141,15 +141,21 @@ http::Response response_to(const wire::CommandResult& result) {
   return json_response(answer);
 }
 
-// It follows a restore's groups, under a key of its own, so that a repeat of the call completes it.
-absl::Status restore_policy(OutagePolicy policy, const NodeLink& link, const Request& request) {
+// It follows a restore's groups, under a key of its own, so that a repeat of the call completes it. Returns
+// its version.
+absl::StatusOr<ConfigVersion> restore_policy(OutagePolicy policy, const NodeLink& link,
+                                             const Request& request) {
   TIDEGATE_ASSIGN(wire::Command command, command_for(request));
   if (!command.idempotency_key().empty()) command.mutable_idempotency_key()->append("/policy");
   command.set_outage_policy(static_cast<std::uint32_t>(policy));
   const auto start = [command](Instant now, AllocatorNode& node, const auto& finish) {
     node.submit(now, command, [finish](Instant, auto result) { finish(std::move(result)); });
   };
-  return outcome_of(link.await<wire::CommandResult>(start));
+  if (const auto result = link.await<wire::CommandResult>(start); outcome_of(result).ok())
+    return result->version();
+  return absl::DeadlineExceededError(
+      fmt::format("the groups are restored and saved, but the outage policy may not be: set it to {}",
+                  to_string(policy)));
 }
 
 // Runs one import or restore at a time, which bounds the memory that they take.
@@ -158,22 +164,12 @@ class Loader {
   using Reader = absl::StatusOr<Load> (*)(const Request&);
 
   absl::Status load(Reader read, const NodeLink& link, const Request& request, const Reply& reply) {
-    const std::unique_lock lock(busy_, std::try_to_lock);
+    std::unique_lock lock(busy_, std::try_to_lock);
     if (!lock) return absl::ResourceExhaustedError("this replica is busy with another import or restore");
-    const absl::Cleanup end_progress = [this] {
-      progress_.phase = "idle";
-      ::malloc_trim(0);  // Or each of the threads that take turns here would keep what it once needed.
-    };
-    progress_.groups = progress_.staged = 0;
-    progress_.phase = "checking";
-    TIDEGATE_ASSIGN(Load load, read(request));
-    progress_.groups = load.rows.size();
-    const OutagePolicy policy = load.outage_policy.value_or(OutagePolicy::kStop);
-    TIDEGATE_ASSIGN(http::Response response, apply(std::move(load), link, request));
-    TIDEGATE_ASSIGN(const bool dry_run, query_flag(request, "dry_run"));
-    if (!dry_run && Json::parse(response.body).contains("outage_policy"))
-      TIDEGATE_TRY(restore_policy(policy, link, request));
-    reply(std::move(response));
+    absl::StatusOr<http::Response> response = read_and_apply(read, link, request);
+    lock.unlock();  // Before the answer, which the caller's next import may follow at once.
+    reply(response.ok() ? *std::move(response) : http::error_response(response.status()));
+    ::malloc_trim(0);  // Or each of the threads that take turns here would keep what it once needed.
     return absl::OkStatus();
   }
 
@@ -184,6 +180,22 @@ class Loader {
   }
 
  private:
+  absl::StatusOr<http::Response> read_and_apply(Reader read, const NodeLink& link, const Request& request) {
+    const absl::Cleanup end_progress = [this] { progress_.phase = "idle"; };
+    progress_.groups = progress_.staged = 0;
+    progress_.phase = "checking";
+    TIDEGATE_ASSIGN(Load load, read(request));
+    progress_.groups = load.rows.size();
+    const OutagePolicy policy = load.outage_policy.value_or(OutagePolicy::kStop);
+    TIDEGATE_ASSIGN(http::Response response, apply(std::move(load), link, request));
+    TIDEGATE_ASSIGN(const bool dry_run, query_flag(request, "dry_run"));
+    if (dry_run) return response;
+    Json answer = Json::parse(response.body);
+    if (!answer.contains("outage_policy")) return response;
+    TIDEGATE_ASSIGN(answer["version"], restore_policy(policy, link, request));
+    return json_response(answer);
+  }
+
   absl::StatusOr<http::Response> apply(Load load, const NodeLink& link, const Request& request) {
     TIDEGATE_ASSIGN(const bool dry_run, query_flag(request, "dry_run"));
     TIDEGATE_ASSIGN(wire::Command stamp, command_for(request));

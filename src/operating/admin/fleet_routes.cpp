@@ -79,11 +79,12 @@ absl::Status uncordon_server(const NodeLink& link, const Request& request, const
 // running.
 absl::Status check_silent(const FleetStatus& fleet, NodeId id) {
   const auto server = std::ranges::find(fleet.servers, id, &FleetServer::id);
-  const auto self = std::ranges::find(fleet.replicas, fleet.self, &FleetReplica::id);
-  const bool others_hear_it = self != fleet.replicas.end() && std::ranges::count(self->missed, id) > 0;
-  if (server == fleet.servers.end() || (server->last_heard.value_or(1s) >= 1s && !others_hear_it))
-    return absl::OkStatus();
-  return absl::AbortedError(fmt::format("{} is running, so drain it instead", to_string(id)));
+  if (server == fleet.servers.end()) return absl::OkStatus();
+  if (server->is_reached || server->last_heard.value_or(1s) < 1s)
+    return absl::AbortedError(fmt::format("{} is running, so drain it instead", to_string(id)));
+  if (fleet.can_tell_silence) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("the allocators have yet to listen for {} for long enough", to_string(id)));
 }
 
 absl::Status remove_server(const NodeLink& link, const Request& request, const Reply& reply) {

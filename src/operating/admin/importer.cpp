@@ -22,14 +22,17 @@ constexpr auto kLongestLastWait = 10s;
 
 constexpr auto kLongestProgress = 90s;  // A stage that is idle for two minutes is discarded.
 
-StepSubmitter submitter_for(const NodeLink& link) {
-  return StepSubmitter([link](const wire::Command& command) {
+StepSubmitter submitter_for(const NodeLink& link, const std::stop_token& called_off = {}) {
+  const auto submit = [link, called_off](const wire::Command& command) {
     return link.await<wire::CommandResult>(
-        [copy = command](Instant now, AllocatorNode& node, const auto& finish) mutable {
-          node.submit(now, std::move(copy), [finish](Instant, auto outcome) { finish(std::move(outcome)); });
+        [copy = command, called_off](Instant now, AllocatorNode& node, const auto& finish) mutable {
+          node.submit(
+              now, std::move(copy), [finish](Instant, auto outcome) { finish(std::move(outcome)); },
+              called_off);
         },
         absl::StatusCode::kDeadlineExceeded);
-  });
+  };
+  return StepSubmitter(submit, called_off);
 }
 
 wire::Command with_verdict(wire::Command stamp, wire::CommandResult verdict) {
@@ -38,7 +41,8 @@ wire::Command with_verdict(wire::Command stamp, wire::CommandResult verdict) {
 }
 
 // Patience runs out only while the slowest server makes no progress.
-void wait_for_servers(const NodeLink& link, ConfigVersion version, Duration patience) {
+void wait_for_servers(const NodeLink& link, ConfigVersion version, Duration patience,
+                      const std::stop_token& called_off) {
   const auto slowest = [version](Instant now, AllocatorNode& node, const auto& finish) {
     ConfigVersion least = version;
     for (const FleetServer& server : node.status(now).servers) {
@@ -48,7 +52,7 @@ void wait_for_servers(const NodeLink& link, ConfigVersion version, Duration pati
   };
   const auto start = std::chrono::steady_clock::now();
   auto moved_at = start;
-  for (ConfigVersion reached = 0;; std::this_thread::sleep_for(5ms)) {
+  for (ConfigVersion reached = 0; !called_off.stop_requested(); std::this_thread::sleep_for(5ms)) {
     const ConfigVersion least = link.await<ConfigVersion>(slowest).value_or(version);
     const auto now = std::chrono::steady_clock::now();
     if (least > reached) moved_at = now;
@@ -81,11 +85,7 @@ absl::StatusOr<wire::CommandResult> save_verdict(const NodeLink& link, wire::Com
 
 absl::StatusOr<wire::CommandResult> run_import(const NodeLink& link, Import import, ImportProgress& progress,
                                                const std::stop_token& abandoned) {
-  StepSubmitter submitter = submitter_for(link);
-  const auto submit = [&](const wire::Command& command) -> absl::StatusOr<wire::CommandResult> {
-    if (!abandoned.stop_requested()) return submitter.submit(command);
-    return submitter.failure(absl::AbortedError("the caller hung up, so nothing was changed"));
-  };
+  StepSubmitter submitter = submitter_for(link, abandoned);
   std::deque<ConfigVersion> recent;  // Of the last steps. Other changes may lie between them.
   // One step at a time leaves the replicas' event loops free while it is saved, and slows down when they are
   // busy.
@@ -94,10 +94,11 @@ absl::StatusOr<wire::CommandResult> run_import(const NodeLink& link, Import impo
     const bool last = command.stage().has_commit();
     progress.phase = last ? "switching" : "staging";
     if (!recent.empty() && (last || recent.size() == kStepsAhead)) {
-      wait_for_servers(link, last ? recent.back() : recent.front(), last ? kLongestLastWait : kLongestWait);
+      wait_for_servers(link, last ? recent.back() : recent.front(), last ? kLongestLastWait : kLongestWait,
+                       abandoned);
       recent.pop_front();
     }
-    const auto result = submit(command);
+    const auto result = submitter.submit(command);
     if (!result.ok()) {
       if (command.has_stage()) link.submit(import.abort_command(), [](const auto&) {});
       return result.status();
@@ -108,7 +109,7 @@ absl::StatusOr<wire::CommandResult> run_import(const NodeLink& link, Import impo
   }
   if (import.result().code() == 0) return import.result();
   // A refused step has not spent the key, unless it was the last.
-  return submit(with_verdict(import.stamp(), import.result()));
+  return submitter.submit(with_verdict(import.stamp(), import.result()));
 }
 
 }  // namespace tidegate::admin

@@ -17,18 +17,20 @@ absl::StatusOr<wire::CommandResult> StepSubmitter::submit(const wire::Command& c
   const bool makes_change = command.has_groups() || command.stage().commit();
   absl::Status error;
   for (int tries = 0, refusals = 0; tries < kTriesOfAStep && refusals < kRefusalsOfAStep;) {
+    if (called_off_.stop_requested()) {
+      error = absl::AbortedError("the caller hung up, so nothing was changed");
+      break;
+    }
     absl::StatusOr<wire::CommandResult> result = submit_(command);
     if (result.ok()) return result;
     error = result.status();
     if (makes_change && absl::IsDeadlineExceeded(error)) undecided_ = error;
     ++(absl::IsResourceExhausted(error) && undecided_.ok() ? refusals : tries);
   }
-  return failure(std::move(error));
-}
-
-absl::Status StepSubmitter::failure(absl::Status cause) const {
-  if (undecided_.ok()) return cause;
-  return undecided_;
+  if (!undecided_.ok()) return undecided_;
+  if (!absl::IsDeadlineExceeded(error)) return error;
+  return absl::UnavailableError(
+      "this call changed nothing: the allocators or the servers were too slow to prepare it");
 }
 
 }  // namespace tidegate::admin

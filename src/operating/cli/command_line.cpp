@@ -5,7 +5,6 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <cstdio>
 #include <exception>
 #include <filesystem>
 #include <span>
@@ -14,6 +13,7 @@
 #include "cli/override_command.h"
 #include "cli/reference.h"
 #include "commands/commands.h"
+#include "commands/target.h"
 #include "net/fd.h"
 
 namespace tidegate {
@@ -56,7 +56,7 @@ void add_commands(CLI::App& app, const CheckingTools& tools) {
 int run(int argc, char** argv, const CheckingTools* tools) {
   const std::string_view command = command_in({argv, static_cast<std::size_t>(argc)});
   if (tools == nullptr && (command == "cluster" || command == "lab" || command == "sim")) {
-    fmt::print(stderr, "tidegate: {}\n", message_of(become_checking_program(argv)));
+    remark(fmt::format("tidegate: {}\n", message_of(become_checking_program(argv))));
     return kBadUsage;  // To `lab run`, 1 would mean a broken promise.
   }
   // These describe the tools too, where they are installed.
@@ -84,8 +84,7 @@ int run_command_line(int argc, char** argv, const CheckingTools* tools) {
   try {
     return run(argc, argv, tools);
   } catch (const std::exception& error) {
-    std::fputs(fmt::format("tidegate: {}\n", error.what()).c_str(), stderr);
-    return 1;
+    return report_failure(absl::InternalError(error.what()));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "base/status.h"
+#include "commands/target.h"
 
 namespace tidegate {
 
@@ -14,7 +15,7 @@ inline void on_run(CLI::App& command, std::function<absl::Status()> action) {
   command.callback([action = std::move(action)] {
     const absl::Status status = action();
     if (status.ok()) return;
-    fmt::print(stderr, "tidegate: {}\n", message_of(status));
+    remark(fmt::format("tidegate: {}\n", message_of(status)));
     throw CLI::RuntimeError(absl::IsInvalidArgument(status) ? 2 : 1);
   });
 }

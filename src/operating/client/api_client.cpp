@@ -201,12 +201,15 @@ absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
     std::optional<absl::Status> setback = setback_in(response, write);
     if (!setback && failures.may_be_saved() && !speaks_for_the_key(response))
       setback = absl::UnavailableError("");
+    if (!setback && write && response.ok() && response->status / 100 == 2 && options_.on_saved)
+      options_.on_saved();
     if (!setback) return response;
     failures.add(*setback, response.ok() && !is_proxys_failure(*response, write));
     // Waiting for one replica must not use up the time of those that have not been tried.
     if (request.abandoned.stop_requested() && tries < connections_.size())
       deadline = Clock::now() + options_.patience;
-    prefer_next();
+    // An import that another replica began would end the one that this replica is busy with.
+    if (!attempt || !response.ok() || response->status != 429) prefer_next();
     const bool tried_all = tries % connections_.size() == 0;
     if (Clock::now() >= deadline || (tried_all && failures.only_distrust())) return failures.summary();
     if (tried_all) std::this_thread::sleep_for(20ms * std::min<std::size_t>(tries, 5));

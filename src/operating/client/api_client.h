@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -24,6 +25,7 @@ struct ClientOptions {
   http::ConnectionOptions connection;
   std::chrono::milliseconds patience{10'000};  // A call starts no new attempt after this long.
   std::chrono::milliseconds attempt{3'000};    // How long one replica gets to answer an ordinary call.
+  std::function<void()> on_saved;              // Is called whenever a write has succeeded.
 };
 
 // The endpoints and the token in DIR/cluster.json.

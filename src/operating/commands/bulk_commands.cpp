@@ -57,9 +57,9 @@ http::Response send_showing_progress(ApiClient& client, http::Request request) {
   const bool terminal = ::isatty(STDERR_FILENO) != 0;
   while (response.wait_for(terminal ? 200ms : 1s) != std::future_status::ready) {
     const std::string progress = progress_of(replicas);
-    if (!progress.empty()) fmt::print(stderr, "{}{}", progress, terminal ? "\033[K\r" : "\n");
+    if (!progress.empty()) remark(progress + (terminal ? "\033[K\r" : "\n"));
   }
-  if (terminal) fmt::print(stderr, "\033[K");
+  if (terminal) remark("\033[K");
   return or_fail(response.get());
 }
 
@@ -70,7 +70,7 @@ http::Response send_showing_progress(ApiClient& client, http::Request request) {
   if (!answer.contains(problems)) fail(http::status_of(response));
   for (const Json& problem : answer[problems]) {
     const std::string line = problem.at("line") == 0 ? "" : ":" + cell(problem.at("line"));
-    fmt::print(stderr, "{}{}: {}\n", load.file, line, printable(cell(problem.at("message"))));
+    remark(fmt::format("{}{}: {}\n", load.file, line, printable(cell(problem.at("message")))));
   }
   fail(absl::InvalidArgumentError("nothing was changed"));
 }

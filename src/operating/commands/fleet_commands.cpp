@@ -164,9 +164,9 @@ class FleetChange {
     const std::uint64_t version = Json::parse(saved.body).at("version");
     saved_version_ = version;
     const bool json = arguments_.target->json;
-    if (!json) print_saved(fmt::format("Saved at version {}.\n", version));
+    if (!json) print(fmt::format("Saved at version {}.\n", version));
     const std::string state = follow(id, version, goal);
-    if (json) print_saved(to_text({{"id", to_string(id)}, {"version", version}, {"state", state}}));
+    if (json) print(to_text({{"id", to_string(id)}, {"version", version}, {"state", state}}));
     if (state == goal) return;
     remark(fmt::format("tidegate: {} is not {} yet, and the change goes on. {}\n", to_string(id), goal,
                        advice(id, goal)));
@@ -211,7 +211,7 @@ class FleetChange {
       still_pending();
     }
     if (!arguments_.target->json)
-      print_saved(fmt::format("{} has had no packet for {} s.\n", to_string(id), arguments_.idle_s));
+      print(fmt::format("{} has had no packet for {} s.\n", to_string(id), arguments_.idle_s));
   }
 
   // A server becomes active on the others' word, whether or not it runs.
@@ -222,7 +222,7 @@ class FleetChange {
       return entry.is_object() && (entry.at("ready") == true || entry.at("last_heard_ms").is_null());
     });
     if (entry.is_object() && entry.at("ready") == true) {
-      if (!arguments_.target->json) print_saved(fmt::format("{} is ready for traffic.\n", to_string(id)));
+      if (!arguments_.target->json) print(fmt::format("{} is ready for traffic.\n", to_string(id)));
       return;
     }
     if (entry.is_object() && entry.at("last_heard_ms").is_null()) {
@@ -245,8 +245,7 @@ class FleetChange {
       if (status.at("version") < version) return false;
       const Json entry = entry_of(status, id);
       const std::string seen = entry.is_null() ? std::string(kRemoved) : cell(entry.at("state"));
-      if (seen != state && !arguments_.target->json)
-        print_saved(fmt::format("{} is {}.\n", to_string(id), seen));
+      if (seen != state && !arguments_.target->json) print(fmt::format("{} is {}.\n", to_string(id), seen));
       state = seen;
       return state == goal;
     });

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <thread>
@@ -39,7 +41,7 @@ std::uint64_t save(ApiClient& client, std::string path, const Json& body, bool q
   const http::Response saved =
       or_fail(client.call({.method = "PATCH", .path = std::move(path), .body = to_text(body)}));
   const std::uint64_t version = Json::parse(saved.body).at("version");
-  if (!quietly) print_saved(fmt::format("Saved at version {}.\n", version));
+  if (!quietly) print(fmt::format("Saved at version {}.\n", version));
   return version;
 }
 
@@ -54,11 +56,20 @@ Json status_once_complete(ApiClient& client, std::uint64_t version, Duration tim
   }
 }
 
+// Somebody may have called the change off, or made another.
+bool has_limits(const Json& status, Json wanted) {
+  if (wanted.contains("min_cap"))
+    wanted["min_cap"] = parse_rate(wanted["min_cap"].get<std::string>()).value_or(Rate{}).bits_per_second;
+  return std::ranges::all_of(std::array{"min_cap", "max_servers", "tolerated_dead"}, [&](const char* name) {
+    return !wanted.contains(name) || wanted[name] == status.at(name);
+  });
+}
+
 void print_limits(const Json& status, bool json) {
   Json limits;
   for (const char* const name : {"min_cap", "max_servers", "tolerated_dead", "counted_zones", "next_limits"})
     limits[name] = status.at(name);
-  if (json) return print_saved(to_text(limits));
+  if (json) return print(to_text(limits));
   TextTable rows{{"", "MIN CAP", "MAX SERVERS", "TOLERATED DEAD"}};
   const auto add_row = [&rows](std::string title, const Json& values) {
     std::string dead = cell(values.at("tolerated_dead"));
@@ -72,7 +83,7 @@ void print_limits(const Json& status, bool json) {
   };
   add_row("in force", limits);
   if (!limits["next_limits"].is_null()) add_row("changing to", limits["next_limits"]);
-  print_saved(align_columns(rows));
+  print(align_columns(rows));
 }
 
 void run_limits(const LimitsArguments& arguments) {
@@ -82,12 +93,16 @@ void run_limits(const LimitsArguments& arguments) {
   if (body.empty()) return print_limits(get_json(client, "/v1/status"), json);
   const Json status =
       status_once_complete(client, save(client, "/v1/limits", body, json), from_seconds(arguments.wait_s));
-  if (!status.is_null()) return print_limits(status, json);
-  remark(
-      "tidegate: the change is not complete yet, and goes on. `tidegate status` names the servers that it "
-      "waits "
-      "for. To call it off, set the old limits again.\n");
-  still_pending();
+  if (status.is_null()) {
+    remark(
+        "tidegate: the change is not complete yet, and goes on. `tidegate status` names the servers that it "
+        "waits for. To call it off, set the old limits again.\n");
+    still_pending();
+  }
+  print_limits(status, json);
+  if (has_limits(status, body)) return;
+  remark("tidegate: another change has taken the place of this one\n");
+  throw CLI::RuntimeError(1);
 }
 
 void add_limits(CLI::App& fleet) {
@@ -117,7 +132,7 @@ void add_zone(CLI::App& fleet) {
     ApiClient client = connect(*target);
     const std::uint64_t version =
         save(client, "/v1/zones/" + http::percent_encode(*zone), {{"nodes", *nodes}}, target->json);
-    if (target->json) print_saved(to_text({{"zone", *zone}, {"version", version}}));
+    if (target->json) print(to_text({{"zone", *zone}, {"version", version}}));
   });
 }
 

@@ -6,7 +6,6 @@
 
 #include <CLI/CLI.hpp>
 #include <array>
-#include <csignal>
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
@@ -21,7 +20,6 @@ namespace {
 constexpr auto kGlance = 150ms;
 
 constexpr std::size_t kStragglersNamed = 10;
-constexpr int kStillPending = 4;
 
 std::string describe(const Rollout& rollout) {
   const std::size_t late = rollout.stragglers.size();
@@ -30,12 +28,6 @@ std::string describe(const Rollout& rollout) {
   return fmt::format("Applied on {} of {} servers; not yet on {}{}.\n", rollout.servers - late,
                      rollout.servers, fmt::join(named, ", "),
                      late > named.size() ? fmt::format(" and {} more", late - named.size()) : "");
-}
-
-absl::Status write_out(const std::string& text) {
-  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0)
-    return absl::OkStatus();
-  return absl::DataLossError(errno_status("cannot write the output").message());
 }
 
 }  // namespace
@@ -57,7 +49,7 @@ std::shared_ptr<WaitOptions> add_wait_options(CLI::App& command) {
 
 void report_rollout(ApiClient& client, const Target& target, const WaitOptions& wait,
                     const std::string& headline, Json answer) {
-  if (!target.json) print_saved(headline);
+  if (!target.json) print(headline);
   const auto timeout = wait.wait ? from_seconds(wait.timeout_s) : (target.json ? 0ms : kGlance);
   const auto rollout =
       client.wait_until_applied(answer.at("version"), std::chrono::ceil<std::chrono::milliseconds>(timeout));
@@ -67,15 +59,14 @@ void report_rollout(ApiClient& client, const Target& target, const WaitOptions& 
     answer["stragglers"] = rollout->stragglers;
   }
   if (target.json) {
-    print_saved(to_text(answer));
+    print(to_text(answer));
   } else {
-    print_saved(rollout.ok() ? describe(*rollout)
-                             : "No allocator could say which servers have applied it.\n");
+    print(rollout.ok() ? describe(*rollout) : "No allocator could say which servers have applied it.\n");
   }
   if (wait.wait && !(rollout.ok() && rollout->stragglers.empty())) still_pending();
 }
 
-void still_pending() { throw CLI::RuntimeError(kStillPending); }
+void still_pending() { throw CLI::RuntimeError(kSavedButUnfinished); }
 
 Json get_json(ApiClient& client, std::string path, http::Fields query) {
   return Json::parse(or_fail(client.get(std::move(path), std::move(query))));
@@ -95,18 +86,9 @@ std::string read_input(const std::string& path) {
 }
 
 void print(const std::string& text) {
-  if (const absl::Status written = write_out(text); !written.ok()) fail(written);
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0)
+    fail(absl::DataLossError(errno_status("cannot write the output").message()));
 }
-
-void print_saved(const std::string& text) {
-  std::signal(SIGPIPE, SIG_IGN);  // The exit code must say that it is saved, even if nobody reads on.
-  const absl::Status written = write_out(text);
-  if (written.ok()) return;
-  remark(fmt::format("tidegate: the change is saved, but {}\n", message_of(written)));
-  still_pending();
-}
-
-void remark(const std::string& text) { std::fputs(text.c_str(), stderr); }
 
 std::string cell(const Json& value) {
   if (value.is_null()) return "-";

@@ -34,10 +34,6 @@ void report_rollout(ApiClient& client, const Target& target, const WaitOptions& 
 [[nodiscard]] Json get_json(ApiClient& client, std::string path, http::Fields query = {});
 [[nodiscard]] std::string read_input(const std::string& path);  // `-` is standard input.
 void print(const std::string& text);
-void print_saved(const std::string& text);  // After a change, so its error is code 4.
-
-// To standard error. Unlike fmt::print() it does not throw if that fails, which would change the exit code.
-void remark(const std::string& text);
 
 // A string as it is, `-` for null, and anything else as JSON.
 [[nodiscard]] std::string cell(const Json& value);

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
+#include <cstdio>
 #include <cstdlib>
 
 #include "absl/strings/ascii.h"
@@ -15,6 +18,8 @@ namespace {
 
 // Longer than a replica waits for a majority, so that its reason for failing gets through.
 constexpr std::chrono::milliseconds kAttempt{3500};
+
+std::atomic<bool> is_saved = false;
 
 std::string from_environment(const char* name) {
   const char* value = std::getenv(name);
@@ -95,15 +100,31 @@ ApiClient connect(const Target& given) {
   options.connection = target.connection;
   options.patience = std::chrono::milliseconds(static_cast<std::int64_t>(target.timeout_s * 1000));
   options.attempt = kAttempt;
+  options.on_saved = note_saved;
   ApiClient client = or_fail(ApiClient::create(std::move(options)));
   client.prefer_ready();
   return client;
 }
 
-void fail(const absl::Status& error) {
-  fmt::print(stderr, "tidegate: {}\n", printable(std::string(error.message())));
-  if (absl::IsInvalidArgument(error) || absl::IsOutOfRange(error)) throw CLI::RuntimeError(2);
-  throw CLI::RuntimeError(absl::IsUnavailable(error) ? 3 : 1);
+void note_saved() {
+  is_saved = true;
+  std::signal(SIGPIPE, SIG_IGN);  // The exit code must say so, even if nobody reads on.
 }
+
+int report_failure(const absl::Status& error) {
+  remark(fmt::format("tidegate: {}{}\n", is_saved ? "the change is saved, but " : "",
+                     printable(std::string(error.message()))));
+  if (is_saved) return kSavedButUnfinished;
+  if (absl::IsInvalidArgument(error) || absl::IsOutOfRange(error)) return 2;
+  return absl::IsUnavailable(error) ? 3 : 1;
+}
+
+void remark(const std::string& text) {
+  const auto before = std::signal(SIGPIPE, SIG_IGN);
+  std::fputs(text.c_str(), stderr);
+  if (!is_saved) std::signal(SIGPIPE, before);
+}
+
+void fail(const absl::Status& error) { throw CLI::RuntimeError(report_failure(error)); }
 
 }  // namespace tidegate

@@ -32,8 +32,19 @@ struct Target {
 // Ends the command if it cannot.
 [[nodiscard]] ApiClient connect(const Target& given);
 
-// Prints the error and ends the command. The exit code is 2 for bad input, 3 if the region gave no answer,
-// and otherwise 1.
+inline constexpr int kSavedButUnfinished = 4;  // An exit code.
+
+// From then on, whatever ends the command says that its change is saved. The client of connect() calls it.
+void note_saved();
+
+// Prints the error, and returns the exit code: kSavedButUnfinished once a change is saved. Until then it is 2
+// for bad input, 3 if the region gave no answer, and otherwise 1.
+[[nodiscard]] int report_failure(const absl::Status& error);
+
+// To standard error. Unlike fmt::print() it survives a failure of that, which would change the exit code.
+void remark(const std::string& text);
+
+// Ends the command with that report.
 [[noreturn]] void fail(const absl::Status& error);
 
 template <typename Value>

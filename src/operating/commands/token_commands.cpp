@@ -1,4 +1,7 @@
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
@@ -13,6 +16,16 @@
 
 namespace tidegate::commands {
 namespace {
+
+// Keeps other commands from changing the file between this one's reading and writing. It locks the folder, as
+// the file itself is replaced.
+Fd lock_folder_of(const std::string& file) {
+  const std::filesystem::path folder =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(file)).parent_path();
+  Fd lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (lock) std::ignore = TEMP_FAILURE_RETRY(::flock(lock.get(), LOCK_EX));  // Not every file system can.
+  return lock;
+}
 
 // Refuses to write a file that an allocator would not take.
 void store(const std::string& file, const std::vector<Token>& tokens) {
@@ -32,6 +45,7 @@ void add_add(CLI::App& parent) {
       command.add_option("access", "What it may do")->required()->check(CLI::IsMember({"read", "write"}));
   command.callback([=] {
     const auto path = file->as<std::string>();
+    const Fd lock = lock_folder_of(path);
     auto tokens = std::filesystem::exists(path) ? or_fail(load_tokens(path)) : std::vector<Token>{};
     const Token token{name->as<std::string>(),
                       access->as<std::string>() == "read" ? http::Access::kRead : http::Access::kWrite,
@@ -41,7 +55,8 @@ void add_add(CLI::App& parent) {
     }
     tokens.push_back(token);
     store(path, tokens);
-    print_saved(token.secret + "\n");
+    note_saved();
+    print(token.secret + "\n");
   });
 }
 
@@ -51,6 +66,7 @@ void add_remove(CLI::App& parent) {
   const auto* name = command.add_option("name", "The token's name")->required();
   command.callback([=] {
     const auto path = file->as<std::string>();
+    const Fd lock = lock_folder_of(path);
     auto tokens = or_fail(load_tokens(path));
     if (std::erase_if(tokens, [name](const Token& token) { return token.name == name->as<std::string>(); }) ==
         0) {

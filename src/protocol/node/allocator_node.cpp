@@ -153,8 +153,9 @@ class AllocatorNode::Parts {
     save(now, command.SerializeAsString(), std::move(done));
   }
 
-  void submit_through_gate(Instant now, wire::Command command, Submitted done) {
-    const WriteGate::Ticket ticket = gate.ticket_for(now, command);
+  void submit_through_gate(Instant now, wire::Command command, Submitted done, std::stop_token called_off) {
+    WriteGate::Ticket ticket = gate.ticket_for(now, command);
+    ticket.called_off = std::move(called_off);
     done = gate.hold_answer(std::move(done));
     if (ticket.size == WriteGate::Size::kHeavy)
       return heavy_calls.submit(now, ticket, std::move(command), std::move(done));
@@ -311,18 +312,20 @@ Instant AllocatorNode::next_deadline() const {
                    parts.held_changes.empty() ? kNever : parts.replicas_settle});
 }
 
-void AllocatorNode::submit(Instant now, wire::Command command, Submitted done) {
+void AllocatorNode::submit(Instant now, wire::Command command, Submitted done, std::stop_token called_off) {
   parts_->follow_consensus(now);
   if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) return done(now, loss);
   if (parts_->current || region().level == newest_level() || !(command.has_groups() || command.has_stage()))
-    return submit_at_level(now, std::move(command), std::move(done));
+    return submit_at_level(now, std::move(command), std::move(done), std::move(called_off));
   // A replica that has just started may have yet to find the region's level in its log.
-  read(now, [this, command = std::move(command), done](Instant then, const absl::Status& status) mutable {
-    status.ok() ? submit_at_level(then, std::move(command), done) : done(then, status);
+  read(now, [this, command = std::move(command), done, called_off](Instant then,
+                                                                   const absl::Status& status) mutable {
+    status.ok() ? submit_at_level(then, std::move(command), done, called_off) : done(then, status);
   });
 }
 
-void AllocatorNode::submit_at_level(Instant now, wire::Command command, Submitted done) {
+void AllocatorNode::submit_at_level(Instant now, wire::Command command, Submitted done,
+                                    std::stop_token called_off) {
   parts_->follow_consensus(now);
   fit_to_level(region().level, command);
   if (region().level >= kSecondLevel && (command.has_groups() || command.stage().has_add()))
@@ -340,7 +343,7 @@ void AllocatorNode::submit_at_level(Instant now, wire::Command command, Submitte
     // These never wait for the servers, so that an operator can drain one that holds up the rest.
     parts_->submit(now, command, std::move(done));
   } else {
-    parts_->submit_through_gate(now, std::move(command), std::move(done));
+    parts_->submit_through_gate(now, std::move(command), std::move(done), std::move(called_off));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -56,8 +57,9 @@ class AllocatorNode {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
-  // `done` gets a result once the change is saved. The result may be a refusal.
-  void submit(Instant now, wire::Command command, Submitted done);
+  // `done` gets a result once the change is saved. The result may be a refusal. A change that still waits for
+  // the servers can be called off.
+  void submit(Instant now, wire::Command command, Submitted done, std::stop_token called_off = {});
 
   // Inside a successful `done`, config() holds every change acknowledged before this call. For its
   // events too, ask for kAll.
@@ -100,7 +102,7 @@ class AllocatorNode {
  private:
   class Parts;
 
-  void submit_at_level(Instant now, wire::Command command, Submitted done);
+  void submit_at_level(Instant now, wire::Command command, Submitted done, std::stop_token called_off);
 
   std::unique_ptr<Parts> parts_;
 };

@@ -32,7 +32,8 @@ void describe_nodes(Instant now, const Region& region, const LeaseService& lease
                              .idle = record.idle,
                              .disk_fails = fresh && record.disk_fails,
                              .policy_in_use = fresh ? record.policy_in_use : OutagePolicy::kStop,
-                             .newest_level = fresh ? std::optional(record.newest_level) : std::nullopt});
+                             .newest_level = fresh ? std::optional(record.newest_level) : std::nullopt,
+                             .is_reached = lease.reach().count_reaching(now, region.replicas, entry.id) > 0});
   }
   for (const NodeId replica : lease.replicas()) {
     const PeerRecord peer =
@@ -46,6 +47,7 @@ void describe_nodes(Instant now, const Region& region, const LeaseService& lease
   const auto most = std::ranges::max_element(
       fleet.replicas, {}, [](const FleetReplica& replica) { return replica.shards.count(); });
   if (most != fleet.replicas.end() && most->shards.any()) fleet.owner = most->id;
+  fleet.can_tell_silence = lease.reach().can_tell_silence(now, fleet.self, region.replicas);
   fleet.awaited.assign(lease.reach().awaited().begin(), lease.reach().awaited().end());
 }
 

@@ -61,6 +61,7 @@ struct FleetServer {
   bool disk_fails = false;
   OutagePolicy policy_in_use = OutagePolicy::kStop;
   std::optional<Level> newest_level;  // That its program knows, if it has been heard lately.
+  bool is_reached = false;            // By any replica, as far as each has lately said.
 };
 
 // One of the threads that a replica may use for slices.
@@ -91,6 +92,7 @@ struct FleetStatus {
   std::vector<FleetReplica> replicas;
   std::vector<NodeId> awaited;  // A joining replica gets no vote until it reaches these servers.
   ShardMap shards;
+  bool can_tell_silence = false;  // Enough replicas have listened for long enough.
 };
 
 }  // namespace tidegate

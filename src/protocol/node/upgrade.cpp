@@ -17,7 +17,8 @@ std::string names_of(const std::vector<NodeId>& nodes) {
 Upgrade::Upgrade(const FleetStatus& fleet, const Region& region) : level(region.level), newest(region.level) {
   for (const FleetReplica& replica : fleet.replicas) nodes.emplace_back(replica.id, replica.newest_level);
   for (const FleetServer& server : fleet.servers) {
-    if (server.state != ServerState::kLeaving) nodes.emplace_back(server.id, server.newest_level);
+    if (server.state != ServerState::kLeaving || server.newest_level)
+      nodes.emplace_back(server.id, server.newest_level);
   }
   for (const auto& [id, known] : nodes) newest = std::max(newest, known.value_or(kFirstLevel));
   for (const auto& [id, known] : nodes) {

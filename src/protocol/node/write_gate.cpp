@@ -32,6 +32,13 @@ std::uint64_t estimate_work(const ConfigMachine& config, const wire::Command& co
   return work;
 }
 
+absl::Status refusal_of(Instant now, const WriteGate::Ticket& ticket) {
+  if (ticket.called_off.stop_requested()) return absl::AbortedError("the caller hung up");
+  if (now < ticket.since + kLongestWait) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      "the servers are still applying earlier changes, so this one was not made; try again");
+}
+
 }  // namespace
 
 WriteGate::Ticket WriteGate::ticket_for(Instant now, const wire::Command& command) const {
@@ -73,14 +80,12 @@ void WriteGate::tick(Instant now, absl::FunctionRef<bool()> heavy_may_start) {
   for (Lane& lane : lanes_) {
     while (!lane.waiting.empty()) {
       const Ticket ticket = lane.waiting.front().ticket;
-      const bool is_late = now >= ticket.since + kLongestWait;
-      if (!is_late && ticket.size == Size::kHeavy && !heavy_may_start()) break;
-      if (!is_late && !take_room(now, ticket)) break;
+      const absl::Status refusal = refusal_of(now, ticket);
+      if (refusal.ok() && ticket.size == Size::kHeavy && !heavy_may_start()) break;
+      if (refusal.ok() && !take_room(now, ticket)) break;
       const Turn turn = std::move(lane.waiting.front().turn);
       lane.waiting.pop_front();
-      turn(now, is_late ? absl::ResourceExhaustedError("the servers are still applying earlier changes, so "
-                                                       "this one was not made; try again")
-                        : absl::OkStatus());
+      turn(now, refusal);
     }
   }
 }

@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <stop_token>
 
 #include "config/feed/feed_backlog.h"
 #include "config/state/machine.h"
@@ -28,8 +29,9 @@ class WriteGate {
 
   struct Ticket {
     Size size = Size::kSmall;
-    std::uint64_t work = 0;  // An estimate of what it adds to the DeltaLog.
-    Instant since;           // When it began to wait.
+    std::uint64_t work = 0;      // An estimate of what it adds to the DeltaLog.
+    Instant since;               // When it began to wait.
+    std::stop_token called_off;  // It is then refused, if it still waits.
   };
 
   // Is called with OK when the write may go into the log, or else with the refusal.

@@ -32,7 +32,9 @@ std::string Reachability::to_bits(const std::vector<NodeId>& servers) {
 
 void Reachability::note(Instant now, NodeId replica, const std::string& unreached,
                         const std::vector<NodeId>& servers) {
-  const Report last = std::exchange(reports_[replica], {now, unreached});
+  const Report* const before = recent(now, replica);
+  const Instant unbroken_since = before != nullptr ? before->unbroken_since : now;
+  const Report last = std::exchange(reports_[replica], {now, unreached, unbroken_since});
   if (unreached.empty()) return;
   for (const NodeId server : servers) {
     const auto is_reached_by = [&](const auto& other) { return reaches(now, other.first, server); };
@@ -57,6 +59,16 @@ std::ptrdiff_t Reachability::count_reaching(Instant now, const std::vector<Repli
                                             NodeId server) const {
   return std::ranges::count_if(replicas,
                                [&](const ReplicaEntry& replica) { return reaches(now, replica.id, server); });
+}
+
+bool Reachability::can_tell_silence(Instant now, NodeId self,
+                                    const std::vector<ReplicaEntry>& replicas) const {
+  const auto has_listened = [&](NodeId replica) {
+    const Report* const report = recent(now, replica);
+    return report != nullptr && report->at >= report->unbroken_since + kLastingAfter;
+  };
+  return has_listened(self) &&
+         2 * std::ranges::count_if(replicas, has_listened, &ReplicaEntry::id) > std::ssize(replicas);
 }
 
 std::optional<NodeId> Reachability::cut_off_by(Instant now, const Region& region,

@@ -36,6 +36,14 @@ class Reachability {
 
   [[nodiscard]] const absl::btree_set<NodeId>& awaited() const { return awaited_; }
 
+  [[nodiscard]] std::ptrdiff_t count_reaching(Instant now, const std::vector<ReplicaEntry>& replicas,
+                                              NodeId server) const;
+
+  // Whether a server that nobody reaches is really silent: `self`, and a majority with it, have been
+  // listening for a while.
+  [[nodiscard]] bool can_tell_silence(Instant now, NodeId self,
+                                      const std::vector<ReplicaEntry>& replicas) const;
+
   // Only those for which it has lasted. None for a replica that has fallen silent.
   [[nodiscard]] std::vector<NodeId> missed_by(Instant now, NodeId replica) const;
 
@@ -43,13 +51,12 @@ class Reachability {
   struct Report {
     Instant at = kLongAgo;
     std::string unreached;
+    Instant unbroken_since;  // Of the reports that led up to this one.
     absl::btree_map<NodeId, Instant> missed_since;
   };
 
   [[nodiscard]] const Report* recent(Instant now, NodeId replica) const;
   [[nodiscard]] bool reaches(Instant now, NodeId replica, NodeId server) const;
-  [[nodiscard]] std::ptrdiff_t count_reaching(Instant now, const std::vector<ReplicaEntry>& replicas,
-                                              NodeId server) const;
 
   absl::btree_map<NodeId, Report> reports_;
   Instant doubted_until_ = kLongAgo;

@@ -1,0 +1,176 @@
+"""Fails each request and each output of every writing command in turn. Its exit code must fit the region's state.
+
+Usage: test_exit_codes.py TIDEGATE_PROGRAM [TEST]
+"""
+import http.client
+import http.server
+import itertools
+import json
+import pathlib
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+import urllib.parse
+
+HEADER = "name,mode,ingress_cap,egress_cap,members\n"
+
+
+class Relay(http.server.BaseHTTPRequestHandler):
+    """Passes `passing` requests on to the allocator. Of later ones it loses the request or the answer."""
+    protocol_version = "HTTP/1.1"
+    allocator, passing, loses_request, methods, delay = None, 0, True, [], 0
+
+    def do_GET(self):
+        body = self.rfile.read(int(self.headers.get("content-length", 0)))
+        Relay.methods.append(self.command)
+        self.close_connection = len(Relay.methods) > Relay.passing
+        if self.close_connection and Relay.loses_request:
+            return
+        time.sleep(Relay.delay if self.command == "POST" else 0)
+        onward = http.client.HTTPConnection(Relay.allocator)
+        onward.request(self.command, self.path, body, {name: value for name, value in self.headers.items()
+                                                       if name.lower() != "expect"})
+        answer = onward.getresponse()
+        content = answer.read()
+        onward.close()
+        if self.path == "/v1/import" and self.command == "GET":
+            content = b'{"phase": "checking", "staged": 0}'
+        if self.close_connection:
+            return
+        self.send_response(answer.status)
+        self.send_header("content-length", len(content))
+        self.send_header("retry-after", "1")
+        self.end_headers()
+        self.wfile.write(content)
+
+    do_PUT = do_PATCH = do_POST = do_DELETE = do_GET
+
+    def log_message(self, *_):
+        pass
+
+
+class ExitCodes(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.folder = pathlib.Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        next_hop = cls.enterClassContext(socket.socket(type=socket.SOCK_DGRAM))
+        next_hop.bind(("127.0.0.1", 0))
+        cls.addClassCleanup(cls.direct, "cluster down")
+        cls.direct(f"cluster up --servers 3 --allocators 1 --next-hop 127.0.0.1:{next_hop.getsockname()[1]}")
+        cluster = json.loads((cls.folder / "region/cluster.json").read_text())
+        (cls.folder / "token").write_text(cluster["token"])
+        Relay.allocator = urllib.parse.urlsplit(cluster["allocators"][0]["admin"]).netloc
+        cls.relay = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay)
+        threading.Thread(target=cls.relay.serve_forever, daemon=True).start()
+        cls.direct("group set acme --cap 10Mbps --members 10.0.0.0/16")
+        cls.numbers = itertools.count(11)
+
+    @classmethod
+    def direct(cls, command):
+        return subprocess.run([program, *command.split(), "--dir", "region"], cwd=cls.folder, check=True,
+                              stdout=subprocess.PIPE, text=True).stdout
+
+    def state(self):
+        status = json.loads(self.direct("status --json"))
+        return (self.direct("export"), self.direct("outage-policy"), (status["next_limits"] or status)["max_servers"],
+                [(server["state"], server.get("zone")) for server in status["servers"]])
+
+    def relayed(self, command, passing=1000, loses_request=True, full=()):
+        Relay.passing, Relay.loses_request, Relay.methods = passing, loses_request, []
+        words = [program, *command.split(), "--endpoint", f"http://127.0.0.1:{self.relay.server_port}",
+                 "--token-file", "token", "--timeout", "0"]
+        with open("/dev/full", "w") as no_room:
+            return subprocess.run(words, cwd=self.folder, text=True, check=False,
+                                  **{name: no_room if name in full else subprocess.PIPE for name in ("stdout", "stderr")})
+
+    def judge(self, make_command, **fault):
+        command = make_command(next(self.numbers))
+        with self.subTest(command, **fault):
+            before = self.state()
+            done = self.relayed(command, **fault)
+            is_made = self.state() != before
+            said = (done.stdout or "") + (done.stderr or "")
+            if done.returncode == 3 and "stderr" not in fault.get("full", ()):
+                self.assertNotIn("is saved", said)
+                self.assertTrue("may or may not be saved" in said or not is_made, said)
+            elif done.returncode != 3:
+                self.assertIn(done.returncode, (0, 4) if is_made else (1, 2), said)
+            return done
+
+    def fail_each_step(self, make_command):
+        self.assertIn(self.judge(make_command).returncode, (0, 4))
+        write = next(place for place, method in enumerate(Relay.methods) if method != "GET")
+        for passing in range(write + 3):
+            self.judge(make_command, passing=passing)
+        self.judge(make_command, passing=write, loses_request=False)
+        self.assertEqual(self.judge(make_command, passing=write, loses_request=False, full=["stderr"]).returncode, 3)
+        for full in ["stdout"], ["stdout", "stderr"]:
+            self.assertEqual(self.judge(make_command, full=full).returncode, 4)
+
+    def test_changes_of_groups(self):
+        def deletion(number):
+            self.direct(f"group set g{number} --cap 10Mbps")
+            return f"group delete g{number}"
+
+        for make_command in (lambda n: f"group set acme --cap {n}Mbps", lambda n: f"member add acme 10.1.{n >> 8}.{n & 255}",
+                             lambda n: f"ceiling set acme 10.0.0.1 --cap {n}Mbps", deletion):
+            self.fail_each_step(make_command)
+
+    def write_groups(self, number):
+        (self.folder / "groups.csv").write_text(f"{HEADER}acme,strict,{number}Mbps,10Mbps,10.0.0.0/16\n")
+        return "import groups.csv"
+
+    def test_imports_and_restores(self):
+        def restore(number):
+            self.direct("backup backup")
+            self.direct(f"group set acme --cap {number}Mbps")
+            return "restore backup --discard-later-changes"
+
+        for make_command in (self.write_groups, lambda n: self.write_groups(n) + " --replace --allow-mass-delete", restore):
+            self.fail_each_step(make_command)
+
+    def test_an_import_that_cannot_show_its_progress(self):
+        Relay.delay = 1.5
+        self.addCleanup(setattr, Relay, "delay", 0)
+        self.assertEqual(self.judge(self.write_groups, full=["stderr"]).returncode, 0)
+
+    def test_changes_of_the_region(self):
+        def policy(_):
+            return "outage-policy " + ("even-shares" if "is stop" in self.direct("outage-policy") else "stop")
+
+        def cordon(_):
+            verb = "uncordon" if self.state()[-1][0][0] == "cordoned" else "cordon"
+            return f"fleet {verb} s0 --wait-timeout 0"
+
+        for make_command in (policy, cordon, lambda n: f"fleet zone z{n} s1",
+                             lambda n: f"fleet limits --max-servers {n} --wait-timeout 0"):
+            self.fail_each_step(make_command)
+
+    def test_limits_that_are_called_off(self):
+        limit = json.loads(self.direct("status --json"))["max_servers"]
+        self.direct(f"fleet limits --max-servers {limit}")
+        self.direct("cluster fault pause s2")
+        self.addCleanup(self.direct, "cluster fault resume s2")
+        words = [program, "fleet", "limits", "--max-servers", str(limit + 1), "--dir", "region"]
+        with subprocess.Popen(words, cwd=self.folder, stdout=subprocess.PIPE, text=True) as waiting:
+            self.assertIn("Saved", waiting.stdout.readline())
+            self.direct(f"fleet limits --max-servers {limit}")
+            self.assertEqual(waiting.wait(), 1)
+
+    def test_one_import_after_another_never_finds_the_allocator_busy(self):
+        connection = http.client.HTTPConnection(Relay.allocator)
+        self.addCleanup(connection.close)
+        for _ in range(60):
+            connection.request("POST", "/v1/import?dry_run=true", f"{HEADER}g,strict,10Mbps,10Mbps,\n",
+                               {"authorization": "Bearer " + (self.folder / "token").read_text()})
+            with connection.getresponse() as answer:
+                self.assertEqual(answer.status, 200, answer.read())
+
+
+if __name__ == "__main__":
+    program = pathlib.Path(sys.argv.pop(1)).resolve()
+    unittest.main()
