@@ -1,4 +1,5 @@
 """What the tests of an attached router share."""
+import contextlib
 import itertools
 import json
 import pathlib
@@ -38,10 +39,15 @@ class RouterTest(unittest.TestCase):
         intervals = json.loads(self.router.tidegate("usage acme --from 1h --json"))["intervals"]
         return sum(gap["seconds"] for interval in intervals for gap in interval["gaps"])
 
-    def pause_server(self, seconds):
+    @contextlib.contextmanager
+    def server_paused(self):
         self.router.nodes["s0"].send_signal(signal.SIGSTOP)
-        time.sleep(seconds)
+        yield
         self.router.nodes["s0"].send_signal(signal.SIGCONT)
+
+    def pause_server(self, seconds):
+        with self.server_paused():
+            time.sleep(seconds)
 
     def kernel_decides(self, flow):
         handed_over, arrived = self.router.handed_over(), len(flow.times)

@@ -3,11 +3,12 @@
 Usage: test_attach_members.py TIDEGATE_PROGRAM [TEST]
 """
 import json
+import struct
 import sys
 import time
 import unittest
 
-from attached_router import MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf
 from flows import CAP, STRICT, Flow, answers, fullest_second
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
@@ -49,6 +50,30 @@ class BetweenMembers(RouterTest):
         self.expect_order(flow)
         self.expect_bill("egress", flow)
         self.assertEqual(self.billed("ingress", "shop"), self.billed("egress"))
+
+    def test_packets_keep_their_order_when_the_first_have_waited_for_arp(self):
+        """Those have come in unpaid, and so many that the later ones wait at the entry."""
+        self.lay_members("20Mbps", "10Gbps")
+        address = json.loads(run("ip -json link show eth0", "internet"))[0]["address"]
+        run("sysctl -w net.ipv4.conf.eth0.arp_ignore=8", "internet")
+        self.assertTrue(answers("customer", GATEWAYS[0]))
+
+        def first_ones_arrive():
+            """Not if the pause has cost the server its lease."""
+            run("ip neighbour flush dev wan0 nud all", "router")
+            flow = Flow(MEMBERS[0], CAP)
+            with self.server_paused():
+                time.sleep(0.03)
+                for number in range(12):
+                    flow.send(struct.pack("q", number))
+                    if number == 7:
+                        run(f"ip neighbour replace {OUTSIDE[0]} lladdr {address} dev wan0", "router")
+            flow.running = False
+            with flow:
+                pass
+            self.assertEqual(flow.numbers, sorted(flow.numbers))
+            return len(flow.numbers) >= 8
+        eventually(first_ones_arrive)
 
     def redirect_past_the_exit(self, code=""):
         self.lay_members("20Mbps", "10Gbps")

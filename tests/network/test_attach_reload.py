@@ -53,11 +53,13 @@ class Reload(RouterTest):
         self.addCleanup(self.stop_reloaded_server)
         folder = self.router.folder
         (folder / "other.key").write_text("k" * 64)
-        for device in ("old", "busy", 'a"b'):
-            run(["ip", "link", "add", device, "type", "veth"], "router")
-        run("tc qdisc add dev old ingress", "router")
-        run("tc qdisc add dev busy clsact", "router")
-        run("tc filter add dev busy ingress prio 1 protocol ip u32 match u32 0 0", "router")
+        with self.server_paused():
+            for device in ("old", "busy", 'a"b'):
+                run(["ip", "link", "add", device, "type", "veth"], "router")
+            run("tc qdisc add dev old ingress", "router")
+            run("tc qdisc add dev busy clsact", "router")
+            run("tc filter add dev busy ingress prio 1 protocol ip u32 match u32 0 0", "router")
+        eventually(lambda: self.router.is_leased() and answers("customer", OUTSIDE[0]))
         for tool in ("ip", "setpriv"):
             (folder / tool).symlink_to(shutil.which(tool))
         stranger = self.enterContext(socket_on("router", "10.0.0.2", socket.SOCK_STREAM, port=7481))
@@ -90,8 +92,9 @@ class Reload(RouterTest):
     def test_a_device_that_takes_no_program_ends_neither_the_old_process_nor_the_new(self):
         self.lay("10Gbps", {"LD_PRELOAD": no_tcx})
         self.addCleanup(self.stop_reloaded_server)
-        run("ip link add odd type veth", "router")
-        run("tc qdisc add dev odd ingress", "router")
+        with self.server_paused():
+            run("ip link add odd type veth", "router")
+            run("tc qdisc add dev odd ingress", "router")
         run("ip link set odd up", "router")
         eventually(lambda: not self.router.is_leased())
         self.assertEqual(self.reload()[0], 0)

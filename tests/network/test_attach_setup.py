@@ -85,12 +85,24 @@ class Setup(RouterTest):
         self.lay(cap=None, environment={"LD_PRELOAD": no_tcx})
         run("tc qdisc add dev wan0 ingress", "router")
         for device, cause in (("lan9", "lan9: No such device"), ("lo", "not an Ethernet device"),
-                              ("wan0", "wan0: replace its `ingress` qdisc")):
-            self.router.write_region(["lan0", device])
+                              ("wan0", "wan0: replace its `ingress` qdisc"),
+                              ("", "wan0: replace its `ingress` qdisc")):
+            self.router.write_region(["lan0", *device.split()])
             self.assertIn(cause, self.router.run_to_end("server").stderr)
             self.assertTrue(answers("customer", OUTSIDE[0]))
         self.router.wrapper = ["setpriv", "--bounding-set", "-all"]
         self.assertIn("takes root", self.router.run_to_end("server").stderr)
+
+    def test_known_issue_at_clsact_a_new_device_takes_an_ingress_qdisc(self):
+        self.lay(environment={"LD_PRELOAD": no_tcx})
+        run("ip link add wan1 type veth", "router")
+        eventually(lambda: "clsact" in run("tc qdisc show dev wan1", "router"), 20)
+        with self.assertRaises(AssertionError, msg="the known issue has gone"):
+            run("tc qdisc add dev wan1 ingress", "router")
+        run("tc filter add dev wan1 ingress u32 match u32 0 0", "router")
+        run("ip link set wan1 up", "router")
+        self.expect_capped_flow()
+        eventually(self.router.is_leased, 20)
 
     def test_needs_only_the_capabilities_of_its_unit(self):
         self.lay(cap=None)

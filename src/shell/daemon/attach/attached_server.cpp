@@ -87,7 +87,8 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   TIDEGATE_TRY(check_can_open_programs());
   if (!predecessor.exists()) unpin_unused();  // Or starts that keep failing would fill the memory.
   // The machine has been detached, or has booted without the barrier.
-  if (!predecessor.exists() && !has_barrier_tables()) {
+  const bool is_open = !predecessor.exists() && !has_barrier_tables();
+  if (is_open) {
     if (const absl::Status status = mark_path_open(directory); !status.ok())
       spdlog::warn("its bills may lack a gap for the time since its stop: {}", message_of(status));
   }
@@ -98,6 +99,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   TIDEGATE_ASSIGN(const Program program, Program::load());
   Attachment attachment(program, entry.attach, entry.xdp);
   TIDEGATE_TRY(attachment.prepare());
+  if (is_open) TIDEGATE_TRY(attachment.try_out_exits());
   const std::uint32_t threads = program.shared->tap_threads = count_threads(entry);
   KernelCores kernel(program);
   std::vector<Taps> taps;

@@ -70,10 +70,11 @@ std::vector<OwnProgram> own_programs_of(const Device& device) {
   return programs;
 }
 
-// A program would go with its device into a container, and keep all of its memory for as long as that runs.
+// A program that goes with its device into a container keeps all of its memory for as long as that runs.
 // Such a device is moved before it is first up, so until then it is left to the barrier.
 bool may_yet_be_moved(const Device& device) {
-  return device.master == 0 && !device.is_up && !Hook{device.index, Hook::Side::kOutgoing}.own_program();
+  const Hook hook{device.index, Hook::Side::kOutgoing};
+  return device.master == 0 && !device.is_up && hook.is_tcx() && !hook.own_program();
 }
 
 }  // namespace
@@ -148,6 +149,17 @@ absl::Status Attachment::prepare() {
   return check_barrier(names_);
 }
 
+absl::Status Attachment::try_out_exits() const {
+  TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
+  for (const Device& device : devices) {
+    const Hook hook{device.index, Hook::Side::kOutgoing};
+    if (!device.is_up || exit_program(program_, device) == nullptr || hook.is_tcx()) continue;
+    const absl::Status status = hook.try_out();
+    if (!status.ok() && if_nametoindex(device.name.c_str()) != 0) return in_context(device.name, status);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status Attachment::keep_first(const Hook& hook, const Fd& code, const std::string& name) {
   if (hook.first_id() == id_of(code)) return absl::OkStatus();
   const bool is_incoming = hook.side == Hook::Side::kIncoming;
@@ -201,8 +213,8 @@ absl::Status Attachment::attach_to_exits() {
     if (code == nullptr || (incoming && incoming.name != kUnwrappingName)) continue;
     const absl::Status status = attach_to_exit(device, *code);
     if (status.ok()) exits.insert(device.index);
-    // A device that has just been deleted needs no program.
-    if (status.ok() || if_nametoindex(device.name.c_str()) == 0) continue;
+    // A device that is down, or has just been deleted, needs no program.
+    if (status.ok() || !device.is_up || if_nametoindex(device.name.c_str()) == 0) continue;
     result.Update(status);
     if (device.master != 0) ++program_.shared->billing_doubts;  // A bridge leaves the bill to its ports.
   }

@@ -43,6 +43,9 @@ class Attachment {
   // Does all that can fail, and changes nothing for packets. So an earlier daemon may still be running.
   [[nodiscard]] absl::Status prepare();
 
+  // Fails if some other device would be closed to members, as it takes no exit program.
+  [[nodiscard]] absl::Status try_out_exits() const;
+
   // From now on it keeps trying whatever fails.
   void start() { thread_ = std::jthread(std::bind_front(&Attachment::follow_changes, this)); }
   void stop() { thread_ = {}; }

@@ -71,6 +71,7 @@ class Chain {
   explicit Chain(const Hook& hook) : hook_(hook) {}
 
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
+  [[nodiscard]] bool has_tcx() const { return has_tcx_; }
 
   [[nodiscard]] absl::Status read_ids() {
     entries_.clear();
@@ -220,6 +221,12 @@ absl::Status Hook::check_own_side(const Fd& program) const {
   if (side == Side::kIncoming || Hook{device, Side::kIncoming}.first_id() != id_of(program))
     return absl::OkStatus();
   return absl::FailedPreconditionError("replace its `ingress` qdisc by `clsact`");
+}
+
+bool Hook::is_tcx() const {
+  Chain chain(*this);
+  chain.read_ids().IgnoreError();
+  return chain.has_tcx();
 }
 
 std::uint32_t Hook::first_id() const {

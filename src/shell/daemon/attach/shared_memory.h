@@ -75,8 +75,26 @@ class CoreQueue {
 // the first, as a small cap cannot pass 64 KB at once. The second takes them whole, which is far cheaper.
 enum Tap : std::uint8_t { kCuttingTap, kWholeTap, kTaps };
 
-// Where a packet that is at the daemon was taken out of the kernel. kLeadsPaid is at the exit too: see Toll.
-enum class Wait : std::uint8_t { kNone, kAtEntry, kAtExit, kLeadsPaid };
+// How many packets of one flow are at the daemon, by where they were taken out of the kernel.
+class FlowAway {
+ public:
+  FlowAway() = default;
+  explicit FlowAway(std::uint64_t word) : word_(word) {}
+
+  // What one packet adds to that word.
+  [[nodiscard]] static std::int64_t one(Toll toll) {
+    return std::int64_t{1} << (toll.is_incoming ? 0 : toll.leads_paid ? 2 * kBits : kBits);
+  }
+
+  [[nodiscard]] bool any() const { return word_ != 0; }
+  [[nodiscard]] bool any_at_entry() const { return word_ % (1U << kBits) != 0; }
+  [[nodiscard]] bool any_leads_paid() const { return word_ >> (2 * kBits) != 0; }  // See Toll.
+
+ private:
+  static constexpr unsigned kBits = 21;
+
+  std::uint64_t word_ = 0;
+};
 
 // What the daemon and all cores know of one cap, beside its lane.
 struct alignas(16) CapState {
@@ -221,7 +239,7 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to SharedMemory or the pages, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0017;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0018;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -256,9 +274,9 @@ struct XdpRoute {
 
 struct SharedMemory {
   // Counts packets that go to the daemon, or that have come back.
-  void add_away(CapState& cap, FlowHash flow, int packets) {
+  void add_away(CapState& cap, FlowHash flow, Toll toll, int packets) {
     cap.away += packets;
-    wrapped_at(flows_away, flow) += packets;
+    wrapped_at(flows_away, flow) += packets * FlowAway::one(toll);
   }
 
   // The table arena. The daemon maps it at a multiple of its size, so the low bits of a pointer are an
@@ -269,10 +287,9 @@ struct SharedMemory {
   CapState unknown_cap;     // For packets whose cap the kernel could not tell.
   LaneTerms blocked_terms;  // For a group without pages.
 
-  // How many packets of each flow are at the daemon, by its hash. Later ones must follow them, to stay in
-  // order. If that went by cap and not by flow, a busy cap would never return to the kernel.
-  alignas(64) std::array<std::atomic<std::uint32_t>, 65'536> flows_away;
-  std::array<Published<Wait>, 65'536> flows_waiting;         // Of the last of those.
+  // A FlowAway for each flow, by its hash. Later packets must follow those, to stay in order. If that went by
+  // cap and not by flow, a busy cap would never return to the kernel.
+  alignas(64) std::array<std::atomic<std::uint64_t>, 65'536> flows_away;
   std::array<Published<std::uint8_t>, 65'536> flows_unseen;  // See may_wait_at_exit().
   std::array<Published<Entrance>, 65'536> entrances;         // By a hash of the source.
 

@@ -161,7 +161,6 @@ void TapPort::end_copies(const TakenPacket& first, const Release* release) {
   const auto others = copies_.extract(first.flood);
   for (TakenPacket& copy : others.mapped()) {
     held_bytes_ -= copy.bytes.size();
-    copy.origin.toll = first.origin.toll;
     if (release != nullptr && !copy.bytes.empty()) std::ignore = has_passed(taps_.write_copy(copy, *release));
     taps_.finish(copy);
   }

@@ -178,7 +178,8 @@ void Taps::note_read(Handover& handover) {
 }
 
 void Taps::count_away(const Handover& handover, int segments) {
-  shared_->add_away(pages_->state(handover.packet.cap), handover.packet.flow, segments);
+  shared_->add_away(pages_->state(handover.packet.cap), handover.packet.flow, handover.packet.origin.toll,
+                    segments);
 }
 
 void Taps::stop_awaiting(Handover& handover) {
@@ -190,7 +191,10 @@ Release& Taps::write(TakenPacket& packet, Payers payers, bool marks_congestion, 
 }
 
 Release& Taps::write_copy(TakenPacket& copy, const Release& first) {
-  return write_at(0, copy, first.payers, first.marks_congestion, first.deadline);
+  const Toll own = std::exchange(copy.origin.toll, first.origin.toll);
+  Release& release = write_at(0, copy, first.payers, first.marks_congestion, first.deadline);
+  copy.origin.toll = own;  // By which it counts as away.
+  return release;
 }
 
 Release& Taps::write_at(std::uint32_t place, TakenPacket& packet, Payers payers, bool marks_congestion,

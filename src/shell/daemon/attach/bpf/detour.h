@@ -38,11 +38,10 @@ extern "C" [[gnu::noinline]] int stays_whole(unsigned cap) {
          wrapped_at(shared().flows_away, frame.flow(direction)).load() != 0;
 }
 
-// Where the last of its flow's packets at the daemon has come from.
-[[nodiscard]] inline Wait wait_ahead(const Frame& frame, CapId cap) {
+[[nodiscard]] inline FlowAway away_of(const Frame& frame, CapId cap) {
   const CapState* const state = state_of(cap);
-  if (state == nullptr || !must_follow(frame, *state, direction_of(cap))) return Wait::kNone;
-  return wrapped_at(shared().flows_waiting, frame.flow(direction_of(cap))).get();
+  if (state == nullptr || !must_follow(frame, *state, direction_of(cap))) return {};
+  return FlowAway(wrapped_at(shared().flows_away, frame.flow(direction_of(cap))).load());
 }
 
 [[nodiscard]] inline bool has_lane(CapId cap) {
@@ -110,11 +109,7 @@ extern "C" [[gnu::noinline]] int stays_whole(unsigned cap) {
     handover.state.store(Handover::kFree);
     return kDrop;
   }
-  wrapped_at(shared().flows_waiting, flow)
-      .update(toll.is_incoming  ? Wait::kAtEntry
-              : toll.leads_paid ? Wait::kLeadsPaid
-                                : Wait::kAtExit);
-  shared().add_away(*state, flow, handover.packet.places);
+  shared().add_away(*state, flow, toll, handover.packet.places);
   state->unread += handover.packet.places;
   handover.state.store(Handover::kSent);
   return call<BPF_FUNC_redirect>(wrapped_at(detour.tap_devices, tap), 0UL);

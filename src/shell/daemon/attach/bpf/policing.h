@@ -154,16 +154,16 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
 
 bool is_member(GroupId slot) { return slot != kNoGroup && slot != kUnknownSlot; }
 
-// Whether a packet that is to pay again can go to the daemon for that. Its address must still have that cap,
-// and no packet of its flow that has come in since may be ahead of it there.
+// Whether a packet that is to pay again can go to the daemon for that. Its address must still have that cap.
+// No packet of its flow that has come in since may be ahead of it there, unless that will go round again too.
 bool can_wait_again(const Frame& frame, CapId cap) {
-  const Wait ahead = wait_ahead(frame, cap);
-  return (ahead == Wait::kNone || ahead == Wait::kLeadsPaid) && slot_of(frame.header.source) == group_of(cap);
+  const FlowAway away = away_of(frame, cap);
+  return (!away.any() || away.any_leads_paid()) && slot_of(frame.header.source) == group_of(cap);
 }
 
 // A packet that has paid its source and must wait for its destination pays its source again. Later ones
-// follow it, and so pay only once. A flow of a starved cap first loses what would overtake its packets that
-// wait at the entry.
+// follow it, and so pay only once. A flow that must move its wait to the exit first loses what would overtake
+// its packets that wait at the entry.
 int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
   if (const CapId source = frame.tab.payers.source;
       toll.direction == Direction::kIngress && source != 0 && can_wait_again(frame, source)) {
@@ -172,10 +172,11 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
   }
   const GroupId peer = toll.is_incoming || toll.pays_both ? slot_of(frame.header.destination) : kNoGroup;
   if (toll.is_incoming && outcome.cap != 0) {
-    const Wait ahead = wait_ahead(frame, outcome.cap);
+    const FlowAway away = away_of(frame, outcome.cap);
+    if (away.any_at_entry() && away.any_leads_paid()) return kDrop;
     if (outcome.is_starved && may_wait_at_exit(frame, /*has_queue_ahead=*/true))
-      return ahead == Wait::kAtEntry ? kDrop : kWaitsAtExit;
-    const bool pays_two = ahead == Wait::kLeadsPaid || (is_member(peer) && ahead != Wait::kAtEntry);
+      return away.any_at_entry() ? kDrop : kWaitsAtExit;
+    const bool pays_two = away.any_leads_paid() || (is_member(peer) && !away.any_at_entry());
     if (pays_two && may_wait_at_exit(frame, /*has_queue_ahead=*/false)) return kWaitsAtExit;
   }
   const bool must_cut = is_member(peer) && tap_for(cap_id(peer, Direction::kIngress)) == kCuttingTap;

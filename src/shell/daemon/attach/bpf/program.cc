@@ -120,7 +120,7 @@ extern "C" [[gnu::noinline]] unsigned dues_of(__sk_buff* packet, FrameWords* wor
     if (frame.has_waited && slot_of(frame.header.source) != group_of(cap)) {
       frame.tab.payers.source = 0;  // The slot may be another group's by now.
       dues.source = true;
-    } else if (frame.is_late || (!frame.tab.is_wrapped() && wait_ahead(frame, cap) == Wait::kLeadsPaid)) {
+    } else if (frame.is_late || (!frame.tab.is_wrapped() && away_of(frame, cap).any_leads_paid())) {
       dues.source = dues.leads_paid = can_wait_again(frame, cap);
       dues.source_now = !dues.source;
     }
