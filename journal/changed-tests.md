@@ -290,3 +290,9 @@ A model that wrote none of them read each changed line of an existing test from 
 | --- | --- |
 | The peer's answer names the version that the server asked for | Stricter. The old one named a version that the server had yet to reach, and such a batch is set aside unread |
 | The answer comes after 2.3 s of the slow path, not 1.3 | Narrower, with reason. The rule starts once repeated batches have shown that the path is slow. At 1.3 s the test fails: the server still takes the peer's tables |
+
+## Batches that are not trains
+
+`BatchedReads.AreNotQueuedLikeTrains` took the 99th percentile of 3 s on one seed. That measured the first 0.15 s, in which a cap queues the
+excess by design, and not the standing queue that it is named for. It failed on 18 of 24 seeds before any change to sharing, and passed on
+its own by luck. It now plays 20 s on three seeds with the same limit, and also bounds the longest wait of the start.

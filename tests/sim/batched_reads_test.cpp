@@ -12,12 +12,17 @@ struct BusyServers : Sharers {
   }
 };
 
+// Until a cap has proved full it queues the excess. The run is so long that those packets are under 1% of
+// all.
 TEST(BatchedReads, AreNotQueuedLikeTrains) {
-  for (const std::uint16_t carriers : {1, 2}) {
-    BusyServers region(3s, 1);
-    region.offer(region.script.add_group("acme", mbps(20)), mbps(28), 1250, server_range(0, carriers));
-    const Duration delay = region.play().delays.by_class[audit::kSmooth].p99;
-    EXPECT_LT(to_seconds(delay), 0.035) << carriers;
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    for (const std::uint16_t carriers : {1, 2}) {
+      BusyServers region(20s, seed);
+      region.offer(region.script.add_group("acme", mbps(20)), mbps(28), 1250, server_range(0, carriers));
+      const audit::Quantiles delay = region.play().delays.by_class[audit::kSmooth];
+      EXPECT_LT(to_seconds(delay.p99), 0.035) << carriers << " on seed " << seed;
+      EXPECT_LT(to_seconds(delay.max), 0.120) << carriers << " on seed " << seed;
+    }
   }
 }
 
@@ -44,7 +49,7 @@ TEST(BatchedReads, LeaveNoDipASecondAfterAMoveToFewServers) {
 
 TEST(BatchedReads, CostACapWithRoomNothingAtItsMoves) {
   constexpr std::array<std::uint16_t, 6> kWidths = {1, 30, 2, 1, 12, 4};
-  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+  for (const std::uint64_t seed : {1, 2, 3, 4, 22}) {
     BusyServers region(6s, seed);
     const std::uint32_t group = region.script.add_group("acme", mbps(200));
     std::uint16_t first = 0;

@@ -62,7 +62,9 @@ void Pool::follow_source(Instant now, Claimant& claimant, const Claim& claim) {
   if (speaks == spoke) return;
   if (!cap_.was_full_lately(now)) {
     // A flow asks before its first report. Counted twice, it would make a cap with room look full.
-    if (speaks) pooled_.subtract(std::max(pooled, claim.demand.rate));
+    if (!speaks) return;
+    pooled_.subtract(std::max(pooled, claim.demand.rate));
+    unreported_at_ = kLongAgo;
   } else if (speaks && pooled > 0) {
     pooled_.subtract(pooled);
     handed_over_ -= pooled;
@@ -91,6 +93,7 @@ void Pool::describe(Instant now, Situation& situation) {
   if (has_sole_carrier_ || (carrier_.is(now, last_asker_) && std::ranges::any_of(situation.claims, speaks)))
     situation.pooled = {};
   situation.pooled.rate *= tcp_.pressure();
+  situation.pooled_is_remnant = pooled_.arrival() == 0;
   situation.asked = asked_.demand();
   situation.evenness = evenness_;
   situation.round_trip = round_trip_;

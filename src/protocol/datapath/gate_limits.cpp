@@ -25,8 +25,9 @@ void stand_in_for_pool(Instant now, const Gate& gate, Limits& limits) {
   }
   if (gate.fairness.full || now < gate.full_at + tuning::kFullMemory) return;
   limits.burst = std::max(limits.burst, std::min(tuning::kMostLumps * gate.demand.lump(), longest_burst));
-  limits.queue = std::max(limits.queue,
-                          std::min(from_seconds(tuning::kLongestBurstBytes / rate), tuning::kLongestQueue));
+  // A new slice lies idle until the pool's last burst is paid for.
+  limits.queue = std::max(limits.queue, std::clamp(from_seconds(tuning::kLongestBurstBytes / rate),
+                                                   tuning::kLongestBurst, tuning::kLongestQueue));
 }
 
 }  // namespace

@@ -169,9 +169,12 @@ class Division {
   }
 
   // An estimate that has just started afresh can be a third too high. Until a cap is full, what its slices
-  // cannot take is asked for, which bounds the demand.
+  // cannot take is asked for, which bounds the demand. And a remnant may be only two estimates' difference.
   [[nodiscard]] bool is_overstated(double lendable) const {
     if (situation_.swamped || situation_.was_full_lately) return false;
+    if (situation_.pooled_is_remnant && situation_.pooled.rate > 0 &&
+        total_ - situation_.pooled.rate < tuning::kFullLoad * lendable)
+      return true;
     double most = situation_.asked.rate;
     for (const Claim& claim : situation_.claims) {
       most += claim.reach == Reach::kFar

@@ -58,6 +58,7 @@ struct Situation {
   Duration pool_tied_for{};  // By tokens that may be lost. What is cut from it comes free only after that.
   Evenness evenness;         // Of the asks.
   double churn = 0;          // Seconds of the cap that may now be lost to moving shares that are in use.
+  bool pooled_is_remnant = false;  // A reported flow was taken out of `pooled`, and nobody has asked since.
   bool huge_trains = false;
   bool swamped =
       false;  // The pool is asked for more than its planned share, and packets wait or are refused.
