@@ -86,7 +86,7 @@ and each next one 30 ms later. A replica's *placement* is how many of each serve
 | is known only by hearsay | no wait, if a majority has had none of its roll calls |
 | is dead or out of touch | 75 ms. Where roll calls have lately been late, or an owner has only stalled, twice the longest such gap, up to 240 ms. A replica leaves out its own stalls |
 | has under half of another's placement, as on a slow path | 150 ms of that |
-| has under three quarters of it, as on a lossy path | 1 s of that, once no server would be slow to greet. One replica's challenges for placement lie 1 s apart at first, and up to 32 s if they go on |
+| has under three quarters of it, as on a lossy path | 1 s of that, once no server would be slow to greet. One replica's challenges for placement lie 1 s apart at first, and up to 32 s if they go on. That spares a stuck owner only for its first second |
 | has lacked a saved change for 1 s | it gives up at once |
 
 No replica promises a ballot to one whose roster is older than its own, or than the last owner's. A replica that is 1 s behind the servers

@@ -1,8 +1,15 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
 #include "node/small_region.h"
 #include "session/service.h"
 
 namespace tidegate::test {
 namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
 
 // Its one slice thread never runs.
 class StuckThread : public SmallRegion, public SliceHost {
@@ -23,6 +30,117 @@ TEST_F(StuckThread, CostsItsAllocatorItsShardsForGood) {
     EXPECT_EQ(a(1).allocator->owned_shards(now) | a(2).allocator->owned_shards(now), all_shards_of({}));
     for (const NodeId id : servers) EXPECT_TRUE(hosts.at(id).server->status(now).ready);
   }
+}
+
+// Each allocator has one slice thread, which the test can stop.
+class SliceThreadFaults : public SmallRegion {
+ protected:
+  struct Thread final : SliceHost {
+    explicit Thread(Host& own) : host(own) {}
+    [[nodiscard]] SliceThreadId thread_count() const override { return 1; }
+    [[nodiscard]] Outbox& outbox(SliceThreadId /*thread*/) override { return host; }
+    void wake_thread(SliceThreadId /*thread*/) override {}
+    [[nodiscard]] Duration time_used(SliceThreadId /*thread*/) const override { return {}; }
+    void flush_node() override {}
+
+    Host& host;
+    bool is_stopped = false;
+  };
+
+  SliceThreadFaults() {
+    filter = [this](NodeId from, NodeId to, const wire::Envelope& message) {
+      const bool is_unread = message.has_slice() && to.role == Role::kAllocator &&
+                             (threads.at(to.index).is_stopped || from == unheard);
+      return !is_unread && !cuts.contains({from, to}) && !cuts.contains({to, from});
+    };
+    start(allocators, {.bootstrap = bootstrap_of(small_region(), unix_ms())});
+    for (Thread& thread : threads) thread.host.allocator->slices().use_threads(thread);
+    start(servers);
+    play(6s);
+  }
+
+  void play(Duration span) {
+    for (const Instant end = now + span; now < end; run(kStep)) {
+      for (const Thread& thread : threads) {
+        SliceThread& work = thread.host.allocator->slices().thread(kReceivingThread);
+        if (thread.is_stopped || now < work.next_deadline()) continue;
+        while (work.receive_handed(now) != nullptr) continue;
+        work.tick(now);
+      }
+    }
+  }
+
+  void stall(int replica, Duration stopped, Duration running) {
+    threads.at(replica).is_stopped = true;
+    play(stopped);
+    threads.at(replica).is_stopped = false;
+    play(running);
+  }
+
+  std::size_t shards_of(int replica) { return a(replica).allocator->owned_shards(now).count(); }
+
+  bool are_all_served() {
+    ShardSet served;
+    for (const Thread& thread : threads) {
+      AllocatorNode& node = *thread.host.allocator;
+      if (!thread.is_stopped && node.slices().allocating()) served |= node.owned_shards(now);
+    }
+    return served == all_shards_of({});
+  }
+
+  std::array<Thread, 3> threads{Thread(a(0)), Thread(a(1)), Thread(a(2))};
+  std::set<std::pair<NodeId, NodeId>> cuts;
+  std::optional<NodeId> unheard;  // Its slice messages are lost.
+};
+
+TEST_F(SliceThreadFaults, AStuckRelayIsLeftForAnother) {
+  cuts = {{servers[1], allocators[1]}, {servers[2], allocators[2]}};
+  play(2s);
+  ASSERT_GT(shards_of(0), 0);
+  threads[0].is_stopped = true;
+  play(400ms);
+  EXPECT_TRUE(are_all_served());
+}
+
+TEST_F(SliceThreadFaults, AThreadThatKeepsStallingLosesItsShards) {
+  for (const auto& [replica, stopped, running] :
+       {std::tuple(0, 100ms, 100ms), {1, 30ms, 70ms}, {2, 150ms, 350ms}}) {
+    ASSERT_GT(shards_of(replica), 0);
+    for (const Duration span : {2s, 3s}) {
+      for (const Instant end = now + span; now < end;) stall(replica, stopped, running);
+      EXPECT_EQ(shards_of(replica), 0) << replica;
+    }
+    play(6s);
+  }
+}
+
+TEST_F(SliceThreadFaults, AStuckOwnerIsReplacedHoweverManyWereBeforeIt) {
+  for (int round = 0; round < 20; ++round) {
+    const int stuck = std::ranges::max({0, 1, 2}, {}, [this](int replica) { return shards_of(replica); });
+    threads.at(stuck).is_stopped = true;
+    play(400ms);
+    ASSERT_TRUE(are_all_served()) << round;
+    stall(stuck, 0s, 1s);
+  }
+}
+
+TEST_F(SliceThreadFaults, EveryAllocatorNamesAStuckThreadThoughItHasNoShard) {
+  stall(0, 400ms, 500ms);
+  ASSERT_EQ(shards_of(0), 0);
+  threads[0].is_stopped = true;
+  play(3s);
+  for (const Thread& thread : threads)
+    EXPECT_THAT(thread.host.allocator->problems(now), ElementsAre(HasSubstr("a0 has a stuck slice thread")));
+  stall(0, 0s, 1s);
+  for (const Thread& thread : threads) EXPECT_THAT(thread.host.allocator->problems(now), ElementsAre());
+}
+
+TEST_F(SliceThreadFaults, EveryAllocatorNamesAnOwnerThatCannotOpen) {
+  unheard = servers[0];
+  threads[0].is_stopped = true;
+  play(3s);
+  for (const Thread& thread : threads)
+    EXPECT_THAT(thread.host.allocator->problems(now), Contains(HasSubstr("a1 cannot open its shards")));
 }
 
 }  // namespace

@@ -133,14 +133,13 @@ class AllocatorNode::Parts {
     if (now < next_placement_check) return;
     next_placement_check = now + kPlacementCheckGap;
     replica.set_well_placed(lease.is_near_most_servers(now));
-    wire::SliceLoad load = SliceLoads::measure(now, slices);
-    slice_loads.note(id, load);
+    wire::SliceLoad load = slice_loads.measure(now, slices, config.region().level);
+    slice_loads.note(now, id, load);
     lease.set_slice_load(std::move(load));
     share_reach(now);
-    Duration lag{};
-    for (ShardId shard = 0; shard < slices.shards().count; ++shard)
-      lag = std::max(lag, slices.load(now, shard).lag);
-    lease.set_slice_lag(lag);
+    lease.set_slice_lag(slices.lag(now));
+    for (SliceThreadId thread = 0; thread < slices.thread_count(); ++thread)
+      lease.set_slice_stalls(now, thread, slices.thread(thread).stalls().total());
   }
 
   void save(Instant now, std::string command, Submitted done) {
@@ -241,6 +240,7 @@ std::vector<std::string> AllocatorNode::problems(Instant now) const {
                     outsiders);
   if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) lines.emplace_back(loss.message());
   if (auto split = parts_->split_watch.problem(now, parts_->id)) lines.push_back(*std::move(split));
+  parts_->slice_loads.add_problems(now, lines);
   return lines;
 }
 
@@ -260,7 +260,7 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
   if (message.has_lease()) parts.lease.receive(now, from, message.lease());
   if (message.has_slice()) parts.lease.note_other_work(now);
   if (message.lease().presence().has_slice_load())
-    parts.slice_loads.note(from, message.lease().presence().slice_load());
+    parts.slice_loads.note(now, from, message.lease().presence().slice_load());
   if (message.lease().has_presence()) parts.split_watch.note(now, from, message.lease().presence());
   if (message.lease().has_attestation_request())
     parts.attester.answer(now, from, message.lease().attestation_request());

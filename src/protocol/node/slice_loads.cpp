@@ -3,24 +3,45 @@
 #include <algorithm>
 #include <cmath>
 
+#include "lease/timing.h"
+#include "node/fleet_status.h"
+
 namespace tidegate {
 
-wire::SliceLoad SliceLoads::measure(Instant now, const SliceService& slices) {
+wire::SliceLoad SliceLoads::measure(Instant now, const SliceService& slices, Level level) {
   wire::SliceLoad report;
   report.set_threads(slices.thread_count());
   report.set_receiving_thousandths(std::lround(1000 * slices.receiving_load()));
+  bool owns = false;
   for (ShardId shard = 0; shard < slices.shards().count; ++shard) {
     const ShardLoad load = slices.load(now, shard);
     report.add_shard_threads(load.thread);
     report.add_shard_thousandths(std::lround(1000 * load.busy));
+    owns |= load.owned;
   }
+  closed_since_ = owns && !slices.allocating() ? std::min(closed_since_, now) : kNever;
+  if (level < kSecondLevel) return report;
+  report.set_stuck(slices.lag(now) > lease::kSettleTime);
+  report.set_closed(closed_since_ < now - lease::kSettleTime);
   return report;
+}
+
+void SliceLoads::add_problems(Instant now, std::vector<std::string>& lines) const {
+  for (const auto& [replica, report] : loads_) {
+    if (now >= report.heard + kSilentAfter) continue;
+    if (report.load.stuck()) {
+      lines.push_back(to_string(replica) + " has a stuck slice thread; restart it");
+    } else if (report.load.closed()) {
+      lines.push_back(to_string(replica) +
+                      " cannot open its shards: a server with a lease does not answer it");
+    }
+  }
 }
 
 void SliceLoads::describe(FleetReplica& replica) const {
   const auto found = loads_.find(replica.id);
   if (found == loads_.end()) return;
-  const wire::SliceLoad& load = found->second;
+  const wire::SliceLoad& load = found->second.load;
   replica.threads.resize(std::min(load.threads(), kMostSliceThreads));
   if (!replica.threads.empty())
     replica.threads[kReceivingThread].busy = load.receiving_thousandths() / 1000.0;

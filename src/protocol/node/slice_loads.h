@@ -11,15 +11,23 @@ namespace tidegate {
 // How busy each replica's slice threads are, by its own word. Only operators use it.
 class SliceLoads {
  public:
-  [[nodiscard]] static wire::SliceLoad measure(Instant now, const SliceService& slices);
+  [[nodiscard]] wire::SliceLoad measure(Instant now, const SliceService& slices, Level level);
 
-  void note(NodeId replica, const wire::SliceLoad& load) { loads_[replica] = load; }
+  void note(Instant now, NodeId replica, const wire::SliceLoad& load) { loads_[replica] = {now, load}; }
+
+  void add_problems(Instant now, std::vector<std::string>& lines) const;
 
   // Fills in its threads, for the shards that it is known to own.
   void describe(FleetReplica& replica) const;
 
  private:
-  std::map<NodeId, wire::SliceLoad> loads_;
+  struct Report {
+    Instant heard;
+    wire::SliceLoad load;
+  };
+
+  std::map<NodeId, Report> loads_;
+  Instant closed_since_ = kNever;
 };
 
 }  // namespace tidegate

@@ -96,16 +96,6 @@ void SliceService::tick(Instant now) {
   if (host_ == nullptr || now < reviewed_at_ + ThreadPlacement::kReviewGap) return;
   measure(now);
   place(now);
-  probe_receiving_thread(now);
-}
-
-// All shards depend on it. If it has none, no mail would show that it is stuck, so it gets an empty parcel.
-void SliceService::probe_receiving_thread(Instant now) {
-  for (ShardId shard = 0; shard < map_.count; ++shard) {
-    if (thread(kReceivingThread).runs(shard)) return;
-  }
-  ThreadInbox& inbox = exchange_->inboxes[kReceivingThread];
-  if (inbox.is_empty() && inbox.post(std::make_unique<Parcel>(now))) host_->wake_thread(kReceivingThread);
 }
 
 Instant SliceService::next_deadline() const {
@@ -163,11 +153,18 @@ void SliceService::move(Instant now, ShardId shard, SliceThreadId thread) {
 
 ShardLoad SliceService::load(Instant now, ShardId shard) const {
   const ShardMailbox& mailbox = keepers_[shard].mailbox();
-  const Instant probed_at = exchange_ ? exchange_->inboxes[kReceivingThread].waiting_since() : kNever;
+  const Instant receiver_due =
+      threads_.empty() ? kNever : threads_[kReceivingThread].stalls().next_deadline();
   return {.owned = records_[shard].ballot != 0,
           .thread = mailbox.thread(),
           .busy = records_[shard].busy,
-          .lag = now - std::min({now, mailbox.waiting_since(), probed_at})};
+          .lag = now - std::min({now, mailbox.waiting_since(), receiver_due})};
+}
+
+Duration SliceService::lag(Instant now) const {
+  Duration longest{};
+  for (ShardId shard = 0; shard < map_.count; ++shard) longest = std::max(longest, load(now, shard).lag);
+  return longest;
 }
 
 bool SliceService::allocating() const {

@@ -17,8 +17,8 @@ struct ShardLoad {
   bool owned = false;
   SliceThreadId thread = 0;
   double busy = 0;  // The part of a core that it has used in the last second or so.
-  // For how long its thread, or the receiving one, has left the node's word unread. Milliseconds, unless
-  // stuck.
+  // For how long its thread has left the node's word unread, or the receiving one is overdue.
+  // Milliseconds, unless stuck.
   Duration lag{};
 };
 
@@ -62,6 +62,7 @@ class SliceService {
 
   [[nodiscard]] ShardMap shards() const { return map_; }
   [[nodiscard]] ShardLoad load(Instant now, ShardId shard) const;
+  [[nodiscard]] Duration lag(Instant now) const;  // The longest of any shard.
   // The part of a core that the receiving thread has lately used, if that was for no shard of its own.
   [[nodiscard]] double receiving_load() const { return receiving_load_; }
   [[nodiscard]] std::size_t thread_count() const { return threads_.size(); }
@@ -91,7 +92,6 @@ class SliceService {
   };
 
   void post(Instant now, ShardId shard, ShardMailbox::Content content);
-  void probe_receiving_thread(Instant now);
   void measure(Instant now);
   void place(Instant now);
 

@@ -28,6 +28,12 @@ bool is_far_better(Placement placement, const Office& office) {
   return 2 * std::uint64_t{office.placement.value_or(0)} < placement;
 }
 
+// An owner that stays stuck serves nobody, so any successor is as good. It only gets time to settle in.
+Instant spared_until(const Office& office) {
+  if (office.unfit_since == kNever) return kNever;
+  return std::max(office.unfit_since + kFarOutdoneFor, office.since + kFirstChallengeGap);
+}
+
 }  // namespace
 
 void Election::tick(Instant now, const Fitness& fitness) {
@@ -72,7 +78,8 @@ void Election::find_wishes(Instant now, const Office& office) {
   const Instant outdone_at = std::max(lead->second, eligible_since_) + (far ? kFarOutdoneFor : kOutdoneFor);
   // An owner with several ballots is unseated from them one by one, which makes one challenge.
   const bool goes_on = office.owner() == challenged_ && office.since < challenged_at_;
-  wish(Cause::kPlacement, due(now, office, free, outdone_at, goes_on ? kLongAgo : next_challenge_));
+  const Instant not_before = goes_on ? kLongAgo : std::min(next_challenge_, spared_until(office));
+  wish(Cause::kPlacement, due(now, office, free, outdone_at, not_before));
 }
 
 // Those of `shards` for which this replica's turn has come, if the first turn comes at `from`. It brings the

@@ -55,6 +55,7 @@ Office OwnerWatch::follow(Instant now, Ballot ballot, ShardSet shards, bool open
     office.called_at = open ? now : earlier.called_at;
     if (earlier.owner() != office.owner()) continue;
     office.placement = earlier.placement;
+    office.unfit_since = earlier.unfit_since;
     office.leads = earlier.leads;
   }
   office.shards = shards;
@@ -76,6 +77,7 @@ void OwnerWatch::on_roll_call(Instant now, const wire::RollCall& call) {
   office->stamp = call.stamp();
   office->called_at = now;
   office->placement = call.placement();
+  office->unfit_since = call.placement() == 0 ? std::min(office->unfit_since, now) : kNever;
   office->offer = {allocator_id(static_cast<std::uint16_t>(call.heir() % kMaxNodeIndex)), call.offered()};
   if ((office->vacated & office->shards).none()) office->vacated_at = now;
   office->vacated = call.leaving() ? kEveryShard : ~ShardSet(call.shards());

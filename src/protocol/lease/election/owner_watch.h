@@ -37,6 +37,7 @@ struct Office {
   bool in_office = false;              // It has shown an owner lease under this ballot.
   std::optional<std::uint64_t> stamp;  // Of its newest roll call.
   std::optional<Placement> placement;
+  Instant unfit_since = kNever;            // That has been zero ever since.
   absl::btree_map<NodeId, Instant> leads;  // Since when each replica has outdone it, if it does.
   Offer offer;
 

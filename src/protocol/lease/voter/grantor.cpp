@@ -237,7 +237,7 @@ void Grantor::answer(Instant now, NodeId to, const wire::Heartbeat& heartbeat, V
   answer.set_version(open_ ? version_ : 0);
   answer.set_index(index_);
   answer.set_counted(verdict.counts);
-  answer.set_relays(promises_.in_touch(now).above(0).to_ullong());
+  answer.set_relays(promises_.relays(now).to_ullong());
   answer.set_vouched_us(to_wire(vouches_.until() - now));
   answer.set_counts_early(!open_ && verdict.eligible);
   answer.set_counted_for_us(

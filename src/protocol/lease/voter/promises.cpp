@@ -36,7 +36,7 @@ bool Promises::on_roll_call(Instant now, const wire::RollCall& call, const Ballo
     owners_version_ = call.version();
     owners_roster_version_ = call.roster_version();
   }
-  if (call.in_touch()) note_contact(now, ballot, shards);
+  if (call.in_touch()) note_contact(now, ballot, shards, call.placement() > 0 && own.with(ballot).none());
   return true;
 }
 
@@ -53,7 +53,7 @@ Duration Promises::note_token_debt(const wire::RollCall& call, ShardSet shards) 
 }
 
 // Not only the owner tells the servers, since some may reach it only through this replica.
-void Promises::note_contact(Instant now, Ballot ballot, ShardSet shards) {
+void Promises::note_contact(Instant now, Ballot ballot, ShardSet shards, bool is_fit_peer) {
   std::erase_if(contacts_, [&](const Contact& contact) { return promised_.with(contact.ballot).none(); });
   auto contact = std::ranges::find(contacts_, ballot, &Contact::ballot);
   if (contact == contacts_.end()) {
@@ -62,7 +62,8 @@ void Promises::note_contact(Instant now, Ballot ballot, ShardSet shards) {
   }
   contact->shards = shards;
   contact->until = now + kLately;
-  if (contact->notices_left == 0) return;
+  contact->is_fit_peer = is_fit_peer;
+  if (contact->notices_left == 0 || !is_way_to(*contact)) return;
   --contact->notices_left;
   notices_.message().mutable_takeover()->set_ballot(ballot);
   notices_.message().mutable_takeover()->set_shards(shards.to_ullong());
@@ -79,6 +80,14 @@ Ballots Promises::in_touch(Instant now) const {
     if (now < contact.until) ballots.raise(contact.ballot, contact.shards & promised_.with(contact.ballot));
   }
   return ballots;
+}
+
+ShardSet Promises::relays(Instant now) const {
+  ShardSet shards;
+  for (const Contact& contact : contacts_) {
+    if (now < contact.until && is_way_to(contact)) shards |= contact.shards & promised_.with(contact.ballot);
+  }
+  return shards;
 }
 
 }  // namespace tidegate::lease

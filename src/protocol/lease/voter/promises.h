@@ -19,6 +19,7 @@ class Promises {
 
   void set_version(std::uint64_t version) { version_ = version; }
   void clock_stopped();
+  void set_stuck(bool is_stuck) { is_stuck_ = is_stuck; }  // Of its slice threads, which do the relaying.
 
   void learn(const wire::Ballots& ballots) { promised_.merge(ballots); }
   [[nodiscard]] const Ballots& promised() const { return promised_; }
@@ -33,20 +34,26 @@ class Promises {
   // The shards whose owners this replica is, or talks with both ways.
   [[nodiscard]] Ballots in_touch(Instant now) const;
 
+  // Those of them for which servers should send it their slice messages.
+  [[nodiscard]] ShardSet relays(Instant now) const;
+
  private:
   struct Contact {
     Ballot ballot = 0;
     ShardSet shards;
     Instant until = kLongAgo;
     int notices_left = 0;
+    bool is_fit_peer = false;  // Another replica, and not stuck itself.
   };
 
   [[nodiscard]] Duration note_token_debt(const wire::RollCall& call, ShardSet shards);
-  void note_contact(Instant now, Ballot ballot, ShardSet shards);
+  void note_contact(Instant now, Ballot ballot, ShardSet shards, bool is_fit_peer);
+  [[nodiscard]] bool is_way_to(const Contact& contact) const { return !is_stuck_ || !contact.is_fit_peer; }
 
   const Roster& roster_;
   Sender notices_;
   std::uint64_t version_ = 0;
+  bool is_stuck_ = false;
 
   Ballots promised_;
   Ballots confirmed_;  // Those that it has confirmed, and not merely heard of.

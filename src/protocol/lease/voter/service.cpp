@@ -196,7 +196,9 @@ void LeaseService::settle(Instant now) {
 void LeaseService::judge_placement(Instant now) {
   has_stragglers_ = grantor_.has_stragglers(now);
   // If every replica's threads are stuck, as after one huge change, none outdoes another, and nothing moves.
-  const bool is_unfit = being_removed_ || lag_.is_behind(now, version_) || slice_lag_ > lease::kLeastPatience;
+  const bool is_stuck = slice_lag_ > lease::kLeastPatience;
+  grantor_.promises().set_stuck(is_stuck);
+  const bool is_unfit = being_removed_ || lag_.is_behind(now, version_) || is_stuck;
   placement_ = is_unfit ? 0 : grantor_.sum_of_grades(now);
   // A takeover stops the pools until the slowest server has answered. Stalls from before this replica took
   // office are not worth that.

@@ -59,6 +59,9 @@ class LeaseService {
 
   // For how long the slowest thread of its shards has been stuck. Other replicas take over if that lasts.
   void set_slice_lag(Duration lag) { slice_lag_ = lag; }
+  void set_slice_stalls(Instant now, std::size_t thread, Duration total) {
+    stalls_.note_slice_thread(now, thread, total);
+  }
   void note_other_work(Instant now) { stalls_.note(now); }
 
   // It only passes this on to the other replicas.

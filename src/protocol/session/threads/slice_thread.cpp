@@ -19,6 +19,7 @@ bool SliceThread::enter(Instant now, ShardKeeper& shard) {
 }
 
 void SliceThread::receive(Instant now, NodeId from, const wire::SliceBundle& bundle) {
+  stalls_.note(now);
   const bool from_server = from.role == Role::kServer;
   if (std::max(bundle.server(), bundle.owner()) >= kMaxNodeIndex ||
       (from_server && from.index != bundle.server()))
@@ -102,6 +103,7 @@ const wire::SliceBundle* SliceThread::receive_handed(Instant now) {
     incoming_ = exchange_->inboxes[id_].take();
     if (!incoming_) return nullptr;
   }
+  stalls_.note(now);
   const auto [from, bundle] = incoming_->read();
   distribute(now, from, *bundle);  // A shard may have moved on meanwhile.
   joint_->finish(static_cast<ServerIndex>(bundle->server()));
@@ -111,15 +113,20 @@ const wire::SliceBundle* SliceThread::receive_handed(Instant now) {
 void SliceThread::tick(Instant now) {
   post_parcels();
   prefetch_ticks(now);
+  bool is_needed = exchange_ != nullptr && id_ == kReceivingThread;
   for (ShardKeeper& shard : shards_) {
-    if (enter(now, shard)) shard.tick();
+    if (!enter(now, shard)) continue;
+    shard.tick();
+    is_needed = exchange_ != nullptr;
   }
+  stalls_.note(now);
+  if (!is_needed) stalls_.rest();
   links_.flush(now_);
   if (joint_) joint_->flush(now_);
 }
 
 Instant SliceThread::next_deadline() const {
-  Instant deadline = links_.next_deadline();
+  Instant deadline = std::min(links_.next_deadline(), stalls_.next_deadline());
   if (exchange_ != nullptr) {
     if (has_outgoing_ || (incoming_ && !incoming_->is_read()) || !exchange_->inboxes[id_].is_empty())
       return kLongAgo;

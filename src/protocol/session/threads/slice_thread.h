@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/stall_timer.h"
 #include "session/joint_sender.h"
 #include "session/threads/inbox.h"
 #include "session/threads/shard_keeper.h"
@@ -43,6 +44,9 @@ class SliceThread {
   // Another thread may bring it forward, and then calls SliceHost::wake_thread().
   [[nodiscard]] Instant next_deadline() const;
 
+  // For any thread. It times the receiving thread always, and the others while they have shards.
+  [[nodiscard]] const StallTimer& stalls() const { return stalls_; }
+
   [[nodiscard]] bool runs(ShardId shard) const {
     return shard < shards_.size() && shards_[shard].mailbox().thread() == id_;
   }
@@ -66,6 +70,7 @@ class SliceThread {
   ThreadExchange* exchange_;
   std::unique_ptr<JointSender> joint_;  // With an exchange.
   Links links_;
+  StallTimer stalls_;
   Instant now_ = kLongAgo;  // No shard has used the links at a later time.
   std::unique_ptr<Parcel> incoming_;
   std::array<std::unique_ptr<Parcel>, kMostSliceThreads> outgoing_;  // By thread.

@@ -1,0 +1,17 @@
+# stuck-relay-closes-shards: a stuck thread kept shards closed at their new owner
+
+**Found by** the tester of shards (a model).
+
+**How it showed.** s3 was cut from a2 alone, and a0's receiving thread was stopped. The four shards that a2 took never opened, and their caps forwarded nothing on the healthy servers.
+
+**Cause.** The node's thread offered to relay slice messages, which is the receiving thread's work. s3 sent its greetings through a0, and kept its lease, so a2 got neither a greeting nor a silence.
+By reading, a receiving thread that stuck while its allocator owned nothing showed no lag at all, as it got no mail.
+
+**Fix.** While its threads lag, a replica offers no way to another owner that is fit, in its answers or its notices. The receiving thread has a timer, which shows its lag and replaces the empty parcels.
+From level 2, `status` names a thread that has been stuck for 2 s, and an owner whose shards have been closed for that long.
+
+**Tests.** `SliceThreadFaults.AStuckRelay*` and `SliceThreadFaults.EveryAllocatorNames*`. The tester's script passes. The first test passed without the fix at first: a cut lowers that allocator's placement, so the other took every shard.
+
+**Cost.** A server that reaches only stuck replicas, beside an owner that is fit, loses its lease after 600 ms. That lets the owner open.
+
+**Not built.** A server could give up its lease whenever its greeting goes unanswered. An overloaded owner would then cost every lease. So a path that passes a server's heartbeats and none of its slice messages still keeps shards closed, which `status` reports.
