@@ -70,8 +70,9 @@ class Fleet final : public Outbox {
         wire::TelemetryMessage& message = questions_.front().second;
         bytes += message.ByteSizeLong();
         wire::Answer answer;
-        const double took =
-            millis_of([&] { answer = answer_rates(message.question().rates(), servers_[server.index].log); });
+        const double took = millis_of([&] {
+          answer = answer_rates(message.question().rates(), servers_[server.index].log, servers_.size());
+        });
         *message.mutable_answer() = std::move(answer);
         answering += took;
         longest = std::max(longest, took);

@@ -24,7 +24,7 @@ A sweep goes in rounds of at most 131,000 lines, because its messages are sealed
 | Each replica derives them from the servers' seconds | The same, as soon as a server is down. It also gives no order against changes, and nothing on nodes |
 | The leader keeps them in its telemetry file, and the others copy | An event that was read and not yet copied dies with the leader. Mending that means writing a second consensus |
 | Ordinary commands, in the record of changes | Each would take a version, which every server must fetch and confirm, and would push idempotency keys out of that record |
-| **Commands that take no version, and a log of their own in the replicated state** | Chosen. Its price: conditions are not recorded without a majority, and a snapshot grows by up to 20 MB |
+| **Commands that take no version, and a log of their own in the replicated state** | Chosen. Its price: conditions [wait for a majority](bugs/no-events-without-a-majority.md), and a snapshot grows by up to 20 MB |
 
 The replicated state also holds the conditions that are open. The leader reports only the difference between those and what it sees, so a new leader needs no handover, and a lost report is simply made again.
 A report names the count of observations that it builds on, so a deposed leader's late one is ignored.
@@ -35,7 +35,7 @@ A position is a version and a step, not a count. Replicas that upgrade from diff
 
 Servers label their drops, but only the sum over all of them shows whether a cap had room. Sweeping everything each second would do, at the cost of a permanent reader. The leader instead asks first for the keys with drops or marks, and then for only those lines.
 With 100 of 30,000 groups dropping on 96 servers, the whole sweep took the leader 82 ms and 1.3 MB, and this one 1 ms and 40 kB.
-The price is that a cap which only delays packets, and neither drops nor marks any, is not called full.
+That missed [a cap which only delays packets](bugs/delaying-cap-is-not-full.md), so the first pass now also names those that may be at their rate.
 
 ## Flapping
 

@@ -127,5 +127,21 @@ TEST(CapsInForce, ComeFromTheServersIfNoReplicaLoggedTheChange) {
               ElementsAre(10'000'000, 40'000'000));
 }
 
+TEST(Changes, OfOtherAddressesCeilingsAreNoPartOfAnAnswerAboutOne) {
+  ExplainedGroup group{
+      .limits = capped_at(10), .present = std::make_shared<Group>(), .former = {{1010, capped_at(10)}}};
+  for (std::uint32_t index = 0; index < 4000; ++index) {
+    CeilingChange& ceiling = group.former[0].ceilings.emplace_back();
+    ceiling.set_member(to_string(Address::ipv4(0x0a000000 + index)));
+    for (const std::uint64_t cap : {10'000'000, 10'000'000}) ceiling.add_before(cap);
+    for (const std::uint64_t cap : {20'000'000, 10'000'000}) ceiling.add_after(cap);
+  }
+  EXPECT_EQ(json::parse(explanation_json(group, {.span = kPeriod}))["changes_left_out"], 3800);
+  group.address = "10.0.0.7";
+  const json answer = json::parse(explanation_json(group, {.span = kPeriod}));
+  EXPECT_THAT(column(answer["changes"], "member"), ElementsAre("10.0.0.7"));
+  EXPECT_EQ(answer["changes_left_out"], 0);
+}
+
 }  // namespace
 }  // namespace tidegate::monitor

@@ -4,6 +4,7 @@
 
 #include "http/raw_client.h"
 #include "monitor/watched_cluster.h"
+#include "support/known_issue.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -193,6 +194,47 @@ TEST_F(Events, RatesListBusyGroupsInPages) {
                           ContainsRegex("NOTE\nacme +ingress +10 Mbps .*% +at cap\n$"));
   }));
   EXPECT_TRUE(json::parse(run({"rates", "--all", "--json"}))["groups"].is_array());
+}
+
+TEST_F(Events, ACursorForThePresentNeedsAMajority) {
+  fault({"partition", "a0"});
+  ASSERT_TRUE(wait_until(kPatience, [&] { return get("/v1/status")["leader"].is_null(); }));
+  EXPECT_EQ(get("/v1/events", {{"last", "0"}})["error"]["code"], "unavailable");
+}
+
+TEST_F(Events, WhatHappensWithoutAMajorityIsToldAfterwards) {
+  fault({"kill", "a1"});
+  ASSERT_TRUE(turns("a1", "allocator_down"));
+  ASSERT_TRUE(wait_until(kPatience, [&] { return get("/v1/status")["leader"].is_string(); }));
+  cursor = page_from(0, {{"last", "0"}})["next"];
+  fault({"kill", "a2"});
+  auto flood = flow(0, 20);
+  std::this_thread::sleep_for(4s);
+  flood.reset();
+  std::this_thread::sleep_for(10s);  // Further than a new leader looks back.
+  EXPECT_EQ(get("/v1/status")["allocators"][2]["slice_threads"], json::array());
+  fault({"start", "a2"});
+  const std::string before = cursor;
+  EXPECT_TRUE(comes({{"kind", "allocator_down"}, {"node", "a2"}}));
+  EXPECT_TRUE(comes({{"kind", "allocator_up"}, {"node", "a2"}}));
+  cursor = before;
+  EXPECT_TRUE(comes({{"kind", "provider_drops"}, {"group", "acme"}}));
+}
+
+TEST_F(Events, KnownIssueSoItIsIfNoReplicaRanThroughout) {
+  fault({"kill", "a0 a1 a2"});
+  auto flood = flow(0, 20);
+  std::this_thread::sleep_for(3s);
+  flood.reset();
+  std::this_thread::sleep_for(10s);
+  fault({"start", "a0 a1 a2"});
+  ASSERT_TRUE(wait_until(
+      kPatience, [&] { return get("/v1/explain/acme")["ingress"]["dropped_below_cap"]["bytes"] > 0; }));
+  ASSERT_TRUE(set_cap(Rate{20'000'000}));
+  let_seconds_end();
+  const std::string events = page_from(0).dump();
+  known_issue::fails("no-events-without-a-majority",
+                     [&] { EXPECT_THAT(events, testing::HasSubstr("provider_drops")); });
 }
 
 }  // namespace

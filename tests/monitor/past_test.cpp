@@ -102,5 +102,27 @@ TEST_F(Past, IsUnknownOnceEveryReplicaHasLostItsRecordOfIt) {
   EXPECT_THAT(answer["missing"].dump(), HasSubstr("changes_unknown"));
 }
 
+TEST_F(Past, ARestartAfterAChangeOfTheFleetMissesNoChangeOfAGroup) {
+  const std::string then = flood();
+  ASSERT_TRUE(set_cap(Rate{20'000'000}));
+  for (std::size_t replica = 0; replica < 3; ++replica) {
+    ASSERT_TRUE(wait_until(kPatience, [&] {
+      return get("/v1/explain/acme", {}, replica)["egress"]["current_cap"] == 20'000'000;
+    }));
+    get("/v1/explain/acme", {}, replica);  // Which logs the change.
+  }
+  run({"fleet", "cordon", "s2"});
+  for (std::size_t replica = 0; replica < 3; ++replica) {
+    fault({"kill", "a" + std::to_string(replica)});
+    fault({"start", "a" + std::to_string(replica)});
+    ASSERT_TRUE(wait_until(kPatience, [&] {
+      return get("/readyz", {}, replica).contains("ok") &&
+             get("/v1/explain/acme", {}, replica).contains("group");
+    }));
+  }
+  EXPECT_THAT(get("/v1/explain/acme", {{"at", then}, {"window", "2"}}).at("missing").dump(),
+              testing::Not(HasSubstr("changes_unknown")));
+}
+
 }  // namespace
 }  // namespace tidegate::monitor

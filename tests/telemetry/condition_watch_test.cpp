@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "telemetry/rates/held_events.h"
+
 namespace tidegate::telemetry {
 namespace {
 
@@ -131,6 +133,54 @@ TEST_F(Conditions, TenThousandFlappingCapsKeepToTheLimitAndAllEndRight) {
   EXPECT_THAT(log.open_conditions(), ElementsAre(condition_id(server_id(0))));
   const std::vector<std::string> lines = logged();
   for (const char* line : {"g10001+91", "g10001-92"}) EXPECT_EQ(std::ranges::count(lines, line), 1) << line;
+}
+
+class HeldConditions : public Conditions {
+ protected:
+  void hold(Second seconds, const std::vector<CapRate>& caps = {}) {
+    EventLog saved = std::exchange(log, held.draft().share());
+    for (; seconds > 0; --seconds) {
+      if (const auto report = look(caps)) held.hold(*report, region);
+      log = held.draft().share();
+    }
+    log = std::move(saved);
+  }
+
+  void save() {
+    while (const auto report = held.next_report(log, region)) log.add_observations(*report, 1, region);
+  }
+
+  HeldEvents held{log};
+};
+
+TEST_F(HeldConditions, AreSavedWithTheirOwnTimesAndOnlyOnce) {
+  hold(2, {full(1)});
+  hold(20);
+  hold(1, {full(1), full(2)});
+  const wire::Observations repeated = held.next_report(log, region).value();
+  save();
+  log.add_observations(repeated, 1, region);
+  pass(20);
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g2+23", "g1-3", "g1+23", "g1-24", "g2-24"));
+}
+
+TEST_F(HeldConditions, GiveWayToWhatTheNewLeaderHasReported) {
+  hold(2, {full(1), full(2)});
+  hold(20);
+  watch = {};
+  pass(1, {full(1)});
+  save();
+  EXPECT_THAT(logged(), ElementsAre("g1+23", "g2+1", "g2-3"));
+}
+
+TEST_F(HeldConditions, AreOfNoUseIfALeaderMissedTheirReplica) {
+  region.replicas = {{.id = allocator_id(0)}};
+  EXPECT_FALSE(held.was_cut_off(allocator_id(0), log));
+  for (const bool down : {true, false}) {
+    watch.see_nodes(second, {{allocator_id(0), down}});
+    pass(1);
+    EXPECT_TRUE(held.was_cut_off(allocator_id(0), log));
+  }
 }
 
 }  // namespace

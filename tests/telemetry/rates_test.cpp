@@ -163,5 +163,19 @@ TEST(Rates, ReadersShareSweepsAndLargeOnesAreRarer) {
   EXPECT_EQ(sweeps.size(), 2);
 }
 
+TEST(Rates, ACapThatOnlyDelaysPacketsIsFullOnceItForwardsItsRate) {
+  FakeRegion region(4, 1);
+  for (std::uint16_t server = 0; server < 4; ++server) {
+    for (const auto& [serial, percent] : {std::pair{1, 99}, {2, 92}}) {
+      Line line = passing(key_of(serial, Direction::kIngress), kCapBytes * percent / 400);
+      line.waited_byte_millis = 5 * line.forwarded;
+      region.offer(server_id(server), line);
+    }
+  }
+  region.run(10s);
+  EXPECT_THAT(serials_in(region.rates(0, {.only_full = true, .limit = 9})), ElementsAre(1));
+  EXPECT_THAT(region.losing_caps(region.now() - 3).caps, ElementsAre(testing::Field(&CapRate::full, true)));
+}
+
 }  // namespace
 }  // namespace tidegate::telemetry

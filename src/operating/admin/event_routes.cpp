@@ -119,18 +119,20 @@ absl::StatusOr<Duration> wait_parameter(const http::Request& request) {
                                                 excerpt(text), kLongestWait.count()));
 }
 
-// This replica's own newest events, which it can show without a majority.
+// This replica's own newest events, which it can show without a majority. A cursor for "from now on" needs
+// one, as the replica may lag.
 absl::Status get_last(const NodeLink& link, const http::Request& request, const http::Reply& reply) {
   if (request.query.size() > 1)
     return absl::InvalidArgumentError("last: give it without after, wait and limit");
   TIDEGATE_ASSIGN(const std::size_t count, http::parse_number("last", request.query.at("last")));
   if (count > http::kMaxPage)
     return absl::InvalidArgumentError(fmt::format("last: must be from 0 to {}", http::kMaxPage));
-  link.peek([count, reply](Instant, AllocatorNode& node) {
+  const auto answer = [count, reply](Instant, AllocatorNode& node) {
     if (node.replica().region() == consensus::kUnknownRegion)
       return reply(http::error_response(absl::UnavailableError("this replica is catching up")));
     Pages(node).answer({.after = node.config().events().before_last(count), .limit = count, .reply = reply});
-  });
+  };
+  count == 0 ? link.read_events(reply, answer) : link.peek(answer);
   return absl::OkStatus();
 }
 

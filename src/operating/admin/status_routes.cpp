@@ -127,6 +127,7 @@ void add_shards(const FleetStatus& fleet, Json& allocator) {
   const FleetReplica replica = found == fleet.replicas.end() ? FleetReplica{} : *found;
   allocator["shards"] = numbers_of(replica.shards, fleet.shards);
   Json& threads = allocator["slice_threads"] = Json::array();
+  if (!is_heard(replica.last_heard)) return;
   for (const FleetThread& thread : replica.threads)
     threads.push_back({{"shards", numbers_of(thread.shards, fleet.shards)},
                        {"busy", std::round(1000 * thread.busy) / 1000}});

@@ -11,6 +11,7 @@ namespace tidegate::commands {
 namespace {
 
 constexpr std::size_t kServersShown = 12;
+constexpr std::size_t kChangesShown = 20;
 
 struct ExplainOptions {
   std::string subject;
@@ -118,6 +119,12 @@ std::string drops_in_words(const Json& server) {
   return spared == 0 ? real : fmt::format("{} (would drop {})", real, rate(spared));
 }
 
+std::string slice_in_words(const Json& server) {
+  const std::uint64_t pooled = server.value("pool_bps", std::uint64_t{0});
+  if (server.at("slice_bps") == 0 && pooled > 0) return fmt::format("none; {} from the pool", rate(pooled));
+  return fmt::format("{} ({:.1f}%)", rate(server.at("slice_bps")), 100 * server.at("slice").get<double>());
+}
+
 void print_servers(std::vector<Json> servers, bool all) {
   const auto weight = [](const Json& server) {
     return std::tuple{server.at("seconds_without_lease") != 0, server.at("dropped_bps").get<double>(),
@@ -127,11 +134,10 @@ void print_servers(std::vector<Json> servers, bool all) {
   const std::size_t shown = all ? servers.size() : std::min(servers.size(), kServersShown);
   TextTable rows = {{"SERVER", "LEASE", "SLICE", "OFFERED", "1-S PEAK", "FORWARDED", "DROPPED", "DELAY"}};
   for (const Json& server : std::span(servers).first(shown)) {
-    rows.push_back(
-        {text(server.at("id")), lease_in_words(server),
-         fmt::format("{} ({:.1f}%)", rate(server.at("slice_bps")), 100 * server.at("slice").get<double>()),
-         rate(server.at("offered_bps")), rate(server.at("peak_offered_bps")),
-         rate(server.at("forwarded_bps")), drops_in_words(server), millis(server.at("mean_delay_ms"))});
+    rows.push_back({text(server.at("id")), lease_in_words(server), slice_in_words(server),
+                    rate(server.at("offered_bps")), rate(server.at("peak_offered_bps")),
+                    rate(server.at("forwarded_bps")), drops_in_words(server),
+                    millis(server.at("mean_delay_ms"))});
   }
   print_table(std::move(rows));
   if (shown < servers.size()) say("  and {} more, which --all-servers lists\n", servers.size() - shown);
@@ -171,11 +177,13 @@ void print_missing(const Json& missing) {
 }
 
 void print_changes(const Json& answer) {
-  if (answer.at("changes").empty()) return;
+  const std::vector<Json> changes = answer.at("changes");
+  if (changes.empty()) return;
+  const std::size_t shown = std::min(changes.size(), kChangesShown);
+  const std::size_t left_out = answer.at("changes_left_out").get<std::size_t>() + changes.size() - shown;
   TextTable rows = {{"AT", "CHANGE"}};
-  if (const Json& left_out = answer.at("changes_left_out"); left_out != 0)
-    rows.push_back({"earlier", left_out.dump() + " more; see `tidegate changes`"});
-  for (const Json& change : answer.at("changes"))
+  if (left_out != 0) rows.push_back({"earlier", fmt::format("{} more; see `tidegate changes`", left_out)});
+  for (const Json& change : std::span(changes).last(shown))
     rows.push_back({plain_time(change.at("at")), text(change.at("summary"))});
   print_table(std::move(rows));
 }
@@ -205,6 +213,8 @@ void print_explanation(const Json& answer, bool all_servers) {
                                  : text(answer.at("address")) + (answer.at("moved") ? " was then " : " is ") +
                                        (answer.value("partly", false) ? "partly in " : "in ");
   say("{}{}\n", member, heading(answer));
+  for (const Json& other : answer.value("on_networks", Json::array()))
+    say("{} is in {}, whose traffic is left out.\n", text(other.at("address")), text(other.at("group")));
   print_missing(answer.at("missing"));
   print_changes(answer);
   for (const char* name : kDirectionNames) print_direction(name, answer.at(name), all_servers);

@@ -8,6 +8,11 @@
 // What `tidegate status` and the status page both conclude from one replica's view of the fleet.
 namespace tidegate {
 
+// Whether a replica has heard from a node lately enough to expect an answer.
+[[nodiscard]] inline bool is_heard(const std::optional<Duration>& last_heard) {
+  return last_heard && *last_heard < 1s;
+}
+
 // Whether a server that this replica does not hear may be well all the same: the replica reaches no majority,
 // so the fault may be its own, or another replica says that it hears the server.
 [[nodiscard]] inline bool may_be_well_unheard(const FleetStatus& fleet, NodeId server) {

@@ -58,6 +58,7 @@ void Housekeeper::keep_roster(Instant now) {
   if (const auto step = roster_keeper_.next_step(now, lease_)) *command.mutable_server() = *step;
   if (command.body_case() == wire::Command::BODY_NOT_SET) return;
   command.set_actor(to_string(self_));
+  if (started_unix_ms_ != 0) command.set_unix_ms(started_unix_ms_ + (now - started_) / 1ms);
   roster_step_in_flight_ = true;
   // A step that failed is still due at the next check.
   submit_(now, command, [this](Instant, const auto&) { roster_step_in_flight_ = false; });

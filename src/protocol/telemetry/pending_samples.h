@@ -15,12 +15,13 @@ struct Sample {
   Condition condition;
   bool stopping = false;       // It has stopped forwarding, on purpose.
   bool incomplete = false;     // It also forwarded bytes that it could not put down to any group.
-  bool unconfirmed = false;    // Its kernel may have dropped some of the bytes that count as forwarded.
+  bool unconfirmed = false;    // Some of the forwarded bytes may not have left, or be another group's.
   std::vector<Line> ceilings;  // As `lines`, which include their traffic.
   std::optional<Line> between_groups;
   Instant last_packet = kLongAgo;  // It has forwarded nothing since.
   bool unpoliced = false;          // It was open to all packets, which a router's kernel forwards by itself.
 
+  [[nodiscard]] bool is_doubtful() const { return incomplete || unconfirmed; }  // Its bill needs a gap.
   void add_earlier(const Sample& earlier);
 };
 

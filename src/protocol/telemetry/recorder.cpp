@@ -96,6 +96,7 @@ void Recorder::set_region(const Region& region, consensus::RegionId of_table,
                           consensus::RegionId of_witness) {
   clock_.set_region(region);
   roster_version_ = region.roster_version;
+  roster_size_ = region.servers.size();
   const auto own = std::ranges::find(region.servers, self_, &RosterEntry::id);
   statements_.set_leaving(own == region.servers.end() ? !region.servers.empty()
                                                       : own->state == ServerState::kLeaving);
@@ -266,7 +267,7 @@ void Recorder::record(Instant taken, Sample sample) {
     return pending_samples_ ? pending_samples_->hold(taken, std::move(sample)) : note_lost_samples();
   std::erase_if(sample.lines, [](const Line& line) { return serial_of(line.key) == 0; });  // Just deleted.
   if (std::exchange(owes_remainder_, false)) {
-    statements_.add_remainder(statements_.until() - 1, sample.lines, sample.incomplete);
+    statements_.add_remainder(statements_.until() - 1, sample.lines, sample.is_doubtful());
     if (!sample.stopping) return;
     sample = {.condition = sample.condition, .stopping = true};
   }
@@ -335,7 +336,7 @@ void Recorder::spread(Sample sample, Second now) {
   if (!is_too_long) return;
   statements_.close(/*stopped=*/stopped_ == true);
   statements_.resume(now - 1);
-  if (sample.incomplete || overran) statements_.doubt_next();
+  if (sample.is_doubtful() || overran) statements_.doubt_next();
   record_second({.condition = sample.condition});
 }
 
@@ -350,7 +351,7 @@ void Recorder::record_second(Sample sample) {
   const Second second = statements_.until();
   const bool partial = statements_.next_is_partial();
   if (second == running_since_)
-    began_with_bytes_ = sample.incomplete || std::ranges::any_of(sample.lines, &Line::forwarded);
+    began_with_bytes_ = sample.is_doubtful() || std::ranges::any_of(sample.lines, &Line::forwarded);
   if (sample.unconfirmed) statements_.doubt_next();  // It is still logged, to explain its losses.
   statements_.add(sample.lines, sample.condition);
   if (partial) return;  // The log lists only whole seconds.
@@ -383,7 +384,7 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if (question.has_time()) return clock_.answer(now);
   if (question.has_detail()) return detail(question.detail());
   if (question.has_busiest()) return busiest(question.busiest());
-  if (question.has_rates()) return answer_rates(question.rates(), log_);
+  if (question.has_rates()) return answer_rates(question.rates(), log_, roster_size_);
   if (question.has_inventory()) return server_inventory(roster_version_, newest_serial_);
   if (question.has_decision()) return decide(now, from, question.decision());
   if (!question.has_statements()) return {};

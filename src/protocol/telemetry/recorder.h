@@ -93,6 +93,7 @@ class Recorder {
   RunAnnouncer announcer_;
   std::minstd_rand random_;
   std::uint64_t roster_version_ = 0;
+  std::size_t roster_size_ = 0;
   Serial newest_serial_ = 0;  // Of the groups that have had traffic.
   Second inherited_until_ =
       statements_.until();  // Where the last process's record ends. 0 if that is another region's.

@@ -334,8 +334,8 @@ class AllocatorMonitor final : public Monitor {
       if (seen.at - started_ > 3s) hub->set_silent(silent_nodes(seen.fleet));
       if (is_in_step(seen)) hub->note_in_step(seen.at);
       hub->note_strandings(seen.at, seen.strandings);
-      groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub);
-      if (seen.events) observer_.lead(seen.at, seen.fleet, seen.region, *seen.events, *hub);
+      groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub, seen.events);
+      if (seen.events) observer_.watch(seen, *hub);
     }
     publish_holdings(seen.at, seen.fleet);
     publish_foreign_usage();

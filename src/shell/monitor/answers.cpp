@@ -125,13 +125,16 @@ Json carrier_json(const telemetry::Carrier& carrier, telemetry::Span span) {
   const auto mean = [&](std::uint64_t bytes) { return mean_bps(bytes, span); };
   const Rate cap = carrier.last.cap == kUnlimited || carrier.last.cap == kBlocked ? Rate{} : carrier.last.cap;
   const double slice = carrier.last.slice_ppm / 1e6;
+  const std::uint64_t slice_bps = std::llround(slice * static_cast<double>(cap.bits_per_second));
+  const bool has_pool = cap != Rate{} && allows_tokens(carrier.lease_state);
   return {
       {"id", to_string(server_id(carrier.server))},
       {"lease", to_string(carrier.lease_state)},
       {"seconds_without_lease", carrier.seconds_without_lease},
       {"seconds_on_even_share", carrier.seconds_on_even_share},
       {"slice", slice},
-      {"slice_bps", std::llround(slice * static_cast<double>(cap.bits_per_second))},
+      {"slice_bps", slice_bps},
+      {"pool_bps", has_pool ? telemetry::minus(carrier.last.passed() * 8, slice_bps) : 0},
       {"last_traffic_at", format_time(carrier.last_second)},
       {"last_offered_bps", (carrier.last.offered + carrier.last.refused_elsewhere) * 8},
       {"offered_bps", mean(carrier.sum.offered + carrier.sum.refused_elsewhere + carrier.socket_bytes)},
@@ -271,7 +274,7 @@ Json totals_json(const telemetry::GroupUsage& usage, const Serials& in_shadow) {
 }
 
 Json group_json(const ExplainedGroup& group, const telemetry::Explanation& explanation,
-                telemetry::Second settings_at) {
+                telemetry::Second settings_at, const std::optional<std::string>& address) {
   const GroupLimits& then = group.limits_in(settings_at);
   Json json = {{"group", group.name},
                {"serial", group.limits.serial},
@@ -303,7 +306,7 @@ Json group_json(const ExplainedGroup& group, const telemetry::Explanation& expla
     json[kDirectionNames[direction]] = direction_json(explanation, group, direction);
     add_caps(json[kDirectionNames[direction]], group, direction, explanation.span);
   }
-  add_changes(json, group, explanation.span);
+  add_changes(json, group, explanation.span, address);
   return json;
 }
 
@@ -311,11 +314,15 @@ Json group_json(const ExplainedGroup& group, const telemetry::Explanation& expla
 
 std::string explanation_json(const ExplainedGroup& group, const telemetry::Explanation& explanation,
                              std::span<const ExplainedStay> elsewhere) {
-  Json json =
-      group_json(group, explanation, group.at.value_or(std::numeric_limits<telemetry::Second>::max()));
+  Json json = group_json(group, explanation, group.at.value_or(std::numeric_limits<telemetry::Second>::max()),
+                         group.address);
   json["elsewhere"] = Json::array();
+  json["on_networks"] = Json::array();
+  for (const NetworkHolder& other : group.on_networks)
+    json["on_networks"].push_back({{"address", other.address}, {"group", other.group}});
   for (const ExplainedStay& stay : elsewhere)
-    json["elsewhere"].push_back(group_json(stay.group, stay.explanation, stay.explanation.span.until - 1));
+    json["elsewhere"].push_back(
+        group_json(stay.group, stay.explanation, stay.explanation.span.until - 1, group.address));
   for (const char* direction : kDirectionNames) summarise_elsewhere(json, direction);
   return to_text(json);
 }

@@ -92,12 +92,17 @@ Rate present_ceiling(const GroupPtr& group, const std::string& member, std::size
 
 }  // namespace
 
-void add_changes(Json& answer, const ExplainedGroup& group, telemetry::Span span) {
+void add_changes(Json& answer, const ExplainedGroup& group, telemetry::Span span,
+                 const std::optional<std::string>& address) {
+  const absl::StatusOr<Prefix> subject = parse_member(address.value_or(""));
   std::vector<Change> changes;
   for (std::size_t index = 0; index < group.former.size() && group.former[index].until < span.until;
        ++index) {
     const FormerSettings& former = group.former[index];
-    for (const CeilingChange& ceiling : former.ceilings) list_ceiling(former.until, ceiling, changes);
+    for (const CeilingChange& ceiling : former.ceilings) {
+      if (!subject.ok() || parse_member(ceiling.member()).value_or(*subject).in({}).overlaps(subject->in({})))
+        list_ceiling(former.until, ceiling, changes);
+    }
     list_limits(former, group.limits_after(index + 1), changes);
   }
   const std::size_t left_out = changes.size() - std::min(changes.size(), kMostChanges);

@@ -9,8 +9,10 @@
 // A `direction` is an index into a group's caps.
 namespace tidegate::monitor {
 
-// Adds the fields `changes` and `changes_left_out`.
-void add_changes(Json& answer, const ExplainedGroup& group, telemetry::Span span);
+// Adds the fields `changes` and `changes_left_out`. If the call is about an `address`, the ceilings of others
+// are no part of them.
+void add_changes(Json& answer, const ExplainedGroup& group, telemetry::Span span,
+                 const std::optional<std::string>& address);
 
 // Each cap that was in force, in order. `each_second` lists the caps that the servers went by. They are used
 // if the replicas' log lacks one of them, as it does when no replica has a record of a change.

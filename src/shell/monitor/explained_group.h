@@ -7,6 +7,7 @@
 
 #include "base/node_id.h"
 #include "config/group.h"
+#include "config/state/network_hint.h"
 #include "telemetry/lines.h"
 #include "wire/telemetry.pb.h"
 
@@ -35,6 +36,7 @@ struct ExplainedGroup {
   std::vector<FormerSettings> former;   // Oldest first.
   std::vector<Move> moves;              // Of the member, oldest first.
   std::optional<NodeId> unsure;         // This replica, if none can tell how things stood at that moment.
+  std::vector<NetworkHolder> on_networks;  // Other groups that have the address now.
 
   // The settings that followed the first `changes` of the changes. A deleted group keeps its last.
   [[nodiscard]] const GroupLimits& limits_after(std::size_t changes) const {

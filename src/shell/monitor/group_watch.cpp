@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "config/events/change_events.h"
 #include "config/state/members.h"
 
 namespace tidegate::monitor {
@@ -89,7 +90,8 @@ bool name_some(absl::btree_map<telemetry::Serial, std::string>& names, telemetry
 
 }  // namespace
 
-void GroupWatch::observe(Instant now, std::optional<ConfigView> view, bool serving, telemetry::Hub& hub) {
+void GroupWatch::observe(Instant now, std::optional<ConfigView> view, bool serving, telemetry::Hub& hub,
+                         const std::optional<EventLog>& events) {
   name_some(unnamed_, hub);
   if (view) {
     if (!tell_changes(now, *view, hub)) return;
@@ -102,7 +104,8 @@ void GroupWatch::observe(Instant now, std::optional<ConfigView> view, bool servi
   }
   if (!serving || version_ == 0) return;
   name_stand_ins(hub);
-  if (!following_) following_ = hub.begin_member_changes(now, version_);
+  if (!following_ && hub.clock().is_set())
+    following_ = hub.begin_member_changes(now, events ? last_change_of_groups(*events) : version_);
   if (now >= next_sweep_ && unnamed_.empty() && hub.keep_only(now, serials()))
     next_sweep_ = now + kSweepInterval;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "config/events/event_log.h"
 #include "config/state/machine.h"
 #include "monitor/answers.h"
 #include "telemetry/hub.h"
@@ -19,7 +20,9 @@ class GroupWatch {
   [[nodiscard]] ConfigVersion version() const { return version_; }
 
   // `view` is given if it is of another version. While a replica is not `serving` it replays old changes.
-  void observe(Instant now, std::optional<ConfigView> view, bool serving, telemetry::Hub& hub);
+  // The `events` of that version tell whether it has missed a change of groups.
+  void observe(Instant now, std::optional<ConfigView> view, bool serving, telemetry::Hub& hub,
+               const std::optional<EventLog>& events = std::nullopt);
 
   // How many groups the hub has yet to be told the names of. Each observe() tells it some.
   [[nodiscard]] std::size_t unnamed() const { return unnamed_.size(); }

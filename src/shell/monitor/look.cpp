@@ -39,9 +39,10 @@ Look look_at(Instant now, AllocatorNode& node, const NodeCounters& counters, Con
             .region = node.region(),
             .region_id = node.replica().region(),
             .strandings = collect_strandings(node),
-            .healthy_replicas = healthy_replicas(node)};
+            .healthy_replicas = healthy_replicas(node),
+            .leads = node.leader_term() != 0};
   if (node.config().version() != known) seen.view = node.config().view();
-  if (seen.serving && node.leader_term() != 0) seen.events = node.config().events().share();
+  if (seen.serving) seen.events = node.config().events().share();
   return seen;
 }
 

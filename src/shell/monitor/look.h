@@ -25,7 +25,8 @@ struct Look {
   consensus::RegionId region_id = consensus::kUnknownRegion;
   std::vector<telemetry::Stranding> strandings;
   std::set<NodeId> healthy_replicas;
-  std::optional<EventLog> events;  // On the leader.
+  std::optional<EventLog> events;  // While it is serving.
+  bool leads = false;
 };
 
 // On the node's thread. `known` is the version of the last view.

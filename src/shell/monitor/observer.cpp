@@ -21,12 +21,23 @@ constexpr Duration kSettlingTime = 1500ms;
 // ended already.
 constexpr Second kLookBack = telemetry::kEasesAfter - 2;
 
+// The servers that it hears would have leases if the other replicas had a majority that reached them.
+bool sees_outage(const FleetStatus& fleet) {
+  return !fleet.leader && std::ranges::none_of(fleet.servers, &FleetServer::leased) &&
+         std::ranges::any_of(fleet.servers, is_heard, &FleetServer::last_heard);
+}
+
+bool is_down(const FleetStatus& fleet, const FleetServer& server) {
+  if (is_heard(server.last_heard)) return false;
+  return fleet.leader ? !may_be_well_unheard(fleet, server.id) : !server.is_reached;
+}
+
 std::map<NodeId, bool> nodes_down(const FleetStatus& fleet, const Region& region, const EventLog& log) {
   std::map<NodeId, bool> down;
   for (const FleetServer& server : fleet.servers) {
     if (is_heard(server.last_heard)) {
       down[server.id] = false;
-    } else if (server.state != ServerState::kJoining && !may_be_well_unheard(fleet, server.id)) {
+    } else if (server.state != ServerState::kJoining && is_down(fleet, server)) {
       down[server.id] = true;
     }
   }
@@ -44,8 +55,7 @@ std::map<NodeId, bool> nodes_down(const FleetStatus& fleet, const Region& region
 std::set<NodeId> running_servers(const FleetStatus& fleet) {
   std::set<NodeId> running;
   for (const FleetServer& server : fleet.servers) {
-    if (is_heard(server.last_heard) ? !server.disk_fails : may_be_well_unheard(fleet, server.id))
-      running.insert(server.id);
+    if (is_heard(server.last_heard) ? !server.disk_fails : !is_down(fleet, server)) running.insert(server.id);
   }
   return running;
 }
@@ -60,34 +70,64 @@ bool can_save(const FleetStatus& fleet) {
 
 }  // namespace
 
-// One unbroken time as the leader.
+// One unbroken time of watching.
 struct Observer::Term {
   telemetry::ConditionWatch watch;
   Instant called_at = kLongAgo;
   Instant settled_at = kNever;
   Second next_second = 0;
-  bool may_revisit = false;        // Once after each new second.
-  Instant next_sweep = kLongAgo;   // kNever while one is under way,
-  Instant next_report = kLongAgo;  // and likewise.
+  bool may_revisit = false;       // Once after each new second.
+  Instant next_sweep = kLongAgo;  // kNever while one is under way.
 };
 
-void Observer::lead(Instant now, const FleetStatus& fleet, const Region& region, const EventLog& log,
-                    telemetry::Hub& hub) {
+void Observer::watch(const Look& seen, telemetry::Hub& hub) {
+  const Instant now = seen.at;
+  const bool saves = (seen.leads || is_in_step(seen)) && can_save(seen.fleet);
+  if (outage_ && saves && now >= *next_report_) submit_held(seen);
+  if (!seen.leads && (seen.fleet.leader || (!term_ && !sees_outage(seen.fleet)))) return rest();
   if (!term_) term_ = std::make_shared<Term>();
   if (now > std::exchange(term_->called_at, now) + kSettlingTime / 2) term_->settled_at = now + kSettlingTime;
   if (!hub.clock().can_be_read()) return;
-  const Second second = hub.clock().second_at(now);
-  look_at_caps(now, second - 1, fleet, hub);  // A second later than need be, for servers that are late.
-  if (now < term_->next_report || !can_save(fleet)) return;
-  term_->watch.see_nodes(
-      second, now >= term_->settled_at ? nodes_down(fleet, region, log) : std::map<NodeId, bool>{});
-  const std::optional<wire::Observations> report =
-      term_->watch.report(now, log, std::bind_front(&telemetry::Hub::name_of, &hub));
-  term_->next_report = report ? kNever : now + kReportGap;
+  // A second later than need be, for servers that are late.
+  look_at_caps(now, hub.clock().second_at(now) - 1, seen.fleet, hub);
+  if (saves) {
+    if (!outage_ && now >= *next_report_) submit(now, news_for(*seen.events, seen, hub));
+  } else if (sees_outage(seen.fleet)) {
+    hold_news(seen, hub);
+  }
+}
+
+std::optional<wire::Observations> Observer::news_for(const EventLog& log, const Look& seen,
+                                                     telemetry::Hub& hub) {
+  term_->watch.see_nodes(hub.clock().second_at(seen.at), seen.at >= term_->settled_at
+                                                             ? nodes_down(seen.fleet, seen.region, log)
+                                                             : std::map<NodeId, bool>{});
+  return term_->watch.report(seen.at, log, std::bind_front(&telemetry::Hub::name_of, &hub));
+}
+
+void Observer::hold_news(const Look& seen, telemetry::Hub& hub) {
+  if (!outage_) outage_.emplace(Outage{telemetry::HeldEvents(*seen.events), seen.at});
+  const auto heard = std::ranges::count_if(seen.fleet.servers, is_heard, &FleetServer::last_heard);
+  outage_->is_the_regions |=
+      2 * heard > std::ssize(seen.fleet.servers) || seen.at - outage_->began > kLookBack * 1s;
+  if (!outage_->events.has_room()) return;
+  if (const auto report = news_for(outage_->events.draft(), seen, hub))
+    outage_->events.hold(*report, seen.region);
+}
+
+void Observer::submit_held(const Look& seen) {
+  std::optional<wire::Observations> report;
+  if (outage_->is_the_regions && !outage_->events.was_cut_off(seen.fleet.self, *seen.events))
+    report = outage_->events.next_report(*seen.events, seen.region);
+  report ? submit(seen.at, report) : outage_.reset();
+}
+
+void Observer::submit(Instant now, const std::optional<wire::Observations>& report) {
+  *next_report_ = report ? kNever : now + kReportGap;
   if (!report) return;
   wire::Command command;
   command.set_observations(report->SerializeAsString());
-  submit_(std::move(command), [term = term_, now] { term->next_report = now + kReportGap; });
+  submit_(std::move(command), [next = next_report_, now] { *next = now + kReportGap; });
 }
 
 void Observer::look_at_caps(Instant now, Second horizon, const FleetStatus& fleet, telemetry::Hub& hub) {

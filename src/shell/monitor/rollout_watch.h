@@ -4,14 +4,10 @@
 #include <deque>
 #include <utility>
 
+#include "node/fleet_health.h"
 #include "node/status.h"
 
 namespace tidegate::monitor {
-
-// Whether a replica has heard from a node lately enough to expect an answer.
-[[nodiscard]] inline bool is_heard(const std::optional<Duration>& last_heard) {
-  return last_heard && *last_heard < 1s;
-}
 
 // Times how long the active servers take to apply what one replica has applied. A server that is starting, or
 // that this replica has never heard from, has no version to judge.

@@ -318,11 +318,11 @@ class ServerMonitor final : public Monitor {
         telemetry::send_answer(thread_, allocator, 0, telemetry::word_of_unbilled_second());
     }
     // The outage policy goes by a table that may be old, so these bytes may be another group's by now.
-    sample.incomplete |=
+    sample.unconfirmed =
         seen.status.counters.outage_policy_time > last_sampled_.status.counters.outage_policy_time &&
         (!sample.lines.empty() ||
          seen.status.counters.unknown_passed_packets > last_sampled_.status.counters.unknown_passed_packets);
-    sample.unconfirmed = seen.status.counters.billing_doubts > last_sampled_.status.counters.billing_doubts;
+    sample.unconfirmed |= seen.status.counters.billing_doubts > last_sampled_.status.counters.billing_doubts;
     // The kernel may send its backlog after the process has ended, and nobody bills it then.
     sample.unconfirmed |= exiting && seen.status.counters.postponed_bytes > 0;
     sample.last_packet = seen.status.last_packet;

@@ -106,7 +106,9 @@ absl::StatusOr<ExplainedGroup> Subject::find(const ConfigMachine& config, const 
     if (other.serial() != group.limits.serial) group.also_in.push_back(other.name());
   }
   group.former = former_settings(holder, group.limits.serial);
-  if (group.address) group.moves.assign(holder.moves().begin(), holder.moves().end());
+  if (!group.address) return group;
+  group.moves.assign(holder.moves().begin(), holder.moves().end());
+  group.on_networks = holders_on_networks(config, *prefix_);
   return group;
 }
 

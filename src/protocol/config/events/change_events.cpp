@@ -81,4 +81,18 @@ wire::Event event_of(const wire::Command& command, const Effects::Note& note) {
   return event;
 }
 
+std::uint64_t last_change_of_groups(const EventLog& log) {
+  const std::size_t kept = log.count_after(log.forgotten());
+  for (std::size_t back = 1; back <= kept; ++back) {
+    const EventLog::Entry& entry = *log.after(log.before_last(back), 1).front();
+    const wire::Event event = entry.event();
+    const wire::Command& step = event.region_change();
+    const bool spares_groups = event.has_condition() || step.has_server() || step.has_replicas() ||
+                               step.has_zone() || step.has_limits() || step.has_outage_policy() ||
+                               step.has_raise_level();
+    if (!spares_groups) return entry.position.version;
+  }
+  return log.forgotten().version;
+}
+
 }  // namespace tidegate

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "config/events/event_log.h"
 #include "config/state/effects.h"
 #include "config/state/revision.h"
 #include "wire/events.pb.h"
@@ -19,5 +20,8 @@ inline constexpr std::size_t kMostListedInEvent = 256;
 
 // The whole event for one of a command's notes. If the note has no event, the command itself is its body.
 [[nodiscard]] wire::Event event_of(const wire::Command& command, const Effects::Note& note);
+
+// No group has changed after this version.
+[[nodiscard]] std::uint64_t last_change_of_groups(const EventLog& log);
 
 }  // namespace tidegate

@@ -63,6 +63,16 @@ std::vector<GroupPtr> Catalog::holders_of(const Prefix& prefix) const {
   return holders;
 }
 
+std::vector<Prefix> Catalog::on_networks(const Prefix& prefix) const {
+  constexpr std::size_t kMostNetworks = 8;
+  std::vector<Prefix> held;
+  for (const MemberIndex::Entry& entry : index_.on_networks(prefix, kMostNetworks))
+    held.push_back(prefix.in(Scope::on(entry.prefix.base.scope.network())));
+  std::ranges::sort(held);
+  held.erase(std::ranges::unique(held).begin(), held.end());
+  return held;
+}
+
 const MemberIndex& Catalog::index() const {
   tidegate::check(settled(), "the index is read only when it is whole");
   return index_;

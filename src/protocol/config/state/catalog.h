@@ -55,6 +55,9 @@ class Catalog {
   // Up to two groups that have addresses in the prefix, judging by its first thousand members.
   [[nodiscard]] std::vector<GroupPtr> holders_of(const Prefix& prefix) const;
 
+  // The prefix on each of the first few networks on which a group has some of it.
+  [[nodiscard]] std::vector<Prefix> on_networks(const Prefix& prefix) const;
+
   [[nodiscard]] std::vector<GroupPtr> list(std::string_view after, std::size_t limit) const;
   [[nodiscard]] const GroupSlots& slots() const { return slots_; }
   // Past every slot. It differs between replicas, so it may only end a loop.

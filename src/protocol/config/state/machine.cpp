@@ -402,6 +402,10 @@ bool ConfigMachine::has_members_on_networks() const {
   return state_->customers.live().has_members_on_networks();
 }
 
+std::vector<Prefix> ConfigMachine::on_networks(const Prefix& prefix) const {
+  return state_->customers.live().on_networks(prefix);
+}
+
 GroupLimits ConfigMachine::limits(GroupId id) const { return state_->customers.live().outline(id).limits; }
 
 GroupPtr ConfigMachine::find(const Address& address) const {

@@ -77,6 +77,7 @@ class ConfigMachine final : public consensus::StateMachine {
   // The prefix in the scope of the members that its packets go by. Unchanged if there are none.
   [[nodiscard]] Prefix as_held(const Prefix& prefix) const;
   [[nodiscard]] bool has_members_on_networks() const;
+  [[nodiscard]] std::vector<Prefix> on_networks(const Prefix& prefix) const;  // As in Catalog.
 
   // Caps of zero if there is none.
   [[nodiscard]] GroupLimits limits(GroupId id) const;

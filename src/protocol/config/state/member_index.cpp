@@ -100,6 +100,21 @@ std::vector<MemberIndex::Entry> MemberIndex::overlapping(const Prefix& prefix, s
   return found;
 }
 
+std::vector<MemberIndex::Entry> MemberIndex::on_networks(const Prefix& prefix, std::size_t limit) const {
+  constexpr std::size_t kMostScopes = 65'536;  // A few milliseconds' worth.
+  const Family family = prefix.base.family;
+  std::vector<Entry> found;
+  auto first = scoped_.lower_bound(Address::of(family, 0));
+  for (std::size_t tried = 0; tried < kMostScopes && found.size() < limit; ++tried) {
+    if (first == scoped_.end() || first->first.family != family) break;
+    const Scope scope = first->first.scope;
+    const std::optional<Entry> entry = first_overlapping(prefix.in(scope), is_any);
+    if (entry && scope.has_network()) found.push_back(*entry);
+    first = scoped_.upper_bound(Address::of(family, ~Uint128{0}, scope));
+  }
+  return found;
+}
+
 std::optional<MemberIndex::Entry> MemberIndex::first_overlapping(
     const Prefix& prefix, absl::FunctionRef<bool(const Entry&)> wanted) const {
   // The arrays are searched in the gaps between the tree's entries.

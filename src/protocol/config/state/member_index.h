@@ -48,6 +48,9 @@ class MemberIndex {
   [[nodiscard]] std::optional<Entry> first_overlapping(const Prefix& prefix,
                                                        absl::FunctionRef<bool(const Entry&)> wanted) const;
 
+  // One entry that overlaps the prefix on each of the first networks that have any, up to `limit`.
+  [[nodiscard]] std::vector<Entry> on_networks(const Prefix& prefix, std::size_t limit) const;
+
   [[nodiscard]] const TableCensus& census() const { return census_; }
 
  private:

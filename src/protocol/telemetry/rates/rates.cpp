@@ -12,14 +12,23 @@ namespace {
 // a sender that backs off seldom offers the whole cap.
 constexpr double kFullFrom = 0.9;
 
+// One that only delays packets must forward nearly its whole rate, as packets wait for tokens below it too.
+constexpr double kHeldFrom = 0.97;
+
 bool is_full(const Line& sum, const Traffic& traffic) {
   if (sum.cap == kUnlimited || sum.cap == kBlocked) return false;
   const std::uint64_t refused = traffic.dropped_by(Cause::kOverCap);
+  if (may_be_held_at_cap(sum, 1)) return true;
   return refused + traffic.marked > 0 &&
          static_cast<double>(sum.passed() + refused) >= kFullFrom * static_cast<double>(cap_bytes(sum));
 }
 
 }  // namespace
+
+bool may_be_held_at_cap(const Line& line, std::size_t servers) {
+  return line.cap != kUnlimited && line.cap != kBlocked && line.waited_byte_millis > 0 &&
+         static_cast<double>(line.passed() * servers) >= kHeldFrom * static_cast<double>(cap_bytes(line));
+}
 
 std::uint64_t socket_bytes_of(const Line& line, double socket_loss) {
   return std::llround(static_cast<double>(line.offered) * socket_loss);

@@ -25,6 +25,9 @@ struct CapSum {
   [[nodiscard]] Traffic traffic() const { return attribute(with_ceilings_judged(), socket_bytes, false); }
 };
 
+// Whether packets waited, and the cap would be full if that many servers each forwarded as much.
+[[nodiscard]] bool may_be_held_at_cap(const Line& line, std::size_t servers);
+
 // An estimate of the bytes of this cap that a full socket lost.
 [[nodiscard]] std::uint64_t socket_bytes_of(const Line& line, double socket_loss);
 

@@ -157,7 +157,7 @@ void sweep(Instant now, Gatherer& gatherer, SweepOrder order, Swept done) {
   std::make_shared<Sweep>(gatherer, std::move(order), std::move(done))->go_on(now);
 }
 
-wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log) {
+wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log, std::size_t servers) {
   wire::Answer whole;
   wire::Answer::Rates& answer = *whole.mutable_rates();
   const Second second = question.second();
@@ -179,7 +179,9 @@ wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log)
   std::inclusive_scan(question.key_steps().begin(), question.key_steps().end(), named.begin());
   std::ranges::sort(named);
   const auto is_wanted = [&](const Line& line) {
-    if (question.only_losing()) return line.all_dropped() + line.marked > 0 || *socket_loss >= kNotableLoss;
+    if (question.only_losing())
+      return line.all_dropped() + line.marked > 0 || *socket_loss >= kNotableLoss ||
+             may_be_held_at_cap(line, servers);
     return named.empty() || std::ranges::binary_search(named, line.key);
   };
   const std::size_t limit = std::clamp<std::size_t>(question.limit(), 1, kMostLinesPerAnswer);

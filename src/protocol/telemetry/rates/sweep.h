@@ -17,7 +17,7 @@ struct SweepOrder {
   Second second = 0;
   std::vector<NodeId> servers;
   std::set<NodeId> silent;   // Asked, but not waited for.
-  bool only_losing = false;  // Only the caps that dropped or marked packets on some server.
+  bool only_losing = false;  // Only the caps that dropped or marked packets somewhere, or may be full.
 };
 
 // Called when a sweep is done. `lines` counts the records that it asked for and received, as a measure of its
@@ -26,7 +26,8 @@ using Swept = std::function<void(Instant now, Rates rates, std::size_t lines)>;
 
 void sweep(Instant now, Gatherer& gatherer, SweepOrder order, Swept done);
 
-// A server's answer to one question of a sweep. Throws StorageError.
-[[nodiscard]] wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log);
+// A server's answer to one question of a sweep, in a roster of so many `servers`. Throws StorageError.
+[[nodiscard]] wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log,
+                                        std::size_t servers);
 
 }  // namespace tidegate::telemetry

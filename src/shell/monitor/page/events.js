@@ -10,9 +10,9 @@ const LABELS = {
   allocator_down: ["bad", "down"], allocator_up: ["good", "up"],
 };
 
-function eventRow({ kind, cursor, time, group, direction, summary, actor }, today) {
+function eventRow({ kind, cursor, time, group, direction, summary, actor, sortTime }, today) {
   const [tone, label] = LABELS[kind] ?? ["idle", "change"];
-  const when = !time ? "" : time.startsWith(today) ? timeOfDay(time) : time.slice(0, 10);
+  const when = sortTime && `${time ? "" : "after "}${sortTime.startsWith(today) ? "" : `${sortTime.slice(0, 10)} `}${timeOfDay(sortTime)}`;
   return withData(element("tr", "",
     Object.assign(element("td", "quiet", when), { title: time ?? "" }),
     element("td", "", element("span", `pill ${tone}`, label)),
@@ -21,8 +21,19 @@ function eventRow({ kind, cursor, time, group, direction, summary, actor }, toda
   { key: cursor });
 }
 
+// The log is in the order of saving, which for a condition is later than its time. An event with no time keeps its place.
+function inOrderOfTime(events) {
+  let latest = "";
+  const placed = events.map((event) => {
+    if (event.time > latest) latest = event.time;
+    return { ...event, sortTime: event.time ?? latest };
+  });
+  const second = ({ sortTime }) => sortTime.slice(0, 19);  // Conditions are timed no finer.
+  return placed.sort((one, other) => second(one).localeCompare(second(other)));
+}
+
 export function showEvents({ events }, region) {
-  const rows = events.map((event) => eventRow(event, region.at?.slice(0, 10))).reverse();
+  const rows = inOrderOfTime(events).map((event) => eventRow(event, region.at?.slice(0, 10))).reverse();
   patch($("events"), element("table", "", element("tbody", "", ...rows)));
 }
 

@@ -1,6 +1,6 @@
 // The servers by zone, each with its traffic, and the allocators with their shards.
 import { $, element, patch, withData } from "./dom.js";
-import { count, formatPercent, formatRate } from "./words.js";
+import { count, formatPercent, formatRate, formatSum } from "./words.js";
 
 const TONES = { serving: "good", silent: "bad", starting: "idle", stopped: "idle", unknown: "idle" };
 const MOST_NAMED = 48;  // A larger fleet is drawn as squares, and names only a few servers that are not well.
@@ -38,7 +38,7 @@ function zoneHeading(name, servers, status, alone) {
   const known = servers.every((server) => server.state !== "unknown");
   const facts = [
     known ? `${servers.filter((server) => server.state === "leased").length} of ${servers.length} leased` : count(servers.length, "server"),
-    counted.length && formatRate(counted.reduce((sum, server) => sum + server.forwarded_bps, 0)),
+    counted.length && formatSum(counted.reduce((sum, server) => sum + server.forwarded_bps, 0), servers),
     zoneNote(name, servers, status)].filter(Boolean);
   return element("p", "", element("b", "", name ? `Zone ${name}` : alone ? "Servers" : "No zone"),
     element("span", "quiet", ` ${facts.join(" · ")}`));

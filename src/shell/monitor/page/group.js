@@ -101,7 +101,7 @@ function details(name, answer, fleet, live) {
   const lastSecond = Date.parse(answer.until) - 1000;
   const carriers = direction.servers.filter((server) => Date.parse(server.last_traffic_at) === lastSecond);
   if (carriers.length) {
-    parts.push(caption("Slices in the last second", { forwarded: "slice", warn: "safe share", offered: "offered" }),
+    parts.push(caption("Slices in the last second", { forwarded: "slice", pool: "from the pool", warn: "safe share", offered: "offered" }),
       plotSlices(width, carriers, fleet));
   }
   return parts;
@@ -124,6 +124,7 @@ export function showGroup(answer, fleet, live) {
   patch($("summary"),
     element("p", "quiet", `${member}From ${answer.from.slice(0, 10)} ${timeOfDay(answer.from)} to ${timeOfDay(answer.until)} UTC:`),
     ...others,
+    ...answer.on_networks.map(({ address, group }) => element("p", "error", `${address} is in ${group}, whose traffic is left out.`)),
     ...Object.entries(DIRECTIONS).map(([name, title]) => element("p", "", element("b", "", `${title}: `), answer[name].summary)),
     ...changesTable(answer));
   patch($("missing"), describeMissing(answer.missing));

@@ -106,18 +106,20 @@ export function plotUsage(width, { intervals, interval_seconds: seconds }) {
 
 // Every server of the fleet gets a column, so that a group's bars stay in place while its traffic moves.
 export function plotSlices(width, carriers, fleet) {
-  const highest = Math.max(1000, ...carriers.flatMap((server) => [server.slice_bps, server.last_offered_bps]));
+  const highest = Math.max(1000, ...carriers.flatMap((server) => [server.slice_bps + server.pool_bps, server.last_offered_bps]));
   const { svg, column, label, bar } = frame(
     { name: "slice-plot", title: "Slices over the servers", width, height: 160, highest, columns: fleet.length });
   fleet.forEach(({ id }, index) => {
     if (index % Math.ceil(36 / column) === 0) label(index, id);
     const server = carriers.find((carrier) => carrier.id === id);
     if (!server) return;
-    const tip = `${id}: slice ${formatRate(server.slice_bps)}, offered ${formatRate(server.last_offered_bps)}, ${server.lease}`;
+    const tip = `${id}: slice ${formatRate(server.slice_bps)}, from the pool ${formatRate(server.pool_bps)}, ` +
+      `offered ${formatRate(server.last_offered_bps)}, ${server.lease}`;
     const offered = bar(index, server.last_offered_bps, "offered", 0.9);
     offered.setAttribute("opacity", 0.4);
+    const pool = bar(index, server.slice_bps + server.pool_bps, "pool", 0.55);  // The slice covers its foot.
     const slice = bar(index, server.slice_bps, server.lease === "leased" ? "slice forwarded" : "slice warn", 0.55);
-    for (const shape of [offered, slice]) draw(shape, "title", {}, tip);
+    for (const shape of [offered, pool, slice]) draw(shape, "title", {}, tip);
   });
   return svg;
 }

@@ -1,7 +1,7 @@
 // The header, the tiles and the busiest groups, from /v1/overview and /v1/status.
 import { $, element, lookUp, patch, shadowMark, showTile, withData } from "./dom.js";
 import { showFleet } from "./fleet.js";
-import { count, formatMillis, formatRate, isProvidersFault, names, timeOfDay } from "./words.js";
+import { count, formatMillis, formatRate, formatSum, isProvidersFault, names, timeOfDay } from "./words.js";
 
 const TRAFFIC_TILES = ["forwarded", "below", "delay"];
 const TILES = ["leased", "serving", ...TRAFFIC_TILES];
@@ -38,6 +38,12 @@ function busyRow(cap, chosen) {
   { key: `${cap.direction} ${cap.group}` });
 }
 
+// Packets that waited, as in the socket of a paused server, leave in a later second than they came in.
+function originOfForwarded({ offered_bps: offered, forwarded_bps: forwarded }) {
+  const isMore = forwarded > offered && formatRate(forwarded) !== formatRate(offered);
+  return isMore ? `${formatRate(offered)} offered, and ${formatRate(forwarded - offered)} from earlier` : `of ${formatRate(offered)} offered`;
+}
+
 export function showRegion(region, status, chosen) {
   const reported = status.problems;
   const { allocators, servers } = region;
@@ -62,7 +68,7 @@ export function showRegion(region, status, chosen) {
   else if (region.even_shares) showVerdict("Every cap is held to even shares", "bad", problems);
   else if (unleased.length) showVerdict(`${count(unleased.length, "server")} without a lease`, "warn", problems);
   else if (down.length) showVerdict(`${count(down.length, "allocator")} not serving`, "warn", problems);
-  else if (lost) showVerdict(`${count(overflowing.length, "server")} overloaded`, "warn", problems);
+  else if (lost) showVerdict(`${count(overflowing.length, "server")} lost packets unread`, "warn", problems);
   else if (losing) showVerdict("Dropping below caps", "warn", problems);
   else if (problems.length) showVerdict(count(problems.length, "problem"), "warn", problems);
   else showVerdict("Healthy", "good", problems);
@@ -73,9 +79,9 @@ export function showRegion(region, status, chosen) {
     unleased.length + unknown.length ? "warn" : "");
   showTile("serving", unheard.length ? "unknown" : `${allocators.length - down.length} of ${allocators.length}`,
     region.leader ? `${region.leader} leads` : "no leader is known", !region.owner ? "bad" : down.length + unheard.length ? "warn" : "");
-  showTile("forwarded", formatRate(region.forwarded_bps), `of ${formatRate(region.offered_bps)} offered` +
+  showTile("forwarded", formatSum(region.forwarded_bps, servers), originOfForwarded(region) +
     (uncounted.length ? `; ${uncounted.length > 3 ? count(uncounted.length, "server") : names(uncounted)} not counted` : ""));
-  showTile("below", formatRate(region.dropped_below_cap_bps),
+  showTile("below", formatSum(region.dropped_below_cap_bps, servers),
     `and ${formatRate(region.dropped_over_cap_bps)} over caps`, losing ? "bad" : "");
   showTile("delay", formatMillis(region.mean_delay_ms), `on average; ${formatMillis(region.longest_delay_ms)} at most`);
   const blind = uncounted.length === servers.length;

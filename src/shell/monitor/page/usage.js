@@ -11,7 +11,7 @@ export function showUsage(usage) {
   if (usage.intervals_with_gaps) {
     parts.push(element("p", "error", `Records are missing in ${count(usage.intervals_with_gaps, "interval")}, so these may be too low.`));
   }
-  const intervals = usage.intervals.slice(0, -1);  // The last has not ended.
+  const intervals = usage.intervals.filter((interval) => !interval.open);
   if (intervals.length > 1) {
     parts.push(caption("Rate in each five minutes", { forwarded: "ingress", offered: "egress" }),
       plotUsage(Math.max($("group").clientWidth, 240), { ...usage, intervals }));

@@ -7,6 +7,9 @@ function toThreeFigures(number, unit) {
 
 // A cap may be a word, such as `unlimited`.
 export const formatRate = (rate) => (typeof rate === "string" ? rate : toThreeFigures(rate, "bps"));
+// A sum over `servers` is only a lower bound if one that may be running was not counted.
+const isPartial = (servers) => servers.some((server) => !server.counted && !["silent", "stopped"].includes(server.state));
+export const formatSum = (rate, servers) => (!isPartial(servers) ? formatRate(rate) : rate ? `≥ ${formatRate(rate)}` : "unknown");
 export const formatBytes = (bytes) => toThreeFigures(bytes, "B");
 export const formatPercent = (part) => (part > 0 && part < 0.001 ? "<0.1%" : `${Number((100 * part).toFixed(part < 0.1 ? 1 : 0))}%`);
 export const formatMillis = (millis) => `${Number(millis.toFixed(millis < 10 ? 1 : 0))} ms`;

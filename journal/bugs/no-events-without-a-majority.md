@@ -1,0 +1,19 @@
+# Nothing that happened without a majority got an event
+
+**Found by** the tester who tried the status page as a new user (a model).
+
+**How it showed.** After the leader, a second allocator was killed. That death never got an event, and nor did the drops that followed. Both dead allocators kept their load figures.
+
+**Cause.** Only a leader watched, and a new one looks back 8 s, at caps alone. The figures of load had no age.
+
+**Fix.** An allocator that knows no leader, and hears servers of which none has a lease, goes on watching. It writes its reports against a private copy of the log (`telemetry/rates/held_events`), and submits them when there is a leader again. `status` gives no load for an allocator that it does not hear.
+
+An allocator that was only cut off must not call the others dead. So it drops its events if a leader reported it missing meanwhile, or if it heard no more than half of the servers and all was over within 8 s.
+
+**Ruled out.** A new leader could sweep all the seconds since the last one. But nothing records where that one stopped, and no server knows when an allocator died.
+
+**Tests.** `Events.WhatHappensWithoutAMajority*` and `HeldConditions.*`.
+
+**Cost.** Each surviving allocator asks the servers for their drops once a second during an outage, and holds up to 20,000 events.
+
+**What stays open.** The events are held in memory, so they are lost if no allocator runs throughout. `Events.KnownIssue*` shows it. `explain` still has the drops.

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "config/events/event_log.h"
+
+namespace tidegate::telemetry {
+
+// The conditions that a replica saw begin and end while nothing could be saved, for when that is over.
+class HeldEvents {
+ public:
+  explicit HeldEvents(const EventLog& log) : base_(log.newest()), draft_(log.share()) {}
+
+  // The log as it would be with these events. Write the next report against it.
+  [[nodiscard]] const EventLog& draft() const { return draft_; }
+  [[nodiscard]] bool has_room() const;
+  void hold(const wire::Observations& report, const Region& region);
+
+  // Whether `log` shows that a leader missed this replica, and so was watching the region itself.
+  [[nodiscard]] bool was_cut_off(NodeId self, const EventLog& log) const;
+
+  // The next events that `log` lacks, oldest first. A condition that another replica has reported on since is
+  // left to that one. Nothing once all are saved.
+  [[nodiscard]] std::optional<wire::Observations> next_report(const EventLog& log,
+                                                              const Region& region) const;
+
+ private:
+  using Turns = std::map<ConditionId, std::vector<wire::Event>>;  // Each condition's beginnings and ends.
+
+  [[nodiscard]] Turns saved_in(const EventLog& log) const;
+
+  EventPosition base_;
+  EventLog draft_;
+  Turns held_;
+  std::size_t count_ = 0;
+};
+
+}  // namespace tidegate::telemetry
