@@ -7,6 +7,8 @@
 #include <random>
 #include <vector>
 
+#include "support/known_issue.h"
+
 namespace tidegate::attach {
 namespace {
 
@@ -71,6 +73,13 @@ TEST(QueueSurcharge, AStallCostsWhatTheQueueHeldAndEndsASecondLater) {
   EXPECT_GT(second_from(left, 560), 0.94);
   EXPECT_DOUBLE_EQ(second_from(left, 1570), 1);
   EXPECT_GT(second_from(run(3000, link, {.crowd = 100}), 560), 0.89);
+}
+
+TEST(QueueSurcharge, KnownIssueAFullCapKeepsItsFloorAfterALongStall) {
+  const auto link = [](int now) { return now >= 500 && now < 700 ? 0 : 1e9; };
+  const double second = second_from(run(3000, link), 710);
+  EXPECT_GT(second, 0.75);
+  known_issue::fails("kernel-queues", [&] { EXPECT_GT(second, 0.9); });
 }
 
 TEST(QueueSurcharge, LateLooksThatMissAStallOrItsEndPassNoCap) {

@@ -1,0 +1,64 @@
+// Addresses and servers that still get less than their part of a full cap.
+#include "sim/sharing_story.h"
+#include "support/known_issue.h"
+
+namespace tidegate::sim {
+namespace {
+
+// The part of each row's packets that arrived, of those that were sent after `from`.
+std::vector<double> delivered(const Sharers& region, Duration from) {
+  const Outcome outcome = simulate(region.plan, {});
+  for (const Violation& violation : outcome.violations) ADD_FAILURE() << violation.detail;
+  std::vector<double> sent(region.plan.scenario.rows.size());
+  std::vector<double> parts = sent;
+  for (const audit::PacketRecord& packet : outcome.packets) {
+    if (packet.sent_us * 1us < from) continue;
+    ++sent[packet.row];
+    if (packet.received_us < audit::PacketRecord::kLostByHarness) ++parts[packet.row];
+  }
+  std::ranges::transform(parts, sent, parts.begin(), std::divides());
+  return parts;
+}
+
+// The first row offers its address just its minimum, through server 0. The second is a flood.
+Sharers minimum_beside_flood(Rate minimum, std::uint16_t flooded_server) {
+  Sharers region(4, 10s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(100));
+  region.offer(group, minimum, 1250, {0});
+  region.send_last_row_to_new_member(group);
+  region.plan.scenario.groups[group].minimums.push_back(
+      {Prefix::single(region.last_row().destination), {minimum, Rate{}}});
+  region.offer(group, mbps(200), 1250, {flooded_server});
+  return region;
+}
+
+TEST(FairnessKnownIssue, AMinimumWhoseTrafficBeginsInAnOutage) {
+  Sharers region = minimum_beside_flood(mbps(20), 0);
+  for (scenario::Row& row : region.plan.scenario.rows) row.start = 4s;
+  region.script.fault(1s, "kill", "a0-1");
+  const double part = delivered(region, 7s)[0];
+  EXPECT_GT(part, 0.09);  // Its proportional part of the even share is 0.11.
+  known_issue::fails("minimums-need-an-owner", [&] { EXPECT_GT(part, 0.9); });
+}
+
+TEST(FairnessKnownIssue, AMinimumOnAServerThatIsTooFarForTokens) {
+  Sharers region = minimum_beside_flood(mbps(20), 1);
+  region.script.fault(0s, "degrade", "s0", "delay_ms=60");
+  const double part = delivered(region, 7s)[0];
+  EXPECT_GT(part, 0.1);
+  known_issue::fails("minimums-need-an-owner", [&] { EXPECT_GT(part, 0.9); });
+}
+
+TEST(FairnessKnownIssue, ServersWithBurstyAndSmoothTrafficLoseAlike) {
+  Sharers region(4, 10s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(100));
+  region.offer(group, mbps(150), 1250, {0});
+  region.offer_trains(group, mbps(10), 1250, 60, {1});
+  const std::vector<double> parts = delivered(region, 3s);
+  const double gap = std::abs(parts[0] - parts[1]);
+  EXPECT_LT(gap, 0.3);
+  known_issue::fails("uneven-parts-of-a-full-cap", [&] { EXPECT_LT(gap, 0.1); });
+}
+
+}  // namespace
+}  // namespace tidegate::sim
