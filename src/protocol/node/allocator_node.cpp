@@ -376,6 +376,10 @@ bool AllocatorNode::serving(Instant now) const {
   return parts_->loss_guard.status().ok() && parts_->lease.serving(now);
 }
 
+bool AllocatorNode::can_stand_in(Instant now) const {
+  return serving(now) && parts_->lease.extends_leases(now);
+}
+
 std::uint64_t AllocatorNode::leader_term() const {
   return parts_->replica.is_leader() ? parts_->replica.status().term : 0;
 }

@@ -77,6 +77,9 @@ class AllocatorNode {
   // Whether it has caught up since its start, and so answers calls. It may renew leases before that.
   [[nodiscard]] bool serving(Instant now) const;
 
+  // Whether it has served for so long that another replica may stop, and no server lose its lease.
+  [[nodiscard]] bool can_stand_in(Instant now) const;
+
   // Its Raft term while it leads; otherwise 0.
   [[nodiscard]] std::uint64_t leader_term() const;
 

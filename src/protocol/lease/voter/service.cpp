@@ -167,6 +167,7 @@ void LeaseService::settle(Instant now) {
   watch_.set_ballots(now, grantor_.promises().promised(), open_);
   for (const NodeId replica : watch_.take_fallen()) lineup_.note_fall(now, replica);
   open_ = now >= opens_at();
+  open_since_ = open_ ? std::min(open_since_, now) : kNever;
   grantor_.set_open(open_);
   stalls_.note(now);
   if (now >= next_placement_) {

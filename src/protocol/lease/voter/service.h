@@ -81,6 +81,9 @@ class LeaseService {
 
   [[nodiscard]] bool serving(Instant now) const { return current_ && now >= opens_at(); }
 
+  // A server extends its lease only by replicas that have counted its heartbeats since the last renewal.
+  [[nodiscard]] bool extends_leases(Instant now) const { return now - kLeaseLength >= open_since_; }
+
   // The shards whose owners this replica is, or talks with both ways.
   [[nodiscard]] lease::Ballots owners(Instant now) const { return grantor_.promises().in_touch(now); }
   [[nodiscard]] bool has_all_owners(Instant now) const { return covers(owners(now).above(0), all_shards_); }
@@ -133,6 +136,7 @@ class LeaseService {
   bool current_ = false;
   std::optional<std::uint64_t> restart_bound_;
   bool open_ = false;
+  Instant open_since_ = kNever;
   bool being_removed_ = false;  // It hands over while the others still listen to it.
   std::uint64_t version_ = 0;
   lease::Reachability reach_;
