@@ -11,7 +11,7 @@ unless the complaint is one that can fake it: a fault that failed, a stepped wal
 **Tests.** `Verdict.*` and `LabRun.FailsIfANodeCrashes` in `lab_test`; `Rehearsal.FailsIfANodeCrashes`.
 
 **Cost.** `report.json` has the new list `failures`. Records of earlier runs still open, and each of their complaints is taken as one that could fake a breach.
-A run in which nothing was scored still exits with 0, and says "No promise was scored".
+A run in which nothing was scored [was mended later](lab-passes-unscored-run.md).
 
 **Review.** Four more ways to pass a broken region were found, and mended:
 

@@ -21,7 +21,12 @@ TEST(Verdict, SaysWhatWasNotScored) {
   const Verdict verdict = reach_verdict({}, report_of_passing(20));
   EXPECT_EQ(verdict.outcome, Outcome::kHeld);
   EXPECT_THAT(verdict.conclusion, HasSubstr("Not scored: loose_excess, safe_share, changes."));
-  EXPECT_EQ(reach_verdict({}, {}).conclusion, "No promise was scored.\n");
+}
+
+TEST(Verdict, ARunThatScoresNothingIsNoPass) {
+  const Verdict verdict = reach_verdict({}, {});
+  EXPECT_EQ(verdict.outcome, Outcome::kInvalid);
+  EXPECT_THAT(verdict.conclusion, HasSubstr("no promise was scored"));
 }
 
 TEST(Verdict, ACrashOrADamagedPacketBreaksEvenAnInvalidRun) {

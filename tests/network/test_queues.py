@@ -119,11 +119,11 @@ class Queues(unittest.TestCase):
         self.assertGreater(sum(at > times[-1] - 1 for at in times), 850)
         self.check_bill(len(times))
 
-    def check_cap_through_a_silent_neighbour(self):
+    def check_cap_through_a_silent_neighbour(self, forget="flush dev out"):
         def silence():
             run("ip link set far arp off")
             run("ip address del fd20::1/64 dev far")
-            run("ip neighbour flush dev out", "s1")
+            run(f"ip neighbour {forget}", "s1")
 
         def answer():
             run("ip link set far arp on")
@@ -288,8 +288,25 @@ class Queues(unittest.TestCase):
         self.test_nor_does_a_slow_queue_that_empties_at_once()
 
     def test_nor_does_a_silent_neighbour_on_a_link_without_stamps(self):
+        """Such a link shows no drop, so none may happen. A flush or a full queue would cause one."""
         self.hide_stamps()
-        self.test_a_next_hop_that_briefly_answers_no_arp_passes_no_cap()
+        self.addCleanup(run, "ip ntable change name arp_cache dev out queue 101", "s1")
+        run("ip ntable change name arp_cache dev out queue 5000", "s1")
+        self.start("10Mbps")
+        self.check_cap_through_a_silent_neighbour(forget="change 10.0.20.1 dev out nud none")
+
+    def test_what_a_silent_neighbour_drops_on_a_link_without_stamps_is_a_gap(self):
+        self.hide_stamps()
+        self.start("1Gbps")
+        time.sleep(3)  # Until the gap of that restart has closed.
+        before = self.missing_seconds()
+        run("ip link set far arp off")
+        run("ip neighbour flush dev out", "s1")
+        self.offer(100, 0.3).result()
+        run("ip neighbour flush dev out", "s1")
+        run("ip link set far arp on")
+        self.assertLess(len(self.arrivals()), self.sent)
+        eventually(lambda: self.missing_seconds() > before, patience_s=10)
 
     def test_a_link_without_stamps_has_a_gap_only_once_its_queue_fills(self):
         self.hide_stamps()

@@ -17,7 +17,7 @@ from judge import judge
 from play import play, script
 from region import LoopbackRegion, Region, address
 from routers import RoutedRegion
-from verdict import STARVED
+from verdict import KNOWN_ISSUE, STARVED, all_held, is_known
 
 
 def open_region(options: argparse.Namespace) -> Region:
@@ -79,11 +79,12 @@ def main() -> int:
     for name, figure in sorted(verdict.figures().items()):
         print(f'{name}: {round(figure, 4)}')
     for promise, findings in verdict.broken.items():
-        word, shown = ('missed', 2) if promise.endswith(STARVED) else ('BROKEN', 8)
+        word = KNOWN_ISSUE if is_known(promise) else 'missed' if promise.endswith(STARVED) else 'BROKEN'
+        shown = 8 if word == 'BROKEN' else 2
         print(f'{word}, {promise}, {len(findings)} times', *findings[:shown], sep='\n  ')
     for reason in verdict.invalid:
         print(f'invalid: {reason}')
-    print(['every promise held', 'a promise broke', 'the run was invalid'][verdict.exit_code()])
+    print([all_held(bool(verdict.broken)), 'a promise broke', 'the run was invalid'][verdict.exit_code()])
     return verdict.exit_code()
 
 

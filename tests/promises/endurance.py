@@ -30,7 +30,7 @@ def judge_piece(folder: Path) -> int:
     if result.returncode:
         print(f'== {folder.name}\n{result.stdout}', flush=True)
     else:
-        print(f'== {folder.name}: every promise held', flush=True)
+        print(f'== {folder.name}: {result.stdout.splitlines()[-1]}', flush=True)
         os.remove(folder / 'packets.bin')
     return result.returncode
 
@@ -73,5 +73,5 @@ def run(options: argparse.Namespace, region: OwnRegion) -> int:
         print(f'BROKEN, memory: {finding}')
     codes = [verdict.result() for verdict in verdicts]
     code = 1 if growing or 1 in codes else 2 if any(codes) else 0
-    print(['every promise held in every piece', 'a promise broke', 'a piece was invalid'][code])
+    print(['every piece passed', 'a promise broke', 'a piece was invalid'][code])
     return code

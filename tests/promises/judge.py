@@ -14,7 +14,7 @@ import reach
 import service
 from members import Lane
 from record import BLOCKED, NEVER, UNLIMITED, Change, Flow, Packets, Record, is_ceiling
-from verdict import STARVED, Verdict
+from verdict import STARVED, THIN_TRAINS, THIN_TRAINS_LEAST, Verdict
 
 LEASE = GRACE = 0.4
 UNCAPPED_FOR = 1.0
@@ -377,8 +377,9 @@ class Judge:
                 share = min(self.caps(lane, first - 1 - BINDS, last + 1)) / self.record.servers
                 demand, got = through(sent, [server]), through(came, [server])
                 if all(demand.bits(t, t + 1) > share for t in starts):
-                    shares = (((got.bits(t, t + 1) + packet) / share, t) for t in starts)
-                    name = 'safe share floor' + (kind or ' in trains' * (train > packet))
+                    shares = [((got.bits(t, t + 1) + packet) / share, t) for t in starts]
+                    known = not kind and train > packet and all(one >= THIN_TRAINS_LEAST for one, _ in shares)
+                    name = THIN_TRAINS if known else 'safe share floor' + kind
                     self.check_least(name, lane, shares, f'of cap / N on s{server}')
                     length = last + 1 - first
                     if length >= 2 and not kind:

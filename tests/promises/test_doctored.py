@@ -269,6 +269,14 @@ class Doctored(unittest.TestCase):
         self.expect({'safe share floor in trains'}, lambda at, _: 0.85 if 6 < at < 7 else 0.98)
         self.expect({'safe share floor in trains', 'outage floor'}, lambda at, _: 0.85)
 
+    def test_a_known_issue_fails_no_run_unless_it_grows_and_hides_nothing(self) -> None:
+        self.record.faults = [Fault(0, 0.01, 'kill', ['a0', 'a1'])]
+        for train, share, code in (12, 0.7, 0), (12, 0.55, 1), (1, 0.85, 1):
+            self.record.flows[0].train = train
+            self.assertEqual(self.verdict(lambda at, _: share if 6 < at < 7 else 0.98).exit_code(), code)
+        self.record.flows[0].train = 12
+        self.assertEqual(self.verdict(lambda at, _: 0.85 if 6 < at < 7 else 1.1).exit_code(), 1)
+
     def test_unlimited(self) -> None:
         self.record.changes[0].cap = UNLIMITED
         self.expect(set(), lambda at, _: 2)

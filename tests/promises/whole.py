@@ -8,22 +8,27 @@ import sys
 from pathlib import Path
 
 import faults
+from verdict import KNOWN_ISSUE, all_held
 
 SIZES = [8, 12, 16, 24]
 RANDOM_SECONDS = 120
 CORES_FOR_A_REGION = 8
 
 
-def side_by_side(commands: list[tuple[str, list[str]]]) -> list[int]:
+def side_by_side(commands: list[tuple[str, list[str]]]) -> list[tuple[int, str]]:
+    """The exit code and the output of each."""
     runs = {name: subprocess.Popen(command, stdout=subprocess.PIPE, text=True, start_new_session=True)
             for name, command in commands}
+    results = []
     try:
         for name, process in runs.items():
-            print(f'== {name}\n{process.communicate()[0]}', flush=True)
+            output = process.communicate()[0]
+            print(f'== {name}\n{output}', flush=True)
+            results.append((process.returncode, output))
     finally:
         for process in runs.values():  # Each has a session, and so a share of the cores, of its own.
             process.send_signal(signal.SIGINT)
-    return [process.returncode for process in runs.values()]
+    return results
 
 
 def run(options: argparse.Namespace) -> int:
@@ -39,7 +44,9 @@ def run(options: argparse.Namespace) -> int:
                    *['--zones'] * options.zones, *['--attached'] * options.attached]
         commands.append((' '.join(arguments), command))
     rounds = -(-len(commands) // max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_REGION))
-    codes = [code for first in range(rounds) for code in side_by_side(commands[first::rounds])]
+    results = [result for first in range(rounds) for result in side_by_side(commands[first::rounds])]
+    codes = [code for code, _ in results]
+    held = all_held(any(KNOWN_ISSUE in output for _, output in results))
     code = 1 if 1 in codes else 2 if any(codes) else 0
-    print(['every promise held in every region', 'a promise broke', 'a run was invalid'][code])
+    print([f'in every region, {held}', 'a promise broke', 'a run was invalid'][code])
     return code

@@ -13,7 +13,8 @@ using audit::Promise;
 constexpr double kMostHarnessLoss = 0.001;
 constexpr std::size_t kReasonsShown = 3;
 
-std::vector<std::string> reasons_invalid(const Evidence& evidence, const audit::Totals& totals) {
+std::vector<std::string> reasons_invalid(const Evidence& evidence, const audit::Report& report) {
+  const audit::Totals& totals = report.totals;
   std::vector<std::string> reasons = evidence.complaints;
   if (harness_loss(totals) > kMostHarnessLoss) {
     reasons.push_back(
@@ -21,6 +22,8 @@ std::vector<std::string> reasons_invalid(const Evidence& evidence, const audit::
                     "machine is too small or too busy for this load",
                     100 * harness_loss(totals), 100 * kMostHarnessLoss));
   }
+  if (std::ranges::all_of(report.coverage, [](const auto& one) { return one.scored_seconds == 0; }))
+    reasons.emplace_back("no promise was scored, so the run proves nothing");
   return reasons;
 }
 
@@ -46,7 +49,6 @@ std::string held_text(const audit::Report& report) {
     if (report.coverage[i].scored_seconds == 0) unscored.push_back(to_string(static_cast<Promise>(i)));
   }
   if (unscored.empty()) return "Every promise held.\n";
-  if (unscored.size() == audit::kPromiseCount) return "No promise was scored.\n";
   return fmt::format("Every promise that was scored held. Not scored: {}.\n", fmt::join(unscored, ", "));
 }
 
@@ -58,7 +60,7 @@ double harness_loss(const audit::Totals& totals) {
 }
 
 Verdict reach_verdict(const Evidence& evidence, const audit::Report& report) {
-  Verdict verdict{.failures = failures_of(evidence), .invalid = reasons_invalid(evidence, report.totals)};
+  Verdict verdict{.failures = failures_of(evidence), .invalid = reasons_invalid(evidence, report)};
   const bool breached = std::ranges::any_of(report.breaches, [&](const audit::Breach& breach) {
     return verdict.invalid.empty() || (!evidence.misleading && breach.proof == audit::Proof::kSeen);
   });
