@@ -296,3 +296,9 @@ A model that wrote none of them read each changed line of an existing test from 
 `BatchedReads.AreNotQueuedLikeTrains` took the 99th percentile of 3 s on one seed. That measured the first 0.15 s, in which a cap queues the
 excess by design, and not the standing queue that it is named for. It failed on 18 of 24 seeds before any change to sharing, and passed on
 its own by luck. It now plays 20 s on three seeds with the same limit, and also bounds the longest wait of the start.
+
+## Empty claims of servers that flap
+
+`AccountStory.APlanLeavesOutServersThatHoldAndWantNothingUnlessTheyFlap` required an empty claim for a server that flaps, which was
+[part of a collapse](bugs/late-servers-swamp-their-owners.md). `TheAsksOfAServerThatFlapsTakeNothingFromASteadySlice` checks what that claim was for, and passes before and after the fix.
+The old test's counts are now checked for a server that gets no tokens.

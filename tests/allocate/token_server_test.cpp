@@ -285,15 +285,31 @@ TEST_F(AccountStory, ALooseCapBorrowsWhatIsStrandedForAMoment) {
   EXPECT_EQ(ledger().overdraft(), 0);
 }
 
-TEST_F(AccountStory, APlanLeavesOutServersThatHoldAndWantNothingUnlessTheyFlap) {
+TEST_F(AccountStory, APlanLeavesOutServersThatHoldAndWantNothingUnlessTheyGetNoTokens) {
   report(0, 2);
   pass(200ms);
   EXPECT_EQ(accounts.open(kFirst).claims().size(), 1);
-  servers[2].flaps_until = now + 1s;
-  pass(200ms);
+  servers[2].reach = Reach::kFar;
+  accounts.reach_changed(now, 2);
+  pass(1ms);
   EXPECT_EQ(accounts.open(kFirst).claims().size(), 2);
-  pass(1s);
+  servers[2].reach = Reach::kNear;
+  accounts.reach_changed(now, 2);
+  pass(1ms);
   EXPECT_EQ(accounts.open(kFirst).claims().size(), 1);
+}
+
+TEST_F(AccountStory, TheAsksOfAServerThatFlapsTakeNothingFromASteadySlice) {
+  const auto slice_beside_asks = [&] {
+    for (const Instant end = now + 1s; now < end; pass(500us)) ask(2, {kFirst});
+    return to_fraction(accounts.open(kFirst).ledger().granted(0));
+  };
+  report(0, 2);
+  pass(200ms);
+  servers[2].flaps_until = now + 1200ms;
+  pass(200ms);
+  EXPECT_GT(slice_beside_asks(), 0.95);
+  EXPECT_LT(slice_beside_asks(), 0.6);
 }
 
 TEST_F(AccountStory, ACapThatFallsQuietReturnsToItsDefaultSlices) {

@@ -1,6 +1,9 @@
 // Real threads and sockets. It also runs under the thread sanitizer.
 #include "daemon/slice_threads.h"
 
+#include <sys/resource.h>
+
+#include <filesystem>
 #include <random>
 #include <set>
 
@@ -89,6 +92,13 @@ TEST_F(RealSliceThreads, ShareACapWhileShardsMoveAndOwnersChange) {
   EXPECT_TRUE(run_until([&] { return used_threads.size() == kThreads; }));
   EXPECT_LE(highest_sum, to_fraction(kLedgerLimit));
   EXPECT_EQ(at_trunk, 0);
+}
+
+// Only a process with privileges could raise them.
+TEST_F(RealSliceThreads, KeepThePriorityThatTheProcessWasStartedWith) {
+  ASSERT_TRUE(moves_the_cap_to(0));
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task"))
+    EXPECT_EQ(getpriority(PRIO_PROCESS, std::stoi(task.path().filename())), getpriority(PRIO_PROCESS, 0));
 }
 
 TEST_F(RealSliceThreads, FollowTheTrunksKeysAndAddresses) {

@@ -100,10 +100,16 @@ void Account::dismiss(Instant now, ServerIndex server) {
 }
 
 void Account::note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part) {
-  const Standing standing = claims_.standing(now, server);
+  const Standing standing = standing_of(now, server);
   claims_.note_ask(now, server);
   if (pool_.note_ask(now, server, standing, ask, part)) touch();
   adviser_.note_ask(now, server, part.fairness, standing.slice_is_all);
+}
+
+Standing Account::standing_of(Instant now, ServerIndex server) const {
+  if (claims_.has(server)) return claims_.standing(now, server);
+  const bool flaps = cap_.shuns_flapping && now < fleet_.servers[server].flaps_until;
+  return {.demand_is_reported = flaps, .flaps = flaps};
 }
 
 void Account::prefetch_turn() const {

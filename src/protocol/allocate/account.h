@@ -75,7 +75,7 @@ class Account {
   void note_ask(Instant now, ServerIndex server, const Ask& ask, const Ask::Part& part);
 
   [[nodiscard]] Fit fit(Instant now, ServerIndex server, const Ask& ask) {
-    return pool_.fit(now, server, claims_.standing(now, server), ask);
+    return pool_.fit(now, server, standing_of(now, server), ask);
   }
   [[nodiscard]] bool is_full() const { return cap_.is_full(); }
   [[nodiscard]] Area cost(std::uint32_t bytes) const { return cap_.price.of(bytes); }
@@ -101,6 +101,7 @@ class Account {
  private:
   std::size_t claim(ServerIndex server);  // Returns its place.
   void erase_claim(ServerIndex server);
+  [[nodiscard]] Standing standing_of(Instant now, ServerIndex server) const;
   [[nodiscard]] Plan make_plan(Instant now, std::vector<Stranded>& stranded);
   void recall_defaults(Instant now);
   void carry_out(Instant now, const Plan& plan);

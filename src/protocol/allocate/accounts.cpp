@@ -46,6 +46,17 @@ void Accounts::limits_changed(Instant now, GroupId group) {
   }
 }
 
+// Every busy cap counts every server among its claimants, though most hold and want nothing of it. If those
+// called for plans too, late servers would make work without bound for their owner.
+void Accounts::reach_changed(Instant now, ServerIndex server) {
+  const bool needs_slices = fleet_.gets_no_tokens(now, server);
+  for (const CapId cap : fleet_.servers[server].claims) {
+    const Account* const known = find(cap);
+    if (known != nullptr && (needs_slices || known->claims().has(server)))
+      visit(now, cap, [](Account& account) { account.touch(); });
+  }
+}
+
 void Accounts::plan_now(Instant now, Account& account) {
   account.replan(now, stranded_);
   schedule(now, account);

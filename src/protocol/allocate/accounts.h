@@ -38,6 +38,7 @@ class Accounts {
   void for_each_claimed_by(Instant now, ServerIndex server, Visit visit);
 
   void limits_changed(Instant now, GroupId group);
+  void reach_changed(Instant now, ServerIndex server);
 
   void plan_now(Instant now, Account& account);
 

@@ -13,6 +13,7 @@ struct CapState {
   Price price;
   double offered = 0;  // As a multiple of the cap.
   Fairness fairness;
+  bool shuns_flapping = false;  // Servers that flap get only what steady demand leaves.
   Instant full_at = kLongAgo;
   Instant planned_at = kLongAgo;
 

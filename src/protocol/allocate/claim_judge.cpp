@@ -59,7 +59,8 @@ std::optional<double> ClaimJudge::judge_steadiness(Instant now) {
     (claim.is_steady() ? steady : unsteady) += claim.demand.rate;
   }
   // With room, or nobody to protect, asks are the better measure of a server that flaps.
-  if (steady == 0 || !cap_.was_full_lately(now)) {
+  cap_.shuns_flapping = steady > 0 && cap_.was_full_lately(now);
+  if (!cap_.shuns_flapping) {
     for (Claim& claim : claims_.all()) claim.flaps = false;
   }
   if (unsteady == 0 || steady == 0) return std::nullopt;

@@ -24,7 +24,7 @@ struct Claimant {
   FlowHistory history;
 };
 
-// What a pool needs to know of the claim of a server that asks. All is false for a server without one.
+// What a pool needs to know of the claim of a server that asks.
 struct Standing {
   bool demand_is_reported = false;
   bool surges = false;
@@ -42,6 +42,7 @@ class ClaimTable {
   [[nodiscard]] Claimant& claimant(std::size_t place) { return claimants_[place]; }
   [[nodiscard]] ServerIndex server(std::size_t place) const { return servers_[place]; }
 
+  [[nodiscard]] bool has(ServerIndex server) const { return find(server).has_value(); }
   [[nodiscard]] Standing standing(Instant now, ServerIndex server) const;
   void note_ask(Instant now, ServerIndex server);
   void prefetch(ServerIndex server) const;

@@ -1,19 +1,10 @@
 #include "allocate/default_slices.h"
 
 namespace tidegate {
-namespace {
-
-// Flapping changes how a server's asks count. One without tokens needs a slice for its very first packet.
-[[nodiscard]] bool needs_claim(Instant now, const FleetView& fleet, ServerIndex server) {
-  const ServerView& view = fleet.servers[server];
-  return now < view.flaps_until || view.reach == Reach::kFar ||
-         (now >= fleet.terms.vouched_until && view.reach != Reach::kSilent);
-}
-
-}  // namespace
 
 // Recalling the default slices gives every server a claim, though a small cap's traffic is on only a few. The
-// claims of servers that hold and want nothing change no plan, so they are left out.
+// claims of servers that hold and want nothing change no plan, so they are left out. But one that gets no
+// tokens needs a slice for its very first packet.
 void DefaultSlices::set_empty_claims_aside(Instant now, ClaimTable& claims, const Ledger& ledger,
                                            const FleetView& fleet) {
   if (ledger.unlisted() > 0) return;
@@ -22,7 +13,7 @@ void DefaultSlices::set_empty_claims_aside(Instant now, ClaimTable& claims, cons
     const ServerIndex server = claims.server(i);
     if (claim.demand.rate > 0 || claim.slice > 0 || claim.awaits_slice || ledger.charged(server) > 0)
       continue;
-    if (needs_claim(now, fleet, server) || !claims.claimant(i).history.is_spent(now)) continue;
+    if (fleet.gets_no_tokens(now, server) || !claims.claimant(i).history.is_spent(now)) continue;
     claims.set_aside(i);
     has_claims_aside_ = true;
   }
@@ -33,7 +24,7 @@ void DefaultSlices::prepare(Instant now, ClaimTable& claims, const FleetView& fl
   if (now > busy_at_ + tuning::kQuietTime) stand_ = true;
   if (!has_claims_aside_) return;
   for (const ServerIndex server : fleet.roster) {
-    if (stand_ || needs_claim(now, fleet, server)) claims.open(server);
+    if (stand_ || fleet.gets_no_tokens(now, server)) claims.open(server);
   }
   has_claims_aside_ = !stand_;
 }

@@ -37,6 +37,11 @@ class FleetView {
   virtual void send(Instant now, ServerIndex server, const AddressList& answer) = 0;
   virtual void send(Instant now, ServerIndex server, const Answer& answer) = 0;
 
+  [[nodiscard]] bool gets_no_tokens(Instant now, ServerIndex server) const {
+    const Reach reach = servers[server].reach;
+    return reach == Reach::kFar || (now >= terms.vouched_until && reach != Reach::kSilent);
+  }
+
   LedgerTerms terms;
 
   bool is_moving = false;  // As in the OwnerLease.

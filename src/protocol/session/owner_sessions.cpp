@@ -162,8 +162,7 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   spacing += (stream.link().spacing() - spacing) / kLinksAveraged;
   servers[server].usual_round_trip = stream.round_trip();
   servers[server].round_trip = stream.slow_round_trip();
-  if (std::exchange(servers[server].reach, reach) != reach)
-    accounts_.for_each_claimed_by(now, server, [](Account& account) { account.touch(); });
+  if (std::exchange(servers[server].reach, reach) != reach) accounts_.reach_changed(now, server);
 }
 
 // Two long silences make a server flap, or more brief ones.

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <pthread.h>
-#include <sys/resource.h>
 
 #include <mutex>
 #include <thread>
@@ -13,13 +12,9 @@
 #include "node/region_filter.h"
 
 namespace tidegate {
-namespace {
 
-// Thin flows wait on these threads. But they come after the node's own, on which every lease waits.
-constexpr int kNiceness = -10;
-
-}  // namespace
-
+// It keeps the priority that the process was started with. Late servers make more work for it, so if it went
+// ahead of servers on the same machine, it would keep them late.
 class SliceThreads::Thread {
  public:
   [[nodiscard]] absl::Status open(Transport& trunk) {
@@ -64,7 +59,6 @@ class SliceThreads::Thread {
   }
 
   void run(SliceThreadId id, const std::stop_token& stop) {
-    setpriority(PRIO_PROCESS, 0, kNiceness);  // On Linux this raises the thread alone, if the process may.
     SlicePacer pacer(id);
     for (SlicePacer::Pause pause; !stop.stop_requested();) {
       const Instant start = loop_.run_once(pause.latest_end);
