@@ -14,7 +14,7 @@ The note held the cap itself, in a delivery time that any socket can set.
 | Sign the note | About 20 bits are left for that, and a guess that works can be replayed |
 | Keep the facts in a record, and only its place and 29 random bits in the note | Chosen, and the only one built |
 
-A record also has room for what 64 bits had not: the source before NAT, the flow's hash at the entry, both payers, the length before a tunnel, and which copy was billed. Each core has a ring of 32,768, which takes 2.9 MB. A packet whose record is gone is dropped. Reusing a record once its packet has left would keep the ring in the cache, but copies and fragments may need it later.
+A record also has room for what 64 bits had not: the source before NAT, the flow's hash at the entry, both payers, the length before a tunnel, and which copy was billed. Each core has a ring of 32,768, which takes 2.9 MB. A packet whose record is gone is dropped, so [those that may be needed are kept longest](bugs/busy-core-empties-a-shaper.md). Reusing a record once its packet has left would keep the ring in the cache, but copies and fragments may need it later.
 
 The cost in CPU was not measured. Each noted packet writes two more cache lines, and draws a random number.
 

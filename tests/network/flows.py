@@ -115,8 +115,8 @@ class OffloadedFlow(Flow):
     """Reaches the router in large packets, each of which stands for many segments."""
     SEGMENTS = 44
 
-    def __init__(self, member, bits_per_second):
-        super().__init__(member, bits_per_second / self.SEGMENTS)
+    def __init__(self, member, bits_per_second, **options):
+        super().__init__(member, bits_per_second / self.SEGMENTS, **options)
         self.sender.setsockopt(socket.SOL_UDP, UDP_SEGMENT, 8 + len(self.padding))
 
     def send(self, payload):

@@ -85,6 +85,13 @@ def tunnel_to_member(scene):
     scene.inwards, scene.overhead, scene.fragments = True, 50, 5
 
 
+def container_with_a_like_index(_):
+    """Requires a tunnel."""
+    index = json.loads(run("ip -json link show vx0", "router"))[0]["ifindex"]
+    on_router("ip link add docker up type bridge",
+              f"ip link add guest index {index + 65_536} up master docker type veth peer netns internet")
+
+
 def tunnel_by_routes(scene):
     """The attached device learns the far end from each packet's route."""
     inner, address = "100.64.9.2", "02:00:00:00:00:02"
@@ -138,8 +145,10 @@ def flooding(scene):
     """Requires a bridge over lan0, which then never learns where the member is."""
     on_router("bridge link set dev lan0 learning off", "ip link set br0 type bridge fdb_flush")
     scene.is_bill_sure = False  # The member's own copy may be lost, while the others leave.
-    for port in "lan1", "lan2":
-        on_router(f"ip link set {spare_port(port)} master br0")
+    for port, index in ("lan1", 100), ("lan2", 164):
+        on_router(f"ip link add {port} index {index} up master br0 type veth peer name {port} netns internet")
+        run(f"sysctl -w net.ipv4.conf.{port}.arp_ignore=8", "internet")
+        run(f"ip link set {port} up", "internet")
         scene.attached.append(port)
 
 
@@ -158,6 +167,12 @@ def floating_address(scene):
     scene.attached, scene.peer_has_cap, scene.target = ["lan0", "wan0"], True, "203.0.113.9"
     run(["nft", "table ip floating { chain in { type nat hook prerouting priority -100; "
          f"ip daddr {scene.target} dnat to {scene.peer}; }}; }}"], "router")
+
+
+def attached_bridge(scene):
+    """The peer is a member too."""
+    routing_bridge(scene)
+    scene.attached, scene.peer_has_cap = ["lan0", "br0"], True
 
 
 def frames_for_others(scene):

@@ -3,15 +3,18 @@
 Usage: test_attach_members.py TIDEGATE_PROGRAM [TEST]
 """
 import json
+import socket
 import struct
 import sys
 import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf
-from flows import CAP, STRICT, Flow, answers, fullest_second
+from flows import CAP, STRICT, Flow, OffloadedFlow, answers, fullest_second, socket_on
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
+
+BATCH = 69  # The most full packets of a flow that may be on their way to an exit unpaid.
 
 
 class BetweenMembers(RouterTest):
@@ -80,6 +83,7 @@ class BetweenMembers(RouterTest):
         eventually(lambda: answers("customer", OUTSIDE[0]))
         lan, wan = (json.loads(run(f"ip -json link show {name}", "router"))[0] for name in ("lan0", "wan0"))
         run(f"ip link set eth0 address {lan['address']}", "internet")
+        run(f"ip neighbour replace {OUTSIDE[0]} lladdr {lan['address']} dev wan0", "router")
         attach_program("lan0", "ingress",  # return bpf_redirect_peer(wan0, 0)
                        f"{code} b7010000{wan['ifindex']:02x}000000 b702000000000000 850000009b000000 "
                        "9500000000000000")
@@ -90,15 +94,39 @@ class BetweenMembers(RouterTest):
             eventually(lambda: len(flow.times) > 4000)
         self.expect_full_cap(flow)
 
-    def test_known_issue_caps_a_flow_of_which_only_a_part_is_taken_past_the_exit(self):
+    def test_caps_a_flow_of_which_only_a_part_is_taken_past_the_exit(self):
         # if (the packet's number % 4 == 0) return TCX_NEXT
         self.redirect_past_the_exit("bf16000000000000 300000002a000000 4500020003000000 b7000000ffffffff "
                                     "9500000000000000")
+        time.sleep(1)  # For the daemon to see that program.
         with Flow(MEMBERS[0], 3 * CAP) as flow:
-            time.sleep(2)
-        self.assertLessEqual(fullest_second(flow), 5 * STRICT * CAP)
+            eventually(lambda: len(flow.times) > 5000)
+        flow.numbers.clear()  # The two ways keep no order between them.
+        self.expect_full_cap(flow, since=flow.times[1000])
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP + BATCH * 8 * 1500)
+
+    def test_known_issue_caps_the_first_packets_of_flows_that_are_taken_past_the_exit(self):
+        self.redirect_past_the_exit()
+        flow, count = Flow(MEMBERS[1], CAP), 100
+        for last in range(0x100, 0x100 + count):
+            with socket_on("customer", f"2001:db8:1::{last:x}", socket.SOCK_DGRAM) as sender:
+                for _ in range(2 * BATCH):
+                    sender.sendto(bytes(8) + flow.padding, flow.target)
+        flow.running = False
+        with flow:
+            pass
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP + count * BATCH * 8 * 1500)
         if (fullest := fullest_second(flow)) > STRICT * CAP:
             print(f"Known issue of packets that skip the exit shows: a second held {fullest / CAP:.0%}")
+
+    def test_a_flow_that_comes_in_a_drivers_batches_fills_its_cap_in_order(self):
+        self.lay_members("20Mbps", "10Gbps")
+        run("ethtool -K eth0 tso off tx-udp-segmentation off", "customer")
+        run("ethtool -K lan0 gro on", "router")
+        with OffloadedFlow(MEMBERS[0], 2 * CAP) as flow:
+            since = time.time() + 1
+            eventually(lambda: fullest_second(flow, since=since) > 0.9 * CAP, 15)
+        self.expect_full_cap(flow)
 
     def test_packets_keep_their_order_when_their_peer_becomes_exempt_or_a_member(self):
         self.lay()

@@ -10,7 +10,7 @@ import time
 import unittest
 import urllib.request
 
-from attached_router import MEMBERS, NEIGHBOUR, skip_without_bpf
+from attached_router import MEMBERS, NEIGHBOUR, lay_lan, skip_without_bpf
 from flows import CAP, STRICT, Flow, fullest_second
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
@@ -56,6 +56,13 @@ class Operations(RouterTest):
             run(self.router.node_command("detach"))
             run(self.router.node_command("barrier"))
 
+        def boot_and_close_late():
+            run("nft flush ruleset", "router")
+            run("ip link delete lan0", "router")
+            lay_lan()
+            eventually(lambda: "state UP" in run("ip link show lan0", "router"))
+            run(self.router.node_command("barrier"))
+
         def gap_after_a_stop(meanwhile):
             self.stop()
             meanwhile()
@@ -68,7 +75,7 @@ class Operations(RouterTest):
         time.sleep(2)
         before = gap_after_a_stop(lambda: None)
         self.assertLess(before, 3)
-        for open_it in (detach_and_boot, lambda: run("nft flush ruleset", "router")):
+        for open_it in (detach_and_boot, boot_and_close_late, lambda: run("nft flush ruleset", "router")):
             after = gap_after_a_stop(open_it)
             self.assertGreaterEqual(after, before + 3)
             before = after

@@ -12,9 +12,10 @@ import threading
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, OUTSIDE, masquerade, skip_without_bpf, slow_down
-from flows import CAP, LENGTH, SO_RCVBUFFORCE, UDP_SEGMENT, Flow, answers, socket_on, socket_pair
-from layouts import bridge_over, on_router
+from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, masquerade, skip_without_bpf, slow_down
+from flows import (CAP, LENGTH, SO_RCVBUFFORCE, UDP_SEGMENT, Flow, answers, fullest_second, socket_on,
+                   socket_pair)
+from layouts import bridge_over, on_router, spare_port
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
@@ -174,6 +175,53 @@ class Packets(RouterTest):
             sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
             sender.sendto(b"offer", ("255.255.255.255", 68))
             self.assertEqual(drain(receiver), [5])
+
+    def test_multicast_pays_once_for_attached_ports_and_others(self):
+        self.lay(cap=None)
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip link set wan0 master br0", f"ip link set {spare_port('lan1')} master br0")
+        self.router.write_region(["lan0", "lan1"])
+        self.start()
+        group = "239.1.1.1"
+        run(f"ip address add {group}/32 dev eth0 autojoin", "internet")
+        ends = [socket_on(host, address, socket.SOCK_DGRAM)
+                for host, address in (("customer", MEMBERS[0]), ("internet", group))]
+        with Flow(MEMBERS[0], 2 * CAP, sockets=ends) as flow:
+            eventually(lambda: fullest_second(flow) > 0.9 * CAP, 15)
+        self.expect_full_cap(flow)
+
+    def test_bills_what_a_macvlan_sends_to_its_sibling_and_what_it_sends_down(self):
+        self.lay(cap=None)
+        run("ip address flush dev eth0", "customer")
+        on_router("ip address flush dev lan0", "ip link add br0 up type bridge",
+                  "ip link set lan0 master br0", "ip link add shim link br0 up type macvlan mode bridge",
+                  "ip link add guest link br0 netns customer type macvlan mode bridge",
+                  f"ip address add {GATEWAYS[0]}/24 dev shim")
+        run("sysctl -w net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.rp_filter=2", "customer")
+        run("ip link set guest up", "customer")
+        for member, device in (MEMBERS[0], "guest"), (NEIGHBOUR, "eth0"):
+            run(f"ip address add {member}/24 dev {device}", "customer")
+        run(f"ip route add default via {GATEWAYS[0]}", "customer")
+        self.router.write_region(["shim"])
+        self.start("10Gbps")
+        with Flow(MEMBERS[0], CAP, inwards=True) as near, Flow(NEIGHBOUR, CAP, inwards=True) as far:
+            eventually(lambda: min(len(near.times), len(far.times)) > 100, 20)
+        self.expect_bill("ingress", near, far)
+
+    def test_neighbour_discovery_carries_next_to_nothing_for_a_blocked_member(self):
+        self.lay_as_bridge("blocked")
+        neighbour, advertisement = "2001:db8:1::9", bytes([136]) + bytes(LENGTH - 41)
+        run(f"ip address add {neighbour}/64 dev eth0 nodad", "internet")
+        sender, receiver = (made_on(host, lambda: socket.socket(socket.AF_INET6, socket.SOCK_RAW, 58))
+                            for host in ("customer", "internet"))
+        sender.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_UNICAST_HOPS, 255)
+        start = time.monotonic()
+        with sender, receiver:
+            for _ in range(200):
+                sender.sendto(advertisement, (neighbour, 0))
+                time.sleep(0.002)
+            arrived = LENGTH * drain(receiver).count(len(advertisement))
+        self.assertLess(arrived, 2500 * (time.monotonic() - start + 1))
 
     def test_known_issue_a_filter_sees_where_a_packet_that_has_waited_came_in(self):
         self.lay()

@@ -14,6 +14,7 @@ import unittest.mock
 from attached_router import (MEMBERS, OUTSIDE, AttachedRouter, attach_program, lay_link, masquerade,
                              skip_without_bpf, slow_down, speed_up)
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on
+from layouts import filter_all, on_router
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
@@ -90,17 +91,50 @@ class Queues(RouterTest):
             time.sleep(1)
         self.assertGreater(len(flow.times), 0.99 * flow.sent)
 
-    @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
-    def test_a_slow_queue_costs_a_small_cap_with_room_next_to_nothing(self):
-        self.lay("2Mbps")
-        run("tc qdisc add dev wan0 root tbf rate 40mbit burst 10k limit 10m", "router")
-        with Flow(MEMBERS[0], CAP / 20) as flow, socket_on("router", "0.0.0.0", socket.SOCK_DGRAM) as own:
+    def keep_a_queue_beside(self, flow):
+        run("tc qdisc replace dev wan0 root tbf rate 40mbit burst 10k limit 10m", "router")
+        with flow, socket_on("router", "0.0.0.0", socket.SOCK_DGRAM) as own:
             own.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 24)
             for _ in range(12):
                 for _ in range(300):
                     own.sendto(bytes(LENGTH), (OUTSIDE[0], 9))
                 time.sleep(0.25)
+        return flow
+
+    @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
+    def test_a_slow_queue_costs_a_small_cap_with_room_next_to_nothing(self):
+        self.lay("2Mbps")
+        flow = self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20))
         self.assertGreater(len(flow.times), 0.96 * flow.sent)
+
+    @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
+    def test_nor_does_it_cost_two_such_caps_more(self):
+        self.lay(cap=None)
+        self.router.write_region(["lan0", "wan0"])
+        self.start("2Mbps")
+        self.router.tidegate(f"group set shop --cap 2Mbps --members {OUTSIDE[0]} --wait")
+        flow = self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20))
+        self.assertGreater(len(flow.times), 0.96 * flow.sent)
+
+    def test_packets_outlast_a_queue_before_their_exit_while_their_core_forwards_many_more(self):
+        cores = os.sched_getaffinity(0)
+        self.addCleanup(os.sched_setaffinity, 0, cores)
+        self.lay(cap=None)
+        on_router("ip link add entrance up type ifb")
+        slow_down("entrance", "8kbit")
+        on_router("tc qdisc add dev entrance parent 1:1 pfifo limit 1000")
+        filter_all("lan0", "ingress", "mirred egress redirect dev entrance")  # Only IPv4.
+        self.start("unlimited")
+        self.assertTrue(all(answers("customer", address) for address in OUTSIDE))
+        os.sched_setaffinity(0, {max(cores)})
+        with Flow(MEMBERS[0], CAP / 20) as slow, socket_on("customer", MEMBERS[1], socket.SOCK_DGRAM) as busy:
+            eventually(lambda: slow.sent > 20)
+            slow.send = lambda _: None
+            for _ in range(100_000):
+                busy.sendto(b"", (OUTSIDE[1], 9))
+            expected = len(slow.times) + backlog_of("entrance")
+            speed_up("entrance")
+            eventually(lambda: len(slow.times) >= expected, 10)
 
     def test_a_packet_can_pay_the_surcharge_while_later_ones_are_at_the_daemon(self):
         """It cannot if it is released before the control thread has woken, so some pauses do lose packets."""

@@ -177,7 +177,13 @@ absl::Status reload(const RegionFile& file, NodeId self) {
 
 absl::Status close_devices(const RegionFile& file, NodeId self) {
   TIDEGATE_ASSIGN(const DeviceNames names, attached_names(file, self));
-  return ensure_barrier(names);
+  const bool was_open = !has_barrier_tables() && is_any_up_without_programs(names);
+  TIDEGATE_TRY(ensure_barrier(names));
+  if (std::error_code ignored; !was_open || !std::filesystem::exists(file.directory_of(self), ignored))
+    return absl::OkStatus();
+  if (const absl::Status status = close_usage(file, self, std::nullopt); !status.ok())
+    spdlog::warn("its bills may lack a gap for the time since its stop: {}", message_of(status));
+  return absl::OkStatus();
 }
 
 absl::StatusOr<bool> detach(const std::filesystem::path& region_file, std::optional<NodeId> self) {

@@ -88,6 +88,13 @@ absl::Status resolve_devices(DeviceNames& names) {
   return check_no_bond_ports(devices, names);
 }
 
+bool is_any_up_without_programs(const DeviceNames& names) {
+  return std::ranges::any_of(names, [](const std::string& name) {
+    const int device = static_cast<int>(if_nametoindex(name.c_str()));
+    return has_link(name) && !Hook{device, Hook::Side::kIncoming}.own_program();
+  });
+}
+
 absl::Status check_no_server_runs() {
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
   const auto tap = std::ranges::find_if(devices, is_tap);

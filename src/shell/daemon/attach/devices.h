@@ -22,6 +22,8 @@ using DeviceNames = std::vector<std::string>;
 // are all that the firewall and the kernel's settings go by.
 [[nodiscard]] absl::Status resolve_devices(DeviceNames& names);
 
+[[nodiscard]] bool is_any_up_without_programs(const DeviceNames& names);
+
 // A machine has room for one attached server, which puts a program on each of its devices.
 [[nodiscard]] absl::Status check_no_server_runs();
 

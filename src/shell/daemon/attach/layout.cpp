@@ -29,13 +29,16 @@ bool is_one_of(const Device& device, std::initializer_list<std::string_view> kin
   return std::ranges::count(kinds, device.kind) > 0;
 }
 
+bool has_siblings(const Device& device) {
+  return is_one_of(device, {"ipvlan", "ipvtap", "macvlan", "macvtap"});
+}
+
 Way way_of(const Device& device) {
   if (device.leads_elsewhere || is_one_of(device, {"", "dsa", "dummy", "ifb", "macsec", "netkit", "tun"}))
     return Way::kOut;
   if (device.kind == "veth") return Way::kPair;
   if (device.kind == "bridge") return Way::kBridge;
-  if (is_one_of(device, {"bond", "ipvlan", "ipvtap", "macvlan", "macvtap", "team", "vlan"}))
-    return Way::kStacked;
+  if (has_siblings(device) || is_one_of(device, {"bond", "team", "vlan"})) return Way::kStacked;
   if (is_one_of(device, {"bareudp", "erspan", "geneve", "gre", "gretap", "ip6erspan", "ip6gre", "ip6gretap",
                          "ip6tnl", "ipip", "sit", "vxlan"}))
     return Way::kTunnel;
@@ -68,7 +71,8 @@ class Sorter {
       return exit;
     }
     if (goes_on) {
-      exit.traits |= kSendsDown | (way == Way::kPair ? kReenters : 0);
+      exit.traits |=
+          kSendsDown | (way == Way::kPair ? kReenters : 0) | (has_siblings(device) ? kHasSiblings : 0);
       exit.below = {device.index};
     }
     add_detours(exit.below);

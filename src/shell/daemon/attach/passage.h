@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -29,8 +30,27 @@ struct Tab {
   std::uint32_t path = 0;               // A hash of the devices that it has gone out of. Copies differ in it.
   std::uint32_t flood = 0;              // The same for all copies that may pay together. 0 is none.
   FlowHash entry_flow = 0;              // Its flow before NAT. 0 is unknown.
+  bool is_past_wait = false;            // It has passed the exit at which the rest of its flow may wait.
+  bool is_segment = false;  // Those two lengths are its own, though others have its root and its path.
 
   [[nodiscard]] bool is_wrapped() const { return (source_bytes | destination_bytes) != 0; }
+
+  // Whether only its root can tell if it is to be billed.
+  [[nodiscard]] bool shares_bill() const { return flood != 0 || is_wrapped(); }
+
+  // Whether it is a piece of a wrapped packet, the first of which to leave is billed for all.
+  [[nodiscard]] bool stands_for_more_than(std::uint32_t length) const {
+    return length < source_bytes || length < destination_bytes;
+  }
+
+  // For one of the `segments` that a packet has been cut into. They are `whole` bytes together.
+  void cut(std::uint32_t whole, std::uint32_t segments, std::uint32_t length) {
+    if (!is_wrapped() || stands_for_more_than(whole)) return;
+    for (std::uint32_t* const inner : {&source_bytes, &destination_bytes}) {
+      if (*inner != 0) *inner = length - std::min((whole - *inner) / segments, length - 1);
+    }
+    is_segment = true;
+  }
 };
 
 // Describes a packet between two of the machine's devices. The packet carries its `note`: see bpf/notes.h.

@@ -107,14 +107,21 @@ void QueueWatch::place_exits() {
   for (Exit& exit : sort_exits(layout_)) places_[exit.device % kExits].exits.push_back(std::move(exit));
 }
 
-// Devices that share a place have room for the traits of one. Those that decide bills go first.
-DeviceTraits QueueWatch::traits_of(const Place& place) const {
-  const auto weight = [](const Exit& exit) { return exit.traits & ~std::uint32_t{kForeign | kGuarded}; };
-  const auto exit = std::ranges::max_element(place.exits, {}, weight);
-  if (exit == place.exits.end()) return {};
+// They stay where they are, as a program may be looking for them. Returns false if there is no room.
+bool QueueWatch::publish_traits(const Place& place, const Exit& exit, ExitState& state) const {
+  const auto device_in = [](const Published<DeviceTraits>& known) {
+    return static_cast<int>(known.get().device);
+  };
+  const auto is_gone = [&](int device) {
+    return std::ranges::count(place.exits, device, &Exit::device) == 0;
+  };
+  auto* own = std::ranges::find(state.traits, exit.device, device_in);
+  if (own == state.traits.end()) own = std::ranges::find_if(state.traits, is_gone, device_in);
+  if (own == state.traits.end()) return false;
   const bool has_queue =
-      std::ranges::any_of(exit->below, [&](int device) { return queues_.contains(device); });
-  return {static_cast<std::uint32_t>(exit->device), exit->traits | (has_queue ? kHasQueue : 0)};
+      std::ranges::any_of(exit.below, [&](int device) { return queues_.contains(device); });
+  own->update({static_cast<std::uint32_t>(exit.device), exit.traits | (has_queue ? kHasQueue : 0)});
+  return true;
 }
 
 // Returns how many qdiscs there are. The kernel lists a device's root before its others.
@@ -233,12 +240,8 @@ void QueueWatch::publish(Instant now) {
     is_in_doubt |= refused > 0 && !state.is_traced.get();
     refusals += refused;
 
-    const DeviceTraits traits = traits_of(place);
-    state.traits.update(traits);
     for (const Exit& exit : place.exits) {
-      const bool has_lost_traits =
-          (exit.traits & kSendsDown) != 0 && std::cmp_not_equal(traits.device, exit.device);
-      if ((!exit.is_proved || has_lost_traits) && place.used_at == now) {
+      if ((!publish_traits(place, exit, state) || !exit.is_proved) && place.used_at == now) {
         is_in_doubt = true;
         name_unproved(exit.device);
       }

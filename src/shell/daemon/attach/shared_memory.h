@@ -155,7 +155,7 @@ struct ExitState {
   Published<std::uint32_t> surcharge_bytes;  // No cap gives up more in a second.
   std::atomic<std::uint32_t> refusals;       // Traced packets that were not taken, ever.
   Published<std::uint32_t> probed_device;    // See ClassProbes. 0 is none.
-  Published<DeviceTraits> traits;
+  std::array<Published<DeviceTraits>, 8> traits;  // Of the devices that share it.
   Published<std::uint32_t> returned_to;    // An IFB device has handed a packet back to this outgoing hook...
   Published<std::uint32_t> returned_from;  // ...and this is such an IFB device. 0 is none.
 };
@@ -182,6 +182,12 @@ struct alignas(8) Entrance {
   std::uint32_t device = 0;
 
   bool operator==(const Entrance&) const = default;
+};
+
+// What one flow has sent on unpaid, and no exit has seen. See may_wait_at_exit().
+struct Unseen {
+  std::atomic<std::int32_t> bytes;
+  Published<Instant> few_at;  // When they were last few.
 };
 
 // A packet that has gone into a device's queue, and has not been seen to leave it. See ClassProbes.
@@ -290,8 +296,8 @@ struct SharedMemory {
   // A FlowAway for each flow, by its hash. Later packets must follow those, to stay in order. If that went by
   // cap and not by flow, a busy cap would never return to the kernel.
   alignas(64) std::array<std::atomic<std::uint64_t>, 65'536> flows_away;
-  std::array<Published<std::uint8_t>, 65'536> flows_unseen;  // See may_wait_at_exit().
-  std::array<Published<Entrance>, 65'536> entrances;         // By a hash of the source.
+  std::array<Unseen, 65'536> flows_unseen;
+  std::array<Published<Entrance>, 65'536> entrances;  // By a hash of the source.
 
   Bulletin bulletin;
   CreditDeadlines deadlines;
@@ -319,16 +325,17 @@ struct SharedMemory {
   alignas(64) std::array<ExitState, kExits> exits;    // By the device's index. Some may share one.
   std::atomic<std::uint64_t> billing_doubts;          // As in ServerCounters.
 
-  std::array<Surcharged, 65'536> surcharged;  // By cap. Some may share one.
-  std::array<Probe, kProbes> probes;          // By the packet's `tc_index`. The first is not used.
+  std::array<Surcharged, 65'536> surcharged;                      // By cap. Some may share one.
+  std::array<Published<Instant>, 65'536> neighbours_spent_until;  // The same. See bpf/neighbours.h.
+  std::array<Probe, kProbes> probes;  // By the packet's `tc_index`. The first is not used.
   alignas(64) Fragmenting fragmenting;
 
   std::array<Detour, kMostTapThreads> detours;
   std::array<Release, kMostTapThreads * kReleases> releases;
 
-  // The sources of the latest packets for the machine's own addresses. See bpf/notes.h.
-  alignas(64) std::atomic<std::uint32_t> next_unpaid_source;
+  // The latest sources of packets for the machine's own addresses, and the Need of each. See bpf/notes.h.
   std::array<Address, kUnpaidSources> unpaid_sources;
+  std::array<Published<std::uint32_t>, kUnpaidSources> sources_needed_until;
 
   UsageNotes usage;
 };
@@ -399,8 +406,8 @@ static_assert(sizeof(LanePage) <= sizeof(CapPage) && sizeof(UsagePage) <= sizeof
 struct CoreMemory {
   // The last packet that may have further copies. They share what the first has paid.
   struct Flood {
-    std::uint64_t print;    // A hash of its headers.
-    std::uint64_t devices;  // A bit for each that has had a copy.
+    std::uint64_t print;  // A hash of its headers.
+    std::uint32_t first_device;
     std::uint64_t root;
     std::uint32_t tick;
     std::uint32_t number;  // For Tab::flood.
@@ -424,7 +431,8 @@ struct CoreMemory {
   Published<bool> is_lost;                 // The look-up in hand has given up.
   Published<std::uint32_t> traced_device;  // Its next packet is the copy of one that has paid. 0 is none.
   std::uint64_t notes;                     // That it has written.
-  Published<std::uint64_t> departures;     // Packets that it has had to bill.
+  Published<std::uint64_t> notes_read;
+  Published<std::uint64_t> departures;  // Packets that it has had to bill.
   std::uint64_t random;
   std::uint64_t decisions;
 
@@ -446,8 +454,10 @@ struct CoreMemory {
   std::array<std::uint64_t, 20> frame;                      // See new_frame().
   std::array<Published<std::uint32_t>, kExits> xdp_frames;  // Given to each of the XdpPorts, ever.
 
-  std::array<Flood, 2> floods;  // At other devices, and at attached ones.
+  std::array<Flood, 2> floods;                // For copies that pay no destination's cap, and those that do.
+  std::array<std::uint32_t, kExits> flooded;  // By device: its index plus the number of its last Flood.
   std::array<Passage, kPassages> passages;
+  std::array<Published<std::uint32_t>, kPassages> needed_until;  // For each of those: see Need.
   CoreQueue<Arrival, 4096> arrivals;
   CoreQueue<Shadow, 2048> shadows;
   CoreQueue<TalkSample, 1024> talks;

@@ -57,6 +57,14 @@ CapId cap_of(const Charge& charge, Direction direction) {
   return slot == kNoGroup ? 0 : cap_id(slot, direction);
 }
 
+// Its destination's, if it pays that together with its source's. Otherwise 0.
+CapId second_cap(Worker& worker, const TakenPacket& packet) {
+  if (!packet.origin.toll.pays_both) return 0;
+  Charge charge;
+  worker.classify({&packet.header, 1}, {&charge, 1});
+  return cap_of(charge, Direction::kIngress);
+}
+
 // None unless the kernel has a counter for each.
 Payers payers_in(const KernelCores& kernel, const Charge& charge) {
   const Payers payers{cap_of(charge, Direction::kEgress), cap_of(charge, Direction::kIngress)};
@@ -135,7 +143,7 @@ void TapPort::admit(Instant now) {
   headers_.clear();
   for (TakenPacket& packet : arrived_) {
     if (is_exempt(worker_, packet)) member_of(packet) = kNoAddress;
-    taps_.take_on_debt(packet);
+    taps_.take_on_debts(packet, {packet.cap, second_cap(worker_, packet)});
     headers_.push_back(packet.header);
   }
   decisions_.resize(headers_.size());
@@ -155,22 +163,31 @@ bool TapPort::joins_first_copy(TakenPacket& packet) {
   return true;
 }
 
-// Sends them as the first has been, or without a Release, drops them.
-void TapPort::end_copies(const TakenPacket& first, const Release* release) {
+// Sends them if the first has passed, and otherwise drops them.
+void TapPort::end_copies(const TakenPacket& first, Release* release) {
   if (first.flood == 0) return;
   const auto others = copies_.extract(first.flood);
   for (TakenPacket& copy : others.mapped()) {
     held_bytes_ -= copy.bytes.size();
-    if (release != nullptr && !copy.bytes.empty()) std::ignore = has_passed(taps_.write_copy(copy, *release));
+    if (release != nullptr && has_passed(*release)) {
+      const bool is_sent =
+          !copy.bytes.empty() && has_passed(taps_.write_copy(copy, *release, local_now() + kLongestReturn));
+      if (!is_sent && release->payers.destination != 0) taps_.doubt_bills();
+    }
     taps_.finish(copy);
   }
 }
 
+void TapPort::finish(const TakenPacket& packet, bool has_left) {
+  if (!has_left && packet.origin.tab.stands_for_more_than(packet.header.length)) taps_.doubt_bills();
+  taps_.finish(packet);
+}
+
 void TapPort::carry_out(TakenPacket packet, Decision decision) {
-  if (decision.verdict != Verdict::kHold) taps_.settle_debt(packet, passes(decision.verdict));
+  if (decision.verdict != Verdict::kHold) taps_.settle_debts(packet, passes(decision.verdict));
   if (decision.verdict == Verdict::kDrop) {
     end_copies(packet, nullptr);
-    return taps_.finish(packet);
+    return finish(packet, /*has_left=*/false);
   }
   if (passes(decision.verdict))
     return leaving_.push_back({std::move(packet), decision.verdict == Verdict::kMark});
@@ -204,7 +221,7 @@ void TapPort::send() {
     const bool kernel_bills = has_left && !leaving.release->payers.empty();
     worker_.settle(kernel_bills ? Charge{kNoGroup, kNoGroup, leaving.charge.length} : leaving.charge,
                    has_left);
-    taps_.finish(leaving.packet);
+    finish(leaving.packet, has_left);
   }
   leaving_.clear();
   worker_.sent(local_now());

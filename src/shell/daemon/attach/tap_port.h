@@ -37,7 +37,8 @@ class TapPort {
   void admit(Instant now);
   void carry_out(TakenPacket packet, Decision decision);
   [[nodiscard]] bool joins_first_copy(TakenPacket& packet);
-  void end_copies(const TakenPacket& first, const Release* release);
+  void end_copies(const TakenPacket& first, Release* release);
+  void finish(const TakenPacket& packet, bool has_left);
   void send();
   [[nodiscard]] Instant deadline_of(const TakenPacket& packet);
   void sleep();

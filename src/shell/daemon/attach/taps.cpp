@@ -28,6 +28,7 @@ constexpr std::size_t kTagBytes = 4;
 
 constexpr int kQueueLength = INT16_MAX;  // The most that recent kernels allow.
 constexpr std::size_t kHandoversKept = 1024;
+constexpr std::uint32_t kLargestInstalment = 9000;  // Of a debt: a jumbo packet.
 
 // A core may be interrupted between describing a packet and queueing it.
 constexpr std::uint32_t kLooksUntilLost = 2;
@@ -151,18 +152,19 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
   const std::size_t ip_offset = kVirtioHeaderBytes + kTagBytes + packet.link_bytes;
   const octets::Bytes ip = bytes.subspan(std::min(ip_offset, bytes.size()));
   header.tcp_flow = tcp_flow_of(ip);
+  Origin origin = packet.origin;
   if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0) {
     header.length = ip.size();
+    origin.tab.cut(packet.length, packet.places, header.length);
     if (shared_->fragmenting.goes_on(shared_->turned_at))
       header.length += shared_->fragmenting.added_to(ip, ip.size());
   }
   const std::uint64_t flood =
       packet.origin.tab.flood == 0 ? 0 : std::uint64_t{packet.origin.tab.flood} << 32U | handover.read++;
-  const Address peer = toll.direction == Direction::kEgress ? packet.destination
-                       : packet.hides_peer                  ? kNoAddress
-                                                            : packet.source;
-  return TakenPacket{
-      {bytes.begin(), bytes.end()}, header, packet.origin, packet.cap, packet.flow, tap, peer, flood};
+  const Address peer = packet.hides_peer                      ? kNoAddress
+                       : toll.direction == Direction::kEgress ? packet.destination
+                                                              : packet.source;
+  return TakenPacket{{bytes.begin(), bytes.end()}, header, origin, packet.cap, packet.flow, tap, peer, flood};
 }
 
 void Taps::note_read(Handover& handover) {
@@ -190,9 +192,9 @@ Release& Taps::write(TakenPacket& packet, Payers payers, bool marks_congestion, 
   return write_at(1 + next_release_++ % (kReleases - 1), packet, payers, marks_congestion, deadline);
 }
 
-Release& Taps::write_copy(TakenPacket& copy, const Release& first) {
+Release& Taps::write_copy(TakenPacket& copy, const Release& first, Instant deadline) {
   const Toll own = std::exchange(copy.origin.toll, first.origin.toll);
-  Release& release = write_at(0, copy, first.payers, first.marks_congestion, first.deadline);
+  Release& release = write_at(0, copy, first.payers, first.marks_congestion, deadline);
   copy.origin.toll = own;  // By which it counts as away.
   return release;
 }
@@ -212,21 +214,26 @@ Release& Taps::write_at(std::uint32_t place, TakenPacket& packet, Payers payers,
   return release;
 }
 
-void Taps::take_on_debt(TakenPacket& packet) {
-  std::atomic<std::uint64_t>& word = wrapped_at(shared_->surcharged, packet.cap).debt;
-  std::uint64_t seen = word.load();
-  const auto debt = std::bit_cast<SurchargeDebt>(seen);
-  if (debt.bytes == 0 || debt.cap != packet.cap || packet.origin.toll.pays_both ||
-      !word.compare_exchange_strong(seen, std::bit_cast<std::uint64_t>(SurchargeDebt{debt.cap, 0})))
-    return;
-  packet.debt = debt.bytes;
-  packet.header.length += debt.bytes;
+// Both caps of a packet pay the same, so one payment covers two debts.
+void Taps::take_on_debts(TakenPacket& packet, std::array<CapId, 2> caps) {
+  for (std::size_t i = 0; i < caps.size(); ++i) {
+    std::atomic<std::uint64_t>& word = wrapped_at(shared_->surcharged, caps[i]).debt;
+    std::uint64_t seen = word.load();
+    const auto debt = std::bit_cast<SurchargeDebt>(seen);
+    if (debt.bytes != 0 && debt.cap == caps[i] &&
+        word.compare_exchange_strong(seen, std::bit_cast<std::uint64_t>(SurchargeDebt{debt.cap, 0})))
+      packet.debts[i] = debt;
+  }
+  packet.header.length +=
+      std::min(std::max(packet.debts[0].bytes, packet.debts[1].bytes), kLargestInstalment);
 }
 
-void Taps::settle_debt(const TakenPacket& packet, bool has_paid) {
-  if (packet.debt == 0) return;
-  wrapped_at(shared_->surcharged, packet.cap).debt =
-      std::bit_cast<std::uint64_t>(has_paid ? SurchargeDebt{} : SurchargeDebt{packet.cap, packet.debt});
+void Taps::settle_debts(const TakenPacket& packet, bool has_paid) {
+  for (SurchargeDebt debt : packet.debts) {
+    if (debt.bytes == 0) continue;
+    if (has_paid) debt.bytes -= std::min(debt.bytes, kLargestInstalment);
+    wrapped_at(shared_->surcharged, debt.cap).debt = debt.bytes == 0 ? 0 : std::bit_cast<std::uint64_t>(debt);
+  }
 }
 
 std::size_t Taps::forget_lost() {

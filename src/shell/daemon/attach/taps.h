@@ -21,7 +21,7 @@ struct TakenPacket {
   Tap tap = kCuttingTap;
   Address peer;             // Its other end, which may be exempt. kNoAddress if NAT has hidden it.
   std::uint64_t flood = 0;  // The same for the copies of one packet or segment. 0 if it has none.
-  std::uint32_t debt = 0;   // The part of its length that is a SurchargeDebt.
+  std::array<SurchargeDebt, 2> debts{};  // That it pays towards.
 };
 
 // How the names of its devices are to begin. A daemon that takes over cannot use those of the running one.
@@ -50,17 +50,18 @@ class Taps {
 
   // The same for a further copy of a packet that has been written. Its result is reused by the next such
   // call.
-  [[nodiscard]] Release& write_copy(TakenPacket& copy, const Release& first);
+  [[nodiscard]] Release& write_copy(TakenPacket& copy, const Release& first, Instant deadline);
 
-  // Adds its cap's SurchargeDebt to the packet's charge, if there is one. It is still owed unless the packet
-  // `has_paid`.
-  void take_on_debt(TakenPacket& packet);
-  void settle_debt(const TakenPacket& packet, bool has_paid);
+  // Adds those caps' SurchargeDebts to the packet's charge. They are still owed unless the packet `has_paid`.
+  void take_on_debts(TakenPacket& packet, std::array<CapId, 2> caps);
+  void settle_debts(const TakenPacket& packet, bool has_paid);
 
   // Call it for each packet, once it has passed its hook or been dropped. Later ones may then overtake it.
   void finish(const TakenPacket& packet) {
     shared_->add_away(pages_->state(packet.cap), packet.flow, packet.origin.toll, -1);
   }
+
+  void doubt_bills() { ++shared_->billing_doubts; }
 
   // Gives up on the packets that the kernel has lost on their way here, and returns how many. Call it several
   // times a second, when read() has emptied the TAPs.

@@ -6,15 +6,16 @@ namespace tidegate::attach {
 
 // What the daemon tells the programs of a device's place in the machine. See layout.h.
 enum Trait : std::uint16_t {
-  kSendsDown = 1U << 0U,  // Its packets go on to another device, which bills them.
-  kWraps = 1U << 1U,      // It first puts them inside other IP packets.
-  kReenters = 1U << 2U,   // They first come in again, at its other end.
-  kHasQueue = 1U << 3U,   // They may wait before that.
-  kPort = 1U << 4U,       // A bridge may give it one of several copies.
-  kMonitor = 1U << 5U,    // A filter mirrors packets to it.
-  kReturns = 1U << 6U,    // It hands packets back to the hook that redirected them, as an IFB device does.
-  kForeign = 1U << 7U,    // What comes in at it has come from outside, and past no program.
-  kGuarded = 1U << 8U,    // It is attached, and nothing takes what comes in at it past the exits.
+  kSendsDown = 1U << 0U,    // Its packets go on to another device, which bills them.
+  kWraps = 1U << 1U,        // It first puts them inside other IP packets.
+  kReenters = 1U << 2U,     // They first come in again, at its other end.
+  kHasQueue = 1U << 3U,     // They may wait before that.
+  kPort = 1U << 4U,         // A bridge may give it one of several copies.
+  kMonitor = 1U << 5U,      // A filter mirrors packets to it.
+  kReturns = 1U << 6U,      // It hands packets back to the hook that redirected them, as an IFB device does.
+  kForeign = 1U << 7U,      // What comes in at it has come from outside, and past no program.
+  kGuarded = 1U << 8U,      // It is attached, and nothing takes what comes in at it past the exits.
+  kHasSiblings = 1U << 9U,  // What it sends to those passes no device below, as between macvlans.
 };
 
 struct alignas(8) DeviceTraits {

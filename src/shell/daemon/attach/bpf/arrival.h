@@ -31,12 +31,10 @@ enum class Standing : std::uint8_t {
                                 : packet.ingress_ifindex == passage.device);
 }
 
-[[nodiscard]] inline Standing read_passage(const Packet& packet, Frame& frame, const Passage& passage) {
+[[nodiscard]] inline Standing read_passage(Frame& frame, const Passage& passage) {
   if (passage.kind == Passage::kOwn) return Standing::kOwn;
-  if (is_mirrored(packet, frame, passage)) return Standing::kPaid;
   frame.tab = passage.tab;
-  if (frame.tab.path == 0 && frame.tab.entry_flow != 0)
-    note_arrival(passage.source, frame.tab.entry_flow, passage.device);
+  if (frame.tab.path == 0 && frame.tab.entry_flow != 0) note_arrival(passage, frame.header.length);
   const bool is_unpaid = passage.kind == Passage::kUnpaid || passage.kind == Passage::kWaiting;
   if (!is_unpaid && frame.tab.payers.empty()) return Standing::kPaid;
   frame.header.source = passage.source;
@@ -50,7 +48,11 @@ enum class Standing : std::uint8_t {
   if (const Note note = Note::on(packet); note.exists()) {
     Note::remove_from(packet);
     const Passage* const passage = note.passage();
-    return passage == nullptr ? Standing::kLost : read_passage(packet, frame, *passage);
+    if (passage == nullptr) return Standing::kLost;
+    if (passage->kind != Passage::kOwn && is_mirrored(packet, frame, *passage)) return Standing::kPaid;
+    note.set_need(is_late(passage->tick) ? Need::kSoon : Need::kNone);  // A queue may have cut it up.
+    if (CoreMemory* const core = this_core()) core->notes_read.add(1);
+    return read_passage(frame, *passage);
   }
   if (is_sent_by_machine(packet, frame)) return Standing::kOwn;
   if (!ShortNote::is_on(packet) || has_trait(packet.ingress_ifindex, kForeign)) return Standing::kPaid;
@@ -80,28 +82,30 @@ extern "C" {
 
 // Whether the packet is a further copy of the one in `flood`. Otherwise it takes that one's place. A core
 // sends all copies in a row, each to another device.
-[[gnu::noinline]] int joins_flood(__sk_buff* packet, FrameWords* words, int faces_members) {
+[[gnu::noinline]] int joins_flood(__sk_buff* packet, FrameWords* words, int has_destination_cap) {
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr) return 0;
   auto& frame = reinterpret_cast<Frame&>(*words);
-  CoreMemory::Flood& flood = wrapped_at(core->floods, faces_members);
+  CoreMemory::Flood& flood = wrapped_at(core->floods, has_destination_cap);
   std::uint64_t link_address = 0;
   std::uint64_t start = 0;
   if (frame.link_bytes != 0) call<BPF_FUNC_skb_load_bytes>(packet, 0, &link_address, ETH_ALEN);
   std::ignore = load(*packet, frame.ip_offset, start);
   const std::uint64_t print = scramble(scramble(scramble(link_address + frame.header.length) ^ start) +
                                        frame.flow(Direction::kIngress));
-  const std::uint64_t device = std::uint64_t{1} << packet->ifindex % 64U;
-  const bool is_copy = flood.print == print && (flood.devices & device) == 0 && !is_late(flood.tick) &&
+  std::uint32_t& last = wrapped_at(core->flooded, packet->ifindex);
+  const bool is_new_device = packet->ifindex != flood.first_device && last != packet->ifindex + flood.number;
+  const bool is_copy = flood.print == print && is_new_device && !is_late(flood.tick) &&
                        (frame.tab.root == 0 || frame.tab.root == flood.root);
   if (!is_copy) {
     flood = {.print = print,
+             .first_device = packet->ifindex,
              .root = frame.tab.root != 0 ? frame.tab.root
                                          : Note::write(*packet, *core, frame, Passage::kPaid).bits(),
              .tick = static_cast<std::uint32_t>(tick()),
              .number = call<BPF_FUNC_get_prandom_u32, std::uint32_t>() | 1U};
   }
-  flood.devices |= device;
+  last = packet->ifindex + flood.number;
   frame.tab.root = flood.root;
   frame.tab.flood = flood.number;
   return is_copy ? 1 : 0;

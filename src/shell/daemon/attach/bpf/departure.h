@@ -12,6 +12,9 @@ constexpr std::uint64_t kTraceGap = 1024;
 // A queue's answer that it has dropped a packet, which may be another than the one that it was given.
 constexpr long kCongested = 2;  // NET_XMIT_CN
 
+// Which device bills a packet: this one, the one below, or whichever proves to be the last.
+enum Biller : std::uint8_t { kHere, kBelow, kEither };
+
 // From send_down().
 constexpr int kNoNote = -3;
 
@@ -42,6 +45,8 @@ std::uint16_t short_path(const Tab& tab) { return tab.path >> 16U | 1U; }
 Claim take_claim(const Tab& tab) {
   Passage* const root = root_of(tab);
   const Claim claim = claim_on(root, tab.path);
+  if (root == nullptr && tab.root != 0 && tab.shares_bill()) ++shared().billing_doubts;
+  if (claim == Claim::kPiece && tab.is_segment) return Claim::kFirst;
   if (root == nullptr || claim != Claim::kFirst) return claim;
   root->billed_path = tab.path;
   if (root->lost_path != 0 && root->lost_path != short_path(tab)) ++shared().billing_doubts;
@@ -55,12 +60,13 @@ void bill_end(CoreMemory& core, CapId cap, std::uint32_t wrapped_bytes, std::uin
 }
 
 // Each packet that goes into a tunnel is a root of its own, as it may come out in pieces.
-void wrap(Tab& tab, std::uint32_t length) {
-  if (!tab.is_wrapped()) {
+void wrap(Tab& tab, std::uint32_t length, bool is_unpaid) {
+  if (!tab.is_wrapped() || tab.is_segment) {
     if (take_claim(tab) == Claim::kCopy) tab.payers = {};
     tab.root = 0;
+    tab.is_segment = false;
   }
-  if (tab.payers.source != 0 && tab.source_bytes == 0) tab.source_bytes = length;
+  if ((tab.payers.source != 0 || is_unpaid) && tab.source_bytes == 0) tab.source_bytes = length;
   if (tab.payers.destination != 0 && tab.destination_bytes == 0) tab.destination_bytes = length;
 }
 
@@ -78,7 +84,7 @@ void note_loss(const Packet& packet, const Tab& tab, std::uint32_t length) {
   Passage* const root = root_of(tab);
   if (root == nullptr) return;
   const Claim claim = claim_on(root, tab.path);
-  const bool is_piece = claim == Claim::kPiece || length < std::max(tab.source_bytes, tab.destination_bytes);
+  const bool is_piece = (claim == Claim::kPiece && !tab.is_segment) || tab.stands_for_more_than(length);
   if (tab.is_wrapped() && is_piece) ++shared().billing_doubts;
   if (tab.payers.destination == 0 && has_trait(packet.ifindex, kPort)) return;
   root->lost_path = short_path(tab);
@@ -141,7 +147,8 @@ bool try_owe(CapId cap, std::uint32_t bytes) {
       std::uint64_t{frame.header.length} * ExitState::kWhole / (ExitState::kWhole - exit.surcharge.get());
   const Verdict verdict = pay_again(core, frame, cap, bytes);
   if (verdict != Verdict::kHold) return passes(verdict);
-  if (frame.segments == 1 && bytes <= 2 * frame.header.length && try_owe(cap, bytes)) return true;
+  const bool is_small = bytes <= (frame.segments == 1 ? 2 * frame.header.length : least_cap(cap) / 200);
+  if (is_small && try_owe(cap, bytes)) return true;
   count_unsent(core, cap, frame.header.length);
   return false;
 }
@@ -193,13 +200,18 @@ extern "C" {
   if (core == nullptr || words == nullptr) return kDrop;
   auto& frame = reinterpret_cast<Frame&>(*words);
   if (frame.link_bytes == 0 && !is_plain_ip(*packet)) return kNoNote;
-  if ((traits & kWraps) != 0) wrap(frame.tab, frame.header.length);
+  if ((traits & kWraps) != 0)
+    wrap(frame.tab, frame.header.length, static_cast<Standing>(standing) == Standing::kWaiting);
   const Passage::Kind kind = kind_below(frame, static_cast<Standing>(standing), traits);
-  return Note::write(*packet, *core, frame, kind).put_on(*packet) ? kGoOn : kDrop;
+  const Need need = (traits & kHasQueue) != 0 ? Need::kAfterQueue : Need::kSoon;
+  if (need == Need::kAfterQueue) Note(frame.tab.root).set_need(Need::kSoon);
+  const Note note = Note::write(*packet, *core, frame, kind, need);
+  if (frame.tab.root == 0) frame.tab.root = note.bits();
+  return note.put_on(*packet) ? kGoOn : kDrop;
 }
 
-// Puts the packet into its device's queue. If that `is_last`, it bills the packet too.
-[[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, int is_last) {
+// Puts the packet into its device's queue. It takes a Biller.
+[[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, int biller) {
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr) return kDrop;
   // A copy overwrites the frame.
@@ -209,9 +221,12 @@ extern "C" {
   core->departures.add(1);
   exit.is_used.update(true);
 
-  const bool is_traced = exit.is_traced.get() || core->departures.get() % kTraceGap == 0;
+  const std::uint64_t notes_read = core->notes_read.get();
+  const bool is_traced = biller == kEither || exit.is_traced.get() || core->departures.get() % kTraceGap == 0;
   if (is_traced && exit.probed_device.get() == packet->ifindex) try_probe(*packet, tab.payers);
-  if (is_traced && !is_copy_accepted(*packet, *core)) {
+  const bool is_refused = is_traced && !is_copy_accepted(*packet, *core);
+  if (biller == kEither && core->notes_read.get() != notes_read) return discard_original();
+  if (is_refused) {
     end_probe(*packet);
     ++exit.refusals;
     count_unsent(*core, tab.payers.source, length);
@@ -219,7 +234,7 @@ extern "C" {
     note_loss(*packet, tab, length);
     return kDrop;
   }
-  if (is_last != 0) {
+  if (biller != kBelow) {
     const Claim claim = take_claim(tab);
     bill_end(*core, tab.payers.source, tab.source_bytes, length, claim);
     bill_end(*core, tab.payers.destination, tab.destination_bytes, length, claim);
@@ -238,6 +253,7 @@ namespace {
 bool needs_note_below(const Packet& packet, const Frame& frame, std::uint32_t traits, Standing standing) {
   if (standing == Standing::kOwn) return (traits & kReenters) != 0 || packet.ingress_ifindex != 0;
   return standing != Standing::kPaid || !frame.tab.payers.empty() || (traits & kWraps) != 0 ||
+         packet.ingress_ifindex == 0 ||
          wrapped_at(shared().exits, packet.ifindex).returned_to.get() == packet.ifindex;
 }
 
@@ -252,14 +268,15 @@ bool needs_note_below(const Packet& packet, const Frame& frame, std::uint32_t tr
     note_loss(packet, frame.tab, frame.header.length);
     return kDrop;
   }
-  int is_last = 1;
+  Biller biller = kHere;
   if ((traits & kSendsDown) != 0 && needs_note_below(packet, frame, traits, standing)) {
     const int action = send_down(&packet, words_of(frame), traits, static_cast<unsigned>(standing));
-    if (action == kDrop || (action == kGoOn && (traits & kHasQueue) == 0)) return action;
-    is_last = action == kNoNote ? 1 : 0;
-    if (action == kNoNote && !frame.tab.payers.empty()) ++shared().billing_doubts;
+    if (action == kDrop || (action == kGoOn && (traits & (kHasQueue | kHasSiblings)) == 0)) return action;
+    if (action != kNoNote && (traits & kHasSiblings) == 0) biller = kBelow;
+    if (action != kNoNote && (traits & kHasQueue) == 0) biller = kEither;
+    if (biller == kHere && !frame.tab.payers.empty()) ++shared().billing_doubts;
   }
-  return frame.tab.payers.empty() ? kGoOn : enqueue(&packet, words_of(frame), is_last);
+  return frame.tab.payers.empty() ? kGoOn : enqueue(&packet, words_of(frame), biller);
 }
 
 }  // namespace

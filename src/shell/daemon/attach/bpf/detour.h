@@ -9,20 +9,28 @@ namespace tidegate::attach {
 // One cap's flood may take only this part of the handovers, and as many places in a TAP's queue.
 inline constexpr std::uint32_t kMostUnread = kHandovers / 4;
 
-// An offloaded packet stays whole for a cap of 200 Mbps or more, of which it takes under 3 ms. In segments,
-// faster TCP would look dense enough to need no queue. A ceiling's group must be that large too.
-extern "C" [[gnu::noinline]] int stays_whole(unsigned cap) {
-  // BPF has no floating point, but positive numbers are in the order of their bits.
-  const auto is_large = [](const LaneTerms& terms) {
-    return std::bit_cast<std::uint32_t>(terms.cap_bytes.get()) >= std::bit_cast<std::uint32_t>(25e6F);
+// The bytes a second of a cap, or of a ceiling's group if those are fewer. BPF has no floating point, but
+// positive numbers are in the order of their bits.
+extern "C" [[gnu::noinline]] unsigned long least_cap(unsigned cap) {
+  constexpr unsigned kFractionBits = 23;
+  constexpr unsigned kExponentOfOne = 127;
+  constexpr unsigned kLargestExponent = 39;
+  const auto bits_of = [](const LaneTerms& terms) {
+    return std::bit_cast<std::uint32_t>(terms.cap_bytes.get());
   };
   const LaneTerms& terms = kTermsOf(cap);
   const GroupId parent = terms.parent.get();
-  return is_large(terms) && (parent == kNoGroup || is_large(kTermsOf(cap_id(parent, direction_of(cap))))) ? 1
-                                                                                                          : 0;
+  std::uint32_t bits = bits_of(terms);
+  if (parent != kNoGroup) bits = std::min(bits, bits_of(kTermsOf(cap_id(parent, direction_of(cap)))));
+  const unsigned exponent = bits >> kFractionBits;
+  if (exponent < kExponentOfOne) return 0;
+  const std::uint64_t digits = bits % (1U << kFractionBits) + (1U << kFractionBits);
+  return digits << std::min(exponent - kExponentOfOne, +kLargestExponent) >> kFractionBits;
 }
 
-[[nodiscard]] inline Tap tap_for(CapId cap) { return stays_whole(cap) != 0 ? kWholeTap : kCuttingTap; }
+// An offloaded packet stays whole for a cap of 200 Mbps or more, of which it takes under 3 ms. In segments,
+// faster TCP would look dense enough to need no queue.
+[[nodiscard]] inline Tap tap_for(CapId cap) { return least_cap(cap) >= 25'000'000 ? kWholeTap : kCuttingTap; }
 
 // The places that a packet takes in that TAP's queue. Only TCP can stay whole.
 [[nodiscard]] inline std::uint16_t places_in(Tap tap, const Frame& frame) {
@@ -109,6 +117,7 @@ extern "C" [[gnu::noinline]] int stays_whole(unsigned cap) {
     handover.state.store(Handover::kFree);
     return kDrop;
   }
+  if (frame.tab.shares_bill()) Note(frame.tab.root).set_need(Need::kSoon);
   shared().add_away(*state, flow, toll, handover.packet.places);
   state->unread += handover.packet.places;
   handover.state.store(Handover::kSent);

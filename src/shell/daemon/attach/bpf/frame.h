@@ -10,6 +10,10 @@ namespace tidegate::attach {
 // IPv6's number for a fragment header.
 inline constexpr std::uint32_t kFragment = 44;
 
+[[nodiscard]] inline std::uint64_t hash_of(const Address& source) {
+  return scramble(scramble(source.high) ^ source.low);
+}
+
 struct Frame {
   PacketHeader header;                 // Its length is the charge for all segments.
   std::uint32_t ip_offset = ETH_HLEN;  // 0 at a device without Ethernet headers.
@@ -199,9 +203,9 @@ inline void mark_congestion(Packet& packet, const Frame& frame) {
 }
 
 // A forwarded packet has the machine's own address only from NAT or a tunnel. It may be from anybody, so it
-// does not count as exempt.
+// does not count as exempt. Nor does the far end of a tunnel.
 [[nodiscard]] inline bool hides_peer(const Frame& frame, Direction direction) {
-  return direction == Direction::kIngress && is_own(frame.header.source);
+  return direction == Direction::kIngress ? is_own(frame.header.source) : frame.tab.source_bytes != 0;
 }
 
 }  // namespace tidegate::attach

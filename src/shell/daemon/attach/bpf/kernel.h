@@ -49,9 +49,12 @@ Result call(Arguments... arguments) {
   return core_at(call<BPF_FUNC_get_smp_processor_id, std::uint32_t>());
 }
 
-[[nodiscard]] inline std::uint32_t traits_of(std::uint32_t device) {
-  const DeviceTraits known = wrapped_at(shared().exits, device).traits.get();
-  return known.device == device ? known.traits : 0;
+extern "C" [[gnu::noinline]] unsigned traits_of(unsigned device) {
+#pragma unroll
+  for (const Published<DeviceTraits>& place : wrapped_at(shared().exits, device).traits) {
+    if (const DeviceTraits known = place.get(); known.device == device) return known.traits;
+  }
+  return 0;
 }
 
 [[nodiscard]] inline bool has_trait(std::uint32_t device, Trait trait) {

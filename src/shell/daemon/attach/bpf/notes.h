@@ -10,14 +10,63 @@
 // Release, and counts only if that holds the very same note, of which 29 bits are random.
 namespace tidegate::attach {
 
+// For how many ticks of the kernel's timer a Passage may yet be read. Nothing tells of a packet that is
+// dropped, so this only ranks them: those of packets that have left are taken first.
+enum class Need : std::uint16_t { kNone = 0, kSoon = 1024, kAfterQueue = 4096 };
+
+// A new item may take one of so many places.
+inline constexpr unsigned kChoices = 4;
+
+// Returns the least needed of the places from `first` on, which then has that need.
+[[nodiscard]] inline std::uint32_t take_place(auto& needed_until, std::uint32_t first, unsigned need) {
+  const std::uint32_t now = tick();
+  std::uint64_t best = 0;
+#pragma unroll
+  for (unsigned i = 0; i < kChoices; ++i) {
+    const std::uint32_t age = now + static_cast<unsigned>(Need::kAfterQueue) + kLateTicks -
+                              wrapped_at(needed_until, first + i).get();
+    best = std::max(best, std::uint64_t{age} * kChoices + i);
+  }
+  const std::uint32_t index = first + best % kChoices;
+  wrapped_at(needed_until, index).set(now + need);
+  return index;
+}
+
+extern "C" {
+[[gnu::noinline]] unsigned choose_passage(unsigned need) {
+  CoreMemory* const core = this_core();
+  return core == nullptr ? 0 : take_place(core->needed_until, ++core->notes * kChoices, need);
+}
+
+// Returns the index of the frame's source among the unpaid ones.
+[[gnu::noinline]] unsigned keep_unpaid_source(FrameWords* words) {
+  if (words == nullptr) return 0;
+  const Address& source = reinterpret_cast<Frame&>(*words).header.source;
+  const std::uint32_t first = (hash_of(source) >> 32U) * kChoices % kUnpaidSources;
+#pragma unroll
+  for (unsigned i = 0; i < kChoices; ++i) {
+    const Address& kept = wrapped_at(shared().unpaid_sources, first + i);
+    if (kept.low != source.low || kept.high != source.high || kept.family != source.family) continue;
+    Published<std::uint32_t>& until = wrapped_at(shared().sources_needed_until, first + i);
+    const std::uint32_t soon = tick() + static_cast<unsigned>(Need::kSoon);
+    if (until.get() - soon > static_cast<unsigned>(Need::kAfterQueue)) until.set(soon);
+    return first + i;
+  }
+  const std::uint32_t index =
+      take_place(shared().sources_needed_until, first, static_cast<unsigned>(Need::kSoon));
+  wrapped_at(shared().unpaid_sources, index) = source;
+  return index;
+}
+}
+
 class Note {
  public:
   explicit Note(std::uint64_t bits) : bits_(bits) {}
 
-  // Starts the Passage of a packet, in the place of the core's oldest.
+  // Starts the Passage of a packet, in the place of one that is least needed.
   [[nodiscard]] static Note write(const Packet& packet, CoreMemory& core, const Frame& frame,
-                                  Passage::Kind kind) {
-    const Note note = random(core.page_item - kFirstCorePage, ++core.notes);
+                                  Passage::Kind kind, Need need = Need::kSoon) {
+    const Note note = random(core.page_item - kFirstCorePage, choose_passage(static_cast<unsigned>(need)));
     Passage& passage = wrapped_at(core.passages, note.bits_);
     passage.note = note.bits_;
     passage.source = frame.header.source;
@@ -60,6 +109,12 @@ class Note {
     return passage.note == bits_ ? &passage : nullptr;
   }
 
+  void set_need(Need need) const {
+    CoreMemory* const writer = core_at(core());
+    if (writer != nullptr && wrapped_at(writer->passages, bits_).note == bits_)
+      wrapped_at(writer->needed_until, bits_).set(tick() + static_cast<unsigned>(need));
+  }
+
  private:
   // From the top: the magic byte, the random bits, the core and the index. No true time is that large.
   static constexpr std::uint64_t kMagic = 0x74;
@@ -84,9 +139,8 @@ class Note {
 // priority has a spare copy, which lasts until routing.
 class ShortNote {
  public:
-  static void put_on(Packet& packet, const Address& source) {
-    const std::uint32_t index = shared().next_unpaid_source.fetch_add(1) % kUnpaidSources;
-    wrapped_at(shared().unpaid_sources, index) = source;
+  static void put_on(Packet& packet, Frame& frame) {
+    const std::uint32_t index = keep_unpaid_source(reinterpret_cast<FrameWords*>(&frame));
     packet.tc_index = kForm | index;
     packet.tc_classid = kForm | index;  // It replaces `tc_index` if a later tcx program accepts the packet.
     if (packet.priority == 0) packet.priority = kMagic << kMagicAt | (kForm | index) << kSpareAt;
@@ -94,13 +148,11 @@ class ShortNote {
 
   // A tcx program that accepts a packet leaves any old bytes in `tc_index`, mostly the top of a pointer.
   [[nodiscard]] static bool is_on(const Packet& packet) { return packet.tc_index / kUnpaidSources == 1; }
-  [[nodiscard]] static Address source(const Packet& packet) {
-    return wrapped_at(shared().unpaid_sources, packet.tc_index);
-  }
+  [[nodiscard]] static Address source(const Packet& packet) { return source_at(packet.tc_index); }
 
   [[nodiscard]] static bool has_spare(const Packet& packet) { return packet.priority >> kMagicAt == kMagic; }
   [[nodiscard]] static Address spare_source(const Packet& packet) {
-    return wrapped_at(shared().unpaid_sources, packet.priority >> kSpareAt);
+    return source_at(packet.priority >> kSpareAt);
   }
 
   static void remove_from(Packet& packet) {
@@ -109,6 +161,13 @@ class ShortNote {
   }
 
  private:
+  // A source whose packets are forwarded keeps its place before those that only talk to the machine.
+  [[nodiscard]] static Address source_at(std::uint32_t index) {
+    wrapped_at(shared().sources_needed_until, index)
+        .update(tick() + static_cast<unsigned>(Need::kAfterQueue));
+    return wrapped_at(shared().unpaid_sources, index);
+  }
+
   static constexpr std::uint32_t kForm = kUnpaidSources;
   static constexpr std::uint32_t kMagic = 0x74;
   static constexpr unsigned kMagicAt = 24;

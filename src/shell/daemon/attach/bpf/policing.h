@@ -158,7 +158,8 @@ bool is_member(GroupId slot) { return slot != kNoGroup && slot != kUnknownSlot; 
 // No packet of its flow that has come in since may be ahead of it there, unless that will go round again too.
 bool can_wait_again(const Frame& frame, CapId cap) {
   const FlowAway away = away_of(frame, cap);
-  return (!away.any() || away.any_leads_paid()) && slot_of(frame.header.source) == group_of(cap);
+  const bool keeps_order = away.any_leads_paid() && (!frame.tab.is_past_wait || frame.tab.is_wrapped());
+  return (!away.any() || keeps_order) && slot_of(frame.header.source) == group_of(cap);
 }
 
 // A packet that has paid its source and must wait for its destination pays its source again. Later ones
@@ -166,7 +167,8 @@ bool can_wait_again(const Frame& frame, CapId cap) {
 // its packets that wait at the entry.
 int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
   if (const CapId source = frame.tab.payers.source;
-      toll.direction == Direction::kIngress && source != 0 && can_wait_again(frame, source)) {
+      toll.direction == Direction::kIngress && source != 0 &&
+      may_wait_at_exit(frame, /*has_queue_ahead=*/frame.has_waited) && can_wait_again(frame, source)) {
     outcome.cap = source;
     toll = {.direction = Direction::kEgress, .leads_paid = true, .pays_both = true};
   }
@@ -179,6 +181,10 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
     const bool pays_two = away.any_leads_paid() || (is_member(peer) && !away.any_at_entry());
     if (pays_two && may_wait_at_exit(frame, /*has_queue_ahead=*/false)) return kWaitsAtExit;
   }
+  // The daemon would go by both addresses, though an exempt one may be only the far end of a tunnel.
+  if (toll.pays_both && frame.tab.source_bytes != 0 &&
+      (peer == kUnknownSlot || outcome.cap == 0 || slot_charged_for(outcome.cap, peer) == kNoGroup))
+    toll.pays_both = false;
   const bool must_cut = is_member(peer) && tap_for(cap_id(peer, Direction::kIngress)) == kCuttingTap;
   return hand_over_apart(&packet, words_of(frame), std::bit_cast<unsigned>(toll),
                          std::bit_cast<unsigned long>(outcome), must_cut);
@@ -227,8 +233,11 @@ extern "C" {
                                         unsigned long outcome) {
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr) return kDrop;
-  return carry_out(*packet, *core, reinterpret_cast<Frame&>(*words), std::bit_cast<Toll>(toll),
-                   std::bit_cast<Outcome>(outcome));
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  const int action =
+      carry_out(*packet, *core, frame, std::bit_cast<Toll>(toll), std::bit_cast<Outcome>(outcome));
+  if (action == kDrop && frame.tab.stands_for_more_than(frame.header.length)) ++shared().billing_doubts;
+  return action;
 }
 }
 

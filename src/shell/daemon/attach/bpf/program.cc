@@ -4,6 +4,7 @@
 // its destination's ingress cap. So each end is charged once, and by its address on the members' side of NAT.
 // Both are billed only as the packet leaves the machine, by whichever device.
 #include "daemon/attach/bpf/departure.h"
+#include "daemon/attach/bpf/neighbours.h"
 #include "daemon/attach/bpf/xdp.h"
 
 namespace tidegate::attach {
@@ -22,7 +23,10 @@ extern "C" [[gnu::noinline]] int pass_with_note(__sk_buff* packet, FrameWords* w
   if (core == nullptr || words == nullptr) return kDrop;
   auto& frame = reinterpret_cast<Frame&>(*words);
   frame.tab.entry_flow = frame.flow(Direction::kEgress);
-  return Note::write(*packet, *core, frame, static_cast<Passage::Kind>(kind)).put_on(*packet) ? kGoOn : kDrop;
+  if (kind == Passage::kWaiting) note_unseen(frame);
+  const Need need = has_trait(packet->ifindex, kGuarded) ? Need::kSoon : Need::kAfterQueue;
+  const Note note = Note::write(*packet, *core, frame, static_cast<Passage::Kind>(kind), need);
+  return note.put_on(*packet) ? kGoOn : kDrop;
 }
 
 namespace {
@@ -30,17 +34,20 @@ namespace {
 // The machine may forward it all the same: after destination NAT, out of a tunnel, or because it has given
 // the address up.
 int pass_to_machine(Packet& packet, Frame& frame) {
-  ShortNote::put_on(packet, frame.header.source);
+  ShortNote::put_on(packet, frame);
   return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
 }
 
+// While no daemon runs, there may be a new address.
+bool may_be_for_machine(const CoreMemory& core, const Frame& frame) {
+  return is_own(frame.header.destination) || is_multicast(frame.header.destination) ||
+         core.last_packet.get() > shared().turned_at.load() + 1s;
+}
+
 // Whether the packet's source is to pay only as it leaves the machine. Fragments do, as the firewall may keep
-// them for long. So do packets that may be for the machine itself: multicast, and any while no daemon runs,
-// as there may be a new address. Neighbour discovery does not leave at all, or for nothing.
-bool pays_at_exit(Packet& packet, const CoreMemory& core, const Frame& frame) {
-  return may_be_fragment(frame) || is_multicast(frame.header.destination) ||
-         core.last_packet.get() > shared().turned_at.load() + 1s || is_neighbour_discovery(packet, frame) ||
-         is_likely_stray(packet, frame);
+// them for long. Neighbour discovery mostly does not leave at all, or for nothing.
+bool pays_at_exit(Packet& packet, const Frame& frame) {
+  return may_be_fragment(frame) || is_neighbour_discovery(packet, frame) || is_likely_stray(packet, frame);
 }
 
 // Fragments that come in have unpaid notes, so the machine has made any whose note is paid.
@@ -70,10 +77,10 @@ int police_incoming(Packet& packet) {
   if (is_released(packet)) {
     payment.cap = release_of(packet).payers.source;
     payment.action = take_back(&packet, words_of(frame));
-  } else if (is_own(frame.header.destination)) {
+  } else if (may_be_for_machine(*core, frame)) {
     return pass_to_machine(packet, frame);
   } else {
-    if (pays_at_exit(packet, *core, frame)) return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
+    if (pays_at_exit(packet, frame)) return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
     charge_fragments_ahead(packet, *core, frame);
     frame.is_at_entry = true;
     payment = police(packet, *core, frame, {Direction::kEgress, /*is_incoming=*/true});
@@ -109,7 +116,7 @@ extern "C" [[gnu::noinline]] unsigned dues_of(__sk_buff* packet, FrameWords* wor
   if (words == nullptr) return 0;
   auto& frame = reinterpret_cast<Frame&>(*words);
   const auto standing = static_cast<Standing>(number);
-  if (standing == Standing::kOwn || is_neighbour_discovery(*packet, frame)) return 0;
+  if (standing == Standing::kOwn) return 0;
   const bool is_free = stays_on_link(frame.header.destination);
   Dues dues{.destination = faces_members != 0 && !is_free && frame.tab.payers.destination == 0};
   if (standing == Standing::kUnpaid || standing == Standing::kWaiting) {
@@ -120,12 +127,28 @@ extern "C" [[gnu::noinline]] unsigned dues_of(__sk_buff* packet, FrameWords* wor
     if (frame.has_waited && slot_of(frame.header.source) != group_of(cap)) {
       frame.tab.payers.source = 0;  // The slot may be another group's by now.
       dues.source = true;
-    } else if (frame.is_late || (!frame.tab.is_wrapped() && away_of(frame, cap).any_leads_paid())) {
+    } else if (frame.is_late || (!frame.tab.is_past_wait && away_of(frame, cap).any_leads_paid())) {
       dues.source = dues.leads_paid = can_wait_again(frame, cap);
       dues.source_now = !dues.source;
     }
   }
+  if (is_neighbour_discovery(*packet, frame)) {
+    const auto pays = [&](Direction direction) {
+      return take_neighbour_allowance(words, static_cast<unsigned>(direction)) == 0;
+    };
+    dues.source = dues.source && pays(Direction::kEgress);
+    dues.destination = dues.destination && pays(Direction::kIngress);
+  }
   return std::bit_cast<unsigned>(dues);
+}
+
+// Whether a packet's source is to pay only below the tunnel that it goes into, where its destination may.
+extern "C" [[gnu::noinline]] int waits_below_tunnel(__sk_buff* packet, FrameWords* words, unsigned standing) {
+  if (words == nullptr || !is_plain_ip(*packet)) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  const CapId cap = frame.tab.payers.source;
+  return static_cast<Standing>(standing) == Standing::kWaiting ||
+         (cap != 0 && (frame.is_late || away_of(frame, cap).any_leads_paid()));
 }
 
 // Fills in the Tab of a packet that the daemon has sent back. One that has waited for its destination alone,
@@ -169,8 +192,10 @@ template <bool kFacesMembers>
 template <bool kFacesMembers>
 [[gnu::always_inline]] int pay_once(Packet& packet, CoreMemory& core, Frame& frame, Dues dues,
                                     bool may_be_copy) {
-  CoreMemory::Flood& flood = core.floods[kFacesMembers ? 1 : 0];
-  if (may_be_copy && joins_flood(&packet, words_of(frame), kFacesMembers) != 0 &&
+  const int has_destination_cap =
+      may_be_copy && dues.destination && slot_of(frame.header.destination) != kNoGroup ? 1 : 0;
+  CoreMemory::Flood& flood = wrapped_at(core.floods, has_destination_cap);
+  if (may_be_copy && joins_flood(&packet, words_of(frame), has_destination_cap) != 0 &&
       (flood.action == kGoOn || flood.action == kDrop)) {
     frame.tab.payers = flood.payers;
     return flood.action;
@@ -214,7 +239,10 @@ template <bool kFacesMembers>
     if (content != Content::kIp) frame.tab = {};
   }
   // The device below sees the same packet, and can have both its ends pay at once.
-  const bool pays_below = !kFacesMembers && (traits & (kSendsDown | kWraps)) == kSendsDown && !is_back;
+  const bool pays_below =
+      !kFacesMembers && (traits & kSendsDown) != 0 && !is_back &&
+      ((traits & kWraps) == 0 ||
+       waits_below_tunnel(&packet, words_of(frame), static_cast<unsigned>(standing)) != 0);
   if (!pays_below) {
     ShortNote::remove_from(packet);
     if (!is_back && content == Content::kIp)
@@ -225,6 +253,7 @@ template <bool kFacesMembers>
     if (const int action = pay_once<kFacesMembers>(packet, *core, frame, dues, may_be_copy); action != kGoOn)
       return action;
     frame.has_waited = frame.is_late = false;
+    frame.tab.is_past_wait = true;
     if (standing != Standing::kOwn) standing = Standing::kPaid;
   }
   return depart(packet, *core, frame, traits, standing);

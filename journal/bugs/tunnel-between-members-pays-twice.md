@@ -1,0 +1,13 @@
+# Packets into another member's tunnel paid their source twice
+
+**Found by** the second tester of routers (a model).
+
+**How it showed.** 11 to 12 Mbps of 20, and some were overtaken. 0.4.0 did not cap the receiver at all.
+
+**Cause.** The source paid at the tunnel, and again with the destination at the device below.
+
+**Fix.** A packet that waits at the exit goes through the tunnel unpaid. An exempt far end does not free it.
+
+**Test.** `Tunnels.test_packets_between_members_pay_their_source_once` and `test_an_exempt_far_end_*`.
+
+**Cost.** Such a packet is charged its outer length, though it is billed its inner one. One TCP flow got 14.0 to 17.1 Mbps of 20 in four runs of 3 s. That was not traced. The daemon does not know wrapped TCP as TCP.

@@ -1,0 +1,96 @@
+"""Members' packets in tunnels that end on an attached router.
+
+Usage: test_attach_tunnels.py TIDEGATE_PROGRAM [TEST]
+"""
+import socket
+import sys
+import time
+import unittest
+
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf, slow_down, speed_up
+from flows import CAP, LENGTH, Flow, OffloadedFlow, answers, fullest_second, socket_on
+from layouts import filter_all, on_router, tunnel
+from network import enter_own_namespaces, eventually, run
+from router_test import RouterTest
+
+OVERHEAD = 50
+
+
+def ends(source, destination):
+    return [socket_on(*end, socket.SOCK_DGRAM) for end in (("customer", source), ("internet", destination))]
+
+
+class Tunnels(RouterTest):
+    def lay_tunnel_to_second_member(self, source_cap, destination_cap):
+        self.lay(cap=None)
+        inner = tunnel("internet", "198.51.100.1", OUTSIDE[0], "203.0.113")
+        self.router.write_region(["lan0", "wan0"])
+        self.start(source_cap)
+        self.router.tidegate(f"group set shop --cap {destination_cap} --members {OUTSIDE[0]} {inner} --wait")
+        return inner
+
+    def test_bills_only_the_segments_that_the_cap_behind_it_passes(self):
+        inner = self.lay_tunnel_to_second_member("unlimited", "10Mbps")
+        with (Flow(MEMBERS[0], 2 * CAP, sockets=ends("100.64.0.77", inner)),
+              OffloadedFlow(MEMBERS[0], CAP / 20, sockets=ends(MEMBERS[0], inner)) as flow):
+            eventually(lambda: flow.sent > 5, 20)
+        self.expect_bill("egress", flow)
+
+    def test_packets_between_members_pay_their_source_once(self):
+        inner = self.lay_tunnel_to_second_member("30Mbps", "20Mbps")
+        cap = CAP * LENGTH / (LENGTH + OVERHEAD)
+        with Flow(MEMBERS[0], 2 * CAP, sockets=ends(MEMBERS[0], inner)) as flow:
+            since = time.time() + 1
+            eventually(lambda: fullest_second(flow, since=since) > 0.9 * cap, 15)
+        self.expect_full_cap(flow, cap=cap)
+        self.expect_bill("egress", flow)
+
+    def test_an_exempt_far_end_frees_nothing_that_it_carries(self):
+        inner = self.lay_tunnel_to_second_member("20Mbps", "10Gbps")
+        self.router.tidegate(f"group set shop --members {inner}")
+        self.router.tidegate(f"group set own --mode exempt --members {OUTSIDE[0]} --wait")
+        with Flow(MEMBERS[0], 2 * CAP, sockets=ends(MEMBERS[0], inner)) as flow:
+            eventually(lambda: len(flow.times) > 4000)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+
+    def test_caps_what_comes_by_its_multicast_group(self):
+        self.lay(cap=None)
+        for host, link, last in ("router", "lan0", 1), ("customer", "eth0", 2):
+            run(f"ip link add vx0 up type vxlan id 1 local 100.64.0.{last} group 239.1.1.1 dev {link} "
+                "dstport 4789 nolearning", host)
+            run(f"ip address add 100.64.9.{last}/24 dev vx0", host)
+        run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
+        self.start()
+        with Flow("100.64.9.2", 2 * CAP) as flow:
+            eventually(lambda: len(flow.times) > 4000)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+
+    def test_bills_what_has_waited_before_it_while_others_talk_to_the_router(self):
+        self.lay(cap=None)
+        inner = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9")
+        run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
+        on_router("ip link add entrance up type ifb")
+        slow_down("entrance", "8kbit")
+        filter_all("lan0", "ingress", "mirred egress redirect dev entrance")  # Only IPv4.
+        self.start("unlimited")
+        self.router.tidegate(f"group set acme --members {MEMBERS[0]}")
+        self.router.tidegate(f"group set shop --cap unlimited --members {MEMBERS[1]} --wait")
+        self.assertTrue(all(answers("router", address) for address in (inner, OUTSIDE[0], MEMBERS[1])))
+        with Flow(inner, CAP / 20) as slow, socket_on("customer", MEMBERS[1], socket.SOCK_DGRAM) as busy:
+            eventually(lambda: slow.sent > 20)
+            slow.send = lambda _: None
+            for _ in range(40_000):
+                busy.sendto(b"", (GATEWAYS[1], 9))
+            speed_up("entrance")
+            eventually(lambda: len(slow.times) > 15, 10)
+        self.expect_bill("egress", slow)
+        self.assertEqual(self.billed("egress", "shop"), 0)
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program = sys.argv.pop(1)
+    unittest.main()
