@@ -61,5 +61,20 @@ TEST(CapWithRoom, KeepsTheFloorWhenItFillsAsItsServersAndItsOwnerDie) {
   region.expect_floor_above(0.9);
 }
 
+TEST(CapWithRoom, CostsNoFloorOfAFullCapThatSendsToIt) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(6, 8s, seed);
+    region.plan.conditions.delay = 776us;
+    region.plan.conditions.loss = 0.01;
+    const std::uint32_t sender = region.script.add_group("sender", mbps(10));
+    const std::uint32_t receiver = region.script.add_group("receiver", mbps(40));
+    region.offer(receiver, mbps(13), 1500, {2});
+    region.offer_trains(receiver, mbps(13), 9000, 2, {0});
+    region.send_last_row_from(sender);
+    region.expect_floor_above(0.9);
+  }
+}
+
 }  // namespace
 }  // namespace tidegate::sim

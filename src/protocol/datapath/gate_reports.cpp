@@ -19,6 +19,8 @@ void filter_pulse(Instant now, Gate& gate) {
 
 // The further it is above the slice, the less a change matters.
 [[nodiscard]] bool has_new_limit(Instant now, const Gate& gate, double slice) {
+  // A flow that pays a full cap is to have no advance from one with room.
+  if (!gate.fairness.full && gate.told.limit == 0 && gate.joint.is_in_use(now)) return true;
   const auto near = [&](double limit) { return limit > 0 ? std::min(limit, 2 * slice) : 2 * slice; };
   const double told = near(gate.told.limit);
   return std::abs(near(gate.joint.rate(now, gate.told.rate)) - told) >

@@ -272,7 +272,9 @@ class Division {
         plan_.slices[i].share = settle(claim, 0, 0);
         const bool keeps_slice = has_large_slice(claim) && claim.reach == Reach::kNear;
         // A packet that overflows would wait a long round trip behind others, and lose its other cap's token.
-        const bool delays_others = claim.demand.pays_other_caps && claim.round_trip > tuning::kCheapRoundTrip;
+        // If that cap is full, so would its whole queue, each time that the slice is taken back.
+        const bool delays_others = claim.demand.pays_other_caps &&
+                                   (claim.round_trip > tuning::kCheapRoundTrip || claim.demand.limit > 0);
         if (claim.demand.rate > 0 && !delays_others)
           thin.push_back({&claim, keeps_slice ? bytes_per_second(claim.slice, situation_.cap) : 0});
       }
