@@ -90,5 +90,25 @@ TEST(AMinimum, IsKeptByJumboPacketsBesideAFloodThatIsDenseEnoughForALane) {
   cap.expect_kept(1, kMinimum);
 }
 
+TEST(SpreadMinimum, LosesNothingOnServersThatSeeItOnceASecond) {
+  Sharers region(6, 30s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(10));
+  region.offer(group, Rate{24'000}, 1250, {2, 3, 5});
+  region.last_row().pacing = Pacing::kEven;
+  region.send_last_row_to_new_member(group);
+  const Address quiet = region.last_row().destination;
+  region.plan.scenario.groups[group].minimums.push_back({Prefix::single(quiet), {mbps(1), Rate{}}});
+  region.offer(group, Rate{60'000}, 1250, {4});
+  region.last_row().destination = quiet;
+  for (const std::uint16_t server : {0, 1, 4}) {
+    region.offer_trains(group, mbps(6), 1250, 4, {server});
+    region.send_last_row_to_new_member(group);
+  }
+  const auto is_lost = [](const audit::PacketRecord& packet) {
+    return packet.row == 0 && packet.sent_us * 1us > 2s && packet.received_us >= packet.kLostByHarness;
+  };
+  EXPECT_EQ(std::ranges::count_if(simulate(region.plan, {}).packets, is_lost), 0);
+}
+
 }  // namespace
 }  // namespace tidegate::sim

@@ -81,6 +81,11 @@ void AddressShares::publish(MemberKey key) {
   republish(*entry);
 }
 
+bool AddressShares::has_minimum(MemberKey key) const {
+  const auto found = places_.find(key);
+  return found != places_.end() && entries_[found->second].minimum > 0;
+}
+
 // Together they may have one address's rate, or as much as if the cap made no difference between addresses.
 float AddressShares::newcomers_chance() const {
   if (must_yield({})) return kYieldingPart * fairness_.chance;

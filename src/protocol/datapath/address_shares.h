@@ -63,6 +63,7 @@ class AddressShares {
   // Bytes a second that have lately been within minimums here.
   [[nodiscard]] double guaranteed_rate() const { return guaranteed_.here; }
 
+  [[nodiscard]] bool has_minimum(MemberKey key) const;
   [[nodiscard]] bool has_minimum_in_use() const { return now_ < guaranteed_at_ + kWindow; }
 
   // For an address of which the owner has said nothing yet.

@@ -16,9 +16,11 @@ namespace {
 }
 
 // Without a slice, a server hears that a cap is no longer full only when it next asks.
-[[nodiscard]] bool has_old_advice(Instant now, const Gate& gate) {
+// A packet within a minimum does ask, and would lose its rank with the advice.
+[[nodiscard]] bool has_old_advice(Instant now, const Gate& gate, const Packet& packet) {
   return gate.fairness.full && gate.allowance.slice() == 0 &&
-         now > gate.demand.last_arrival() + tuning::kAdviceLife;
+         now > gate.demand.last_arrival() + tuning::kAdviceLife &&
+         (gate.addresses == nullptr || !gate.addresses->has_minimum(packet.key_at(gate)));
 }
 
 // Returns whether so much has come that even the whole cap would take long to send it.
@@ -144,7 +146,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
       count_drop(key, path, packet, *gate, false);
       return {Verdict::kDrop};
     }
-    if (has_old_advice(now, *gate)) gates_.advise(now, {.cap = gate->cap});
+    if (has_old_advice(now, *gate, packet)) gates_.advise(now, {.cap = gate->cap});
   }
   const double excess = classify(now, path, packet);
   const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;
