@@ -1,4 +1,4 @@
-"""Fails each request and each output of every writing command in turn. Its exit code must fit the region's state.
+"""Fails each request and each output of every writing command in turn. Its exit code must fit what happened.
 
 Usage: test_exit_codes.py TIDEGATE_PROGRAM [TEST]
 """
@@ -76,7 +76,8 @@ class ExitCodes(unittest.TestCase):
 
     def state(self):
         status = json.loads(self.direct("status --json"))
-        return (self.direct("export"), self.direct("outage-policy"), (status["next_limits"] or status)["max_servers"],
+        return (self.direct("export"), self.direct("outage-policy"),
+                (status["next_limits"] or status)["max_servers"],
                 [(server["state"], server.get("zone")) for server in status["servers"]])
 
     def relayed(self, command, passing=1000, loses_request=True, full=()):
@@ -85,7 +86,8 @@ class ExitCodes(unittest.TestCase):
                  "--token-file", "token", "--timeout", "0"]
         with open("/dev/full", "w") as no_room:
             return subprocess.run(words, cwd=self.folder, text=True, check=False,
-                                  **{name: no_room if name in full else subprocess.PIPE for name in ("stdout", "stderr")})
+                                  **{name: no_room if name in full else subprocess.PIPE
+                                     for name in ("stdout", "stderr")})
 
     def judge(self, make_command, **fault):
         command = make_command(next(self.numbers))
@@ -107,7 +109,8 @@ class ExitCodes(unittest.TestCase):
         for passing in range(write + 3):
             self.judge(make_command, passing=passing)
         self.judge(make_command, passing=write, loses_request=False)
-        self.assertEqual(self.judge(make_command, passing=write, loses_request=False, full=["stderr"]).returncode, 3)
+        mute = self.judge(make_command, passing=write, loses_request=False, full=["stderr"])
+        self.assertEqual(mute.returncode, 3)
         for full in ["stdout"], ["stdout", "stderr"]:
             self.assertEqual(self.judge(make_command, full=full).returncode, 4)
 
@@ -116,7 +119,8 @@ class ExitCodes(unittest.TestCase):
             self.direct(f"group set g{number} --cap 10Mbps")
             return f"group delete g{number}"
 
-        for make_command in (lambda n: f"group set acme --cap {n}Mbps", lambda n: f"member add acme 10.1.{n >> 8}.{n & 255}",
+        for make_command in (lambda n: f"group set acme --cap {n}Mbps",
+                             lambda n: f"member add acme 10.1.{n >> 8}.{n & 255}",
                              lambda n: f"ceiling set acme 10.0.0.1 --cap {n}Mbps", deletion):
             self.fail_each_step(make_command)
 
@@ -130,7 +134,8 @@ class ExitCodes(unittest.TestCase):
             self.direct(f"group set acme --cap {number}Mbps")
             return "restore backup --discard-later-changes"
 
-        for make_command in (self.write_groups, lambda n: self.write_groups(n) + " --replace --allow-mass-delete", restore):
+        for make_command in (self.write_groups,
+                             lambda n: self.write_groups(n) + " --replace --allow-mass-delete", restore):
             self.fail_each_step(make_command)
 
     def test_an_import_that_cannot_show_its_progress(self):

@@ -105,7 +105,8 @@ TEST(SpreadMinimum, LosesNothingOnServersThatSeeItOnceASecond) {
     region.send_last_row_to_new_member(group);
   }
   const auto is_lost = [](const audit::PacketRecord& packet) {
-    return packet.row == 0 && packet.sent_us * 1us > 2s && packet.received_us >= packet.kLostByHarness;
+    return packet.row == 0 && packet.sent_us * 1us > 2s &&
+           packet.received_us >= audit::PacketRecord::kLostByHarness;
   };
   EXPECT_EQ(std::ranges::count_if(simulate(region.plan, {}).packets, is_lost), 0);
 }

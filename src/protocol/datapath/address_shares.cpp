@@ -218,7 +218,7 @@ double AddressShares::credit_range(const Entry& entry) const {
                                                     to_seconds(tuning::kAddressSpan));
 }
 
-double AddressShares::most_rights(const Entry& entry) const {
+double AddressShares::most_rights(const Entry& entry) {
   const double overall =
       std::max(tuning::kMostLumps * entry.length, entry.minimum * to_seconds(tuning::kAddressSpan));
   return std::max(tuning::kFewestLumps * entry.length, entry.part_here() * overall);

@@ -117,7 +117,7 @@ class AddressShares {
   void keep_up(Instant now);
   void age(Entry& entry) const;
   [[nodiscard]] double credit_range(const Entry& entry) const;
-  [[nodiscard]] double most_rights(const Entry& entry) const;
+  [[nodiscard]] static double most_rights(const Entry& entry);
   [[nodiscard]] bool is_near(double room) const;
   [[nodiscard]] bool must_yield(const Entry& entry) const;
   [[nodiscard]] double room_for(const Entry& entry) const;

@@ -24,6 +24,7 @@ constexpr Duration kLostPoll = kPledgeGap;
 // Those of one window lie far apart in the roster, because neighbours tend to fail together.
 std::vector<NodeId> spread_out(const std::vector<NodeId>& servers, std::size_t count) {
   std::vector<Placed> placed;
+  placed.reserve(servers.size());
   for (const NodeId server : servers) placed.push_back({.id = server});
   const std::vector<NodeId> spread = pick_spread(placed, count);
   const std::size_t windows = (spread.size() + kWindow - 1) / kWindow;
