@@ -11,10 +11,10 @@ namespace {
 
 constexpr std::array<std::string_view, 5> kZones = {"a", "b", "c", "d", "e"};
 
-void expect_fair_parts(std::uint16_t size, std::size_t count, const auto& zone_of) {
+void expect_fair_parts(std::size_t size, std::size_t count, const auto& zone_of) {
   std::vector<Placed> nodes;
   std::array<std::size_t, kZones.size()> listed{};
-  for (std::uint16_t i = 0; i < size; ++i) {
+  for (std::size_t i = 0; i < size; ++i) {
     nodes.push_back({server_id(i), kZones.at(zone_of(i))});
     ++listed.at(zone_of(i));
   }
