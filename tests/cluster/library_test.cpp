@@ -184,6 +184,18 @@ TEST_F(LibraryNeighbours, AFloodSilencesNobodyBesideAGatewayThatADefaultHolds) {
   expect_fair_arp_with_gateway_in(Mode::kStrict);
 }
 
+TEST_F(LibraryNeighbours, KnownIssueNorBesideAGatewayThatAnOrdinaryGroupNames) {
+  put("noisy", "10.0.1.0/24");
+  put("quiet", "10.0.2.0/24");
+  put("own", "10.0.0.1");
+  ASSERT_NO_FATAL_FAILURE(open(Rate{10'000'000}));
+  const auto request = [&](std::uint32_t i) { return arp_datagram(i, Address::ipv4(kNoisy + i), gateway); };
+  const auto answer = [&](std::uint32_t i) { return arp_datagram(99, gateway, Address::ipv4(kNoisy + i)); };
+  EXPECT_EQ(passed_beside(request, arp_datagram(50, quiet, gateway)), 40);
+  const int answers = passed_beside(answer, arp_datagram(99, gateway, quiet));
+  known_issue::fails("exempt-gateway-merges-arp-customers", [&] { EXPECT_EQ(answers, 40); });
+}
+
 TEST_F(LibraryNeighbours, AStrangerThatAsksForACustomerLeavesItItsOwnPart) {
   put("quiet", "10.0.2.0/24");
   ASSERT_NO_FATAL_FAILURE(open(Rate{10'000'000}));
