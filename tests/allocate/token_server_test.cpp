@@ -227,6 +227,7 @@ TEST_F(AccountStory, KnownIssueASmoothPacketWaitsBehindAnotherServersBacklogs) {
   const Instant asked_at = now;
   const AskId id = ask(1, {kFirst});
   while (!answers.contains(id)) pass(1ms);
+  EXPECT_LE(now - asked_at, 1s);
   known_issue::fails("long-holds", [&] { EXPECT_LE(now - asked_at, 300ms); });
 }
 

@@ -108,27 +108,40 @@ TEST_F(Feed, ATableComesOverALinkThatTakesManySecondsForEachChunk) {
   EXPECT_LE(chunks_sent, chunks + 2);
 }
 
-TEST_F(Feed, DeltasThatComeSlowlyAreNotGivenUpForAPeersTables) {
-  run(60ms);
-  cut_off = {server_id(0)};
-  for (int i = 0; i < 5000; ++i) commit(batch({put("busy", "10.0.0.1", (10 + i) * kMbps)}));
-  restart(servers[1]);
-  restart(servers[2]);
-  run(200ms);
-  cut_off.clear();
-  out_of_date = true;
-  latency = 500ms;
-  run(2300ms);  // Batches that come twice show that the path is slow.
-  ASSERT_GT(asked_after[server_id(0)], servers[0].client.version()) << "it has gathered some";
-  chunks_sent = 0;
-  wire::FeedMessage gone;
-  gone.mutable_deltas()->set_after(asked_after[server_id(0)]);
-  gone.mutable_deltas()->set_newest(servers[1].client.version());
-  servers[0].client.receive(now, server_id(1), gone);
-  latency = 1ms;
-  run(5s);
-  expect_all_current();
+class SlowDeltas : public Feed {
+ protected:
+  void catch_up_with_a_peers_answer_after(Duration span) {
+    run(60ms);
+    cut_off = {server_id(0)};
+    for (int i = 0; i < 5000; ++i) commit(batch({put("busy", "10.0.0.1", (10 + i) * kMbps)}));
+    restart(servers[1]);
+    restart(servers[2]);
+    run(200ms);
+    cut_off.clear();
+    out_of_date = true;
+    latency = 500ms;
+    run(span);
+    ASSERT_GT(asked_after[server_id(0)], servers[0].client.version()) << "it has gathered some";
+    chunks_sent = 0;
+    wire::FeedMessage gone;
+    gone.mutable_deltas()->set_after(asked_after[server_id(0)]);
+    gone.mutable_deltas()->set_newest(servers[1].client.version());
+    servers[0].client.receive(now, server_id(1), gone);
+    latency = 1ms;
+    run(5s);
+    expect_all_current();
+  }
+};
+
+// Batches that come twice have shown that the path is slow.
+TEST_F(SlowDeltas, AreNotGivenUpForAPeersTables) {
+  catch_up_with_a_peers_answer_after(2300ms);
   EXPECT_EQ(chunks_sent, 0);
+}
+
+// Until then the replica may as well be dead, and the peer's tables are the quicker way.
+TEST_F(SlowDeltas, ThatAreGivenUpBeforeThePathIsKnownLoseNoChange) {
+  catch_up_with_a_peers_answer_after(1300ms);
 }
 
 TEST_F(Feed, DownloadsSpreadToReplicasThatCameUpLater) {

@@ -103,7 +103,7 @@ TEST_F(PoolStory, AsksForEverMoreWhileAPoolTakesWhatItsAdviceCallsExcess) {
     }
     return (bytes - before) / 1000;
   };
-  passed_in(1000, Fit::kRoom);  // It goes by the advice for up to a second.
+  EXPECT_GT(passed_in(1000, Fit::kRoom), 500);  // It goes by the advice for up to a second.
   EXPECT_GT(passed_in(100, Fit::kRoom), 90);
   const AskId before = asked;
   passed_in(100, Fit::kNoRoom);

@@ -282,7 +282,7 @@ TEST_F(Shards, GoToAReplicaThatJoins) {
   region.replicas.push_back({allocator_id(3)});
   fleet.set_region(region);
   fleet.start(allocator_id(3));
-  EXPECT_LT(until_owned({6, 6, 6, 6}, 20s), 20s);
+  EXPECT_LT(until_owned({6, 6, 6, 6}), 10s);
   expect_no_lease_lost();
 }
 
@@ -311,7 +311,7 @@ TEST_F(ShardsOfFive, AllHaveOwnersSoonAfterTwoReplicasDieAtOnce) {
     return (fleet.owned_shards(2) | fleet.owned_shards(3) | fleet.owned_shards(4)).count() == kShards;
   };
   EXPECT_LT(fleet.run_until(are_all_owned), kLeastPatience + 35ms);
-  fleet.run(20s);
+  fleet.run(10s);
   EXPECT_LE(std::ranges::max(counts()), 10);
   expect_no_lease_lost();
 }

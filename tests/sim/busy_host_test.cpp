@@ -1,8 +1,8 @@
 // Nodes that get their cores late, as real processes do.
 #include <gmock/gmock.h>
 
+#include "sim/known_miss.h"
 #include "sim/sharing_story.h"
-#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -35,7 +35,7 @@ TEST(FloorKnownIssue, BriefStallsOnALongPath) {
       EXPECT_EQ(violation.check, "floor") << violation.detail;
     least = outcome.report.watched.at(0).floor.value_or(1);
   }
-  known_issue::fails("stalls-cost-the-floor", [&] { EXPECT_GE(least, 0.9); });
+  expect_known_miss("stalls-cost-the-floor", least, 0.7);
 }
 
 // Either server could fill the cap. Their control threads run throughout, so the owner sees no silence.
@@ -47,27 +47,24 @@ TEST(FloorKnownIssue, WorkersThatKeepStalling) {
   for (const Violation& violation : outcome.violations)
     EXPECT_THAT(violation.check, testing::AnyOf("floor", "wait")) << violation.detail;
   const double floor = outcome.report.watched.at(0).floor.value_or(1);
-  known_issue::fails("stalls-cost-the-floor", [&] { EXPECT_GE(floor, 0.9); });
+  expect_known_miss("stalls-cost-the-floor", floor, 0.55);
 }
 
 // Either of two servers could fill the cap. A pause excuses the floor, but the auditor is told of no wait
 // for a core, so here every second is owed.
-void expect_miss_of_two_servers(std::string_view bug, const std::function<void(Sharers&)>& disturb) {
+void expect_miss_of_two_servers(std::string_view bug, double at_worst,
+                                const std::function<void(Sharers&)>& disturb) {
   Sharers region(4, 8s);
   region.offer(region.script.add_group("acme", mbps(20)), mbps(80), 1500, {0, 1});
   region.last_row().pacing = Pacing::kEven;
   region.plan.owed.push_back(
       {.destination = Prefix::single(region.last_row().destination), .bytes = 0.9 * 20e6 / 8, .from = 4s});
   disturb(region);
-  const std::vector<Violation> violations = simulate(region.plan, {}).violations;
-  for (const Violation& violation : violations) EXPECT_EQ(violation.check, "owed") << violation.detail;
-  known_issue::fails(bug, [&] {
-    for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
-  });
+  expect_known_miss(bug, deepest_miss(region.plan, {"owed"}), at_worst);
 }
 
 TEST(FloorKnownIssue, OneLongStallBesideAFarServer) {
-  expect_miss_of_two_servers("stalls-cost-the-floor", [](Sharers& region) {
+  expect_miss_of_two_servers("stalls-cost-the-floor", 0.8, [](Sharers& region) {
     region.plan.conditions.workers.count = 3;
     region.script.fault(0s, "degrade", "s0", "delay_ms=20");
     region.script.fault(5050ms, "pause", "s1");
@@ -77,7 +74,7 @@ TEST(FloorKnownIssue, OneLongStallBesideAFarServer) {
 
 // As when they share their cores with many servers that all apply the largest change.
 TEST(FloorKnownIssue, ServersThatKeepWaitingForACore) {
-  expect_miss_of_two_servers("large-write-starves-shared-cores", [](Sharers& region) {
+  expect_miss_of_two_servers("large-write-starves-shared-cores", 0.75, [](Sharers& region) {
     for (int turn = 0; turn < 28; ++turn) {
       const char* const server = turn % 2 == 0 ? "s0" : "s1";
       region.script.fault(5s + turn * 22ms, "pause", server);
@@ -101,7 +98,7 @@ TEST(FloorKnownIssue, AWallStepUnderAPooledCapOnALongPath) {
       EXPECT_EQ(violation.check, "floor") << violation.detail;
     floor = outcome.report.watched.at(0).floor.value_or(1);
   }
-  known_issue::fails("wall-step-costs-a-lease", [&] { EXPECT_GE(floor, 0.9); });
+  expect_known_miss("wall-step-costs-a-lease", floor, 0.8);
 }
 
 }  // namespace

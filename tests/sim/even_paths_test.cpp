@@ -1,8 +1,8 @@
 // Every server is equally far from every replica, at about the longest round trip that is promised for.
 #include <gtest/gtest.h>
 
+#include "sim/known_miss.h"
 #include "sim/sharing_story.h"
-#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -46,7 +46,11 @@ double mean_of_demand_that_hops(std::uint64_t cap_mbps, std::uint64_t seed = 1) 
 // Single runs scatter by over a point, with the order of the first hops' messages.
 TEST(EvenLongPaths, CarryDemandThatHops) {
   double sum = 0;
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) sum += mean_of_demand_that_hops(100, seed);
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    const double mean = mean_of_demand_that_hops(100, seed);
+    EXPECT_GE(mean, 0.88) << seed;
+    sum += mean;
+  }
   EXPECT_GE(sum / 10, 0.9);
 }
 
@@ -106,7 +110,7 @@ TEST(EvenShortPaths, GiveAFlowThatHasJustMovedItsSlice) {
 // It has too many packets for the pool, so its slice must follow it.
 TEST(FloorKnownIssue, DenserDemandThatHopsOnALongPath) {
   const double mean = mean_of_demand_that_hops(1000);
-  known_issue::fails("hopping-demand", [&] { EXPECT_GE(mean, 0.9); });
+  expect_known_miss("hopping-demand", mean, 0.5);
 }
 
 TEST(EvenLongPaths, KeepTheFloorOfSmallCapsThoughTheyAreLossy) {

@@ -1,10 +1,10 @@
 // Random schedules in which a burst came back as a hole, a second later.
 #include <gtest/gtest.h>
 
+#include "sim/known_miss.h"
 #include "sim/random_plan.h"
 #include "sim/sharing_story.h"
 #include "sim/simulation.h"
-#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -103,7 +103,7 @@ TEST(FloorKnownIssue, AChallengeOnALongPath) {
     for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
     least = outcome.report.floor.value().value;
   }
-  known_issue::fails("owner-change-floor", [&] { EXPECT_GE(least, 0.9); });
+  expect_known_miss("owner-change-floor", least, 0.8);
 }
 
 }  // namespace

@@ -116,6 +116,7 @@ TEST(ScriptedSlowDisks, KnownIssueTwoReplicasThatRestartDuringAWriteMissTheFloor
     const audit::Totals totals = story.play().totals;
     least = std::min(least, static_cast<double>(totals.received) / static_cast<double>(totals.sent));
   }
+  EXPECT_GT(least, 0.2);
   known_issue::fails("restarted-majority-waits", [&] { EXPECT_GT(least, 0.45); });
 }
 

@@ -23,6 +23,7 @@ TEST(LostMajority, CostsAThinFlowWithASliceNothing) {
 // The cap has no room for the margins that slices need.
 TEST(FloorKnownIssue, PooledFlowsWhenTheMajorityDies) {
   const std::uint64_t lost = packets_lost(8, 8, mbps(9));
+  EXPECT_LE(lost, 800);
   known_issue::fails("pooled-flows-stop", [&] { EXPECT_EQ(lost, 0); });
 }
 

@@ -1,7 +1,7 @@
 // A thin cap, which needs a token for each packet, under owners that stall.
+#include "sim/known_miss.h"
 #include "sim/random_plan.h"
 #include "sim/sharing_story.h"
-#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -58,11 +58,7 @@ TEST(FloorKnownIssue, TwoOwnersLostInOneSecond) {
   pause_each_owner(region);
   region.plan.owed.push_back(
       {.destination = Prefix::single(region.last_row().destination), .bytes = 0.9 * 10e6 / 8, .from = 3s});
-  const std::vector<Violation> violations = simulate(region.plan, {}).violations;
-  for (const Violation& violation : violations) EXPECT_EQ(violation.check, "owed") << violation.detail;
-  known_issue::fails("owner-after-owner", [&] {
-    for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
-  });
+  expect_known_miss("owner-after-owner", deepest_miss(region.plan, {"owed"}), 0.8);
 }
 
 // The first stall unseats an owner, and makes the others patient enough to wait out each of the next one's.
@@ -105,11 +101,21 @@ TEST(FloorKnownIssue, AnOwnerThatStallsOnceASecond) {
     region.script.fault(at, "pause", "owner");
     region.script.fault(at + (at == 1s ? 120ms : 140ms), "resume", "all");
   }
-  const std::vector<Violation> violations = simulate(region.plan, {}).violations;
-  for (const Violation& violation : violations) EXPECT_EQ(violation.check, "floor") << violation.detail;
-  known_issue::fails("stalling-owner", [&] {
-    for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
-  });
+  expect_known_miss("stalling-owner", deepest_miss(region.plan, {"floor"}), 0.8);
+}
+
+// With the usual shards, each replica owns some caps. So one of these runs stalls this cap's owner.
+TEST(AReplicaThatStallsOnceASecond, CostsNoFloorWithTheUsualShards) {
+  for (const char* replica : {"a0", "a1", "a2"}) {
+    SCOPED_TRACE(replica);
+    Sharers region(8, 10s);
+    region.offer(region.script.add_group("acme", mbps(10)), mbps(20), 1250, server_range(0, 8));
+    for (Duration at = 1s; at < 10s; at += 1s) {
+      region.script.fault(at, "pause", replica);
+      region.script.fault(at + (at == 1s ? 120ms : 140ms), "resume", "all");
+    }
+    std::ignore = region.play();
+  }
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // Customers that ask for more tokens than the owner can answer.
+#include "sim/known_miss.h"
 #include "sim/random_plan.h"
 #include "sim/sharing_story.h"
-#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -61,7 +61,7 @@ TEST(FloorKnownIssue, AFloodOnAnOwnerWithAnEighthOfACore) {
   for (const Violation& violation : outcome.violations)
     EXPECT_EQ(violation.check, "floor") << violation.detail;
   const double floor = outcome.report.watched.at(0).floor.value_or(1);
-  known_issue::fails("asks-swamp-the-owner", [&] { EXPECT_GE(floor, 0.9); });
+  expect_known_miss("asks-swamp-the-owner", floor, 0.75);
 }
 
 // The case that first showed it.

@@ -23,7 +23,7 @@ void check_owed(const Owed& owed, const scenario::Scenario& scenario, World& wor
   world.report({std::string(kOwedCheck),
                 fmt::format("{}: a second held {:.0f} bytes, {:.1f}% of what it is owed",
                             to_string(owed.destination), bytes, 100 * bytes / owed.bytes),
-                1ms * static_cast<std::int64_t>(start)});
+                1ms * static_cast<std::int64_t>(start), bytes / owed.bytes});
 }
 
 }  // namespace tidegate::sim

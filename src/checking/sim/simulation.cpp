@@ -239,7 +239,8 @@ std::vector<Violation> broken_promises(const audit::Report& report) {
   for (const audit::Breach& breach : report.breaches) {
     const std::string_view check = breach.headless ? "headless floor" : to_string(breach.promise);
     violations.push_back({std::string(breach.huge_trains ? kHugeTrainsCheck : check),
-                          describe(breach.place) + ": " + breach.detail, breach.place.at});
+                          describe(breach.place) + ": " + breach.detail, breach.place.at,
+                          breach.promise == audit::Promise::kFloor ? breach.measured / breach.limit : 0});
   }
   return violations;
 }

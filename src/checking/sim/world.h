@@ -111,6 +111,7 @@ struct Violation {
   std::string check;
   std::string detail;
   TrueTime at{};
+  double part_of_floor = 0;  // If a floor was missed: what passed, over what was owed.
 };
 
 // What every part of one simulation shares: time, chance, the trace, the evidence and the verdict.
