@@ -10,7 +10,11 @@
 
 **Cost.** The daemon looks up each packet that it sends once more, and a small cap's packets leave in small calls: 3 full packets at 10 Mbps on 2 servers, and 1 on 96. At 10 Gbps on 96 servers with one thread a call still takes 64.
 
-**What remains.** One packet for each frozen thread, where that is more than its part: 1,500 bytes are 0.12% of 10 Mbps, so it takes seven threads that freeze inside their calls and wake within one second to pass 101% there. Below 1.5 Mbps one is enough.
-To close that, the owner would have to keep a packet a second back for each thread of every silent server, for as long as it is silent. On small caps that breaks the floor after a zone is lost.
+**One frozen thread.** A call carries at least one packet, and below 1.5 Mbps one of 1,500 bytes was enough to pass 101%. The helper who listed the known bugs (a model) found that by reading.
+A cap under 2 Mbps now keeps back what its slack lacks of such a packet, in `shared_bits()`. That needs no message and has no time limit. It costs 0.6% of 1 Mbps, and nothing from 2 Mbps up.
+`OneCall.OfOneFullPacket*` checks the sum. No real thread was frozen under so small a cap.
+
+**What remains.** Several threads that freeze inside their calls and wake within one second, or a longer packet: it takes six of 1,500 bytes at 10 Mbps, two at 2 Mbps, or one of 9,000 bytes under 12 Mbps. `OneCall.KnownIssue*` bounds it.
+No room can be kept for those. Fourteen packets of 8,500 bytes are 95% of 1 Mbps, and a late one makes 102%, but thirteen are under the floor. A packet for each thread of every silent server breaks the floor after a zone is lost.
 
 **Review.** The bound was read again, and the first reproduction passes. Nothing new was found.

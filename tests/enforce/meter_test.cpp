@@ -232,8 +232,9 @@ TEST_F(MeterStory, IsAtRestAWindowAfterItsDebt) {
 }
 
 TEST(Price, AWindowBuysAtMostASecondsBytesAndHardlyLess) {
-  for (const Rate cap : {kLowestCap, Rate{9'999'991}, Rate{400'000'000'000}, kHighestCap}) {
-    const std::uint64_t bytes = cap.bits_per_second / 8;
+  for (const Rate cap : {kLowestCap, Rate{2'000'000}, Rate{9'999'991}, Rate{400'000'000'000}, kHighestCap}) {
+    // The lowest keeps half a packet back.
+    const std::uint64_t bytes = cap.bits_per_second / 8 - (cap == kLowestCap ? 750 : 0);
     EXPECT_GT(Price(cap).of(bytes + 1), whole_cap_for(kWindow));
     EXPECT_LE(Price(cap).of(bytes - bytes / 5000), whole_cap_for(kWindow));
   }

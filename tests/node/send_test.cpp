@@ -1,7 +1,9 @@
 // What a worker lets its data plane hand to the kernel.
 #include <gtest/gtest.h>
 
+#include "ledger/shares.h"
 #include "node/worker_rig.h"
+#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -31,6 +33,59 @@ TEST(SendDeadline, IsPastWhileAReminderIsUnread) {
   worker.admit(rig.now, {&packet, 1}, {&decision, 1});
   EXPECT_GT(worker.send_deadline([](Instant) { return true; }), rig.now);
   EXPECT_LT(worker.send_deadline([](Instant) { return false; }), rig.now);
+}
+
+TEST(OneCall, OfOneFullPacketFitsBesideAllThatASmallCapHandsOut) {
+  for (std::uint64_t bits = kLowestCap.bits_per_second; bits < 3'000'000; bits += 12'345) {
+    const auto shared = area(kLedgerLimit, kWindow) / Price(Rate{bits}).of(1);
+    EXPECT_LE(static_cast<double>(shared + 1500) * 8, 1.008 * static_cast<double>(bits) + 8) << bits;
+    EXPECT_GE(static_cast<double>(shared) * 8, 0.995 * static_cast<double>(bits)) << bits;
+  }
+}
+
+TEST(OneCall, KnownIssueSeveralLatePacketsOrALongOnePassASmallCap) {
+  for (const std::int64_t late : {2 * 1500, 9000}) {
+    const Area shared = area(kLedgerLimit, kWindow) / Price(kLowestCap).of(1);
+    const auto sum = static_cast<double>(shared + late);
+    const double cap = static_cast<double>(kLowestCap.bits_per_second) / 8;
+    EXPECT_LE(sum, cap + static_cast<double>(late));
+    known_issue::fails("frozen-send-leaks", [&] { EXPECT_LE(sum, 1.01 * cap); });
+  }
+}
+
+// The control thread passes a held packet at once, and the worker is late.
+class LateWorker : public testing::Test {
+ protected:
+  LateWorker() {
+    rig.grant(0);
+    rig.idle(10ms);
+    came_at = rig.now;
+    rig.batch(0, {{WorkerRig::kOutside, WorkerRig::member_of(1), 100}});
+    EXPECT_EQ(worker.held(), 1);
+    rig.grant(WorkerRig::kEven);
+  }
+
+  Verdict release() {
+    Decision decision;
+    EXPECT_EQ(worker.release(rig.now, {&decision, 1}), 1);
+    return decision.verdict;
+  }
+
+  WorkerRig rig{1, /*never_holds=*/false, Rate{10'000'000}};
+  Worker& worker = rig.coordinator.worker(0);
+  Instant came_at;
+};
+
+TEST_F(LateWorker, DropsAPacketWhoseHoldHasEnded) {
+  rig.idle(301ms);
+  EXPECT_EQ(release(), Verdict::kDrop);
+}
+
+TEST_F(LateWorker, MustSendAPacketByTheEndOfItsHold) {
+  rig.idle(280ms);
+  EXPECT_EQ(release(), Verdict::kForward);
+  EXPECT_GT(worker.send_deadline([](Instant) { return true; }), rig.now);
+  EXPECT_LT(worker.send_deadline([](Instant) { return true; }), came_at + 300ms);
 }
 
 // A packet in no group passes, and its worker stalls while the control thread goes on.

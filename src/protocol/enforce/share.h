@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/group.h"
@@ -14,8 +15,16 @@ inline constexpr Share kWholeCap = 100'000'000;
 [[nodiscard]] constexpr Share to_share(double fraction) { return static_cast<Share>(fraction * kWholeCap); }
 [[nodiscard]] constexpr double to_fraction(Share share) { return static_cast<double>(share) / kWholeCap; }
 
+// What the shares of a cap divide. A thread that freezes inside its send call may let a packet go at any
+// later time. The promised 1% has 0.6% left for that, so a cap under 2 Mbps makes up the rest of 1,500 bytes.
+[[nodiscard]] constexpr std::uint64_t shared_bits(Rate cap) {
+  constexpr std::uint64_t kPacketBits = 12'000;
+  if (cap < kLowestCap || cap > kHighestCap) return cap.bits_per_second;
+  return cap.bits_per_second - kPacketBits + std::min(kPacketBits, cap.bits_per_second * 6 / 1000);
+}
+
 [[nodiscard]] constexpr double bytes_per_second(Share share, Rate cap) {
-  return to_fraction(share) * static_cast<double>(cap.bits_per_second) / 8;
+  return to_fraction(share) * static_cast<double>(shared_bits(cap)) / 8;
 }
 
 // A share held for a time: share x nanoseconds. Traffic is paid for in area, and no two parties ever own the
@@ -33,7 +42,7 @@ class Price {
   Price() = default;
   explicit Price(Rate cap) {
     if (cap <= kBlocked || cap > kHighestCap) return;
-    const auto rate = static_cast<Area>(cap.bits_per_second);
+    const auto rate = static_cast<Area>(shared_bits(cap));
     per_byte_ = (area(kWholeCap, kWindow) * 8 + rate - 1) / rate;  // Rounds up, so rounding never leaks.
   }
 

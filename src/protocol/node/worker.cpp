@@ -22,6 +22,13 @@ constexpr std::size_t kCrowdedTickets = kMaxHeldPackets / 4 * 3;
   return cap_id(charge.destination, Direction::kIngress);
 }
 
+// The promised hold ends a little later, which leaves time for the way out. Only a cap with huge trains
+// passes a packet that it has held for longer than usual.
+[[nodiscard]] Instant must_leave_by(Instant came_at, Instant decided_at) {
+  const bool is_huge = decided_at > came_at + tuning::kLongestHold + tuning::kTimerSlack;
+  return came_at + (is_huge ? tuning::kLongestHugeHold : tuning::kLongestHold) + tuning::kTimerSlack * 3 / 2;
+}
+
 // With one end, the packet's other end must be in no group.
 template <std::size_t kEnds>
 [[nodiscard]] std::array<CapId, kEnds> caps_of(const Charge& charge) {
@@ -287,7 +294,7 @@ std::size_t Worker::release(Instant now, std::span<Decision> released) {
   begin(now);
   std::size_t count = 0;
   for (Reply reply; count < released.size() && replies_.pop(reply);)
-    released[count++] = take_reply(reply, /*is_prompt=*/false);
+    released[count++] = take_reply(now, reply, /*is_prompt=*/false);
   steps_left_ = std::max(kFewestWaitersServed, released.size() - count);
   for (HeldLines::Line* const line : held_.begin_turn(steps_left_)) {
     if (steps_left_ == 0) break;
@@ -307,7 +314,12 @@ bool Worker::drop_if_regrouped(const PacketHeader& header, const Charge& charge)
   return true;
 }
 
-Decision Worker::take_reply(const Reply& reply, bool is_prompt) {
+bool Worker::drop_if_overdue(Instant now, Instant leave_by, const Charge& charge) {
+  if (now >= leave_by) outcomes_.lose(charge, PacketOutcomes::kUnsent);
+  return now >= leave_by;
+}
+
+Decision Worker::take_reply(Instant now, const Reply& reply, bool is_prompt) {
   ++replies_taken_;
   const HeldLines::Packet packet = held_[reply.decision.ticket];
   const Charge charge{packet.line->source, packet.line->destination, packet.header.length};
@@ -315,8 +327,11 @@ Decision Worker::take_reply(const Reply& reply, bool is_prompt) {
   held_.remove(reply.decision.ticket);
   if (reply.is_unjudged) outcomes_.lose(charge, PacketOutcomes::kUnsent);
   if (!passes(reply.decision.verdict)) return reply.decision;
+  const Instant leave_by = must_leave_by(packet.came_at, reply.decided_at);
+  if (drop_if_overdue(now, leave_by, charge)) return {Verdict::kDrop, reply.decision.ticket};
   if (!is_prompt && drop_if_regrouped(packet.header, charge)) return {Verdict::kDrop, reply.decision.ticket};
   outcomes_.pass(charge);
+  holds_end_ = std::min(holds_end_, leave_by);
   if (deadline_ == kNever) revocations_ = reply.revocations;
   deadline_ = std::min(deadline_, reply.deadline);
   return reply.decision;
@@ -325,7 +340,8 @@ Decision Worker::take_reply(const Reply& reply, bool is_prompt) {
 // For replies that all answer packets of the admission that wrote `decisions`.
 void Worker::take_prompt_replies(std::span<Decision> decisions) {
   replies_.consume_all([&](const Reply& reply) {
-    decisions[held_[reply.decision.ticket].place] = {take_reply(reply, /*is_prompt=*/true).verdict};
+    decisions[held_[reply.decision.ticket].place] = {
+        take_reply(reply.decided_at, reply, /*is_prompt=*/true).verdict};
     if (talkers_) talkers_->release({&reply.decision, 1});
   });
 }
@@ -342,9 +358,11 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
     if (line.deferred == 0) policer_.stop_waiting(charge);
     LanePolicer::Ruling ruling{Verdict::kDrop};
     const std::uint32_t version = table_version();
+    const Instant leave_by = must_leave_by(held_[ticket].came_at, kLongAgo);
     if (line.abandoned) {
       policer_.drop(now, header, charge);
-    } else if (now < bulletin_.serves_until.get() && !drop_if_regrouped(header, charge)) {
+    } else if (now < bulletin_.serves_until.get() && !drop_if_overdue(now, leave_by, charge) &&
+               !drop_if_regrouped(header, charge)) {
       ruling = line.deferred > 0 ? LanePolicer::Ruling{Verdict::kHold} : rule(now, header, charge);
     }
     if (ruling.verdict == Verdict::kHold) {
@@ -353,7 +371,10 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
     }
     if (passes(ruling.verdict) && table_version() != version && drop_if_regrouped(header, charge))
       ruling.verdict = Verdict::kDrop;
-    if (passes(ruling.verdict)) outcomes_.pass(charge);
+    if (passes(ruling.verdict)) {
+      outcomes_.pass(charge);
+      holds_end_ = std::min(holds_end_, leave_by);
+    }
     held_.remove(ticket);
     released[count++] = {ruling.verdict, ticket};
   }
@@ -375,7 +396,8 @@ Instant Worker::send_deadline(Heed heed) const {
 
 Instant Worker::paid_until() const {
   if (deadline_ != kNever && revocations_ != lanes_.buckets().revocations()) return kLongAgo;
-  return std::min({deadline_, used_credit_ ? policer_.worker_credit().deadline() : kNever, table_deadline()});
+  return std::min(
+      {deadline_, holds_end_, used_credit_ ? policer_.worker_credit().deadline() : kNever, table_deadline()});
 }
 
 // A later word that the table is current says nothing of the table that this batch went by.
@@ -401,7 +423,7 @@ void Worker::sent(Instant now) {
   replies_sent_.store(replies_taken_, std::memory_order_release);
   used_credit_ = false;
   table_version_ = table_version();
-  deadline_ = trusts_table_until_ = kNever;
+  deadline_ = holds_end_ = trusts_table_until_ = kNever;
 }
 
 void Worker::count_unsent(const PacketHeader& header) { outcomes_.withdraw(charge_of(header)); }

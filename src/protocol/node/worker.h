@@ -137,6 +137,7 @@ class Worker {
     bool is_unjudged = false;  // It is dropped, and no cap has counted that.
     Instant deadline;
     std::uint64_t revocations = 0;  // A later one voids the deadline.
+    Instant decided_at;
   };
 
   struct Counters {
@@ -180,7 +181,8 @@ class Worker {
                               Overflows overflowed);
   void defer(Instant now, Ticket ticket, Overflows overflowed);
   [[nodiscard]] bool must_defer(Instant now, const HeldLines::Line& line) const;
-  [[nodiscard]] Decision take_reply(const Reply& reply, bool is_prompt);
+  [[nodiscard]] Decision take_reply(Instant now, const Reply& reply, bool is_prompt);
+  [[nodiscard]] bool drop_if_overdue(Instant now, Instant leave_by, const Charge& charge);
   [[nodiscard]] bool drop_if_regrouped(const PacketHeader& header, const Charge& charge);
   void take_prompt_replies(std::span<Decision> decisions);
   [[nodiscard]] std::size_t serve_waiters(Instant now, HeldLines::Line& line, std::span<Decision> released);
@@ -203,6 +205,7 @@ class Worker {
   // The batch in hand.
   bool in_batch_ = false;
   bool used_credit_ = false;
+  Instant holds_end_ = kNever;           // Of the packets that it has released.
   Instant trusts_table_until_ = kNever;  // To say which packets have no cap, if it does at all.
   std::uint64_t table_revocations_ = 0;  // As it began.
   std::uint32_t table_version_ = 0;      // As the last batch ended.

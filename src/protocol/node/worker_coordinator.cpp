@@ -102,7 +102,7 @@ void WorkerCoordinator::take_requests(Instant now, OnHold on_hold) {
     if (kernel_->is_crowded()) lanes_.press(now);
     kernel_->take_shadow_packets([&](const ShadowPacket& packet) { measure(now, packet); });
   }
-  reply();
+  reply(now);
 }
 
 void WorkerCoordinator::take_requests(Instant now, std::uint32_t index, OnHold on_hold) {
@@ -164,7 +164,7 @@ void WorkerCoordinator::release(Instant now) {
     held_.remove(decision.ticket);
     answers_.push_back({holders_[decision.ticket], serves(now) ? decision.verdict : Verdict::kDrop});
   }
-  reply();
+  reply(now);
 }
 
 void WorkerCoordinator::admit_here(Instant now, std::span<const PacketHeader> packets,
@@ -201,7 +201,7 @@ void WorkerCoordinator::sent_here(Instant now) {
   catch_up(now);
 }
 
-void WorkerCoordinator::reply() {
+void WorkerCoordinator::reply(Instant now) {
   if (answers_.empty() && !policer_.has_departures()) return;
   const Instant deadline = policer_.send_deadline();
   if (policer_.has_departures()) {
@@ -219,7 +219,7 @@ void WorkerCoordinator::reply() {
   }
   for (const auto& [holder, verdict, is_unjudged] : answers_)
     workers_[holder.worker]->replies_.push(
-        {{verdict, holder.ticket}, is_unjudged, deadline, lanes_.buckets().revocations()});
+        {{verdict, holder.ticket}, is_unjudged, deadline, lanes_.buckets().revocations(), now});
   answers_.clear();
 }
 

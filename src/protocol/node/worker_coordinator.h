@@ -95,7 +95,7 @@ class WorkerCoordinator {
   void take_shadow_packets(Instant now, Worker& worker, std::size_t most);
   void measure(Instant now, const ShadowPacket& packet);
   void note_overflows(Instant now, const Worker::Overflows& overflowed);
-  void reply();
+  void reply(Instant now);
   void follow_kernel_queue(Instant now);
   [[nodiscard]] bool serves(Instant now) const;
   [[nodiscard]] Instant last_packet_of_workers() const;
