@@ -8,4 +8,7 @@
 
 **Test.** `CatchUpTest.ASnapshotThatIsDamagedOrGone*`. The tester's steps now pass.
 
-**Cost.** One snapshot. Nothing reads the file until a peer needs it, so damage that nobody has met still ends that replica's next start.
+**Cost.** One snapshot.
+
+**Damage that no peer meets** ended that replica's next start, as nothing else read the file. An allocator now reads its snapshot back from the disk, past the kernel's cache, every 10 s and 10 s more for each 10 MiB.
+That is at most 1 MiB a second. Damage since the last check still ends a start. `CatchUpTest.DamageThatNoPeerMeets*` shows it.

@@ -148,6 +148,19 @@ TEST_F(CatchUpTest, ASnapshotThatIsDamagedOrGoneIsWrittenAnewFromMemory) {
   }
 }
 
+TEST_F(CatchUpTest, DamageThatNoPeerMeetsIsMendedBeforeTheNextStart) {
+  for (const Blob& damaged : {make_blob("damaged"), Blob{}}) {
+    World& world = begin({.snapshot_after_bytes = 4'000, .snapshot_check_gap = 10s});
+    ASSERT_TRUE(writes(leader, 200));
+    world.run_for(1s);
+    world.disk(first).snapshot = damaged;
+    world.run_for(11s);
+    ASSERT_NE(world.disk(first).snapshot, damaged);
+    restart_on(first, DiskContents(world.disk(first)));
+    EXPECT_TRUE(becomes_current(first, 1s));
+  }
+}
+
 TEST_F(CatchUpTest, ANewLeaderBlamesTheDisksAndNotTheServers) {
   World& world = begin();
   world.set_disk_fault(first, World::DiskFault::kFull);

@@ -27,7 +27,8 @@ class World::Host final : public Outbox, public Disk, public ServerDisk {
         .trust_disk = trust_disk,
         .latecomers_wait = world.latecomers_wait,
         .snapshot_after_bytes = world.snapshot_after_bytes,
-        .snapshot_chunk_bytes = std::min<std::size_t>(world.snapshot_after_bytes / 8, 256 << 10)};
+        .snapshot_chunk_bytes = std::min<std::size_t>(world.snapshot_after_bytes / 8, 256 << 10),
+        .snapshot_check_gap = world.snapshot_check_gap};
     for (int i = 0; i < world.replicas; ++i)
       options.peers.push_back(allocator_id(static_cast<std::uint16_t>(i)));
     routes_ = {options.peers.begin(), options.peers.end()};

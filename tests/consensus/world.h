@@ -26,6 +26,7 @@ struct WorldOptions {
   double duplication = 0;
   Duration disk_time = 1ms;  // Up to twice this.
   std::size_t snapshot_after_bytes = std::size_t{2} << 20;
+  Duration snapshot_check_gap{};
 
   // Unless zero, what TCP carries between two replicas goes in order, at this many bytes a second.
   std::int64_t stream_rate = 0;

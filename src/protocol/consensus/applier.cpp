@@ -21,11 +21,15 @@ constexpr Duration kQuietAfter = 500ms;
 
 constexpr Duration kRetryAfter = 2s;
 
+// A larger snapshot is read back less often.
+constexpr std::size_t kCheckedBytesPerGap = std::size_t{10} << 20;
+
 }  // namespace
 
-Applier::Applier(Blob snapshot, std::size_t snapshot_after_bytes, Log& log, RaftAdapter& raft, Calls& calls,
+Applier::Applier(Blob snapshot, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Calls& calls,
                  StateMachine& machine, Disk& disk)
-    : snapshot_after_bytes_(snapshot_after_bytes),
+    : snapshot_after_bytes_(options.snapshot_after_bytes),
+      check_gap_(options.snapshot_check_gap),
       log_(log),
       raft_(raft),
       calls_(calls),
@@ -37,9 +41,12 @@ void Applier::tick(Instant now) {
   if (to_restore_) decode(std::exchange(to_restore_, nullptr), true);
   apply_some(now);
   if (now >= snapshot_due_at()) take_snapshot();
+  if (now >= check_due_at()) check_snapshot();
 }
 
-Instant Applier::next_deadline() const { return to_restore_ || can_apply() ? kLongAgo : snapshot_due_at(); }
+Instant Applier::next_deadline() const {
+  return to_restore_ || can_apply() ? kLongAgo : std::min(snapshot_due_at(), check_due_at());
+}
 
 bool Applier::can_apply() const {
   if (!failure_.ok()) return false;
@@ -103,6 +110,20 @@ Instant Applier::snapshot_due_at() const {
   if (bytes_since_snapshot_ < snapshot_after_bytes_ || applied_ <= log_.snapshot().index) return kNever;
   const bool worth_it = bytes_since_snapshot_ >= snapshot_bytes_ / kStateToLogRatio;
   return std::max(retry_at_, worth_it ? kLongAgo : applied_at_ + kQuietAfter);
+}
+
+Instant Applier::check_due_at() const {
+  if (check_gap_ == 0s || snapshot_bytes_ == 0 || checked_at_ == kNever) return kNever;
+  return checked_at_ + check_gap_ * static_cast<std::int64_t>(1 + snapshot_bytes_ / kCheckedBytesPerGap);
+}
+
+// Damage would end the next start, and can be mended only while the state is in memory.
+void Applier::check_snapshot() {
+  checked_at_ = kNever;
+  disk_.load_snapshot([this](Instant now, absl::StatusOr<Blob> snapshot) {
+    checked_at_ = now;
+    snapshot.ok() && *snapshot ? disk_.dispose(*std::move(snapshot)) : replace_snapshot(now);
+  });
 }
 
 // A disk that reads nothing back is not kept busy with writing.
@@ -180,6 +201,7 @@ void Applier::decode(Blob snapshot, bool from_disk) {
     busy_ = false;
     if (status.ok() && from_disk) {
       snapshot_bytes_ = decoding->bytes->size();
+      checked_at_ = now;
       restore(std::move(*decoding));
       return;
     }

@@ -16,7 +16,7 @@ namespace tidegate::consensus {
 class Applier {
  public:
   // `snapshot` is the one on disk, or null.
-  Applier(Blob snapshot, std::size_t snapshot_after_bytes, Log& log, RaftAdapter& raft, Calls& calls,
+  Applier(Blob snapshot, const ReplicaOptions& options, Log& log, RaftAdapter& raft, Calls& calls,
           StateMachine& machine, Disk& disk);
 
   void tick(Instant now);
@@ -61,13 +61,16 @@ class Applier {
   void open_entry();
   [[nodiscard]] std::size_t apply_next_command();
   void take_snapshot();
+  void check_snapshot();
   void decode(Blob snapshot, bool from_disk);
   void save(Blob snapshot, const wire::SnapshotHeader& header, std::size_t covered_bytes);
   void restore(Decoding decoding);
   [[nodiscard]] bool can_apply() const;
   [[nodiscard]] Instant snapshot_due_at() const;
+  [[nodiscard]] Instant check_due_at() const;
 
   std::size_t snapshot_after_bytes_;
+  Duration check_gap_;
   Log& log_;
   RaftAdapter& raft_;
   Calls& calls_;
@@ -82,6 +85,7 @@ class Applier {
   bool saving_ = false;  // One at a time, so an older one never replaces a newer.
   bool must_replace_ = false;
   Instant replaced_at_ = kLongAgo;
+  Instant checked_at_ = kLongAgo;  // kNever during a check.
   Instant installed_at_ = kNever;
   std::size_t snapshot_bytes_ = 0;
   std::size_t bytes_since_snapshot_ = 0;

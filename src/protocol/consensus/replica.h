@@ -46,6 +46,7 @@ struct ReplicaOptions {
   Duration call_timeout = 3s;
   std::size_t snapshot_after_bytes = std::size_t{2} << 20;  // Of log; more for a large state.
   std::size_t snapshot_chunk_bytes = std::size_t{128} << 10;
+  Duration snapshot_check_gap{};  // How often a small one is read back to find damage, or zero for never.
 };
 
 struct MemberStatus {

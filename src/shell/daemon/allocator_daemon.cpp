@@ -129,7 +129,8 @@ absl::Status AllocatorDaemon::open_node(const RegionFile& file, bool trust_disk)
                                     .peers = file.allocator_ids(),
                                     .trust_disk = trust_disk,
                                     .latecomers_wait = 5s,  // An operator starts them one by one.
-                                    .unix_ms = unix_ms};
+                                    .unix_ms = unix_ms,
+                                    .snapshot_check_gap = 10s};
   if (std::filesystem::exists(founding_mark(file, self_))) {
     founding_mark_ = founding_mark(file, self_);
     TIDEGATE_ASSIGN(const Region region, founding_region(file));

@@ -57,7 +57,14 @@ class FileDisk final : public consensus::Disk {
   }
 
   void load_snapshot(Loaded done) override {
-    run(snapshot_thread_, [this] { return read_snapshot(snapshot_); }, std::move(done));
+    run(
+        snapshot_thread_,
+        [this] {
+          // The kernel's copy would hide damage on the disk.
+          posix_fadvise(Fd(::open(snapshot_.c_str(), O_RDONLY | O_CLOEXEC)).get(), 0, 0, POSIX_FADV_DONTNEED);
+          return read_snapshot(snapshot_);
+        },
+        std::move(done));
   }
 
   void offload(std::function<absl::Status()> job, Done done) override {
