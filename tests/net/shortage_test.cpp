@@ -1,12 +1,15 @@
 // The machine refuses something, and the node goes on.
+#include <absl/base/config.h>
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <ctime>
+#include <fstream>
 #include <thread>
 
 #include "net/clock.h"
@@ -85,6 +88,33 @@ TEST_F(Shortage, ALoopWithoutDescriptorsDoesNotSpin) {
   }
   expect_a_message_over_tcp();
 }
+
+#ifndef ABSL_HAVE_ADDRESS_SANITIZER  // It ends the process in place of throwing.
+TEST_F(Shortage, AFrameThatThereIsNoMemoryForCostsOnlyItsConnection) {
+  for (const rlim_t spare_mib : {64, 200}) {
+    wire::Envelope message;
+    message.mutable_consensus()->mutable_snapshot_chunk()->mutable_data()->resize(kLongestStreamFrame - 100);
+    left->send(allocator_id(1), message);
+    rlim_t pages = 0;
+    std::ifstream("/proc/self/statm") >> pages;
+    rlimit usual{};
+    getrlimit(RLIMIT_AS, &usual);
+    const rlimit tight{pages * getpagesize() + (spare_mib << 20U), usual.rlim_max};
+    const auto handled = [this] { return right->counters().messages_refused + arrived; };
+    const auto deliver = [&, before = handled()] {
+      for (const Instant end = local_now() + 20s; handled() == before && local_now() < end;) {
+        left->flush();
+        loop.run_once(local_now() + 20ms);
+      }
+    };
+    setrlimit(RLIMIT_AS, &tight);
+    EXPECT_NO_THROW(deliver());
+    setrlimit(RLIMIT_AS, &usual);
+    expect_a_message_over_tcp();
+  }
+  EXPECT_GT(right->counters().messages_refused, 0);
+}
+#endif
 
 }  // namespace
 }  // namespace tidegate

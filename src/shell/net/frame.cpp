@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <new>
 #include <span>
 
 #include "absl/container/fixed_array.h"
@@ -85,12 +86,14 @@ std::string seal(const Keyring& keys, NodeId sender, NodeId receiver, unsigned v
 }  // namespace
 
 // No Envelope starts as a zstd frame does: its field 5 is not a number.
-bool Frame::parse(wire::Envelope& message) const {
+bool Frame::parse(wire::Envelope& message) const try {
   constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
   if (!payload.starts_with(kZstdMagic))
     return message.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
   const std::optional<std::string> plain = decompress(payload);
   return plain && message.ParseFromString(*plain);
+} catch (const std::bad_alloc&) {
+  return false;
 }
 
 bool Frame::is_slice_message() const {
@@ -119,7 +122,7 @@ std::string seal_packed(const Keyring& keys, NodeId sender, NodeId receiver, std
               [&](char* place) { payload.copy(place, payload.size()); });
 }
 
-std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes) {
+std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes) try {
   if (bytes.size() < kFrameOverhead) return std::nullopt;
   if (bytes[0] == 1) return name_version_one(keys, receiver, bytes);
   const unsigned version = get_word(bytes.data()) >> kVersionShift;
@@ -133,6 +136,8 @@ std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::strin
   if (!keys.verifies({covered.data(), covered.size()}, bytes.substr(kHeaderBytes + payload.size())))
     return std::nullopt;
   return Frame{sender, version == kControlVersion ? payload : std::string_view(), version};
+} catch (const std::bad_alloc&) {
+  return std::nullopt;
 }
 
 // The filter does what Frame::is_reminder() does.

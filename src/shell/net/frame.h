@@ -53,7 +53,7 @@ struct Frame {
 [[nodiscard]] std::string seal_packed(const Keyring& keys, NodeId sender, NodeId receiver,
                                       std::string_view payload);
 
-// Nothing unless `bytes` is a whole, authentic frame for `receiver`.
+// Nothing unless `bytes` is a whole, authentic frame for `receiver`, and there is memory to check that.
 [[nodiscard]] std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes);
 
 // Has the kernel give reminders to the second of two sockets that share a port, and all else to the first.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <new>
 
 #include "net/challenge.h"
 #include "net/clock.h"
@@ -68,7 +69,12 @@ void StreamListener::read(Serial serial) {
     drop(serial);
     return;
   }
-  stream.partial.append(block_.data(), count);
+  try {
+    stream.partial.append(block_.data(), count);
+  } catch (const std::bad_alloc&) {
+    handler_({});
+    return drop(serial);
+  }
   std::string_view rest = stream.partial;
   if (!take_frames(serial, stream, rest)) return drop(serial);
   if (rest.size() < stream.partial.size())
