@@ -10,7 +10,7 @@ Nodes now look up every server of their file, those that are not seeds on anothe
 **Tests.** `RoutesTest.*` and `NewPlace.NodesAreFoundWhereTheFileNowHasThem`.
 
 **Cost.** The control socket reads each datagram's source. A start makes one look-up for each server that the file gives by name. The roster, and so `status`, keeps the first address.
-A node that moves to the other address family is not followed. Whoever can replay a moved node's datagram from its old address cuts it off from that peer until the peer restarts.
+[Replays, the other address family](replay-cuts-off-moved-node.md) and [second moves](second-move-stops-traffic.md) were mended later.
 
 **Rejected.** Letting the file always win: a file that is out of date would cut a node off from one that was replaced under its name, which works today. Storing names: the regions that exist have none.
 

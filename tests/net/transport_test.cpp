@@ -101,6 +101,61 @@ class TransportTest : public testing::Test {
   std::unique_ptr<Transport> right = open(kRight);
 };
 
+// The roster has `left` at an address that it has moved from.
+class MovedNode : public TransportTest {
+ protected:
+  MovedNode() {
+    right->set_address(kLeft, Endpoint::of_socket(old_place.get()));
+    right->check_addresses();
+  }
+
+  void check_addresses() {
+    const std::uint64_t before = right->counters().messages_received;
+    right->check_addresses();
+    right->flush();
+    EXPECT_TRUE(run_until([&] { return right->counters().messages_received > before; }));
+  }
+
+  bool reaches(Transport& from, NodeId to, const Transport& place) {
+    const std::uint64_t before = place.counters().messages_received;
+    from.send(to, lease_message());
+    from.flush();
+    return run_until([&] { return place.counters().messages_received > before; });
+  }
+
+  Fd old_place = bind_udp(Endpoint::loopback(0)).value();
+};
+
+TEST_F(MovedNode, IsNotLostToADatagramThatIsRepeatedFromItsOldAddress) {
+  right->suggest_address(kLeft, left->address());
+  ASSERT_TRUE(reaches(*left, kRight, *right));
+  const std::string old = seal_frame(key_of('k'), kLeft, kRight, lease_message());
+  sendto(old_place.get(), old.data(), old.size(), 0, right->address().data(), right->address().size());
+  ASSERT_TRUE(receive(2));
+  EXPECT_TRUE(reaches(*right, kLeft, *left));
+}
+
+TEST_F(MovedNode, GivesWayToAProcessThatAnswersAtTheRostersAddress) {
+  const std::unique_ptr<Transport> successor = open(kLeft);
+  successor->set_address(kRight, right->address());
+  right->set_address(kLeft, successor->address());
+  right->suggest_address(kLeft, left->address());
+  ASSERT_TRUE(reaches(*left, kRight, *right));
+  ASSERT_TRUE(reaches(*successor, kRight, *right));
+  check_addresses();
+  EXPECT_TRUE(reaches(*right, kLeft, *successor));
+}
+
+TEST_F(MovedNode, IsFollowedToTheOtherFamily) {
+  const Endpoint ipv6 = Endpoint::parse("[::1]:1").value().with_port(0);
+  if (!bind_udp(ipv6).ok()) GTEST_SKIP() << "this machine has no IPv6";
+  left = open(kLeft, ipv6);
+  left->set_address(kRight, right->address());
+  right->suggest_address(kLeft, left->address());
+  check_addresses();
+  EXPECT_THAT(right->take_moves(), ElementsAre(std::pair(kLeft, left->address())));
+}
+
 TEST_F(TransportTest, CompressesLongDeltasWithTheirStamp) {
   wire::Envelope message;
   message.mutable_feed()->mutable_deltas()->add_deltas(std::string(20'000, 'x'));

@@ -109,5 +109,27 @@ TEST_F(NewPlace, NodesAreFoundWhereTheFileNowHasThem) {
   EXPECT_TRUE(api(30s).put_group(group_with_cap(Rate{20'000'000})).ok());
 }
 
+TEST_F(NewPlace, ANodeThatHasMovedIsFoundUntilItMovesAgain) {
+  std::string control = ports[0];
+  const auto change_the_file = [&] {
+    std::string text = read_small_file(config).value();
+    const std::string before = std::exchange(control, unused_address());
+    text.replace(text.find(before), before.size(), control);
+    ASSERT_TRUE(write_private_file(config, text).ok());
+  };
+  found();
+  change_the_file();
+  allocator.emplace(command("allocator", "a0"));
+  server.emplace(command("server", "s0"));
+  ASSERT_TRUE(sink.gets_packet_via(ports[3]));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return exists(scratch.path() / "disks" / "s0" / "moves"); }));
+
+  change_the_file();
+  server.emplace(command("server", "s0"));
+  EXPECT_TRUE(sink.gets_packet_via(ports[3]));
+  allocator.emplace(command("allocator", "a0"));
+  EXPECT_TRUE(api(30s).put_group(group_with_cap(Rate{20'000'000})).ok());
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -19,10 +19,11 @@ absl::StatusOr<Endpoint> control_address(const RegionFile& file, NodeId node) {
 }
 
 template <typename Entry>
-void set_addresses(Transport& transport, const std::vector<Entry>& entries) {
+void set_addresses(Transport& transport, Moves& moves, const std::vector<Entry>& entries) {
   for (const Entry& entry : entries) {
     if (const absl::StatusOr<Endpoint> address = Endpoint::parse(entry.address); address.ok()) {
       transport.set_address(entry.id, *address);
+      if (const auto last = moves.follow(entry.id, *address)) transport.recall_address(entry.id, *last);
     } else {
       spdlog::error("{} cannot be reached: {}", to_string(entry.id), message_of(address.status()));
     }
@@ -42,8 +43,10 @@ absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile&
       std::unique_ptr<Transport> transport,
       Transport::open(loop, {self, listen, *std::move(keys), port_use(faults), faults}, std::move(receiver)));
 
-  ControlPort port(loop, std::move(transport), std::move(key_file));
+  ControlPort port(loop, std::move(transport), std::move(key_file), Moves(file.directory_of(self) / "moves"));
+  keep_through_power_cut(file.path);
   port.stated_limits_ = file.stated_limits;
+  for (const auto& [node, move] : port.moves_.recalled()) port.transport_->recall_address(node, move.to);
   port.look_up_nodes(file);
   return port;
 }
@@ -70,11 +73,16 @@ void ControlPort::take_lookups() {
   }
 }
 
-void ControlPort::follow_moves() {
+void ControlPort::follow_moves(Level level) {
   for (const auto& [node, address] : transport_->take_moves()) {
     spdlog::warn("{} is at {}, as the configuration file says, and not at its address in the roster",
                  to_string(node), address.to_string());
+    moves_.note(node, address);
   }
+  // A server knows no level before it has a table, but moves are saved only from the second.
+  if (level < kSecondLevel && moves_.recalled().empty()) return;
+  moves_.save();
+  transport_->check_addresses();
 }
 
 NodeCounters ControlPort::with_own_counters(NodeCounters others, TransportCounters branches) const {
@@ -90,13 +98,13 @@ NodeCounters ControlPort::with_own_counters(NodeCounters others, TransportCounte
 }
 
 void ControlPort::learn_addresses(const Region& region) {
-  set_addresses(*transport_, region.servers);
+  set_addresses(*transport_, moves_, region.servers);
   learn_addresses(region.replicas);
   learn_addresses(region.next_replicas);
 }
 
 void ControlPort::learn_addresses(const std::vector<ReplicaEntry>& replicas) {
-  set_addresses(*transport_, replicas);
+  set_addresses(*transport_, moves_, replicas);
 }
 
 void ControlPort::log_ignored_limits(const Region& region) {

@@ -8,6 +8,7 @@
 #include "absl/status/statusor.h"
 #include "base/region.h"
 #include "daemon/gauges.h"
+#include "daemon/moves.h"
 #include "daemon/name_lookups.h"
 #include "daemon/region_file.h"
 #include "daemon/turn_meter.h"
@@ -60,7 +61,7 @@ class ControlPort {
     if (now >= next_key_check_) {
       reload_keys(now);
       log_problems(problems(now, node));
-      follow_moves();
+      follow_moves(node.region().level);
     }
   }
 
@@ -73,12 +74,16 @@ class ControlPort {
   }
 
  private:
-  ControlPort(const EventLoop& loop, std::unique_ptr<Transport> transport, http::WatchedFile key_file)
-      : loop_(&loop), transport_(std::move(transport)), key_file_(std::move(key_file)) {}
+  ControlPort(const EventLoop& loop, std::unique_ptr<Transport> transport, http::WatchedFile key_file,
+              Moves moves)
+      : loop_(&loop),
+        transport_(std::move(transport)),
+        key_file_(std::move(key_file)),
+        moves_(std::move(moves)) {}
 
   void look_up_nodes(const RegionFile& file);
   void take_lookups();
-  void follow_moves();
+  void follow_moves(Level level);
   void learn_addresses(const Region& region);
   void learn_addresses(const std::vector<ReplicaEntry>& replicas);
   void log_ignored_limits(const Region& region);
@@ -88,6 +93,7 @@ class ControlPort {
   const EventLoop* loop_;
   std::unique_ptr<Transport> transport_;
   http::WatchedFile key_file_;
+  Moves moves_;
   std::optional<NameLookups> lookups_;
   std::vector<NodeId> looked_up_;  // Whose address each of its names is.
   TurnMeter turns_;

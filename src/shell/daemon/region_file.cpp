@@ -269,6 +269,7 @@ absl::StatusOr<RegionFile> load_region_file(const std::filesystem::path& path) {
   TIDEGATE_ASSIGN(const std::string text, read_small_file(path));
   absl::StatusOr<RegionFile> file = parse_region_file(text, path.parent_path());
   if (!file.ok()) return in_context(path.string(), file.status());
+  file->path = path;
   return file;
 }
 

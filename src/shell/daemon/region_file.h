@@ -50,6 +50,7 @@ struct RegionFile {
     std::vector<std::string> xdp;
   };
 
+  std::filesystem::path path;  // Its own, if it was read from one.
   std::filesystem::path data_dir;
   std::filesystem::path key_file;
   std::filesystem::path token_file;

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "net/fd.h"
+
 namespace tidegate::http {
 
 std::optional<absl::Status> WatchedFile::follow(absl::FunctionRef<absl::Status()> load) {
@@ -12,6 +14,10 @@ std::optional<absl::Status> WatchedFile::follow(absl::FunctionRef<absl::Status()
   if (stamps == stamps_ && outcome == status_) return std::nullopt;
   stamps_ = stamps;
   status_ = outcome;
+  if (outcome.ok()) {
+    keep_through_power_cut(path_);
+    keep_through_power_cut(companion_);
+  }
   return outcome;
 }
 

@@ -12,6 +12,7 @@
 
 #include "base/file_owner.h"
 #include "base/status.h"
+#include "net/background.h"
 
 namespace tidegate {
 namespace {
@@ -112,6 +113,14 @@ absl::Status write_private_file(const fs::path& path, std::string_view contents)
   const Fd device(open(path.c_str(), O_WRONLY | O_CLOEXEC));
   return device && write_all(device.get(), contents) ? absl::OkStatus()
                                                      : errno_status("cannot write " + path.string());
+}
+
+void keep_through_power_cut(const fs::path& path) {
+  if (path.empty()) return;
+  try_in_background([path] {
+    const Fd file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    if (file && fsync(file.get()) == 0) sync_folder_of(path);
+  });
 }
 
 absl::Status make_private_directory(const fs::path& directory) {

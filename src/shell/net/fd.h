@@ -48,6 +48,10 @@ class Fd {
 // wrote.
 [[nodiscard]] absl::Status write_private_file(const std::filesystem::path& path, std::string_view contents);
 
+// For a file that an operator has put there, and that the next start needs: a power cut could leave it
+// empty. It does not wait for the disk.
+void keep_through_power_cut(const std::filesystem::path& path);
+
 // Creates `directory`, for its owner alone, unless it exists.
 [[nodiscard]] absl::Status make_private_directory(const std::filesystem::path& directory);
 

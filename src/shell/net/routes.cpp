@@ -23,11 +23,22 @@ void Routes::state(NodeId node, const Endpoint& address) {
   ++changes_;
 }
 
-bool Routes::hear(Instant now, NodeId node, const Endpoint& source) {
+void Routes::recall(NodeId node, const Endpoint& address) { nodes_[node].recalled = address; }
+
+bool Routes::hear(Instant now, NodeId node, const Endpoint& source, bool may_be_old) {
   const auto found = nodes_.find(node);
-  if (found == nodes_.end() || !found->second.stated || !found->second.listed) return false;
+  if (found == nodes_.end()) return false;
   Candidates& known = found->second;
-  if (known.listed == source) {
+  if (known.recalled && (known.listed == source || known.stated == source)) {
+    known.recalled.reset();
+    ++changes_;
+  }
+  if (known.recalled == source && !may_be_old && !std::exchange(known.recalled_has_answered, true))
+    ++changes_;
+  if (!known.stated || !known.listed) return false;
+  if (known.listed == source && known.stated_has_spoken && may_be_old) {
+    known.doubted_until = now + kSilence;
+  } else if (known.listed == source) {
     known.silent_from = now + kSilence;
     if (known.stated_has_spoken) {
       known.stated.reset();
@@ -41,10 +52,22 @@ bool Routes::hear(Instant now, NodeId node, const Endpoint& source) {
   return true;
 }
 
+std::vector<std::pair<NodeId, Endpoint>> Routes::doubts(Instant now) const {
+  std::vector<std::pair<NodeId, Endpoint>> found;
+  for (const auto& [node, known] : nodes_) {
+    if (known.recalled && !known.recalled_has_answered) found.emplace_back(node, *known.recalled);
+    if (!known.stated || (!known.listed && !known.recalled)) continue;
+    if (known.listed && now < known.doubted_until) found.emplace_back(node, *known.listed);
+    if (!known.moved && now >= known.silent_from) found.emplace_back(node, *known.stated);
+  }
+  return found;
+}
+
 std::optional<Routes::Route> Routes::find(Instant now, NodeId node) const {
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return std::nullopt;
   const Candidates& known = found->second;
+  if (known.recalled && known.recalled_has_answered) return Route{*known.recalled, known.stated};
   if (known.stated && (known.moved || !known.listed)) return Route{*known.stated};
   if (!known.listed) return std::nullopt;
   return Route{*known.listed, now >= known.silent_from ? known.stated : std::nullopt};

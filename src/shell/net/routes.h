@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "base/node_id.h"
@@ -13,8 +15,9 @@ namespace tidegate {
 // Where each node is. The roster *lists* an address, and this node's file may *state* another, and either can
 // be out of date: a node may have moved, or been replaced under its name. So the stated address is used once
 // the node speaks from it while the listed one is silent. It is never used again once the listed one has
-// spoken after it, or the roster has moved on from it. No other address is ever used, wherever a message came
-// from.
+// spoken after it, or the roster has moved on from it. An address that is *recalled* from the last
+// process is used once the node answers there, until either of the others speaks. No other address is ever
+// used, wherever a message came from.
 class Routes {
  public:
   struct Route {
@@ -24,9 +27,14 @@ class Routes {
 
   void list(NodeId node, const Endpoint& address);
   void state(NodeId node, const Endpoint& address);
+  void recall(NodeId node, const Endpoint& address);
 
-  // Takes the source of an authentic datagram. True if that shows the node to have moved.
-  bool hear(Instant now, NodeId node, const Endpoint& source);
+  // Takes the source of an authentic datagram. True if that shows the node to have moved. Anybody can repeat
+  // an old datagram, so one that `may_be_old` counts for nothing against the stated address.
+  bool hear(Instant now, NodeId node, const Endpoint& source, bool may_be_old = false);
+
+  // The addresses at which a fresh answer would settle something.
+  [[nodiscard]] std::vector<std::pair<NodeId, Endpoint>> doubts(Instant now) const;
 
   [[nodiscard]] std::optional<Route> find(Instant now, NodeId node) const;
 
@@ -40,8 +48,11 @@ class Routes {
   struct Candidates {
     std::optional<Endpoint> listed;
     std::optional<Endpoint> stated;  // Never the same.
-    Instant silent_from = kLongAgo;  // The listed one counts as silent from then on.
+    std::optional<Endpoint> recalled;
+    Instant silent_from = kLongAgo;    // The listed one counts as silent from then on.
+    Instant doubted_until = kLongAgo;  // It seems to have spoken after the stated one.
     bool stated_has_spoken = false;
+    bool recalled_has_answered = false;
     bool moved = false;
   };
 

@@ -40,7 +40,8 @@ std::size_t stream_cost(const Endpoint& to, std::size_t frame_bytes) {
 
 // Whether the message is of a kind that must not wait behind a bulk transfer or a retransmission.
 bool is_urgent(const wire::Envelope& message) {
-  if (!message.has_consensus()) return message.has_lease() || message.has_slice();
+  if (!message.has_consensus())
+    return message.has_lease() || message.has_slice() || message.has_address_check();
   return !keeps_its_order(message.consensus());
 }
 
@@ -127,6 +128,34 @@ void Transport::follow_trunk() {
   options_.keys = briefing_->keys;
   routes_ = briefing_->routes;
   stamper_ = [this](wire::Envelope& stamp) { stamp = briefing_->stamp; };
+}
+
+void Transport::hear(Instant now, NodeId node, const Endpoint& source, bool may_be_old) {
+  if (routes_.hear(now, node, source, may_be_old)) moves_.emplace_back(node, source);
+}
+
+void Transport::check_addresses() {
+  nonce_ = random_();
+  for (const auto& [node, address] : routes_.doubts(local_now())) {
+    if (node == options_.self || is_cut(options_.self, node)) continue;
+    wire::Envelope question;
+    question.mutable_address_check()->set_address(address.to_string());
+    question.mutable_address_check()->set_nonce(*nonce_);
+    queue_datagram(address, seal_frame(options_.keys, options_.self, node, question));
+  }
+}
+
+void Transport::on_address_check(NodeId from, const wire::AddressCheck& check) {
+  const absl::StatusOr<Endpoint> asked = Endpoint::parse(check.address());
+  if (!asked.ok()) return;
+  if (check.is_answer()) {
+    if (check.nonce() == nonce_) hear(local_now(), from, *asked, /*may_be_old=*/false);
+  } else if (*asked == address()) {
+    wire::Envelope answer;
+    *answer.mutable_address_check() = check;
+    answer.mutable_address_check()->set_is_answer(true);
+    transmit(from, answer);
+  }
 }
 
 void Transport::set_keys(Keyring keys) {
@@ -223,8 +252,7 @@ void Transport::read_datagrams(const Fd& socket, DatagramBatch& batch) {
     const Instant now = local_now();
     for (std::size_t i = 0; i < datagrams.size(); ++i) {
       const std::optional<NodeId> sender = take_frame(datagrams[i], now);
-      if (sender && routes_.hear(now, *sender, batch.sender(i)))
-        moves_.emplace_back(*sender, batch.sender(i));
+      if (sender) hear(now, *sender, batch.sender(i), /*may_be_old=*/nonce_.has_value());
     }
     if (!batch.was_full() || (&socket != &priority_ && local_now() >= end)) break;
   }
@@ -297,6 +325,7 @@ void Transport::deliver(const Frame& frame) {
     return;
   }
   ++counters_.messages_received;
+  if (message.has_address_check()) return on_address_check(frame.sender, message.address_check());
   receiver_(local_now(), frame.sender, message);
 }
 

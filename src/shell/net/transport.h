@@ -82,12 +82,16 @@ class Transport final : public Outbox {
   // trunk.
   [[nodiscard]] absl::StatusOr<std::unique_ptr<Transport>> open_branch(EventLoop& loop, Receiver receiver);
 
-  // The roster's address for a node, and the file's. See net/routes.h.
+  // The roster's address for a node, the file's, and the last process's. See net/routes.h.
   void set_address(NodeId node, const Endpoint& address) { routes_.list(node, address); }
   void suggest_address(NodeId node, const Endpoint& address) { routes_.state(node, address); }
+  void recall_address(NodeId node, const Endpoint& address) { routes_.recall(node, address); }
 
   // The nodes that have been found at a suggested address instead, since the last call.
   [[nodiscard]] std::vector<std::pair<NodeId, Endpoint>> take_moves() { return std::exchange(moves_, {}); }
+
+  // Asks at each address that is in doubt whether its node is there. From level 2, call it twice a second.
+  void check_addresses();
 
   void set_keys(Keyring keys);
   [[nodiscard]] const Keyring& keys() const { return options_.keys; }
@@ -132,6 +136,8 @@ class Transport final : public Outbox {
 
   void brief_branches();
   void follow_trunk();
+  void hear(Instant now, NodeId node, const Endpoint& source, bool may_be_old);
+  void on_address_check(NodeId from, const wire::AddressCheck& check);
   void transmit(NodeId to, const wire::Envelope& message);
   [[nodiscard]] bool has_priority_input() const;
   void read_priority();
@@ -149,6 +155,7 @@ class Transport final : public Outbox {
   Stamper stamper_;
   Routes routes_;
   std::vector<std::pair<NodeId, Endpoint>> moves_;
+  std::optional<std::uint64_t> nonce_;  // Of the last check of addresses.
   TransportCounters counters_;
   VersionWatch versions_;
 
