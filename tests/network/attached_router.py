@@ -188,6 +188,9 @@ class AttachedRouter:
         return run([self.program, *command.split(), "--endpoint", "http://127.0.0.1:7443",
                     "--token-file", self.folder / "tokens"])
 
+    def override(self, mode: str) -> None:
+        run([self.program, "override", mode, "--all", "--config", self.folder / "region.json"])
+
     def close(self) -> None:
         for node in self.nodes.values():
             node.kill()

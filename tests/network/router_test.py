@@ -67,6 +67,15 @@ class RouterTest(unittest.TestCase):
 
     def expect_order(self, flow):
         """A veth can reorder by itself, with a queue for each processor. Its times are taken before that."""
-        pairs = itertools.pairwise(zip(flow.numbers, flow.times))
-        overtaken = [(one, later) for one, later in pairs if one[0] > later[0] and one[1] <= later[1]]
-        self.assertEqual(overtaken[:10], [], "packets have been overtaken")
+        arrivals = list(zip(flow.numbers, flow.times))
+        highest = itertools.accumulate(flow.numbers, max)
+        behind = (place for place, most in enumerate(highest) if flow.numbers[place] < most)
+        overtaken = ((one, arrivals[place]) for place in behind for one in arrivals[:place]
+                     if one[0] > arrivals[place][0] and one[1] <= arrivals[place][1])
+        self.assertEqual(list(itertools.islice(overtaken, 10)), [], "packets have been overtaken")
+
+    def expect_known_excess(self, fullest, most):
+        """For a known issue that passes the cap. It must stay within `most` times the cap."""
+        self.assertLessEqual(fullest, most * CAP)
+        if fullest > STRICT * CAP:
+            print(f"Known issue shows in {self.id()}: a second held {fullest / CAP:.0%}")

@@ -245,7 +245,6 @@ class Leaks(RouterTest):
         run(self.router.node_command("detach"))
         self.assertTrue(answers("customer", OUTSIDE[0]))
 
-    @unittest.expectedFailure
     def test_known_issue_a_new_device_forwards_nothing_though_the_barrier_was_deleted(self):
         self.lay()
         self.router.nodes["s0"].kill()
@@ -253,7 +252,25 @@ class Leaks(RouterTest):
         run("nft flush ruleset", "router")
         run("ip link delete lan0", "router")
         lay_lan()
-        self.expect_only_the_routers_own_traffic()
+        self.expect_leak_until_the_server_starts()
+
+    def test_known_issue_nor_does_one_with_the_index_of_the_old(self):
+        self.lay(environment={"LD_PRELOAD": no_tcx})
+        self.stop()
+        run("ip netns add guest")
+        self.addCleanup(run, "ip netns delete guest")
+        run("ip link set lan0 netns guest", "router")
+        run("ip link set lan0 netns router", "guest")
+        run("ip link set lan0 up", "router")
+        run(f"ip address add {GATEWAYS[0]}/24 dev lan0", "router")
+        self.expect_leak_until_the_server_starts()
+
+    def expect_leak_until_the_server_starts(self):
+        eventually(lambda: answers("customer", OUTSIDE[0]), 10)  # If not, the known issue has gone.
+        self.router.start_server()
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            time.sleep(2)
+        self.expect_full_cap(flow)
 
     def test_polices_ip_inside_mpls_and_pppoe(self):
         self.lay()
@@ -391,21 +408,33 @@ class Leaks(RouterTest):
                     self.expect_bill("ingress" if inwards else "egress", flow)
                 self.doCleanups()
 
-    @unittest.expectedFailure
     def test_known_issue_caps_what_a_program_in_front_accepts_while_no_daemon_runs(self):
         self.lay()
-        self.router.nodes["s0"].send_signal(signal.SIGSTOP)
-        put_in_front("ingress")
+        with self.server_paused():
+            put_in_front("ingress")
+            time.sleep(0.1)
+            self.assertTrue(self.passes_uncapped(MEMBERS[0]), "the known issue has gone")
+        eventually(self.router.is_leased)
         with Flow(MEMBERS[0], 2 * CAP) as flow:
-            time.sleep(1)
-        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+            time.sleep(2.5)
+        self.expect_full_cap(flow, since=flow.times[0] + 0.5)
 
-    def expect_cap_on_a_tunnel_that_ends_on_the_router(self):
+    @staticmethod
+    def passes_uncapped(source):
+        with Flow(source, 2 * CAP) as flow:
+            eventually(lambda: fullest_second(flow) > STRICT * CAP or flow.sent > 20_000)
+        return fullest_second(flow) > STRICT * CAP
+
+    @staticmethod
+    def lay_tunnel():
         ends = (("customer", GATEWAYS[0], "192.0.2.2"), ("router", MEMBERS[0], "192.0.2.1"))
         for host, remote, inner in ends:
             run(f"ip link add tunnel0 up type vxlan id 7 dstport 4789 remote {remote}", host)
             run(f"ip address add {inner}/24 dev tunnel0", host)
         run(f"ip route add {OUTSIDE[0]} via 192.0.2.1", "customer")
+
+    def expect_cap_on_a_tunnel_that_ends_on_the_router(self):
+        self.lay_tunnel()
         with Flow("192.0.2.2", 2 * CAP) as flow:
             eventually(lambda: flow.times)  # The daemon must first see the device.
             time.sleep(1.5)
@@ -422,14 +451,17 @@ class Leaks(RouterTest):
         run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
         self.expect_cap_on_a_tunnel_that_ends_on_the_router()
 
-    @unittest.expectedFailure
     def test_known_issue_caps_what_comes_out_of_a_tunnel_after_its_priority_was_set_too(self):
         self.lay()
         attach_program("lan0", "ingress",  # priority = 1
                        "b702000001000000 6321200000000000 b7000000ffffffff 9500000000000000")
         run("tc qdisc add dev lan0 clsact", "router")
         run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
-        self.expect_cap_on_a_tunnel_that_ends_on_the_router()
+        with Flow(MEMBERS[0], 2 * CAP) as plain:
+            time.sleep(2)
+        self.expect_full_cap(plain)
+        self.lay_tunnel()
+        self.assertTrue(self.passes_uncapped("192.0.2.2"), "the known issue has gone")
 
 
 if __name__ == "__main__":

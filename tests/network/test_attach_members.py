@@ -115,9 +115,7 @@ class BetweenMembers(RouterTest):
         flow.running = False
         with flow:
             pass
-        self.assertLessEqual(fullest_second(flow), STRICT * CAP + count * BATCH * 8 * 1500)
-        if (fullest := fullest_second(flow)) > STRICT * CAP:
-            print(f"Known issue of packets that skip the exit shows: a second held {fullest / CAP:.0%}")
+        self.expect_known_excess(fullest_second(flow), STRICT + count * BATCH * 8 * 1500 / CAP)
 
     def test_a_flow_that_comes_in_a_drivers_batches_fills_its_cap_in_order(self):
         self.lay_members("20Mbps", "10Gbps")

@@ -10,8 +10,8 @@ import time
 import unittest
 import urllib.request
 
-from attached_router import MEMBERS, NEIGHBOUR, lay_lan, skip_without_bpf
-from flows import CAP, STRICT, Flow, fullest_second
+from attached_router import MEMBERS, NEIGHBOUR, OUTSIDE, lay_lan, skip_without_bpf
+from flows import CAP, STRICT, Flow, answers, fullest_second
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
@@ -79,6 +79,26 @@ class Operations(RouterTest):
             after = gap_after_a_stop(open_it)
             self.assertGreaterEqual(after, before + 3)
             before = after
+
+    def test_packets_that_wait_are_not_overtaken_when_an_override_begins(self):
+        self.lay()
+        self.router.override("forward-all")
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            eventually(lambda: flow.times)
+            with self.server_paused():
+                paused = time.time()
+                eventually(lambda: flow.times[-1] > paused + 0.6, 20)
+            time.sleep(0.5)
+        self.expect_order(flow)
+
+    def test_known_issue_even_shares_outlast_a_crash(self):
+        self.lay()
+        self.router.override("even-shares")
+        self.router.nodes["s0"].kill()
+        self.router.nodes["s0"].wait()
+        time.sleep(0.1)
+        self.expect_nothing_from(MEMBERS[0])  # If anything passes, the known issue has gone.
 
     def test_each_outage_policy(self):
         self.lay()

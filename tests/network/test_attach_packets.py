@@ -12,7 +12,8 @@ import threading
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, masquerade, skip_without_bpf, slow_down
+from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_link, masquerade, skip_without_bpf,
+                             slow_down)
 from flows import (CAP, LENGTH, SO_RCVBUFFORCE, UDP_SEGMENT, Flow, answers, fullest_second, socket_on,
                    socket_pair)
 from layouts import bridge_over, on_router, spare_port
@@ -207,6 +208,36 @@ class Packets(RouterTest):
         with Flow(MEMBERS[0], CAP, inwards=True) as near, Flow(NEIGHBOUR, CAP, inwards=True) as far:
             eventually(lambda: min(len(near.times), len(far.times)) > 100, 20)
         self.expect_bill("ingress", near, far)
+
+    def test_bills_what_a_process_reads_from_the_other_end_of_a_veth(self):
+        self.lay(cap=None)
+        on_router("ip link add near up type veth peer name far", "ip link set far up",
+                  "ip address add 192.0.2.1/24 dev near",
+                  "ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev near")
+        self.start("10Gbps")
+        with (socket_on("customer", MEMBERS[0], socket.SOCK_DGRAM) as sender,
+              made_on("router", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)) as receiver):
+            receiver.bind(("far", 0x0800))
+            for _ in range(20):
+                sender.sendto(bytes(1000), ("192.0.2.2", 9))
+            self.expect_bytes("egress", sum(drain(receiver)))
+
+    def test_a_member_with_two_links_pays_at_the_entry_of_both(self):
+        """If it changed between that and the exit, its packets could overtake each other."""
+        self.lay(cap=None)
+        lay_link("lan1", "customer", ("100.64.1.1",), ("100.64.1.2",), "eth1")
+        on_router("sysctl -w net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.lan1.rp_filter=0")
+        self.router.write_region(["lan0", "lan1"])
+        self.start("10Gbps")
+
+        def routed_of_one_on_each_link():
+            for gateway in GATEWAYS[0], "100.64.1.1":
+                run(f"ip route replace {OUTSIDE[0]} via {gateway} src {MEMBERS[0]}", "customer")
+                answers("customer", OUTSIDE[0])
+            return json.loads(run("nstat -asjz IpForwDatagrams", "router"))["kernel"]
+        before = routed_of_one_on_each_link()
+        self.router.tidegate("group set acme --cap blocked --wait")
+        self.assertEqual(routed_of_one_on_each_link(), before)
 
     def test_neighbour_discovery_carries_next_to_nothing_for_a_blocked_member(self):
         self.lay_as_bridge("blocked")

@@ -14,7 +14,7 @@ import unittest.mock
 from attached_router import (MEMBERS, OUTSIDE, AttachedRouter, attach_program, lay_link, masquerade,
                              skip_without_bpf, slow_down, speed_up)
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on
-from layouts import filter_all, on_router
+from layouts import bridge_over, filter_all, on_router
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
@@ -136,6 +136,30 @@ class Queues(RouterTest):
             speed_up("entrance")
             eventually(lambda: len(slow.times) >= expected, 10)
 
+    def test_a_bridges_backlog_outlasts_a_reload_and_none_of_it_leaves_unbilled_after_a_stop(self):
+        def fill_queue():
+            slow_down("br0", "8kbit")
+            flow.send = lambda payload: flow.sender.sendto(payload, flow.target)
+            eventually(lambda: backlog_of("br0") > 50)
+            flow.send = lambda _: None
+
+        self.lay(cap=None)
+        bridge_over("wan0", "198.51.100.1")
+        self.start("unlimited")
+        self.assertTrue(answers("router", OUTSIDE[0]))
+        with Flow(MEMBERS[0], CAP / 10) as flow:
+            fill_queue()
+            self.router.replace_server()
+            expected = len(flow.times) + backlog_of("br0") // 2  # The router's own packets are there too.
+            speed_up("br0")
+            eventually(lambda: len(flow.times) >= expected and backlog_of("br0") == 0, 10)
+            on_router("tc qdisc delete dev br0 root")
+            fill_queue()
+            self.stop()
+            speed_up("br0")
+        self.router.start_server()
+        self.expect_bill("egress", flow)
+
     def test_a_packet_can_pay_the_surcharge_while_later_ones_are_at_the_daemon(self):
         """It cannot if it is released before the control thread has woken, so some pauses do lose packets."""
         def pause_loses_nothing():
@@ -192,8 +216,8 @@ class Queues(RouterTest):
         self.lay()
         run("tc qdisc add dev lan0 clsact", "router")
         run("tc filter add dev lan0 egress u32 match u32 0 0 classid :1", "router")
-        if (fullest := self.fullest_second_behind_a_class_that_holds_some_traffic()) > STRICT * CAP:
-            print(f"Known issue of a class that speeds up shows: a second held {fullest / CAP:.0%}")
+        queue = 1000 * 8 * LENGTH / CAP
+        self.expect_known_excess(self.fullest_second_behind_a_class_that_holds_some_traffic(), STRICT + queue)
 
     def test_keeps_the_cap_behind_a_queue_that_its_traffic_has_left_for_another_device(self):
         self.lay(cap=None)

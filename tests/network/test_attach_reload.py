@@ -112,6 +112,25 @@ class Reload(RouterTest):
             finally:
                 first.kill()
 
+    def test_a_server_that_forwards_without_a_lease_is_not_replaced(self):
+        self.lay()
+        self.addCleanup(self.stop_reloaded_server)
+        self.router.override("forward-all")
+        new = subprocess.Popen(self.router.node_command("server"), stderr=subprocess.PIPE, text=True)
+        with new.stderr:
+            self.assertIn("running already", new.stderr.readline())
+            time.sleep(0.3)  # It has its table, but watches the queues for a second before it takes over.
+            new.send_signal(signal.SIGSTOP)
+            self.router.nodes["a0"].send_signal(signal.SIGSTOP)
+            eventually(lambda: not self.router.is_leased())
+            new.send_signal(signal.SIGCONT)
+            self.assertNotEqual(new.wait(30), 0)
+            self.assertIn("without a lease", new.stderr.read())
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+        self.router.nodes["a0"].send_signal(signal.SIGCONT)
+        eventually(self.router.is_leased)
+        self.router.replace_server()
+
     @unittest.skipUnless(os.environ.get("TIDEGATE_LAST_RELEASE"), "it takes the last release")
     def test_the_last_release_hands_over_and_takes_over(self):
         programs = (str(pathlib.Path(os.environ["TIDEGATE_LAST_RELEASE"]).absolute()), self.program)

@@ -11,9 +11,11 @@ import sys
 import time
 import unittest
 
-from attached_router import (BPF_TCX, MEMBERS, OUTSIDE, PACKAGING, PINS, lay_lan, lay_link, mount_pins,
-                             put_in_front, skip_without_bpf, unit_setting, with_units_capabilities)
+from attached_router import (BPF_TCX, GATEWAYS, MEMBERS, OUTSIDE, PACKAGING, PINS, lay_lan, lay_link,
+                             mount_pins, put_in_front, skip_without_bpf, unit_setting,
+                             with_units_capabilities)
 from flows import CAP, Flow, answers, socket_on
+from layouts import on_router, spare_port
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
@@ -69,6 +71,17 @@ class Setup(RouterTest):
         self.start("blocked")
         for target in ("192.0.2.77", "-b 100.64.0.255"):
             run(f"ping -c 1 -w 10 {target}", "customer")
+        self.assertFalse(answers("customer", OUTSIDE[0]))
+
+    def test_a_device_that_is_taken_off_the_list_passes_only_the_routers_own_packets(self):
+        self.lay(cap=None)
+        on_router("ip address flush dev lan0", "ip link add guest up type bridge",
+                  "ip link add left up master guest type veth peer name right", "ip link set right up",
+                  "ip link set lan0 master guest", f"ip address add {GATEWAYS[0]}/24 dev right")
+        self.start()
+        self.router.write_region([spare_port("lan1")])
+        self.router.replace_server()
+        self.assertTrue(answers("router", MEMBERS[0]))
         self.assertFalse(answers("customer", OUTSIDE[0]))
 
     def test_restores_taps_that_are_set_down_or_deleted(self):

@@ -7,9 +7,9 @@ import sys
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf, slow_down, speed_up
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, masquerade, skip_without_bpf, slow_down, speed_up
 from flows import CAP, LENGTH, Flow, OffloadedFlow, answers, fullest_second, socket_on
-from layouts import filter_all, on_router, tunnel
+from layouts import filter_all, on_router, spare_port, tunnel
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
@@ -54,6 +54,44 @@ class Tunnels(RouterTest):
         self.expect_full_cap(flow)
         self.expect_bill("egress", flow)
 
+    def lay_tunnel_from_member(self):
+        self.lay(cap=None)
+        inner = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9")
+        run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
+        return inner
+
+    def expect_cap_and_bill_of(self, source):
+        with Flow(source, 2 * CAP) as flow:
+            eventually(lambda: len(flow.times) > 4000)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+
+    def test_a_mirror_of_what_comes_out_pays_nothing(self):
+        inner = self.lay_tunnel_from_member()
+        filter_all("vx0", "ingress", f"mirred egress mirror dev {spare_port('mon0')}")
+        self.start()
+        self.expect_cap_and_bill_of(inner)
+
+    def test_bills_the_member_for_what_comes_out_is_translated_and_waits_before_another(self):
+        inner = self.lay_tunnel_from_member()
+        for host, far, last in ("router", OUTSIDE[0], 1), ("internet", "198.51.100.1", 2):
+            run(f"ip link add vx1 up type vxlan id 2 remote {far} dstport 4789", host)
+            run(f"ip address add 203.0.113.{last}/24 dev vx1", host)
+        run("ip route add 203.0.113.2 via 100.64.9.1", "customer")
+        on_router("tc qdisc add dev vx1 root tbf rate 8mbit burst 10k limit 10m")
+        masquerade()
+        self.start()
+        with Flow(inner, 2 * CAP, sockets=ends(inner, "203.0.113.2")) as flow:
+            eventually(lambda: len(flow.times) > 1000)
+        self.expect_bill("egress", flow)
+
+    def test_what_an_exempt_address_sends_into_it_is_free(self):
+        inner = self.lay_tunnel_from_member()
+        self.start()
+        self.router.tidegate(f"group set own --mode exempt --members {OUTSIDE[0]} --wait")
+        with Flow(inner, 2 * CAP, inwards=True) as flow:
+            eventually(lambda: fullest_second(flow) > 1.5 * CAP, 10)
+
     def test_caps_what_comes_by_its_multicast_group(self):
         self.lay(cap=None)
         for host, link, last in ("router", "lan0", 1), ("customer", "eth0", 2):
@@ -62,15 +100,10 @@ class Tunnels(RouterTest):
             run(f"ip address add 100.64.9.{last}/24 dev vx0", host)
         run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
         self.start()
-        with Flow("100.64.9.2", 2 * CAP) as flow:
-            eventually(lambda: len(flow.times) > 4000)
-        self.expect_full_cap(flow)
-        self.expect_bill("egress", flow)
+        self.expect_cap_and_bill_of("100.64.9.2")
 
     def test_bills_what_has_waited_before_it_while_others_talk_to_the_router(self):
-        self.lay(cap=None)
-        inner = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9")
-        run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
+        inner = self.lay_tunnel_from_member()
         on_router("ip link add entrance up type ifb")
         slow_down("entrance", "8kbit")
         filter_all("lan0", "ingress", "mirred egress redirect dev entrance")  # Only IPv4.

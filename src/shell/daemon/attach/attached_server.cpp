@@ -65,6 +65,7 @@ absl::Status serve(const Program& program, Attachment& attachment, std::vector<T
     table.turn();
     host.obey(process);
     each_turn();
+    if (host.node().has_left(local_now())) program.shared->has_closed_bills.update(true);
     due = host.flush();
     process.publish(host.gauges());
   }
@@ -125,6 +126,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   }
   TIDEGATE_TRY(host.start(file, process.faults()));
   if (handover) host.inherit(*handover);
+  adopt_passages(program, entry.attach.front());
   {
     SuccessorPort successor_port(entry, host, successor);
     if (const absl::Status status = successor_port.open(directory); !status.ok())
@@ -134,6 +136,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
       is_attached = true;
       if (attachment.has_begun()) caller.tell_of_success();
       service.turn(host, process, successor);
+      successor_port.turn(service.is_restarting());
     };
     TIDEGATE_TRY(serve(program, attachment, taps, kernel, host, process, each_turn));
   }

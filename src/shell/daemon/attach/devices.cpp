@@ -204,6 +204,14 @@ absl::Status Attachment::attach_to_exit(const Device& device, const Fd& code) {
   return status.ok() ? status : in_context(device.name, status);
 }
 
+// An earlier daemon's programs would not know this one's notes on the machine's own packets.
+absl::Status Attachment::keep_closed(const Device& device) {
+  const Hook incoming{device.index, Hook::Side::kIncoming};
+  if (has_begun_ || std::ranges::count(names_, device.name) > 0) return absl::OkStatus();
+  TIDEGATE_TRY(keep_first(incoming, program_.incoming_stand_in, device.name));
+  return keep_first({device.index, Hook::Side::kOutgoing}, program_.outgoing_stand_in, device.name);
+}
+
 // It tries all devices, and returns the first failure.
 absl::Status Attachment::attach_to_exits() {
   TIDEGATE_ASSIGN(std::vector<Device> devices, list_devices());
@@ -217,7 +225,11 @@ absl::Status Attachment::attach_to_exits() {
     const Fd* const code = exit_program(program_, device);
     // A device with any other program on its incoming side is attached, or was once, or is one of the TAPs.
     const OwnProgram incoming = Hook{device.index, Hook::Side::kIncoming}.own_program();
-    if (code == nullptr || (incoming && incoming.name != kUnwrappingName)) continue;
+    if (incoming && incoming.name != kUnwrappingName) {
+      if (!is_tap(device)) result.Update(keep_closed(device));
+      continue;
+    }
+    if (code == nullptr) continue;
     const absl::Status status = attach_to_exit(device, *code);
     if (status.ok()) exits.insert(device.index);
     // A device that is down, or has just been deleted, needs no program.

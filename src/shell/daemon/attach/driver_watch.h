@@ -10,8 +10,8 @@ namespace tidegate::attach {
 // finds out afterwards, from the devices' counters.
 class DriverWatch {
  public:
-  // Long enough for a driver to send and count what it has taken.
-  static constexpr Duration kLookGap = 250ms;
+  // With a look itself, long enough for a driver to send and count what it has taken.
+  static constexpr Duration kLookGap = 200ms;
 
   explicit DriverWatch(const Program& program) : program_(program) {}
 
@@ -20,15 +20,23 @@ class DriverWatch {
   [[nodiscard]] absl::Status look(Instant now);
 
  private:
-  // One device's counts of frames. The first three wrap round.
+  using Frames = decltype(CoreMemory::xdp_frames);
+
+  // One device's counts of frames. Totals wrap round.
   struct Counts {
-    std::uint32_t given = 0;
-    std::uint32_t sent = 0;  // With the kernel's own.
-    std::uint32_t refused = 0;
-    std::uint32_t owed = 0;  // Given since the last look, and not yet sent.
+    std::uint32_t of_xdp = 0;
+    std::uint32_t of_kernel = 0;
+    std::uint32_t due_of_kernel = 0;  // The same, a moment earlier.
+    std::uint32_t sent = 0;
+    std::uint32_t faults = 0;
+    std::uint32_t queue_drops = 0;
+    std::uint32_t queued = 0;
+    std::uint32_t owed = 0;  // Not sent, but perhaps still on their way.
+    bool is_used = false;    // By XDP, since the look before.
   };
 
-  [[nodiscard]] bool has_lost_frames(int device, std::uint32_t sent, std::uint32_t refused);
+  [[nodiscard]] std::uint32_t sum(Frames CoreMemory::* frames, int device) const;
+  [[nodiscard]] bool has_lost_frames(int device, Counts present);
   void rest(Instant now, std::string_view device);
 
   const Program& program_;

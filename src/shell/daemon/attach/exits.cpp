@@ -24,6 +24,8 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
       .kind = std::string(text_of(find_attribute(find_attribute(attributes, IFLA_LINKINFO), IFLA_INFO_KIND))),
       .master = value_of<int>(find_attribute(attributes, IFLA_MASTER))};
   device.mtu = value_of<int>(find_attribute(attributes, IFLA_MTU));
+  const auto counts = value_of<rtnl_link_stats>(find_attribute(attributes, IFLA_STATS));
+  device.drops = counts.tx_dropped + counts.tx_errors;
   device.is_up = (header.ifi_flags & IFF_UP) != 0;
   device.has_xdp =
       value_of<std::uint8_t>(find_attribute(find_attribute(attributes, IFLA_XDP), IFLA_XDP_ATTACHED)) != 0;

@@ -16,6 +16,7 @@ struct Device {
   int lower = 0;      // The device of this namespace that it sends through, if there is just one.
   int master = 0;     // The bond or the bridge that it is a part of.
   int mtu = 0;
+  std::uint32_t drops = 0;  // Of outgoing packets, by its driver, ever.
   bool is_up = false;
   bool has_xdp = false;
   int peer = 0;                  // The other end of a veth, if that is in this namespace.

@@ -91,7 +91,14 @@ class Sorter {
   bool has_more_to_do(const Device& device) {
     const Way way = way_of(device);
     return way == Way::kBridge || way == Way::kTunnel ||
-           (way == Way::kPair && !is_attached(by_index_[device.peer]));
+           (way == Way::kPair && !is_attached(by_index_[device.peer]) && !ends_at(by_index_[device.peer]));
+  }
+
+  // Whether the kernel has no use for what comes in there, so that it is for a switch in user space.
+  [[nodiscard]] bool ends_at(const Device& peer) const {
+    return peer.master == 0 && !layout_.addressed.contains(peer.index) &&
+           !layout_.redirecting.contains(peer.index) &&
+           std::ranges::count(layout_.devices, peer.index, &Device::lower) == 0;
   }
 
   bool needs_program_below(const std::vector<int>& stack) {
@@ -188,7 +195,10 @@ bool is_guarded(const Device& device) {
 absl::Status read_layout(Layout& layout) {
   using netlink::attribute;
   TIDEGATE_ASSIGN(layout.devices, list_devices());
-  layout.mirrored_to = layout.redirected_to = layout.filtered = {};
+  layout.mirrored_to = layout.redirected_to = layout.filtered = layout.redirecting = layout.addressed = {};
+  TIDEGATE_TRY(netlink::list(RTM_GETADDR, ifaddrmsg{}, [&](const ifaddrmsg& address, std::string_view) {
+    if (address.ifa_scope != RT_SCOPE_LINK) layout.addressed.insert(static_cast<int>(address.ifa_index));
+  }));
   const std::string kind = attribute(TCA_ACT_KIND, std::string("mirred\0\0", 8));
   // It fails on a kernel without tc actions, which then has none.
   netlink::dump(RTM_GETACTION, netlink::bytes_of(tcamsg{}) + attribute(TCA_ROOT_TAB, attribute(1, kind)),
@@ -201,6 +211,8 @@ absl::Status read_layout(Layout& layout) {
   for (const Device& device : layout.devices) {
     if (Hook{device.index, Hook::Side::kOutgoing}.count_all().value_or(0) > 1)
       layout.filtered.insert(device.index);
+    if (device.peer != 0 && Hook{device.index, Hook::Side::kIncoming}.count_all().value_or(0) > 0)
+      layout.redirecting.insert(device.index);
   }
   return absl::OkStatus();
 }

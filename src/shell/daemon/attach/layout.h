@@ -17,7 +17,9 @@ struct Layout {
   std::set<int> mirrored_to;    // By some tc action.
   std::set<int> redirected_to;  // The same.
   std::set<int> filtered;       // They have other outgoing filters than the program.
+  std::set<int> redirecting;    // Ends of veths here that have incoming filters, while some action redirects.
   std::set<int> guarded;        // See is_guarded().
+  std::set<int> addressed;      // They have an address that is more than their link's own.
   std::set<int> timed;          // Their queues send by delivery time, so no note may enter those.
   std::set<int> returned_to;    // These two are as in ExitState.
   std::set<int> returned_from;
@@ -35,7 +37,8 @@ struct Exit {
 
 [[nodiscard]] std::vector<Exit> sort_exits(const Layout& layout);
 
-// Fills in `devices`, `mirrored_to`, `redirected_to` and `filtered` from the kernel.
+// Fills in `devices`, `addressed`, `mirrored_to`, `redirected_to`, `filtered` and `redirecting` from the
+// kernel.
 [[nodiscard]] absl::Status read_layout(Layout& layout);
 
 // Whether an attached device has no other incoming filter, and no link address but its own.

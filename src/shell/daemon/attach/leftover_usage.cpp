@@ -1,6 +1,7 @@
 #include "daemon/attach/leftover_usage.h"
 
 #include <bpf/bpf.h>
+#include <net/if.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -113,6 +114,22 @@ std::optional<LeftoverUsage> take_leftover_usage() {
     if (std::optional<LeftoverUsage> found = take_from(program.code)) return found;
   }
   return std::nullopt;
+}
+
+void adopt_passages(const Program& program, const std::string& device) {
+  const OwnProgram last =
+      Hook{static_cast<int>(if_nametoindex(device.c_str())), Hook::Side::kOutgoing}.own_program();
+  if (!last.code) return;
+  for (const Fd& map : open_maps_of(last.code)) {
+    const Mapping<CoreMemory> cores = map_array<CoreMemory>(map);
+    for (std::size_t i = 0; i < std::min(cores.items.size(), program.cores.size()); ++i) {
+      const CoreMemory& old = cores.items[i];
+      if (old.layout != UsageNotes::kLayout || !old.has_queued_notes) continue;
+      program.cores[i].passages = old.passages;
+      for (std::size_t place = 0; place < kPassages; ++place)
+        program.cores[i].needed_until[place].set(old.needed_until[place].get());
+    }
+  }
 }
 
 absl::Status close_usage(const RegionFile& file, NodeId self, const std::optional<LeftoverUsage>& leftover) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "daemon/attach/program.h"
 #include "daemon/region_file.h"
 #include "packet/verdict.h"
 
@@ -23,5 +24,9 @@ struct LeftoverUsage {
 // usage, this first runs it, with no packets, until the allocators have booked that, or for ten seconds.
 [[nodiscard]] absl::Status close_usage(const RegionFile& file, NodeId self,
                                        const std::optional<LeftoverUsage>& leftover);
+
+// Takes over the Passages of the daemon whose programs are still on that attached device. The packets in the
+// queues before an exit would otherwise be dropped.
+void adopt_passages(const Program& program, const std::string& device);
 
 }  // namespace tidegate::attach

@@ -84,6 +84,7 @@ struct alignas(4) Toll {
 
 // Where a packet was taken out of the kernel, and what it would lose on its way through a TAP.
 struct Origin {
+  Address source;  // Before NAT.
   std::uint32_t device;
   std::uint32_t mark;
   std::uint32_t priority;

@@ -111,6 +111,7 @@ absl::Status load_code(Program& program) {
   program.incoming_stand_in = take("tidegate_no_in");
   program.outgoing_stand_in = take("tidegate_no_out");
   program.reminder_filter = take("tidegate_remind");
+  program.notice_filter = take("tidegate_notice");
   program.probe_filter = take("tidegate_wire");
   program.early = take("tidegate_xdp");
   program.returning = take("tidegate_back");
@@ -143,6 +144,7 @@ absl::StatusOr<Program> Program::load() {
   program.cores = {static_cast<CoreMemory*>(first_core), static_cast<std::size_t>(cores)};
   for (std::uint32_t number = 0; number < program.cores.size(); ++number) {
     program.cores[number].page_item = kFirstCorePage + number;
+    program.cores[number].layout = UsageNotes::kLayout;
     program.cores[number].random = random_seed();
   }
   TIDEGATE_ASSIGN(program.first_pages, program.add_pages(0));
@@ -158,6 +160,7 @@ absl::Status Program::pin() const {
                                &incoming_stand_in, &outgoing_stand_in, &early, &returning})
     TIDEGATE_TRY(pin_program(*code));
   TIDEGATE_TRY(pin_map(shared_map));
+  TIDEGATE_TRY(pin_map(core_map));
   return pin_map(page_map);
 }
 

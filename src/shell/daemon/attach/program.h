@@ -46,6 +46,7 @@ struct Program {
   Fd early;            // For a device's driver.
   Fd returning;        // For what the daemon writes to a TAP.
   Fd reminder_filter;  // For the socket that takes the reminders.
+  Fd notice_filter;    // For the sockets that tell of changes which bear on XDP.
   Fd probe_filter;     // For a packet socket, which sees what leaves a device's queue.
 
   Fd shared_map;

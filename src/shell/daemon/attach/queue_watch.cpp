@@ -61,6 +61,7 @@ void QueueWatch::run(const std::stop_token& stop) {
     const bool has_changed = (changes.ok() && netlink::discard_notices(*changes)) || now >= devices_due;
     if (has_changed) {
       read_layout(layout_).IgnoreError();
+      check_drivers(now);
       devices_due = now + kDeviceGap;
     }
     const auto qdiscs = static_cast<std::int64_t>(read_queues());
@@ -70,6 +71,22 @@ void QueueWatch::run(const std::stop_token& stop) {
     publish(local_now());
     std::this_thread::sleep_for(kLookGap + qdiscs * kGapForEachQdisc);
   }
+}
+
+// A driver drops packets after their bill, unless they are traced and it says so.
+void QueueWatch::check_drivers(Instant now) {
+  std::map<int, Driver> drivers;
+  for (const Device& device : layout_.devices) {
+    Place& place = places_[device.index % kExits];
+    const Driver present =
+        drivers[device.index] = {device.drops, wrapped_at(shared_.exits, device.index).refusals.load(), now};
+    const auto last = drivers_.find(device.index);
+    if (last == drivers_.end() || present.drops == last->second.drops || place.used_at < last->second.read_at)
+      continue;
+    place.troubled_at = now;
+    if (present.refusals == last->second.refusals) ++shared_.billing_doubts;
+  }
+  drivers_ = std::move(drivers);
 }
 
 // Returns whether there is anything new. A device that is deleted takes its part with it.

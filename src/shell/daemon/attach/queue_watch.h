@@ -48,6 +48,13 @@ class QueueWatch {
         false;  // Or has in the last second: members' packets may be what its surcharge is for.
   };
 
+  struct Driver {
+    std::uint32_t drops = 0;
+    std::uint32_t refusals = 0;
+    Instant read_at;
+  };
+
+  void check_drivers(Instant now);
   void run(const std::stop_token& stop);
   [[nodiscard]] bool learn_from_packets();
   [[nodiscard]] bool check_next_guard(Instant now);
@@ -71,6 +78,7 @@ class QueueWatch {
   Instant looked_at_ = started_at_ - 3s;  // So a backlog from before the start is taken to be old.
   std::map<int, Queues> queues_;          // By device, for those that have any.
   std::map<int, Instant> discarded_;      // Backlogs that have just vanished, and when each had begun.
+  std::map<int, Driver> drivers_;
   std::map<std::size_t, Place> places_;
   std::int64_t unexplained_drops_ = 0;
   std::jthread thread_;

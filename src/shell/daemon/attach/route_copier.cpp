@@ -14,6 +14,7 @@
 #include "daemon/attach/xdp_obstacles.h"
 #include "net/clock.h"
 #include "net/netlink.h"
+#include "net/socket.h"
 
 namespace tidegate::attach {
 namespace {
@@ -37,12 +38,19 @@ RouteCopier::RouteCopier(const Program& program, std::vector<std::string> device
 absl::Status RouteCopier::start() {
   if (devices_.empty()) return absl::OkStatus();
   constexpr std::uint32_t kGroups =
-      groups({RTNLGRP_LINK, RTNLGRP_NEIGH, RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV4_RULE,
-              RTNLGRP_IPV4_NETCONF, RTNLGRP_IPV6_IFADDR, RTNLGRP_IPV6_ROUTE, RTNLGRP_IPV6_RULE,
-              RTNLGRP_IPV6_NETCONF, RTNLGRP_NEXTHOP, RTNLGRP_TC});
-  TIDEGATE_ASSIGN(changes_[0], netlink::subscribe(NETLINK_ROUTE, kGroups, "the routes"));
-  TIDEGATE_ASSIGN(changes_[1], netlink::subscribe(NETLINK_NETFILTER, groups({NFNLGRP_NFTABLES}), "nftables"));
-  changes_[2] = netlink::subscribe(NETLINK_XFRM, groups({XFRMNLGRP_POLICY}), "IPsec").value_or(Fd());
+      groups({RTNLGRP_LINK, RTNLGRP_IPV4_IFADDR, RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV4_RULE, RTNLGRP_IPV4_NETCONF,
+              RTNLGRP_IPV6_IFADDR, RTNLGRP_IPV6_ROUTE, RTNLGRP_IPV6_RULE, RTNLGRP_IPV6_NETCONF,
+              RTNLGRP_NEXTHOP, RTNLGRP_TC});
+  TIDEGATE_ASSIGN(changes_[0], netlink::subscribe(NETLINK_ROUTE, groups({RTNLGRP_NEIGH}), "the neighbours"));
+  TIDEGATE_ASSIGN(changes_[1], netlink::subscribe(NETLINK_ROUTE, kGroups, "the routes"));
+  TIDEGATE_ASSIGN(changes_[2], netlink::subscribe(NETLINK_NETFILTER, groups({NFNLGRP_NFTABLES}), "nftables"));
+  changes_[3] = netlink::subscribe(NETLINK_XFRM, groups({XFRMNLGRP_POLICY}), "IPsec").value_or(Fd());
+  changes_[4] = features_.subscribe();
+  // Neighbours change state all the time.
+  for (const Fd& notices : std::span(changes_).subspan(1)) {
+    if (notices && !set_option(notices, SOL_SOCKET, SO_ATTACH_BPF, program_.notice_filter.get()))
+      return errno_status("cannot let XDP watch for changes");
+  }
   for (const Family family : {Family::kIpv4, Family::kIpv6}) refresh(family, /*has_changed=*/true);
   thread_ = std::jthread(std::bind_front(&RouteCopier::run, this));
   return absl::OkStatus();
@@ -51,14 +59,18 @@ absl::Status RouteCopier::start() {
 // A notice may come a moment before its change is whole, so one more copy follows once all is quiet. Some
 // obstacles give no notice, so it also looks for those whenever it looks at the drivers.
 void RouteCopier::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "routes");
   std::vector<pollfd> inputs(changes_.size());
   std::ranges::transform(changes_, inputs.begin(),
                          [](const Fd& notices) { return pollfd{.fd = notices.get(), .events = POLLIN}; });
   bool has_changed = false;
+  std::uint64_t notices = 0;
   for (Instant next_look = kLongAgo; !stop.stop_requested();) {
     poll(inputs.data(), inputs.size(), kStopCheckMs);
+    const std::uint64_t earlier_notices = std::exchange(notices, program_.shared->notices_come);
     const bool had_changed =
-        std::exchange(has_changed, std::ranges::count_if(changes_, netlink::discard_notices) > 0);
+        std::exchange(has_changed, std::ranges::count_if(changes_, netlink::discard_notices) > 0 ||
+                                       notices != earlier_notices);
     const Instant start = local_now();
     if (start >= next_look) {
       losses_ = drivers_.look(start);
@@ -67,6 +79,7 @@ void RouteCopier::run(const std::stop_token& stop) {
       continue;
     }
     for (const Family family : {Family::kIpv4, Family::kIpv6}) refresh(family, has_changed || had_changed);
+    program_.shared->notices_heeded = earlier_notices;
     for (const Instant end = local_now() + kRests * (local_now() - start);
          !stop.stop_requested() && local_now() < end;)
       std::this_thread::sleep_for(std::min<Duration>(end - local_now(), kStopCheckMs * 1ms));
@@ -84,6 +97,10 @@ absl::Status RouteCopier::copy_routes(Copy& copy, Family family) const {
 void RouteCopier::refresh(Family family, bool has_changed) {
   Copy& copy = copies_.at(family == Family::kIpv4 ? 0 : 1);
   absl::Status status = losses_.ok() ? check_no_obstacle(family, devices_) : losses_;
+  if (status.ok()) {
+    status = features_.check_take_frames(devices_);
+    if (!status.ok() && !copy.routes.empty()) ++program_.shared->billing_doubts;  // Some were on their way.
+  }
   const bool had_obstacle = std::exchange(copy.has_obstacle, !status.ok());
   if (status.ok() && !has_changed && !had_obstacle) return;
   if (status.ok()) status = copy_routes(copy, family);

@@ -8,6 +8,7 @@
 
 #include "daemon/attach/driver_watch.h"
 #include "daemon/attach/program.h"
+#include "daemon/attach/xdp_features.h"
 
 namespace tidegate::attach {
 
@@ -39,8 +40,12 @@ class RouteCopier {
   std::vector<std::string> devices_;
   std::array<Copy, 2> copies_;  // IPv4's, then IPv6's.
   DriverWatch drivers_;
-  absl::Status losses_;        // As that last found.
-  std::array<Fd, 3> changes_;  // Of the routes and devices, the firewall, and IPsec if the kernel has it.
+  absl::Status losses_;  // As that last found.
+  XdpFeatures features_;
+
+  // Of the neighbours, the routes and devices, the firewall, and if the kernel has them, IPsec and
+  // `features_`.
+  std::array<Fd, 5> changes_;
   std::jthread thread_;
 };
 

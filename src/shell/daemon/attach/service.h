@@ -43,6 +43,8 @@ class Service {
   // restart has brought none, and stops a successor together with the server.
   void turn(ServerHost& host, const Process& process, const Fd& successor) const;
 
+  [[nodiscard]] bool is_restarting() const { return abandoned_at_ != kNever; }
+
   // Tells systemd of the service's new main process. It would otherwise take the end of the old server for
   // the end of the service.
   void become_main() const;

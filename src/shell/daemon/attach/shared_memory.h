@@ -112,7 +112,6 @@ struct alignas(64) Handover {
   enum State : std::uint32_t { kFree, kFilling, kSent, kRead };
 
   struct Packet {
-    Address source;
     Address destination;
     Origin origin;
     CapId cap;             // Whose CapState counts it. 0 if the kernel could not tell.
@@ -176,10 +175,10 @@ struct Surcharged {
   std::atomic<std::uint64_t> debt;     // A SurchargeDebt.
 };
 
-// The attached device by which a source's packets have last come in, and gone on to an exit.
+// The attached devices by which a source's packets have come in, and gone on to an exit.
 struct alignas(8) Entrance {
-  std::uint32_t source = 0;  // Another hash of it.
-  std::uint32_t device = 0;
+  std::uint32_t source = 0;   // Another hash of it.
+  std::uint32_t devices = 0;  // A bit for each, by its index.
 
   bool operator==(const Entrance&) const = default;
 };
@@ -244,7 +243,7 @@ class OwnFilter {
 
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
-  // Raise it with any change to SharedMemory or the pages, so that no other release misreads them.
+  // Raise it with any change to this file, so that no other release misreads them.
   static constexpr std::uint64_t kLayout = 0x7467'0000'0018;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
@@ -299,6 +298,10 @@ struct SharedMemory {
   std::array<Unseen, 65'536> flows_unseen;
   std::array<Published<Entrance>, 65'536> entrances;  // By a hash of the source.
 
+  // The last tick in which an override or a trial has let a packet pass some of those, which are then
+  // dropped.
+  alignas(64) Published<std::uint64_t> overtaken_at;
+
   Bulletin bulletin;
   CreditDeadlines deadlines;
 
@@ -313,7 +316,10 @@ struct SharedMemory {
       blocks_outside_table;  // While there are any, the kernel cannot look addresses up.
 
   std::atomic<std::uint64_t> reminders_come;  // A filter on their socket counts them.
+  std::atomic<std::uint64_t> notices_come;    // The same for notices of changes that bear on XDP...
+  std::atomic<std::uint64_t> notices_heeded;  // ...which forwards only while its routes are as new.
   std::atomic<std::uint32_t> paged_caps;      // Each cap below this has its pages.
+  Published<bool> has_closed_bills;  // At an orderly stop. What comes out of a queue later is dropped.
   std::uint32_t tap_threads;
   OwnFilter own_filter;
 
@@ -452,8 +458,11 @@ struct CoreMemory {
   Published<std::uint64_t> unpoliced_packets;
 
   std::array<std::uint64_t, 20> frame;                      // See new_frame().
-  std::array<Published<std::uint32_t>, kExits> xdp_frames;  // Given to each of the XdpPorts, ever.
+  std::array<Published<std::uint32_t>, kExits> xdp_frames;  // Given to each of the XdpPorts, ever: by XDP...
+  std::array<Published<std::uint32_t>, kExits> kernel_frames;  // ...and by the kernel.
 
+  std::uint64_t layout;                       // As in the UsageNotes.
+  bool has_queued_notes;                      // Ever.
   std::array<Flood, 2> floods;                // For copies that pay no destination's cap, and those that do.
   std::array<std::uint32_t, kExits> flooded;  // By device: its index plus the number of its last Flood.
   std::array<Passage, kPassages> passages;

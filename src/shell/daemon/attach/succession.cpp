@@ -20,6 +20,7 @@ namespace {
 constexpr const char* kSocketName = "successor.socket";
 constexpr int kBufferBytes = 16 << 20;  // The feed asks again for what does not fit.
 constexpr Duration kReadinessPoll = 20ms;
+constexpr Duration kLeasePatience = 5s;
 
 // Each message is this, and then perhaps a body. Two releases share it, so it never changes, and kinds that a
 // release does not know are ignored.
@@ -30,6 +31,8 @@ struct Header {
     kOtherRelease,
     kKeyProof,   // With an empty frame, or with nothing in answer to one that was not authentic.
     kAddresses,  // With the old process's `control` and `health`, and a space between them.
+    kHoldOn,     // The old process forwards without a lease, so it has nothing to hand over...
+    kGoAhead,    // ...and that has ended.
   };
 
   std::uint32_t version = kControlVersion;
@@ -136,6 +139,7 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
   write(socket_, {.kind = Header::kKeyProof}, seal_frame(keys, entry.id, entry.id, {}));
   ServerNode& node = host.stand_by(file, *this);
   bool is_there = true;
+  bool must_hold_on = false;
   absl::Status refusal;
   std::optional<Addresses> old_addresses;
   const auto take = [&](const Message& message) {
@@ -146,12 +150,15 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
       refusal = absl::FailedPreconditionError(file.key_file.string() +
                                               " does not match the running server's cluster keys");
     if (message.header.kind == Header::kAddresses) old_addresses = parse_addresses(message.body);
+    if (message.header.kind == Header::kHoldOn) must_hold_on = true;
+    if (message.header.kind == Header::kGoAhead) must_hold_on = false;
     if (message.envelope.has_feed() && node.admits(local_now(), message.node(), message.envelope))
       node.receive(local_now(), message.node(), message.envelope);
   };
   host.loop().watch(socket_, EventLoop::Lane::kUrgent, [&] { is_there = read_one(socket_, take); });
 
   bool has_asked = false;
+  Instant gives_up_at = kNever;
   while (is_there && refusal.ok() && node.failure().ok() && (has_asked || !process.stop_requested())) {
     host.loop().run_once(std::min(node.next_deadline(), local_now() + kReadinessPoll));
     const Instant now = local_now();
@@ -160,7 +167,12 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
     if (has_asked || node.status(now).applied_version == 0 || node.next_deadline() <= now || !is_ready())
       continue;
     refusal.Update(check_ports(entry, old_addresses, node.region()));
-    if (!refusal.ok()) continue;
+    gives_up_at = std::min(gives_up_at, now + kLeasePatience);
+    if (must_hold_on && now >= gives_up_at)
+      refusal = absl::UnavailableError(
+          "the running server forwards without a lease, so a reload would stop its traffic: reload it once "
+          "it has one, or stop and start it");
+    if (!refusal.ok() || must_hold_on) continue;
     service.become_main();
     has_asked = write(socket_, {.kind = Header::kStop});
   }
@@ -192,11 +204,20 @@ absl::Status SuccessorPort::open(const std::filesystem::path& directory) {
   return absl::OkStatus();
 }
 
+void SuccessorPort::turn(bool is_restarting) {
+  if (!successor_) return;
+  const Gauges gauges = host_.gauges();
+  const bool holds_off = gauges.ready && !gauges.leased && !is_restarting;
+  if (holds_off != holds_off_ && write(successor_, {.kind = holds_off ? Header::kHoldOn : Header::kGoAhead}))
+    holds_off_ = holds_off;
+}
+
 // A second successor sees its connection end, and finds the TAP devices or the ports taken.
 void SuccessorPort::accept() {
   Fd connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
   if (!connection || successor_) return;
   successor_ = std::move(connection);
+  holds_off_ = false;
   enlarge_buffers(successor_, kBufferBytes);
   host_.loop().watch(successor_, EventLoop::Lane::kBulk, [this] { read(); });
 }

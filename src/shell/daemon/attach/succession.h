@@ -44,6 +44,10 @@ class SuccessorPort {
 
   [[nodiscard]] absl::Status open(const std::filesystem::path& directory);
 
+  // Call it in every turn. A successor is kept waiting while this process forwards without a lease, unless
+  // systemd `is_restarting` the server, which then ends in any case.
+  void turn(bool is_restarting);
+
  private:
   void accept();
   void read();
@@ -53,6 +57,7 @@ class SuccessorPort {
   ServerHost& host_;
   Fd listener_;
   Fd& successor_;
+  bool holds_off_ = false;  // As the successor has been told.
 };
 
 }  // namespace tidegate::attach

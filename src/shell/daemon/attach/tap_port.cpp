@@ -152,9 +152,14 @@ void TapPort::admit(Instant now) {
   arrived_.clear();
 }
 
-// A copy that comes after the first has gone pays for itself.
+// A copy that comes long after the first has gone pays for itself.
 bool TapPort::joins_first_copy(TakenPacket& packet) {
   if (packet.flood == 0) return false;
+  if (const Fate& fate = fate_of(packet);
+      fate.flood == packet.flood && local_now() < fate.at + kLossCheckGap) {
+    share_fate(packet, fate);
+    return true;
+  }
   const auto [others, is_first] = copies_.try_emplace(packet.flood);
   if (is_first) return false;
   if (held_bytes_ + packet.bytes.size() > kMaxHeldBytes) packet.bytes = std::vector<std::byte>();
@@ -163,18 +168,31 @@ bool TapPort::joins_first_copy(TakenPacket& packet) {
   return true;
 }
 
-// Sends them if the first has passed, and otherwise drops them.
+void TapPort::share_fate(TakenPacket& copy, const Fate& fate) {
+  if (fate.has_passed) {
+    const Toll own = std::exchange(copy.origin.toll, fate.toll);
+    const bool is_sent =
+        !copy.bytes.empty() &&
+        has_passed(taps_.write_copy(copy, fate.payers, fate.marks_congestion, local_now() + kLongestReturn));
+    copy.origin.toll = own;  // By which it counts as away.
+    if (!is_sent && fate.payers.destination != 0) taps_.doubt_bills();
+  }
+  taps_.finish(copy);
+}
+
+// Without a Release, the first has been dropped.
 void TapPort::end_copies(const TakenPacket& first, Release* release) {
   if (first.flood == 0) return;
+  Fate& fate = fate_of(first) = {.flood = first.flood, .at = local_now(), .toll = first.origin.toll};
+  if (release != nullptr) {
+    fate.payers = release->payers;
+    fate.marks_congestion = release->marks_congestion;
+    fate.has_passed = has_passed(*release);
+  }
   const auto others = copies_.extract(first.flood);
   for (TakenPacket& copy : others.mapped()) {
     held_bytes_ -= copy.bytes.size();
-    if (release != nullptr && has_passed(*release)) {
-      const bool is_sent =
-          !copy.bytes.empty() && has_passed(taps_.write_copy(copy, *release, local_now() + kLongestReturn));
-      if (!is_sent && release->payers.destination != 0) taps_.doubt_bills();
-    }
-    taps_.finish(copy);
+    share_fate(copy, fate);
   }
 }
 

@@ -31,12 +31,26 @@ class TapPort {
     Release* release = nullptr;  // Null unless it has been written.
   };
 
+  // What has become of the first copy of a flooded packet.
+  struct Fate {
+    std::uint64_t flood = 0;
+    Instant at;
+    Toll toll{};
+    Payers payers;
+    bool marks_congestion = false;
+    bool has_passed = false;
+  };
+
   void run(const std::stop_token& stop);
   void restore_taps();
   void release(Instant now);
   void admit(Instant now);
   void carry_out(TakenPacket packet, Decision decision);
   [[nodiscard]] bool joins_first_copy(TakenPacket& packet);
+  [[nodiscard]] Fate& fate_of(const TakenPacket& copy) {
+    return wrapped_at(fates_, scramble(copy.flood) >> 32U);
+  }
+  void share_fate(TakenPacket& copy, const Fate& fate);
   void end_copies(const TakenPacket& first, Release* release);
   void finish(const TakenPacket& packet, bool has_left);
   void send();
@@ -54,6 +68,7 @@ class TapPort {
 
   // By TakenPacket::flood, for each such packet that is here: the further copies that share its fate.
   absl::flat_hash_map<std::uint64_t, std::vector<TakenPacket>> copies_;
+  std::array<Fate, 4096> fates_;  // By a hash of the same, for copies that come later.
 
   // The batch in hand.
   std::vector<TakenPacket> arrived_;

@@ -147,7 +147,7 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
 
   PacketHeader header{kNoAddress, kNoAddress, packet.length, packet.markable};
   const Toll& toll = packet.origin.toll;
-  if (toll.direction == Direction::kEgress) header.source = packet.source;
+  if (toll.direction == Direction::kEgress) header.source = packet.origin.source;
   if (toll.direction == Direction::kIngress || toll.pays_both) header.destination = packet.destination;
   const std::size_t ip_offset = kVirtioHeaderBytes + kTagBytes + packet.link_bytes;
   const octets::Bytes ip = bytes.subspan(std::min(ip_offset, bytes.size()));
@@ -163,7 +163,7 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
       packet.origin.tab.flood == 0 ? 0 : std::uint64_t{packet.origin.tab.flood} << 32U | handover.read++;
   const Address peer = packet.hides_peer                      ? kNoAddress
                        : toll.direction == Direction::kEgress ? packet.destination
-                                                              : packet.source;
+                                                              : packet.origin.source;
   return TakenPacket{{bytes.begin(), bytes.end()}, header, origin, packet.cap, packet.flow, tap, peer, flood};
 }
 
@@ -192,11 +192,8 @@ Release& Taps::write(TakenPacket& packet, Payers payers, bool marks_congestion, 
   return write_at(1 + next_release_++ % (kReleases - 1), packet, payers, marks_congestion, deadline);
 }
 
-Release& Taps::write_copy(TakenPacket& copy, const Release& first, Instant deadline) {
-  const Toll own = std::exchange(copy.origin.toll, first.origin.toll);
-  Release& release = write_at(0, copy, first.payers, first.marks_congestion, deadline);
-  copy.origin.toll = own;  // By which it counts as away.
-  return release;
+Release& Taps::write_copy(TakenPacket& copy, Payers payers, bool marks_congestion, Instant deadline) {
+  return write_at(0, copy, payers, marks_congestion, deadline);
 }
 
 Release& Taps::write_at(std::uint32_t place, TakenPacket& packet, Payers payers, bool marks_congestion,

@@ -50,7 +50,8 @@ class Taps {
 
   // The same for a further copy of a packet that has been written. Its result is reused by the next such
   // call.
-  [[nodiscard]] Release& write_copy(TakenPacket& copy, const Release& first, Instant deadline);
+  [[nodiscard]] Release& write_copy(TakenPacket& copy, Payers payers, bool marks_congestion,
+                                    Instant deadline);
 
   // Adds those caps' SurchargeDebts to the packet's charge. They are still owed unless the packet `has_paid`.
   void take_on_debts(TakenPacket& packet, std::array<CapId, 2> caps);

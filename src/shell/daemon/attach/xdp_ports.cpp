@@ -115,7 +115,7 @@ absl::Status XdpPorts::detach_others() const {
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
   absl::Status result;
   for (const Device& device : devices) {
-    if (devices_.contains(device.index)) continue;
+    if (!device.has_xdp || devices_.contains(device.index)) continue;
     if (const absl::Status status = detach_xdp(device.index); !status.ok())
       result.Update(in_context(device.name, status));
   }

@@ -36,7 +36,6 @@ enum class Standing : std::uint8_t {
   frame.tab = passage.tab;
   if (frame.tab.path == 0 && frame.tab.entry_flow != 0) note_arrival(passage, frame.header.length);
   const bool is_unpaid = passage.kind == Passage::kUnpaid || passage.kind == Passage::kWaiting;
-  if (!is_unpaid && frame.tab.payers.empty()) return Standing::kPaid;
   frame.header.source = passage.source;
   frame.has_waited = is_late(passage.tick);
   frame.is_late = frame.has_waited && passage.kind != Passage::kQueued;
@@ -83,6 +82,7 @@ extern "C" {
 // Whether the packet is a further copy of the one in `flood`. Otherwise it takes that one's place. A core
 // sends all copies in a row, each to another device.
 [[gnu::noinline]] int joins_flood(__sk_buff* packet, FrameWords* words, int has_destination_cap) {
+  constexpr std::uint32_t kMostTicks = 32;  // A virtual core may be taken away between two copies.
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr) return 0;
   auto& frame = reinterpret_cast<Frame&>(*words);
@@ -95,7 +95,8 @@ extern "C" {
                                        frame.flow(Direction::kIngress));
   std::uint32_t& last = wrapped_at(core->flooded, packet->ifindex);
   const bool is_new_device = packet->ifindex != flood.first_device && last != packet->ifindex + flood.number;
-  const bool is_copy = flood.print == print && is_new_device && !is_late(flood.tick) &&
+  const bool is_copy = flood.print == print && is_new_device &&
+                       static_cast<std::uint32_t>(tick()) - flood.tick < kMostTicks &&
                        (frame.tab.root == 0 || frame.tab.root == flood.root);
   if (!is_copy) {
     flood = {.print = print,

@@ -213,7 +213,7 @@ extern "C" {
 // Puts the packet into its device's queue. It takes a Biller.
 [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, int biller) {
   CoreMemory* const core = this_core();
-  if (core == nullptr || words == nullptr) return kDrop;
+  if (core == nullptr || words == nullptr || shared().has_closed_bills.get()) return kDrop;
   // A copy overwrites the frame.
   const Tab tab = reinterpret_cast<Frame&>(*words).tab;
   const std::uint32_t length = reinterpret_cast<Frame&>(*words).header.length;

@@ -97,7 +97,7 @@ extern "C" [[gnu::noinline]] unsigned long least_cap(unsigned cap) {
   const Tap tap = must_cut ? kCuttingTap : state->tap.get();
   handover.age = 0;
   Handover::Packet& held = handover.packet;
-  held.source = frame.header.source;
+  held.origin.source = frame.header.source;
   held.destination = frame.header.destination;
   held.origin.device = packet.ifindex;
   held.origin.mark = packet.mark;
@@ -153,7 +153,10 @@ extern "C" [[gnu::noinline]] int take_back(__sk_buff* context, FrameWords* words
   packet.mark = release.origin.mark;
   packet.priority = release.origin.priority;
   if (release.marks_congestion) mark_congestion(packet, reinterpret_cast<Frame&>(*words));
-  const bool is_in_time = Clock::read().latest() < release.deadline;
+  const std::uint64_t overtaken_at = shared().overtaken_at.get();
+  const std::uint64_t now = tick();
+  const bool is_overtaken = static_cast<std::uint32_t>(now - release.origin.tick) >= now - overtaken_at;
+  const bool is_in_time = !is_overtaken && Clock::read().latest() < release.deadline;
   const bool decides =
       release.state.compare_exchange_strong(state, is_in_time ? Release::kPassed : Release::kDropped);
   return decides && is_in_time ? kGoOn : kDrop;

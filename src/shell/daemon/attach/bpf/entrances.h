@@ -15,7 +15,10 @@ inline void note_arrival(const Passage& passage, std::uint32_t length) {
       (has_trait(passage.device, kGuarded) || is_late(passage.tick) || unseen.bytes.fetch_sub(seen) < seen))
     unseen.bytes.store(0);
   const std::uint64_t hash = hash_of(passage.source);
-  wrapped_at(shared().entrances, hash >> 48U).update({static_cast<std::uint32_t>(hash), passage.device});
+  Published<Entrance>& known = wrapped_at(shared().entrances, hash >> 48U);
+  const Entrance before = known.get();
+  const auto source = static_cast<std::uint32_t>(hash);
+  known.update({source, (before.source == source ? before.devices : 0) | 1U << passage.device % 32U});
 }
 
 // Whether the machine will probably drop the packet, which must then use up no cap. It ignores a frame for
@@ -27,7 +30,8 @@ inline void note_arrival(const Passage& passage, std::uint32_t length) {
   if (packet.pkt_type == kForOtherHost && (traits & kPort) == 0) return true;
   const std::uint64_t hash = hash_of(frame.header.source);
   const Entrance usual = wrapped_at(shared().entrances, hash >> 48U).get();
-  return usual.source == static_cast<std::uint32_t>(hash) && usual.device != packet.ifindex;
+  return usual.source == static_cast<std::uint32_t>(hash) &&
+         (usual.devices >> packet.ifindex % 32U & 1U) == 0;
 }
 
 // A packet that is taken past the exits would never pay. So a flow may have only so many on their way there:

@@ -23,6 +23,8 @@ struct Frame {
   Tab tab;
   std::uint8_t link_bytes = ETH_HLEN;  // Of its device's own header.
   std::uint8_t hop_limit = 0;
+  bool is_in_driver = false;
+  bool follows_copy = false;  // Which has gone to the daemon.
   bool is_at_entry = false;
   bool has_waited = false;  // Inside the machine, since its last program...
   bool is_late = false;     // ...and no surcharge has paid for that.

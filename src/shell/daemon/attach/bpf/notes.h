@@ -35,7 +35,9 @@ inline constexpr unsigned kChoices = 4;
 extern "C" {
 [[gnu::noinline]] unsigned choose_passage(unsigned need) {
   CoreMemory* const core = this_core();
-  return core == nullptr ? 0 : take_place(core->needed_until, ++core->notes * kChoices, need);
+  if (core == nullptr) return 0;
+  if (need == static_cast<unsigned>(Need::kAfterQueue)) core->has_queued_notes = true;
+  return take_place(core->needed_until, ++core->notes * kChoices, need);
 }
 
 // Returns the index of the frame's source among the unpaid ones.

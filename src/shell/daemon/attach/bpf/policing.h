@@ -121,16 +121,19 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
   const Instant latest = clock.latest();
   const Bulletin& bulletin = shared().bulletin;
   core.last_packet.set(clock.now);
+  const bool daemon_runs = clock.since_turn < kLongestSilence;
+  if (frame.is_in_driver && !daemon_runs) return {};  // Nobody keeps its routes right.
   const bool is_current = !may_have_paused(core, clock.now) && latest < bulletin.serves_until.get() &&
                           latest < bulletin.uncapped_until.get();
-  const bool may_draw = is_current && clock.since_turn < kLongestSilence &&
-                        latest < shared().deadlines.until.load() &&
+  const bool may_draw = is_current && daemon_runs && latest < shared().deadlines.until.load() &&
                         latest < shared().deadlines.large_until.load();
 
   const GroupId slot = known_slot != kNoGroup ? known_slot : paying_slot(frame, direction);
   const CapId cap = slot == kUnknownSlot || slot == kNoGroup ? 0 : cap_id(slot, direction);
   if (slot != kUnknownSlot && bulletin.is_open(latest)) {
     if (is_cap_blocked(cap) != 0) return {.needs_lanes = true, .cap = cap};
+    if (daemon_runs && must_follow(frame, shared().unknown_cap, direction)) return {.may_draw = true};
+    if (cap != 0 && away_of(frame, cap).any()) shared().overtaken_at.update(tick());
     core.unpoliced_packets.add(1);
     return {.verdict = Verdict::kForward, .may_draw = may_draw, .cap = cap};
   }
@@ -145,7 +148,8 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
   if (state == nullptr) return {};
   if (frame.is_at_entry && is_starved(*state, clock.now)) return {.is_starved = true, .cap = cap};
   // A packet whose slot is known pays a second time, and is ahead of those that are at the daemon.
-  if (!is_current || (known_slot == kNoGroup && must_follow(frame, *state, direction)))
+  if (!is_current ||
+      (known_slot == kNoGroup && (frame.follows_copy || must_follow(frame, *state, direction))))
     return {.may_draw = may_draw, .cap = cap};
   if (may_draw && try_spend(core, cap, *state, frame.header.length))
     return {.verdict = Verdict::kForward, .may_draw = may_draw, .cap = cap};

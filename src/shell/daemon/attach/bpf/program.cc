@@ -97,6 +97,8 @@ int restore_note(Packet& packet) {
   if (core == nullptr || !ShortNote::has_spare(packet) || Note::on(packet).exists()) return kGoOn;
   Frame& frame = new_frame(*core);
   frame.header.source = ShortNote::spare_source(packet);
+  const std::uint32_t offset = packet.protocol == htobe16(ETH_P_IP) ? kTimeToLiveOffset : kHopLimitOffset;
+  call<BPF_FUNC_skb_load_bytes_relative>(&packet, offset, &frame.hop_limit, 1U, unsigned{BPF_HDR_START_NET});
   std::ignore = Note::write(packet, *core, frame, Passage::kUnpaid).try_put_on(packet);
   return kGoOn;
 }
@@ -161,6 +163,7 @@ extern "C" [[gnu::noinline]] unsigned dues_after_release(__sk_buff* packet, Fram
   const Toll toll = release.origin.toll;
   const bool is_for_source = toll.direction == Direction::kEgress;
   tab = release.origin.tab;
+  reinterpret_cast<Frame&>(*words).header.source = release.origin.source;
   if (is_for_source) tab.payers.source = release.payers.source;
   if (!is_for_source || toll.pays_both) tab.payers.destination = release.payers.destination;
   return std::bit_cast<unsigned>(Dues{
@@ -195,10 +198,12 @@ template <bool kFacesMembers>
   const int has_destination_cap =
       may_be_copy && dues.destination && slot_of(frame.header.destination) != kNoGroup ? 1 : 0;
   CoreMemory::Flood& flood = wrapped_at(core.floods, has_destination_cap);
-  if (may_be_copy && joins_flood(&packet, words_of(frame), has_destination_cap) != 0 &&
-      (flood.action == kGoOn || flood.action == kDrop)) {
-    frame.tab.payers = flood.payers;
-    return flood.action;
+  if (may_be_copy && joins_flood(&packet, words_of(frame), has_destination_cap) != 0) {
+    frame.follows_copy = flood.action != kGoOn && flood.action != kDrop;
+    if (!frame.follows_copy) {
+      frame.tab.payers = flood.payers;
+      return flood.action;
+    }
   }
   const int action = pay<kFacesMembers>(packet, core, frame, dues);
   if (frame.tab.flood != 0 && frame.tab.flood == flood.number) {
@@ -283,8 +288,12 @@ int stop_outgoing(Packet& packet) {
 
 extern "C" {
 [[gnu::section("tc")]] int tidegate_in(Packet* packet) { return police_incoming(*packet); }
-[[gnu::section("tc")]] int tidegate_out(Packet* packet) { return police_outgoing<true>(*packet, ETH_HLEN); }
-[[gnu::section("tc")]] int tidegate_exit(Packet* packet) { return police_outgoing<false>(*packet, ETH_HLEN); }
+[[gnu::section("tc")]] int tidegate_out(Packet* packet) {
+  return count_for_driver(*packet, police_outgoing<true>(*packet, ETH_HLEN));
+}
+[[gnu::section("tc")]] int tidegate_exit(Packet* packet) {
+  return count_for_driver(*packet, police_outgoing<false>(*packet, ETH_HLEN));
+}
 [[gnu::section("tc")]] int tidegate_ipexit(Packet* packet) { return police_outgoing<false>(*packet, 0); }
 [[gnu::section("tc")]] int tidegate_unwrap(Packet* packet) { return restore_note(*packet); }
 [[gnu::section("tc")]] int tidegate_no_in(Packet* packet) { return stop_incoming(*packet); }
@@ -292,6 +301,7 @@ extern "C" {
 [[gnu::section("tc")]] int tidegate_back(Packet* packet) { return send_back(*packet); }
 [[gnu::section("xdp.frags")]] int tidegate_xdp(xdp_md* context) { return police_early(*context); }
 [[gnu::section("socket")]] int tidegate_remind(Packet* packet) { return count_reminder(*packet); }
+[[gnu::section("socket")]] int tidegate_notice(Packet* packet) { return count_notice(*packet); }
 [[gnu::section("socket")]] int tidegate_wire(Packet* packet) { return end_probe(*packet); }
 }
 

@@ -90,6 +90,21 @@ int send(const xdp_md& context, const Frame& frame, const XdpRoute::Hop& hop, bo
   return call<BPF_FUNC_redirect>(hop.device, 0UL);
 }
 
+// For the DriverWatch. It takes what an outgoing program returns, and returns that.
+int count_for_driver(const Packet& packet, int action) {
+  if (action != kGoOn || wrapped_at(shared().xdp_ports, packet.ifindex).device.load() != packet.ifindex)
+    return action;
+  if (CoreMemory* const core = this_core()) wrapped_at(core->kernel_frames, packet.ifindex).add(1);
+  return action;
+}
+
+// For the RouteCopier's sockets. The kernel runs it inside the command that makes the change. Returns how
+// many bytes of the notice to keep.
+int count_notice(const Packet& packet) {
+  ++shared().notices_come;
+  return packet.len;
+}
+
 // Only a packet with one end to pay here stays in the driver: one that had paid its source could not climb.
 int police_early(const xdp_md& context) {
   CoreMemory* const core = this_core();
@@ -108,7 +123,9 @@ int police_early(const xdp_md& context) {
   const Direction direction = is_from_member ? Direction::kEgress : Direction::kIngress;
   if (core->climbing_flows != 0 && (core->climbing_flows & climbing_bit(frame, direction)) != 0)
     return XDP_PASS;
-  const Outcome outcome = decide(*core, frame, direction);
+  frame.is_in_driver = true;
+  const bool is_current = shared().notices_heeded.load() == shared().notices_come.load();
+  const Outcome outcome = is_current ? decide(*core, frame, direction) : Outcome{};
   if (outcome.verdict == Verdict::kHold) {
     core->climbing_flows |= climbing_bit(frame, direction);
     return XDP_PASS;

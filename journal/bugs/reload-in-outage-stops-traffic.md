@@ -1,0 +1,11 @@
+# A reload during an outage stopped a router
+
+**Found by** the tester of routers (a model).
+
+**How it showed.** A server that forwarded without a lease stopped when it was reloaded.
+
+**Cause.** It has nothing to hand over, so the new process waits like one that has crashed, and an override ends.
+
+**Fix.** The old process tells the new one to hold on. That waits 5 s for a lease, and then fails with the reason. `systemctl restart` goes ahead, and so does a reload from or to 0.4.0.
+
+**Test.** `Reload.test_a_server_that_forwards_without_a_lease_is_not_replaced`. The tester's script was lost.

@@ -1,0 +1,13 @@
+# A reload lost a bridge's backlog, and a stop its bill
+
+**Found by** the second tester of routers (a model).
+
+**How it showed.** With 1 s of queue on a bridge, a reload stopped traffic for 0.98 s. After a stop, up to 43 KB left unbilled. No release had this.
+
+**Cause.** Those packets are billed after the queue. The new program did not know their notes, and the old one billed after its last reading.
+
+**Fix.** A new daemon copies the last one's records, unless that is of another release. A stopped server drops what comes out later.
+
+**Test.** `Queues.test_a_bridges_backlog_outlasts_a_reload_*`. The tester's reload then stopped traffic for 0.03 s.
+
+**Cost.** 2.9 MB are copied for each core that has had packets before a queue.
