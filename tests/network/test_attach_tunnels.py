@@ -34,6 +34,8 @@ class Tunnels(RouterTest):
         with (Flow(MEMBERS[0], 2 * CAP, sockets=ends("100.64.0.77", inner)),
               OffloadedFlow(MEMBERS[0], CAP / 20, sockets=ends(MEMBERS[0], inner)) as flow):
             eventually(lambda: flow.sent > 5, 20)
+            flow.send = lambda _: None
+            time.sleep(0.5)  # Its receiver would take the pause before the last packet for the end.
         self.expect_bill("egress", flow)
 
     def test_packets_between_members_pay_their_source_once(self):
