@@ -69,6 +69,15 @@ TEST_F(FileDiskTest, WhatRootWritesBelongsToTheOwnerOfTheDirectory) {
               AllOf(testing::SizeIs(testing::Ge(4)), testing::Each(testing::Pair(testing::_, kService))));
 }
 
+TEST_F(FileDiskTest, RootTakesNoFileFromItsOwner) {
+  constexpr uid_t kService = 65'534;
+  if (chown((dir / "lock").c_str(), kService, kService) != 0) GTEST_SKIP() << "it takes root";
+  ASSERT_EQ(disk.open(dir), absl::OkStatus());
+  struct stat facts{};
+  ASSERT_EQ(stat((dir / "lock").c_str(), &facts), 0);
+  EXPECT_EQ(facts.st_uid, kService);
+}
+
 TEST_F(FileDiskTest, AgreesWithTheReferenceOnRandomWrites) {
   ASSERT_EQ(disk.save_snapshot(snapshot), absl::OkStatus());
   std::mt19937 random(1);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include "store/test_disk.h"
 #include "support/scratch_dir.h"
@@ -40,6 +41,15 @@ TEST_F(RecordFilesTest, KeepsTheLastWriteOfEachRecord) {
   ASSERT_TRUE(write("one", "second").ok());
   EXPECT_EQ(start().read("one"), "second");
   EXPECT_EQ(disk->read("two"), binary);
+}
+
+TEST_F(RecordFilesTest, TheRoomThatRootSetsAsideBelongsToTheOwnerOfTheDirectory) {
+  constexpr uid_t kService = 65'534;
+  if (chown(scratch.path().c_str(), kService, kService) != 0) GTEST_SKIP() << "it takes root";
+  EXPECT_EQ(start().read("one"), "");
+  struct stat facts{};
+  ASSERT_EQ(stat((scratch.path() / "one.record.room0").c_str(), &facts), 0);
+  EXPECT_EQ(facts.st_uid, kService);
 }
 
 TEST_F(RecordFilesTest, ADamagedRecordOrAnotherServersIsEmpty) {

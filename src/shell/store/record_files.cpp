@@ -9,6 +9,7 @@
 #include <map>
 #include <utility>
 
+#include "base/file_owner.h"
 #include "base/status.h"
 #include "consensus/snapshots/snapshot_format.h"
 #include "net/fd.h"
@@ -35,7 +36,9 @@ int files_made(const fs::path& record) {
 void set_room_aside(const fs::path& record) {
   for (int write = files_made(record); write < kFilesPerRecord; ++write) {
     const Fd file(::open(room_of(record, write).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-    if (file) std::ignore = ::posix_fallocate(file.get(), 0, kRoomBytes);
+    if (!file) continue;
+    give_to_owner_of_folder(room_of(record, write));
+    std::ignore = ::posix_fallocate(file.get(), 0, kRoomBytes);
   }
 }
 
