@@ -10,4 +10,4 @@
 
 **Test.** `Queues.test_packets_outlast_a_queue_before_their_exit_*`. The tester's scene then passed 3,724.
 
-**Cost.** 128 KB for each core. Nothing tells of a dropped packet, so a flood that the same shaper drops can still push records out.
+**Cost.** 128 KB for each core. At first all notes of a device with a filter counted as before a queue, and a flood that the firewall dropped pushed them out. Now a flow counts so once one of its packets has come late. A flood that the same shaper drops can still push records out.

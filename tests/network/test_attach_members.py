@@ -80,7 +80,7 @@ class BetweenMembers(RouterTest):
 
     def redirect_past_the_exit(self, code=""):
         self.lay_members("20Mbps", "10Gbps")
-        eventually(lambda: answers("customer", OUTSIDE[0]))
+        eventually(lambda: all(answers("customer", address) for address in OUTSIDE))
         lan, wan = (json.loads(run(f"ip -json link show {name}", "router"))[0] for name in ("lan0", "wan0"))
         run(f"ip link set eth0 address {lan['address']}", "internet")
         run(f"ip neighbour replace {OUTSIDE[0]} lladdr {lan['address']} dev wan0", "router")

@@ -14,7 +14,7 @@ import unittest
 
 from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_link, masquerade, skip_without_bpf,
                              slow_down)
-from flows import (CAP, LENGTH, SO_RCVBUFFORCE, UDP_SEGMENT, Flow, answers, fullest_second, socket_on,
+from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, UDP_SEGMENT, Flow, answers, fullest_second, socket_on,
                    socket_pair)
 from layouts import bridge_over, on_router, spare_port
 from network import enter_own_namespaces, eventually, made_on, run
@@ -191,6 +191,42 @@ class Packets(RouterTest):
             eventually(lambda: fullest_second(flow) > 0.9 * CAP, 15)
         self.expect_full_cap(flow)
 
+    def flood_between_members(self):
+        self.lay(cap=None)
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip link set wan0 master br0", "bridge link set dev wan0 learning off",
+                  f"ip link set {spare_port('uplink')} master br0", "ip link set br0 type bridge fdb_flush")
+        second = "100.64.0.9"
+        run(f"ip address add {second}/24 dev eth0", "internet")
+        self.router.write_region(["lan0", "wan0"])
+        self.start()
+        self.router.tidegate(f"group set shop --cap 10Gbps --members {second} --wait")
+        ends = [socket_on(host, address, socket.SOCK_DGRAM)
+                for host, address in (("customer", MEMBERS[0]), ("internet", second))]
+        with Flow(MEMBERS[0], 1.3 * CAP, sockets=ends) as flow:
+            time.sleep(3)
+        return flow
+
+    def test_known_issue_a_flood_between_members_pays_its_source_once(self):
+        flow = self.flood_between_members()
+        eventually(lambda: self.billed("ingress", "shop") >= LENGTH * len(flow.times), 20)
+        self.assertEqual(self.billed("ingress", "shop"), LENGTH * len(flow.times))
+        self.assertTrue(0.2 * CAP < fullest_second(flow) <= STRICT * CAP)
+        print(f"Known issue of a flood between members shows: it got {fullest_second(flow) / CAP:.0%}")
+
+    def test_known_issue_a_copy_that_the_firewall_makes_is_not_billed(self):
+        self.lay(cap=None)
+        lay_link("mon0", "internet", ("192.0.2.1",), ("192.0.2.2",), "mon0")
+        on_router("ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev mon0",
+                  "nft table ip tap { chain in { type filter hook prerouting priority 0; "
+                  "iif lan0 dup to 192.0.2.9 device mon0 drop; }; }")
+        self.start("10Gbps")
+        with Flow(MEMBERS[0], CAP / 10) as flow:
+            eventually(lambda: self.billed("egress") > 0, 20)  # If not, the known issue has gone.
+        time.sleep(2)
+        self.assertEqual(flow.times, [])
+        self.assertLessEqual(self.billed("egress"), LENGTH * flow.sent)
+
     def test_bills_what_a_macvlan_sends_to_its_sibling_and_what_it_sends_down(self):
         self.lay(cap=None)
         run("ip address flush dev eth0", "customer")
@@ -221,6 +257,20 @@ class Packets(RouterTest):
             for _ in range(20):
                 sender.sendto(bytes(1000), ("192.0.2.2", 9))
             self.expect_bytes("egress", sum(drain(receiver)))
+
+    def test_bills_what_a_process_writes_to_the_other_end_of_a_veth(self):
+        self.lay(cap=None)
+        on_router("ip link add near up address 02:00:00:00:00:02 type veth peer name far",
+                  "ip link set far up", "ip address add 192.0.2.1/24 dev near")
+        self.start("10Gbps")
+        ends = map(socket.inet_aton, ("192.0.2.2", MEMBERS[0]))
+        ip = bytearray(struct.pack("!HHIBBH4s4s", 0x4500, 28, 0, 64, socket.IPPROTO_UDP, 0, *ends))
+        struct.pack_into("!H", ip, 10, -int.from_bytes(ip, "big") % 0xffff)
+        with (made_on("router", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW)) as sender,
+              socket_on("customer", MEMBERS[0], socket.SOCK_DGRAM, 9) as receiver):
+            sender.bind(("far", 0))
+            sender.send(bytes.fromhex("020000000002 020000000001 0800") + ip + struct.pack("!4H", 9, 9, 8, 0))
+            self.expect_bytes("ingress", 28 * len(drain(receiver)))
 
     def test_a_member_with_two_links_pays_at_the_entry_of_both(self):
         """If it changed between that and the exit, its packets could overtake each other."""

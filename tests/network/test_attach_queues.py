@@ -122,19 +122,22 @@ class Queues(RouterTest):
         self.lay(cap=None)
         on_router("ip link add entrance up type ifb")
         slow_down("entrance", "8kbit")
-        on_router("tc qdisc add dev entrance parent 1:1 pfifo limit 1000")
+        on_router("tc qdisc add dev entrance parent 1:1 pfifo limit 10000")
         filter_all("lan0", "ingress", "mirred egress redirect dev entrance")  # Only IPv4.
         self.start("unlimited")
         self.assertTrue(all(answers("customer", address) for address in OUTSIDE))
+        on_router("ip route add blackhole 2001:db8:9::9")
         os.sched_setaffinity(0, {max(cores)})
         with Flow(MEMBERS[0], CAP / 20) as slow, socket_on("customer", MEMBERS[1], socket.SOCK_DGRAM) as busy:
-            eventually(lambda: slow.sent > 20)
+            slow.sender.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 24)
+            eventually(lambda: slow.times and slow.times[-1] > slow.times[0] + 0.5)  # One has waited.
+            first = slow.sent + 1
+            eventually(lambda: slow.sent > first + 20)
             slow.send = lambda _: None
-            for _ in range(100_000):
-                busy.sendto(b"", (OUTSIDE[1], 9))
-            expected = len(slow.times) + backlog_of("entrance")
+            for target in 70_000 * (OUTSIDE[1], "2001:db8:9::9"):
+                busy.sendto(b"", (target, 9))
             speed_up("entrance")
-            eventually(lambda: len(slow.times) >= expected, 10)
+            eventually(lambda: set(range(first, first + 20)) <= set(slow.numbers), 10)
 
     def test_a_bridges_backlog_outlasts_a_reload_and_none_of_it_leaves_unbilled_after_a_stop(self):
         def fill_queue():

@@ -47,6 +47,19 @@ class Tunnels(RouterTest):
         self.expect_full_cap(flow, cap=cap)
         self.expect_bill("egress", flow)
 
+    def test_small_packets_to_a_member_beyond_an_overlay_pay_their_inner_length(self):
+        self.lay(cap=None)
+        inner = tunnel("internet", "198.51.100.1", OUTSIDE[0], "203.0.113")
+        self.start("10Mbps")
+        self.router.tidegate(f"group set shop --cap 10Gbps --members {inner} --wait")
+        length = 200
+        cap = CAP / 2 * LENGTH / length  # As fullest_second() counts.
+        flow = Flow(MEMBERS[0], 1.3 * cap, sockets=ends(MEMBERS[0], inner))
+        flow.padding = flow.padding[LENGTH - length:]
+        with flow:
+            since = time.time() + 1
+            eventually(lambda: fullest_second(flow, since=since) > 0.9 * cap, 15)
+
     def test_an_exempt_far_end_frees_nothing_that_it_carries(self):
         inner = self.lay_tunnel_to_second_member("20Mbps", "10Gbps")
         self.router.tidegate(f"group set shop --members {inner}")

@@ -29,6 +29,7 @@ struct Tab {
   std::uint64_t root = 0;               // The note of the Passage that its copies share. 0 is none.
   std::uint32_t path = 0;               // A hash of the devices that it has gone out of. Copies differ in it.
   std::uint32_t flood = 0;              // The same for all copies that may pay together. 0 is none.
+  std::uint32_t tunnel = 0;             // The first device that has wrapped it.
   FlowHash entry_flow = 0;              // Its flow before NAT. 0 is unknown.
   bool is_past_wait = false;            // It has passed the exit at which the rest of its flow may wait.
   bool is_segment = false;  // Those two lengths are its own, though others have its root and its path.
@@ -66,10 +67,11 @@ struct Passage {
   std::uint64_t note;
   Address source;  // Before NAT.
   Tab tab;
-  std::uint32_t device;       // Whose program wrote this.
-  std::uint32_t tick;         // Of the kernel's timer.
-  std::uint32_t billed_path;  // In a root: that of the copy which was billed. 0 is none yet.
-  std::uint16_t lost_path;    // In a root: a short form of that of a copy which was dropped.
+  std::uint32_t device;            // Whose program wrote this.
+  std::uint32_t tick;              // Of the kernel's timer.
+  std::uint32_t billed_path;       // In a root: that of the copy which was billed. 0 is none yet.
+  std::uint32_t destination_path;  // The same for the destination, which only some copies may pay.
+  std::uint16_t lost_path;         // In a root: a short form of that of a copy which was dropped.
   std::uint8_t hop_limit;
   Kind kind;
 };

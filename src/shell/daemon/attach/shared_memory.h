@@ -155,6 +155,8 @@ struct ExitState {
   std::atomic<std::uint32_t> refusals;       // Traced packets that were not taken, ever.
   Published<std::uint32_t> probed_device;    // See ClassProbes. 0 is none.
   std::array<Published<DeviceTraits>, 8> traits;  // Of the devices that share it.
+  Published<std::uint32_t> leads_to_member;  // This tunnel's packets have met their far end's cap below...
+  Published<std::uint32_t> leads_elsewhere;  // ...or have not. 0 is none.
   Published<std::uint32_t> returned_to;    // An IFB device has handed a packet back to this outgoing hook...
   Published<std::uint32_t> returned_from;  // ...and this is such an IFB device. 0 is none.
 };
@@ -186,7 +188,8 @@ struct alignas(8) Entrance {
 // What one flow has sent on unpaid, and no exit has seen. See may_wait_at_exit().
 struct Unseen {
   std::atomic<std::int32_t> bytes;
-  Published<Instant> few_at;  // When they were last few.
+  Published<std::uint32_t> late_at;  // The last tick in which a packet of the flow came out of a queue.
+  Published<Instant> few_at;         // When they were last few.
 };
 
 // A packet that has gone into a device's queue, and has not been seen to leave it. See ClassProbes.

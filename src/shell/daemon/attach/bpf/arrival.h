@@ -23,6 +23,14 @@ enum class Standing : std::uint8_t {
           !may_be_fragment(frame));
 }
 
+// A switch in user space hands the router other hosts' frames by way of a veth.
+[[nodiscard]] inline bool is_injected(const Packet& packet, const Frame& frame) {
+  constexpr unsigned kPacketSocket = 17;  // AF_PACKET
+  const bpf_sock* const socket = packet.sk;
+  return socket != nullptr && socket->family == kPacketSocket && has_trait(packet.ifindex, kReenters) &&
+         !is_own(frame.header.source);
+}
+
 // A filter mirrors a packet before the router lowers its hop limit, and makes its own device the incoming
 // one.
 [[nodiscard]] inline bool is_mirrored(const Packet& packet, const Frame& frame, const Passage& passage) {
@@ -47,13 +55,16 @@ enum class Standing : std::uint8_t {
   if (const Note note = Note::on(packet); note.exists()) {
     Note::remove_from(packet);
     const Passage* const passage = note.passage();
-    if (passage == nullptr) return Standing::kLost;
+    if (passage == nullptr) {
+      wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress)).late_at.update(tick());
+      return Standing::kLost;
+    }
     if (passage->kind != Passage::kOwn && is_mirrored(packet, frame, *passage)) return Standing::kPaid;
     note.set_need(is_late(passage->tick) ? Need::kSoon : Need::kNone);  // A queue may have cut it up.
     if (CoreMemory* const core = this_core()) core->notes_read.add(1);
     return read_passage(frame, *passage);
   }
-  if (is_sent_by_machine(packet, frame)) return Standing::kOwn;
+  if (is_sent_by_machine(packet, frame)) return is_injected(packet, frame) ? Standing::kPaid : Standing::kOwn;
   if (!ShortNote::is_on(packet) || has_trait(packet.ingress_ifindex, kForeign)) return Standing::kPaid;
   frame.header.source = ShortNote::source(packet);
   return Standing::kUnpaid;

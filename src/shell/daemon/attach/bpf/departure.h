@@ -53,6 +53,15 @@ Claim take_claim(const Tab& tab) {
   return claim;
 }
 
+Claim take_destinations_claim(const Tab& tab) {
+  Passage* const root = tab.payers.destination == 0 ? nullptr : root_of(tab);
+  if (root == nullptr) return Claim::kFirst;
+  if (root->destination_path == tab.path) return tab.is_segment ? Claim::kFirst : Claim::kPiece;
+  if (root->destination_path != 0) return Claim::kCopy;
+  root->destination_path = tab.path;
+  return Claim::kFirst;
+}
+
 // All pieces of a wrapped packet stand for the same bytes.
 void bill_end(CoreMemory& core, CapId cap, std::uint32_t wrapped_bytes, std::uint32_t length, Claim claim) {
   if (claim == Claim::kFirst || (claim == Claim::kPiece && wrapped_bytes == 0))
@@ -62,7 +71,8 @@ void bill_end(CoreMemory& core, CapId cap, std::uint32_t wrapped_bytes, std::uin
 // Each packet that goes into a tunnel is a root of its own, as it may come out in pieces.
 void wrap(Tab& tab, std::uint32_t length, bool is_unpaid) {
   if (!tab.is_wrapped() || tab.is_segment) {
-    if (take_claim(tab) == Claim::kCopy) tab.payers = {};
+    if (take_claim(tab) == Claim::kCopy) tab.payers.source = 0;
+    if (take_destinations_claim(tab) == Claim::kCopy) tab.payers.destination = 0;
     tab.root = 0;
     tab.is_segment = false;
   }
@@ -202,6 +212,7 @@ extern "C" {
   if (frame.link_bytes == 0 && !is_plain_ip(*packet)) return kNoNote;
   if ((traits & kWraps) != 0)
     wrap(frame.tab, frame.header.length, static_cast<Standing>(standing) == Standing::kWaiting);
+  if ((traits & kWraps) != 0 && frame.tab.tunnel == 0) frame.tab.tunnel = packet->ifindex;
   const Passage::Kind kind = kind_below(frame, static_cast<Standing>(standing), traits);
   const Need need = (traits & kHasQueue) != 0 ? Need::kAfterQueue : Need::kSoon;
   if (need == Need::kAfterQueue) Note(frame.tab.root).set_need(Need::kSoon);
@@ -235,9 +246,8 @@ extern "C" {
     return kDrop;
   }
   if (biller != kBelow) {
-    const Claim claim = take_claim(tab);
-    bill_end(*core, tab.payers.source, tab.source_bytes, length, claim);
-    bill_end(*core, tab.payers.destination, tab.destination_bytes, length, claim);
+    bill_end(*core, tab.payers.source, tab.source_bytes, length, take_claim(tab));
+    bill_end(*core, tab.payers.destination, tab.destination_bytes, length, take_destinations_claim(tab));
   }
   if (exit.surcharge.get() != 0) {
     count_entries(packet, tab.payers.source, length);

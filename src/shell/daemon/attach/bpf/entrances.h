@@ -10,6 +10,7 @@ namespace tidegate::attach {
 // queue. Otherwise they are forgiven only by a part that fits in a strict cap's margin.
 inline void note_arrival(const Passage& passage, std::uint32_t length) {
   Unseen& unseen = wrapped_at(shared().flows_unseen, passage.tab.entry_flow);
+  if (is_late(passage.tick)) unseen.late_at.update(tick());
   const std::int32_t seen = (passage.kind == Passage::kWaiting ? length : 0) + length / 256;
   if (unseen.bytes.load() != 0 &&
       (has_trait(passage.device, kGuarded) || is_late(passage.tick) || unseen.bytes.fetch_sub(seen) < seen))

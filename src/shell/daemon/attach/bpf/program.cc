@@ -24,7 +24,9 @@ extern "C" [[gnu::noinline]] int pass_with_note(__sk_buff* packet, FrameWords* w
   auto& frame = reinterpret_cast<Frame&>(*words);
   frame.tab.entry_flow = frame.flow(Direction::kEgress);
   if (kind == Passage::kWaiting) note_unseen(frame);
-  const Need need = has_trait(packet->ifindex, kGuarded) ? Need::kSoon : Need::kAfterQueue;
+  const std::uint32_t since_late =
+      tick() - wrapped_at(shared().flows_unseen, frame.tab.entry_flow).late_at.get();
+  const Need need = since_late < static_cast<unsigned>(Need::kAfterQueue) ? Need::kAfterQueue : Need::kSoon;
   const Note note = Note::write(*packet, *core, frame, static_cast<Passage::Kind>(kind), need);
   return note.put_on(*packet) ? kGoOn : kDrop;
 }
@@ -113,6 +115,17 @@ struct Dues {
 
 }  // namespace
 
+// For a wrapped packet below its tunnel. The verifier wants a result.
+extern "C" [[gnu::noinline]] int note_far_end(FrameWords* words, int may_pay) {
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  ExitState& tunnel = wrapped_at(shared().exits, frame.tab.tunnel);
+  if (tunnel.leads_to_member.get() == frame.tab.tunnel) return 0;
+  const bool pays = may_pay != 0 && is_member(slot_of(frame.header.destination));
+  (pays ? tunnel.leads_to_member : tunnel.leads_elsewhere).update(frame.tab.tunnel);
+  return 0;
+}
+
 extern "C" [[gnu::noinline]] unsigned dues_of(__sk_buff* packet, FrameWords* words, unsigned number,
                                               int faces_members) {
   if (words == nullptr) return 0;
@@ -121,6 +134,7 @@ extern "C" [[gnu::noinline]] unsigned dues_of(__sk_buff* packet, FrameWords* wor
   if (standing == Standing::kOwn) return 0;
   const bool is_free = stays_on_link(frame.header.destination);
   Dues dues{.destination = faces_members != 0 && !is_free && frame.tab.payers.destination == 0};
+  if (frame.tab.tunnel != 0) note_far_end(words, dues.destination);
   if (standing == Standing::kUnpaid || standing == Standing::kWaiting) {
     dues.source = !is_free;
     dues.leads_paid = standing == Standing::kWaiting;
@@ -147,6 +161,9 @@ extern "C" [[gnu::noinline]] unsigned dues_of(__sk_buff* packet, FrameWords* wor
 // Whether a packet's source is to pay only below the tunnel that it goes into, where its destination may.
 extern "C" [[gnu::noinline]] int waits_below_tunnel(__sk_buff* packet, FrameWords* words, unsigned standing) {
   if (words == nullptr || !is_plain_ip(*packet)) return 0;
+  const ExitState& tunnel = wrapped_at(shared().exits, packet->ifindex);
+  if (tunnel.leads_elsewhere.get() == packet->ifindex && tunnel.leads_to_member.get() != packet->ifindex)
+    return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
   const CapId cap = frame.tab.payers.source;
   return static_cast<Standing>(standing) == Standing::kWaiting ||
