@@ -8,11 +8,13 @@ import contextlib
 import json
 import os
 import pathlib
+import select
 import shutil
 import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 import unittest
 
@@ -20,6 +22,19 @@ from attached_router import MEMBERS, OUTSIDE, PINS, skip_without_bpf, unit_setti
 from flows import CAP, Flow, answers, socket_on
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
+
+KEY_PROOF = 3  # A kind of message in succession.cpp.
+
+
+def pass_on_all_but_key_proofs(listener, old_path):
+    """So the old process seems to ignore them, as release 0.4.0 does."""
+    while True:
+        with (listener.accept()[0] as new, socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as old,
+              contextlib.suppress(ConnectionError)):
+            old.connect(str(old_path))
+            while message := (source := select.select([new, old], [], [])[0][0]).recv(1 << 20):
+                if message[4] != KEY_PROOF:
+                    (old if source is new else new).send(message)
 
 
 class Reload(RouterTest):
@@ -88,6 +103,23 @@ class Reload(RouterTest):
         self.assertEqual(self.router.nodes["s0"].wait(30), 0)
         eventually(self.router.is_leased)
         self.assertTrue(answers("customer", OUTSIDE[0]))
+
+    def test_a_wrong_key_or_port_is_found_though_the_old_process_tells_of_neither(self):
+        self.lay()
+        self.addCleanup(self.stop_reloaded_server)
+        [path] = self.router.folder.rglob("successor.socket")
+        old_path = path.rename(path.with_name("old.socket"))
+        listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        listener.bind(str(path))
+        listener.listen()
+        threading.Thread(target=pass_on_all_but_key_proofs, args=(listener, old_path), daemon=True).start()
+        (self.router.folder / "other.key").write_text("k" * 64)
+        self.enterContext(socket_on("router", "10.0.0.2", socket.SOCK_STREAM, port=7481)).listen()
+
+        self.expect_refusal("other.key does not match", region={"key_file": "other.key"})
+        self.expect_refusal("10.0.0.2:7481: Address already in use", health="10.0.0.2:7481")
+        self.router.write_region(["lan0"])
+        self.router.replace_server()
 
     def test_a_device_that_takes_no_program_ends_neither_the_old_process_nor_the_new(self):
         self.lay("10Gbps", {"LD_PRELOAD": no_tcx})

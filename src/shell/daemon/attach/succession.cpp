@@ -10,6 +10,7 @@
 
 #include "base/file_owner.h"
 #include "base/status.h"
+#include "daemon/attach/silent_predecessor.h"
 #include "net/clock.h"
 #include "net/frame.h"
 #include "net/socket.h"
@@ -122,6 +123,19 @@ absl::Status check_ports(const RegionFile::Server& entry, const std::optional<Ad
                   entry.control));
 }
 
+absl::Status wrong_key(const RegionFile& file) {
+  return absl::FailedPreconditionError(file.key_file.string() +
+                                       " does not match the running server's cluster keys");
+}
+
+absl::Status check_silent_predecessor(const RegionFile& file, const RegionFile::Server& entry,
+                                      const Keyring& keys) {
+  TIDEGATE_ASSIGN(const Endpoint control, Endpoint::resolve(entry.control));
+  TIDEGATE_ASSIGN(const Endpoint health, Endpoint::resolve(entry.health));
+  if (refuses_greeting(control, entry.id, keys)) return wrong_key(file);
+  return is_strangers(health, entry.id) ? listen_tcp(health).status() : absl::OkStatus();
+}
+
 }  // namespace
 
 Predecessor::Predecessor(const std::filesystem::path& directory) : socket_(open_local_socket()) {
@@ -139,6 +153,7 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
   write(socket_, {.kind = Header::kKeyProof}, seal_frame(keys, entry.id, entry.id, {}));
   ServerNode& node = host.stand_by(file, *this);
   bool is_there = true;
+  bool has_answered = false;
   bool must_hold_on = false;
   absl::Status refusal;
   std::optional<Addresses> old_addresses;
@@ -146,9 +161,9 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
     if (message.header.kind == Header::kOtherRelease)
       refusal =
           absl::FailedPreconditionError("the running server speaks another control protocol: stop it first");
+    if (message.header.kind == Header::kKeyProof) has_answered = true;
     if (message.header.kind == Header::kKeyProof && !open_frame(keys, entry.id, message.body))
-      refusal = absl::FailedPreconditionError(file.key_file.string() +
-                                              " does not match the running server's cluster keys");
+      refusal = wrong_key(file);
     if (message.header.kind == Header::kAddresses) old_addresses = parse_addresses(message.body);
     if (message.header.kind == Header::kHoldOn) must_hold_on = true;
     if (message.header.kind == Header::kGoAhead) must_hold_on = false;
@@ -167,6 +182,7 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
     if (has_asked || node.status(now).applied_version == 0 || node.next_deadline() <= now || !is_ready())
       continue;
     refusal.Update(check_ports(entry, old_addresses, node.region()));
+    if (refusal.ok() && !has_answered) refusal = check_silent_predecessor(file, entry, keys);
     gives_up_at = std::min(gives_up_at, now + kLeasePatience);
     if (must_hold_on && now >= gives_up_at)
       refusal = absl::UnavailableError(
