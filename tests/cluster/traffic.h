@@ -39,7 +39,8 @@ inline std::uint32_t mark_of(const std::string& datagram) {
 // A next hop.
 class Sink {
  public:
-  Sink() { enlarge_buffers(socket_, 4 << 20); }
+  // A packet that is lost here, while the reader waits for a core, makes a right bill look too high.
+  Sink() { enlarge_buffers(socket_, 256 << 20); }
 
   [[nodiscard]] std::string address() const { return Endpoint::of_socket(socket_.get()).to_string(); }
 

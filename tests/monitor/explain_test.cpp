@@ -227,9 +227,13 @@ TEST_F(Explain, ABurstUnderTheCap) {
   const Fd socket = bind_udp(Endpoint::loopback(0)).value();
   const Endpoint to = Endpoint::parse(server(0).data).value();
   const std::string datagram = vxlan_datagram(1250);
-  for (int packet = 0; packet < 600; ++packet)
-    sendto(socket.get(), datagram.data(), datagram.size(), 0, to.data(), to.size());
-  let_seconds_end();
+  // On a busy host the packets may be spread out so far that all of them pass.
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    for (int packet = 0; packet < 600; ++packet)
+      sendto(socket.get(), datagram.data(), datagram.size(), 0, to.data(), to.size());
+    let_seconds_end();
+    return ingress()["dropped"]["bytes"] > 0;
+  }));
   EXPECT_EQ(ingress()["cause"], "burst") << ingress();
 }
 

@@ -358,7 +358,8 @@ TEST_F(TransportTest, ClosesAnIdleConnectionBetweenServers) {
 }
 
 TEST_F(TransportTest, ShedsWhatAStuckPeerCannotTake) {
-  for (int i = 0; i < 64; ++i) left->send(kRight, feed_message(1 << 20));
+  const wire::Envelope message = feed_message(1 << 20);
+  for (int i = 0; i < 64; ++i) left->send(kRight, message);
   EXPECT_EQ(left->counters().messages_sent, 16);
   EXPECT_EQ(left->counters().messages_shed, 48);
 }
