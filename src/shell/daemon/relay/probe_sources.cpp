@@ -3,9 +3,11 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 
+#include <atomic>
 #include <cstring>
 #include <memory>
 
+#include "net/background.h"
 #include "net/socket.h"
 
 namespace tidegate {
@@ -35,15 +37,28 @@ std::vector<Endpoint> list_sources(const Endpoint& preferred) {
 
 }  // namespace
 
+struct ProbeSources::Listing {
+  std::vector<Endpoint> sources;
+  std::atomic<bool> is_done = false;
+};
+
 std::optional<Endpoint> ProbeSources::next(Instant now, const Endpoint& to) {
   const Fd socket = open_socket(to.family(), SOCK_DGRAM);
   if (connect(socket.get(), to.data(), to.size()) != 0) return std::nullopt;  // Connecting sends nothing.
   const Endpoint preferred = Endpoint::of_socket(socket.get());
-  if (now >= listed_at_ + kListGap || !preferred.has_host_of(preferred_)) {
-    listed_at_ = now;
-    preferred_ = preferred;
-    sources_ = list_sources(preferred);
+  if (sources_.empty() || !preferred.has_host_of(sources_.front())) {
+    sources_ = {preferred};
+    listed_at_ = kLongAgo;
   }
+  if (now >= listed_at_ + kListGap) {
+    listed_at_ = now;
+    listing_ = std::make_shared<Listing>();
+    try_in_background([listing = listing_, preferred] {
+      listing->sources = list_sources(preferred);
+      listing->is_done = true;
+    });
+  }
+  if (listing_ && listing_->is_done) sources_ = std::exchange(listing_, nullptr)->sources;
   return sources_[turn_++ % sources_.size()];
 }
 
