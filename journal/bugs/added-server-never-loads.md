@@ -8,4 +8,4 @@
 
 **Test.** `Feed.ACopyThatChangesKeepOvertakingIsLeftForAReplicasSnapshot`.
 
-**Cost.** A server that reaches only peers waits about 0.4 s more after each such change. It still cannot load from them while changes come faster than a copy takes.
+**Cost.** A server that reaches only peers waits about 0.4 s more after each such change. It still cannot load from them while changes come faster than a copy takes: `Feed.KnownIssuePeersGiveNoTable*`.

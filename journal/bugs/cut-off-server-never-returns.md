@@ -10,6 +10,6 @@
 
 **Test.** `ScriptedAbsence.*`. The tester's steps now end at 99% of the cap, in one run.
 
-**What is left.** It needs one peer that it knows to be still in the fleet. Otherwise restart it with the present file.
+**What is left.** It needs one peer that it knows to be still in the fleet. Otherwise restart it with the present file: `ScriptedAbsence.KnownIssue*`. Reading the file again while it runs was not tried.
 
 **Review.** Another tester added the new allocators under the old names, and the server again stayed away. The owner is now told by a digest of its name and address (`PeerWatch.AnOwnerUnderAKnownName*`).

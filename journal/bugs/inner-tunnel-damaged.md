@@ -12,7 +12,7 @@ A capture showed that Linux cuts an overlay's packets before they enter a second
 
 **Cost.** Each finished UDP packet is searched at 33 offsets; the time was not measured.
 
-**Left.** A tunnel of an unknown IP protocol, or with over 64 bytes of header, is neither finished nor counted: it cannot be told from data. The manual says so.
+**Left.** A tunnel of an unknown IP protocol, or with over 64 bytes of header, is neither finished nor counted: it cannot be told from data. The manual says so, and `InnerTunnel.KnownIssue*` shows it.
 
 **Review.** The reproduction passes. The unit tests and the one on kernel tunnels fail when no inner layer is followed. Nothing new was found.
 

@@ -26,7 +26,7 @@ It lasts a minute. A follower that is behind gets one only after 5 s without pro
 
 ## Cost and what is left
 
-While the fault lasts, one write each minute waits a second, or up to 5 s if it is large, and may then time out. The first write after the fault fails if the starved were already behind.
+While the fault lasts, one write each minute waits a second, or up to 5 s if it is large, and may then time out. The first write after the fault fails if the starved were already behind. `PoorStreams.KnownIssueAWriteEachMinute*` bounds it.
 
 ## Review
 

@@ -44,3 +44,5 @@ A real network card always holds some datagrams, so a busy server traces its tra
 At first the header went last, and the kernel asked for the gateway in the anycast address's name again, which `test_a_server_comes_back_though_*` caught.
 
 Another run of `test_a_server_comes_back_though_*` failed on a loaded machine, as its packet was not counted as `not_sent`. By reading, forwarding threads heard the verdict up to 200 ms after the server had turned unready. They now read it for each packet: `DataWriter.HeedsADeadGateway*`.
+
+**Still open.** `test_known_issue_a_server_stays_ready_behind_one_dead_gateway_of_two` lost 577 of 1,000 packets in one run, and billed none of them. No fix was tried: servers share their gateways, so all would withdraw together, and stop the sound half too.

@@ -37,3 +37,5 @@ An independent tester found a fourth: through a Linux bridge whose port had a fu
 | A packet socket with `PACKET_QDISC_BYPASS` | It needs `CAP_NET_RAW`, would do the routing and ARP itself, and would go round the operator's shaper and firewall |
 | A stamp from the driver for each message (`SOF_TIMESTAMPING_TX_SOFTWARE`) | A loss shows only as a stamp that never comes, as it also does when a driver gives none. The bill would be too low with no gap |
 | The queue's own counters | They do not say whose bytes were dropped, and usage is never estimated |
+
+**A queue that others overtake, on a link without timestamps,** can pass a cap by reading. `test_known_issue_a_link_without_stamps_hides_a_stalled_queue_*` builds one. The cap held in all three layouts that were tried, one run each.

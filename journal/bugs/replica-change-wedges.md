@@ -27,3 +27,5 @@ Taking the address from the newcomer's own listing was not built: it forgets it 
 **Review.** Both tests fail without their fixes. Of seeds 300,001 to 310,000 of `SharpFaults.WhileReplicasComeAndGo*`, none lost a change, and 300511 had no leader in the end: an addition to a single replica was called off after the newcomer had its vote,
 the first replica crashed, and the newcomer stayed off because the region no longer named it. Two voters cannot go on without one, so that seed still fails, until the newcomer is started.
 The fault was that `status` had ceased to list the newcomer, so that `fleet remove` called it removed. It is now `leaving` until the change ends (`AllocatorList.*`).
+
+`MembershipTest.KnownIssueASecondVoter*` shows it without a seed, and that starting the newcomer ends it. The first replica cannot go on alone: the two may have saved more than its disk holds.

@@ -16,4 +16,4 @@ None of those runs loses a packet now. The share that `explain` says enforcing w
 
 **Tests.** The `Regrouping` tests that name a shadow or a ceiling, and `Feed.ASlotHasItsLimitsBeforeAnAddressLeadsToIt`.
 
-**Cost.** About 1 MB for each worker, by the size of the queue. With `never_hold`, a new *enforced* ceiling still drops until its lane opens: 19 of 600,000 packets in 24 changes.
+**Cost.** About 1 MB for each worker, by the size of the queue. With `never_hold`, a new *enforced* ceiling still drops until its lane opens: 19 of 600,000 packets in 24 changes. `NeverHolds.KnownIssue*` bounds it.

@@ -144,6 +144,7 @@ class Feed : public testing::Test {
   std::deque<Server> servers;
   RandomChanges random{1};
   std::set<NodeId> cut_off;
+  std::set<std::pair<NodeId, NodeId>> muted;  // From, to.
   Duration latency = 1ms;
   bool faulty = false;
   bool pledging = false;
@@ -173,7 +174,7 @@ class Feed : public testing::Test {
     pieces_from[from] += message.has_piece() ? 1 : 0;
     chunks_sent += message.chunk().delta().empty() ? 0 : 1;
     chunks_from[from] += message.chunk().delta().empty() ? 0 : 1;
-    if (cut_off.contains(from) || cut_off.contains(to)) return;
+    if (cut_off.contains(from) || cut_off.contains(to) || muted.contains({from, to})) return;
     Instant left = now;
     if (to.role == Role::kServer) {
       Server& server = servers[to.index];

@@ -1,4 +1,5 @@
 #include "config/feed.h"
+#include "support/known_issue.h"
 
 // How a server loads whole tables, from a replica or from a peer.
 namespace tidegate::test {
@@ -72,6 +73,20 @@ TEST_F(Feed, ACopyThatChangesKeepOvertakingIsLeftForAReplicasSnapshot) {
   EXPECT_TRUE(servers[0].client.loaded());
   run(100ms);
   expect_all_current();
+}
+
+TEST_F(Feed, KnownIssuePeersGiveNoTableWhileChangesKeepOvertakingIt) {
+  import(many_rows(100, 1000, 0x64400000));
+  run(300ms);
+  for (const Replica& replica : replicas) muted.emplace(replica.port.self, server_id(0));
+  restart(servers[0]);
+  for (int i = 0; i < 250; ++i) {
+    commit(batch({put("busy", fmt::format("10.0.0.{}", i))}));
+    run(20ms);
+  }
+  known_issue::fails("added-server-never-loads", [&] { EXPECT_TRUE(servers[0].client.loaded()); });
+  run(3s);
+  EXPECT_TRUE(servers[0].client.loaded());
 }
 
 TEST_F(Feed, ADownloadResumesAtAnotherReplica) {

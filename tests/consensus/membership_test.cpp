@@ -1,4 +1,5 @@
 #include "consensus/fixture.h"
+#include "support/known_issue.h"
 
 namespace tidegate::consensus {
 namespace {
@@ -142,6 +143,24 @@ TEST_F(MembershipTest, AVoterWhoseAdditionWasCalledOffIsStillReachedAfterARestar
   world.run_for(2s);
   EXPECT_TRUE(writes(leader));
   EXPECT_EQ(voters(leader), "012");
+}
+
+TEST_F(MembershipTest, KnownIssueASecondVoterIsNeededUntilItsCallOffHasEnded) {
+  World& world = begin({.replicas = 1});
+  world.start(a(1));
+  world.submit(0, "next 01");
+  ASSERT_TRUE(world.run_until([&] { return voters(0) == "01"; }, 5s));
+  world.submit(0, "next 0");
+  ASSERT_TRUE(
+      world.run_until([&] { return std::ranges::count(world.machine(0).commands(), "next 0") > 0; }, 1s));
+  world.kill(a(1));
+  restart_on(0, world.disk(0));
+  known_issue::fails("replica-change-wedges", [&] { EXPECT_TRUE(becomes_current(0, 10s)); });
+
+  world.start(a(1));
+  world.run_for(3s);
+  EXPECT_TRUE(writes(0));
+  EXPECT_EQ(voters(0), "0");
 }
 
 // Changes are saved without it, though the region lists it as before.

@@ -1,5 +1,6 @@
 // Paths on which datagrams pass, while streams are slow or stuck.
 #include "consensus/fixture.h"
+#include "support/known_issue.h"
 
 namespace tidegate::consensus {
 namespace {
@@ -82,6 +83,25 @@ TEST_F(PoorStreams, ALeaderWhoseAppendsDoNotArriveIsReplaced) {
 }
 
 // The starved are no majority, but neither are the leader and the one follower that it can feed.
+TEST_F(PoorStreams, KnownIssueAWriteEachMinuteWaitsWhileALeaderOfFiveFeedsOneFollower) {
+  World& world = begin({.replicas = 5});
+  const auto is_cut = [&](NodeId one, NodeId other) {
+    return one == a(leader) && (other == a((leader + 1) % 5) || other == a((leader + 2) % 5));
+  };
+  world.filter = [&](NodeId from, NodeId to, const Message& message) {
+    return !is_streamed(message) || !(is_cut(from, to) || is_cut(to, from));
+  };
+  world.kill(a((leader + 3) % 5));
+  int slow = 0;
+  for (const Instant end = world.now() + 150s; world.now() < end; world.run_for(1s)) {
+    const Instant start = world.now();
+    slow += !writes(leader) || world.now() > start + 500ms ? 1 : 0;
+  }
+  world.filter = nullptr;
+  EXPECT_LE(slow, 3);
+  known_issue::fails("leader-of-five-starves-two", [&] { EXPECT_LE(slow, 1); });
+}
+
 TEST_F(PoorStreams, ALeaderOfFiveSavesChangesIfOneFollowerIsDownAndTwoAreStarved) {
   for (const int missed : {0, 5}) {
     for (int down = 1; down < 5; ++down) {

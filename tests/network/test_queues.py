@@ -329,6 +329,36 @@ class Queues(unittest.TestCase):
         self.check_bill(self.sent)
         print("Known issue own-queue-drops-are-billed shows: dropped packets count as forwarded")
 
+    def test_known_issue_a_link_without_stamps_hides_a_stalled_queue_that_others_overtake(self):
+        self.hide_stamps()
+        self.start("10Mbps")
+        self.shape("1gbit", "pfifo limit 5000", only="match u8 0 0xc0 at 70")  # A quarter of each flow.
+        sending = self.offer(1999, 6)
+        time.sleep(1.5)
+        self.set_rate("1mbit")
+        time.sleep(2)
+        self.set_rate("1gbit")
+        sending.result()
+        fullest = fullest_second(self.arrivals())
+        self.assertLessEqual(fullest, 1010 + self.sent / 4, "no more than the queue can have held")
+        shows = f"shows: {fullest / 10}% of the cap" if fullest > 1010 else "does not show."
+        print("Known issue own-queue-drops-are-billed", shows)
+
+    def test_known_issue_a_server_stays_ready_behind_one_dead_gateway_of_two(self):
+        self.addCleanup(run, "ip address del 10.0.21.1/32 dev far")
+        run("ip address add 10.0.21.1/32 dev far")
+        self.addCleanup(run, "sysctl -qw net.ipv4.fib_multipath_hash_policy=0", "s1")
+        run("sysctl -qw net.ipv4.fib_multipath_hash_policy=1", "s1")
+        self.addCleanup(run, "ip route del 10.0.21.1", "s1")
+        run("ip route add 10.0.21.1 nexthop via 10.0.20.1 nexthop via 10.0.20.77", "s1")
+        self.start("1Gbps", next_hop="10.0.21.1")
+        self.offer(200, 5).result()
+        arrived = len(self.arrivals())
+        self.assertLessEqual(self.egress()["forwarded"]["bytes"], arrived * SIZE, "it bills no loss")
+        is_hidden = arrived < self.sent and health("s1", "/readyz") is not None
+        shows = f"shows: {arrived} of {self.sent} packets arrived" if is_hidden else "does not show."
+        print("Known issue no-route-stays-ready", shows)
+
     def test_writes_that_fill_the_control_link_spare_a_bystander(self):
         self.start("10Mbps")
         self.addCleanup(run, "tc qdisc del dev s1 root")

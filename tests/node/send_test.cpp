@@ -53,6 +53,18 @@ TEST(OneCall, KnownIssueSeveralLatePacketsOrALongOnePassASmallCap) {
   }
 }
 
+TEST(NeverHolds, KnownIssueANewCeilingDropsItsFirstPackets) {
+  const Rate cap{10'000'000'000};
+  WorkerRig rig(1, /*never_holds=*/true, cap);
+  rig.offer(100ms, 1ms, 1, 1000);
+  rig.set_limits(3, {.caps = {cap, cap}, .serial = 3, .parent = 1});
+  rig.table.insert(Prefix::single(WorkerRig::member_of(1)), 3);
+  rig.passed_bytes = 0;
+  rig.offer(100ms, 1ms, 1, 1000);
+  EXPECT_GE(rig.passed_bytes, 95'000);
+  known_issue::fails("shadow-loses-packets", [&] { EXPECT_EQ(rig.passed_bytes, 100'000); });
+}
+
 // The control thread passes a held packet at once, and the worker is late.
 class LateWorker : public testing::Test {
  protected:

@@ -4,6 +4,7 @@
 #include "packet/frames.h"
 #include "packet/offload_memory.h"
 #include "packet/vxlan.h"
+#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -141,6 +142,15 @@ TEST(InnerTunnel, AChecksumCoversTheEndOfASourceRoute) {
   expect_finished(Ip{kIpv6.source, hop, HexStringToBytes("0004040101000000") + end + hop, end}.tcp());
   expect_finished(Ip{kIpv6.source, hop, HexStringToBytes("0002020100000000") + end, end}.tcp());
   expect_finished(Ip{"from", "next", HexStringToBytes("01830704") + "last", "last"}.tcp());
+}
+
+TEST(InnerTunnel, KnownIssueAnUnknownOrLongHeaderHidesAnUnfinishedChecksum) {
+  const Both tcp = kIpv4.tcp();
+  for (const Both& packet : {kIpv4.around(253, tcp), kIpv4.udp(9, tcp.after(std::string(80, '\0')), false)}) {
+    EXPECT_TRUE(forwarded(packet.finished) == packet.finished);
+    known_issue::fails("inner-tunnel-damaged",
+                       [&] { EXPECT_TRUE(forwarded(packet.unfinished) == packet.finished); });
+  }
 }
 
 TEST(InnerTunnel, WhatCannotBeFollowedIsCounted) {
