@@ -14,4 +14,4 @@ From level 2, `status` names a thread that has been stuck for 2 s, and an owner 
 
 **Cost.** A server that reaches only stuck replicas, beside an owner that is fit, loses its lease after 600 ms. That lets the owner open.
 
-**Not built.** A server could give up its lease whenever its greeting goes unanswered. An overloaded owner would then cost every lease. So a path that passes a server's heartbeats and none of its slice messages still keeps shards closed, which `status` reports.
+**Not built.** A server could give up its lease whenever its greeting goes unanswered. An overloaded owner would then cost every lease. So a path that passes a server's heartbeats and none of its slice messages still keeps shards closed, which `status` reports. Stopping that server ends it: `SliceThreadFaults.KnownIssue*`.

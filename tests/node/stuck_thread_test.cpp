@@ -4,6 +4,7 @@
 
 #include "node/small_region.h"
 #include "session/service.h"
+#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -141,6 +142,15 @@ TEST_F(SliceThreadFaults, EveryAllocatorNamesAnOwnerThatCannotOpen) {
   play(3s);
   for (const Thread& thread : threads)
     EXPECT_THAT(thread.host.allocator->problems(now), Contains(HasSubstr("a1 cannot open its shards")));
+}
+
+TEST_F(SliceThreadFaults, KnownIssueAServerWhoseSliceMessagesAreLostKeepsShardsClosed) {
+  unheard = servers[0];
+  stall(0, 400ms, 3s);
+  known_issue::fails("stuck-relay-closes-shards", [&] { EXPECT_TRUE(are_all_served()); });
+  kill({servers[0]});
+  play(1s);
+  EXPECT_TRUE(are_all_served());
 }
 
 }  // namespace
