@@ -302,3 +302,7 @@ its own by luck. It now plays 20 s on three seeds with the same limit, and also 
 `AccountStory.APlanLeavesOutServersThatHoldAndWantNothingUnlessTheyFlap` required an empty claim for a server that flaps, which was
 [part of a collapse](bugs/late-servers-swamp-their-owners.md). `TheAsksOfAServerThatFlapsTakeNothingFromASteadySlice` checks what that claim was for, and passes before and after the fix.
 The old test's counts are now checked for a server that gets no tokens.
+
+## A gateway's 403
+
+`ApiClient.DoesNotRepeatAWriteThatAGatewayRefusesToPassOn` asked that a gateway's 403 count as a plain refusal, which is [wrong if the write was passed on](bugs/gateway-answers-taken-as-own.md). It now asks for "may or may not be saved". Its checks of 413, and that neither is repeated, are the same.

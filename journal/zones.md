@@ -48,8 +48,6 @@ At first a rise of the alone rate made every shard take a new ballot. Two of the
 
 ## Not done
 
-A whole zone can be removed while zones count, and `status` does not say that no other may then die.
-
 A region that restarts with only two zones of three still waits for [its witnesses](old-disks.md). With today's promises it must. A change may be on the missing replica, on one that has returned on an old disk, and on half of the witnesses:
 the missing third, and a sixth that are on old disks too. A quarter may be, so the two zones cannot rule that out.
 

@@ -20,7 +20,7 @@ Servers' metrics still label a ceiling's drops as each server saw them.
 **Ruled out.** One column for the sum of a group's ceilings is wrong when servers carry different ones. The difference between all of a group's drops and its own would need no counter, but two threads count those at different moments, so it invents losses.
 
 **Review.** The code was read for shadow groups, unlimited ends, ceilings at either end and sums that could wrap. One fault showed: asked to keep no ceilings, `thin_ceilings` kept some once there were two caps.
-A server that did not know the time held those beyond its limit on memory. `ThinCeilings.*` shows it. A drop that is the provider's fault at one end still reads `other_cap` at the other, and only the named group's explanation says so.
+A server that did not know the time held those beyond its limit on memory. `ThinCeilings.*` shows it.
 
 **Found later.**
 
@@ -29,3 +29,14 @@ A server that did not know the time held those beyond its limit on memory. `Thin
 | The page's tiles counted a stall's backlog as over the cap | They show one second, and only `explain` moved the backlog | Servers take it out of that second first. `ExplainTest.TheRegionsDropsOverTheCapLeaveOut*` |
 | 1.4% too many offered bytes after stalls of forwarding threads, in an answer that called itself complete ([finding 35](../independent-check.md)) | The estimate for a full socket. In a rerun with 0.7% too many, the bytes that the servers had read matched the sender's. A server shares the losses of all its sockets among all its groups, and where the cap had no room they read as `over_cap` | The kernel does not say whose packets it lost, so the figure stays an estimate. The answer now says so, with the reason `estimated`. `ExplainTest.SaysWhoseFullSocket*` |
 | An independent tester switched shadow mode under a flood: "the cap had room for 1.25 MB" | That second's two lines were added, and the real drops then read as forwarded | Such a second keeps only its real drops. `ExplainTest.RealDropsInTheSecond*` |
+| A drop that was the provider's fault at one end read `other_cap` at the other, as that review (by a model) noted | Only the sum of the refusing cap's lines shows whose fault it was | `explain` also explains the named groups, and shares out their causes second by second (`telemetry/explain/other_ends`). That costs a second round of questions, for up to 20 groups. `OtherEnds.*`, `Blame.WithoutAMajorityASender*` |
+
+## Open
+
+No fix was tried for these.
+
+| what is wrong | why | test |
+| --- | --- | --- |
+| Rates and events still say `other_cap` at the other end, and so does `explain` for a shadow group | A sweep closes each cap's sum before it has the other's. A shadow group's real drops are told from the others by their cause | `OtherEnds.KnownIssue*` |
+| Rates, metrics and the page's totals call a burst `over_cap`, and `explain` does from 94% of the cap | The first three judge one second alone. `explain` has sixteenths of a second | `BurstTest.KnownIssue*` |
+| A group's offered bytes include its part of a full socket's loss, even if none of those packets was its own. The answer is marked as an estimate | The kernel gives only a count | `ExplainTest.KnownIssue*` |

@@ -12,3 +12,7 @@
 Those answers are now passed over, a gateway's 401, 403 and 413 deny only their own attempt, and a dry run is never said to be saved. `ApiClient.DoesNotRepeatAWriteThatAGateway*` and `Slips.AGatewaysAnswerToALater*`; the import's case has only the tester's run.
 
 **Cost.** A write that a gateway refuses in another way takes the whole `--timeout` and exits with 3. A gateway that copies a replica's error exactly is still believed. A header of tidegate's own was not chosen, as the commands must work with 0.2.0 during an upgrade.
+
+**A 403 after the write.** A model that listed the known bugs pointed out that a filter of answers sends 403 after passing a write on. A stranger's 403 to a write now ends with 3, "may or may not be saved", and a first attempt that gets one is still not repeated (`ApiClient.DoesNotRepeatAWriteThatAGateway*`).
+
+**Open.** A gateway holds the token and sees every header, so only a signature by the replica could tell its copy of a refusal from a true one. `ApiClient.KnownIssue*` keeps the case.

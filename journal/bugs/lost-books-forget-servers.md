@@ -46,7 +46,7 @@ Departures, the list of founders, the backdating of accounts and the rule for a 
 **Cost.** The recovery steps stop every server, so the time of that stop is a gap although nothing was forwarded. The disks that are left are the same as if a forgotten server had run then.
 Seven tests that list every gap after such a stop now expect or allow this one too. Statements of 0.3.0 list no roster, so they prove nothing.
 
-**Limit.** If every allocator goes back to an image while every other server has been off since that image, no disk shows it. Only `--trust-disk` tells the books, so the manual asks for it after every such restore.
+**Limit.** If every allocator goes back to an image while every other server has been off since that image, no disk shows it. Only `--trust-disk` tells the books, so the manual asks for it after every such restore. A gap there would be one after every planned stop of a region, whose disks are the same. `LostServersTest.KnownIssue*` keeps the case.
 
 **Tests.** `LostServersTest.*`, whose three expected failures are ordinary tests now. The third asked for a gap under the lost server's name, which no disk holds, and now asks for as many seconds under `unknown`.
 The test of servers that start before a new region's allocators failed at first, because its servers claimed a lease with no allocator running. They now report that they are starting.

@@ -20,7 +20,10 @@ It could show a gap in both only by doubting all downtime for good, after every 
 Asking that a replica vouch for the downtime does not help. A replica can say only that it ran and did not hear the server, which is true in both histories. Doubting just the downtime in which no majority ran would mark every planned stop of a whole region, and still miss a server that is cut off.
 
 A server in the second history has no table of groups, so it forwards nothing unless the operator has waived the caps. It could not put its bytes down to any group either: on a disk that is kept, those seconds are a gap with no bytes.
-`LostRunTest.KnownIssue*` shows the case. The word of a peer can also be lost, with that peer's disk before a replica hears it, or with every book that heard it before the server is back.
+`LostRunTest.KnownIssue*` shows the case.
+
+**A peer's word could be lost too,** as a model that listed the known bugs pointed out. Books did not copy it from each other, so it went if every allocator's disk was replaced in turn before the server was back. From level 2 they copy it (`LostRunTest.SoDoBooksThatReplaceThem*`).
+It is still lost if every peer that heard it loses its disk before a replica hears that peer. All surviving disks are then as if the server had stayed off, so the proof holds there too. Those peers' own time is a gap, so the interval in which the run began is marked, though not under its server's name.
 
 **Review.** The proof holds. The order for `forward-all` is given to the server directly and is not stored, so it tells the two histories apart no better.
 A server on trial could refuse to call any downtime idle. That was left out, as every planned restart of a trial would then be a lasting gap.

@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "client/token_file.h"
 #include "http/server.h"
+#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -128,9 +129,20 @@ TEST(ApiClient, DoesNotRepeatAWriteThatAGatewayRefusesToPassOn) {
   for (const int status : {403, 413}) {
     FakeReplica gateway({.status = status, .body = "<html>"});
     ApiClient client = ApiClient::create({.endpoints = {gateway.url()}, .patience = 100ms}).value();
-    EXPECT_FALSE(absl::IsUnavailable(client.delete_group("acme").status()));
+    const absl::Status result = client.delete_group("acme").status();
+    // A filter of answers sends 403 after the replica has saved the change.
+    EXPECT_EQ(absl::IsUnavailable(result), status == 403);
+    EXPECT_EQ(testing::Value(result.message(), HasSubstr("may or may not be saved")), status == 403);
     EXPECT_THAT(gateway.keys(), SizeIs(1));
   }
+}
+
+TEST(ApiClient, KnownIssueAGatewaysCopyOfAReplicasRefusalIsNotBelieved) {
+  FakeReplica gateway(http::error_response(absl::NotFoundError("there is no group called acme")));
+  ApiClient client = ApiClient::create({.endpoints = {gateway.url()}, .patience = 100ms}).value();
+  const absl::Status result = client.delete_group("acme").status();
+  ASSERT_FALSE(result.ok());
+  known_issue::fails("gateway-answers-taken-as-own", [&] { EXPECT_TRUE(absl::IsUnavailable(result)); });
 }
 
 // Its export takes as long as `probes` checks of its health. With none, it freezes as the export begins.

@@ -165,5 +165,26 @@ TEST_F(Identity, AnotherRegionsBackupTakesNoSerialThatIsSpokenFor) {
   EXPECT_EQ(serials(), (std::map<std::string, std::uint64_t>{{"g0", 4}, {"g1", 5}, {"g2", 6}, {"g3", 2}}));
 }
 
+TEST_F(Identity, NorDoesItRenumberAGroupWhoseRegionsSerialsHaveLeaptPastItsOwn) {
+  const auto found_at = [this](std::int64_t unix_ms) {
+    wire::Command create = create_region_command(small_region());
+    create.set_unix_ms(unix_ms);
+    machine = std::make_unique<ConfigMachine>();
+    ASSERT_EQ(machine->execute(create).code(), 0);
+    must(put("acme", ""));
+  };
+  found_at(1'800'000'100'000);
+  const ConfigView younger = read_image(machine->capture()->serialize()).value();
+  found_at(1'800'000'000'000);
+  wire::Command elected = batch({put("later", "")});
+  elected.set_least_serial(consensus::stretch_at(1'800'000'200'000, consensus::kSerialStretch));
+  ASSERT_EQ(machine->execute(elected).code(), 0);
+  ASSERT_GT(machine->view().last_serial, younger.last_serial);
+
+  std::vector<ImportRow> rows = rows_of(younger.groups);
+  keep_identities(machine->view(), rows, younger.first_serial);
+  EXPECT_EQ(rows.at(0).serial, 0);
+}
+
 }  // namespace
 }  // namespace tidegate::test

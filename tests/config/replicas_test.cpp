@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "config/commands.h"
+#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -65,6 +66,23 @@ TEST_P(TwoReplicas, BothCommitAnImportThoughOneHasSeenAHigherSlot) {
   EXPECT_EQ(import.result().message(), "");
   EXPECT_EQ(running->group_count(), 513);
   EXPECT_EQ(carries, 2) << "a replica of 0.4.0 that has seen the higher slot needs the second";
+}
+
+// The log of a split under 0.4.0: most replicas refused the commit as too early, and so took the last write.
+TEST_P(TwoReplicas, KnownIssueALogThatSplitEarlierReplicasReplaysAsTheirMajorityRanIt) {
+  fill_a_page();
+  commit(batch({put("brief", "")}));
+  commit(batch({erase("brief")}));
+  Import import(staged({}), ImportMode::kMerge, {});
+  while (!import.done()) {
+    wire::CommandResult result = commit(import.next_command());
+    result.clear_more();  // As the importing replica of 0.4.0 answered.
+    import.on_result(result);
+  }
+  commit(batch({put("acknowledged", to_string(Address::ipv4(kFirst + 0x10000)))}));
+  ASSERT_GE(running->group_count(), 512) << "only writes that clash with the import are lost";
+  known_issue::fails("upgrade-hides-an-old-split",
+                     [&] { EXPECT_NE(running->find("acknowledged"), nullptr); });
 }
 
 wire::Command random_command(RandomChanges& random, const ConfigMachine& machine) {

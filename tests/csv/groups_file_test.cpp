@@ -68,6 +68,7 @@ TEST(GroupsFile, ReadsNumbersOnlyWhereTheyAreUnambiguous) {
 TEST(GroupsFile, APointMayMeanThousandsAmongSemicolons) {
   EXPECT_THAT(problems_in("name;mode;ingress_cap;egress_cap;members\na;strict;10Mbps;2.500 Gbps;\n"),
               ElementsAre(StartsWith("line 2: egress_cap: '2.500 Gbps' is ambiguous")));
+  EXPECT_FALSE(parse_rate_cell("2.500 Gbps", '\t').ok());
   EXPECT_EQ(parse_rate_cell("2.500 Gbps", ',').value(), Rate{2'500'000'000});
   for (const Rate rate : {Rate{1'234'000'000}, Rate{2'500'000'000}}) {
     EXPECT_EQ(parse_rate_cell(tidegate::to_string(rate), ';').value(), rate);
@@ -154,6 +155,42 @@ TEST(GroupsFile, NeverLosesRowsToAnOpenQuote) {
                           "a,strict,10Mbps,10Mbps,,\"oops\n"
                           "b,strict,10Mbps,10Mbps,,\n"),
               ElementsAre(StartsWith("line 2: a quote")));
+}
+
+TEST(GroupsFile, NorToTwoDittoMarks) {
+  const std::string header = "name,mode,ingress_cap,egress_cap,members,notes\n";
+  EXPECT_THAT(problems_in(header + "a,strict,10Mbps,10Mbps,,\"\nb,strict,10Mbps,10Mbps,,\"\n"),
+              ElementsAre(StartsWith("line 2: a quote in this row is closed only in a later one")));
+  EXPECT_THAT(problems_in(header + "a,strict,10Mbps,10Mbps,,\"Was\nslow, strict, and cheap\n10.0.0.1\"\n"),
+              IsEmpty());
+}
+
+TEST(GroupsFile, LosesNoItemOfAListToTheNextColumn) {
+  const auto file = [](const std::string& columns, const std::string& cells) {
+    return problems_in("name,mode,ingress_cap,egress_cap,members," + columns + "\na,strict,10Mbps,10Mbps," +
+                       cells + "\n");
+  };
+  const auto names_it = ElementsAre(StartsWith("line 2: '10.0.0.2"));
+  EXPECT_THAT(file("Notes", "10.0.0.1, 10.0.0.2"), names_it);
+  EXPECT_THAT(file("owner", "10.0.0.1,10.0.0.2,"), names_it);
+  EXPECT_THAT(file("ceilings,comment", "10.0.0.0/24,10.0.0.1=10Mbps,10.0.0.2=10Mbps"), names_it);
+  EXPECT_THAT(file("gateway", "10.0.0.1,10.0.0.2"), IsEmpty());
+  EXPECT_THAT(file("notes", "10.0.0.1,was 10.0.0.2"), IsEmpty());
+}
+
+TEST(GroupsFile, TakesNoNetmaskForAMember) {
+  EXPECT_THAT(
+      problems_in(kHeader + "a,strict,10Mbps,10Mbps,10.1.0.0 255.255.255.0\n"),
+      ElementsAre("line 2: members: 255.255.255.0 is a netmask; write /24 after the address instead"));
+  EXPECT_TRUE(parse_members("10.1.0.0 255.255.255.0/32 255.1.0.0 255.255.255.255").ok());
+}
+
+TEST(GroupsFile, IgnoresNoColumnThatIsNearlyOneOfItsOwn) {
+  const auto with = [](const std::string& columns) { return problems_in(columns + "," + kHeader); };
+  for (const char* slip :
+       {"Ceiling", "cielings", "minimum", "protect", "is_protected", "Protected?", "Shadow mode"})
+    EXPECT_THAT(with(slip), ElementsAre(HasSubstr("would be ignored; call it"))) << slip;
+  EXPECT_THAT(with("minimum term,DDoS protection,ceiling,ceilings,names,"), IsEmpty());
 }
 
 TEST(GroupsFile, SaysWhatIsWrongWithTheHeader) {

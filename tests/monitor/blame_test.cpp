@@ -71,5 +71,17 @@ TEST_F(Blame, WithoutAMajorityOnlyWhatACeilingHadRoomForIsBelowTheCap) {
   EXPECT_LT(get("/v1/overview")["dropped_below_cap_bps"], 10'000'000);
 }
 
+TEST_F(Blame, WithoutAMajorityASenderLosesByTheProvidersFaultWhatTheOtherEndDoes) {
+  run({"group", "set", "sender", "--cap", "400Mbps", "--members", "100.64.1.2", "--wait"});
+  fault({"kill", "a1 a2"});
+  const Flow traffic(server(0).data, Rate{7'000'000}, kMember, Address::ipv4(0x64400102));
+  json egress;
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    egress = get("/v1/explain/sender", {{"window", "2"}})["egress"];
+    return egress["cause"] == "no_lease" &&
+           testing::Value(egress["summary"].dump(), HasSubstr("s0 had no lease"));
+  })) << egress;
+}
+
 }  // namespace
 }  // namespace tidegate::monitor

@@ -88,5 +88,15 @@ TEST_F(ThreeZones, StatusShowsTheRemovalOfZonesWhileADeadServerHoldsItUp) {
   }));
 }
 
+TEST_F(ThreeZones, StatusSaysWhenNoFurtherZoneMayDie) {
+  const auto warns = testing::HasSubstr("no longer tolerates a dead zone");
+  EXPECT_THAT(run({"status"}), testing::Not(warns));
+  run({"fleet", "drain", "s2"});
+  EXPECT_TRUE(
+      wait_until(kPatience, [&] { return testing::Value(get("/v1/status")["problems"].dump(), warns); }));
+  run({"fleet", "limits", "--tolerated-dead", "0"});
+  EXPECT_TRUE(wait_until(kPatience, [&] { return !testing::Value(run({"status"}), warns); }));
+}
+
 }  // namespace
 }  // namespace tidegate::monitor

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
 #include "telemetry/explain/ceilings.h"
 #include "telemetry/fake_region.h"
 
@@ -148,6 +149,15 @@ TEST_F(BurstTest, ACeilingsLabelStandsIfAServerMayHaveLeftItOut) {
     region.offer_ceiling(server_id(1), line);
   }
   EXPECT_EQ(percent(play({{30, 30}}, /*ceiling=*/2), Cause::kOverCeiling), 30);
+}
+
+TEST_F(BurstTest, KnownIssueTheRegionsTotalsExcuseABurstToo) {
+  region.offer(server_id(0), labelled_over_cap({30, 15}));
+  region.run(8s);
+  ASSERT_EQ(percent({region.now() - 4, region.now() - 3}, Cause::kBurst), 15);
+  const Busiest totals = region.busiest(0);
+  ASSERT_EQ(totals.total.all_dropped(), 15 * kPercent);
+  known_issue::fails("explain-blames-wrongly", [&] { EXPECT_EQ(totals.dropped_below_cap, 15 * kPercent); });
 }
 
 }  // namespace

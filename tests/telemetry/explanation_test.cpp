@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "config/state/members.h"
+#include "support/known_issue.h"
 #include "telemetry/explain/ceilings.h"
 #include "telemetry/fake_region.h"
 
@@ -394,6 +395,17 @@ TEST_F(ExplainTest, SaysWhoseFullSocketMakesItsTotalsAnEstimate) {
   const Explanation explanation = region.explain(0, 1, run(3));
   ASSERT_EQ(explanation.directions[0].total.dropped_by(Cause::kFullSocket), 0);
   EXPECT_THAT(explanation.blanks, testing::ElementsAre(Blank{server_id(2), Blank::Kind::kEstimated, 3}));
+}
+
+TEST_F(ExplainTest, KnownIssueAFullSocketThatLostOnlyOthersPacketsAddsNoOfferedBytes) {
+  region.stop_traffic();
+  region.offer(server_id(2), dropping(100'000, DropCause::kOverCap, 0));
+  region.set_condition(server_id(2), {.received_packets = 1000, .socket_dropped_packets = 27});
+  const Explanation explanation = region.explain(0, 1, run(3));
+  const Traffic& total = explanation.directions[0].total;
+  ASSERT_THAT(explanation.blanks, testing::ElementsAre(Blank{server_id(2), Blank::Kind::kEstimated, 3}));
+  ASSERT_LE(total.offered, total.forwarded * 1027 / 1000);
+  known_issue::fails("explain-blames-wrongly", [&] { EXPECT_EQ(total.offered, total.forwarded); });
 }
 
 TEST_F(ExplainTest, RealDropsInTheSecondOfASwitchToShadowModeLeaveTheCapNoRoom) {

@@ -156,6 +156,22 @@ TEST_F(LostRunTest, TheBooksRememberItUntilTheServerIsBack) {
   expect_gap_everywhere(seconds + 20);
 }
 
+TEST_F(LostRunTest, SoDoBooksThatReplaceThemOnceThePeersHaveLostTheirDisks) {
+  stop_and_copy_its_disk();
+  const Second began = region.now();
+  run_unheard(100s + 500ms);
+  for (const NodeId node : {server_id(0), server_id(2), server_id(3), kA0, kA1, kA2}) {
+    region.wipe(node);
+    region.start(node);
+    region.run(20s);
+  }
+  const Second seconds = region.now() - began + 1;
+  region.start(kS1);
+  region.run(10s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(gaps(report(replica)), testing::Contains(Pair(1, seconds))) << "a" << replica;
+}
+
 TEST_F(LostRunTest, PeersThatAreHeardOnlyAfterItsReturnStillMakeItAGap) {
   stop_and_copy_its_disk();
   const std::array peers = {server_id(0), server_id(2), server_id(3)};
@@ -195,6 +211,26 @@ TEST_F(LostRunTest, ARunThatOnlyItsPeersHeardAndThatIsNotLostLeavesNoGap) {
   region.run(10s);
   expect_exact_everywhere();
   EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+TEST_F(LostRunTest, ARunThatNeverLearntTheTimeIsAGapOnlyIfItForwardedOrCrashed) {
+  region.run(20s);
+  for (const std::uint16_t index : {1, 2, 3}) {
+    const NodeId server = server_id(index);
+    region.stop(server);
+    if (index != 2) region.stop_traffic(server);
+    region.run(2s);
+    region.cut_off(server, true);
+    region.start(server);
+    region.run(3s);
+    ASSERT_FALSE(region.knows_time(server));
+    index == 3 ? region.kill(server) : region.stop(server);
+    region.run(2s);
+    region.cut_off(server, false);
+    region.start(server);
+    region.run(10s);
+  }
+  EXPECT_THAT(gaps(report()), ElementsAre(testing::Key(2), testing::Key(3)));
 }
 
 TEST_F(LostRunTest, InARegionThatIsCreatedAnewAServerWithoutRecordsIsAGapBesideThoseWith) {
@@ -347,6 +383,22 @@ TEST_F(LostRunTest, KnownIssueARunThatNoNodeHeardAndAnOldDiskForgotIsAGap) {
   ASSERT_GE(region.forwarded(kAcme), ingress(usage).total_bytes + 99'000);
   known_issue::fails("old-disk-hides-unheard-run",
                      [&] { EXPECT_THAT(gaps(usage), ElementsAre(Pair(1, Ge(seconds - 2)))); });
+}
+
+// So they are if all who heard it lose their disks before any replica hears them.
+TEST_F(LostRunTest, KnownIssueSoIsOneThatOnlyLostDisksHeard) {
+  stop_and_copy_its_disk();
+  constexpr NodeId kPeer = server_id(0);
+  for (const std::uint16_t other : {2, 3}) region.cut_link(kS1, server_id(other), true);
+  cut_from_replicas(kPeer, true);
+  const Second seconds = run_unheard(100s);
+  region.wipe(kPeer);
+  cut_from_replicas(kPeer, false);
+  start_the_rest();
+  region.run(20s);
+  const std::map<int, Second> marked = gaps(report());
+  ASSERT_THAT(marked, testing::Contains(Pair(0, Ge(seconds - 2)))) << "the peer's own gap marks that time";
+  known_issue::fails("old-disk-hides-unheard-run", [&] { EXPECT_TRUE(marked.contains(1)); });
 }
 
 }  // namespace

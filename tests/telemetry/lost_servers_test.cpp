@@ -1,4 +1,5 @@
 // The gaps that books show for servers which they have forgotten, with their own disks.
+#include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
@@ -311,6 +312,24 @@ TEST_F(LostServersTest, ServersThatStartOneByOneBeforeANewRegionsAllocatorsLeave
   start(kReplicas);
   start({kS1});
   expect_gaps(IsEmpty());
+}
+
+// Without --trust-disk, every disk is then the same as after a planned stop of the whole region.
+TEST_F(LostServersTest, KnownIssueARunIsAGapThoughAllThatSawItGoBackToImages) {
+  region.run(100s);
+  stop_everything();
+  const std::uint64_t before = region.forwarded(kAcme);
+  const std::array imaged = {kA0, kA1, kA2, kS1};
+  for (const NodeId node : imaged) region.save_disk(node);
+  start(imaged);
+  for (const NodeId node : imaged) region.rewind(node);
+  region.stop_traffic();
+  start_the_rest();
+  region.run(40s);
+  ASSERT_GT(region.forwarded(kAcme), before);
+  const UsageReport usage = report();
+  ASSERT_EQ(ingress(usage).total_bytes, before) << "only the time since the images is lost";
+  known_issue::fails("lost-books-forget-servers", [&] { EXPECT_THAT(gaps(usage), testing::Not(IsEmpty())); });
 }
 
 }  // namespace

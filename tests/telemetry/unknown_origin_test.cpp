@@ -1,4 +1,4 @@
-// A server moves to a region that 0.2.0 created, whose id tells it nothing.
+// A server moves to a region whose id tells it nothing: one that 0.2.0 created, or a clone of its own.
 #include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
@@ -33,6 +33,7 @@ TEST_F(UnknownOriginTest, KnownIssueALogWithoutAnIdIsNotTakenForItsNamesakes) {
   replace_its_namesake();
   other.run(20s);
   const std::uint64_t bytes = ingress(other.usage(0, {.name = "globex"}).value().report).total_bytes;
+  ASSERT_LE(bytes, region.forwarded(kAcme) / 4) << "it bills no more than its own records";
   known_issue::fails("moved-server-bills-stranger", [&] { EXPECT_EQ(bytes, 0); });
 }
 
@@ -45,6 +46,20 @@ TEST_F(UnknownOriginTest, RecordsAheadOfTheClockAreKeptWhileNoMajoritySaysWhoseT
   for (const NodeId replica : {kA1, kA2}) other.cut_link(kS1, replica, false);
   other.run(10s);
   EXPECT_GE(other.foreign_usage().kept_aside.at(0).bytes, 4'500'000);
+}
+
+TEST_F(UnknownOriginTest, KnownIssueACloneDoesNotBillTheRecordsOfItsOriginal) {
+  for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1}) other.wipe(node);
+  other.set_id(region.id());
+  for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1}) other.start(node);
+  other.name({1, "acme"});
+  region.run(400s);
+  other.run(400s);
+  replace_its_namesake();
+  other.run(20s);
+  const std::uint64_t bytes = ingress(other.usage(0, {.name = "acme"}).value().report).total_bytes;
+  ASSERT_LE(bytes, region.forwarded(kAcme) / 4) << "it bills no more than its own records";
+  known_issue::fails("clone-shares-its-id", [&] { EXPECT_EQ(bytes, 0); });
 }
 
 }  // namespace

@@ -246,6 +246,24 @@ TEST_F(EarlierRegionTest, SoIsUsageThatNoServerHoldsBackToWhereTheOldSerialsBegi
               Each(Field(&IntervalState::gaps, ElementsAre(Gap{kUnknownServer, kInterval}))));
 }
 
+TEST_F(EarlierRegionTest, ThatTimeLowersNoPercentileAndIsNoGapForANewGroup) {
+  create_anew(/*servers_survive=*/false);
+  const NamedGroup own{first_given + 1, "globex"};
+  const NamedGroup restored{
+      consensus::leap(0, consensus::kSerialStretch, (FakeRegion::kStart - 86400) * 1000) + 1, "acme"};
+  for (const NamedGroup& group : {own, restored}) {
+    region.name(group);
+    region.offer(kS1, passing(key_of(group.serial, Direction::kIngress), 1000));
+  }
+  region.run(2 * kInterval * 1s);
+  for (const NamedGroup& group : {own, restored}) {
+    const UsageSubject subject{.name = group.name, .last_given = own.serial, .first_given = first_given};
+    const UsageReport usage = region.usage(0, subject).value().report;
+    EXPECT_EQ(ingress(usage).p95_bits_per_second, 8000) << group.name;
+    EXPECT_EQ(gaps(usage).empty(), group.serial == own.serial) << group.name;
+  }
+}
+
 TEST_F(EarlierRegionTest, KnownIssueAReplicaThatMissesADiscardKeepsNoGapForIt) {
   const consensus::RegionId lost = region.id();
   create_anew(/*servers_survive=*/true);

@@ -31,7 +31,8 @@ struct Load {
   ImportMode mode = ImportMode::kMerge;
   bool allow_mass_delete = false;
   std::optional<ConfigVersion> backup_version;
-  Level level = kFirstLevel;  // A backup's, as is the next.
+  Level level = kFirstLevel;  // A backup's, as are the next.
+  std::optional<std::uint64_t> first_serial;
   std::optional<OutagePolicy> outage_policy;
 };
 
@@ -64,6 +65,7 @@ absl::StatusOr<Load> read_backup(const Request& request) {
               .allow_mass_delete = true,
               .backup_version = view->version,
               .level = view->region.level,
+              .first_serial = view->first_serial,
               .outage_policy = view->region.outage_policy};
 }
 
@@ -211,7 +213,7 @@ class Loader {
     }
     // The group of an unreadable line would keep its present members, and feign overlaps with other lines.
     const bool readable = load.problems.empty();
-    keep_identities(view, load.rows);
+    keep_identities(view, load.rows, load.first_serial);
     const ImportPreview preview =
         preview_import(view, load.rows, readable ? load.mode : ImportMode::kReplace);
     add_faults(load, preview);

@@ -155,6 +155,12 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
     problems.push_back(fmt::format("the region needs {} that are not leaving, and has {}; add one",
                                    vouchers_needed(overview.region.coming_limits(), "or more servers"),
                                    staying));
+  } else if (!allocators.empty() &&
+             !do_enough_stay(overview.region, overview.region.coming_limits(), /*dead_zones=*/1)) {
+    problems.push_back(fmt::format(
+        "the region no longer tolerates a dead zone, as too few zones have {} or more servers; add servers, "
+        "or set tolerated_dead anew",
+        overview.region.coming_limits().tolerated_dead + 1));
   }
   const auto has_state = [&servers](std::string_view state) {
     return std::ranges::any_of(servers, [&](const Json& server) { return server["state"] == state; });

@@ -51,7 +51,8 @@ absl::StatusOr<std::uint64_t> version_in(const absl::StatusOr<http::Response>& r
 }
 
 // Such as a gateway's 504, or the page that it shows instead. It says nothing of what the replica behind it
-// did, so a write may be saved, unless the gateway has plainly refused to pass it on.
+// did, so a write may be saved, unless the gateway has refused the request itself. It may forbid an answer
+// too.
 bool is_proxys_failure(const http::Response& response, bool write) {
   if (response.status / 100 == 2) {
     const Json body = Json::parse(response.body, nullptr, false);
@@ -59,7 +60,7 @@ bool is_proxys_failure(const http::Response& response, bool write) {
     const bool has_version = body.contains("version") && body["version"].is_number_unsigned();
     return write && !has_version && !body.contains("decided");
   }
-  const bool refused = response.status == 401 || response.status == 403 || response.status == 413;
+  const bool refused = response.status == 401 || response.status == 413;
   return (response.status >= 500 || (write && !refused)) && !http::is_own_error(response);
 }
 
@@ -205,6 +206,8 @@ absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
       options_.on_saved();
     if (!setback) return response;
     failures.add(*setback, response.ok() && !is_proxys_failure(*response, write));
+    if (tries == 1 && response.ok() && response->status == 403)
+      return failures.summary();  // So it would again.
     // Waiting for one replica must not use up the time of those that have not been tried.
     if (request.abandoned.stop_requested() && tries < connections_.size())
       deadline = Clock::now() + options_.patience;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <regex>
 #include <utility>
 
@@ -31,15 +32,24 @@ enum Cell : std::uint8_t {
   kMinimums
 };
 
+bool lists_members(const std::string& cell) {
+  return !parse_members(cell).value_or(std::vector<Prefix>{}).empty();
+}
+
+bool lists_rates(const std::string& cell) {
+  const std::size_t equals = cell.find('=');
+  return equals != std::string::npos && lists_members(cell.substr(0, equals));
+}
+
 constexpr std::array<Column, 9> kColumns{{{"name"},
                                           {"mode"},
                                           {"ingress_cap"},
                                           {"egress_cap"},
-                                          {.name = "members", .in_every_row = true},
+                                          {.name = "members", .in_every_row = true, .is_list = lists_members},
                                           {"shadow", false},
-                                          {"ceilings", false},
+                                          {.name = "ceilings", .required = false, .is_list = lists_rates},
                                           {"protected", false},
-                                          {"minimums", false}}};
+                                          {.name = "minimums", .required = false, .is_list = lists_rates}}};
 
 // Respells the numbers that spreadsheets write, where they can mean only one thing. `1,500` stays an error.
 std::string plain_number(const std::string& cell) {
@@ -107,6 +117,13 @@ std::string write_rated(const auto& items) {
     if (rates[1] != rates[0]) text += "/" + minimum_to_string(rates[1]);
   }
   return text;
+}
+
+// From 255.0.0.0 to 255.255.255.254.
+bool is_netmask(const Prefix& word) {
+  const auto bits = static_cast<std::uint32_t>(word.base.low);
+  return word.base == Address::ipv4(bits) && word.host_bits() == 0 && !word.spelled_length &&
+         std::countl_one(bits) >= 8 && bits % 2 == 0 && std::countl_one(bits) == std::popcount(bits);
 }
 
 // Even with a mistake in it. Totals have neither a mode nor members.
@@ -182,8 +199,9 @@ absl::StatusOr<Rate> parse_rate_cell(const std::string& cell, char separator) {
     const auto respelt = parse_rate(plain_number(cell));
     return respelt.ok() ? respelt : rate;
   }
-  // Semicolons come from where a point separates thousands. A cell that is as we export it was left alone.
-  if (separator == ';' && std::regex_match(cell, one_point) && cell != to_string(*rate)) {
+  // Semicolons and tabs may come from where a point separates thousands. A cell that is as we export it was
+  // left alone.
+  if (separator != ',' && std::regex_match(cell, one_point) && cell != to_string(*rate)) {
     return absl::InvalidArgumentError(fmt::format(
         "{} is ambiguous: its point can separate thousands. Write it without one", excerpt(cell)));
   }
@@ -198,6 +216,10 @@ absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text) {
     }
     const auto member = parse_member({word.data(), word.size()});
     if (!member.ok()) return member.status();
+    if (!members.empty() && members.back().host_bits() == 0 && is_netmask(*member)) {
+      return absl::InvalidArgumentError(fmt::format("{} is a netmask; write /{} after the address instead",
+                                                    to_string(*member), std::popcount(member->base.low)));
+    }
     members.push_back(*member);
   }
   return members;

@@ -10,6 +10,8 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_replace.h"
+#include "base/excerpt.h"
+#include "base/status.h"
 
 namespace tidegate::csv {
 namespace {
@@ -97,6 +99,21 @@ std::string fold(std::string_view name) {
   return absl::StrReplaceAll(absl::AsciiStrToLower(std::string(name)), {{" ", ""}, {"_", ""}, {"-", ""}});
 }
 
+// Of a folded name: `isprotected` and `protect` have the same.
+std::string_view stem_of(std::string_view name) {
+  if (name.starts_with("is")) name.remove_prefix(2);
+  for (const std::string_view ending : {"?", "(s)", "s", "ed", "mode"}) {
+    if (name.ends_with(ending)) name.remove_suffix(ending.size());
+  }
+  return name;
+}
+
+// Whether a column with this folded name is for people to read.
+bool is_for_remarks(std::string_view name) {
+  constexpr std::array<std::string_view, 5> kStems = {"", "note", "comment", "remark", "description"};
+  return std::ranges::count(kStems, stem_of(name)) > 0;
+}
+
 std::vector<std::string_view> missing_from(const Header& header, std::span<const Column> columns) {
   std::vector<std::string_view> missing;
   for (const Column& column : columns) {
@@ -134,6 +151,15 @@ std::optional<Problem> check_header(const Header& header, std::span<const Column
     if (std::ranges::count(header.names, fold(column.name)) > 1) {
       return Problem{header.line, fmt::format("the header has two columns {}", column.name)};
     }
+    const std::string name = fold(column.name);
+    const auto similar = std::ranges::find_if(header.names, [&](const std::string& other) {
+      return std::ranges::is_permutation(stem_of(other), stem_of(name));
+    });
+    if (similar != header.names.end() && std::ranges::count(header.names, name) == 0) {
+      return Problem{header.line,
+                     fmt::format("the column {} would be ignored; call it {}, or something unlike that",
+                                 excerpt(*similar), column.name)};
+    }
   }
   return std::nullopt;
 }
@@ -141,7 +167,8 @@ std::optional<Problem> check_header(const Header& header, std::span<const Column
 // Puts a row's cells in the order of the columns asked for.
 class RowArranger {
  public:
-  RowArranger(const Header& header, std::span<const Column> columns) : header_(header) {
+  RowArranger(const Header& header, std::span<const Column> columns, RowTest is_row)
+      : header_(header), columns_(columns), is_row_(std::move(is_row)) {
     for (const Column& column : columns) {
       positions_.push_back(std::ranges::find(header.names, fold(column.name)) - header.names.begin());
       if (column.in_every_row && positions_.back() >= fewest_cells_) {
@@ -152,8 +179,8 @@ class RowArranger {
     while (header_.names.back().empty()) header_.names.pop_back();
   }
 
-  [[nodiscard]] absl::Status read(std::size_t line, std::vector<std::string> cells, bool has_line_end,
-                                  const RowReader& read_row) {
+  [[nodiscard]] absl::Status read(std::size_t line, std::vector<std::string> cells, bool spans_lines,
+                                  bool has_line_end, const RowReader& read_row) {
     const std::size_t written = cells.size();
     while (!cells.empty() && cells.back().empty()) cells.pop_back();
     if (cells.empty()) return absl::OkStatus();
@@ -173,7 +200,45 @@ class RowArranger {
           fmt::format("{} cells under a header of {}; put quotes round a cell that holds '{}'", cells.size(),
                       header_.names.size(), header_.separator));
     }
+    for (std::size_t position = 0; position < cells.size(); ++position) {
+      if (cells[position].empty() || std::ranges::count(positions_, position) > 0) continue;
+      TIDEGATE_TRY(check_no_spill(position, cells[position], written > width_));
+      if (spans_lines && holds_a_row(cells[position]))
+        return absl::InvalidArgumentError("a quote in this row is closed only in a later one");
+    }
     return read_row(arrange(line, std::move(cells)));
+  }
+
+  [[nodiscard]] bool looks_like_a_row(std::string_view line) const {
+    Splitter splitter(header_.separator, 0);
+    if (!is_row_ || !splitter.feed_line(line.substr(0, kMaxCells * 4))) return false;
+    auto cells = splitter.take_row();
+    if (!cells && splitter.feed_line("\"")) cells = splitter.take_row();  // A quoted cell ran on.
+    return cells && is_row_(arrange(0, *std::move(cells)));
+  }
+
+ private:
+  // A cell of an unknown column must not hold the rest of the list before it.
+  [[nodiscard]] absl::Status check_no_spill(std::size_t position, const std::string& cell,
+                                            bool is_row_shifted) const {
+    const std::size_t left = std::ranges::find(positions_, position - 1) - positions_.begin();
+    if (left < columns_.size() && columns_[left].is_list != nullptr &&
+        (is_row_shifted || is_for_remarks(header_.names[position])) && columns_[left].is_list(cell)) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} is in the cell after the {}, which is ignored; separate {} by spaces",
+                      excerpt(cell), columns_[left].name, columns_[left].name));
+    }
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] bool holds_a_row(const std::string& cell) const {
+    for (Lines lines{cell}; !lines.rest.empty();) {
+      const std::string_view line = lines.take();
+      if (std::cmp_greater_equal(std::ranges::count(line, header_.separator) + 1, fewest_cells_) &&
+          looks_like_a_row(line))
+        return true;
+    }
+    return false;
   }
 
   [[nodiscard]] Row arrange(std::size_t line, std::vector<std::string> cells) const {
@@ -184,23 +249,20 @@ class RowArranger {
     return row;
   }
 
- private:
   Header header_;
+  std::size_t width_ = header_.names.size();  // With any empty cells at its end.
+  std::span<const Column> columns_;
+  RowTest is_row_;
   std::vector<std::size_t> positions_;  // Past the header's end for an absent column.
   std::size_t fewest_cells_ = 0;
   std::string_view last_needed_;  // The column that sets it.
   bool has_short_rows_ = false;
 };
 
-std::vector<Problem> rows_above(const Header& header, Lines lines, const RowArranger& arranger,
-                                const RowTest& is_row) {
+std::vector<Problem> rows_above(const Header& header, Lines lines, const RowArranger& arranger) {
   std::vector<Problem> problems;
-  while (is_row && lines.number + 1 < header.line) {
-    Splitter splitter(header.separator, 0);
-    if (!splitter.feed_line(lines.take().substr(0, kMaxCells * 4))) continue;
-    auto cells = splitter.take_row();
-    if (!cells && splitter.feed_line("\"")) cells = splitter.take_row();  // A quoted cell ran on.
-    if (cells && is_row(arranger.arrange(lines.number, *std::move(cells))))
+  while (lines.number + 1 < header.line) {
+    if (arranger.looks_like_a_row(lines.take()))
       problems.push_back(
           {lines.number,
            fmt::format("this row is above the header, on line {}; put the header first", header.line)});
@@ -214,9 +276,9 @@ std::vector<Problem> read_text(std::string_view text, std::span<const Column> co
   const Header header = find_header(lines, columns);
   if (auto problem = check_header(header, columns)) return {*std::move(problem)};
 
-  RowArranger arranger(header, columns);
+  RowArranger arranger(header, columns, is_row);
   Splitter splitter(header.separator, CSV_STRICT | CSV_REPALL_NL);
-  std::vector<Problem> problems = rows_above(header, {text}, arranger, is_row);
+  std::vector<Problem> problems = rows_above(header, {text}, arranger);
   std::size_t row_line = lines.number + 1;
   const char* row_start = lines.rest.data();
   while (!lines.rest.empty() && problems.size() < kMaxProblems) {
@@ -229,7 +291,8 @@ std::vector<Problem> read_text(std::string_view text, std::span<const Column> co
     auto cells = splitter.take_row();
     if (!cells) continue;
     const bool has_line_end = line.end() != text.end();
-    const absl::Status status = arranger.read(row_line, *std::move(cells), has_line_end, read_row);
+    const absl::Status status =
+        arranger.read(row_line, *std::move(cells), lines.number > row_line, has_line_end, read_row);
     if (!status.ok()) problems.push_back({row_line, std::string(status.message())});
     row_line = lines.number + 1;
     row_start = lines.rest.data();

@@ -26,6 +26,7 @@ struct Column {
   std::string_view name;  // Matched whatever the header's letter case, spaces, hyphens and underscores.
   bool required = true;
   bool in_every_row = false;  // A row may leave its cell empty, but not end before it.
+  bool (*is_list)(const std::string& cell) = nullptr;  // For a column of lists: whether a cell reads as one.
 };
 
 struct Row {
@@ -37,7 +38,7 @@ struct Row {
 // An error from it becomes a problem of the row's line.
 using RowReader = std::function<absl::Status(const Row&)>;
 
-// Whether a line above the header is a row that is out of place, rather than a title.
+// Whether a line above the header, or inside an unknown column's cell, is a row that is out of place.
 using RowTest = std::function<bool(const Row&)>;
 
 inline constexpr std::size_t kMaxProblems = 100;

@@ -10,6 +10,7 @@
 #include "lease/terms.h"
 #include "telemetry/billing/recovery/roster_check.h"
 #include "telemetry/billing/recovery/run_announcer.h"
+#include "telemetry/explain/other_ends.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -66,6 +67,7 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
 
 void Hub::set_region(const Region& region, consensus::RegionId id) {
   region_ids_.set_region(id);
+  level_ = region.level;
   servers_.clear();
   peers_.clear();
   for (const RosterEntry& server : region.servers) servers_.push_back(server.id);
@@ -158,6 +160,7 @@ wire::Answer Hub::answer(Instant now, const wire::Question& question) {
   if (question.has_holder()) return members_.answer(question.holder());
   wire::Answer answer = reconciler_.answer(question);
   if (answer.has_inventory()) region_ids_.add_to(*answer.mutable_inventory());
+  if (answer.has_inventory() && level_ < kSecondLevel) answer.mutable_inventory()->clear_sightings();
   return answer;
 }
 
@@ -206,7 +209,7 @@ Inquiry Hub::to_servers(const wire::Question& question) const {
   return inquiry;
 }
 
-void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done) {
+void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done, bool with_other_ends) {
   wire::Question question;
   question.mutable_detail()->set_serial(serial);
   question.mutable_detail()->set_from(span.from);
@@ -225,7 +228,11 @@ void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done)
     for (ExplainedDirection& direction : explanation.directions) {
       for (NamedGroup& group : direction.other_groups) group.name = name_of(group.serial);
     }
-    done(std::move(explanation));
+    if (!with_other_ends) return done(std::move(explanation));
+    const auto explain_other = [&](Serial other, Explained then) {
+      explain(at, other, span, std::move(then), /*with_other_ends=*/false);
+    };
+    blame_other_ends(std::move(explanation), explain_other, done);
   });
 }
 
@@ -259,6 +266,7 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
   survive(complain_, [&] {
     query.earlier_region = earlier_region(subject.first_given);
     chosen = choose_groups(subject, query, page);
+    if (!page.namesakes.empty() && page.namesakes.front() >= subject.first_given) query.earlier_region = {};
   });
   if (!chosen.ok() && !absl::IsNotFound(chosen)) return done(chosen);
 

@@ -94,7 +94,7 @@ class Hub {
   [[nodiscard]] absl::StatusOr<Second> horizon(Instant now) const;
 
   // Each `done` runs once, perhaps at once, and does not wait long for a node that fails to answer.
-  void explain(Instant now, Serial serial, Span span, Done<Explanation> done);
+  void explain(Instant now, Serial serial, Span span, Done<Explanation> done, bool with_other_ends = true);
   void holder(Instant now, const wire::Question::Holder& question, Done<wire::Answer::Holder> done);
   void usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done);
   void busiest(Instant now, Done<Busiest> done);
@@ -147,6 +147,7 @@ class Hub {
   std::vector<NodeId> servers_;
   std::vector<NodeId> peers_;
   wire::Roster roster_;
+  Level level_ = kFirstLevel;
   std::set<NodeId> silent_;
   Instant in_step_at_ = kLongAgo;
   std::uint64_t roster_in_step_ = 0;  // The roster's version then.

@@ -51,6 +51,14 @@ void PendingSamples::hold(Instant taken, Sample sample) {
   }
 }
 
+bool PendingSamples::end_an_idle_run() const {
+  const auto is_billable = [](const Held& held) {
+    return held.sample.is_doubtful() || std::ranges::any_of(held.sample.lines, &Line::forwarded);
+  };
+  return !held_.empty() && held_.back().sample.stopping && !has_lost_some_ &&
+         std::ranges::none_of(held_, is_billable);
+}
+
 std::deque<PendingSamples::Held> PendingSamples::take() {
   lines_ = 0;
   return std::exchange(held_, {});

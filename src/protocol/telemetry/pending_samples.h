@@ -43,6 +43,7 @@ class PendingSamples {
   // The samples have all that was forwarded since then.
   [[nodiscard]] Instant from() const { return from_; }
   [[nodiscard]] bool has_lost_some() const { return has_lost_some_; }
+  [[nodiscard]] bool end_an_idle_run() const;  // The server has stopped, and had forwarded nothing.
   [[nodiscard]] std::deque<Held> take();
 
  private:

@@ -92,6 +92,11 @@ void Recorder::save(bool durably) {
   });
 }
 
+void Recorder::note_idle_run() {
+  const bool is_news = !resumed_ && statements_.set_ended_idle(pending_samples_->end_an_idle_run());
+  if (is_news) save(/*durably=*/true);
+}
+
 void Recorder::set_region(const Region& region, consensus::RegionId of_table,
                           consensus::RegionId of_witness) {
   clock_.set_region(region);
@@ -140,6 +145,7 @@ void Recorder::tick(Instant now) {
   gatherer_.tick(now);
   if (clock_.is_set()) timed_at_ = std::min(timed_at_, now);
   if (now >= resumes_at()) resume(now);
+  note_idle_run();
   if (carried_ && clock_.has_leapt() && now >= next_sample())
     record(now, *std::exchange(carried_, std::nullopt));
   if (now < next_urging_) return;
@@ -263,8 +269,11 @@ void Recorder::bill_leftover() {
 
 void Recorder::record(Instant taken, Sample sample) {
   if (carried_) sample.add_earlier(*std::exchange(carried_, std::nullopt));
-  if (!resumed_)
-    return pending_samples_ ? pending_samples_->hold(taken, std::move(sample)) : note_lost_samples();
+  if (!resumed_) {
+    if (!pending_samples_) return note_lost_samples();
+    pending_samples_->hold(taken, std::move(sample));
+    return note_idle_run();
+  }
   std::erase_if(sample.lines, [](const Line& line) { return serial_of(line.key) == 0; });  // Just deleted.
   if (std::exchange(owes_remainder_, false)) {
     statements_.add_remainder(statements_.until() - 1, sample.lines, sample.is_doubtful());

@@ -68,6 +68,7 @@ class Recorder {
   void carry_over(Sample sample);
   void bill_leftover();
   void save(bool durably);
+  void note_idle_run();
   void spread(Sample sample, Second now);
   void record_second(Sample sample);
   [[nodiscard]] bool may_expire_statements(Second now) const;

@@ -68,8 +68,12 @@ std::string safe_share_reason(const telemetry::ExplainedDirection& direction) {
   std::vector<std::uint16_t> unleased;
   std::vector<std::uint16_t> unvouched;
   std::vector<std::uint16_t> brief;
+  const auto dropped_here = [](const Carrier& carrier) {
+    return carrier.sum.dropped[static_cast<std::size_t>(DropCause::kNoLease)] > 0;
+  };
+  const bool is_own_cap = std::ranges::any_of(direction.carriers, dropped_here);
   for (const Carrier& carrier : direction.carriers) {
-    if (carrier.sum.dropped[static_cast<std::size_t>(DropCause::kNoLease)] == 0) continue;
+    if (is_own_cap ? !dropped_here(carrier) : carrier.sum.refused_elsewhere == 0) continue;
     if (carrier.seconds_without_lease > 0) unleased.push_back(carrier.server);
     if (carrier.seconds_on_even_share > 0) unvouched.push_back(carrier.server);
     if (carrier.seconds_without_lease + carrier.seconds_on_even_share == 0) brief.push_back(carrier.server);

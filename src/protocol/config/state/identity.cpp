@@ -11,7 +11,9 @@ constexpr std::uint64_t kHighestSerial = std::uint64_t{1} << 48U;  // Leaves roo
 
 }  // namespace
 
-void keep_identities(const ConfigView& current, std::vector<ImportRow>& rows) {
+void keep_identities(const ConfigView& current, std::vector<ImportRow>& rows,
+                     std::optional<std::uint64_t> first_serial) {
+  const bool is_another_regions = first_serial.value_or(current.first_serial) != current.first_serial;
   absl::flat_hash_map<std::uint64_t, std::string_view> name_of;
   absl::flat_hash_map<std::string_view, std::uint64_t> lost;
   absl::flat_hash_map<std::string_view, std::uint64_t> live;
@@ -29,10 +31,10 @@ void keep_identities(const ConfigView& current, std::vector<ImportRow>& rows) {
   for (ImportRow& row : rows) {
     const bool exists = live.contains(row.name);
     // A serial that this region has never given is another region's, and none of the group's usage is under
-    // it. One between its first and its last may have been given up in a recovery.
+    // it. One between its first and its last may have been given up in a recovery, if the backup is its own.
+    const bool is_from_before = row.serial < current.first_serial && current.departures.oldest() == 0;
     const bool never_given = row.serial > current.last_serial ||
-                             (row.serial < current.first_serial && current.departures.oldest() == 0 &&
-                              !name_of.contains(row.serial));
+                             ((is_another_regions || is_from_before) && !name_of.contains(row.serial));
     // Nor is a group's present serial this region's, if an earlier restore brought it.
     const bool has_own = exists && live.at(row.name) >= current.first_serial;
     const bool foreign = has_own ? never_given : row.serial > kHighestSerial;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "config/import/import.h"
@@ -11,6 +12,9 @@ namespace tidegate {
 //
 // A row of a backup keeps its serial, unless this region knows it under another name. Any other row gets that
 // of its namesake, if an import deleted that. A group that was deleted by name is not meant to come back.
-void keep_identities(const ConfigView& current, std::vector<ImportRow>& rows);
+//
+// A backup's `first_serial` tells whether it is another region's.
+void keep_identities(const ConfigView& current, std::vector<ImportRow>& rows,
+                     std::optional<std::uint64_t> first_serial = std::nullopt);
 
 }  // namespace tidegate

@@ -72,7 +72,7 @@ std::optional<Refusal> check_limits(const Region& region, const RegionLimits& li
   return std::nullopt;
 }
 
-bool do_enough_stay(const Region& region, const RegionLimits& limits) {
+bool do_enough_stay(const Region& region, const RegionLimits& limits, std::ptrdiff_t dead_zones) {
   const auto has_enough = [&](const std::string& zone) {
     const auto stays_there = [&](const RosterEntry& server) {
       return is_staying(server) && (zone.empty() || server.zone == zone);
@@ -80,7 +80,7 @@ bool do_enough_stay(const Region& region, const RegionLimits& limits) {
     return std::ranges::count_if(region.servers, stays_there) > std::ptrdiff_t{limits.tolerated_dead};
   };
   if (limits.zones.empty()) return has_enough("");
-  return 2 * std::ranges::count_if(limits.zones, has_enough) > std::ssize(limits.zones);
+  return 2 * (std::ranges::count_if(limits.zones, has_enough) - dead_zones) > std::ssize(limits.zones);
 }
 
 // The zones and K are fixed here. If they followed the roster, two rosters' quorums would not have to meet.

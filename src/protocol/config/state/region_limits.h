@@ -16,8 +16,9 @@ namespace tidegate {
 // What must hold of any limits that `region` obeys.
 [[nodiscard]] std::optional<Refusal> check_limits(const Region& region, const RegionLimits& limits);
 
-// Whether the servers that are not leaving can vouch under `limits`.
-[[nodiscard]] bool do_enough_stay(const Region& region, const RegionLimits& limits);
+// Whether the servers that are not leaving can vouch under `limits`, even with so many zones dead.
+[[nodiscard]] bool do_enough_stay(const Region& region, const RegionLimits& limits,
+                                  std::ptrdiff_t dead_zones = 0);
 
 // Makes `limits` tolerate the death of any one of the zones that the region's servers are in.
 [[nodiscard]] std::optional<Refusal> tolerate_a_zone(const Region& region, RegionLimits& limits);

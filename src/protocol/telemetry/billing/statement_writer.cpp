@@ -67,6 +67,7 @@ StatementWriter::StatementWriter(ServerLog& log)
 }
 
 void StatementWriter::resume(Second second) {
+  ended_idle_ = false;
   if (!crashed_ && !first_) {
     skip_to(std::max(until(), second - kBookRetention));
     while (until() < second) {
@@ -149,7 +150,7 @@ void StatementWriter::save() {
     bytes -= unsaved_.front().ByteSizeLong();
   }
   for (; !unsaved_.empty(); unsaved_.pop_front()) log_.append(unsaved_.front());
-  log_.mark_running(!stopped_);
+  log_.mark_running(ended_idle_ ? crashed_ : !stopped_);
   if (!roster_is_saved_) log_.store_roster(roster_);
   roster_is_saved_ = true;
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <span>
+#include <utility>
 
 #include "telemetry/billing/recovery/sightings.h"
 #include "telemetry/explain/server_log.h"
@@ -30,6 +31,10 @@ class StatementWriter {
 
   // Before resume(): this process has forwarded bytes that will not be added, so its start is a gap too.
   void note_loss() { crashed_ = true; }
+
+  // Before resume(): whether this process has stopped with nothing forwarded, and so leaves no gap.
+  // Returns whether that is news.
+  bool set_ended_idle(bool idle) { return std::exchange(ended_idle_, idle) != idle; }
 
   // The next second to be added lacks some of its bytes.
   void doubt_next();
@@ -90,6 +95,7 @@ class StatementWriter {
   bool partial_ = false;
   bool stopped_ = false;
   bool leaving_ = false;
+  bool ended_idle_ = false;
   std::deque<wire::Statement> unsaved_;
 };
 

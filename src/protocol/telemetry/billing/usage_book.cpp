@@ -148,6 +148,12 @@ void UsageBook::adopt_tenures(const wire::Answer::Inventory& theirs) {
     account.learn(tenure);
     if (account != held) update(tenure.server(), account);
   }
+  for (const wire::Statement::Sighting& sighting : theirs.sightings()) {
+    const auto account = accounts_.find(std::min<std::uint32_t>(sighting.server(), kMaxNodeIndex));
+    if (account != accounts_.end() && std::max<Second>(account->second.until, 1) <= sighting.second() &&
+        !sightings_.contains({account->first, sighting.second()}))
+      note_running(account->first, sighting.second());
+  }
   for (const auto& [end, start] : theirs.lost_periods()) note_lost({start, end});
   if (theirs.has_known_roster()) known_roster_.raise(theirs.known_roster());
   note_founding(theirs.founded());
@@ -356,6 +362,11 @@ wire::Answer::Inventory UsageBook::inventory(Second from) {
   }
   for (const auto& [server, account] : accounts_) *inventory.add_tenures() = account.tenure(server);
   if (known_roster_.get()) *inventory.mutable_known_roster() = *known_roster_.get();
+  for (const auto& [server, second] : sightings_) {
+    wire::Statement::Sighting& sighting = *inventory.add_sightings();
+    sighting.set_server(server);
+    sighting.set_second(second);
+  }
   inventory.set_founded(lost_.founded);
   inventory.mutable_lost_periods()->insert(lost_.start_by_end.begin(), lost_.start_by_end.end());
   inventory.set_names(name_count());

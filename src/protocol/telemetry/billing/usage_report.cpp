@@ -174,18 +174,24 @@ void append_bytes(const Tallies& tallies, std::vector<GroupUsage>& groups) {
   }
 }
 
-void summarise(DirectionUsage& usage, std::ptrdiff_t ended_intervals) {
+// The percentile is of the intervals from the `first` up to those that have not `ended`.
+void summarise(DirectionUsage& usage, std::ptrdiff_t first, std::ptrdiff_t ended) {
   usage.total_bytes = std::reduce(usage.bytes.begin(), usage.bytes.end());
-  if (ended_intervals == 0) return;
-  const std::uint64_t bytes = percentile_95({usage.bytes.begin(), usage.bytes.begin() + ended_intervals});
+  if (ended <= first) return;
+  const std::uint64_t bytes = percentile_95({usage.bytes.begin() + first, usage.bytes.begin() + ended});
   usage.p95_bits_per_second = static_cast<double>(bytes) * 8 / kInterval;
+}
+
+Second first_accounted(const UsageQuery& query, const ServerAccounts& accounts) {
+  Second began = query.horizon;
+  for (const auto& [server, account] : accounts) began = std::min(began, account.began);
+  return began;
 }
 
 }  // namespace
 
 Span reported_span(UsageBook& book, const UsageQuery& query, const ServerAccounts& accounts) {
-  Second began = query.horizon;
-  for (const auto& [server, account] : accounts) began = std::min(began, account.began);
+  Second began = first_accounted(query, accounts);
   for (const auto& [server, kept_aside] : query.undecided) began = std::min(began, kept_aside.from);
   if (query.earlier_region.length() > 0) began = std::min(began, query.earlier_region.from);
   return book.held(query.span, began, query.horizon);
@@ -217,8 +223,11 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
   }
 
   const auto ended = std::ranges::count(report.intervals, false, &IntervalState::open);
+  // Time before any server's account is listed for its gaps, and is not known to have been quiet.
+  const Second first =
+      std::max<Second>(interval_of(first_accounted(query, accounts)) - held.from, 0) / kInterval;
   for (GroupUsage& usage : report.groups) {
-    for (DirectionUsage& direction : usage.directions) summarise(direction, ended);
+    for (DirectionUsage& direction : usage.directions) summarise(direction, first, ended);
   }
   return report;
 }

@@ -289,7 +289,7 @@ void conclude(const Timeline& timeline, bool complete, ExplainedDirection& direc
     traffic.dropped_by(Cause::kOverCap) -= lagged;
     traffic.dropped_by(Cause::kSliceLag) += lagged;
 
-    direction.seconds.push_back({traffic, evidence.sum.cap, evidence.sum.shadow});
+    direction.seconds.push_back({traffic, evidence.sum.cap, evidence.sum.shadow, evidence.refusals});
     direction.total.add(traffic);
     if (traffic.dropped_by(Cause::kStrandedShare) > 0) {
       direction.stranded_on.insert(evidence.stranded_on.begin(), evidence.stranded_on.end());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <set>
 #include <string_view>
 #include <vector>
@@ -17,6 +18,7 @@ struct ExplainedSecond {
   Traffic traffic;
   Rate cap;  // Zero in a second without traffic.
   bool shadow = false;
+  std::map<Serial, std::uint64_t> refusals;  // The bytes behind kOtherCap, by the other group.
 
   // The traffic with only the drops that happened, or only those that shadow mode spared it.
   [[nodiscard]] Traffic real_drops() const;

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <functional>
+
+#include "absl/status/statusor.h"
+#include "telemetry/explain/explanation.h"
+
+// A packet between two groups is dropped at one of them, and only that one's explanation shows whose fault
+// that was.
+namespace tidegate::telemetry {
+
+using Explained = std::function<void(absl::StatusOr<Explanation>)>;
+
+// Has each of the `other_groups` explained for the same span. Of what they refused, the part that was the
+// provider's fault there gets that cause here too, as far as this cap had room for it.
+void blame_other_ends(Explanation explanation, const std::function<void(Serial, Explained)>& explain_other,
+                      Explained done);
+
+}  // namespace tidegate::telemetry
