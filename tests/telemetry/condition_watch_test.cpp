@@ -97,6 +97,22 @@ TEST_F(Conditions, WhatAServerDroppedUnheardGetsItsEventsOnceItIsBack) {
   EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-6", "g2+3", "g2-21"));
 }
 
+TEST_F(Conditions, SoDoesWhatASecondOneDroppedThatIsBackLater) {
+  missing = {server_id(1), server_id(2)};
+  pass(3);
+  for (const std::uint16_t back : {1, 2}) {
+    missing.erase(server_id(back));
+    pass(1);
+    while (const std::optional<Second> past = watch.second_to_revisit()) {
+      Rates rates{*past, {missing.begin(), missing.end()}};
+      for (Serial serial = 1; serial <= back && *past <= 3; ++serial) rates.caps.push_back(full(serial));
+      watch.revisit(rates);
+    }
+    pass(2 * kEasesAfter);
+  }
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-4", "g2+1", "g2-4"));
+}
+
 TEST_F(Conditions, AReportThatIsLostIsMadeAgainAndOneThatIsLateIsIgnored) {
   const wire::Observations late = look({full(1)}).value();
   pass(30);

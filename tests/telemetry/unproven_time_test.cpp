@@ -127,6 +127,22 @@ TEST_F(UnprovenTimeTest, AnOutageIsAGapOnlyUntilTheMajorityIsBack) {
   expect_gaps(IsEmpty());
 }
 
+TEST_F(UnprovenTimeTest, SoItIsIfTheRosterChangesAsTheMajorityReturns) {
+  region.run(20s);
+  stop_everything();
+  region.run(1h);
+  region.set_roster_version(region.roster_version() + 1);
+  start_the_rest();
+  for (const NodeId replica : kReplicas) region.pause(replica, true);
+  region.run(1s);  // Until they have a leader.
+  for (const NodeId replica : kReplicas) {
+    region.hub(replica.index).note_in_step(region.time_at(replica), /*fresh_steps=*/1);
+    region.pause(replica, false);
+  }
+  region.run(40s);
+  expect_gaps(IsEmpty());
+}
+
 // As a change of limits does, or a recovery.
 TEST_F(UnprovenTimeTest, ARosterThatChangesOnlyItsNumberCostsNoBill) {
   region.kill(kA2);

@@ -304,6 +304,8 @@ absl::Status get_health(const NodeLink& link, const Request& /*request*/, const 
 
 absl::Status readiness(Instant now, const AllocatorNode& node) {
   if (!node.serving(now)) return absl::UnavailableError("this replica is catching up");
+  if (!node.can_stand_in(now))
+    return absl::UnavailableError("this replica has only just begun to renew leases");
   if (!node.replica().leader()) return absl::UnavailableError("this replica knows of no leader");
   const consensus::ReplicaStatus status = node.replica().status();
   if (!status.can_write) return absl::UnavailableError("this replica cannot write to its disk");

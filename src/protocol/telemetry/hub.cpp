@@ -81,11 +81,13 @@ void Hub::set_region(const Region& region, consensus::RegionId id) {
   holdings_.set_peers(peers_);
 }
 
-void Hub::note_in_step(Instant now) {
+void Hub::note_in_step(Instant now, std::uint64_t fresh_steps) {
   const Instant before = std::exchange(in_step_at_, now);
-  const std::uint64_t previous = std::exchange(roster_in_step_, roster_.version());
   // After a break, as after a pause, the news that it goes by may be old.
-  if (now >= before + kLongestBlink || !clock_.is_set() || !book_.is_whole() || has_old_disk_) return;
+  const bool is_unsure = now >= before + kLongestBlink || !book_.is_whole() || has_old_disk_;
+  if (is_unsure) roster_in_step_ = minus(roster_.version(), fresh_steps);
+  if (is_unsure || !clock_.is_set()) return;
+  const std::uint64_t previous = std::exchange(roster_in_step_, roster_.version());
   survive(complain_, [&] { book_.follow_roster(roster_, previous, clock_.second_at(before)); });
 }
 

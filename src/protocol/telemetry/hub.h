@@ -53,8 +53,8 @@ class Hub {
   void set_region(const Region& region, consensus::RegionId id = consensus::kUnknownRegion);
   void set_silent(std::set<NodeId> nodes) { silent_ = std::move(nodes); }
   // The replica is in touch with its leader and a majority, and has every change that they have. Call it
-  // several times a second while that lasts.
-  void note_in_step(Instant now);
+  // several times a second while that lasts. The roster's last `fresh_steps` were made only a moment ago.
+  void note_in_step(Instant now, std::uint64_t fresh_steps = 0);
   // The operator has said that every replica's disk may be old. Call it before the clock is set.
   void note_old_disk() { has_old_disk_ = book_.is_whole(); }
   [[nodiscard]] RegionClock& clock() { return clock_; }
@@ -150,7 +150,7 @@ class Hub {
   Level level_ = kFirstLevel;
   std::set<NodeId> silent_;
   Instant in_step_at_ = kLongAgo;
-  std::uint64_t roster_in_step_ = 0;  // The roster's version then.
+  std::uint64_t roster_in_step_ = 0;  // It has missed no roster since this version.
   Instant next_flush_ = kLongAgo;
   bool has_old_disk_ = false;  // Until the book has noted that, which takes the region's time.
 

@@ -8,6 +8,7 @@
 #include "absl/strings/numbers.h"
 #include "base/excerpt.h"
 #include "base/status.h"
+#include "config/events/change_events.h"
 #include "config/state/machine.h"
 #include "monitor/answers.h"
 #include "monitor/foreign_usage_api.h"
@@ -332,7 +333,9 @@ class AllocatorMonitor final : public Monitor {
       hub->set_pending_names(std::bind_front(&GroupWatch::untold_name, &groups_));
       // A replica that has just started has heard from nobody yet.
       if (seen.at - started_ > 3s) hub->set_silent(silent_nodes(seen.fleet));
-      if (is_in_step(seen)) hub->note_in_step(seen.at);
+      const std::int64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+      if (seen.events && is_in_step(seen))
+        hub->note_in_step(seen.at, fresh_roster_steps(*seen.events, unix_ms));
       hub->note_strandings(seen.at, seen.strandings);
       groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub, seen.events);
       if (seen.events) observer_.watch(seen, *hub);

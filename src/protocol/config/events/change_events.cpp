@@ -81,6 +81,20 @@ wire::Event event_of(const wire::Command& command, const Effects::Note& note) {
   return event;
 }
 
+std::uint64_t fresh_roster_steps(const EventLog& log, std::int64_t unix_ms) {
+  constexpr std::int64_t kFreshMs = 10'000;  // A command has its time from before it waits for a leader.
+  constexpr std::size_t kMostRead = 100;
+  std::uint64_t steps = 0;
+  for (const EventLog::Entry* entry : log.after(log.before_last(kMostRead), kMostRead)) {
+    const wire::Event event = entry->event();
+    const wire::Command& change = event.region_change();
+    const bool comes_or_goes = change.has_server() && (change.server().step() == wire::ServerChange::ADD ||
+                                                       change.server().step() == wire::ServerChange::REMOVE);
+    if ((comes_or_goes || change.has_limits()) && std::abs(unix_ms - event.unix_ms()) < kFreshMs) ++steps;
+  }
+  return steps;
+}
+
 std::uint64_t last_change_of_groups(const EventLog& log) {
   const std::size_t kept = log.count_after(log.forgotten());
   for (std::size_t back = 1; back <= kept; ++back) {

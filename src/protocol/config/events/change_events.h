@@ -21,6 +21,9 @@ inline constexpr std::size_t kMostListedInEvent = 256;
 // The whole event for one of a command's notes. If the note has no event, the command itself is its body.
 [[nodiscard]] wire::Event event_of(const wire::Command& command, const Effects::Note& note);
 
+// How many of the newest events stepped the roster's version within a few seconds of that time.
+[[nodiscard]] std::uint64_t fresh_roster_steps(const EventLog& log, std::int64_t unix_ms);
+
 // No group has changed after this version.
 [[nodiscard]] std::uint64_t last_change_of_groups(const EventLog& log);
 

@@ -46,7 +46,12 @@ std::optional<Second> ConditionWatch::second_to_revisit() const {
 }
 
 void ConditionWatch::revisit(const Rates& rates) {
+  // Those that are still away may yet answer for it.
+  std::vector<NodeId> awaited;
+  if (const auto newest = missing_.find(seen_); newest != missing_.end())
+    std::ranges::set_intersection(rates.missing, newest->second, std::back_inserter(awaited));
   missing_.erase(rates.second);
+  if (!awaited.empty()) missing_[rates.second] = std::move(awaited);
   note_conditions(rates, /*is_revisit=*/true);
 }
 
