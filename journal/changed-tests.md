@@ -306,3 +306,8 @@ The old test's counts are now checked for a server that gets no tokens.
 ## A gateway's 403
 
 `ApiClient.DoesNotRepeatAWriteThatAGatewayRefusesToPassOn` asked that a gateway's 403 count as a plain refusal, which is [wrong if the write was passed on](bugs/gateway-answers-taken-as-own.md). It now asks for "may or may not be saved". Its checks of 413, and that neither is repeated, are the same.
+
+## The price of the lowest cap
+
+`Price.AWindowBuysAtMostASecondsBytesAndHardlyLess` asked that 1 Mbps buy 125,000 bytes a second. It now [keeps 750 back](bugs/frozen-send-leaks.md), and the test asks for
+exactly that, with the same margins. 2 Mbps was added as the lowest cap that buys all its bytes.
