@@ -235,3 +235,29 @@ Seeds 94101 to 94103, which nobody had played, alternately on a machine of 32 co
 Only the second pair had a like host. In it the fixes cost 0.02 points of shortfall, 10 ms of delay at p99, 5% of control traffic and 12 MB a server.
 Recovery was slower in each valid pair, at peak and for the median move. One late dip under 90% makes a recovery seconds long, and whether the fixes or the host made more of those was not traced. Simulated, the move of seed 94102 recovers within 2 ms.
 The host was quiet during TCP, but for 28 s in the last run of `0f7d257`. A lone CUBIC flow had one poor run on each commit.
+
+## The fixes after 0.4.0
+
+`97b6b3d6` and `d1b63b6b` ran in turn on 32 cores that ran nothing else, for 16 s each: `lab generate --case move` on seeds 730101 to 730103, and then `--case move-dead` on 730104 to 730106. Every promise held.
+
+| figure | 0.4.0 | `d1b63b6b` |
+| --- | --- | --- |
+| shortfall, % | 0.139, 0.156, 0.162; 0.178, 0.152, 0.173 | 0.204, 0.226, 0.158; 0.230, 0.207, 0.179 |
+| the emptiest second, % | 94.2, 96.4, 95.9; 96.7, 97.0, 94.5 | 96.8, 94.4, 95.4; 96.4, 96.7, 95.8 |
+| smooth delay at p99, ms | 15, 12, 18; 13, 12, 15 | 16, 14, 18; 13, 12, 13 |
+| recovery from 90 servers to 4, ms | 2,781, 0, 2,878; 964, 1,624, 175 | 950, 2,451, 1,979; 1,925, 61, 2,775 |
+| the worst from 4 to 90, ms | 330, 0, 0; 192, 107, 73 | 25, 128, 9; 205, 332, 61 |
+| CPU of the allocators, s | 48, 48, 53; 52, 52, 53 | 42, 46, 53; 51, 52, 52 |
+| CPU of the servers, s | 250, 243, 253; 254, 255, 256 | 246, 249, 260; 261, 261, 259 |
+| control traffic, MB/s | 13.2, 14.7, 17.4; 18.2, 18.2, 18.5 | 13.5, 14.7, 17.6; 18.3, 18.4, 18.9 |
+
+Memory did not change. The servers took about 2% more CPU, and shortfall rose by 0.04 points.
+The simulator showed no such rise on the first seed (0.080% before, 0.074% after), which pointed to [the slice threads' priority](bugs/late-servers-swamp-their-owners.md). These runs of `e9419e52` differ only in that:
+
+| slice threads that raise their priority | shortfall with `move` on 730101, 730102, 730104 and 730105, % |
+| --- | --- |
+| All, as in 0.4.0 | 0.133, 0.217, 0.157, 0.148 |
+| None, as in `d1b63b6b` | 0.168, 0.249, 0.204, 0.167 |
+| The receiving thread, which was kept | 0.142, 0.297, 0.165, 0.144 |
+
+The host was busy during the second seed, and most in its last row.

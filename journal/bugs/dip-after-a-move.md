@@ -103,3 +103,11 @@ CUBIC downloads under a cap of 100 Mbps, in Mbps, where one HTB shaper gave 96.5
 | 8, 21 ms | 92.4, 94.9, 95.3 | 93.4, 94.2, 94.0 |
 
 So a lone flow on a short path may have lost 1.5 points. Another address of the group lost pings in 6 of the 12 measurements, at most 1.4% of them, against 1 of 12 before.
+
+## Still open: the move back, and a move from dead servers
+
+[At peak](../floor-costs.md#the-fixes-after-040), the last dip after the move from 90 servers to 4 mostly comes 1 to 2.9 s later, on 0.4.0 and since. The group's whole seconds keep 97%.
+After its four servers had died, recovery took 0 to 192 ms on 0.4.0 and 0 to 332 ms since, in six moves each. The 992 ms of an earlier run did not repeat.
+
+With batched reads but no stalls, the simulator recovered at once from every such move, on three seeds of each. With stalls of up to 15 ms it misses both targets: see `RecoveryKnownIssue.*`.
+So the dips probably come from nodes that wait for a core, and not from a share that returns late. That was not traced on real processes, and no further fix was tried.

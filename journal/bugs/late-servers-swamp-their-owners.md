@@ -21,15 +21,15 @@ The servers were waiting for a core for 85% of the time, while the allocators' 2
 
 - A change of a server's reach plans only the caps in which it has an open claim. A server that can get no tokens still needs a slice of each.
 - A server that flaps gets no empty claims. A pool looks up whether it flaps when it asks.
-- Slice threads keep the priority that their process was started with. The packaged units start all nodes at -10, so nothing changes under them.
+- Only the receiving thread raises itself. The other slice threads keep the priority that their process was started with. The packaged units start all nodes at -10, so nothing changes under them.
 - The lab's verdict says how many of the lost packets overflowed servers' sockets, and who had the CPU. Such a run is still invalid, as a machine that is too small looks the same.
 
-**Tests.** `LateServer.*`, `RealSliceThreads.KeepThePriorityThatTheProcessWasStartedWith`, `Verdict.SaysWhatOverflowedTheServersOwnSockets`.
+**Tests.** `LateServer.*`, `RealSliceThreads.AllButOneKeepTheirPriority`, `Verdict.SaysWhatOverflowedTheServersOwnSockets`.
 
 ## On real processes
 
 Runs of 12 s on 32 cores that ran nothing else, old and new in turn. Seed 1 has 744,000 packets a second. Seeds 2 to 4 have nine tenths of the groups and flows, and about 665,000.
-Each cell reads *0.4.0 / fixed*.
+Each cell reads *0.4.0 / fixed*. In this first form of the fix, no slice thread was raised.
 
 | seed | shortfall, % | of groups under half their caps, % | the emptiest second, % | lost at sockets, % | allocators' CPU, s |
 | --- | --- | --- | --- | --- | --- |
@@ -51,10 +51,19 @@ Three more runs of 0.4.0 on seed 1 fell short by 32 to 35%. Three of 0.3.0, whos
 
 The last was not kept: that thread is full, so an allocator with cores of its own needs more.
 
+With no thread raised, [the peak](../floor-costs.md#the-fixes-after-040) lost 0.03 points. Raising the receiving thread alone won most of that back, and did better here too, so that is the final form.
+Each cell reads *none raised / final*.
+
+| seed | shortfall, % | of groups under half their caps, % | the emptiest second, % | promises broken |
+| --- | --- | --- | --- | --- |
+| 1 | 1.42 / 0.87 | 0.26 / 0.08 | 71 / **83** | 260 / **65** |
+| 3 | 0.53 / 0.51 | 0.03 / 0.02 | 78 / **85** | 9 / **6** |
+| 4 | 0.76 / 0.67 | 0.04 / 0.03 | 77 / **80** | 24 / **31** |
+
 ## Still open
 
-The machine is still 90% busy, and its servers wait for a core half of the time. So 4 to 263 promises still broke in a run, and the floor was missed as above.
+The machine is still 90% busy, and its servers wait for a core half of the time. So some of the 900 full caps still miss the floor, as above. Those misses were not traced one by one.
 With seven tenths of the load, every promise held even before the fix. `FloorKnownIssue.ServersThatKeepWaitingForACore` shows such a miss.
 
-A batch has one deadline, that of its earliest token. A server that loses its core in the middle of one therefore drops other groups' packets too: 0.1 to 0.8% of all packets missed a deadline in these runs.
+A batch has one deadline, that of its earliest token. A server that loses its core in the middle of one therefore drops other groups' packets too: 0.06 to 0.24% of all packets missed a deadline in the final runs.
 A deadline for each packet was not tried.

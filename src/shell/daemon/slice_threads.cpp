@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <pthread.h>
+#include <sys/resource.h>
 
 #include <mutex>
 #include <thread>
@@ -12,9 +13,15 @@
 #include "node/region_filter.h"
 
 namespace tidegate {
+namespace {
 
-// It keeps the priority that the process was started with. Late servers make more work for it, so if it went
-// ahead of servers on the same machine, it would keep them late.
+// Every thin flow waits on the receiving thread. It comes after the node's own, on which every lease waits.
+// The others keep the priority that the process was started with. Late servers make more work for them, so if
+// all eight went ahead of servers on the same machine, they would keep those late.
+constexpr int kReceiversNiceness = -10;
+
+}  // namespace
+
 class SliceThreads::Thread {
  public:
   [[nodiscard]] absl::Status open(Transport& trunk) {
@@ -59,6 +66,8 @@ class SliceThreads::Thread {
   }
 
   void run(SliceThreadId id, const std::stop_token& stop) {
+    // On Linux this raises the thread alone, if the process may.
+    if (id == kReceivingThread) setpriority(PRIO_PROCESS, 0, kReceiversNiceness);
     SlicePacer pacer(id);
     for (SlicePacer::Pause pause; !stop.stop_requested();) {
       const Instant start = loop_.run_once(pause.latest_end);
