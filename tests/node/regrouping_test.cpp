@@ -1,4 +1,4 @@
-// What becomes of a worker's packets when their address changes group or ceiling.
+// What becomes of a worker's packets when their address changes group or ceiling, or loses its cap.
 #include <gmock/gmock.h>
 
 #include <numeric>
@@ -59,6 +59,31 @@ TEST(Regrouping, NoHeldPacketFollowsThoseThatWentByTheNewGroup) {
     EXPECT_EQ(rig.overtaken, 0) << announced;
     const Books books = books_of(rig);
     EXPECT_EQ(books.offered, 401 * kLength);
+    EXPECT_EQ(books.forwarded, rig.passed_bytes);
+  }
+}
+
+TEST(Regrouping, NoHeldPacketFollowsThoseThatAnOverrideHasPassed) {
+  std::uint64_t least_passed = 0;
+  for (const bool overridden : {false, true}) {
+    WorkerRig rig(1, false, kCap);
+    rig.offer(20ms, 1ms, 20, kLength);
+    rig.now += 5ms;
+    rig.control();
+    const std::size_t held = rig.coordinator.worker(0).held();
+    if (overridden) rig.coordinator.bulletin().open_until = rig.now + 1ms;
+    rig.release_room = 0;
+    EXPECT_EQ(rig.batch(0, {kPacket}), overridden ? kLength : 0);
+    rig.release_room = kMaxHeldPackets;
+    rig.now += 1ms;
+    rig.offer(1s, 1ms, 20, kLength);
+    rig.offer(1s, 1ms, 0, kLength);
+
+    EXPECT_EQ(rig.overtaken, 0);
+    EXPECT_GE(rig.passed_bytes, least_passed) << "only the packets that were held may be lost";
+    least_passed = rig.passed_bytes - held * kLength;
+    const Books books = books_of(rig);
+    EXPECT_EQ(books.offered, 20'401 * kLength);
     EXPECT_EQ(books.forwarded, rig.passed_bytes);
   }
 }

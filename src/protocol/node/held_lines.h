@@ -28,6 +28,7 @@ class HeldLines {
     Ticket first_waiting = kNone;
     Ticket last_waiting = kNone;
     Instant overflowed_at = kLongAgo;  // The batch in which a lane last had no room for it.
+    Instant overtaken_at = kLongAgo;   // When a packet last went past it, as the server was open.
     std::uint16_t next = 0;            // With the same hash.
     bool listed = false;               // In with_waiters().
     bool abandoned = false;
@@ -39,6 +40,8 @@ class HeldLines {
     Ticket next_waiting = kNone;
     std::uint32_t place = 0;  // In the batch that brought it.
     Instant came_at;
+
+    [[nodiscard]] bool is_overtaken() const { return came_at <= line->overtaken_at; }
   };
 
   HeldLines();

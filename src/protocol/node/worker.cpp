@@ -24,7 +24,9 @@ constexpr std::size_t kCrowdedTickets = kMaxHeldPackets / 4 * 3;
 
 // The promised hold ends a little later, which leaves time for the way out. Only a cap with huge trains
 // passes a packet that it has held for longer than usual.
-[[nodiscard]] Instant must_leave_by(Instant came_at, Instant decided_at) {
+[[nodiscard]] Instant must_leave_by(const HeldLines::Packet& packet, Instant decided_at) {
+  if (packet.is_overtaken()) return kLongAgo;
+  const Instant came_at = packet.came_at;
   const bool is_huge = decided_at > came_at + tuning::kLongestHold + tuning::kTimerSlack;
   return came_at + (is_huge ? tuning::kLongestHugeHold : tuning::kLongestHold) + tuning::kTimerSlack * 3 / 2;
 }
@@ -146,6 +148,8 @@ void Worker::pass_unpoliced(Instant now, std::span<const PacketHeader> packets,
     const Charge& charge = charges[i];
     const bool is_dropped = classifier_.is_blocked(charge) && !passes(rule(now, packets[i], charge).verdict);
     decisions[i] = {is_dropped ? Verdict::kDrop : Verdict::kForward};
+    if (HeldLines::Line* const line = held_.size() > 0 ? held_.find(charge) : nullptr)
+      line->overtaken_at = now;
     counters_.unpoliced_packets.add(is_dropped ? 0 : 1);
     counters_.unattributed_packets.add((charge.source | charge.destination) == kNoGroup ? 1 : 0);
   }
@@ -323,11 +327,11 @@ Decision Worker::take_reply(Instant now, const Reply& reply, bool is_prompt) {
   ++replies_taken_;
   const HeldLines::Packet packet = held_[reply.decision.ticket];
   const Charge charge{packet.line->source, packet.line->destination, packet.header.length};
+  const Instant leave_by = must_leave_by(packet, reply.decided_at);
   --packet.line->deferred;
   held_.remove(reply.decision.ticket);
   if (reply.is_unjudged) outcomes_.lose(charge, PacketOutcomes::kUnsent);
   if (!passes(reply.decision.verdict)) return reply.decision;
-  const Instant leave_by = must_leave_by(packet.came_at, reply.decided_at);
   if (drop_if_overdue(now, leave_by, charge)) return {Verdict::kDrop, reply.decision.ticket};
   if (!is_prompt && drop_if_regrouped(packet.header, charge)) return {Verdict::kDrop, reply.decision.ticket};
   outcomes_.pass(charge);
@@ -358,7 +362,7 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
     if (line.deferred == 0) policer_.stop_waiting(charge);
     LanePolicer::Ruling ruling{Verdict::kDrop};
     const std::uint32_t version = table_version();
-    const Instant leave_by = must_leave_by(held_[ticket].came_at, kLongAgo);
+    const Instant leave_by = must_leave_by(held_[ticket], kLongAgo);
     if (line.abandoned) {
       policer_.drop(now, header, charge);
     } else if (now < bulletin_.serves_until.get() && !drop_if_overdue(now, leave_by, charge) &&
