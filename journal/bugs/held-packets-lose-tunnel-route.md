@@ -11,3 +11,5 @@
 **Test.** `Layouts.test_tunnel_by_routes` in `tests/network/test_attach_layouts.py`.
 
 **Cost.** 8 MB of kernel memory. With options, or a queue on the tunnel, the key cannot be put back safely. Such packets are dropped unbilled in place of waiting.
+
+**Open.** A full cap of 20 Mbps then passes 2% or less, as nearly all its packets must wait: `test_known_issue_packets_wait_before_a_tunnel_*` in `tests/network/test_attach_known_issues.py`.

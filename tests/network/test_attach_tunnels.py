@@ -20,7 +20,16 @@ def ends(source, destination):
     return [socket_on(*end, socket.SOCK_DGRAM) for end in (("customer", source), ("internet", destination))]
 
 
-class Tunnels(RouterTest):
+def lay_second_tunnel():
+    """The customer reaches its far end through the first."""
+    for host, far, last in ("router", OUTSIDE[0], 1), ("internet", "198.51.100.1", 2):
+        run(f"ip link add vx1 up type vxlan id 2 remote {far} dstport 4789", host)
+        run(f"ip address add 203.0.113.{last}/24 dev vx1", host)
+    run("ip route add 203.0.113.2 via 100.64.9.1", "customer")
+    return "203.0.113.2"
+
+
+class TunnelTest(RouterTest):
     def lay_tunnel_to_second_member(self, source_cap, destination_cap):
         self.lay(cap=None)
         inner = tunnel("internet", "198.51.100.1", OUTSIDE[0], "203.0.113")
@@ -29,6 +38,8 @@ class Tunnels(RouterTest):
         self.router.tidegate(f"group set shop --cap {destination_cap} --members {OUTSIDE[0]} {inner} --wait")
         return inner
 
+
+class Tunnels(TunnelTest):
     def test_bills_only_the_segments_that_the_cap_behind_it_passes(self):
         inner = self.lay_tunnel_to_second_member("unlimited", "10Mbps")
         with (Flow(MEMBERS[0], 2 * CAP, sockets=ends("100.64.0.77", inner)),
@@ -89,10 +100,7 @@ class Tunnels(RouterTest):
 
     def test_bills_the_member_for_what_comes_out_is_translated_and_waits_before_another(self):
         inner = self.lay_tunnel_from_member()
-        for host, far, last in ("router", OUTSIDE[0], 1), ("internet", "198.51.100.1", 2):
-            run(f"ip link add vx1 up type vxlan id 2 remote {far} dstport 4789", host)
-            run(f"ip address add 203.0.113.{last}/24 dev vx1", host)
-        run("ip route add 203.0.113.2 via 100.64.9.1", "customer")
+        lay_second_tunnel()
         on_router("tc qdisc add dev vx1 root tbf rate 8mbit burst 10k limit 10m")
         masquerade()
         self.start()

@@ -1,0 +1,191 @@
+"""Open bugs of attached servers that belong to no other script. Each test shows one, and bounds it.
+
+Usage: test_attach_known_issues.py TIDEGATE_PROGRAM [TEST]
+"""
+import os
+import socket
+import struct
+import sys
+import threading
+import time
+import unittest
+
+from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, skip_without_bpf, slow_down, speed_up
+from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on
+from layouts import Scene, bridge_over, filter_all, on_router, tunnel, tunnel_by_routes
+from network import enter_own_namespaces, eventually, run
+from router_test import RouterTest
+from test_attach_handover import longest_gap
+from test_attach_leaks import WrappedFlow, lay_bridge
+from test_attach_tunnels import OVERHEAD, TunnelTest, ends, lay_second_tunnel
+from test_attach_xdp import XdpTest
+
+GONE = "the known issue has gone"
+NO_OPERATIONS = bytes([1, 1, 1, 0])  # IPv4 options.
+
+
+class KnownIssues(TunnelTest):
+    def test_known_issue_polices_ethernet_inside_mpls_and_what_ppp_splits(self):
+        self.lay("blocked")
+        lay_bridge()
+        with (WrappedFlow(MEMBERS[0], 0x8847, "00010140 00000000 020000000004 020000000003 0800") as mpls,
+              WrappedFlow(MEMBERS[0], 0x8864, "1100 0001 0580 003d c0000001 0021") as multilink,
+              WrappedFlow(MEMBERS[0], 0x8848, "00010140") as plain):
+            eventually(lambda: min(mpls.sent, multilink.sent, plain.sent) > 100)
+        self.assertTrue(mpls.times and multilink.times, GONE)
+        self.assertEqual(plain.times, [])
+
+    def test_known_issue_forwards_while_its_server_restarts_after_a_crash(self):
+        self.lay()
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            eventually(lambda: flow.times)
+            self.router.nodes["s0"].kill()
+            self.router.nodes["s0"].wait()
+            self.router.start_server()
+            ready = time.time()
+            eventually(lambda: fullest_second(flow, since=ready) > 0.8 * CAP, 10)
+        self.expect_full_cap(flow)
+        self.assertGreater(longest_gap(flow), 0.3, GONE)
+        print(f"Known issue of a crash shows: nothing passed for {longest_gap(flow):.1f} s")
+
+    def test_known_issue_a_flow_stays_in_order_through_handovers(self):
+        self.lay()
+        with Flow(MEMBERS[0], 2 * CAP) as full, Flow(MEMBERS[0], CAP / 2, inwards=True) as light:
+            for _ in range(2):
+                self.router.replace_server()
+        self.assertLessEqual(fullest_second(full), STRICT * CAP)
+        for flow in full, light:
+            numbers = [number for _, number in sorted(zip(flow.times, flow.numbers))][100:]  # After ARP.
+            self.assertTrue(numbers)
+            if overtaken := sum(one > later for one, later in zip(numbers, numbers[1:])):
+                print(f"Known issue of order in a handover shows: {overtaken} of {len(numbers)} packets")
+            self.assertLessEqual(overtaken, 2)
+
+    def test_known_issue_packets_from_one_tunnel_into_another_pay_their_source_once(self):
+        self.lay(cap=None)
+        source, destination = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9"), lay_second_tunnel()
+        self.router.write_region(["lan0", "wan0"])
+        self.start("30Mbps")
+        self.router.tidegate(f"group set shop --cap 20Mbps --members {OUTSIDE[0]} {destination} --wait")
+        with Flow(source, 2 * CAP, sockets=ends(source, destination)) as flow:
+            since = time.time() + 1
+            time.sleep(3)
+            eventually(lambda: fullest_second(flow, since=since) > 0.4 * CAP, 15)
+        cap = CAP * LENGTH / (LENGTH + OVERHEAD)
+        self.assertLessEqual(fullest_second(flow), STRICT * cap)
+        if (best := fullest_second(flow, since=since) / cap) < 0.9:
+            print(f"Known issue of two tunnels shows: the best second held {best:.0%}")
+
+    def test_known_issue_packets_into_another_members_tunnel_pay_their_source_the_inner_length(self):
+        destination = self.lay_tunnel_to_second_member("10Mbps", "10Gbps")
+        length, cap = 300, CAP / 2
+        flow = Flow(MEMBERS[0], 1.5 * cap * LENGTH / length, sockets=ends(MEMBERS[0], destination))
+        flow.padding = flow.padding[LENGTH - length:]
+        with flow:
+            since = time.time() + 1
+            time.sleep(3)
+            eventually(lambda: fullest_second(flow, since=since) * length / LENGTH > 0.7 * cap, 15)
+        self.assertLessEqual(fullest_second(flow) * length / LENGTH, STRICT * cap)
+        if (best := fullest_second(flow, since=since) * length / LENGTH / cap) < 0.9:
+            print(f"Known issue of a tunnel's headers shows: the best second held {best:.0%}")
+
+    def test_known_issue_tcp_into_another_members_tunnel_fills_the_cap(self):
+        destination, size = self.lay_tunnel_to_second_member("30Mbps", "20Mbps"), 6_000_000
+        with (socket_on("customer", MEMBERS[0], socket.SOCK_STREAM) as sender,
+              socket_on("internet", destination, socket.SOCK_STREAM) as listener):
+            listener.listen()
+            sender.settimeout(30)
+            sender.connect(listener.getsockname())
+            began = time.monotonic()
+            threading.Thread(target=sender.sendall, args=(bytes(size),)).start()
+            with listener.accept()[0] as receiver, receiver.makefile("rb") as reader:
+                receiver.settimeout(30)
+                self.assertEqual(len(reader.read(size)), size)
+            charged = size * 1500 / sender.getsockopt(socket.SOL_TCP, socket.TCP_MAXSEG)
+        part = 8 * charged / (time.monotonic() - began + 0.05) / CAP
+        self.assertLessEqual(part, STRICT)
+        if part < 0.9:
+            print(f"Known issue of TCP in a tunnel shows: it got {part:.0%}")
+
+    def test_known_issue_packets_outlast_a_queue_before_their_exit_that_drops_a_flood(self):
+        cores = os.sched_getaffinity(0)
+        self.addCleanup(os.sched_setaffinity, 0, cores)
+        self.lay(cap=None)
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+        on_router("ip link add entrance up type ifb")
+        slow_down("entrance", "8kbit")
+        room = 20
+        on_router(f"tc qdisc add dev entrance parent 1:1 pfifo limit {room}")
+        filter_all("lan0", "ingress", "mirred egress redirect dev entrance")
+        self.start("unlimited")
+        self.router.tidegate(f"group set acme --members {MEMBERS[0]}")
+        self.router.tidegate(f"group set shop --cap unlimited --members {NEIGHBOUR} --wait")
+        os.sched_setaffinity(0, {max(cores)})
+        with Flow(MEMBERS[0], CAP / 20) as flow, socket_on("customer", NEIGHBOUR, socket.SOCK_DGRAM) as flood:
+            eventually(lambda: flow.sent > 2 * room)
+            for _ in range(100_000):
+                flood.sendto(b"", (OUTSIDE[0], 9))
+            speed_up("entrance")
+            later = flow.sent + 5
+            eventually(lambda: flow.numbers[-1] > later, 10)
+        self.expect_bill("egress", flow)
+        if lost := set(range(room)) - set(flow.numbers):
+            print(f"Known issue of a flooded shaper shows: {len(lost)} of its {room} packets were lost")
+
+    def test_known_issue_a_macvlan_with_a_queue_over_a_bridge_leaves_no_gap(self):
+        self.lay(cap=None)
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip address flush dev br0", "ip link add own0 link br0 up type macvlan mode bridge",
+                  f"ip address add {GATEWAYS[0]}/24 dev own0",
+                  "tc qdisc add dev own0 root tbf rate 1gbit burst 1m limit 1m")
+        self.router.write_region(["own0"])
+        self.start()
+        time.sleep(3)  # Until the gap of the start has closed.
+        before = self.gap_seconds()
+        with Flow(MEMBERS[0], CAP / 4, inwards=True) as flow:
+            eventually(lambda: self.gap_seconds() > before + 2, 20)  # If not, the known issue has gone.
+        self.expect_bill("ingress", flow)
+
+    def test_known_issue_packets_wait_before_a_tunnel_that_has_a_queue_and_goes_by_routes(self):
+        self.lay(cap=None)
+        tunnel_by_routes(scene := Scene())
+        on_router("tc qdisc add dev vx0 root tbf rate 1gbit burst 1m limit 1m")
+        self.router.write_region(scene.attached)
+        self.start()
+        self.router.tidegate(f"group set acme --members {scene.members[0]} --wait")
+        with Flow(scene.members[0], 2 * CAP, inwards=True) as flow:
+            time.sleep(2)
+            best = fullest_second(flow) / CAP
+            self.router.tidegate("group set acme --cap 10Gbps --wait")
+            eventually(lambda: fullest_second(flow) > STRICT * CAP, 15)
+        self.assertLessEqual(best, STRICT)
+        self.expect_bill("ingress", flow)
+        if best < 0.9:
+            print(f"Known issue of a tunnel's queue shows: the best second held {best:.0%}")
+
+
+class KnownIssuesInTheDriver(XdpTest):
+    def test_known_issue_a_packet_that_is_left_to_the_kernel_is_not_overtaken(self):
+        self.lay("unlimited")
+        self.expect_path(OUTSIDE[0], "driver")
+        flow, count = Flow(MEMBERS[0], CAP), 40
+        flow.threads = flow.threads[1:]  # It only receives.
+        run("tc qdisc add dev eth0 root tbf rate 8kbit burst 2k limit 1m", "customer")  # It gathers a batch.
+        with flow:
+            for number in range(count):
+                if number == count - 1:
+                    run("tc qdisc change dev eth0 root tbf rate 1gbit burst 1m limit 1m", "customer")
+                options = [(socket.SOL_IP, socket.IP_RETOPTS, NO_OPERATIONS)] * (number % 10 == 0)
+                flow.sender.sendmsg([struct.pack("q", number), flow.padding], options, 0, flow.target)
+            eventually(lambda: len(flow.numbers) == count, 10)
+        usual = [number for number in flow.numbers if number % 10 != 0]
+        self.assertEqual(usual, sorted(usual))
+        if flow.numbers != sorted(flow.numbers):
+            print(f"Known issue of order at XDP shows: packets arrived as {flow.numbers}")
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program = sys.argv.pop(1)
+    unittest.main()
