@@ -2,7 +2,7 @@
 
 **Found by** the helper who listed the known bugs of 0.4.0 (a model), in the manual.
 
-**How it showed.** After a crash and a start at once, nothing passed for 2.3 and 2.9 s, on three busy cores.
+**How it showed.** After a crash and a start at once, nothing passed for 1.9 to 2.9 s, on three busy cores.
 
 **Cause.** Only the daemon renews the lease, and the kernel passes nothing without one.
 
