@@ -10,3 +10,5 @@
 - The neighbour's queue holds about 90 such packets, and a server that has waited for a core can send more before it sees the stall. That is inferred for the other nine.
 
 **Fix.** The test makes the neighbour unknown without a flush, and gives its queue room for all. Its checks are unchanged. A new test drops waiting packets on purpose, and asks for a gap: `test_what_a_silent_neighbour_drops_on_a_link_without_stamps_is_a_gap`. The product is unchanged.
+
+**Afterwards.** Under a like load, none of 23 bills was too high, where 10 of 30 had been. The other runs, 18 before and 21 after, ended earlier, at the check that the last second holds 85% of the cap. So this suite still needs cores of its own.
