@@ -78,6 +78,16 @@ TEST_F(Conditions, SecondsThatLackARunningServerEndNothing) {
   EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-30"));
 }
 
+TEST_F(Conditions, UnlessItShowedWithoutThatServer) {
+  pass(1, {full(2)});
+  missing = running = {server_id(0)};
+  for (int round = 0; round < 2; ++round) {
+    pass(3, {full(1)});
+    pass(15);
+  }
+  EXPECT_THAT(logged(), ElementsAre("g2+1", "g1+2", "g1-5", "g1+20", "g1-23"));
+}
+
 TEST_F(Conditions, WhatAServerDroppedUnheardGetsItsEventsOnceItIsBack) {
   const CapRate dropping{.key = key_of(2, Direction::kIngress), .offered = 10, .dropped_below_cap = 5};
   missing = {server_id(0)};

@@ -28,8 +28,8 @@ bool sees_outage(const FleetStatus& fleet) {
 }
 
 bool is_down(const FleetStatus& fleet, const FleetServer& server) {
-  if (is_heard(server.last_heard)) return false;
-  return fleet.leader ? !may_be_well_unheard(fleet, server.id) : !server.is_reached;
+  if (is_heard(server.last_heard) || server.is_reached) return false;
+  return !fleet.leader || !may_be_well_unheard(fleet, server.id);
 }
 
 std::map<NodeId, bool> nodes_down(const FleetStatus& fleet, const Region& region, const EventLog& log) {

@@ -29,8 +29,11 @@ void add_figures(const CapRate& rate, wire::Condition& condition) {
 
 void ConditionWatch::see_caps(const Rates& rates, const std::set<NodeId>& running) {
   seen_ = rates.second;
-  if (std::ranges::any_of(rates.missing, [&](NodeId server) { return running.contains(server); }))
-    last_incomplete_ = seen_;
+  std::vector<NodeId> unheard;
+  std::ranges::set_intersection(rates.missing, running, std::back_inserter(unheard));
+  if (!unheard.empty()) last_incomplete_ = seen_;
+  if (!std::ranges::includes(unheard_, unheard)) unheard_since_ = seen_;
+  unheard_ = std::move(unheard);
   if (!rates.missing.empty()) missing_[seen_] = rates.missing;
   if (missing_.size() > kMostSecondsRevisited) missing_.erase(missing_.begin());
   if (missing_.empty()) noted_.clear();

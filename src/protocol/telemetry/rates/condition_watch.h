@@ -31,7 +31,7 @@ inline constexpr std::size_t kMostObservationsPerReport = 1'000;
 class ConditionWatch {
  public:
   // Takes one second's caps that lost or marked packets. Seconds must rise, and may be skipped. One that
-  // lacks any of the `running` servers ends no condition.
+  // lacks any of the `running` servers ends only conditions that showed without them.
   void see_caps(const Rates& rates, const std::set<NodeId>& running = {});
 
   // The oldest second that lacked a server which has answered since. Sweep it again, and pass that on.
@@ -59,12 +59,16 @@ class ConditionWatch {
   void note_conditions(const Rates& rates, bool is_revisit);
   void follow(const EventLog& log);
   [[nodiscard]] bool has_eased(const Sighting& sighting) const {
-    return seen_ - std::max({sighting.last, sighting.found, last_incomplete_}) >= kEasesAfter;
+    const bool may_be_hidden = sighting.since == 0 || sighting.last < unheard_since_;
+    return seen_ - std::max({sighting.last, sighting.found, may_be_hidden ? last_incomplete_ : 0}) >=
+           kEasesAfter;
   }
 
   absl::flat_hash_map<ConditionId, Sighting> sightings_;
   Second seen_ = 0;
   Second last_incomplete_ = 0;
+  std::vector<NodeId> unheard_;                     // Running servers that the newest second lacks,
+  Second unheard_since_ = 0;                        // and when the last of them went.
   std::map<Second, std::vector<NodeId>> missing_;   // By second, for those that may yet be revisited.
   absl::flat_hash_map<ConditionId, Second> noted_;  // When each was last seen, in those seconds or since.
   std::map<NodeId, bool> down_;
