@@ -130,10 +130,10 @@ TEST(FloorKnownIssue, PulsesOnAThinFlowBetweenTwoFullCaps) {
       for (auto from = trace.forwarded.begin() + 2 * steps; from <= trace.forwarded.begin() + 6 * steps;
            ++from)
         least = std::min(
-            least, std::accumulate(from, from + steps, 0.8) / static_cast<double>(steps) / trace.cap.front());
+            least, std::accumulate(from, from + steps, 0.0) / static_cast<double>(steps) / trace.cap.front());
     }
   }
-  expect_known_miss("two-full-caps", least, 0.0);
+  expect_known_miss("two-full-caps", least, 0.8);
 }
 
 // Each train is 47% of a second's cap.
