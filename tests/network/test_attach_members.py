@@ -78,6 +78,21 @@ class BetweenMembers(RouterTest):
             return len(flow.numbers) >= 8
         eventually(first_ones_arrive)
 
+    def test_packets_keep_their_order_as_they_begin_to_wait_for_both_caps_after_destination_nat(self):
+        self.lay_members("20Mbps", "20Mbps")
+        run(["nft", "table ip floating { chain in { type nat hook prerouting priority -100; "
+             f"ip daddr 203.0.113.9 dnat to {OUTSIDE[0]}; }}; }}"], "router")
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+        for _ in range(4):
+            flow = Flow(MEMBERS[0], 2 * CAP)
+            flow.target = ("203.0.113.9", flow.target[1])
+            with flow:
+                time.sleep(0.3)
+                self.pause_server(0.01)
+                time.sleep(0.5)
+            self.expect_order(flow)
+            time.sleep(2)  # The cap then pays at the entry again.
+
     def redirect_past_the_exit(self, code=""):
         self.lay_members("20Mbps", "10Gbps")
         eventually(lambda: all(answers("customer", address) for address in OUTSIDE))

@@ -9,6 +9,7 @@
 
 #include "net/clock.h"
 #include "net/netlink.h"
+#include "net/socket.h"
 
 namespace tidegate::attach {
 namespace {
@@ -21,6 +22,7 @@ constexpr Duration kGapForEachQdisc = 50us;
 constexpr Duration kDeviceGap = 1s;
 constexpr Duration kGuardGap = 100ms;  // For all attached devices, but each look checks only one.
 constexpr Duration kTraceTime = 2s;    // After the last sign of delay or loss.
+constexpr Duration kTraceAfterChange = 100ms;
 
 struct Qdisc {
   std::string_view kind;
@@ -48,6 +50,7 @@ bool drops_only_newcomers(std::string_view kind) {
 
 QueueWatch::QueueWatch(const Program& program, QueueBoard& board, std::vector<std::string> attached)
     : shared_(*program.shared),
+      notice_filter_(program.notice_filter),
       board_(board),
       probes_(program),
       layout_{.attached = std::move(attached)},
@@ -56,8 +59,12 @@ QueueWatch::QueueWatch(const Program& program, QueueBoard& board, std::vector<st
 void QueueWatch::run(const std::stop_token& stop) {
   const absl::StatusOr<Fd> changes =
       netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_TC, "the devices");
+  if (changes.ok()) std::ignore = set_option(*changes, SOL_SOCKET, SO_ATTACH_BPF, notice_filter_.get());
+  std::uint64_t last_notices = 0;
+  Instant changed_at = kLongAgo;
   for (Instant devices_due = kLongAgo; !stop.stop_requested();) {
     const Instant now = local_now();
+    const std::uint64_t notices = shared_.notices_come;
     const bool has_changed = (changes.ok() && netlink::discard_notices(*changes)) || now >= devices_due;
     if (has_changed) {
       read_layout(layout_).IgnoreError();
@@ -69,6 +76,10 @@ void QueueWatch::run(const std::stop_token& stop) {
     if (check_next_guard(now) || has_learnt || has_changed) place_exits();
     looked_at_ = now;
     publish(local_now());
+    // A new queue shows its losses only once packets come.
+    if (std::exchange(last_notices, notices) != notices) changed_at = now;
+    if (now >= changed_at + kTraceAfterChange && shared_.notices_watched != notices)
+      shared_.notices_watched = notices;
     std::this_thread::sleep_for(kLookGap + qdiscs * kGapForEachQdisc);
   }
 }

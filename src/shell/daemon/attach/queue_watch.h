@@ -68,6 +68,7 @@ class QueueWatch {
   void account_for(std::int64_t drops, std::int64_t refusals);
 
   SharedMemory& shared_;
+  const Fd& notice_filter_;
   QueueBoard& board_;
   ClassProbes probes_;
   Layout layout_;

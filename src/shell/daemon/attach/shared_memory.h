@@ -318,10 +318,11 @@ struct SharedMemory {
   std::atomic<std::uint64_t>
       blocks_outside_table;  // While there are any, the kernel cannot look addresses up.
 
-  std::atomic<std::uint64_t> reminders_come;  // A filter on their socket counts them.
-  std::atomic<std::uint64_t> notices_come;    // The same for notices of changes that bear on XDP...
-  std::atomic<std::uint64_t> notices_heeded;  // ...which forwards only while its routes are as new.
-  std::atomic<std::uint32_t> paged_caps;      // Each cap below this has its pages.
+  std::atomic<std::uint64_t> reminders_come;   // A filter on their socket counts them.
+  std::atomic<std::uint64_t> notices_come;     // The same for notices of changes that bear on XDP...
+  std::atomic<std::uint64_t> notices_heeded;   // ...which forwards only while its routes are as new.
+  std::atomic<std::uint64_t> notices_watched;  // Until the QueueWatch has caught up, all packets are traced.
+  std::atomic<std::uint32_t> paged_caps;       // Each cap below this has its pages.
   Published<bool> has_closed_bills;  // At an orderly stop. What comes out of a queue later is dropped.
   std::uint32_t tap_threads;
   OwnFilter own_filter;

@@ -233,7 +233,9 @@ extern "C" {
   exit.is_used.update(true);
 
   const std::uint64_t notes_read = core->notes_read.get();
-  const bool is_traced = biller == kEither || exit.is_traced.get() || core->departures.get() % kTraceGap == 0;
+  const bool is_traced = biller == kEither || exit.is_traced.get() ||
+                         shared().notices_watched.load() != shared().notices_come.load() ||
+                         core->departures.get() % kTraceGap == 0;
   if (is_traced && exit.probed_device.get() == packet->ifindex) try_probe(*packet, tab.payers);
   const bool is_refused = is_traced && !is_copy_accepted(*packet, *core);
   if (biller == kEither && core->notes_read.get() != notes_read) return discard_original();

@@ -71,6 +71,13 @@ extern "C" {
                    held.may_draw, must_cut != 0);
 }
 
+// Whether the flow of a starved cap still has packets that wait for their destination alone.
+[[gnu::noinline]] int would_overtake(FrameWords* words, unsigned cap, unsigned peer) {
+  CapState* const state = state_of(cap);
+  return words != nullptr && state != nullptr && is_starved(*state, Clock::read().now) &&
+         away_of(reinterpret_cast<Frame&>(*words), cap_id(peer, Direction::kIngress)).any();
+}
+
 [[gnu::noinline]] int police_in_lanes(FrameWords* words, unsigned cap, int may_draw) {
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr) return static_cast<int>(Verdict::kDrop);
@@ -171,7 +178,7 @@ bool can_wait_again(const Frame& frame, CapId cap) {
 // its packets that wait at the entry.
 int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
   if (const CapId source = frame.tab.payers.source;
-      toll.direction == Direction::kIngress && source != 0 &&
+      toll.direction == Direction::kIngress && source != 0 && !away_of(frame, outcome.cap).any() &&
       may_wait_at_exit(frame, /*has_queue_ahead=*/frame.has_waited) && can_wait_again(frame, source)) {
     outcome.cap = source;
     toll = {.direction = Direction::kEgress, .leads_paid = true, .pays_both = true};
@@ -185,6 +192,8 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
     const bool pays_two = away.any_leads_paid() || (is_member(peer) && !away.any_at_entry());
     if (pays_two && may_wait_at_exit(frame, /*has_queue_ahead=*/false)) return kWaitsAtExit;
   }
+  if (toll.pays_both && is_member(peer) && would_overtake(words_of(frame), outcome.cap, peer) != 0)
+    return kDrop;
   // The daemon would go by both addresses, though an exempt one may be only the far end of a tunnel.
   if (toll.pays_both && frame.tab.source_bytes != 0 &&
       (peer == kUnknownSlot || outcome.cap == 0 || slot_charged_for(outcome.cap, peer) == kNoGroup))
