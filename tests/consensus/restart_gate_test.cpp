@@ -109,6 +109,27 @@ TEST_F(GateTest, TheOperatorsWordKeepsTheNewestLogThoughItsReplicaStartsLast) {
   }
 }
 
+// The newest disk does not say that its last change is stable, so nobody copies that.
+TEST_F(GateTest, TheOperatorsWordKeepsALatecomersLogThoughAnotherReplicaIsLost) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    World& world = begin({.seed = seed, .replicas = 5, .latecomers_wait = 5s});
+    std::map<int, DiskContents> old;
+    for (int step = 1; step <= 3; ++step) old[(leader + step) % 5] = world.disk((leader + step) % 5);
+    ASSERT_TRUE(writes(leader, 3));
+    const std::vector<std::string> saved = world.machine(leader).commands();
+    for (int i = 0; i < 5; ++i) world.kill(a(i));
+    kill_servers(0, 5);
+    for (const auto& [replica, disk] : old) {
+      world.disk(replica) = disk;
+      world.start(a(replica), /*trust_disk=*/true);
+    }
+    world.run_for(1200ms * static_cast<int>(seed));
+    world.start(a(leader), /*trust_disk=*/true);
+    ASSERT_TRUE(becomes_current(old.begin()->first, 8s));
+    EXPECT_EQ(world.machine(old.begin()->first).commands(), saved);
+  }
+}
+
 TEST_F(GateTest, TheOperatorsWordNamesAMissingReplicaAndThenGoesOnWithoutIt) {
   World& world = begin({.latecomers_wait = 5s});
   for (int i = 0; i < 3; ++i) world.kill(a(i));

@@ -210,7 +210,9 @@ void RestartGate::try_witnesses(Instant now) {
   }
   if (!spread_fence(now)) return;
   if (awaits_sponsor()) orderly_stop_.revoke();
-  join(now, !options_.trust_disk ? witnessed_position() : is_patient ? longest_log() : Position{});
+  if (!options_.trust_disk) return join(now, witnessed_position());
+  // The last latecomer waits as long itself before it campaigns, and then needs time to win.
+  join(now, now - 2 * options_.latecomers_wait < latecomers_until_ ? longest_log() : Position{});
 }
 
 void RestartGate::try_confirming(Instant now) {
