@@ -113,3 +113,6 @@ Two things still spread from such a source, be it a peer or a lagging replica:
 
 The server could refuse such a version whole. Behind more than K peers it would then have no even share for any group, after as little as one missed removal of an address. Behind a lone replica it would forgo the cuts that came with it.
 Neither keeps the cap where one server had the change in force, since all of an address's traffic may come to that one.
+
+**What the argument does not cover,** as the tester of the fixes to leases (a model) read it. It holds for the server that had the raise in force.
+The spread of removals, deletions and shadow mode to its peers is a choice for availability. So is the raise on a restarted server: that has no older cap only because withheld caps are not saved, and it also drops the lower caps of the first table that it loads.

@@ -101,3 +101,9 @@ The floor cannot give way to the doubt either, since 2 owes it for ever. To meet
 - s need carry only 90% of the cap, so T may be 122 ms. As bytes it is 11% of a second's cap either way.
 - Peers could stream messages to s, so a short T needs no short round trip. But the floor is owed on a path that delivers nothing for 40 ms and then all at once, so s must be able to send about 4% of a second's cap after one such bunch. Three or four servers that stop just then pass the 11%.
 - It assumes that the next hop forwards whatever it gets. It shows that some excess must remain, and not that 43% is the least.
+
+**What the argument does not cover,** as the tester of the fixes to leases (a model) read it. It holds for a server that nobody reaches, with all its clocks stopped. It says nothing of:
+
+- The size of the excess. Its T does not explain the further 400 ms of grace.
+- A peer on a slow path that keeps failing, or the other open cases in which something could tell the server.
+- Traffic that is blocked, or has no cap.

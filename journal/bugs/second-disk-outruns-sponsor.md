@@ -15,3 +15,7 @@ The sponsor's side gets exactly the messages that it would if the replica had be
 | Give up the note | After the loss of a zone, any restart of an allocator would stop all capped traffic until the zone is back |
 
 **Test.** `OrderlyStopTest.KnownIssueItsDiskIsNotBelievedOnceAProcessHasRunOnAnotherBesideTheZone`.
+
+**What the argument does not cover,** as the tester of the fixes to leases (a model) read it. It holds if the cut is total, and no server on the sponsor's side heard the second process.
+It shows that the sponsor cannot tell, and not that there is no fix: the first and third options close it, at a cost in availability.
+Nor does it cover two disks in one machine that has not rebooted, where a mark in `/dev/shm` could veto the note.

@@ -19,3 +19,7 @@ So a server on an empty disk that reaches only a lone allocator now stays stoppe
 
 **What is left.** A disk from an image is, byte for byte, that of a server which was off since the image was taken, and which must follow the policy. Only the first option above would close that, and it would stop every server that restarts in such an outage.
 The same holds for a server on an empty disk beside a peer that has missed the withdrawal, and so follows the policy itself. The test is `StandingPolicy.KnownIssueNorIfItsDiskIsFromWhenThePolicyStood`.
+
+**What the argument does not cover,** as the tester of the fixes to leases (a model) read it. It holds for an image.
+It does not for [a disk that failed and was mended](mended-disk-follows-withdrawn-policy.md), or for a crash before the sync, as the server then knew that its record was not written.
+To follow the policy on an empty disk beside a peer is a choice. Any peer whose table is no newer will do, even one that follows no policy.
