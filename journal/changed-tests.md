@@ -311,3 +311,10 @@ The old test's counts are now checked for a server that gets no tokens.
 
 `Price.AWindowBuysAtMostASecondsBytesAndHardlyLess` asked that 1 Mbps buy 125,000 bytes a second. It now [keeps 750 back](bugs/frozen-send-leaks.md), and the test asks for
 exactly that, with the same margins. 2 Mbps was added as the lowest cap that buys all its bytes.
+
+## Restarts beside an older table
+
+A restarted server now [applies its last changes again](bugs/power-cut-under-writes-ends-the-policy.md), so four tests no longer left it with an older table.
+Each now takes those changes out of the server's record first, as if they had been too large, and checks what it did before:
+`StandingPolicy.ThatWasWithdrawnDoesNotComeBackWithAnOlderTable`, `*.UndoesNoChangeThatAServerHadAppliedBeforeItsRestart`, `*.IsFollowedByANewerTableThatOnlyOnePeerHas`
+and `OutageRestarts.AServerTakesNoEvenShareByATableOlderThanItsLast`.

@@ -8,7 +8,7 @@
 
 **Fix.** `lease/outage/version_record` notes every version that the server applies. By an older table it follows no policy and takes no even share, until the allocators call that table current. Meanwhile `table_scout` calls each server of the roster in turn for a newer one.
 The file is still `policy.record`, and says "`stop` before this version", which 0.4.0 reads with that meaning. So it needs no new level.
-A replica also applies an entry that one witness knows to be stable. Otherwise a zone that lost power would stop, with the last change in its allocator's log but unapplied.
+A replica also applies an entry that one witness knows to be stable. Otherwise a zone that lost power would stop, with the last change in its allocator's log but unapplied. That [was not enough](power-cut-under-writes-ends-the-policy.md).
 
 **Tests.** `StandingPolicy.UndoesNoChangeThatAServerHadAppliedBeforeItsRestart`, `StandingPolicy.IsFollowedByANewerTableThatOnlyOnePeerHas`, `OutageRestarts.AServerTakesNoEvenShareByATableOlderThanItsLast`.
 

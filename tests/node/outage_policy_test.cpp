@@ -46,6 +46,12 @@ class StandingPolicy : public SmallRegion {
     };
   }
 
+  // As if they had been too large for its record, which then holds only their version.
+  void drop_s0s_last_changes() {
+    std::string& record = s(0).records["policy"];
+    record = record.substr(0, record.find('\n'));
+  }
+
   void restart_s0_beside_a2() {
     isolate({server_id(0), allocator_id(2)});
     start({server_id(0)});
@@ -186,6 +192,7 @@ TEST_F(StandingPolicy, SurvivesRestartsOfTheRegionAndOfAServerInTheOutage) {
 
 TEST_F(StandingPolicy, ThatWasWithdrawnDoesNotComeBackWithAnOlderTable) {
   leave_s0_with_a_replica_that_is_behind();
+  drop_s0s_last_changes();
   start({server_id(0)});
   run(4s);
   ASSERT_EQ(s(0).server->region().outage_policy, kEvenShares);
@@ -255,6 +262,7 @@ TEST_F(StandingPolicy, UndoesNoChangeThatAServerHadAppliedBeforeItsRestart) {
   run(2s);
   ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
   run(200ms);
+  drop_s0s_last_changes();
   restart_s0_beside_a2();
   ASSERT_LT(status().applied_version, a(0).allocator->applied_version());
   EXPECT_EQ(offer(kInNoGroup), 0);
@@ -265,6 +273,66 @@ TEST_F(StandingPolicy, UndoesNoChangeThatAServerHadAppliedBeforeItsRestart) {
   expect_even_share();
 }
 
+// The replica's disk has the change, but does not say that it is stable.
+TEST_F(StandingPolicy, IsFollowedAfterALossOfPowerJustAfterAChange) {
+  found_with(kEvenShares);
+  ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
+  run(5ms);
+  kill(all);
+  for (int restart = 0; restart < 2; ++restart) {
+    start({allocator_id(2), server_id(0)});
+    run(4s);
+    ASSERT_EQ(a(2).allocator->config().find("new"), nullptr);
+    EXPECT_NEAR(offer(kInNoGroup), kCap / 3.0, kCap / 30.0);
+    EXPECT_TRUE(status().ready);
+  }
+}
+
+TEST_F(StandingPolicy, KnownIssueIsFollowedAfterALossOfPowerJustAfterALargeChange) {
+  found_with(kEvenShares);
+  std::vector<wire::GroupChange> changes;
+  for (int i = 1; i < 250; ++i) {
+    const std::string number = std::to_string(i);
+    changes.push_back(put("new" + number, "10.1." + number + ".1", kCap));
+  }
+  a(0).allocator->submit(now, batch(changes), [](Instant, const auto& result) { EXPECT_TRUE(result.ok()); });
+  run(20ms);
+  kill(all);
+  start({allocator_id(2), server_id(0)});
+  run(4s);
+  known_issue::fails("power-cut-under-writes-ends-the-policy", [&] { EXPECT_GT(offer(kMember), 0); });
+  start({allocator_id(0), allocator_id(1)});
+  run(3s);
+  EXPECT_EQ(status().lease_state, LeaseState::kLeased);
+}
+
+TEST_F(StandingPolicy, TakesNoChangeFromTheRecordOfAnotherRegion) {
+  found_with(kEvenShares);
+  ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
+  run(200ms);
+  const std::string record = s(0).records["policy"];
+  kill(all);
+  for (int server = 0; server < 3; ++server) s(server).records.clear();
+  found_with(kEvenShares);
+  s(0).records["policy"] = record;
+  restart_s0_beside_a2();
+  EXPECT_EQ(status().applied_version, a(2).allocator->applied_version());
+}
+
+// The next process finds a sound record from when the policy stood.
+TEST_F(StandingPolicy, KnownIssueStaysWithdrawnOnADiskThatFailedMeanwhile) {
+  found_with(kEvenShares);
+  isolate({allocator_id(2)});
+  run(2s);
+  s(0).is_full = true;
+  set_policy(kStop);
+  s(0).is_full = false;
+  restart_s0_beside_a2();
+  const std::uint64_t bits = offer(kMember);
+  EXPECT_LE(bits, kCap / 3);
+  known_issue::fails("mended-disk-follows-withdrawn-policy", [&] { EXPECT_EQ(bits, 0); });
+}
+
 // The peer that comes first in the roster is as far behind as the replica.
 TEST_F(StandingPolicy, IsFollowedByANewerTableThatOnlyOnePeerHas) {
   found_with(kEvenShares);
@@ -272,6 +340,7 @@ TEST_F(StandingPolicy, IsFollowedByANewerTableThatOnlyOnePeerHas) {
   run(2s);
   ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
   run(200ms);
+  drop_s0s_last_changes();
   filter = [](NodeId from, NodeId to, const wire::Envelope&) {
     const auto [one, other] = std::minmax(from.index, to.index);
     if (from.role == to.role) return from.role == Role::kServer ? one == 0 : other < 2;
@@ -323,6 +392,24 @@ TEST_F(RemovedWhileCutOff, OrOnlyAPeer) {
   filter = [](NodeId from, NodeId to, const wire::Envelope&) {
     return from.role == to.role || (from != server_id(0) && to != server_id(0));
   };
+  run(1s);
+  expect_stopped();
+}
+
+// A server that has restarted with a new file has the addresses of its roster alone.
+TEST_F(RemovedWhileCutOff, KnownIssueOrOnlyPeersThatHaveRestarted) {
+  start({server_id(1), server_id(2)});
+  run(3s);
+  filter = [this](NodeId from, NodeId to, const wire::Envelope&) {
+    if (from != server_id(0) && to != server_id(0)) return true;
+    return from.role == to.role &&
+           std::ranges::count(hosts.at(from).server->region().servers, to, &RosterEntry::id) > 0;
+  };
+  run(2s);
+  const std::uint64_t bits = offer(kMember);
+  EXPECT_LE(bits, kCap / 3 + kCap / 30);
+  known_issue::fails("restarted-peers-ignore-a-removed-server", [&] { EXPECT_EQ(bits, 0); });
+  filter = nullptr;
   run(1s);
   expect_stopped();
 }

@@ -4,6 +4,7 @@
 #include "base/status.h"
 #include "datapath/policer.h"
 #include "node/small_region.h"
+#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -75,6 +76,8 @@ TEST_F(OutageRestarts, AServerTakesNoEvenShareByATableOlderThanItsLast) {
   set_cap(20);
   ASSERT_EQ(cap_on(0), Rate{20 * kMbps});
   kill(allocators);
+  std::string& record = s(0).records["policy"];
+  record = record.substr(0, record.find('\n'));  // As if the change had been too large for it.
   start({servers[0]});
   filter = nullptr;
   run(4s);
@@ -135,6 +138,44 @@ TEST_P(CutThatOnlyS0Knew, IsNotUndoneWhileItsRecordOrTheReplicasDiskIsNotOld) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Disks, CutThatOnlyS0Knew, testing::Range(0, 3));
+
+// A cut is saved while some servers are off. Then only those run, beside a replica from before the cut.
+class LoneOldReplica : public OutageRestarts {
+ protected:
+  void play(const std::vector<NodeId>& off) {
+    found_tolerating(1);
+    const consensus::DiskContents old_log = a(1).log;
+    for (const NodeId server : off) hosts.at(server).frozen = true;
+    set_cap(20);
+    for (const NodeId node : all) {
+      if (!std::exchange(hosts.at(node).frozen, false)) kill({node});
+    }
+    a(1).log = old_log;
+    start({allocators[1]});
+  }
+};
+
+TEST_F(LoneOldReplica, GivesNoWordWhileAWitnessIsSilent) {
+  play({servers[0], servers[1]});
+  bool has_attested = false;
+  filter = [&](NodeId, NodeId, const wire::Envelope& message) {
+    has_attested |= message.lease().answer().has_attestation();
+    return true;
+  };
+  run(3s);
+  EXPECT_FALSE(has_attested);
+}
+
+TEST_F(LoneOldReplica, KnownIssueUndoesNoCutThatNoServerHeardOf) {
+  play(servers);
+  start(servers);
+  run(4s);
+  EXPECT_EQ(cap_on(0), Rate{100 * kMbps});
+  known_issue::fails("lone-old-allocator-undoes-a-block", [&] { expect_all(LeaseState::kStarting); });
+  start({allocators[0], allocators[2]});
+  run(3s);
+  EXPECT_EQ(cap_on(0), Rate{20 * kMbps});
+}
 
 class MissedEntries : public OutageRestarts {
  protected:
@@ -199,6 +240,23 @@ TEST_F(OutageRestarts, ADiskThatTakesNoWriteAfterAnOutageHoldsUpNoChangeOfLimits
   kill(allocators);
   run(2s);
   start(allocators);
+  run(3s);
+  wire::Command change;
+  change.mutable_limits()->set_max_servers(50);
+  submit(change);
+  run(4s);
+  EXPECT_EQ(a(0).allocator->region().max_servers, 50);
+}
+
+TEST_F(OutageRestarts, NorDoesItOnceItsServerHasRestarted) {
+  found_tolerating(0);
+  s(2).has_memory = true;
+  kill(allocators);
+  run(2s);
+  s(2).is_full = true;
+  start(allocators);
+  run(3s);
+  start({servers[2]});
   run(3s);
   wire::Command change;
   change.mutable_limits()->set_max_servers(50);

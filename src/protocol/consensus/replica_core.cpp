@@ -150,8 +150,11 @@ Horizon Replica::Core::poll_witnesses(Instant now) {
   if (!is_voter(log_.stable()) || !is_voter(log_.last_index())) return {};
   if (!current_ && gate_.knows_longer_log()) return {};
   Horizon horizon = poll_.horizon(applier_.applied(), own_term_, current_);
-  if (!current_ && !gate_.has_heard_majority())
-    return {.unapplied = UINT64_MAX, .acknowledged = horizon.acknowledged, .unchecked_as_of = horizon.as_of};
+  if (!current_ && !gate_.has_heard_majority()) {
+    // A change that was on every voter needed no witnesses, so a single one may be all that knows of it.
+    const Instant as_of = poll_.all_answered_as_of();
+    return {.unapplied = UINT64_MAX, .acknowledged = horizon.acknowledged, .unchecked_as_of = as_of};
+  }
   // A leader may yet save a change by what the last process had synced. It cannot acknowledge it so.
   if (!gate_.passed()) horizon.unapplied = UINT64_MAX;
   return horizon;

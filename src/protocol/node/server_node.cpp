@@ -25,6 +25,9 @@ constexpr Duration kTablePatience = 3s;
 constexpr Duration kTrafficGoneAfter = 1s;
 constexpr Duration kLongestWithdrawal = 5s;
 
+// With these, a record still fits in the one block that it has on a full disk.
+constexpr std::size_t kRecordedDeltaBytes = 3800;
+
 }  // namespace
 
 class ServerNode::Parts {
@@ -54,7 +57,22 @@ class ServerNode::Parts {
   void start_lease(Instant now) {
     lease.set_seeds(now, options.seeds, witness.region() != consensus::kUnknownRegion);
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
+    lease.record_changes([this](std::uint64_t version) {
+      return region_label() + feed.last_deltas(version, kRecordedDeltaBytes).SerializeAsString();
+    });
     post_bulletin(now);
+  }
+
+  [[nodiscard]] std::string region_label() const { return std::to_string(filter.region()) + "\n"; }
+
+  void redo_recorded_changes(Instant now) {
+    const std::string_view changes = lease.changes_to_redo(now);
+    if (changes.empty() || applied_version == 0 || !changes.starts_with(region_label())) return;
+    wire::DeltaBatch batch;
+    if (!batch.ParseFromString(std::string(changes.substr(region_label().size())))) return;
+    brief_feed(now);
+    feed.redo(now, id, std::move(batch));
+    apply_config(now);
   }
 
   void apply_limits(Instant now) {
@@ -314,6 +332,7 @@ void ServerNode::tick(Instant now) {
   if (parts.threaded && !parts.in_doubt) serve_workers(now);
   parts.open_rested_slots(now);
   if (now >= parts.lease_deadline()) {
+    parts.redo_recorded_changes(now);
     parts.lease.set_prepared_version(parts.feed.prepared_version());
     parts.lease.set_disk_fails(!parts.can_store || parts.witness.is_disk_broken(now));
     parts.lease.set_idle(

@@ -49,6 +49,19 @@ std::size_t DeltaLog::pieces_after(ConfigVersion version) const {
   return has_deltas_after(version) && version < newest() ? deltas_[version - base_].pieces.size() : 0;
 }
 
+wire::DeltaBatch DeltaLog::last_up_to(ConfigVersion version, std::size_t bytes) const {
+  ConfigVersion after = version;
+  for (std::size_t taken = 0; pieces_after(after - 1) == 1; --after) {
+    taken += cost(deltas_[after - 1 - base_].pieces);
+    if (taken > bytes) break;
+  }
+  wire::DeltaBatch batch;
+  batch.set_after(after);
+  batch.set_newest(version);
+  for (; after < version; ++after) batch.add_deltas(deltas_[after - base_].pieces.front());
+  return batch;
+}
+
 std::vector<wire::Envelope> DeltaLog::answer(const wire::DeltaRequest& request) const {
   ConfigVersion after = request.after();
   if (pieces_after(after) > 1) return answer_in_pieces(request);

@@ -31,6 +31,9 @@ class DeltaLog {
   // pieces of one.
   [[nodiscard]] std::vector<wire::Envelope> answer(const wire::DeltaRequest& request) const;
 
+  // The deltas that lead up to `version`, as far back as they fit in `bytes`.
+  [[nodiscard]] wire::DeltaBatch last_up_to(ConfigVersion version, std::size_t bytes) const;
+
   [[nodiscard]] bool has_deltas_after(ConfigVersion version) const { return version >= base_; }
 
   // A running total of the work that the deltas up to this version give a server: one unit for each byte to

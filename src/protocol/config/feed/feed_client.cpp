@@ -58,6 +58,14 @@ void FeedClient::receive(Instant now, NodeId from, const wire::FeedMessage& mess
   read_batches(now);
 }
 
+void FeedClient::redo(Instant now, NodeId self, wire::DeltaBatch batch) {
+  if (download_ || resume_from_ || unapplied_.is_due() || fetched() != version()) return;
+  if (version() < batch.after() || version() >= batch.after() + batch.deltas_size()) return;
+  batch.mutable_deltas()->DeleteSubrange(0, static_cast<int>(version() - batch.after()));
+  batch.set_after(version());
+  on_deltas(now, self, std::move(batch));
+}
+
 void FeedClient::note_answer_arriving(Instant at) {
   if (at == kLongAgo) return;
   const bool is_current = loaded() && at < standing_.current_until;

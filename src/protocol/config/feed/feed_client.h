@@ -39,6 +39,13 @@ class FeedClient {
   // Call it with every version that a replica or a peer server says that it has.
   void heard_of(Instant now, NodeId holder, ConfigVersion version);
 
+  // For the server's next process, which may find only an older table. It applies those that this lacks,
+  // unless it is fetching something.
+  [[nodiscard]] wire::DeltaBatch last_deltas(ConfigVersion up_to, std::size_t bytes) const {
+    return log_.last_up_to(up_to, bytes);
+  }
+  void redo(Instant now, NodeId self, wire::DeltaBatch batch);
+
   // A part of what may be its answer came at that time. To ask again would only put a copy behind it.
   void note_answer_arriving(Instant at);
 

@@ -115,6 +115,15 @@ Instant WitnessPoll::answered_as_of() const {
   return kLongAgo;
 }
 
+Instant WitnessPoll::all_answered_as_of() const {
+  Instant as_of = answered_as_of();
+  for (const NodeIndex server : members_of(witnesses_)) {
+    const auto found = testimonies_.find(server);
+    as_of = std::min(as_of, found == testimonies_.end() ? kLongAgo : found->second.testified);
+  }
+  return as_of;
+}
+
 Index WitnessPoll::last_command(Index after, Index up_to) const {
   for (Index index = up_to; index > after; --index) {
     if (log_.at(index).kind != EntryKind::kCommands) continue;

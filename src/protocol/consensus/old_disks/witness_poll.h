@@ -31,6 +31,9 @@ class WitnessPoll {
   // of; else zero. This replica may never have been told that it is stable, or have forgotten that.
   [[nodiscard]] Index shown_stable() const;
 
+  // Every witness has answered a question that was asked then, or later.
+  [[nodiscard]] Instant all_answered_as_of() const;
+
  private:
   // When the newest question that it answered was asked.
   struct Evidence {

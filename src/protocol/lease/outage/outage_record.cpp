@@ -10,6 +10,7 @@ namespace {
 
 constexpr const char* kRecordName = "outage";
 constexpr Duration kRetryGap = 1s;
+constexpr std::uint64_t kNoRecordsVersion = UINT64_MAX;
 
 }  // namespace
 
@@ -20,6 +21,11 @@ OutageRecord::OutageRecord(ServerDisk& disk) : disk_(disk) {
 
 void OutageRecord::keep(Instant now, std::uint64_t version) {
   if (std::exchange(remembered_, version) != version) {
+    // The last process's record may never be cleared, so this one must know whether the memory works.
+    if (version == 0 && written_ != 0 && !has_memory_) {
+      disk_.remember(kNoRecordsVersion);
+      has_memory_ = disk_.recall() == kNoRecordsVersion;
+    }
     disk_.remember(version);
     if (version != 0) has_memory_ = disk_.recall() == version;
   }

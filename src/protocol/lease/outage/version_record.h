@@ -1,7 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
+#include <string>
+#include <utility>
 
 #include "base/server_disk.h"
 #include "base/time.h"
@@ -9,13 +12,20 @@
 namespace tidegate::lease {
 
 // The newest version that a server has applied, on its disk. A restarted server may get an older table from a
-// node that is behind, and must not go back on a change by forwarding by that one.
+// node that is behind, and must not go back on a change by forwarding by that one. No node in its reach may
+// have the last changes, as after a loss of power, so the record holds those too.
 //
 // A record that is missing, or that takes no write, may have lost any change. So it speaks for a table only
 // once this process has written it, or has had other word that the table will do.
 class VersionRecord {
  public:
+  // Gives the last changes up to the version in force, in any form.
+  using ChangesUpTo = std::function<std::string(std::uint64_t version)>;
+
   explicit VersionRecord(ServerDisk& disk);
+
+  void take_changes_from(ChangesUpTo source) { source_ = std::move(source); }
+  [[nodiscard]] const std::string& last_changes() const { return changes_; }
 
   // Call it again and again with the version in force, once no earlier process can be writing.
   void keep(Instant now, std::uint64_t version);
@@ -37,6 +47,9 @@ class VersionRecord {
  private:
   ServerDisk& disk_;
   std::uint64_t version_ = 0;
+  ChangesUpTo source_;
+  std::string changes_;
+  std::uint64_t changes_up_to_ = 0;
   bool was_found_ = false;
   bool is_borne_out_ = false;
   std::optional<std::uint64_t> written_;  // By this process.

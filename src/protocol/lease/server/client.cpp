@@ -83,6 +83,11 @@ void LeaseClient::keep_record(Instant now) {
   context_.trusts_table = record_.speaks_for(context_.version);
 }
 
+std::string_view LeaseClient::changes_to_redo(Instant now) const {
+  if (now < pledge_gate_.seeks_from() || context_.version >= context_.least_version) return {};
+  return record_.last_changes();
+}
+
 // Brings the rest of the LeaseTerms in line with whatever has just changed.
 void LeaseClient::settle(Instant now) {
   LeaseTerms& terms = context_.terms;

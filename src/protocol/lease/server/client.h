@@ -41,6 +41,10 @@ class LeaseClient {
   // The server's last process has ended. Any message shows that too. No record is written before.
   void own_disk() { owns_disk_ = true; }
 
+  // See VersionRecord. There is nothing to redo unless the table lacks them, and no node has helped in time.
+  void record_changes(lease::VersionRecord::ChangesUpTo from) { record_.take_changes_from(std::move(from)); }
+  [[nodiscard]] std::string_view changes_to_redo(Instant now) const;
+
   // Whether it has yet to forward by a table that is as new as its last process's.
   [[nodiscard]] bool awaits_first_table() const { return !has_served_; }
 

@@ -1,0 +1,23 @@
+# power-cut-under-writes-ends-the-policy: a zone that lost power just after a change forwarded nothing
+
+**Found by** the tester of the fixes to leases (a model). It came with [the record of versions](restart-under-policy-undoes-block.md), so no release has it.
+
+**How it showed.** Under `even-shares` and ten writes a second, a zone was killed, and came back cut off. Its servers forwarded nothing, in 6 rounds of 6.
+
+**Cause.** A server syncs its version at once. Allocators and witnesses sync only later that the change is stable. So the zone's allocator served an older table, by which its servers must not go.
+
+**Fix.** The record also holds the last deltas, as many as fit in 3,800 bytes, and the region's id. A server whose table is still too old when it begins to seek pledges applies them, as it would a peer's.
+They follow the version on a line of their own. 0.4.0 reads no further than the version, so they need no new level.
+
+**Tests.** `StandingPolicy.IsFollowedAfterALossOfPowerJustAfterAChange`, `StandingPolicy.TakesNoChangeFromTheRecordOfAnotherRegion`.
+
+**Cost.** The record grows, within its one block. No write or message is added.
+
+**What is left.** If the changes that the allocator lacks do not fit, as with an import, the server stays stopped until it reaches a newer table, or is overridden:
+`StandingPolicy.KnownIssueIsFollowedAfterALossOfPowerJustAfterALargeChange`.
+
+| weighed, and not built | why not |
+| --- | --- |
+| Note a version only once a witness has it as stable | A crash would undo a block that had been in force for 200 ms |
+| Have the allocator apply its entry on a server's word | A server does not know the entry's term, and a later leader may have replaced it |
+| Sync the allocator's stable index at once | A second sync for each change, which only narrows the race |
