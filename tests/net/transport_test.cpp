@@ -156,6 +156,18 @@ TEST_F(MovedNode, IsFollowedToTheOtherFamily) {
   EXPECT_THAT(right->take_moves(), ElementsAre(std::pair(kLeft, left->address())));
 }
 
+TEST(RecalledNode, IsAlsoAskedAtTheRostersAddress) {
+  const Endpoint home = Endpoint::loopback(1);
+  const Endpoint away = Endpoint::parse("[::1]:1").value();
+  Routes routes;
+  routes.list(kLeft, home);
+  routes.recall(kLeft, away);
+  routes.hear(Instant{}, kLeft, away);
+  EXPECT_THAT(routes.doubts(Instant{}), ElementsAre(std::pair(kLeft, home)));
+  routes.hear(Instant{}, kLeft, home);
+  EXPECT_TRUE(routes.doubts(Instant{}).empty());
+}
+
 TEST_F(TransportTest, CompressesLongDeltasWithTheirStamp) {
   wire::Envelope message;
   message.mutable_feed()->mutable_deltas()->add_deltas(std::string(20'000, 'x'));

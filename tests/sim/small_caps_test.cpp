@@ -1,6 +1,7 @@
 // Full caps of a few megabits, whose flows are too thin for a slice of their own part.
 #include "sim/random_plan.h"
 #include "sim/sharing_story.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -130,6 +131,15 @@ TEST(ThinFlood, LeavesNoServerDroppingTheTrafficThatOutlastsIt) {
   region.last_row().pacing = Pacing::kEven;
   region.plan.owed = {{region.script.member(group, 0), 0.97 * 500'000, 3100ms}};
   std::ignore = region.play();
+}
+
+TEST(FloorKnownIssue, TheLowestCapInJumboPacketsThatOnlyJustFit) {
+  Sharers region(4, 20s);
+  region.offer(region.script.add_group("acme", mbps(1)), mbps(2), 8900, {0});
+  region.last_row().pacing = Pacing::kEven;
+  const double mean = 8.0 * simulate(region.plan, {}).report.totals.received_bytes / 20e6;
+  EXPECT_GT(mean, 0.9);
+  known_issue::fails("small-cap-loses-a-jumbo-packet", [&] { EXPECT_GT(mean, 0.96); });
 }
 
 }  // namespace

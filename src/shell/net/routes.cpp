@@ -56,6 +56,8 @@ std::vector<std::pair<NodeId, Endpoint>> Routes::doubts(Instant now) const {
   std::vector<std::pair<NodeId, Endpoint>> found;
   for (const auto& [node, known] : nodes_) {
     if (known.recalled && !known.recalled_has_answered) found.emplace_back(node, *known.recalled);
+    // A node that goes back to the other IP family speaks from another socket, so it has to be asked.
+    if (known.recalled && known.listed && !known.stated) found.emplace_back(node, *known.listed);
     if (!known.stated || (!known.listed && !known.recalled)) continue;
     if (known.listed && now < known.doubted_until) found.emplace_back(node, *known.listed);
     if (!known.moved && now >= known.silent_from) found.emplace_back(node, *known.stated);
