@@ -10,6 +10,6 @@
 
 **Test.** `Tunnels.test_packets_between_members_pay_their_source_once` and `test_an_exempt_far_end_*`.
 
-**Cost.** Such a packet is charged its outer length, though it is billed its inner one. One TCP flow got 14.0 to 17.1 Mbps of 20 in four runs of 3 s. That was not traced. The daemon does not know wrapped TCP as TCP.
+**Cost.** Such a packet is charged its outer length, though it is billed its inner one.
 
-**Open.** Both have expected failures in `tests/network/test_attach_known_issues.py`. Packets of 300 bytes get 86% of the source's cap in `test_known_issue_packets_into_another_members_tunnel_*`. A short transfer got 53% in `test_known_issue_tcp_into_*`.
+**Open.** That has an expected failure in `tests/network/test_attach_known_issues.py`. Packets of 300 bytes get 86% of the source's cap in `test_known_issue_packets_into_another_members_tunnel_*`.

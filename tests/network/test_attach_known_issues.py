@@ -6,7 +6,6 @@ import os
 import socket
 import struct
 import sys
-import threading
 import time
 import unittest
 
@@ -88,24 +87,6 @@ class KnownIssues(TunnelTest):
         self.assertLessEqual(fullest_second(flow) * length / LENGTH, STRICT * cap)
         if (best := fullest_second(flow, since=since) * length / LENGTH / cap) < 0.9:
             print(f"Known issue of a tunnel's headers shows: the best second held {best:.0%}")
-
-    def test_known_issue_tcp_into_another_members_tunnel_fills_the_cap(self):
-        destination, size = self.lay_tunnel_to_second_member("30Mbps", "20Mbps"), 6_000_000
-        with (socket_on("customer", MEMBERS[0], socket.SOCK_STREAM) as sender,
-              socket_on("internet", destination, socket.SOCK_STREAM) as listener):
-            listener.listen()
-            sender.settimeout(30)
-            sender.connect(listener.getsockname())
-            began = time.monotonic()
-            threading.Thread(target=sender.sendall, args=(bytes(size),)).start()
-            with listener.accept()[0] as receiver, receiver.makefile("rb") as reader:
-                receiver.settimeout(30)
-                self.assertEqual(len(reader.read(size)), size)
-            charged = size * 1500 / sender.getsockopt(socket.SOL_TCP, socket.TCP_MAXSEG)
-        part = 8 * charged / (time.monotonic() - began + 0.05) / CAP
-        self.assertLessEqual(part, STRICT)
-        if part < 0.9:
-            print(f"Known issue of TCP in a tunnel shows: it got {part:.0%}")
 
     def test_known_issue_packets_outlast_a_queue_before_their_exit_that_drops_a_flood(self):
         cores = os.sched_getaffinity(0)

@@ -4,11 +4,12 @@ Usage: test_attach_tunnels.py TIDEGATE_PROGRAM [TEST]
 """
 import socket
 import sys
+import threading
 import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, masquerade, skip_without_bpf, slow_down, speed_up
-from flows import CAP, LENGTH, Flow, OffloadedFlow, answers, fullest_second, socket_on
+from flows import CAP, LENGTH, STRICT, Flow, OffloadedFlow, answers, fullest_second, socket_on
 from layouts import filter_all, on_router, spare_port, tunnel
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
@@ -70,6 +71,27 @@ class Tunnels(TunnelTest):
         with flow:
             since = time.time() + 1
             eventually(lambda: fullest_second(flow, since=since) > 0.9 * cap, 15)
+
+    def part_of_cap_that_tcp_gets(self, destination, size=6_000_000):
+        with (socket_on("customer", MEMBERS[0], socket.SOCK_STREAM) as sender,
+              socket_on("internet", destination, socket.SOCK_STREAM) as listener):
+            listener.listen()
+            sender.settimeout(30)
+            sender.setsockopt(socket.SOL_TCP, socket.TCP_CONGESTION, b"reno")
+            sender.connect(listener.getsockname())
+            began = time.monotonic()
+            threading.Thread(target=sender.sendall, args=(bytes(size),)).start()
+            with listener.accept()[0] as receiver, receiver.makefile("rb") as reader:
+                receiver.settimeout(30)
+                self.assertEqual(len(reader.read(size)), size)
+            charged = size * 1500 / sender.getsockopt(socket.SOL_TCP, socket.TCP_MAXSEG)
+        part = 8 * charged / (time.monotonic() - began + 0.05) / CAP
+        self.assertLessEqual(part, STRICT)
+        return part
+
+    def test_tcp_between_members_fills_the_cap_behind_it(self):
+        inner = self.lay_tunnel_to_second_member("30Mbps", "20Mbps")
+        eventually(lambda: self.part_of_cap_that_tcp_gets(inner) > 0.95, 40)
 
     def test_an_exempt_far_end_frees_nothing_that_it_carries(self):
         inner = self.lay_tunnel_to_second_member("20Mbps", "10Gbps")

@@ -31,8 +31,9 @@ struct Tab {
   std::uint32_t flood = 0;              // The same for all copies that may pay together. 0 is none.
   std::uint32_t tunnel = 0;             // The first device that has wrapped it.
   FlowHash entry_flow = 0;              // Its flow before NAT. 0 is unknown.
-  bool is_past_wait = false;            // It has passed the exit at which the rest of its flow may wait.
-  bool is_segment = false;  // Those two lengths are its own, though others have its root and its path.
+  std::uint8_t inner_flow = 0;          // The TcpFlow of what that tunnel has wrapped, without its ports.
+  bool is_past_wait : 1 = false;        // It has passed the exit at which the rest of its flow may wait.
+  bool is_segment : 1 = false;  // Those two lengths are its own, though others have its root and its path.
 
   [[nodiscard]] bool is_wrapped() const { return (source_bytes | destination_bytes) != 0; }
 

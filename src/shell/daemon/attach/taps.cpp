@@ -152,6 +152,7 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
   const std::size_t ip_offset = kVirtioHeaderBytes + kTagBytes + packet.link_bytes;
   const octets::Bytes ip = bytes.subspan(std::min(ip_offset, bytes.size()));
   header.tcp_flow = tcp_flow_of(ip);
+  if (header.tcp_flow == kNotTcp) header.tcp_flow = packet.origin.tab.inner_flow;
   Origin origin = packet.origin;
   if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0) {
     header.length = ip.size();

@@ -212,7 +212,11 @@ extern "C" {
   if (frame.link_bytes == 0 && !is_plain_ip(*packet)) return kNoNote;
   if ((traits & kWraps) != 0)
     wrap(frame.tab, frame.header.length, static_cast<Standing>(standing) == Standing::kWaiting);
-  if ((traits & kWraps) != 0 && frame.tab.tunnel == 0) frame.tab.tunnel = packet->ifindex;
+  if ((traits & kWraps) != 0 && frame.tab.tunnel == 0) {
+    frame.tab.tunnel = packet->ifindex;
+    if (frame.protocol == octets::kTcp) frame.tab.inner_flow = kSomeTcpFlow;
+    if (may_be_fragment(frame)) frame.tab.inner_flow = kUnknownFlow;
+  }
   const Passage::Kind kind = kind_below(frame, static_cast<Standing>(standing), traits);
   const Need need = (traits & kHasQueue) != 0 ? Need::kAfterQueue : Need::kSoon;
   if (need == Need::kAfterQueue) Note(frame.tab.root).set_need(Need::kSoon);
