@@ -261,6 +261,17 @@ class InTheDriver(XdpTest):
             run("ethtool -K eth0 gro off", "internet")
             self.assertEqual(self.path_to(OUTSIDE[0]), "kernel")
 
+    def test_bills_exactly_when_a_driver_stops_taking_frames(self):
+        self.lay("10Gbps")
+        self.expect_path(OUTSIDE[0], "driver")
+        time.sleep(3)
+        before = self.billed("egress")
+        run("ethtool -K eth0 gro off", "internet")
+        with Flow(MEMBERS[0], CAP) as flow:
+            time.sleep(1)
+        time.sleep(3)
+        self.assertEqual(self.billed("egress") - before, LENGTH * len(flow.times))
+
     def test_known_issue_does_not_bill_what_the_outgoing_driver_refuses(self):
         """It must be a gap, though the router itself sends more there than is lost."""
         self.lay("unlimited")

@@ -15,6 +15,7 @@ import sys
 import tempfile
 import time
 import unittest
+import unittest.mock
 from concurrent.futures import ThreadPoolExecutor
 
 from network import ANYCAST, Network, enter_own_namespaces, eventually, health, made_on, run
@@ -294,6 +295,12 @@ class Queues(unittest.TestCase):
         run("ip ntable change name arp_cache dev out queue 5000", "s1")
         self.start("10Mbps")
         self.check_cap_through_a_silent_neighbour(forget="change 10.0.20.1 dev out nud none")
+
+    def test_nor_does_one_that_drops_packets_there(self):
+        """Its bill may be too high, so only the cap is checked."""
+        self.hide_stamps()
+        with unittest.mock.patch.object(self, "check_bill"):
+            self.test_a_next_hop_that_briefly_answers_no_arp_passes_no_cap()
 
     def test_what_a_silent_neighbour_drops_on_a_link_without_stamps_is_a_gap(self):
         self.hide_stamps()
