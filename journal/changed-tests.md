@@ -318,3 +318,42 @@ A restarted server now [applies its last changes again](bugs/power-cut-under-wri
 Each now takes those changes out of the server's record first, as if they had been too large, and checks what it did before:
 `StandingPolicy.ThatWasWithdrawnDoesNotComeBackWithAnOlderTable`, `*.UndoesNoChangeThatAServerHadAppliedBeforeItsRestart`, `*.IsFollowedByANewerTableThatOnlyOnePeerHas`
 and `OutageRestarts.AServerTakesNoEvenShareByATableOlderThanItsLast`.
+
+## After 0.4.0
+
+A model that wrote none of them read each changed line of an existing test, judge and script since `97b6b3d6`. No limit on a cap was loosened. Rows that name no run rest on reading.
+
+### Put back or mended
+
+| test | what had changed | now |
+| --- | --- | --- |
+| `FloorKnownIssue.PulsesOnAThinFlow*` | Its new bound of 80% had been typed into a sum, and the bound itself was 0 | The bound acts. The scene gives 88.6% |
+| `test_nor_does_a_silent_neighbour_*` | It avoids drops, rightly for its exact bill. But nothing checked the cap on such a link with drops | `test_nor_does_one_that_drops_packets_there` checks the cap in the old scene. That scene's bill need only have a gap, and its excess has no bound |
+| XDP's expected failure for refused frames | Another trigger, as the old one is mended. Nothing checked the old scene's bill | `test_bills_exactly_when_a_driver_stops_taking_frames` is the old test, and passes |
+
+### Looser, and left so
+
+| test | what had changed | verdict |
+| --- | --- | --- |
+| `BatchedReads.AreNotQueuedLikeTrains` | The 99th percentile of 20 s, not 3 | It still catches its bug: 47 to 57 ms without the line with `batch_bytes()`, and 18 with it. The old form fails, at 70 ms, and on 0.4.0 in 7 seeds of 12. **But the longest wait has grown**: 79, 68 and 80 ms, where 0.4.0's first 3 s have 33, 63 and 30. The new limit of 120 ms lets that pass |
+| The second checker's `safe share floor in trains` | Seconds of 63 to 90% give exit 0, not 1 | It is now an expected failure with a bound, and a poor mean still fails. It excuses any cap with trains, not only a thin share |
+| `MissedServerTest.AReplicaThatMissedItsRemovalToo*` | A bill with a gap, in place of no bill | The old form fails. The gap must name that server alone, and cover its 100 s |
+| `LostServersTest.TrustedImagesNeedProof*` | Its replicas take their old roster for current | The same checks. Without that line it fails, as an interval that was whole gets a gap |
+| `MovedServerTest.ItsTimeOffIsNoPart*` | Its check holds only after a discard | The old form fails. Usage that is kept aside is now a gap by design. The bytes must still be exact |
+| `test_a_small_region_takes_no_kernel_memory_*` | 4.3 MB for each processor, not 1.4 | A cost of fixes, which the manual and the changelog state |
+| Random schedules, and the fixtures of unit tests | Four seeds in five, and the fixtures, play level 2 | The same checks, but each level gets only part of the seeds |
+
+### Rightly replaced, as strict, or stricter
+
+| test | verdict |
+| --- | --- |
+| `ScriptedUncapped.StopOnAServerThatLacksWhatTheWitnessesKnow` | Rightly replaced. The old form fails, as the change is now answered after 3 s, and the promise counts from the answer. The new one fails without its safety rule |
+| `AccountStory.APlanLeavesOut*` | Rightly replaced. It asserted a claim that a fix removed. A new test checks the slice which that claim protected |
+| `Price.AWindowBuys*` | As strict: both margins are the same, around 750 bytes less at 1 Mbps |
+| `ApiClient.DoesNotRepeatAWrite*` | Rightly replaced. A gateway's 403 proves no refusal. One request is still all that may be sent |
+| `Explain.ABurstUnderTheCap`, the sink's buffer, `TransportTest.Sheds*` | As strict. Only the scene is repeated, and it is judged once |
+| `ReturningReplicaTest.*`, `ReusedNameTest.*`, `SlowDeltas.*`, `StepSubmitterTest.*`, and helpers with a new parameter | The same checks |
+| `RouterTest.expect_order` | Stricter: all pairs, not only neighbours |
+| `Shards*`, `PoolStory.AsksForEverMore*`, `EvenLongPaths.CarryDemandThatHops`, `Codec.*`, the lab's verdict, the unit's capabilities, and two expected failures that are now plain tests | Stricter |
+| The other expected failures | Stricter: they have bounds, though that of `ABriefOutageOnThinEvenShares` is 0 and that of `HugeTrains` is 10%. XDP's only prints, so it will not tell when its bug has gone |
+| Safety rules with another edit or test | Each edit still fits. Their removals were not played |
