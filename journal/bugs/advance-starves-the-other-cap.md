@@ -13,6 +13,7 @@ as soon as it knows.
 
 **Test.** `CapWithRoom.CostsNoFloorOfAFullCapThatSendsToIt`. Its emptiest second is now 97%.
 
-**Cost.** More asks at the cap with room. They were not counted.
+**Cost.** More asks at the cap with room. They were not counted. That cap also
+[drops a little more](cap-with-room-drops-beside-a-full-sender.md).
 
 **What failed.** The planner's rule alone mended one seed of five. The flow's only report dated from before the other cap was full.

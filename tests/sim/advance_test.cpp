@@ -1,5 +1,6 @@
 // A cap with room pays for its thin flows in advance, and takes that back when it must.
 #include "sim/sharing_story.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -74,6 +75,22 @@ TEST(CapWithRoom, CostsNoFloorOfAFullCapThatSendsToIt) {
     region.send_last_row_from(sender);
     region.expect_floor_above(0.9);
   }
+}
+
+TEST(CapWithRoom, KnownIssueKeepsItsTrainsBesideAFullCapThatSendsToIt) {
+  Sharers region(4, 20s);
+  const std::uint32_t sender = region.script.add_group("sender", mbps(10));
+  const std::uint32_t receiver = region.script.add_group("receiver", mbps(100));
+  for (std::uint64_t flow = 0; flow < 100; ++flow)  // 70 Mbps in all.
+    region.offer_trains(receiver, Rate{502'000 + 4'001 * flow}, 1400, 20, {0});
+  region.offer(receiver, mbps(18), 1400, {0});
+  region.send_last_row_from(sender);
+  const auto lost = std::ranges::count_if(simulate(region.plan, {}).packets, [](const auto& packet) {
+    return packet.row < 100 && packet.sent_us * 1us > 3s &&
+           packet.received_us >= audit::PacketRecord::kLostByHarness;
+  });
+  EXPECT_LT(lost, 500) << "of 106,000";
+  known_issue::fails("cap-with-room-drops-beside-a-full-sender", [&] { EXPECT_EQ(lost, 0); });
 }
 
 }  // namespace
