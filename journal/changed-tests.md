@@ -321,7 +321,7 @@ and `OutageRestarts.AServerTakesNoEvenShareByATableOlderThanItsLast`.
 
 ## After 0.4.0
 
-A model that wrote none of them read each changed line of an existing test, judge and script since `97b6b3d6`. No limit on a cap was loosened. Rows that name no run rest on reading.
+A model that wrote none of them read each changed line of an existing test, judge and script from `97b6b3d6` to `4057f3c5`. No limit on a cap was loosened. Rows that name no run rest on reading.
 
 ### Put back or mended
 
@@ -330,6 +330,7 @@ A model that wrote none of them read each changed line of an existing test, judg
 | `FloorKnownIssue.PulsesOnAThinFlow*` | Its new bound of 80% had been typed into a sum, and the bound itself was 0 | The bound acts. The scene gives 88.6% |
 | `test_nor_does_a_silent_neighbour_*` | It avoids drops, rightly for its exact bill. But nothing checked the cap on such a link with drops | `test_nor_does_one_that_drops_packets_there` checks the cap in the old scene. That scene's bill need only have a gap, and its excess has no bound |
 | XDP's expected failure for refused frames | Another trigger, as the old one is mended. Nothing checked the old scene's bill | `test_bills_exactly_when_a_driver_stops_taking_frames` is the old test, and passes |
+| `StandingPolicy.ThatWasWithdrawnDoesNotComeBack*` | It trims the server's record before the restart | `StandingPolicy.NorIfTheServersRecordIsWhole` plays the old scene, and passes |
 
 ### Looser, and left so
 
@@ -356,4 +357,4 @@ A model that wrote none of them read each changed line of an existing test, judg
 | `RouterTest.expect_order` | Stricter: all pairs, not only neighbours |
 | `Shards*`, `PoolStory.AsksForEverMore*`, `EvenLongPaths.CarryDemandThatHops`, `Codec.*`, the lab's verdict, the unit's capabilities, and two expected failures that are now plain tests | Stricter |
 | The other expected failures | Stricter: they have bounds, though that of `ABriefOutageOnThinEvenShares` is 0 and that of `HugeTrains` is 10%. XDP's only prints, so it will not tell when its bug has gone |
-| Safety rules with another edit or test | Each edit still fits. Their removals were not played |
+| Safety rules with another edit or test | `scripts/remove-rules` catches the nine that were played. The two for a member's scope only follow a change of wording |

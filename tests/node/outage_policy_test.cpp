@@ -201,6 +201,14 @@ TEST_F(StandingPolicy, ThatWasWithdrawnDoesNotComeBackWithAnOlderTable) {
   EXPECT_FALSE(status().ready);
 }
 
+TEST_F(StandingPolicy, NorIfTheServersRecordIsWhole) {
+  leave_s0_with_a_replica_that_is_behind();
+  restart_s0_beside_a2();
+  EXPECT_EQ(offer(kMember), 0);
+  EXPECT_EQ(offer(kInNoGroup), 0);
+  EXPECT_FALSE(status().ready);
+}
+
 TEST_F(StandingPolicy, NorIfTheServerHasLostItsDisk) {
   leave_s0_with_a_replica_that_is_behind();
   s(0).records.clear();
