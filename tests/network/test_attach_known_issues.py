@@ -88,6 +88,34 @@ class KnownIssues(TunnelTest):
         if (best := fullest_second(flow, since=since) * length / LENGTH / cap) < 0.9:
             print(f"Known issue of a tunnel's headers shows: the best second held {best:.0%}")
 
+    def test_known_issue_copies_into_another_members_tunnel_are_billed_once(self):
+        destination = self.lay_tunnel_to_second_member("10Gbps", "10Gbps")
+        on_router("ip link set vx0 type vxlan nolearning", "ip link set vx0 down", "ip link set vx0 up")
+        for last in 3, 4:
+            on_router(f"bridge fdb append 00:00:00:00:00:00 dev vx0 dst 198.51.100.{last}",
+                      f"ip neighbour replace 198.51.100.{last} lladdr 02:00:00:00:00:0{last} dev wan0")
+        self.router.tidegate("group set acme --cap 10Mbps --wait")
+        with Flow(MEMBERS[0], CAP, sockets=ends(MEMBERS[0], destination)) as flow:
+            time.sleep(3)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP / 2)
+        time.sleep(3)
+        billed = self.billed("egress")
+        self.assertLessEqual(billed, LENGTH * flow.sent)
+        if billed > LENGTH * len(flow.times):
+            print(f"Known issue of a tunnel's copies shows: {billed} billed for {LENGTH * len(flow.times)}")
+
+    def test_known_issue_the_router_answers_a_blocked_member_behind_an_unnumbered_veth(self):
+        self.lay(cap=None)
+        on_router("ip address flush dev lan0", "ip link add guest up arp off type bridge",
+                  "ip link set lan0 master guest",
+                  "ip link add left up master guest type veth peer name right", "ip link set right up",
+                  f"ip address add {GATEWAYS[0]}/32 dev lo",
+                  f"ip route add 100.64.0.0/24 dev right src {GATEWAYS[0]}")
+        self.start("10Gbps")
+        eventually(lambda: answers("customer", GATEWAYS[0]))
+        self.router.tidegate("group set acme --cap blocked --wait")
+        self.assertFalse(answers("customer", GATEWAYS[0]), GONE)
+
     def test_known_issue_packets_outlast_a_queue_before_their_exit_that_drops_a_flood(self):
         cores = os.sched_getaffinity(0)
         self.addCleanup(os.sched_setaffinity, 0, cores)

@@ -51,6 +51,16 @@ class Reload(RouterTest):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(int(pid), signal.SIGKILL)
 
+    def test_reloads_a_slow_server_and_then_again_at_once(self):
+        self.lay()
+        self.addCleanup(self.stop_reloaded_server)
+        server = self.router.nodes["s0"]
+        server.send_signal(signal.SIGSTOP)
+        threading.Timer(0.3, server.send_signal, [signal.SIGCONT]).start()
+        for _ in range(4):
+            code, log = self.reload()
+            self.assertEqual(code, 0, log)
+
     def expect_refusal(self, cause, devices=("lan0",), region=None, **settings):
         with self.subTest(cause):
             self.router.write_region(list(devices), **settings)

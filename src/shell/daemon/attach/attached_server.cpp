@@ -75,10 +75,13 @@ absl::Status serve(const Program& program, Attachment& attachment, std::vector<T
 }
 
 // All that can fail comes before the old process is asked to stop.
-absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor, Caller caller) {
+absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor, Caller caller,
+                 bool is_reload) {
   Service service;
   const std::filesystem::path directory = file.directory_of(entry.id);
   Predecessor predecessor(directory);
+  if (is_reload && !predecessor.exists())
+    return absl::FailedPreconditionError(to_string(entry.id) + " is not running here");
   if (!predecessor.exists()) TIDEGATE_TRY(check_no_server_runs());
   // It would be too old once the programs are loaded.
   const std::optional<store::TakenHandover> handover = store::take_handover(directory);
@@ -164,18 +167,16 @@ absl::Status close_usage_by_file(const std::filesystem::path& region_file, std::
 }  // namespace
 
 absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor) {
-  return run(file, entry, supervisor, Caller());
+  return run(file, entry, supervisor, Caller(), /*is_reload=*/false);
 }
 
 absl::Status reload(const RegionFile& file, NodeId self) {
   TIDEGATE_TRY(attached_names(file, self).status());
-  if (!Predecessor(file.directory_of(self)).exists())
-    return absl::FailedPreconditionError(to_string(self) + " is not running here");
   TIDEGATE_ASSIGN(std::optional<Caller> caller, Caller::leave_waiting());
   if (!caller) return absl::OkStatus();
   RegionFile resolved = file;
   return run(resolved, *std::ranges::find(resolved.servers, self, &RegionFile::Server::id), nullptr,
-             *std::move(caller));
+             *std::move(caller), /*is_reload=*/true);
 }
 
 absl::Status close_devices(const RegionFile& file, NodeId self) {

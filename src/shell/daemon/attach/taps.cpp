@@ -7,6 +7,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
+#include <thread>
+#include "net/clock.h"
 
 #include "base/status.h"
 #include "daemon/attach/hook.h"
@@ -61,6 +63,9 @@ bool is_in_use(const std::string& prefix) {
 
 std::string unused_tap_prefix(NodeId server) {
   const auto [first, second] = prefixes_of(server);
+  // Just after a reload, the process before the running one may still be ending.
+  for (const Instant end = local_now() + 5s; is_in_use(first) && is_in_use(second) && local_now() < end;)
+    std::this_thread::sleep_for(10ms);
   return is_in_use(first) ? second : first;
 }
 
