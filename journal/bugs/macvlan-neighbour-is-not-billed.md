@@ -6,7 +6,7 @@
 
 **Cause.** The macvlan left the bill to the device below, which a frame for a sibling never passes.
 
-**Fix.** Such a device traces each packet, and bills it if no program below has read its note. If it has a queue of its own, it bills all, with gaps.
+**Fix.** Such a device traces each packet, and bills it if no program below has read its note. One with a queue of its own [goes by addresses](macvlan-queue-makes-gaps.md).
 
 **Test.** `Packets.test_bills_what_a_macvlan_sends_to_its_sibling_*`.
 

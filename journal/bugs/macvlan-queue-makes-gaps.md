@@ -1,13 +1,14 @@
-# A macvlan with a queue over a bridge marks sound bills as gaps
+# A macvlan with a queue over a bridge marked sound bills as gaps
 
 **Found by** the second tester of routers (a model).
 
 **How it showed.** Every second with traffic was a gap, though the bill was exact.
 
-**Cause.** What a macvlan sends to a sibling [passes no later hook](macvlan-neighbour-is-not-billed.md). With a queue, all its packets are billed before that, and later drops cannot be seen.
+**Cause.** What a macvlan sends to a sibling [passes no later hook](macvlan-neighbour-is-not-billed.md). With a queue, all its packets were billed before that, and later drops could not be seen.
 
-**Still open.** Put the queue on the bridge's port.
+**Fix.** The lower device lists the siblings' link addresses, and `SiblingWatch` gives those to the program. Only frames for them are billed at the macvlan. The kernel sends no notice of a new sibling, so one that comes up under traffic makes a gap.
+An ipvlan adds no address, and a VXLAN device lists none. With a queue, those layouts keep their gaps, and are now named as unproved.
 
-**Test.** `test_known_issue_a_macvlan_with_a_queue_*` in `tests/network/test_attach_known_issues.py`. It requires the exact bill.
+**Test.** `MacvlanWithAQueue.*` in `test_attach_exits.py`. No ipvlan was tried, as the tests' kernel has none.
 
-**What was tried.** Nothing.
+**Cost.** One dump every 0.1 s for each such lower device, and a look-up for each packet there.

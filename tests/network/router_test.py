@@ -1,7 +1,9 @@
 """What the tests of an attached router share."""
 import contextlib
+import ctypes
 import itertools
 import json
+import os
 import pathlib
 import signal
 import tempfile
@@ -11,6 +13,9 @@ import unittest
 from attached_router import AttachedRouter
 from flows import CAP, LENGTH, STRICT, fullest_second
 from network import eventually
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+WAIT_ALL = 0x40000000
 
 
 class RouterTest(unittest.TestCase):
@@ -44,6 +49,20 @@ class RouterTest(unittest.TestCase):
         self.router.nodes["s0"].send_signal(signal.SIGSTOP)
         yield
         self.router.nodes["s0"].send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def thread_paused(self, wanted):
+        names = pathlib.Path(f"/proc/{self.router.nodes['s0'].pid}/task").glob("*/comm")
+        thread = next(int(name.parent.name) for name in names if name.read_text() == wanted + "\n")
+        libc = ctypes.CDLL(None)
+        for request in PTRACE_SEIZE, PTRACE_INTERRUPT:
+            if libc.ptrace(request, thread, None, None) != 0:
+                self.skipTest("it takes ptrace")
+        os.waitpid(thread, WAIT_ALL)
+        try:
+            yield
+        finally:
+            libc.ptrace(PTRACE_DETACH, thread, None, None)
 
     def pause_server(self, seconds):
         with self.server_paused():

@@ -14,6 +14,7 @@ from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_link, sk
                              speed_up)
 from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, Flow, TaggedFlow, answers,
                    fullest_second, socket_on, socket_pair)
+from layouts import bridge_over, on_router
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
@@ -79,6 +80,19 @@ class Bills(RouterTest):
             time.sleep(1)
         eventually(lambda: self.gap_seconds() > before, 20)
         self.assertLess(self.billed("egress"), LENGTH * (len(flow.times) + lost.sent / 10))
+
+    def test_does_not_bill_what_a_queue_refuses_while_nobody_watches_it(self):
+        self.lay("10Gbps")
+        run("tc qdisc add dev wan0 root bfifo limit 1000", "router")  # ARP fits.
+        time.sleep(0.5)  # Until a new queue is no longer traced.
+        with self.thread_paused("queues"):  # As when it waits for the kernel's lock.
+            time.sleep(0.3)
+            with Flow(MEMBERS[0], CAP) as lost:
+                eventually(lambda: lost.sent > 300)
+        run("tc qdisc delete dev wan0 root", "router")
+        with Flow(MEMBERS[0], CAP) as flow:
+            eventually(lambda: flow.times)
+        self.expect_bill("egress", flow)
 
     def test_known_issue_does_not_bill_what_a_queue_takes_and_drops_later(self):
         self.lay("10Gbps")
@@ -230,6 +244,42 @@ class UpperDevice(RouterTest):
         with self.flow_between_members() as flow:
             time.sleep(1)
         self.expect_bill("egress", flow)
+
+
+class MacvlanWithAQueue(RouterTest):
+    """It lies over a bridge, and is attached."""
+
+    def setUp(self):
+        self.lay(cap=None)
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip address flush dev br0", "ip link add own0 link br0 up type macvlan mode bridge",
+                  f"ip address add {GATEWAYS[0]}/24 dev own0",
+                  "tc qdisc add dev own0 root tbf rate 1gbit burst 1m limit 1m",
+                  "ip link add guest link br0 netns customer type macvlan mode bridge")
+        run("sysctl -w net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.rp_filter=2", "customer")
+        run(f"ip address delete {NEIGHBOUR}/24 dev eth0", "customer")
+        run(f"ip address add {NEIGHBOUR}/32 dev guest", "customer")
+        self.router.write_region(["own0"])
+        self.start()
+        time.sleep(3)  # Until the gap of the start has closed.
+        self.gaps = self.gap_seconds()
+
+    def test_bills_what_goes_down_and_what_goes_to_a_sibling_with_no_gap(self):
+        run("ip link set guest up", "customer")
+        time.sleep(1.5)  # For the daemon to see it.
+        with Flow(MEMBERS[0], CAP / 4, inwards=True) as far, Flow(NEIGHBOUR, CAP / 4, inwards=True) as near:
+            eventually(lambda: min(len(far.times), len(near.times)) > 200)
+            run(["nft", "table bridge wall { chain out { type filter hook output priority 0; drop; }; }"],
+                "router")
+            eventually(lambda: far.sent > len(far.times) + 200)
+        self.expect_bill("ingress", far, near)
+        self.assertEqual(self.gap_seconds(), self.gaps)
+
+    def test_a_sibling_that_comes_up_under_traffic_is_a_gap(self):
+        with Flow(MEMBERS[0], CAP / 4, inwards=True) as flow:
+            eventually(lambda: flow.times)
+            run("ip link set guest up", "customer")
+            eventually(lambda: self.gap_seconds() > self.gaps, 20)
 
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@ import unittest
 
 from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, skip_without_bpf, slow_down, speed_up
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on
-from layouts import Scene, bridge_over, filter_all, on_router, tunnel, tunnel_by_routes
+from layouts import Scene, filter_all, on_router, tunnel, tunnel_by_routes
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from test_attach_handover import longest_gap
@@ -140,20 +140,6 @@ class KnownIssues(TunnelTest):
         self.expect_bill("egress", flow)
         if lost := set(range(room)) - set(flow.numbers):
             print(f"Known issue of a flooded shaper shows: {len(lost)} of its {room} packets were lost")
-
-    def test_known_issue_a_macvlan_with_a_queue_over_a_bridge_leaves_no_gap(self):
-        self.lay(cap=None)
-        bridge_over("lan0", GATEWAYS[0])
-        on_router("ip address flush dev br0", "ip link add own0 link br0 up type macvlan mode bridge",
-                  f"ip address add {GATEWAYS[0]}/24 dev own0",
-                  "tc qdisc add dev own0 root tbf rate 1gbit burst 1m limit 1m")
-        self.router.write_region(["own0"])
-        self.start()
-        time.sleep(3)  # Until the gap of the start has closed.
-        before = self.gap_seconds()
-        with Flow(MEMBERS[0], CAP / 4, inwards=True) as flow:
-            eventually(lambda: self.gap_seconds() > before + 2, 20)  # If not, the known issue has gone.
-        self.expect_bill("ingress", flow)
 
     def test_known_issue_packets_wait_before_a_tunnel_that_has_a_queue_and_goes_by_routes(self):
         self.lay(cap=None)

@@ -2,11 +2,8 @@
 
 Usage: test_attach_xdp.py TIDEGATE_PROGRAM [TEST]
 """
-import contextlib
 import ctypes
 import json
-import os
-import pathlib
 import socket
 import struct
 import subprocess
@@ -25,8 +22,6 @@ DEVICES = ["lan0", "wan0"]
 FAR = ("203.0.113.7", "2001:db8:7::7")  # Beyond the internet's own link.
 BPF_PROG_TYPE_XDP = 6
 XDP_FLAGS_DRV_MODE = 4
-PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
-WAIT_ALL = 0x40000000
 CLOSE_FIREWALL = "nft table inet own { chain through { type filter hook forward priority 0; drop; }; }"
 
 
@@ -204,26 +199,12 @@ class InTheDriver(XdpTest):
         """Not even while the daemon cannot see the change."""
         self.expect_path(OUTSIDE[0], "driver")
         flow = Flow(MEMBERS[0], CAP)
-        with self.route_copier_paused():
+        with self.thread_paused("routes"):
             run(change, "router")
             with flow:
                 time.sleep(0.05)
         self.assertEqual(len(flow.times), 0, change)
         run(undoing, "router")
-
-    @contextlib.contextmanager
-    def route_copier_paused(self):
-        names = pathlib.Path(f"/proc/{self.router.nodes['s0'].pid}/task").glob("*/comm")
-        thread = next(int(name.parent.name) for name in names if name.read_text() == "routes\n")
-        libc = ctypes.CDLL(None)
-        for request in PTRACE_SEIZE, PTRACE_INTERRUPT:
-            if libc.ptrace(request, thread, None, None) != 0:
-                self.skipTest("it takes ptrace")
-        os.waitpid(thread, WAIT_ALL)
-        try:
-            yield
-        finally:
-            libc.ptrace(PTRACE_DETACH, thread, None, None)
 
     def test_a_new_policy_rule_or_route_binds_the_very_next_packet(self):
         self.lay("unlimited")
@@ -257,7 +238,7 @@ class InTheDriver(XdpTest):
     def test_gives_no_frame_to_a_driver_that_has_stopped_taking_them(self):
         self.lay("unlimited")
         self.expect_path(OUTSIDE[0], "driver")
-        with self.route_copier_paused():
+        with self.thread_paused("routes"):
             run("ethtool -K eth0 gro off", "internet")
             self.assertEqual(self.path_to(OUTSIDE[0]), "kernel")
 

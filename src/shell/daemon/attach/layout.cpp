@@ -59,7 +59,11 @@ class Sorter {
     const Way way = way_of(device);
     const std::vector<int> stack = stack_from(device.index);
     const bool goes_on = has_more_to_do(device) || (way == Way::kStacked && needs_program_below(stack));
-    const bool is_known = way != Way::kUnknown && !(goes_on && layout_.timed.contains(device.index));
+    // Before a queue, only its address tells whether a frame is for a sibling.
+    const bool hides_way =
+        has_siblings(device) && layout_.queued.contains(device.index) && siblings_on(device) == 0;
+    const bool is_known =
+        way != Way::kUnknown && !(goes_on && (hides_way || layout_.timed.contains(device.index)));
     Exit exit{.device = device.index, .traits = traits_of(device), .below = stack};
     if (!is_known) {
       // PPP, mostly over Ethernet, passes no firewall on its way there.
@@ -74,6 +78,7 @@ class Sorter {
       exit.traits |=
           kSendsDown | (way == Way::kPair ? kReenters : 0) | (has_siblings(device) ? kHasSiblings : 0);
       exit.below = {device.index};
+      exit.siblings_on = siblings_on(device);
     }
     add_detours(exit.below);
     // Packets that have not been routed come to it by other ways too, so a mirror's copy may take their bill.
@@ -84,6 +89,12 @@ class Sorter {
  private:
   [[nodiscard]] bool is_attached(const Device& device) const {
     return std::ranges::count(layout_.attached, device.name) > 0;
+  }
+
+  // An ipvlan adds no address, and a VXLAN device lists those of its far ends instead.
+  int siblings_on(const Device& device) {
+    return is_one_of(device, {"macvlan", "macvtap"}) && by_index_[device.lower].kind != "vxlan" ? device.lower
+                                                                                                : 0;
   }
 
   // Whether its packets stay in the machine, for a device that is not known beforehand. An attached end of a
@@ -178,18 +189,24 @@ std::vector<Exit> sort_exits(const Layout& layout) {
   return exits;
 }
 
-// A macvlan in another namespace shows only by the link address that it adds to its lower device.
-bool is_guarded(const Device& device) {
-  bool has_others = false;
+absl::StatusOr<std::vector<std::uint64_t>> added_addresses_of(int device) {
+  std::vector<std::uint64_t> addresses;
   const auto take = [&](std::string_view entry) {
     const std::string_view address =
         netlink::find_attribute(entry.substr(std::min(entry.size(), sizeof(ndmsg))), NDA_LLADDR);
-    has_others |= (netlink::value_of<ndmsg>(entry).ndm_flags & NTF_SELF) != 0 &&
-                  netlink::value_of<std::uint8_t>(address) % 2 == 0;
+    if ((netlink::value_of<ndmsg>(entry).ndm_flags & NTF_SELF) != 0 &&
+        netlink::value_of<std::uint8_t>(address) % 2 == 0)
+      addresses.push_back(netlink::value_of<std::uint64_t>(address));
   };
-  const ifinfomsg question{.ifi_family = AF_BRIDGE, .ifi_index = device.index};
-  return Hook{device.index, Hook::Side::kIncoming}.count_all().value_or(0) == 1 &&
-         netlink::dump(RTM_GETNEIGH, netlink::bytes_of(question), take).ok() && !has_others;
+  const ifinfomsg question{.ifi_family = AF_BRIDGE, .ifi_index = device};
+  TIDEGATE_TRY(netlink::dump(RTM_GETNEIGH, netlink::bytes_of(question), take));
+  return addresses;
+}
+
+bool is_guarded(const Device& device) {
+  if (Hook{device.index, Hook::Side::kIncoming}.count_all().value_or(0) != 1) return false;
+  const auto added = added_addresses_of(device.index);
+  return added.ok() && added->empty();
 }
 
 absl::Status read_layout(Layout& layout) {

@@ -20,6 +20,7 @@ struct Layout {
   std::set<int> redirecting;    // Ends of veths here that have incoming filters, while some action redirects.
   std::set<int> guarded;        // See is_guarded().
   std::set<int> addressed;      // They have an address that is more than their link's own.
+  std::set<int> queued;         // They have a queue.
   std::set<int> timed;          // Their queues send by delivery time, so no note may enter those.
   std::set<int> returned_to;    // These two are as in ExitState.
   std::set<int> returned_from;
@@ -29,6 +30,7 @@ struct Exit {
   int device = 0;
   std::uint32_t traits = 0;  // All but kHasQueue.
   std::vector<int> below;    // It and the others whose queues its packets may pass before the next program.
+  int siblings_on = 0;       // With kHasSiblings: the device that lists their addresses, if one does.
 
   // Whether a packet that it takes is known to leave, but for those queues. If not, the bill has a gap while
   // members' packets use it.
@@ -40,6 +42,10 @@ struct Exit {
 // Fills in `devices`, `addressed`, `mirrored_to`, `redirected_to`, `filtered` and `redirecting` from the
 // kernel.
 [[nodiscard]] absl::Status read_layout(Layout& layout);
+
+// The unicast link addresses that a device takes besides its own. A macvlan adds one to its lower device
+// while it is up, and shows by nothing else if it is in another namespace.
+[[nodiscard]] absl::StatusOr<std::vector<std::uint64_t>> added_addresses_of(int device);
 
 // Whether an attached device has no other incoming filter, and no link address but its own.
 [[nodiscard]] bool is_guarded(const Device& device);

@@ -26,6 +26,7 @@ namespace tidegate::attach {
 namespace {
 
 constexpr std::uint32_t kMostOwnAddresses = 65'536;
+constexpr std::uint32_t kMostSiblings = 16'384;
 
 absl::Status refusal(std::string_view what) {
   if (errno != EPERM) return errno_status(what);
@@ -96,7 +97,8 @@ absl::Status load_code(Program& program) {
   };
   if (!use(".bss", program.shared_map) || !use("cores", program.core_map) ||
       !use("cap_pages", program.page_map) || !use("own_addresses", program.own_address_map) ||
-      !use("routes", program.route_map) || bpf_object__load(object.get()) != 0) {
+      !use("routes", program.route_map) || !use("siblings", program.sibling_map) ||
+      bpf_object__load(object.get()) != 0) {
     return refusal("the kernel refuses the BPF program");
   }
   const auto take = [&](const char* name) {
@@ -135,6 +137,8 @@ absl::StatusOr<Program> Program::load() {
   // With room for old and new routes while they change.
   TIDEGATE_ASSIGN(program.route_map, make_map(BPF_MAP_TYPE_LPM_TRIE, "tidegate_routes", sizeof(TrieKey),
                                               sizeof(XdpRoute), 4 * kXdpRoutes));
+  TIDEGATE_ASSIGN(program.sibling_map,
+                  make_map(BPF_MAP_TYPE_HASH, "tidegate_kin", sizeof(Sibling), 1, kMostSiblings));
   TIDEGATE_TRY(load_code(program));
 
   TIDEGATE_ASSIGN(void* const shared, map_memory(program.shared_map, sizeof(SharedMemory), kTableBytes));

@@ -54,6 +54,7 @@ struct Program {
   Fd page_map;         // Of arrays of PageItems.
   Fd own_address_map;  // A trie of the machine's own prefixes.
   Fd route_map;        // Of XdpRoute.
+  Fd sibling_map;      // A set of Sibling.
   SharedMemory* shared = nullptr;
   std::span<CoreMemory> cores;
   Pages first_pages;

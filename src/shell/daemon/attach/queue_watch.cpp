@@ -23,6 +23,7 @@ constexpr Duration kDeviceGap = 1s;
 constexpr Duration kGuardGap = 100ms;  // For all attached devices, but each look checks only one.
 constexpr Duration kTraceTime = 2s;    // After the last sign of delay or loss.
 constexpr Duration kTraceAfterChange = 100ms;
+constexpr Duration kTraceIfLateBy = 15ms;
 
 struct Qdisc {
   std::string_view kind;
@@ -53,10 +54,12 @@ QueueWatch::QueueWatch(const Program& program, QueueBoard& board, std::vector<st
       notice_filter_(program.notice_filter),
       board_(board),
       probes_(program),
+      siblings_(program),
       layout_{.attached = std::move(attached)},
       thread_(std::bind_front(&QueueWatch::run, this)) {}
 
 void QueueWatch::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "queues");
   const absl::StatusOr<Fd> changes =
       netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_TC, "the devices");
   if (changes.ok()) std::ignore = set_option(*changes, SOL_SOCKET, SO_ATTACH_BPF, notice_filter_.get());
@@ -76,12 +79,25 @@ void QueueWatch::run(const std::stop_token& stop) {
     if (check_next_guard(now) || has_learnt || has_changed) place_exits();
     looked_at_ = now;
     publish(local_now());
+    if (has_changed || now >= siblings_seen_at_ + kGuardGap) check_siblings(now);
     // A new queue shows its losses only once packets come.
     if (std::exchange(last_notices, notices) != notices) changed_at = now;
     if (now >= changed_at + kTraceAfterChange && shared_.notices_watched != notices)
       shared_.notices_watched = notices;
-    std::this_thread::sleep_for(kLookGap + qdiscs * kGapForEachQdisc);
+    const Duration gap = kLookGap + qdiscs * kGapForEachQdisc;
+    shared_.watched_until = local_now() + gap + kTraceIfLateBy;
+    std::this_thread::sleep_for(gap);
   }
+}
+
+// A device with a queue leaves the bill for an unknown sibling to the device below, which never sees it.
+void QueueWatch::check_siblings(Instant now) {
+  for (const int device : siblings_.look(exits_)) {
+    const bool was_used = places_[device % kExits].used_at >= siblings_seen_at_ ||
+                          wrapped_at(shared_.exits, device).is_used.get();
+    if (was_used && queues_.contains(device)) ++shared_.billing_doubts;
+  }
+  siblings_seen_at_ = now;
 }
 
 // A driver drops packets after their bill, unless they are traced and it says so.
@@ -127,12 +143,14 @@ bool QueueWatch::check_next_guard(Instant now) {
 }
 
 void QueueWatch::place_exits() {
-  layout_.timed.clear();
+  layout_.queued = layout_.timed = {};
   for (const auto& [device, queues] : queues_) {
+    layout_.queued.insert(device);
     if (queues.is_timed) layout_.timed.insert(device);
   }
   for (auto& [index, place] : places_) place.exits.clear();
-  for (Exit& exit : sort_exits(layout_)) places_[exit.device % kExits].exits.push_back(std::move(exit));
+  exits_ = sort_exits(layout_);
+  for (const Exit& exit : exits_) places_[exit.device % kExits].exits.push_back(exit);
 }
 
 // They stay where they are, as a program may be looking for them. Returns false if there is no room.

@@ -9,6 +9,7 @@
 #include "daemon/attach/layout.h"
 #include "daemon/attach/queue_board.h"
 #include "daemon/attach/queue_surcharge.h"
+#include "daemon/attach/sibling_watch.h"
 #include "net/clock.h"
 
 namespace tidegate::attach {
@@ -55,6 +56,7 @@ class QueueWatch {
   };
 
   void check_drivers(Instant now);
+  void check_siblings(Instant now);
   void run(const std::stop_token& stop);
   [[nodiscard]] bool learn_from_packets();
   [[nodiscard]] bool check_next_guard(Instant now);
@@ -71,7 +73,10 @@ class QueueWatch {
   const Fd& notice_filter_;
   QueueBoard& board_;
   ClassProbes probes_;
+  SiblingWatch siblings_;
   Layout layout_;
+  std::vector<Exit> exits_;
+  Instant siblings_seen_at_ = local_now();
   Instant guard_due_ = kLongAgo;
   std::size_t guards_checked_ = 0;
   std::set<int> named_;  // The unproved exits that the log has named.

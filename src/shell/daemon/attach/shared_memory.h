@@ -247,7 +247,7 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to this file, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0018;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0019;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -322,6 +322,7 @@ struct SharedMemory {
   std::atomic<std::uint64_t> notices_come;     // The same for notices of changes that bear on XDP...
   std::atomic<std::uint64_t> notices_heeded;   // ...which forwards only while its routes are as new.
   std::atomic<std::uint64_t> notices_watched;  // Until the QueueWatch has caught up, all packets are traced.
+  std::atomic<Instant> watched_until;          // So they are if its next look has not come by then.
   std::atomic<std::uint32_t> paged_caps;       // Each cap below this has its pages.
   Published<bool> has_closed_bills;  // At an orderly stop. What comes out of a queue later is dropped.
   std::uint32_t tap_threads;

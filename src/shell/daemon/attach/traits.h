@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 
 namespace tidegate::attach {
@@ -23,6 +24,14 @@ struct alignas(8) DeviceTraits {
   std::uint32_t traits = 0;
 
   bool operator==(const DeviceTraits&) const = default;
+};
+
+// Says that what the device sends to that link address passes no device below.
+struct Sibling {
+  std::uint64_t device = 0;
+  std::uint64_t address = 0;  // Its six bytes, and two of zero.
+
+  auto operator<=>(const Sibling&) const = default;
 };
 
 }  // namespace tidegate::attach

@@ -174,6 +174,12 @@ bool is_copy_accepted(Packet& packet, CoreMemory& core) {
   return result == 0;
 }
 
+// The QueueWatch can wait long for a lock that the whole machine shares.
+bool is_watch_behind() {
+  return shared().notices_watched.load() != shared().notices_come.load() ||
+         shared().turned_at.load() > shared().watched_until.load();
+}
+
 // Makes the packet the Probe of its caps, unless they have one.
 void try_probe(Packet& packet, Payers payers) {
   const std::uint32_t index = (payers.source + payers.destination) % (kProbes - 1) + 1;
@@ -204,6 +210,15 @@ int discard_original() { return call<BPF_FUNC_redirect>(0, 0UL); }
 }  // namespace
 
 extern "C" {
+// At a device with kHasSiblings. Those of an ipvlan share its address.
+[[gnu::noinline]] int is_for_sibling(__sk_buff* packet) {
+  Sibling sibling{.device = packet->ifindex};
+  std::uint64_t own = 0;
+  call<BPF_FUNC_skb_load_bytes>(packet, 0, &sibling.address, ETH_ALEN);
+  call<BPF_FUNC_skb_load_bytes>(packet, ETH_ALEN, &own, ETH_ALEN);
+  return sibling.address == own || call<BPF_FUNC_map_lookup_elem, void*>(&siblings, &sibling) != nullptr;
+}
+
 // Gives the packet a note for the device below. Returns kNoNote if it can carry none.
 [[gnu::noinline]] int send_down(__sk_buff* packet, FrameWords* words, unsigned traits, unsigned standing) {
   CoreMemory* const core = this_core();
@@ -237,8 +252,7 @@ extern "C" {
   exit.is_used.update(true);
 
   const std::uint64_t notes_read = core->notes_read.get();
-  const bool is_traced = biller == kEither || exit.is_traced.get() ||
-                         shared().notices_watched.load() != shared().notices_come.load() ||
+  const bool is_traced = biller == kEither || exit.is_traced.get() || is_watch_behind() ||
                          core->departures.get() % kTraceGap == 0;
   if (is_traced && exit.probed_device.get() == packet->ifindex) try_probe(*packet, tab.payers);
   const bool is_refused = is_traced && !is_copy_accepted(*packet, *core);
@@ -288,9 +302,13 @@ bool needs_note_below(const Packet& packet, const Frame& frame, std::uint32_t tr
   if ((traits & kSendsDown) != 0 && needs_note_below(packet, frame, traits, standing)) {
     const int action = send_down(&packet, words_of(frame), traits, static_cast<unsigned>(standing));
     if (action == kDrop || (action == kGoOn && (traits & (kHasQueue | kHasSiblings)) == 0)) return action;
-    if (action != kNoNote && (traits & kHasSiblings) == 0) biller = kBelow;
-    if (action != kNoNote && (traits & kHasQueue) == 0) biller = kEither;
-    if (biller == kHere && !frame.tab.payers.empty()) ++shared().billing_doubts;
+    if (action == kNoNote) {
+      if (!frame.tab.payers.empty()) ++shared().billing_doubts;
+    } else if ((traits & kHasQueue) == 0) {
+      biller = kEither;
+    } else if ((traits & kHasSiblings) == 0 || is_for_sibling(&packet) == 0) {
+      biller = kBelow;
+    }
   }
   return frame.tab.payers.empty() ? kGoOn : enqueue(&packet, words_of(frame), biller);
 }

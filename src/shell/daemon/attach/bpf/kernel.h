@@ -22,6 +22,9 @@ alignas(64) char shared_bytes[sizeof(tidegate::attach::SharedMemory)];
 [[gnu::section(".maps")]] struct RouteMap {
   int (*type)[BPF_MAP_TYPE_LPM_TRIE];
 } routes;
+[[gnu::section(".maps")]] struct SiblingMap {
+  int (*type)[BPF_MAP_TYPE_HASH];
+} siblings;
 }
 
 namespace tidegate::attach {
