@@ -6,8 +6,13 @@
 
 **Cause.** The barrier knows a device by its index and its name.
 
-**Still open.** It ends when the server runs.
+**Fix.** A daemon that stops in order, and has no successor, shuts the barrier for all routing through its attached devices.
 
-**Test.** `test_known_issue_nor_does_one_with_the_index_of_the_old` in `test_attach_leaks.py`.
+**Still open** after a crash, and for a bridge or its port. It ends when the server runs, which the unit sees to a second after a crash.
+
+**Tests.** `test_a_device_with_the_index_of_the_old_*` and `test_known_issue_nor_does_one_with_the_index_of_the_old_*` in `test_attach_leaks.py`.
+
+**Cost.** A stop runs `nft` three more times.
 
 **What was tried.** Only reasoning. nftables can read nothing that the program writes but a packet's mark and priority, and nothing else of a device but its group. All are the operator's.
+Shutting a bridge would stop the machine's own packets that cross it to a veth. Entries that lapse unless the daemon renews them would stop sound traffic whenever `nft` is late, and would end `forward-all` at a crash.

@@ -254,16 +254,31 @@ class Leaks(RouterTest):
         lay_lan()
         self.expect_leak_until_the_server_starts()
 
-    def test_known_issue_nor_does_one_with_the_index_of_the_old(self):
+    def test_known_issue_nor_does_one_with_the_index_of_the_old_after_a_crash(self):
+        self.lay(environment={"LD_PRELOAD": no_tcx})
+        self.router.nodes["s0"].kill()
+        self.router.nodes["s0"].wait()
+        self.bring_back_without_programs()
+        self.expect_leak_until_the_server_starts()
+
+    def test_a_device_with_the_index_of_the_old_forwards_nothing_after_a_stop(self):
         self.lay(environment={"LD_PRELOAD": no_tcx})
         self.stop()
+        self.bring_back_without_programs()
+        eventually(lambda: answers("customer", GATEWAYS[0]), 10)
+        with Flow(MEMBERS[0], CAP) as upload, Flow(MEMBERS[0], CAP, inwards=True) as download:
+            time.sleep(0.2)
+        self.assertEqual(len(upload.times + download.times), 0)
+        self.router.start_server()
+        eventually(lambda: answers("customer", OUTSIDE[0]), 10)
+
+    def bring_back_without_programs(self):
         run("ip netns add guest")
         self.addCleanup(run, "ip netns delete guest")
         run("ip link set lan0 netns guest", "router")
         run("ip link set lan0 netns router", "guest")
         run("ip link set lan0 up", "router")
         run(f"ip address add {GATEWAYS[0]}/24 dev lan0", "router")
-        self.expect_leak_until_the_server_starts()
 
     def expect_leak_until_the_server_starts(self):
         eventually(lambda: answers("customer", OUTSIDE[0]), 10)  # If not, the known issue has gone.

@@ -196,6 +196,32 @@ class Setup(RouterTest):
     def test_known_issue_nor_on_one_that_was_up_before(self):
         self.assertEqual(self.programs_of_moved_device("up"), 1, "if it is 0, the known issue has gone")
 
+    def test_such_a_program_leaves_the_containers_packets_alone(self):
+        def move(number):
+            run(f"ip link set guest{number} netns internet", "router")
+            run(f"ip link set guest{number} up", "internet")
+            run(f"ip address add 192.0.{number}.2/24 dev guest{number}", "internet")
+            run(f"ip route replace {MEMBERS[0]} via 192.0.{number}.1", "internet")
+            eventually(lambda: answers("internet", f"192.0.{number}.1"), 20)
+
+        def passes():
+            with Flow(MEMBERS[0], CAP / 10, inwards=True) as flow:
+                time.sleep(0.1)
+            return bool(flow.times)
+
+        self.lay("blocked")
+        for number in 2, 3:
+            on_router(f"ip link add guest{number} up type veth peer name host{number}",
+                      f"ip address add 192.0.{number}.1/24 dev host{number}", f"ip link set host{number} up")
+        eventually(lambda: count_programs("router", "host3") == 1)
+        self.router.replace_server()
+        move(2)
+        eventually(lambda: not passes(), 5)
+        self.stop()
+        move(3)
+        self.start()
+        eventually(passes, 5)
+
 
 class Barrier(RouterTest):
     def test_a_running_server_mends_whatever_is_done_to_it(self):

@@ -215,6 +215,13 @@ class InTheDriver(XdpTest):
                 (f"ip route add blackhole {OUTSIDE[0]}", f"ip route delete {OUTSIDE[0]}")):
             self.expect_no_packet_to_skip(change, undoing)
 
+    def test_a_new_tcx_program_does_not_wait_for_the_next_copy_of_the_routes(self):
+        self.lay("unlimited")
+        self.expect_path(OUTSIDE[0], "driver")
+        with self.thread_paused("routes"), Flow(MEMBERS[0], CAP) as flow:
+            attach_program("wan0", "egress", "b700000002000000 9500000000000000")  # return TCX_DROP
+            eventually(lambda: flow.sent > len(flow.times) + 500, 10)
+
     def test_known_issue_a_new_tcx_program_binds_the_very_next_packet(self):
         self.lay("unlimited")
         self.expect_path(OUTSIDE[0], "driver")

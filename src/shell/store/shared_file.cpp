@@ -21,14 +21,12 @@ std::uint64_t network_namespace() {
   return getsockopt(socket.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size) == 0 ? cookie : 0;
 }
 
-}  // namespace
+// For when another user's file has the name, as after a run under sudo. Only root could remove that.
+std::string spare_for(const std::string& name) { return name + "-spare"; }
 
-SharedFile::SharedFile(const std::string& name)
-    : name_(fmt::format("/tidegate-{}-{}", name, network_namespace())) {}
-
-std::optional<std::string> SharedFile::read() const {
-  // Any user can put a file or a pipe there.
-  const Fd file(shm_open(name_.c_str(), O_RDONLY | O_NONBLOCK, 0));
+// Any user can put a file or a pipe there.
+std::optional<std::string> read_own(const std::string& name) {
+  const Fd file(shm_open(name.c_str(), O_RDONLY | O_NONBLOCK, 0));
   struct stat facts{};
   if (!file || fstat(file.get(), &facts) != 0 || facts.st_uid != geteuid()) return std::nullopt;
   std::string bytes(facts.st_size, '\0');
@@ -36,15 +34,33 @@ std::optional<std::string> SharedFile::read() const {
   return bytes;
 }
 
+Fd create(const std::string& name) {
+  return Fd(shm_open(name.c_str(), O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR));
+}
+
+}  // namespace
+
+SharedFile::SharedFile(const std::string& name)
+    : name_(fmt::format("/tidegate-{}-{}", name, network_namespace())) {}
+
+std::optional<std::string> SharedFile::read() const {
+  const std::optional<std::string> bytes = read_own(name_);
+  return bytes ? bytes : read_own(spare_for(name_));
+}
+
 // The old file goes first, which needs no room.
 void SharedFile::write(std::string_view bytes) const {
   remove();
-  const Fd file(shm_open(name_.c_str(), O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR));
+  Fd file = create(name_);
+  if (!file && errno == EEXIST) file = create(spare_for(name_));
   if (file && write_all(file.get(), bytes)) return;
   spdlog::warn("{}", message_of(errno_status("cannot keep /dev/shm" + name_)));
   remove();
 }
 
-bool SharedFile::remove() const { return shm_unlink(name_.c_str()) == 0; }
+bool SharedFile::remove() const {
+  const bool had_spare = shm_unlink(spare_for(name_).c_str()) == 0;
+  return shm_unlink(name_.c_str()) == 0 || had_spare;
+}
 
 }  // namespace tidegate::store

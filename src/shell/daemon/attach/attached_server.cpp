@@ -143,6 +143,8 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
     };
     TIDEGATE_TRY(serve(program, attachment, taps, kernel, host, process, each_turn));
   }
+  if (const absl::Status status = successor ? absl::OkStatus() : attachment.shut(); !status.ok())
+    spdlog::warn("{}", message_of(status));
   host.let_go();
   successor = Fd();
   spdlog::info("stopped; the devices stay attached until `tidegate detach`");

@@ -121,9 +121,12 @@ absl::Status write(std::string_view first, const Barrier& barrier, std::string_v
     if (name.find_first_of("\"*\\") != std::string::npos)
       return absl::InvalidArgumentError("nftables cannot match the name " + name);
   }
-  const std::string forward = chain("barrier", "forward", forwarding_rules(barrier, stamp));
-  return run_nft(fmt::format("{0}table inet tidegate {{ {1} }}\ntable bridge tidegate {{ {1}{2} }}\n", first,
-                             forward, port_chains(barrier)),
+  const std::string rules = forwarding_rules(barrier, stamp);
+  const std::string shut =
+      barrier.shut.empty() ? "" : fmt::format("iif {0} drop; oif {0} drop; ", list_of(barrier.shut));
+  return run_nft(fmt::format("{}table inet tidegate {{ {} }}\ntable bridge tidegate {{ {}{} }}\n", first,
+                             chain("barrier", "forward", shut + rules), chain("barrier", "forward", rules),
+                             port_chains(barrier)),
                  run)
       .status();
 }

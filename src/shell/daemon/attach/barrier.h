@@ -18,6 +18,7 @@ struct Barrier {
   std::map<std::string, int> attached;  // For each name, the index of the device that has the programs, or 0.
   std::set<int> exits;                  // The other devices that have an exit program.
   std::set<int> seen;                   // All of those, and the devices that can have none.
+  std::set<int> shut;                   // Attached devices through which nothing is routed all the same.
 
   // The machine's addresses. Rules that can see a bridge's ports have no other way to tell the machine's own
   // packets from routed ones. Empty on a machine without bridges.

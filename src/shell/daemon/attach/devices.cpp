@@ -108,6 +108,7 @@ absl::StatusOr<bool> detach_from_all_devices() {
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
   absl::Status result;
   bool were_any = false;
+  EarlierMemory earlier;
   for (const Device& device : devices) {
     if (own_programs_of(device).empty()) continue;
     were_any = true;
@@ -116,6 +117,7 @@ absl::StatusOr<bool> detach_from_all_devices() {
     if (!status.ok()) result.Update(in_context(device.name, status));
   }
   TIDEGATE_TRY(result);
+  earlier.retire();
   return were_any;
 }
 
@@ -264,6 +266,16 @@ absl::Status Attachment::attach_all() {
   return status;
 }
 
+// The firewall takes a bridge for the device of frames between its ports too, which its programs never see.
+absl::Status Attachment::shut() {
+  TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
+  for (const auto& [name, index] : wanted_.attached) wanted_.shut.insert(index);
+  for (const Device& device : devices) {
+    if (device.kind == "bridge") wanted_.shut.erase(device.index);
+  }
+  return barrier_.keep(wanted_, /*has_firewall_changed=*/true);
+}
+
 absl::Status Attachment::publish_own_addresses() {
   TIDEGATE_ASSIGN(const std::set<Prefix> present, list_own_addresses());
   const int map = program_.own_address_map.get();
@@ -306,6 +318,7 @@ void Attachment::follow_changes(const std::stop_token& stop) {
     is_whole_ = status.ok();
     if (std::ranges::none_of(names_, has_link))
       status.Update(absl::UnavailableError("no attached device has a link"));
+    earlier_.retire();
     if (!has_begun_) unpin_unused();
     can_forward_ = status.ok();
     has_begun_ = true;

@@ -10,6 +10,7 @@
 #include "daemon/attach/barrier.h"
 #include "daemon/attach/exits.h"
 #include "daemon/attach/hook.h"
+#include "daemon/attach/leftover_usage.h"
 #include "daemon/attach/program.h"
 #include "daemon/attach/xdp_ports.h"
 
@@ -52,6 +53,10 @@ class Attachment {
   void start() { thread_ = std::jthread(std::bind_front(&Attachment::follow_changes, this)); }
   void stop() { thread_ = {}; }
 
+  // For a daemon that has stopped, and has no successor. A device that came back with its old index and no
+  // program would otherwise pass the barrier.
+  [[nodiscard]] absl::Status shut();
+
   // Whether it has tried every device once. Any thread may ask these two.
   [[nodiscard]] bool has_begun() const { return has_begun_; }
 
@@ -73,6 +78,7 @@ class Attachment {
   const Program& program_;
   DeviceNames names_;
   XdpPorts xdp_;
+  EarlierMemory earlier_;
   Barrier wanted_;
   BarrierKeeper barrier_;
   std::set<Prefix> own_addresses_;

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <memory>
+#include <set>
 
 #include "absl/cleanup/cleanup.h"
 #include "base/status.h"
@@ -128,6 +129,34 @@ void adopt_passages(const Program& program, const std::string& device) {
       program.cores[i].passages = old.passages;
       for (std::size_t place = 0; place < kPassages; ++place)
         program.cores[i].needed_until[place].set(old.needed_until[place].get());
+    }
+  }
+}
+
+EarlierMemory::EarlierMemory() {
+  std::set<std::uint32_t> programs;
+  for (const Device& device : list_devices().value_or(std::vector<Device>{})) {
+    const OwnProgram program = Hook{device.index, Hook::Side::kOutgoing}.own_program();
+    if (!program.code || !programs.insert(id_of(program.code)).second) continue;
+    std::vector<Fd> maps = open_maps_of(program.code);
+    const auto shows_layout = [](const Fd& map) {
+      const Mapping<CoreMemory> cores = map_array<CoreMemory>(map);
+      return !cores.items.empty() && cores.items.front().layout == UsageNotes::kLayout;
+    };
+    if (std::ranges::none_of(maps, shows_layout)) continue;
+    for (Fd& map : maps) {
+      const std::uint32_t id = info_of(map).id;
+      maps_[id] = std::move(map);
+    }
+  }
+}
+
+void EarlierMemory::retire() {
+  for (const auto& [id, map] : std::exchange(maps_, {})) {
+    const Mapping<SharedMemory> shared = map_array<SharedMemory>(map);
+    if (shared.items.empty()) continue;
+    for (ExitState& exit : shared.items.front().exits) {
+      for (Published<DeviceTraits>& known : exit.traits) known.update({});
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -28,5 +29,18 @@ struct LeftoverUsage {
 // Takes over the Passages of the daemon whose programs are still on that attached device. The packets in the
 // queues before an exit would otherwise be dropped.
 void adopt_passages(const Program& program, const std::string& device);
+
+// The memory of the earlier daemons whose programs are on this machine's devices.
+class EarlierMemory {
+ public:
+  EarlierMemory();
+
+  // Call it once those programs are off the devices. One that has gone with its device into a container then
+  // leaves all packets there alone.
+  void retire();
+
+ private:
+  std::map<std::uint32_t, Fd> maps_;  // By number.
+};
 
 }  // namespace tidegate::attach

@@ -47,6 +47,15 @@ bool drops_only_newcomers(std::string_view kind) {
   return std::ranges::count(kKinds, kind) > 0;
 }
 
+int device_in(const Published<DeviceTraits>& known) { return static_cast<int>(known.get().device); }
+
+// A device may have taken its program into a container. Without traits, that leaves all packets there alone.
+void forget_all_but(const std::vector<Exit>& exits, ExitState& state) {
+  for (Published<DeviceTraits>& known : state.traits) {
+    if (std::ranges::count(exits, device_in(known), &Exit::device) == 0) known.update({});
+  }
+}
+
 }  // namespace
 
 QueueWatch::QueueWatch(const Program& program, QueueBoard& board, std::vector<std::string> attached)
@@ -154,15 +163,9 @@ void QueueWatch::place_exits() {
 }
 
 // They stay where they are, as a program may be looking for them. Returns false if there is no room.
-bool QueueWatch::publish_traits(const Place& place, const Exit& exit, ExitState& state) const {
-  const auto device_in = [](const Published<DeviceTraits>& known) {
-    return static_cast<int>(known.get().device);
-  };
-  const auto is_gone = [&](int device) {
-    return std::ranges::count(place.exits, device, &Exit::device) == 0;
-  };
+bool QueueWatch::publish_traits(const Exit& exit, ExitState& state) const {
   auto* own = std::ranges::find(state.traits, exit.device, device_in);
-  if (own == state.traits.end()) own = std::ranges::find_if(state.traits, is_gone, device_in);
+  if (own == state.traits.end()) own = std::ranges::find(state.traits, 0, device_in);
   if (own == state.traits.end()) return false;
   const bool has_queue =
       std::ranges::any_of(exit.below, [&](int device) { return queues_.contains(device); });
@@ -286,8 +289,9 @@ void QueueWatch::publish(Instant now) {
     is_in_doubt |= refused > 0 && !state.is_traced.get();
     refusals += refused;
 
+    forget_all_but(place.exits, state);
     for (const Exit& exit : place.exits) {
-      if ((!publish_traits(place, exit, state) || !exit.is_proved) && place.used_at == now) {
+      if ((!publish_traits(exit, state) || !exit.is_proved) && place.used_at == now) {
         is_in_doubt = true;
         name_unproved(exit.device);
       }

@@ -61,7 +61,7 @@ class QueueWatch {
   [[nodiscard]] bool learn_from_packets();
   [[nodiscard]] bool check_next_guard(Instant now);
   void place_exits();
-  [[nodiscard]] bool publish_traits(const Place& place, const Exit& exit, ExitState& state) const;
+  [[nodiscard]] bool publish_traits(const Exit& exit, ExitState& state) const;
   [[nodiscard]] std::size_t read_queues();
   void name_unproved(int index);
   void publish(Instant now);

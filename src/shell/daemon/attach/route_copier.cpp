@@ -20,6 +20,7 @@ namespace tidegate::attach {
 namespace {
 
 constexpr int kStopCheckMs = 50;
+constexpr Duration kUnannouncedGap = 5ms;  // For each device.
 
 // After a copy it rests so many times as long, so that endless changes take a fifth of a core at most.
 constexpr int kRests = 4;
@@ -51,9 +52,20 @@ absl::Status RouteCopier::start() {
     if (notices && !set_option(notices, SOL_SOCKET, SO_ATTACH_BPF, program_.notice_filter.get()))
       return errno_status("cannot let XDP watch for changes");
   }
+  announcer_ =
+      std::jthread(std::bind_front(&RouteCopier::announce_changes, this), read_unannounced(devices_));
   for (const Family family : {Family::kIpv4, Family::kIpv6}) refresh(family, /*has_changed=*/true);
   thread_ = std::jthread(std::bind_front(&RouteCopier::run, this));
   return absl::OkStatus();
+}
+
+// Counts the notices that the kernel does not send.
+void RouteCopier::announce_changes(const std::stop_token& stop, std::vector<std::size_t> last) const {
+  while (!stop.stop_requested()) {
+    std::this_thread::sleep_for(std::ssize(devices_) * kUnannouncedGap);
+    const std::vector<std::size_t> present = read_unannounced(devices_);
+    if (std::exchange(last, present) != present) ++program_.shared->notices_come;
+  }
 }
 
 // A notice may come a moment before its change is whole, so one more copy follows once all is quiet. Some

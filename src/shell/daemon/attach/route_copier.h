@@ -32,6 +32,7 @@ class RouteCopier {
   };
 
   void run(const std::stop_token& stop);
+  void announce_changes(const std::stop_token& stop, std::vector<std::size_t> last) const;
   void refresh(Family family, bool has_changed);
   [[nodiscard]] absl::Status copy_routes(Copy& copy, Family family) const;
   [[nodiscard]] absl::Status write(Copy& copy, const std::map<Prefix, XdpRoute>& wanted) const;
@@ -47,6 +48,7 @@ class RouteCopier {
   // `features_`.
   std::array<Fd, 5> changes_;
   std::jthread thread_;
+  std::jthread announcer_;
 };
 
 }  // namespace tidegate::attach

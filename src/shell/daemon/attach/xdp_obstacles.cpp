@@ -7,6 +7,7 @@
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/rtnetlink.h>
 #include <linux/xfrm.h>
+#include <net/if.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -175,6 +176,19 @@ absl::Status check_no_obstacle(Family family, const std::vector<std::string>& de
       return in_context(device.name, status);
   }
   return check_qdiscs(named);
+}
+
+std::vector<std::size_t> read_unannounced(const std::vector<std::string>& devices) {
+  std::vector<std::size_t> numbers;
+  for (const Family family : {Family::kIpv4, Family::kIpv6})
+    numbers.push_back(check_legacy_iptables(family).ok() ? 0 : 1);
+  for (const std::string& name : devices) {
+    numbers.push_back(setting("ipv6", name, "mtu"));
+    const auto index = static_cast<int>(if_nametoindex(name.c_str()));
+    for (const Hook::Side side : {Hook::Side::kIncoming, Hook::Side::kOutgoing})
+      numbers.push_back(Hook{index, side}.count_all().value_or(0));
+  }
+  return numbers;
 }
 
 bool checks_sources(const std::vector<std::string>& devices) {
