@@ -8,14 +8,13 @@ alike.
 **Cause.** Both limits found the customer by the look-up for charging, which blanks both ends if one is exempt. And a gateway that a default
 held was itself the customer of all its answers.
 
-**Fix.** One function, `Classifier::party_of()`, serves both. A packet is its sender's if a member names that address, and otherwise its
-target's. What others send about a customer is also counted apart from what the customer sends, so a host in no group no longer uses up the
-part of the customer that it asks for.
+**The first fix** guessed which end was the gateway: an address that no member named. A gateway that an ordinary group named still counted as that one customer.
 
-**Tests.** `LibraryNeighbours.AFlood*Gateway*` and `LibraryNeighbours.AStranger*`.
+**Fix.** A packet counts for its sender's customer, and for the pair of that and its target's. It must leave the mean of those two uses in each limit. So a gateway's answers to a quiet customer need only half as much room as its answers to a flood, whatever group it is in. The guess and its look-up are gone.
 
-**Cost.** One more look-up for such packets. A gateway that an ordinary group names still counts as that one customer: keep it in no group,
-or in an exempt or a default prefix.
+**Tests.** `LibraryNeighbours.AFlood*Gateway*`, `*NorBesideAGateway*`, which failed with the first fix, `*AStranger*`, and `NeighbourLimiter.AFloodThatVaries*`.
 
-**What failed.** Charging both ends and believing the lighter one needs no rule, but a flood that varies its target would then always find
+**Cost.** A flood that varies its target gets up to twice the part of one that does not.
+
+**What failed.** Charging both ends and believing the lighter one needs no rule either, but a flood that varies its target would then always find
 room.

@@ -1,12 +1,12 @@
 # A full cap dropped IPv6 neighbour discovery
 
-**Fixed, except for a cap of under 288 kbps for each forwarding thread of the region.**
+**Fixed, except under a very small cap on a server that never holds a packet.**
 
 **How it showed.** A member sent 50 Mbps over IPv6 under a cap of 10. Only 16 of its 27 neighbour advertisements reached the border. Three lost in a row make the border forget the member, and its inbound IPv6 stops though that cap has room. After the fix, 30 of 30 arrived.
 
 **Cause.** ARP was charged to no cap, but neighbour discovery is IP, and was policed like any packet.
 
-**Options.** Only the last was built.
+**Options.** The last was built first.
 
 | option | verdict |
 | --- | --- |
@@ -19,6 +19,10 @@
 
 **A wrong guess.** We took 0.8% of a cap to be spare, as the ledger hands out 100.2%. But 0.75% was set aside for threads that freeze inside a system call. That is now 0.55%, so one call carries about a quarter fewer bytes of a small cap. What that costs in CPU was not measured.
 
-**Tests.** `Forwarding.NeighbourDiscovery*` and `LibraryNeighbours.*`.
+**Tests.** `FullCap.*`, `Forwarding.NeighbourDiscovery*` and `LibraryNeighbours.*`.
 
-**Open.** If a worker's part of the 0.2% is under 72 bytes, it exempts nothing: `LibraryNeighbours.KnownIssue*`. One packet a second on every thread could pass such a cap by over 1%. Also, a member that floods neighbour discovery uses up its own group's part.
+**Small caps.** The helper who listed the known bugs (a model) noted that a worker whose part of the 0.2% is under 72 bytes exempts nothing. On 96 threads, that is every cap under 28 Mbps.
+By then minimums had a rank of their own, so the third option was cheap. Such a packet skips its lane, pays the cap, and takes that rank (`Worker::favour()`), as far as its sender's limits allow.
+`FullCap.PassesNeighbourDiscovery` failed before at 1 Mbps on four threads. The cost is that these packets are billed, as they were before, and can take up to their sender's allowance from the group's minimums.
+
+**Open.** A server that never holds a packet has only lanes, which know no ranks: `LibraryNeighbours.KnownIssue*`.

@@ -68,6 +68,7 @@ class Forwarding : public ByHand {
   void start(const nlohmann::json& settings, Rate cap = Rate{1'000'000'000}) {
     nlohmann::json file = nlohmann::json::parse(read_small_file(config).value(), nullptr, true, true);
     file["servers"][0].update(settings);
+    file["min_cap"] = "1Mbps";
     ASSERT_TRUE(write_private_file(config, file.dump()).ok());
     ASSERT_EQ(run_tidegate(command("init", "a0")).exit_code, 0);
     allocator_.emplace(command("allocator", "a0"));
@@ -186,8 +187,14 @@ TEST_F(Forwarding, SendsEachDirectionToItsOwnNextHop) {
   }
 }
 
-TEST_F(Forwarding, NeighbourDiscoveryPassesAFullCap) {
-  start({{"next_hop", hop.address()}}, Rate{10'000'000});
+class FullCap : public Forwarding, public testing::WithParamInterface<std::pair<Rate, int>> {};
+
+// The second leaves no thread the slack for one packet.
+INSTANTIATE_TEST_SUITE_P(Threads, FullCap,
+                         testing::Values(std::pair{Rate{10'000'000}, 1}, std::pair{Rate{1'000'000}, 4}));
+
+TEST_P(FullCap, PassesNeighbourDiscovery) {
+  start({{"next_hop", hop.address()}, {"threads", GetParam().second}}, GetParam().first);
   const Tunnel sender("127.0.0.1");
   const std::string advertisement = advertisement_datagram(1);
   const std::string flood =

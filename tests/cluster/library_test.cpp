@@ -184,7 +184,7 @@ TEST_F(LibraryNeighbours, AFloodSilencesNobodyBesideAGatewayThatADefaultHolds) {
   expect_fair_arp_with_gateway_in(Mode::kStrict);
 }
 
-TEST_F(LibraryNeighbours, KnownIssueNorBesideAGatewayThatAnOrdinaryGroupNames) {
+TEST_F(LibraryNeighbours, NorBesideAGatewayThatAnOrdinaryGroupNames) {
   put("noisy", "10.0.1.0/24");
   put("quiet", "10.0.2.0/24");
   put("own", "10.0.0.1");
@@ -192,8 +192,7 @@ TEST_F(LibraryNeighbours, KnownIssueNorBesideAGatewayThatAnOrdinaryGroupNames) {
   const auto request = [&](std::uint32_t i) { return arp_datagram(i, Address::ipv4(kNoisy + i), gateway); };
   const auto answer = [&](std::uint32_t i) { return arp_datagram(99, gateway, Address::ipv4(kNoisy + i)); };
   EXPECT_EQ(passed_beside(request, arp_datagram(50, quiet, gateway)), 40);
-  const int answers = passed_beside(answer, arp_datagram(99, gateway, quiet));
-  known_issue::fails("exempt-gateway-merges-arp-customers", [&] { EXPECT_EQ(answers, 40); });
+  EXPECT_EQ(passed_beside(answer, arp_datagram(99, gateway, quiet)), 40);
 }
 
 TEST_F(LibraryNeighbours, AStrangerThatAsksForACustomerLeavesItItsOwnPart) {
@@ -213,6 +212,7 @@ TEST_F(LibraryNeighbours, ABlockOfBothPassesNoDiscovery) {
   EXPECT_FALSE(passes(advertisement_datagram(1), 1s));
 }
 
+// It then pays the cap, and can go first only if the server may hold it.
 TEST_F(LibraryNeighbours, KnownIssueATinyShareHasNoSlackForOnePacket) {
   ASSERT_NO_FATAL_FAILURE(open(Rate{10'000'000}, 40));
   const bool passed = passes(advertisement_datagram(1), 1s);

@@ -75,7 +75,9 @@ TEST(NeighbourLimiter, CustomersWhoShareANameUseUpOnlyTheirOwnParts) {
       {NeighbourLimiter::kPerHost,
        [](std::uint32_t) { return kFlooder; }},  // A gateway that answers them all.
       {NeighbourLimiter::kPerPort,
-       [](std::uint32_t host) { return NeighbourSender{kFlooder.tunnel, 1, host, Address::ipv4(host)}; }},
+       [](std::uint32_t host) {
+         return NeighbourSender{kFlooder.tunnel, 1, host, Address::ipv4(host)};
+       }},
       {NeighbourLimiter::kPerTunnel, [](std::uint32_t host) {
          return NeighbourSender{kFlooder.tunnel, static_cast<std::uint16_t>(host), host, Address::ipv4(host)};
        }}};
@@ -86,6 +88,16 @@ TEST(NeighbourLimiter, CustomersWhoShareANameUseUpOnlyTheirOwnParts) {
       for (int flood = 1; flood <= floods; ++flood)
         EXPECT_NEAR(passed[flood], (5.0 * rate - 10) / floods, 3) << floods << " floods at " << rate;
     }
+  }
+}
+
+TEST(NeighbourLimiter, AFloodThatVariesItsTargetSilencesNobody) {
+  NeighbourLimiter limiter(kKey);
+  NeighbourSender sender = kFlooder;
+  for (std::uint32_t i = 1; i <= 10'000; ++i) {
+    const bool is_quiet = i % 100 == 0;
+    sender.party = is_quiet ? Party{2, 3} : Party{1, i};
+    EXPECT_TRUE(limiter.admit(Instant{} + i * 1ms, sender) || !is_quiet) << i;
   }
 }
 

@@ -141,6 +141,7 @@ Duration Policer::answer_time(const Path& path, PathMask places) const {
 Decision Policer::offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header) {
   if (path.size == 0) return {Verdict::kForward};
   Packet packet = describe(now, header, key.is_shadow);
+  if (header.goes_first) packet.precedence.priority = Priority::kGuaranteed;
   for (Gate* const gate : path) {
     if (gate->is_blocked()) {
       count_drop(key, path, packet, *gate, false);
@@ -242,6 +243,7 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
     if (gate.addresses != nullptr) gate.addresses->count_offered(gate.last_key, passing * packet.length);
     gates_.count_demand(now, gate, passing * packet.length, now);
   }
+  if (packet.precedence.priority == Priority::kGuaranteed) return 0;
   const double luck = least.chance == 1 ? 0 : draw(random_);
   if (luck >= least.chance) {
     packet.precedence.priority = Priority::kExcess;

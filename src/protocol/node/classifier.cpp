@@ -25,10 +25,7 @@ void Classifier::find_customers(std::span<const PacketHeader> packets, std::span
 Party Classifier::party_of(const PacketHeader& packet) const {
   Charge ends;
   find_customers({&packet, 1}, {&ends, 1});
-  const bool is_senders = ends.destination == kNoGroup ||
-                          (ends.source != kNoGroup &&
-                           (addresses_.is_named(packet.source) || !addresses_.is_named(packet.destination)));
-  return {customer_of(is_senders ? ends.source : ends.destination), !is_senders};
+  return {customer_of(ends.source), customer_of(ends.destination)};
 }
 
 bool Classifier::is_blocked(const Charge& charge) const {

@@ -29,8 +29,6 @@ class Classifier {
   // As classify(), but a customer's address keeps its slot though the other end is exempt.
   void find_customers(std::span<const PacketHeader> packets, std::span<Charge> charges) const;
 
-  // Its sender's, unless that may be a gateway, which serves many customers: an address in no group, in an
-  // exempt one, or held only by a default.
   [[nodiscard]] Party party_of(const PacketHeader& packet) const;
 
   [[nodiscard]] bool has_exemptions() const { return bulletin_.exempt_slots.get() != 0; }

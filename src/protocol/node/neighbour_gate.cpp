@@ -26,12 +26,12 @@ bool NeighbourGate::admit(Instant now, std::span<const std::byte> datagram, cons
   const NeighbourSender sender{from.host, from.port, source_mac(datagram), header.source,
                                worker_.party_of(header)};
   if (header.source.family == Family::kIpv4) return senders_.admit(now, sender);
-  Charge groups;
-  worker_.classify({&header, 1}, {&groups, 1});
-  return admit_discovery(now, groups, sender);
+  return admit_discovery(now, header, sender);
 }
 
-bool NeighbourGate::admit_discovery(Instant now, const Charge& groups, const NeighbourSender& sender) {
+bool NeighbourGate::admit_discovery(Instant now, const PacketHeader& header, const NeighbourSender& sender) {
+  Charge groups;
+  worker_.classify({&header, 1}, {&groups, 1});
   boost::container::static_vector<std::pair<CapId, Instant>, 4> taken;
   bool crosses_block = false;
   for (const Direction direction : {Direction::kEgress, Direction::kIngress}) {
@@ -48,7 +48,10 @@ bool NeighbourGate::admit_discovery(Instant now, const Charge& groups, const Nei
       const std::optional<double> even_bytes = worker_.even_bytes_of(cap);
       if (!even_bytes) continue;
       const std::optional<Instant> full_at = take_one(now, full_at_[cap], kUnchargedPart * *even_bytes);
-      if (!full_at) return false;
+      if (!full_at) {
+        if (senders_.admit(now, sender)) worker_.favour(now, header);
+        return false;
+      }
       taken.emplace_back(cap, *full_at);
     }
   }

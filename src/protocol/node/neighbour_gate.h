@@ -18,7 +18,8 @@ struct TunnelSource {
 // cap cannot cut its members off from their neighbours. The server and the library both use it.
 //
 // Each sender has a limit. Neighbour discovery is IP, which a router may carry further, so each cap limits it
-// too: all workers of the region together pass at most kUnchargedPart of the cap in any second.
+// too: all workers of the region together pass at most kUnchargedPart of the cap in any second. Beyond that
+// it pays the cap, and goes before other traffic.
 class NeighbourGate {
  public:
   // It comes out of the 1% by which a strict cap may be exceeded, as do kLedgerLimit and kCallSlack.
@@ -31,7 +32,7 @@ class NeighbourGate {
                            const TunnelSource& from);
 
  private:
-  [[nodiscard]] bool admit_discovery(Instant now, const Charge& groups, const NeighbourSender& sender);
+  [[nodiscard]] bool admit_discovery(Instant now, const PacketHeader& header, const NeighbourSender& sender);
 
   Worker& worker_;
   NeighbourLimiter senders_;

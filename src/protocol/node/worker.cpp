@@ -53,7 +53,9 @@ Worker::Worker(Instant now, Lanes& lanes, const AddressTable& addresses, const B
       talkers_(sample_talkers ? std::make_unique<TalkerSampler>(now, seed) : nullptr),
       requests_(kMaxHeldPackets),
       replies_(kMaxHeldPackets),
-      shadow_packets_(kMostShadowPackets) {}
+      shadow_packets_(kMostShadowPackets) {
+  favoured_.reserve(kRun);
+}
 
 void Worker::begin(Instant now) {
   reader_.quiescent();
@@ -208,10 +210,30 @@ void Worker::police(Instant now, std::span<const PacketHeader> packets, std::spa
 
 inline Decision Worker::police_one(Instant now, const PacketHeader& header, const Charge& charge) {
   if (const std::optional<Verdict> verdict = decide_unknown(charge)) return {*verdict};
+  if (!favoured_.empty() && take_favour(header) && policer_.is_enforced(charge)) {
+    PacketHeader first = header;
+    first.goes_first = true;
+    return hold(now, first, charge, {});  // A lane knows no ranks.
+  }
   if (held_.size() > 0 && is_behind_line(now, charge)) return hold(now, header, charge, {});
   const LanePolicer::Ruling ruling = rule(now, header, charge);
   if (ruling.verdict == Verdict::kHold) return hold(now, header, charge, ruling.overflowed);
   return {ruling.verdict};
+}
+
+void Worker::favour(Instant now, const PacketHeader& header) {
+  if (now > std::exchange(favoured_at_, now) + tuning::kTimerSlack) favoured_.clear();
+  if (!lanes_.never_holds() && favoured_.size() < favoured_.capacity()) favoured_.push_back(header);
+}
+
+bool Worker::take_favour(const PacketHeader& header) {
+  const auto found = std::ranges::find_if(favoured_, [&](const PacketHeader& one) {
+    return one.length == header.length && one.source.in({}) == header.source.in({}) &&
+           one.destination.in({}) == header.destination.in({});
+  });
+  if (found == favoured_.end()) return false;
+  favoured_.erase(found);
+  return true;
 }
 
 // A packet that no cap is enforced on is never held, as a held packet can be lost.
@@ -250,7 +272,7 @@ bool Worker::is_behind_line(Instant now, const Charge& charge) {
 
 // A packet whose lanes are open waits here for its line, or a dense flow would never get back to them.
 Decision Worker::hold(Instant now, const PacketHeader& header, const Charge& charge, Overflows overflowed) {
-  const HeldLines::Line* const line = held_.find(charge);
+  const HeldLines::Line* const line = header.goes_first ? nullptr : held_.find(charge);
   const bool waits = line != nullptr && (line->first_waiting != HeldLines::kNone || !must_defer(now, *line));
   const HeldLines::Customers customers{customer_of(charge.source), customer_of(charge.destination)};
   const std::size_t own = held_.size_of(customers);

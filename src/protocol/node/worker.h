@@ -40,6 +40,9 @@ class Worker {
   void admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
              std::span<Decision> decisions);
 
+  // That packet, which is about to be admitted, pays its caps but ranks with the traffic within minimums.
+  void favour(Instant now, const PacketHeader& header);
+
   // See Classifier.
   void find_customers(std::span<const PacketHeader> packets, std::span<Charge> charges);
   [[nodiscard]] bool has_exemptions() const { return classifier_.has_exemptions(); }
@@ -176,6 +179,7 @@ class Worker {
   [[nodiscard]] Decision police_one(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] LanePolicer::Ruling rule(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] std::optional<Verdict> decide_unknown(const Charge& charge);
+  [[nodiscard]] bool take_favour(const PacketHeader& header);
   [[nodiscard]] bool is_behind_line(Instant now, const Charge& charge);
   [[nodiscard]] Decision hold(Instant now, const PacketHeader& header, const Charge& charge,
                               Overflows overflowed);
@@ -197,6 +201,9 @@ class Worker {
   HoldQuota quota_;
   std::unique_ptr<TalkerSampler> talkers_;
   PacketOutcomes outcomes_;
+
+  std::vector<PacketHeader> favoured_;
+  Instant favoured_at_;
 
   StallMemory stalls_;
   bool always_polls_ = false;

@@ -165,10 +165,6 @@ Address AddressTable::as_member(const Address& address) const {
   return families.is_held_on_its_network(unmapped(address)) ? address : address.in({});
 }
 
-bool AddressTable::is_named(const Address& address) const {
-  return static_cast<const Families&>(*observe(*visible_)).is_named(unmapped(address));
-}
-
 void AddressTable::classify(std::span<const PacketHeader> packets, std::span<Charge> charges) const {
   check(charges.size() >= packets.size(), "there is a charge for each packet");
   const auto& families = static_cast<const Families&>(*observe(*visible_));

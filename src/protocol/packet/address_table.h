@@ -93,9 +93,6 @@ class AddressTable {
   // reader may call these two.
   [[nodiscard]] Address as_member(const Address& address) const;
 
-  // Whether a member that is no default has the address. Any reader may call it.
-  [[nodiscard]] bool is_named(const Address& address) const;
-
   // Where the kernel's look-ups start. The pointer stays in one place for as long as the table lasts.
   [[nodiscard]] const AddressIndex* const& index() const { return *visible_; }
 

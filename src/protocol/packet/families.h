@@ -74,13 +74,6 @@ struct AddressTable::Families : AddressIndex {
     return has_at(Scope::kOnNetwork) || (has_at(Scope::kDefaultOnNetwork) && find(address) == kNoGroup);
   }
 
-  // Whether a member that is no default has the address.
-  [[nodiscard]] bool is_named(const Address& address) const {
-    const Families* const table = observe(visible_ranks[Scope::kOnNetwork]);
-    return find(address) != kNoGroup ||
-           (table != nullptr && address.scope.has_network() && table->has_on_network(address));
-  }
-
   [[nodiscard]] bool has_on_network(const Address& address) const {
     if (find(NetworkKeys::short_key(address)) != kNoGroup) return true;
     if (address.family != Family::kIpv6 || !keys->has_stems()) return false;

@@ -19,6 +19,7 @@ struct PacketHeader {
   std::uint32_t length = 0;  // Of the IP packet, its header included.
   bool markable = false;     // Its transport understands ECN.
   TcpFlow tcp_flow = kNotTcp;
+  bool goes_first = false;  // See Worker::favour().
 
   [[nodiscard]] bool is_tcp() const { return tcp_flow > kUnknownFlow; }
   bool operator==(const PacketHeader&) const = default;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 
 namespace tidegate {
 namespace {
@@ -40,18 +41,21 @@ NeighbourLimiter::NeighbourLimiter(std::uint64_t key)
 bool NeighbourLimiter::admit(Instant now, const NeighbourSender& sender) {
   struct Limit {
     Instant& full_at;
-    std::array<Use*, 2> uses;
+    std::array<Use*, 4> uses;  // Two for the customer, and two for its target.
     Duration each;
   };
   const std::uint64_t tunnel = mix(sender.address.family == Family::kIpv4 ? key_ : ~key_, sender.tunnel);
   const auto limit = [&](std::size_t kind, const auto& name, int rate) {
     const std::size_t first = kind * kBucketsPerKind;
     const std::size_t hash = mix(tunnel, name);
-    const auto use = [&](std::size_t row, std::size_t places) {
-      return &uses_[2 * (first + (hash % places + sender.party.number()) % places) + row];
+    const auto use = [&](std::size_t row, std::size_t origin, GroupId customer) {
+      const std::size_t places = kBucketsPerKind - row;  // So no two customers share both of theirs.
+      return &uses_[2 * (first + (origin % places + customer) % places) + row];
     };
+    const auto [customer, target] = sender.party;
+    const std::size_t own = mix(hash, customer);
     return Limit{full_at_[first + hash % kBucketsPerKind],
-                 {use(0, kBucketsPerKind), use(1, kBucketsPerKind - 1)},
+                 {use(0, hash, customer), use(1, hash, customer), use(0, own, target), use(1, own, target)},
                  Duration{1s} / rate};
   };
   const std::array<Limit, kKinds> limits = {limit(0, sender.mac, kPerHost),
@@ -59,7 +63,8 @@ bool NeighbourLimiter::admit(Instant now, const NeighbourSender& sender) {
                                             limit(2, sender.port, kPerPort), limit(3, 0, kPerTunnel)};
   const auto after_one = [now](const Limit& one) { return std::max(one.full_at, now) + one.each; };
   const auto has_room = [&](const Limit& one) {
-    const double used = std::min(one.uses[0]->left_at(now), one.uses[1]->left_at(now));
+    const double used = std::midpoint(std::min(one.uses[0]->left_at(now), one.uses[1]->left_at(now)),
+                                      std::min(one.uses[2]->left_at(now), one.uses[3]->left_at(now)));
     return now + 2 * kBurst - after_one(one) >= one.each * (used + 1);
   };
   if (!std::ranges::all_of(limits, has_room)) return false;

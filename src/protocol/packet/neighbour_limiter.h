@@ -10,14 +10,10 @@
 
 namespace tidegate {
 
-// On whose part of a shared limit a packet counts.
+// The customers at a packet's two ends, on whose parts of a shared limit it counts.
 struct Party {
-  GroupId customer = kNoGroup;
-  bool is_from_others = false;  // The customer is its target, and not its sender.
-
-  [[nodiscard]] std::uint64_t number() const {
-    return 2 * std::uint64_t{customer} + (is_from_others ? 1 : 0);
-  }
+  GroupId customer = kNoGroup;  // The sender's.
+  GroupId target = kNoGroup;
 };
 
 struct NeighbourSender {
@@ -33,9 +29,10 @@ struct NeighbourSender {
 // packet needs room under each, and one that is refused takes none. So a flood uses only a part of its
 // endpoint's room unless it changes all of its names, and none of another endpoint's.
 //
-// Customers share names: an endpoint sends all ARP from one port, and a gateway answers them all. So each
-// must leave as much of a name's room as it has lately used there. Floods then share the rate evenly, and a
-// customer that uses less than they do always finds room.
+// Customers share names: an endpoint sends all ARP from one port, and a gateway answers them all. So a packet
+// must leave a part of each name's room: the mean of what its sender's customer has lately used there in all,
+// and for this target. Floods then share the rate, and a customer that uses under half as much as they do
+// always finds room. So do a gateway's answers to it.
 class NeighbourLimiter {
  public:
   // Packets a second, and one customer's burst. An endpoint's are under 1% of 10 Mbps.
@@ -62,8 +59,8 @@ class NeighbourLimiter {
   // When each bucket is full again. Names that hash alike share one.
   std::vector<Instant> full_at_;
 
-  // By name and customer, likewise. Each is counted in two places, of which the lower is believed, and no two
-  // customers of a name share both.
+  // By name and customer, and by those and the target. Each is counted in two places, of which the lower is
+  // believed.
   std::vector<Use> uses_;
 };
 
