@@ -45,4 +45,4 @@ Regions of up to 24 servers are not affected.
 
 - When a proof becomes possible after a long search, each server stays with the collector that it happened to ask. Dozens may then go on polling, where three would do. This was read in the code, and not measured.
 - While any server is behind, each allocator polls the witnesses for it: about 18 datagrams a second each way for each of at most 128 servers.
-- The sender drops a connection that makes no progress for 1 s, so a link that others keep that full carries no table.
+- The sender drops a connection that makes no progress for 1 s, so a link that others keep that full carries no table by TCP. [Datagrams](bugs/changes-need-tcp.md) are then tried.

@@ -12,7 +12,6 @@ and a change of allocators is refused if it would take such a server's majority.
 **Cost.** A bit for each server in a `Presence`, only while one is silent.
 
 **Rejected.** Answering wherever a server speaks from: a second process under its name would get answers. Writing a move into the roster by itself: a stale file and a replaced server's old process would change the roster for good.
-So the newcomer still needs the right file.
 
 **Review.** Another tester replaced a region's only allocator with exit 0, and cut two servers off: the removal came before the newcomer's misses had lasted, and those servers had no majority left to take.
 The check now goes by each replica's last word, with 503 until a miss has lasted, and also refuses to remove a replica that such a server still reaches (`Slips.TheOnlyAllocatorThatAServerReachesStays`).
@@ -27,5 +26,8 @@ Regions of one to five allocators also went through 54 random changes under writ
 An independent tester found the same, and that a restart of the missed servers gave the vote too. A server that the newcomer was seen to miss is now waited for until it is reached or leaves the roster (`Joining.AServerThatItWasSeenToMiss*`). A leader that restarts meanwhile has only the 5 s.
 If the awaited server dies, the join waits until it is back or removed, and `status` says so.
 
-**What is left.** A server that is down all through a join, or while the leader restarts in it, is not checked, and may come back without a majority (`Joining.KnownIssue*`; 2 of 2 on real processes).
+**A server that was down.** It cannot be checked, so the cause had to go. From level 2, a node that hears another from an unknown address asks the allocators. One that has found it moved from the same entry of the roster says where,
+and that counts as the asker's own file would. So some file must still name the address. `MovedNode.IsFoundByAnAllocator*` tests it, and `test_a_new_allocator_learns_*` in `tests/network`, which failed before.
+
+**What is left.** If a firewall parts the newcomer from a server that is down all through the join, or while the leader restarts in it, that server may come back without a majority (`Joining.KnownIssue*`).
 Such a server looks like a dead one, and to wait for those would keep a region with a dead server from gaining an allocator.

@@ -1,15 +1,14 @@
 #include "net/transport.h"
 
 #include <gmock/gmock.h>
-#include <google/protobuf/io/coded_stream.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
 #include <thread>
 
-#include "cluster/harness.h"
 #include "net/clock.h"
 #include "net/peer.h"
+#include "net/two_transports.h"
 
 namespace tidegate {
 namespace {
@@ -18,155 +17,6 @@ using testing::ElementsAre;
 using testing::EndsWith;
 using testing::HasSubstr;
 using testing::Not;
-
-constexpr NodeId kLeft = server_id(0);
-constexpr NodeId kRight = allocator_id(0);
-
-Keyring key_of(char letter) { return Keyring::parse(std::string(32, letter)).value(); }
-
-// Pads a message with a field that no version of it will have.
-void pad(google::protobuf::MessageLite& message, std::size_t bytes) {
-  std::array<std::uint8_t, 16> head{0xfa, 0xff, 0x7f};
-  std::uint8_t* const end = google::protobuf::io::CodedOutputStream::WriteVarint32ToArray(bytes, &head[3]);
-  ASSERT_TRUE(message.ParseFromString(std::string(head.data(), end) + std::string(bytes, 'x')));
-}
-
-wire::Envelope lease_message(std::size_t bytes = 0) {
-  wire::Envelope message;
-  pad(*message.mutable_lease(), bytes);
-  return message;
-}
-
-wire::Envelope feed_message(std::size_t bytes = 0) {
-  wire::Envelope message;
-  pad(*message.mutable_feed(), bytes);
-  return message;
-}
-
-wire::Envelope slice_message() {
-  wire::Envelope message;
-  message.mutable_slice();
-  return message;
-}
-
-class TransportTest : public testing::Test {
- protected:
-  struct Arrival {
-    Instant time;
-    NodeId from;
-    wire::Envelope message;
-  };
-
-  TransportTest() { left->set_address(kRight, right->address()); }
-
-  // A port that is free for TCP may be taken for UDP, so this tries until both are.
-  std::unique_ptr<Transport> open(NodeId self, const Endpoint& listen = Endpoint::loopback(0)) {
-    const auto receiver = [this](Instant now, NodeId from, const wire::Envelope& message) {
-      arrivals.push_back({now, from, message});
-      std::this_thread::sleep_for(handling_time);
-    };
-    for (int attempt = 0;; ++attempt) {
-      auto opened =
-          Transport::open(loop, {self, listen, key_of('k'), PortUse::kExclusive, &injected}, receiver);
-      if (opened.ok() || attempt == 100) return std::move(opened).value();
-    }
-  }
-
-  template <typename Condition>
-  bool run_until(Condition done) {
-    for (const Instant end = local_now() + 20s; !done();) {
-      if (local_now() > end) return false;
-      left->flush();
-      loop.run_once(std::min(right->next_deadline(), local_now() + 5ms));
-      right->deliver_waiting();
-    }
-    return true;
-  }
-
-  bool receive(std::size_t count) {
-    return run_until([&] { return arrivals.size() >= count; });
-  }
-
-  bool refuse(std::uint64_t count) {
-    return run_until([&] { return right->counters().messages_refused >= count; });
-  }
-
-  std::unique_ptr<Harness> harness = std::make_unique<Harness>();
-  LinkFaults* faults = &harness->faults;
-  InjectedFaults injected{*harness};
-  EventLoop loop;
-  std::vector<Arrival> arrivals;
-  Duration handling_time{};
-  std::unique_ptr<Transport> left = open(kLeft);
-  std::unique_ptr<Transport> right = open(kRight);
-};
-
-// The roster has `left` at an address that it has moved from.
-class MovedNode : public TransportTest {
- protected:
-  MovedNode() {
-    right->set_address(kLeft, Endpoint::of_socket(old_place.get()));
-    right->check_addresses();
-  }
-
-  void check_addresses() {
-    const std::uint64_t before = right->counters().messages_received;
-    right->check_addresses();
-    right->flush();
-    EXPECT_TRUE(run_until([&] { return right->counters().messages_received > before; }));
-  }
-
-  bool reaches(Transport& from, NodeId to, const Transport& place) {
-    const std::uint64_t before = place.counters().messages_received;
-    from.send(to, lease_message());
-    from.flush();
-    return run_until([&] { return place.counters().messages_received > before; });
-  }
-
-  Fd old_place = bind_udp(Endpoint::loopback(0)).value();
-};
-
-TEST_F(MovedNode, IsNotLostToADatagramThatIsRepeatedFromItsOldAddress) {
-  right->suggest_address(kLeft, left->address());
-  ASSERT_TRUE(reaches(*left, kRight, *right));
-  const std::string old = seal_frame(key_of('k'), kLeft, kRight, lease_message());
-  sendto(old_place.get(), old.data(), old.size(), 0, right->address().data(), right->address().size());
-  ASSERT_TRUE(receive(2));
-  EXPECT_TRUE(reaches(*right, kLeft, *left));
-}
-
-TEST_F(MovedNode, GivesWayToAProcessThatAnswersAtTheRostersAddress) {
-  const std::unique_ptr<Transport> successor = open(kLeft);
-  successor->set_address(kRight, right->address());
-  right->set_address(kLeft, successor->address());
-  right->suggest_address(kLeft, left->address());
-  ASSERT_TRUE(reaches(*left, kRight, *right));
-  ASSERT_TRUE(reaches(*successor, kRight, *right));
-  check_addresses();
-  EXPECT_TRUE(reaches(*right, kLeft, *successor));
-}
-
-TEST_F(MovedNode, IsFollowedToTheOtherFamily) {
-  const Endpoint ipv6 = Endpoint::parse("[::1]:1").value().with_port(0);
-  if (!bind_udp(ipv6).ok()) GTEST_SKIP() << "this machine has no IPv6";
-  left = open(kLeft, ipv6);
-  left->set_address(kRight, right->address());
-  right->suggest_address(kLeft, left->address());
-  check_addresses();
-  EXPECT_THAT(right->take_moves(), ElementsAre(std::pair(kLeft, left->address())));
-}
-
-TEST(RecalledNode, IsAlsoAskedAtTheRostersAddress) {
-  const Endpoint home = Endpoint::loopback(1);
-  const Endpoint away = Endpoint::parse("[::1]:1").value();
-  Routes routes;
-  routes.list(kLeft, home);
-  routes.recall(kLeft, away);
-  routes.hear(Instant{}, kLeft, away);
-  EXPECT_THAT(routes.doubts(Instant{}), ElementsAre(std::pair(kLeft, home)));
-  routes.hear(Instant{}, kLeft, home);
-  EXPECT_TRUE(routes.doubts(Instant{}).empty());
-}
 
 TEST_F(TransportTest, CompressesLongDeltasWithTheirStamp) {
   wire::Envelope message;

@@ -73,16 +73,18 @@ void ControlPort::take_lookups() {
   }
 }
 
-void ControlPort::follow_moves(Level level) {
+void ControlPort::follow_moves(const Region& region) {
   for (const auto& [node, address] : transport_->take_moves()) {
     spdlog::warn("{} is at {}, as the configuration file says, and not at its address in the roster",
                  to_string(node), address.to_string());
     moves_.note(node, address);
   }
   // A server knows no level before it has a table, but moves are saved only from the second.
-  if (level < kSecondLevel && moves_.recalled().empty()) return;
+  if (region.level < kSecondLevel && moves_.recalled().empty()) return;
   moves_.save();
-  transport_->check_addresses();
+  std::vector<NodeId> allocators(region.replicas.size());
+  std::ranges::transform(region.replicas, allocators.begin(), &ReplicaEntry::id);
+  transport_->check_addresses(allocators);
 }
 
 NodeCounters ControlPort::with_own_counters(NodeCounters others, TransportCounters branches) const {

@@ -36,10 +36,10 @@ class ControlPort {
   // other threads.
   [[nodiscard]] NodeCounters with_own_counters(NodeCounters others, TransportCounters branches = {}) const;
 
-  // Lines for an operator about nodes of another release or history.
+  // Lines for an operator about nodes of another release or history, or that take no connection.
   template <typename Node>
   [[nodiscard]] std::vector<std::string> problems(Instant now, const Node& node) const {
-    std::vector<std::string> lines = transport_->versions().problems(now);
+    std::vector<std::string> lines = transport_->problems(now);
     std::ranges::move(node.problems(now), std::back_inserter(lines));
     return lines;
   }
@@ -61,7 +61,7 @@ class ControlPort {
     if (now >= next_key_check_) {
       reload_keys(now);
       log_problems(problems(now, node));
-      follow_moves(node.region().level);
+      follow_moves(node.region());
     }
   }
 
@@ -83,7 +83,7 @@ class ControlPort {
 
   void look_up_nodes(const RegionFile& file);
   void take_lookups();
-  void follow_moves(Level level);
+  void follow_moves(const Region& region);
   void learn_addresses(const Region& region);
   void learn_addresses(const std::vector<ReplicaEntry>& replicas);
   void log_ignored_limits(const Region& region);

@@ -61,6 +61,9 @@ std::optional<Frame> name_version_one(const Keyring& keys, NodeId receiver, std:
 // The first byte of a field that holds a message.
 constexpr unsigned tag(unsigned field) { return field << 3U | 2U; }
 
+// An Envelope starts with the number and wire type of its body.
+int body_of(std::string_view payload) { return payload.empty() ? 0 : payload.front() >> 3; }
+
 // The program returns the number of the socket, among those that share the port, that gets a datagram.
 bool choose_sockets_by(const Fd& socket, std::span<sock_filter> steps) {
   const sock_fprog program{static_cast<std::uint16_t>(steps.size()), steps.data()};
@@ -96,10 +99,9 @@ bool Frame::parse(wire::Envelope& message) const try {
   return false;
 }
 
-bool Frame::is_slice_message() const {
-  // An Envelope starts with the number and wire type of its body.
-  return !payload.empty() && payload.front() >> 3 == wire::Envelope::kSliceFieldNumber;
-}
+bool Frame::is_slice_message() const { return body_of(payload) == wire::Envelope::kSliceFieldNumber; }
+
+bool Frame::is_feed_message() const { return body_of(payload) == wire::Envelope::kFeedFieldNumber; }
 
 // Its Envelope starts with the tag of a LeaseMessage, one byte of length, and the reminder's tag.
 bool Frame::is_reminder() const {

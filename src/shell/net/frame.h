@@ -40,6 +40,7 @@ struct Frame {
   unsigned version = kControlVersion;
 
   [[nodiscard]] bool is_slice_message() const;
+  [[nodiscard]] bool is_feed_message() const;
   [[nodiscard]] bool is_reminder() const;
   [[nodiscard]] bool parse(wire::Envelope& message) const;
 };

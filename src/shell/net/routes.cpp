@@ -1,11 +1,13 @@
 #include "net/routes.h"
 
+#include <bit>
 #include <utility>
 
 namespace tidegate {
 namespace {
 
 constexpr Duration kSilence = 1s;  // Several heartbeats.
+constexpr unsigned kMostStraysSkipped = 16;
 
 }  // namespace
 
@@ -26,9 +28,9 @@ void Routes::state(NodeId node, const Endpoint& address) {
 void Routes::recall(NodeId node, const Endpoint& address) { nodes_[node].recalled = address; }
 
 bool Routes::hear(Instant now, NodeId node, const Endpoint& source, bool may_be_old) {
-  const auto found = nodes_.find(node);
-  if (found == nodes_.end()) return false;
-  Candidates& known = found->second;
+  Candidates& known = nodes_[node];
+  known.last_source = source;
+  if (now >= std::exchange(known.heard_at, now) + kSilence) known.heard_since = now;
   if (known.recalled && (known.listed == source || known.stated == source)) {
     known.recalled.reset();
     ++changes_;
@@ -73,6 +75,37 @@ std::optional<Routes::Route> Routes::find(Instant now, NodeId node) const {
   if (known.stated && (known.moved || !known.listed)) return Route{*known.stated};
   if (!known.listed) return std::nullopt;
   return Route{*known.listed, now >= known.silent_from ? known.stated : std::nullopt};
+}
+
+Duration Routes::heard_for(Instant now, NodeId node) const {
+  const auto found = nodes_.find(node);
+  return found == nodes_.end() || now >= found->second.heard_at + kSilence ? 0s
+                                                                           : now - found->second.heard_since;
+}
+
+std::optional<Endpoint> Routes::stray(Instant now, NodeId node) const {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end() || now >= found->second.heard_at + kSilence) return std::nullopt;
+  const std::optional<Route> route = find(now, node);
+  return route && route->address == found->second.last_source ? std::nullopt : found->second.last_source;
+}
+
+std::vector<std::pair<NodeId, Endpoint>> Routes::take_strays(Instant now) {
+  std::vector<std::pair<NodeId, Endpoint>> found;
+  for (auto& [node, known] : nodes_) {
+    if (!known.listed) continue;
+    const unsigned times = stray(now, node) && !move_from(node, *known.listed) ? known.times_astray + 1 : 0;
+    known.times_astray = times;
+    if (std::has_single_bit(times) || times % kMostStraysSkipped == 1)
+      found.emplace_back(node, *known.listed);
+  }
+  return found;
+}
+
+std::optional<Endpoint> Routes::move_from(NodeId node, const Endpoint& listed) const {
+  const std::optional<Route> route = find(kLongAgo, node);
+  if (!route || route->address == listed || nodes_.at(node).listed != listed) return std::nullopt;
+  return route->address;
 }
 
 Routes Routes::settled() const {

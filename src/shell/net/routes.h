@@ -17,7 +17,7 @@ namespace tidegate {
 // the node speaks from it while the listed one is silent. It is never used again once the listed one has
 // spoken after it, or the roster has moved on from it. An address that is *recalled* from the last
 // process is used once the node answers there, until either of the others speaks. No other address is ever
-// used, wherever a message came from.
+// a route, wherever a message came from.
 class Routes {
  public:
   struct Route {
@@ -38,6 +38,18 @@ class Routes {
 
   [[nodiscard]] std::optional<Route> find(Instant now, NodeId node) const;
 
+  // For how long its datagrams have kept coming.
+  [[nodiscard]] Duration heard_for(Instant now, NodeId node) const;
+
+  // Where the node has just spoken from, if that is not its route. It may be a process that was replaced.
+  [[nodiscard]] std::optional<Endpoint> stray(Instant now, NodeId node) const;
+
+  // The nodes that stray from their listed addresses, with those. Each is given ever less often.
+  [[nodiscard]] std::vector<std::pair<NodeId, Endpoint>> take_strays(Instant now);
+
+  // Where the node has been found instead, if it is listed at `listed`.
+  [[nodiscard]] std::optional<Endpoint> move_from(NodeId node, const Endpoint& listed) const;
+
   // Routes that list just the address which is in use for each node, for one who hears no heartbeats.
   [[nodiscard]] Routes settled() const;
 
@@ -54,6 +66,10 @@ class Routes {
     bool stated_has_spoken = false;
     bool recalled_has_answered = false;
     bool moved = false;
+    std::optional<Endpoint> last_source;
+    Instant heard_at = kLongAgo;
+    Instant heard_since = kLongAgo;
+    unsigned times_astray = 0;  // In a row, as take_strays() found it.
   };
 
   absl::flat_hash_map<NodeId, Candidates> nodes_;

@@ -32,6 +32,13 @@ bool is_connected(const Fd& socket) {
   return getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &size) == 0;
 }
 
+std::optional<tcp_info> info_of(const Fd& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return std::nullopt;
+  return info;
+}
+
 }  // namespace
 
 StreamSender::~StreamSender() {
@@ -46,6 +53,22 @@ bool StreamSender::queue(NodeId to, const Endpoint& address, std::string frame) 
   if (stream->pieces.empty()) unflushed_.push_back(to);
   insert(*stream, stream->pieces.size(), std::move(frame));
   return true;
+}
+
+bool StreamSender::is_failing(NodeId to) const {
+  if (const auto since = unproven_since_.find(to); since != unproven_since_.end())
+    return local_now() >= since->second + kConnectPatience;
+  const auto found = streams_.find(to);
+  return found != streams_.end() && info_of(found->second.socket).value_or(tcp_info{}).tcpi_retransmits > 0;
+}
+
+std::vector<NodeId> StreamSender::unconnected(Instant now) const {
+  std::vector<NodeId> peers;
+  for (const auto& [to, since] : unproven_since_) {
+    const Instant last = last_attempts_.at(to);
+    if (last >= since + kIdleAfter && now < last + kIdleAfter) peers.push_back(to);
+  }
+  return peers;
 }
 
 void StreamSender::flush() {
@@ -85,7 +108,8 @@ StreamSender::Stream* StreamSender::connect_to(NodeId to, const Endpoint& addres
   const Instant now = local_now();
   Instant& last_attempt = last_attempts_.try_emplace(to, kLongAgo).first->second;
   if (now < last_attempt + kConnectSpacing) return nullptr;
-  last_attempt = now;
+  if (now > std::exchange(last_attempt, now) + kIdleAfter) unproven_since_.erase(to);
+  unproven_since_.try_emplace(to, now);
 
   Fd socket = open_socket(address.family(), SOCK_STREAM);
   if (!socket) return nullptr;
@@ -131,23 +155,22 @@ bool StreamSender::read_challenge(NodeId to, Stream& stream) {
   const ssize_t count = recv(stream.socket.get(), bytes.data(), bytes.size(), 0);
   if (count <= 0) return count < 0 && errno == EAGAIN;
   stream.challenge.append(bytes.data(), count);
-  if (stream.is_proven())
+  if (stream.is_proven()) {
+    unproven_since_.erase(to);
     insert(stream, stream.greeting_pieces, make_proof(keys_, self_, to, stream.challenge));
+  }
   return stream.challenge.size() <= kChallengeBytes;
 }
 
 std::size_t StreamSender::room_in(Stream& stream) {
   const Instant now = local_now();
   if (const std::size_t room = stream.window.room(now); room >= stream.queued_bytes) return room;
-  tcp_info info{};
-  socklen_t size = sizeof info;
+  const std::optional<tcp_info> info = info_of(stream.socket);
   int unacknowledged = 0;
-  if (getsockopt(stream.socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
-      ioctl(stream.socket.get(), SIOCOUTQ, &unacknowledged) != 0)
-    return SIZE_MAX;
+  if (!info || ioctl(stream.socket.get(), SIOCOUTQ, &unacknowledged) != 0) return SIZE_MAX;
   stream.window.observe(now, {.unacknowledged = static_cast<std::size_t>(unacknowledged),
-                              .segment_bytes = info.tcpi_snd_mss,
-                              .least_round_trip = micros(std::min(info.tcpi_min_rtt, info.tcpi_rtt))});
+                              .segment_bytes = info->tcpi_snd_mss,
+                              .least_round_trip = micros(std::min(info->tcpi_min_rtt, info->tcpi_rtt))});
   return stream.window.room(now);
 }
 

@@ -29,6 +29,12 @@ class StreamSender {
   // Returns false if the frame was dropped at once.
   bool queue(NodeId to, const Endpoint& address, std::string frame);
 
+  // Whether no connection to it has come about for a while, or its peer has ceased to acknowledge.
+  [[nodiscard]] bool is_failing(NodeId to) const;
+
+  // The peers to which it has tried in vain to connect for some seconds, up to now.
+  [[nodiscard]] std::vector<NodeId> unconnected(Instant now) const;
+
   // Writes what has been queued since the last call, as far as the sockets take it.
   void flush();
 
@@ -69,6 +75,7 @@ class StreamSender {
   const Keyring& keys_;
   std::map<NodeId, Stream> streams_;
   std::map<NodeId, Instant> last_attempts_;
+  std::map<NodeId, Instant> unproven_since_;  // The first attempt since the last that succeeded.
   std::vector<NodeId> unflushed_;
   Instant next_idle_at_ = kNever;  // No stream's is earlier.
   std::size_t queued_bytes_ = 0;

@@ -26,6 +26,9 @@ constexpr Duration kLongestRead = 20ms;
 constexpr Duration kStaleAfter = 250ms;
 constexpr std::size_t kMostSliceFrames = 16384;
 
+// A connection that failed lately was tried while a peer that has been heard this long was running.
+constexpr Duration kSurelyUpAfter = 4s;
+
 std::size_t ip_header_bytes(const Endpoint& to) { return to.family() == AF_INET ? 20 : 40; }
 
 std::size_t datagram_cost(const Endpoint& to, std::size_t frame_bytes) {
@@ -41,7 +44,7 @@ std::size_t stream_cost(const Endpoint& to, std::size_t frame_bytes) {
 // Whether the message is of a kind that must not wait behind a bulk transfer or a retransmission.
 bool is_urgent(const wire::Envelope& message) {
   if (!message.has_consensus())
-    return message.has_lease() || message.has_slice() || message.has_address_check();
+    return message.has_lease() || message.has_slice() || message.has_address_check() || message.has_parcel();
   return !keeps_its_order(message.consensus());
 }
 
@@ -72,13 +75,15 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
       incoming_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
       incoming_priority_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
       stream_sender_(loop, options_.self, options_.keys),
+      parcels_(random_seed(), std::bind_front(&Transport::transmit, this)),
       slices_(kMostSliceFrames),
       delayed_(kMostDelayedFrames),
       slow_reminders_(kMostDelayedFrames),
       random_(random_seed()) {
   if (listener) {
-    stream_listener_.emplace(loop, std::move(listener), options_.self, options_.keys,
-                             [this](std::string_view bytes) { return take_frame(bytes, local_now()); });
+    stream_listener_.emplace(
+        loop, std::move(listener), options_.self, options_.keys,
+        [this](std::string_view bytes) { return take_frame(bytes, local_now(), Way::kStream); });
   }
   loop_.watch(socket_, EventLoop::Lane::kUrgent, [this] { read_datagrams(socket_, incoming_); });
   if (priority_) loop_.watch(priority_, EventLoop::Lane::kUrgent, [this] { read_priority(); });
@@ -134,28 +139,52 @@ void Transport::hear(Instant now, NodeId node, const Endpoint& source, bool may_
   if (routes_.hear(now, node, source, may_be_old)) moves_.emplace_back(node, source);
 }
 
-void Transport::check_addresses() {
+void Transport::check_addresses(const std::vector<NodeId>& allocators) {
   nonce_ = random_();
+  wire::Envelope question;
+  wire::AddressCheck& check = *question.mutable_address_check();
+  check.set_nonce(*nonce_);
   for (const auto& [node, address] : routes_.doubts(local_now())) {
     if (node == options_.self || is_cut(options_.self, node)) continue;
-    wire::Envelope question;
-    question.mutable_address_check()->set_address(address.to_string());
-    question.mutable_address_check()->set_nonce(*nonce_);
+    check.set_address(address.to_string());
     queue_datagram(address, seal_frame(options_.keys, options_.self, node, question));
+  }
+  for (const auto& [node, listed] : routes_.take_strays(local_now())) {
+    check.set_about(to_string(node));
+    check.set_address(listed.to_string());
+    for (const NodeId allocator : allocators) {
+      if (allocator != options_.self) transmit(allocator, question);
+    }
   }
 }
 
 void Transport::on_address_check(NodeId from, const wire::AddressCheck& check) {
-  const absl::StatusOr<Endpoint> asked = Endpoint::parse(check.address());
-  if (!asked.ok()) return;
-  if (check.is_answer()) {
-    if (check.nonce() == nonce_) hear(local_now(), from, *asked, /*may_be_old=*/false);
-  } else if (*asked == address()) {
+  const absl::StatusOr<Endpoint> named = Endpoint::parse(check.address());
+  if (!named.ok()) return;
+  const std::optional<NodeId> third = parse_node_id(check.about());
+  if (!check.is_answer()) {
+    const std::optional<Endpoint> found = third ? routes_.move_from(*third, *named) : address();
+    if (!found || (!third && found != *named)) return;
     wire::Envelope answer;
     *answer.mutable_address_check() = check;
+    answer.mutable_address_check()->set_address(found->to_string());
     answer.mutable_address_check()->set_is_answer(true);
-    transmit(from, answer);
+    return transmit(from, answer);
   }
+  if (check.nonce() != nonce_) return;
+  if (!third) return hear(local_now(), from, *named, /*may_be_old=*/false);
+  routes_.state(*third, *named);
+}
+
+std::vector<std::string> Transport::problems(Instant now) const {
+  std::vector<std::string> lines = versions_.problems(now);
+  std::string names;
+  for (const NodeId peer : stream_sender_.unconnected(now)) {
+    if (routes_.heard_for(now, peer) >= kSurelyUpAfter) names += " " + to_string(peer);
+  }
+  if (!names.empty())
+    lines.push_back("heard by " + to_string(options_.self) + ", but its TCP does not reach them:" + names);
+  return lines;
 }
 
 void Transport::set_keys(Keyring keys) {
@@ -183,17 +212,18 @@ void Transport::send(NodeId to, const wire::Envelope& message) {
 void Transport::transmit(NodeId to, const wire::Envelope& message) {
   // Cuts are checked at both ends, so that nothing sent during one waits in a socket for the heal.
   if (is_cut(options_.self, to)) return;
+  const wire::Envelope added = stamp();
+  const std::string* const packed = packer_.pack(message, added);
+  std::string frame = packed != nullptr
+                          ? seal_packed(options_.keys, options_.self, to, *packed)
+                          : seal_frame(options_.keys, options_.self, to, message, kControlVersion, added);
+  if (message.has_feed()) bypass_stream(to, message.feed(), frame, level_from_wire(added.level()));
   const std::optional<Routes::Route> route = routes_.find(local_now(), to);
   if (!route) {
     ++counters_.messages_shed;
     return;
   }
   const Endpoint& address = route->address;
-  const wire::Envelope added = stamp();
-  const std::string* const packed = packer_.pack(message, added);
-  std::string frame = packed != nullptr
-                          ? seal_packed(options_.keys, options_.self, to, *packed)
-                          : seal_frame(options_.keys, options_.self, to, message, kControlVersion, added);
   const std::size_t size = frame.size();
   if (is_urgent(message) && size <= kLongestDatagram) {
     if (route->perhaps) queue_datagram(*route->perhaps, frame);
@@ -208,6 +238,26 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
     return;
   }
   ++counters_.messages_sent;
+}
+
+// Only an answer follows the way that its peer took, or two nodes would keep each other at it.
+void Transport::bypass_stream(NodeId to, const wire::FeedMessage& message, const std::string& frame,
+                              Level level) {
+  const Instant now = local_now();
+  const std::optional<Routes::Route> route = routes_.find(now, to);
+  const bool is_request = message.has_delta_request() || message.has_chunk_request();
+  if (route && !stream_sender_.is_failing(to) && (is_request || !bypassing_.contains(to))) return;
+  if (frame.size() > Parcels::kPartBytes) {
+    if (route && level >= kSecondLevel) parcels_.post(now, to, frame);
+    return;
+  }
+  const auto send_to = [&](const Endpoint& address) {
+    counters_.bytes_sent += datagram_cost(address, frame.size());
+    queue_datagram(address, frame);
+  };
+  if (route) send_to(route->address);
+  // Any process of the region may be asked for changes, and those may say that it is the node by now.
+  if (const std::optional<Endpoint> stray = routes_.stray(now, to); stray && is_request) send_to(*stray);
 }
 
 void Transport::queue_datagram(const Endpoint& to, std::string frame) {
@@ -251,7 +301,7 @@ void Transport::read_datagrams(const Fd& socket, DatagramBatch& batch) {
     if (&socket != &priority_ && priority_ && has_priority_input()) read_priority();
     const Instant now = local_now();
     for (std::size_t i = 0; i < datagrams.size(); ++i) {
-      const std::optional<NodeId> sender = take_frame(datagrams[i], now);
+      const std::optional<NodeId> sender = take_frame(datagrams[i], now, Way::kDatagram);
       if (sender) hear(now, *sender, batch.sender(i), /*may_be_old=*/nonce_.has_value());
     }
     if (!batch.was_full() || (&socket != &priority_ && local_now() >= end)) break;
@@ -259,11 +309,15 @@ void Transport::read_datagrams(const Fd& socket, DatagramBatch& batch) {
   flush_datagrams();
 }
 
-std::optional<NodeId> Transport::take_frame(std::string_view bytes, Instant now) {
+std::optional<NodeId> Transport::take_frame(std::string_view bytes, Instant now, Way way) {
   const std::optional<Frame> frame = open_frame(options_.keys, options_.self, bytes);
   if (!frame || !versions_.admits(now, *frame)) {
     ++counters_.messages_refused;
     return std::nullopt;
+  }
+  if (frame->is_feed_message()) {
+    bypassing_.erase(frame->sender);
+    if (way == Way::kDatagram) bypassing_.insert(frame->sender);
   }
   if (frame->is_reminder() && is_cut(frame->sender, options_.self)) return frame->sender;
   const std::optional<Duration> delay = options_.faults == nullptr || frame->is_reminder()
@@ -299,6 +353,7 @@ void Transport::deliver_waiting(Duration longest) {
 
 void Transport::deliver_for_a_turn() {
   const Instant start = local_now();
+  parcels_.tick(start);
   while (slow_reminders_.first_time() <= start) {
     const FrameQueue::Entry due = slow_reminders_.pop();
     if (wire::Envelope reminder; reminder.ParseFromString(due.payload)) transmit(due.sender, reminder);
@@ -326,7 +381,13 @@ void Transport::deliver(const Frame& frame) {
   }
   ++counters_.messages_received;
   if (message.has_address_check()) return on_address_check(frame.sender, message.address_check());
+  if (message.has_parcel()) return on_parcel(frame.sender, message.parcel());
   receiver_(local_now(), frame.sender, message);
+}
+
+void Transport::on_parcel(NodeId from, const wire::Parcel& parcel) {
+  const std::optional<std::string> bytes = parcels_.receive(local_now(), from, parcel);
+  if (bytes) take_frame(*bytes, local_now(), Way::kDatagram);
 }
 
 bool Transport::is_cut(NodeId from, NodeId to) const {

@@ -7,17 +7,20 @@
 #include <mutex>
 #include <optional>
 #include <random>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/level.h"
 #include "net/datagram_batch.h"
 #include "net/datagram_sender.h"
 #include "net/delta_packer.h"
 #include "net/event_loop.h"
 #include "net/faults.h"
 #include "net/frame_queue.h"
+#include "net/parcels.h"
 #include "net/routes.h"
 #include "net/socket.h"
 #include "net/stream_listener.h"
@@ -53,7 +56,8 @@ struct TransportCounters {
 };
 
 // Carries one node's control messages. Short lease, slice and election messages are datagrams, because a late
-// one is worth less than the next; everything else goes over TCP.
+// one is worth less than the next; everything else goes over TCP. Where that fails, the feed goes by datagram
+// as well, since a server that hears of a change forwards nothing for long without it.
 //
 // Only slice messages can keep coming faster than a node handles them. So all others are delivered, and their
 // answers sent, as soon as they are read. Slice messages wait for deliver_waiting(), and are dropped once
@@ -90,8 +94,9 @@ class Transport final : public Outbox {
   // The nodes that have been found at a suggested address instead, since the last call.
   [[nodiscard]] std::vector<std::pair<NodeId, Endpoint>> take_moves() { return std::exchange(moves_, {}); }
 
-  // Asks at each address that is in doubt whether its node is there. From level 2, call it twice a second.
-  void check_addresses();
+  // Asks at each address that is in doubt whether its node is there, and asks the allocators about nodes that
+  // speak from an unknown one. Their word counts as the file's. From level 2, call it twice a second.
+  void check_addresses(const std::vector<NodeId>& allocators = {});
 
   void set_keys(Keyring keys);
   [[nodiscard]] const Keyring& keys() const { return options_.keys; }
@@ -110,7 +115,8 @@ class Transport final : public Outbox {
   // what is queued and reads the socket again. Call it after each round of the loop.
   void deliver_waiting(Duration longest = kTurnLength);
   [[nodiscard]] Instant next_deadline() const {
-    return std::min({slices_.first_time(), delayed_.first_time(), slow_reminders_.first_time()});
+    return std::min({slices_.first_time(), delayed_.first_time(), slow_reminders_.first_time(),
+                     parcels_.next_deadline()});
   }
 
   // On a server, any thread can see at little cost whether a reminder has come that is not yet delivered. The
@@ -121,9 +127,11 @@ class Transport final : public Outbox {
 
   [[nodiscard]] const TransportCounters& counters() const { return counters_; }
   [[nodiscard]] Instant frame_arriving_at() const {
-    return stream_listener_ ? stream_listener_->frame_arriving_at() : kLongAgo;
+    return std::max(parcels_.arriving_at(),
+                    stream_listener_ ? stream_listener_->frame_arriving_at() : kLongAgo);
   }
   [[nodiscard]] const VersionWatch& versions() const { return versions_; }
+  [[nodiscard]] std::vector<std::string> problems(Instant now) const;
   [[nodiscard]] Endpoint address() const { return Endpoint::of_socket(socket_.get()); }
 
  private:
@@ -134,15 +142,19 @@ class Transport final : public Outbox {
     wire::Envelope stamp;
   };
 
+  enum class Way : std::uint8_t { kDatagram, kStream };
+
   void brief_branches();
   void follow_trunk();
   void hear(Instant now, NodeId node, const Endpoint& source, bool may_be_old);
   void on_address_check(NodeId from, const wire::AddressCheck& check);
+  void on_parcel(NodeId from, const wire::Parcel& parcel);
   void transmit(NodeId to, const wire::Envelope& message);
+  void bypass_stream(NodeId to, const wire::FeedMessage& message, const std::string& frame, Level level);
   [[nodiscard]] bool has_priority_input() const;
   void read_priority();
   void read_datagrams(const Fd& socket, DatagramBatch& batch);
-  std::optional<NodeId> take_frame(std::string_view bytes, Instant now);
+  std::optional<NodeId> take_frame(std::string_view bytes, Instant now, Way way);
   void arrive(const Frame& frame, Instant now);
   void deliver_for_a_turn();
   void deliver(const Frame& frame);
@@ -170,6 +182,8 @@ class Transport final : public Outbox {
   DeltaPacker packer_;
   StreamSender stream_sender_;
   std::optional<StreamListener> stream_listener_;
+  Parcels parcels_;
+  std::set<NodeId> bypassing_;  // Those whose last message of the feed was a datagram.
 
   Transport* trunk_ = nullptr;  // Of a branch.
   bool has_branches_ = false;   // Of a trunk.
