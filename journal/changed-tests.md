@@ -289,7 +289,7 @@ A model that wrote none of them read each changed line of an existing test from 
 | change | verdict |
 | --- | --- |
 | The peer's answer names the version that the server asked for | Stricter. The old one named a version that the server had yet to reach, and such a batch is set aside unread |
-| The answer comes after 2.3 s of the slow path, not 1.3 | Narrower, with reason. The rule starts once repeated batches have shown that the path is slow. At 1.3 s the test fails: the server still takes the peer's tables |
+| The answer comes after 2.3 s of the slow path, not 1.3 | Narrower, with reason. The rule starts once repeated batches have shown that the path is slow. [Since mended](bugs/peers-tables-replace-slow-deltas.md), and played at both times |
 
 ## Batches that are not trains
 

@@ -8,4 +8,20 @@
 
 **Test.** `Feed.ACopyThatChangesKeepOvertakingIsLeftForAReplicasSnapshot`.
 
-**Cost.** A server that reaches only peers waits about 0.4 s more after each such change. It still cannot load from them while changes come faster than a copy takes: `Feed.KnownIssuePeersGiveNoTable*`.
+**Cost.** A server that reaches only peers waits about 0.4 s more after each such change.
+
+## A server that reaches only peers
+
+It could not load while changes came faster than a copy took.
+
+**Fix.** From level 2, a change that comes during a copy waits while the lender reads all its chunks into memory, two each millisecond. The last chunk brings the changes since, so the peer still gets the very version that the lender goes by.
+A lender that would be out of date within 500 ms holds nothing back.
+
+**Tests.** `Feed.PeersGiveATableThough*`, which was an expected failure, `Feed.AnOvertakenCopyIsTrue*` and `Feed.ALenderThatIsNearlyOutOfDate*`.
+
+**Cost.** One change binds that lender up to 500 ms later, and it keeps the chunks until 5 s after the last has gone.
+
+**Not built.** Replaying the changes over a copy of a moving table: a scan can miss entries when the table is resized.
+
+**What is left.** A server keeps 1 MiB of changes, so a copy still fails if more come during each: `Feed.KnownIssuePeersGiveNoTable*`.
+A link that other traffic keeps full now has [a second way](changes-need-tcp.md), which resumes where TCP starts over. That was not tried on such a link.

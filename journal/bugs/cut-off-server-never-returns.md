@@ -10,6 +10,15 @@
 
 **Test.** `ScriptedAbsence.*`. The tester's steps now end at 99% of the cap, in one run.
 
-**What is left.** It needs one peer that it knows to be still in the fleet. Otherwise restart it with the present file: `ScriptedAbsence.KnownIssue*`. Reading the file again while it runs was not tried.
-
 **Review.** Another tester added the new allocators under the old names, and the server again stayed away. The owner is now told by a digest of its name and address (`PeerWatch.AnOwnerUnderAKnownName*`).
+
+## When no peer is left
+
+The server then needed a restart, although the new allocators kept sending it reminders.
+
+**Fix.** A server that is out of date asks any allocator for changes that has run for 2 s without hearing it. If it has no connection to one of that name, the request goes by datagram to where the reminder came from.
+Heartbeats never go there, as the process may be one that was replaced: the address counts only once the changes name it.
+
+**Tests.** `ScriptedAbsence.AServerThatKnowsNoNodeAnyMore*`, which was an expected failure, `WithoutTcp.AnAllocatorThatTheTableLacks*`, and `test_a_server_returns_when_*` in `tests/network`, which failed before.
+
+**Cost.** Two requests a second from a server that hears an allocator which does not hear it.

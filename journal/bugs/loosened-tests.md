@@ -9,5 +9,5 @@
 | `FloorKnownIssue.*`, and the expected failures of slow disks and long holds | Each fails if its miss grows deeper than a bound. The brief outage on thin shares has an empty second, so it has none. How often a rare miss comes is bounded only by `scripts/check-seeds` | The simulated ones were played with ten to twelve draws, and each bound lies a few points under the worst |
 | `EvenLongPaths.CarryDemandThatHops` | The mean of ten runs must reach 90%, and each 88%. **Not put back** | Five of ten sets of ten had a run of 89.4 to 89.9%, which is [the open issue](hopping-demand.md) |
 | `PoolStory.AsksForEverMore*` | Half of the first second's packets must pass. **Not put back** | 545 of 1,000 do |
-| `Feed.DeltasThatComeSlowly*`, now `SlowDeltas.*` | The answer after 1.3 s is played again, and must lose no change. **Not put back:** the server may then take the peer's tables | By reading, a wait before anything shows a slow path would also delay a server whose replica has died |
+| `Feed.DeltasThatComeSlowly*`, now `SlowDeltas.*` | Put back: after 1.3 s too, no chunk may be sent | [The fix](peers-tables-replace-slow-deltas.md) |
 | `test_nor_does_a_silent_neighbour_on_a_link_without_stamps` | The same checks, in a scene where Linux drops nothing. Such drops have a test of their own | [The trace](silent-neighbour-bills-a-packet.md) |

@@ -75,7 +75,7 @@ TEST_F(Feed, ACopyThatChangesKeepOvertakingIsLeftForAReplicasSnapshot) {
   expect_all_current();
 }
 
-TEST_F(Feed, KnownIssuePeersGiveNoTableWhileChangesKeepOvertakingIt) {
+TEST_F(Feed, PeersGiveATableThoughChangesKeepOvertakingIt) {
   import(many_rows(100, 1000, 0x64400000));
   run(300ms);
   for (const Replica& replica : replicas) muted.emplace(replica.port.self, server_id(0));
@@ -84,8 +84,56 @@ TEST_F(Feed, KnownIssuePeersGiveNoTableWhileChangesKeepOvertakingIt) {
     commit(batch({put("busy", fmt::format("10.0.0.{}", i))}));
     run(20ms);
   }
+  EXPECT_TRUE(servers[0].client.loaded());
+}
+
+TEST_F(Feed, AnOvertakenCopyIsTrueAndAsNewAsItsLendersTables) {
+  import_mixed_members();
+  run(300ms);
+  for (int round = 0; round < 10; ++round) {
+    for (const Replica& replica : replicas) muted.emplace(replica.port.self, server_id(0));
+    restart(servers[0]);
+    Import import(many_rows(20, 600, 0x65400000 + round), ImportMode::kMerge, {});
+    for (int i = 0; i < 150 && !servers[0].client.loaded(); ++i, run(20ms)) {
+      commit(batch({put("busy", fmt::format("100.99.0.{}", i), (10 + i) * kMbps)}));
+      commit(random.command());
+      if (i > 20 + round && !import.done()) import.on_result(commit(import.next_command()));
+    }
+    EXPECT_GE(servers[0].client.version() + 6,
+              std::min(servers[1].client.version(), servers[2].client.version()));
+    muted.clear();
+    chunks_sent = 0;
+    run(500ms);
+    expect_all_current();
+    EXPECT_EQ(chunks_sent, 0);
+  }
+}
+
+TEST_F(Feed, ALenderThatIsNearlyOutOfDateHoldsNoChangeBack) {
+  import(many_rows(100, 1000, 0x64400000));
+  run(300ms);
+  for (const Replica& replica : replicas) muted.emplace(replica.port.self, server_id(0));
+  cut_off = {server_id(2)};
+  restart(servers[0]);
+  while (chunks_from[server_id(1)] == 0) run(1ms);
+  servers[1].client.set_standing({.current_until = now + 400ms});
+  commit(batch({put("busy", "10.0.0.1")}));
+  run(3ms);
+  expect_current(servers[1]);
+}
+
+TEST_F(Feed, KnownIssuePeersGiveNoTableWhileAMegabyteOfChangesComesInEachCopy) {
+  import(many_rows(100, 1000, 0x64400000));
+  run(300ms);
+  for (const Replica& replica : replicas) muted.emplace(replica.port.self, server_id(0));
+  restart(servers[0]);
+  latency = 30ms;
+  for (int i = 0; i < 100'000; ++i) {
+    commit(batch({put("busy", "10.0.0.1", (10 + i) * kMbps)}));
+    if (i % 20 == 0) run(1ms);
+  }
   known_issue::fails("added-server-never-loads", [&] { EXPECT_TRUE(servers[0].client.loaded()); });
-  run(3s);
+  run(5s);
   EXPECT_TRUE(servers[0].client.loaded());
 }
 
@@ -154,9 +202,9 @@ TEST_F(SlowDeltas, AreNotGivenUpForAPeersTables) {
   EXPECT_EQ(chunks_sent, 0);
 }
 
-// Until then the replica may as well be dead, and the peer's tables are the quicker way.
-TEST_F(SlowDeltas, ThatAreGivenUpBeforeThePathIsKnownLoseNoChange) {
+TEST_F(SlowDeltas, NorBeforeThePathIsKnownToBeSlow) {
   catch_up_with_a_peers_answer_after(1300ms);
+  EXPECT_EQ(chunks_sent, 0);
 }
 
 TEST_F(Feed, DownloadsSpreadToReplicasThatCameUpLater) {

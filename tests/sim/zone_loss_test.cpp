@@ -46,28 +46,20 @@ TEST(ScriptedZoneLoss, AColdStartDoesNotNeedTheServerThatStoppedLast) {
   EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
 }
 
-// Its table names no replica that is left, so only its peers can tell it of the others.
-TEST(ScriptedAbsence, KnownIssueAServerThatKnowsNoNodeAnyMoreNeedsARestart) {
-  const auto passed = [](bool restarts) {
-    Story story(28s);
-    story.flood({0}, 25s);
-    story.script.fault(1s, "partition", "s0");
-    story.mishap(2s, Mishap::Kind::kReplaceReplica, "a0", 0s);
-    story.mishap(6s, Mishap::Kind::kReplaceReplica, "a1", 0s);
-    story.mishap(10s, Mishap::Kind::kReplaceReplica, "a2", 0s);
-    story.script.fault(15s, "kill", "s1-3");
-    story.script.fault(16s, "heal");
-    if (restarts) {
-      story.script.fault(20s, "kill", "s0");
-      story.script.fault(21s, "start", "s0");
-    }
-    const audit::Totals totals = simulate(story.plan, {}).report.totals;
-    return static_cast<double>(totals.received) / static_cast<double>(totals.sent);
-  };
-  EXPECT_GT(passed(true), 0.45);
-  known_issue::fails("cut-off-server-never-returns", [&] { EXPECT_GT(passed(false), 0.45); });
+TEST(ScriptedAbsence, AServerThatKnowsNoNodeAnyMoreAsksTheReplicasThatRemindIt) {
+  Story story(28s);
+  story.flood({0}, 25s);
+  story.script.fault(1s, "partition", "s0");
+  story.mishap(2s, Mishap::Kind::kReplaceReplica, "a0", 0s);
+  story.mishap(6s, Mishap::Kind::kReplaceReplica, "a1", 0s);
+  story.mishap(10s, Mishap::Kind::kReplaceReplica, "a2", 0s);
+  story.script.fault(15s, "kill", "s1-3");
+  story.script.fault(16s, "heal");
+  const audit::Totals totals = story.play().totals;
+  EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
 }
 
+// Its table names no replica that is left.
 TEST(ScriptedAbsence, AServerThatWasCutOffWhileEveryReplicaWasReplacedComesBack) {
   Story story(20s);
   story.flood({0}, 16s);

@@ -76,7 +76,10 @@ void Network::carry(const Station& from, Station& to, const std::string& bytes, 
 void Network::wake(std::uint32_t tag) {
   const Message& message = in_flight_[tag];
   const Identity& sender = message.from->identity();
-  if (!is_cut(sender.seat, message.to->identity().seat)) message.to->deliver(sender.name, message.bytes);
+  if (!is_cut(sender.seat, message.to->identity().seat)) {
+    message.to->note_sender(sender);
+    message.to->deliver(sender.name, message.bytes);
+  }
   in_flight_.free(tag);
 }
 

@@ -27,6 +27,7 @@ class Station {
   virtual ~Station() = default;
   [[nodiscard]] virtual const Identity& identity() const = 0;
   virtual void deliver(NodeId from, const std::string& bytes) = 0;
+  virtual void note_sender(const Identity& /*sender*/) {}  // Of the message that is about to be delivered.
 };
 
 // The control network. It delays, loses, reorders and repeats messages.

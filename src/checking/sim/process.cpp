@@ -71,6 +71,7 @@ void Process::start() {
   state_ = State::kRunning;
   clock_ = draw_clock(world_);
   routes_ = {};
+  last_senders_.clear();
   routes_changes_ = 0;
   for (const ReplicaEntry& seed : seeds_) add_route(seed.id, seed.address);
   boot(now(), world_.random.next());
@@ -151,6 +152,12 @@ Processor::Lane Process::lane_of(NodeId from, const std::string& bytes) const {
   return between_replicas ? Processor::Lane::kReplicas : Processor::Lane::kUrgent;
 }
 
+void Process::note_sender(const Identity& sender) {
+  if (sender.name.role != Role::kAllocator) return;
+  last_senders_.resize(std::max<std::size_t>(last_senders_.size(), sender.name.index + 1));
+  last_senders_[sender.name.index] = &sender;
+}
+
 void Process::deliver(NodeId from, const std::string& bytes) {
   if (is_slice_message(bytes) && steer(from, bytes)) return;
   if (state_ == State::kRunning && processor_) {
@@ -194,7 +201,11 @@ void Process::handle_message(Instant now, NodeId from, const std::string& bytes)
 
 void Process::send_on(Processor* processor, NodeId to, const wire::Envelope& message) {
   if (booted_) learn_routes();
-  Station* const station = route(to);
+  Station* station = route(to);
+  // As in Transport::bypass_stream().
+  if (station == nullptr && message.has_feed() && to.role == Role::kAllocator &&
+      to.index < last_senders_.size() && last_senders_[to.index] != nullptr)
+    station = network_.find(last_senders_[to.index]->address);
   if (station == nullptr) return;
   for (const wire::Reminder& relayed : message.lease().relayed_reminders().reminders())
     world_.relayed_spells.insert(relayed.spell());

@@ -52,6 +52,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   void post(Step step);
 
   void deliver(NodeId from, const std::string& bytes) final;
+  void note_sender(const Identity& sender) final;
 
   // For another of its threads, which runs on `processor` if that is not null.
   void send_on(Processor* processor, NodeId to, const wire::Envelope& message);
@@ -146,6 +147,7 @@ class Process : public Station, protected Outbox, private Sleeper {
 
   std::array<std::vector<Station*>, 2> routes_;  // By Role, then index. Like the daemon's, they never lapse.
   std::uint64_t routes_changes_ = 0;
+  std::vector<const Identity*> last_senders_;  // By allocator.
   std::string outgoing_;
 };
 

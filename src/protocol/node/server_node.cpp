@@ -28,6 +28,12 @@ constexpr Duration kLongestWithdrawal = 5s;
 // With these, a record still fits in the one block that it has on a full disk.
 constexpr std::size_t kRecordedDeltaBytes = 3800;
 
+// Whether it comes from a replica that has run for a while, and has never had a heartbeat of this server's.
+bool is_stranger(NodeId from, const wire::Reminder& reminder) {
+  return from.role == Role::kAllocator && reminder.echo() == 0 &&
+         micros(reminder.held_us()) > lease::kSettleTime;
+}
+
 }  // namespace
 
 class ServerNode::Parts {
@@ -305,6 +311,8 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
       if (parts.lease.take_suspicion()) std::ignore = judge_clock(now, true);
       if (const auto version = parts.lease.version_in(message.lease()); version != 0)
         parts.feed.heard_of(now, from, version);
+      if (is_stranger(from, message.lease().reminder()) && now >= parts.current_until())
+        parts.feed.try_stranger(now, from);
       if (message.lease().has_answer()) parts.brief_feed(now);
       parts.release_raises(now);
       break;

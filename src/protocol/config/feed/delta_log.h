@@ -35,6 +35,9 @@ class DeltaLog {
   [[nodiscard]] wire::DeltaBatch last_up_to(ConfigVersion version, std::size_t bytes) const;
 
   [[nodiscard]] bool has_deltas_after(ConfigVersion version) const { return version >= base_; }
+  [[nodiscard]] const DeltaPieces& delta_after(ConfigVersion version) const {
+    return deltas_.at(version - base_).pieces;
+  }
 
   // A running total of the work that the deltas up to this version give a server: one unit for each byte to
   // fetch, and one for each entry of its table to write. Forgotten deltas count as done.

@@ -15,6 +15,9 @@ constexpr std::size_t kDeltaBudgetBytes = std::size_t{1} << 20U;
 // A server that has no table also asks peers, once this many tries have gone unanswered.
 constexpr int kTriesBeforePeers = 3;
 
+// Changes wait for a peer's copy only while the server would then have this long before it is out of date.
+constexpr Duration kTimeToCatchUp = 500ms;
+
 constexpr Duration kBuiltCheckGap = 1ms;
 constexpr Duration kBatchGap = 100us;
 constexpr Duration kLongestRest = 5ms;
@@ -32,8 +35,8 @@ FeedClient::FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint6
       urgent_(std::move(urgent)),
       put_in_force_(std::move(put_in_force)),
       tables_(offload_, urgent_),
-      lender_(tables_, random, outbox),
-      log_(kDeltaBudgetBytes) {
+      log_(kDeltaBudgetBytes),
+      lender_(tables_, log_, random, outbox) {
   start_download(0);
 }
 
@@ -102,6 +105,7 @@ Instant FeedClient::next_deadline() const {
 bool FeedClient::start_over() {
   if (resume_from_ || tables_.changing()) return false;
   log_.reset(0);
+  lender_.forget_kept();
   leap_to_ = 0;
   sources_.forget_all();
   unread_batches_.clear();
@@ -120,7 +124,7 @@ void FeedClient::resume_if_built(Instant now) {
   if (is_snapshot_queued()) top_up();
   if (is_snapshot_queued()) return;
   if (unapplied_.is_due()) {
-    if (leap(now)) return;
+    if (leap(now) || (now + kTimeToCatchUp < standing_.current_until && !lender_.keep_some(now))) return;
     apply_some(now);
     if (!unapplied_.is_due()) advanced(now, *resume_from_);
   } else if (!download_->tables.busy() && !tables_.changing()) {
@@ -200,6 +204,13 @@ void FeedClient::heard_of(Instant now, NodeId holder, ConfigVersion version) {
     // Its pledge is of no use until this server has caught up, and the grace is short.
     ask_again_ = std::min(ask_again_, now + FeedPatience::kForDeltas);
   }
+}
+
+void FeedClient::try_stranger(Instant now, NodeId replica) {
+  const bool is_fed = resume_from_ || (ask_again_ != kNever && unanswered_ <= FeedPatience::kChunkRetries);
+  if (!loaded() || is_fed || now < next_stranger_at_) return;
+  next_stranger_at_ = now + FeedPatience::kSlowLoad;
+  ask(now, replica);
 }
 
 bool FeedClient::can_read_batch() const {

@@ -39,6 +39,10 @@ class FeedClient {
   // Call it with every version that a replica or a peer server says that it has.
   void heard_of(Instant now, NodeId holder, ConfigVersion version);
 
+  // A replica has long run without hearing this server. It may have taken the place of all that the table
+  // names.
+  void try_stranger(Instant now, NodeId replica);
+
   // For the server's next process, which may find only an older table. It applies those that this lacks,
   // unless it is fetching something.
   [[nodiscard]] wire::DeltaBatch last_deltas(ConfigVersion up_to, std::size_t bytes) const {
@@ -150,8 +154,8 @@ class FeedClient {
   Offload urgent_;
   std::function<void(Instant)> put_in_force_;
   ServerTables tables_;
-  TableLender lender_;
   DeltaLog log_;
+  TableLender lender_;
   ConfigUpdate update_;
 
   DeltaQueue unapplied_;
@@ -177,6 +181,7 @@ class FeedClient {
   Instant source_heard_ = kLongAgo;  // Or asked.
   NodeId feeding_replica_;           // The last to send it anything.
   Instant replica_fed_at_ = kLongAgo;
+  Instant next_stranger_at_ = kLongAgo;
   int unanswered_ = 0;
   Instant chunk_asked_at_ = kNever;  // When the chunk that it lacks was first asked for.
 

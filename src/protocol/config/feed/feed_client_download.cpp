@@ -46,7 +46,8 @@ bool FeedClient::leap(Instant now) {
 void FeedClient::on_deltas_gone(Instant now, NodeId from) {
   const bool peer = from.role == Role::kServer;
   // A replica that is only slow will bring the rest sooner than a peer could bring everything.
-  if (peer && now < replica_fed_at_ + (1 + FeedPatience::kChunkRetries) * patience_.queue_time()) {
+  const Duration wait = patience_.queue_time() + (unapplied_.gathered() > 0 ? FeedPatience::kForChunk : 0s);
+  if (peer && now < replica_fed_at_ + (1 + FeedPatience::kChunkRetries) * wait) {
     if (from == source_) ask(now, feeding_replica_);
     return;
   }
@@ -101,6 +102,11 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
   if (chunk.delta().empty()) return on_queued(now, from);
   const ConfigVersion chunk_version = delta.version();
   if (chunk_version <= version()) return;
+  std::vector<wire::Delta> later;
+  for (const std::string& bytes : chunk.later()) {
+    wire::Delta& change = later.emplace_back();
+    if (!change.ParseFromString(bytes) || change.version() != chunk_version + later.size()) return;
+  }
   // Within one edition it does not matter who sent which chunk.
   const auto belongs = [&] {
     return chunk_version == download_->version && chunk.edition() == download_->edition;
@@ -121,6 +127,8 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
 
   download_->first_came = std::min(download_->first_came, now);
   download_->tables.add(std::move(delta), update_);
+  for (wire::Delta& change : later) download_->tables.add(std::move(change), update_);
+  download_->version += later.size();
   download_->next_index = std::max(chunk.next(), chunk.index() + 1);
   patience_.note_chunk_time(now - std::exchange(chunk_asked_at_, kNever));
   download_->has_last = chunk.next() == 0;

@@ -1,5 +1,7 @@
 #include "config/feed/table_lender.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -14,9 +16,11 @@ namespace {
 // Either takes a few tenths of a millisecond.
 constexpr GroupId kGroupsPerChunk = 2048;
 constexpr std::size_t kPiecesPerChunk = 8192;
+constexpr int kChunksKeptAtOnce = 2;
 
 constexpr Duration kChunkGap = 2ms;
 constexpr Duration kBorrowerPatience = 300ms;
+constexpr Duration kCopyWantedFor = 5s;  // After each chunk.
 
 // A chunk's index is one of these in its top bits, and below them a place within that part.
 enum Part : std::uint8_t { kLiveLimits, kLiveMembers, kStagedLimits, kStagedMembers, kParts };
@@ -67,27 +71,72 @@ void TableLender::on_request(Instant now, NodeId from, const wire::ChunkRequest&
   request_ = request;
 }
 
-void TableLender::tick(Instant now, ConfigVersion version) {
-  if (now < next_deadline()) return;
-  const wire::ChunkRequest request = *std::exchange(request_, std::nullopt);
-  if (version == 0 || version < request.at_least() || tables_.backlog() || tables_.changing()) return;
-  send_at_ = now + kChunkGap;
-
-  const bool resumes = request.version() == version && request.edition() == edition_;
-  wire::Envelope envelope;
-  wire::TableChunk& chunk = *envelope.mutable_feed()->mutable_chunk();
-  chunk.set_index(resumes ? request.index() : 0);
-  chunk.set_edition(edition_);
+std::optional<wire::TableChunk> TableLender::read_chunk(std::uint32_t index) const {
+  if (tables_.backlog() || tables_.changing()) return std::nullopt;
   wire::Delta delta;
-  delta.set_version(version);
-  if (chunk.index() == 0) {
+  delta.set_version(log_.newest());
+  if (index == 0) {
     *delta.mutable_region() = to_spec(tables_.region());
-    if (!copy_shape(tables_.live(), *delta.mutable_live())) return;
-    if (tables_.staged().slots() > 0 && !copy_shape(tables_.staged(), *delta.mutable_staged())) return;
+    if (!copy_shape(tables_.live(), *delta.mutable_live())) return std::nullopt;
+    if (tables_.staged().slots() > 0 && !copy_shape(tables_.staged(), *delta.mutable_staged()))
+      return std::nullopt;
   }
-  chunk.set_next(copy_chunk(tables_, chunk.index(), delta));
+  wire::TableChunk chunk;
+  chunk.set_index(index);
+  chunk.set_edition(edition_);
+  chunk.set_next(copy_chunk(tables_, index, delta));
   chunk.set_delta(delta.SerializeAsString());
-  if (chunk.next() == 0) free_at_ = now;
+  return chunk;
+}
+
+std::optional<wire::TableChunk> TableLender::kept_chunk(const Kept& kept, std::uint32_t index) const {
+  const auto found = kept.chunks.find(index);
+  if (found == kept.chunks.end()) return std::nullopt;
+  wire::TableChunk chunk = found->second;
+  for (ConfigVersion after = kept.version; chunk.next() == 0 && after < log_.newest(); ++after)
+    chunk.add_later(absl::StrJoin(log_.delta_after(after), ""));
+  return chunk;
+}
+
+void TableLender::forget_if_useless(Instant now) {
+  if (!kept_) return;
+  const bool leads_on =
+      kept_->is_whole() ? log_.has_deltas_after(kept_->version) : kept_->version == log_.newest();
+  if (!leads_on || now >= wanted_until_) kept_.reset();
+}
+
+bool TableLender::keep_some(Instant now) {
+  if (being_copied_ != log_.newest() || now >= wanted_until_ || tables_.region().level < kSecondLevel)
+    return true;
+  Kept& kept =
+      kept_ && kept_->version == being_copied_ ? *kept_ : kept_.emplace(Kept{.version = being_copied_});
+  for (int i = 0; i < kChunksKeptAtOnce && !kept.is_whole(); ++i) {
+    const std::uint32_t index = kept.next();
+    std::optional<wire::TableChunk> chunk = read_chunk(index);
+    if (!chunk) return true;
+    kept.chunks.emplace(index, *std::move(chunk));
+  }
+  return kept.is_whole();
+}
+
+void TableLender::tick(Instant now, ConfigVersion version) {
+  forget_if_useless(now);
+  if (!request_ || now < send_at_) return;
+  const wire::ChunkRequest request = *std::exchange(request_, std::nullopt);
+  if (version == 0 || version < request.at_least()) return;
+
+  const bool is_kept = kept_ && kept_->is_whole() && kept_->version >= request.at_least();
+  const ConfigVersion copied = is_kept ? kept_->version : version;
+  const std::uint32_t index =
+      request.version() == copied && request.edition() == edition_ ? request.index() : 0;
+  std::optional<wire::TableChunk> chunk = is_kept ? kept_chunk(*kept_, index) : read_chunk(index);
+  if (!chunk) return;
+  send_at_ = now + kChunkGap;
+  wanted_until_ = now + kCopyWantedFor;
+  being_copied_ = chunk->next() == 0 ? 0 : copied;
+  if (chunk->next() == 0) free_at_ = now;
+  wire::Envelope envelope;
+  *envelope.mutable_feed()->mutable_chunk() = *std::move(chunk);
   outbox_.send(borrower_, envelope);
 }
 

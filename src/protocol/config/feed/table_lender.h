@@ -1,25 +1,28 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 
 #include "base/node_id.h"
 #include "base/time.h"
+#include "config/feed/delta_log.h"
 #include "config/tables/server_tables.h"
 #include "wire/outbox.h"
 
 namespace tidegate {
 
 // Copies a server's tables to a peer that no replica feeds. The chunks are read straight from the tables in
-// force, so they cost no memory, and a change makes the peer start over.
+// force, so they cost no memory. If a change comes meanwhile, it waits until they have all been read and
+// *kept*. The last chunk then brings the changes since, so a peer still gets the version that is in force.
 //
 // It serves one peer at a time and pauses between chunks, because its own packets come first. Each peer that
 // is done serves the next.
 class TableLender {
  public:
-  // `seed` must differ at each start.
-  TableLender(const ServerTables& tables, std::uint64_t seed, Outbox& outbox)
-      : tables_(tables), edition_(seed | 1U), outbox_(outbox) {}
+  // `log` leads up to `tables`. `seed` must differ at each start.
+  TableLender(const ServerTables& tables, const DeltaLog& log, std::uint64_t seed, Outbox& outbox)
+      : tables_(tables), log_(log), edition_(seed | 1U), outbox_(outbox) {}
 
   [[nodiscard]] bool is_free_for(Instant now, NodeId peer) const {
     return peer == borrower_ || now >= free_at_;
@@ -27,12 +30,31 @@ class TableLender {
 
   void on_request(Instant now, NodeId from, const wire::ChunkRequest& request);
 
+  // Reads a millisecond's worth of chunks, if a peer has begun a copy. Returns whether the tables may change
+  // without spoiling that.
+  [[nodiscard]] bool keep_some(Instant now);
+
   // `version` is that of the tables.
   void tick(Instant now, ConfigVersion version);
-  [[nodiscard]] Instant next_deadline() const { return request_ ? send_at_ : kNever; }
+  [[nodiscard]] Instant next_deadline() const { return request_ ? send_at_ : kept_ ? wanted_until_ : kNever; }
+
+  void forget_kept() { kept_.reset(); }
 
  private:
+  struct Kept {
+    ConfigVersion version = 0;
+    std::map<std::uint32_t, wire::TableChunk> chunks;  // By index.
+
+    [[nodiscard]] std::uint32_t next() const { return chunks.empty() ? 0 : chunks.rbegin()->second.next(); }
+    [[nodiscard]] bool is_whole() const { return !chunks.empty() && next() == 0; }
+  };
+
+  [[nodiscard]] std::optional<wire::TableChunk> read_chunk(std::uint32_t index) const;
+  [[nodiscard]] std::optional<wire::TableChunk> kept_chunk(const Kept& kept, std::uint32_t index) const;
+  void forget_if_useless(Instant now);
+
   const ServerTables& tables_;
+  const DeltaLog& log_;
   std::uint64_t edition_;
   Outbox& outbox_;
 
@@ -40,6 +62,9 @@ class TableLender {
   std::optional<wire::ChunkRequest> request_;
   Instant send_at_ = kLongAgo;
   Instant free_at_ = kLongAgo;
+  ConfigVersion being_copied_ = 0;  // Until its last chunk has gone.
+  Instant wanted_until_ = kLongAgo;
+  std::optional<Kept> kept_;
 };
 
 }  // namespace tidegate
