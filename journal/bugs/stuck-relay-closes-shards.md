@@ -14,4 +14,17 @@ From level 2, `status` names a thread that has been stuck for 2 s, and an owner 
 
 **Cost.** A server that reaches only stuck replicas, beside an owner that is fit, loses its lease after 600 ms. That lets the owner open.
 
-**Not built.** A server could give up its lease whenever its greeting goes unanswered. An overloaded owner would then cost every lease. So a path that passes a server's heartbeats and none of its slice messages still keeps shards closed, which `status` reports. Stopping that server ends it: `SliceThreadFaults.KnownIssue*`.
+**Not built.** A server could give up its lease whenever its greeting goes unanswered. An overloaded owner would then cost every lease.
+
+## A path that passes heartbeats and no slice messages
+
+An owner needs each server's greeting or the end of its lease. Such a server gave neither, so shards stayed closed after a change of owner. By reading, one that had greeted kept its slices for good.
+
+**Fix.** From level 2, an owner that has waited 800 ms for a greeting or an answer, beyond its own backlog, asks the other servers for one. If at least as many answer as are overdue, it names an overdue one in its `Presence`,
+and the replicas count none of that server's heartbeats until its lease is proved over. Not counting is always safe. If most are overdue, the owner takes itself for stuck, and its shards move.
+
+**Wrong guess.** At first the owner named every overdue server. One whose own path was at fault would have ended every lease, and left no server ready.
+
+**Cost.** The server loses one lease, and is then not ready until its path is mended.
+
+**Tests.** `test_shards_open_without_*` in `tests/network`, which failed before, `SliceThreadFaults.AServerWhoseSliceMessagesAreLost*` and `SliceThreadFaults.AnOwnerThatGetsNoSliceMessages*`.

@@ -4,7 +4,6 @@
 
 #include "node/small_region.h"
 #include "session/service.h"
-#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -50,8 +49,9 @@ class SliceThreadFaults : public SmallRegion {
 
   SliceThreadFaults() {
     filter = [this](NodeId from, NodeId to, const wire::Envelope& message) {
-      const bool is_unread = message.has_slice() && to.role == Role::kAllocator &&
-                             (threads.at(to.index).is_stopped || from == unheard);
+      const bool is_unread =
+          message.has_slice() && to.role == Role::kAllocator &&
+          (threads.at(to.index).is_stopped || from == unheard || to == unheard || !hears_any);
       return !is_unread && !cuts.contains({from, to}) && !cuts.contains({to, from});
     };
     start(allocators, {.bootstrap = bootstrap_of(small_region(), unix_ms())});
@@ -80,6 +80,8 @@ class SliceThreadFaults : public SmallRegion {
 
   std::size_t shards_of(int replica) { return a(replica).allocator->owned_shards(now).count(); }
 
+  std::uint64_t leases_won(int server) { return s(server).server->status(now).counters.leases_won; }
+
   bool are_all_served() {
     ShardSet served;
     for (const Thread& thread : threads) {
@@ -92,6 +94,7 @@ class SliceThreadFaults : public SmallRegion {
   std::array<Thread, 3> threads{Thread(a(0)), Thread(a(1)), Thread(a(2))};
   std::set<std::pair<NodeId, NodeId>> cuts;
   std::optional<NodeId> unheard;  // Its slice messages are lost.
+  bool hears_any = true;
 };
 
 TEST_F(SliceThreadFaults, AStuckRelayIsLeftForAnother) {
@@ -137,20 +140,38 @@ TEST_F(SliceThreadFaults, EveryAllocatorNamesAStuckThreadThoughItHasNoShard) {
 }
 
 TEST_F(SliceThreadFaults, EveryAllocatorNamesAnOwnerThatCannotOpen) {
-  unheard = servers[0];
+  hears_any = false;
   threads[0].is_stopped = true;
   play(3s);
   for (const Thread& thread : threads)
     EXPECT_THAT(thread.host.allocator->problems(now), Contains(HasSubstr("a1 cannot open its shards")));
 }
 
-TEST_F(SliceThreadFaults, KnownIssueAServerWhoseSliceMessagesAreLostKeepsShardsClosed) {
+TEST_F(SliceThreadFaults, AServerWhoseSliceMessagesAreLostLosesOneLeaseAndKeepsNoShardClosed) {
   unheard = servers[0];
-  stall(0, 400ms, 3s);
-  known_issue::fails("stuck-relay-closes-shards", [&] { EXPECT_TRUE(are_all_served()); });
-  kill({servers[0]});
+  threads[0].is_stopped = true;
+  for (const Duration span : {1600ms, 5000ms}) {
+    play(span);
+    EXPECT_TRUE(are_all_served());
+  }
+  EXPECT_THAT((std::array{leases_won(0), leases_won(1), leases_won(2)}), ElementsAre(2, 1, 1));
+  EXPECT_FALSE(s(0).server->ready(now));
+  unheard.reset();
   play(1s);
+  EXPECT_TRUE(s(0).server->ready(now));
+}
+
+TEST_F(SliceThreadFaults, AnOwnerThatGetsNoSliceMessagesLosesItsShardsAndCostsNoLease) {
+  unheard = allocators[1];
+  threads[0].is_stopped = true;
+  play(2s);
+  EXPECT_EQ(shards_of(1), 0);
   EXPECT_TRUE(are_all_served());
+  play(60s);
+  int served = 0;
+  for (int tenth = 0; tenth < 600; ++tenth, play(100ms)) served += are_all_served() ? 1 : 0;
+  EXPECT_GT(served, 570);
+  EXPECT_THAT((std::array{leases_won(0), leases_won(1), leases_won(2)}), ElementsAre(1, 1, 1));
 }
 
 }  // namespace

@@ -138,6 +138,10 @@ class AllocatorNode::Parts {
     lease.set_slice_load(std::move(load));
     share_reach(now);
     lease.set_slice_lag(slices.lag(now));
+    if (config.region().level >= kSecondLevel) {
+      const SliceService::Overdue overdue = slices.overdue();
+      lease.set_overdue(now, overdue.servers, overdue.most);
+    }
     for (SliceThreadId thread = 0; thread < slices.thread_count(); ++thread)
       lease.set_slice_stalls(now, thread, slices.thread(thread).stalls().total());
   }

@@ -25,6 +25,11 @@ class Opening {
     return server < awaited_.size() && awaited_[server].has_value();
   }
 
+  // Neither its greeting nor the end of its lease is known.
+  [[nodiscard]] bool is_held_up_by(ServerIndex server) const {
+    return awaits(server) && awaited_[server].value_or(Awaited{}).lease_ends == kNever;
+  }
+
   // These ignore a server that is not awaited. After a greeting, the ledgers cover it from `known_from` on.
   void note_short_lease_end(ServerIndex server, Instant ended_by);
   bool note_lease_end(ServerIndex server, Instant ended_by);  // Returns whether that is news.

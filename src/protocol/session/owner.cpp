@@ -15,7 +15,8 @@ constexpr Duration kReplanDelay = 10ms;
 
 Owner::Owner(Instant now, const OwnerLease& owner_lease, Shard shard, const Region& region,
              const std::vector<GroupLimits>& limits, Links& links, OwnerStats& stats, Planner chosen)
-    : ballot_(owner_lease.ballot),
+    : began_(now),
+      ballot_(owner_lease.ballot),
       shard_(shard),
       roster_version_(region.roster_version),
       links_(&links),
@@ -43,6 +44,7 @@ void Owner::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
   }
   for (const Silence& silence : owner_lease.silences) take_silence(now, silence);
   for (const Silence& silence : owner_lease.short_silences) take_short_silence(now, silence);
+  lay_blame(now);
 }
 
 // The default slice stays as it is, and servers use the smaller of that and the new roster's. A server

@@ -51,6 +51,17 @@ class Owner final : private FleetView {
   // The longest debt that a pool has needed since the last call.
   [[nodiscard]] Duration take_needed_token_debt() { return std::exchange(terms.needed_token_debt, {}); }
 
+  // Whose fault it is that servers have owed it a greeting or an answer for longer than a dead one holds its
+  // shares.
+  struct alignas(4) Blame {
+    ServerIndex server = 0;  // One of them, if the others answer. Each shard picks another.
+    bool has_server = false;
+    bool own_paths = false;  // Most do not.
+
+    bool operator==(const Blame&) const = default;
+  };
+  [[nodiscard]] Blame blame() const { return blame_; }
+
   [[nodiscard]] bool is_open() const { return terms.known_since != kNever; }
   [[nodiscard]] Accounts& accounts() { return accounts_; }
 
@@ -70,6 +81,7 @@ class Owner final : private FleetView {
     Instant void_through = kLongAgo;     // Sessions offered by then belong to a lease that is over.
     Instant short_lease_heard = kNever;  // When it last named one.
     Instant heard_at = kLongAgo;
+    Instant answered_at = kLongAgo;  // It acknowledged something then.
     bool was_overdue = false;
     bool was_prompt = true;                     // It has answered in time since it was last overdue.
     Duration late_by{};                         // The most of any one answer, since it has been overdue.
@@ -107,6 +119,7 @@ class Owner final : private FleetView {
   void take_batch(Instant now, ServerIndex server, const wire::SliceBatch& batch, Instant due);
   void take_receipts(Instant now, ServerIndex server, const wire::SliceBatch& batch);
   void take_asks(Instant now, ServerIndex server, const wire::SliceBatch& batch, Instant due);
+  void lay_blame(Instant now);
   void judge_reach(Instant now, ServerIndex server);
   void count_silence(Instant now, ServerIndex server, Duration length);
   void attend(Instant now, ServerIndex server);
@@ -119,6 +132,7 @@ class Owner final : private FleetView {
 
   void prefetch_session(int step, ServerIndex server) const;
 
+  Instant began_;
   Ballot ballot_;
   Shard shard_;
   std::uint64_t roster_version_;
@@ -132,6 +146,8 @@ class Owner final : private FleetView {
   Opening opening_;
   Duration longest_frame_gap_{};
   Instant replan_at_ = kNever;  // When to plan every cap again, as less is withheld now.
+  Blame blame_;
+  Instant next_blame_at_ = kLongAgo;
   Accounts accounts_;
   TokenServer tokens_;
 

@@ -29,7 +29,10 @@ void Owner::receive(Instant now, NodeId from, const wire::SliceBundle& bundle,
   peer.stream->receive(now, bundle, frame, [&](const wire::SliceBatch& batch, Instant due) {
     take_batch(now, server, batch, due);
   });
-  peer.was_prompt |= is_prompt && peer.stream->acknowledged() > acknowledged;
+  if (peer.stream->acknowledged() > acknowledged) {
+    peer.was_prompt |= is_prompt;
+    peer.answered_at = now;
+  }
   judge_reach(now, server);
   timers_.wake(server, peer, now + tuning::kOverdue);
 }
@@ -126,6 +129,35 @@ void Owner::take_asks(Instant now, ServerIndex server, const wire::SliceBatch& b
       send(now, server, Answer{.ask = id});
     }
   }
+}
+
+// An idle server shows that its path works only if it is asked.
+void Owner::lay_blame(Instant now) {
+  if (now < next_blame_at_) return;
+  next_blame_at_ = now + kLeaseLength / 8;
+  blame_ = {};
+  const Instant long_ago = now - kLeaseLength - kGraceLength;
+  std::vector<ServerIndex> overdue;
+  std::ranges::copy_if(roster, std::back_inserter(overdue), [&](ServerIndex server) {
+    if (peers_[server].live) return peers_[server].stream->overdue_at() < long_ago;
+    return opening_.is_held_up_by(server) && began_ + backlog < long_ago;
+  });
+  if (overdue.empty()) return;
+  std::size_t in_time = 0;
+  std::size_t answering = 0;
+  for (const ServerIndex server : roster) {
+    const Peer& peer = peers_[server];
+    if (!peer.live || now >= peer.stream->overdue_at()) continue;
+    ++in_time;
+    if (peer.answered_at > long_ago) {
+      ++answering;
+    } else if (peer.stream->drained()) {
+      batch(server, now);
+    }
+  }
+  blame_ = {.server = overdue[shard_.id % overdue.size()],
+            .has_server = answering >= overdue.size(),
+            .own_paths = in_time < overdue.size()};
 }
 
 void Owner::judge_reach(Instant now, ServerIndex server) {

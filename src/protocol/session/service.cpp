@@ -177,6 +177,17 @@ bool SliceService::allocating() const {
   return owns;
 }
 
+SliceService::Overdue SliceService::overdue() const {
+  Overdue overdue;
+  for (ShardId shard = 0; shard < map_.count; ++shard) {
+    if (records_[shard].ballot == 0) continue;
+    const Owner::Blame blame = keepers_[shard].figures().blame.get();
+    if (blame.has_server) overdue.servers.insert(blame.server);
+    overdue.most |= blame.own_paths;
+  }
+  return overdue;
+}
+
 OwnerStats SliceService::stats() const {
   OwnerStats sum;
   for (const ShardKeeper& keeper : keepers_) {

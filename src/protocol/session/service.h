@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "session/threads/placement.h"
@@ -70,6 +71,13 @@ class SliceService {
   // Whether this replica owns shards, and knows enough of what the servers hold to hand out shares.
   [[nodiscard]] bool allocating() const;
   [[nodiscard]] OwnerStats stats() const;
+
+  // See Owner::Blame.
+  struct Overdue {
+    std::set<ServerIndex> servers;
+    bool most = false;
+  };
+  [[nodiscard]] Overdue overdue() const;
 
   // Null if it has none, or has yet to read a change. No slice thread may be running.
   [[nodiscard]] const Account* account(CapId cap) const { return keepers_[map_.shard_of(cap)].account(cap); }

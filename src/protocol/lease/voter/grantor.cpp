@@ -192,7 +192,7 @@ void Grantor::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& hear
   const auto echoed = stamper_.read(now, heartbeat.echo());
   const bool fresh = echoed && now - *echoed < kEchoLife;
   const bool eligible = (open_ || now >= start_ + kLongestStartWait) && (behind || roster_.is_active(from));
-  const bool counts = fresh && eligible && heartbeat.renew();
+  const bool counts = fresh && eligible && heartbeat.renew() && now >= record.refused_until;
   const Duration late = lateness(now, record, heartbeat.stamp());
   if (fresh) note(now, *echoed, record, heartbeat);
   if (fresh && now - std::exchange(record.broadcast, kLongAgo) < kLeaseLength) note_false_alarm(now);

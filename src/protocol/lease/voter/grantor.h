@@ -31,6 +31,7 @@ struct ServerRecord {
   Instant reported = kLongAgo;       // When an owner was last told that it is silent.
   Instant waivable_from = kLongAgo;  // The last such time before a heartbeat that counted.
   Instant short_until = kLongAgo;    // No heartbeat that it counted gives a short lease beyond this.
+  Instant refused_until = kLongAgo;  // See Grantor::refuse().
   Instant echoed = kLongAgo;         // The heartbeat was sent after this.
   std::uint64_t newest_counted = 0;  // The server's stamp, as are the next two.
   std::uint64_t first_counted = 0;   // A recent one, after the last silence that may have gone into a proof.
@@ -104,6 +105,12 @@ class Grantor {
   void remind_through_all(Instant now, std::uint16_t server);
 
   void on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat);
+
+  // Counts none of its heartbeats for a lease's length. A path may pass those and no slice messages, and an
+  // owner can then learn what the server holds only by the end of its lease.
+  void refuse(Instant now, std::uint32_t server) {
+    if (server < records_.size()) records_[server].refused_until = now + kLeaseLength;
+  }
 
   // All that a server outside the roster is told, so that it fetches the table which says so.
   void tell_version(Instant now, NodeId to, const wire::Heartbeat& heartbeat);

@@ -71,6 +71,12 @@ void LeaseService::set_version(std::uint64_t version) {
   introductions_.set_version(version);
 }
 
+void LeaseService::set_overdue(Instant now, const std::set<std::uint16_t>& servers, bool most) {
+  if (!std::ranges::includes(overdue_, servers)) announce_soon(now);
+  overdue_ = servers;
+  are_most_overdue_ = most;
+}
+
 void LeaseService::set_consensus(Instant now, bool current, std::optional<NodeId> leader) {
   lineup_.set_leader(leader);
   if (std::exchange(current_, current) != current) settle(now);
@@ -134,6 +140,7 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
                   presence.takes_offers(), level_from_wire(presence.newest_level())});
     lag_.shown(now, presence.version(), version_);
     if (presence.serving()) reach_.note(now, from, presence.unreached(), roster_.servers());
+    for (const std::uint32_t server : presence.overdue()) grantor_.refuse(now, server);
     watch_.on_presence(now, presence);
     watch_.note_placement(now, from, presence.placement());
   }
@@ -197,7 +204,7 @@ void LeaseService::settle(Instant now) {
 void LeaseService::judge_placement(Instant now) {
   has_stragglers_ = grantor_.has_stragglers(now);
   // If every replica's threads are stuck, as after one huge change, none outdoes another, and nothing moves.
-  const bool is_stuck = slice_lag_ > lease::kLeastPatience;
+  const bool is_stuck = slice_lag_ > lease::kLeastPatience || are_most_overdue_;
   grantor_.promises().set_stuck(is_stuck);
   const bool is_unfit = being_removed_ || lag_.is_behind(now, version_) || is_stuck;
   placement_ = is_unfit ? 0 : grantor_.sum_of_grades(now);
@@ -289,6 +296,10 @@ void LeaseService::announce(Instant now) {
   presence.set_newest_level(level_to_wire(newest_level()));
   if (slice_load_.threads() > 0) *presence.mutable_slice_load() = slice_load_;
   presence.set_placement(has_caught_up() && leave_by_ == kNever ? placement_ : 0);
+  for (const std::uint16_t server : overdue_) {
+    presence.add_overdue(server);
+    grantor_.refuse(now, server);
+  }
   if (presence.serving()) {
     std::vector<NodeId> unreached = roster_.servers();
     std::erase_if(unreached, [&](NodeId server) { return now < record(server).heard + kUnreachedAfter; });

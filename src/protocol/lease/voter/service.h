@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -63,6 +64,10 @@ class LeaseService {
     stalls_.note_slice_thread(now, thread, total);
   }
   void note_other_work(Instant now) { stalls_.note(now); }
+
+  // Every replica is to refuse these servers' heartbeats: see Grantor::refuse(). If it is `most` servers that
+  // do not answer its shards, other replicas take those over.
+  void set_overdue(Instant now, const std::set<std::uint16_t>& servers, bool most);
 
   // It only passes this on to the other replicas.
   void set_digest(std::uint64_t digest) { digest_ = digest; }  // Of the configuration at that version.
@@ -144,6 +149,8 @@ class LeaseService {
 
   lease::StallMeter stalls_;
   Duration slice_lag_{};
+  std::set<std::uint16_t> overdue_;
+  bool are_most_overdue_ = false;
   lease::Placement placement_ = 0;
   bool has_stragglers_ = false;
   bool takes_offers_ = false;

@@ -102,6 +102,7 @@ void ShardKeeper::publish() {
   figures_.open_under.update(owner_ && owner_->is_open() ? last_ballot_ : 0);
   figures_.slice_entries.update(stats_.slice_entries);
   figures_.token_entries.update(stats_.token_entries);
+  figures_.blame.update(owner_ ? owner_->blame() : Owner::Blame{});
   if (!owner_) return;
   const Duration debt = owner_->take_needed_token_debt();
   for (Duration known = needed_token_debt_; debt > known;) {

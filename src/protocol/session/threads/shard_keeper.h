@@ -26,6 +26,7 @@ class ShardKeeper {
     Published<std::uint64_t> slice_entries;
     Published<std::uint64_t> token_entries;
     Published<std::uint64_t> messages;  // Received.
+    Published<Owner::Blame> blame;
   };
 
   // `planner` must outlive it.
