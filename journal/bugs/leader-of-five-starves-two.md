@@ -11,7 +11,7 @@ A review found it by reading, and a simulated test confirmed it. Of five replica
 ## Fix
 
 When too few can be fed, the leader also sends the starved followers' appends through one that has the entry, by the existing detours, and they answer and forward writes that way. A detour only repeats messages, so no safety rule changes.
-It lasts a minute. A follower that is behind gets one only after 5 s without progress. The offsets of its snapshot pulls count as progress.
+A follower that is behind gets one only after 5 s without progress. The offsets of its snapshot pulls count as progress.
 
 ## Tests
 
@@ -26,7 +26,10 @@ It lasts a minute. A follower that is behind gets one only after 5 s without pro
 
 ## Cost and what is left
 
-While the fault lasts, one write each minute waits a second, or up to 5 s if it is large, and may then time out. The first write after the fault fails if the starved were already behind. `PoorStreams.KnownIssueAWriteEachMinute*` bounds it.
+The first write after the fault waits a second, or up to 5 s if it is large, and fails if the starved were already behind.
+
+At first the detour ended after a minute, so one write each minute waited again. It now lasts until a minute after the others are a majority without it, and entries go twice until then, even over a mended path.
+`PoorStreams.OnlyTheFirstWriteWaits*` was an expected failure.
 
 ## Review
 

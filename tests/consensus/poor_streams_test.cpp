@@ -1,6 +1,5 @@
 // Paths on which datagrams pass, while streams are slow or stuck.
 #include "consensus/fixture.h"
-#include "support/known_issue.h"
 
 namespace tidegate::consensus {
 namespace {
@@ -83,7 +82,7 @@ TEST_F(PoorStreams, ALeaderWhoseAppendsDoNotArriveIsReplaced) {
 }
 
 // The starved are no majority, but neither are the leader and the one follower that it can feed.
-TEST_F(PoorStreams, KnownIssueAWriteEachMinuteWaitsWhileALeaderOfFiveFeedsOneFollower) {
+TEST_F(PoorStreams, OnlyTheFirstWriteWaitsWhileALeaderOfFiveFeedsOneFollower) {
   World& world = begin({.replicas = 5});
   const auto is_cut = [&](NodeId one, NodeId other) {
     return one == a(leader) && (other == a((leader + 1) % 5) || other == a((leader + 2) % 5));
@@ -98,8 +97,7 @@ TEST_F(PoorStreams, KnownIssueAWriteEachMinuteWaitsWhileALeaderOfFiveFeedsOneFol
     slow += !writes(leader) || world.now() > start + 500ms ? 1 : 0;
   }
   world.filter = nullptr;
-  EXPECT_LE(slow, 3);
-  known_issue::fails("leader-of-five-starves-two", [&] { EXPECT_LE(slow, 1); });
+  EXPECT_LE(slow, 1);
 }
 
 TEST_F(PoorStreams, ALeaderOfFiveSavesChangesIfOneFollowerIsDownAndTwoAreStarved) {

@@ -343,6 +343,10 @@ void Leadership::watch_detours(Instant now) {
   const auto reached_directly = [&](NodeIndex voter) { return reached(voter) && !detours_.in_use(voter); };
   if (is_majority(reached) && !is_majority(reached_directly) && transferee(now, &Follower::can_lead))
     transfer_leadership(now, "it reaches a majority only through another replica");
+  const auto fed_directly = [&](NodeIndex voter) {
+    return reached(voter) && !detours_.relays_appends(voter);
+  };
+  if (!is_majority(fed_directly)) detours_.keep_relaying_appends();
 }
 
 // Heartbeats are datagrams, and may pass where the stream of appends does not. Nobody then has the whole log,

@@ -19,7 +19,7 @@ constexpr Duration kStuckAfter = 300ms;
 constexpr Duration kUnheardAfter = 100ms;
 constexpr Duration kDetourLife = 150ms;
 
-// Nothing shows that the direct stream works again. If it does not, one write is held up after this time.
+// Nothing shows that the direct stream works again. So such a detour ends this long after it was last needed.
 constexpr Duration kAppendDetourLife = 60s;
 
 }  // namespace
@@ -75,8 +75,7 @@ void Detours::send(NodeId to, const wire::Envelope& envelope) {
   outbox_.send(to, envelope);
   if (to.role != Role::kAllocator) return;
   const Message& message = envelope.consensus();
-  const bool starved =
-      (message.has_append() || message.has_snapshot_chunk()) && now_ < peers_[to.index].append_relay_until;
+  const bool starved = (message.has_append() || message.has_snapshot_chunk()) && relays_appends(to.index);
   std::vector<NodeIndex> relays;
   if (seems_unheard(to.index, message)) {
     for (const auto& [replica, peer] : peers_) {
@@ -107,6 +106,17 @@ void Detours::post(NodeIndex to, const wire::Detour& detour) {
 void Detours::relay_appends(NodeIndex replica, NodeIndex relay) {
   peers_[replica].append_relay = relay;
   peers_[replica].append_relay_until = now_ + kAppendDetourLife;
+}
+
+bool Detours::relays_appends(NodeIndex replica) const {
+  const auto peer = peers_.find(replica);
+  return peer != peers_.end() && now_ < peer->second.append_relay_until;
+}
+
+void Detours::keep_relaying_appends() {
+  for (const auto& [replica, peer] : peers_) {
+    if (relays_appends(replica)) relay_appends(replica, peer.append_relay);
+  }
 }
 
 bool Detours::in_use(NodeIndex replica) const {

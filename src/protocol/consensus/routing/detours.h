@@ -36,6 +36,8 @@ class Detours final : public Outbox {
   // For a while, appends and snapshots for a replica that is heard directly also go through `relay`, and it
   // answers that way.
   void relay_appends(NodeIndex replica, NodeIndex relay);
+  [[nodiscard]] bool relays_appends(NodeIndex replica) const;
+  void keep_relaying_appends();
 
   [[nodiscard]] bool in_use(NodeIndex replica) const;
 
