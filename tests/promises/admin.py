@@ -204,6 +204,14 @@ def read_events(client: Client, record: Record, cursor: str, writers: list[threa
             time.sleep(0.2)
 
 
+def watch_status(client: Client, record: Record) -> None:
+    while (asked := time.time()) < record.end:
+        status, answer, _ = client.call('GET', '/v1/status')
+        if status == 200 and client.attempts == 1:
+            record.statuses.append((asked, answer['problems']))
+        time.sleep(0.25)
+
+
 def fill_history(client: Client, name: str) -> None:
     """Changes one group until the region has as many changes as it keeps."""
     for serial in itertools.count():

@@ -499,6 +499,7 @@ def judge(record: Record, packets: list[Packets]) -> Verdict:
                               ('saved changes', history.lost_changes(record)),
                               ('events', history.wrong_events(record)),
                               ('changes go on', service.refusals(record, checks.timeline)),
+                              ('status', service.wrong_status(record, checks.timeline, checks.first_packet)),
                               ('packets', (f'{count} {what}' for what, count in record.oddities.items()))):
         for finding in findings:
             checks.verdict.broken[promise].append(finding)

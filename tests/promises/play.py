@@ -72,6 +72,7 @@ def play(options: argparse.Namespace, region: Region) -> None:
                                     args=(client('changes'), record, moments)))
     threads.append(threading.Thread(target=admin.read_events, daemon=True,
                                     args=(client('events'), record, cursor, list(threads))))
+    threads.append(threading.Thread(target=admin.watch_status, daemon=True, args=(client('status'), record)))
     for thread in threads:
         thread.start()
     injector = Injector(region, client, record, fleet)

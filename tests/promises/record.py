@@ -106,6 +106,8 @@ class Record:
     held_back: list[str] = field(default_factory=list)
     # Answers from the servers' /readyz: when it was asked and answered, the server, and whether it was ready.
     probes: list[tuple[float, float, int, bool]] = field(default_factory=list)
+    # Answers to `status`: when it was asked, and the problems that it named.
+    statuses: list[tuple[float, list[str]]] = field(default_factory=list)
     # When a node had waited for a core, which, and for how long.
     waits: list[tuple[float, str, float]] = field(default_factory=list)
     # The servers of each zone, if the region tolerates a dead zone.

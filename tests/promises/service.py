@@ -1,6 +1,6 @@
-"""Checks that changes are accepted, and that servers tell routers the truth."""
+"""Checks that changes are accepted, and that servers tell routers and operators the truth."""
 
-from typing import Iterator
+from typing import Callable, Iterator
 
 import reach
 from record import Record
@@ -10,6 +10,8 @@ SETTLES = 2.0
 FALLS = 0.8
 # The clients try replicas at random, and wait out those that are paused or cut off.
 LONG_ENOUGH = 4.0
+# What has failed for this long must be in `status`, and a call for that is answered within the second.
+SHOWS_WITHIN, STATUS_TAKES = 3.0, 0.7
 
 
 def refusals(record: Record, timeline: list[reach.Period]) -> Iterator[str]:
@@ -21,6 +23,24 @@ def refusals(record: Record, timeline: list[reach.Period]) -> Iterator[str]:
         if period.writable and tried and end - begin >= LONG_ENOUGH:
             if not any(begin < at < end for at in saved):
                 yield f'no write was saved from {begin - record.start:.3f} to {end - record.start:.3f} s'
+
+
+def wrong_status(record: Record, timeline: list[reach.Period],
+                 first_packet: Callable[[int, float], float]) -> Iterator[str]:
+    saved = [call.done for call in record.calls if call.write and call.status // 100 == 2]
+    for asked, problems in record.statuses:
+        begin, end = asked - SHOWS_WITHIN, asked + STATUS_TAKES
+        if begin < record.start or record.end < end:
+            continue
+        periods = [period for period in timeline if period.begin < end and begin < period.end]
+        when = f'at {asked - record.start:.3f} s: {problems}'
+        for server in set(range(record.servers)).difference(*(period.absent for period in periods)):
+            if first_packet(server, begin) > end and f's{server}' not in ' '.join(problems).split():
+                yield f's{server} forwards nothing, and is not named {when}'
+        # On slow disks and paths, the clients give up sooner than a command would.
+        is_clear = all(period.writable or period.no_quorum for period in periods)
+        if is_clear and not problems and not any(begin < at < end for at in saved):
+            yield f'no write is saved, and it is healthy {when}'
 
 
 def wrong_readiness(record: Record, timeline: list[reach.Period]) -> Iterator[tuple[int, float, str]]:

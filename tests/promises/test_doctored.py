@@ -310,6 +310,16 @@ class Doctored(unittest.TestCase):
             self.record.probes = [(at, at, 1, not ready)]
             self.expect({'readiness'}, rate)
 
+    def test_status_that_hides_a_failure(self) -> None:
+        def rate(at: float, server: int) -> float:
+            return 0.98 if at < 4.2 else 1.3 * (server != 1)
+        self.record.faults = [cut(4, 's1')]
+        self.record.statuses = [(8, ['without a lease: s1'])]
+        self.expect(set(), rate)
+        for status in (8, ['without a lease: s2']), (3.1, []):
+            self.record.statuses = [status]
+            self.expect({'status'}, rate)
+
     def test_cordoned_server_must_forward(self) -> None:
         self.record.faults = [Fault(1, 1.01, 'cordon', ['s1'])]
         self.expect({'floor'}, lambda at, server: 0.98 * (at < 1 or server != 1))

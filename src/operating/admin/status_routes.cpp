@@ -184,6 +184,12 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
                [](const Json& node) { return node["healthy"] == false; });
     name_any(allocators, "joining, but out of touch with the leader or behind it",
              [](const Json& node) { return node["state"] == "joining" && node["healthy"] == false; });
+  } else {
+    name_any(allocators, "allocators that " + self + " does not hear", [&](const Json& node) {
+      return std::ranges::any_of(overview.fleet.replicas, [&](const FleetReplica& replica) {
+        return node["id"] == to_string(replica.id) && !is_self(node) && !is_heard(replica.last_heard);
+      });
+    });
   }
   for (const FleetReplica& replica : overview.fleet.replicas) {
     if (replica.trusts_disk) problems.push_back(to_string(replica.id) + " still runs with --trust-disk");

@@ -351,7 +351,7 @@ std::string RestartGate::problem() const {
   if (voters_.empty()) return "the data directory is empty, and no other replica has answered with a region";
   if (min_log_) {
     return absl::StrCat("catching up: the log ends at entry ", log_.last_index(),
-                        ", and others have seen entry ", min_log_->index);
+                        ", and others have seen entry ", min_log_->index, hint_at_loss());
   }
   if (const std::optional<NodeIndex> sponsor = orderly_stop_.awaited_sponsor())
     return absl::StrCat(
@@ -370,6 +370,16 @@ std::string RestartGate::problem() const {
                       ", or for a majority of replicas and most of the servers that ran with them (three "
                       "quarters, if they have restarted)",
                       silent_witnesses());
+}
+
+std::string RestartGate::hint_at_loss() const {
+  const Position held = std::max(log_.last(), longest_log());
+  for (const auto& [server, evidence] : testimonies_) {
+    if (evidence.position <= held || leader_answered()) continue;
+    return absl::StrCat("; no replica in reach holds what s", server,
+                        " has seen, so start one on a newer disk, or see docs/recovery.md");
+  }
+  return {};
 }
 
 std::string RestartGate::silent_witnesses() const {

@@ -101,6 +101,7 @@ class RestartGate {
   [[nodiscard]] std::size_t count_replicas(Instant now, Term term) const;
   [[nodiscard]] bool replicas_reached(Instant now, Term term) const;
   [[nodiscard]] bool leader_answered() const;
+  [[nodiscard]] std::string hint_at_loss() const;
   [[nodiscard]] std::string silent_witnesses() const;
 
   const ReplicaOptions& options_;

@@ -1,0 +1,77 @@
+"""Control paths that pass only some messages, and nodes that return to a region which has changed.
+
+Usage: test_control_paths.py TIDEGATE_PROGRAM [TEST]
+"""
+import random
+
+from network import eventually
+from operated_region import (ALLOCATORS, CONTROL_PORT, DESTINATIONS, SOUND, OperatedRegion, host_of, main)
+
+# The body of a frame begins after UDP's header and two bytes of its own.
+SLICE_MESSAGES = f"udp dport {CONTROL_PORT} @th,80,8 0x12"
+
+
+class ControlPaths(OperatedRegion):
+    def expect_changes_and_a_table_to_reach_s0(self):
+        draw = random.Random(1)
+        members = " ".join(f"2001:db8:{i:x}:{draw.getrandbits(16):x}::1" for i in range(3000))
+        self.tidegate(f"group set big --cap blocked --members {DESTINATIONS['free']} {members} --wait")
+        self.await_traffic({"capped"})
+        self.kill("s0")
+        self.start("s0")
+        self.await_traffic({"capped"})
+
+    def test_servers_follow_changes_though_a_firewall_drops_their_tcp(self):
+        self.drop(f"ip daddr 127.0.2.0/24 tcp dport {CONTROL_PORT}")
+        self.expect_changes_and_a_table_to_reach_s0()
+        eventually(lambda: "TCP does not reach them: s0 s1 s2" in "".join(self.problems()), 20)
+        self.mend()
+        self.await_health()
+
+    def test_or_a_narrow_link_drops_its_long_segments(self):
+        self.drop("ip daddr 127.0.2.0/24 meta length > 1280")
+        self.expect_changes_and_a_table_to_reach_s0()
+
+    def test_shards_open_without_a_server_whose_messages_about_shares_are_lost(self):
+        self.drop(f"ip saddr {host_of('s0')} {SLICE_MESSAGES}")
+        self.kill(*ALLOCATORS[1:])
+        self.start(*ALLOCATORS[1:])
+        eventually(lambda: self.problems() == ["leased but not ready: s0"], 20)
+        for node in ALLOCATORS:
+            self.restart_in_turn(node)
+            eventually(lambda: self.problems() == ["leased but not ready: s0"], 20)
+        self.mend()
+        self.await_health()
+
+    def test_a_new_allocator_learns_from_the_others_where_a_server_has_moved(self):
+        self.write_file(moved={"s0": "127.0.3.10"})
+        self.stop(*self.nodes)
+        self.start(*ALLOCATORS, "s1", "s2", "s0")
+        self.await_health()
+        self.kill("s0")
+        self.write_file([*ALLOCATORS, "a3"])
+        self.start("a3")
+        self.tidegate(f"fleet add a3 {host_of('a3')}:{CONTROL_PORT}")
+        self.kill("a0")
+        self.write_file([*ALLOCATORS, "a3"], moved={"s0": "127.0.3.10"})
+        self.start("s0")
+        self.await_traffic(SOUND)
+
+    def test_a_server_returns_when_every_node_that_it_knows_is_gone(self):
+        self.drop(f"ip saddr {host_of('s0')}", f"ip daddr {host_of('s0')}")
+        allocators = list(ALLOCATORS)
+        for old, new in zip(ALLOCATORS, ["a3", "a4", "a5"]):
+            allocators.append(new)
+            self.write_file(allocators)
+            self.start(new)
+            self.tidegate(f"fleet replace {old} {new} {host_of(new)}:{CONTROL_PORT}")
+            self.kill(old)
+            allocators.remove(old)
+        self.kill("s1", "s2")
+        self.expect_problem("without a lease: s0")
+        self.mend()
+        self.await_traffic(SOUND, ["s0"])
+
+
+if __name__ == "__main__":
+    main()
