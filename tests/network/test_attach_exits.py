@@ -10,13 +10,16 @@ import sys
 import time
 import unittest
 
-from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_link, skip_without_bpf, slow_down,
-                             speed_up)
+from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program, lay_link,
+                             skip_without_bpf, slow_down, speed_up)
 from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, Flow, TaggedFlow, answers,
                    fullest_second, socket_on, socket_pair)
 from layouts import bridge_over, on_router
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
+
+# return protocol == htons(ETH_P_IPV6) ? TCX_DROP : TCX_NEXT
+DROP_IPV6 = "6112100000000000 b7000000ffffffff 5502010086dd0000 b700000002000000 9500000000000000"
 
 
 class Bills(RouterTest):
@@ -83,16 +86,35 @@ class Bills(RouterTest):
 
     def test_does_not_bill_what_a_queue_refuses_while_nobody_watches_it(self):
         self.lay("10Gbps")
-        run("tc qdisc add dev wan0 root bfifo limit 1000", "router")  # ARP fits.
-        time.sleep(0.5)  # Until a new queue is no longer traced.
-        with self.thread_paused("queues"):  # As when it waits for the kernel's lock.
-            time.sleep(0.3)
-            with Flow(MEMBERS[0], CAP) as lost:
-                eventually(lambda: lost.sent > 300)
-        run("tc qdisc delete dev wan0 root", "router")
-        with Flow(MEMBERS[0], CAP) as flow:
-            eventually(lambda: flow.times)
+        run(f"tc qdisc add dev wan0 root bfifo limit {LENGTH + 50}", "router")
+        lost = Flow(MEMBERS[0], CAP)
+        lost.padding += bytes(80)
+        with Flow(MEMBERS[0], CAP / 10) as flow:
+            time.sleep(0.5)  # Until a new queue is no longer traced.
+            with self.thread_paused("queues"):  # As when it waits for the kernel's lock.
+                time.sleep(0.3)
+                with lost:
+                    eventually(lambda: lost.sent > 300)
         self.expect_bill("egress", flow)
+
+    def test_does_not_bill_the_few_packets_that_an_outgoing_filter_drops(self):
+        self.lay("10Gbps")
+        time.sleep(3)  # Until the gap of the start has closed.
+        before = self.gap_seconds()
+        self.assertTrue(answers("router", OUTSIDE[1]))
+        attach_program("wan0", "egress", DROP_IPV6)
+        with Flow(MEMBERS[0], CAP) as flow, Flow(MEMBERS[1], CAP / 100):
+            time.sleep(1)
+        self.expect_bill("egress", flow)
+        self.assertEqual(self.gap_seconds(), before)
+
+    def test_a_program_that_is_attached_under_traffic_is_a_gap(self):
+        self.lay("10Gbps")
+        with Flow(MEMBERS[1], CAP / 100):
+            time.sleep(3)
+            before = self.gap_seconds()
+            attach_program("wan0", "egress", DROP_IPV6)
+            eventually(lambda: self.gap_seconds() > before, 10)
 
     def test_known_issue_does_not_bill_what_a_queue_takes_and_drops_later(self):
         self.lay("10Gbps")

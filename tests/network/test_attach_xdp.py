@@ -123,7 +123,7 @@ class InTheDriver(XdpTest):
             run(f"sysctl -w net.ipv4.{setting}", "router")
             self.expect_path(FAR[0], path)
 
-    def test_spreads_flows_over_equal_routes(self):
+    def test_spreads_flows_over_equal_routes_as_the_kernel_does(self):
         self.lay("10Gbps")
         run("ip link add second link eth0 up type macvlan", "internet")
         run("ip address add 198.51.100.3/24 dev second", "internet")
@@ -135,11 +135,17 @@ class InTheDriver(XdpTest):
         def through_second():
             link = json.loads(run("ip -json -stats link show second", "internet"))[0]
             return link["stats64"]["rx"]["packets"]
-        self.expect_path(FAR[0], "driver")
-        before = through_second()
-        for last in range(1, 21):
+
+        def takes_second(last):
+            before = through_second()
             self.assertIsNotNone(self.path_to(f"203.0.113.{last}"))
-        self.assertTrue(10 <= through_second() - before <= 90)
+            return through_second() - before >= 5
+        self.expect_path(OUTSIDE[0], "driver")
+        ways = [takes_second(last) for last in range(1, 21)]
+        self.assertTrue(2 <= sum(ways) <= 18)
+        run("ip rule add fwmark 1 table 7", "router")
+        self.expect_path(OUTSIDE[0], "kernel")
+        self.assertEqual([takes_second(last) for last in range(1, 21)], ways)
 
     def test_finds_a_neighbour_that_has_changed_its_address(self):
         self.lay("10Gbps")

@@ -7,8 +7,10 @@ import contextlib
 import ipaddress
 import itertools
 import json
+import os
 import pathlib
 import random
+import re
 import socket
 import struct
 import sys
@@ -23,6 +25,7 @@ from network import ANYCAST, Network, enter_own_namespaces, eventually, health, 
 SIZE = 1250  # So that 10 Mbps is 1,000 packets a second.
 SO_RCVBUFFORCE, SO_TIMESTAMPNS = 33, 35
 SINK_PORT = 4790
+KERNEL = [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]]
 
 
 def lay_data_link():
@@ -49,6 +52,7 @@ def fullest_second(times):
 
 class Queues(unittest.TestCase):
     groups = 0
+    device = "out"  # That is shaped.
 
     def start(self, cap, next_hop="10.0.20.1", threads=1):
         point_at_sink(1, next_hop, threads)
@@ -85,7 +89,7 @@ class Queues(unittest.TestCase):
         try:
             while True:
                 datagram, stamps, _, _ = self.sink.recvmsg(2000, 64)
-                if len(datagram) > SIZE:
+                if len(datagram) > SIZE and datagram[6] == 1:  # The network.
                     seconds, nanos = struct.unpack("qq", stamps[0][2])
                     times.append(seconds + nanos / 1e9)
         except TimeoutError:
@@ -99,14 +103,15 @@ class Queues(unittest.TestCase):
         self.assertEqual(self.egress()["forwarded"]["bytes"], arrived * SIZE)
 
     def shape(self, rate, queue, only=""):
-        self.addCleanup(run, "tc qdisc del dev out root", "s1")
-        run("tc qdisc add dev out root handle 1: htb", "s1")
+        self.addCleanup(run, f"tc qdisc del dev {self.device} root", "s1")
+        run(f"tc qdisc add dev {self.device} root handle 1: htb", "s1")
         self.set_rate(rate)
-        run(f"tc qdisc add dev out parent 1:1 {queue}", "s1")
-        run(f"tc filter add dev out parent 1: u32 match ip dport {SINK_PORT} 0xffff {only} flowid 1:1", "s1")
+        run(f"tc qdisc add dev {self.device} parent 1:1 {queue}", "s1")
+        run(f"tc filter add dev {self.device} parent 1: u32 match ip dport {SINK_PORT} 0xffff {only} "
+            "flowid 1:1", "s1")
 
     def set_rate(self, rate):
-        run(f"tc class replace dev out parent 1: classid 1:1 htb rate {rate} quantum 1500", "s1")
+        run(f"tc class replace dev {self.device} parent 1: classid 1:1 htb rate {rate} quantum 1500", "s1")
 
     def check_cap_through(self, spoil, mend, seconds):
         sending = self.offer(2000, seconds + 4)
@@ -336,18 +341,45 @@ class Queues(unittest.TestCase):
         self.check_bill(self.sent)
         print("Known issue own-queue-drops-are-billed shows: dropped packets count as forwarded")
 
-    def test_known_issue_a_link_without_stamps_hides_a_stalled_queue_that_others_overtake(self):
-        self.hide_stamps()
-        self.start("10Mbps")
-        self.shape("1gbit", "pfifo limit 5000", only="match u8 0 0xc0 at 70")  # A quarter of each flow.
-        sending = self.offer(1999, 6)
+    def fullest_second_behind_a_hidden_class_that_others_overtake(self):
+        self.shape("1gbit", "pfifo limit 1000", only="match u32 0x100 0xffffff00 at 32")  # Network 1.
+        self.tunnels = self.tunnels[:1]
+        other_network = bytes.fromhex("0800000000000200 ffffffffffff 020000000001 0800 45000578 00000000"
+                                      "40fd0000 c6336401 c6336402") + bytes(1380)
+        sending = self.offer(2000, 5)
+
+        def overtake():
+            while not sending.done():
+                for _ in range(8):
+                    self.tunnels[0].sendto(other_network, (ANYCAST, 4789))
+                time.sleep(0.001)
+
+        self.enterContext(ThreadPoolExecutor(1)).submit(overtake)
         time.sleep(1.5)
-        self.set_rate("1mbit")
-        time.sleep(2)
+        self.set_rate("7mbit")
+        time.sleep(1.5)
         self.set_rate("1gbit")
         sending.result()
-        fullest = fullest_second(self.arrivals())
-        self.assertLessEqual(fullest, 1010 + self.sent / 4, "no more than the queue can have held")
+        return fullest_second(self.arrivals())
+
+    @unittest.skipIf(KERNEL < [6, 13], "it takes stamps with numbers")
+    def test_a_class_that_others_overtake_passes_no_cap_behind_encryption(self):
+        self.hide_stamps()
+        self.start("10Mbps")
+        self.assertLessEqual(self.fullest_second_behind_a_hidden_class_that_others_overtake(), 1010)
+
+    def test_known_issue_a_link_without_stamps_hides_a_stalled_queue_that_others_overtake(self):
+        self.device = "near"  # No driver lies between two macvlans.
+        self.addCleanup(run, "ip link del near", "s1")
+        self.addCleanup(run, "ip link del sibling")
+        run("ip link add sibling link far up type macvlan mode bridge")
+        run("ip link add near link far netns s1 type macvlan mode bridge")
+        run("ip link set near up", "s1")
+        run("ip address add 10.0.23.1/24 dev sibling")
+        run("ip address add 10.0.23.2/24 dev near", "s1")
+        self.start("10Mbps", next_hop="10.0.23.1")
+        fullest = self.fullest_second_behind_a_hidden_class_that_others_overtake()
+        self.assertLessEqual(fullest, 1010 + 1000, "no more than the queue can have held")
         shows = f"shows: {fullest / 10}% of the cap" if fullest > 1010 else "does not show."
         print("Known issue own-queue-drops-are-billed", shows)
 

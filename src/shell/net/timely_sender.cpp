@@ -1,6 +1,7 @@
 #include "net/timely_sender.h"
 
 #include <absl/base/config.h>
+#include <linux/net_tstamp.h>
 #include <netinet/udp.h>
 #include <unistd.h>
 
@@ -23,6 +24,7 @@ namespace {
 
 constexpr std::size_t kLongestMessage = 65'000;
 constexpr Duration kNearAlarm = 50ms;
+constexpr int kStampNumber = 81;  // SCM_TS_OPT_ID, which is newer than Debian 12's headers.
 
 std::size_t run_length(std::span<const std::string_view> datagrams, std::size_t longest_segment) {
   const std::size_t size = datagrams.front().size();
@@ -58,6 +60,17 @@ TimelySender::TimelySender() {
 
 TimelySender::~TimelySender() { timer_delete(timer_); }
 
+// The flag, which the kernel calls MSG_PROBE, has it send nothing. Older kernels find the message invalid.
+bool TimelySender::can_number_stamps() {
+  const Fd probe = open_socket(AF_INET, SOCK_DGRAM);
+  sockaddr_in to{.sin_family = AF_INET, .sin_port = htobe16(9), .sin_addr = {htobe32(INADDR_LOOPBACK)}};
+  Control control{};
+  msghdr message{.msg_name = &to, .msg_namelen = sizeof to, .msg_control = control.bytes.data()};
+  append_control<std::uint32_t>(message, SOL_SOCKET, kStampNumber, 0);
+  return set_option(probe, SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_OPT_ID) &&
+         (sendmsg(probe.get(), &message, MSG_PROXY) == 0 || errno == ENETUNREACH);
+}
+
 std::size_t TimelySender::send(const Path& path, std::span<const std::string_view> datagrams,
                                Instant deadline, Revoked revoked) {
   if (retry_segments_at_ != kNever && local_now() >= retry_segments_at_) {
@@ -69,7 +82,8 @@ std::size_t TimelySender::send(const Path& path, std::span<const std::string_vie
   int failures = 0;  // Of the first message that is left.
   refused_.clear();
   while (!datagrams.empty()) {
-    const std::size_t messages = prepare(path, datagrams.first(std::min(kBatchSize, datagrams.size())));
+    const std::size_t messages =
+        prepare(path, count - datagrams.size(), datagrams.first(std::min(kBatchSize, datagrams.size())));
     const int sent = send_prepared(path.socket, messages, deadline, revoked);
     if (sent < 0 && (cancelled_ || errno == EAGAIN)) break;
     if (sent < 0 && may_be_about_an_earlier_datagram(errno) && ++failures < kMostSendTries) continue;
@@ -96,7 +110,8 @@ std::size_t TimelySender::send(const Path& path, std::span<const std::string_vie
 // A run of datagrams of one size becomes one message, which the kernel or the device cuts up again (UDP GSO).
 // Only a call's first message may be one. The error of any other is lost, so that is sent again, and some
 // devices report a run as dropped when part of it has left.
-std::size_t TimelySender::prepare(const Path& path, std::span<const std::string_view> datagrams) {
+std::size_t TimelySender::prepare(const Path& path, std::size_t done,
+                                  std::span<const std::string_view> datagrams) {
   for (std::size_t i = 0; i < datagrams.size(); ++i) {
     parts_[i] = {.iov_base = const_cast<char*>(datagrams[i].data()), .iov_len = datagrams[i].size()};
   }
@@ -113,6 +128,8 @@ std::size_t TimelySender::prepare(const Path& path, std::span<const std::string_
               .msg_control = controls_[messages].bytes.data()};
     append_traffic_class(header, path.to, path.traffic_class);
     if (path.stamps != 0) append_control(header, SOL_SOCKET, SO_TIMESTAMPING, path.stamps);
+    if (path.first_number)
+      append_control<std::uint32_t>(header, SOL_SOCKET, kStampNumber, *path.first_number + done + first);
     if (run > 1) append_control<std::uint16_t>(header, SOL_UDP, UDP_SEGMENT, datagrams[first].size());
   }
   return messages;

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstdint>
 #include <ctime>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -33,7 +34,13 @@ class TimelySender {
 
     // The SOF_TIMESTAMPING_TX_* flags for each datagram. A message gets one stamp, so none is segmented.
     std::uint32_t stamps = 0;
+
+    // For the first datagram's stamps. The others count on from there. See can_number_stamps().
+    std::optional<std::uint32_t> first_number;
   };
+
+  // From Linux 6.13, on a socket with SOF_TIMESTAMPING_OPT_ID.
+  [[nodiscard]] static bool can_number_stamps();
 
   // How long datagrams go one by one after the kernel has refused to segment them. The route may change back.
   static constexpr Duration kSegmentationRetry = 1s;
@@ -62,11 +69,12 @@ class TimelySender {
   static constexpr std::size_t kBatchSize = 64;
 
   struct alignas(cmsghdr) Control {
-    std::array<char, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(std::uint16_t))> bytes;
+    std::array<char, 3 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(std::uint16_t))> bytes;
   };
 
   static void on_signal(int number, siginfo_t* info, void* context);
-  [[nodiscard]] std::size_t prepare(const Path& path, std::span<const std::string_view> datagrams);
+  [[nodiscard]] std::size_t prepare(const Path& path, std::size_t done,
+                                    std::span<const std::string_view> datagrams);
   [[nodiscard]] int send_prepared(const Fd& socket, std::size_t messages, Instant deadline, Revoked revoked);
   void enforce_deadline();
   void cancel();

@@ -7,6 +7,7 @@
 
 #include <set>
 
+#include "daemon/attach/hook.h"
 #include "net/clock.h"
 #include "net/netlink.h"
 #include "net/socket.h"
@@ -47,6 +48,13 @@ bool drops_only_newcomers(std::string_view kind) {
   return std::ranges::count(kKinds, kind) > 0;
 }
 
+// An exit that is not proved has its gaps in any case.
+bool has_other_filters(const Exit& exit) {
+  return exit.is_proved && std::ranges::any_of(exit.below, [](int device) {
+           return Hook{device, Hook::Side::kOutgoing}.count_all().value_or(0) > 1;
+         });
+}
+
 int device_in(const Published<DeviceTraits>& known) { return static_cast<int>(known.get().device); }
 
 // A device may have taken its program into a container. Without traits, that leaves all packets there alone.
@@ -77,6 +85,12 @@ void QueueWatch::run(const std::stop_token& stop) {
   for (Instant devices_due = kLongAgo; !stop.stop_requested();) {
     const Instant now = local_now();
     const std::uint64_t notices = shared_.notices_come;
+    if (std::exchange(last_notices, notices) != notices) {
+      changed_at = now;
+      for (auto& [index, place] : places_) {
+        if (place.filters == Filters::kNone) place.filters = Filters::kUnknown;
+      }
+    }
     const bool has_changed = (changes.ok() && netlink::discard_notices(*changes)) || now >= devices_due;
     if (has_changed) {
       read_layout(layout_).IgnoreError();
@@ -86,17 +100,34 @@ void QueueWatch::run(const std::stop_token& stop) {
     const auto qdiscs = static_cast<std::int64_t>(read_queues());
     const bool has_learnt = learn_from_packets();
     if (check_next_guard(now) || has_learnt || has_changed) place_exits();
+    check_next_filters(now, notices);
     looked_at_ = now;
     publish(local_now());
     if (has_changed || now >= siblings_seen_at_ + kGuardGap) check_siblings(now);
     // A new queue shows its losses only once packets come.
-    if (std::exchange(last_notices, notices) != notices) changed_at = now;
     if (now >= changed_at + kTraceAfterChange && shared_.notices_watched != notices)
       shared_.notices_watched = notices;
     const Duration gap = kLookGap + qdiscs * kGapForEachQdisc;
     shared_.watched_until = local_now() + gap + kTraceIfLateBy;
     std::this_thread::sleep_for(gap);
   }
+}
+
+// Of the places in use, as the kernel tells of no new tcx program. The others are traced until they are used.
+void QueueWatch::check_next_filters(Instant now, std::uint64_t notices) {
+  Place* next = nullptr;
+  for (auto& [index, place] : places_) {
+    const bool is_idle = now > place.used_at + kDeviceGap;
+    if (is_idle && place.filters == Filters::kNone) place.filters = Filters::kUnknown;
+    if (is_idle && !shared_.exits[index].is_used.get()) continue;
+    if (place.filters_due <= (next == nullptr ? now : next->filters_due)) next = &place;
+  }
+  if (next == nullptr) return;
+  const bool has_some = std::ranges::any_of(next->exits, has_other_filters);
+  const bool is_surprise = has_some && next->filters == Filters::kNone && shared_.notices_come == notices;
+  if (is_surprise && next->used_at + kGuardGap >= next->filters_due) ++shared_.billing_doubts;
+  next->filters = has_some ? Filters::kSome : Filters::kNone;
+  next->filters_due = now + kGuardGap;
 }
 
 // A device with a queue leaves the bill for an unknown sibling to the device below, which never sees it.
@@ -286,7 +317,7 @@ void QueueWatch::publish(Instant now) {
     const std::uint32_t total = state.refusals.load();
     const std::uint32_t refused = total - std::exchange(place.refusals, total);
     if (refused > 0) place.troubled_at = now;
-    is_in_doubt |= refused > 0 && !state.is_traced.get();
+    is_in_doubt |= refused > 0 && !place.expects_loss && place.filters != Filters::kSome;
     refusals += refused;
 
     forget_all_but(place.exits, state);
@@ -311,7 +342,8 @@ void QueueWatch::publish(Instant now) {
       if (place.holds_members) findings.by_device[exit.device] = surcharged;
       if (slow.contains(exit.device)) place.troubled_at = now;
     }
-    state.is_traced.update(now < place.troubled_at + kTraceTime);
+    place.expects_loss = now < place.troubled_at + kTraceTime;
+    state.is_traced.update(place.expects_loss || place.filters != Filters::kNone);
   }
 
   findings.in_classes = probes_.follow(now, slow);

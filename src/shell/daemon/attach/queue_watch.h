@@ -39,12 +39,18 @@ class QueueWatch {
     std::vector<KernelQueue> in_classes;  // ...and each of the others that is slow.
   };
 
+  // Whether other outgoing filters or programs come after the bill. No queue counts what they drop.
+  enum class Filters : std::uint8_t { kUnknown, kNone, kSome };
+
   // One item of SharedMemory::exits.
   struct Place {
     std::vector<Exit> exits;
     std::uint32_t refusals = 0;
     Instant troubled_at = kLongAgo;
     Instant used_at = kLongAgo;
+    Filters filters = Filters::kUnknown;
+    Instant filters_due = kLongAgo;
+    bool expects_loss = false;
     bool holds_members =
         false;  // Or has in the last second: members' packets may be what its surcharge is for.
   };
@@ -56,6 +62,7 @@ class QueueWatch {
   };
 
   void check_drivers(Instant now);
+  void check_next_filters(Instant now, std::uint64_t notices);
   void check_siblings(Instant now);
   void run(const std::stop_token& stop);
   [[nodiscard]] bool learn_from_packets();

@@ -31,7 +31,7 @@ struct Hop {
 
 struct Route {
   std::uint32_t metric = 0;
-  std::vector<Hop> hops;  // Each as often as its weight. None if it is left to the kernel.
+  Hop hop;  // It has no device if the route is left to the kernel.
   bool is_dead_end = false;
 };
 
@@ -45,35 +45,22 @@ Address address_of(Family family, std::string_view bytes) {
   return load_address(family, value_of<std::array<char, 16>>(bytes).data());
 }
 
-// A hop that the program cannot use has no device.
-Hop hop_of(Family family, std::uint32_t device, unsigned flags, std::string_view attributes) {
-  if ((flags & (RTNH_F_DEAD | RTNH_F_LINKDOWN)) != 0 || !find_attribute(attributes, RTA_ENCAP).empty())
+// The kernel gives no notice at the moment when a route expires. And only it knows which of several next hops
+// it gives a flow, whose packets must all take the same.
+Hop hop_of(Family family, const rtmsg& route, std::string_view attributes) {
+  const auto has = [&](std::uint16_t type) { return !find_attribute(attributes, type).empty(); };
+  if (route.rtm_type != RTN_UNICAST || (route.rtm_flags & (RTNH_F_DEAD | RTNH_F_LINKDOWN)) != 0 ||
+      has(RTA_ENCAP) || has(RTA_MULTIPATH) ||
+      value_of<rta_cacheinfo>(find_attribute(attributes, RTA_CACHEINFO)).rta_expires != 0 ||
+      !find_attribute(find_attribute(attributes, RTA_METRICS), RTAX_MTU).empty())
     return {};
+  const auto device = value_of<std::uint32_t>(find_attribute(attributes, RTA_OIF));
   if (const std::string_view via = find_attribute(attributes, RTA_VIA); via.size() > sizeof(sa_family_t)) {
     const Family its_family = value_of<sa_family_t>(via) == AF_INET ? Family::kIpv4 : Family::kIpv6;
     return {device, address_of(its_family, via.substr(sizeof(sa_family_t)))};
   }
   const std::string_view gateway = find_attribute(attributes, RTA_GATEWAY);
   return {device, gateway.empty() ? std::nullopt : std::optional(address_of(family, gateway))};
-}
-
-// The kernel gives no notice at the moment when a route expires.
-std::vector<Hop> hops_of(Family family, const rtmsg& route, std::string_view attributes) {
-  if (route.rtm_type != RTN_UNICAST ||
-      value_of<rta_cacheinfo>(find_attribute(attributes, RTA_CACHEINFO)).rta_expires != 0 ||
-      !find_attribute(find_attribute(attributes, RTA_METRICS), RTAX_MTU).empty())
-    return {};
-  std::string_view rest = find_attribute(attributes, RTA_MULTIPATH);
-  if (rest.empty())
-    return {hop_of(family, value_of<std::uint32_t>(find_attribute(attributes, RTA_OIF)), route.rtm_flags,
-                   attributes)};
-  std::vector<Hop> hops;
-  for (rtnexthop next{}; (next = value_of<rtnexthop>(rest)).rtnh_len >= sizeof next;
-       rest.remove_prefix(std::min<std::size_t>(RTNH_ALIGN(next.rtnh_len), rest.size()))) {
-    const std::string_view own = rest.substr(0, next.rtnh_len).substr(sizeof next);
-    hops.insert(hops.end(), next.rtnh_hops + 1, hop_of(family, next.rtnh_ifindex, next.rtnh_flags, own));
-  }
-  return hops.size() <= XdpRoute::kMostHops ? hops : std::vector<Hop>();
 }
 
 // The best route of each prefix. The machine's own addresses, the special ones, and routes for some sources
@@ -94,7 +81,7 @@ absl::StatusOr<std::map<Prefix, Route>> read_routes(Family family) {
       return void(reserved.insert(prefix));
     const auto metric = value_of<std::uint32_t>(find_attribute(attributes, RTA_PRIORITY));
     if (const auto known = routes.find(prefix); known == routes.end() || metric < known->second.metric)
-      routes[prefix] = {metric, hops_of(family, route, attributes), route.rtm_type != RTN_UNICAST};
+      routes[prefix] = {metric, hop_of(family, route, attributes), route.rtm_type != RTN_UNICAST};
   };
   TIDEGATE_TRY(netlink::list(RTM_GETROUTE, rtmsg{.rtm_family = number_of(family)}, take));
   if (routes.size() + reserved.size() > kXdpRoutes)
@@ -133,8 +120,7 @@ bool is_on_link(const std::map<Prefix, Route>& routes, const Neighbour& neighbou
   for (int length = address_bits; length >= 0; --length) {
     const auto found = routes.find(prefix_of(neighbour.address, length));
     if (found == routes.end()) continue;
-    const std::vector<Hop>& hops = found->second.hops;
-    return hops.size() == 1 && !hops[0].gateway && hops[0].device == neighbour.device;
+    return !found->second.hop.gateway && found->second.hop.device == neighbour.device;
   }
   return false;
 }
@@ -161,9 +147,8 @@ absl::StatusOr<RouteList> list_routes(Family family, bool checks_sources) {
   };
   RouteList list;
   for (const auto& [prefix, route] : routes) {
-    XdpRoute& copy = list.routes[prefix];
-    for (const Hop& hop : route.hops)
-      copy.hops.at(copy.count++) = hop.gateway ? resolve({hop.device, *hop.gateway}) : XdpRoute::Hop{};
+    const Hop& hop = route.hop;
+    list.routes[prefix] = {.hops = {hop.gateway ? resolve({hop.device, *hop.gateway}) : XdpRoute::Hop{}}};
   }
   // A neighbour that finds no room is still reached, by way of the kernel.
   const std::uint8_t bits = family == Family::kIpv4 ? 32 : 128;

@@ -139,8 +139,9 @@ std::size_t DataWriter::send_traced(Instant now, std::span<const Datagram> run, 
   Outlet& outlet = hop.outlet(onward.outlet);
   outlet.update_traces();  // ICMP errors may have taken the room that the stamps need.
   traces_.clear();
+  std::uint32_t number = outlet.take_numbers(run.size());
   for (const Datagram& datagram : run)
-    traces_.push_back(outlet.trace(now, view_of(datagram), onward.traffic_class));
+    traces_.push_back(outlet.trace(now, view_of(datagram), onward.traffic_class, number++));
 
   const std::size_t taken = hand_over(run, hop.stamps_to_ask_for(), deadline, revoked);
   for (const std::size_t place : sender_.refused()) traces_[place]->fate = Trace::Fate::kRefused;
@@ -168,8 +169,9 @@ std::size_t DataWriter::hand_over(std::span<const Datagram> run, std::uint32_t s
   const Endpoint to = hop.address();
   run_.clear();
   for (const Datagram& datagram : run) run_.push_back(view_of(datagram));
-  const std::size_t taken = sender_.send(
-      {hop.outlet(onward.outlet).socket(), to, onward.traffic_class, stamps}, run_, deadline, revoked);
+  TimelySender::Path path{hop.outlet(onward.outlet).socket(), to, onward.traffic_class, stamps};
+  if (stamps != 0 && hop.numbers_stamps()) path.first_number = traces_.front()->number;
+  const std::size_t taken = sender_.send(path, run_, deadline, revoked);
   if (taken > 0) note_taken(hop.signs(), run.front());
   if (!sender_.refused().empty()) {
     set_flag(hop.signs().refused);

@@ -16,6 +16,7 @@
 #include "net/local_address.h"
 #include "net/route_mtu.h"
 #include "net/socket.h"
+#include "net/timely_sender.h"
 #include "packet/vxlan.h"
 
 namespace tidegate {
@@ -44,7 +45,9 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
   const bool reaches =
       listen.family() == address.family() && (!listen.is_loopback() || address.is_loopback());
   hop.source_ = reaches ? listen : any;
-  const bool bare_stamps = !stamps_may_carry_packets();
+  hop.numbers_stamps_ = TimelySender::can_number_stamps();
+  const int stamp_options = (stamps_may_carry_packets() ? 0 : SOF_TIMESTAMPING_OPT_TSONLY) +
+                            (hop.numbers_stamps_ ? SOF_TIMESTAMPING_OPT_ID : 0);
   while (hop.outlets_->size() < kOutlets) {
     const Fd& outlet = hop.outlets_
                            ->emplace_back(open_udp_sender(hop.source_), address, hop.signs_->reported_mtu,
@@ -56,8 +59,7 @@ absl::StatusOr<NextHop> NextHop::open(const Endpoint& listen, const Endpoint& ad
     }
     enlarge_buffers(outlet, buffer_bytes);
     hop.can_trace_ &= refuse_input(outlet);
-    if (bare_stamps)
-      hop.can_trace_ &= set_option(outlet, SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_OPT_TSONLY);
+    if (stamp_options != 0) hop.can_trace_ &= set_option(outlet, SOL_SOCKET, SO_TIMESTAMPING, stamp_options);
   }
   hop.unbound_ = open_udp_sender(any);
   if (!hop.unbound_) return errno_status("cannot open a socket for " + address.to_string());

@@ -97,6 +97,7 @@ class NextHop {
 
   // The SOF_TIMESTAMPING_TX_* flags for a datagram that has a Trace.
   [[nodiscard]] std::uint32_t stamps_to_ask_for() const;
+  [[nodiscard]] bool numbers_stamps() const { return numbers_stamps_; }
 
  private:
   [[nodiscard]] bool knock_from(const Fd& socket, std::span<std::byte> payload = {},
@@ -108,6 +109,7 @@ class NextHop {
   std::string interface_;  // That scope's name, if it has one.
   std::unique_ptr<std::deque<Outlet>> outlets_ = std::make_unique<std::deque<Outlet>>();
   bool can_trace_ = true;
+  bool numbers_stamps_ = false;
   Fd unbound_;  // It sends from the address of the link.
   std::unique_ptr<Signs> signs_ = std::make_unique<Signs>();
 };

@@ -61,8 +61,10 @@ std::size_t Outlet::held_memory() const {
   return ioctl(socket_.get(), SIOCOUTQ, &bytes) == 0 ? bytes : 0;
 }
 
-std::shared_ptr<Trace> Outlet::trace(Instant now, std::string_view datagram, std::uint8_t traffic_class) {
+std::shared_ptr<Trace> Outlet::trace(Instant now, std::string_view datagram, std::uint8_t traffic_class,
+                                     std::uint32_t number) {
   auto trace = std::make_shared<Trace>();
+  trace->number = number;
   trace->head = datagram.substr(0, kHeadBytes);
   trace->size = datagram.size();
   trace->traffic_class = traffic_class;
@@ -104,7 +106,8 @@ void Outlet::update_traces_by_memory() {
   const std::size_t held = held_memory();
   if (!read_reports()) return;
   for (const std::shared_ptr<Trace>& trace : traces_) {
-    if (!is_settled(trace) && trace->sent_at.load() < now && trace->memory_before + held < sent)
+    if (!is_settled(trace) && trace->sent_at.load() < now &&
+        trace->memory_before + trace->memory_passed + held < sent)
       trace->fate = Trace::Fate::kVanished;
   }
   std::erase_if(traces_, is_settled);
@@ -138,18 +141,30 @@ bool Outlet::read_reports() {
         reported_mtu_ = *mtu;
       if (error.ee_origin != SO_EE_ORIGIN_TIMESTAMPING) continue;
       stamped_ = true;
-      if (error.ee_info == SCM_TSTAMP_SND) note_departure({reports[i].packet.data(), headers[i].msg_len});
+      if (error.ee_info == SCM_TSTAMP_SND)
+        note_departure({reports[i].packet.data(), headers[i].msg_len}, error.ee_data);
     }
     if (count < kReportsPerRead) return true;
   }
   return false;
 }
 
-void Outlet::note_departure(std::string_view packet) {
+// The stamp shows an encrypted packet, or none. A tunnel may give no stamp for a datagram that it cuts into
+// fragments, so this does not make the link one with stamps.
+void Outlet::note_unreadable_departure(std::uint32_t number) {
+  const auto found = std::ranges::find(traces_, number, &Trace::number);
+  if (found == traces_.end() || is_settled(*found)) return;
+  (*found)->fate = Trace::Fate::kVanished;
+  for (const std::shared_ptr<Trace>& earlier : std::span(traces_.begin(), found))
+    earlier->memory_passed += least_kernel_memory_of((*found)->size);
+}
+
+void Outlet::note_departure(std::string_view packet, std::uint32_t number) {
   const auto found = std::ranges::find_if(traces_, [&](const std::shared_ptr<Trace>& trace) {
     return !is_settled(trace) && packet.find(trace->head) != std::string_view::npos;
   });
   if (found == traces_.end()) {
+    note_unreadable_departure(number);
     if (taken_for_lost_ == 0) return;  // Stacked devices may each stamp a datagram.
     --taken_for_lost_;
     misjudged_ = true;

@@ -32,14 +32,16 @@ struct Trace {
     kVanished,  // The kernel freed it unstamped: it was dropped, or its device gives no stamps.
   };
 
-  std::string head;  // The datagram's first bytes, by which its stamp is recognised.
+  std::string head;          // The datagram's first bytes, by which its stamp is recognised.
+  std::uint32_t number = 0;  // Newer kernels put this in the stamp too.
   std::size_t size = 0;
   std::uint8_t traffic_class = 0;
   Instant begun_at;                       // Before the system call.
   std::atomic<Instant> sent_at = kNever;  // After it. The sender sets this, or else kRefused.
   std::atomic<Fate> fate = Fate::kHeld;
   std::uint64_t memory_before = 0;  // What Outlet::note_sent() returned for it. Set before `sent_at`.
-  bool overtaken = false;           // Guarded by the outlet's mutex.
+  bool overtaken = false;           // These two are guarded by the outlet's mutex.
+  std::uint64_t memory_passed = 0;  // Of the later datagrams that are known by their numbers to have left.
 };
 
 // A socket that datagrams leave from, and the only reader of its error queue. Threads share it, so any of
@@ -56,7 +58,10 @@ class Outlet {
 
   // Call it just before sending the datagram with a request for a stamp.
   [[nodiscard]] std::shared_ptr<Trace> trace(Instant now, std::string_view datagram,
-                                             std::uint8_t traffic_class);
+                                             std::uint8_t traffic_class, std::uint32_t number);
+
+  // Returns the first of so many in a row.
+  [[nodiscard]] std::uint32_t take_numbers(std::uint32_t count) { return next_number_.fetch_add(count); }
 
   // Empties the error queue, and sets each fate that has become known.
   void update_traces();
@@ -65,8 +70,8 @@ class Outlet {
   // Returns the total of the earlier calls.
   std::uint64_t note_sent(std::size_t memory) { return sent_memory_.fetch_add(memory); }
 
-  // For a link that gives no stamps. Takes the kernel to free datagrams in order, and marks as vanished those
-  // that the memory which it still holds is too small to include.
+  // For a link that gives no stamps. Takes the kernel to free datagrams in order, but for those whose number
+  // has come back, and marks as vanished those that the memory which it still holds is too small to include.
   void update_traces_by_memory();
 
   // Whether a stamp of any kind has come since the last call. It never waits for another thread.
@@ -75,7 +80,8 @@ class Outlet {
  private:
   [[nodiscard]] std::size_t held_memory() const;  // Of the datagrams that the kernel has yet to free.
   [[nodiscard]] bool read_reports();
-  void note_departure(std::string_view packet);
+  void note_departure(std::string_view packet, std::uint32_t number);
+  void note_unreadable_departure(std::uint32_t number);
 
   Fd socket_;
   Endpoint to_;
@@ -83,6 +89,7 @@ class Outlet {
   std::atomic<bool>& misjudged_;
   std::atomic<bool> stamped_ = false;
   std::atomic<std::uint64_t> sent_memory_ = 0;
+  std::atomic<std::uint32_t> next_number_ = 1;  // The stamps of older kernels all have 0.
   std::mutex mutex_;
   std::vector<std::shared_ptr<Trace>> traces_;  // Oldest first.
   std::size_t taken_for_lost_ = 0;
