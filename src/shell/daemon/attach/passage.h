@@ -33,7 +33,14 @@ struct Tab {
   FlowHash entry_flow = 0;              // Its flow before NAT. 0 is unknown.
   std::uint8_t inner_flow = 0;          // The TcpFlow of what that tunnel has wrapped, without its ports.
   bool is_past_wait : 1 = false;        // It has passed the exit at which the rest of its flow may wait.
-  bool is_segment : 1 = false;  // Those two lengths are its own, though others have its root and its path.
+  bool is_segment : 1 = false;    // Those two lengths are its own, though others have its root and its path.
+  bool pays_apart : 1 = false;    // Its two ends never wait together: see bpf/copies.h.
+  bool owes_headers : 1 = false;  // Its destination has waited for no more than source_length().
+
+  // What its source pays of a packet that has this length now: none of a tunnel's headers.
+  [[nodiscard]] std::uint32_t source_length(std::uint32_t length) const {
+    return source_bytes != 0 && source_bytes < length ? source_bytes : length;
+  }
 
   [[nodiscard]] bool is_wrapped() const { return (source_bytes | destination_bytes) != 0; }
 
@@ -73,6 +80,8 @@ struct Passage {
   std::uint32_t billed_path;       // In a root: that of the copy which was billed. 0 is none yet.
   std::uint32_t destination_path;  // The same for the destination, which only some copies may pay.
   std::uint16_t lost_path;         // In a root: a short form of that of a copy which was dropped.
+  std::uint16_t far_end;           // In a root: where a tunnel has sent the copy of `destination_path`.
+  std::uint16_t first_dues;        // A hash of what the first packet with this note owed. 0 is none yet.
   std::uint8_t hop_limit;
   Kind kind;
 };

@@ -175,6 +175,7 @@ struct Surcharged {
   Published<std::uint32_t> device;  // Of those that the cap uses, the one with the highest surcharge.
   std::atomic<std::uint64_t> entered;  // Bytes that it has sent there during surcharges, ever.
   std::atomic<std::uint64_t> debt;     // A SurchargeDebt.
+  std::atomic<std::uint32_t> headers;  // Bytes that it has yet to pay for Tab::owes_headers.
 };
 
 // The attached devices by which a source's packets have come in, and gone on to an exit.
@@ -190,6 +191,13 @@ struct Unseen {
   std::atomic<std::int32_t> bytes;
   Published<std::uint32_t> late_at;  // The last tick in which a packet of the flow came out of a queue.
   Published<Instant> few_at;         // When they were last few.
+};
+
+// Where a flow's packets were last made into copies that owe different caps. See bpf/copies.h.
+struct Fork {
+  Published<std::uint32_t> device;
+  Published<std::uint32_t> passed_at;     // The last tick in which one came from there.
+  Published<std::uint32_t> packets_left;  // It ends after so many without such copies.
 };
 
 // A packet that has gone into a device's queue, and has not been seen to leave it. See ClassProbes.
@@ -247,7 +255,7 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to this file, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0019;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0020;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -299,6 +307,7 @@ struct SharedMemory {
   // cap and not by flow, a busy cap would never return to the kernel.
   alignas(64) std::array<std::atomic<std::uint64_t>, 65'536> flows_away;
   std::array<Unseen, 65'536> flows_unseen;
+  std::array<Fork, 65'536> forks;
   std::array<Published<Entrance>, 65'536> entrances;  // By a hash of the source.
 
   // The last tick in which an override or a trial has let a packet pass some of those, which are then
@@ -468,7 +477,7 @@ struct CoreMemory {
 
   std::uint64_t layout;                       // As in the UsageNotes.
   bool has_queued_notes;                      // Ever.
-  std::array<Flood, 2> floods;                // For copies that pay no destination's cap, and those that do.
+  std::array<Flood, 4> floods;                // By the Ends that pay.
   std::array<std::uint32_t, kExits> flooded;  // By device: its index plus the number of its last Flood.
   std::array<Passage, kPassages> passages;
   std::array<Published<std::uint32_t>, kPassages> needed_until;  // For each of those: see Need.

@@ -165,6 +165,8 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
     if (shared_->fragmenting.goes_on(shared_->turned_at))
       header.length += shared_->fragmenting.added_to(ip, ip.size());
   }
+  if (toll.direction == Direction::kEgress && (!toll.pays_both || origin.tab.owes_headers))
+    header.length = origin.tab.source_length(header.length);
   const std::uint64_t flood =
       packet.origin.tab.flood == 0 ? 0 : std::uint64_t{packet.origin.tab.flood} << 32U | handover.read++;
   const Address peer = packet.hides_peer                      ? kNoAddress

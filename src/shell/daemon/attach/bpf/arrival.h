@@ -13,6 +13,10 @@ enum class Standing : std::uint8_t {
   kLost,     // Its note names no Passage.
 };
 
+[[nodiscard]] inline bool is_unpaid(Standing standing) {
+  return standing == Standing::kUnpaid || standing == Standing::kWaiting;
+}
+
 // What the machine sends has come in at no device. Nor have the fragments that it makes of a forwarded IPv6
 // packet, after its firewall has put that together. But those belong to no socket. Their source address
 // proves nothing, as Linux forwards IPv6 packets that claim to be from itself. A packet that a tunnel has
@@ -42,6 +46,7 @@ enum class Standing : std::uint8_t {
 [[nodiscard]] inline Standing read_passage(Frame& frame, const Passage& passage) {
   if (passage.kind == Passage::kOwn) return Standing::kOwn;
   frame.tab = passage.tab;
+  frame.note = passage.note;
   if (frame.tab.path == 0 && frame.tab.entry_flow != 0) note_arrival(passage, frame.header.length);
   const bool is_unpaid = passage.kind == Passage::kUnpaid || passage.kind == Passage::kWaiting;
   frame.header.source = passage.source;
@@ -88,39 +93,6 @@ extern "C" {
   wrapped_at(shared().exits, packet->ifindex).returned_to.update(packet->ifindex);
   wrapped_at(shared().exits, packet->ingress_ifindex).returned_from.update(packet->ingress_ifindex);
   return 1;
-}
-
-// Whether the packet is a further copy of the one in `flood`. Otherwise it takes that one's place. A core
-// sends all copies in a row, each to another device.
-[[gnu::noinline]] int joins_flood(__sk_buff* packet, FrameWords* words, int has_destination_cap) {
-  constexpr std::uint32_t kMostTicks = 32;  // A virtual core may be taken away between two copies.
-  CoreMemory* const core = this_core();
-  if (core == nullptr || words == nullptr) return 0;
-  auto& frame = reinterpret_cast<Frame&>(*words);
-  CoreMemory::Flood& flood = wrapped_at(core->floods, has_destination_cap);
-  std::uint64_t link_address = 0;
-  std::uint64_t start = 0;
-  if (frame.link_bytes != 0) call<BPF_FUNC_skb_load_bytes>(packet, 0, &link_address, ETH_ALEN);
-  std::ignore = load(*packet, frame.ip_offset, start);
-  const std::uint64_t print = scramble(scramble(scramble(link_address + frame.header.length) ^ start) +
-                                       frame.flow(Direction::kIngress));
-  std::uint32_t& last = wrapped_at(core->flooded, packet->ifindex);
-  const bool is_new_device = packet->ifindex != flood.first_device && last != packet->ifindex + flood.number;
-  const bool is_copy = flood.print == print && is_new_device &&
-                       static_cast<std::uint32_t>(tick()) - flood.tick < kMostTicks &&
-                       (frame.tab.root == 0 || frame.tab.root == flood.root);
-  if (!is_copy) {
-    flood = {.print = print,
-             .first_device = packet->ifindex,
-             .root = frame.tab.root != 0 ? frame.tab.root
-                                         : Note::write(*packet, *core, frame, Passage::kPaid).bits(),
-             .tick = static_cast<std::uint32_t>(tick()),
-             .number = call<BPF_FUNC_get_prandom_u32, std::uint32_t>() | 1U};
-  }
-  last = packet->ifindex + flood.number;
-  frame.tab.root = flood.root;
-  frame.tab.flood = flood.number;
-  return is_copy ? 1 : 0;
 }
 }
 

@@ -53,9 +53,12 @@ Claim take_claim(const Tab& tab) {
   return claim;
 }
 
-Claim take_destinations_claim(const Tab& tab) {
+// Each far end of a tunnel is billed for its own copy, unless the destination has paid before the tunnel.
+Claim take_destinations_claim(const Tab& tab, std::uint16_t far_end) {
   Passage* const root = tab.payers.destination == 0 ? nullptr : root_of(tab);
   if (root == nullptr) return Claim::kFirst;
+  if (tab.destination_bytes == 0 && std::exchange(root->far_end, far_end) != far_end)
+    root->destination_path = 0;
   if (root->destination_path == tab.path) return tab.is_segment ? Claim::kFirst : Claim::kPiece;
   if (root->destination_path != 0) return Claim::kCopy;
   root->destination_path = tab.path;
@@ -69,10 +72,13 @@ void bill_end(CoreMemory& core, CapId cap, std::uint32_t wrapped_bytes, std::uin
 }
 
 // Each packet that goes into a tunnel is a root of its own, as it may come out in pieces.
-void wrap(Tab& tab, std::uint32_t length, bool is_unpaid) {
+void wrap(Frame& frame, bool is_unpaid) {
+  Tab& tab = frame.tab;
+  const std::uint32_t length = frame.header.length;
+  tab.entry_flow = frame.flow(Direction::kEgress);
   if (!tab.is_wrapped() || tab.is_segment) {
     if (take_claim(tab) == Claim::kCopy) tab.payers.source = 0;
-    if (take_destinations_claim(tab) == Claim::kCopy) tab.payers.destination = 0;
+    if (take_destinations_claim(tab, frame.far_end()) == Claim::kCopy) tab.payers.destination = 0;
     tab.root = 0;
     tab.is_segment = false;
   }
@@ -117,12 +123,6 @@ bool is_picked(const ExitState& exit, CapId cap, std::uint32_t length) {
   return true;
 }
 
-// The group's cap if this is a ceiling, or 0.
-CapId parent_of(CapId cap) {
-  const GroupId parent = kTermsOf(cap).parent.get();
-  return parent == kNoGroup ? 0 : cap_id(parent, direction_of(cap));
-}
-
 void count_entry(const Packet& packet, const ExitState& exit, CapId cap, std::uint32_t length) {
   Surcharged& given = wrapped_at(shared().surcharged, cap);
   if (cap == 0 || wrapped_at(shared().exits, given.device.get()).surcharge.get() > exit.surcharge.get())
@@ -161,6 +161,23 @@ bool try_owe(CapId cap, std::uint32_t bytes) {
   if (is_small && try_owe(cap, bytes)) return true;
   count_unsent(core, cap, frame.header.length);
   return false;
+}
+
+// The daemon charges both ends alike, so a tunnel's far end pays for the headers here, a full packet's worth
+// at a time. If its lane has closed meanwhile, it may owe a part that fits in a strict cap's margin.
+[[gnu::always_inline]] bool pays_for_headers(CoreMemory& core, Frame& frame) {
+  const CapId cap = frame.tab.payers.destination;
+  if (cap == 0) return true;
+  std::atomic<std::uint32_t>& owed = wrapped_at(shared().surcharged, cap).headers;
+  if (std::uint32_t seen = owed.load(); seen >= ETH_DATA_LEN &&
+                                        owed.compare_exchange_strong(seen, seen - ETH_DATA_LEN) &&
+                                        !passes(pay_again(core, frame, cap, ETH_DATA_LEN)) &&
+                                        owed.fetch_add(ETH_DATA_LEN) > least_cap(cap) / 1000) {
+    count_unsent(core, cap, frame.header.length);
+    return false;
+  }
+  owed += frame.header.length - frame.tab.source_length(frame.header.length);
+  return true;
 }
 
 // A program does not learn what becomes of a packet that it passes, but it does for a copy that it sends.
@@ -225,8 +242,7 @@ extern "C" {
   if (core == nullptr || words == nullptr) return kDrop;
   auto& frame = reinterpret_cast<Frame&>(*words);
   if (frame.link_bytes == 0 && !is_plain_ip(*packet)) return kNoNote;
-  if ((traits & kWraps) != 0)
-    wrap(frame.tab, frame.header.length, static_cast<Standing>(standing) == Standing::kWaiting);
+  if ((traits & kWraps) != 0) wrap(frame, is_unpaid(static_cast<Standing>(standing)));
   if ((traits & kWraps) != 0 && frame.tab.tunnel == 0) {
     frame.tab.tunnel = packet->ifindex;
     if (frame.protocol == octets::kTcp) frame.tab.inner_flow = kSomeTcpFlow;
@@ -247,6 +263,7 @@ extern "C" {
   // A copy overwrites the frame.
   const Tab tab = reinterpret_cast<Frame&>(*words).tab;
   const std::uint32_t length = reinterpret_cast<Frame&>(*words).header.length;
+  const std::uint16_t far_end = reinterpret_cast<Frame&>(*words).far_end();
   ExitState& exit = wrapped_at(shared().exits, packet->ifindex);
   core->departures.add(1);
   exit.is_used.update(true);
@@ -267,7 +284,8 @@ extern "C" {
   }
   if (biller != kBelow) {
     bill_end(*core, tab.payers.source, tab.source_bytes, length, take_claim(tab));
-    bill_end(*core, tab.payers.destination, tab.destination_bytes, length, take_destinations_claim(tab));
+    bill_end(*core, tab.payers.destination, tab.destination_bytes, length,
+             take_destinations_claim(tab, far_end));
   }
   if (exit.surcharge.get() != 0) {
     count_entries(packet, tab.payers.source, length);
@@ -292,7 +310,7 @@ bool needs_note_below(const Packet& packet, const Frame& frame, std::uint32_t tr
 [[gnu::always_inline]] int depart(Packet& packet, CoreMemory& core, Frame& frame, std::uint32_t traits,
                                   Standing standing) {
   const ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
-  frame.tab.path = (frame.tab.path + packet.ifindex) * 0x9e37'79b1U;
+  frame.tab.path = frame.path_by(packet.ifindex);
   if (exit.surcharge.get() != 0 && !(pays_surcharge(core, frame, frame.tab.payers.source, exit) &&
                                      pays_surcharge(core, frame, frame.tab.payers.destination, exit))) {
     note_loss(packet, frame.tab, frame.header.length);

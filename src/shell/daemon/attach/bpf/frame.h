@@ -21,9 +21,11 @@ struct Frame {
   std::uint32_t ip_header_bytes = 0;
   std::uint32_t protocol = 0;  // That follows the IP header. kFragment for a fragment of IPv4 too.
   Tab tab;
+  std::uint64_t note = 0;              // That it has come with.
   std::uint8_t link_bytes = ETH_HLEN;  // Of its device's own header.
   std::uint8_t hop_limit = 0;
   bool is_in_driver = false;
+  bool may_be_copy = false;
   bool follows_copy = false;  // Which has gone to the daemon.
   bool is_at_entry = false;
   bool has_waited = false;  // Inside the machine, since its last program...
@@ -31,6 +33,20 @@ struct Frame {
 
   [[nodiscard]] Address member(Direction direction) const {
     return direction == Direction::kEgress ? header.source : header.destination;
+  }
+
+  [[nodiscard]] std::uint32_t charge(Direction direction) const {
+    return direction == Direction::kEgress ? tab.source_length(header.length) : header.length;
+  }
+
+  // Tells apart the copies that a tunnel makes. 0 unless one has wrapped it.
+  [[nodiscard]] std::uint16_t far_end() const {
+    return tab.tunnel == 0 ? 0 : hash_of(header.destination) >> 48U;
+  }
+
+  // Its Tab::path once it has gone out of that device.
+  [[nodiscard]] std::uint32_t path_by(std::uint32_t device) const {
+    return (tab.path + device + (std::uint32_t{far_end()} << 16U)) * 0x9e37'79b1U;
   }
 
   // A flow's hash covers only the addresses, so that fragments stay in order too.

@@ -89,6 +89,12 @@ inline constexpr auto kTermsOf = [](CapId cap) -> const LaneTerms& {
   return lanes == nullptr ? shared().blocked_terms : wrapped_at(lanes->terms, cap);
 };
 
+// The group's cap if this is a ceiling, or 0.
+[[nodiscard]] inline CapId parent_of(CapId cap) {
+  const GroupId parent = kTermsOf(cap).parent.get();
+  return parent == kNoGroup ? 0 : cap_id(parent, direction_of(cap));
+}
+
 [[nodiscard]] inline std::uint64_t tick() { return call<BPF_FUNC_jiffies64, std::uint64_t>(); }
 
 // Between readings that are so far apart lies a whole tick of the kernel's timer.

@@ -76,7 +76,7 @@ class Note {
     if (frame.tab.root == 0) passage.tab.root = note.bits_;
     passage.device = packet.ifindex;
     passage.tick = tick() - (frame.has_waited ? kLateTicks : 0);
-    passage.billed_path = passage.destination_path = passage.lost_path = 0;
+    passage.billed_path = passage.destination_path = passage.lost_path = passage.first_dues = 0;
     passage.hop_limit = frame.hop_limit;
     passage.kind = kind;
     return note;

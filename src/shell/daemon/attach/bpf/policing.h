@@ -78,6 +78,13 @@ extern "C" {
          away_of(reinterpret_cast<Frame&>(*words), cap_id(peer, Direction::kIngress)).any();
 }
 
+[[gnu::noinline]] int has_roomy_lanes(unsigned cap) {
+  const auto is_roomy = [](CapId one) {
+    return one == 0 || (has_lane(one) && (kTermsOf(one).flags.get() & LaneTerms::kFull) == 0);
+  };
+  return is_roomy(cap) && is_roomy(parent_of(cap));
+}
+
 [[gnu::noinline]] int police_in_lanes(FrameWords* words, unsigned cap, int may_draw) {
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr) return static_cast<int>(Verdict::kDrop);
@@ -178,8 +185,9 @@ bool can_wait_again(const Frame& frame, CapId cap) {
 // its packets that wait at the entry.
 int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
   if (const CapId source = frame.tab.payers.source;
-      toll.direction == Direction::kIngress && source != 0 && !away_of(frame, outcome.cap).any() &&
-      may_wait_at_exit(frame, /*has_queue_ahead=*/frame.has_waited) && can_wait_again(frame, source)) {
+      toll.direction == Direction::kIngress && source != 0 && !frame.tab.pays_apart &&
+      !away_of(frame, outcome.cap).any() && may_wait_at_exit(frame, /*has_queue_ahead=*/frame.has_waited) &&
+      can_wait_again(frame, source)) {
     outcome.cap = source;
     toll = {.direction = Direction::kEgress, .leads_paid = true, .pays_both = true};
   }
@@ -198,6 +206,8 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
   if (toll.pays_both && frame.tab.source_bytes != 0 &&
       (peer == kUnknownSlot || outcome.cap == 0 || slot_charged_for(outcome.cap, peer) == kNoGroup))
     toll.pays_both = false;
+  frame.tab.owes_headers = toll.pays_both && frame.tab.source_bytes != 0 &&
+                           (peer == kNoGroup || has_roomy_lanes(cap_id(peer, Direction::kIngress)) != 0);
   const bool must_cut = is_member(peer) && tap_for(cap_id(peer, Direction::kIngress)) == kCuttingTap;
   return hand_over_apart(&packet, words_of(frame), std::bit_cast<unsigned>(toll),
                          std::bit_cast<unsigned long>(outcome), must_cut);
@@ -286,7 +296,10 @@ std::uint64_t climbing_bit(const Frame& frame, Direction direction) {
 
 [[gnu::always_inline]] Payment police(Packet& packet, CoreMemory& core, Frame& frame, Toll toll) {
   if (core.climbing_flows != 0) core.climbing_flows &= ~climbing_bit(frame, toll.direction);
+  const std::uint32_t length = frame.header.length;
+  frame.header.length = frame.charge(toll.direction);
   const Outcome outcome = decide(core, frame, toll.direction);
+  frame.header.length = length;
   if (outcome.verdict == Verdict::kForward) {
     core.passed_packets.add(1);
     return {kGoOn, outcome.cap};
@@ -307,7 +320,7 @@ std::uint64_t climbing_bit(const Frame& frame, Direction direction) {
 // Packets that have waited leave together, on top of those that pay meanwhile. So they pay again.
 [[gnu::always_inline]] bool pays_for_delay(CoreMemory& core, Frame& frame, CapId cap) {
   if (cap == 0) return true;
-  const Verdict verdict = pay_again(core, frame, cap, frame.header.length);
+  const Verdict verdict = pay_again(core, frame, cap, frame.charge(direction_of(cap)));
   if (passes(verdict)) return true;
   if (verdict == Verdict::kHold) count_unsent(core, cap, frame.header.length);
   note_starving(cap, /*has_failed=*/1);

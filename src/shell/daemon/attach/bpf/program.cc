@@ -3,6 +3,7 @@
 // A packet that comes in at an attached device pays its source's egress cap, and one that goes out there pays
 // its destination's ingress cap. So each end is charged once, and by its address on the members' side of NAT.
 // Both are billed only as the packet leaves the machine, by whichever device.
+#include "daemon/attach/bpf/copies.h"
 #include "daemon/attach/bpf/departure.h"
 #include "daemon/attach/bpf/neighbours.h"
 #include "daemon/attach/bpf/xdp.h"
@@ -158,76 +159,100 @@ extern "C" [[gnu::noinline]] unsigned dues_of(__sk_buff* packet, FrameWords* wor
   return std::bit_cast<unsigned>(dues);
 }
 
-// Whether a packet's source is to pay only below the tunnel that it goes into, where its destination may.
-extern "C" [[gnu::noinline]] int waits_below_tunnel(__sk_buff* packet, FrameWords* words, unsigned standing) {
-  if (words == nullptr || !is_plain_ip(*packet)) return 0;
+// Whether a packet is to pay only at the device below, where both its ends can at once.
+extern "C" [[gnu::noinline]] int may_pay_below(__sk_buff* packet, FrameWords* words, unsigned standing,
+                                               unsigned traits) {
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  if (frame.tab.pays_apart) return 0;
+  if ((traits & kWraps) == 0) return 1;
+  if (!is_plain_ip(*packet)) return 0;
   const ExitState& tunnel = wrapped_at(shared().exits, packet->ifindex);
   if (tunnel.leads_elsewhere.get() == packet->ifindex && tunnel.leads_to_member.get() != packet->ifindex)
     return 0;
-  const auto& frame = reinterpret_cast<Frame&>(*words);
-  const CapId cap = frame.tab.payers.source;
-  return static_cast<Standing>(standing) == Standing::kWaiting ||
-         (cap != 0 && (frame.is_late || away_of(frame, cap).any_leads_paid()));
+  if (static_cast<Standing>(standing) != Standing::kUnpaid) return 1;
+  // Below, nothing shows that the packet is free.
+  return !stays_on_link(frame.header.destination) && !is_multicast(frame.header.destination) &&
+         !is_neighbour_discovery(*packet, frame) && is_member(paying_slot(frame, Direction::kEgress));
 }
 
 // Fills in the Tab of a packet that the daemon has sent back. One that has waited for its destination alone,
-// and for long, has its source pay again.
+// and for long, has its source pay again, unless another of its copies has left already.
 extern "C" [[gnu::noinline]] unsigned dues_after_release(__sk_buff* packet, FrameWords* words,
                                                          int faces_members) {
   if (words == nullptr) return 0;
-  Tab& tab = reinterpret_cast<Frame&>(*words).tab;
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  Tab& tab = frame.tab;
   const Release& release = release_of(*packet);
   const Toll toll = release.origin.toll;
   const bool is_for_source = toll.direction == Direction::kEgress;
   tab = release.origin.tab;
-  reinterpret_cast<Frame&>(*words).header.source = release.origin.source;
+  frame.header.source = release.origin.source;
   if (is_for_source) tab.payers.source = release.payers.source;
   if (!is_for_source || toll.pays_both) tab.payers.destination = release.payers.destination;
   return std::bit_cast<unsigned>(Dues{
-      .source_now = !is_for_source && is_late(release.origin.tick),
+      .source_now = !is_for_source && is_late(release.origin.tick) &&
+                    claim_on(root_of(tab), frame.path_by(packet->ifindex)) != Claim::kCopy,
       .destination = faces_members != 0 && is_for_source && !toll.pays_both && tab.payers.destination == 0});
 }
 
 namespace {
 
-template <bool kFacesMembers>
-[[gnu::always_inline]] int pay(Packet& packet, CoreMemory& core, Frame& frame, Dues dues) {
+[[gnu::always_inline]] int pay_source(Packet& packet, CoreMemory& core, Frame& frame, Dues dues) {
   if (dues.source_now && !pays_for_delay(core, frame, frame.tab.payers.source)) return kDrop;
   if (frame.is_late && !pays_for_delay(core, frame, frame.tab.payers.destination)) return kDrop;
-  if (dues.source) {
-    const Payment payment = police(
-        packet, core, frame,
-        {.direction = Direction::kEgress, .leads_paid = dues.leads_paid, .pays_both = dues.destination});
-    if (frame.is_late) note_starving(payment.cap, /*has_failed=*/0);
-    if (payment.action != kGoOn) return payment.action;
-    frame.tab.payers.source = payment.cap;
-  }
-  if (!kFacesMembers || !dues.destination) return kGoOn;
+  if (!dues.source) return kGoOn;
+  const Payment payment = police(packet, core, frame,
+                                 {.direction = Direction::kEgress,
+                                  .leads_paid = dues.leads_paid,
+                                  .pays_both = dues.destination && !frame.tab.pays_apart});
+  if (frame.is_late) note_starving(payment.cap, /*has_failed=*/0);
+  if (payment.action == kGoOn) frame.tab.payers.source = payment.cap;
+  return payment.action;
+}
+
+[[gnu::always_inline]] int pay_destination(Packet& packet, CoreMemory& core, Frame& frame) {
+  if (frame.tab.owes_headers) return pays_for_headers(core, frame) ? kGoOn : kDrop;
   const Payment payment = police(packet, core, frame, {.direction = Direction::kIngress});
   frame.tab.payers.destination = payment.cap;
   return payment.action;
 }
 
-// Copies of one packet pay once. If the first is at the daemon, the others follow it, and join it there.
-template <bool kFacesMembers>
-[[gnu::always_inline]] int pay_once(Packet& packet, CoreMemory& core, Frame& frame, Dues dues,
-                                    bool may_be_copy) {
-  const int has_destination_cap =
-      may_be_copy && dues.destination && slot_of(frame.header.destination) != kNoGroup ? 1 : 0;
-  CoreMemory::Flood& flood = wrapped_at(core.floods, has_destination_cap);
-  if (may_be_copy && joins_flood(&packet, words_of(frame), has_destination_cap) != 0) {
-    frame.follows_copy = flood.action != kGoOn && flood.action != kDrop;
-    if (!frame.follows_copy) {
-      frame.tab.payers = flood.payers;
-      return flood.action;
-    }
-  }
-  const int action = pay<kFacesMembers>(packet, core, frame, dues);
+// Whether an earlier copy of the packet has decided its fate. If that one is at the daemon, this one follows
+// it, and joins it there.
+[[gnu::always_inline]] bool is_settled(Packet& packet, CoreMemory& core, Frame& frame, Ends ends) {
+  frame.follows_copy = false;
+  if (!frame.may_be_copy || joins_flood(&packet, words_of(frame), ends) == 0) return false;
+  const CoreMemory::Flood& flood = wrapped_at(core.floods, ends);
+  frame.follows_copy = flood.action != kGoOn && flood.action != kDrop;
+  if (!frame.follows_copy) frame.tab.payers = flood.payers;
+  return !frame.follows_copy;
+}
+
+// Leaves that action to the packet's later copies, and returns it.
+[[gnu::always_inline]] int settle(CoreMemory& core, const Frame& frame, Ends ends, int action) {
+  CoreMemory::Flood& flood = wrapped_at(core.floods, ends);
   if (frame.tab.flood != 0 && frame.tab.flood == flood.number) {
     flood.action = action;
     flood.payers = frame.tab.payers;
   }
   return action;
+}
+
+template <bool kFacesMembers>
+[[gnu::always_inline]] int pay(Packet& packet, CoreMemory& core, Frame& frame, Dues dues) {
+  if (std::bit_cast<unsigned>(dues) == 0 && !frame.is_late && !frame.tab.owes_headers) return kGoOn;
+  const bool is_for_both = frame.may_be_copy && dues.destination && !frame.tab.pays_apart &&
+                           slot_of(frame.header.destination) != kNoGroup;
+  Ends ends = is_for_both ? kBothEnds : kSource;
+  bool has_verdict = is_settled(packet, core, frame, ends);
+  const int action =
+      settle(core, frame, ends,
+             has_verdict ? wrapped_at(core.floods, ends).action : pay_source(packet, core, frame, dues));
+  if (!kFacesMembers || action != kGoOn || (!dues.destination && !frame.tab.owes_headers)) return action;
+  if (frame.tab.pays_apart) has_verdict = is_settled(packet, core, frame, ends = kDestination);
+  return settle(core, frame, ends,
+                has_verdict ? wrapped_at(core.floods, ends).action : pay_destination(packet, core, frame));
 }
 
 // A device that faces the members has every forwarded packet pay its destination's cap.
@@ -260,22 +285,22 @@ template <bool kFacesMembers>
     }
     if (content != Content::kIp) frame.tab = {};
   }
-  // The device below sees the same packet, and can have both its ends pay at once.
+  frame.may_be_copy = (traits & kPort) != 0 || is_multicast(frame.header.destination);
+  if ((frame.may_be_copy || (traits & kWraps) != 0 || frame.tab.tunnel != 0) &&
+      (is_unpaid(standing) || frame.tab.payers.source != 0))
+    look_for_fork(&packet, words_of(frame), kFacesMembers);
   const bool pays_below =
       !kFacesMembers && (traits & kSendsDown) != 0 && !is_back &&
-      ((traits & kWraps) == 0 ||
-       waits_below_tunnel(&packet, words_of(frame), static_cast<unsigned>(standing)) != 0);
+      may_pay_below(&packet, words_of(frame), static_cast<unsigned>(standing), traits) != 0;
   if (!pays_below) {
     ShortNote::remove_from(packet);
     if (!is_back && content == Content::kIp)
       dues = std::bit_cast<Dues>(
           dues_of(&packet, words_of(frame), static_cast<unsigned>(standing), kFacesMembers));
-    const bool may_be_copy = !is_back && std::bit_cast<unsigned>(dues) != 0 &&
-                             ((traits & kPort) != 0 || is_multicast(frame.header.destination));
-    if (const int action = pay_once<kFacesMembers>(packet, *core, frame, dues, may_be_copy); action != kGoOn)
-      return action;
+    if (const int action = pay<kFacesMembers>(packet, *core, frame, dues); action != kGoOn) return action;
     frame.has_waited = frame.is_late = false;
     frame.tab.is_past_wait = true;
+    frame.tab.owes_headers = false;
     if (standing != Standing::kOwn) standing = Standing::kPaid;
   }
   return depart(packet, *core, frame, traits, standing);
