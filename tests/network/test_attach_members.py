@@ -2,6 +2,7 @@
 
 Usage: test_attach_members.py TIDEGATE_PROGRAM [TEST]
 """
+import itertools
 import json
 import socket
 import struct
@@ -15,6 +16,9 @@ from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
 BATCH = 69  # The most full packets of a flow that may be on their way to an exit unpaid.
+
+# if (the packet's number % 4 == 0) return TCX_NEXT
+SPARES_EVERY_FOURTH = "bf16000000000000 300000002a000000 4500020003000000 b7000000ffffffff 9500000000000000"
 
 
 class BetweenMembers(RouterTest):
@@ -102,6 +106,7 @@ class BetweenMembers(RouterTest):
         attach_program("lan0", "ingress",  # return bpf_redirect_peer(wan0, 0)
                        f"{code} b7010000{wan['ifindex']:02x}000000 b702000000000000 850000009b000000 "
                        "9500000000000000")
+        time.sleep(1)  # For the daemon to see that program.
 
     def test_caps_what_another_program_takes_past_the_exit(self):
         self.redirect_past_the_exit()
@@ -110,27 +115,59 @@ class BetweenMembers(RouterTest):
         self.expect_full_cap(flow)
 
     def test_caps_a_flow_of_which_only_a_part_is_taken_past_the_exit(self):
-        # if (the packet's number % 4 == 0) return TCX_NEXT
-        self.redirect_past_the_exit("bf16000000000000 300000002a000000 4500020003000000 b7000000ffffffff "
-                                    "9500000000000000")
-        time.sleep(1)  # For the daemon to see that program.
+        self.redirect_past_the_exit(SPARES_EVERY_FOURTH)
         with Flow(MEMBERS[0], 3 * CAP) as flow:
             eventually(lambda: len(flow.times) > 5000)
         flow.numbers.clear()  # The two ways keep no order between them.
         self.expect_full_cap(flow, since=flow.times[1000])
         self.assertLessEqual(fullest_second(flow), STRICT * CAP + BATCH * 8 * 1500)
 
-    def test_known_issue_caps_the_first_packets_of_flows_that_are_taken_past_the_exit(self):
-        self.redirect_past_the_exit()
-        flow, count = Flow(MEMBERS[1], CAP), 100
-        for last in range(0x100, 0x100 + count):
-            with socket_on("customer", f"2001:db8:1::{last:x}", socket.SOCK_DGRAM) as sender:
-                for _ in range(2 * BATCH):
-                    sender.sendto(bytes(8) + flow.padding, flow.target)
+    @staticmethod
+    def fullest_second_of_many_addresses(*rounds):
+        """Each sends packets with the numbers of each round."""
+        flow = Flow(MEMBERS[0], CAP)
+        for numbers, last in itertools.product(rounds, range(100, 200)):
+            with socket_on("customer", f"100.64.0.{last}", socket.SOCK_DGRAM) as sender:
+                for number in numbers:
+                    sender.sendto(struct.pack("q", number) + flow.padding, flow.target)
+            time.sleep(0.002)
         flow.running = False
         with flow:
             pass
-        self.expect_known_excess(fullest_second(flow), STRICT + count * BATCH * 8 * 1500 / CAP)
+        return fullest_second(flow)
+
+    def test_caps_the_first_packets_of_flows_that_are_taken_past_the_exit(self):
+        self.redirect_past_the_exit()
+        self.router.tidegate("group set acme --members 100.64.0.0/24 --wait")
+        self.assertTrue(0 < self.fullest_second_of_many_addresses(*4 * [range(BATCH)]) <= STRICT * CAP)
+
+    def test_known_issue_nor_may_those_whose_earlier_packets_have_reached_it_send_a_batch_more(self):
+        self.redirect_past_the_exit(SPARES_EVERY_FOURTH)
+        self.router.tidegate("group set acme --members 100.64.0.0/24 --wait")
+        fullest = self.fullest_second_of_many_addresses([0], *4 * [BATCH * [1]])
+        self.expect_known_excess(fullest, STRICT + BATCH * 8 * 1500 / CAP)
+
+    def test_a_new_flow_loses_nothing_as_its_wait_moves_to_the_exit(self):
+        """Beside another program, only its first few packets come in unpaid."""
+        self.lay_members("20Mbps", "20Mbps")
+        self.assertTrue(answers("router", MEMBERS[0]) and answers("router", OUTSIDE[0]))
+        attach_program("lan0", "ingress", "b7000000ffffffff 9500000000000000")  # return TCX_NEXT
+        self.router.tidegate("group set acme --members 100.64.0.0/24 --wait")
+        time.sleep(1)  # For the daemon to see that program.
+        sources = (f"100.64.0.{last}" for last in range(100, 200))
+
+        def all_arrive():
+            flow = Flow(next(sources), CAP)
+            for number in range(24):
+                flow.send(struct.pack("q", number) + flow.padding)
+                if number >= 16:
+                    time.sleep(0.0002)
+            flow.running = False
+            with flow:
+                pass
+            self.expect_order(flow)
+            return len(flow.numbers) == 24
+        eventually(all_arrive, 10)
 
     def test_a_flow_that_comes_in_a_drivers_batches_fills_its_cap_in_order(self):
         self.lay_members("20Mbps", "10Gbps")

@@ -191,28 +191,32 @@ class Packets(RouterTest):
             eventually(lambda: fullest_second(flow) > 0.9 * CAP, 15)
         self.expect_full_cap(flow)
 
-    def flood_between_members(self):
+    def expect_flood_between_members(self, source_cap, destination_cap, ports):
         self.lay(cap=None)
         bridge_over("lan0", GATEWAYS[0])
-        on_router("ip link set wan0 master br0", "bridge link set dev wan0 learning off",
-                  f"ip link set {spare_port('uplink')} master br0", "ip link set br0 type bridge fdb_flush")
+        spare_port("uplink")
+        on_router(*(f"ip link set {port} master br0" for port in ports),
+                  "bridge link set dev wan0 learning off", "ip link set br0 type bridge fdb_flush")
         second = "100.64.0.9"
         run(f"ip address add {second}/24 dev eth0", "internet")
         self.router.write_region(["lan0", "wan0"])
-        self.start()
-        self.router.tidegate(f"group set shop --cap 10Gbps --members {second} --wait")
+        self.start(source_cap)
+        self.router.tidegate(f"group set shop --cap {destination_cap} --members {second} --wait")
         ends = [socket_on(host, address, socket.SOCK_DGRAM)
                 for host, address in (("customer", MEMBERS[0]), ("internet", second))]
         with Flow(MEMBERS[0], 1.3 * CAP, sockets=ends) as flow:
-            time.sleep(3)
-        return flow
-
-    def test_known_issue_a_flood_between_members_pays_its_source_once(self):
-        flow = self.flood_between_members()
+            since = time.time() + 1
+            eventually(lambda: fullest_second(flow, since=since) > 0.9 * CAP, 15)
+        self.expect_full_cap(flow)
         eventually(lambda: self.billed("ingress", "shop") >= LENGTH * len(flow.times), 20)
         self.assertEqual(self.billed("ingress", "shop"), LENGTH * len(flow.times))
-        self.assertTrue(0.2 * CAP < fullest_second(flow) <= STRICT * CAP)
-        print(f"Known issue of a flood between members shows: it got {fullest_second(flow) / CAP:.0%}")
+        return flow
+
+    def test_a_flood_between_members_pays_its_source_once(self):
+        self.expect_bill("egress", self.expect_flood_between_members("20Mbps", "10Gbps", ("wan0", "uplink")))
+
+    def test_it_fills_its_destinations_cap_too(self):
+        self.expect_flood_between_members("30Mbps", "20Mbps", ("uplink", "wan0"))
 
     def test_known_issue_a_copy_that_the_firewall_makes_is_not_billed(self):
         self.lay(cap=None)

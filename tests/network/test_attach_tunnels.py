@@ -41,6 +41,12 @@ class TunnelTest(RouterTest):
 
 
 class Tunnels(TunnelTest):
+    def expect_to_fill(self, flow, cap):
+        with flow:
+            since = time.time() + 1
+            eventually(lambda: fullest_second(flow, since=since) > 0.9 * cap, 15)
+        self.expect_full_cap(flow, cap=cap)
+
     def test_bills_only_the_segments_that_the_cap_behind_it_passes(self):
         inner = self.lay_tunnel_to_second_member("unlimited", "10Mbps")
         with (Flow(MEMBERS[0], 2 * CAP, sockets=ends("100.64.0.77", inner)),
@@ -52,11 +58,8 @@ class Tunnels(TunnelTest):
 
     def test_packets_between_members_pay_their_source_once(self):
         inner = self.lay_tunnel_to_second_member("30Mbps", "20Mbps")
-        cap = CAP * LENGTH / (LENGTH + OVERHEAD)
-        with Flow(MEMBERS[0], 2 * CAP, sockets=ends(MEMBERS[0], inner)) as flow:
-            since = time.time() + 1
-            eventually(lambda: fullest_second(flow, since=since) > 0.9 * cap, 15)
-        self.expect_full_cap(flow, cap=cap)
+        flow = Flow(MEMBERS[0], 2 * CAP, sockets=ends(MEMBERS[0], inner))
+        self.expect_to_fill(flow, CAP * LENGTH / (LENGTH + OVERHEAD))
         self.expect_bill("egress", flow)
 
     def test_small_packets_to_a_member_beyond_an_overlay_pay_their_inner_length(self):
@@ -64,21 +67,51 @@ class Tunnels(TunnelTest):
         inner = tunnel("internet", "198.51.100.1", OUTSIDE[0], "203.0.113")
         self.start("10Mbps")
         self.router.tidegate(f"group set shop --cap 10Gbps --members {inner} --wait")
-        length = 200
-        cap = CAP / 2 * LENGTH / length  # As fullest_second() counts.
-        flow = Flow(MEMBERS[0], 1.3 * cap, sockets=ends(MEMBERS[0], inner))
-        flow.padding = flow.padding[LENGTH - length:]
-        with flow:
-            since = time.time() + 1
-            eventually(lambda: fullest_second(flow, since=since) > 0.9 * cap, 15)
+        self.expect_small_packets_to_fill_half_the_cap(inner)
 
-    def part_of_cap_that_tcp_gets(self, destination, size=6_000_000):
+    def test_so_do_those_whose_tunnel_ends_at_a_member(self):
+        self.expect_small_packets_to_fill_half_the_cap(self.lay_tunnel_to_second_member("10Mbps", "10Gbps"))
+
+    def expect_small_packets_to_fill_half_the_cap(self, destination, overhead=0):
+        length = 200
+        cap = CAP / 2 * LENGTH / (length + overhead)  # As fullest_second() counts.
+        flow = Flow(MEMBERS[0], 1.3 * cap, sockets=ends(MEMBERS[0], destination))
+        flow.padding = flow.padding[LENGTH - length:]
+        self.expect_to_fill(flow, cap)
+
+    def test_the_member_at_its_end_pays_for_their_headers(self):
+        inner = self.lay_tunnel_to_second_member("10Mbps", "10Mbps")
+        self.expect_small_packets_to_fill_half_the_cap(inner, OVERHEAD)
+
+    def test_packets_from_one_tunnel_into_another_pay_their_source_once(self):
+        source, destination = self.lay_tunnel_from_member(), lay_second_tunnel()
+        self.router.write_region(["lan0", "wan0"])
+        self.start("30Mbps")
+        self.router.tidegate(f"group set shop --cap 20Mbps --members {OUTSIDE[0]} {destination} --wait")
+        flow = Flow(source, 2 * CAP, sockets=ends(source, destination))
+        self.expect_to_fill(flow, CAP * LENGTH / (LENGTH + OVERHEAD))
+        self.expect_bill("egress", flow)
+
+    def test_copies_for_several_far_ends_pay_their_source_once_and_share_no_other_fate(self):
+        destination = self.lay_tunnel_to_second_member("10Mbps", "10Gbps")
+        on_router("ip link set vx0 type vxlan nolearning", "ip link set vx0 down", "ip link set vx0 up")
+        for last, cap in (3, "blocked"), (4, "10Gbps"):
+            on_router(f"bridge fdb append 00:00:00:00:00:00 dev vx0 dst 198.51.100.{last}",
+                      f"ip neighbour replace 198.51.100.{last} lladdr 02:00:00:00:00:0{last} dev wan0")
+            self.router.tidegate(f"group set end{last} --cap {cap} --members 198.51.100.{last} --wait")
+        flow = Flow(MEMBERS[0], CAP, sockets=ends(MEMBERS[0], destination))
+        self.expect_to_fill(flow, CAP / 2)
+        self.expect_bill("egress", flow)
+        for group in "shop", "end4":
+            self.assertEqual(self.billed("ingress", group), (LENGTH + OVERHEAD) * len(flow.times))
+
+    def part_of_cap_that_tcp_gets(self, destination, target=None, size=6_000_000):
         with (socket_on("customer", MEMBERS[0], socket.SOCK_STREAM) as sender,
               socket_on("internet", destination, socket.SOCK_STREAM) as listener):
             listener.listen()
             sender.settimeout(30)
             sender.setsockopt(socket.SOL_TCP, socket.TCP_CONGESTION, b"reno")
-            sender.connect(listener.getsockname())
+            sender.connect((target or destination, listener.getsockname()[1]))
             began = time.monotonic()
             threading.Thread(target=sender.sendall, args=(bytes(size),)).start()
             with listener.accept()[0] as receiver, receiver.makefile("rb") as reader:
@@ -92,6 +125,12 @@ class Tunnels(TunnelTest):
     def test_tcp_between_members_fills_the_cap_behind_it(self):
         inner = self.lay_tunnel_to_second_member("30Mbps", "20Mbps")
         eventually(lambda: self.part_of_cap_that_tcp_gets(inner) > 0.95, 40)
+
+    def test_so_does_tcp_that_is_translated_from_the_routers_own_address(self):
+        inner = self.lay_tunnel_to_second_member("30Mbps", "20Mbps")
+        run(["nft", "table ip nat { chain in { type nat hook prerouting priority -100; "
+             f"iif lan0 dnat to {inner}; }}; }}"], "router")
+        eventually(lambda: self.part_of_cap_that_tcp_gets(inner, GATEWAYS[0]) > 0.9, 40)
 
     def test_an_exempt_far_end_frees_nothing_that_it_carries(self):
         inner = self.lay_tunnel_to_second_member("20Mbps", "10Gbps")

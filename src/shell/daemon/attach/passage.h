@@ -92,6 +92,9 @@ struct alignas(4) Toll {
   bool is_incoming = false;
   bool leads_paid = false;  // Later packets of its flow may have paid at the entry, and must still follow it.
   bool pays_both = false;   // If it waits, its destination pays together with its source.
+
+  // It is to pay at its exit, and waits only for the packets of its flow that pay at the entry.
+  [[nodiscard]] bool only_follows() const { return is_incoming && leads_paid; }
 };
 
 // Where a packet was taken out of the kernel, and what it would lose on its way through a TAP.

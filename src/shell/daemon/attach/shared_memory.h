@@ -186,11 +186,12 @@ struct alignas(8) Entrance {
   bool operator==(const Entrance&) const = default;
 };
 
-// What one flow has sent on unpaid, and no exit has seen. See may_wait_at_exit().
+// What one flow has sent on unpaid, and no exit has seen. See bpf/unseen.h.
 struct Unseen {
   std::atomic<std::int32_t> bytes;
   Published<std::uint32_t> late_at;  // The last tick in which a packet of the flow came out of a queue.
   Published<Instant> few_at;         // When they were last few.
+  Published<std::uint32_t> source;   // A hash of that of the last packet which an exit has seen.
 };
 
 // Where a flow's packets were last made into copies that owe different caps. See bpf/copies.h.
@@ -307,6 +308,7 @@ struct SharedMemory {
   // cap and not by flow, a busy cap would never return to the kernel.
   alignas(64) std::array<std::atomic<std::uint64_t>, 65'536> flows_away;
   std::array<Unseen, 65'536> flows_unseen;
+  std::array<std::atomic<std::int32_t>, 65'536> groups_unseen;  // Bytes. Some groups may share one.
   std::array<Fork, 65'536> forks;
   std::array<Published<Entrance>, 65'536> entrances;  // By a hash of the source.
 

@@ -140,6 +140,7 @@ void TapPort::release(Instant now) {
 void TapPort::admit(Instant now) {
   counters_.received.add(arrived_.size());
   std::erase_if(arrived_, std::bind_front(&TapPort::joins_first_copy, this));
+  std::erase_if(arrived_, std::bind_front(&TapPort::joins_followers, this));
   headers_.clear();
   for (TakenPacket& packet : arrived_) {
     if (is_exempt(worker_, packet)) member_of(packet) = kNoAddress;
@@ -152,6 +153,48 @@ void TapPort::admit(Instant now) {
   arrived_.clear();
 }
 
+void TapPort::keep(TakenPacket& packet) {
+  if (held_bytes_ + packet.bytes.size() > kMaxHeldBytes) packet.bytes = std::vector<std::byte>();
+  held_bytes_ += packet.bytes.size();
+}
+
+// A packet that would pay at the entry must not overtake followers either.
+bool TapPort::joins_followers(TakenPacket& packet) {
+  Toll& toll = packet.origin.toll;
+  if (!toll.is_incoming) return false;
+  const FlowHash flow = packet.flow;
+  EntryLine& line = entry_lines_[flow];
+  toll.leads_paid |= !line.followers.empty();
+  if (!toll.only_follows()) {
+    ++line.paying;
+    return false;
+  }
+  if (line.followers.size() < kMostReleased) {
+    keep(packet);
+    line.followers.push_back(std::move(packet));
+  } else {
+    counters_.overflowed.add(1);
+    taps_.finish(packet);
+  }
+  if (line.paying == 0) send_followers(flow);
+  return true;
+}
+
+void TapPort::send_followers(FlowHash flow) {
+  const auto line = entry_lines_.extract(flow);
+  for (TakenPacket& packet : line.mapped().followers) {
+    held_bytes_ -= packet.bytes.size();
+    if (!write_unjudged(packet, {}, /*marks_congestion=*/false)) counters_.cancelled.add(1);
+    taps_.finish(packet);
+  }
+}
+
+// Returns whether the kernel has taken it back.
+bool TapPort::write_unjudged(TakenPacket& packet, Payers payers, bool marks_congestion) {
+  return !packet.bytes.empty() &&
+         has_passed(taps_.write_copy(packet, payers, marks_congestion, local_now() + kLongestReturn));
+}
+
 // A copy that comes long after the first has gone pays for itself.
 bool TapPort::joins_first_copy(TakenPacket& packet) {
   if (packet.flood == 0) return false;
@@ -162,8 +205,7 @@ bool TapPort::joins_first_copy(TakenPacket& packet) {
   }
   const auto [others, is_first] = copies_.try_emplace(packet.flood);
   if (is_first) return false;
-  if (held_bytes_ + packet.bytes.size() > kMaxHeldBytes) packet.bytes = std::vector<std::byte>();
-  held_bytes_ += packet.bytes.size();
+  keep(packet);
   others->second.push_back(std::move(packet));
   return true;
 }
@@ -171,9 +213,7 @@ bool TapPort::joins_first_copy(TakenPacket& packet) {
 void TapPort::share_fate(TakenPacket& copy, const Fate& fate) {
   if (fate.has_passed) {
     const Toll own = std::exchange(copy.origin.toll, fate.toll);
-    const bool is_sent =
-        !copy.bytes.empty() &&
-        has_passed(taps_.write_copy(copy, fate.payers, fate.marks_congestion, local_now() + kLongestReturn));
+    const bool is_sent = write_unjudged(copy, fate.payers, fate.marks_congestion);
     copy.origin.toll = own;  // By which it counts as away.
     if (!is_sent && fate.payers.destination != 0) taps_.doubt_bills();
   }
@@ -199,6 +239,7 @@ void TapPort::end_copies(const TakenPacket& first, Release* release) {
 void TapPort::finish(const TakenPacket& packet, bool has_left) {
   if (!has_left && packet.origin.tab.stands_for_more_than(packet.header.length)) taps_.doubt_bills();
   taps_.finish(packet);
+  if (packet.origin.toll.is_incoming && --entry_lines_[packet.flow].paying == 0) send_followers(packet.flow);
 }
 
 void TapPort::carry_out(TakenPacket packet, Decision decision) {
@@ -209,8 +250,7 @@ void TapPort::carry_out(TakenPacket packet, Decision decision) {
   }
   if (passes(decision.verdict))
     return leaving_.push_back({std::move(packet), decision.verdict == Verdict::kMark});
-  if (held_bytes_ + packet.bytes.size() > kMaxHeldBytes) packet.bytes = std::vector<std::byte>();
-  held_bytes_ += packet.bytes.size();
+  keep(packet);
   if (decision.ticket >= held_.size()) held_.resize(decision.ticket + 1);
   held_[decision.ticket] = std::move(packet);
 }

@@ -41,11 +41,21 @@ class TapPort {
     bool has_passed = false;
   };
 
+  // One flow's packets that were taken out at the entry.
+  struct EntryLine {
+    std::size_t paying = 0;
+    std::vector<TakenPacket> followers;  // Behind those. See Toll::only_follows().
+  };
+
   void run(const std::stop_token& stop);
   void restore_taps();
   void release(Instant now);
   void admit(Instant now);
   void carry_out(TakenPacket packet, Decision decision);
+  void keep(TakenPacket& packet);
+  [[nodiscard]] bool joins_followers(TakenPacket& packet);
+  void send_followers(FlowHash flow);
+  [[nodiscard]] bool write_unjudged(TakenPacket& packet, Payers payers, bool marks_congestion);
   [[nodiscard]] bool joins_first_copy(TakenPacket& packet);
   [[nodiscard]] Fate& fate_of(const TakenPacket& copy) {
     return wrapped_at(fates_, scramble(copy.flood) >> 32U);
@@ -65,6 +75,7 @@ class TapPort {
   PacketCounters& counters_;
   std::vector<TakenPacket> held_;  // By ticket.
   std::size_t held_bytes_ = 0;
+  absl::flat_hash_map<FlowHash, EntryLine> entry_lines_;
 
   // By TakenPacket::flood, for each such packet that is here: the further copies that share its fate.
   absl::flat_hash_map<std::uint64_t, std::vector<TakenPacket>> copies_;

@@ -47,11 +47,14 @@ enum class Standing : std::uint8_t {
   if (passage.kind == Passage::kOwn) return Standing::kOwn;
   frame.tab = passage.tab;
   frame.note = passage.note;
-  if (frame.tab.path == 0 && frame.tab.entry_flow != 0) note_arrival(passage, frame.header.length);
   const bool is_unpaid = passage.kind == Passage::kUnpaid || passage.kind == Passage::kWaiting;
   frame.header.source = passage.source;
   frame.has_waited = is_late(passage.tick);
   frame.is_late = frame.has_waited && passage.kind != Passage::kQueued;
+  if (frame.tab.path == 0 && frame.tab.entry_flow != 0) {
+    note_entrance(passage);
+    note_seen(words_of(frame), passage.device, passage.kind == Passage::kWaiting);
+  }
   if (is_unpaid) return passage.kind == Passage::kUnpaid ? Standing::kUnpaid : Standing::kWaiting;
   return Standing::kPaid;
 }

@@ -61,5 +61,29 @@ inline constexpr GroupId kMayHaveDefault = kUnknownSlot + 1;
   return (reinterpret_cast<std::uintptr_t>(table) << 32U) + table->regroupings.get();
 }
 
+extern "C" {
+[[gnu::noinline]] unsigned look_up_slot(unsigned family, unsigned long high, unsigned long low,
+                                        int by_default) {
+  CoreMemory* const core = this_core();
+  return core == nullptr ? kUnknownSlot
+                         : look_up(*core, {static_cast<Family>(family), {}, high, low}, by_default != 0);
+}
+
+[[gnu::noinline]] unsigned look_up_both_ranks(unsigned family, unsigned long high, unsigned long low) {
+  const std::uint64_t before = table_stamp();
+  GroupId slot = look_up_slot(family, high, low, /*by_default=*/0);
+  if (slot == kMayHaveDefault) slot = look_up_slot(family, high, low, /*by_default=*/1);
+  return table_stamp() == before ? slot : kUnknownSlot;
+}
+}
+
+[[nodiscard]] inline GroupId slot_of(const Address& member) {
+  const auto family = static_cast<unsigned>(member.family);
+  const GroupId slot = look_up_slot(family, member.high, member.low, /*by_default=*/0);
+  return slot == kMayHaveDefault ? look_up_both_ranks(family, member.high, member.low) : slot;
+}
+
+[[nodiscard]] inline bool is_member(GroupId slot) { return slot != kNoGroup && slot != kUnknownSlot; }
+
 }  // namespace attach
 }  // namespace tidegate

@@ -6,6 +6,7 @@
 #include "daemon/attach/bpf/look_up.h"
 #include "daemon/attach/bpf/pause.h"
 #include "daemon/attach/bpf/starving.h"
+#include "daemon/attach/bpf/unseen.h"
 #include "datapath/exemptions.h"
 
 // Has one end of a packet pay its caps.
@@ -41,20 +42,6 @@ extern "C" {
 [[gnu::noinline]] int parse_frame(__sk_buff* packet, FrameWords* frame) {
   return static_cast<int>(frame == nullptr ? Content::kMalformed
                                            : parse(*packet, reinterpret_cast<Frame&>(*frame)));
-}
-
-[[gnu::noinline]] unsigned look_up_slot(unsigned family, unsigned long high, unsigned long low,
-                                        int by_default) {
-  CoreMemory* const core = this_core();
-  return core == nullptr ? kUnknownSlot
-                         : look_up(*core, {static_cast<Family>(family), {}, high, low}, by_default != 0);
-}
-
-[[gnu::noinline]] unsigned look_up_both_ranks(unsigned family, unsigned long high, unsigned long low) {
-  const std::uint64_t before = table_stamp();
-  GroupId slot = look_up_slot(family, high, low, /*by_default=*/0);
-  if (slot == kMayHaveDefault) slot = look_up_slot(family, high, low, /*by_default=*/1);
-  return table_stamp() == before ? slot : kUnknownSlot;
 }
 
 [[gnu::noinline]] int is_cap_blocked(unsigned cap) { return is_blocked(kTermsOf, cap) ? 1 : 0; }
@@ -111,12 +98,6 @@ Content read(Packet& packet, Frame& frame) {
   return static_cast<Content>(parse_frame(&packet, words_of(frame)));
 }
 
-GroupId slot_of(const Address& member) {
-  const auto family = static_cast<unsigned>(member.family);
-  const GroupId slot = look_up_slot(family, member.high, member.low, /*by_default=*/0);
-  return slot == kMayHaveDefault ? look_up_both_ranks(family, member.high, member.low) : slot;
-}
-
 // The slot that pays for the member's end. The other end is looked up only while some group is exempt.
 GroupId paying_slot(const Frame& frame, Direction direction) {
   const GroupId slot = slot_of(frame.member(direction));
@@ -170,8 +151,6 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
   return {.may_draw = may_draw, .needs_lanes = true, .cap = cap};
 }
 
-bool is_member(GroupId slot) { return slot != kNoGroup && slot != kUnknownSlot; }
-
 // Whether a packet that is to pay again can go to the daemon for that. Its address must still have that cap.
 // No packet of its flow that has come in since may be ahead of it there, unless that will go round again too.
 bool can_wait_again(const Frame& frame, CapId cap) {
@@ -181,12 +160,13 @@ bool can_wait_again(const Frame& frame, CapId cap) {
 }
 
 // A packet that has paid its source and must wait for its destination pays its source again. Later ones
-// follow it, and so pay only once. A flow that must move its wait to the exit first loses what would overtake
-// its packets that wait at the entry.
+// follow it, and so pay only once. One that is to wait at the exit first lets those go that wait at the
+// entry.
 int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
   if (const CapId source = frame.tab.payers.source;
       toll.direction == Direction::kIngress && source != 0 && !frame.tab.pays_apart &&
-      !away_of(frame, outcome.cap).any() && may_wait_at_exit(frame, /*has_queue_ahead=*/frame.has_waited) &&
+      !away_of(frame, outcome.cap).any() &&
+      may_wait_at_exit(words_of(frame), /*is_guarded=*/1, frame.has_waited) != 0 &&
       can_wait_again(frame, source)) {
     outcome.cap = source;
     toll = {.direction = Direction::kEgress, .leads_paid = true, .pays_both = true};
@@ -194,11 +174,12 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
   const GroupId peer = toll.is_incoming || toll.pays_both ? slot_of(frame.header.destination) : kNoGroup;
   if (toll.is_incoming && outcome.cap != 0) {
     const FlowAway away = away_of(frame, outcome.cap);
-    if (away.any_at_entry() && away.any_leads_paid()) return kDrop;
-    if (outcome.is_starved && may_wait_at_exit(frame, /*has_queue_ahead=*/true))
+    const bool is_guarded = has_trait(packet.ifindex, kGuarded);
+    if (outcome.is_starved && may_wait_at_exit(words_of(frame), is_guarded, /*has_queue_ahead=*/1) != 0)
       return away.any_at_entry() ? kDrop : kWaitsAtExit;
     const bool pays_two = away.any_leads_paid() || (is_member(peer) && !away.any_at_entry());
-    if (pays_two && may_wait_at_exit(frame, /*has_queue_ahead=*/false)) return kWaitsAtExit;
+    toll.leads_paid = pays_two && may_wait_at_exit(words_of(frame), is_guarded, /*has_queue_ahead=*/0) != 0;
+    if (toll.leads_paid && !away.any_at_entry()) return kWaitsAtExit;
   }
   if (toll.pays_both && is_member(peer) && would_overtake(words_of(frame), outcome.cap, peer) != 0)
     return kDrop;

@@ -24,7 +24,7 @@ extern "C" [[gnu::noinline]] int pass_with_note(__sk_buff* packet, FrameWords* w
   if (core == nullptr || words == nullptr) return kDrop;
   auto& frame = reinterpret_cast<Frame&>(*words);
   frame.tab.entry_flow = frame.flow(Direction::kEgress);
-  if (kind == Passage::kWaiting) note_unseen(frame);
+  if (kind == Passage::kWaiting) note_unseen(*packet, frame);
   const std::uint32_t since_late =
       tick() - wrapped_at(shared().flows_unseen, frame.tab.entry_flow).late_at.get();
   const Need need = since_late < static_cast<unsigned>(Need::kAfterQueue) ? Need::kAfterQueue : Need::kSoon;
@@ -66,6 +66,13 @@ void charge_fragments_ahead(Packet& packet, const CoreMemory& core, Frame& frame
         frame.segments * shared().fragmenting.added_to(ip, frame.header.length / frame.segments);
 }
 
+int pass_follower(Packet& packet, CoreMemory& core, Frame& frame) {
+  if (may_wait_at_exit(words_of(frame), has_trait(packet.ifindex, kGuarded), /*has_queue_ahead=*/0) != 0)
+    return pass_with_note(&packet, words_of(frame), Passage::kWaiting);
+  core.overflowed_packets.add(1);
+  return kDrop;
+}
+
 int police_incoming(Packet& packet) {
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
@@ -79,7 +86,9 @@ int police_incoming(Packet& packet) {
   Payment payment;
   if (is_released(packet)) {
     payment.cap = release_of(packet).payers.source;
+    const bool is_unpaid = release_of(packet).origin.toll.only_follows();
     payment.action = take_back(&packet, words_of(frame));
+    if (is_unpaid && payment.action == kGoOn) return pass_follower(packet, *core, frame);
   } else if (may_be_for_machine(*core, frame)) {
     return pass_to_machine(packet, frame);
   } else {

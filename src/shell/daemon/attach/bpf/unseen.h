@@ -1,0 +1,77 @@
+#pragma once
+
+#include "daemon/attach/bpf/detour.h"
+#include "daemon/attach/bpf/look_up.h"
+
+// A packet that comes in unpaid, to wait at its exit, never pays if something takes it past the exits. So
+// only so many bytes may be *unseen* by them: of each flow, and of a whole group at devices that are not
+// guarded.
+namespace tidegate::attach {
+
+// In packets: a few for cores that work on a flow at once, a driver's batch for a moment, more for a queue.
+inline constexpr std::int32_t kFewUnseen = 4;
+inline constexpr std::int32_t kBatchUnseen = kFewUnseen + 64;
+inline constexpr std::int32_t kQueueUnseen = 256;
+inline constexpr Duration kBatchTime = 1ms;
+
+// The egress cap of the source's group, whether or not it has a ceiling.
+extern "C" [[gnu::noinline]] unsigned sources_group_cap(FrameWords* words) {
+  if (words == nullptr) return 0;
+  const CapId cap = cap_id(slot_of(reinterpret_cast<Frame&>(*words).header.source), Direction::kEgress);
+  const CapId parent = parent_of(cap);
+  return parent != 0 ? parent : cap;
+}
+
+[[nodiscard]] inline std::atomic<std::int32_t>& unseen_of_group(Frame& frame) {
+  return wrapped_at(shared().groups_unseen,
+                    group_of(sources_group_cap(reinterpret_cast<FrameWords*>(&frame))));
+}
+
+// A flow that no exit has seen yet gets only what fits in a strict cap's margin.
+extern "C" [[gnu::noinline]] int may_wait_at_exit(FrameWords* words, int is_guarded, int has_queue_ahead) {
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  Unseen& unseen = wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress));
+  const std::int64_t packet = std::max<std::uint32_t>(frame.header.length, ETH_DATA_LEN);
+  const std::int32_t bytes = unseen.bytes.load();
+  const Instant now = Clock::read().now;
+  if (bytes < kFewUnseen * packet) unseen.few_at.set(now);
+  const std::int32_t most = has_queue_ahead != 0 ? kQueueUnseen : kBatchUnseen;
+  if (bytes >= (has_queue_ahead != 0 || now - unseen.few_at.get() < kBatchTime ? most : kFewUnseen) * packet)
+    return 0;
+  if (is_guarded != 0) return 1;
+
+  const CapId cap = sources_group_cap(words);
+  const std::int64_t all =
+      wrapped_at(shared().groups_unseen, group_of(cap)).load() + std::int64_t{frame.header.length};
+  const bool is_known =
+      has_queue_ahead != 0 || unseen.source.get() == static_cast<std::uint32_t>(hash_of(frame.header.source));
+  return all <= (is_known ? most * packet : kFewUnseen * ETH_DATA_LEN) ||
+         all <= static_cast<std::int64_t>(least_cap(cap) / 1000);
+}
+
+inline void note_unseen(const Packet& packet, Frame& frame) {
+  wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress)).bytes += frame.header.length;
+  if (!has_trait(packet.ifindex, kGuarded)) unseen_of_group(frame) += frame.header.length;
+}
+
+// For a packet that has come straight from that attached device to an outgoing hook. Those that are missing
+// were dropped, if nothing there could take them past the exits, or if there is a queue. Otherwise they are
+// forgiven only by a part that fits in a strict cap's margin. The verifier wants a result.
+extern "C" [[gnu::noinline]] int note_seen(FrameWords* words, unsigned device, int was_unseen) {
+  if (words == nullptr) return 0;
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  Unseen& unseen = wrapped_at(shared().flows_unseen, frame.tab.entry_flow);
+  unseen.source.update(hash_of(frame.header.source));
+  if (frame.has_waited) unseen.late_at.update(tick());
+  const bool is_guarded = has_trait(device, kGuarded);
+  const std::int32_t seen = (was_unseen != 0 ? frame.header.length : 0) + frame.header.length / 256;
+  const auto forgive = [&](std::atomic<std::int32_t>& bytes) {
+    if (bytes.load() != 0 && (is_guarded || frame.has_waited || bytes.fetch_sub(seen) < seen)) bytes.store(0);
+  };
+  forgive(unseen.bytes);
+  if (!is_guarded) forgive(unseen_of_group(frame));
+  return 0;
+}
+
+}  // namespace tidegate::attach
