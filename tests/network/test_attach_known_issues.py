@@ -11,19 +11,18 @@ import unittest
 
 from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, skip_without_bpf, slow_down, speed_up
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on
-from layouts import Scene, filter_all, on_router, tunnel, tunnel_by_routes
+from layouts import Scene, filter_all, on_router, tunnel_by_routes
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from test_attach_handover import longest_gap
 from test_attach_leaks import WrappedFlow, lay_bridge
-from test_attach_tunnels import OVERHEAD, TunnelTest, ends, lay_second_tunnel
 from test_attach_xdp import XdpTest
 
 GONE = "the known issue has gone"
 NO_OPERATIONS = bytes([1, 1, 1, 0])  # IPv4 options.
 
 
-class KnownIssues(TunnelTest):
+class KnownIssues(RouterTest):
     def test_known_issue_polices_ethernet_inside_mpls_and_what_ppp_splits(self):
         self.lay("blocked")
         lay_bridge()
@@ -59,50 +58,6 @@ class KnownIssues(TunnelTest):
             if overtaken := sum(one > later for one, later in zip(numbers, numbers[1:])):
                 print(f"Known issue of order in a handover shows: {overtaken} of {len(numbers)} packets")
             self.assertLessEqual(overtaken, 2)
-
-    def test_known_issue_packets_from_one_tunnel_into_another_pay_their_source_once(self):
-        self.lay(cap=None)
-        source, destination = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9"), lay_second_tunnel()
-        self.router.write_region(["lan0", "wan0"])
-        self.start("30Mbps")
-        self.router.tidegate(f"group set shop --cap 20Mbps --members {OUTSIDE[0]} {destination} --wait")
-        with Flow(source, 2 * CAP, sockets=ends(source, destination)) as flow:
-            since = time.time() + 1
-            time.sleep(3)
-            eventually(lambda: fullest_second(flow, since=since) > 0.4 * CAP, 15)
-        cap = CAP * LENGTH / (LENGTH + OVERHEAD)
-        self.assertLessEqual(fullest_second(flow), STRICT * cap)
-        if (best := fullest_second(flow, since=since) / cap) < 0.9:
-            print(f"Known issue of two tunnels shows: the best second held {best:.0%}")
-
-    def test_known_issue_packets_into_another_members_tunnel_pay_their_source_the_inner_length(self):
-        destination = self.lay_tunnel_to_second_member("10Mbps", "10Gbps")
-        length, cap = 300, CAP / 2
-        flow = Flow(MEMBERS[0], 1.5 * cap * LENGTH / length, sockets=ends(MEMBERS[0], destination))
-        flow.padding = flow.padding[LENGTH - length:]
-        with flow:
-            since = time.time() + 1
-            time.sleep(3)
-            eventually(lambda: fullest_second(flow, since=since) * length / LENGTH > 0.7 * cap, 15)
-        self.assertLessEqual(fullest_second(flow) * length / LENGTH, STRICT * cap)
-        if (best := fullest_second(flow, since=since) * length / LENGTH / cap) < 0.9:
-            print(f"Known issue of a tunnel's headers shows: the best second held {best:.0%}")
-
-    def test_known_issue_copies_into_another_members_tunnel_are_billed_once(self):
-        destination = self.lay_tunnel_to_second_member("10Gbps", "10Gbps")
-        on_router("ip link set vx0 type vxlan nolearning", "ip link set vx0 down", "ip link set vx0 up")
-        for last in 3, 4:
-            on_router(f"bridge fdb append 00:00:00:00:00:00 dev vx0 dst 198.51.100.{last}",
-                      f"ip neighbour replace 198.51.100.{last} lladdr 02:00:00:00:00:0{last} dev wan0")
-        self.router.tidegate("group set acme --cap 10Mbps --wait")
-        with Flow(MEMBERS[0], CAP, sockets=ends(MEMBERS[0], destination)) as flow:
-            time.sleep(3)
-        self.assertLessEqual(fullest_second(flow), STRICT * CAP / 2)
-        time.sleep(3)
-        billed = self.billed("egress")
-        self.assertLessEqual(billed, LENGTH * flow.sent)
-        if billed > LENGTH * len(flow.times):
-            print(f"Known issue of a tunnel's copies shows: {billed} billed for {LENGTH * len(flow.times)}")
 
     def test_known_issue_the_router_answers_a_blocked_member_behind_an_unnumbered_veth(self):
         self.lay(cap=None)

@@ -113,6 +113,30 @@ class Packets(RouterTest):
         self.assertGreater(len(flow.times), flow.sent / 2)
         self.expect_order(flow)
 
+    def test_packets_keep_their_tracked_connection_at_a_bridge_that_calls_the_firewall(self):
+        self.lay(cap=None)
+        bridge_over("lan0", GATEWAYS[0])
+        on_router(f"ip address add {GATEWAYS[1]}/64 dev br0 nodad",
+                  "sysctl -e -w net.bridge.bridge-nf-call-iptables=1 net.bridge.bridge-nf-call-ip6tables=1")
+        run(["nft", "table inet front { chain in { type nat hook prerouting priority -100; "
+             f"ip daddr 203.0.113.8 dnat ip to {OUTSIDE[0]}; ct state invalid drop; }}; }}"], "router")
+        self.router.write_region(["br0"])
+        self.start()
+
+        def is_answered(member, target):
+            """Not if the pause has cost the server its lease."""
+            near, far = socket_pair(member, False, socket.SOCK_DGRAM)
+            with near, far:
+                near.connect((target, far.getsockname()[1]))
+                with self.server_paused():
+                    time.sleep(0.05)
+                    near.send(bytes(3000))
+                if select.select([far], [], [], 0.5)[0]:
+                    far.sendto(b"answer", far.recvfrom(3000)[1])
+                return drain(near) == [6]
+        eventually(lambda: is_answered(MEMBERS[0], "203.0.113.8"), 10)
+        eventually(lambda: is_answered(MEMBERS[1], OUTSIDE[1]), 10)
+
     def test_a_download_is_not_exempt_for_the_address_that_nat_gives_it(self):
         self.lay()
         masquerade()
@@ -231,7 +255,7 @@ class Packets(RouterTest):
         self.assertEqual(flow.times, [])
         self.assertLessEqual(self.billed("egress"), LENGTH * flow.sent)
 
-    def test_bills_what_a_macvlan_sends_to_its_sibling_and_what_it_sends_down(self):
+    def lay_siblings(self):
         self.lay(cap=None)
         run("ip address flush dev eth0", "customer")
         on_router("ip address flush dev lan0", "ip link add br0 up type bridge",
@@ -243,6 +267,23 @@ class Packets(RouterTest):
         for member, device in (MEMBERS[0], "guest"), (NEIGHBOUR, "eth0"):
             run(f"ip address add {member}/24 dev {device}", "customer")
         run(f"ip route add default via {GATEWAYS[0]}", "customer")
+
+    def test_caps_what_has_come_in_unpaid_and_goes_to_a_macvlans_sibling(self):
+        self.lay_siblings()
+        run(["nft", "table ip front { chain in { type nat hook prerouting priority -100; "
+             f"iif wan0 dnat to {MEMBERS[0]}; }}; }}"], "router")
+        self.router.write_region(["wan0"])
+        self.start()
+        self.router.tidegate(f"group set acme --members {OUTSIDE[0]} --wait")
+        flow = Flow(MEMBERS[0], 2 * CAP, inwards=True)
+        flow.target = ("198.51.100.1", flow.target[1])
+        with flow:
+            eventually(lambda: len(flow.times) > 4000, 20)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+
+    def test_bills_what_a_macvlan_sends_to_its_sibling_and_what_it_sends_down(self):
+        self.lay_siblings()
         self.router.write_region(["shim"])
         self.start("10Gbps")
         with Flow(MEMBERS[0], CAP, inwards=True) as near, Flow(NEIGHBOUR, CAP, inwards=True) as far:

@@ -30,7 +30,7 @@ def lay_second_tunnel():
     return "203.0.113.2"
 
 
-class TunnelTest(RouterTest):
+class Tunnels(RouterTest):
     def lay_tunnel_to_second_member(self, source_cap, destination_cap):
         self.lay(cap=None)
         inner = tunnel("internet", "198.51.100.1", OUTSIDE[0], "203.0.113")
@@ -39,8 +39,6 @@ class TunnelTest(RouterTest):
         self.router.tidegate(f"group set shop --cap {destination_cap} --members {OUTSIDE[0]} {inner} --wait")
         return inner
 
-
-class Tunnels(TunnelTest):
     def expect_to_fill(self, flow, cap):
         with flow:
             since = time.time() + 1
@@ -54,6 +52,13 @@ class Tunnels(TunnelTest):
             eventually(lambda: flow.sent > 5, 20)
             flow.send = lambda _: None
             time.sleep(0.5)  # Its receiver would take the pause before the last packet for the end.
+        self.expect_bill("egress", flow)
+
+    def test_bills_each_segment_by_itself_if_its_queue_has_cut_them(self):
+        inner = self.lay_tunnel_to_second_member("20Mbps", "10Gbps")
+        on_router("tc qdisc add dev vx0 root tbf rate 1gbit burst 8k limit 5m")
+        with OffloadedFlow(MEMBERS[0], 2 * CAP, sockets=ends(MEMBERS[0], inner)) as flow:
+            eventually(lambda: len(flow.times) > 2000, 20)
         self.expect_bill("egress", flow)
 
     def test_packets_between_members_pay_their_source_once(self):

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <fstream>
 #include <map>
 
 #include "base/status.h"
@@ -79,6 +80,7 @@ class Sorter {
           kSendsDown | (way == Way::kPair ? kReenters : 0) | (has_siblings(device) ? kHasSiblings : 0);
       exit.below = {device.index};
       exit.siblings_on = siblings_on(device);
+      if (has_siblings(device) && exit.siblings_on == 0) exit.traits |= kHidesSiblings;
     }
     add_detours(exit.below);
     // Packets that have not been routed come to it by other ways too, so a mirror's copy may take their bill.
@@ -152,8 +154,11 @@ class Sorter {
     const bool is_foreign =
         !is_attached(device) && device.peer == 0 && is_one_of(device, {"", "tun", "veth"});
     const bool guarded = layout_.guarded.contains(device.index) && (is_port || device.master == 0);
-    return (guarded ? kGuarded : 0) | (is_port ? kPort : 0) | (is_monitor ? kMonitor : 0) |
-           (is_foreign ? kForeign : 0) | (device.kind == "ifb" ? kReturns : 0) |
+    const auto is_bridge = [&](int index) { return by_index_[index].kind == "bridge"; };
+    const bool filters_first =
+        layout_.bridges_call_firewall && std::ranges::any_of(stack_from(device.index), is_bridge);
+    return (guarded ? kGuarded : 0) | (filters_first ? kFiltersFirst : 0) | (is_port ? kPort : 0) |
+           (is_monitor ? kMonitor : 0) | (is_foreign ? kForeign : 0) | (device.kind == "ifb" ? kReturns : 0) |
            (way_of(device) == Way::kTunnel ? kWraps : 0);
   }
 
@@ -212,6 +217,10 @@ bool is_guarded(const Device& device) {
 absl::Status read_layout(Layout& layout) {
   using netlink::attribute;
   TIDEGATE_ASSIGN(layout.devices, list_devices());
+  layout.bridges_call_firewall =
+      std::ranges::any_of(std::array{"iptables", "ip6tables"}, [](const char* kind) {
+        return std::ifstream(std::string("/proc/sys/net/bridge/bridge-nf-call-") + kind).get() == '1';
+      });
   layout.mirrored_to = layout.redirected_to = layout.filtered = layout.redirecting = layout.addressed = {};
   TIDEGATE_TRY(netlink::list(RTM_GETADDR, ifaddrmsg{}, [&](const ifaddrmsg& address, std::string_view) {
     if (address.ifa_scope != RT_SCOPE_LINK) layout.addressed.insert(static_cast<int>(address.ifa_index));

@@ -24,6 +24,7 @@ struct Layout {
   std::set<int> timed;          // Their queues send by delivery time, so no note may enter those.
   std::set<int> returned_to;    // These two are as in ExitState.
   std::set<int> returned_from;
+  bool bridges_call_firewall = false;  // As the module br_netfilter has them do.
 };
 
 struct Exit {

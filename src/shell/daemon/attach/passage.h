@@ -60,6 +60,14 @@ struct Tab {
     }
     is_segment = true;
   }
+
+  // The same for one of which it is known what the tunnels have added.
+  void make_segment(std::uint32_t length, std::uint32_t added) {
+    const std::uint32_t inner = length - std::min(added, length - 1);
+    if (source_bytes != 0) source_bytes = inner;
+    if (destination_bytes != 0) destination_bytes = inner;
+    is_segment = true;
+  }
 };
 
 // Describes a packet between two of the machine's devices. The packet carries its `note`: see bpf/notes.h.
@@ -82,6 +90,8 @@ struct Passage {
   std::uint16_t lost_path;         // In a root: a short form of that of a copy which was dropped.
   std::uint16_t far_end;           // In a root: where a tunnel has sent the copy of `destination_path`.
   std::uint16_t first_dues;        // A hash of what the first packet with this note owed. 0 is none yet.
+  std::uint16_t segment_bytes;     // Of each full segment of an offloaded packet, before a tunnel. 0 is none.
+  std::uint16_t wrapping_bytes;    // What that has added to the first segment. 0 is not known yet.
   std::uint8_t hop_limit;
   Kind kind;
 };

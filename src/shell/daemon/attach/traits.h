@@ -17,6 +17,9 @@ enum Trait : std::uint16_t {
   kForeign = 1U << 7U,      // What comes in at it has come from outside, and past no program.
   kGuarded = 1U << 8U,      // It is attached, and nothing takes what comes in at it past the exits.
   kHasSiblings = 1U << 9U,  // What it sends to those passes no device below, as between macvlans.
+  kHidesSiblings = 1U << 10U,  // Their addresses are not known.
+  kFiltersFirst =
+      1U << 11U,  // The firewall's first hook, and NAT, see its packets before they come in at it.
 };
 
 struct alignas(8) DeviceTraits {

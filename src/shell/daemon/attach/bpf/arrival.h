@@ -43,10 +43,22 @@ enum class Standing : std::uint8_t {
                                 : packet.ingress_ifindex == passage.device);
 }
 
-[[nodiscard]] inline Standing read_passage(Frame& frame, const Passage& passage) {
+// A tunnel, or a queue near it, may have cut an offloaded packet. Each segment then has lengths of its own.
+inline void follow_cut(Frame& frame, Passage& passage) {
+  if (may_be_fragment(frame)) passage.segment_bytes = 0;
+  frame.segment_bytes = frame.segments > 1 ? passage.segment_bytes : 0;
+  if (passage.segment_bytes == 0 || frame.segments > 1) return;
+  const std::uint32_t length = frame.header.length;
+  if (passage.wrapping_bytes == 0 && length > passage.segment_bytes)
+    passage.wrapping_bytes = length - passage.segment_bytes;
+  if (passage.wrapping_bytes != 0) frame.tab.make_segment(length, passage.wrapping_bytes);
+}
+
+[[nodiscard]] inline Standing read_passage(Frame& frame, Passage& passage) {
   if (passage.kind == Passage::kOwn) return Standing::kOwn;
   frame.tab = passage.tab;
   frame.note = passage.note;
+  if (frame.tab.is_wrapped()) follow_cut(frame, passage);
   const bool is_unpaid = passage.kind == Passage::kUnpaid || passage.kind == Passage::kWaiting;
   frame.header.source = passage.source;
   frame.has_waited = is_late(passage.tick);
@@ -62,7 +74,7 @@ enum class Standing : std::uint8_t {
 [[nodiscard]] inline Standing read_notes(Packet& packet, Frame& frame) {
   if (const Note note = Note::on(packet); note.exists()) {
     Note::remove_from(packet);
-    const Passage* const passage = note.passage();
+    Passage* const passage = note.passage();
     if (passage == nullptr) {
       wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress)).late_at.update(tick());
       return Standing::kLost;

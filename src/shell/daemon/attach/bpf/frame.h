@@ -22,6 +22,7 @@ struct Frame {
   std::uint32_t protocol = 0;  // That follows the IP header. kFragment for a fragment of IPv4 too.
   Tab tab;
   std::uint64_t note = 0;              // That it has come with.
+  std::uint16_t segment_bytes = 0;     // As in a Passage.
   std::uint8_t link_bytes = ETH_HLEN;  // Of its device's own header.
   std::uint8_t hop_limit = 0;
   bool is_in_driver = false;
@@ -154,6 +155,8 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
   frame.header.length += (frame.segments - 1) * (payload - frame.ip_offset);
   const std::uint32_t link_bytes = frame.segments * frame.ip_offset;
   if (packet.wire_len > frame.header.length + link_bytes) frame.header.length = packet.wire_len - link_bytes;
+  frame.segment_bytes =
+      std::max(payload - frame.ip_offset + packet.gso_size, frame.header.length / frame.segments);
   return true;
 }
 

@@ -77,6 +77,8 @@ class Note {
     passage.device = packet.ifindex;
     passage.tick = tick() - (frame.has_waited ? kLateTicks : 0);
     passage.billed_path = passage.destination_path = passage.lost_path = passage.first_dues = 0;
+    passage.segment_bytes = frame.segment_bytes;
+    passage.wrapping_bytes = 0;
     passage.hop_limit = frame.hop_limit;
     passage.kind = kind;
     return note;

@@ -177,8 +177,10 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
     const bool is_guarded = has_trait(packet.ifindex, kGuarded);
     if (outcome.is_starved && may_wait_at_exit(words_of(frame), is_guarded, /*has_queue_ahead=*/1) != 0)
       return away.any_at_entry() ? kDrop : kWaitsAtExit;
-    const bool pays_two = away.any_leads_paid() || (is_member(peer) && !away.any_at_entry());
-    toll.leads_paid = pays_two && may_wait_at_exit(words_of(frame), is_guarded, /*has_queue_ahead=*/0) != 0;
+    // A TAP would part it from its tracked connection, and NAT would take it for a new one.
+    const bool needs_exit = is_member(peer) || has_trait(packet.ifindex, kFiltersFirst);
+    toll.leads_paid = (away.any_leads_paid() || (needs_exit && !away.any_at_entry())) &&
+                      may_wait_at_exit(words_of(frame), is_guarded, /*has_queue_ahead=*/0) != 0;
     if (toll.leads_paid && !away.any_at_entry()) return kWaitsAtExit;
   }
   if (toll.pays_both && is_member(peer) && would_overtake(words_of(frame), outcome.cap, peer) != 0)

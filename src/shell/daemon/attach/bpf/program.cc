@@ -174,6 +174,7 @@ extern "C" [[gnu::noinline]] int may_pay_below(__sk_buff* packet, FrameWords* wo
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
   if (frame.tab.pays_apart) return 0;
+  if ((traits & kHasSiblings) != 0) return (traits & kHidesSiblings) == 0 && is_for_sibling(packet) == 0;
   if ((traits & kWraps) == 0) return 1;
   if (!is_plain_ip(*packet)) return 0;
   const ExitState& tunnel = wrapped_at(shared().exits, packet->ifindex);
