@@ -1,4 +1,4 @@
-# A flood between two members pays its source twice
+# A flood between two members paid its source twice
 
 **Found by** the second tester of routers (a model).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The uplink's copy took the bill for both ends. And copies share a payment only if they owe the same caps.
 
-**Fix.** Each end is billed for the first copy that has paid it. **Open:** the source still pays twice.
+**Fix.** Each end is billed for the first copy that has paid it. Copies that owe different caps [pay apart](tunnel-to-member-charges-outer-bytes.md).
 
-**Test.** `Packets.test_known_issue_a_flood_between_members_pays_its_source_once` requires the receiver's exact bill, the cap, and a fifth of it.
+**Test.** `Packets.test_a_flood_between_members_pays_its_source_once`.

@@ -2,12 +2,18 @@
 
 **Found by** the known issues of 0.4.0.
 
-**How it showed.** With `bpf_redirect_peer()` between two members, 200% of the source's cap passed.
+**How it showed.** With `bpf_redirect_peer()` between two members, 200% of the source's cap passed. After a first fix, 100 addresses still got 433 to 451%.
 
 **Cause.** Such a packet comes in unpaid if it must wait, so that both caps can pay at the exit. It never got there.
 
-**Fix.** Each flow counts its unpaid bytes that no exit has seen. It may have four packets' worth, or 68 for a millisecond, and then waits at the entry. On a device with other incoming programs, missing bytes are forgiven only at 1/256 of what does arrive. Elsewhere, and behind a queue, they count as dropped once any packet arrives.
+**Fix.** Each flow counts its unpaid bytes that no exit has seen. It may have four packets' worth, or 68 for a millisecond, and then waits at the entry. On a device with other incoming programs, its group has such a count too. A flow that no exit has seen comes in unpaid only while the whole group has under 6,000 such bytes, and any other while it has under 68 packets. A group may always have 0.1% of its cap. Missing bytes are forgiven there only at 1/256 of what does arrive. Elsewhere, and behind a queue, they count as dropped once any packet arrives.
 
-**Tests.** `BetweenMembers.test_caps_what_another_program_takes_past_the_exit` and `test_caps_a_flow_of_which_only_a_part_*`, which had 226% while any arrival forgave all.
+More flows now begin to wait at the entry, and [moving their wait](wait-at-both-ends-reorders-flow.md) used to lose packets. So the daemon now keeps those until the earlier ones have paid, and hands them back unpaid.
 
-**Open.** Each pair of addresses gets its first packets free: `test_known_issue_caps_the_first_packets_of_flows_*`. So does a part of a flow that a transparent proxy takes, or that is taken behind an incoming queue.
+**Tests.** `BetweenMembers.test_caps_what_another_program_takes_past_the_exit`, `test_caps_the_first_packets_of_flows_*`, and `test_caps_a_flow_of_which_only_a_part_*`, which had 226% while any arrival forgave all.
+
+**Cost.** On a device with other incoming programs or filters, each packet takes one more look-up, and a new flow's first burst to another member can pay its source twice.
+
+**Open.** Flows of which some packets have reached an exit can pass their group's cap by 68 packets together: 103% of 20 Mbps in `test_known_issue_nor_may_those_whose_earlier_*`. By reading, each pair of addresses still gets its first packets free if a transparent proxy takes them, or if they are taken beside an incoming queue.
+
+**What was tried.** Only reasoning. A flow could leave a paid deposit in place of this allowance, but many flows could save theirs up. Paying both caps at the entry has no leak, but would charge the destination for what the firewall drops.

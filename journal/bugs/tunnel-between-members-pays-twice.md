@@ -10,6 +10,6 @@
 
 **Test.** `Tunnels.test_packets_between_members_pay_their_source_once` and `test_an_exempt_far_end_*`.
 
-**Cost.** Such a packet is charged its outer length, though it is billed its inner one.
+**The headers.** At first the source was then charged the outer length, so packets of 300 bytes got 86% of its cap. The daemon has one length for all of a packet's caps, and they share tokens, so a second length would have changed the protocol. Now both pay the inner length while the destination's lane has room, and the kernel takes the headers from that lane. `test_so_do_those_whose_tunnel_ends_at_a_member` fails without that.
 
-**Open.** That has an expected failure in `tests/network/test_attach_known_issues.py`. Packets of 300 bytes get 86% of the source's cap in `test_known_issue_packets_into_another_members_tunnel_*`.
+**Cost.** While the destination's cap is full or has no lane, both still pay the outer length. The source is always billed the inner one.

@@ -1,12 +1,15 @@
-# Open: a member pays for each copy that another member's tunnel floods
+# A member paid for each copy that another member's tunnel flooded
 
 **Found by** the tester of the fixes for routers (a model).
 
-**How it shows.** With three far ends, the sender got 17 to 25% of its cap, and was billed 4.7 MB for 1.3, with no gap. Release 0.4.0 was
-right here, but [did not cap the receiver](tunnel-to-member-is-free.md), which is worse.
+**How it showed.** With three far ends, the sender got 17 to 25% of its cap, and was billed 4.7 MB for 1.3, with no gap. No release had it.
 
-**Likely cause.** `waits_below_tunnel` leaves the source's payment to the device below, which sees every copy.
+**Cause.** The source's payment was left to the device below the tunnel, which sees every copy.
 
-**A fix to try.** Charge the inner length once for each passage.
+**Fix.** The copies of a packet are compared by the record that they share. If they owe different caps, their flow *pays apart*: its source once for all, and then each destination by itself. A copy that has waited for its destination owes its source nothing more once another has left. The flow pays together again after a packet without such copies, once none of its packets waits or its cap is starved.
 
-**Test.** `test_known_issue_copies_into_another_members_tunnel_are_billed_once`.
+**Test.** `Tunnels.test_copies_for_several_far_ends_*`.
+
+**Cost.** The first such packet of a flow still pays for each copy. It is billed once.
+
+**What was tried.** Only reasoning. If all copies shared the fate of the first, one blocked far end would stop the others.

@@ -83,11 +83,11 @@ struct Passage {
   std::uint64_t note;
   Address source;  // Before NAT.
   Tab tab;
-  std::uint32_t device;            // Whose program wrote this.
-  std::uint32_t tick;              // Of the kernel's timer.
-  std::uint32_t billed_path;       // In a root: that of the copy which was billed. 0 is none yet.
-  std::uint32_t destination_path;  // The same for the destination, which only some copies may pay.
-  std::uint16_t lost_path;         // In a root: a short form of that of a copy which was dropped.
+  std::uint32_t device;       // Whose program wrote this.
+  std::uint32_t tick;         // Of the kernel's timer.
+  std::uint16_t billed_path;  // In a root: a short form of that of the copy which was billed. 0 is none yet.
+  std::uint16_t destination_path;  // The same for the destination, which only some copies may pay.
+  std::uint16_t lost_path;         // The same for a copy which was dropped.
   std::uint16_t far_end;           // In a root: where a tunnel has sent the copy of `destination_path`.
   std::uint16_t first_dues;        // A hash of what the first packet with this note owed. 0 is none yet.
   std::uint16_t segment_bytes;     // Of each full segment of an offloaded packet, before a tunnel. 0 is none.

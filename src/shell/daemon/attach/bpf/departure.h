@@ -33,14 +33,14 @@ enum class Claim : std::uint8_t {
   kCopy,   // One that took another way has been billed, as when a bridge floods.
 };
 
+std::uint16_t short_path(std::uint32_t path) { return path >> 16U | 1U; }
+
 Claim claim_on(const Passage* root, std::uint32_t path) {
   if (root == nullptr || root->billed_path == 0) return Claim::kFirst;
-  return root->billed_path == path ? Claim::kPiece : Claim::kCopy;
+  return root->billed_path == short_path(path) ? Claim::kPiece : Claim::kCopy;
 }
 
 Passage* root_of(const Tab& tab) { return tab.root == 0 ? nullptr : Note(tab.root).passage(); }
-
-std::uint16_t short_path(const Tab& tab) { return tab.path >> 16U | 1U; }
 
 Claim take_claim(const Tab& tab) {
   Passage* const root = root_of(tab);
@@ -48,8 +48,8 @@ Claim take_claim(const Tab& tab) {
   if (root == nullptr && tab.root != 0 && tab.shares_bill()) ++shared().billing_doubts;
   if (claim == Claim::kPiece && tab.is_segment) return Claim::kFirst;
   if (root == nullptr || claim != Claim::kFirst) return claim;
-  root->billed_path = tab.path;
-  if (root->lost_path != 0 && root->lost_path != short_path(tab)) ++shared().billing_doubts;
+  root->billed_path = short_path(tab.path);
+  if (root->lost_path != 0 && root->lost_path != short_path(tab.path)) ++shared().billing_doubts;
   return claim;
 }
 
@@ -59,9 +59,9 @@ Claim take_destinations_claim(const Tab& tab, std::uint16_t far_end) {
   if (root == nullptr) return Claim::kFirst;
   if (tab.destination_bytes == 0 && std::exchange(root->far_end, far_end) != far_end)
     root->destination_path = 0;
-  if (root->destination_path == tab.path) return tab.is_segment ? Claim::kFirst : Claim::kPiece;
+  if (root->destination_path == short_path(tab.path)) return tab.is_segment ? Claim::kFirst : Claim::kPiece;
   if (root->destination_path != 0) return Claim::kCopy;
-  root->destination_path = tab.path;
+  root->destination_path = short_path(tab.path);
   return Claim::kFirst;
 }
 
@@ -103,7 +103,7 @@ void note_loss(const Packet& packet, const Tab& tab, std::uint32_t length) {
   const bool is_piece = (claim == Claim::kPiece && !tab.is_segment) || tab.stands_for_more_than(length);
   if (tab.is_wrapped() && is_piece) ++shared().billing_doubts;
   if (tab.payers.destination == 0 && has_trait(packet.ifindex, kPort)) return;
-  root->lost_path = short_path(tab);
+  root->lost_path = short_path(tab.path);
   if (claim == Claim::kCopy) ++shared().billing_doubts;
 }
 
