@@ -10,7 +10,7 @@ import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, skip_without_bpf, slow_down, speed_up
-from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on
+from flows import CAP, STRICT, Flow, answers, fullest_second, socket_on
 from layouts import Scene, filter_all, on_router, tunnel_by_routes
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest

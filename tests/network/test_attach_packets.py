@@ -14,7 +14,7 @@ import unittest
 
 from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_link, masquerade, skip_without_bpf,
                              slow_down)
-from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, UDP_SEGMENT, Flow, answers, fullest_second, socket_on,
+from flows import (CAP, LENGTH, SO_RCVBUFFORCE, UDP_SEGMENT, Flow, answers, fullest_second, socket_on,
                    socket_pair)
 from layouts import bridge_over, on_router, spare_port
 from network import enter_own_namespaces, eventually, made_on, run
