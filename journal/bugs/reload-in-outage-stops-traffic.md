@@ -9,3 +9,7 @@
 **Fix.** The old process tells the new one to hold on. That waits 5 s for a lease, and then fails with the reason. `systemctl restart` goes ahead, and so does a reload from or to 0.4.0.
 
 **Test.** `Reload.test_a_server_that_forwards_without_a_lease_is_not_replaced`. The tester's script was lost.
+
+**Review.** A later tester found two flaws. The 5 s began only once the table had come, so with no node in reach a reload never ended. And a region on trial was refused, though its new process forwards at once.
+The wait now begins at the old process's word, and a trial needs only the table. `test_a_reload_with_no_node_*` and `test_a_server_on_trial_*` failed before.
+A second reload beside such a waiting one used to wait 5 s for the TAP devices, by when the first has now gone. It fails at once instead.

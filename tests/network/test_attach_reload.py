@@ -173,6 +173,30 @@ class Reload(RouterTest):
         eventually(self.router.is_leased)
         self.router.replace_server()
 
+    def test_a_reload_with_no_node_in_reach_fails_too(self):
+        self.lay()
+        self.router.override("forward-all")
+        self.router.nodes["a0"].kill()
+        eventually(lambda: not self.router.is_leased())
+        self.assertIn("without a lease", self.router.run_to_end("server").stderr)
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+
+    def test_a_server_on_trial_is_replaced_in_an_outage(self):
+        self.lay()
+        file = self.router.folder / "region.json"
+        region = json.loads(file.read_text())
+        region["servers"].append({"id": "s1", "control": "10.0.0.1:7401", "health": "10.0.0.1:7481",
+                                  "data": "127.0.0.1:4789", "next_hop": "127.0.0.1:4790"})
+        file.write_text(json.dumps({**region, "trial": True}))
+        self.router.nodes["s1"] = subprocess.Popen(self.router.node_command("server", "s1"))
+        self.router.tidegate("fleet add s1 10.0.0.1:7401")
+        self.router.replace_server()
+        self.router.nodes["a0"].kill()
+        eventually(lambda: not self.router.is_leased())
+        self.router.nodes["new"] = subprocess.Popen(self.router.node_command("server"))
+        self.assertEqual(self.router.nodes["s0"].wait(30), 0)
+        eventually(lambda: answers("customer", OUTSIDE[0]), 10)
+
     @unittest.skipUnless(os.environ.get("TIDEGATE_LAST_RELEASE"), "it takes the last release")
     def test_the_last_release_hands_over_and_takes_over(self):
         programs = (str(pathlib.Path(os.environ["TIDEGATE_LAST_RELEASE"]).absolute()), self.program)

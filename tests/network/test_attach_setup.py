@@ -15,9 +15,10 @@ from attached_router import (BPF_TCX, GATEWAYS, MEMBERS, OUTSIDE, PACKAGING, PIN
                              mount_pins, put_in_front, skip_without_bpf, unit_setting,
                              with_units_capabilities)
 from flows import CAP, Flow, answers, socket_on
-from layouts import on_router, spare_port
+from layouts import on_router, spare_port, tunnel
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
+from test_attach_tunnels import ends
 
 NOBODY = 65534
 
@@ -249,6 +250,34 @@ class Barrier(RouterTest):
         run("nft flush table inet tidegate", "router")
         run(self.router.node_command("barrier"))
         self.assertIn("drop", run("nft list table inet tidegate", "router"))
+
+    def test_a_port_that_is_new_while_no_daemon_runs_gets_only_the_machines_packets(self):
+        self.lay(cap=None)
+        on_router("ip link add br0 up type bridge", "ip address add 192.0.2.1/24 dev br0")
+        self.start()
+        self.router.nodes["s0"].kill()
+        time.sleep(1)  # From then on, packets pay only at their exit.
+        on_router("ip link add box up master br0 type veth peer name box netns internet")
+        run("ip link set box up", "internet")
+        run("ip address add 192.0.2.2/24 dev box", "internet")
+        eventually(lambda: answers("router", "192.0.2.2"), 10)
+        with Flow(MEMBERS[0], CAP / 10, sockets=ends(MEMBERS[0], "192.0.2.2")) as flow:
+            eventually(lambda: flow.sent > 200)
+            self.assertEqual(len(flow.times), 0)
+            self.router.start_server()
+            eventually(lambda: flow.times, 10)
+
+    def test_known_issue_a_tunnel_over_a_device_that_is_made_anew_forwards_nothing(self):
+        self.lay(cap=None)
+        inner = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9")
+        self.start("blocked")
+        self.stop()
+        run("ip link delete lan0", "router")
+        lay_lan()
+        run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
+        eventually(lambda: answers("internet", inner), 10)  # If not, the known issue has gone.
+        self.router.start_server()
+        self.assertFalse(answers("internet", inner))
 
     def test_no_name_of_a_device_is_taken_for_the_number_of_another(self):
         self.lay(cap=None)

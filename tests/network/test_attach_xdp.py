@@ -228,6 +228,25 @@ class InTheDriver(XdpTest):
             attach_program("wan0", "egress", "b700000002000000 9500000000000000")  # return TCX_DROP
             eventually(lambda: flow.sent > len(flow.times) + 500, 10)
 
+    def test_nor_does_a_neighbours_new_address(self):
+        self.lay("unlimited")
+        self.expect_path(OUTSIDE[0], "driver")
+        time.sleep(2)  # Until the notices of the start have ended.
+        with self.thread_paused("routes"), Flow(MEMBERS[0], CAP) as flow:
+            run(f"ip neighbour replace {OUTSIDE[0]} lladdr 02:00:00:00:00:77 dev wan0", "router")
+            eventually(lambda: flow.sent > len(flow.times) + 500, 10)
+
+    def test_a_device_that_is_no_longer_attached_stays_closed(self):
+        self.lay(cap=None)
+        self.router.write_region(DEVICES)
+        self.start("unlimited")
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+        self.router.write_region(["lan0"], xdp=DEVICES)
+        self.router.replace_server()
+        with Flow(MEMBERS[0], CAP / 10) as flow:
+            time.sleep(2)
+        self.assertEqual(len(flow.times), 0)
+
     def test_known_issue_a_new_tcx_program_binds_the_very_next_packet(self):
         self.lay("unlimited")
         self.expect_path(OUTSIDE[0], "driver")

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "net/fd.h"
 
@@ -69,6 +70,19 @@ absl::StatusOr<Fd> subscribe(int protocol, std::uint32_t groups, std::string_vie
   if (!notices || bind(notices.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
     return errno_status("cannot watch " + std::string(subject));
   return notices;
+}
+
+bool read_notices(const Fd& notices, absl::FunctionRef<void(std::uint16_t, std::string_view)> take) {
+  bool is_whole = true;
+  std::array<char, 1024> buffer{};
+  while (true) {
+    const ssize_t size = recv(notices.get(), buffer.data(), buffer.size(), 0);
+    if (size < 0 && errno != ENOBUFS) return is_whole;
+    is_whole &= size >= 0;
+    if (std::cmp_less(size, sizeof(nlmsghdr))) continue;
+    const std::string_view notice(buffer.data(), size);
+    take(value_of<nlmsghdr>(notice).nlmsg_type, notice.substr(sizeof(nlmsghdr)));
+  }
 }
 
 bool discard_notices(const Fd& notices) {

@@ -59,6 +59,10 @@ template <typename Header>
 // A socket that is readable after each of the kernel's notices to those groups, of which each has a bit.
 [[nodiscard]] absl::StatusOr<Fd> subscribe(int protocol, std::uint32_t groups, std::string_view subject);
 
+// Calls `take` with the type and the start of each. Returns false if the kernel had no room for some.
+[[nodiscard]] bool read_notices(const Fd& notices,
+                                absl::FunctionRef<void(std::uint16_t, std::string_view)> take);
+
 // Returns whether there were any, also if the kernel had no room for them.
 bool discard_notices(const Fd& notices);
 

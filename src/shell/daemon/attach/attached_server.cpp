@@ -85,7 +85,8 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   if (!predecessor.exists()) TIDEGATE_TRY(check_no_server_runs());
   // It would be too old once the programs are loaded.
   const std::optional<store::TakenHandover> handover = store::take_handover(directory);
-  const std::string tap_prefix = unused_tap_prefix(entry.id);
+  TIDEGATE_ASSIGN(const std::string tap_prefix,
+                  unused_tap_prefix(entry.id, [&] { return predecessor.has_hung_up(); }));
   TIDEGATE_TRY(resolve_devices(entry.attach));
   TIDEGATE_TRY(resolve_devices(entry.xdp));
   TIDEGATE_TRY(check_can_open_programs());

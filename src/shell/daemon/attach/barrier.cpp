@@ -54,20 +54,23 @@ std::string forwarding_rules(const Barrier& barrier, std::string_view stamp) {
       list_of(attached), list_of(exits), list_of(barrier.seen), fmt::join(names, ","), stamp);
 }
 
-// A new port with an attached name passes only the machine's own IP to and from its bridge.
+// A new port with an attached name passes only the machine's own IP to and from its bridge. Any other new
+// port gets only that, as a bridge leaves caps and bills to the programs of its ports.
 std::string port_chains(const Barrier& barrier) {
   if (barrier.own_addresses.empty()) return {};
   std::string ipv4 = "0.0.0.0, 224.0.0.0/24, 255.255.255.255";
   std::string ipv6 = "::, fe80::/10, ff02::/16";
   for (const Prefix& prefix : barrier.own_addresses)
     (prefix.base.family == Family::kIpv4 ? ipv4 : ipv6) += ", " + to_string(prefix);
+  const auto only_own = [](const std::string& ports, const char* end) {
+    return fmt::format(
+        "{0} meta protocol ip ip {1} != @own4 drop; {0} meta protocol ip6 ip6 {1} != @own6 drop; ", ports,
+        end);
+  };
   const auto rules = [&](const char* port, const char* end) {
     std::string text;
-    for (const auto& [name, index] : barrier.attached) {
-      text += fmt::format(R"({0} != {1} {0}name "{2}" meta protocol ip ip {3} != @own4 drop; )"
-                          R"({0} != {1} {0}name "{2}" meta protocol ip6 ip6 {3} != @own6 drop; )",
-                          port, number_of(index), name, end);
-    }
+    for (const auto& [name, index] : barrier.attached)
+      text += only_own(fmt::format(R"({0} != {1} {0}name "{2}")", port, number_of(index), name), end);
     return text;
   };
   const auto set = [](int version, const std::string& elements) {
@@ -76,7 +79,8 @@ std::string port_chains(const Barrier& barrier) {
         elements);
   };
   return set(4, ipv4) + set(6, ipv6) + chain("from_ports", "input", rules("iif", "daddr")) +
-         chain("to_ports", "output", rules("oif", "saddr"));
+         chain("to_ports", "output",
+               rules("oif", "saddr") + only_own("oif != " + list_of(barrier.seen), "saddr"));
 }
 
 std::string contents_of(const Fd& file) {

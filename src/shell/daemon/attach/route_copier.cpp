@@ -52,6 +52,7 @@ absl::Status RouteCopier::start() {
     if (notices && !set_option(notices, SOL_SOCKET, SO_ATTACH_BPF, program_.notice_filter.get()))
       return errno_status("cannot let XDP watch for changes");
   }
+  TIDEGATE_TRY(neighbours_.start());
   announcer_ =
       std::jthread(std::bind_front(&RouteCopier::announce_changes, this), read_unannounced(devices_));
   for (const Family family : {Family::kIpv4, Family::kIpv6}) refresh(family, /*has_changed=*/true);
@@ -59,12 +60,13 @@ absl::Status RouteCopier::start() {
   return absl::OkStatus();
 }
 
-// Counts the notices that the kernel does not send.
-void RouteCopier::announce_changes(const std::stop_token& stop, std::vector<std::size_t> last) const {
+// Counts the notices that the kernel does not send, and those of neighbours that have moved.
+void RouteCopier::announce_changes(const std::stop_token& stop, std::vector<std::size_t> last) {
   while (!stop.stop_requested()) {
     std::this_thread::sleep_for(std::ssize(devices_) * kUnannouncedGap);
     const std::vector<std::size_t> present = read_unannounced(devices_);
     if (std::exchange(last, present) != present) ++program_.shared->notices_come;
+    if (neighbours_.has_any_moved()) ++program_.shared->notices_come;
   }
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "daemon/attach/driver_watch.h"
+#include "daemon/attach/neighbour_watch.h"
 #include "daemon/attach/program.h"
 #include "daemon/attach/xdp_features.h"
 
@@ -32,7 +33,7 @@ class RouteCopier {
   };
 
   void run(const std::stop_token& stop);
-  void announce_changes(const std::stop_token& stop, std::vector<std::size_t> last) const;
+  void announce_changes(const std::stop_token& stop, std::vector<std::size_t> last);
   void refresh(Family family, bool has_changed);
   [[nodiscard]] absl::Status copy_routes(Copy& copy, Family family) const;
   [[nodiscard]] absl::Status write(Copy& copy, const std::map<Prefix, XdpRoute>& wanted) const;
@@ -43,6 +44,7 @@ class RouteCopier {
   DriverWatch drivers_;
   absl::Status losses_;  // As that last found.
   XdpFeatures features_;
+  NeighbourWatch neighbours_;  // For the announcer.
 
   // Of the neighbours, the routes and devices, the firewall, and if the kernel has them, IPsec and
   // `features_`.

@@ -35,11 +35,6 @@ struct Route {
   bool is_dead_end = false;
 };
 
-struct Known {
-  XdpRoute::LinkAddress bytes{};
-  bool is_stale = false;
-};
-
 // Missing bytes read as zeros, as for a default route.
 Address address_of(Family family, std::string_view bytes) {
   return load_address(family, value_of<std::array<char, 16>>(bytes).data());
@@ -92,21 +87,6 @@ absl::StatusOr<std::map<Prefix, Route>> read_routes(Family family) {
     routes[prefix] = {};
   }
   return routes;
-}
-
-absl::StatusOr<std::map<Neighbour, Known>> read_neighbours() {
-  constexpr unsigned kKnown = NUD_PERMANENT | NUD_REACHABLE | NUD_STALE | NUD_DELAY | NUD_PROBE;
-  std::map<Neighbour, Known> neighbours;
-  const auto take = [&](const ndmsg& entry, std::string_view attributes) {
-    const std::string_view link = find_attribute(attributes, NDA_LLADDR);
-    if ((entry.ndm_state & kKnown) == 0 || link.size() != sizeof(XdpRoute::LinkAddress)) return;
-    const Family family = entry.ndm_family == AF_INET ? Family::kIpv4 : Family::kIpv6;
-    neighbours[{static_cast<std::uint32_t>(entry.ndm_ifindex),
-                address_of(family, find_attribute(attributes, NDA_DST))}] = {
-        value_of<XdpRoute::LinkAddress>(link), entry.ndm_state == NUD_STALE};
-  };
-  TIDEGATE_TRY(netlink::list(RTM_GETNEIGH, ndmsg{}, take));
-  return neighbours;
 }
 
 Prefix prefix_of(const Address& address, unsigned length) {

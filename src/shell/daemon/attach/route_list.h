@@ -6,18 +6,12 @@
 
 #include "absl/status/statusor.h"
 #include "base/address.h"
+#include "daemon/attach/neighbour_watch.h"
 #include "daemon/attach/shared_memory.h"
 
 // Reads the kernel's routes and neighbours, and says what the XDP program is to do with each prefix. All that
 // is not plainly "send it to this neighbour" is left to the kernel.
 namespace tidegate::attach {
-
-struct Neighbour {
-  std::uint32_t device = 0;
-  Address address;
-
-  auto operator<=>(const Neighbour&) const = default;
-};
 
 struct RouteList {
   std::map<Prefix, XdpRoute> routes;  // The longest that holds a destination counts.

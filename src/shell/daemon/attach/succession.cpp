@@ -1,6 +1,7 @@
 #include "daemon/attach/succession.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -142,6 +143,11 @@ Predecessor::Predecessor(const std::filesystem::path& directory) : socket_(open_
   if (!reach(socket_, directory, connect)) socket_ = Fd();
 }
 
+bool Predecessor::has_hung_up() const {
+  pollfd state{.fd = socket_.get()};
+  return poll(&state, 1, 0) > 0;
+}
+
 void Predecessor::send(NodeId to, const wire::Envelope& message) { write_feed(socket_, to, message); }
 
 absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFile::Server& entry,
@@ -154,7 +160,8 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
   ServerNode& node = host.stand_by(file, *this);
   bool is_there = true;
   bool has_answered = false;
-  bool must_hold_on = false;
+  bool is_fed = false;
+  Instant gives_up_at = kNever;  // While it must hold on.
   absl::Status refusal;
   std::optional<Addresses> old_addresses;
   const auto take = [&](const Message& message) {
@@ -165,29 +172,30 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
     if (message.header.kind == Header::kKeyProof && !open_frame(keys, entry.id, message.body))
       refusal = wrong_key(file);
     if (message.header.kind == Header::kAddresses) old_addresses = parse_addresses(message.body);
-    if (message.header.kind == Header::kHoldOn) must_hold_on = true;
-    if (message.header.kind == Header::kGoAhead) must_hold_on = false;
+    if (message.header.kind == Header::kHoldOn) gives_up_at = local_now() + kLeasePatience;
+    if (message.header.kind == Header::kGoAhead) gives_up_at = kNever;
+    is_fed |= message.envelope.has_feed();
     if (message.envelope.has_feed() && node.admits(local_now(), message.node(), message.envelope))
       node.receive(local_now(), message.node(), message.envelope);
   };
   host.loop().watch(socket_, EventLoop::Lane::kUrgent, [&] { is_there = read_one(socket_, take); });
 
   bool has_asked = false;
-  Instant gives_up_at = kNever;
   while (is_there && refusal.ok() && node.failure().ok() && (has_asked || !process.stop_requested())) {
     host.loop().run_once(std::min(node.next_deadline(), local_now() + kReadinessPoll));
     const Instant now = local_now();
     if (now >= node.next_deadline()) node.tick(now);
+    // On trial, this process needs only the table.
+    const bool must_hold_on = gives_up_at != kNever && !has_asked && !(file.trial && is_fed);
+    if (must_hold_on && now >= gives_up_at)
+      refusal = absl::UnavailableError(
+          "the running server forwards without a lease, so a reload would stop its traffic: reload it once "
+          "it has one, or stop and start it");
     // A node that is still preparing its caps is due again at once.
     if (has_asked || node.status(now).applied_version == 0 || node.next_deadline() <= now || !is_ready())
       continue;
     refusal.Update(check_ports(entry, old_addresses, node.region()));
     if (refusal.ok() && !has_answered) refusal = check_silent_predecessor(file, entry, keys);
-    gives_up_at = std::min(gives_up_at, now + kLeasePatience);
-    if (must_hold_on && now >= gives_up_at)
-      refusal = absl::UnavailableError(
-          "the running server forwards without a lease, so a reload would stop its traffic: reload it once "
-          "it has one, or stop and start it");
     if (!refusal.ok() || must_hold_on) continue;
     service.become_main();
     has_asked = write(socket_, {.kind = Header::kStop});

@@ -21,6 +21,9 @@ class Predecessor final : public Outbox {
   // Whether the server was running when this was made.
   [[nodiscard]] bool exists() const { return static_cast<bool>(socket_); }
 
+  // As it does at once if it has a successor already.
+  [[nodiscard]] bool has_hung_up() const;
+
   // Asks the old process to stop, once the table is loaded and `is_ready` holds. Returns when that has let go
   // of the server's ports and files. Returns false, and leaves it running, if this process is stopped first.
   [[nodiscard]] absl::StatusOr<bool> replace(const RegionFile& file, const RegionFile::Server& entry,

@@ -61,11 +61,13 @@ bool is_in_use(const std::string& prefix) {
 
 }  // namespace
 
-std::string unused_tap_prefix(NodeId server) {
+absl::StatusOr<std::string> unused_tap_prefix(NodeId server, absl::FunctionRef<bool()> is_turned_away) {
   const auto [first, second] = prefixes_of(server);
   // Just after a reload, the process before the running one may still be ending.
-  for (const Instant end = local_now() + 5s; is_in_use(first) && is_in_use(second) && local_now() < end;)
+  for (const Instant end = local_now() + 5s; is_in_use(first) && is_in_use(second) && local_now() < end;) {
+    if (is_turned_away()) return absl::ErrnoToStatus(EBUSY, "another process is taking over");
     std::this_thread::sleep_for(10ms);
+  }
   return is_in_use(first) ? second : first;
 }
 

@@ -25,7 +25,8 @@ struct TakenPacket {
 };
 
 // How the names of its devices are to begin. A daemon that takes over cannot use those of the running one.
-[[nodiscard]] std::string unused_tap_prefix(NodeId server);
+[[nodiscard]] absl::StatusOr<std::string> unused_tap_prefix(NodeId server,
+                                                            absl::FunctionRef<bool()> is_turned_away);
 
 // The daemon's end of the way out of the kernel and back. The kernel's end is bpf/detour.h. The devices go
 // with the process, and the kernel then drops what it would hand over. For one thread.

@@ -12,6 +12,7 @@
 
 #include "base/status.h"
 #include "daemon/attach/exits.h"
+#include "daemon/attach/hook.h"
 
 namespace tidegate::attach {
 namespace {
@@ -83,6 +84,11 @@ absl::StatusOr<int> XdpPorts::open_port(const std::string& name) {
     return absl::InvalidArgumentError("XDP needs an Ethernet device");
   TIDEGATE_TRY(attach_xdp(device, program_.early));
 
+  // One that was attached once stays closed, by its programs at tcx.
+  const bool faces_members = std::ranges::count(facing_members_, name) > 0;
+  const OwnProgram incoming = Hook{device, Hook::Side::kIncoming}.own_program();
+  if (!faces_members && incoming && incoming.name != kUnwrappingName) return device;
+
   // Of two devices that share a place, one is left to the kernel's own path.
   XdpPort& port = wrapped_at(program_.shared->xdp_ports, device);
   if (port.device != 0 && std::cmp_not_equal(port.device.load(), device)) return device;
@@ -91,7 +97,7 @@ absl::StatusOr<int> XdpPorts::open_port(const std::string& name) {
   port.address.update(address);
   if (ioctl(any.get(), SIOCGIFMTU, &request) != 0) return errno_status("cannot use XDP");
   port.mtu.update(request.ifr_mtu);
-  port.faces_members.update(std::ranges::count(facing_members_, name) > 0);
+  port.faces_members.update(faces_members);
   port.device = device;
   return device;
 }
