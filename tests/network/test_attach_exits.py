@@ -31,6 +31,23 @@ class Bills(RouterTest):
             time.sleep(0.2)
         self.expect_bill("egress", passed)
 
+    def test_nor_does_it_while_the_kernel_has_no_memory_for_a_new_group(self):
+        self.lay("10Gbps")
+        self.router.tidegate("group set acme --members 192.0.2.1 --wait")
+        run(["nft", "table ip own { chain through { type filter hook forward priority 0; "
+             f"ip saddr {NEIGHBOUR} drop; }}; }}"], "router")
+        rows = [f"g{i},strict,10Gbps,10Gbps,11.0.{i >> 8}.{i & 255}" for i in range(30_000)]
+        file = self.router.folder / "groups.csv"
+        file.write_text("\n".join(["name,mode,ingress_cap,egress_cap,members", *rows,
+                                   f"last,strict,10Gbps,10Gbps,{NEIGHBOUR} {MEMBERS[0]}\n"]))
+        with Flow(NEIGHBOUR, CAP):
+            self.router.tidegate(f"import {file} --wait")
+            with Flow(MEMBERS[0], CAP) as passed:
+                time.sleep(0.5)
+        eventually(lambda: self.billed("egress", "last") > 0, 20)
+        time.sleep(2)
+        self.assertLessEqual(self.billed("egress", "last"), LENGTH * len(passed.times))
+
     def test_does_not_bill_a_tagged_frame_that_has_no_route(self):
         self.lay("10Gbps")
         run(f"ip route add blackhole {OUTSIDE[0]}", "router")

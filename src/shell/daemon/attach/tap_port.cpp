@@ -65,10 +65,9 @@ CapId second_cap(Worker& worker, const TakenPacket& packet) {
   return cap_of(charge, Direction::kIngress);
 }
 
-// None unless the kernel has a counter for each.
-Payers payers_in(const KernelCores& kernel, const Charge& charge) {
-  const Payers payers{cap_of(charge, Direction::kEgress), cap_of(charge, Direction::kIngress)};
-  return kernel.knows(std::max(payers.source, payers.destination)) ? payers : Payers{};
+CapId counter_for(const KernelCores& kernel, const Charge& charge, Direction direction) {
+  const CapId cap = cap_of(charge, direction);
+  return kernel.knows(cap) ? cap : SpareCounter::kCap;
 }
 
 // Later packets follow it only under the cap that the kernel found, so they may have passed it since.
@@ -264,21 +263,34 @@ Instant TapPort::deadline_of(const TakenPacket& packet) {
 }
 
 // The kernel bills a packet as it leaves the machine, so the worker bills only what the kernel cannot.
+void TapPort::write(Leaving& leaving, const Charge& charge) {
+  const Payers payers{counter_for(kernel_, charge, Direction::kEgress),
+                      counter_for(kernel_, charge, Direction::kIngress)};
+  const Instant deadline = deadline_of(leaving.packet);
+  const auto give = [&]() -> Release& {
+    return *(leaving.release = &taps_.write(leaving.packet, payers, leaving.marks_congestion, deadline));
+  };
+  const Charge spare{payers.source == SpareCounter::kCap ? charge.source : kNoGroup,
+                     payers.destination == SpareCounter::kCap ? charge.destination : kNoGroup, charge.length};
+  const std::uint64_t ends = (spare.source != kNoGroup ? 1 : 0) + (spare.destination != kNoGroup ? 1 : 0);
+  if (ends == 0) {
+    give();
+  } else if (kernel_.spare_counter().sees_leave(ends * charge.length, [&] { has_passed(give()); })) {
+    leaving.billed_here = spare;
+  }
+}
+
 void TapPort::send() {
   for (Leaving& leaving : leaving_) {
-    leaving.charge = worker_.postpone(leaving.packet.header);
-    if (!leaving.packet.bytes.empty() && !has_changed_cap(leaving.packet, leaving.charge)) {
-      leaving.release = &taps_.write(leaving.packet, payers_in(kernel_, leaving.charge),
-                                     leaving.marks_congestion, deadline_of(leaving.packet));
-    }
+    const Charge charge = leaving.charge = worker_.postpone(leaving.packet.header);
+    leaving.billed_here = {kNoGroup, kNoGroup, charge.length};
+    if (!leaving.packet.bytes.empty() && !has_changed_cap(leaving.packet, charge)) write(leaving, charge);
     end_copies(leaving.packet, leaving.release);
   }
   for (const Leaving& leaving : leaving_) {
     const bool has_left = leaving.release != nullptr && has_passed(*leaving.release);
     (has_left ? counters_.forwarded : counters_.cancelled).add(1);
-    const bool kernel_bills = has_left && !leaving.release->payers.empty();
-    worker_.settle(kernel_bills ? Charge{kNoGroup, kNoGroup, leaving.charge.length} : leaving.charge,
-                   has_left);
+    worker_.settle(has_left ? leaving.billed_here : leaving.charge, has_left);
     finish(leaving.packet, has_left);
   }
   leaving_.clear();

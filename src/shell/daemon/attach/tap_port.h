@@ -28,6 +28,7 @@ class TapPort {
     TakenPacket packet;
     bool marks_congestion = false;
     Charge charge;
+    Charge billed_here;          // The part of that which the kernel does not bill.
     Release* release = nullptr;  // Null unless it has been written.
   };
 
@@ -63,6 +64,7 @@ class TapPort {
   void share_fate(TakenPacket& copy, const Fate& fate);
   void end_copies(const TakenPacket& first, Release* release);
   void finish(const TakenPacket& packet, bool has_left);
+  void write(Leaving& leaving, const Charge& charge);
   void send();
   [[nodiscard]] Instant deadline_of(const TakenPacket& packet);
   void sleep();
