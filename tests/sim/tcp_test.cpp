@@ -1,4 +1,5 @@
 // TCP that does not back off, as that of many short connections, is owed the floor like other traffic.
+#include "policy/tuning.h"
 #include "sim/sharing_story.h"
 
 namespace tidegate::sim {
@@ -30,6 +31,27 @@ INSTANTIATE_TEST_SUITE_P(AtThePool, TcpTrains,
                          testing::Values(Trains{10, 15, 20, 4}, Trains{40, 60, 45, 4, Pacing::kPoisson, 5},
                                          Trains{10, 15, 20, 8, Pacing::kBurst}));
 INSTANTIATE_TEST_SUITE_P(OnOneServer, TcpTrains, testing::Values(Trains{10, 15, 20, 1}));
+
+// Such a sender goes no faster until it gets its window through quickly.
+TEST(TcpThatHasBackedOff, GetsItsWindowsThroughAtOnceBesideAFloodsSlice) {
+  Sharers region(4, 6s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(100));
+  region.offer_trains(group, mbps(3), 1400, 20, {0});
+  region.send_last_row_to_new_member(group);
+  region.last_row().tcp = true;
+  region.last_row().pacing = Pacing::kPoisson;
+  region.offer(group, mbps(300), 1400, {1});
+  region.send_last_row_to_new_member(group);
+  const Outcome outcome = simulate(region.plan, {});
+  for (const Violation& violation : outcome.violations) ADD_FAILURE() << violation.detail;
+  std::vector<std::uint32_t> delays_us;
+  for (const audit::PacketRecord& packet : outcome.packets) {
+    if (packet.row == 0 && packet.sent_us > 1'000'000)
+      delays_us.push_back(packet.received_us - packet.sent_us);
+  }
+  std::ranges::sort(delays_us);  // Those of lost packets are the longest.
+  EXPECT_LT(delays_us.at(delays_us.size() * 95 / 100), tuning::kTcpQueue / 1us);
+}
 
 TEST(PacedTcp, WaitsInNoLongerAQueueThanItNeeds) {
   Sharers region(4, 5s);

@@ -92,7 +92,8 @@ void Pool::describe(Instant now, Situation& situation) {
   };
   if (has_sole_carrier_ || (carrier_.is(now, last_asker_) && std::ranges::any_of(situation.claims, speaks)))
     situation.pooled = {};
-  situation.pooled.rate *= tcp_.pressure();
+  situation.pooled.rate =
+      situation.pooled.rate * tcp_.pressure() + std::min(tcp_backlog_.rate(now), cap_.bytes_a_second());
   situation.pooled_is_remnant = pooled_.arrival() == 0;
   situation.asked = asked_.demand();
   situation.evenness = evenness_;

@@ -6,6 +6,7 @@
 #include "allocate/hole_bridge.h"
 #include "allocate/leap_filter.h"
 #include "allocate/sole_carrier.h"
+#include "allocate/tcp_backlog.h"
 #include "policy/evenness.h"
 #include "policy/joint_weight.h"
 #include "policy/tcp_gauge.h"
@@ -78,6 +79,7 @@ class Pool {
  private:
   void note_train(Instant now, const ServerView& view, const Ask& ask, bool arrives);
   [[nodiscard]] double weight_of(Instant now, const Ask& ask);
+  [[nodiscard]] bool is_owed_more(const Standing& standing, const Ask& ask) const;
   [[nodiscard]] Fit fit_full_cap(Instant now, Reach reach, const Standing& standing, const Ask& ask,
                                  Duration queue);
   [[nodiscard]] bool awaits_share(Instant now) const {
@@ -94,6 +96,7 @@ class Pool {
 
   Shaper shaper_;
   TcpGauge tcp_;
+  TcpBacklog tcp_backlog_;
   JointWeight joint_;  // Of asks that another group's pool must grant too.
   Share planned_share_ = 0;
   ServerIndex last_asker_ = 0;

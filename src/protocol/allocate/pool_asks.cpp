@@ -12,10 +12,19 @@ bool Pool::note_asker(Instant now, ServerIndex server) {
   return true;
 }
 
+// Whether it is for TCP that is under its fair rate, and has only a pool that slices keep smaller than that.
+// On a long path, shares that followed its queue would lie idle for too long.
+bool Pool::is_owed_more(const Standing& standing, const Ask& ask) const {
+  return ask.precedence.is_tcp && ask.precedence.is_favoured() && !standing.has_slice && cap_.is_full() &&
+         planned_share_ < to_share(tuning::kNoLongerFull) && round_trip_ <= tuning::kCheapRoundTrip;
+}
+
 bool Pool::note_ask(Instant now, ServerIndex server, const Standing& standing, const Ask& ask,
                     const Ask::Part& part) {
   if (ask.precedence.is_favoured()) light_asked_at_ = now;
-  tcp_.count(now, ask.bytes, ask.precedence.is_tcp, shaper_);
+  // What overflows a flood's slice must not hide the TCP that has only the pool, and waits there for more.
+  if (ask.precedence.is_tcp || !standing.has_slice || pooled_.rate() == 0)
+    tcp_.count(now, ask.bytes, ask.precedence.is_tcp, shaper_);
   if (!standing.demand_is_reported || (ask.age == 0s && part.demand < ask.bytes)) unreported_at_ = now;
   const bool arrives = std::exchange(last_asker_, server) != server || !ask.in_train;
   if (arrives) round_trip_ += (fleet_.servers[server].round_trip - round_trip_) / 8;
@@ -33,7 +42,9 @@ bool Pool::note_ask(Instant now, ServerIndex server, const Standing& standing, c
   const double weight = weight_of(now, ask);
   if (weight < 1) discounted_at_ = now;
   pooled_.add(due, weight * part.demand, arrives);
-  return pooled_.restarts() != restarts || now > cap_.planned_at + tuning::kLongestPlanGap;
+  const bool wants_more = is_owed_more(standing, ask) && tcp_backlog_.note(now, shaper_.queued()) >
+                                                             tuning::kFinestChange * cap_.bytes_a_second();
+  return wants_more || pooled_.restarts() != restarts || now > cap_.planned_at + tuning::kLongestPlanGap;
 }
 
 void Pool::note_train(Instant now, const ServerView& view, const Ask& ask, bool arrives) {
@@ -84,6 +95,11 @@ Fit Pool::fit_full_cap(Instant now, Reach reach, const Standing& standing, const
   if (standing.flaps && pooled_.rate() > shaper_.rate()) queue = std::min(queue, tuning::kPoolQueue);
   if (shaky && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
   const bool is_light = ask.precedence.is_favoured();
+  // For such an address the cap has room, and the pool can count on getting it.
+  const double owed = std::min<double>(cap_.fairness.fair_rate, cap_.bytes_a_second() / 2);
+  if (!shaky && is_owed_more(standing, ask) &&
+      shaper_.queued() < (owed - shaper_.rate()) * to_seconds(tuning::kTcpQueue))
+    return Fit::kRoom;
 
   // A long queue is for the trains of thin flows. A dense one's slice would stand still behind it.
   // But it must be able to fill their pauses.

@@ -60,6 +60,7 @@ class Shaper {
 
   [[nodiscard]] const Limits& limits() const { return limits_; }
   [[nodiscard]] double rate() const { return rate_; }
+  [[nodiscard]] double queued() const { return static_cast<double>(queued_); }
   [[nodiscard]] bool has_queue() const { return queued_ > 0; }
   [[nodiscard]] bool is_slack(Instant now) const { return joined_ - drained(now) <= limits_.burst / 2; }
 
