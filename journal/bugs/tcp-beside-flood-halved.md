@@ -1,4 +1,4 @@
-# A TCP flow beside a flood seemed to get half of what it did
+# A TCP flow beside a flood got far less than its half
 
 **How it showed.** An independent tester ran `scripts/bench-tcp --only floods` before and after the floor's second fixes. With the flood on another server, the flow's median was 17% of the cap against 34%, and lower in 8 of 9 pairs.
 
@@ -7,4 +7,23 @@
 **Since 0.4.0.** A tester (a model) saw one CUBIC flow get 14 to 48 Mbps of its fair 48, beside a flood on another server. Ten more flows on 0.4.0 got 18 to 46, with a mean of 38.
 On the same five cores, ten on `d1b63b6b` got 42 to 49, with a mean of 46, and five beside a flood on all servers got 45 to 50. Which change did that was not traced: [TCP's longer queue](tcp-bursts-miss-the-floor.md) is the likeliest.
 
-**Still open.** A later run of the reproduction, on three cores of a busy machine, gave 48.0, 49.7, 0.6, 38.6 and 27.4 Mbps.
+**It came back.** A later run of the reproduction, on three cores of a busy machine, gave 48.0, 49.7, 0.6, 38.6 and 27.4 Mbps.
+
+**Cause.** The lead (a model) printed each plan and each dropped TCP packet on real processes. As the flood began, the flow lost a window and paused, and the flood's slice took the whole cap within 30 ms.
+The flow then came back through the pool, which the plan sized at its rate plus 2% of the cap. TCP offers only what it is given, so it gained about a tenth of the cap a second, with next to no drops.
+Its queue should have counted as demand, but the flood's overflow made the pool's traffic look like mostly UDP.
+
+**Fix.** For TCP under its fair rate, the pool takes in a window as if the cap had room, and counts its queue as demand (`TcpBacklog`). A sliced flood's asks no longer hide the TCP.
+
+**Test.** `TcpThatHasBackedOff.*`. The simulator's TCP never backs off, so it checks only that a window passes at once.
+
+| four cores of a busy machine; five flows each | mean Mbps | worst flow |
+| --- | --- | --- |
+| before | 39.3 | 22.5 |
+| only the flood's asks left out | 31.1 | 15.0 |
+| after, three runs | 48.6, 48.1, 48.8 | 43.6 |
+| after, with the flood on all servers | 47.0 | 41.5 |
+
+**Cost.** In 400 simulated cases of TCP trains beside a flood, the emptiest second fell by 0.2 points on average, and no more cases missed the floor.
+
+**What failed.** On paths of 40 ms the same rule gave three new misses of the floor in those cases, as moving shares lie idle. So it acts only within a round trip of 5 ms, and a flow on a longer path may still take seconds to recover. That was not measured.

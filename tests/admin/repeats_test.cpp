@@ -15,6 +15,13 @@ using ::testing::HasSubstr;
 
 std::string table(const std::string& rows) { return "name,mode,ingress_cap,egress_cap,members\n" + rows; }
 
+// So many groups that they are staged.
+std::string long_table() {
+  std::string rows;
+  for (int i = 0; i < 60'000; ++i) rows += "g" + std::to_string(i) + ",strict,1Gbps,1Gbps,\n";
+  return table(rows);
+}
+
 class Repeats : public LiveRegion {
  protected:
   void succeed(const std::string& command) {
@@ -50,6 +57,33 @@ TEST_F(Repeats, OfImportsAndRestoresGetTheFirstResult) {
   expect_replay(200, "POST", "/v1/import?replace=true", acme, "tidegate group set newer --cap 10Mbps");
   expect_replay(200, "POST", "/v1/restore?discard_later_changes=true", call("GET", "/v1/backup").body,
                 "tidegate group set newest --cap 10Mbps");
+}
+
+TEST_F(Repeats, OfAnImportThatIsStillStagedMakeIt) {
+  const std::string groups = long_table();
+  const auto send_to = [&](std::size_t replica) {
+    return call("POST", "/v1/import", groups, {{"idempotency-key", "tonight"}}, replica);
+  };
+  auto first = std::async(std::launch::async, send_to, 0);
+  for (const Answer& answer : {send_to(1), first.get()}) {
+    ASSERT_EQ(answer.status, 200) << answer.body;
+    EXPECT_EQ(answer.json["created"], 60'000);
+  }
+}
+
+TEST_F(Repeats, ARestoreUndoesAPolicyThatWasSetWhileItWasStaged) {
+  ASSERT_EQ(call("POST", "/v1/import", long_table()).status, 200);
+  const std::string backup = call("GET", "/v1/backup").body;
+  succeed("tidegate group delete g1");
+  auto restore = std::async(std::launch::async,
+                            [&] { return call("POST", "/v1/restore?discard_later_changes=true", backup); });
+  while (restore.wait_for(1ms) != std::future_status::ready &&
+         call("GET", "/v1/import").json["phase"] != "staging") {
+  }
+  const Answer set = call("PUT", "/v1/outage-policy", R"({"policy": "even-shares"})");
+  ASSERT_EQ(set.status, 200) << set.body;
+  const bool was_earlier = set.json["version"] < restore.get().json["version"];
+  EXPECT_EQ(call("GET", "/v1/status").json["outage_policy"], was_earlier ? "stop" : "even-shares");
 }
 
 TEST_F(Repeats, OfChangesToTheFleetGetTheFirstResult) {

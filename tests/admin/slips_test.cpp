@@ -27,6 +27,15 @@ class Slips : public LiveRegion {
   }
 };
 
+TEST_F(Slips, AListingsSummaryThatIsPutBackLosesNoMember) {
+  ASSERT_EQ(run("tidegate group set listed --cap 100Mbps --members 10.9.9.9").exit_code, 0);
+  const nlohmann::json groups = call("GET", "/v1/groups").json["groups"];
+  const auto summary =
+      std::ranges::find_if(groups, [](const auto& group) { return group["name"] == "listed"; });
+  EXPECT_EQ(call("PUT", "/v1/groups/listed", summary->dump()).status, 400);
+  EXPECT_EQ(call("GET", "/v1/groups/listed").json["member_count"], 1);
+}
+
 TEST_F(Slips, AnEmptyValueChangesNothing) {
   exit_with(0, "tidegate group set acme --cap 100Mbps --members 100.64.0.1 && : > empty");
   const std::string before = call("GET", "/v1/groups/acme").body;

@@ -1,5 +1,6 @@
 #include "csv/groups_file.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "base/units.h"
@@ -165,6 +166,25 @@ TEST(GroupsFile, NorToTwoDittoMarks) {
               IsEmpty());
 }
 
+TEST(GroupsFile, NorToDittoMarksInAnyColumn) {
+  for (const char* separator : {",", ";", "\t"}) {
+    for (std::size_t column = 0; column <= 5; ++column) {
+      const auto row = [&](std::vector<std::string> cells, const std::string& note) {
+        cells.insert(cells.begin() + static_cast<std::ptrdiff_t>(column), note);
+        return fmt::format("{}\n", fmt::join(cells, separator));
+      };
+      const auto with = [&](const std::string& note) {
+        return problems_in(row({"name", "mode", "ingress_cap", "egress_cap", "members"}, "notes") +
+                           row({"a", "strict", "1Gbps", "1Gbps", "10.0.0.1"}, note) +
+                           row({"b", "strict", "2Gbps", "2Gbps", "\"10.0.0.2,10.0.0.3\""}, note));
+      };
+      EXPECT_THAT(with("\""), ElementsAre(StartsWith("line 2: a quote"))) << separator << column;
+      EXPECT_THAT(with("\"Was\n1.0.0.1,1.0.0.2,1.0.0.3,1.0.0.4,1.0.0.5,1.0.0.6\""), IsEmpty())
+          << separator << column;
+    }
+  }
+}
+
 TEST(GroupsFile, LosesNoItemOfAListToTheNextColumn) {
   const auto file = [](const std::string& columns, const std::string& cells) {
     return problems_in("name,mode,ingress_cap,egress_cap,members," + columns + "\na,strict,10Mbps,10Mbps," +
@@ -185,12 +205,22 @@ TEST(GroupsFile, TakesNoNetmaskForAMember) {
   EXPECT_TRUE(parse_members("10.1.0.0 255.255.255.0/32 255.1.0.0 255.255.255.255").ok());
 }
 
+TEST(GroupsFile, ReadsItsExportOfAMemberThatLooksLikeANetmask) {
+  GroupDefinition group = read_groups(kHeader + "a,strict,10Mbps,10Mbps,10.1.0.0\n").groups.at(0);
+  group.members.push_back(parse_member("255.255.255.0").value());
+  EXPECT_THAT(problems_in(write_groups({&group, 1})), IsEmpty());
+}
+
 TEST(GroupsFile, IgnoresNoColumnThatIsNearlyOneOfItsOwn) {
   const auto with = [](const std::string& columns) { return problems_in(columns + "," + kHeader); };
-  for (const char* slip :
-       {"Ceiling", "cielings", "minimum", "protect", "is_protected", "Protected?", "Shadow mode"})
+  for (const char* slip : {"Ceiling", "cielings", "minimum", "protect", "is_protected", "Protected?",
+                           "Shadow mode", "celings", "ceillings", "ceilings (optional)", "ceilings*",
+                           "minumums", "minima", "protection", "protected (y/n)", "shadw", "in shadow"})
     EXPECT_THAT(with(slip), ElementsAre(HasSubstr("would be ignored; call it"))) << slip;
-  EXPECT_THAT(with("minimum term,DDoS protection,ceiling,ceilings,names,"), IsEmpty());
+  EXPECT_THAT(
+      with("minimum term,DDoS "
+           "protection,ceiling,ceilings,names,product,provider,price,shared,site,city,centre,minutes,"),
+      IsEmpty());
 }
 
 TEST(GroupsFile, SaysWhatIsWrongWithTheHeader) {

@@ -63,6 +63,25 @@ TEST(Regrouping, NoHeldPacketFollowsThoseThatWentByTheNewGroup) {
   }
 }
 
+TEST(Regrouping, AnUnsentPacketComesOffNoOtherCustomersBill) {
+  for (const GroupId new_group : {2, 3}) {
+    WorkerRig rig(1, false, kUnlimited);
+    for (const GroupId group : {1, 2, 3})
+      rig.set_limits(group, {.caps = {kUnlimited, kUnlimited}, .serial = group});
+    Worker& worker = rig.coordinator.worker(0);
+    const std::array packets{PacketHeader{WorkerRig::kOutside, WorkerRig::member_of(2), kLength}, kPacket};
+    std::array<Decision, 2> decisions;
+    worker.admit(rig.now, packets, decisions);
+    rig.table.insert(kMember, new_group);
+    worker.count_unsent(kPacket);
+    worker.sent(rig.now);
+    std::vector<Usage> usage;
+    rig.coordinator.collect_usage(rig.now, usage);
+    ASSERT_EQ(usage.size(), 2);
+    for (const Usage& entry : usage) EXPECT_EQ(entry.forwarded_bytes, entry.limits.serial == 2 ? kLength : 0);
+  }
+}
+
 TEST(Regrouping, NoHeldPacketFollowsThoseThatAnOverrideHasPassed) {
   std::uint64_t least_passed = 0;
   for (const bool overridden : {false, true}) {

@@ -1,6 +1,7 @@
 // TCP that does not back off, as that of many short connections, is owed the floor like other traffic.
 #include "policy/tuning.h"
 #include "sim/sharing_story.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -33,8 +34,9 @@ INSTANTIATE_TEST_SUITE_P(AtThePool, TcpTrains,
 INSTANTIATE_TEST_SUITE_P(OnOneServer, TcpTrains, testing::Values(Trains{10, 15, 20, 1}));
 
 // Such a sender goes no faster until it gets its window through quickly.
-TEST(TcpThatHasBackedOff, GetsItsWindowsThroughAtOnceBesideAFloodsSlice) {
-  Sharers region(4, 6s);
+// Returns the part of its packets that pass within a shaper's queue.
+double prompt_part_beside_flood(int delay_ms) {
+  Sharers region(4, 8s);
   const std::uint32_t group = region.script.add_group("acme", mbps(100));
   region.offer_trains(group, mbps(3), 1400, 20, {0});
   region.send_last_row_to_new_member(group);
@@ -42,15 +44,28 @@ TEST(TcpThatHasBackedOff, GetsItsWindowsThroughAtOnceBesideAFloodsSlice) {
   region.last_row().pacing = Pacing::kPoisson;
   region.offer(group, mbps(300), 1400, {1});
   region.send_last_row_to_new_member(group);
+  region.lengthen_paths(delay_ms);
   const Outcome outcome = simulate(region.plan, {});
   for (const Violation& violation : outcome.violations) ADD_FAILURE() << violation.detail;
-  std::vector<std::uint32_t> delays_us;
+  const std::int64_t longest_us = (tuning::kTcpQueue + delay_ms * 2ms) / 1us;
+  double sent = 0;
+  double prompt = 0;
   for (const audit::PacketRecord& packet : outcome.packets) {
-    if (packet.row == 0 && packet.sent_us > 1'000'000)
-      delays_us.push_back(packet.received_us - packet.sent_us);
+    if (packet.row != 0 || packet.sent_us < 3'000'000) continue;
+    ++sent;
+    prompt += packet.received_us - packet.sent_us < longest_us ? 1 : 0;
   }
-  std::ranges::sort(delays_us);  // Those of lost packets are the longest.
-  EXPECT_LT(delays_us.at(delays_us.size() * 95 / 100), tuning::kTcpQueue / 1us);
+  return prompt / sent;
+}
+
+TEST(TcpThatHasBackedOff, GetsItsWindowsThroughAtOnceBesideAFloodsSlice) {
+  EXPECT_GT(prompt_part_beside_flood(0), 0.95);
+}
+
+TEST(TcpThatHasBackedOff, KnownIssueAndOnALongPath) {
+  const double prompt = prompt_part_beside_flood(10);
+  EXPECT_GT(prompt, 0.2);
+  known_issue::fails("tcp-beside-flood-halved", [&] { EXPECT_GT(prompt, 0.95); });
 }
 
 TEST(PacedTcp, WaitsInNoLongerAQueueThanItNeeds) {

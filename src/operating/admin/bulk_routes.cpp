@@ -188,13 +188,17 @@ class Loader {
     progress_.phase = "checking";
     TIDEGATE_ASSIGN(Load load, read(request));
     progress_.groups = load.rows.size();
-    const OutagePolicy policy = load.outage_policy.value_or(OutagePolicy::kStop);
+    const std::optional<OutagePolicy> policy = load.outage_policy;
     TIDEGATE_ASSIGN(http::Response response, apply(std::move(load), link, request));
     TIDEGATE_ASSIGN(const bool dry_run, query_flag(request, "dry_run"));
-    if (dry_run) return response;
+    if (dry_run || !policy) return response;
     Json answer = Json::parse(response.body);
+    if (!answer.value("replayed", true)) {  // The policy may have changed while the groups were staged.
+      const auto view = current_view(link);
+      if (!view.ok() || view->region.outage_policy != *policy) answer["outage_policy"] = to_string(*policy);
+    }
     if (!answer.contains("outage_policy")) return response;
-    TIDEGATE_ASSIGN(answer["version"], restore_policy(policy, link, request));
+    TIDEGATE_ASSIGN(answer["version"], restore_policy(*policy, link, request));
     return json_response(answer);
   }
 

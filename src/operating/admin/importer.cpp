@@ -61,6 +61,30 @@ void wait_for_servers(const NodeLink& link, ConfigVersion version, Duration pati
   }
 }
 
+absl::StatusOr<StageProgress> current_stage(const NodeLink& link) {
+  return link.await<StageProgress>([](Instant now, AllocatorNode& node, const auto& finish) {
+    node.read(now, [&node, finish](Instant, const absl::Status& status) {
+      status.ok() ? finish(node.config().stage_progress()) : finish(status);
+    });
+  });
+}
+
+// The import that has displaced ours may be a repeat of the same call, whose outcome is then ours too.
+absl::Status wait_for_successor(const NodeLink& link, const std::stop_token& called_off) {
+  TIDEGATE_ASSIGN(StageProgress seen, current_stage(link));
+  const std::uint64_t successor = seen.stage;
+  for (auto moved_at = std::chrono::steady_clock::now(); successor != 0 && seen.stage == successor;) {
+    std::this_thread::sleep_for(50ms);
+    const auto now = std::chrono::steady_clock::now();
+    TIDEGATE_ASSIGN(const StageProgress latest, current_stage(link));
+    if (std::exchange(seen, latest) != latest) moved_at = now;
+    if (called_off.stop_requested() || now > moved_at + 2 * kLongestLastWait)
+      return absl::DeadlineExceededError(
+          "another import has taken its place, and may be a repeat of this call");
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<ConfigView> current_view(const NodeLink& link) {
@@ -90,13 +114,19 @@ absl::StatusOr<wire::CommandResult> run_import(const NodeLink& link, Import impo
   // One step at a time leaves the replicas' event loops free while it is saved, and slows down when they are
   // busy.
   while (!import.done()) {
-    const wire::Command command = import.next_command();
+    wire::Command command = import.next_command();
     const bool last = command.stage().has_commit();
     progress.phase = last ? "switching" : "staging";
     if (!recent.empty() && (last || recent.size() == kStepsAhead)) {
       wait_for_servers(link, last ? recent.back() : recent.front(), last ? kLongestLastWait : kLongestWait,
                        abandoned);
       recent.pop_front();
+    }
+    // A refused switch would spend the key, so another step fetches the refusal.
+    if (const std::uint64_t ours = command.stage().stage();
+        last && current_stage(link).value_or(StageProgress{ours}).stage != ours) {
+      command.mutable_stage()->clear_commit();
+      command.mutable_stage()->set_carry(true);
     }
     const auto result = submitter.submit(command);
     if (!result.ok()) {
@@ -108,6 +138,7 @@ absl::StatusOr<wire::CommandResult> run_import(const NodeLink& link, Import impo
     progress.staged = import.rows_staged();
   }
   if (import.result().code() == 0) return import.result();
+  if (recent.size() > 1) TIDEGATE_TRY(wait_for_successor(link, abandoned));
   // A refused step has not spent the key, unless it was the last.
   return submitter.submit(with_verdict(import.stamp(), import.result()));
 }

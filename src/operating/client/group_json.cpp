@@ -284,6 +284,10 @@ absl::StatusOr<GroupDefinition> group_from_json(std::string_view name, const Jso
   if (object.contains("name") && object["name"] != group.name) {
     return absl::InvalidArgumentError("name: differs from the one in the path");
   }
+  if (!object.contains("members") && object.contains("member_count") && object["member_count"] != 0) {
+    return absl::InvalidArgumentError(
+        "members: missing, as in a listing's summary. GET the whole group first, or use PATCH");
+  }
   FieldReader reader(object);
   reader.optional("mode", group.limits.mode, read_mode);
   reader.optional("shadow", group.limits.shadow, read_flag);

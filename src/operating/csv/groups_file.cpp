@@ -265,7 +265,9 @@ std::string groups_header(ExtraColumns extra) {
 void append_group(std::string& text, const GroupDefinition& group, ExtraColumns extra) {
   std::string members;
   for (const Prefix& member : group.members)
-    members.append(members.empty() ? "" : " ").append(to_string(member));
+    members.append(members.empty() ? "" : " ")
+        .append(to_string(member))
+        .append(is_netmask(member) ? "/32" : "");
   const std::array caps = {to_string(group.limits.caps[0]), to_string(group.limits.caps[1])};
   const std::string ceilings = write_rated(group.ceilings);
   const std::string minimums = write_rated(group.minimums);

@@ -99,18 +99,31 @@ std::string fold(std::string_view name) {
   return absl::StrReplaceAll(absl::AsciiStrToLower(std::string(name)), {{" ", ""}, {"_", ""}, {"-", ""}});
 }
 
-// Of a folded name: `isprotected` and `protect` have the same.
+// Of a folded name: `isprotected`, `protection` and `protected(y/n)` have the same.
 std::string_view stem_of(std::string_view name) {
-  if (name.starts_with("is")) name.remove_prefix(2);
-  for (const std::string_view ending : {"?", "(s)", "s", "ed", "mode"}) {
+  if (name.starts_with("is") || name.starts_with("in")) name.remove_prefix(2);
+  name = name.substr(0, name.find_first_of("?*:(["));
+  for (const std::string_view ending : {"s", "ed", "ion", "mode"}) {
     if (name.ends_with(ending)) name.remove_suffix(ending.size());
   }
   return name;
 }
 
+// Whether they have the same letters in any order, or begin alike and differ by a slip or two.
+bool are_alike(std::string_view stem, std::string_view known) {
+  std::string surplus(stem);
+  std::size_t lacking = 0;
+  for (const char letter : known) {
+    const std::size_t place = surplus.find(letter);
+    place == std::string::npos ? ++lacking : surplus.erase(place, 1).size();
+  }
+  if (lacking + surplus.size() == 0) return true;
+  return stem.starts_with(known.substr(0, 2)) && surplus.size() <= 1 && lacking <= known.size() / 3;
+}
+
 // Whether a column with this folded name is for people to read.
 bool is_for_remarks(std::string_view name) {
-  constexpr std::array<std::string_view, 5> kStems = {"", "note", "comment", "remark", "description"};
+  constexpr std::array<std::string_view, 5> kStems = {"", "note", "comment", "remark", "descript"};
   return std::ranges::count(kStems, stem_of(name)) > 0;
 }
 
@@ -152,9 +165,8 @@ std::optional<Problem> check_header(const Header& header, std::span<const Column
       return Problem{header.line, fmt::format("the header has two columns {}", column.name)};
     }
     const std::string name = fold(column.name);
-    const auto similar = std::ranges::find_if(header.names, [&](const std::string& other) {
-      return std::ranges::is_permutation(stem_of(other), stem_of(name));
-    });
+    const auto similar = std::ranges::find_if(
+        header.names, [&](const std::string& other) { return are_alike(stem_of(other), stem_of(name)); });
     if (similar != header.names.end() && std::ranges::count(header.names, name) == 0) {
       return Problem{header.line,
                      fmt::format("the column {} would be ignored; call it {}, or something unlike that",
@@ -179,7 +191,7 @@ class RowArranger {
     while (header_.names.back().empty()) header_.names.pop_back();
   }
 
-  [[nodiscard]] absl::Status read(std::size_t line, std::vector<std::string> cells, bool spans_lines,
+  [[nodiscard]] absl::Status read(std::size_t line, std::vector<std::string> cells, std::string_view text,
                                   bool has_line_end, const RowReader& read_row) {
     const std::size_t written = cells.size();
     while (!cells.empty() && cells.back().empty()) cells.pop_back();
@@ -203,18 +215,23 @@ class RowArranger {
     for (std::size_t position = 0; position < cells.size(); ++position) {
       if (cells[position].empty() || std::ranges::count(positions_, position) > 0) continue;
       TIDEGATE_TRY(check_no_spill(position, cells[position], written > width_));
-      if (spans_lines && holds_a_row(cells[position]))
-        return absl::InvalidArgumentError("a quote in this row is closed only in a later one");
     }
+    if (holds_two_rows(text))
+      return absl::InvalidArgumentError("a quote in this row is closed only in a later one");
     return read_row(arrange(line, std::move(cells)));
   }
 
-  [[nodiscard]] bool looks_like_a_row(std::string_view line) const {
+  [[nodiscard]] bool looks_like_a_row(std::string_view line, bool by_lists = true) const {
     Splitter splitter(header_.separator, 0);
     if (!is_row_ || !splitter.feed_line(line.substr(0, kMaxCells * 4))) return false;
     auto cells = splitter.take_row();
     if (!cells && splitter.feed_line("\"")) cells = splitter.take_row();  // A quoted cell ran on.
-    return cells && is_row_(arrange(0, *std::move(cells)));
+    if (!cells) return false;
+    Row row = arrange(0, *std::move(cells));
+    for (std::size_t i = 0; i < columns_.size() && !by_lists; ++i) {
+      if (columns_[i].is_list != nullptr) row.cells[i].clear();
+    }
+    return is_row_(row);
   }
 
  private:
@@ -231,14 +248,19 @@ class RowArranger {
     return absl::OkStatus();
   }
 
-  [[nodiscard]] bool holds_a_row(const std::string& cell) const {
-    for (Lines lines{cell}; !lines.rest.empty();) {
-      const std::string_view line = lines.take();
+  // As it would read if its quotes were ditto marks. A line of a note has no mode where a row has.
+  [[nodiscard]] bool holds_two_rows(std::string_view text) const {
+    int rows = 0;
+    for (Lines lines{text}; !lines.rest.empty() && rows < 2;) {
+      std::string line(lines.take().substr(0, kMaxCells * 4));
+      if (lines.rest.empty() && rows == 0) break;
+      const std::size_t stray = lines.number == 1 ? line.rfind('"') : line.find('"');
+      if (stray != std::string::npos) line[stray] = ' ';
       if (std::cmp_greater_equal(std::ranges::count(line, header_.separator) + 1, fewest_cells_) &&
-          looks_like_a_row(line))
-        return true;
+          looks_like_a_row(line, /*by_lists=*/false))
+        ++rows;
     }
-    return false;
+    return rows == 2;
   }
 
   [[nodiscard]] Row arrange(std::size_t line, std::vector<std::string> cells) const {
@@ -292,7 +314,7 @@ std::vector<Problem> read_text(std::string_view text, std::span<const Column> co
     if (!cells) continue;
     const bool has_line_end = line.end() != text.end();
     const absl::Status status =
-        arranger.read(row_line, *std::move(cells), lines.number > row_line, has_line_end, read_row);
+        arranger.read(row_line, *std::move(cells), {row_start, line.end()}, has_line_end, read_row);
     if (!status.ok()) problems.push_back({row_line, std::string(status.message())});
     row_line = lines.number + 1;
     row_start = lines.rest.data();

@@ -10,10 +10,17 @@ namespace {
   return std::min(charge.source, charge.destination) != kNoGroup;
 }
 
+// Without their network, which a data plane need not name again.
+[[nodiscard]] std::size_t pair_of(const PacketHeader& packet) {
+  const auto fold = [](const Address& address) { return address.high * 0x9e37'79b9'7f4a'7c15 + address.low; };
+  return fold(packet.source) * 0xbf58'476d'1ce4'e5b9 + fold(packet.destination);
+}
+
 }  // namespace
 
 // It does not branch on a packet's fate, which in a flood would be guessed wrong every other time.
-void PacketOutcomes::pass(std::span<const Charge> charges, std::span<const Decision> decisions) {
+void PacketOutcomes::pass(std::span<const PacketHeader> packets, std::span<const Charge> charges,
+                          std::span<const Decision> decisions) {
   std::size_t size = size_;
   for (std::size_t i = 0; i < charges.size(); ++i) {
     if (size == kLongestBatch) [[unlikely]] {
@@ -21,26 +28,32 @@ void PacketOutcomes::pass(std::span<const Charge> charges, std::span<const Decis
       land();
     }
     batch_[size] = charges[i];
+    pairs_[size] = pair_of(packets[i]);
     size += passes(decisions[i].verdict) ? 1 : 0;
   }
   size_ = size;
 }
 
-void PacketOutcomes::pass(const Charge& charge) {
+void PacketOutcomes::pass(const PacketHeader& packet, const Charge& charge) {
   if (size_ == kLongestBatch) land();
+  pairs_[size_] = pair_of(packet);
   batch_[size_++] = charge;
 }
 
-// Packets are mostly withdrawn in their order. One whose address has changed group meanwhile is known by its
-// length alone.
-Charge PacketOutcomes::postpone(const Charge& charge) {
+// Packets are mostly withdrawn in their order. Addresses are a better sign than groups, which may have
+// changed meanwhile. But two networks can have the same addresses, and a data plane may have translated them.
+Charge PacketOutcomes::postpone(const PacketHeader& packet, const Charge& charge) {
+  const std::size_t pair = pair_of(packet);
   Charge* found = nullptr;
-  for (std::size_t step = 0; step < size_; ++step) {
-    Charge& passed = batch_[(last_withdrawn_ + step) % size_];
-    if (passed.length != charge.length) continue;
-    const bool same = passed.source == charge.source && passed.destination == charge.destination;
-    if (same || found == nullptr) found = &passed;
-    if (same) break;
+  std::pair best{false, false};
+  for (std::size_t step = 0; step < size_ && best != std::pair{true, true}; ++step) {
+    const std::size_t place = (last_withdrawn_ + step) % size_;
+    Charge& passed = batch_[place];
+    const std::pair likeness{pairs_[place] == pair,
+                             passed.source == charge.source && passed.destination == charge.destination};
+    if (passed.length != charge.length || (found != nullptr && likeness <= best)) continue;
+    found = &passed;
+    best = likeness;
   }
   if (found == nullptr) return {};
   last_withdrawn_ = found - batch_.get();
@@ -52,7 +65,9 @@ void PacketOutcomes::settle(const Charge& charge, bool has_left) {
   has_left ? count_forwarded({&charge, 1}) : lose(charge, kUnsent);
 }
 
-void PacketOutcomes::withdraw(const Charge& charge) { settle(postpone(charge), /*has_left=*/false); }
+void PacketOutcomes::withdraw(const PacketHeader& packet, const Charge& charge) {
+  settle(postpone(packet, charge), /*has_left=*/false);
+}
 
 void PacketOutcomes::withdraw_all() {
   for (const Charge& charge : std::span(batch_.get(), std::exchange(size_, 0))) lose(charge, kUnsent);

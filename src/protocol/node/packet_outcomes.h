@@ -6,6 +6,7 @@
 
 #include "base/cap_marks.h"
 #include "base/published.h"
+#include "packet/header.h"
 #include "packet/verdict.h"
 
 namespace tidegate {
@@ -27,16 +28,17 @@ class PacketOutcomes {
   static constexpr Loss kUnknown = &Losses<Published<std::uint64_t>>::unknown;
 
   // Adds those that pass to the batch in hand.
-  void pass(std::span<const Charge> charges, std::span<const Decision> decisions);
-  void pass(const Charge& charge);
+  void pass(std::span<const PacketHeader> packets, std::span<const Charge> charges,
+            std::span<const Decision> decisions);
+  void pass(const PacketHeader& packet, const Charge& charge);
 
-  // These take packets out of that batch, as unsent.
-  void withdraw(const Charge& charge);
+  // These take packets out of that batch, as unsent. `charge` has the groups that the packet is in by now.
+  void withdraw(const PacketHeader& packet, const Charge& charge);
   void withdraw_all();
 
   // Takes a packet out of that batch until settle() says whether it has left. Returns the charge to pass
   // there.
-  [[nodiscard]] Charge postpone(const Charge& charge);
+  [[nodiscard]] Charge postpone(const PacketHeader& packet, const Charge& charge);
   void settle(const Charge& charge, bool has_left);
 
   // The rest of it has left.
@@ -65,6 +67,8 @@ class PacketOutcomes {
   static constexpr std::size_t kLongestBatch = 2 * std::size_t{kMaxHeldPackets};
 
   std::unique_ptr<Charge[]> batch_ = std::make_unique<Charge[]>(kLongestBatch);
+  std::unique_ptr<std::size_t[]> pairs_ =
+      std::make_unique_for_overwrite<std::size_t[]>(kLongestBatch);  // Their addresses.
   std::size_t size_ = 0;
   std::size_t last_withdrawn_ = 0;
   CapArray<Published<std::uint64_t>> forwarded_;

@@ -114,7 +114,7 @@ void Worker::admit(Instant now, std::span<const PacketHeader> packets, std::span
   }
   decide(now, packets, charges, decisions);
   if (table_version() == charged_at) {
-    outcomes_.pass(charges, decisions);
+    outcomes_.pass(packets, charges, decisions);
   } else {
     for (std::size_t i = 0; i < packets.size(); ++i)
       pass_or_decide_again(now, packets[i], charges[i], decisions[i], i);
@@ -136,7 +136,7 @@ void Worker::pass_or_decide_again(Instant now, const PacketHeader& header, Charg
   while (passes(decision.verdict)) {
     const Charge present = charge_of(header);
     if (has_paid(charge.source, present.source) && has_paid(charge.destination, present.destination))
-      return outcomes_.pass(present);
+      return outcomes_.pass(header, present);
     charge = present;
     decide(now, {&header, 1}, {&charge, 1}, {&decision, 1});
     if (decision.verdict == Verdict::kHold) held_[decision.ticket].place = place;
@@ -356,7 +356,7 @@ Decision Worker::take_reply(Instant now, const Reply& reply, bool is_prompt) {
   if (!passes(reply.decision.verdict)) return reply.decision;
   if (drop_if_overdue(now, leave_by, charge)) return {Verdict::kDrop, reply.decision.ticket};
   if (!is_prompt && drop_if_regrouped(packet.header, charge)) return {Verdict::kDrop, reply.decision.ticket};
-  outcomes_.pass(charge);
+  outcomes_.pass(packet.header, charge);
   holds_end_ = std::min(holds_end_, leave_by);
   if (deadline_ == kNever) revocations_ = reply.revocations;
   deadline_ = std::min(deadline_, reply.deadline);
@@ -398,7 +398,7 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
     if (passes(ruling.verdict) && table_version() != version && drop_if_regrouped(header, charge))
       ruling.verdict = Verdict::kDrop;
     if (passes(ruling.verdict)) {
-      outcomes_.pass(charge);
+      outcomes_.pass(header, charge);
       holds_end_ = std::min(holds_end_, leave_by);
     }
     held_.remove(ticket);
@@ -452,7 +452,7 @@ void Worker::sent(Instant now) {
   deadline_ = holds_end_ = trusts_table_until_ = kNever;
 }
 
-void Worker::count_unsent(const PacketHeader& header) { outcomes_.withdraw(charge_of(header)); }
+void Worker::count_unsent(const PacketHeader& header) { outcomes_.withdraw(header, charge_of(header)); }
 
 void Worker::count_lost(Instant now, const PacketHeader& header, PacketOutcomes::Loss loss) {
   counters_.last_packet.set(now);

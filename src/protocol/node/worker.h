@@ -95,7 +95,7 @@ class Worker {
   // Leaves a packet of this batch unbilled while it waits in a queue behind the server. Pass the result to
   // settle() when it has left that queue, or has been dropped there.
   [[nodiscard]] Charge postpone(const PacketHeader& header) {
-    const Charge charge = outcomes_.postpone(charge_of(header));
+    const Charge charge = outcomes_.postpone(header, charge_of(header));
     counters_.postponed_bytes.add(charge.length);
     return charge;
   }
