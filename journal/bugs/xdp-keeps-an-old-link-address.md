@@ -11,3 +11,5 @@
 **Test.** `InTheDriver.test_nor_does_a_neighbours_new_address`.
 
 **Cost.** The kernel forwards from each such change until the next copy.
+
+**A twin.** The daemon's probes of stale neighbours cleared their flag `extern_learn`. It now leaves such entries alone: `test_leaves_a_neighbour_to_the_routing_daemon_*`.

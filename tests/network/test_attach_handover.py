@@ -10,6 +10,7 @@ import itertools
 import os
 import pathlib
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -117,6 +118,26 @@ class Handover(RouterTest):
         eventually(lambda: self.gap_seconds() > before, 20)
         time.sleep(3)  # Seconds that are only late would have been booked by now.
         self.assertGreater(self.gap_seconds(), before)
+
+    def test_traffic_flows_while_the_old_process_waits_for_a_slow_firewall(self):
+        self.lay(cap=None)
+        slow, waits = self.router.folder / "slow", self.router.folder / "waits"
+        (self.router.folder / "nft").write_text(
+            f'#!/bin/sh\nif mv {slow} {waits} 2>&-; then while [ -e {waits} ]; do sleep 0.1; done; fi\n'
+            f'exec {shutil.which("nft")} "$@"\n')
+        (self.router.folder / "nft").chmod(0o755)
+        self.router.environment["PATH"] = f"{self.router.folder}:{self.router.environment['PATH']}"
+        self.start()
+        slow.touch()
+        run("nft add table ip own", "router")
+        eventually(waits.exists)
+        new = self.router.nodes["new"] = subprocess.Popen(self.router.node_command("server"),
+                                                          stderr=subprocess.PIPE, text=True)
+        self.assertIn("running already", self.enterContext(new.stderr).readline())
+        time.sleep(2)
+        eventually(lambda: answers("customer", OUTSIDE[0]), 5)
+        waits.unlink()
+        self.assertEqual(self.router.nodes["s0"].wait(30), 0)
 
     def test_a_successor_that_fails_or_is_stopped_leaves_the_server_running(self):
         self.lay()

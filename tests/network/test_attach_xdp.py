@@ -155,6 +155,13 @@ class InTheDriver(XdpTest):
         run("ip link set eth0 address 02:00:00:00:00:77", "internet")
         self.expect_path(OUTSIDE[0], "driver")
 
+    def test_leaves_a_neighbour_to_the_routing_daemon_that_has_learnt_it(self):
+        self.lay("10Gbps")
+        for last, flag in (8, "extern_learn"), (9, ""):
+            run(f"ip neighbour add 198.51.100.{last} lladdr 2:0:0:0:0:7 dev wan0 nud stale {flag}", "router")
+        eventually(lambda: "STALE" not in run("ip neighbour show 198.51.100.9", "router"), 20)
+        self.assertIn("extern_learn", run("ip neighbour show 198.51.100.8", "router"))
+
     def test_leaves_errors_to_the_kernel(self):
         self.lay("10Gbps")
         run("ip link set wan0 mtu 1300", "router")

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <deque>
+#include <future>
 
 #include "absl/cleanup/cleanup.h"
 #include "base/status.h"
@@ -43,7 +44,7 @@ std::uint32_t count_threads(const RegionFile::Server& entry) {
 // Polices until the host has left.
 absl::Status serve(const Program& program, Attachment& attachment, std::vector<Taps>& taps,
                    KernelCores& kernel, ServerHost& host, Process& process,
-                   absl::FunctionRef<void()> each_turn) {
+                   const std::optional<LeftoverUsage>& leftover, absl::FunctionRef<void()> each_turn) {
   host.count_unread_with(std::bind_front(&KernelCores::hand_in, &kernel));
   TableLoan table(program, host.node().addresses());
   std::deque<TapPort> ports;
@@ -51,8 +52,7 @@ absl::Status serve(const Program& program, Attachment& attachment, std::vector<T
   TIDEGATE_TRY(kernel.watch_reminders(host.reminders().socket()));
   const auto rule_out_pause = std::bind_front(&Reminders::rule_out_pause, &host.reminders());
   kernel.turn(rule_out_pause);
-  if (std::optional<LeftoverUsage> leftover = take_leftover_usage())
-    host.monitor().bill_predecessor(leftover->since, leftover->is_whole_run, leftover->usage);
+  if (leftover) host.monitor().bill_predecessor(leftover->since, leftover->is_whole_run, leftover->usage);
   kernel.note_start(local_now());
 
   // Last, so that a start which fails leaves the devices as they were. The node wins its lease meanwhile.
@@ -69,7 +69,6 @@ absl::Status serve(const Program& program, Attachment& attachment, std::vector<T
     due = host.flush();
     process.publish(host.gauges());
   }
-  attachment.stop();
   program.shared->usage.layout = 0;  // It has left nothing for the next daemon to bill.
   return host.node().failure();
 }
@@ -122,28 +121,40 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   const QueueWatch queues(program, kernel.queue_board(), entry.attach);
   RouteCopier routes(program, entry.xdp);
   TIDEGATE_TRY(routes.start());
+  std::optional<EarlierMemory> earlier;
   if (predecessor.exists()) {
-    const auto is_ready = [&] { return kernel.prepare() && queues.has_seen_a_second(); };
+    const auto is_ready = [&] {
+      if (!earlier && queues.has_seen_a_second()) earlier.emplace();
+      return kernel.prepare() && earlier;
+    };
     TIDEGATE_ASSIGN(const bool is_replaced,
                     predecessor.replace(file, entry, host, process, service, is_ready));
     if (!is_replaced) return absl::OkStatus();
   }
+  if (!earlier) earlier.emplace();
   TIDEGATE_TRY(host.start(file, process.faults()));
   if (handover) host.inherit(*handover);
-  adopt_passages(program, entry.attach.front());
+  earlier->hand_passages_to(program);
+  const std::optional<LeftoverUsage> leftover = earlier->take_usage();
+  earlier.reset();
   {
     SuccessorPort successor_port(entry, host, successor);
     if (const absl::Status status = successor_port.open(directory); !status.ok())
       spdlog::warn("it cannot be reloaded, only stopped and started: {}", message_of(status));
     service.watch(host.loop());
+    std::future<void> stopping;  // That thread may be waiting for nft or the kernel, and traffic must not.
     const auto each_turn = [&] {
       is_attached = true;
       if (attachment.has_begun()) caller.tell_of_success();
       service.turn(host, process, successor);
       successor_port.turn(service.is_restarting());
+      if (!successor_port.is_asked_to_stop()) return;
+      if (!stopping.valid()) stopping = std::async(std::launch::async, [&] { attachment.stop(); });
+      if (stopping.wait_for(0s) == std::future_status::ready) host.leave();
     };
-    TIDEGATE_TRY(serve(program, attachment, taps, kernel, host, process, each_turn));
+    TIDEGATE_TRY(serve(program, attachment, taps, kernel, host, process, leftover, each_turn));
   }
+  attachment.stop();
   if (const absl::Status status = successor ? absl::OkStatus() : attachment.shut(); !status.ok())
     spdlog::warn("{}", message_of(status));
   host.let_go();
@@ -196,7 +207,7 @@ absl::Status close_devices(const RegionFile& file, NodeId self) {
 absl::StatusOr<bool> detach(const std::filesystem::path& region_file, std::optional<NodeId> self) {
   TIDEGATE_TRY(check_no_server_runs());
   TIDEGATE_TRY(check_can_open_programs());
-  const std::optional<LeftoverUsage> leftover = take_leftover_usage();
+  const std::optional<LeftoverUsage> leftover = EarlierMemory().take_usage();
   TIDEGATE_ASSIGN(const bool had_programs, detach_from_all_devices());
   unpin_unused();
   if (!had_programs && !has_barrier_tables()) return false;

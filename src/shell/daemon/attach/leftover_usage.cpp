@@ -71,13 +71,8 @@ std::vector<Usage> uncollected(const Fd& page_map, std::size_t caps) {
   return usage;
 }
 
-std::optional<LeftoverUsage> take_from(const Fd& program) {
-  Mapping<SharedMemory> mapping;
-  Fd page_map;
-  for (Fd& map : open_maps_of(program)) {
-    if (mapping.items.empty()) mapping = map_array<SharedMemory>(map);
-    if (info_of(map).type == BPF_MAP_TYPE_ARRAY_OF_MAPS) page_map = std::move(map);
-  }
+std::optional<LeftoverUsage> take_from(const Fd& shared_map, const Fd& page_map) {
+  const Mapping<SharedMemory> mapping = map_array<SharedMemory>(shared_map);
   if (mapping.items.empty() || !page_map) return std::nullopt;
   SharedMemory& shared = mapping.items.front();
   if (shared.usage.layout != UsageNotes::kLayout) return std::nullopt;
@@ -108,24 +103,42 @@ absl::Status book(const RegionFile& file, NodeId self, const LeftoverUsage& left
 
 }  // namespace
 
-std::optional<LeftoverUsage> take_leftover_usage() {
+EarlierMemory::EarlierMemory() {
+  std::set<std::uint32_t> programs;
   for (const Device& device : list_devices().value_or(std::vector<Device>{})) {
     const OwnProgram program = Hook{device.index, Hook::Side::kOutgoing}.own_program();
-    if (!program.code) continue;
-    if (std::optional<LeftoverUsage> found = take_from(program.code)) return found;
+    if (!program.code || !programs.insert(id_of(program.code)).second) continue;
+    Maps maps;
+    for (Fd& map : open_maps_of(program.code)) {
+      const bpf_map_info info = info_of(map);
+      if (info.type == BPF_MAP_TYPE_ARRAY_OF_MAPS) {
+        maps.pages = std::move(map);
+      } else if (info.value_size == sizeof(SharedMemory)) {
+        maps.shared = std::move(map);
+      } else if (info.value_size == sizeof(CoreMemory)) {
+        maps.cores = std::move(map);
+      }
+    }
+    const Mapping<CoreMemory> cores = map_array<CoreMemory>(maps.cores);
+    const std::uint32_t id = info_of(maps.shared).id;
+    if (maps.pages && !cores.items.empty() && cores.items.front().layout == UsageNotes::kLayout)
+      daemons_[id] = std::move(maps);
+  }
+}
+
+std::optional<LeftoverUsage> EarlierMemory::take_usage() const {
+  for (const auto& [id, maps] : daemons_) {
+    if (std::optional<LeftoverUsage> found = take_from(maps.shared, maps.pages)) return found;
   }
   return std::nullopt;
 }
 
-void adopt_passages(const Program& program, const std::string& device) {
-  const OwnProgram last =
-      Hook{static_cast<int>(if_nametoindex(device.c_str())), Hook::Side::kOutgoing}.own_program();
-  if (!last.code) return;
-  for (const Fd& map : open_maps_of(last.code)) {
-    const Mapping<CoreMemory> cores = map_array<CoreMemory>(map);
+void EarlierMemory::hand_passages_to(const Program& program) const {
+  for (const auto& [id, maps] : daemons_) {
+    const Mapping<CoreMemory> cores = map_array<CoreMemory>(maps.cores);
     for (std::size_t i = 0; i < std::min(cores.items.size(), program.cores.size()); ++i) {
       const CoreMemory& old = cores.items[i];
-      if (old.layout != UsageNotes::kLayout || !old.has_queued_notes) continue;
+      if (!old.has_queued_notes) continue;
       program.cores[i].passages = old.passages;
       for (std::size_t place = 0; place < kPassages; ++place)
         program.cores[i].needed_until[place].set(old.needed_until[place].get());
@@ -133,27 +146,9 @@ void adopt_passages(const Program& program, const std::string& device) {
   }
 }
 
-EarlierMemory::EarlierMemory() {
-  std::set<std::uint32_t> programs;
-  for (const Device& device : list_devices().value_or(std::vector<Device>{})) {
-    const OwnProgram program = Hook{device.index, Hook::Side::kOutgoing}.own_program();
-    if (!program.code || !programs.insert(id_of(program.code)).second) continue;
-    std::vector<Fd> maps = open_maps_of(program.code);
-    const auto shows_layout = [](const Fd& map) {
-      const Mapping<CoreMemory> cores = map_array<CoreMemory>(map);
-      return !cores.items.empty() && cores.items.front().layout == UsageNotes::kLayout;
-    };
-    if (std::ranges::none_of(maps, shows_layout)) continue;
-    for (Fd& map : maps) {
-      const std::uint32_t id = info_of(map).id;
-      maps_[id] = std::move(map);
-    }
-  }
-}
-
 void EarlierMemory::retire() {
-  for (const auto& [id, map] : std::exchange(maps_, {})) {
-    const Mapping<SharedMemory> shared = map_array<SharedMemory>(map);
+  for (const auto& [id, maps] : std::exchange(daemons_, {})) {
+    const Mapping<SharedMemory> shared = map_array<SharedMemory>(maps.shared);
     if (shared.items.empty()) continue;
     for (ExitState& exit : shared.items.front().exits) {
       for (Published<DeviceTraits>& known : exit.traits) known.update({});

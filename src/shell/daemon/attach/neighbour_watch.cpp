@@ -27,7 +27,10 @@ bool take_in(std::uint16_t type, std::string_view entry, Neighbours& neighbours)
       link.size() != sizeof(XdpRoute::LinkAddress))
     return !before.empty();
   const auto bytes = value_of<XdpRoute::LinkAddress>(link);
-  neighbours[neighbour] = {bytes, header.ndm_state == NUD_STALE};
+  // A probe would clear these flags, by which somebody else looks after it.
+  const bool is_managed =
+      (header.ndm_flags & NTF_EXT_LEARNED) != 0 || !find_attribute(entry, NDA_FLAGS_EXT).empty();
+  neighbours[neighbour] = {bytes, header.ndm_state == NUD_STALE && !is_managed};
   return !before.empty() && before.mapped().bytes != bytes;
 }
 

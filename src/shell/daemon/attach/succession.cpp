@@ -251,7 +251,7 @@ void SuccessorPort::read() {
     if (message.header.version != kControlVersion) {
       write(successor_, {.kind = Header::kOtherRelease});
     } else if (message.header.kind == Header::kStop) {
-      host_.leave();
+      is_asked_to_stop_ = true;
     } else if (message.header.kind == Header::kKeyProof) {
       const bool is_authentic = open_frame(host_.keys(), entry_.id, message.body).has_value();
       write(successor_, {.kind = Header::kKeyProof},

@@ -51,6 +51,8 @@ class SuccessorPort {
   // systemd `is_restarting` the server, which then ends in any case.
   void turn(bool is_restarting);
 
+  [[nodiscard]] bool is_asked_to_stop() const { return is_asked_to_stop_; }
+
  private:
   void accept();
   void read();
@@ -60,6 +62,7 @@ class SuccessorPort {
   ServerHost& host_;
   Fd listener_;
   Fd& successor_;
+  bool is_asked_to_stop_ = false;
   bool holds_off_ = false;  // As the successor has been told.
 };
 
