@@ -27,8 +27,21 @@ A gate may go once its debt is paid, a window before it would be at rest, becaus
 | A limit on the gates | A server that keeps up would drop the packets of all further groups |
 | Passes in pieces | Each cut, greeting and deadline would have to wait for the gates that are still behind. A mistake there exceeds a cap |
 
-**What is left.** The server can still lose its lease once a second, until its memory for those groups has been touched. One that never holds packets keeps all its gates. Both kinds of work still grow with the groups that have traffic: `Worker.KnownIssueTrafficInVeryManyGroups*`.
+**What is left.** The server can still lose its lease once a second, until its memory for those groups has been touched. Both kinds of work still grow with the groups that have traffic: `Worker.KnownIssueTrafficInVeryManyGroups*`.
 And a group beyond the first 40,000 has no lane after 10 s without a packet, so 20 to 40% of that traffic went to the daemon.
 
 The remedy for both is a lane that needs no gate while its cap is on the default slice. All such lanes would follow the lease and the default slice together, and a gate would take its lane over as if that were full.
 That changes what a cut must wait for, so it needs the simulator's proof, and was not built.
+
+## A library that never holds packets
+
+It keeps a gate for every cap, with or without traffic, and shed none. A whole node was run in memory on a clock that followed its CPU time, with one busy group and a pause of 1 s.
+
+| groups | before | after |
+| --- | --- | --- |
+| 450,000 | next to nothing for 24 s in one run, and for all 40 s in another, with 58 leases | most traffic again 1 s after the pause, and all after 3 s |
+| 1,200,000 | not run | most after 3 s, and all after 5 s, in one run |
+
+**Fix.** It sheds the quiet gates beyond the first 40,000 groups as well. They open again, a few at a time, once its lease has held for a second. Until then such a group loses its first packets.
+
+**Test.** `Worker.ThatNeverHoldsShedsGatesToo*`.

@@ -76,6 +76,25 @@ TEST(Worker, ShedsQuietGatesOnlyIfVeryManyHaveCostItALease) {
   }
 }
 
+TEST(Worker, ThatNeverHoldsShedsGatesTooAndOpensThemAgainOnceItsLeaseHolds) {
+  constexpr GroupId kLate = 45'000;
+  Server server(1, /*never_holds=*/true);
+  for (GroupId group = 5; group < 70'000; ++group)
+    server.gates().set_limits(server.now, group, {.caps = {kCap, kCap}, .serial = group});
+  const auto run = [&](Duration span, Duration step = 100us) {
+    for (const Instant end = server.now + span; server.now < end; server.now += step) server.control();
+  };
+  run(3s);
+  server.now += 1s;
+  run(10ms, 10ms);
+  server.gates().set_default_slice(server.now, 0, kEven / 4, server.now);  // As a new lease brings it.
+  run(300ms, 20ms);
+  EXPECT_EQ(server.gates().find(cap_id(kLate, Direction::kIngress)), nullptr);
+  EXPECT_TRUE(passes_in_lane(server, 5));
+  run(3s);
+  EXPECT_TRUE(passes_in_lane(server, kLate));
+}
+
 TEST(Worker, KnownIssueTrafficInVeryManyGroupsLeavesTimeToRenewALease) {
   Server server(1);
   give_traffic_to_all(server, 300'000);

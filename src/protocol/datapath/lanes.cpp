@@ -161,7 +161,15 @@ void Lanes::count_sample(Instant now, Gate& gate, const Arrival& sample) {
   gate.addresses->publish(sample.key);
 }
 
+// A few at a time, which takes no pass over the others.
+void Lanes::take_back_shed(Instant now) {
+  if (!allows_tokens(gates_.state())) shed_.calm_since = now;
+  if (now < shed_.calm_since + kWindow) return;
+  while (shed_.next < shed_.end && new_caps_.size() <= kMostOpenedAtOnce) new_caps_.push_back(shed_.next++);
+}
+
 void Lanes::open_ahead(Instant now) {
+  if (shed_.next < shed_.end) take_back_shed(now);
   for (std::size_t i = 0; i < kMostOpenedAtOnce && !new_caps_.empty(); ++i, new_caps_.pop_front()) {
     if (const Rate cap = gates_.rate_of(new_caps_.front()); cap != kUnlimited && cap != Rate{})
       review(now, gates_.open(now, new_caps_.front()));
@@ -336,7 +344,11 @@ void Lanes::review(Instant now, Gate& gate) {
   if (allowance.is_lent_slowly() && is_flood(gate)) close(now, gate);
   const bool wanted = shallow || options_.never_holds || is_flood(gate) || has_room(now, gate);
   if (allowance.is_lent() && (!wanted || shallow != gate.lane.shallow)) close(now, gate);
-  if (!allowance.is_lent() && wanted && !allowance.price().is_void() && allowance.meter().share() > 0) {
+  // With its lane back, a gate that is being shed would stay.
+  const bool is_shed =
+      gate.cap < shed_.end && gate.cap >= shed_.next && gate.demand.last_arrival() + kWindow < now;
+  if (!allowance.is_lent() && wanted && !is_shed && !allowance.price().is_void() &&
+      allowance.meter().share() > 0) {
     gate.lane.shallow = shallow;
     open(now, gate);
   }
@@ -452,7 +464,12 @@ bool Lanes::has_new_drops(CapId cap) const {
 }
 
 bool Lanes::lets_go(Instant now, Gate& gate, bool at_once) {
-  if (keeps_gate(gate.cap)) return false;
+  if (keeps_gate(gate.cap)) {
+    if (!at_once || group_of(gate.cap) < kMostGroupsOpenedAhead) return false;
+    shed_ = {.next = cap_id(kMostGroupsOpenedAhead, Direction::kIngress),
+             .end = std::max(shed_.end, gate.cap + 1),
+             .calm_since = now};
+  }
   if (gate.allowance.is_lent() && (at_once || is_long_idle(now, gate))) {
     close(now, gate);
     publish(gate);

@@ -105,6 +105,7 @@ class Lanes {
   void publish(const Gate& gate);
   void read_arrivals(Instant now);
   void count_sample(Instant now, Gate& gate, const Arrival& sample);
+  void take_back_shed(Instant now);
   void open_ahead(Instant now);
 
   GateTable& gates_;
@@ -124,6 +125,12 @@ class Lanes {
   Ring<CapId> retries_;  // Lanes to open without waiting for a packet.
   Instant retry_at_ = kLongAgo;
   Ring<CapId> new_caps_;
+  // The caps whose gates were shed though no packet can wait for one. They return once the lease holds.
+  struct Shed {
+    CapId next = 0;
+    CapId end = 0;
+    Instant calm_since;
+  } shed_;
 };
 
 }  // namespace tidegate
