@@ -18,7 +18,7 @@ From level 2, `status` names a thread that has been stuck for 2 s, and an owner 
 
 ## A path that passes heartbeats and no slice messages
 
-An owner needs each server's greeting or the end of its lease. Such a server gave neither, so shards stayed closed after a change of owner. By reading, one that had greeted kept its slices for good.
+An owner needs each server's greeting or the end of its lease. Such a server gave neither, so shards stayed closed after a change of owner. One that had greeted kept its slices: when a full cap's traffic moved to another server, that forwarded 0% for the 6 s that it was watched, and `status` was healthy.
 
 **Fix.** From level 2, an owner that has waited 800 ms for a greeting or an answer, beyond its own backlog, asks the other servers for one. If at least as many answer as are overdue, it names an overdue one in its `Presence`,
 and the replicas count none of that server's heartbeats until its lease is proved over. Not counting is always safe. If most are overdue, the owner takes itself for stuck, and its shards move.
@@ -27,4 +27,4 @@ and the replicas count none of that server's heartbeats until its lease is prove
 
 **Cost.** The server loses one lease, and is then not ready until its path is mended.
 
-**Tests.** `test_shards_open_without_*` in `tests/network`, which failed before, `SliceThreadFaults.AServerWhoseSliceMessagesAreLost*` and `SliceThreadFaults.AnOwnerThatGetsNoSliceMessages*`.
+**Tests.** `test_shards_open_without_*` in `tests/network`, which failed before, `SliceThreadFaults.AServerWhoseSliceMessagesAreLost*`, `SliceThreadFaults.NorDoesItKeepItsSlice*` and `SliceThreadFaults.AnOwnerThatGetsNoSliceMessages*`.

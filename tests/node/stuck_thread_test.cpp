@@ -3,6 +3,7 @@
 #include <set>
 
 #include "node/small_region.h"
+#include "packet/header.h"
 #include "session/service.h"
 
 namespace tidegate::test {
@@ -69,6 +70,24 @@ class SliceThreadFaults : public SmallRegion {
         work.tick(now);
       }
     }
+  }
+
+  // Offers twice a cap of 400 Mbps, and returns the part of it that passed in the last second.
+  double flood(int index, Duration span) {
+    constexpr std::uint32_t kLength = 5000;
+    constexpr Duration kAtCap = 100us;
+    const std::vector packets(2 * kStep / kAtCap,
+                              PacketHeader{Address::ipv4(0xc0000201), Address::ipv4(0x0a000001), kLength});
+    ServerNode& server = *s(index).server;
+    std::ptrdiff_t passed = 0;
+    for (const Instant end = now + span; now < end; play(kStep)) {
+      std::vector<Decision> decisions(packets.size());
+      server.admit(now, packets, decisions);
+      server.release(now, decisions);
+      server.sent(now);
+      if (now >= end - 1s) passed += std::ranges::count_if(decisions, passes, &Decision::verdict);
+    }
+    return to_seconds(passed * kAtCap);
   }
 
   void stall(int replica, Duration stopped, Duration running) {
@@ -139,6 +158,14 @@ TEST_F(SliceThreadFaults, EveryAllocatorNamesAStuckThreadThoughItHasNoShard) {
   for (const Thread& thread : threads) EXPECT_THAT(thread.host.allocator->problems(now), ElementsAre());
 }
 
+TEST_F(SliceThreadFaults, AThreadThatSharedItsAllocatorsPauseIsNotCalledStuck) {
+  threads[0].is_stopped = a(0).frozen = true;
+  play(3s);
+  a(0).frozen = false;
+  play(10ms);
+  EXPECT_THAT(a(0).allocator->problems(now), ElementsAre());
+}
+
 TEST_F(SliceThreadFaults, EveryAllocatorNamesAnOwnerThatCannotOpen) {
   hears_any = false;
   threads[0].is_stopped = true;
@@ -159,6 +186,14 @@ TEST_F(SliceThreadFaults, AServerWhoseSliceMessagesAreLostLosesOneLeaseAndKeepsN
   unheard.reset();
   play(1s);
   EXPECT_TRUE(s(0).server->ready(now));
+}
+
+TEST_F(SliceThreadFaults, NorDoesItKeepItsSliceWhenTheTrafficMoves) {
+  a(0).allocator->submit(now, batch({put("acme", "10.0.0.1", 400 * kMbps)}), [](Instant, const auto&) {});
+  ASSERT_GT(flood(0, 3s), 0.9);
+  unheard = servers[0];
+  EXPECT_GT(flood(1, 3s), 0.9);
+  EXPECT_THAT((std::array{leases_won(0), leases_won(1), leases_won(2)}), ElementsAre(2, 1, 1));
 }
 
 TEST_F(SliceThreadFaults, AnOwnerThatGetsNoSliceMessagesLosesItsShardsAndCostsNoLease) {

@@ -64,7 +64,7 @@ bool is_silent(const FleetServer& server) {
 
 std::string_view lease_name(const FleetStatus& fleet, const FleetServer& server) {
   if (!is_silent(server)) return to_string(server.lease_state);
-  return may_be_well_unheard(fleet, server.id) ? "unknown" : "silent";
+  return is_unknown(fleet, server) ? "unknown" : "silent";
 }
 
 // Such as "3 servers", or "2 servers in each of 2 zones".

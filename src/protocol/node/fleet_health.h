@@ -20,6 +20,11 @@ namespace tidegate {
   return !fleet.owner || (self != fleet.replicas.end() && std::ranges::count(self->missed, server) > 0);
 }
 
+// The same, and for as long as the replicas have yet to notice a silence.
+[[nodiscard]] inline bool is_unknown(const FleetStatus& fleet, const FleetServer& unheard) {
+  return unheard.is_reached || !fleet.can_tell_silence || may_be_well_unheard(fleet, unheard.id);
+}
+
 // A slice above the even share needs vouches from enough leased servers. With fewer, those that are left keep
 // their leases, but each forwards at most cap / N.
 [[nodiscard]] inline bool is_held_to_even_shares(const FleetStatus& fleet, const Region& region) {

@@ -20,7 +20,9 @@ wire::SliceLoad SliceLoads::measure(Instant now, const SliceService& slices, Lev
     owns |= load.owned;
   }
   closed_since_ = owns && !slices.allocating() ? std::min(closed_since_, now) : kNever;
-  if (level < kSecondLevel) return report;
+  // The threads have shared any pause of this one.
+  if (now > std::exchange(measured_at_, now) + kSilentAfter) awake_since_ = now;
+  if (level < kSecondLevel || now < awake_since_ + kSilentAfter) return report;
   report.set_stuck(slices.lag(now) > lease::kSettleTime);
   report.set_closed(closed_since_ < now - lease::kSettleTime);
   return report;

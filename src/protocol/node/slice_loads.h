@@ -28,6 +28,8 @@ class SliceLoads {
 
   std::map<NodeId, Report> loads_;
   Instant closed_since_ = kNever;
+  Instant measured_at_ = kLongAgo;
+  Instant awake_since_ = kLongAgo;
 };
 
 }  // namespace tidegate

@@ -20,7 +20,7 @@ std::string_view state_of(const FleetReplica& replica, const KnownFleet& fleet) 
 
 std::string_view state_of(const FleetServer& server, const KnownFleet& fleet) {
   if (is_heard(server.last_heard)) return to_string(server.lease_state);
-  return may_be_well_unheard(fleet.status, server.id) ? "unknown" : "silent";
+  return is_unknown(fleet.status, server) ? "unknown" : "silent";
 }
 
 Json server_json(const FleetServer& server, const KnownFleet& fleet, const telemetry::Busiest& busiest) {
