@@ -2,7 +2,11 @@
 
 Usage: test_control_paths.py TIDEGATE_PROGRAM [TEST]
 """
+import json
+import os
 import random
+import signal
+import time
 
 from network import eventually
 from operated_region import (ALLOCATORS, CONTROL_PORT, DESTINATIONS, SOUND, OperatedRegion, host_of, main)
@@ -42,6 +46,26 @@ class ControlPaths(OperatedRegion):
             eventually(lambda: self.problems() == ["leased but not ready: s0"], 20)
         self.mend()
         self.await_health()
+
+    def test_a_sound_server_is_never_called_silent(self):
+        def expect_none_silent():
+            for _ in range(25):
+                status = json.loads(self.tidegate(f"status --json --endpoint http://{host_of('a0')}:7443"))
+                self.assertNotIn("silent", [server["lease"] for server in status["servers"]])
+                time.sleep(0.1)
+        self.drop(f"ip saddr {host_of('s1')} ip daddr {host_of('a0')}")
+        expect_none_silent()
+        self.nodes["a0"].send_signal(signal.SIGSTOP)
+        time.sleep(1)
+        self.nodes["a0"].send_signal(signal.SIGCONT)
+        expect_none_silent()
+
+    def test_nodes_go_on_while_the_opening_of_their_key_file_hangs(self):
+        os.mkfifo(self.folder / "pipe", 0o600)
+        (self.folder / "pipe").replace(self.folder / "cluster.key")
+        time.sleep(1.5)
+        self.await_traffic(SOUND)
+        self.stop("a0")
 
     def test_a_new_allocator_learns_from_the_others_where_a_server_has_moved(self):
         self.write_file(moved={"s0": "127.0.3.10"})

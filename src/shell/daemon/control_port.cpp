@@ -34,9 +34,8 @@ void set_addresses(Transport& transport, Moves& moves, const std::vector<Entry>&
 
 absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile& file, NodeId self,
                                               const Faults* faults, Transport::Receiver receiver) {
-  http::WatchedFile key_file(file.key_file);
-  absl::StatusOr<Keyring> keys;
-  key_file.follow([&] { return (keys = Keyring::load(file.key_file)).status(); });
+  KeyWatch key_file(file.key_file);
+  absl::StatusOr<Keyring> keys = key_file.take_news().value_or(absl::StatusOr<Keyring>());
   TIDEGATE_TRY(keys.status());
   TIDEGATE_ASSIGN(const Endpoint listen, control_address(file, self));
   TIDEGATE_ASSIGN(
@@ -121,10 +120,15 @@ void ControlPort::log_problems(std::vector<std::string> problems) {
   problems_ = std::move(problems);
 }
 
-void ControlPort::reload_keys(Instant now) {
+void ControlPort::look_at_keys(Instant now) {
   next_key_check_ = now + kKeyCheckInterval;
-  absl::StatusOr<Keyring> keys;
-  if (!key_file_.follow([&] { return (keys = Keyring::load(key_file_.path())).status(); })) return;
+  key_file_.look();
+}
+
+void ControlPort::take_keys() {
+  std::optional<absl::StatusOr<Keyring>> news = key_file_.take_news();
+  if (!news) return;
+  absl::StatusOr<Keyring>& keys = *news;
   if (!keys.ok()) {
     spdlog::error("keeping the present cluster keys: {}", message_of(keys.status()));
     return;

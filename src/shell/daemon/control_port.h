@@ -8,11 +8,11 @@
 #include "absl/status/statusor.h"
 #include "base/region.h"
 #include "daemon/gauges.h"
+#include "daemon/key_watch.h"
 #include "daemon/moves.h"
 #include "daemon/name_lookups.h"
 #include "daemon/region_file.h"
 #include "daemon/turn_meter.h"
-#include "http/watched_file.h"
 #include "net/clock.h"
 #include "net/transport.h"
 
@@ -49,6 +49,7 @@ class ControlPort {
   template <typename Node>
   void drive(Node& node) {
     take_lookups();
+    take_keys();
     transport_->deliver_waiting();
     if (node.region_changes() != region_changes_) {
       region_changes_ = node.region_changes();
@@ -59,7 +60,7 @@ class ControlPort {
     const Instant now = local_now();
     if (now >= node.next_deadline()) node.tick(now);
     if (now >= next_key_check_) {
-      reload_keys(now);
+      look_at_keys(now);
       log_problems(problems(now, node));
       follow_moves(node.region());
     }
@@ -74,8 +75,7 @@ class ControlPort {
   }
 
  private:
-  ControlPort(const EventLoop& loop, std::unique_ptr<Transport> transport, http::WatchedFile key_file,
-              Moves moves)
+  ControlPort(const EventLoop& loop, std::unique_ptr<Transport> transport, KeyWatch key_file, Moves moves)
       : loop_(&loop),
         transport_(std::move(transport)),
         key_file_(std::move(key_file)),
@@ -87,12 +87,13 @@ class ControlPort {
   void learn_addresses(const Region& region);
   void learn_addresses(const std::vector<ReplicaEntry>& replicas);
   void log_ignored_limits(const Region& region);
-  void reload_keys(Instant now);
+  void look_at_keys(Instant now);
+  void take_keys();
   void log_problems(std::vector<std::string> problems);
 
   const EventLoop* loop_;
   std::unique_ptr<Transport> transport_;
-  http::WatchedFile key_file_;
+  KeyWatch key_file_;
   Moves moves_;
   std::optional<NameLookups> lookups_;
   std::vector<NodeId> looked_up_;  // Whose address each of its names is.

@@ -7,8 +7,18 @@
 namespace tidegate::http {
 
 std::optional<absl::Status> WatchedFile::follow(absl::FunctionRef<absl::Status()> load) {
-  // Taken before the reading, so that a change during it shows at the next call.
-  const std::array<Stamp, 2> stamps = {stamp_of(path_), stamp_of(companion_)};
+  if (!errands_ && !status_.ok()) return follow_patiently(load);
+  if (!errands_) errands_ = std::make_unique<DiskErrands>();
+  const auto stamps = std::make_shared<Stamps>(stamps_);
+  if (!errands_->run([stamps, path = path_, companion = companion_] { *stamps = stamps_of(path, companion); },
+                     1s))
+    return std::nullopt;
+  return follow(*stamps, load);
+}
+
+// The stamps are taken before the reading, so that a change during it shows at the next call.
+std::optional<absl::Status> WatchedFile::follow(const Stamps& stamps,
+                                                absl::FunctionRef<absl::Status()> load) {
   if (stamps == stamps_ && status_.ok()) return std::nullopt;
   absl::Status outcome = load();
   if (stamps == stamps_ && outcome == status_) return std::nullopt;
@@ -21,10 +31,14 @@ std::optional<absl::Status> WatchedFile::follow(absl::FunctionRef<absl::Status()
   return outcome;
 }
 
-WatchedFile::Stamp WatchedFile::stamp_of(const std::filesystem::path& path) {
-  struct stat file{};
-  if (path.empty() || ::stat(path.c_str(), &file) != 0) return {};
-  return {static_cast<std::int64_t>(file.st_ino), file.st_size, file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
+WatchedFile::Stamps WatchedFile::stamps_of(const std::filesystem::path& path,
+                                           const std::filesystem::path& companion) {
+  const auto stamp_of = [](const std::filesystem::path& one) -> Stamps::value_type {
+    struct stat file{};
+    if (one.empty() || ::stat(one.c_str(), &file) != 0) return {};
+    return {static_cast<std::int64_t>(file.st_ino), file.st_size, file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
+  };
+  return {stamp_of(path), stamp_of(companion)};
 }
 
 }  // namespace tidegate::http

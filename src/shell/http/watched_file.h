@@ -3,11 +3,13 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <utility>
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/status.h"
+#include "net/background.h"
 
 namespace tidegate::http {
 
@@ -23,19 +25,29 @@ class WatchedFile {
 
   // Calls `load` unless the file has been loaded as it is now. So a failure is tried again at every call, as
   // it may have been the machine's. Returns the outcome if it is news: not the same failure of the same file.
+  // Once it has been loaded, a file system that hangs holds up one call for a second, and counts as no
+  // change.
   std::optional<absl::Status> follow(absl::FunctionRef<absl::Status()> load);
+
+  // The same, for a thread that may wait for as long as that hangs.
+  std::optional<absl::Status> follow_patiently(absl::FunctionRef<absl::Status()> load) {
+    return follow(stamps_of(path_, companion_), load);
+  }
 
   // Why the file is not in force, if it is not.
   [[nodiscard]] const absl::Status& status() const { return status_; }
 
  private:
-  using Stamp = std::array<std::int64_t, 4>;
+  using Stamps = std::array<std::array<std::int64_t, 4>, 2>;
 
-  [[nodiscard]] static Stamp stamp_of(const std::filesystem::path& path);
+  [[nodiscard]] static Stamps stamps_of(const std::filesystem::path& path,
+                                        const std::filesystem::path& companion);
+  std::optional<absl::Status> follow(const Stamps& stamps, absl::FunctionRef<absl::Status()> load);
 
   std::filesystem::path path_;
   std::filesystem::path companion_;
-  std::array<Stamp, 2> stamps_{};
+  Stamps stamps_{};
+  std::unique_ptr<DiskErrands> errands_;
   absl::Status status_ = absl::UnknownError("it has not been read");
 };
 
