@@ -175,6 +175,11 @@ void FakeRegion::fill_disk(NodeId id, bool full) {
   nodes_.at(id).disk->define(full ? "PRAGMA query_only = 1" : "PRAGMA query_only = 0");
 }
 
+void FakeRegion::set_level(Level level) {
+  region_.level = level;
+  spread_region();
+}
+
 void FakeRegion::set_id(consensus::RegionId id) {
   id_ = id;
   spread_region();
@@ -262,7 +267,8 @@ void FakeRegion::stop_traffic(NodeId server) {
 
 Second FakeRegion::clock_of(NodeId id) {
   Node& node = nodes_.at(id);
-  return (node.hub ? node.hub->clock() : node.recorder->clock()).second_at(local(node));
+  const RegionClock& clock = node.hub ? node.hub->clock() : node.recorder->clock();
+  return clock.calendar().date_of(clock.second_at(local(node)));
 }
 
 void FakeRegion::name(const NamedGroup& group) {

@@ -41,6 +41,7 @@ class FakeRegion {
   void fill_disk(NodeId id, bool full);
   void step_wall_clock(NodeId id, Duration step) { nodes_.at(id).wall_error += step; }
   void step_monotonic_clock(NodeId id, Duration step) { nodes_.at(id).origin += step; }
+  void set_level(Level level);
   void set_id(consensus::RegionId id);
   [[nodiscard]] consensus::RegionId id() const { return id_; }  // At first it follows from the seed.
   void set_witness(NodeId server, consensus::RegionId id) { nodes_.at(server).witness = id; }
@@ -73,7 +74,7 @@ class FakeRegion {
   [[nodiscard]] bool is_up(NodeId id) const { return nodes_.at(id).hub || nodes_.at(id).recorder; }
   [[nodiscard]] Hub& hub(std::uint16_t replica) { return *nodes_.at(allocator_id(replica)).hub; }
   [[nodiscard]] Instant time_at(NodeId id) const { return local(nodes_.at(id)); }
-  [[nodiscard]] Second clock_of(NodeId id);
+  [[nodiscard]] Second clock_of(NodeId id);  // Its date.
   [[nodiscard]] bool knows_time(NodeId server) { return nodes_.at(server).recorder->clock().is_set(); }
   void name(const NamedGroup& group);
 

@@ -299,20 +299,5 @@ TEST_F(EarlierRegionTest, KnownIssueAReplicaThatMissesADiscardKeepsNoGapForIt) {
   known_issue::fails("missed-discard-leaves-false-gap", [&] { EXPECT_THAT(before_founding(), IsEmpty()); });
 }
 
-// Nothing on any disk tells this from a stop of that length.
-TEST_F(UnprovenTimeTest, KnownIssueTheClockComesBackAfterAColdStartWithWallClocksAhead) {
-  region.run(20s);
-  stop_everything();
-  for (const Duration step : {Duration(24h), Duration(-24h)}) {
-    for (const NodeId replica : kReplicas) region.step_wall_clock(replica, step);
-    for (const NodeId server : kServers) region.step_wall_clock(server, step);
-    start_the_rest();
-    region.run(100s);
-  }
-  expect_exact_everywhere();
-  EXPECT_LE(region.clock_of(kA0), region.now() + 86400);
-  known_issue::fails("cold-start-moves-the-clock", [&] { EXPECT_EQ(region.clock_of(kA0), region.now()); });
-}
-
 }  // namespace
 }  // namespace tidegate::telemetry

@@ -3,12 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
-#include "base/excerpt.h"
 #include "lease/terms.h"
-#include "telemetry/billing/recovery/roster_check.h"
 #include "telemetry/billing/recovery/run_announcer.h"
 #include "telemetry/explain/other_ends.h"
 
@@ -20,26 +17,30 @@ constexpr Duration kLateRecording = 500ms;  // More, for a server with very many
 constexpr Duration kFlushInterval = 2s;
 constexpr Duration kTimePerSecondAsked = 500us;  // For servers that are short of CPU.
 constexpr Duration kBusiestRoundTimeout = 400ms;
-constexpr Duration kRosterCheckTimeout = 200ms;
 constexpr std::size_t kMaxCallsInFlight = 32;
 
-// No server can join, forward and leave in so short a time, as it gets no lease in its first 2 s.
-constexpr Duration kLongestBlink = 1s;
-
-// A page of a usage report holds about this many groups times intervals, which bounds its time and memory.
-constexpr std::int64_t kUsageCells = 1'200'000;
-constexpr std::int64_t kMostGroupsPerPage = 4096;
-
-absl::Status storage_failure() {
-  return absl::UnavailableError("this replica cannot read its telemetry file; its log has the cause");
+void move_back(Explanation& explanation, Second shift) {
+  explanation.span = {explanation.span.from - shift, explanation.span.until - shift};
+  for (ExplainedDirection& direction : explanation.directions) {
+    for (Carrier& carrier : direction.carriers) carrier.last_second -= shift;
+  }
 }
 
-absl::Status missed(std::string_view what) {
-  return absl::UnavailableError(fmt::format("{} without this replica's knowledge; ask another", what));
+void give_dates(wire::Answer::Holder& holder, const Calendar& calendar) {
+  holder.set_only_since(calendar.date_of(holder.only_since()));
+  for (auto& settings : *holder.mutable_settings()) settings.set_until(calendar.date_of(settings.until()));
+  for (auto& move : *holder.mutable_moves()) move.set_second(calendar.date_of(move.second()));
 }
 
-absl::Status missed_servers() { return missed("servers have joined or left"); }
-absl::Status missed_groups() { return missed("groups have been created"); }
+ForeignUsage::Done with_dates(const Calendar& calendar, ForeignUsage::Done done) {
+  return [&calendar, done = std::move(done)](Instant now, ForeignUsageReport report) {
+    for (std::vector<KeptAside>* entries : {&report.decided, &report.kept_aside}) {
+      for (KeptAside& entry : *entries)
+        entry.span = {calendar.date_of(entry.span.from), calendar.date_of(entry.span.until)};
+    }
+    done(now, std::move(report));
+  };
+}
 
 }  // namespace
 
@@ -63,6 +64,7 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
         sweep(now, gatherer_, {second, servers_, silent_}, std::move(done));
       }) {
   clock_.set_recorded_until(book_.booked_until());
+  clock_.calendar().load(database);
 }
 
 void Hub::set_region(const Region& region, consensus::RegionId id) {
@@ -79,16 +81,6 @@ void Hub::set_region(const Region& region, consensus::RegionId id) {
   bookkeeper_.set_roster(roster_);
   reconciler_.set_region(peers_, roster_);
   holdings_.set_peers(peers_);
-}
-
-void Hub::note_in_step(Instant now, std::uint64_t fresh_steps) {
-  const Instant before = std::exchange(in_step_at_, now);
-  // After a break, as after a pause, the news that it goes by may be old.
-  const bool is_unsure = now >= before + kLongestBlink || !book_.is_whole() || has_old_disk_;
-  if (is_unsure) roster_in_step_ = minus(roster_.version(), fresh_steps);
-  if (is_unsure || !clock_.is_set()) return;
-  const std::uint64_t previous = std::exchange(roster_in_step_, roster_.version());
-  survive(complain_, [&] { book_.follow_roster(roster_, previous, clock_.second_at(before)); });
 }
 
 bool Hub::has_history(Instant now) const {
@@ -184,7 +176,14 @@ void Hub::tick(Instant now) {
   if (now < next_flush_) return;
   next_flush_ = now + kFlushInterval;
   rates_.forget_unused(now);
-  survive(complain_, [&] { database_.flush(); });
+  flush();
+}
+
+void Hub::flush() {
+  survive(complain_, [&] {
+    database_.flush();
+    clock_.calendar().save(database_);
+  });
 }
 
 Instant Hub::next_deadline() const {
@@ -200,7 +199,11 @@ absl::StatusOr<Second> Hub::horizon(Instant now) const {
     return absl::ResourceExhaustedError(
         fmt::format("{} telemetry calls are under way on this replica; try again", kMaxCallsInFlight));
   }
-  return horizon_at(now);
+  return clock_.calendar().date_of(horizon_at(now));
+}
+
+absl::Status Hub::storage_failure() {
+  return absl::UnavailableError("this replica cannot read its telemetry file; its log has the cause");
 }
 
 Second Hub::horizon_at(Instant now) const { return clock_.second_at(now - kRecordingDelay); }
@@ -211,7 +214,17 @@ Inquiry Hub::to_servers(const wire::Question& question) const {
   return inquiry;
 }
 
-void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done, bool with_other_ends) {
+void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done) {
+  const Second shift = clock_.calendar().second_of(span.until) - span.until;
+  const auto date = [shift, done = std::move(done)](absl::StatusOr<Explanation> explanation) {
+    if (explanation.ok()) move_back(*explanation, shift);
+    done(std::move(explanation));
+  };
+  explain_seconds(now, serial, {span.from + shift, span.until + shift}, date, /*with_other_ends=*/true);
+}
+
+void Hub::explain_seconds(Instant now, Serial serial, Span span, Done<Explanation> done,
+                          bool with_other_ends) {
   wire::Question question;
   question.mutable_detail()->set_serial(serial);
   question.mutable_detail()->set_from(span.from);
@@ -232,14 +245,18 @@ void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done,
     }
     if (!with_other_ends) return done(std::move(explanation));
     const auto explain_other = [&](Serial other, Explained then) {
-      explain(at, other, span, std::move(then), /*with_other_ends=*/false);
+      explain_seconds(at, other, span, std::move(then), /*with_other_ends=*/false);
     };
     blame_other_ends(std::move(explanation), explain_other, done);
   });
 }
 
 // This replica may have been down or cut off when the address moved.
-void Hub::holder(Instant now, const wire::Question::Holder& question, Done<wire::Answer::Holder> done) {
+void Hub::holder(Instant now, wire::Question::Holder question, Done<wire::Answer::Holder> done) {
+  const Calendar& calendar = clock_.calendar();
+  question.set_second(calendar.second_of(question.second()));
+  question.set_from(calendar.second_of(question.from()));
+  question.set_until(calendar.second_of(question.until()));
   Inquiry inquiry{.optional = silent_};
   for (const NodeId peer : peers_) *inquiry.questions[peer].mutable_holder() = question;
   gatherer_.ask(now, std::move(inquiry),
@@ -250,187 +267,27 @@ void Hub::holder(Instant now, const wire::Question::Holder& question, Done<wire:
                   for (const auto& [peer, heard] : answers) {
                     if (knows_better(heard.answer.holder(), best)) best = heard.answer.holder();
                   }
+                  give_dates(best, clock_.calendar());
                   done(best);
                 });
 }
 
-void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done) {
-  if (!reconciler_.is_whole() || has_old_disk_) {
-    return done(absl::UnavailableError("this replica is still copying usage from the others"));
-  }
-  UsageQuery query{.span = {interval_of(span.from), interval_of(span.until + kInterval - 1)},
-                   .horizon = horizon_at(now),
-                   .last_given = subject.last_given,
-                   .undecided = foreign_usage_.undecided()};
-  for (const NodeId server : servers_) query.roster.insert(server.index);
-  UsagePage page;
-  absl::Status chosen = storage_failure();
-  survive(complain_, [&] {
-    query.earlier_region = earlier_region(subject.first_given);
-    chosen = choose_groups(subject, query, page);
-    if (!page.namesakes.empty() && page.namesakes.front() >= subject.first_given) query.earlier_region = {};
-  });
-  if (!chosen.ok() && !absl::IsNotFound(chosen)) return done(chosen);
-
-  Inquiry inquiry = query.groups.empty() ? Inquiry{} : ask_for_previews(query);
-  for (const NodeId peer : peers_) {
-    // That leaves only the tenures and the count of names.
-    if (!silent_.contains(peer))
-      inquiry.questions[peer].mutable_inventory()->set_from(std::numeric_limits<Second>::max());
-  }
-  gatherer_.ask(now, std::move(inquiry),
-                [=, this, done = std::move(done)](Instant at, const Answers& answers) mutable {
-                  const bool reported = survive(complain_, [&] {
-                    if (!chosen.ok() && lacks_names(answers)) chosen = missed_groups();
-                    if (!learn_tenures(answers, query)) chosen = missed_servers();
-                    query.unfollowed = unfollowed(now, query.horizon);
-                    if (!query.groups.empty()) page.report = report_usage(book_, query, answers);
-                  });
-                  if (!reported) return done(storage_failure());
-                  survive(complain_, [&] { database_.flush(); });  // Or a power cut could lower this bill.
-                  check_not_behind(
-                      at, answers,
-                      [chosen, page = std::move(page), done = std::move(done)](absl::Status status) mutable {
-                        status.Update(chosen);
-                        status.ok() ? done(std::move(page)) : done(status);
-                      });
-                });
-}
-
-// A serial below the region's own comes from another region's backup or records, and tells when that region
-// began to give such serials. See consensus/old_disks/history.h.
-Span Hub::earlier_region(Serial first_given) {
-  const Serial oldest = book_.oldest_serial();
-  const Second founded = book_.lost_history().founded;
-  if (oldest == 0 || oldest >= first_given || founded == 0) return {};
-  return {static_cast<Second>(oldest / consensus::kSerialStretch), founded + kFoundingTime};
-}
-
-Span Hub::unfollowed(Instant now, Second horizon) {
-  const KnownRoster& known = book_.known_roster();
-  if (now < in_step_at_ + kLongestBlink && known.covers(roster_.version())) return {};
-  return {known.followed_until(), horizon};
-}
-
-// This replica may have been away when a server joined, and its roster may still be from before.
-// Returns whether the book has an account for every server, which on a full disk it may not.
-bool Hub::learn_tenures(const Answers& answers, UsageQuery& query) {
-  bool knows_all = true;
-  for (const auto& [node, heard] : answers) {
-    const bool stored = survive(complain_, [&] { book_.adopt_tenures(heard.answer.inventory()); });
-    for (const wire::Answer::Tenure& tenure : heard.answer.inventory().tenures()) {
-      if (!stored && !book_.accounts().contains(tenure.server())) knows_all = false;
-      if (tenure.removed() == 0 && !tenure.stopped()) query.roster.insert(tenure.server());
-    }
-  }
-  return knows_all;
-}
-
-bool Hub::lacks_names(const Answers& heard) {
-  const std::int64_t names = book_.name_count();
-  return std::ranges::any_of(
-      heard, [&](const auto& entry) { return entry.second.answer.inventory().names() > names; });
-}
-
-// Some replica of any majority has seen each server join, but it may have lost its disk since.
-void Hub::check_not_behind(Instant now, const Answers& heard, std::function<void(absl::Status)> then) {
-  const auto answered = std::ranges::count_if(peers_, [&](NodeId peer) { return heard.contains(peer); });
-  const bool all = answered == std::ssize(peers_);
-  const bool majority = answered >= (std::ssize(peers_) + 1) / 2;
-  bool may_lack_names = true;
-  bool has_missed_names = true;
-  survive(complain_, [&] {
-    may_lack_names = !majority || lacks_names(heard);
-    has_missed_names = book_.has_missed_names();
-  });
-  if (all && !may_lack_names) return then(absl::OkStatus());
-  for (const NodeId server : servers_) {
-    if (majority) break;
-    const auto account = book_.accounts().find(server.index);
-    if (heard.contains(server) || (account != book_.accounts().end() && account->second.last().until != 0))
-      continue;
-    return then(absl::UnavailableError(
-        fmt::format("this replica cannot tell since when {} has forwarded; ask another", to_string(server))));
-  }
-  wire::Question question;
-  question.mutable_inventory();
-  Inquiry inquiry = to_servers(question);
-  inquiry.timeout = kRosterCheckTimeout;
-  inquiry.repeat_after = kRosterCheckTimeout / 3;
-  const std::uint64_t known = std::max(roster_.version(), book_.known_roster().version());
-  gatherer_.ask(now, std::move(inquiry), [=, this, then = std::move(then)](Instant, const Answers& answers) {
-    const ServersKnow newest = newest_in(answers);
-    if (!all && newest.roster_version > known) return then(missed_servers());
-    const bool unnamed =
-        has_missed_names ||
-        (newest.newest_serial != 0 && name_of(newest.newest_serial) == stand_in_for(newest.newest_serial));
-    if (!may_lack_names || !unnamed) return then(absl::OkStatus());
-    reconciler_.want_names();
-    then(missed_groups());
-  });
-}
-
-absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page) {
-  if (!subject.name) {
-    const Span held = reported_span(book_, query, book_.accounts());
-    const std::int64_t intervals = std::max<std::int64_t>(held.length() / kInterval, 1);
-    const std::int64_t limit = std::min(kUsageCells / intervals, kMostGroupsPerPage);
-    query.groups = book_.groups_after(subject.after, limit);
-    if (std::ssize(query.groups) == limit) page.next_after = query.groups.back().serial;
-    query.listed = {.first = key_of(subject.after + 1, Direction::kIngress)};
-    if (page.next_after) query.listed->last = key_of(*page.next_after, Direction::kEgress);
-    return absl::OkStatus();
-  }
-
-  page.namesakes = book_.serials_named(*subject.name);
-  if (page.namesakes.empty()) {
-    return absl::NotFoundError(fmt::format("no group has been called {}", excerpt(*subject.name)));
-  }
-  // A restored group has its old serial back, so it need not be the newest of its name.
-  const Serial newest = page.namesakes.back();
-  const Serial serial =
-      subject.serial.value_or(newest > subject.last_given ? newest : subject.present.value_or(newest));
-  if (std::ranges::count(page.namesakes, serial) == 0) {
-    return absl::NotFoundError(
-        fmt::format("serial: no group called {} has had serial {}", *subject.name, serial));
-  }
-  query.groups = {{serial, *subject.name}};
-  return absl::OkStatus();
-}
-
-Inquiry Hub::ask_for_previews(const UsageQuery& query) const {
-  const KeyRange keys = query.keys();
-  Inquiry inquiry{.optional = silent_};
-  for (const NodeId server : servers_) {
-    const auto account = book_.accounts().find(server.index);
-    const Second booked = account == book_.accounts().end() ? 0 : account->second.until;
-    if (booked >= query.span.until) continue;
-    wire::Question::Statements& question = *inquiry.questions[server].mutable_statements();
-    question.set_preview(true);
-    question.set_after(std::max(booked, query.span.from));
-    question.set_until(query.span.until);
-    question.set_first_key(keys.first);
-    question.set_last_key(keys.last);
-    region_ids_.add_to(question);
-  }
-  return inquiry;
-}
-
 void Hub::list_foreign_usage(Instant now, ForeignUsage::Done done) {
-  foreign_usage_.list(now, servers_, std::move(done));
+  foreign_usage_.list(now, servers_, with_dates(clock_.calendar(), std::move(done)));
 }
 
 absl::Status Hub::decide_foreign_usage(Instant now, const wire::Question::Decision& decision,
                                        std::optional<NodeId> server, ForeignUsage::Done done) {
   if (server && std::ranges::count(servers_, *server) == 0)
     return absl::NotFoundError(fmt::format("server: {} is not in the roster", to_string(*server)));
-  foreign_usage_.decide(now, server ? std::vector{*server} : servers_, decision, std::move(done));
+  foreign_usage_.decide(now, server ? std::vector{*server} : servers_, decision,
+                        with_dates(clock_.calendar(), std::move(done)));
   return absl::OkStatus();
 }
 
 void Hub::busiest(Instant now, Done<Busiest> done) {
   const Second second = horizon_at(now) - 1;
-  if (busiest_.second == second) return done(busiest_);
+  if (busiest_.second == clock_.calendar().date_of(second)) return done(busiest_);
   awaiting_busiest_.push_back(std::move(done));
   if (awaiting_busiest_.size() > 1) return;
 
@@ -454,12 +311,14 @@ void Hub::busiest(Instant now, Done<Busiest> done) {
 }
 
 void Hub::rates(Instant now, std::optional<Second> second, const RateQuery& query, Done<RatePage> done) {
+  if (second) second = clock_.calendar().second_of(*second);
   if (second && (*second < 0 || *second > horizon_at(now)))
     return done(absl::InvalidArgumentError("after: this cursor is of a second that has not been recorded"));
   if (rates_.sweeps_waiting() >= kMaxCallsInFlight)
     return done(absl::ResourceExhaustedError("too many listings of rates are under way; try again"));
   const auto make_page = [this, query, done = std::move(done)](const Rates& all) {
     RatePage page = page_of(all, query);
+    page.second = clock_.calendar().date_of(page.second);
     for (GroupRate& group : page.groups) group.name = name_of(group.serial);
     done(std::move(page));
   };
@@ -479,7 +338,7 @@ std::string Hub::name_of(Serial serial) {
 }
 
 void Hub::finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects) {
-  busiest_ = rank_busiest(second, answers, suspects);
+  busiest_ = rank_busiest(clock_.calendar().date_of(second), answers, suspects);
   for (BusyCap& cap : busiest_.caps) cap.name = name_of(serial_of(cap.key));
   for (const Done<Busiest>& done : std::exchange(awaiting_busiest_, {})) done(busiest_);
 }

@@ -102,7 +102,11 @@ std::optional<wire::Observations> Observer::news_for(const EventLog& log, const 
   term_->watch.see_nodes(hub.clock().second_at(seen.at), seen.at >= term_->settled_at
                                                              ? nodes_down(seen.fleet, seen.region, log)
                                                              : std::map<NodeId, bool>{});
-  return term_->watch.report(seen.at, log, std::bind_front(&telemetry::Hub::name_of, &hub));
+  auto report = term_->watch.report(seen.at, log, std::bind_front(&telemetry::Hub::name_of, &hub));
+  if (!report) return report;
+  for (wire::Event& event : *report->mutable_events())
+    event.set_unix_ms(hub.clock().calendar().date_of(event.unix_ms() / 1000) * 1000);
+  return report;
 }
 
 void Observer::hold_news(const Look& seen, telemetry::Hub& hub) {

@@ -378,16 +378,13 @@ std::int64_t UsageBook::digest(Second start) {
   return database_.integer("SELECT covered FROM intervals WHERE start = ?", start);
 }
 
-Span UsageBook::held(Span span, Second began, Second horizon) {
-  const Second oldest = database_.integer("SELECT coalesce(min(start), ?) FROM intervals", horizon);
-  const Second until = std::min(span.until, horizon + 1);
-  const Second kept_from = std::min(oldest, horizon - kBookRetention + kInterval);
-  return {interval_of(std::max({span.from, began, kept_from, until - 1 - kBookRetention + kInterval})),
-          until};
+std::optional<Second> UsageBook::oldest_interval() {
+  const Second start = database_.integer("SELECT min(start) FROM intervals");
+  return start == 0 ? std::nullopt : std::optional(start);
 }
 
 Second UsageBook::expiry_clock(Second now) {
-  const Second oldest = database_.integer("SELECT coalesce(min(start), ?) FROM intervals", now);
+  const Second oldest = oldest_interval().value_or(now);
   if (oldest >= now - kBookRetention) return now;
   // Servers state the time of a leap as idle, so only intervals with recorded seconds fill a book.
   const Second last_kept = database_.integer(

@@ -115,9 +115,7 @@ class UsageBook {
   [[nodiscard]] static KeyRange page_of(Key key);  // Reading these costs no more than reading one.
   [[nodiscard]] wire::Answer::Inventory inventory(Second from);
   [[nodiscard]] std::int64_t digest(Second start);
-
-  // The part of a period, from the interval of `began` on, that lies within the book's retention.
-  [[nodiscard]] Span held(Span span, Second began, Second horizon);
+  [[nodiscard]] std::optional<Second> oldest_interval();
 
   // Names outlive their groups for as long as their usage does. Naming a group again says that it is back.
   void name(std::span<const NamedGroup> groups);

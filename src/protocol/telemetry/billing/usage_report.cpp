@@ -93,8 +93,8 @@ Coverage::Seconds undecided(std::uint16_t server, Span elapsed, const Coverage& 
   return query.roster.contains(server) ? seconds : seconds & ~coverage.part(server).covered();
 }
 
-IntervalState state_of(Second start, const Coverage& coverage, const ServerAccounts& accounts,
-                       const LostHistory& lost, const UsageQuery& query) {
+MissingSeconds missing_from(Second start, const Coverage& coverage, const ServerAccounts& accounts,
+                            const LostHistory& lost, const UsageQuery& query) {
   const Span elapsed{start, std::min(start + kInterval, query.horizon)};
   const Coverage::Seconds forgotten = lost.seconds_in(start);
   const Coverage::Seconds unfollowed = seconds_of(query.unfollowed, start);
@@ -112,8 +112,11 @@ IntervalState state_of(Second start, const Coverage& coverage, const ServerAccou
   for (const auto& [server, seconds] : missing) named |= seconds;
   missing[kUnknownServer] =
       (forgotten | (unfollowed & ~named)) & seconds_of(elapsed, start) & ~coverage.witnessed();
+  return missing;
+}
 
-  IntervalState state{.start = start, .open = elapsed.length() < kInterval};
+IntervalState state_of(Span elapsed, const MissingSeconds& missing) {
+  IntervalState state{.start = elapsed.from, .open = elapsed.length() < kInterval};
   for (const auto& [server, seconds] : missing) {
     if (seconds.any() && ++state.servers_with_gaps <= kMostGapsListed)
       state.gaps.push_back({server, static_cast<Second>(seconds.count())});
@@ -162,6 +165,11 @@ std::map<Serial, std::string> names_in(const UsageQuery& query, const std::map<S
   return names;
 }
 
+void add_all(Tallies& tallies, Tallies more) {
+  if (tallies.empty()) tallies.swap(more);
+  for (const auto& [key, bytes] : more) tallies[key] += bytes;
+}
+
 void append_bytes(const Tallies& tallies, std::vector<GroupUsage>& groups) {
   auto next = tallies.begin();
   for (GroupUsage& usage : groups) {
@@ -194,7 +202,14 @@ Span reported_span(UsageBook& book, const UsageQuery& query, const ServerAccount
   Second began = first_accounted(query, accounts);
   for (const auto& [server, kept_aside] : query.undecided) began = std::min(began, kept_aside.from);
   if (query.earlier_region.length() > 0) began = std::min(began, query.earlier_region.from);
-  return book.held(query.span, began, query.horizon);
+  const Calendar& calendar = query.calendar;
+  const Second today = calendar.date_of(query.horizon);
+  const Second oldest = calendar.first_date_from(book.oldest_interval().value_or(query.horizon));
+  const Second until = std::min(query.span.until, today + 1);
+  const Second kept_from = std::min(oldest, today - kBookRetention + kInterval);
+  return {interval_of(std::max({query.span.from, calendar.first_date_from(began), kept_from,
+                                until - 1 - kBookRetention + kInterval})),
+          until};
 }
 
 UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers& previews) {
@@ -205,20 +220,30 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
   const KeyRange keys = query.keys();
 
   const Span held = reported_span(book, query, accounts);
-  Orphans orphans(book, query.last_given);
+  const std::vector<Calendar::Era>& eras = query.calendar.eras();
+  std::vector orphans(eras.size(), Orphans(book, query.last_given));
 
   UsageReport report;
   for (const auto& [serial, name] : names_in(query, previewed))
     report.groups.push_back({.group = {serial, name}});
-  for (Second start = held.from; start < held.until; start += kInterval) {
-    Tallies tallies = book.tallies(start, keys);
-    const auto preview = previewed.find(start);
-    Coverage coverage = preview == previewed.end() ? book.coverage(start) : preview->second.coverage;
-    if (orphans.are_in(start)) coverage = {};
-    report.intervals.push_back(state_of(start, coverage, accounts, lost, query));
-    if (preview != previewed.end()) {
-      for (const auto& [key, bytes] : preview->second.unbooked) tallies[key] += bytes;
+  for (Second date = held.from; date < held.until; date += kInterval) {
+    const Span elapsed{date, std::min(date + kInterval, query.calendar.date_of(query.horizon))};
+    Tallies tallies;
+    MissingSeconds missing;
+    for (std::size_t index = 0; index < eras.size(); ++index) {
+      const Calendar::Era& era = eras[index];
+      missing[kUnknownServer] |= seconds_of(era.unsure, date) & seconds_of(elapsed, date);
+      const Second start = date + era.shift;
+      if (!era.intervals.contains(start)) continue;
+      add_all(tallies, book.tallies(start, keys));
+      const auto preview = previewed.find(start);
+      if (preview != previewed.end()) add_all(tallies, preview->second.unbooked);
+      Coverage coverage = preview == previewed.end() ? book.coverage(start) : preview->second.coverage;
+      if (orphans[index].are_in(start)) coverage = {};
+      for (const auto& [server, seconds] : missing_from(start, coverage, accounts, lost, query))
+        missing[server] |= seconds & seconds_of(era.real, start);
     }
+    report.intervals.push_back(state_of(elapsed, missing));
     append_bytes(tallies, report.groups);
   }
 

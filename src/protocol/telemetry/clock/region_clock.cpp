@@ -59,7 +59,7 @@ Reading latest_vouched(std::vector<Reading> readings, const Reading& wall) {
 
 struct RegionClock::Round {
   std::vector<Reading> region;
-  std::vector<Reading> wall;
+  std::vector<Reading> wall;     // Where the clock would be if its date were each wall clock's.
   std::vector<Reading> servers;  // Of the region's clock. A node that has the time keeps these apart.
   std::map<NodeId, Duration>
       recorded;  // The offsets that would put the clock at the ends of those servers' records.
@@ -76,6 +76,7 @@ struct RegionClock::Round {
 };
 
 void RegionClock::set_region(const Region& region) {
+  level_ = region.level;
   replicas_.clear();
   servers_.clear();
   for (const ReplicaEntry& replica : region.replicas) replicas_.push_back(replica.id);
@@ -117,11 +118,12 @@ void RegionClock::tick(Instant now) {
   inquiry.questions.erase(self_);
 
   gatherer_.ask(now, std::move(inquiry), [this, asked = now](Instant done, const Answers& answers) {
+    self_.role == Role::kServer ? copy_stops(done, answers) : learn_stops(answers);
     const Round round = tally(asked, answers);
     if (self_.role == Role::kServer) {
       follow_replicas(done, round);
     } else if (is_set()) {
-      steer_replica(round);
+      steer_replica(done, round);
     } else {
       start_replica(done, round);
     }
@@ -129,11 +131,46 @@ void RegionClock::tick(Instant now) {
   });
 }
 
+// A server may be from another region. Its stops count only where its records set the clock, and they never
+// date anything that this replica has booked. That is so after every replica has lost them.
+void RegionClock::learn_stops(const Answers& answers) {
+  const bool is_told = std::ranges::any_of(answers, [](const auto& entry) {
+    return entry.first.role == Role::kAllocator && entry.second.answer.time().region_micros() != 0;
+  });
+  for (const auto& [node, heard] : answers) {
+    for (const wire::Stop& stop : heard.answer.time().stops()) {
+      const bool lies_ahead = is_set() ? latecomers_.contains(node) && stop.until() > second_at(heard.at)
+                                       : !is_told && stop.until() > recorded_until_;
+      if (node.role == Role::kAllocator || lies_ahead) calendar_.learn(stop);
+    }
+  }
+}
+
+// A server keeps its own stops while its records lie ahead, as the replicas may be about to take both.
+void RegionClock::copy_stops(Instant now, const Answers& answers) {
+  Calendar theirs;
+  std::size_t replicas = 0;
+  for (const auto& [node, heard] : answers) {
+    if (node.role != Role::kAllocator || heard.answer.time().region_micros() == 0) continue;
+    ++replicas;
+    for (const wire::Stop& stop : heard.answer.time().stops()) theirs.learn(stop);
+  }
+  if (is_set() && replicas > replicas_.size() / 2 && recorded_until_ <= second_at(now) + kMostRecordedAhead)
+    calendar_.replace(theirs);
+}
+
+bool RegionClock::revise_calendar(Instant now, Duration wall) {
+  if (level_ < kSecondLevel) return false;
+  const std::optional<Duration> leap = calendar_.revise(second_at(now), *offset_ - wall);
+  if (leap) *offset_ += *leap;
+  return leap.has_value();
+}
+
 RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) const {
-  Round round{.recorded_until = recorded_until_};
+  Round round{.recorded_until = std::max(recorded_until_, calendar_.revised_until())};
   if (self_.role == Role::kAllocator) {
     round.replicas = 1;
-    round.wall.push_back({wall_offset_, {}});
+    round.wall.push_back({wall_offset_ + shift(), {}});
     if (is_set()) round.region.push_back({*offset_, {}});
   }
   for (const auto& [node, heard] : answers) {
@@ -148,7 +185,7 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
       round.recorded[node] = std::chrono::seconds{time.recorded_until()} - midway;
       continue;
     }
-    round.wall.push_back({micros(time.wall_micros()) - midway, error});
+    round.wall.push_back({micros(time.wall_micros()) + shift() - midway, error});
     round.replicas += node.role == Role::kAllocator ? 1 : 0;
     for (const std::uint32_t server : time.latecomers()) round.latecomers.insert(server_id(server));
     round.latecomers_until = std::max(round.latecomers_until, asked + micros(time.latecomers_micros()));
@@ -181,7 +218,7 @@ void RegionClock::follow_replicas(Instant now, const Round& round) {
   if (asks_peers_) {
     std::vector<Reading> all = round.all_readings();
     all.push_back({*offset_, {}});
-    const Reading latest = latest_vouched(std::move(all), {wall_offset_, {}});
+    const Reading latest = latest_vouched(std::move(all), {wall_offset_ + shift(), {}});
     if (latest.offset > *offset_ && differs(*offset_, latest, kMostDisagreement)) move_to(latest.offset);
     return;
   }
@@ -204,14 +241,21 @@ void RegionClock::start_replica(Instant now, const Round& round) {
   const Duration earliest = std::chrono::seconds{round.recorded_until} - now.time_since_epoch();
   const auto [low, high] = std::ranges::minmax(round.wall, {}, &Reading::offset);
   const bool agree = round.wall.size() == 2 && !differs(low.offset, high, low.error + kMostWallDisagreement);
-  if (agree || round.wall.size() > 2) return set(now, std::max(median(round.wall).offset, earliest));
+  if (agree || round.wall.size() > 2) return start_cold(now, round.recorded_until, median(round.wall).offset);
 
   offset_ = low.offset >= earliest ? low.offset : std::max(high.offset, earliest);
   const bool nobody_else = round.wall.size() >= replicas_.size() + servers_.size();
-  if (nobody_else) set(now, *offset_);
+  if (nobody_else) start_cold(now, round.recorded_until, *offset_);
 }
 
-void RegionClock::steer_replica(const Round& round) {
+void RegionClock::start_cold(Instant now, Second reached, Duration wall) {
+  set(now, std::max<Duration>(wall, std::chrono::seconds{reached} - now.time_since_epoch()));
+  calendar_.note_cold_start(reached, second_at(now));
+  if (!revise_calendar(now, wall) && *offset_ - wall >= kLeastRevision * 1s)
+    calendar_.note_unmeasured_stop(second_at(now));
+}
+
+void RegionClock::steer_replica(Instant now, const Round& round) {
   const bool majority = round.region.size() > replicas_.size() / 2;
   Reading agreed = majority ? median(round.region) : Reading{*offset_, {}};
   const Reading latest = latest_vouched(round.all_readings(), median(round.wall));
@@ -221,14 +265,16 @@ void RegionClock::steer_replica(const Round& round) {
   for (const auto& [server, recorded] : round.recorded) {
     if (recorded <= agreed.offset + kMostRecordedAhead * 1s) {
       if (recorded <= median(round.region).offset + kMostRecordedAhead * 1s) latecomers_.erase(server);
-    } else if (latecomers_.contains(server) ||
-               recorded <= median(round.wall).offset + kMostRecordedAhead * 1s) {
+    } else if (latecomers_.contains(server)) {
+      agreed = {std::max(recorded, median(round.wall).offset), {}};
+    } else if (recorded <= median(round.wall).offset + kMostRecordedAhead * 1s) {
       agreed = {recorded, {}};
     }
   }
   if (differs(*offset_, agreed, kMostDisagreement)) {
     offset_ = agreed.offset;
   } else if (const Reading wall = median_nearest(*offset_, round.wall); majority && differs(*offset_, wall)) {
+    if (revise_calendar(now, wall.offset)) return;
     *offset_ += std::clamp(wall.offset - *offset_, -kMostCreep, kMostCreep);
   }
 }
@@ -240,6 +286,8 @@ wire::Answer RegionClock::answer(Instant now) const {
   time.set_wall_micros(to_micros(now + wall_offset_));
   time.set_recorded_until(recorded_until_);
   time.set_first_timed(first_timed_);
+  // A node that has just started may not know the level yet, but a revision shows it.
+  if (level_ >= kSecondLevel || calendar_.revised_until() != 0) *time.mutable_stops() = calendar_.stops();
   for (const NodeId server : latecomers_) time.add_latecomers(server.index);
   if (!latecomers_.empty()) time.set_latecomers_micros((latecomers_until_ - now) / 1us);
   return answer;

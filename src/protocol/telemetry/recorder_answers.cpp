@@ -1,0 +1,120 @@
+// What a Recorder answers the replicas.
+#include <algorithm>
+
+#include "telemetry/billing/recovery/roster_check.h"
+#include "telemetry/explain/backlog.h"
+#include "telemetry/explain/bursts.h"
+#include "telemetry/explain/busiest.h"
+#include "telemetry/explain/ceilings.h"
+#include "telemetry/rates/sweep.h"
+#include "telemetry/recorder.h"
+
+namespace tidegate::telemetry {
+
+wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& question) {
+  if (question.has_time()) return clock_.answer(now);
+  if (question.has_detail()) return detail(question.detail());
+  if (question.has_busiest()) return busiest(question.busiest());
+  if (question.has_rates()) return answer_rates(question.rates(), log_, roster_size_);
+  if (question.has_inventory()) return server_inventory(roster_version_, newest_serial_);
+  if (question.has_decision()) return decide(now, from, question.decision());
+  if (!question.has_statements()) return {};
+  origin_.note_question(from, question.statements());
+  follow_origin();
+  if (!resumed_) {
+    if (!question.statements().preview())
+      booked_at_start_ = std::max<Second>(booked_at_start_.value_or(0), question.statements().after());
+    return {};
+  }
+  if (!question.statements().preview()) booked_until_[from] = question.statements().after();
+  wire::Answer list = statements_for(from, question.statements());
+  if (question.statements().preview() || !list.has_statements()) return list;
+  avoid_booked_second(from);
+  list.mutable_statements()->set_urgent(booked_until_[from] < owed_until_ &&
+                                        !list.statements().statements().empty());
+  return list;
+}
+
+// A stop on another disk may have stated this run's first second, and no book takes a second twice. The run
+// then starts with the next one.
+void Recorder::avoid_booked_second(NodeId replica) {
+  const bool is_first_answer = answered_.insert(replica).second;
+  if ((!is_first_answer && stopped_.has_value()) || booked_until_[replica] != running_since_ + 1) return;
+  const Second booked = running_since_++;
+  if (statements_.until() < running_since_) {
+    statements_.skip_to(running_since_);
+    owes_remainder_ = running_since_ % kInterval == 0;
+  }
+  // Bytes that it has stated for that second stay a gap: a book that lacks the stop may take them, so they
+  // cannot be sent again. A book that asks after another may just have copied this run's own second.
+  if (began_with_bytes_ && answered_.size() == 1) statements_.add_remainder(booked, {}, /*partial=*/true);
+  if (stopped_ == false) stopped_.reset();
+}
+
+wire::Answer Recorder::statements_for(NodeId replica, const wire::Question::Statements& question) {
+  if (!origin_.may_state_to(replica)) return {};
+  wire::Answer list = statements_.answer(question);
+  *list.mutable_statements()->mutable_foreign_usage() = origin_.foreign_usage();
+  return list;
+}
+
+// The operator gets no answer unless the decision is on the disk.
+wire::Answer Recorder::decide(Instant now, NodeId replica, const wire::Question::Decision& decision) {
+  if (!resumed_ || !origin_.may_state_to(replica)) return {};
+  origin_.save();
+  if (decision.region() != consensus::kUnknownRegion) {
+    const Second adopted_at = origin_.foreign_usage().adopted_at();
+    origin_.decide(decision);
+    if (origin_.foreign_usage().adopted_at() != adopted_at) {
+      for (auto& [other, until] : booked_until_) until = 0;
+      start_urging(now);
+    }
+    database_.flush();
+  }
+  wire::Answer answer;
+  *answer.mutable_foreign_usage() = origin_.foreign_usage();
+  return answer;
+}
+
+wire::Answer Recorder::detail(const wire::Question::Detail& question) {
+  const Second from = std::clamp<Second>(question.from(), 0, statements_.until());
+  const Span span{from, std::min(question.until(), from + kMaxDetailSpan)};
+  wire::Answer answer;
+  const KeyRange keys = keys_of(question.serial(), question.serial());
+  std::vector<Line> history;
+  std::vector<Line> ceilings;
+  std::vector<Talker> talkers;
+  for (wire::Spell& spell : log_.spells(log_.with_whole_stalls(with_seconds_around(span)))) {
+    for (Second second = spell.from(); second < spell.until(); ++second) {
+      std::vector<Line> lines = log_.lines(second, keys);
+      std::vector<Line> inside = log_.ceilings(second, keys);
+      thin_ceilings(inside, ceilings_in_answer(span), lines);
+      const auto by_second = [second](Line line) {
+        line.key = key_of(second, direction_in(line.key));
+        return line;
+      };
+      std::ranges::transform(lines, std::back_inserter(history), by_second);
+      std::ranges::transform(inside, std::back_inserter(ceilings), by_second);
+      if (span.contains(second)) std::ranges::copy(log_.talkers(second, keys), std::back_inserter(talkers));
+    }
+    *answer.mutable_detail()->add_spells() = std::move(spell);
+  }
+  answer.mutable_detail()->set_lines(pack(history));
+  if (!ceilings.empty()) answer.mutable_detail()->set_ceilings(pack(ceilings));
+  if (!talkers.empty()) answer.mutable_detail()->set_talkers(pack(largest(std::move(talkers))));
+  return answer;
+}
+
+wire::Answer Recorder::busiest(const wire::Question::Busiest& question) {
+  const Second second = std::clamp<Second>(question.second(), 0, statements_.until());
+  const std::vector<wire::Spell> spells =
+      log_.spells(log_.with_whole_stalls({second + 1 - kOverflowMemory, second + 1}));
+  const auto lines = [this](Second one) { return log_.lines(one); };
+  const auto ceilings = [this](Second one) { return log_.ceilings(one); };
+  return answer_busiest(
+      question, without_backlogs(second, spells, lines),
+      question.keys().empty() ? std::vector<Line>{} : without_backlogs(second, spells, ceilings), spells,
+      std::uniform_real_distribution<double>()(random_));
+}
+
+}  // namespace tidegate::telemetry
