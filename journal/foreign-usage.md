@@ -23,8 +23,8 @@ These options were weighed by reading, and not built.
 
 ## Limits
 
-A log of an earlier release from a region of 0.2.0 has nothing that names its region. If its first start under this release is in another such region, whose books have a server of the same name that stopped exactly at the end of one of its statements, it is taken for that region's.
-A region that is cloned from images of another's allocators has the same id.
+A log of an earlier release from a region of 0.2.0 has nothing that names its region, so [a book's last interval must agree with it](bugs/moved-server-bills-stranger.md#a-log-without-an-id-was-taken-for-its-namesakes). A namesake in another such region still passes if 0.3.0 or earlier ran it last too, its usage ends in the same second and in the same way, and that region's sums are as high for every serial. Nothing that those releases stored tells the two apart.
+A region that is [cloned from images](bugs/clone-shares-its-id.md) of another's allocators has the same id.
 
 Seconds for `explain` are hidden while the statements are aside, and expire after their usual six hours.
 

@@ -14,8 +14,10 @@ Releases up to 0.2.0 stored only how many seconds an interval had, so no spare i
 **Tests.** `MergingTest.*` and `SparesTest.*` in `telemetry_test`. `HarshSeeds/FleetChangesTest.*` loses any number of servers and disks in a run, where the other seeds lose one.
 
 **Cost.** Each statement is written once more, and is usually deleted within a few minutes. While a replica is away the others keep up to 256 MiB, and drop the oldest beyond that.
-One book's spares are enough, so two books stay apart only if both have dropped theirs before they meet. After the upgrade each replica reads a peer's coverage once more for every interval whose digest has changed.
+One book's spares are enough. After the upgrade each replica reads a peer's coverage once more for every interval whose digest has changed.
 
 **Ruled out.** Sums for each server take 96 times the space in the largest region, and two days of statements about 6 GB. Dropping spares once a majority agrees fails if one of that majority then loses its disk.
 
-**Still open.** Two books that have both dropped their spares stay apart, each too low and with a gap. Two sums do not determine their union, so any bound on the spares leaves such a case. `MergingTest.KnownIssue*` shows it.
+**Two books that had both dropped their spares stayed apart,** each too low and with a gap. The limit took the oldest spares, whoever else had their sums. It now takes only those of intervals in which a majority has the same digest, and is applied once an hour.
+Two majorities share a book, so of two books that differ one still has its spares, unless that shared book has lost its disk too. The price is that the spares of a book without a majority have no limit: by the figure above, 3 GB a day in the largest region.
+`MergingTest.SoTheyDoIfBothHaveMoreSpares*` shows it.

@@ -1,11 +1,19 @@
-# A clone of a region bills its original's records
+# A clone of a region billed its original's records
 
-**Found by** the author of [the ids on records](../foreign-usage.md) (a model), by reasoning. **It is open**.
+**Found by** the author of [the ids on records](../foreign-usage.md) (a model), by reasoning. **Fixed from level 2,** where the two run side by side.
 
-**How it shows.** A second region is started from images of the first one's allocators. A server that then moves between them with its directory has up to two days of its records billed in both, with no gap. From level 2, groups that were created after the cloning have different serials, so the bytes go to the same group's copy or to a number.
+**How it showed.** A second region was started from images of the first one's allocators. A server that then moved between them with its directory had up to two days of its records billed in both, with no gap.
 
 **Cause.** The id is part of the images.
 
-**Why it is open.** To a server, a clone looks like its own region after its allocators went back to images and moved, and there its records are the only copy. A command that draws a new id would tell them apart. That was not built. Make a second region from an export, or wipe a server that moves.
+**Fix.** Each question for statements names the allocator's process and its age. A server stores when each allocator last asked. If after a restart another process of that name asks, and was running then too, there are two regions, and the server keeps its records aside (`telemetry/billing/recovery/twins`).
+Both the region's clock and the server's wall clock must show the overlap, as either may have been set back. A wrong verdict deletes nothing: the operator can adopt the records.
 
-**Test.** `UnknownOriginTest.KnownIssueAClone*`.
+**Test.** `CloneTest.DoesNotBill*`.
+
+**Cost.** About ten bytes in each such question, and a small write without a sync on the server, once a second at most. A server that moves back does not hand in its earlier records by itself.
+
+**Ruled out.** A command that draws a new id helps only an operator who knows of the trap.
+
+**What stays open, and why.** If the first allocator to ask started after the server left the other region, or under 5 s before, the server sees just what it would if its own allocators had gone back to images. There its records are the only copy, and are billed unasked.
+Nor does an allocator show anything if the other region never had its name. `CloneTest.KnownIssue*` keeps the first case.

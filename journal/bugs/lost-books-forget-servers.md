@@ -48,5 +48,9 @@ Seven tests that list every gap after such a stop now expect or allow this one t
 
 **Limit.** If every allocator goes back to an image while every other server has been off since that image, no disk shows it. Only `--trust-disk` tells the books, so the manual asks for it after every such restore. A gap there would be one after every planned stop of a region, whose disks are the same. `LostServersTest.KnownIssue*` keeps the case.
 
+**That proof did not cover a survivor.** If one server went back with the allocators, to an image from a planned stop, it stated its run as idle time. There was no gap even if other servers had run beside it and kept their disks, since a server told its peers only of a start that no majority had booked.
+The fixer of bills (a model) found that by trying the proof's edges. From level 2 a server tells 16 peers of every start, and answers a peer that tells it of one (`SurvivorTest.*`). That costs each of them a statement and a sync.
+The gap begins at the first second that a survivor was told of. In a fleet of over 17, it takes one of the 32 servers nearest in the roster to survive.
+
 **Tests.** `LostServersTest.*`, whose three expected failures are ordinary tests now. The third asked for a gap under the lost server's name, which no disk holds, and now asks for as many seconds under `unknown`.
 The test of servers that start before a new region's allocators failed at first, because its servers claimed a lease with no allocator running. They now report that they are starting.

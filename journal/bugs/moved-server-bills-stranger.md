@@ -1,6 +1,6 @@
 # A server that moved to another region billed its old customers' bytes there
 
-**Fixed, but for [one case across an upgrade](../foreign-usage.md#limits).** [Records now carry their region's id](../foreign-usage.md), and the operator decides on those of another. What follows is the fix of 0.3.0, which guessed from addresses and has been removed with its tests.
+**Fixed, with [one limit](../foreign-usage.md#limits).** [Records now carry their region's id](../foreign-usage.md), and the operator decides on those of another. What follows is the fix of 0.3.0, which guessed from addresses and has been removed with its tests.
 
 **How it showed.** An independent tester drained a server from one region and added it, with its directory, to another. A group there that had passed nothing was billed 1,600,000 bytes. Both regions were created by 0.2.0, and so count their serials from 1.
 
@@ -35,3 +35,11 @@ That has a price, as a third tester showed: servers that move together into a sm
 **Ruled out.** Regions from 0.2.0 share one id, and a region that is created anew has another id and must take the statements.
 A book could refuse what a newcomer states for the time before it saw it in the roster. But replicas that all saw it late would then drop true bytes, and one that was away would take the false ones and spread them.
 The second of a region's creation could settle the first case, but it comes from one wall clock. If that was behind, a region that is created anew would lose the only copy of two days.
+
+## A log without an id was taken for its namesake's
+
+A book vouched for such a log if it stood at the end of one of its statements. But every server ends one as an interval ends, so any namesake could pass. A review (a model) showed 103,000 bytes billed to a stranger.
+
+The server now also fetches that interval from the book, with a question that books already ask each other. Its own bytes must be within the sums, a planned stop must show in both or neither, and the book must know of no roster in seconds for which the log states none. The last rules out every namesake that ran under 0.4.0 or later.
+`UnknownOriginTest.ALogWithoutAnId*` and `.NorWithoutAWitnessRecord*` show it. It costs one interval's sums for each such server and allocator, once. An allocator of 0.4.0 does not answer a server, so the records wait for one of this release.
+Keeping all such logs aside would have made every upgrade from 0.3.0 need an adoption.

@@ -113,7 +113,7 @@ TEST_F(CalendarTest, TheDatesComeBackIfTheRegionIsStoppedToSetTheClocks) {
 TEST_F(CalendarTest, ARegionThatIsCreatedAnewTakesThemFromItsServers) {
   start_cold(20s, 24h);
   step_all(-24h);
-  region.run(100s);
+  region.run(20s);
   const consensus::RegionId lost = region.id();
   stop_everything();
   for (const NodeId replica : kReplicas) region.wipe(replica);

@@ -111,9 +111,10 @@ void FakeRegion::start(NodeId id) {
   if (!node.disk && on_files_) open_file(node, std::nullopt);
   if (!node.disk) node.disk = std::make_unique<Database>(":memory:");
   const Complain complain = [this](const StorageError&) { ++complaints_; };
-  RegionClock& clock = id.role == Role::kServer
-                           ? node.recorder.emplace(id, *node.disk, node, random_(), complain).clock()
-                           : node.hub.emplace(id, *node.disk, node, random_(), complain).clock();
+  RegionClock& clock =
+      id.role == Role::kServer
+          ? node.recorder.emplace(id, *node.disk, node, random_(), complain).clock()
+          : node.hub.emplace(id, *node.disk, node, random_(), complain, most_spare_bytes_).clock();
   clock.set_wall_clock(local(node), kStart * 1s + now_.time_since_epoch() + node.wall_error);
   spread_region();
 }

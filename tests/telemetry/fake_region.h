@@ -58,6 +58,7 @@ class FakeRegion {
   // It takes its frozen region for the newest, as when all replicas go back together.
   void mislead(NodeId replica) { nodes_.at(replica).is_misled = true; }
   void watch_sends(std::function<void(NodeId from)> watch) { watch_ = std::move(watch); }
+  void limit_spares(std::int64_t bytes) { most_spare_bytes_ = bytes; }  // From each replica's next start.
   void set_loss(double loss) { loss_ = loss; }
 
   // Every second, the server sees this line from now on.
@@ -154,6 +155,7 @@ class FakeRegion {
   std::map<Key, std::uint64_t> forwarded_;
   std::function<void(NodeId)> watch_;
   double loss_ = 0;
+  std::int64_t most_spare_bytes_ = kMostSpareBytes;
   std::uint64_t bytes_sent_ = 0;
   int complaints_ = 0;
 };

@@ -82,11 +82,11 @@ TEST_F(LostRunTest, AllOfALongStopAfterARunThatOnlyPeersHeardIsAGap) {
 void restart_as_the_second_ends(FakeRegion& region, const std::function<void()>& change_disk) {
   region.run(20s + 200ms);
   region.stop(kS1);
-  region.run(750ms);
+  region.run(740ms);
   change_disk();
   for (const NodeId replica : {kA0, kA1, kA2}) region.pause(replica, true);
   region.start(kS1);
-  region.run(60ms);
+  region.run(70ms);
   for (const NodeId replica : {kA0, kA1, kA2}) region.pause(replica, false);
 }
 

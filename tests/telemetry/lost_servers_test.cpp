@@ -268,13 +268,28 @@ TEST_F(LostServersTest, TrustedImagesNeedProofOfTheTimeSinceAndPassThatOn) {
     region.start(replica);
   }
   region.hub(0).note_old_disk();
-  for (const NodeId replica : kReplicas) region.mislead(replica);
   region.run(40s);
   for (const NodeId replica : kReplicas) region.kill(replica);
   region.wipe(kA0);
   start(kReplicas);
   expect_gaps(ElementsAre(Pair(1, Ge(100))));
   for (const int whole : {0, 2}) EXPECT_THAT(report().intervals.at(whole).gaps, IsEmpty());
+}
+
+// The books ask only now and then, so they lack the idle seconds just before its removal.
+TEST_F(LostServersTest, ADrainThatOnlyOneTrustedDiskMissedLeavesNoGap) {
+  region.run(20s);
+  region.kill(kA0);
+  region.drain(kS1);
+  region.run(2s);
+  region.stop(kS1);
+  region.run(3s);
+  region.remove_server(kS1);
+  region.run(20s);
+  region.start(kA0);
+  region.hub(0).note_old_disk();
+  run_into_next_interval(10);
+  expect_gaps(IsEmpty());
 }
 
 TEST_F(LostServersTest, ServersThatAllRanOnProveEveryIntervalWhole) {
@@ -312,6 +327,26 @@ TEST_F(LostServersTest, ServersThatStartOneByOneBeforeANewRegionsAllocatorsLeave
   start(kReplicas);
   start({kS1});
   expect_gaps(IsEmpty());
+}
+
+// The parameter says whether the survivor starts only while s1 runs.
+class SurvivorTest : public LostServersTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, SurvivorTest, testing::Bool());
+
+TEST_P(SurvivorTest, ARunThatTheBooksAndItsOwnDiskForgetIsAGap) {
+  region.run(100s);
+  stop_everything();
+  const std::array imaged = {kA0, kA1, kA2, kS1};
+  for (const NodeId node : imaged) region.save_disk(node);
+  start(kReplicas);
+  if (GetParam()) start({kS1});
+  start({server_id(0)});
+  if (!GetParam()) start({kS1});
+  for (const NodeId node : imaged) region.rewind(node);
+  start_the_rest();
+  region.run(40s);
+  expect_gaps(ElementsAre(Pair(1, Ge(39))));
 }
 
 // Without --trust-disk, every disk is then the same as after a planned stop of the whole region.

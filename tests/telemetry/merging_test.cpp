@@ -1,5 +1,4 @@
 // Books that each hold something that the other lacks.
-#include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
@@ -34,6 +33,15 @@ class MergingTest : public UsageTest {
     for (std::uint16_t replica = 1; replica < 3; ++replica) {
       EXPECT_EQ(ingress(report(replica)).bytes, ingress(first).bytes) << "a" << replica;
       EXPECT_EQ(report(replica).intervals.at(0).gaps, first.intervals.at(0).gaps) << "a" << replica;
+    }
+  }
+
+  void restart_with_no_room_for_spares(std::initializer_list<NodeId> replicas) {
+    region.limit_spares(0);
+    for (const NodeId replica : replicas) {
+      region.kill(replica);
+      region.start(replica);
+      region.run(10s);
     }
   }
 
@@ -91,21 +99,20 @@ TEST_F(MergingTest, SoTheyDoIfOneServerLostTwoDisks) {
   expect_the_union_everywhere();
 }
 
-TEST_F(MergingTest, KnownIssueSoTheyDoAfterBothHaveDroppedTheirSpares) {
+TEST_F(MergingTest, SoTheyDoIfBothHaveMoreSparesThanTheirLimit) {
   part_replicas(true);
   lose_after_it_alone_heard(kA0, server_id(0));
   lose_after_it_alone_heard(kA1, kS1);
   run_into_next_interval(100);
-  for (const NodeId replica : {kA0, kA1, kA2}) SpareStatements(region.disk(replica)).trim(0);
-  part_replicas(false);
-  run_into_next_interval(130);
-  settle();
-  for (std::uint16_t replica = 0; replica < 3; ++replica) {
-    EXPECT_LE(ingress(report(replica)).total_bytes, region.forwarded(kAcme));
-    EXPECT_THAT(report(replica).intervals.at(0).gaps, testing::SizeIs(2));
-  }
-  known_issue::fails("books-cannot-be-merged",
-                     [&] { EXPECT_EQ(report(0).intervals.at(0).gaps, report(1).intervals.at(0).gaps); });
+  restart_with_no_room_for_spares({kA0, kA1, kA2});
+  expect_the_union_everywhere();
+}
+
+TEST_F(MergingTest, SparesOverTheLimitGoOnceAMajorityHasTheSameSums) {
+  region.kill(kA2);
+  run_into_next_interval(100);
+  restart_with_no_room_for_spares({kA0, kA1});
+  for (const NodeId replica : {kA0, kA1}) EXPECT_EQ(spares_of(replica), 0);
 }
 
 TEST_F(MergingTest, SparesAreKeptUntilEveryReplicaHasTheSameSums) {
@@ -131,7 +138,7 @@ TEST(SparesTest, TheOldestGoWhenThereAreTooMany) {
   SpareStatements spares(database);
   for (const Second start : {kStart, kStart + kInterval, kStart + 2 * kInterval})
     spares.keep(0, spare_of(0, {start, start + 10}).statement());
-  spares.trim(database.integer("SELECT sum(length(spare)) FROM spares") - 1);
+  spares.trim(spares.intervals(), database.integer("SELECT sum(length(spare)) FROM spares") - 1);
   EXPECT_THAT(spares.intervals(), testing::ElementsAre(kStart + kInterval, kStart + 2 * kInterval));
 }
 

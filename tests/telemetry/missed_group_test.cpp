@@ -78,7 +78,7 @@ TEST_F(AbsenceTest, AGroupThatNoReplicaCanNameIsListedByItsSerial) {
   settle();
   const GroupUsage unnamed = region.usage(0, {}).value().report.groups.at(1);
   EXPECT_EQ(unnamed.group.name, "#7");
-  EXPECT_EQ(unnamed.directions[0].total_bytes, 30'000);
+  EXPECT_EQ(unnamed.directions[0].total_bytes, region.forwarded(key_of(7, Direction::kIngress)));
 }
 
 TEST_F(AbsenceTest, SoIsOneWhoseBytesAreNotBookedYet) {

@@ -60,14 +60,14 @@ TEST_F(MissedServerTest, AReplicaAsksTheOthersBeforeItGivesABill) {
 }
 
 // It has the newest roster, but lost the others before their books could tell it of s4.
-TEST_F(MissedServerTest, AReplicaThatMissedItsRemovalTooShowsItAsAGap) {
+TEST_F(MissedServerTest, AReplicaThatMissedItsRemovalTooGivesNoBillUntilItMeetsAnother) {
   region.kill(kS4);
   region.remove_server(kS4);
   for (const NodeId replica : {kA1, kA2}) region.kill(replica);
   region.freeze_region(kA0, false);
   region.start(kA0);
   region.run(10s);
-  EXPECT_THAT(gaps(report()), ElementsAre(Pair(4, Ge(100))));
+  EXPECT_EQ(region.usage(0, {.name = "acme"}).status().code(), absl::StatusCode::kUnavailable);
   region.start(kA1);
   region.run(15s);
   for (const NodeId replica : {kA0, kA1}) region.kill(replica);

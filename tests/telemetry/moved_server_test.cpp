@@ -162,7 +162,7 @@ TEST_P(MovedServerTest, ItsTimeOffIsNoPartOfAYoungerRegionsBills) {
   other.name({1, "globex"});
   move();
   expect_only_new_bytes();
-  EXPECT_THAT(gaps_there(), ElementsAre(testing::Key(1))) << "what it keeps aside";
+  EXPECT_THAT(gaps_there(), ElementsAre(Pair(1, testing::Le(105)))) << "only the run that it keeps aside";
   other.discard(kept().region);
   EXPECT_LE(other.usage(0, {}).value().report.intervals.size(), 2);
 }

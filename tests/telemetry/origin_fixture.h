@@ -15,7 +15,7 @@ inline void make_early(FakeRegion& region, std::uint16_t servers) {
 }
 
 // Leaves a server's file as an earlier release wrote it.
-inline void strip_region_id(Database& disk) { disk.define("DROP TABLE log_header"); }
+inline void strip_region_id(Database& disk) { disk.define("DROP TABLE log_header; DROP TABLE askers"); }
 
 // The seconds that named servers lack. Time in which every server was off may be a gap besides.
 inline std::map<int, Second> of_servers(std::map<int, Second> gaps) {

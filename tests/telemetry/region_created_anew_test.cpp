@@ -38,7 +38,7 @@ class RegionCreatedAnewTest : public UsageTest {
     expect_exact_everywhere();
     for (std::uint16_t replica = 0; replica < 3; ++replica) {
       EXPECT_THAT(of_servers(gaps(report(replica))), IsEmpty());
-      EXPECT_LE(gaps(report(replica))[kUnknownServer], 12);  // Every server was off for 10 s.
+      EXPECT_LE(gaps(report(replica))[kUnknownServer], 10);  // Every server was off for 10 s.
       EXPECT_THAT(region.hub(replica).foreign_usage_holders(), IsEmpty());
     }
   }
@@ -93,6 +93,23 @@ TEST_F(RegionCreatedAnewTest, NoGapIsLeftIfTheServersWereBackAtOnce) {
   region.adopt(lost);
   expect_whole_bills();
   EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+TEST_F(RegionCreatedAnewTest, WordOfAPeersRunWaitsUntilThatPeersRecordsAreAdopted) {
+  region.stop(kS1);
+  region.run(5s);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.cut_link(kS1, replica, true);
+  region.start(kS1);
+  region.run(5s);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.cut_link(kS1, replica, false);
+  create_anew();
+  start();
+  region.cut_off(kS1, true);
+  region.adopt(lost);
+  region.run(5s);
+  region.cut_off(kS1, false);
+  region.adopt(lost);
+  expect_whole_bills();
 }
 
 TEST_F(RegionCreatedAnewTest, ExplainShowsTheOldSecondsOnlyOnceTheyAreAdopted) {

@@ -33,7 +33,8 @@ class StayingServerTest : public UsageTest, public testing::WithParamInterface<b
     region.run(70s);
     expect_exact_everywhere();
     EXPECT_THAT(of_servers(gaps(report())), IsEmpty());
-    EXPECT_LE(gaps(report())[kUnknownServer], books_were_lost ? 3 : 0);
+    // An early region begins 3 s into its first interval, and no record shows that.
+    EXPECT_EQ(gaps(report())[kUnknownServer], books_were_lost && GetParam() ? 3 : 0);
     EXPECT_THAT(region.foreign_usage().kept_aside, IsEmpty());
   }
 };

@@ -1,9 +1,11 @@
 // A server moves to a region whose id tells it nothing: one that 0.2.0 created, or a clone of its own.
 #include "support/known_issue.h"
-#include "telemetry/usage_fixture.h"
+#include "telemetry/origin_fixture.h"
 
 namespace tidegate::telemetry {
 namespace {
+
+using testing::SizeIs;
 
 class UnknownOriginTest : public UsageTest {
  protected:
@@ -21,20 +23,52 @@ class UnknownOriginTest : public UsageTest {
     other.start(kS1);
   }
 
+  std::uint64_t billed(const std::string& group) {
+    return ingress(other.usage(0, {.name = group}).value().report).total_bytes;
+  }
+
   FakeRegion other{2, 3, /*seed=*/99};
 };
 
 // Both servers end a statement as the interval ends, so the books seem to have been reading this log.
-TEST_F(UnknownOriginTest, KnownIssueALogWithoutAnIdIsNotTakenForItsNamesakes) {
+TEST_F(UnknownOriginTest, ALogWithoutAnIdIsNotTakenForItsNamesakes) {
   region.run(400s);
   other.run(400s);
-  region.disk(kS1).define("DROP TABLE log_header");  // As an earlier release left it.
+  strip_region_id(region.disk(kS1));
   other.set_witness(kS1, consensus::kEarlyRegion);
   replace_its_namesake();
   other.run(20s);
-  const std::uint64_t bytes = ingress(other.usage(0, {.name = "globex"}).value().report).total_bytes;
-  ASSERT_LE(bytes, region.forwarded(kAcme) / 4) << "it bills no more than its own records";
-  known_issue::fails("moved-server-bills-stranger", [&] { EXPECT_EQ(bytes, 0); });
+  EXPECT_EQ(billed("globex"), 0);
+  EXPECT_THAT(other.foreign_usage().kept_aside, SizeIs(1));
+}
+
+TEST_F(UnknownOriginTest, NorWithoutAWitnessRecordWhereTheSumsAreHigher) {
+  region.set_condition(kS1, {.lease_state = LeaseState::kAlone});  // So it states no roster, like 0.3.0.
+  other.offer(server_id(0), passing(kAcme, 5000));
+  region.run(700s);
+  other.run(700s);
+  other.stop_traffic();
+  strip_region_id(region.disk(kS1));
+  replace_its_namesake();
+  other.run(20s);
+  EXPECT_EQ(billed("globex"), other.forwarded(kAcme));
+}
+
+// Nothing that 0.3.0 stored tells these two apart.
+TEST_F(UnknownOriginTest, KnownIssueNorIfThatReleaseRanTheNamesakeToo) {
+  region.set_condition(kS1, {.lease_state = LeaseState::kAlone});
+  for (const NodeId server : {server_id(0), kS1})
+    other.set_condition(server, {.lease_state = LeaseState::kAlone});
+  other.offer(server_id(0), passing(kAcme, 5000));
+  region.run(700s);
+  other.run(700s);
+  other.stop_traffic();
+  strip_region_id(region.disk(kS1));
+  replace_its_namesake();
+  other.run(20s);
+  ASSERT_LE(billed("globex"), other.forwarded(kAcme) + 105'000) << "only what follows the namesake's usage";
+  known_issue::fails("moved-server-bills-stranger",
+                     [&] { EXPECT_EQ(billed("globex"), other.forwarded(kAcme)); });
 }
 
 TEST_F(UnknownOriginTest, RecordsAheadOfTheClockAreKeptWhileNoMajoritySaysWhoseTheyAre) {
@@ -48,18 +82,47 @@ TEST_F(UnknownOriginTest, RecordsAheadOfTheClockAreKeptWhileNoMajoritySaysWhoseT
   EXPECT_GE(other.foreign_usage().kept_aside.at(0).bytes, 4'500'000);
 }
 
-TEST_F(UnknownOriginTest, KnownIssueACloneDoesNotBillTheRecordsOfItsOriginal) {
-  for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1}) other.wipe(node);
-  other.set_id(region.id());
-  for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1}) other.start(node);
-  other.name({1, "acme"});
-  region.run(400s);
-  other.run(400s);
+class CloneTest : public UnknownOriginTest {
+ protected:
+  CloneTest() {
+    for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1}) other.wipe(node);
+    other.set_id(region.id());
+    for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1}) other.start(node);
+    other.name({1, "acme"});
+    region.run(400s);
+    other.run(400s);
+  }
+};
+
+TEST_F(CloneTest, DoesNotBillTheRecordsOfItsOriginalUntilTheyAreAdopted) {
+  replace_its_namesake();
+  for (int start = 0; start < 2; ++start) {
+    other.run(20s);
+    other.stop(kS1);
+    other.start(kS1);
+  }
+  other.offer(kS1, passing(kAcme, 7));
+  other.run(20s);
+  other.stop_traffic();
+  other.run(3s);
+  EXPECT_EQ(billed("acme"), other.forwarded(kAcme));
+  const KeptAside kept = other.foreign_usage().kept_aside.at(0);
+  EXPECT_GE(kept.bytes, 400'000);
+  other.adopt(kept.region);
+  other.run(10s);
+  EXPECT_GE(billed("acme"), other.forwarded(kAcme) + 100'000);
+}
+
+// The server then sees the same as if its own allocators had gone back to images.
+TEST_F(CloneTest, KnownIssueNorIfItsAllocatorsStartedAfterTheServerLeft) {
+  for (const NodeId replica : {kA0, kA1, kA2}) {
+    other.kill(replica);
+    other.start(replica);
+  }
   replace_its_namesake();
   other.run(20s);
-  const std::uint64_t bytes = ingress(other.usage(0, {.name = "acme"}).value().report).total_bytes;
-  ASSERT_LE(bytes, region.forwarded(kAcme) / 4) << "it bills no more than its own records";
-  known_issue::fails("clone-shares-its-id", [&] { EXPECT_EQ(bytes, 0); });
+  ASSERT_LE(billed("acme"), region.forwarded(kAcme) / 4) << "it bills no more than its own records";
+  known_issue::fails("clone-shares-its-id", [&] { EXPECT_EQ(billed("acme"), 0); });
 }
 
 }  // namespace

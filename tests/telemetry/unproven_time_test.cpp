@@ -1,5 +1,4 @@
 // Time of which a book knows nothing is a gap, and time that it can prove whole is none.
-#include "support/known_issue.h"
 #include "telemetry/origin_fixture.h"
 
 namespace tidegate::telemetry {
@@ -242,6 +241,11 @@ class EarlierRegionTest : public UsageTest {
         .report;
   }
 
+  std::map<int, Second> gaps_before_founding(std::uint16_t replica) {
+    const Span first{FakeRegion::kStart, FakeRegion::kStart + kInterval};
+    return gaps(region.usage(replica, {.name = "acme"}, first).value().report);
+  }
+
   Serial first_given = 0;
 };
 
@@ -280,7 +284,7 @@ TEST_F(EarlierRegionTest, ThatTimeLowersNoPercentileAndIsNoGapForANewGroup) {
   }
 }
 
-TEST_F(EarlierRegionTest, KnownIssueAReplicaThatMissesADiscardKeepsNoGapForIt) {
+TEST_F(EarlierRegionTest, AReplicaThatMissesADiscardKeepsNoGapForIt) {
   const consensus::RegionId lost = region.id();
   create_anew(/*servers_survive=*/true);
   region.name({1, "acme"});
@@ -291,12 +295,23 @@ TEST_F(EarlierRegionTest, KnownIssueAReplicaThatMissesADiscardKeepsNoGapForIt) {
   region.wipe(kS1);
   start_the_rest();
   region.run(70s);
-  const auto before_founding = [&] {
-    return gaps(
-        region.usage(2, {.name = "acme"}, {FakeRegion::kStart, FakeRegion::kStart + kInterval})->report);
-  };
-  EXPECT_THAT(before_founding(), Each(testing::Key(1))) << "only that server's time is marked";
-  known_issue::fails("missed-discard-leaves-false-gap", [&] { EXPECT_THAT(before_founding(), IsEmpty()); });
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(gaps_before_founding(replica), IsEmpty());
+}
+
+TEST_F(EarlierRegionTest, NorDoesItIfTheServerHasLeft) {
+  const consensus::RegionId lost = region.id();
+  create_anew(/*servers_survive=*/true);
+  region.name({1, "acme"});
+  region.kill(kA2);
+  region.discard(lost);
+  region.drain(kS1);
+  region.run(3s);
+  region.remove_server(kS1);
+  region.wipe(kS1);
+  region.start(kA2);
+  region.run(10s);
+  EXPECT_THAT(gaps_before_founding(2), IsEmpty());
 }
 
 }  // namespace

@@ -44,7 +44,8 @@ ForeignUsage::Done with_dates(const Calendar& calendar, ForeignUsage::Done done)
 
 }  // namespace
 
-Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain)
+Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain,
+         std::int64_t most_spare_bytes)
     : self_(self),
       database_(database),
       outbox_(outbox),
@@ -55,7 +56,7 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
       region_ids_(database, seed),
       foreign_usage_(database, book_, gatherer_),
       bookkeeper_(book_, region_ids_, outbox),
-      reconciler_(book_, gatherer_),
+      reconciler_(book_, gatherer_, most_spare_bytes),
       holdings_(self, reconciler_, gatherer_),
       strandings_(database),
       members_(database),
@@ -68,7 +69,8 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
 }
 
 void Hub::set_region(const Region& region, consensus::RegionId id) {
-  region_ids_.set_region(id);
+  region_ids_.set_region(id, region.level);
+  foreign_usage_.set_level(region.level);
   level_ = region.level;
   servers_.clear();
   peers_.clear();
@@ -125,12 +127,14 @@ void Hub::note_strandings(Instant now, std::span<const Stranding> strandings) {
 void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
   survive(complain_, [&] {
     if (message.has_question()) {
-      if (from.role == Role::kServer && !message.question().has_time()) return;
+      if (from.role == Role::kServer && !message.question().has_time() && !message.question().has_interval())
+        return;
       wire::Answer reply = answer(now, message.question());
       // Only replicas wait for those, and the list may name the whole roster.
-      if (from.role == Role::kServer) reply.mutable_time()->clear_latecomers();
+      if (from.role == Role::kServer && reply.has_time()) reply.mutable_time()->clear_latecomers();
       send_answer(outbox_, from, message.call(), std::move(reply));
     } else if (message.call() != 0) {
+      survive(complain_, [&] { foreign_usage_.learn(message.answer().inventory()); });
       gatherer_.receive(now, from, message);
       region_ids_.learn(message.answer().inventory());
     } else if (from.role == Role::kServer && message.answer().has_running_since()) {
@@ -153,8 +157,10 @@ wire::Answer Hub::answer(Instant now, const wire::Question& question) {
   if (question.has_detail()) return strandings_.answer(question.detail());
   if (question.has_holder()) return members_.answer(question.holder());
   wire::Answer answer = reconciler_.answer(question);
-  if (answer.has_inventory()) region_ids_.add_to(*answer.mutable_inventory());
-  if (answer.has_inventory() && level_ < kSecondLevel) answer.mutable_inventory()->clear_sightings();
+  if (!answer.has_inventory()) return answer;
+  region_ids_.add_to(*answer.mutable_inventory());
+  foreign_usage_.add_to(*answer.mutable_inventory());
+  if (level_ < kSecondLevel) answer.mutable_inventory()->clear_sightings();
   return answer;
 }
 

@@ -48,7 +48,8 @@ class Hub {
   using Done = std::function<void(absl::StatusOr<Result>)>;
 
   // Throws StorageError. No other call does.
-  Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain);
+  Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain,
+      std::int64_t most_spare_bytes = kMostSpareBytes);
 
   void set_region(const Region& region, consensus::RegionId id = consensus::kUnknownRegion);
   void set_silent(std::set<NodeId> nodes) { silent_ = std::move(nodes); }
@@ -125,7 +126,7 @@ class Hub {
   [[nodiscard]] Span earlier_region(Serial first_given);
   [[nodiscard]] Span unfollowed(Instant now, Second horizon);
   [[nodiscard]] absl::Status choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page);
-  [[nodiscard]] Inquiry ask_for_previews(const UsageQuery& query) const;
+  [[nodiscard]] Inquiry ask_for_previews(Instant now, const UsageQuery& query);
   [[nodiscard]] bool learn_tenures(const Answers& answers, UsageQuery& query);
   [[nodiscard]] bool lacks_names(const Answers& heard);
   void check_not_behind(Instant now, const Answers& heard, std::function<void(absl::Status)> then);

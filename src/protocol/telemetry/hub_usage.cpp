@@ -47,7 +47,8 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
   UsageQuery query{.span = {interval_of(span.from), interval_of(span.until + kInterval - 1)},
                    .horizon = horizon_at(now),
                    .last_given = subject.last_given,
-                   .undecided = foreign_usage_.undecided(),
+                   .undecided = book_.undecided(),
+                   .lost_aside = foreign_usage_.lost(),
                    .calendar = clock_.calendar()};
   for (const NodeId server : servers_) query.roster.insert(server.index);
   UsagePage page;
@@ -59,7 +60,7 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
   });
   if (!chosen.ok() && !absl::IsNotFound(chosen)) return done(chosen);
 
-  Inquiry inquiry = query.groups.empty() ? Inquiry{} : ask_for_previews(query);
+  Inquiry inquiry = query.groups.empty() ? Inquiry{} : ask_for_previews(now, query);
   for (const NodeId peer : peers_) {
     // That leaves only the tenures and the count of names.
     if (!silent_.contains(peer))
@@ -131,6 +132,7 @@ void Hub::check_not_behind(Instant now, const Answers& heard, std::function<void
     has_missed_names = book_.has_missed_names();
   });
   if (all && !may_lack_names) return then(absl::OkStatus());
+  if (!majority && !book_.known_roster().leads_to(roster_)) return then(missed_servers());
   for (const NodeId server : servers_) {
     if (majority) break;
     const auto account = book_.accounts().find(server.index);
@@ -185,7 +187,7 @@ absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, 
   return absl::OkStatus();
 }
 
-Inquiry Hub::ask_for_previews(const UsageQuery& query) const {
+Inquiry Hub::ask_for_previews(Instant now, const UsageQuery& query) {
   const KeyRange keys = query.keys();
   const Span span = query.calendar.seconds_of(query.span);
   Inquiry inquiry{.optional = silent_};
@@ -199,7 +201,7 @@ Inquiry Hub::ask_for_previews(const UsageQuery& query) const {
     question.set_until(span.until);
     question.set_first_key(keys.first);
     question.set_last_key(keys.last);
-    region_ids_.add_to(question);
+    region_ids_.add_to(now, question);
   }
   return inquiry;
 }

@@ -72,7 +72,8 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       clock_(self, gatherer_),
       log_(database),
       statements_(log_),
-      origin_(database, log_, statements_),
+      origin_(self, database, log_, statements_),
+      twins_(database),
       announcer_(self, outbox),
       random_(seed) {
   clock_.set_recorded_until(statements_.until());
@@ -85,6 +86,7 @@ void Recorder::save(bool durably) {
   survive(complain_, [&] {
     origin_.save();
     if (durably) database_.flush();
+    twins_.save();
     clock_.calendar().save(database_);
   });
 }
@@ -113,8 +115,13 @@ void Recorder::set_region(const Region& region, consensus::RegionId of_table,
   announcer_.set_region(region);
 }
 
+void Recorder::forget_last_region() {
+  inherited_until_ = 0;
+  twins_.forget();
+}
+
 void Recorder::follow_origin() {
-  if (origin_.has_moved()) inherited_until_ = 0;
+  if (origin_.has_moved()) forget_last_region();
   if (resumed_ && origin_.has_moved()) origin_.begin_new_log(running_since_);
   if (!origin_.is_saved()) save(/*durably=*/false);
 }
@@ -181,8 +188,10 @@ Second Recorder::booked_by_majority() const {
 
 void Recorder::note_sighting(Instant now, NodeId peer, Second second) {
   if (second == kThisSecond && clock_.is_set()) second = clock_.second_at(now);
-  if (peer.role == Role::kServer && second != kThisSecond && std::exchange(sighted_[peer], second) != second)
-    statements_.note_sighting(peer.index, second);
+  if (peer.role != Role::kServer || second == kThisSecond || std::exchange(sighted_[peer], second) == second)
+    return;
+  statements_.note_sighting(peer.index, second);
+  if (stopped_ == false) announcer_.greet(now, peer, statements_.until() - 1);
 }
 
 Instant Recorder::resumes_at() const {

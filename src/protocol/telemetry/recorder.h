@@ -7,6 +7,7 @@
 
 #include "telemetry/billing/recovery/origin.h"
 #include "telemetry/billing/recovery/run_announcer.h"
+#include "telemetry/billing/recovery/twins.h"
 #include "telemetry/billing/statement_writer.h"
 #include "telemetry/clock/region_clock.h"
 #include "telemetry/pending_samples.h"
@@ -60,7 +61,9 @@ class Recorder {
  private:
   [[nodiscard]] Instant resumes_at() const;
   void resume(Instant now);
+  void check_origin(Instant now, NodeId replica, const wire::Question::Statements& question);
   void follow_origin();
+  void forget_last_region();
   void drop_records_from(Second second);
   [[nodiscard]] Second sampled_until() const { return statements_.until() - (owes_remainder_ ? 1 : 0); }
   void avoid_booked_second(NodeId replica);
@@ -91,6 +94,7 @@ class Recorder {
   ServerLog log_;
   StatementWriter statements_;
   Origin origin_;
+  TwinCheck twins_;
   RunAnnouncer announcer_;
   std::minstd_rand random_;
   std::uint64_t roster_version_ = 0;

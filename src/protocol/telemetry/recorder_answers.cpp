@@ -10,6 +10,11 @@
 #include "telemetry/recorder.h"
 
 namespace tidegate::telemetry {
+namespace {
+
+constexpr Duration kIntervalTimeout = 3s;  // The answer has every group's sums.
+
+}  // namespace
 
 wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& question) {
   if (question.has_time()) return clock_.answer(now);
@@ -19,8 +24,7 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   if (question.has_inventory()) return server_inventory(roster_version_, newest_serial_);
   if (question.has_decision()) return decide(now, from, question.decision());
   if (!question.has_statements()) return {};
-  origin_.note_question(from, question.statements());
-  follow_origin();
+  check_origin(now, from, question.statements());
   if (!resumed_) {
     if (!question.statements().preview())
       booked_at_start_ = std::max<Second>(booked_at_start_.value_or(0), question.statements().after());
@@ -30,9 +34,28 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
   wire::Answer list = statements_for(from, question.statements());
   if (question.statements().preview() || !list.has_statements()) return list;
   avoid_booked_second(from);
+  if (booked_by_majority() > running_since_) announcer_.note_booked(running_since_);
   list.mutable_statements()->set_urgent(booked_until_[from] < owed_until_ &&
                                         !list.statements().statements().empty());
   return list;
+}
+
+void Recorder::check_origin(Instant now, NodeId replica, const wire::Question::Statements& question) {
+  if (const std::optional<Second> start = origin_.note_question(replica, question)) {
+    Inquiry inquiry{.timeout = kIntervalTimeout, .repeat_after = kIntervalTimeout};
+    inquiry.questions[replica].mutable_interval()->set_start(*start);
+    gatherer_.ask(now, std::move(inquiry), [this, until = question.after()](Instant, const Answers& answers) {
+      for (const auto& [book, heard] : answers)
+        survive(complain_, [&] { origin_.note_book(book, until, heard.answer.interval()); });
+      follow_origin();
+    });
+  }
+  follow_origin();
+  if (!resumed_ || !origin_.may_state_to(replica)) return;
+  if (!twins_.shows_twin(replica, question, {clock_.second_at(now), clock_.wall_time(now) / 1s})) return;
+  origin_.leave_twin(running_since_);
+  forget_last_region();
+  save(/*durably=*/true);
 }
 
 // A stop on another disk may have stated this run's first second, and no book takes a second twice. The run

@@ -25,7 +25,7 @@ void Bookkeeper::tick(Instant now, Second second) {
   if (roster_.servers().empty()) return;
 
   book_.set_roster(roster_, second);
-  ask(server_id(roster_.servers(static_cast<int>(turn_++ % count))));
+  ask(now, server_id(roster_.servers(static_cast<int>(turn_++ % count))));
 }
 
 void Bookkeeper::receive(Instant now, NodeId server, const wire::Answer& answer) {
@@ -39,15 +39,15 @@ void Bookkeeper::receive(Instant now, NodeId server, const wire::Answer& answer)
   Hurry& last = hurries_[server];
   if (last.after == booked_until(server) && now < last.at + kRepeatGap) return;
   last = {booked_until(server), now};
-  ask(server);
+  ask(now, server);
 }
 
-void Bookkeeper::ask(NodeId server) {
+void Bookkeeper::ask(Instant now, NodeId server) {
   wire::Envelope envelope;
   wire::Question::Statements& question =
       *envelope.mutable_telemetry()->mutable_question()->mutable_statements();
   question.set_after(booked_until(server));
-  region_ids_.add_to(question);
+  region_ids_.add_to(now, question);
   outbox_.send(server, envelope);
 }
 

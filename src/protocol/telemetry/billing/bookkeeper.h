@@ -12,7 +12,7 @@ namespace tidegate::telemetry {
 // change of leader means nothing to it. Throws StorageError.
 class Bookkeeper {
  public:
-  Bookkeeper(UsageBook& book, const RegionIds& region_ids, Outbox& outbox)
+  Bookkeeper(UsageBook& book, RegionIds& region_ids, Outbox& outbox)
       : book_(book), region_ids_(region_ids), outbox_(outbox) {}
 
   void set_roster(wire::Roster roster);
@@ -23,12 +23,12 @@ class Bookkeeper {
   void receive(Instant now, NodeId server, const wire::Answer& answer);
 
  private:
-  void ask(NodeId server);
+  void ask(Instant now, NodeId server);
   [[nodiscard]] bool awaits_addition(NodeId server, const wire::Answer::Statements& list) const;
   [[nodiscard]] Second booked_until(NodeId server) const;
 
   UsageBook& book_;
-  const RegionIds& region_ids_;
+  RegionIds& region_ids_;
   Outbox& outbox_;
   wire::Roster roster_;
   struct Hurry {

@@ -10,6 +10,13 @@ Second ServerAccount::served_until() const {
   return removed == 0 ? std::numeric_limits<Second>::max() : std::max(last().until, removed);
 }
 
+Span ServerAccount::awaited_removal() const {
+  constexpr Second kLongestRemoval = 30;
+  constexpr Second kTimeToLearn = 2;  // For the other servers. Nor can a name that comes back forward sooner.
+  if (!last().drained || removed == 0 || removed > last().until + kLongestRemoval) return {};
+  return {last().until, removed + kTimeToLearn};
+}
+
 bool ServerAccount::admit(std::uint16_t server, const wire::Statement& statement, Coverage& coverage) {
   const bool overlaps = statement.from() < until;
   if (!is_well_formed(statement) || statement.until() <= until || (overlaps && !statement.idle()))

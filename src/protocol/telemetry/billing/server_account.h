@@ -31,6 +31,10 @@ struct ServerAccount {
   // For a server that is not in the roster: it forwarded nothing from this second on.
   [[nodiscard]] Second served_until() const;
 
+  // The moments in which a drained server was still in the roster. Empty if its removal was not seen soon, as
+  // it may then have left and come back meanwhile.
+  [[nodiscard]] Span awaited_removal() const;
+
   // Moves past the statement, and notes it in the coverage of its interval. False if it must not be added.
   bool admit(std::uint16_t server, const wire::Statement& statement, Coverage& coverage);
 

@@ -48,9 +48,9 @@ void SpareStatements::drop(Span starts) {
   database_.run("DELETE FROM spares WHERE start >= ? AND start < ?", starts.from, starts.until);
 }
 
-void SpareStatements::trim(std::int64_t most_bytes) {
+void SpareStatements::trim(const std::set<Second>& starts, std::int64_t most_bytes) {
   std::int64_t excess = database_.integer("SELECT sum(length(spare)) FROM spares") - most_bytes;
-  for (const Second start : intervals()) {
+  for (const Second start : starts) {
     if (excess <= 0) return;
     excess -= database_.integer("SELECT sum(length(spare)) FROM spares WHERE start = ?", start);
     drop({start, start + 1});

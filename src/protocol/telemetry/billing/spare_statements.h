@@ -23,8 +23,8 @@ class SpareStatements {
   [[nodiscard]] std::set<Second> intervals();
   void drop(Span starts);
 
-  // Drops the oldest intervals' until the rest fit.
-  void trim(std::int64_t most_bytes = kMostSpareBytes);
+  // Drops those of these intervals, the oldest first, until the rest fit.
+  void trim(const std::set<Second>& starts, std::int64_t most_bytes);
 
  private:
   Database& database_;

@@ -204,7 +204,7 @@ bool UsageBook::book(std::uint16_t server, const wire::Statement& statement,
   LostHistory lost = lost_;
   const bool is_new = admit(accounts[server], coverage_of(start));
   note_sightings(server, statement, coverage_of(start), sightings);
-  settle_sightings(sightings, accounts, coverage_of);
+  settle_sightings(sightings, accounts, undecided_, coverage_of);
   coverage_of(start).note_roster(statement);
   lost.note_statement(statement, accounts[server]);
 
@@ -397,7 +397,6 @@ void UsageBook::prune(Second now) {
   auto transaction = database_.begin();
   erase({0, now - kBookRetention});
   spares_.drop({0, now - kBookRetention});
-  spares_.trim();
   listed_.clear();
   database_.run("DELETE FROM name_checks WHERE serial IN (SELECT serial FROM deletions WHERE second < ?)",
                 now - kBookRetention);

@@ -85,6 +85,10 @@ class UsageBook {
   // The server had records from this second on, so each second since then that it does not state is a gap.
   void expect_statements_from(std::uint16_t server, Second from);
 
+  // For each server, the time whose usage it keeps aside until the operator decides. Bills show it as a gap.
+  void set_undecided(std::map<std::uint16_t, Span> spans) { undecided_ = std::move(spans); }
+  [[nodiscard]] const std::map<std::uint16_t, Span>& undecided() const { return undecided_; }
+
   // See telemetry/billing/recovery/sightings.h.
   void note_running(std::uint16_t server, Second second);
 
@@ -172,6 +176,7 @@ class UsageBook {
   LateStarts late_starts_;
   ServerAccounts accounts_;  // As committed.
   Sightings sightings_;      // Likewise.
+  std::map<std::uint16_t, Span> undecided_;
   std::set<Second> damaged_;
   std::set<Serial> damaged_names_;
   absl::flat_hash_set<Serial> listed_;  // Saves looking each group up again until the next pruning.

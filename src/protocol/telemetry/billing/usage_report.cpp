@@ -47,7 +47,7 @@ std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews
       note_sightings(server.index, statement, coverage_of(start), sightings);
     }
   }
-  settle_sightings(sightings, accounts, coverage_of);
+  settle_sightings(sightings, accounts, book.undecided(), coverage_of);
   return intervals;
 }
 
@@ -72,7 +72,9 @@ MissingSeconds owed_by_rosters(Span elapsed, const Coverage::Seconds& outdated, 
   const Coverage::Seconds past = seconds_of(elapsed, elapsed.from);
   MissingSeconds missing;
   for (const auto& [server, part] : coverage.parts()) {
-    Coverage::Seconds owed = part.listed & (accounts.contains(server) ? outdated : past) & ~part.covered();
+    Coverage::Seconds owed = part.listed & past & ~part.covered();
+    if (accounts.contains(server))
+      owed &= outdated & ~seconds_of(accounts.at(server).awaited_removal(), elapsed.from);
     if (owed.none()) continue;
     // Unless it was drained, nobody knows when it stopped, so it also owes the rest of the interval.
     Second last = elapsed.from + kInterval - 1;
@@ -105,6 +107,9 @@ MissingSeconds missing_from(Second start, const Coverage& coverage, const Server
     if (const Coverage::Seconds seconds = coverage.missing_seconds(server, owed); seconds.any())
       missing[server] |= seconds;
   }
+  for (const auto& [server, span] : query.lost_aside)
+    missing[server] |=
+        seconds_of(span, start) & seconds_of(elapsed, start) & ~coverage.part(server).covered();
   for (const auto& [server, part] : coverage.parts()) {
     if (part.doubted.any()) missing[server] |= part.doubted & seconds_of(elapsed, start);
   }
@@ -201,6 +206,7 @@ Second first_accounted(const UsageQuery& query, const ServerAccounts& accounts) 
 Span reported_span(UsageBook& book, const UsageQuery& query, const ServerAccounts& accounts) {
   Second began = first_accounted(query, accounts);
   for (const auto& [server, kept_aside] : query.undecided) began = std::min(began, kept_aside.from);
+  for (const auto& [server, lost] : query.lost_aside) began = std::min(began, lost.from);
   if (query.earlier_region.length() > 0) began = std::min(began, query.earlier_region.from);
   const Calendar& calendar = query.calendar;
   const Second today = calendar.date_of(query.horizon);

@@ -54,6 +54,7 @@ struct UsageQuery {
   std::set<std::uint16_t> roster;
   Serial last_given = 0;
   std::map<std::uint16_t, Span> undecided;  // By server: time whose usage it keeps aside, which is a gap.
+  std::multimap<std::uint16_t, Span> lost_aside;  // The same for usage that went with its disk.
   Span earlier_region;  // From when a region before this one may have billed its groups, up to the founding.
   Span unfollowed;      // Servers may have joined in this time without this replica's knowledge.
   Calendar calendar;

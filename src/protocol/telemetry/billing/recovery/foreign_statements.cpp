@@ -26,9 +26,10 @@ wire::ForeignUsage::Records summary_of(Database& database, consensus::RegionId r
        rows.next();) {
     const wire::Statement statement = statement_in(rows);
     records.set_from(std::min(records.from(), statement.from()));
-    records.set_until(std::max(records.until(), statement.until()));
+    if (!statement.idle()) records.set_until(std::max(records.until(), statement.until()));
     add_to(tallies, statement.tallies());
   }
+  records.set_until(std::max(records.until(), records.from()));  // All of them may be idle.
   for (const auto& [key, bytes] : tallies) records.set_bytes(records.bytes() + bytes);
   *records.mutable_largest() = to_wire(largest_of(tallies));
   return records;

@@ -43,15 +43,37 @@ bool mentions(const wire::ForeignUsage& summary, consensus::RegionId region) {
   return std::ranges::count(summary.kept_aside(), region, &wire::ForeignUsage::Records::region) > 0;
 }
 
+auto id_of(std::uint32_t server, const auto& records) {
+  return std::tuple(server, records.region(), records.from(), records.until());
+}
+
+wire::GoneRecords gone_records(NodeId server, const wire::ForeignUsage::Records& records, bool discarded) {
+  wire::GoneRecords gone;
+  gone.set_server(server.index);
+  gone.set_region(records.region());
+  gone.set_from(records.from());
+  gone.set_until(records.until());
+  gone.set_discarded(discarded);
+  return gone;
+}
+
 }  // namespace
 
 ForeignUsage::ForeignUsage(Database& database, UsageBook& book, Gatherer& gatherer)
     : database_(database), book_(book), gatherer_(gatherer) {
-  database_.define("CREATE TABLE IF NOT EXISTS foreign_usage (server INTEGER PRIMARY KEY, summary BLOB)");
+  database_.define(R"(
+    CREATE TABLE IF NOT EXISTS foreign_usage (server INTEGER PRIMARY KEY, summary BLOB);
+    CREATE TABLE IF NOT EXISTS gone_records (id INTEGER PRIMARY KEY, records BLOB);
+  )");
+  for (Rows rows = database_.query("SELECT records FROM gone_records ORDER BY id"); rows.next();) {
+    if (const auto gone = unseal<wire::GoneRecords>(rows.bytes(0)))
+      gone_[id_of(gone->server(), *gone)] = *gone;
+  }
   // A damaged row is replaced by the server's next answer.
   for (Rows rows = database_.query("SELECT server, summary FROM foreign_usage"); rows.next();)
     summaries_[server_id(rows.integer(0))] =
         unseal<wire::ForeignUsage>(rows.bytes(1)).value_or(wire::ForeignUsage{});
+  tell_book();
 }
 
 void ForeignUsage::note(NodeId server, const wire::ForeignUsage& summary) {
@@ -59,14 +81,48 @@ void ForeignUsage::note(NodeId server, const wire::ForeignUsage& summary) {
   wire::ForeignUsage kept = without_discarded(summary);
   const std::string serialized = kept.SerializeAsString();
   if (serialized == known.SerializeAsString()) return;
-  // Records that are gone, and were not discarded, have been adopted or were lost with the server's disk.
+  const bool has_adopted = summary.adopted_at() != 0 && summary.adopted_at() != known.adopted_at();
   for (const wire::ForeignUsage::Records& records : known.kept_aside()) {
-    if (!mentions(summary, records.region())) book_.expect_statements_from(server.index, records.from());
+    if (mentions(kept, records.region())) continue;
+    const bool discarded = mentions(summary, records.region());
+    // A disk that is lost may have had a discard, which only another replica can tell of.
+    if (discarded || (!has_adopted && level_ >= kSecondLevel)) {
+      note_gone(gone_records(server, records, discarded));
+    } else {
+      book_.expect_statements_from(server.index, records.from());
+    }
   }
   // In this order, a crash in between only makes it rewind once more.
-  if (summary.adopted_at() != 0 && summary.adopted_at() != known.adopted_at()) book_.rewind(server.index);
+  if (has_adopted) book_.rewind(server.index);
   database_.run("INSERT OR REPLACE INTO foreign_usage VALUES (?, ?)", server.index, Blob{seal(serialized)});
   known = std::move(kept);
+  tell_book();
+}
+
+void ForeignUsage::note_gone(const wire::GoneRecords& gone) {
+  if (gone.server() >= kMaxNodeIndex || gone.from() <= 0) return;
+  const auto known = gone_.find(id_of(gone.server(), gone));
+  if (known != gone_.end() && (known->second.discarded() || !gone.discarded())) return;
+  database_.run("INSERT INTO gone_records (records) VALUES (?)", Blob{seal(gone.SerializeAsString())});
+  gone_[id_of(gone.server(), gone)] = gone;
+  tell_book();
+}
+
+void ForeignUsage::add_to(wire::Answer::Inventory& inventory) const {
+  if (level_ < kSecondLevel) return;
+  for (const auto& [id, gone] : gone_) *inventory.add_gone_records() = gone;
+}
+
+void ForeignUsage::learn(const wire::Answer::Inventory& inventory) {
+  for (const wire::GoneRecords& gone : inventory.gone_records()) note_gone(gone);
+}
+
+std::multimap<std::uint16_t, Span> ForeignUsage::lost() const {
+  std::multimap<std::uint16_t, Span> spans;
+  for (const auto& [id, gone] : gone_) {
+    if (!gone.discarded()) spans.emplace(gone.server(), Span{gone.from(), gone.until()});
+  }
+  return spans;
 }
 
 ForeignUsage::Holders ForeignUsage::holders(const std::vector<NodeId>& servers) const {
@@ -93,15 +149,17 @@ std::vector<KeptAside> ForeignUsage::kept_aside(const std::vector<NodeId>& serve
   return entries;
 }
 
-std::map<std::uint16_t, Span> ForeignUsage::undecided() const {
+void ForeignUsage::tell_book() {
   std::map<std::uint16_t, Span> spans;
   for (const auto& [server, summary] : summaries_) {
     for (const wire::ForeignUsage::Records& records : summary.kept_aside()) {
+      const auto gone = gone_.find(id_of(server.index, records));
+      if (gone != gone_.end() && gone->second.discarded()) continue;
       Span& span = spans.try_emplace(server.index, Span{records.from(), records.until()}).first->second;
       span = {std::min(span.from, records.from()), std::max(span.until, records.until())};
     }
   }
-  return spans;
+  book_.set_undecided(std::move(spans));
 }
 
 // A decision that names no region changes nothing.

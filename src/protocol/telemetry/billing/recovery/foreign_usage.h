@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "consensus/old_disks/history.h"
@@ -49,8 +50,13 @@ class ForeignUsage {
   // Which of these servers keep each region's usage aside, as they last said.
   [[nodiscard]] Holders holders(const std::vector<NodeId>& servers) const;
 
-  // For each server, the time whose usage awaits a decision. Bills show it as a gap.
-  [[nodiscard]] std::map<std::uint16_t, Span> undecided() const;
+  // By server: the time of records that were kept aside, and went with its disk. Bills show it as a gap.
+  [[nodiscard]] std::multimap<std::uint16_t, Span> lost() const;
+
+  // From level 2, replicas tell each other what became of records, as one may have missed a discard.
+  void set_level(Level level) { level_ = level; }
+  void add_to(wire::Answer::Inventory& inventory) const;
+  void learn(const wire::Answer::Inventory& inventory);
 
   // These ask the servers, and call `done` within two seconds.
   void list(Instant now, const std::vector<NodeId>& servers, Done done);
@@ -58,6 +64,10 @@ class ForeignUsage {
               Done done);
 
  private:
+  using RecordsId = std::tuple<std::uint32_t, consensus::RegionId, Second, Second>;  // With server and span.
+
+  void tell_book();
+  void note_gone(const wire::GoneRecords& gone);
   [[nodiscard]] std::vector<KeptAside> kept_aside(const std::vector<NodeId>& servers);
   void ask(Instant now, const std::vector<NodeId>& servers, const wire::Question::Decision& decision,
            Done done);
@@ -66,6 +76,8 @@ class ForeignUsage {
   UsageBook& book_;
   Gatherer& gatherer_;
   std::map<NodeId, wire::ForeignUsage> summaries_;  // As stored.
+  std::map<RecordsId, wire::GoneRecords> gone_;     // Likewise.
+  Level level_ = kFirstLevel;
 };
 
 }  // namespace tidegate::telemetry

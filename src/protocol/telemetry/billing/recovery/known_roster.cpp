@@ -1,5 +1,7 @@
 #include "telemetry/billing/recovery/known_roster.h"
 
+#include <algorithm>
+
 #include "telemetry/storage/seal.h"
 
 namespace tidegate::telemetry {
@@ -19,6 +21,13 @@ KnownRoster::KnownRoster(Database& database) : database_(database) {
   followed_until_ = database_.integer("SELECT until FROM roster_followed");
   if (Rows rows = database_.query("SELECT roster FROM known_roster"); rows.next())
     known_ = unseal<wire::Roster>(rows.bytes(0)).value_or(wire::Roster{});
+}
+
+bool KnownRoster::leads_to(const wire::Roster& roster) const {
+  if (covers(roster.version())) return true;
+  std::vector<std::uint32_t> changed;
+  std::ranges::set_symmetric_difference(known_->servers(), roster.servers(), std::back_inserter(changed));
+  return changed.size() == roster.version() - version();
 }
 
 void KnownRoster::raise(const wire::Roster& roster) {

@@ -24,6 +24,10 @@ class KnownRoster {
   // Whether the roster of this version is the known one, or came before it.
   [[nodiscard]] bool covers(std::uint64_t other) const { return !known_ || other <= version(); }
 
+  // Whether it is, or differs by a server for each step of its version. Then none can have come and gone
+  // unseen.
+  [[nodiscard]] bool leads_to(const wire::Roster& roster) const;
+
   void raise(const wire::Roster& roster);
 
   // The book knows of every server that ran before this second. 0 until it has been told one.

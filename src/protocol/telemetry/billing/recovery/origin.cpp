@@ -12,6 +12,9 @@ using consensus::RegionId;
 
 bool names_one_region(RegionId id) { return id != kUnknownRegion && id != kEarlyRegion; }
 
+// No region draws such an id.
+RegionId id_of_twin(RegionId id) { return std::max(id & ~consensus::new_region_id(0), RegionId{4}); }
+
 bool has_bytes(StatementWriter& statements) {
   bool found = false;
   statements.visit_closed(0, [&](const wire::Statement& statement) {
@@ -21,10 +24,32 @@ bool has_bytes(StatementWriter& statements) {
   return found;
 }
 
+// Whether a book's last interval of this server can have come from this log. A namesake's shows by another
+// ending, by lower sums, or by rosters, which no release without ids has stated.
+bool agrees_with_log(const wire::Answer::Interval& booked, NodeId server, Second until, ServerLog& log) {
+  const Second start = interval_of(until - 1);
+  const Coverage coverage(booked.coverage());
+  const Coverage::Part part = coverage.part(server.index);
+  Tallies own;
+  bool ends_alike = false;
+  log.statements(start, [&](const wire::Statement& statement) {
+    const Coverage::Seconds seconds = seconds_of({statement.from(), statement.until()}, start);
+    if ((seconds & ~part.recorded).none()) add_to(own, statement.tallies());
+    ends_alike = (start + part.reached > until || statement.idle() || statement.stopped() == part.stopped) &&
+                 (!statement.leased().empty() || statement.idle() || (seconds & part.listed).none());
+    return statement.until() < until;
+  });
+  Tallies sums;
+  add_to(sums, booked.tallies());
+  return ends_alike &&
+         std::ranges::all_of(own, [&](const auto& tally) { return tally.second <= sums[tally.first]; });
+}
+
 }  // namespace
 
-Origin::Origin(Database& database, ServerLog& log, StatementWriter& statements)
-    : log_(log),
+Origin::Origin(NodeId self, Database& database, ServerLog& log, StatementWriter& statements)
+    : self_(self),
+      log_(log),
       statements_(statements),
       foreign_(database, log),
       stored_region_(log.region()),
@@ -44,21 +69,36 @@ void Origin::set_region(const Region& region, RegionId of_table, RegionId of_wit
   settle();
 }
 
-void Origin::note_question(NodeId replica, const wire::Question::Statements& question) {
-  if (question.region_ids().empty()) return;
+std::optional<Second> Origin::note_question(NodeId replica, const wire::Question::Statements& question) {
+  if (question.region_ids().empty()) return std::nullopt;
   Asker& asker = replicas_[replica];
   asker.region_ids = {question.region_ids().begin(), question.region_ids().end()};
-  if (!question.preview()) {
-    if (!names_one_region(region_) && has_been_read_by(asker, question.after())) takes_present_id_ = true;
-    asker.has_shown_book = true;
-  }
   settle();
+  if (question.preview()) return std::nullopt;
+  if (!asker.has_shown_book && may_have_been_read_by(asker, question.after()))
+    return interval_of(question.after() - 1);
+  asker.has_shown_book = true;
+  return std::nullopt;
 }
 
 // A book that has been reading this log stands exactly at the end of one of its statements.
-bool Origin::has_been_read_by(const Asker& asker, Second booked_until) {
-  return (region_ == kUnknownRegion || asker.region_ids.contains(region_)) &&
+bool Origin::may_have_been_read_by(const Asker& asker, Second booked_until) {
+  return !names_one_region(region_) && !takes_present_id_ &&
+         (region_ == kUnknownRegion || asker.region_ids.contains(region_)) &&
          log_.has_statement_ending_at(booked_until);
+}
+
+void Origin::note_book(NodeId replica, Second booked_until, const wire::Answer::Interval& booked) {
+  if (!names_one_region(region_) && agrees_with_log(booked, self_, booked_until, log_))
+    takes_present_id_ = true;
+  replicas_[replica].has_shown_book = true;
+  settle();
+}
+
+void Origin::leave_twin(Second running_since) {
+  region_ = id_of_twin(region_);
+  has_been_at_home_ = false;
+  begin_new_log(running_since);
 }
 
 void Origin::settle() {

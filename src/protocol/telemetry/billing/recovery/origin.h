@@ -22,13 +22,17 @@ namespace tidegate::telemetry {
 // missing too, or is the id that all early regions share, a book must show that it has been reading this log.
 class Origin {
  public:
-  // Throws StorageError, as do note_question(), save() and decide().
-  Origin(Database& database, ServerLog& log, StatementWriter& statements);
+  // Throws StorageError, as do note_question(), note_book(), save() and decide().
+  Origin(NodeId self, Database& database, ServerLog& log, StatementWriter& statements);
 
   // `of_table` is unknown until the server has a table. `of_witness` is from the disk, as the process found
   // it.
   void set_region(const Region& region, consensus::RegionId of_table, consensus::RegionId of_witness);
-  void note_question(NodeId replica, const wire::Question::Statements& question);
+
+  // If it returns an interval's start, ask that replica's book for the interval, and pass it to note_book().
+  [[nodiscard]] std::optional<Second> note_question(NodeId replica,
+                                                    const wire::Question::Statements& question);
+  void note_book(NodeId replica, Second booked_until, const wire::Answer::Interval& booked);
 
   [[nodiscard]] bool may_state_to(NodeId replica) const;
 
@@ -38,6 +42,9 @@ class Origin {
 
   // Call it once has_moved(). The old statements are withheld at once, even if the disk is full.
   void begin_new_log(Second running_since);
+
+  // The same for a log of another region with the same id. See twins.h.
+  void leave_twin(Second running_since);
 
   // Saves the log's id, then the closed statements, and then moves those of other regions aside.
   void save();
@@ -58,9 +65,10 @@ class Origin {
   };
 
   [[nodiscard]] consensus::RegionId present_region() const;  // Unknown, or an id that no other region has.
-  [[nodiscard]] bool has_been_read_by(const Asker& asker, Second booked_until);
+  [[nodiscard]] bool may_have_been_read_by(const Asker& asker, Second booked_until);
   void settle();
 
+  NodeId self_;
   ServerLog& log_;
   StatementWriter& statements_;
   ForeignStatements foreign_;

@@ -81,18 +81,19 @@ void Reconciler::begin_round(Instant now, Second second) {
   digests_.clear();
   for (const Second start : book_.spares().intervals()) digests_[start];
   if (!is_whole()) copied_.clear();
-  const bool thorough = now >= next_thorough_round_;
+  is_thorough_ = now >= next_thorough_round_;
   // Two books can hold as many names, and not the same.
   const bool names = wants_names_ || book_.stand_ins_made() != stand_ins_seen_;
   wants_names_ = false;
   stand_ins_seen_ = book_.stand_ins_made();
   round_began_ = now;
   for (const NodeId peer : peers_) {
-    Visit visit{.peer = peer, .inventory_from = thorough || !copied_.contains(peer) ? 0 : second - kRecent};
+    Visit visit{.peer = peer,
+                .inventory_from = is_thorough_ || !copied_.contains(peer) ? 0 : second - kRecent};
     if (names || !copied_.contains(peer)) visit.names_after = 0;
     visits_.push_back(visit);
   }
-  if (thorough) next_thorough_round_ = now + kThoroughInterval;
+  if (is_thorough_) next_thorough_round_ = now + kThoroughInterval;
   book_.prune(book_.expiry_clock(second));
 }
 
@@ -161,12 +162,17 @@ void Reconciler::found() {
   book_.mark_whole();
 }
 
+// Any two majorities have a book in common. So of two books that differ, one still has its spares.
 void Reconciler::drop_shared_spares() {
+  std::set<Second> held_by_most;
   for (const auto& [start, theirs] : digests_) {
     const std::int64_t ours = book_.digest(start);
     const auto agrees = [&](NodeId peer) { return theirs.contains(peer) && theirs.at(peer) == ours; };
-    if (std::ranges::all_of(peers_, agrees)) book_.spares().drop({start, start + 1});
+    const auto agreeing = std::ranges::count_if(peers_, agrees);
+    if (agreeing == std::ssize(peers_)) book_.spares().drop({start, start + 1});
+    if (agreeing >= (std::ssize(peers_) + 1) / 2) held_by_most.insert(start);
   }
+  if (is_thorough_) book_.spares().trim(held_by_most, most_spare_bytes_);
 }
 
 // If the servers have recorded nothing from before this book was opened, no other book holds more.

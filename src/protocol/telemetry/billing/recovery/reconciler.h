@@ -16,7 +16,8 @@ namespace tidegate::telemetry {
 // StorageError, after which it starts again.
 class Reconciler {
  public:
-  Reconciler(UsageBook& book, Gatherer& gatherer) : book_(book), gatherer_(gatherer) {}
+  Reconciler(UsageBook& book, Gatherer& gatherer, std::int64_t most_spare_bytes)
+      : book_(book), gatherer_(gatherer), most_spare_bytes_(most_spare_bytes) {}
 
   void set_region(std::vector<NodeId> peers, wire::Roster roster);
   void tick(Instant now, Second second);
@@ -66,6 +67,7 @@ class Reconciler {
 
   UsageBook& book_;
   Gatherer& gatherer_;
+  std::int64_t most_spare_bytes_;
   std::vector<NodeId> peers_;
   wire::Roster roster_;
   std::map<std::uint16_t, Span> late_starts_;  // Those that every peer so far in this round has booked.
@@ -77,7 +79,8 @@ class Reconciler {
   std::map<NodeId, Instant> unmerged_since_;
   std::deque<Visit> visits_;  // What remains of this round. The first is under way.
   bool in_round_ = false;
-  bool vouched_ = false;  // A whole book has been copied in this round.
+  bool is_thorough_ = false;  // This round looks at the whole book.
+  bool vouched_ = false;      // A whole book has been copied in this round.
   bool wants_names_ = false;
   std::uint64_t stand_ins_seen_ = 0;
   Instant round_began_ = kLongAgo;

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "base/region.h"
+#include "base/time.h"
 #include "consensus/old_disks/history.h"
 #include "telemetry/storage/database.h"
 #include "wire/telemetry.pb.h"
@@ -17,10 +19,13 @@ class RegionIds {
  public:
   RegionIds(Database& database, std::uint64_t seed);
 
-  void set_region(consensus::RegionId id) { region_ = id; }
+  void set_region(consensus::RegionId id, Level level) {
+    region_ = id;
+    level_ = level;
+  }
 
-  // Adds nothing while the replica does not know its region.
-  void add_to(wire::Question::Statements& question) const;
+  // Adds no id while the replica does not know its region. It also names this process: see twins.h.
+  void add_to(Instant now, wire::Question::Statements& question);
 
   // Replicas exchange their books' ids with their inventories.
   void add_to(wire::Answer::Inventory& inventory) const;
@@ -30,6 +35,9 @@ class RegionIds {
   void store(consensus::RegionId id);
 
   Database& database_;
+  std::uint32_t process_;
+  Instant started_ = kNever;
+  Level level_ = kFirstLevel;
   consensus::RegionId region_ = consensus::kUnknownRegion;
   std::set<consensus::RegionId> of_books_;
 };

@@ -1,6 +1,7 @@
 #include "telemetry/billing/recovery/run_announcer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "telemetry/gatherer.h"
 
@@ -36,6 +37,7 @@ bool is_word_of_unbilled_second(const wire::Answer& answer) {
 }
 
 void RunAnnouncer::set_region(const Region& region) {
+  level_ = region.level;
   peers_.clear();
   replicas_.clear();
   for (const RosterEntry& server : region.servers) {
@@ -48,6 +50,17 @@ void RunAnnouncer::tell_peers(Second running_since) {
   for (std::size_t told = 0; told < std::min(kPeersToldAtOnce, peers_.size()); ++told)
     send_answer(outbox_, peers_[(self_.index + peers_told_++) % peers_.size()], 0,
                 word_of_run(running_since));
+}
+
+void RunAnnouncer::note_booked(Second running_since) {
+  if (level_ >= kSecondLevel && !std::exchange(is_booked_, true)) tell_peers(running_since);
+}
+
+// A greeting looks like word of a start, so two servers must not go on answering each other.
+void RunAnnouncer::greet(Instant now, NodeId peer, Second recorded) {
+  if (!is_booked_ || (greeted_.contains(peer) && now < greeted_.at(peer) + kLongestGap)) return;
+  greeted_[peer] = now;
+  send_answer(outbox_, peer, 0, word_of_run(recorded));
 }
 
 Instant RunAnnouncer::keep_telling(Instant now) {

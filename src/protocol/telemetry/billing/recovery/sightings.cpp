@@ -38,11 +38,13 @@ void note_sightings(std::uint16_t server, const wire::Statement& statement, cons
 }
 
 void settle_sightings(Sightings& sightings, ServerAccounts& accounts,
+                      const std::map<std::uint16_t, Span>& undecided,
                       const std::function<Coverage&(Second start)>& coverage_of) {
   std::erase_if(sightings, [&](const auto& sighting) {
     const auto& [server, second] = sighting;
     const auto account = accounts.find(server);
     if (account == accounts.end() || account->second.until <= second) return false;
+    if (undecided.contains(server) && undecided.at(server).contains(second)) return false;
     doubt_run(server, second, account->second, coverage_of);
     return true;
   });

@@ -19,8 +19,9 @@ void note_sightings(std::uint16_t server, const wire::Statement& statement, cons
                     Sightings& sightings);
 
 // Takes out those that their servers' statements have gone past. If such a second was not recorded, a run was
-// lost, and it may have lasted into the next second that was.
+// lost, and it may have lasted into the next second that was. A second whose records are `undecided` waits.
 void settle_sightings(Sightings& sightings, ServerAccounts& accounts,
+                      const std::map<std::uint16_t, Span>& undecided,
                       const std::function<Coverage&(Second start)>& coverage_of);
 
 }  // namespace tidegate::telemetry

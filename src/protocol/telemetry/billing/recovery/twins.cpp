@@ -1,0 +1,50 @@
+#include "telemetry/billing/recovery/twins.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "telemetry/clock/region_clock.h"
+
+namespace tidegate::telemetry {
+
+TwinCheck::TwinCheck(Database& database) : database_(database) {
+  database_.define(
+      "CREATE TABLE IF NOT EXISTS askers (replica INTEGER PRIMARY KEY, process INTEGER, second INTEGER, wall "
+      "INTEGER)");
+  for (Rows rows = database_.query("SELECT * FROM askers"); rows.next();) {
+    askers_[allocator_id(rows.integer(0))] = {.process = static_cast<std::uint32_t>(rows.integer(1)),
+                                              .asked = {rows.integer(2), rows.integer(3)},
+                                              .is_inherited = true};
+  }
+}
+
+bool TwinCheck::shows_twin(NodeId replica, const wire::Question::Statements& question, Times now) {
+  if (question.process() == 0) return false;
+  const Asker last = std::exchange(askers_[replica], {.process = question.process(), .asked = now});
+  is_saved_ = false;
+  // Less what the clocks' rates and readings can differ by.
+  const Second age = question.process_age() - question.process_age() / 100 - kMostRecordedAhead;
+  const auto was_running = [age](Second then, Second present) {
+    return then <= present && present - then < age;
+  };
+  return last.is_inherited && last.process != question.process() &&
+         std::ranges::equal(last.asked, now, was_running);
+}
+
+void TwinCheck::forget() {
+  askers_.clear();
+  is_saved_ = false;
+}
+
+void TwinCheck::save() {
+  if (is_saved_) return;
+  auto transaction = database_.begin();
+  database_.run("DELETE FROM askers");
+  for (const auto& [replica, asker] : askers_)
+    database_.run("INSERT INTO askers VALUES (?, ?, ?, ?)", replica.index, asker.process, asker.asked[0],
+                  asker.asked[1]);
+  transaction.commit();
+  is_saved_ = true;
+}
+
+}  // namespace tidegate::telemetry
