@@ -331,6 +331,11 @@ A model that wrote none of them read each changed line of an existing test, judg
 | `test_nor_does_a_silent_neighbour_*` | It avoids drops, rightly for its exact bill. But nothing checked the cap on such a link with drops | `test_nor_does_one_that_drops_packets_there` checks the cap in the old scene. That scene's bill need only have a gap, and its excess has no bound |
 | XDP's expected failure for refused frames | Another trigger, as the old one is mended. Nothing checked the old scene's bill | `test_bills_exactly_when_a_driver_stops_taking_frames` is the old test, and passes |
 | `StandingPolicy.ThatWasWithdrawnDoesNotComeBack*` | It trims the server's record before the restart | `StandingPolicy.NorIfTheServersRecordIsWhole` plays the old scene, and passes |
+| `MissedServerTest.AReplicaThatMissedItsRemovalToo*` | A bill with a gap, in place of no bill | The old test is back. A replica without a majority refuses again |
+| `LostServersTest.TrustedImagesNeedProof*` | Its replicas took their old roster for current | The old test is back. The change had hidden [a false gap](bugs/drain-before-a-recovery-leaves-a-gap.md) |
+| `MovedServerTest.ItsTimeOffIsNoPart*` | Its check held only after a discard | The time off is no gap before the discard either: at most 105 s, where there were 1,200. The old count of intervals cannot hold then, as the run that is kept aside must be listed |
+| `RegionCreatedAnewTest.*`, `StayingServerTest.*` | They allowed up to 12 and 3 s of `unknown` | The 10 s in which no server ran, and an exact figure |
+| `LostRunTest`'s `restart_as_the_second_ends()`, `AbsenceTest.AGroupThatNoReplicaCanName*` | Each scene hung on a clock's error of under 1 ms, which new messages drew anew | The first restarts 10 ms sooner, so always within the second. The other compares with the bytes forwarded, not with 30,000 |
 
 ### Looser, and left so
 
@@ -338,9 +343,6 @@ A model that wrote none of them read each changed line of an existing test, judg
 | --- | --- | --- |
 | `BatchedReads.AreNotQueuedLikeTrains` | The 99th percentile of 20 s, not 3 | It still catches its bug: 47 to 57 ms without the line with `batch_bytes()`, and 18 with it. The old form fails, at 70 ms, and on 0.4.0 in 7 seeds of 12. **But the longest wait has grown**: 79, 68 and 80 ms, where 0.4.0's first 3 s have 33, 63 and 30. The new limit of 120 ms lets that pass |
 | The second checker's `safe share floor in trains` | Seconds of 63 to 90% give exit 0, not 1 | It is now an expected failure with a bound, and a poor mean still fails. It excuses any cap with trains, not only a thin share |
-| `MissedServerTest.AReplicaThatMissedItsRemovalToo*` | A bill with a gap, in place of no bill | The old form fails. The gap must name that server alone, and cover its 100 s |
-| `LostServersTest.TrustedImagesNeedProof*` | Its replicas take their old roster for current | The same checks. Without that line it fails, as an interval that was whole gets a gap |
-| `MovedServerTest.ItsTimeOffIsNoPart*` | Its check holds only after a discard | The old form fails. Usage that is kept aside is now a gap by design. The bytes must still be exact |
 | `test_a_small_region_takes_no_kernel_memory_*` | 4.3 MB for each processor, not 1.4 | A cost of fixes, which the manual and the changelog state |
 | Random schedules, and the fixtures of unit tests | Four seeds in five, and the fixtures, play level 2 | The same checks, but each level gets only part of the seeds |
 
