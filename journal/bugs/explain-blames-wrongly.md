@@ -30,6 +30,7 @@ A server that did not know the time held those beyond its limit on memory. `Thin
 | 1.4% too many offered bytes after stalls of forwarding threads, in an answer that called itself complete ([finding 35](../independent-check.md)) | The estimate for a full socket. In a rerun with 0.7% too many, the bytes that the servers had read matched the sender's. A server shares the losses of all its sockets among all its groups, and where the cap had no room they read as `over_cap` | The kernel does not say whose packets it lost, so the figure stays an estimate. The answer now says so, with the reason `estimated`. `ExplainTest.SaysWhoseFullSocket*` |
 | An independent tester switched shadow mode under a flood: "the cap had room for 1.25 MB" | That second's two lines were added, and the real drops then read as forwarded | Such a second keeps only its real drops. `ExplainTest.RealDropsInTheSecond*` |
 | A drop that was the provider's fault at one end read `other_cap` at the other, as that review (by a model) noted | Only the sum of the refusing cap's lines shows whose fault it was | `explain` also explains the named groups, and shares out their causes second by second (`telemetry/explain/other_ends`). That costs a second round of questions, for up to 20 groups. `OtherEnds.*`, `Blame.WithoutAMajorityASender*` |
+| Rates and events still said `other_cap` there | A sweep closed each cap's sum before it had the other's | It keeps the sums with such drops to its end, and shares out the causes as `explain` does, by the one other group that refused most. `OtherEnds.RatesAndEventsSaySoToo` |
 
 ## Open
 
@@ -37,6 +38,6 @@ No fix was tried for these.
 
 | what is wrong | why | test |
 | --- | --- | --- |
-| Rates and events still say `other_cap` at the other end, and so does `explain` for a shadow group | A sweep closes each cap's sum before it has the other's. A shadow group's real drops are told from the others by their cause | `OtherEnds.KnownIssue*` |
+| A shadow group's drops at the other end always read `other_cap` | Its real drops are told from the others by their cause | none |
 | Rates, metrics and the page's totals call a burst `over_cap`, and `explain` does from 94% of the cap | The first three judge one second alone. `explain` has sixteenths of a second | `BurstTest.KnownIssue*` |
 | A group's offered bytes include its part of a full socket's loss, even if none of those packets was its own. The answer is marked as an estimate | The kernel gives only a count | `ExplainTest.KnownIssue*` |

@@ -16,4 +16,8 @@ An allocator that was only cut off must not call the others dead. So it drops it
 
 **Cost.** Each surviving allocator asks the servers for their drops once a second during an outage, and holds up to 20,000 events.
 
-**What stays open.** The events are held in memory, so they are lost if no allocator runs throughout. `Events.KnownIssue*` shows it. `explain` still has the drops.
+**If no allocator ran throughout,** the held events were lost with its memory. The first allocator to lead after its start now sweeps the seconds since its book's last entry, for up to five minutes back, and reports the episodes that the log lacks (`Events.SoItIsIfNoReplicaRanThroughout`, `Conditions.SecondsThatNobody*`).
+
+**Held episodes were dropped** once the new leader had reported a later one of the same cap, as the tester of clients (a model) found. Now only one that overlaps a logged episode is dropped, and the others wait until the open one has ended (`HeldConditions.GiveWay*`).
+
+For anything older, `explain` still has the drops.

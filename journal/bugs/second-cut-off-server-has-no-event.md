@@ -10,4 +10,7 @@
 
 **Test.** `Conditions.SoDoesWhatASecondOneDropped*`.
 
-**Cost.** One more sweep of those seconds for each return. A cap that has had a later event of the same kind still gets none for the earlier drops.
+**Cost.** One more sweep of those seconds for each return.
+
+**Two more had one cause:** only the last second of each condition was kept. A cap that had had a later event got none for the earlier drops. And the tester of clients (a model) found that three episodes of 2 s on an unheard server became one of 42 s.
+Revisits now collect whole episodes, and report each that the log lacks, once no other of that cap and kind is open (`Conditions.EachOfItsEpisodes*`). They no longer go at one a second.

@@ -4,7 +4,6 @@
 
 #include "http/raw_client.h"
 #include "monitor/watched_cluster.h"
-#include "support/known_issue.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -221,20 +220,37 @@ TEST_F(Events, WhatHappensWithoutAMajorityIsToldAfterwards) {
   EXPECT_TRUE(comes({{"kind", "provider_drops"}, {"group", "acme"}}));
 }
 
-TEST_F(Events, KnownIssueSoItIsIfNoReplicaRanThroughout) {
+TEST_F(Events, SoItIsIfNoReplicaRanThroughout) {
   fault({"kill", "a0 a1 a2"});
   auto flood = flow(0, 20);
   std::this_thread::sleep_for(3s);
   flood.reset();
   std::this_thread::sleep_for(10s);
   fault({"start", "a0 a1 a2"});
-  ASSERT_TRUE(wait_until(
-      kPatience, [&] { return get("/v1/explain/acme")["ingress"]["dropped_below_cap"]["bytes"] > 0; }));
-  ASSERT_TRUE(set_cap(Rate{20'000'000}));
-  let_seconds_end();
-  const std::string events = page_from(0).dump();
-  known_issue::fails("no-events-without-a-majority",
-                     [&] { EXPECT_THAT(events, testing::HasSubstr("provider_drops")); });
+  EXPECT_TRUE(comes({{"kind", "provider_drops"}, {"group", "acme"}}));
+}
+
+TEST_F(Events, SoIsWhatHappensWhileTheLeaderCannotSave) {
+  const std::string follower = get("/v1/status")["leader"] == "a1" ? "a2" : "a1";
+  cursor = page_from(0, {{"last", "0"}})["next"];
+  fault({"kill", follower + " s1 s2"});
+  std::this_thread::sleep_for(4s);
+  fault({"start", follower});
+  EXPECT_TRUE(comes({{"kind", "allocator_down"}, {"node", follower}}));
+}
+
+TEST_F(Events, AnotherReplicaWatchesForALeaderThatCannotOpenItsFile) {
+  fault({"stop", "a0 a1 a2"});
+  for (const std::uint16_t index : {0, 1}) {
+    const std::filesystem::path file = layout.disk(allocator_id(index)) / "telemetry.db";
+    std::filesystem::remove(file);
+    std::filesystem::create_directory(file);
+  }
+  fault({"start", "a0 a1"});
+  ASSERT_TRUE(wait_until(kPatience, [&] { return get("/v1/status")["leader"].is_string(); }));
+  fault({"start", "a2"});
+  const auto flood = flow(0, 20);
+  EXPECT_TRUE(comes({{"kind", "cap_full"}, {"group", "acme"}}));
 }
 
 }  // namespace

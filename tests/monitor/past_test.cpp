@@ -77,6 +77,24 @@ TEST_F(Past, ShowsThemRightAfterAChangeToo) {
   }
 }
 
+TEST_F(Past, AReplicaThatWasPausedDatesAChangeAsTheOthersDo) {
+  let_seconds_end();
+  fault({"pause", "a2"});
+  run({"group", "set", "acme", "--cap", "20Mbps", "--wait"});
+  sleep_for(4s);
+  fault({"resume", "a2"});
+  const auto changes_at = [&](std::size_t replica) {
+    return get("/v1/explain/acme", {}, replica)["changes"];
+  };
+  ASSERT_TRUE(wait_until(
+      kPatience, [&] { return get("/v1/explain/acme", {}, 2)["ingress"]["current_cap"] == 20'000'000; }));
+  let_seconds_end();
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    const json own = changes_at(2);
+    return !own.empty() && (own == changes_at(0) || own == changes_at(1));
+  })) << changes_at(2);
+}
+
 TEST_F(Past, TheMomentInAnAnswerNamesTheSamePeriodLater) {
   sleep_for(2s);
   json first = get("/v1/explain/acme", {{"at", "2s"}, {"window", "60"}});

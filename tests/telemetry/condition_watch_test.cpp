@@ -123,6 +123,34 @@ TEST_F(Conditions, SoDoesWhatASecondOneDroppedThatIsBackLater) {
   EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-4", "g2+1", "g2-4"));
 }
 
+TEST_F(Conditions, EachOfItsEpisodesGetsEventsThoughTheCapHasHadALaterOne) {
+  missing = running = {server_id(0)};
+  pass(40);
+  pass(2, {full(1)});
+  pass(20);
+  missing.clear();
+  pass(1);
+  while (const std::optional<Second> past = watch.second_to_revisit()) {
+    Rates rates{.second = *past};
+    if (*past % 20 == 2 && *past < 60) rates.caps.push_back(full(1));
+    watch.revisit(rates);
+  }
+  pass(2 * kEasesAfter);
+  EXPECT_THAT(logged(), ElementsAre("g1+41", "g1-43", "g1+2", "g1-3", "g1+22", "g1-23"));
+}
+
+TEST_F(Conditions, SecondsThatNobodyMayHaveWatchedGetOnlyTheEventsThatTheyLack) {
+  pass(2, {full(1)});
+  pass(20);
+  watch = {};
+  watch.note_unwatched({1, 5});
+  pass(1);
+  while (const std::optional<Second> past = watch.second_to_revisit())
+    watch.revisit({.second = *past, .caps = {full(1), full(2)}});
+  pass(kEasesAfter);
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-3", "g2+1", "g2-5"));
+}
+
 TEST_F(Conditions, AReportThatIsLostIsMadeAgainAndOneThatIsLateIsIgnored) {
   const wire::Observations late = look({full(1)}).value();
   pass(30);
@@ -197,6 +225,10 @@ TEST_F(HeldConditions, GiveWayToWhatTheNewLeaderHasReported) {
   pass(1, {full(1)});
   save();
   EXPECT_THAT(logged(), ElementsAre("g1+23", "g2+1", "g2-3"));
+  EXPECT_TRUE(held.has_waiting(log, region));
+  pass(kEasesAfter);
+  save();
+  EXPECT_THAT(logged(), ElementsAre("g1+23", "g2+1", "g2-3", "g1-24", "g1+1", "g1-3"));
 }
 
 TEST_F(HeldConditions, AreOfNoUseIfALeaderMissedTheirReplica) {

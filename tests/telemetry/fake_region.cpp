@@ -125,7 +125,14 @@ void FakeRegion::kill(NodeId id) {
 }
 
 void FakeRegion::stop(NodeId server) {
-  sample(nodes_.at(server), true);
+  Node& node = nodes_.at(server);
+  sample(node, true);
+  if (const Instant filed = node.recorder->files_by(local(node)); filed > local(node)) {
+    node.paused = true;  // So that it takes no more samples.
+    run(filed - local(node));
+    node.paused = false;
+    node.recorder->tick(local(node));
+  }
   kill(server);
 }
 

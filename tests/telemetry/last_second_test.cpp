@@ -78,5 +78,35 @@ TEST_F(LastSecondTest, ACrashBeforeTheyAreStatedIsAGapInThatInterval) {
   EXPECT_THAT(report().intervals.at(0).gaps, ElementsAre(Gap{1, 1}));
 }
 
+// Each stop states a second in advance.
+TEST_F(UsageTest, QuickRestartsMoveNoBytesIntoTheNextInterval) {
+  region.name({2, "late"});
+  run_into_next_interval(-2);
+  region.run(100ms);
+  region.offer(kS1, passing(kLate, 700));
+  for (int restart = 0; restart < 5; ++restart) {
+    region.stop(kS1);
+    region.start(kS1);
+    region.run(100ms);
+  }
+  region.run(1500ms);
+  region.stop_traffic(kS1);
+  region.run(10s);
+  const UsageReport usage = region.usage(0, {.name = "late"}).value().report;
+  EXPECT_THAT(ingress(usage).bytes, ElementsAre(6 * 700, 0));
+  EXPECT_THAT(gaps(usage), IsEmpty());
+}
+
+TEST_F(UsageTest, NorDoManyLoseAny) {
+  for (int restart = 0; restart < 15; ++restart) {
+    region.stop(kS1);
+    region.start(kS1);
+    region.run(100ms);
+  }
+  region.run(10s);
+  expect_exact_everywhere();
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tidegate::telemetry

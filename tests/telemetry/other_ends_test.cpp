@@ -1,7 +1,6 @@
 // Drops whose cause one cap's own records do not show.
 #include <gmock/gmock.h>
 
-#include "support/known_issue.h"
 #include "telemetry/fake_region.h"
 
 namespace tidegate::telemetry {
@@ -42,13 +41,14 @@ TEST_F(OtherEnds, OnlyAsFarAsThisCapHadRoom) {
   EXPECT_EQ(sent_in(send(90, 50)).dropped_below_cap(), 30 * kPercent);
 }
 
-TEST_F(OtherEnds, KnownIssueRatesAndEventsSaySoToo) {
+TEST_F(OtherEnds, RatesAndEventsSaySoToo) {
   send(90, 100);
   const RatePage page = region.rates(0, {.order = RateOrder::kSerial, .limit = 2});
   const CapRate& sent = page.groups.at(0).directions[1];
   ASSERT_EQ(sent.dropped, 70 * kPercent);
   ASSERT_EQ(page.groups.at(1).directions[0].dropped_below_cap, sent.dropped);
-  known_issue::fails("explain-blames-wrongly", [&] { EXPECT_EQ(sent.dropped_below_cap, sent.dropped); });
+  EXPECT_EQ(sent.dropped_below_cap, sent.dropped);
+  EXPECT_EQ(region.losing_caps(page.second).caps.at(0), sent);
 }
 
 }  // namespace

@@ -65,6 +65,19 @@ TEST(Rates, SoDoSecondsThatShareOneLateSample) {
         << second - first;
 }
 
+TEST(Rates, AListingAlsoNamesAServerThatStoodStill) {
+  FakeRegion region(2, 3);
+  region.run(5s + 400ms);
+  const Second second = region.now() + 1;
+  region.set_condition(server_id(1), {.stalled = true});
+  region.pause(server_id(1), true);
+  region.run(3s);
+  region.pause(server_id(1), false);
+  region.run(2s);
+  EXPECT_THAT(region.rates(0, {}, second).missing, ElementsAre(server_id(1)));
+  EXPECT_THAT(region.losing_caps(second).missing, ElementsAre());
+}
+
 TEST(Rates, PagesFromAnyReplicaListEachGroupOnceThoughRatesChange) {
   FakeRegion region(3, 3);
   region.run(5s);

@@ -64,7 +64,7 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
       rates_([this](Instant now, Second second, Swept done) {
         sweep(now, gatherer_, {second, servers_, silent_}, std::move(done));
       }) {
-  clock_.set_recorded_until(book_.booked_until());
+  clock_.set_recorded_until(booked_at_start_);
   clock_.calendar().load(database);
 }
 

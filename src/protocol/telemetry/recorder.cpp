@@ -178,6 +178,11 @@ bool Recorder::may_exit() const {
   return booked_until_.empty() || (resumed_ && booked_by_majority() >= owed_until_);
 }
 
+Instant Recorder::files_by(Instant now) const {
+  const bool is_worth_it = resumes_at() < now + 2s && !pending_samples_->end_an_idle_run();
+  return is_worth_it ? resumes_at() : kLongAgo;
+}
+
 Second Recorder::booked_by_majority() const {
   std::vector<Second> ends;
   ends.reserve(booked_until_.size());
@@ -214,7 +219,7 @@ void Recorder::resume(Instant now) {
   if (statements_.until() > clock_.second_at(now) + kMostRecordedAhead) drop_records_from(from);
   statements_.resume(std::max(from, statements_.until()));
   running_since_ = statements_.until();
-  owes_remainder_ = from < running_since_ && running_since_ % kInterval == 0;
+  owes_remainder_ = from < interval_of(running_since_);
   follow_origin();
   save(/*durably=*/false);
   for (PendingSamples::Held& held : pending_samples_->take()) file(held.taken, std::move(held.sample));
@@ -282,7 +287,9 @@ void Recorder::record(Instant taken, Sample sample) {
   }
   std::erase_if(sample.lines, [](const Line& line) { return serial_of(line.key) == 0; });  // Just deleted.
   if (std::exchange(owes_remainder_, false)) {
-    statements_.add_remainder(statements_.until() - 1, sample.lines, sample.is_doubtful());
+    // A book takes one remainder for each second, so each of several quick restarts names another.
+    const Second second = interval_of(statements_.until()) - 1 - statements_.until() % kInterval;
+    statements_.add_remainder(second, sample.lines, sample.is_doubtful() || statements_.has_remainder());
     if (!sample.stopping) return;
     sample = {.condition = sample.condition, .stopping = true};
   }

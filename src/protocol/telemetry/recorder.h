@@ -58,6 +58,10 @@ class Recorder {
   // Whether there is no point in waiting after a planned stop: a majority has booked it, or it knows of none.
   [[nodiscard]] bool may_exit() const;
 
+  // After many quick restarts, bytes wait for the clock to reach the records. A stop should wait until this
+  // time.
+  [[nodiscard]] Instant files_by(Instant now) const;
+
  private:
   [[nodiscard]] Instant resumes_at() const;
   void resume(Instant now);
@@ -65,7 +69,9 @@ class Recorder {
   void follow_origin();
   void forget_last_region();
   void drop_records_from(Second second);
-  [[nodiscard]] Second sampled_until() const { return statements_.until() - (owes_remainder_ ? 1 : 0); }
+  [[nodiscard]] Second sampled_until() const {
+    return owes_remainder_ ? interval_of(statements_.until()) - 1 : statements_.until();
+  }
   void avoid_booked_second(NodeId replica);
   void file(Instant taken, Sample held);
   void carry_over(Sample sample);
@@ -104,7 +110,7 @@ class Recorder {
       statements_.until();  // Where the last process's record ends. 0 if that is another region's.
   Leftover leftover_;
   bool resumed_ = false;
-  // It started in an interval's last second, which was stated already. Its first sample belongs to that
+  // It started in an interval whose last second was stated already. Its first sample belongs to that
   // interval.
   bool owes_remainder_ = false;
   std::optional<Second> booked_at_start_;  // The furthest of the books that asked before it resumed.

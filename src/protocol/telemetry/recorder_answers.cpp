@@ -66,7 +66,7 @@ void Recorder::avoid_booked_second(NodeId replica) {
   const Second booked = running_since_++;
   if (statements_.until() < running_since_) {
     statements_.skip_to(running_since_);
-    owes_remainder_ = running_since_ % kInterval == 0;
+    owes_remainder_ = owes_remainder_ || running_since_ % kInterval == 0;
   }
   // Bytes that it has stated for that second stay a gap: a book that lacks the stop may take them, so they
   // cannot be sent again. A book that asks after another may just have copied this run's own second.

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <limits>
 #include <mutex>
 #include <optional>
@@ -34,6 +35,8 @@ using telemetry::Second;
 
 constexpr Duration kLookInterval = 100ms;
 constexpr std::chrono::seconds kRatesTimeout{40};  // Adding up millions of lines takes seconds.
+constexpr Duration kLongestLag = 2s;               // Of a replica that dates a change by when it sees it.
+constexpr Duration kStuckAfter = 10s;
 constexpr Duration kBriefCopying = 5s;  // A new region's books take a moment, which is nothing to report.
 
 absl::StatusOr<std::optional<telemetry::Serial>> serial_parameter(const http::Fields& query,
@@ -86,9 +89,11 @@ class AllocatorMonitor final : public Monitor {
     std::vector<std::string> problems = foreign_usage_problems_;
     if (!reported_copying_.empty())
       problems.push_back(fmt::format("copying usage: {}", fmt::join(reported_copying_, " ")));
-    if (!reported_failing_.empty())
-      problems.push_back(
-          fmt::format("cannot keep usage, see the log: {}", fmt::join(reported_failing_, " ")));
+    const bool is_stuck = local_now() > turned_at_.load() + kStuckAfter;
+    const std::vector<std::string> failing =
+        is_stuck ? std::vector{to_string(thread_.host().self)} : reported_failing_;
+    if (!failing.empty())
+      problems.push_back(fmt::format("cannot keep usage, see the log: {}", fmt::join(failing, " ")));
     return problems;
   }
 
@@ -302,6 +307,7 @@ class AllocatorMonitor final : public Monitor {
   }
 
   Instant turn(Instant now) {
+    turned_at_ = now;
     const Instant deadline = keeper_.tick(now);
     if (keeper_.core() != nullptr && std::exchange(has_old_disk_, false)) keeper_.core()->note_old_disk();
     if (now < next_look_) return std::min(deadline, next_look_);
@@ -334,8 +340,11 @@ class AllocatorMonitor final : public Monitor {
       // A replica that has just started has heard from nobody yet.
       if (seen.at - started_ > 3s) hub->set_silent(silent_nodes(seen.fleet));
       const std::int64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-      if (seen.events && is_in_step(seen))
+      if (seen.view && sees_changes_late(seen, unix_ms)) groups_.note_late_view();
+      if (seen.events && is_in_step(seen)) {
+        in_step_at_ = seen.at;
         hub->note_in_step(seen.at, fresh_roster_steps(*seen.events, unix_ms));
+      }
       hub->note_strandings(seen.at, seen.strandings);
       groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub, seen.events);
       if (seen.events) observer_.watch(seen, *hub);
@@ -343,6 +352,12 @@ class AllocatorMonitor final : public Monitor {
     publish_holdings(seen.at, seen.fleet);
     publish_foreign_usage();
     seen_ = std::move(seen);
+  }
+
+  [[nodiscard]] bool sees_changes_late(const Look& seen, std::int64_t unix_ms) const {
+    if (seen.at < (seen.leads ? seen_.at : in_step_at_) + kLongestLag) return false;
+    return !seen.events || unix_ms_of_change_after(*seen.events, groups_.version()).value_or(unix_ms) <
+                               unix_ms - kLongestLag / 1ms;
   }
 
   void submit(const wire::Command& command, const std::function<void()>& done) {
@@ -400,6 +415,8 @@ class AllocatorMonitor final : public Monitor {
   Look seen_{.at = kLongAgo};
   Instant started_ = local_now();
   Instant next_look_ = kLongAgo;
+  Instant in_step_at_ = kLongAgo;
+  std::atomic<Instant> turned_at_ = local_now();
 
   GroupWatch groups_;  // For the file that the keeper opened last.
   std::uint64_t openings_ = 0;

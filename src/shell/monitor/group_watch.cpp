@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <utility>
 
 #include "config/events/change_events.h"
 #include "config/state/members.h"
@@ -129,6 +130,7 @@ bool GroupWatch::tell_changes(Instant now, const ConfigView& view, telemetry::Hu
   const bool named = name_some(fresh, hub);
   if (named) unnamed_.merge(fresh);
   const std::vector last(std::make_move_iterator(changes.begin()), std::make_move_iterator(changes.end()));
+  if (std::exchange(is_late_, false) && !last.empty()) hub.begin_member_changes(now, view.version);
   following_ = following_ && named && hub.note_member_changes(now, view.version, last);
   return named;
 }

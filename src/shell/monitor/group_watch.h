@@ -24,6 +24,9 @@ class GroupWatch {
   void observe(Instant now, std::optional<ConfigView> view, bool serving, telemetry::Hub& hub,
                const std::optional<EventLog>& events = std::nullopt);
 
+  // The changes in the next view were made some time ago, so other replicas know better when.
+  void note_late_view() { is_late_ = true; }
+
   // How many groups the hub has yet to be told the names of. Each observe() tells it some.
   [[nodiscard]] std::size_t unnamed() const { return unnamed_.size(); }
   [[nodiscard]] std::optional<std::string> untold_name(telemetry::Serial serial) const;
@@ -49,6 +52,7 @@ class GroupWatch {
   telemetry::Serial last_serial_ = 0;
   telemetry::Serial first_serial_ = 0;
   bool following_ = false;  // The hub has every change of membership since it was told that the log begins.
+  bool is_late_ = false;
   Instant next_sweep_ = kLongAgo;
 };
 

@@ -17,6 +17,8 @@ constexpr Duration kReportGap = 250ms;
 // A replica that has just started or woken has yet to hear from the others.
 constexpr Duration kSettlingTime = 1500ms;
 
+constexpr Duration kMuteLeaderPatience = 3s;
+
 // A new leader also looks at the seconds before its election, though not at any whose conditions may have
 // ended already.
 constexpr Second kLookBack = telemetry::kEasesAfter - 2;
@@ -51,11 +53,11 @@ std::map<NodeId, bool> nodes_down(const FleetStatus& fleet, const Region& region
   return down;
 }
 
-// Those that may be forwarding, and can record it.
+// Those that may be forwarding.
 std::set<NodeId> running_servers(const FleetStatus& fleet) {
   std::set<NodeId> running;
   for (const FleetServer& server : fleet.servers) {
-    if (is_heard(server.last_heard) ? !server.disk_fails : !is_down(fleet, server)) running.insert(server.id);
+    if (!is_down(fleet, server)) running.insert(server.id);
   }
   return running;
 }
@@ -76,62 +78,84 @@ struct Observer::Term {
   Instant called_at = kLongAgo;
   Instant settled_at = kNever;
   Second next_second = 0;
-  bool may_revisit = false;       // Once after each new second.
+  Instant next_news = kLongAgo;
   Instant next_sweep = kLongAgo;  // kNever while one is under way.
 };
 
 void Observer::watch(const Look& seen, telemetry::Hub& hub) {
   const Instant now = seen.at;
+  const bool is_on_duty = stands_in(seen, hub) || seen.leads;
   const bool saves = (seen.leads || is_in_step(seen)) && can_save(seen.fleet);
-  if (outage_ && saves && now >= *next_report_) submit_held(seen);
-  if (!seen.leads && (seen.fleet.leader || (!term_ && !sees_outage(seen.fleet)))) return rest();
+  if (saves) submit_held(seen, is_on_duty);
+  if (!is_on_duty && is_in_step(seen)) has_been_watched_ = true;
+  if (!is_on_duty && (seen.fleet.leader || (!term_ && !sees_outage(seen.fleet)))) return rest();
   if (!term_) term_ = std::make_shared<Term>();
   if (now > std::exchange(term_->called_at, now) + kSettlingTime / 2) term_->settled_at = now + kSettlingTime;
   if (!hub.clock().can_be_read()) return;
   // A second later than need be, for servers that are late.
-  look_at_caps(now, hub.clock().second_at(now) - 1, seen.fleet, hub);
-  if (saves) {
-    if (!outage_ && now >= *next_report_) submit(now, news_for(*seen.events, seen, hub));
+  const Second horizon = hub.clock().second_at(now) - 1;
+  if (is_on_duty && !std::exchange(has_been_watched_, true) && hub.booked_at_start() != 0) {
+    const Second oldest = horizon - static_cast<Second>(telemetry::kMostSecondsRevisited);
+    term_->watch.note_unwatched({std::max(hub.booked_at_start() - kLookBack, oldest), horizon - kLookBack});
+  }
+  look_at_caps(now, horizon, seen.fleet, hub);
+  if (is_on_duty && (saves || is_in_step(seen))) {
+    hold_news(seen, hub);
   } else if (sees_outage(seen.fleet)) {
     hold_news(seen, hub);
+    note_outage(seen);
   }
+  if (saves) submit_held(seen, is_on_duty);
 }
 
-std::optional<wire::Observations> Observer::news_for(const EventLog& log, const Look& seen,
-                                                     telemetry::Hub& hub) {
-  term_->watch.see_nodes(hub.clock().second_at(seen.at), seen.at >= term_->settled_at
-                                                             ? nodes_down(seen.fleet, seen.region, log)
-                                                             : std::map<NodeId, bool>{});
-  auto report = term_->watch.report(seen.at, log, std::bind_front(&telemetry::Hub::name_of, &hub));
-  if (!report) return report;
-  for (wire::Event& event : *report->mutable_events())
-    event.set_unix_ms(hub.clock().calendar().date_of(event.unix_ms() / 1000) * 1000);
-  return report;
+// A leader whose telemetry file is stuck, or cannot be opened, watches nothing. The first other replica does.
+bool Observer::stands_in(const Look& seen, const telemetry::Hub& hub) {
+  const telemetry::Holdings holdings = hub.holdings();
+  const std::optional<NodeId> leader = seen.fleet.leader;
+  const bool is_mute = leader && holdings.contains(*leader) && holdings.at(*leader).silent;
+  leader_mute_since_ = is_mute ? std::min(leader_mute_since_, seen.at) : kNever;
+  const auto first = std::ranges::find_if(holdings, [](const auto& entry) { return !entry.second.silent; });
+  return leader_mute_since_ < seen.at - kMuteLeaderPatience && first->first == seen.fleet.self;
 }
 
 void Observer::hold_news(const Look& seen, telemetry::Hub& hub) {
-  if (!outage_) outage_.emplace(Outage{telemetry::HeldEvents(*seen.events), seen.at});
+  if (seen.at < term_->next_news || (held_ && !held_->events.has_room())) return;
+  term_->next_news = seen.at + kReportGap;
+  if (!held_) held_.emplace(Held{telemetry::HeldEvents(*seen.events)});
+  const EventLog& log = held_->events.draft();
+  term_->watch.see_nodes(hub.clock().second_at(seen.at), seen.at >= term_->settled_at
+                                                             ? nodes_down(seen.fleet, seen.region, log)
+                                                             : std::map<NodeId, bool>{});
+  const auto report = term_->watch.report(seen.at, log, std::bind_front(&telemetry::Hub::name_of, &hub),
+                                          hub.clock().calendar().present_shift());
+  if (report) held_->events.hold(*report, seen.region);
+}
+
+void Observer::note_outage(const Look& seen) {
+  if (!held_) return;
+  held_->outage_began = std::min(held_->outage_began, seen.at);
   const auto heard = std::ranges::count_if(seen.fleet.servers, is_heard, &FleetServer::last_heard);
-  outage_->is_the_regions |=
-      2 * heard > std::ssize(seen.fleet.servers) || seen.at - outage_->began > kLookBack * 1s;
-  if (!outage_->events.has_room()) return;
-  if (const auto report = news_for(outage_->events.draft(), seen, hub))
-    outage_->events.hold(*report, seen.region);
+  held_->is_the_regions |=
+      2 * heard > std::ssize(seen.fleet.servers) || seen.at - held_->outage_began > kLookBack * 1s;
 }
 
-void Observer::submit_held(const Look& seen) {
-  std::optional<wire::Observations> report;
-  if (outage_->is_the_regions && !outage_->events.was_cut_off(seen.fleet.self, *seen.events))
-    report = outage_->events.next_report(*seen.events, seen.region);
-  report ? submit(seen.at, report) : outage_.reset();
-}
-
-void Observer::submit(Instant now, const std::optional<wire::Observations>& report) {
-  *next_report_ = report ? kNever : now + kReportGap;
-  if (!report) return;
+void Observer::submit_held(const Look& seen, bool is_on_duty) {
+  if (!held_ || seen.at < *next_report_) return;
+  const bool was_misled =
+      held_->outage_began != kNever &&
+      (!held_->is_the_regions || held_->events.was_cut_off(seen.fleet.self, *seen.events));
+  if (was_misled) return held_.reset();
+  const std::optional<wire::Observations> report = held_->events.next_report(*seen.events, seen.region);
+  if (!report) {
+    // News must be written against the log as it is now.
+    if (is_on_duty || !held_->events.has_waiting(*seen.events, seen.region)) return held_.reset();
+    *next_report_ = seen.at + kSettlingTime;
+    return;
+  }
+  *next_report_ = kNever;
   wire::Command command;
   command.set_observations(report->SerializeAsString());
-  submit_(std::move(command), [next = next_report_, now] { *next = now + kReportGap; });
+  submit_(std::move(command), [next = next_report_, now = seen.at] { *next = now + kReportGap; });
 }
 
 void Observer::look_at_caps(Instant now, Second horizon, const FleetStatus& fleet, telemetry::Hub& hub) {
@@ -142,7 +166,6 @@ void Observer::look_at_caps(Instant now, Second horizon, const FleetStatus& flee
                   [term = term_, running = running_servers(fleet)](Instant at, const telemetry::Rates& rates,
                                                                    std::size_t lines) {
                     term->watch.see_caps(rates, running);
-                    term->may_revisit = true;
                     const Duration rest = telemetry::rest_after(lines);
                     term->next_sweep = at + rest;
                     term->next_second = rates.second + 1 + 2 * rest / 1s;  // So that it does not fall behind.
@@ -150,7 +173,6 @@ void Observer::look_at_caps(Instant now, Second horizon, const FleetStatus& flee
 }
 
 void Observer::revisit_caps(Instant now, telemetry::Hub& hub) {
-  if (!std::exchange(term_->may_revisit, false)) return;
   const std::optional<Second> second = term_->watch.second_to_revisit();
   if (!second) return;
   term_->next_sweep = kNever;

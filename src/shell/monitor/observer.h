@@ -11,7 +11,7 @@
 namespace tidegate::monitor {
 
 // While its replica leads, this watches caps and nodes, and submits what begins or ends to the log of events.
-// It also watches while the region has no majority, and submits what it saw afterwards.
+// It also watches while the region has no majority. It holds what it sees until that is saved.
 class Observer {
  public:
   // Calls `done` on the observer's thread, whatever came of the command.
@@ -26,22 +26,24 @@ class Observer {
 
  private:
   struct Term;
-  struct Outage {
+  struct Held {
     telemetry::HeldEvents events;
-    Instant began;
-    bool is_the_regions = false;  // Rather than a brief one of this replica alone, which no leader reports.
+    Instant outage_began = kNever;  // If some were seen without a leader.
+    bool is_the_regions =
+        false;  // Rather than a brief outage of this replica alone, which no leader reports.
   };
 
+  [[nodiscard]] bool stands_in(const Look& seen, const telemetry::Hub& hub);
   void look_at_caps(Instant now, telemetry::Second horizon, const FleetStatus& fleet, telemetry::Hub& hub);
   void revisit_caps(Instant now, telemetry::Hub& hub);
-  [[nodiscard]] std::optional<wire::Observations> news_for(const EventLog& log, const Look& seen,
-                                                           telemetry::Hub& hub);
   void hold_news(const Look& seen, telemetry::Hub& hub);
-  void submit_held(const Look& seen);
-  void submit(Instant now, const std::optional<wire::Observations>& report);
+  void note_outage(const Look& seen);
+  void submit_held(const Look& seen, bool is_on_duty);
 
   std::shared_ptr<Instant> next_report_ = std::make_shared<Instant>(kLongAgo);  // kNever during one.
-  std::optional<Outage> outage_;
+  std::optional<Held> held_;
+  Instant leader_mute_since_ = kNever;
+  bool has_been_watched_ = false;  // Some replica has been on duty since this process began.
   Submit submit_;
   std::shared_ptr<Term> term_;
 };

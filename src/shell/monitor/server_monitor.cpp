@@ -219,6 +219,8 @@ class ServerMonitor final : public Monitor {
   Instant exit_once_booked(Instant now) {
     if (startup_recorder_ && keeper_.is_opening()) return kNever;
     if (exit_by_ == kNever) exit_by_ = local_now() + kBookingPatience;
+    if (keeper_.core() != nullptr)
+      exit_by_ = std::max(exit_by_, keeper_.core()->files_by(now) + kBookingPatience);
     if (now < exit_by_ && keeper_.core() != nullptr && !keeper_.core()->may_exit()) return exit_by_;
     thread_.host().post([done = std::exchange(exit_, nullptr)](Instant, ServerNode&) { done(); });
     return kNever;

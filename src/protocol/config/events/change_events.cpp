@@ -95,6 +95,11 @@ std::uint64_t fresh_roster_steps(const EventLog& log, std::int64_t unix_ms) {
   return steps;
 }
 
+std::optional<std::int64_t> unix_ms_of_change_after(const EventLog& log, std::uint64_t version) {
+  const std::vector<const EventLog::Entry*> next = log.after({.version = version, .step = UINT64_MAX}, 1);
+  return next.empty() ? std::nullopt : std::optional(next.front()->event().unix_ms());
+}
+
 std::uint64_t last_change_of_groups(const EventLog& log) {
   const std::size_t kept = log.count_after(log.forgotten());
   for (std::size_t back = 1; back <= kept; ++back) {

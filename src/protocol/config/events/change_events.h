@@ -24,6 +24,10 @@ inline constexpr std::size_t kMostListedInEvent = 256;
 // How many of the newest events stepped the roster's version within a few seconds of that time.
 [[nodiscard]] std::uint64_t fresh_roster_steps(const EventLog& log, std::int64_t unix_ms);
 
+// When the first change after this version was made, by its allocator's wall clock. Nothing if it has no
+// event.
+[[nodiscard]] std::optional<std::int64_t> unix_ms_of_change_after(const EventLog& log, std::uint64_t version);
+
 // No group has changed after this version.
 [[nodiscard]] std::uint64_t last_change_of_groups(const EventLog& log);
 

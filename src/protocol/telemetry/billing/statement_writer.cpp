@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "telemetry/billing/coverage.h"
+#include "telemetry/clock/region_clock.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -52,9 +53,10 @@ StatementWriter::StatementWriter(ServerLog& log)
   if (const std::optional<wire::Statement> last = log_.last_statement()) {
     open_ = {last->until(), last->until()};
     first_ = false;
-    // The process that crashed may have had a remainder for the interval that this stop ended.
-    if (crashed_ && last->stopped() && until() % kInterval == 0)
-      add_remainder(until() - 1, {}, /*partial=*/true);
+    // The process that crashed may have had a remainder for an interval that quick stops had stated in
+    // advance.
+    if (crashed_ && last->stopped() && until() % kInterval <= kMostRecordedAhead)
+      add_remainder(interval_of(until()) - 1, {}, /*partial=*/true);
     crashed_ = crashed_ || !last->stopped();
   }
   for (const wire::Spell& spell : log_.spells(log_.seconds_from(until()))) {

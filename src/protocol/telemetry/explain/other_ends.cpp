@@ -10,24 +10,6 @@ namespace {
 // The provider's faults for which a cap refuses a packet.
 constexpr std::array kFaults = {Cause::kNoLease, Cause::kStrandedShare, Cause::kSliceLag, Cause::kBurst};
 
-void share_causes(std::uint64_t refused, const Traffic& theirs, ExplainedSecond& second, Traffic& total) {
-  std::uint64_t all = theirs.dropped_by(Cause::kOverCap) + theirs.dropped_by(Cause::kOverCeiling) +
-                      theirs.dropped_by(Cause::kBlocked);
-  for (const Cause cause : kFaults) all += theirs.dropped_by(cause);
-  if (all == 0) return;
-  Traffic& ours = second.traffic;
-  for (const Cause cause : kFaults) {
-    const std::uint64_t part = std::llround(static_cast<double>(refused) * theirs.dropped_by(cause) / all);
-    const std::uint64_t room =
-        minus(second.cap.bits_per_second / 8, ours.forwarded + ours.dropped_below_cap());
-    const std::uint64_t bytes = std::min({part, room, ours.dropped_by(Cause::kOtherCap)});
-    for (Traffic* const traffic : {&ours, &total}) {
-      traffic->dropped_by(Cause::kOtherCap) -= bytes;
-      traffic->dropped_by(cause) += bytes;
-    }
-  }
-}
-
 void blame_other_end(Serial other, const ExplainedDirection& theirs, ExplainedDirection& ours) {
   if (theirs.seconds.size() != ours.seconds.size()) return;
   const std::uint64_t stranded = ours.total.dropped_by(Cause::kStrandedShare);
@@ -35,13 +17,30 @@ void blame_other_end(Serial other, const ExplainedDirection& theirs, ExplainedDi
     ExplainedSecond& second = ours.seconds[index];
     // In shadow mode those causes would say that the packets were forwarded all the same.
     if (second.shadow || !second.refusals.contains(other)) continue;
-    share_causes(second.refusals.at(other), theirs.seconds[index].traffic, second, ours.total);
+    const Traffic before = second.traffic;
+    share_causes(second.refusals.at(other), theirs.seconds[index].traffic, second.cap, second.traffic);
+    for (const Cause cause : kCauses) ours.total.dropped_by(cause) += second.traffic.dropped_by(cause);
+    ours.total = ours.total.without_drops_of(before);
   }
   if (ours.total.dropped_by(Cause::kStrandedShare) > stranded)
     ours.stranded_on.insert(theirs.stranded_on.begin(), theirs.stranded_on.end());
 }
 
 }  // namespace
+
+void share_causes(std::uint64_t refused, const Traffic& theirs, Rate cap, Traffic& ours) {
+  std::uint64_t all = theirs.dropped_by(Cause::kOverCap) + theirs.dropped_by(Cause::kOverCeiling) +
+                      theirs.dropped_by(Cause::kBlocked);
+  for (const Cause cause : kFaults) all += theirs.dropped_by(cause);
+  if (all == 0) return;
+  for (const Cause cause : kFaults) {
+    const std::uint64_t part = std::llround(static_cast<double>(refused) * theirs.dropped_by(cause) / all);
+    const std::uint64_t room = minus(cap.bits_per_second / 8, ours.forwarded + ours.dropped_below_cap());
+    const std::uint64_t bytes = std::min({part, room, ours.dropped_by(Cause::kOtherCap)});
+    ours.dropped_by(Cause::kOtherCap) -= bytes;
+    ours.dropped_by(cause) += bytes;
+  }
+}
 
 void blame_other_ends(Explanation explanation, const std::function<void(Serial, Explained)>& explain_other,
                       Explained done) {

@@ -11,8 +11,11 @@ namespace tidegate::telemetry {
 
 using Explained = std::function<void(absl::StatusOr<Explanation>)>;
 
-// Has each of the `other_groups` explained for the same span. Of what they refused, the part that was the
-// provider's fault there gets that cause here too, as far as this cap had room for it.
+// Of what the other end refused in one second, the part that was the provider's fault there gets that cause
+// here too, as far as this cap had room for it.
+void share_causes(std::uint64_t refused, const Traffic& theirs, Rate cap, Traffic& ours);
+
+// Has each of the `other_groups` explained for the same span, and does that for each second.
 void blame_other_ends(Explanation explanation, const std::function<void(Serial, Explained)>& explain_other,
                       Explained done);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "telemetry/rates/episodes.h"
+
 namespace tidegate::telemetry {
 namespace {
 
@@ -25,6 +27,14 @@ void add_figures(const CapRate& rate, wire::Condition& condition) {
     condition.set_cause(std::string(to_string(*rate.cause_below_cap)));
 }
 
+void for_each_condition(const Rates& rates, const auto& visit) {
+  for (const CapRate& cap : rates.caps) {
+    if (cap.full) visit(condition_id(wire::Condition::CAP_FULL, cap.key), rates.second, cap);
+    if (static_cast<double>(cap.dropped_below_cap) > kNotableLoss * static_cast<double>(cap.offered))
+      visit(condition_id(wire::Condition::PROVIDER_DROPS, cap.key), rates.second, cap);
+  }
+}
+
 }  // namespace
 
 void ConditionWatch::see_caps(const Rates& rates, const std::set<NodeId>& running) {
@@ -35,12 +45,12 @@ void ConditionWatch::see_caps(const Rates& rates, const std::set<NodeId>& runnin
   if (!std::ranges::includes(unheard_, unheard)) unheard_since_ = seen_;
   unheard_ = std::move(unheard);
   if (!rates.missing.empty()) missing_[seen_] = rates.missing;
-  if (missing_.size() > kMostSecondsRevisited) missing_.erase(missing_.begin());
-  if (missing_.empty()) noted_.clear();
-  note_conditions(rates, /*is_revisit=*/false);
+  while (missing_.size() > kMostSecondsRevisited) missing_.erase(missing_.begin());
+  for_each_condition(rates, std::bind_front(&ConditionWatch::see, this));
 }
 
 std::optional<Second> ConditionWatch::second_to_revisit() const {
+  if (unwatched_.from < unwatched_.until) return unwatched_.from;
   const auto newest = missing_.find(seen_);
   for (const auto& [second, servers] : missing_) {
     if (newest == missing_.end() || !std::ranges::includes(newest->second, servers)) return second;
@@ -55,29 +65,50 @@ void ConditionWatch::revisit(const Rates& rates) {
     std::ranges::set_intersection(rates.missing, newest->second, std::back_inserter(awaited));
   missing_.erase(rates.second);
   if (!awaited.empty()) missing_[rates.second] = std::move(awaited);
-  note_conditions(rates, /*is_revisit=*/true);
+  if (rates.second == unwatched_.from) ++unwatched_.from;
+  for_each_condition(rates, std::bind_front(&ConditionWatch::see_late, this));
 }
 
-void ConditionWatch::note_conditions(const Rates& rates, bool is_revisit) {
-  const auto see = [&](wire::Condition::Kind kind, const CapRate& cap) {
-    const ConditionId id = condition_id(kind, cap.key);
-    if (is_revisit && noted_.contains(id) && noted_.at(id) >= rates.second) return;  // It has its event.
-    if (!missing_.empty()) noted_[id] = rates.second;
-    Sighting& sighting = sightings_[id];
-    // The end of a logged condition may already be on its way to the log, so keep this second as a new
-    // beginning.
-    if (sighting.since == 0 || sighting.logged) {
-      sighting.since = rates.second;
-      sighting.rate = cap;
-    }
-    sighting.last = std::max(sighting.last, rates.second);
-    sighting.found = seen_;
-  };
-  for (const CapRate& cap : rates.caps) {
-    if (cap.full) see(wire::Condition::CAP_FULL, cap);
-    if (static_cast<double>(cap.dropped_below_cap) > kNotableLoss * static_cast<double>(cap.offered))
-      see(wire::Condition::PROVIDER_DROPS, cap);
+void ConditionWatch::see(ConditionId id, Second second, const CapRate& cap) {
+  Sighting& sighting = sightings_.try_emplace(id, Sighting{.first = second}).first->second;
+  if (sighting.is_over) return see_late(id, second, cap);
+  // The end of a logged condition may already be on its way to the log, so keep this second as a new
+  // beginning.
+  if (sighting.since == 0 || sighting.logged) {
+    sighting.since = second;
+    sighting.rate = cap;
   }
+  sighting.last = second;
+}
+
+void ConditionWatch::see_late(ConditionId id, Second second, const CapRate& cap) {
+  const auto takes_it_in = [&](Sighting& sighting) {
+    if (second < sighting.first || second > sighting.last + kEasesAfter) return false;
+    if (second > sighting.last) sighting.found = seen_;
+    sighting.last = std::max(sighting.last, second);
+    return true;
+  };
+  if (sightings_.contains(id) && takes_it_in(sightings_.at(id))) return;
+  if (!std::ranges::any_of(late_[id], takes_it_in))
+    late_[id].push_back({.since = second, .last = second, .rate = cap, .first = second});
+}
+
+// One episode of each condition becomes a sighting, unless the log has it from the other servers.
+void ConditionWatch::admit_late(const EventLog& log, Second shift) {
+  if (second_to_revisit()) return;
+  std::optional<std::map<ConditionId, std::vector<Episode>>> logged;
+  for (auto& [id, queue] : late_) {
+    if (sightings_.contains(id)) continue;
+    if (!logged) logged = episodes_after(before_late_, log);
+    Sighting next = queue.front();
+    queue.pop_front();
+    next.is_over = seen_ - next.last >= kEasesAfter;
+    const Episode around{(next.since - shift - kEasesAfter) * 1000, (next.last - shift + kEasesAfter) * 1000};
+    if (std::ranges::none_of((*logged)[id], std::bind_front(&Episode::overlaps, around)))
+      sightings_[id] = next;
+  }
+  std::erase_if(late_, [](const auto& entry) { return entry.second.empty(); });
+  if (late_.empty() && missing_.empty()) before_late_ = log.newest();
 }
 
 void ConditionWatch::see_nodes(Second second, std::map<NodeId, bool> down) {
@@ -96,8 +127,10 @@ void ConditionWatch::follow(const EventLog& log) {
 }
 
 std::optional<wire::Observations> ConditionWatch::report(Instant now, const EventLog& log,
-                                                         const std::function<std::string(Serial)>& name_of) {
+                                                         const std::function<std::string(Serial)>& name_of,
+                                                         Second shift) {
   follow(log);
+  admit_late(log, shift);
   const Duration waited = now - std::exchange(reported_at_, now).value_or(now);
   allowance_ = std::min(kObservationBurst, allowance_ + kObservationsPerSecond * to_seconds(waited));
   const int room = static_cast<int>(std::min<double>(allowance_, kMostObservationsPerReport));
@@ -106,7 +139,7 @@ std::optional<wire::Observations> ConditionWatch::report(Instant now, const Even
   report.set_after(log.observed());
   for (const auto& [node, down] : down_) {
     if (down != log.is_open(condition_id(node)) && report.events_size() < room)
-      add_event(report, condition_id(node), nodes_seen_, !down);
+      add_event(report, condition_id(node), nodes_seen_ - shift, !down);
   }
   std::vector<std::pair<Second, ConditionId>> due;
   for (const auto& [id, sighting] : sightings_) {
@@ -117,8 +150,8 @@ std::optional<wire::Observations> ConditionWatch::report(Instant now, const Even
   std::ranges::partial_sort(due, taken);
   for (const auto& [due_at, id] : std::span(due.begin(), taken)) {
     const Sighting& sighting = sightings_.at(id);
-    wire::Event& event =
-        add_event(report, id, sighting.logged ? sighting.last + 1 : sighting.since, sighting.logged);
+    wire::Event& event = add_event(report, id, (sighting.logged ? sighting.last + 1 : sighting.since) - shift,
+                                   sighting.logged);
     event.set_serial(serial_of(subject_of(id)));
     event.set_group(name_of(event.serial()));
     if (!sighting.logged) add_figures(sighting.rate, *event.mutable_condition());

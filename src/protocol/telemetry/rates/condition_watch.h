@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -34,7 +35,11 @@ class ConditionWatch {
   // lacks any of the `running` servers ends only conditions that showed without them.
   void see_caps(const Rates& rates, const std::set<NodeId>& running = {});
 
-  // The oldest second that lacked a server which has answered since. Sweep it again, and pass that on.
+  // Perhaps no replica watched these seconds, so they are to be revisited.
+  void note_unwatched(Span seconds) { unwatched_ = seconds; }
+
+  // The oldest second that was not watched, or lacked a server which has answered since. Sweep it again, and
+  // pass that on.
   [[nodiscard]] std::optional<Second> second_to_revisit() const;
   void revisit(const Rates& rates);
 
@@ -42,35 +47,43 @@ class ConditionWatch {
   void see_nodes(Second second, std::map<NodeId, bool> down);
 
   // The events that `log` lacks, if any: those about nodes first, and then the oldest. Submit one report at a
-  // time.
+  // time. Their times are seconds less `shift`, as in a Calendar.
   [[nodiscard]] std::optional<wire::Observations> report(Instant now, const EventLog& log,
-                                                         const std::function<std::string(Serial)>& name_of);
+                                                         const std::function<std::string(Serial)>& name_of,
+                                                         Second shift = 0);
 
  private:
   // A cap's condition that has been seen, or that the log holds open.
   struct Sighting {
-    Second since = 0;     // When it began. 0 if only the log tells of it.
-    Second last = 0;      // When it was last seen.
-    Second found = 0;     // The newest second by the time that was known.
-    CapRate rate;         // The cap's figures in the second `since`.
-    bool logged = false;  // The log holds it open.
+    Second since = 0;      // When it began. 0 if only the log tells of it.
+    Second last = 0;       // When it was last seen.
+    Second found = 0;      // The newest second by the time that was known.
+    CapRate rate;          // The cap's figures in the second `since`.
+    bool logged = false;   // The log holds it open.
+    Second first = 0;      // The first value of `since`.
+    bool is_over = false;  // A revisit has found all of it.
   };
 
-  void note_conditions(const Rates& rates, bool is_revisit);
+  void see(ConditionId id, Second second, const CapRate& cap);
+  void see_late(ConditionId id, Second second, const CapRate& cap);
+  void admit_late(const EventLog& log, Second shift);
   void follow(const EventLog& log);
   [[nodiscard]] bool has_eased(const Sighting& sighting) const {
     const bool may_be_hidden = sighting.since == 0 || sighting.last < unheard_since_;
-    return seen_ - std::max({sighting.last, sighting.found, may_be_hidden ? last_incomplete_ : 0}) >=
-           kEasesAfter;
+    return sighting.is_over ||
+           seen_ - std::max({sighting.last, sighting.found, may_be_hidden ? last_incomplete_ : 0}) >=
+               kEasesAfter;
   }
 
   absl::flat_hash_map<ConditionId, Sighting> sightings_;
   Second seen_ = 0;
   Second last_incomplete_ = 0;
-  std::vector<NodeId> unheard_;                     // Running servers that the newest second lacks,
-  Second unheard_since_ = 0;                        // and when the last of them went.
-  std::map<Second, std::vector<NodeId>> missing_;   // By second, for those that may yet be revisited.
-  absl::flat_hash_map<ConditionId, Second> noted_;  // When each was last seen, in those seconds or since.
+  std::vector<NodeId> unheard_;                    // Running servers that the newest second lacks,
+  Second unheard_since_ = 0;                       // and when the last of them went.
+  std::map<Second, std::vector<NodeId>> missing_;  // By second, for those that may yet be revisited.
+  Span unwatched_;
+  std::map<ConditionId, std::deque<Sighting>> late_;  // Found by revisits. Each waits until no other is open.
+  EventPosition before_late_;                         // No episode that had ended by then is among those.
   std::map<NodeId, bool> down_;
   Second nodes_seen_ = 0;
   double allowance_ = kObservationBurst;

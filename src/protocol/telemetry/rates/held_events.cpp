@@ -4,19 +4,9 @@
 #include <span>
 
 #include "telemetry/rates/condition_watch.h"
+#include "telemetry/rates/episodes.h"
 
 namespace tidegate::telemetry {
-namespace {
-
-ConditionId id_of(const wire::Event& event) {
-  return condition_id(event.condition().kind(), event.condition().subject());
-}
-
-bool is_same_turn(const wire::Event& one, const wire::Event& other) {
-  return one.unix_ms() == other.unix_ms() && one.condition().ended() == other.condition().ended();
-}
-
-}  // namespace
 
 bool HeldEvents::has_room() const { return static_cast<double>(count_) < kObservationBurst; }
 
@@ -26,29 +16,45 @@ void HeldEvents::hold(const wire::Observations& report, const Region& region) {
   count_ += report.events_size();
 }
 
-HeldEvents::Turns HeldEvents::saved_in(const EventLog& log) const {
-  Turns saved;
-  for (const EventLog::Entry* entry : log.after(base_, EventLog::kMostEvents)) {
-    if (const wire::Event event = entry->event(); event.has_condition()) saved[id_of(event)].push_back(event);
-  }
-  return saved;
+bool HeldEvents::was_cut_off(NodeId self, const EventLog& log) const {
+  return log.is_open(condition_id(self)) || episodes_after(base_, log).contains(condition_id(self));
 }
 
-bool HeldEvents::was_cut_off(NodeId self, const EventLog& log) const {
-  return log.is_open(condition_id(self)) || saved_in(log).contains(condition_id(self));
+HeldEvents::Unsaved HeldEvents::unsaved_in(const EventLog& log, const Region& region) const {
+  Unsaved unsaved;
+  if (base_ < log.forgotten() || base_ > log.newest()) return unsaved;
+  auto saved = episodes_after(base_, log);
+  for (const auto& [id, turns] : held_) {
+    if (const std::optional<NodeId> node = node_of(id); node && !is_listed(*node, region) && !log.is_open(id))
+      continue;
+    const std::vector<Episode>& logged = saved[id];
+    for (auto turn = turns.begin(); turn != turns.end();) {
+      const wire::Event* beginning = turn->condition().ended() ? nullptr : &*turn++;
+      const wire::Event* end = turn == turns.end() ? nullptr : &*turn++;
+      const Episode own{beginning != nullptr ? beginning->unix_ms() : 0,
+                        end != nullptr ? end->unix_ms() : Episode::kOpen};
+      const auto is_told = [&](const Episode& other) {
+        return other.until != Episode::kOpen && other.overlaps(own);
+      };
+      const wire::Event* next = log.is_open(id) ? end : beginning;
+      if (next == nullptr || std::ranges::any_of(logged, is_told)) continue;
+      if (next == end && !logged.empty() && logged.back().from > own.until) {
+        unsaved.has_waiting = true;
+      } else {
+        unsaved.due.push_back(next);
+      }
+      break;
+    }
+  }
+  return unsaved;
+}
+
+bool HeldEvents::has_waiting(const EventLog& log, const Region& region) const {
+  return unsaved_in(log, region).has_waiting;
 }
 
 std::optional<wire::Observations> HeldEvents::next_report(const EventLog& log, const Region& region) const {
-  if (base_ < log.forgotten() || base_ > log.newest()) return std::nullopt;
-  Turns saved = saved_in(log);
-  std::vector<const wire::Event*> due;
-  for (const auto& [id, turns] : held_) {
-    if (const std::optional<NodeId> node = node_of(id); node && !is_listed(*node, region)) continue;
-    const std::vector<wire::Event>& logged = saved[id];
-    const auto [next, stranger] = std::ranges::mismatch(turns, logged, is_same_turn);
-    if (next != turns.end() && stranger == logged.end() && next->condition().ended() == log.is_open(id))
-      due.push_back(&*next);
-  }
+  std::vector<const wire::Event*> due = unsaved_in(log, region).due;
   if (due.empty()) return std::nullopt;
   std::ranges::stable_sort(due, {}, &wire::Event::unix_ms);
   wire::Observations report;

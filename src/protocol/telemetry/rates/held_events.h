@@ -8,7 +8,7 @@
 
 namespace tidegate::telemetry {
 
-// The conditions that a replica saw begin and end while nothing could be saved, for when that is over.
+// The conditions that a replica has seen begin and end, until they are saved.
 class HeldEvents {
  public:
   explicit HeldEvents(const EventLog& log) : base_(log.newest()), draft_(log.share()) {}
@@ -21,15 +21,22 @@ class HeldEvents {
   // Whether `log` shows that a leader missed this replica, and so was watching the region itself.
   [[nodiscard]] bool was_cut_off(NodeId self, const EventLog& log) const;
 
-  // The next events that `log` lacks, oldest first. A condition that another replica has reported on since is
-  // left to that one. Nothing once all are saved.
+  // The next events that `log` lacks, oldest first. An episode that another replica has reported is left out.
   [[nodiscard]] std::optional<wire::Observations> next_report(const EventLog& log,
                                                               const Region& region) const;
+
+  // Whether some are not due because the log holds a later episode of their condition open.
+  [[nodiscard]] bool has_waiting(const EventLog& log, const Region& region) const;
 
  private:
   using Turns = std::map<ConditionId, std::vector<wire::Event>>;  // Each condition's beginnings and ends.
 
-  [[nodiscard]] Turns saved_in(const EventLog& log) const;
+  struct Unsaved {
+    std::vector<const wire::Event*> due;
+    bool has_waiting = false;
+  };
+
+  [[nodiscard]] Unsaved unsaved_in(const EventLog& log, const Region& region) const;
 
   EventPosition base_;
   EventLog draft_;

@@ -46,8 +46,8 @@ Line CapSum::with_ceilings_judged() const {
   return judged;
 }
 
-CapRate rate_of(Key key, const CapSum& sum) {
-  const ExplainedSecond second{.traffic = sum.traffic(), .shadow = sum.line.shadow};
+CapRate rate_of(Key key, const CapSum& sum, const Traffic& traffic) {
+  const ExplainedSecond second{.traffic = traffic, .shadow = sum.line.shadow};
   const Traffic real = second.real_drops();
   return {.key = key,
           .cap = sum.line.cap,

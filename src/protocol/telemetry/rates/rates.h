@@ -49,7 +49,7 @@ struct CapRate {
   bool operator==(const CapRate&) const = default;
 };
 
-[[nodiscard]] CapRate rate_of(Key key, const CapSum& sum);
+[[nodiscard]] CapRate rate_of(Key key, const CapSum& sum, const Traffic& traffic);
 
 struct Rates {
   Second second = 0;

@@ -8,6 +8,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "telemetry/explain/backlog.h"
+#include "telemetry/explain/other_ends.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -40,6 +41,8 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
     close_sums_below(frontier());
     if (frontier() == kEnd) {
       std::ranges::sort(rates_.missing);
+      blame_other_ends();
+      take_digest();
       return done_(now, std::move(rates_), lines_);
     }
     Inquiry inquiry{.optional = std::exchange(order_.silent, {})};
@@ -126,12 +129,29 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
   void close_sums_below(Key end) {
     const std::size_t closed = rates_.caps.size();
     absl::erase_if(sums_, [&](const auto& entry) {
-      if (entry.first < end) rates_.caps.push_back(rate_of(entry.first, entry.second));
-      return entry.first < end;
+      const auto& [key, sum] = entry;
+      if (key >= end) return false;
+      const Traffic traffic = sum.traffic();
+      rates_.caps.push_back(rate_of(key, sum, traffic));
+      if (traffic.dropped_below_cap() > 0) faulty_[key] = traffic;
+      if (sum.line.refused_elsewhere > 0 && !sum.line.shadow) refused_.emplace_back(key, sum);
+      return true;
     });
-    const std::span<CapRate> fresh = std::span(rates_.caps).subspan(closed);
-    std::ranges::sort(fresh, {}, &CapRate::key);
-    for (const CapRate& cap : fresh) {
+    std::ranges::sort(std::span(rates_.caps).subspan(closed), {}, &CapRate::key);
+  }
+
+  void blame_other_ends() {
+    for (const auto& [key, sum] : refused_) {
+      const auto theirs = faulty_.find(key_of(sum.line.other_group, direction_in(key ^ 1U)));
+      if (theirs == faulty_.end()) continue;
+      Traffic traffic = sum.traffic();
+      share_causes(sum.line.refused_elsewhere, theirs->second, sum.line.cap, traffic);
+      *std::ranges::lower_bound(rates_.caps, key, {}, &CapRate::key) = rate_of(key, sum, traffic);
+    }
+  }
+
+  void take_digest() {
+    for (const CapRate& cap : rates_.caps) {
       const std::array<std::uint64_t, 7> figures = {
           cap.key,     cap.cap.bits_per_second, cap.offered,       cap.forwarded,
           cap.dropped, cap.dropped_below_cap,   cap.full ? 1U : 0U};
@@ -147,6 +167,8 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
   std::vector<Key> wanted_;          // The caps that it has found.
   std::map<NodeId, Key> next_keys_;  // Of the servers that have answered every round.
   absl::flat_hash_map<Key, CapSum> sums_;
+  absl::flat_hash_map<Key, Traffic> faulty_;     // Closed sums with drops that are the provider's fault,
+  std::vector<std::pair<Key, CapSum>> refused_;  // and those with drops at the packets' other end.
   Rates rates_;
   std::size_t lines_ = 0;
 };
@@ -163,10 +185,12 @@ wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log,
   const Second second = question.second();
   // A process on a disk that has been lost may have run in the log's first second.
   if (!log.seconds_from(second).contains(second) || log.seconds_from(0).from == second) return whole;
-  // The server forwarded on while its samples were held up, and the late one took part of the next second
-  // too.
-  const auto is_blurred = [second](const wire::Spell& spell) {
-    return spell.averaged() && !spell.stalled() && spell.from() <= second && second <= spell.until();
+  // If the server forwarded on while its samples were held up, the late one took part of the next second too.
+  // If it stood still, its drops are known well enough, but not in which second it forwarded.
+  const bool is_listing = !question.only_losing() && question.key_steps().empty();
+  const auto is_blurred = [&](const wire::Spell& spell) {
+    return spell.averaged() && spell.from() <= second &&
+           (spell.stalled() ? is_listing && second < spell.until() : second <= spell.until());
   };
   if (std::ranges::any_of(log.spells({second - 1, second + 1}), is_blurred)) return whole;
   const std::vector<wire::Spell> spells = log.spells(log.with_whole_stalls({second, second + 1}));
@@ -180,7 +204,7 @@ wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log,
   std::ranges::sort(named);
   const auto is_wanted = [&](const Line& line) {
     if (question.only_losing())
-      return line.all_dropped() + line.marked > 0 || *socket_loss >= kNotableLoss ||
+      return line.all_dropped() + line.refused_elsewhere + line.marked > 0 || *socket_loss >= kNotableLoss ||
              may_be_held_at_cap(line, servers);
     return named.empty() || std::ranges::binary_search(named, line.key);
   };

@@ -1,0 +1,24 @@
+#include "telemetry/rates/episodes.h"
+
+namespace tidegate::telemetry {
+
+ConditionId id_of(const wire::Event& event) {
+  return condition_id(event.condition().kind(), event.condition().subject());
+}
+
+std::map<ConditionId, std::vector<Episode>> episodes_after(EventPosition position, const EventLog& log) {
+  std::map<ConditionId, std::vector<Episode>> all;
+  for (const EventLog::Entry* entry : log.after(position, EventLog::kMostEvents)) {
+    const wire::Event event = entry->event();
+    if (!event.has_condition()) continue;
+    std::vector<Episode>& episodes = all[id_of(event)];
+    if (!event.condition().ended()) {
+      episodes.push_back({.from = event.unix_ms()});
+    } else {
+      (episodes.empty() ? episodes.emplace_back() : episodes.back()).until = event.unix_ms();
+    }
+  }
+  return all;
+}
+
+}  // namespace tidegate::telemetry

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <limits>
+#include <map>
+#include <vector>
+
+#include "config/events/event_log.h"
+
+namespace tidegate::telemetry {
+
+// One stretch of a condition, in Unix milliseconds.
+struct Episode {
+  static constexpr std::int64_t kOpen = std::numeric_limits<std::int64_t>::max();
+
+  std::int64_t from = 0;  // 0 if it began before the events that were read.
+  std::int64_t until = kOpen;
+
+  bool operator==(const Episode&) const = default;
+  [[nodiscard]] bool overlaps(const Episode& other) const {
+    return *this == other || (from < other.until && other.from < until);
+  }
+};
+
+[[nodiscard]] ConditionId id_of(const wire::Event& event);
+
+// The episodes that have begun or ended in the log since that position, in the log's order.
+[[nodiscard]] std::map<ConditionId, std::vector<Episode>> episodes_after(EventPosition position,
+                                                                         const EventLog& log);
+
+}  // namespace tidegate::telemetry
