@@ -8,4 +8,6 @@
 
 **Tests.** `Unfinished.BigTcp*` and `DatagramBatch.ReadsDatagramsOfOver64*`. None uses a real tunnel, as that takes a very new kernel.
 
-**Cost.** Up to 370 MB of address space for each thread, which only such packets touch. One with IPv6 extension headers, the older jumbo option among them, is still malformed.
+**Cost.** Up to 370 MB of address space for each thread, which only such packets touch.
+
+**Later.** Such a packet with IPv6 extension headers was still malformed. It is now cut too, and its segments lose the jumbo option: `Unfinished.BigTcpKeepsItsExtensionHeaders*`, on packets that the test builds.

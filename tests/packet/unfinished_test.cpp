@@ -140,6 +140,22 @@ TEST_F(Unfinished, BigTcpIsCutThoughItsHeaderGivesNoLength) {
   }
 }
 
+TEST_F(Unfinished, BigTcpKeepsItsExtensionHeadersButForTheJumboOption) {
+  const auto with_option = [](std::string datagram, char kind, char option) {
+    datagram[kVxlanOverhead + 6] = kind;
+    return datagram.insert(kVxlanOverhead + 40, {6, 0, option, 4, 0, 0, 0, 0});
+  };
+  const Packet packet{.ipv4 = false, .payload = noise(185'000)};
+  std::vector<std::string> segments = cut_to(packet, kSafeInnerMtu - 8);
+  EXPECT_TRUE(finish(with_option(packet.datagram(false), 0, '\xc2')) == segments);
+  for (std::string& segment : segments) {
+    segment = with_option(segment, 60, 1);
+    octets::write16(std::as_writable_bytes(std::span(segment)), kVxlanOverhead + 4,
+                    segment.size() - kVxlanOverhead - 40);
+  }
+  EXPECT_TRUE(finish(with_option(packet.datagram(false), 60, 1)) == segments);
+}
+
 TEST_F(Unfinished, ADamagedPacketAndAFragmentAreLeftAlone) {
   const Packet packet{.payload = noise(3000)};
   std::string damaged = packet.datagram(true);

@@ -17,8 +17,8 @@ constexpr std::byte kIpv4Ecn{0x03};
 constexpr std::byte kIpv6Ecn{0x30};
 
 // Linux's BIG TCP leaves 0 in a length field that is too small.
-bool is_big_tcp(Bytes ip, unsigned length_field, unsigned protocol) {
-  return length_field == 0 && protocol == kTcp && ip.size() > UINT16_MAX;
+bool is_big_tcp(Bytes ip, unsigned length_field, bool may_be_tcp) {
+  return length_field == 0 && may_be_tcp && ip.size() > UINT16_MAX;
 }
 
 TcpFlow flow_of_ports(Bytes ip, std::size_t offset) {
@@ -32,18 +32,19 @@ TcpFlow ipv4_flow(Bytes ip) {
   return is_fragment ? kUnknownFlow : flow_of_ports(ip, ipv4_header_bytes(ip));
 }
 
+// RFC 8200: hop-by-hop options, routing, fragment and destination options.
+bool is_extension(unsigned next) { return next == 0 || next == 43 || next == 44 || next == 60; }
+
 TcpFlow ipv6_flow(Bytes ip) {
   const unsigned next = read8(ip, 6);
   if (next == kTcp) return flow_of_ports(ip, kIpv6HeaderBytes);
-  // RFC 8200: hop-by-hop options, routing, fragment and destination options.
-  const bool is_extended = next == 0 || next == 43 || next == 44 || next == 60;
-  return is_extended ? kUnknownFlow : kNotTcp;
+  return is_extension(next) ? kUnknownFlow : kNotTcp;
 }
 
 PacketFault parse_fixed_ipv4(Bytes ip, PacketHeader& header, Scope network) {
   if (ip.size() < kIpv4HeaderBytes) return PacketFault::kTruncated;
   const std::size_t header_bytes = ipv4_header_bytes(ip);
-  header.length = is_big_tcp(ip, read16(ip, 2), read8(ip, 9)) ? ip.size() : read16(ip, 2);
+  header.length = is_big_tcp(ip, read16(ip, 2), read8(ip, 9) == kTcp) ? ip.size() : read16(ip, 2);
   if (read8(ip, 0) >> 4U != 4 || header_bytes < kIpv4HeaderBytes || header.length < header_bytes) {
     return PacketFault::kBadIpHeader;
   }
@@ -56,7 +57,10 @@ PacketFault parse_fixed_ipv4(Bytes ip, PacketHeader& header, Scope network) {
 PacketFault parse_fixed_ipv6(Bytes ip, PacketHeader& header, Scope network) {
   if (ip.size() < kIpv6HeaderBytes) return PacketFault::kTruncated;
   if (std::to_integer<unsigned>(ip[0]) >> 4U != 6) return PacketFault::kBadIpHeader;
-  header.length = is_big_tcp(ip, read16(ip, 4), read8(ip, 6)) ? ip.size() : kIpv6HeaderBytes + read16(ip, 4);
+  const unsigned next = read8(ip, 6);
+  header.length = is_big_tcp(ip, read16(ip, 4), next == kTcp || is_extension(next))
+                      ? ip.size()
+                      : kIpv6HeaderBytes + read16(ip, 4);
   header.source = load_address(Family::kIpv6, &ip[8]).in(network);
   header.destination = load_address(Family::kIpv6, &ip[24]).in(network);
   header.markable = (ip[1] & kIpv6Ecn) != std::byte{0};

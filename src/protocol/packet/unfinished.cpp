@@ -32,6 +32,19 @@ void cancel_remote_checksum(Writable datagram) {
   datagram[7] = std::byte{0};
 }
 
+// It states the length of a whole BIG TCP packet, in a header of its own, and no segment may have it (RFC
+// 2675). Returns how many bytes are gone.
+std::size_t remove_jumbo_option(Writable ip) {
+  constexpr std::size_t kBytes = 8;
+  constexpr unsigned kJumbo = 0xc204;
+  const Writable rest = ip.subspan(kIpv6HeaderBytes);
+  if (read8(ip, 6) != 0 || read8(rest, 1) != 0 || read16(rest, 2) != kJumbo) return 0;
+  ip[6] = rest[0];
+  std::ranges::copy(rest.subspan(kBytes), rest.begin());
+  write16(ip, 4, rest.size() - kBytes);
+  return kBytes;
+}
+
 // The layer has one that covers what it carries.
 bool has_checksum(Bytes datagram, const Layer& tunnel) {
   return tunnel.protocol == kUdp ? read16(datagram, tunnel.transport + 6) != 0
@@ -159,7 +172,6 @@ Writable UnfinishedPacket::write_segment(std::size_t index, Writable room, Packe
   std::ranges::copy(payload, std::ranges::copy(datagram_.first(headers), segment.begin()).out);
 
   const Writable ip = segment.subspan(layer_.ip);
-  header.length = ip.size();
   if (layer_.ipv4) {
     write16(ip, 2, ip.size());
     write16(ip, 4, read16(ip, 4) + index);
@@ -172,7 +184,8 @@ Writable UnfinishedPacket::write_segment(std::size_t index, Writable room, Packe
   if (index > 0) tcp[kTcpFlagsOffset] &= ~kWindowReduced;
   if (payload.size() < rest.size()) tcp[kTcpFlagsOffset] &= ~kFinAndPush;
   set_checksum(segment);
-  return segment;
+  header.length = ip.size() - (layer_.ipv4 ? 0 : remove_jumbo_option(ip));
+  return segment.first(layer_.ip + header.length);
 }
 
 }  // namespace tidegate
