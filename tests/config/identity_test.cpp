@@ -10,10 +10,11 @@ namespace {
 
 class Identity : public testing::Test {
  protected:
-  [[nodiscard]] Import import_of(std::vector<ImportRow> rows, ImportMode mode) const {
+  [[nodiscard]] Import import_of(std::vector<ImportRow> rows, ImportMode mode,
+                                 const wire::Command& stamp = {}) const {
     const ConfigView view = machine->view();
     keep_identities(view, rows);
-    return {std::move(rows), mode, {}, {}, view.last_serial};
+    return {std::move(rows), mode, stamp, {}, view.last_serial};
   }
   void load(std::vector<ImportRow> rows, ImportMode mode = ImportMode::kReplace) const {
     ASSERT_EQ(finish(import_of(std::move(rows), mode), *machine), absl::OkStatus());
@@ -59,6 +60,20 @@ TEST_F(Identity, AGroupThatIsDeletedWhileAnImportIsStagedComesBackAsANewOne) {
     ASSERT_EQ(finish(import, *machine), absl::OkStatus());
     EXPECT_EQ(serials().at("g0") == before.at("g0"), restore);
     EXPECT_EQ(serials().at("g1"), restore ? before.at("g1") : created);
+  }
+}
+
+TEST_F(Identity, AGroupThatIsMadeWhileAnImportIsReadKeepsItsOwnUsage) {
+  for (const ImportMode mode : {ImportMode::kMerge, ImportMode::kReplace}) {
+    load(many_rows(2, 1, 1));
+    load(many_rows(1, 1, 1));
+    wire::Command stamp;
+    stamp.set_rules(wire::FIFTH_RULES);
+    Import import = import_of(many_rows(2, 1, 1), mode, stamp);
+    must(put("g1", "0.0.0.2"));
+    const std::uint64_t created = serials().at("g1");
+    ASSERT_EQ(finish(import, *machine), absl::OkStatus());
+    EXPECT_EQ(serials().at("g1"), created);
   }
 }
 

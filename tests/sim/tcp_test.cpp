@@ -68,6 +68,21 @@ TEST(TcpThatHasBackedOff, KnownIssueAndOnALongPath) {
   known_issue::fails("tcp-beside-flood-halved", [&] { EXPECT_GT(prompt, 0.95); });
 }
 
+// The control thread sees each packet of the TCP, and only samples of the flood, which has a lane.
+TEST(TcpAtACeiling, CostsItsFloodedGroupNothing) {
+  Sharers region(3, 6s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(400));
+  region.offer(group, mbps(640), 1000, {0});
+  region.last_row().pacing = Pacing::kEven;
+  region.offer(group, mbps(40), 1000, {0});
+  region.send_last_row_to_new_member(group);
+  region.last_row().pacing = Pacing::kEven;
+  region.last_row().tcp = true;
+  region.plan.scenario.groups[group].ceilings.push_back(
+      {Prefix::single(region.last_row().destination), {mbps(20), mbps(20)}});
+  region.expect_floor_above(0.97);
+}
+
 TEST(PacedTcp, WaitsInNoLongerAQueueThanItNeeds) {
   Sharers region(4, 5s);
   region.offer(region.script.add_group("acme", mbps(10)), mbps(12), 1400, {0});

@@ -15,7 +15,10 @@ namespace {
 
 void TcpGauge::count(Instant now, double bytes, bool is_tcp, const Shaper& shaper) {
   if (!is_tcp && tcp_part_ == 0) return;
-  const double weight = std::min(bytes / tuning::kFullPacket, 1.0) / tuning::kMostLumps;
+  // A lane's report stands for many packets, and must outweigh one that the control thread has seen itself.
+  const double memory =
+      std::max(tuning::kMostLumps * tuning::kFullPacket, shaper.rate() * to_seconds(tuning::kTcpQueue));
+  const double weight = std::min(bytes / memory, 1 / tuning::kMostLumps);
   tcp_part_ += static_cast<float>(((is_tcp ? 1 : 0) - tcp_part_) * weight);
   if (tcp_part_ < 1e-6F) tcp_part_ = 0;
   const double gap = to_seconds(std::min<Duration>(now - std::exchange(counted_at_, now), kWindow));

@@ -193,6 +193,7 @@ std::optional<Refusal> ChangePlanner::change(const wire::GroupChanges& changes, 
   if (auto refusal = draft.change_all(changes)) return refusal;
   std::vector<Revision> revisions = std::move(draft).revisions([&](Group& group) {
     group.version = version_;
+    if (is_import) keep_live_serial(group);
     number(group);
   });
   const std::size_t rows = revisions.size();
@@ -242,6 +243,11 @@ void ChangePlanner::number(Group& group) {
   if (rules_ >= wire::THIRD_RULES) number_group(group);
   if (!group.ceilings.empty()) number_ceilings(group);
   number_group(group);
+}
+
+// A table's row brings back a lost group's serial, unless a group of its name has been made meanwhile.
+void ChangePlanner::keep_live_serial(Group& group) const {
+  if (const GroupPtr& live = live_.find(group.name)) group.limits.serial = live->limits.serial;
 }
 
 void ChangePlanner::number_group(Group& group) {
@@ -334,6 +340,7 @@ std::optional<Refusal> ChangePlanner::stage_groups(const wire::GroupChanges& cha
     if (change.put().has_is_protected()) state_protection.insert(change.name());
   }
   std::vector<Revision> revisions = std::move(draft).revisions([&](Group& group) {
+    if (stage_->source == wire::TABLE_SOURCE && rules_ >= wire::FIFTH_RULES) keep_live_serial(group);
     number(group);
     const GroupPtr& live = live_.find(group.id);
     if (!state_protection.contains(group.name)) {

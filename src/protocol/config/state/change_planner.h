@@ -96,6 +96,7 @@ class ChangePlanner {
   [[nodiscard]] std::uint64_t next_serial();
   void number(Group& group);
   void number_ceilings(Group& group);
+  void keep_live_serial(Group& group) const;
   void number_group(Group& group);
   [[nodiscard]] std::size_t slots_in_use() const;
   [[nodiscard]] bool take_slot(GroupId slot);  // If it is free.
