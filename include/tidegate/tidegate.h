@@ -151,8 +151,9 @@ bool tidegate_has_left(const tidegate_server* server);
  *   send those that pass, released ones first, while tidegate_worker_may_send()
  *   tidegate_worker_sent()
  *
- * A worker's calls take no lock, make no system call and allocate nothing. Give all packets of a flow to one
- * worker. Every `now_ns` is a reading of tidegate_now_ns(), and none is before the worker's last. */
+ * A worker's calls take no lock and allocate nothing. Unless io_setup(2) is refused, they make no system
+ * call. Give all packets of a flow to one worker. Every `now_ns` is a reading of tidegate_now_ns(), and none
+ * is before the worker's last. */
 
 typedef struct tidegate_worker tidegate_worker;
 
@@ -160,9 +161,9 @@ typedef struct tidegate_worker tidegate_worker;
 
 /* Zero the fields that you do not set. */
 typedef struct tidegate_options {
-  /* Up to TIDEGATE_MAX_WORKERS. With none, use the cycle above. Eight policed 213 to 244 million packets a
-   * second, and one 27 to 34 (journal/workers.md). None by default, as each needs a thread and a core of
-   * yours. Set it when one thread cannot keep up. */
+  /* Up to TIDEGATE_MAX_WORKERS. With none, use the cycle above. Eight police about seven times as many
+   * packets as one (journal/workers.md). None by default, as each needs a thread and a core of yours. Set it
+   * when one thread cannot keep up. */
   uint32_t workers;
 
   /* No packet gets TIDEGATE_HOLD, so you need no tickets, and no buffers for held packets. Off, as a thin or

@@ -9,6 +9,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "base/file_owner.h"
+#include "base/sqlite_reads.h"
 #include "base/status.h"
 #include "store/damage.h"
 
@@ -90,8 +91,8 @@ absl::StatusOr<std::unique_ptr<LogFile>> LogFile::open(const std::filesystem::pa
 }
 
 absl::Status LogFile::prepare(NodeId owner) {
-  database_ =
-      std::make_unique<SQLite::Database>(path_.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE);
+  database_ = std::make_unique<SQLite::Database>(path_.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE,
+                                                 0, sqlite_reads::vfs());
   give_to_owner_of_folder(path_);  // SQLite then does the same for its other files.
 
   // An exclusive lock spares the shared-memory file. The limit gives space back after a burst.
@@ -124,7 +125,7 @@ absl::Status LogFile::prepare(NodeId owner) {
 absl::StatusOr<DiskContents> LogFile::read() {
   DiskContents contents;
   TIDEGATE_TRY(guarded("read", [&] {
-    if (database_->execAndGet("PRAGMA quick_check(1)").getString() != "ok")
+    if (sqlite_reads::verdict_of(*database_, "PRAGMA quick_check(1)") != "ok")
       return damaged(path_, "its pages do not fit together");
     TIDEGATE_TRY(read_state(contents));
     return read_entries(contents);

@@ -4,6 +4,7 @@
 #include <sqlite3.h>
 
 #include "base/file_owner.h"
+#include "base/sqlite_reads.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -36,7 +37,8 @@ void Database::set_aside(const std::filesystem::path& path) {
 }
 
 Database::Database(const std::filesystem::path& path)
-    : sqlite_(path.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE | SQLite::OPEN_NOMUTEX) {
+    : sqlite_(path.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE | SQLite::OPEN_NOMUTEX, 0,
+              sqlite_reads::vfs()) {
   give_to_owner_of_folder(path);  // SQLite then does the same for its other files.
   // With exclusive locking there is no shared-memory file, which could fault on a full disk.
   sqlite_.exec(
@@ -72,7 +74,7 @@ void Database::claim_for(NodeId owner) {
 }
 
 void Database::check_structure(const char* table) {
-  const std::string verdict = sqlite_.execAndGet(fmt::format("PRAGMA quick_check({})", table));
+  const std::string verdict = sqlite_reads::verdict_of(sqlite_, fmt::format("PRAGMA quick_check({})", table));
   if (verdict != "ok") throw_damaged(verdict.c_str());
 }
 
