@@ -7,6 +7,8 @@
 #include <functional>
 #include <vector>
 
+#include "support/known_issue.h"
+
 namespace tidegate {
 namespace {
 
@@ -59,6 +61,12 @@ TEST(BacklogDebt, AStandingQueueCostsTwiceItsLengthAndMayEmptyAtAnyTime) {
 
 TEST(BacklogDebt, AGroupFarBelowItsCapLosesNothing) {
   EXPECT_EQ(departures(4, [](int ms) { return std::min(ms + 50, 4999); }).size(), 1250);
+}
+
+TEST(BacklogDebt, KnownIssueNorDoesOneAtHalfOfIt) {
+  const std::size_t left = departures(2, [](int ms) { return std::min(ms + 20, 4999); }).size();
+  EXPECT_GE(left, 2400);
+  known_issue::fails("kernel-queues", [&] { EXPECT_EQ(left, 2500); });
 }
 
 TEST(BacklogDebt, AThreadWithLittleOfABusyCapKeepsToItsPart) {
