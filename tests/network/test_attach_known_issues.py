@@ -59,43 +59,6 @@ class KnownIssues(RouterTest):
                 print(f"Known issue of order in a handover shows: {overtaken} of {len(numbers)} packets")
             self.assertLessEqual(overtaken, 2)
 
-    def test_known_issue_the_router_answers_a_blocked_member_behind_an_unnumbered_veth(self):
-        self.lay(cap=None)
-        on_router("ip address flush dev lan0", "ip link add guest up arp off type bridge",
-                  "ip link set lan0 master guest",
-                  "ip link add left up master guest type veth peer name right", "ip link set right up",
-                  f"ip address add {GATEWAYS[0]}/32 dev lo",
-                  f"ip route add 100.64.0.0/24 dev right src {GATEWAYS[0]}")
-        self.start("10Gbps")
-        eventually(lambda: answers("customer", GATEWAYS[0]))
-        self.router.tidegate("group set acme --cap blocked --wait")
-        self.assertFalse(answers("customer", GATEWAYS[0]), GONE)
-
-    def test_known_issue_packets_outlast_a_queue_before_their_exit_that_drops_a_flood(self):
-        cores = os.sched_getaffinity(0)
-        self.addCleanup(os.sched_setaffinity, 0, cores)
-        self.lay(cap=None)
-        self.assertTrue(answers("customer", OUTSIDE[0]))
-        on_router("ip link add entrance up type ifb")
-        slow_down("entrance", "8kbit")
-        room = 20
-        on_router(f"tc qdisc add dev entrance parent 1:1 pfifo limit {room}")
-        filter_all("lan0", "ingress", "mirred egress redirect dev entrance")
-        self.start("unlimited")
-        self.router.tidegate(f"group set acme --members {MEMBERS[0]}")
-        self.router.tidegate(f"group set shop --cap unlimited --members {NEIGHBOUR} --wait")
-        os.sched_setaffinity(0, {max(cores)})
-        with Flow(MEMBERS[0], CAP / 20) as flow, socket_on("customer", NEIGHBOUR, socket.SOCK_DGRAM) as flood:
-            eventually(lambda: flow.sent > 2 * room)
-            for _ in range(100_000):
-                flood.sendto(b"", (OUTSIDE[0], 9))
-            speed_up("entrance")
-            later = flow.sent + 5
-            eventually(lambda: flow.numbers[-1] > later, 10)
-        self.expect_bill("egress", flow)
-        if lost := set(range(room)) - set(flow.numbers):
-            print(f"Known issue of a flooded shaper shows: {len(lost)} of its {room} packets were lost")
-
     def test_known_issue_packets_wait_before_a_tunnel_that_has_a_queue_and_goes_by_routes(self):
         self.lay(cap=None)
         tunnel_by_routes(scene := Scene())

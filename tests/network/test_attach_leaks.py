@@ -17,7 +17,7 @@ import time
 import unittest
 
 from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program,
-                             lay_lan, put_in_front, skip_without_bpf)
+                             lay_lan, masquerade, put_in_front, skip_without_bpf)
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on, socket_pair
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
@@ -423,22 +423,25 @@ class Leaks(RouterTest):
                     self.expect_bill("ingress" if inwards else "egress", flow)
                 self.doCleanups()
 
-    def test_known_issue_caps_what_a_program_in_front_accepts_while_no_daemon_runs(self):
+    def test_drops_what_an_incoming_program_in_front_accepts_while_no_daemon_runs(self):
         self.lay()
         with self.server_paused():
             put_in_front("ingress")
             time.sleep(0.1)
-            self.assertTrue(self.passes_uncapped(MEMBERS[0]), "the known issue has gone")
+            self.expect_only_the_routers_own_traffic()
+            masquerade()
+            self.expect_only_the_routers_own_traffic()
+
+    def test_known_issue_caps_what_a_program_in_front_accepts_while_no_daemon_runs(self):
+        self.lay()
+        with self.server_paused():
+            put_in_front("egress")
+            with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow:
+                eventually(lambda: fullest_second(flow) > STRICT * CAP, 10)  # If not, it has been mended.
         eventually(self.router.is_leased)
-        with Flow(MEMBERS[0], 2 * CAP) as flow:
+        with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow:
             time.sleep(2.5)
         self.expect_full_cap(flow, since=flow.times[0] + 0.5)
-
-    @staticmethod
-    def passes_uncapped(source):
-        with Flow(source, 2 * CAP) as flow:
-            eventually(lambda: fullest_second(flow) > STRICT * CAP or flow.sent > 20_000)
-        return fullest_second(flow) > STRICT * CAP
 
     @staticmethod
     def lay_tunnel():
@@ -466,17 +469,14 @@ class Leaks(RouterTest):
         run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
         self.expect_cap_on_a_tunnel_that_ends_on_the_router()
 
-    def test_known_issue_caps_what_comes_out_of_a_tunnel_after_its_priority_was_set_too(self):
+    def test_caps_what_comes_out_of_a_tunnel_after_its_priority_was_set_too(self):
         self.lay()
         attach_program("lan0", "ingress",  # priority = 1
                        "b702000001000000 6321200000000000 b7000000ffffffff 9500000000000000")
         run("tc qdisc add dev lan0 clsact", "router")
         run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
-        with Flow(MEMBERS[0], 2 * CAP) as plain:
-            time.sleep(2)
-        self.expect_full_cap(plain)
-        self.lay_tunnel()
-        self.assertTrue(self.passes_uncapped("192.0.2.2"), "the known issue has gone")
+        time.sleep(1)  # For the daemon to see those.
+        self.expect_cap_on_a_tunnel_that_ends_on_the_router()
 
 
 if __name__ == "__main__":

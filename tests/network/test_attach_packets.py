@@ -349,18 +349,18 @@ class Packets(RouterTest):
             arrived = LENGTH * drain(receiver).count(len(advertisement))
         self.assertLess(arrived, 2500 * (time.monotonic() - start + 1))
 
-    def test_known_issue_a_filter_sees_where_a_packet_that_has_waited_came_in(self):
+    def test_a_filter_sees_where_a_packet_that_has_waited_came_in(self):
         self.lay()
         slow_down("lan0", "1gbit")
         on_router("tc class add dev lan0 parent 1: classid 1:2 htb rate 1gbit",
                   "tc filter add dev lan0 parent 1: protocol ip u32 match u32 0 0 indev wan0 classid 1:2")
+        time.sleep(2)  # For the daemon to see it.
         with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow:
             time.sleep(2)
         self.expect_full_cap(flow)
         self.expect_bill("ingress", flow)
         matched = int(run("tc -s class show dev lan0 classid 1:2", "router").split(" pkt")[0].split()[-1])
-        if matched < len(flow.times):
-            print(f"Known issue of the incoming device shows: {matched} of {len(flow.times)} packets matched")
+        self.assertEqual(matched, len(flow.times))
 
 
 if __name__ == "__main__":

@@ -146,6 +146,9 @@ absl::Status Attachment::prepare() {
   TIDEGATE_ASSIGN(firewall_changes_,
                   netlink::subscribe(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1U), "nftables"));
   TIDEGATE_TRY(publish_own_addresses());
+  TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
+  roles_.find(devices, names_);
+  TIDEGATE_TRY(roles_.publish());
   TIDEGATE_TRY(program_.pin());
   for (const std::string& name : names_) {
     TIDEGATE_ASSIGN(const Found device, find_device(name));
@@ -200,10 +203,13 @@ absl::Status Attachment::attach_to(const std::string& name) {
 absl::Status Attachment::attach_to_exit(const Device& device, const Fd& code) {
   TIDEGATE_TRY(keep_first({device.index, Hook::Side::kOutgoing}, code, device.name));
   const Hook incoming{device.index, Hook::Side::kIncoming};
-  if (!unwraps(device) || incoming.first_id() == id_of(program_.unwrapping)) return absl::OkStatus();
+  if (!unwraps(device) && !roles_.needs_incoming_program(device.index))
+    return incoming.own_program() ? incoming.detach() : absl::OkStatus();
+  if (incoming.first_id() == id_of(program_.unwrapping)) return absl::OkStatus();
   TIDEGATE_TRY(incoming.detach());
   const absl::Status status = incoming.attach(program_.unwrapping, Fd());
-  return status.ok() ? status : in_context(device.name, status);
+  if (!status.ok()) roles_.give_up(device.index);
+  return status.ok() || !unwraps(device) ? absl::OkStatus() : in_context(device.name, status);
 }
 
 // An earlier daemon's programs would not know this one's notes on the machine's own packets.
@@ -218,6 +224,7 @@ absl::Status Attachment::keep_closed(const Device& device) {
 absl::Status Attachment::attach_to_exits() {
   TIDEGATE_ASSIGN(std::vector<Device> devices, list_devices());
   absl::Status result = check_no_bond_ports(devices, names_);
+  roles_.find(devices, names_);
   std::erase_if(devices, [this](const Device& device) {
     return exit_program(program_, device) != nullptr && std::ranges::count(names_, device.name) == 0 &&
            may_yet_be_moved(device);
@@ -239,6 +246,7 @@ absl::Status Attachment::attach_to_exits() {
     result.Update(status);
     if (device.master != 0) ++program_.shared->billing_doubts;  // A bridge leaves the bill to its ports.
   }
+  result.Update(roles_.publish());
   // Any new device may be stacked on an attached one that has no program yet.
   const auto is_bare = [this](const Device& device) {
     return std::ranges::count(names_, device.name) > 0 && wanted_.attached[device.name] != device.index;

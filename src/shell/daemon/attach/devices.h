@@ -12,6 +12,7 @@
 #include "daemon/attach/hook.h"
 #include "daemon/attach/leftover_usage.h"
 #include "daemon/attach/program.h"
+#include "daemon/attach/roles.h"
 #include "daemon/attach/xdp_ports.h"
 
 // The devices that face the members.
@@ -78,6 +79,7 @@ class Attachment {
   const Program& program_;
   DeviceNames names_;
   XdpPorts xdp_;
+  Roles roles_{program_};
   EarlierMemory earlier_;
   Barrier wanted_;
   BarrierKeeper barrier_;

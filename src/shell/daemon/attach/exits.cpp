@@ -30,20 +30,36 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
   device.has_xdp =
       value_of<std::uint8_t>(find_attribute(find_attribute(attributes, IFLA_XDP), IFLA_XDP_ATTACHED)) != 0;
   device.leads_elsewhere = !find_attribute(attributes, IFLA_LINK_NETNSID).empty();
-  if (!device.leads_elsewhere)
-    (device.kind == "veth" ? device.peer : device.lower) =
-        value_of<int>(find_attribute(attributes, IFLA_LINK));
+  device.far_namespace = value_of<int>(find_attribute(attributes, IFLA_LINK_NETNSID));
+  int& near = device.kind == "veth" ? device.peer : device.lower;
+  (device.leads_elsewhere ? device.far_device : near) = value_of<int>(find_attribute(attributes, IFLA_LINK));
+  if (device.type == ARPHRD_ETHER)
+    device.link_address = value_of<std::uint64_t>(find_attribute(attributes, IFLA_ADDRESS));
   return device;
+}
+
+absl::StatusOr<std::vector<Device>> list_with(const std::string& attributes) {
+  std::vector<Device> devices;
+  TIDEGATE_TRY(
+      netlink::dump(RTM_GETLINK, netlink::bytes_of(ifinfomsg{}) + attributes, [&](std::string_view entry) {
+        const auto header = netlink::value_of<ifinfomsg>(entry);
+        devices.push_back(read_device(header, entry.substr(std::min(entry.size(), sizeof header))));
+      }));
+  return devices;
 }
 
 }  // namespace
 
-absl::StatusOr<std::vector<Device>> list_devices() {
-  std::vector<Device> devices;
-  TIDEGATE_TRY(netlink::list(RTM_GETLINK, ifinfomsg{}, [&](const ifinfomsg& header, std::string_view rest) {
-    devices.push_back(read_device(header, rest));
-  }));
-  return devices;
+absl::StatusOr<std::vector<Device>> list_devices() { return list_with(""); }
+
+absl::StatusOr<std::vector<Device>> list_devices_in(int far_namespace) {
+  return list_with(netlink::attribute(IFLA_TARGET_NETNSID, netlink::bytes_of(far_namespace)));
+}
+
+bool is_tunnel(const Device& device) {
+  constexpr std::array kKinds = {"bareudp", "erspan",    "geneve", "gre",  "gretap", "ip6erspan",
+                                 "ip6gre",  "ip6gretap", "ip6tnl", "ipip", "sit",    "vxlan"};
+  return std::ranges::count(kKinds, device.kind) > 0;
 }
 
 absl::Status check_no_bond_ports(const std::vector<Device>& devices, const std::vector<std::string>& names) {

@@ -19,12 +19,21 @@ struct Device {
   std::uint32_t drops = 0;  // Of outgoing packets, by its driver, ever.
   bool is_up = false;
   bool has_xdp = false;
-  int peer = 0;                  // The other end of a veth, if that is in this namespace.
-  bool leads_elsewhere = false;  // What it sends goes on in another namespace.
+  int peer = 0;                    // The other end of a veth, if that is in this namespace.
+  bool leads_elsewhere = false;    // What it sends goes on in another namespace.
+  int far_namespace = 0;           // That one's number here...
+  int far_device = 0;              // ...and the device's index there.
+  std::uint64_t link_address = 0;  // As in a Role.
 };
 
 // All devices of this network namespace.
 [[nodiscard]] absl::StatusOr<std::vector<Device>> list_devices();
+
+// The same for the namespace that has this number here.
+[[nodiscard]] absl::StatusOr<std::vector<Device>> list_devices_in(int far_namespace);
+
+// Whether it is a plain IP tunnel. Those keep a packet's delivery time.
+[[nodiscard]] bool is_tunnel(const Device& device);
 
 // The barrier cannot see the ports of a bond, so one that was made anew would forward without caps.
 [[nodiscard]] absl::Status check_no_bond_ports(const std::vector<Device>& devices,

@@ -21,8 +21,8 @@ enum class Way : std::uint8_t {
   kOut,      // They leave the namespace, by it or by its fixed lower device.
   kStacked,  // It hands frames to the devices below as they are.
   kBridge,
-  kTunnel,  // Of those that keep a packet's delivery time.
-  kPair,    // A veth with both ends here.
+  kTunnel,
+  kPair,  // A veth with both ends here.
   kUnknown,
 };
 
@@ -40,10 +40,7 @@ Way way_of(const Device& device) {
   if (device.kind == "veth") return Way::kPair;
   if (device.kind == "bridge") return Way::kBridge;
   if (has_siblings(device) || is_one_of(device, {"bond", "team", "vlan"})) return Way::kStacked;
-  if (is_one_of(device, {"bareudp", "erspan", "geneve", "gre", "gretap", "ip6erspan", "ip6gre", "ip6gretap",
-                         "ip6tnl", "ipip", "sit", "vxlan"}))
-    return Way::kTunnel;
-  return Way::kUnknown;
+  return is_tunnel(device) ? Way::kTunnel : Way::kUnknown;
 }
 
 class Sorter {
@@ -157,8 +154,9 @@ class Sorter {
     const auto is_bridge = [&](int index) { return by_index_[index].kind == "bridge"; };
     const bool filters_first =
         layout_.bridges_call_firewall && std::ranges::any_of(stack_from(device.index), is_bridge);
-    return (guarded ? kGuarded : 0) | (filters_first ? kFiltersFirst : 0) | (is_port ? kPort : 0) |
-           (is_monitor ? kMonitor : 0) | (is_foreign ? kForeign : 0) | (device.kind == "ifb" ? kReturns : 0) |
+    return (is_attached(device) ? kAttached : 0) | (guarded ? kGuarded : 0) |
+           (filters_first ? kFiltersFirst : 0) | (is_port ? kPort : 0) | (is_monitor ? kMonitor : 0) |
+           (is_foreign ? kForeign : 0) | (device.kind == "ifb" ? kReturns : 0) |
            (way_of(device) == Way::kTunnel ? kWraps : 0);
   }
 
@@ -170,6 +168,20 @@ class Sorter {
   std::map<int, Device> by_index_;
   std::multimap<int, int> lowers_;
 };
+
+// Every device that is up has some of the kernel's own.
+bool has_route(const Device& device) {
+  bool is_found = false;
+  const auto take = [&](std::string_view entry) {
+    is_found |= netlink::value_of<rtmsg>(entry).rtm_protocol != RTPROT_KERNEL;
+  };
+  for (const std::uint8_t family : {AF_INET, AF_INET6}) {
+    const std::string question = netlink::bytes_of(rtmsg{.rtm_family = family}) +
+                                 netlink::attribute(RTA_OIF, netlink::bytes_of(device.index));
+    netlink::dump(RTM_GETROUTE, question, take, NETLINK_ROUTE, /*is_filtered=*/true).IgnoreError();
+  }
+  return is_found;
+}
 
 // The kernel numbers the actions of each message from 0.
 void read_mirred_actions(std::string_view entry, Layout& layout) {
@@ -191,6 +203,9 @@ std::vector<Exit> sort_exits(const Layout& layout) {
   std::vector<Exit> exits;
   exits.reserve(layout.devices.size());
   for (const Device& device : layout.devices) exits.push_back(sorter.exit_of(device));
+  std::set<int> second_hand = layout.mirrored_to;
+  for (const Exit& exit : exits) second_hand.insert(exit.below.begin() + 1, exit.below.end());
+  for (Exit& exit : exits) exit.traits |= second_hand.contains(exit.device) ? kSecondHand : 0;
   return exits;
 }
 
@@ -210,8 +225,11 @@ absl::StatusOr<std::vector<std::uint64_t>> added_addresses_of(int device) {
 
 bool is_guarded(const Device& device) {
   if (Hook{device.index, Hook::Side::kIncoming}.count_all().value_or(0) != 1) return false;
-  const auto added = added_addresses_of(device.index);
-  return added.ok() && added->empty();
+  const auto has_none_added = [](int index) {
+    const auto added = added_addresses_of(index);
+    return added.ok() && added->empty();
+  };
+  return has_none_added(device.index) && (device.master == 0 || has_none_added(device.master));
 }
 
 absl::Status read_layout(Layout& layout) {
@@ -225,6 +243,11 @@ absl::Status read_layout(Layout& layout) {
   TIDEGATE_TRY(netlink::list(RTM_GETADDR, ifaddrmsg{}, [&](const ifaddrmsg& address, std::string_view) {
     if (address.ifa_scope != RT_SCOPE_LINK) layout.addressed.insert(static_cast<int>(address.ifa_index));
   }));
+  for (const Device& device : layout.devices) {
+    if (device.peer != 0 && device.master == 0 && device.is_up && !layout.addressed.contains(device.index) &&
+        has_route(device))
+      layout.addressed.insert(device.index);
+  }
   const std::string kind = attribute(TCA_ACT_KIND, std::string("mirred\0\0", 8));
   // It fails on a kernel without tc actions, which then has none.
   netlink::dump(RTM_GETACTION, netlink::bytes_of(tcamsg{}) + attribute(TCA_ROOT_TAB, attribute(1, kind)),

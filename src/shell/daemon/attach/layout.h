@@ -19,7 +19,7 @@ struct Layout {
   std::set<int> filtered;       // They have other outgoing filters than the program.
   std::set<int> redirecting;    // Ends of veths here that have incoming filters, while some action redirects.
   std::set<int> guarded;        // See is_guarded().
-  std::set<int> addressed;      // They have an address that is more than their link's own.
+  std::set<int> addressed;      // They have an address beyond their link's own, or are veths with a route.
   std::set<int> queued;         // They have a queue.
   std::set<int> timed;          // Their queues send by delivery time, so no note may enter those.
   std::set<int> returned_to;    // These two are as in ExitState.

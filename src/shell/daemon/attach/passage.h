@@ -78,6 +78,7 @@ struct Passage {
     kUnpaid,   // Its source pays at the exit.
     kWaiting,  // The same, and later packets of its flow wait behind it there.
     kOwn,      // The machine itself has sent it.
+    kAtPort,   // It is on its way from a port to an attached bridge.
   };
 
   std::uint64_t note;
@@ -111,6 +112,7 @@ struct alignas(4) Toll {
 struct Origin {
   Address source;  // Before NAT.
   std::uint32_t device;
+  std::uint32_t incoming_device;  // At which it is to come in again. With 0, it goes straight to `device`.
   std::uint32_t mark;
   std::uint32_t priority;
   std::uint32_t tick;  // Of the kernel's timer.

@@ -27,6 +27,7 @@ namespace {
 
 constexpr std::uint32_t kMostOwnAddresses = 65'536;
 constexpr std::uint32_t kMostSiblings = 16'384;
+constexpr std::uint32_t kMostRoles = 65'536;
 
 absl::Status refusal(std::string_view what) {
   if (errno != EPERM) return errno_status(what);
@@ -98,7 +99,7 @@ absl::Status load_code(Program& program) {
   if (!use(".bss", program.shared_map) || !use("cores", program.core_map) ||
       !use("cap_pages", program.page_map) || !use("own_addresses", program.own_address_map) ||
       !use("routes", program.route_map) || !use("siblings", program.sibling_map) ||
-      bpf_object__load(object.get()) != 0) {
+      !use("roles", program.role_map) || bpf_object__load(object.get()) != 0) {
     return refusal("the kernel refuses the BPF program");
   }
   const auto take = [&](const char* name) {
@@ -139,6 +140,8 @@ absl::StatusOr<Program> Program::load() {
                                               sizeof(XdpRoute), 4 * kXdpRoutes));
   TIDEGATE_ASSIGN(program.sibling_map,
                   make_map(BPF_MAP_TYPE_HASH, "tidegate_kin", sizeof(Sibling), 1, kMostSiblings));
+  TIDEGATE_ASSIGN(program.role_map, make_map(BPF_MAP_TYPE_HASH, "tidegate_roles", sizeof(std::uint64_t),
+                                             sizeof(Role), kMostRoles));
   TIDEGATE_TRY(load_code(program));
 
   TIDEGATE_ASSIGN(void* const shared, map_memory(program.shared_map, sizeof(SharedMemory), kTableBytes));

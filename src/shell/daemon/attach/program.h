@@ -55,6 +55,7 @@ struct Program {
   Fd own_address_map;  // A trie of the machine's own prefixes.
   Fd route_map;        // Of XdpRoute.
   Fd sibling_map;      // A set of Sibling.
+  Fd role_map;
   SharedMemory* shared = nullptr;
   std::span<CoreMemory> cores;
   Pages first_pages;

@@ -186,6 +186,15 @@ struct alignas(8) Entrance {
   bool operator==(const Entrance&) const = default;
 };
 
+// See bpf/inner_prints.h.
+struct alignas(8) InnerPrint {
+  std::uint32_t print = 0;
+  std::uint16_t short_note = 0;
+  std::uint16_t tick = 0;
+
+  bool operator==(const InnerPrint&) const = default;
+};
+
 // What one flow has sent on unpaid, and no exit has seen. See bpf/unseen.h.
 struct Unseen {
   std::atomic<std::int32_t> bytes;
@@ -335,7 +344,8 @@ struct SharedMemory {
   std::atomic<std::uint64_t> notices_watched;  // Until the QueueWatch has caught up, all packets are traced.
   std::atomic<Instant> watched_until;          // So they are if its next look has not come by then.
   std::atomic<std::uint32_t> paged_caps;       // Each cap below this has its pages.
-  Published<bool> has_closed_bills;  // At an orderly stop. What comes out of a queue later is dropped.
+  Published<bool> has_closed_bills;       // At an orderly stop. What comes out of a queue later is dropped.
+  Published<bool> has_tunnels_elsewhere;  // See Role::brings_unwrapped.
   std::uint32_t tap_threads;
   OwnFilter own_filter;
 
@@ -358,6 +368,7 @@ struct SharedMemory {
   // The latest sources of packets for the machine's own addresses, and the Need of each. See bpf/notes.h.
   std::array<Address, kUnpaidSources> unpaid_sources;
   std::array<Published<std::uint32_t>, kUnpaidSources> sources_needed_until;
+  std::array<Published<InnerPrint>, 65'536> inner_prints;
 
   UsageNotes usage;
 };

@@ -18,8 +18,9 @@ enum Trait : std::uint16_t {
   kGuarded = 1U << 8U,      // It is attached, and nothing takes what comes in at it past the exits.
   kHasSiblings = 1U << 9U,  // What it sends to those passes no device below, as between macvlans.
   kHidesSiblings = 1U << 10U,  // Their addresses are not known.
-  kFiltersFirst =
-      1U << 11U,  // The firewall's first hook, and NAT, see its packets before they come in at it.
+  kFiltersFirst = 1U << 11U,   // The firewall's first hook sees its packets before they come in at it.
+  kAttached = 1U << 12U,
+  kSecondHand = 1U << 13U,  // Packets that another device has billed may go on to it.
 };
 
 struct alignas(8) DeviceTraits {
@@ -27,6 +28,19 @@ struct alignas(8) DeviceTraits {
   std::uint32_t traits = 0;
 
   bool operator==(const DeviceTraits&) const = default;
+};
+
+// What the programs need of a device only for unusual packets. See roles.h.
+struct Role {
+  // A Role is kept under its device's index, and an empty one under this plus its link address.
+  static constexpr std::uint64_t kByAddress = std::uint64_t{1} << 48U;
+
+  std::uint64_t link_address = 0;     // Its six bytes, and two of zero.
+  std::uint32_t attached_bridge = 0;  // Of which it is a port.
+  bool brings_unwrapped = false;      // It leads to a namespace that has one of this one's tunnels.
+  bool is_asked_for = false;          // Some outgoing filter matches the packets that have come in at it.
+
+  bool operator==(const Role&) const = default;
 };
 
 // Says that what the device sends to that link address passes no device below.

@@ -6,11 +6,12 @@
 namespace tidegate::attach {
 
 enum class Standing : std::uint8_t {
-  kOwn,   // The machine has sent it.
+  kOwn,   // The machine has sent it, or made it for a monitor.
   kPaid,  // Its source has, or need not.
   kUnpaid,
   kWaiting,  // As in Passage::Kind.
-  kLost,     // Its note names no Passage.
+  kLost,     // Its note names no Passage, or it should have had one.
+  kAstray,   // It has got round the hooks of an attached bridge.
 };
 
 [[nodiscard]] inline bool is_unpaid(Standing standing) {
@@ -27,12 +28,48 @@ enum class Standing : std::uint8_t {
           !may_be_fragment(frame));
 }
 
-// A switch in user space hands the router other hosts' frames by way of a veth.
-[[nodiscard]] inline bool is_injected(const Packet& packet, const Frame& frame) {
+// Whether such a packet is another's all the same. A switch in user space hands the router other hosts'
+// frames by way of a veth. A container sends by its macvlan. A tunnel in another namespace gets no note.
+extern "C" [[gnu::noinline]] int is_sent_by_guest(__sk_buff* packet, FrameWords* words) {
   constexpr unsigned kPacketSocket = 17;  // AF_PACKET
-  const bpf_sock* const socket = packet.sk;
-  return socket != nullptr && socket->family == kPacketSocket && has_trait(packet.ifindex, kReenters) &&
-         !is_own(frame.header.source);
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  if (frame.ip_header_bytes == 0) return 0;
+  const bpf_sock* const socket = packet->sk;
+  if (is_own(frame.header.source))
+    return socket == nullptr && shared().has_tunnels_elsewhere.get() && may_be_tunnel(frame);
+  if (socket != nullptr && socket->family == kPacketSocket && has_trait(packet->ifindex, kReenters)) return 1;
+  return frame.link_bytes != 0 && !is_own(*packet, LinkEnd::kSender);
+}
+
+// Whether a filter has mirrored a frame that was to or from another of the machine's devices.
+extern "C" [[gnu::noinline]] int is_another_devices_frame(__sk_buff* packet) {
+  const std::uint64_t other = role_of(packet->ingress_ifindex).link_address;
+  const std::uint64_t sender = link_address(*packet, LinkEnd::kSender);
+  if (other == 0 || sender == role_of(packet->ifindex).link_address) return 0;
+  if (sender == other) return !has_trait(packet->ingress_ifindex, kSendsDown);
+  return link_address(*packet, LinkEnd::kReceiver) == other && !is_own(*packet, LinkEnd::kSender);
+}
+
+// For a packet without a note. While the daemon stands still, the entry passes no member's packet that way,
+// and after a second nobody's. So another program has been put in front of it.
+[[nodiscard]] inline bool may_have_skipped_entry(const Packet& packet) {
+  if (!has_trait(packet.ingress_ifindex, kAttached) || has_trait(packet.ifindex, kSecondHand)) return false;
+  const Clock clock = Clock::read();
+  return clock.since_turn >= kLongestSilence && !shared().bulletin.is_open(clock.now);
+}
+
+// With br_netfilter, a bridge itself passes on a frame for the router that NAT turns to another of its hosts.
+// It does that past its own hooks, unless the frame has waited for ARP. Only one copy of a flood is taken.
+[[nodiscard]] inline Standing read_port_passage(Packet& packet, Frame& frame, Passage& passage) {
+  const std::uint32_t bridge = role_of(passage.device).attached_bridge;
+  frame.header.source = passage.source;
+  if (bridge == packet.ifindex) return Standing::kUnpaid;
+  if (bridge == 0 || bridge != role_of(packet.ifindex).attached_bridge || is_own(packet, LinkEnd::kReceiver))
+    return Standing::kPaid;
+  const std::uint16_t port = packet.ifindex << 1U | 1U;
+  if (passage.first_dues == 0) passage.first_dues = port;
+  return passage.first_dues == port ? Standing::kAstray : Standing::kLost;
 }
 
 // A filter mirrors a packet before the router lowers its hop limit, and makes its own device the incoming
@@ -72,6 +109,11 @@ inline void follow_cut(Frame& frame, Passage& passage) {
 }
 
 [[nodiscard]] inline Standing read_notes(Packet& packet, Frame& frame) {
+  if (frame.link_bytes != 0 && has_trait(packet.ifindex, kMonitor) &&
+      is_another_devices_frame(&packet) != 0) {
+    if (Note::on(packet).exists()) Note::remove_from(packet);
+    return Standing::kOwn;
+  }
   if (const Note note = Note::on(packet); note.exists()) {
     Note::remove_from(packet);
     Passage* const passage = note.passage();
@@ -79,13 +121,22 @@ inline void follow_cut(Frame& frame, Passage& passage) {
       wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress)).late_at.update(tick());
       return Standing::kLost;
     }
+    if (passage->kind == Passage::kAtPort) return read_port_passage(packet, frame, *passage);
     if (passage->kind != Passage::kOwn && is_mirrored(packet, frame, *passage)) return Standing::kPaid;
     note.set_need(is_late(passage->tick) ? Need::kSoon : Need::kNone);  // A queue may have cut it up.
     if (CoreMemory* const core = this_core()) core->notes_read.add(1);
     return read_passage(frame, *passage);
   }
-  if (is_sent_by_machine(packet, frame)) return is_injected(packet, frame) ? Standing::kPaid : Standing::kOwn;
-  if (!ShortNote::is_on(packet) || has_trait(packet.ingress_ifindex, kForeign)) return Standing::kPaid;
+  if (is_sent_by_machine(packet, frame))
+    return is_sent_by_guest(&packet, words_of(frame)) != 0 ? Standing::kPaid : Standing::kOwn;
+  if (!ShortNote::is_on(packet)) {
+    const bool has_skipped = frame.ip_header_bytes != 0 && may_have_skipped_entry(packet) &&
+                             !stays_on_link(frame.header.destination) &&
+                             (has_daemon_gone() || is_member(paying_slot(frame, Direction::kEgress)));
+    return has_skipped ? Standing::kLost : Standing::kPaid;
+  }
+  if (has_trait(packet.ingress_ifindex, kForeign) && !role_of(packet.ingress_ifindex).brings_unwrapped)
+    return Standing::kPaid;
   frame.header.source = ShortNote::source(packet);
   return Standing::kUnpaid;
 }

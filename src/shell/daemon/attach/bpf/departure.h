@@ -299,7 +299,10 @@ namespace {
 
 // Whether the device below could not tell by itself what the packet is.
 bool needs_note_below(const Packet& packet, const Frame& frame, std::uint32_t traits, Standing standing) {
-  if (standing == Standing::kOwn) return (traits & kReenters) != 0 || packet.ingress_ifindex != 0;
+  if (standing == Standing::kOwn) {
+    return (traits & kReenters) != 0 || packet.ingress_ifindex != 0 ||
+           (packet.sk == nullptr && shared().has_tunnels_elsewhere.get());
+  }
   return standing != Standing::kPaid || !frame.tab.payers.empty() || (traits & kWraps) != 0 ||
          packet.ingress_ifindex == 0 ||
          wrapped_at(shared().exits, packet.ifindex).returned_to.get() == packet.ifindex;

@@ -100,6 +100,9 @@ extern "C" [[gnu::noinline]] unsigned long least_cap(unsigned cap) {
   held.origin.source = frame.header.source;
   held.destination = frame.header.destination;
   held.origin.device = packet.ifindex;
+  held.origin.incoming_device = toll.is_incoming                               ? packet.ifindex
+                                : role_of(packet.ingress_ifindex).is_asked_for ? packet.ingress_ifindex
+                                                                               : 0;
   held.origin.mark = packet.mark;
   held.origin.priority = packet.priority;
   held.origin.tick = tick();
@@ -133,13 +136,23 @@ extern "C" [[gnu::noinline]] unsigned long least_cap(unsigned cap) {
     return kDrop;
   release.note = Note::for_release(index).bits();
   if (!Note(release.note).put_on(packet)) return kDrop;
-  return call<BPF_FUNC_redirect>(release.origin.device,
-                                 release.origin.toll.is_incoming ? BPF_F_INGRESS : 0UL);
+  const std::uint32_t incoming = release.origin.incoming_device;
+  return call<BPF_FUNC_redirect>(incoming != 0 ? incoming : release.origin.device,
+                                 incoming != 0 ? BPF_F_INGRESS : 0UL);
 }
 
 [[nodiscard]] inline bool is_released(const Packet& packet) { return Note::on(packet).is_release(); }
 [[nodiscard]] inline Release& release_of(const Packet& packet) {
   return wrapped_at(shared().releases, packet.tstamp);
+}
+
+// A packet that has waited at its exit comes in again only to get its incoming device back.
+[[nodiscard]] inline bool is_bound_for_exit(const Packet& packet) {
+  return is_released(packet) && !release_of(packet).origin.toll.is_incoming;
+}
+[[nodiscard]] inline int send_to_exit(const Packet& packet) {
+  const Release& release = release_of(packet);
+  return release.note == packet.tstamp ? call<BPF_FUNC_redirect>(release.origin.device, 0UL) : kDrop;
 }
 
 // At that hook: lets the packet go on, once, if it is in time.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "daemon/attach/bpf/link_headers.h"
+#include "daemon/attach/bpf/links.h"
 #include "daemon/attach/bpf/segment_headers.h"
 #include "packet/octets.h"
 
@@ -195,6 +195,14 @@ inline void mark_congestion(Packet& packet, const Frame& frame) {
 [[nodiscard]] inline bool may_be_fragment(const Frame& frame) {
   return frame.protocol == kFragment ||
          (frame.header.destination.family == Family::kIpv6 && is_ipv6_option(frame.protocol));
+}
+
+[[nodiscard]] inline bool may_be_tunnel(const Frame& frame) {
+  constexpr unsigned kIpv4InIp = 4;
+  constexpr unsigned kIpv6InIp = 41;
+  constexpr unsigned kGre = 47;
+  return frame.protocol == octets::kUdp || frame.protocol == kFragment || frame.protocol == kGre ||
+         frame.protocol == kIpv4InIp || frame.protocol == kIpv6InIp;
 }
 
 // Whether no router forwards a packet to this address: a broadcast, or the link's own unicast or multicast.

@@ -25,6 +25,9 @@ alignas(64) char shared_bytes[sizeof(tidegate::attach::SharedMemory)];
 [[gnu::section(".maps")]] struct SiblingMap {
   int (*type)[BPF_MAP_TYPE_HASH];
 } siblings;
+[[gnu::section(".maps")]] struct RoleMap {
+  int (*type)[BPF_MAP_TYPE_HASH];
+} roles;
 }
 
 namespace tidegate::attach {
@@ -122,5 +125,10 @@ struct Clock {
   Instant now;
   Duration since_turn;
 };
+
+// From then on, what the programs know of the machine may be out of date.
+[[nodiscard]] inline bool has_daemon_gone(Instant now = Clock::read().now) {
+  return now > shared().turned_at.load() + 1s;
+}
 
 }  // namespace tidegate::attach

@@ -17,15 +17,17 @@ enum class Need : std::uint16_t { kNone = 0, kSoon = 1024, kAfterQueue = 4096 };
 // A new item may take one of so many places.
 inline constexpr unsigned kChoices = 4;
 
-// Returns the least needed of the places from `first` on, which then has that need.
-[[nodiscard]] inline std::uint32_t take_place(auto& needed_until, std::uint32_t first, unsigned need) {
+// Returns the least needed of the places from `first` on, which then has that need. It spares one of them,
+// unless that is kChoices.
+[[nodiscard]] inline std::uint32_t take_place(auto& needed_until, std::uint32_t first, unsigned need,
+                                              unsigned spared = kChoices) {
   const std::uint32_t now = tick();
   std::uint64_t best = 0;
 #pragma unroll
   for (unsigned i = 0; i < kChoices; ++i) {
     const std::uint32_t age = now + static_cast<unsigned>(Need::kAfterQueue) + kLateTicks -
                               wrapped_at(needed_until, first + i).get();
-    best = std::max(best, std::uint64_t{age} * kChoices + i);
+    if (i != spared) best = std::max(best, std::uint64_t{age} * kChoices + i);
   }
   const std::uint32_t index = first + best % kChoices;
   wrapped_at(needed_until, index).set(now + need);
@@ -33,11 +35,35 @@ inline constexpr unsigned kChoices = 4;
 }
 
 extern "C" {
-[[gnu::noinline]] unsigned choose_passage(unsigned need) {
+// A source that has all of the choices but one leaves that to the other, whose packet may be in a queue.
+[[gnu::noinline]] unsigned spared_passage(FrameWords* words, unsigned first) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || words == nullptr) return kChoices;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  const CapId cap = frame.tab.payers.source;
+  unsigned spared = kChoices;
+#pragma unroll
+  for (unsigned i = 0; i < kChoices; ++i) {
+    const Passage& other = wrapped_at(core->passages, first + i);
+    if (cap != 0 ? other.tab.payers.source == cap : other.source.low == frame.header.source.low) continue;
+    if (std::exchange(spared, i) != kChoices) return kChoices;
+  }
+  return spared;
+}
+
+// Adds kPassages to the index if all of the choices may still be needed.
+[[gnu::noinline]] unsigned choose_passage(FrameWords* words, unsigned need) {
   CoreMemory* const core = this_core();
   if (core == nullptr) return 0;
   if (need == static_cast<unsigned>(Need::kAfterQueue)) core->has_queued_notes = true;
-  return take_place(core->needed_until, ++core->notes * kChoices, need);
+  const std::uint32_t first = ++core->notes * kChoices % kPassages;
+  const std::uint32_t now = tick();
+  bool is_crowded = true;
+#pragma unroll
+  for (unsigned i = 0; i < kChoices; ++i)
+    is_crowded &= static_cast<std::int32_t>(wrapped_at(core->needed_until, first + i).get() - now) > 0;
+  if (!is_crowded) return take_place(core->needed_until, first, need);
+  return kPassages + take_place(core->needed_until, first, need, spared_passage(words, first));
 }
 
 // Returns the index of the frame's source among the unpaid ones.
@@ -65,11 +91,19 @@ class Note {
  public:
   explicit Note(std::uint64_t bits) : bits_(bits) {}
 
-  // Starts the Passage of a packet, in the place of one that is least needed.
-  [[nodiscard]] static Note write(const Packet& packet, CoreMemory& core, const Frame& frame,
-                                  Passage::Kind kind, Need need = Need::kSoon) {
-    const Note note = random(core.page_item - kFirstCorePage, choose_passage(static_cast<unsigned>(need)));
-    Passage& passage = wrapped_at(core.passages, note.bits_);
+  // Starts the Passage of a packet, in the place of one that is least needed. A flow that floods a queue
+  // shares its own instead, as nothing tells which of their packets were dropped.
+  [[nodiscard]] static Note write(const Packet& packet, CoreMemory& core, Frame& frame, Passage::Kind kind,
+                                  Need need = Need::kSoon) {
+    const unsigned place = choose_passage(reinterpret_cast<FrameWords*>(&frame), static_cast<unsigned>(need));
+    Passage& passage = wrapped_at(core.passages, place);
+    if (place >= kPassages && need == Need::kAfterQueue && passage.kind == kind &&
+        can_share(packet, frame, passage)) {
+      passage.tab.root = 0;
+      passage.tick = tick();
+      return Note(passage.note);
+    }
+    const Note note = random(core.page_item - kFirstCorePage, place);
     passage.note = note.bits_;
     passage.source = frame.header.source;
     passage.tab = frame.tab;
@@ -127,6 +161,15 @@ class Note {
   static constexpr unsigned kCoreAt = 15;
   static constexpr std::uint32_t kReleaseCore = (1U << (kRandomAt - kCoreAt)) - 1;
   static_assert(kPassages == 1U << kCoreAt && kMostTapThreads * kReleases <= kPassages);
+
+  // Only at the entry, and not for packets that may be copied next, as those need a root.
+  [[nodiscard]] static bool can_share(const Packet& packet, const Frame& frame, const Passage& other) {
+    return (frame.tab.path | other.tab.path) == 0 && other.device == packet.ifindex &&
+           other.tab.entry_flow == frame.tab.entry_flow &&
+           other.tab.payers.source == frame.tab.payers.source &&
+           other.source.low == frame.header.source.low && other.source.high == frame.header.source.high &&
+           !is_multicast(frame.header.destination) && !has_trait(packet.ifindex, kPort);
+  }
 
   [[nodiscard]] static Note random(std::uint64_t core, std::uint64_t index) {
     const std::uint64_t bits =

@@ -5,6 +5,7 @@
 // Both are billed only as the packet leaves the machine, by whichever device.
 #include "daemon/attach/bpf/copies.h"
 #include "daemon/attach/bpf/departure.h"
+#include "daemon/attach/bpf/inner_prints.h"
 #include "daemon/attach/bpf/neighbours.h"
 #include "daemon/attach/bpf/xdp.h"
 
@@ -24,12 +25,22 @@ extern "C" [[gnu::noinline]] int pass_with_note(__sk_buff* packet, FrameWords* w
   if (core == nullptr || words == nullptr) return kDrop;
   auto& frame = reinterpret_cast<Frame&>(*words);
   frame.tab.entry_flow = frame.flow(Direction::kEgress);
-  if (kind == Passage::kWaiting) note_unseen(*packet, frame);
-  const std::uint32_t since_late =
-      tick() - wrapped_at(shared().flows_unseen, frame.tab.entry_flow).late_at.get();
-  const Need need = since_late < static_cast<unsigned>(Need::kAfterQueue) ? Need::kAfterQueue : Need::kSoon;
+  // One that is to pay a second time makes up for another that has gone missing.
+  if (kind == Passage::kWaiting && std::exchange(frame.tab.payers.source, 0) == 0)
+    note_unseen(*packet, frame);
+  const Need need = has_lately_waited(frame) ? Need::kAfterQueue : Need::kSoon;
   const Note note = Note::write(*packet, *core, frame, static_cast<Passage::Kind>(kind), need);
   return note.put_on(*packet) ? kGoOn : kDrop;
+}
+
+// At a device that is not guarded, a fragment pays at the entry as well, unless its flow is known to reach an
+// exit.
+extern "C" [[gnu::noinline]] int may_trust_fragment(FrameWords* words) {
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  const FlowAway away(wrapped_at(shared().flows_away, frame.flow(Direction::kEgress)).load());
+  return has_been_seen(frame) && !away.any_at_entry() && is_cap_blocked(sources_group_cap(words)) == 0 &&
+         may_wait_at_exit(words, /*is_guarded=*/0, has_lately_waited(frame)) != 0;
 }
 
 namespace {
@@ -38,19 +49,22 @@ namespace {
 // the address up.
 int pass_to_machine(Packet& packet, Frame& frame) {
   ShortNote::put_on(packet, frame);
+  if (may_be_tunnel(frame) && !has_trait(packet.ifindex, kGuarded)) keep_prints(packet, frame);
   return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
 }
 
 // While no daemon runs, there may be a new address.
-bool may_be_for_machine(const CoreMemory& core, const Frame& frame) {
+bool may_be_for_machine(Packet& packet, const CoreMemory& core, const Frame& frame) {
   return is_own(frame.header.destination) || is_multicast(frame.header.destination) ||
-         core.last_packet.get() > shared().turned_at.load() + 1s;
+         (has_daemon_gone(core.last_packet.get()) &&
+          (has_trait(packet.ifindex, kGuarded) || is_own(packet, LinkEnd::kReceiver)));
 }
 
 // Whether the packet's source is to pay only as it leaves the machine. Fragments do, as the firewall may keep
 // them for long. Neighbour discovery mostly does not leave at all, or for nothing.
 bool pays_at_exit(Packet& packet, const Frame& frame) {
-  return may_be_fragment(frame) || is_neighbour_discovery(packet, frame) || is_likely_stray(packet, frame);
+  return (may_be_fragment(frame) && has_trait(packet.ifindex, kGuarded)) ||
+         is_neighbour_discovery(packet, frame) || is_likely_stray(packet, frame);
 }
 
 // Fragments that come in have unpaid notes, so the machine has made any whose note is paid.
@@ -73,7 +87,18 @@ int pass_follower(Packet& packet, CoreMemory& core, Frame& frame) {
   return kDrop;
 }
 
+void remove_ports_note(Packet& packet) {
+  const Note note = Note::on(packet);
+  if (!note.exists()) return;
+  if (const Passage* const passage = note.passage(); passage == nullptr || passage->kind != Passage::kAtPort)
+    return;
+  note.set_need(Need::kNone);
+  Note::remove_from(packet);
+}
+
 int police_incoming(Packet& packet) {
+  if (is_bound_for_exit(packet)) return send_to_exit(packet);
+  remove_ports_note(packet);
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
   Frame& frame = new_frame(*core);
@@ -89,10 +114,12 @@ int police_incoming(Packet& packet) {
     const bool is_unpaid = release_of(packet).origin.toll.only_follows();
     payment.action = take_back(&packet, words_of(frame));
     if (is_unpaid && payment.action == kGoOn) return pass_follower(packet, *core, frame);
-  } else if (may_be_for_machine(*core, frame)) {
+  } else if (may_be_for_machine(packet, *core, frame)) {
     return pass_to_machine(packet, frame);
   } else {
     if (pays_at_exit(packet, frame)) return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
+    if (may_be_fragment(frame) && may_trust_fragment(words_of(frame)) != 0)
+      return pass_with_note(&packet, words_of(frame), Passage::kWaiting);
     charge_fragments_ahead(packet, *core, frame);
     frame.is_at_entry = true;
     payment = police(packet, *core, frame, {Direction::kEgress, /*is_incoming=*/true});
@@ -100,19 +127,51 @@ int police_incoming(Packet& packet) {
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;
   frame.tab.payers.source = payment.cap;
-  return pass_with_note(&packet, words_of(frame), Passage::kPaid);
+  return pass_with_note(&packet, words_of(frame),
+                        may_be_fragment(frame) ? Passage::kWaiting : Passage::kPaid);
 }
 
 // For a packet that has just been unwrapped.
-int restore_note(Packet& packet) {
+void restore_note(Packet& packet) {
   CoreMemory* const core = this_core();
-  if (core == nullptr || !ShortNote::has_spare(packet) || Note::on(packet).exists()) return kGoOn;
+  if (core == nullptr || Note::on(packet).exists()) return;
+  const bool has_spare = ShortNote::has_spare(packet);
+  if (!has_spare) {
+    if (!has_trait(packet.ifindex, kWraps)) return;
+    if (!ShortNote::is_on(packet)) restore_short_note(packet);
+    if (!ShortNote::is_on(packet)) return;
+  }
   Frame& frame = new_frame(*core);
-  frame.header.source = ShortNote::spare_source(packet);
+  frame.header.source = has_spare ? ShortNote::spare_source(packet) : ShortNote::source(packet);
   const std::uint32_t offset = packet.protocol == htobe16(ETH_P_IP) ? kTimeToLiveOffset : kHopLimitOffset;
   call<BPF_FUNC_skb_load_bytes_relative>(&packet, offset, &frame.hop_limit, 1U, unsigned{BPF_HDR_START_NET});
   std::ignore = Note::write(packet, *core, frame, Passage::kUnpaid).try_put_on(packet);
+}
+
+// The incoming program of a device that is not attached, but unwraps packets or has a Role.
+int watch_incoming(Packet& packet) {
+  if (is_bound_for_exit(packet)) return send_to_exit(packet);
+  if (!has_trait(packet.ifindex, kForeign)) restore_note(packet);
+  const std::uint32_t bridge = has_trait(packet.ifindex, kPort) ? role_of(packet.ifindex).attached_bridge : 0;
+  if (bridge == 0 || !has_trait(bridge, kFiltersFirst) || Note::on(packet).exists() ||
+      !is_own(packet, LinkEnd::kReceiver))
+    return kGoOn;
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return kDrop;
+  Frame& frame = new_frame(*core);
+  if (is_plain_ip(packet) && read(packet, frame) == Content::kIp)
+    std::ignore = Note::write(packet, *core, frame, Passage::kAtPort).try_put_on(packet);
   return kGoOn;
+}
+
+// Has the bridge send the frame after all, as if it had been routed.
+int send_by_bridge(Packet& packet, CoreMemory& core, Frame& frame) {
+  const std::uint32_t bridge = role_of(packet.ifindex).attached_bridge;
+  const std::uint64_t sender = role_of(bridge).link_address;
+  if (call<BPF_FUNC_skb_store_bytes>(&packet, ETH_ALEN, &sender, ETH_ALEN, 0UL) != 0 ||
+      !Note::write(packet, core, frame, Passage::kUnpaid).put_on(packet))
+    return kDrop;
+  return call<BPF_FUNC_redirect>(bridge, 0UL);
 }
 
 // What is left to do for a packet at an outgoing hook.
@@ -173,14 +232,17 @@ extern "C" [[gnu::noinline]] int may_pay_below(__sk_buff* packet, FrameWords* wo
                                                unsigned traits) {
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
-  if (frame.tab.pays_apart) return 0;
+  const bool owes = is_unpaid(static_cast<Standing>(standing));
+  // Without a daemon, the device below may be new, and have no program. A veth may lead to the machine
+  // itself.
+  if (frame.tab.pays_apart || (owes && (traits & kReenters) == 0 && has_daemon_gone())) return 0;
   if ((traits & kHasSiblings) != 0) return (traits & kHidesSiblings) == 0 && is_for_sibling(packet) == 0;
   if ((traits & kWraps) == 0) return 1;
   if (!is_plain_ip(*packet)) return 0;
   const ExitState& tunnel = wrapped_at(shared().exits, packet->ifindex);
   if (tunnel.leads_elsewhere.get() == packet->ifindex && tunnel.leads_to_member.get() != packet->ifindex)
     return 0;
-  if (static_cast<Standing>(standing) != Standing::kUnpaid) return 1;
+  if (!owes) return 1;
   // Below, nothing shows that the packet is free.
   return !stays_on_link(frame.header.destination) && !is_multicast(frame.header.destination) &&
          !is_neighbour_discovery(*packet, frame) && is_member(paying_slot(frame, Direction::kEgress));
@@ -270,7 +332,8 @@ template <bool kFacesMembers>
 [[gnu::always_inline]] int police_outgoing(Packet& packet, std::uint8_t link_bytes) {
   if (has_trait(packet.ingress_ifindex, kReturns) && has_returned(&packet) != 0) return kGoOn;
   const std::uint32_t traits = traits_of(packet.ifindex);
-  if (!kFacesMembers && (traits & kSendsDown) == 0 && !Note::on(packet).exists() && !ShortNote::is_on(packet))
+  if (!kFacesMembers && (traits & kSendsDown) == 0 && !Note::on(packet).exists() &&
+      !ShortNote::is_on(packet) && !may_have_skipped_entry(packet))
     return kGoOn;
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
@@ -293,6 +356,7 @@ template <bool kFacesMembers>
       core->overflowed_packets.add(1);
       return kDrop;
     }
+    if (standing == Standing::kAstray) return send_by_bridge(packet, *core, frame);
     if (content != Content::kIp) frame.tab = {};
   }
   frame.may_be_copy = (traits & kPort) != 0 || is_multicast(frame.header.destination);
@@ -347,7 +411,7 @@ extern "C" {
   return count_for_driver(*packet, police_outgoing<false>(*packet, ETH_HLEN));
 }
 [[gnu::section("tc")]] int tidegate_ipexit(Packet* packet) { return police_outgoing<false>(*packet, 0); }
-[[gnu::section("tc")]] int tidegate_unwrap(Packet* packet) { return restore_note(*packet); }
+[[gnu::section("tc")]] int tidegate_unwrap(Packet* packet) { return watch_incoming(*packet); }
 [[gnu::section("tc")]] int tidegate_no_in(Packet* packet) { return stop_incoming(*packet); }
 [[gnu::section("tc")]] int tidegate_no_out(Packet* packet) { return stop_outgoing(*packet); }
 [[gnu::section("tc")]] int tidegate_back(Packet* packet) { return send_back(*packet); }

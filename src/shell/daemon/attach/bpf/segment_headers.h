@@ -7,6 +7,9 @@
 // count those for an incoming packet.
 namespace tidegate::attach {
 
+// Between the outer IP header and the inner one.
+inline constexpr unsigned kMostTunnelBytes = 96;
+
 // A header that follows an IP header.
 struct NextHeader {
   std::uint32_t offset;
@@ -78,7 +81,6 @@ extern "C" [[gnu::noinline]] unsigned dearer_payload(__sk_buff* packet, unsigned
 
 // The offset of the payload, inside any tunnels.
 [[nodiscard]] inline std::uint32_t find_payload(Packet& packet, std::uint32_t ip_offset, NextHeader next) {
-  constexpr unsigned kMostTunnelBytes = 96;
   std::uint32_t payload = end_of_headers(packet, next);
   if (next.protocol == octets::kTcp) return payload;
   for (unsigned skipped = 0; skipped <= kMostTunnelBytes; skipped += 2)

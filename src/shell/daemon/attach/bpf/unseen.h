@@ -27,6 +27,17 @@ extern "C" [[gnu::noinline]] unsigned sources_group_cap(FrameWords* words) {
                     group_of(sources_group_cap(reinterpret_cast<FrameWords*>(&frame))));
 }
 
+[[nodiscard]] inline bool has_been_seen(const Frame& frame) {
+  return wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress)).source.get() ==
+         static_cast<std::uint32_t>(hash_of(frame.header.source));
+}
+
+[[nodiscard]] inline bool has_lately_waited(const Frame& frame) {
+  const std::uint32_t since =
+      tick() - wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress)).late_at.get();
+  return since < static_cast<unsigned>(Need::kAfterQueue);
+}
+
 // A flow that no exit has seen yet gets only what fits in a strict cap's margin.
 extern "C" [[gnu::noinline]] int may_wait_at_exit(FrameWords* words, int is_guarded, int has_queue_ahead) {
   if (words == nullptr) return 0;
@@ -44,8 +55,7 @@ extern "C" [[gnu::noinline]] int may_wait_at_exit(FrameWords* words, int is_guar
   const CapId cap = sources_group_cap(words);
   const std::int64_t all =
       wrapped_at(shared().groups_unseen, group_of(cap)).load() + std::int64_t{frame.header.length};
-  const bool is_known =
-      has_queue_ahead != 0 || unseen.source.get() == static_cast<std::uint32_t>(hash_of(frame.header.source));
+  const bool is_known = has_queue_ahead != 0 || has_been_seen(frame);
   return all <= (is_known ? most * packet : kFewUnseen * ETH_DATA_LEN) ||
          all <= static_cast<std::int64_t>(least_cap(cap) / 1000);
 }

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "daemon/attach/bpf/notes.h"
+
+// Other filters may erase both copies of a ShortNote. Where there are any, the entry also keeps it under a
+// *print* of the packet inside the tunnel: a hash of its addresses, its ports, and its number or flow label.
+namespace tidegate::attach {
+
+// 0 if no IP header can be at that offset.
+extern "C" [[gnu::noinline]] unsigned long print_at(__sk_buff* packet, unsigned offset) {
+  std::array<std::uint64_t, 6> words{};
+  const auto read = [&](unsigned count) {
+    return call<BPF_FUNC_skb_load_bytes>(packet, offset, &words, count) == 0;
+  };
+  if (!read(octets::kIpv4HeaderBytes + 4)) return 0;
+  const std::uint64_t start = be64toh(words[0]);
+  if (start >> 60U == 4)
+    return scramble(scramble((start & 0xffff'0000U) << 16U | static_cast<std::uint32_t>(be64toh(words[1]))) ^
+                    words[2]);
+  if (start >> 60U != 6 || !read(octets::kIpv6HeaderBytes + 4)) return 0;
+  std::uint64_t print = start >> 32U & 0xf'ffffU;
+#pragma unroll
+  for (unsigned i = 1; i < words.size(); ++i) print = scramble(print ^ words[i]);
+  return print;
+}
+
+// The verifier wants a result.
+extern "C" [[gnu::noinline]] int keep_print(__sk_buff* packet, unsigned offset) {
+  if (const std::uint64_t print = print_at(packet, offset); print != 0) {
+    wrapped_at(shared().inner_prints, print >> 48U)
+        .update({static_cast<std::uint32_t>(print), static_cast<std::uint16_t>(packet->tc_index),
+                 static_cast<std::uint16_t>(tick())});
+  }
+  return 0;
+}
+
+// For a packet with a ShortNote. Tunnels have many formats, so it keeps whatever may be the inner header.
+inline void keep_prints(Packet& packet, const Frame& frame) {
+  const std::uint32_t first = frame.ip_offset + frame.ip_header_bytes;
+  for (unsigned skipped = 0; skipped <= kMostTunnelBytes; skipped += 2) keep_print(&packet, first + skipped);
+}
+
+// For a packet that has just come out of a tunnel. Puts its ShortNote back, if the entry has kept one.
+inline void restore_short_note(Packet& packet) {
+  const std::uint64_t print = print_at(&packet, role_of(packet.ifindex).link_address != 0 ? ETH_HLEN : 0);
+  const InnerPrint kept = wrapped_at(shared().inner_prints, print >> 48U).get();
+  if (print != 0 && kept.print == static_cast<std::uint32_t>(print) &&
+      static_cast<std::uint16_t>(tick() - kept.tick) < static_cast<unsigned>(Need::kSoon))
+    packet.tc_index = kept.short_note;
+}
+
+}  // namespace tidegate::attach

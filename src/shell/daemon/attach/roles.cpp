@@ -1,0 +1,106 @@
+#include "daemon/attach/roles.h"
+
+#include <bpf/bpf.h>
+#include <linux/pkt_cls.h>
+#include <linux/pkt_sched.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <net/if_arp.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "net/netlink.h"
+
+namespace tidegate::attach {
+namespace {
+
+// The name after `indev` in a filter. Empty if it has none.
+std::string incoming_device_of(std::string_view filter) {
+  using netlink::find_attribute, netlink::text_of;
+  static const std::map<std::string_view, std::uint16_t> kOptions = {
+      {"flower", TCA_FLOWER_INDEV}, {"fw", TCA_FW_INDEV}, {"u32", TCA_U32_INDEV}};
+  const auto option = kOptions.find(text_of(find_attribute(filter, TCA_KIND)));
+  if (option == kOptions.end()) return {};
+  return std::string(text_of(find_attribute(find_attribute(filter, TCA_OPTIONS), option->second)));
+}
+
+absl::StatusOr<std::set<int>> list_asked_for() {
+  std::vector<tcmsg> parents;
+  TIDEGATE_TRY(netlink::list(RTM_GETQDISC, tcmsg{}, [&](const tcmsg& qdisc, std::string_view) {
+    const std::uint32_t parent =
+        qdisc.tcm_parent == TC_H_CLSACT ? TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS) : qdisc.tcm_handle;
+    if (parent != 0) parents.push_back({.tcm_ifindex = qdisc.tcm_ifindex, .tcm_parent = parent});
+  }));
+  std::set<int> devices;
+  for (const tcmsg& parent : parents) {
+    TIDEGATE_TRY(netlink::list(RTM_GETTFILTER, parent, [&](const tcmsg&, std::string_view filter) {
+      if (const std::string name = incoming_device_of(filter); !name.empty())
+        devices.insert(static_cast<int>(if_nametoindex(name.c_str())));
+    }));
+  }
+  return devices;
+}
+
+// A tunnel that is moved goes on sending and receiving in the namespace where it was made. The veth's other
+// end shows by which number that is known.
+bool leads_to_own_tunnel(const Device& veth) {
+  if (veth.kind != "veth" || !veth.leads_elsewhere) return false;
+  const std::vector<Device> far = list_devices_in(veth.far_namespace).value_or(std::vector<Device>());
+  const auto peer = std::ranges::find(far, veth.far_device, &Device::index);
+  return peer != far.end() && std::ranges::any_of(far, [&](const Device& device) {
+           return is_tunnel(device) && device.leads_elsewhere && device.far_namespace == peer->far_namespace;
+         });
+}
+
+}  // namespace
+
+// There may be very many filters, so they are read only after a change.
+void Roles::find(const std::vector<Device>& devices, const std::vector<std::string>& attached) {
+  if (!filter_changes_ || netlink::discard_notices(filter_changes_)) {
+    if (!filter_changes_)
+      filter_changes_ = netlink::subscribe(NETLINK_ROUTE, RTMGRP_TC, "the filters").value_or(Fd());
+    const absl::StatusOr<std::set<int>> asked_for = list_asked_for();
+    asked_for_ = asked_for.value_or(asked_for_);
+    if (!asked_for.ok()) filter_changes_ = Fd();
+  }
+  std::set<int> attached_bridges;
+  for (const Device& device : devices) {
+    if (device.kind == "bridge" && std::ranges::count(attached, device.name) > 0)
+      attached_bridges.insert(device.index);
+  }
+  found_.clear();
+  for (const Device& device : devices) {
+    found_[device.index] = {.link_address = device.link_address,
+                            .attached_bridge = attached_bridges.contains(device.master)
+                                                   ? static_cast<std::uint32_t>(device.master)
+                                                   : 0,
+                            .brings_unwrapped = leads_to_own_tunnel(device),
+                            .is_asked_for = device.type == ARPHRD_ETHER && device.kind != "ifb" &&
+                                            asked_for_.contains(device.index)};
+    if (device.link_address != 0) found_[Role::kByAddress + device.link_address] = {};
+  }
+}
+
+bool Roles::needs_incoming_program(int device) {
+  return found_[device].attached_bridge != 0 || found_[device].is_asked_for;
+}
+
+absl::Status Roles::publish() {
+  const int map = program_.role_map.get();
+  std::erase_if(published_, [&](const auto& entry) {
+    return !found_.contains(entry.first) && bpf_map_delete_elem(map, &entry.first) == 0;
+  });
+  bool has_tunnels_elsewhere = false;
+  for (const auto& [key, role] : found_) {
+    has_tunnels_elsewhere |= role.brings_unwrapped;
+    if (published_.contains(key) && published_[key] == role) continue;
+    if (bpf_map_update_elem(map, &key, &role, BPF_ANY) != 0)
+      return errno_status("cannot tell the kernel of this machine's devices");
+    published_[key] = role;
+  }
+  program_.shared->has_tunnels_elsewhere.update(has_tunnels_elsewhere);
+  return absl::OkStatus();
+}
+
+}  // namespace tidegate::attach

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "daemon/attach/exits.h"
+#include "daemon/attach/traits.h"
+
+namespace tidegate::attach {
+
+// Finds the Role of each device, and tells the programs.
+class Roles {
+ public:
+  explicit Roles(const Program& program) : program_(program) {}
+
+  void find(const std::vector<Device>& devices, const std::vector<std::string>& attached);
+
+  // Whether the device's Role takes a program on its incoming side. Without one, call give_up().
+  [[nodiscard]] bool needs_incoming_program(int device);
+  void give_up(int device) { found_[device].is_asked_for = false; }
+
+  [[nodiscard]] absl::Status publish();
+
+ private:
+  const Program& program_;
+  Fd filter_changes_;
+  std::set<int> asked_for_;
+  std::map<std::uint64_t, Role> found_;
+  std::map<std::uint64_t, Role> published_;
+};
+
+}  // namespace tidegate::attach

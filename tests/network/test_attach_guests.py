@@ -1,0 +1,174 @@
+"""An attached router that has containers, mirrors and floods beside its members.
+
+Usage: test_attach_guests.py TIDEGATE_PROGRAM [TEST]
+"""
+import os
+import socket
+import sys
+import time
+import unittest
+
+from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_link, masquerade, skip_without_bpf,
+                             slow_down, speed_up)
+from flows import CAP, LENGTH, Flow, answers, socket_on
+from layouts import SECOND, bridge_over, filter_all, on_router, spare_port
+from network import enter_own_namespaces, eventually, run
+from router_test import RouterTest
+
+GUEST = "100.64.0.77"  # In no group.
+
+
+def flow_between(sender, receiver, rate=2 * CAP):
+    """Each end is a host and an address."""
+    return Flow(MEMBERS[0], rate, sockets=[socket_on(*end, socket.SOCK_DGRAM) for end in (sender, receiver)])
+
+
+class Guests(RouterTest):
+    def lay_with_guest(self):
+        self.lay(cap=None)
+        run("ip netns add guest")
+        self.addCleanup(run, "ip netns delete guest")
+
+    def expect_capped(self, flow, cap=CAP):
+        with flow:
+            eventually(lambda: len(flow.times) > 4000, 20)
+        self.expect_full_cap(flow, cap=cap)
+        return flow
+
+    def expect_stopped(self, flow):
+        with flow:
+            eventually(lambda: flow.sent > 200)
+        self.assertEqual(len(flow.times), 0)
+
+    def lay_macvlan_guest(self):
+        self.lay_with_guest()
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip link add eth0 link br0 netns guest type macvlan mode bridge")
+        run("ip link set eth0 up", "guest")
+        run(f"ip address add {GUEST}/24 dev eth0", "guest")
+        self.start()
+
+    def test_caps_what_a_container_sends_by_its_macvlan(self):
+        self.lay_macvlan_guest()
+        flow = self.expect_capped(flow_between(("guest", GUEST), ("customer", MEMBERS[0])))
+        self.expect_bill("ingress", flow)
+
+    def test_a_blocked_member_reaches_it_neither_in_fragments_nor_once_the_server_has_stopped(self):
+        self.lay_macvlan_guest()
+        self.router.tidegate("group set acme --cap blocked --wait")
+        ends = ("customer", MEMBERS[0]), ("guest", GUEST)
+        large = flow_between(*ends)
+        large.padding *= 3
+        self.expect_stopped(large)
+        self.stop()
+        time.sleep(1.1)
+        self.expect_stopped(flow_between(*ends))
+        self.assertTrue(answers("customer", GATEWAYS[0]))
+
+    def test_a_stopped_server_forwards_nothing_to_a_new_port_of_a_bridge(self):
+        self.lay(cap=None)
+        bridge_over("wan0", "198.51.100.1")
+        masquerade()
+        self.start()
+        self.router.nodes["s0"].kill()
+        self.router.nodes["s0"].wait()
+        on_router("ip link delete wan0",
+                  "ip link add wan1 up master br0 type veth peer name eth0 netns internet")
+        for step in "link set eth0 up", f"address add {OUTSIDE[0]}/24 dev eth0":
+            run(f"ip {step}", "internet")
+        eventually(lambda: answers("router", OUTSIDE[0]))
+        time.sleep(1.1)
+        self.expect_stopped(Flow(MEMBERS[0], CAP))
+
+    def test_caps_both_ways_through_a_tunnel_whose_device_is_in_a_container(self):
+        self.lay_with_guest()
+        lay_link("guest0", "guest", ("192.0.2.1",), ("192.0.2.2",))
+        on_router(f"ip link add vx0 type vxlan id 7 remote {MEMBERS[0]} dstport 4789",
+                  "ip link set vx0 netns guest", "ip route add 100.64.9.0/24 via 192.0.2.2")
+        run(f"ip link add vx0 type vxlan id 7 remote {GATEWAYS[0]} dstport 4789", "customer")
+        for host, last in ("guest", 1), ("customer", 2):
+            run("ip link set vx0 up", host)
+            run(f"ip address add 100.64.9.{last}/24 dev vx0", host)
+        run("sysctl -w net.ipv4.ip_forward=1", "guest")
+        run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
+        self.start()
+        self.expect_bill("egress", self.expect_capped(Flow("100.64.9.2", 2 * CAP)))
+        self.expect_capped(Flow("100.64.9.2", 2 * CAP, inwards=True), cap=CAP * LENGTH / (LENGTH + 50))
+
+    def test_both_ends_pay_for_what_nat_turns_back_into_an_attached_bridge(self):
+        self.lay_with_guest()
+        bridge_over("lan0", GATEWAYS[0])
+        lay_link("lan1", "guest", ("100.64.1.1",), (SECOND,))
+        on_router("ip address flush dev lan1", "ip link set lan1 master br0",
+                  "ip address add 100.64.1.1/24 dev br0", "sysctl -e -w net.bridge.bridge-nf-call-iptables=1")
+        run(["nft", "table ip front { chain in { type nat hook prerouting priority -100; "
+             f"ip daddr 198.51.100.1 dnat to {SECOND}; }}; }}"], "router")
+        masquerade()
+        self.router.write_region(["br0"])
+        self.start()
+        self.router.tidegate(f"group set shop --cap 30Mbps --members {SECOND} --wait")
+        flow = flow_between(("customer", MEMBERS[0]), ("guest", SECOND))
+        flow.target = ("198.51.100.1", flow.target[1])
+        self.expect_bill("egress", self.expect_capped(flow))
+        self.assertEqual(self.billed("ingress", "shop"), self.billed("egress"))
+
+    def test_a_mirror_of_downloads_to_an_attached_device_pays_nothing(self):
+        self.lay(cap=None)
+        spare_port("lan1")
+        for device, side in ("lan0", "egress"), ("wan0", "ingress"):
+            filter_all(device, side, "mirred egress mirror dev lan1")
+        self.router.write_region(["lan0", "lan1"])
+        self.start()
+        self.expect_bill("ingress", self.expect_capped(Flow(MEMBERS[0], 2 * CAP, inwards=True)))
+
+    def test_the_router_answers_a_blocked_member_behind_an_unnumbered_veth(self):
+        self.lay(cap=None)
+        on_router("ip address flush dev lan0", "ip link add guest up arp off type bridge",
+                  "ip link set lan0 master guest",
+                  "ip link add left up master guest type veth peer name right", "ip link set right up",
+                  f"ip address add {GATEWAYS[0]}/32 dev lo",
+                  f"ip route add 100.64.0.0/24 dev right src {GATEWAYS[0]}")
+        self.start("10Gbps")
+        eventually(lambda: answers("customer", GATEWAYS[0]))
+        self.router.tidegate("group set acme --cap blocked --wait")
+        self.assertTrue(answers("customer", GATEWAYS[0]))
+
+    def expect_a_queue_to_outlast_a_flood_from(self, source):
+        cores = os.sched_getaffinity(0)
+        self.addCleanup(os.sched_setaffinity, 0, cores)
+        self.lay(cap=None)
+        self.assertTrue(answers("customer", OUTSIDE[0]))
+        on_router("ip link add entrance up type ifb")
+        slow_down("entrance", "8kbit")
+        room = 20
+        on_router(f"tc qdisc add dev entrance parent 1:1 pfifo limit {room}")
+        on_router("tc class add dev entrance parent 1: classid 1:2 htb rate 8kbit",
+                  "tc qdisc add dev entrance parent 1:2 bfifo limit 1",  # It takes none of the flood.
+                  "tc filter add dev entrance parent 1: protocol ip u32 match ip dport 9 0xffff classid 1:2")
+        filter_all("lan0", "ingress", "mirred egress redirect dev entrance")
+        self.start("unlimited")
+        self.router.tidegate(f"group set acme --members {MEMBERS[0]}")
+        self.router.tidegate(f"group set shop --cap unlimited --members {NEIGHBOUR} --wait")
+        os.sched_setaffinity(0, {max(cores)})
+        with Flow(MEMBERS[0], CAP / 20) as flow, socket_on("customer", source, socket.SOCK_DGRAM) as flood:
+            eventually(lambda: flow.sent > 2 * room and flow.times[-1] > flow.times[0] + 0.1)
+            for _ in range(100_000):
+                flood.sendto(b"", (OUTSIDE[0], 9))
+            speed_up("entrance")
+            later = flow.sent + 5
+            eventually(lambda: flow.numbers[-1] > later, 10)
+        self.expect_bill("egress", flow)
+        self.assertEqual(flow.numbers[:room], list(range(room)))
+
+    def test_packets_outlast_a_queue_before_their_exit_that_drops_anothers_flood(self):
+        self.expect_a_queue_to_outlast_a_flood_from(NEIGHBOUR)
+
+    def test_they_outlast_their_own_flows_flood_too(self):
+        self.expect_a_queue_to_outlast_a_flood_from(MEMBERS[0])
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program = sys.argv.pop(1)
+    unittest.main()
