@@ -6,8 +6,10 @@
 
 **Cause.** Nothing tells of a dropped packet, so the flood's records push out those of the packets that wait. A packet without its record is dropped at the exit.
 
-**Still open.** Shape on the last device, or keep the queue short.
+**Fix.** A source that holds three of a new record's four possible places leaves the fourth alone. And a flow that is known to pass a queue shares its own old record in place of overwriting it.
 
-**Test.** `test_known_issue_packets_outlast_a_queue_before_their_exit_*` in `tests/network/test_attach_known_issues.py`. It requires an exact bill, and that the flow goes on afterwards.
+**Tests.** `Guests.test_packets_outlast_a_queue_*` and `test_they_outlast_their_own_flows_flood_too`.
 
-**What was tried.** Only reasoning. Such a packet could pay anew by its present source, but after NAT that would bill a stranger.
+**Cost.** A shared record has the time of its last packet, so a few packets do not pay for their delay.
+
+**Open.** By reading, floods of several customers at once still push records out. So does a customer's own flood, of many flows or at a bridge's port.

@@ -8,6 +8,8 @@
 
 **Fix.** They come in unpaid, and pay if they reach an exit. That is safe only on a device from which nothing takes packets past the exits, so the daemon checks for other filters and for further link addresses.
 
-**Test.** `Layouts.test_frames_for_others` in `tests/network/test_attach_layouts.py`.
+Filters that can only mirror or classify do not count, once an exit has seen the source. Without that condition, a mirror that serves as a wire would be free.
 
-**Cost.** With any other incoming filter the bug remains: `test_known_issue_frames_for_others_and_mirror`. A filter that is added is seen within 0.1 s, or 4 ms for each attached device.
+**Tests.** `Layouts.test_frames_for_others` and `test_frames_for_others_and_mirror`.
+
+**Cost.** The bug remains beside another BPF program or a macvlan, and beside any filter while some tc action redirects. A filter that is added is seen within 0.1 s, or 4 ms for each attached device.

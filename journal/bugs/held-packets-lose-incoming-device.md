@@ -6,8 +6,8 @@
 
 **Cause.** They come back from a TAP.
 
-**Still open.** The manual advises marks.
+**Fix.** BPF cannot set the field. So the packet comes in at that device again, where a program sends it straight on to its exit. The daemon does that only for devices that some outgoing filter names.
 
-**Test.** `Packets.test_known_issue_a_filter_sees_where_a_packet_that_has_waited_came_in` in `tests/network/test_attach_packets.py`. It requires the cap and the bill.
+**Test.** `Packets.test_a_filter_sees_where_a_packet_that_has_waited_came_in`.
 
-**What was tried.** Only reasoning. BPF cannot set the field. A packet could get it by coming in at that device again, and being sent on from there. That takes an incoming program on every device, and the filters before it would see the packet twice.
+**Cost.** Captures on that device show such a packet twice. A new filter counts after up to a second. Nothing shows whether another BPF program reads the field, so that still sees the TAP.

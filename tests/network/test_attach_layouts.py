@@ -23,7 +23,6 @@ FLOOR = 0.9
 class Row:
     steps: tuple
     at_clsact: bool = False
-    known_floor: float = 0  # A known issue keeps it from the floor, but not from this part of the cap.
 
     def name(self):
         return "_and_".join(step.__name__ for step in self.steps) + "_at_clsact" * self.at_clsact
@@ -48,7 +47,7 @@ TABLE = [
     Row((wiring.two_bridges,)),
     Row((wiring.frames_for_others,)),
     Row((wiring.refused_source,)),
-    Row((wiring.frames_for_others, wiring.mirror), known_floor=0.15),
+    Row((wiring.frames_for_others, wiring.mirror)),
 ]
 
 
@@ -133,7 +132,7 @@ class Layouts(RouterTest):
         with self.rival_in(scene), self.flow_in(scene, 2 * CAP) as flow:
             since = time.time() + 1
             time.sleep(2.1)
-            eventually(lambda: fullest_second(flow, since=since) > (row.known_floor or FLOOR) * cap, 15)
+            eventually(lambda: fullest_second(flow, since=since) > FLOOR * cap, 15)
         self.expect_order(flow)
         if not scene.is_bill_sure:
             self.expect_exact_bill(scene, fragments + LENGTH * len(flow.times), gaps)
@@ -159,15 +158,10 @@ class Layouts(RouterTest):
         with self.flow_in(scene, CAP) as stopped:
             time.sleep(0.1)
         self.assertEqual(stopped.times, [])
-        return fullest_second(flow, since=since) / cap
 
 
 def add_test(row):
-    def test(self):
-        reached = self.judge(row)
-        if reached <= FLOOR:
-            print(f"Known issue of {row.name()} shows: the best second held {reached:.0%}")
-    setattr(Layouts, "test_" + "known_issue_" * bool(row.known_floor) + row.name(), test)
+    setattr(Layouts, "test_" + row.name(), lambda self: self.judge(row))
 
 
 for one in TABLE:

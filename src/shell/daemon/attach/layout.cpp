@@ -150,14 +150,15 @@ class Sorter {
                             !layout_.redirected_to.contains(device.index);
     const bool is_foreign =
         !is_attached(device) && device.peer == 0 && is_one_of(device, {"", "tun", "veth"});
-    const bool guarded = layout_.guarded.contains(device.index) && (is_port || device.master == 0);
+    const bool has_guard = layout_.guards.contains(device.index) && (is_port || device.master == 0);
+    std::uint32_t guard = has_guard ? layout_.guards.at(device.index) : 0;
+    if (guard == kOnlyWatched && layout_.has_diversions) guard = 0;
     const auto is_bridge = [&](int index) { return by_index_[index].kind == "bridge"; };
     const bool filters_first =
         layout_.bridges_call_firewall && std::ranges::any_of(stack_from(device.index), is_bridge);
-    return (is_attached(device) ? kAttached : 0) | (guarded ? kGuarded : 0) |
-           (filters_first ? kFiltersFirst : 0) | (is_port ? kPort : 0) | (is_monitor ? kMonitor : 0) |
-           (is_foreign ? kForeign : 0) | (device.kind == "ifb" ? kReturns : 0) |
-           (way_of(device) == Way::kTunnel ? kWraps : 0);
+    return (is_attached(device) ? kAttached : 0) | guard | (filters_first ? kFiltersFirst : 0) |
+           (is_port ? kPort : 0) | (is_monitor ? kMonitor : 0) | (is_foreign ? kForeign : 0) |
+           (device.kind == "ifb" ? kReturns : 0) | (way_of(device) == Way::kTunnel ? kWraps : 0);
   }
 
   static void add(std::vector<int>& devices, int device) {
@@ -191,6 +192,7 @@ void read_mirred_actions(std::string_view entry, Layout& layout) {
   for (std::uint16_t number = 0; number <= TCA_ACT_MAX_PRIO; ++number) {
     const auto mirred = netlink::value_of<tc_mirred>(
         find_attribute(find_attribute(find_attribute(table, number), TCA_ACT_OPTIONS), TCA_MIRRED_PARMS));
+    layout.has_diversions |= mirred.eaction != 0 && mirred.eaction != TCA_EGRESS_MIRROR;
     if (mirred.eaction == TCA_EGRESS_MIRROR) layout.mirrored_to.insert(static_cast<int>(mirred.ifindex));
     if (mirred.eaction == TCA_EGRESS_REDIR) layout.redirected_to.insert(static_cast<int>(mirred.ifindex));
   }
@@ -223,13 +225,16 @@ absl::StatusOr<std::vector<std::uint64_t>> added_addresses_of(int device) {
   return addresses;
 }
 
-bool is_guarded(const Device& device) {
-  if (Hook{device.index, Hook::Side::kIncoming}.count_all().value_or(0) != 1) return false;
+std::uint32_t guard_of(const Device& device) {
+  const Hook hook{device.index, Hook::Side::kIncoming};
+  const bool is_alone = hook.count_all().value_or(0) == 1;
+  if (!is_alone && hook.count_programs().value_or(0) != 1) return 0;
   const auto has_none_added = [](int index) {
     const auto added = added_addresses_of(index);
     return added.ok() && added->empty();
   };
-  return has_none_added(device.index) && (device.master == 0 || has_none_added(device.master));
+  if (!has_none_added(device.index) || (device.master != 0 && !has_none_added(device.master))) return 0;
+  return is_alone ? kGuarded : kOnlyWatched;
 }
 
 absl::Status read_layout(Layout& layout) {
@@ -239,6 +244,7 @@ absl::Status read_layout(Layout& layout) {
       std::ranges::any_of(std::array{"iptables", "ip6tables"}, [](const char* kind) {
         return std::ifstream(std::string("/proc/sys/net/bridge/bridge-nf-call-") + kind).get() == '1';
       });
+  layout.has_diversions = false;
   layout.mirrored_to = layout.redirected_to = layout.filtered = layout.redirecting = layout.addressed = {};
   TIDEGATE_TRY(netlink::list(RTM_GETADDR, ifaddrmsg{}, [&](const ifaddrmsg& address, std::string_view) {
     if (address.ifa_scope != RT_SCOPE_LINK) layout.addressed.insert(static_cast<int>(address.ifa_index));

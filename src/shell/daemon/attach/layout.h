@@ -18,12 +18,13 @@ struct Layout {
   std::set<int> redirected_to;  // The same.
   std::set<int> filtered;       // They have other outgoing filters than the program.
   std::set<int> redirecting;    // Ends of veths here that have incoming filters, while some action redirects.
-  std::set<int> guarded;        // See is_guarded().
-  std::set<int> addressed;      // They have an address beyond their link's own, or are veths with a route.
-  std::set<int> queued;         // They have a queue.
-  std::set<int> timed;          // Their queues send by delivery time, so no note may enter those.
-  std::set<int> returned_to;    // These two are as in ExitState.
+  std::map<int, std::uint32_t> guards;  // See guard_of().
+  std::set<int> addressed;    // They have an address beyond their link's own, or are veths with a route.
+  std::set<int> queued;       // They have a queue.
+  std::set<int> timed;        // Their queues send by delivery time, so no note may enter those.
+  std::set<int> returned_to;  // These two are as in ExitState.
   std::set<int> returned_from;
+  bool has_diversions = false;         // Some tc action does more than mirror packets out of a device.
   bool bridges_call_firewall = false;  // As the module br_netfilter has them do.
 };
 
@@ -48,7 +49,8 @@ struct Exit {
 // while it is up, and shows by nothing else if it is in another namespace.
 [[nodiscard]] absl::StatusOr<std::vector<std::uint64_t>> added_addresses_of(int device);
 
-// Whether an attached device has no other incoming filter, and no link address but its own.
-[[nodiscard]] bool is_guarded(const Device& device);
+// For an attached device with no other incoming program, and no link address but its own: kGuarded, or
+// kOnlyWatched if it has other filters. Otherwise 0.
+[[nodiscard]] std::uint32_t guard_of(const Device& device);
 
 }  // namespace tidegate::attach

@@ -178,8 +178,8 @@ bool QueueWatch::check_next_guard(Instant now) {
   const std::string& name = layout_.attached[guards_checked_++ % layout_.attached.size()];
   const auto device = std::ranges::find(layout_.devices, name, &Device::name);
   if (device == layout_.devices.end()) return false;
-  return is_guarded(*device) ? layout_.guarded.insert(device->index).second
-                             : layout_.guarded.erase(device->index) > 0;
+  const std::uint32_t guard = guard_of(*device);
+  return std::exchange(layout_.guards[device->index], guard) != guard;
 }
 
 void QueueWatch::place_exits() {

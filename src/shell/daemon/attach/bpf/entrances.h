@@ -19,12 +19,13 @@ inline void note_entrance(const Passage& passage) {
 [[nodiscard]] inline bool is_likely_stray(const Packet& packet, const Frame& frame) {
   constexpr unsigned kForOtherHost = 3;  // PACKET_OTHERHOST
   const std::uint32_t traits = traits_of(packet.ifindex);
-  if ((traits & kGuarded) == 0) return false;
-  if (packet.pkt_type == kForOtherHost && (traits & kPort) == 0) return true;
+  if ((traits & (kGuarded | kOnlyWatched)) == 0) return false;
   const std::uint64_t hash = hash_of(frame.header.source);
   const Entrance usual = wrapped_at(shared().entrances, hash >> 48U).get();
-  return usual.source == static_cast<std::uint32_t>(hash) &&
-         (usual.devices >> packet.ifindex % 32U & 1U) == 0;
+  const bool is_known = usual.source == static_cast<std::uint32_t>(hash);
+  // A mirror may be all that forwards a source which no exit has seen.
+  if (packet.pkt_type == kForOtherHost && (traits & kPort) == 0) return is_known || (traits & kGuarded) != 0;
+  return is_known && (traits & kGuarded) != 0 && (usual.devices >> packet.ifindex % 32U & 1U) == 0;
 }
 
 }  // namespace tidegate::attach

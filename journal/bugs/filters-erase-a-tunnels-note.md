@@ -1,0 +1,17 @@
+# Packets out of a tunnel skipped their cap, if filters had erased both notes
+
+**Found by** the known issues of 0.4.0.
+
+**How it showed.** With a filter that accepted the tunnel's packets and one that set their priority, twice the cap passed, unbilled.
+
+**Cause.** No other field survives local delivery, but for the operator's mark.
+
+**Fix.** At a device with other filters, the entry also keeps the source under a hash of the inner packet's headers. The tunnel's device looks that up if both notes are gone.
+
+**Test.** `Leaks.test_caps_what_comes_out_of_a_tunnel_after_its_priority_was_set_too`.
+
+**Cost.** There, each UDP or tunnel packet for the machine takes 49 more reads. The time was not measured.
+
+**Open.** By reading, it cannot help an encrypted tunnel, or one whose inner header is not in the first fragment's first 96 bytes. This kernel has no such tunnel to test.
+
+**What was tried.** Only reasoning. A tunnel's configured far end would be simpler, but VXLAN takes packets from any sender.

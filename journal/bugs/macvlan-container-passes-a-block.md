@@ -1,0 +1,15 @@
+# A container's macvlan passed caps and blocks
+
+**Found by** the tester of routers (a model). Release 0.4.0 has it.
+
+**How it showed.** The macvlan lay on an attached device, or on its bridge. The container sent a member 402% of its cap, unbilled. The member reached it past a block in fragments, and with any packet once the server had stopped.
+
+**Cause.** The container's packets have no incoming device, like the machine's own. And those for it meet no exit, though fragments, and all packets without a daemon, came in unpaid.
+
+**Fix.** A frame is not the machine's if both its IP source and its link address are another's. At a device that is not guarded, a fragment also pays at the entry until its flow is seen at an exit, and then counts as [unseen](packets-past-the-exit-skip-the-cap.md). Without a daemon, only frames for the machine's link addresses come in there. A macvlan on a bridge now counts for its ports.
+
+**Tests.** `Guests.test_caps_what_a_container_sends_*` and `test_a_blocked_member_reaches_it_*`.
+
+**Cost.** There, a flow's first datagram in fragments pays twice. It is billed once.
+
+**Open.** By reading, an ipvlan has the machine's link address, and so is still taken for it. Without a daemon, `bpf_redirect_peer()` still takes frames that are addressed to the router.

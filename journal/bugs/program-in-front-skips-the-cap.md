@@ -1,0 +1,15 @@
+# Another program in front skips the caps
+
+**Found by** the known issues of 0.4.0.
+
+**How it showed.** With the daemon paused, a program that accepted every packet was attached before the server's. Twice the cap passed, unbilled.
+
+**Cause.** Only the daemon can put its program first again.
+
+**Fix.** While the daemon stands still, the exits drop what the entry would not have passed: a member's packet that has come in at an attached device and has no note, and after a second any such packet.
+
+**Test.** `Leaks.test_drops_what_an_incoming_program_in_front_accepts_*`.
+
+**Cost.** An exit reads the clock for each such packet. In a pause it goes by the addresses after NAT.
+
+**Open.** Nothing comes after an outgoing program: `test_known_issue_caps_what_a_program_in_front_*`. A running daemon still takes some milliseconds on either side, which are a gap. The exits leave alone a device that has others stacked on it, as packets that are billed already pass there without a note.
