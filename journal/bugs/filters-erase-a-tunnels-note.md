@@ -14,4 +14,4 @@
 
 **Open.** By reading, it cannot help an encrypted tunnel, or one whose inner header is not in the first fragment's first 96 bytes. This kernel has no such tunnel to test.
 
-**What was tried.** Only reasoning. A tunnel's configured far end would be simpler, but VXLAN takes packets from any sender.
+**What failed.** With one place for each hash, a packet in some thousands overtook the others in one run of two. By reading, a false inner header had taken its place, so there are now four. A tunnel's configured far end would be simpler, but VXLAN takes packets from any sender.

@@ -281,7 +281,8 @@ class Leaks(RouterTest):
         run(f"ip address add {GATEWAYS[0]}/24 dev lan0", "router")
 
     def expect_leak_until_the_server_starts(self):
-        eventually(lambda: answers("customer", OUTSIDE[0]), 10)  # If not, the known issue has gone.
+        with Flow(MEMBERS[0], CAP, inwards=True) as download:
+            eventually(lambda: download.times, 10)  # If not, the known issue has gone.
         self.router.start_server()
         with Flow(MEMBERS[0], 2 * CAP) as flow:
             time.sleep(2)

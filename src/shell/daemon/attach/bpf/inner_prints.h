@@ -24,12 +24,25 @@ extern "C" [[gnu::noinline]] unsigned long print_at(__sk_buff* packet, unsigned 
   return print;
 }
 
+// Of the print's places, the one that has it, or else the oldest.
+extern "C" [[gnu::noinline]] unsigned place_of_print(unsigned long print) {
+  const std::uint32_t first = (print >> 32U) * kChoices;
+  const std::uint16_t now = tick();
+  std::uint32_t oldest = 0;
+#pragma unroll
+  for (unsigned i = 0; i < kChoices; ++i) {
+    const InnerPrint kept = wrapped_at(shared().inner_prints, first + i).get();
+    if (kept.print == static_cast<std::uint32_t>(print)) return first + i;
+    oldest = std::max(oldest, static_cast<std::uint16_t>(now - kept.tick) * kChoices + i);
+  }
+  return first + oldest % kChoices;
+}
+
 // The verifier wants a result.
 extern "C" [[gnu::noinline]] int keep_print(__sk_buff* packet, unsigned offset) {
   if (const std::uint64_t print = print_at(packet, offset); print != 0) {
-    wrapped_at(shared().inner_prints, print >> 48U)
-        .update({static_cast<std::uint32_t>(print), static_cast<std::uint16_t>(packet->tc_index),
-                 static_cast<std::uint16_t>(tick())});
+    wrapped_at(shared().inner_prints, place_of_print(print))
+        .update({static_cast<std::uint32_t>(print), static_cast<std::uint16_t>(packet->tc_index), static_cast<std::uint16_t>(tick())});
   }
   return 0;
 }
@@ -43,7 +56,7 @@ inline void keep_prints(Packet& packet, const Frame& frame) {
 // For a packet that has just come out of a tunnel. Puts its ShortNote back, if the entry has kept one.
 inline void restore_short_note(Packet& packet) {
   const std::uint64_t print = print_at(&packet, role_of(packet.ifindex).link_address != 0 ? ETH_HLEN : 0);
-  const InnerPrint kept = wrapped_at(shared().inner_prints, print >> 48U).get();
+  const InnerPrint kept = wrapped_at(shared().inner_prints, place_of_print(print)).get();
   if (print != 0 && kept.print == static_cast<std::uint32_t>(print) &&
       static_cast<std::uint16_t>(tick() - kept.tick) < static_cast<unsigned>(Need::kSoon))
     packet.tc_index = kept.short_note;
