@@ -2,16 +2,15 @@
 
 Usage: test_attach_known_issues.py TIDEGATE_PROGRAM [TEST]
 """
-import os
 import socket
 import struct
 import sys
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, skip_without_bpf, slow_down, speed_up
-from flows import CAP, STRICT, Flow, answers, fullest_second, socket_on
-from layouts import Scene, filter_all, on_router, tunnel_by_routes
+from attached_router import MEMBERS, OUTSIDE, skip_without_bpf
+from flows import CAP, STRICT, Flow, fullest_second
+from layouts import Scene, on_router, tunnel_by_routes
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from test_attach_handover import longest_gap

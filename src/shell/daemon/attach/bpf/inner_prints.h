@@ -42,7 +42,8 @@ extern "C" [[gnu::noinline]] unsigned place_of_print(unsigned long print) {
 extern "C" [[gnu::noinline]] int keep_print(__sk_buff* packet, unsigned offset) {
   if (const std::uint64_t print = print_at(packet, offset); print != 0) {
     wrapped_at(shared().inner_prints, place_of_print(print))
-        .update({static_cast<std::uint32_t>(print), static_cast<std::uint16_t>(packet->tc_index), static_cast<std::uint16_t>(tick())});
+        .update({static_cast<std::uint32_t>(print), static_cast<std::uint16_t>(packet->tc_index),
+                 static_cast<std::uint16_t>(tick())});
   }
   return 0;
 }
