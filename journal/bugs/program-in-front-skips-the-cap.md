@@ -12,4 +12,6 @@
 
 **Cost.** An exit reads the clock for each such packet. In a pause it goes by the addresses after NAT.
 
+**What failed.** At first this stopped a router a second after a handover, which `Reload.test_the_last_release_hands_over_*` showed. The old daemon had left its exit program on its successor's TAPs. I first blamed busy cores.
+
 **Open.** Nothing comes after an outgoing program: `test_known_issue_caps_what_a_program_in_front_*`. A running daemon still takes some milliseconds on either side, which are a gap. The exits leave alone a device that has others stacked on it, as packets that are billed already pass there without a note.

@@ -238,7 +238,7 @@ absl::Status Attachment::attach_to_exits() {
       if (!is_tap(device)) result.Update(keep_closed(device));
       continue;
     }
-    if (code == nullptr) continue;
+    if (code == nullptr || is_tap(device)) continue;  // A successor's TAP may have no program yet.
     const absl::Status status = attach_to_exit(device, *code);
     if (status.ok()) exits.insert(device.index);
     // A device that is down, or has just been deleted, needs no program.

@@ -207,7 +207,7 @@ std::vector<Exit> sort_exits(const Layout& layout) {
   for (const Device& device : layout.devices) exits.push_back(sorter.exit_of(device));
   std::set<int> second_hand = layout.mirrored_to;
   for (const Exit& exit : exits) second_hand.insert(exit.below.begin() + 1, exit.below.end());
-  for (Exit& exit : exits) exit.traits |= second_hand.contains(exit.device) ? kSecondHand : 0;
+  for (Exit& exit : exits) exit.traits |= second_hand.contains(exit.device) ? 0 : kFirstHand;
   return exits;
 }
 

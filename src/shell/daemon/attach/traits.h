@@ -20,7 +20,7 @@ enum Trait : std::uint16_t {
   kHidesSiblings = 1U << 10U,  // Their addresses are not known.
   kFiltersFirst = 1U << 11U,   // The firewall's first hook sees its packets before they come in at it.
   kAttached = 1U << 12U,
-  kSecondHand = 1U << 13U,   // Packets that another device has billed may go on to it.
+  kFirstHand = 1U << 13U,    // No packet that another device has billed goes on to it.
   kOnlyWatched = 1U << 14U,  // It would be guarded, but for filters that at most mirror its packets.
 };
 

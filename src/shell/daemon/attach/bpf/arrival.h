@@ -54,7 +54,7 @@ extern "C" [[gnu::noinline]] int is_another_devices_frame(__sk_buff* packet) {
 // For a packet without a note. While the daemon stands still, the entry passes no member's packet that way,
 // and after a second nobody's. So another program has been put in front of it.
 [[nodiscard]] inline bool may_have_skipped_entry(const Packet& packet) {
-  if (!has_trait(packet.ingress_ifindex, kAttached) || has_trait(packet.ifindex, kSecondHand)) return false;
+  if (!has_trait(packet.ingress_ifindex, kAttached) || !has_trait(packet.ifindex, kFirstHand)) return false;
   const Clock clock = Clock::read();
   return clock.since_turn >= kLongestSilence && !shared().bulletin.is_open(clock.now);
 }
