@@ -18,10 +18,10 @@ namespace {
 // The name after `indev` in a filter. Empty if it has none.
 std::string incoming_device_of(std::string_view filter) {
   using netlink::find_attribute, netlink::text_of;
-  static const std::map<std::string_view, std::uint16_t> kOptions = {
+  static const std::map<std::string_view, std::uint16_t> options = {
       {"flower", TCA_FLOWER_INDEV}, {"fw", TCA_FW_INDEV}, {"u32", TCA_U32_INDEV}};
-  const auto option = kOptions.find(text_of(find_attribute(filter, TCA_KIND)));
-  if (option == kOptions.end()) return {};
+  const auto option = options.find(text_of(find_attribute(filter, TCA_KIND)));
+  if (option == options.end()) return {};
   return std::string(text_of(find_attribute(find_attribute(filter, TCA_OPTIONS), option->second)));
 }
 
