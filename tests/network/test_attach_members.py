@@ -97,6 +97,19 @@ class BetweenMembers(RouterTest):
             self.expect_order(flow)
             time.sleep(2)  # The cap then pays at the entry again.
 
+    def test_a_flood_to_a_blocked_members_floating_address_leaves_its_senders_cap_to_others(self):
+        self.lay_members("20Mbps", "blocked")
+        self.router.tidegate(f"group set shop --members {OUTSIDE[0]} --wait")
+        run(["nft", "table ip floating { chain in { type nat hook prerouting priority -100; "
+             f"ip daddr 203.0.113.9 dnat to {OUTSIDE[0]}; }}; }}"], "router")
+        refused = Flow(MEMBERS[0], 3 * CAP)
+        refused.target = ("203.0.113.9", refused.target[1])
+        with refused, Flow(MEMBERS[1], 0.9 * CAP) as sound:
+            since = time.time() + 1
+            eventually(lambda: fullest_second(sound, since=since) > 0.8 * CAP, 15)
+        self.expect_full_cap(sound)
+        self.assertEqual(refused.times, [])
+
     def redirect_past_the_exit(self, code=""):
         self.lay_members("20Mbps", "10Gbps")
         eventually(lambda: all(answers("customer", address) for address in OUTSIDE))

@@ -179,10 +179,12 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
       return away.any_at_entry() ? kDrop : kWaitsAtExit;
     // A TAP would part it from its tracked connection, and NAT would take it for a new one.
     const bool needs_exit = is_member(peer) || has_trait(packet.ifindex, kFiltersFirst);
-    toll.leads_paid = (away.any_leads_paid() || (needs_exit && !away.any_at_entry())) &&
-                      may_wait_at_exit(words_of(frame), is_guarded, /*has_queue_ahead=*/0) != 0;
+    toll.leads_paid =
+        (away.any_leads_paid() || is_being_refused(frame) || (needs_exit && !away.any_at_entry())) &&
+        may_wait_at_exit(words_of(frame), is_guarded, /*has_queue_ahead=*/0) != 0;
     if (toll.leads_paid && !away.any_at_entry()) return kWaitsAtExit;
   }
+  if (toll.pays_both && is_member(peer) && is_being_refused(frame)) note_refusal(frame);
   if (toll.pays_both && is_member(peer) && would_overtake(words_of(frame), outcome.cap, peer) != 0)
     return kDrop;
   // The daemon would go by both addresses, though an exempt one may be only the far end of a tunnel.
@@ -198,6 +200,7 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
 
 int carry_out(Packet& packet, CoreMemory& core, Frame& frame, Toll toll, Outcome outcome) {
   if (outcome.verdict == Verdict::kDrop) {
+    if (toll.direction == Direction::kIngress && frame.tab.payers.source != 0) note_refusal(frame);
     core.dropped_packets.add(1);
     return kDrop;
   }

@@ -27,22 +27,32 @@ extern "C" [[gnu::noinline]] unsigned sources_group_cap(FrameWords* words) {
                     group_of(sources_group_cap(reinterpret_cast<FrameWords*>(&frame))));
 }
 
+[[nodiscard]] inline Unseen& unseen_of_flow(const Frame& frame) {
+  return wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress));
+}
+
 [[nodiscard]] inline bool has_been_seen(const Frame& frame) {
-  return wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress)).source.get() ==
-         static_cast<std::uint32_t>(hash_of(frame.header.source));
+  return unseen_of_flow(frame).source.get() == static_cast<std::uint32_t>(hash_of(frame.header.source));
 }
 
 [[nodiscard]] inline bool has_lately_waited(const Frame& frame) {
-  const std::uint32_t since =
-      tick() - wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress)).late_at.get();
+  const std::uint32_t since = tick() - unseen_of_flow(frame).late_at.get();
   return since < static_cast<unsigned>(Need::kAfterQueue);
 }
+
+// After destination NAT, only the exit can tell that a flow's packets would pay their source for nothing.
+[[nodiscard]] inline bool is_being_refused(const Frame& frame) {
+  const std::uint32_t at = unseen_of_flow(frame).refused_at.get();
+  return at != 0 && static_cast<std::uint32_t>(tick()) - at < static_cast<unsigned>(Need::kSoon);
+}
+
+inline void note_refusal(const Frame& frame) { unseen_of_flow(frame).refused_at.update(tick()); }
 
 // A flow that no exit has seen yet gets only what fits in a strict cap's margin.
 extern "C" [[gnu::noinline]] int may_wait_at_exit(FrameWords* words, int is_guarded, int has_queue_ahead) {
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
-  Unseen& unseen = wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress));
+  Unseen& unseen = unseen_of_flow(frame);
   const std::int64_t packet = std::max<std::uint32_t>(frame.header.length, ETH_DATA_LEN);
   const std::int32_t bytes = unseen.bytes.load();
   const Instant now = Clock::read().now;
@@ -61,7 +71,7 @@ extern "C" [[gnu::noinline]] int may_wait_at_exit(FrameWords* words, int is_guar
 }
 
 inline void note_unseen(const Packet& packet, Frame& frame) {
-  wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress)).bytes += frame.header.length;
+  unseen_of_flow(frame).bytes += frame.header.length;
   if (!has_trait(packet.ifindex, kGuarded)) unseen_of_group(frame) += frame.header.length;
 }
 
@@ -71,7 +81,7 @@ inline void note_unseen(const Packet& packet, Frame& frame) {
 extern "C" [[gnu::noinline]] int note_seen(FrameWords* words, unsigned device, int was_unseen) {
   if (words == nullptr) return 0;
   auto& frame = reinterpret_cast<Frame&>(*words);
-  Unseen& unseen = wrapped_at(shared().flows_unseen, frame.tab.entry_flow);
+  Unseen& unseen = unseen_of_flow(frame);
   unseen.source.update(hash_of(frame.header.source));
   if (frame.has_waited) unseen.late_at.update(tick());
   const bool is_guarded = has_trait(device, kGuarded);
