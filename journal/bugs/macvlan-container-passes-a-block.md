@@ -12,4 +12,4 @@
 
 **Cost.** There, a flow's first datagram in fragments pays twice. It is billed once.
 
-**Open.** By reading, an ipvlan has the machine's link address, and so is still taken for it. Without a daemon, `bpf_redirect_peer()` still takes frames that are addressed to the router.
+**Open.** By reading, an ipvlan has the machine's link address, and so is still taken for it. Without a daemon, `bpf_redirect_peer()` still takes frames that are addressed to the router, as any may be for a new address: `test_known_issue_a_stopped_server_passes_nothing_*`.

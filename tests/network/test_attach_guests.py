@@ -121,6 +121,19 @@ class Guests(RouterTest):
         self.start()
         self.expect_bill("ingress", self.expect_capped(Flow(MEMBERS[0], 2 * CAP, inwards=True)))
 
+    def test_known_issue_nor_does_one_of_bridged_frames(self):
+        self.lay(cap=None)
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip link set wan0 master br0")
+        run(f"ip address add {GUEST}/24 dev eth0", "internet")
+        filter_all("lan0", "egress", f"mirred egress mirror dev {spare_port('lan1')}")
+        self.router.write_region(["lan0", "lan1"])
+        self.start()
+        with flow_between(("internet", GUEST), ("customer", MEMBERS[0]), CAP / 4) as flow:
+            eventually(lambda: len(flow.times) > 200)
+        eventually(lambda: self.billed("ingress") > LENGTH * len(flow.times), 20)  # If not, it has gone.
+        self.assertLessEqual(self.billed("ingress"), 2 * LENGTH * flow.sent)
+
     def test_the_router_answers_a_blocked_member_behind_an_unnumbered_veth(self):
         self.lay(cap=None)
         on_router("ip address flush dev lan0", "ip link add guest up arp off type bridge",

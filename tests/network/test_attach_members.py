@@ -160,6 +160,14 @@ class BetweenMembers(RouterTest):
         fullest = self.fullest_second_of_many_addresses([0], *4 * [BATCH * [1]])
         self.expect_known_excess(fullest, STRICT + BATCH * 8 * 1500 / CAP)
 
+    def test_known_issue_a_stopped_server_passes_nothing_that_is_taken_past_the_exit(self):
+        self.redirect_past_the_exit(SPARES_EVERY_FOURTH)
+        self.stop()
+        time.sleep(1.1)
+        with Flow(MEMBERS[0], CAP) as flow:
+            eventually(lambda: len(flow.times) > 100, 10)  # If not, the known issue has gone.
+        self.assertTrue(all(number % 4 for number in flow.numbers))
+
     def test_a_new_flow_loses_nothing_as_its_wait_moves_to_the_exit(self):
         """Beside another program, only its first few packets come in unpaid."""
         self.lay_members("20Mbps", "20Mbps")

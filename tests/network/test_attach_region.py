@@ -125,7 +125,7 @@ class MixedRegion(RouterTest):
             return fullest_second(*flows, since=since) > 0.8 * CAP
         eventually(is_full)
 
-    def test_keeps_one_cap_and_an_exact_bill_while_allocators_are_killed(self):
+    def start_region(self):
         folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
         region = self.router = Region(self.program, folder)
         self.addCleanup(region.close)
@@ -133,7 +133,23 @@ class MixedRegion(RouterTest):
             region.start(node)
         eventually(region.is_ready)
         region.tidegate(f"group set acme --cap 20Mbps --members {MEMBERS[0]} --wait")
+        return region
 
+    def test_known_issue_a_packet_pays_once_though_the_link_between_two_routers_is_attached(self):
+        self.start_region()
+        run(f"ip route replace default via {GATEWAYS[0]}", "customer")
+        run("ip link set second netns router", "customer")
+        for step in ("link set second up", "address add 10.0.2.1/24 dev second",
+                     f"route add {OUTSIDE[0]} via 10.0.2.2"):
+            run(f"ip {step}", "router")
+        with Flow(MEMBERS[0], CAP / 4) as flow:
+            eventually(lambda: len(flow.times) > 200)
+        arrived = LENGTH * len(flow.times)
+        eventually(lambda: self.billed("egress") > arrived, 20)  # If not, the known issue has gone.
+        self.assertLessEqual(self.billed("egress"), 2 * LENGTH * flow.sent)
+
+    def test_keeps_one_cap_and_an_exact_bill_while_allocators_are_killed(self):
+        region = self.start_region()
         flows = [RelayedFlow(CAP), *(Flow(MEMBERS[0], CAP / 12) for _ in range(24))]
         with ExitStack() as running:
             for flow in flows:
