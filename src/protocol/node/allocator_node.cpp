@@ -69,6 +69,7 @@ class AllocatorNode::Parts {
     if (config.version() != applied_version) apply_config(now);
     if (std::exchange(leader, replica.leader()) != leader) housekeeper.note_election(now);
     current = replica.is_current() && (current || applied_version == config.version());
+    if (current) split_watch.note_current();
     lease.set_consensus(now, current, leader);
     housekeeper.set_consensus(now, current, leader == id);
     share_owner_lease(now);
@@ -244,6 +245,7 @@ std::vector<std::string> AllocatorNode::problems(Instant now) const {
                     outsiders);
   if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) lines.emplace_back(loss.message());
   if (auto split = parts_->split_watch.problem(now, parts_->id)) lines.push_back(*std::move(split));
+  if (auto writes = parts_->split_watch.doubted_writes()) lines.push_back(*std::move(writes));
   parts_->slice_loads.add_problems(now, lines);
   return lines;
 }

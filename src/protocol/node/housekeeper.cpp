@@ -28,8 +28,9 @@ void Housekeeper::fork(Instant now) {
   next_fork_ = kNever;
   wire::Command command = fork_command();
   command.set_unix_ms(started_unix_ms_);
-  submit_(now, command, [this](Instant then, const auto& result) {
+  submit_(now, command, [this, replicas = config_.region().replicas](Instant then, const auto& result) {
     must_fork_ &= !result.ok();
+    if (result.ok()) forked_among_ = replicas;
     next_fork_ = then + kForkRetryGap;
   });
 }

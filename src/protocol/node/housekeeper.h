@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <utility>
+#include <vector>
 
 #include "config/import/stage_watch.h"
 #include "config/state/machine.h"
@@ -13,7 +14,9 @@
 namespace tidegate {
 
 // Submits the commands that no caller asks for. The leader moves the roster on, upgrades old groups and
-// aborts a stalled import. A replica that started on a trusted disk forks the history.
+// aborts a stalled import. A replica that started on a trusted disk forks the history. So does one
+// that has ImportDoubts, as a replica that has stopped since may have fed servers other groups at one
+// version.
 class Housekeeper {
  public:
   using Submit =
@@ -29,7 +32,7 @@ class Housekeeper {
         started_(now),
         elected_(now),
         must_fork_(options.trust_disk),
-        next_fork_(options.trust_disk ? now : kNever) {}
+        next_fork_(now) {}
   Housekeeper(const Housekeeper&) = delete;
   Housekeeper& operator=(const Housekeeper&) = delete;
 
@@ -52,7 +55,13 @@ class Housekeeper {
   [[nodiscard]] Instant next_deadline() const;
 
  private:
-  [[nodiscard]] Instant fork_deadline() const { return is_current_ && must_fork_ ? next_fork_ : kNever; }
+  [[nodiscard]] Instant fork_deadline() const {
+    return is_current_ && (must_fork_ || doubts_tables()) ? next_fork_ : kNever;
+  }
+  [[nodiscard]] bool doubts_tables() const {
+    return config_.import_doubts().version() != 0 && config_.region().level < kSecondLevel &&
+           forked_among_ != config_.region().replicas;
+  }
   [[nodiscard]] Instant upgrade_deadline() const {
     return leads_ && is_current_ && config_.needs_upgrade() ? next_upgrade_ : kNever;
   }
@@ -77,6 +86,7 @@ class Housekeeper {
   bool must_fork_;
   bool roster_step_in_flight_ = false;
   Instant next_fork_;
+  std::vector<ReplicaEntry> forked_among_;
   Instant next_upgrade_ = kLongAgo;
   Instant next_roster_check_ = kNever;
   StageWatch stage_watch_;

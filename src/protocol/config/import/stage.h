@@ -24,6 +24,7 @@ struct Stage {
   wire::ImportSource source = wire::UNSTATED_SOURCE;
   std::vector<bool> states_protection;  // By GroupId. Other imported groups follow the live one's.
   ConfigVersion last_step = 0;          // Only for a StageWatch, so a snapshot lacks it.
+  bool walks_on = false;                // The last step asked for another. Only for ImportDoubts, likewise.
 
   [[nodiscard]] bool is_imported(GroupId slot) const { return slot < imported.size() && imported[slot]; }
   [[nodiscard]] bool has_own_protection(GroupId slot) const {

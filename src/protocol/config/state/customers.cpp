@@ -117,6 +117,7 @@ void Customers::advance(const wire::StageStep& step, ChangePlan plan, Effects& e
   if (step.commit()) return commit(plan, effects);
   if (step.carry()) {
     (stage_->replace ? stage_->departed_below : stage_->carried_below) = plan.walked_below;
+    stage_->walks_on = plan.walks_on;
     effects.result.set_more(plan.walks_on);
   } else {
     for (const Revision& revision : plan.staged.revisions) mark(stage_->imported, revision.after->id);
@@ -128,6 +129,7 @@ void Customers::advance(const wire::StageStep& step, ChangePlan plan, Effects& e
 void Customers::commit(ChangePlan& plan, Effects& effects) {
   for (const GroupId id : plan.switched) effects.update.mark_switched(id);
   effects.delta.set_stage_end(wire::Delta::COMMIT);
+  effects.is_early_commit = !stage_->replace && (stage_->walks_on || stage_->carried_below < kMaxGroups);
   if (plan.stamped) {
     stage_->catalog.swap(*plan.stamped);
     if (is_slow_to_free(stage_->catalog))

@@ -249,6 +249,7 @@ wire::CommandResult ConfigMachine::enact(PlannedCommand& planned) {
       .version = version() + 1, .unix_ms = command.unix_ms(), .rules = command.rules(), .update = update_};
   run(planned, *state_, effects);
   if (region_version() == 0) return effects.result;
+  if (region().level < kSecondLevel) import_doubts_.note(command, effects);
   state_->customers.expire_stage(effects);
   state_->uploads.expire(effects.unix_ms, region());
   state_->version = effects.version;

@@ -11,6 +11,7 @@
 #include "base/region.h"
 #include "config/feed/delta_log.h"
 #include "config/group.h"
+#include "config/import/import_doubts.h"
 #include "config/import/stage_watch.h"
 #include "config/state/departures.h"
 #include "config/state/digests.h"
@@ -104,6 +105,7 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] std::optional<wire::CommandResult> result_under(std::string_view key) const;
 
   [[nodiscard]] StageProgress stage_progress() const;
+  [[nodiscard]] const ImportDoubts& import_doubts() const { return import_doubts_; }
 
   // Whether the command is likely to take the replicas or the servers long, and the last change that did take
   // the servers long. See node/heavy_calls.h.
@@ -136,6 +138,7 @@ class ConfigMachine final : public consensus::StateMachine {
   std::shared_ptr<ConfigState> state_;  // Shared with a command that is being prepared.
   DeltaLog deltas_;
   RecentDigests digests_;
+  ImportDoubts import_doubts_;
   ConfigUpdate update_;
   absl::Status failure_;
 };
