@@ -1,11 +1,26 @@
-# An upgrade can hide a split that 0.4.0 made
+# An upgrade hid a split that 0.4.0 had made
 
-**Found by** the tester of upgrades (a model). **It is open**.
+**Found by** the tester of upgrades (a model).
 
-**How it shows.** Under 0.4.0, [one allocator committed an import that the others refused](import-splits-allocators.md), and those then took a write that clashes with it. After the upgrade all three had the import, the write was gone, and `status` was healthy. Servers that kept their table let an imported cap carry 202%.
+**How it showed.** Under 0.4.0, [one allocator committed an import that the others refused](import-splits-allocators.md), and those then took a write that clashes with it. After the upgrade all three had the import, the write was gone, and `status` was healthy. Servers that kept their table let an imported cap carry 202%.
 
-**Cause.** The new release replays that commit as made on every allocator, at the same version. Digests begin only at level 2, and servers give none. If the allocators have made a snapshot since the split, it stays and is named.
+**Cause.** Every allocator that restarts replays that commit as made, at the same version. 0.4.0 does so too. Digests begin only at level 2, and servers give none.
 
-**Why it is open.** The log does not say how each allocator ran the commit, and the import and the write were both acknowledged, so no replay keeps both. Servers could report a digest of their tables, or load them anew when the level rises. Neither was tried. The first step of an upgrade now compares the allocators' exports.
+**Fix.** The log shows which commits could split: those that follow a full step at the end of a page, with no further step. `config/import/import_doubts` finds them.
+An allocator that has one forks the history at its start, and whenever the list of allocators changes, until level 2. 0.4.0 knows that command, and every server then loads a snapshot. The fork after the last old allocator has gone leaves all with one table.
+`status` names each group that has a refused write between the commit and a fork.
 
-**Test.** `TwoReplicas.KnownIssue*`.
+**Tests.** `OldSplit.*`. In the tester's steps, from the real 0.4.0, the two caps carried 107 and 212% before the fix and 100% after it, and `status` named the write. That is one run each.
+
+**Cost.** Only in a region with such a commit since its last snapshot: versions leap, servers load their table at each start of an allocator, and events say `region_recovered`. `status` may also name writes that really were refused.
+
+| weighed, and not built | why not |
+| --- | --- |
+| Servers load their table anew at `finish` | Every region would pay, and the caps would stay wrong until then |
+| Servers report a digest | It needs level 2, and a server's table has no names |
+
+## Open: the write is named, and not kept
+
+Take two histories. In one, a0 had restarted before the import, so it committed that, and refused the write. In the other it had not, and acknowledged the write. That difference lay in the memory of a0's process, and the commands in both logs are the same.
+To make the write in both would move an address to a customer who was told no. To refuse the commit in both would lose an acknowledged import. So the operator decides. `TwoReplicas.KnownIssue*` keeps this.
+An allocator forgets the names if it restarts after a later snapshot. They stay in its log of messages.

@@ -126,6 +126,25 @@ TEST(GroupsFile, AnExportThatIsCutAnywhereLosesNoMemberOfAGroup) {
   }
 }
 
+TEST(GroupsFile, NorDoesOneThatIsCutWithinALineChangeAnythingElseOfAGroup) {
+  for (const std::string last : {"true,,,", "true,10.0.0.1=15Mbps/12Mbps 10.0.0.2=11Mbps,,", "true,,true,",
+                                 "true,10.0.0.1=15Mbps,true,10.0.0.1=2Mbps/1Mbps 10.0.0.2=1Mbps"}) {
+    const std::string row = ",strict,20Mbps,20Mbps,10.0.0.0/24," + last + "\n";
+    const GroupsFile given =
+        read_groups(groups_header({true, true, true}) + "a,strict,10Mbps,10Mbps,,false,,\nb" + row);
+    ASSERT_THAT(given.problems, IsEmpty());
+    const std::string whole = write_groups(given.groups);
+    const std::vector<GroupDefinition> groups = read_groups(whole).groups;
+    for (std::size_t size = 1; size < whole.size(); ++size) {
+      const GroupsFile file = read_groups(whole.substr(0, size));
+      const bool is_between_rows = whole[size - 1] == '\n' || (whole[size] == '\n' && !file.groups.empty());
+      EXPECT_TRUE(is_between_rows || !file.problems.empty() ||
+                  (!file.groups.empty() && file.groups.back() == groups.at(file.groups.size() - 1)))
+          << whole.substr(0, size);
+    }
+  }
+}
+
 TEST(GroupsFile, ATypedFileNeedsNoLastLineEnd) {
   const std::string row = "strict,10Mbps,10Mbps,10.0.0.";
   EXPECT_THAT(problems_in(kHeader + "a," + row + "1"), IsEmpty());
@@ -133,6 +152,11 @@ TEST(GroupsFile, ATypedFileNeedsNoLastLineEnd) {
   EXPECT_THAT(problems_in(groups_header({}) + "a," + row + "1\nb," + row + "2"), IsEmpty());
   EXPECT_THAT(problems_in(groups_header({}) + "a," + row + "1,false\nb," + row + "2"),
               ElementsAre(StartsWith("line 3: the file ends in the middle of this row")));
+
+  const std::string header = groups_header({.ceilings = true});
+  EXPECT_THAT(problems_in(header + "b," + row + "1,false,\na," + row + "2,false,"), IsEmpty());
+  EXPECT_THAT(problems_in(header + "a," + row + "1\nb," + row + "2,,10.0.0.2=1Mbps"), IsEmpty());
+  EXPECT_THAT(problems_in(header.substr(0, header.size() - 1) + "\r\na," + row + "1,FALSE,"), IsEmpty());
 }
 
 TEST(GroupsFile, KnownIssueAFileThatIsCutInItsLastColumnPassesAsWhole) {

@@ -188,6 +188,18 @@ void find_overlaps(GroupsFile& file) {
   }
 }
 
+// Of a file whose rows are in order of name. Only `true` or `false` shows that a last cell is whole.
+bool may_be_a_cut_export(std::string_view bytes) {
+  if (bytes.ends_with('\n') || !bytes.starts_with("name,mode,ingress_cap,egress_cap,members")) return false;
+  if (bytes.find_first_of("\r\n") == std::string_view::npos) return true;
+  const std::string_view header = bytes.substr(0, bytes.find('\n') + 1);
+  const auto has = [&](Cell cell) { return header.find(kColumns[cell].name) != std::string_view::npos; };
+  return header == groups_header({has(kCeilings), has(kProtected), has(kMinimums)}) &&
+         (bytes.ends_with(',') || has(kMinimums) || (has(kCeilings) && !has(kProtected))) &&
+         std::ranges::count(bytes, ',') ==
+             std::ranges::count(header, ',') * (1 + std::ranges::count(bytes, '\n'));
+}
+
 }  // namespace
 
 absl::StatusOr<Rate> parse_rate_cell(const std::string& cell, char separator) {
@@ -228,6 +240,8 @@ absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text) {
 std::vector<Problem> for_each_group(std::string_view bytes, const GroupReader& read_group) {
   absl::flat_hash_map<std::string, std::size_t> line_of;
   std::size_t members = 0;
+  std::string last_name;
+  bool is_sorted = true;
   const auto read_row = [&](const Row& row) -> absl::Status {
     if (line_of.size() >= kMaxGroupCount || members > kMaxRegionMembers) {
       return absl::InvalidArgumentError(
@@ -239,10 +253,17 @@ std::vector<Problem> for_each_group(std::string_view bytes, const GroupReader& r
           fmt::format("name: {} is already on line {}", excerpt(group.name), known->second));
     }
     members += group.members.size();
+    is_sorted &= std::exchange(last_name, group.name) < group.name;
     read_group(row.line, std::move(group));
     return absl::OkStatus();
   };
-  return read_table(bytes, kColumns, read_row, is_meant_as_a_group);
+  std::vector<Problem> problems = read_table(bytes, kColumns, read_row, is_meant_as_a_group);
+  if (problems.empty() && is_sorted && may_be_a_cut_export(bytes)) {
+    problems.push_back({line_of.size() + 1,
+                        "this looks like an export that was cut short, as its last line has no end. Check "
+                        "that it is whole; if it is, end the line"});
+  }
+  return problems;
 }
 
 GroupsFile read_groups(std::string_view bytes) {
