@@ -11,6 +11,7 @@
 #include "consensus/snapshots/snapshot_format.h"
 #include "store/test_disk.h"
 #include "support/scratch_dir.h"
+#include "support/unwritten_file.h"
 
 namespace tidegate::store {
 namespace {
@@ -51,6 +52,18 @@ class FileDiskTest : public testing::Test {
   TestDisk disk;
   std::string snapshot = consensus::seal_snapshot({}, "the state");
 };
+
+TEST_F(FileDiskTest, ADirectoryThatWasJustCopiedOutlastsAPowerCutOnceItIsOpen) {
+  ASSERT_EQ(disk.write(entries_from(1, 3, 10)), absl::OkStatus());
+  ASSERT_EQ(disk.save_snapshot(snapshot), absl::OkStatus());
+  const fs::path copy = scratch.path() / "copy";
+  fs::copy(dir, copy);
+  if (!has_no_place_on_disk(copy / "snapshot"))
+    GTEST_SKIP() << "this file system does not show what is unwritten";
+  ASSERT_EQ(disk.open(copy), absl::OkStatus());
+  EXPECT_FALSE(has_no_place_on_disk(copy / "log.sqlite"));
+  EXPECT_FALSE(has_no_place_on_disk(copy / "snapshot"));
+}
 
 TEST_F(FileDiskTest, WhatRootWritesBelongsToTheOwnerOfTheDirectory) {
   constexpr uid_t kService = 65'534;

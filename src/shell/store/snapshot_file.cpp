@@ -8,6 +8,8 @@
 #include <cerrno>
 #include <cstdio>
 #include <fstream>
+#include <future>
+#include <vector>
 
 #include "base/file_owner.h"
 #include "base/status.h"
@@ -84,6 +86,26 @@ absl::Status sync_directory(const std::filesystem::path& directory) {
   const Fd handle(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!handle || ::fsync(handle.get()) != 0) return errno_status("cannot sync " + directory.string());
   return absl::OkStatus();
+}
+
+// All at once, so that a slow disk delays a start by one sync.
+absl::Status sync_contents(const std::filesystem::path& directory) {
+  std::vector<std::future<absl::Status>> syncs;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    if (!entry->is_regular_file(error)) continue;
+    syncs.push_back(std::async([path = entry->path()] {
+      const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+      return file && ::fsync(file.get()) != 0 ? errno_status("cannot sync " + path.string())
+                                              : absl::OkStatus();
+    }));
+  }
+  // This process need not be able to read the parent.
+  sync_directory(directory / "..").IgnoreError();
+  absl::Status status;
+  for (std::future<absl::Status>& sync : syncs) status.Update(sync.get());
+  return status;
 }
 
 }  // namespace tidegate::store

@@ -21,4 +21,8 @@ namespace tidegate::store {
 // Makes the names in a directory survive a loss of power.
 [[nodiscard]] absl::Status sync_directory(const std::filesystem::path& directory);
 
+// The same for its files, which an operator may just have copied, and for its own name. Call it before this
+// process opens a database there, as closing a file gives up the process's locks on it.
+[[nodiscard]] absl::Status sync_contents(const std::filesystem::path& directory);
+
 }  // namespace tidegate::store
