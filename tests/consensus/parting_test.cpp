@@ -70,6 +70,25 @@ class OrderlyStopTest : public WorldTest {
       EXPECT_FALSE(continues(first));
     }
   }
+
+  void run_on_another_disk_beside_the_zone() {
+    World& world = begin_without_a_zone();
+    const DiskContents other = world.disk(first);
+    stop(first);
+    const DiskContents own = world.disk(first);
+    world.heal();
+    for (const NodeId node : {a(leader), s(5), s(6), s(7)}) world.isolate(node);
+    restart_on(first, other);
+    ASSERT_TRUE(becomes_current(first, 5s));
+    ASSERT_TRUE(writes(first));
+    last_applied = world.replica(first).applied_index();
+
+    world.kill(a(first));
+    cut_off_the_zone();
+    world.disk(first) = own;
+  }
+
+  Index last_applied = 0;
 };
 
 TEST_F(OrderlyStopTest, EachReplicaInTurnContinuesItsLastProcessAndStaysOutOfRaft) {
@@ -130,22 +149,17 @@ TEST_F(OrderlyStopTest, TheNextProcessSavesNothingBehindItsSponsorsBackWhileTheW
   EXPECT_TRUE(writes(first));
 }
 
+TEST_F(OrderlyStopTest, ItsDiskIsNotBelievedIfTheMachineRemembersAProcessOnAnother) {
+  ASSERT_NO_FATAL_FAILURE(run_on_another_disk_beside_the_zone());
+  subject->start(a(first), /*trust_disk=*/false, last_applied);
+  EXPECT_FALSE(continues(first));
+}
+
 // The sponsor's side hears just what it would if the replica had been off meanwhile.
 TEST_F(OrderlyStopTest, KnownIssueItsDiskIsNotBelievedOnceAProcessHasRunOnAnotherBesideTheZone) {
-  World& world = begin_without_a_zone();
-  const DiskContents other = world.disk(first);
-  stop(first);
-  const DiskContents own = world.disk(first);
-  world.heal();
-  for (const NodeId node : {a(leader), s(5), s(6), s(7)}) world.isolate(node);
-  restart_on(first, other);
-  ASSERT_TRUE(becomes_current(first, 5s));
-  ASSERT_TRUE(writes(first));
+  ASSERT_NO_FATAL_FAILURE(run_on_another_disk_beside_the_zone());
+  World& world = *subject;
   const std::size_t saved = world.history().size();
-
-  world.kill(a(first));
-  cut_off_the_zone();
-  world.disk(first) = own;
   known_issue::fails("second-disk-outruns-sponsor", [&] { EXPECT_FALSE(continues(first)); });
   EXPECT_FALSE(writes(first));
   world.heal();

@@ -15,7 +15,7 @@ class World::Host final : public Outbox, public Disk, public ServerDisk {
 
   Host(World& world, NodeId id) : world_(world), id_(id) {}
 
-  void start(bool trust_disk) {
+  void start(bool trust_disk, Index last_applied) {
     const WorldOptions& world = world_.options_;
     if (id_.role == Role::kServer) {
       witness.emplace(world_.random_(), *this, *this);
@@ -26,6 +26,7 @@ class World::Host final : public Outbox, public Disk, public ServerDisk {
         .seed = world_.random_(),
         .trust_disk = trust_disk,
         .latecomers_wait = world.latecomers_wait,
+        .last_applied = last_applied,
         .snapshot_after_bytes = world.snapshot_after_bytes,
         .snapshot_chunk_bytes = std::min<std::size_t>(world.snapshot_after_bytes / 8, 256 << 10),
         .snapshot_check_gap = world.snapshot_check_gap};
@@ -180,7 +181,7 @@ World::World(WorldOptions options) : options_(options), random_(options.seed) {
   for (int i = 0; i < kReplicaSlots; ++i) add(replica_id(i));
   for (int i = 0; i < options.servers; ++i) add(server_id(static_cast<std::uint16_t>(i)));
   for (const auto& [id, host] : hosts_) {
-    if (id.role == Role::kServer || id.index < options.replicas) host->start(false);
+    if (id.role == Role::kServer || id.index < options.replicas) host->start(false, 0);
   }
 }
 
@@ -288,8 +289,8 @@ void World::on_apply(std::size_t position, const std::string& command, Index ind
     violations_.push_back(fmt::format("{:.20} was applied after its refusal", command));
 }
 
-void World::start(NodeId node, bool trust_disk) {
-  if (!running(node)) host(node).start(trust_disk);
+void World::start(NodeId node, bool trust_disk, Index last_applied) {
+  if (!running(node)) host(node).start(trust_disk, last_applied);
 }
 
 void World::kill(NodeId node) { host(node).kill(); }

@@ -65,7 +65,7 @@ class World {
   bool run_until(const std::function<bool()>& done, Duration limit);
   [[nodiscard]] Instant now() const { return now_; }
 
-  void start(NodeId node, bool trust_disk = false);
+  void start(NodeId node, bool trust_disk = false, Index last_applied = 0);
   void kill(NodeId node);
   void stop_server(NodeId server);  // In order.
   void pause(NodeId node, Duration span);

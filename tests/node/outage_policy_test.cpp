@@ -247,13 +247,46 @@ TEST_F(StandingPolicy, KnownIssueNorIfItsDiskIsFromWhenThePolicyStood) {
   known_issue::fails("withdrawn-policy-comes-back", [&] { EXPECT_EQ(bits, 0); });
 }
 
-TEST_F(StandingPolicy, IsFollowedOnAnEmptyDiskIfAPeerGoesByTheSameTable) {
+TEST_F(StandingPolicy, NorOnAnEmptyDiskBesideAPeerThatMissedTheWithdrawal) {
   found_with(kEvenShares);
-  kill({allocator_id(0), allocator_id(1), allocator_id(2), server_id(2)});
+  isolate({server_id(1)});
+  run(2s);
+  set_policy(kStop);
+  isolate({server_id(0), server_id(1)});
   s(0).records.clear();
   start({server_id(0)});
   run(4s);
-  expect_even_share();
+  ASSERT_EQ(s(0).server->region().outage_policy, kEvenShares);
+  EXPECT_EQ(offer(kMember), 0);
+}
+
+TEST_F(StandingPolicy, NorOnAnOldDiskUnlessTheMachineHasRebooted) {
+  s(0).has_memory = true;
+  found_with(kEvenShares);
+  const auto image = s(0).records;
+  isolate({allocator_id(2)});
+  run(2s);
+  s(0).is_full = true;
+  set_policy(kStop);
+  s(0).is_full = false;
+  for (int restart = 0; restart < 2; ++restart) {
+    s(0).records = image;
+    restart_s0_beside_a2();
+    EXPECT_EQ(offer(kMember), 0);
+  }
+}
+
+TEST_F(StandingPolicy, IsFollowedOnAnEmptyOrBrokenDiskByTheMachinesMemory) {
+  s(0).has_memory = true;
+  found_with(kEvenShares);
+  kill({allocator_id(0), allocator_id(1), allocator_id(2), server_id(2)});
+  for (const bool is_broken : {false, true}) {
+    s(0).records.clear();
+    s(0).is_full = is_broken;
+    start({server_id(0)});
+    run(4s);
+    expect_even_share();
+  }
 }
 
 TEST_F(StandingPolicy, IsFollowedOnItsOwnDiskByAReplicasTableThatLacksNothing) {

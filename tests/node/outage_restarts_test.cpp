@@ -114,6 +114,32 @@ TEST_F(OutageRestarts, OneReplicaThatIsStartedFreesThePledgesOfRebootedServers) 
   EXPECT_EQ(cap_on(0), Rate{100 * kMbps});
 }
 
+TEST_F(OutageRestarts, AlsoIfAllCrashedJustAfterAWrite) {
+  found_tolerating(0);
+  ASSERT_EQ(save(put("acme", "10.0.0.1", 20 * kMbps)), absl::OkStatus());
+  run(5ms);
+  kill(all);
+  start(servers);
+  start({allocators[1]});
+  run(4s);
+  ASSERT_EQ(a(1).allocator->config().limits(acme).caps[0], Rate{100 * kMbps});
+  expect_all(LeaseState::kHeadless);
+  EXPECT_EQ(cap_on(0), Rate{20 * kMbps});
+}
+
+TEST_F(OutageRestarts, ButNotIfTheServersHaveLostThatWrite) {
+  found_tolerating(0);
+  for (const NodeId server : servers) hosts.at(server).is_full = true;
+  ASSERT_EQ(save(put("acme", "10.0.0.1", 20 * kMbps)), absl::OkStatus());
+  run(5ms);
+  kill(all);
+  for (const NodeId server : servers) hosts.at(server).is_full = false;
+  start(servers);
+  start({allocators[1]});
+  run(4s);
+  expect_all(LeaseState::kStarting);
+}
+
 // Every replica has synced the cut, and no witness has heard of it.
 class CutThatOnlyS0Knew : public OutageRestarts, public testing::WithParamInterface<int> {};
 
@@ -142,16 +168,17 @@ INSTANTIATE_TEST_SUITE_P(Disks, CutThatOnlyS0Knew, testing::Range(0, 3));
 // A cut is saved while some servers are off. Then only those run, beside a replica from before the cut.
 class LoneOldReplica : public OutageRestarts {
  protected:
-  void play(const std::vector<NodeId>& off) {
+  void play(const std::vector<NodeId>& off, bool reboots = true) {
     found_tolerating(1);
     const consensus::DiskContents old_log = a(1).log;
     for (const NodeId server : off) hosts.at(server).frozen = true;
     set_cap(20);
+    const consensus::Index applied = a(1).allocator->replica().applied_index();
     for (const NodeId node : all) {
       if (!std::exchange(hosts.at(node).frozen, false)) kill({node});
     }
     a(1).log = old_log;
-    start({allocators[1]});
+    start({allocators[1]}, {.last_applied = reboots ? 0 : applied});
   }
 };
 
@@ -164,6 +191,13 @@ TEST_F(LoneOldReplica, GivesNoWordWhileAWitnessIsSilent) {
   };
   run(3s);
   EXPECT_FALSE(has_attested);
+}
+
+TEST_F(LoneOldReplica, NorIfItsMachineRemembersMore) {
+  play(servers, /*reboots=*/false);
+  start(servers);
+  run(4s);
+  expect_all(LeaseState::kStarting);
 }
 
 TEST_F(LoneOldReplica, KnownIssueUndoesNoCutThatNoServerHeardOf) {

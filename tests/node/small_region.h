@@ -59,9 +59,12 @@ class SmallRegion : public testing::Test {
     }
     std::uint64_t recall() override { return recalled; }
     void remember(std::uint64_t number) override { recalled = has_memory ? number : recalled; }
+    std::string recall_copy() override { return copy; }
+    void remember_copy(const std::string& bytes) override { copy = has_memory ? bytes : copy; }
     std::string read(const std::string& name) override { return records[name]; }
     void write(const std::string& name, std::string bytes, Done done) override {
-      if (is_full) return offload([] { return absl::ResourceExhaustedError("full"); }, done);
+      if (is_full || bytes.size() > room)
+        return offload([] { return absl::ResourceExhaustedError("full"); }, done);
       records[name] = std::move(bytes);
       offload(absl::OkStatus, done);
     }
@@ -71,8 +74,10 @@ class SmallRegion : public testing::Test {
     consensus::DiskContents log;
     std::map<std::string, std::string> records;
     std::uint64_t recalled = 0;  // As after a reboot, unless a test sets it.
+    std::string copy;
     bool has_memory = false;
-    bool is_full = false;  // No record can be written.
+    bool is_full = false;         // No record can be written.
+    std::size_t room = SIZE_MAX;  // For one record.
     bool frozen = false;
     std::vector<std::function<void()>> due;
     std::optional<AllocatorNode> allocator;

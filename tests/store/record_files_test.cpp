@@ -2,10 +2,13 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
 #include <sys/stat.h>
+#include <fstream>
 
 #include "store/test_disk.h"
 #include "support/scratch_dir.h"
+#include "support/unwritten_file.h"
 
 namespace tidegate::store {
 namespace {
@@ -13,7 +16,7 @@ namespace {
 class RecordFilesTest : public testing::Test {
  protected:
   ServerDisk& start(NodeId self = server_id(1)) {
-    disk = open_server_disk(scratch.path(), self, {self, address}, [this](std::function<void(Instant)> task) {
+    disk = open_server_disk(scratch.path(), self, address, [this](std::function<void(Instant)> task) {
       loop.post([task = std::move(task)] { task(local_now()); });
     });
     return *disk;
@@ -80,6 +83,23 @@ TEST_F(RecordFilesTest, ANumberOutlivesTheProcessWhateverBecomesOfItsDirectory) 
   EXPECT_EQ(start().recall(), 8);
   disk->remember(0);
   EXPECT_EQ(start().recall(), 0);
+}
+
+TEST_F(RecordFilesTest, SoDoesACopyOfARecord) {
+  EXPECT_EQ(start().recall_copy(), "");
+  disk->remember_copy("a longer one");
+  disk->remember_copy("the last");
+  EXPECT_TRUE(std::filesystem::is_empty(scratch.path()));
+  EXPECT_EQ(start(server_id(2)).recall_copy(), "");
+  EXPECT_EQ(start().recall_copy(), "the last");
+}
+
+TEST_F(RecordFilesTest, FilesThatWereJustCopiedOutlastAPowerCutOnceTheDiskIsOpen) {
+  const std::filesystem::path file = scratch.path() / "copied";
+  std::ofstream(file) << "with no sync";
+  if (!has_no_place_on_disk(file)) GTEST_SKIP() << "this file system does not show what is unwritten";
+  start();
+  EXPECT_FALSE(has_no_place_on_disk(file));
 }
 
 // So a witness goes on when its disk is full.

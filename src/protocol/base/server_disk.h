@@ -30,6 +30,10 @@ class ServerDisk {
   // and is never an old one. It may be lost, as in a reboot, and is then zero.
   [[nodiscard]] virtual std::uint64_t recall() { return 0; }
   virtual void remember(std::uint64_t /*number*/) {}
+
+  // The same for a copy of one record.
+  [[nodiscard]] virtual std::string recall_copy() { return {}; }
+  virtual void remember_copy(const std::string& /*bytes*/) {}
 };
 
 }  // namespace tidegate

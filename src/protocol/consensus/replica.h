@@ -43,6 +43,9 @@ struct ReplicaOptions {
   Duration latecomers_wait{};  // With that: from when a majority runs, for the others and their logs.
   std::int64_t unix_ms = 0;    // The wall clock at the start, for leap().
 
+  // What an earlier process had applied, by the machine's memory. It can only show that the disk is old.
+  Index last_applied = 0;
+
   Duration call_timeout = 3s;
   std::size_t snapshot_after_bytes = std::size_t{2} << 20;  // Of log; more for a large state.
   std::size_t snapshot_chunk_bytes = std::size_t{128} << 10;
@@ -82,6 +85,9 @@ struct Horizon {
 
   // In place of `as_of`, from a replica that cannot rule out that its disk is old.
   Instant unchecked_as_of = kLongAgo;
+
+  // With that, in place of `acknowledged`: those changes take at most so many more versions.
+  std::uint64_t versions_ahead = 0;
 };
 
 // One allocator's part in keeping the configuration. It does no IO and reads no clock. Check next_deadline()

@@ -151,9 +151,15 @@ Horizon Replica::Core::poll_witnesses(Instant now) {
   if (!current_ && gate_.knows_longer_log()) return {};
   Horizon horizon = poll_.horizon(applier_.applied(), own_term_, current_);
   if (!current_ && !gate_.has_heard_majority()) {
+    if (log_.last_index() < options_.last_applied) return {};
     // A change that was on every voter needed no witnesses, so a single one may be all that knows of it.
     const Instant as_of = poll_.all_answered_as_of();
-    return {.unapplied = UINT64_MAX, .acknowledged = horizon.acknowledged, .unchecked_as_of = as_of};
+    // After a crash, servers may have applied entries that this replica does not know to be stable.
+    const auto ahead = poll_.versions_between(applier_.applied(), horizon.acknowledged);
+    return {.unapplied = UINT64_MAX,
+            .acknowledged = ahead ? 0 : horizon.acknowledged,
+            .unchecked_as_of = as_of,
+            .versions_ahead = ahead.value_or(0)};
   }
   // A leader may yet save a change by what the last process had synced. It cannot acknowledge it so.
   if (!gate_.passed()) horizon.unapplied = UINT64_MAX;
@@ -181,7 +187,7 @@ void Replica::Core::part(Instant now, const std::set<NodeIndex>& servers) {
 
 bool Replica::Core::continues_last_process() const {
   const std::optional<Index> stable = orderly_stop_.inherited();
-  return stable && applier_.applied() >= *stable;
+  return stable && applier_.applied() >= std::max(*stable, options_.last_applied);
 }
 
 // A leader that has just stepped down stays for its vote, which its successor may need.

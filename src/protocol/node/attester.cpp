@@ -33,7 +33,7 @@ const wire::Attestation& Attester::attest(Instant now) {
 void Attester::look_again(Instant now) {
   look_at_ = now + kLookGap;
   const consensus::Horizon horizon = replica_.poll_witnesses(now);
-  bound_ = {config_.version(), std::max(horizon.as_of, horizon.unchecked_as_of)};
+  bound_ = {config_.version() + horizon.versions_ahead, std::max(horizon.as_of, horizon.unchecked_as_of)};
   wire::Attestation& attestation = *sender_.message().mutable_attestation();
   attestation.set_index(horizon.unapplied);
   attestation.set_acknowledged_index(horizon.acknowledged);

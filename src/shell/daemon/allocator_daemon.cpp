@@ -22,6 +22,7 @@
 #include "node/allocator_node.h"
 #include "session/service.h"
 #include "store/file_disk.h"
+#include "store/shared_number.h"
 
 namespace tidegate {
 namespace {
@@ -69,6 +70,7 @@ class AllocatorDaemon {
   void post(NodeTask task);
   void turn(Instant latest);
   void review(Instant now);
+  void remember_progress();
   [[nodiscard]] NodeCounters counters();
   [[nodiscard]] std::vector<std::string> problems(Instant now);
 
@@ -77,6 +79,8 @@ class AllocatorDaemon {
   Process process_;
   std::optional<ControlPort> control_;
   std::unique_ptr<consensus::Disk> disk_;
+  std::optional<store::SharedNumber> memory_;  // For ReplicaOptions::last_applied.
+  consensus::Index remembered_ = 0;
   std::optional<AllocatorNode> node_;
   std::unique_ptr<SliceThreads> slice_threads_;
   std::unique_ptr<Monitor> monitor_;
@@ -131,6 +135,8 @@ absl::Status AllocatorDaemon::open_node(const RegionFile& file, bool trust_disk)
                                     .latecomers_wait = 5s,  // An operator starts them one by one.
                                     .unix_ms = unix_ms,
                                     .snapshot_check_gap = 10s};
+  memory_.emplace(self_, file.allocator(self_)->control);
+  options.last_applied = memory_->get();
   if (std::filesystem::exists(founding_mark(file, self_))) {
     founding_mark_ = founding_mark(file, self_);
     TIDEGATE_ASSIGN(const Region region, founding_region(file));
@@ -179,6 +185,7 @@ absl::Status AllocatorDaemon::run() {
   node_->leave(local_now());
   deadline_ = kLongAgo;
   while (!node_->has_left()) turn(local_now() + 1ms);
+  remember_progress();
   spdlog::info("stopped");
   return absl::OkStatus();
 }
@@ -217,8 +224,14 @@ NodeCounters AllocatorDaemon::counters() {
                                      slice_threads_->counters());
 }
 
+void AllocatorDaemon::remember_progress() {
+  const consensus::Index applied = node_->replica().applied_index();
+  if (node_->replica().is_current() && std::exchange(remembered_, applied) != applied) memory_->set(applied);
+}
+
 void AllocatorDaemon::review(Instant now) {
   next_review_ = now + kReviewInterval;
+  remember_progress();
   const consensus::ReplicaStatus status = node_->replica().status();
   std::string condition = fmt::format("{} in term {}{}{}", status.phase, status.term,
                                       status.problem.empty() ? "" : ": ", status.problem);

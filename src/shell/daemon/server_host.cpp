@@ -55,7 +55,7 @@ ServerNode& ServerHost::stand_by(const RegionFile& file, Outbox& outbox) {
 }
 
 void ServerHost::make_node(const RegionFile& file, const Faults* faults) {
-  disk_ = store::open_server_disk(file.directory_of(self_), self_, {self_, file.server(self_)->control},
+  disk_ = store::open_server_disk(file.directory_of(self_), self_, file.server(self_)->control,
                                   disk_post(loop_, faults, self_));
   node_.emplace(local_now(),
                 ServerOptions{.id = self_,

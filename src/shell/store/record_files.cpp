@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "consensus/snapshots/snapshot_format.h"
 #include "net/fd.h"
+#include "store/shared_number.h"
 #include "store/snapshot_file.h"
 
 namespace tidegate::store {
@@ -51,10 +52,11 @@ void take_room(const fs::path& record) {
 // A file is sealed as a snapshot is, round the server's name and the record.
 class RecordFiles final : public ServerDisk {
  public:
-  RecordFiles(fs::path directory, NodeId self, SharedNumber memory, Post post)
+  RecordFiles(fs::path directory, NodeId self, const std::string& address, Post post)
       : directory_(std::move(directory)),
         label_(to_string(self) + "\n"),
-        memory_(std::move(memory)),
+        memory_(self, address),
+        copy_("record-" + to_string(self) + "-" + address),
         post_(std::move(post)) {}
 
   std::string read(const std::string& name) override {
@@ -87,6 +89,14 @@ class RecordFiles final : public ServerDisk {
   std::uint64_t recall() override { return memory_.get(); }
   void remember(std::uint64_t number) override { memory_.set(number); }
 
+  // The last process may have been killed in the middle of writing it.
+  std::string recall_copy() override {
+    const std::string bytes = copy_.read().value_or("");
+    const absl::StatusOr<consensus::OpenedSnapshot> opened = consensus::open_snapshot(bytes);
+    return opened.ok() ? std::string(opened->state) : "";
+  }
+  void remember_copy(const std::string& bytes) override { copy_.write(consensus::seal_snapshot({}, bytes)); }
+
  private:
   struct Writer {
     absl::Status last_status;
@@ -108,6 +118,7 @@ class RecordFiles final : public ServerDisk {
   fs::path directory_;
   std::string label_;
   SharedNumber memory_;
+  SharedFile copy_;
   Post post_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::map<std::string, Writer> writers_;  // Last, so that the threads are joined first.
@@ -115,9 +126,11 @@ class RecordFiles final : public ServerDisk {
 
 }  // namespace
 
-std::unique_ptr<ServerDisk> open_server_disk(fs::path directory, NodeId self, SharedNumber memory,
+std::unique_ptr<ServerDisk> open_server_disk(fs::path directory, NodeId self, const std::string& address,
                                              Post post) {
-  return std::make_unique<RecordFiles>(std::move(directory), self, std::move(memory), std::move(post));
+  if (const absl::Status synced = sync_contents(directory); !synced.ok())
+    spdlog::warn("{}", message_of(synced));
+  return std::make_unique<RecordFiles>(std::move(directory), self, address, std::move(post));
 }
 
 }  // namespace tidegate::store

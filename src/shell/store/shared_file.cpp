@@ -7,6 +7,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <utility>
+
 #include "base/status.h"
 #include "net/fd.h"
 
@@ -54,7 +56,8 @@ void SharedFile::write(std::string_view bytes) const {
   Fd file = create(name_);
   if (!file && errno == EEXIST) file = create(spare_for(name_));
   if (file && write_all(file.get(), bytes)) return;
-  spdlog::warn("{}", message_of(errno_status("cannot keep /dev/shm" + name_)));
+  if (!std::exchange(has_warned_, true))
+    spdlog::warn("{}", message_of(errno_status("cannot keep /dev/shm" + name_)));
   remove();
 }
 

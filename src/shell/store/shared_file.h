@@ -15,7 +15,7 @@ class SharedFile {
 
   [[nodiscard]] std::optional<std::string> read() const;
 
-  // Trouble is logged, and leaves no file.
+  // Trouble is logged once, and leaves no file.
   void write(std::string_view bytes) const;
 
   // Returns whether this call removed it.
@@ -23,6 +23,7 @@ class SharedFile {
 
  private:
   std::string name_;
+  mutable bool has_warned_ = false;
 };
 
 }  // namespace tidegate::store

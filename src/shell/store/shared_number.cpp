@@ -4,8 +4,8 @@
 
 namespace tidegate::store {
 
-SharedNumber::SharedNumber(NodeId server, const std::string& address)
-    : file_(to_string(server) + "-" + address) {}
+SharedNumber::SharedNumber(NodeId node, const std::string& address)
+    : file_(to_string(node) + "-" + address) {}
 
 std::uint64_t SharedNumber::get() const {
   const std::string bytes = file_.read().value_or("");

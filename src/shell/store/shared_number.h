@@ -11,8 +11,8 @@ namespace tidegate::store {
 // A number in a SharedFile. Zero takes no room. Trouble is logged, and leaves zero.
 class SharedNumber {
  public:
-  // For the server that listens on `address` in this network namespace, whatever its data directory.
-  SharedNumber(NodeId server, const std::string& address);
+  // For the node that listens on `address` in this network namespace, whatever its data directory.
+  SharedNumber(NodeId node, const std::string& address);
 
   [[nodiscard]] std::uint64_t get() const;
   void set(std::uint64_t number) const;

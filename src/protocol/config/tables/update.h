@@ -27,6 +27,9 @@ class ConfigUpdate {
   // Limits in changes that have been fetched and are not in force yet. A lower cap need not wait.
   std::vector<std::pair<GroupId, GroupLimits>> coming_cuts;
 
+  // In order, the slots whose groups stay, and only get another serial.
+  std::vector<GroupId> renumbered;
+
   // A deleted group has caps of zero.
   void set_limits(GroupId id, const GroupLimits& limits) { limits_.emplace_back(id, limits); }
 

@@ -38,4 +38,19 @@ bool is_change(const Log& log, Index index) {
   return entry.data->size() > kLargestReport || !only_reports(*entry.data);
 }
 
+std::optional<std::uint64_t> most_versions_of(const Log& log, Index index) {
+  const auto& entry = log.at(index);
+  wire::CommandBatch batch;
+  if (entry.kind == EntryKind::kMembers ||
+      (entry.kind == EntryKind::kCommands && !batch.ParseFromString(*entry.data)))
+    return std::nullopt;
+  std::uint64_t versions = 0;
+  for (const auto& item : batch.items()) {
+    wire::Command command;
+    if (!command.ParseFromString(item.command()) || command.has_fork()) return std::nullopt;
+    if (!command.has_observations() && !command.has_part()) ++versions;
+  }
+  return versions;
+}
+
 }  // namespace tidegate::consensus

@@ -115,6 +115,18 @@ Instant WitnessPoll::answered_as_of() const {
   return kLongAgo;
 }
 
+std::optional<std::uint64_t> WitnessPoll::versions_between(Index applied, Index up_to) const {
+  if (up_to > std::min(applied + kMostReportsSkipped, log_.last_index()) || !log_.holds(newest_that_counts()))
+    return std::nullopt;
+  std::uint64_t versions = 0;
+  for (Index index = applied + 1; index <= up_to; ++index) {
+    const std::optional<std::uint64_t> more = most_versions_of(log_, index);
+    if (!more) return std::nullopt;
+    versions += *more;
+  }
+  return versions;
+}
+
 Instant WitnessPoll::all_answered_as_of() const {
   Instant as_of = answered_as_of();
   for (const NodeIndex server : members_of(witnesses_)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "consensus/raft/log.h"
 #include "consensus/replica.h"
@@ -30,6 +31,9 @@ class WitnessPoll {
   // The newest entry of this log that a leader has told one witness to be stable, or that half of them know
   // of; else zero. This replica may never have been told that it is stable, or have forgotten that.
   [[nodiscard]] Index shown_stable() const;
+
+  // The most versions that the stable entries after `applied` can take. None unless this log can tell.
+  [[nodiscard]] std::optional<std::uint64_t> versions_between(Index applied, Index up_to) const;
 
   // Every witness has answered a question that was asked then, or later.
   [[nodiscard]] Instant all_answered_as_of() const;

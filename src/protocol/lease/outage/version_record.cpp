@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
+#include <optional>
 #include <sstream>
 
 #include "base/outage_policy.h"
@@ -17,14 +18,25 @@ constexpr int kPolicyOfOlderTables = static_cast<int>(OutagePolicy::kStop);
 
 constexpr Duration kRetryGap = 1s;
 
+// What fits beside the version in the one block that a record is sure to have on a full disk.
+constexpr std::size_t kSureRoom = 3900;
+
+std::optional<std::uint64_t> version_in(const std::string& record) {
+  int policy = 0;
+  std::uint64_t version = 0;
+  return std::istringstream(record) >> policy >> version ? std::optional(version) : std::nullopt;
+}
+
 }  // namespace
 
 VersionRecord::VersionRecord(ServerDisk& disk) : disk_(disk) {
-  int policy = 0;
-  const std::string record = disk.read(kRecordName);
-  was_found_ = static_cast<bool>(std::istringstream(record) >> policy >> version_);
+  const std::string stored = disk.read(kRecordName);
+  const std::string copy = disk.recall_copy();
+  is_borne_out_ = version_in(copy) && version_in(copy) >= version_in(stored);
+  const std::string& record = is_borne_out_ ? copy : stored;
+  was_found_ = version_in(record).has_value();
+  changes_up_to_ = version_ = version_in(record).value_or(0);
   if (const std::size_t end = record.find('\n'); end != std::string::npos) changes_ = record.substr(end + 1);
-  changes_up_to_ = version_;
 }
 
 void VersionRecord::note_current(std::uint64_t version) {
@@ -36,16 +48,27 @@ void VersionRecord::keep(Instant now, std::uint64_t version) {
   // The next process would take a record of an unproved table for one that has lost nothing.
   if (!was_found_ && !is_borne_out_) return;
   version_ = std::max(version_, version);
-  if (written_ == version_ || now < write_from_) return;
-  if (std::exchange(changes_up_to_, version_) != version_ && source_) changes_ = source_(version_);
-  written_.reset();
+  if (version == version_ && std::exchange(changes_up_to_, version) != version) {
+    if (source_) changes_ = source_(version);
+    ++edition_;
+  }
+  if (is_borne_out_ && std::exchange(copied_, edition_) != edition_)
+    disk_.remember_copy(heading() + changes_);
+  if (written_ != edition_ && now >= write_from_) write(now, changes_);
+}
+
+std::string VersionRecord::heading() const { return absl::StrCat(kPolicyOfOlderTables, " ", version_, "\n"); }
+
+void VersionRecord::write(Instant now, const std::string& changes) {
   write_from_ = kNever;
-  disk_.write(kRecordName, absl::StrCat(kPolicyOfOlderTables, " ", version_, "\n", changes_),
-              [this, began = now, saved = version_](Instant then, const absl::Status& status) {
+  disk_.write(kRecordName, heading() + changes,
+              [this, began = now, edition = edition_, is_long = changes.size() > kSureRoom](
+                  Instant then, const absl::Status& status) {
+                if (!status.ok() && is_long) return write(then, "");
                 // A stream of changes costs one write for each heartbeat that could report them.
                 write_from_ = status.ok() ? began + kHeartbeatGap : then + kRetryGap;
                 if (!status.ok()) return;
-                written_ = saved;
+                written_ = edition;
                 is_borne_out_ = true;
               });
 }

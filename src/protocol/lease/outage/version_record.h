@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <string>
 #include <utility>
 
@@ -15,8 +14,9 @@ namespace tidegate::lease {
 // node that is behind, and must not go back on a change by forwarding by that one. No node in its reach may
 // have the last changes, as after a loss of power, so the record holds those too.
 //
-// A record that is missing, or that takes no write, may have lost any change. So it speaks for a table only
-// once this process has written it, or has had other word that the table will do.
+// The machine's memory has a copy, which changes at once, whatever becomes of the disk. Without that copy, a
+// record that is missing, or that takes no write, may have lost any change. It then speaks for a table only
+// once this process has written it, or has had proof that the table will do.
 class VersionRecord {
  public:
   // Gives the last changes up to the version in force, in any form.
@@ -25,6 +25,7 @@ class VersionRecord {
   explicit VersionRecord(ServerDisk& disk);
 
   void take_changes_from(ChangesUpTo source) { source_ = std::move(source); }
+  void take_changes_anew() { changes_up_to_ = 0; }
   [[nodiscard]] const std::string& last_changes() const { return changes_; }
 
   // Call it again and again with the version in force, once no earlier process can be writing.
@@ -33,8 +34,8 @@ class VersionRecord {
   // The allocators say that the table is current. That outranks a record from a region that is gone.
   void note_current(std::uint64_t version);
 
-  // Other servers go by a table that is no newer.
-  void note_company() { is_borne_out_ = true; }
+  // N - K servers pledge by a table that is no newer.
+  void note_proof() { is_borne_out_ = true; }
 
   [[nodiscard]] std::uint64_t least_version() const { return version_; }
 
@@ -45,6 +46,9 @@ class VersionRecord {
   [[nodiscard]] bool proves(std::uint64_t version) const { return was_found_ && speaks_for(version); }
 
  private:
+  [[nodiscard]] std::string heading() const;
+  void write(Instant now, const std::string& changes);
+
   ServerDisk& disk_;
   std::uint64_t version_ = 0;
   ChangesUpTo source_;
@@ -52,7 +56,9 @@ class VersionRecord {
   std::uint64_t changes_up_to_ = 0;
   bool was_found_ = false;
   bool is_borne_out_ = false;
-  std::optional<std::uint64_t> written_;  // By this process.
+  std::uint64_t edition_ = 1;  // Of the record in this process,
+  std::uint64_t written_ = 0;  // on the disk
+  std::uint64_t copied_ = 0;   // and in the memory.
   Instant write_from_ = kLongAgo;
 };
 

@@ -76,7 +76,7 @@ Override LeaseClient::override(Instant now) const {
 void LeaseClient::keep_record(Instant now) {
   if (context_.version != 0) {
     if (now < std::max(terms().lease_until, current_until())) record_.note_current(context_.version);
-    if (now < seeker_.proved_until()) record_.note_company();
+    if (now < seeker_.proved_until()) record_.note_proof();
     if (owns_disk_) record_.keep(now, context_.version);
   }
   context_.least_version = record_.least_version();
@@ -156,8 +156,6 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
     watch_.answer(now, from, renewer_.majority());
   if (!context_.roster.contains(from)) return;
   if (message.has_roll_call_reply()) watch_.on_reply(now, from, message.roll_call_reply());
-  if (const auto shown = message.roll_call_reply().version(); shown != 0 && shown <= context_.version)
-    record_.note_company();
   if (message.has_pledge_request()) {
     now >= std::max(seeks_from(), pledge_gate_.pledges_from()) ? pledge(now, from, message.pledge_request())
                                                                : decline(now, from, message.pledge_request());

@@ -43,6 +43,8 @@ class LeaseClient {
 
   // See VersionRecord. There is nothing to redo unless the table lacks them, and no node has helped in time.
   void record_changes(lease::VersionRecord::ChangesUpTo from) { record_.take_changes_from(std::move(from)); }
+  void record_changes_anew() { record_.take_changes_anew(); }
+  [[nodiscard]] std::string_view recorded_changes() const { return record_.last_changes(); }
   [[nodiscard]] std::string_view changes_to_redo(Instant now) const;
 
   // Whether it has yet to forward by a table that is as new as its last process's.
