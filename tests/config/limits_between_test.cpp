@@ -1,17 +1,22 @@
 #include <gtest/gtest.h>
 
-#include "config/tables/group_table.h"
-#include "support/known_issue.h"
+#include "config/tables/table_switch.h"
 
 namespace tidegate {
 namespace {
 
-TEST(LimitsBetween, KnownIssueAGroupThatGetsItsOldSerialBackIsNeverBlocked) {
+TEST(LimitsBetween, AGroupThatGetsItsOldSerialBackIsNeverBlocked) {
   const GroupLimits made_again{.caps = {kUnlimited, kUnlimited}, .serial = 2};
   const GroupLimits restored{.caps = made_again.caps, .serial = 1};
-  ASSERT_EQ(limits_between(restored, restored), restored) << "the restore spares all other groups";
-  known_issue::fails("restore-blocks-a-group",
-                     [&] { EXPECT_EQ(limits_between(made_again, restored).caps, restored.caps); });
+  GroupTable live;
+  GroupTable next;
+  live.set_limits(1, made_again, nullptr);
+  next.set_limits(1, restored, nullptr);
+  ConfigUpdate update;
+  TableSwitch().finish(live, next, update);
+  std::vector<GroupLimits> steps;
+  update.apply(live, [&](GroupId, const GroupLimits& limits) { steps.push_back(limits); });
+  EXPECT_EQ(steps, std::vector{restored});
 }
 
 }  // namespace

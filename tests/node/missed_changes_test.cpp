@@ -243,6 +243,37 @@ TEST_F(PeerThatKnowsNoBetter, LiftsNoCap) {
   expect_even_share_of(kCap, 0);
 }
 
+TEST_F(PeerThatKnowsNoBetter, PassesNoSwitchToShadowOn) {
+  wire::GroupChange shadow = put("acme", "10.0.0.1", kCap / 4);
+  shadow.mutable_put()->set_shadow(true);
+  const auto try_lower_caps = [&] {
+    ASSERT_TRUE(save(shadow).ok());
+    ASSERT_TRUE(save(set_ceiling("acme", "10.0.0.1")).ok());
+  };
+  play(try_lower_caps, [] {});
+  expect_even_share_of(kCap, 0);
+  filter = nullptr;
+  run(2s);
+  EXPECT_GE(flood(0), 2 * kCap);
+}
+
+TEST_F(PeerThatKnowsNoBetter, PassesNoRaiseOnToAServerThatThenRestarts) {
+  s(0).has_memory = true;
+  play([&] { set_cap(kRaised); }, [] {});
+  for (int restart = 0; restart < 2; ++restart) {
+    start({servers[0]});
+    run(3s);
+    expect_even_share_of(kCap, 0);
+  }
+
+  filter = nullptr;
+  run(2s);
+  cut_servers_off();
+  start({servers[0]});
+  run(3s);
+  EXPECT_GT(flood(0), kCap) << "the raise has been in force since";
+}
+
 TEST_F(PeerThatKnowsNoBetter, PassesACutOn) {
   play([&] { set_cap(kCap / 2); }, [] {});
   expect_even_share_of(kCap / 2, 0);
@@ -288,6 +319,20 @@ TEST_F(PeerThatKnowsNoBetter, KnownIssuePassesOnARemovalThatWasUndone) {
   play([&] { ASSERT_TRUE(save(put("acme", "10.0.0.2", kCap)).ok()); }, [&] { set_cap(kCap); });
   const std::uint64_t bits = flood(0);
   known_issue::fails("catch-up-replays-lifted-cap", [&] { EXPECT_LE(bits, kCap); });
+}
+
+TEST_F(UndoneRaise, AServerThatIsStillFetchingABlockPassesNothingOfItAfterTwoSeconds) {
+  filter = [](NodeId, NodeId to, const wire::Envelope& message) {
+    return to != server_id(0) || !message.has_feed();
+  };
+  wire::Command block = batch({put("acme", "10.0.0.1", kBlocked.bits_per_second)});
+  block.set_rules(kPresentRules);
+  a(0).allocator->submit(now, block, [](Instant, const auto&) {});
+  run(2s);
+  for (const Instant end = now + 2s; now < end; run(50ms)) ASSERT_FALSE(forwards(*s(0).server));
+  filter = nullptr;
+  run(2s);
+  expect_lease_and_newest_version();
 }
 
 // The parameter is the size of the changes between a raise and its undoing.

@@ -329,18 +329,33 @@ TEST_F(StandingPolicy, IsFollowedAfterALossOfPowerJustAfterAChange) {
   }
 }
 
-TEST_F(StandingPolicy, KnownIssueIsFollowedAfterALossOfPowerJustAfterALargeChange) {
-  found_with(kEvenShares);
-  std::vector<wire::GroupChange> changes;
-  for (int i = 1; i < 250; ++i) {
-    const std::string number = std::to_string(i);
-    changes.push_back(put("new" + number, "10.1." + number + ".1", kCap));
+class PowerCutAfterALargeChange : public StandingPolicy {
+ protected:
+  void play(int groups) {
+    found_with(kEvenShares);
+    std::vector<wire::GroupChange> changes;
+    for (int i = 1; i < groups; ++i)
+      changes.push_back(put(fmt::format("new{}", i), fmt::format("10.1.{}.{}", i % 256, 1 + i / 256), kCap));
+    a(0).allocator->submit(now, batch(changes),
+                           [](Instant, const auto& result) { EXPECT_EQ(result->code(), 0); });
+    run(20ms);
+    kill(all);
+    start({allocator_id(2), server_id(0)});
+    run(4s);
+    EXPECT_EQ(a(2).allocator->config().find("new1"), nullptr);
   }
-  a(0).allocator->submit(now, batch(changes), [](Instant, const auto& result) { EXPECT_TRUE(result.ok()); });
-  run(20ms);
-  kill(all);
-  start({allocator_id(2), server_id(0)});
-  run(4s);
+};
+
+TEST_F(PowerCutAfterALargeChange, EndsNoPolicy) {
+  play(250);
+  expect_even_share();
+  EXPECT_NEAR(offer(0x0a010101), kCap / 3.0, kCap / 30.0);
+}
+
+TEST_F(PowerCutAfterALargeChange, KnownIssueNorIfTheDiskHasRoomOnlyForTheVersion) {
+  s(0).room = 4000;
+  play(250);
+  EXPECT_LE(offer(0x0a010101), kCap / 3);
   known_issue::fails("power-cut-under-writes-ends-the-policy", [&] { EXPECT_GT(offer(kMember), 0); });
   start({allocator_id(0), allocator_id(1)});
   run(3s);
@@ -437,21 +452,18 @@ TEST_F(RemovedWhileCutOff, OrOnlyAPeer) {
   expect_stopped();
 }
 
-// A server that has restarted with a new file has the addresses of its roster alone.
-TEST_F(RemovedWhileCutOff, KnownIssueOrOnlyPeersThatHaveRestarted) {
+// A server that has restarted with a new file has the addresses of its roster, and those that it is told.
+TEST_F(RemovedWhileCutOff, OrOnlyPeersThatHaveRestarted) {
   start({server_id(1), server_id(2)});
   run(3s);
   filter = [this](NodeId from, NodeId to, const wire::Envelope&) {
     if (from != server_id(0) && to != server_id(0)) return true;
-    return from.role == to.role &&
-           std::ranges::count(hosts.at(from).server->region().servers, to, &RosterEntry::id) > 0;
+    if (from.role != to.role) return false;
+    const ServerNode& sender = *hosts.at(from).server;
+    return std::ranges::count(sender.region().servers, to, &RosterEntry::id) > 0 ||
+           std::ranges::count(sender.introduced(), to, &ReplicaEntry::id) > 0;
   };
   run(2s);
-  const std::uint64_t bits = offer(kMember);
-  EXPECT_LE(bits, kCap / 3 + kCap / 30);
-  known_issue::fails("restarted-peers-ignore-a-removed-server", [&] { EXPECT_EQ(bits, 0); });
-  filter = nullptr;
-  run(1s);
   expect_stopped();
 }
 

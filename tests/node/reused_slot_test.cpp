@@ -1,6 +1,7 @@
 // A slot passes to a new group, or the server stops, while packets are still on their way.
 #include <gtest/gtest.h>
 
+#include "datapath/policer.h"
 #include "lease/timing.h"
 #include "node/small_region.h"
 #include "node/worker.h"
@@ -133,6 +134,29 @@ TEST_F(LastBatch, OneThatNeverEndsLeavesAGap) {
   run(kLeaseLength);
   EXPECT_TRUE(server.has_left(now));
   EXPECT_EQ(server.status(now).counters.billing_doubts, 1);
+}
+
+TEST_F(ReusedSlot, AGroupThatGetsItsOldSerialBackInARestoreIsNeverBlocked) {
+  const ConfigView backup = a(0).allocator->config().view();
+  ASSERT_EQ(save(erase("old")), absl::OkStatus());
+  ASSERT_EQ(save(unlimited("old", "10.0.0.1")), absl::OkStatus());
+  run(100ms);
+  const GroupId slot = a(0).allocator->config().find("old")->id;
+  const GateTable& gates = s(0).server->policer().gates();
+  ASSERT_TRUE(admits(0, kOld));  // It stays in hand.
+
+  Import restore(rows_of(backup.groups), ImportMode::kReplace, {}, {},
+                 a(0).allocator->config().view().last_serial);
+  restore.as_restore();
+  while (!restore.done()) {
+    a(0).allocator->submit(now, restore.next_command(),
+                           [&](Instant, const auto& result) { restore.on_result(*result); });
+    for (const Instant end = now + 100ms; now < end; run(kStep)) ASSERT_TRUE(forwards(kOld));
+  }
+  EXPECT_EQ(gates.limits(slot), old_group->limits);
+  std::vector<Usage> usage;
+  s(0).server->collect_usage(now, usage);
+  for (const Usage& entry : usage) EXPECT_NE(entry.limits.caps[0], kBlocked);
 }
 
 }  // namespace

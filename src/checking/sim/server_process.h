@@ -61,6 +61,7 @@ class ServerProcess final : public Process {
   void end_stop(Instant now) override;
   [[nodiscard]] const Region& region() const override { return node_->region(); }
   [[nodiscard]] std::uint64_t region_changes() const override { return node_->region_changes(); }
+  [[nodiscard]] std::vector<ReplicaEntry> introduced() const override { return node_->introduced(); }
   void observe(Instant now) override;
   void thaw() override;
 

@@ -63,21 +63,28 @@ class ServerNode::Parts {
   void start_lease(Instant now) {
     lease.set_seeds(now, options.seeds, witness.region() != consensus::kUnknownRegion);
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
-    lease.record_changes([this](std::uint64_t version) {
-      return region_label() + feed.last_deltas(version, kRecordedDeltaBytes).SerializeAsString();
-    });
+    lease.record_changes(std::bind_front(&Parts::write_notes, this));
     post_bulletin(now);
   }
 
-  [[nodiscard]] std::string region_label() const { return std::to_string(filter.region()) + "\n"; }
+  [[nodiscard]] std::string write_notes(std::uint64_t version) {
+    wire::RestartNotes notes;
+    notes.set_region(filter.region());
+    *notes.mutable_deltas() = feed.last_deltas(version, kRecordedDeltaBytes, version_before);
+    *notes.mutable_withheld() = raises.save();
+    return notes.SerializeAsString();
+  }
+
+  [[nodiscard]] wire::RestartNotes read_notes() const {
+    wire::RestartNotes notes;
+    if (!notes.ParseFromString(lease.recorded_changes()) || notes.region() != filter.region()) notes.Clear();
+    return notes;
+  }
 
   void redo_recorded_changes(Instant now) {
-    const std::string_view changes = lease.changes_to_redo(now);
-    if (changes.empty() || applied_version == 0 || !changes.starts_with(region_label())) return;
-    wire::DeltaBatch batch;
-    if (!batch.ParseFromString(std::string(changes.substr(region_label().size())))) return;
+    if (applied_version == 0 || !lease.must_redo_changes(now)) return;
     brief_feed(now);
-    feed.redo(now, id, std::move(batch));
+    feed.redo(now, id, read_notes().deltas());
     apply_config(now);
   }
 
@@ -88,7 +95,8 @@ class ServerNode::Parts {
     region_changed |= update.region_changed;
     for (const auto& [group, limits] : update.coming_cuts) raises.cut_early(now, group, limits);
     update.apply(feed, [&](GroupId group, const GroupLimits& limits) {
-      coordinator.expect_limits(now, group, limits);
+      if (!std::ranges::binary_search(update.renumbered, group))
+        coordinator.expect_limits(now, group, limits);
       raises.set_limits(now, group, coordinator.allowed(group, limits), table_at(now));
     });
   }
@@ -115,6 +123,7 @@ class ServerNode::Parts {
   }
 
   void release_raises(Instant now) {
+    if (now < current_until() && raises.any()) lease.record_changes_anew();
     if (now < current_until()) raises.review(now, *this, WithheldRaises::Table::kCurrent);
   }
 
@@ -123,6 +132,7 @@ class ServerNode::Parts {
     apply_limits(now);
     if (feed.version() == applied_version || feed.is_provisional()) return;
     raises.review(now, *this, table_at(now));
+    if (lease.awaits_first_table()) raises.resume(now, *this, read_notes().withheld());
     coordinator.follow_table(now);
     if (std::exchange(region_changed, false) || applied_version == 0) {
       ++region_changes;
@@ -131,7 +141,7 @@ class ServerNode::Parts {
       follow_roster(now);
     }
     if (applied_version == 0 && feed.was_load_slow()) lease.doubt_table(now);
-    applied_version = feed.version();
+    version_before = std::exchange(applied_version, feed.version());
     lease.set_version(now, applied_version);
     release_raises(now);
     take_up_inheritance(now);
@@ -208,12 +218,20 @@ class ServerNode::Parts {
     return now < lease.terms().uncapped_until || lease.terms().is_open(now);
   }
 
+  // Even the little that it may forward alone would undo a block among the changes that it is still fetching.
+  [[nodiscard]] bool check_is_left_behind(Instant now) {
+    const bool is_behind = now >= current_until() && lease.newest_version().version > applied_version;
+    behind_since = is_behind ? std::min(behind_since, now) : kNever;
+    return is_behind && now >= behind_since + lease::kMaxConfigLag / 2;
+  }
+
   // It must follow the Policer's part of any change, because workers act on it at once.
   void post_bulletin(Instant now) {
     const LeaseTerms terms = lease_state(now) == LeaseState::kStopped ? LeaseTerms{} : lease.terms();
     const LeaseState unleased = lease_state(std::max(now, terms.lease_until));
     Instant serves_until = kNever;
     if (unleased == LeaseState::kStopped) serves_until = terms.lease_until;
+    if (check_is_left_behind(now) && unleased == LeaseState::kAlone) serves_until = terms.uncapped_until;
     if (unleased == LeaseState::kStarting) serves_until = std::max(terms.lease_until, terms.uncapped_until);
     Bulletin& bulletin = coordinator.bulletin();
     bulletin.serves_until.update(feed.is_provisional() ? kLongAgo : serves_until);
@@ -253,6 +271,8 @@ class ServerNode::Parts {
   Instant started;
 
   std::uint64_t applied_version = 0;
+  std::uint64_t version_before = 0;
+  Instant behind_since = kNever;
   std::uint64_t region_changes = 0;
   bool region_changed = false;  // Since `applied_version`.
   LeaseTerms shared_terms;
@@ -480,7 +500,15 @@ void ServerNode::take_over(Instant now) { parts_->take_over(now); }
 
 const Region& ServerNode::region() const { return parts_->feed.region(); }
 
-std::uint64_t ServerNode::region_changes() const { return parts_->region_changes; }
+std::uint64_t ServerNode::region_changes() const {
+  return parts_->region_changes + parts_->lease.outsiders().changes();
+}
+
+std::vector<ReplicaEntry> ServerNode::introduced() const {
+  std::vector<ReplicaEntry> servers;
+  parts_->lease.outsiders().append_to(servers);
+  return servers;
+}
 
 ServerStatus ServerNode::status(Instant now) const {
   ServerStatus status{.id = parts_->id,

@@ -129,9 +129,13 @@ class ServerNode {
   // only the feed's messages. Call this when that process has ended. It starts anew in all but the table.
   void take_over(Instant now);
 
-  // Has no servers and no replicas before the first configuration. The count rises whenever it changes.
+  // Has no servers and no replicas before the first configuration. The count rises whenever it changes,
+  // or introduced() does.
   [[nodiscard]] const Region& region() const;
   [[nodiscard]] std::uint64_t region_changes() const;
+
+  // Servers outside the roster that must be answered.
+  [[nodiscard]] std::vector<ReplicaEntry> introduced() const;
 
   [[nodiscard]] ServerStatus status(Instant now) const;
   [[nodiscard]] const LeaseTerms& terms() const;

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "config/state/revision.h"
 #include "datapath/gate_table.h"
 
 namespace tidegate {
@@ -32,6 +33,13 @@ class WithheldRaises {
         return table == Table::kProvisional ? old_cap : std::min(old_cap, cap);
       });
     }
+    if (table != Table::kCurrent && keeps_shadow_setting(before, limits, table)) {
+      // The caps that come with one setting are not meant for the other.
+      next.shadow = !limits.shadow;
+      next.caps = before.serial == limits.serial && before.shadow == next.shadow
+                      ? before.caps
+                      : std::array{kUnlimited, kUnlimited};
+    }
     if (next != limits) slots_.insert(slot);
     gates_.set_limits(now, slot, next);
   }
@@ -49,10 +57,47 @@ class WithheldRaises {
   // Call it before a version is shown, and once the table is current. `source.limits(slot)` gives the
   // table's.
   void review(Instant now, const auto& source, Table table) {
-    for (const GroupId slot : std::exchange(slots_, {})) set_limits(now, slot, source.limits(slot), table);
+    const absl::btree_set<GroupId> slots = std::exchange(slots_, {});
+    for (const bool of_ceilings : {false, true}) {
+      for (const GroupId slot : slots) {
+        if (const GroupLimits limits = source.limits(slot); (limits.parent != kNoGroup) == of_ceilings)
+          set_limits(now, slot, limits, table);
+      }
+    }
+  }
+
+  [[nodiscard]] bool any() const { return !slots_.empty(); }
+
+  // For the server's next process, which finds only the table's limits.
+  [[nodiscard]] wire::TableEdit save() const {
+    wire::TableEdit saved;
+    for (const GroupId slot : slots_) append_limits(slot, gates_.limits(slot), saved);
+    return saved;
+  }
+
+  void resume(Instant now, const auto& source, const wire::TableEdit& saved) {
+    for (const wire::GroupEdit& group : saved.groups()) {
+      GroupLimits limits = limits_of(group, group.serial());
+      limits.parent = group.parent();
+      if (gates_.limits(group.id()).serial != limits.serial) continue;
+      gates_.set_limits(now, group.id(), limits);
+      slots_.insert(group.id());
+    }
+    review(now, source, Table::kInDoubt);
   }
 
  private:
+  // A switch to shadow is a raise. A ceiling goes by its group.
+  [[nodiscard]] bool keeps_shadow_setting(const GroupLimits& before, const GroupLimits& limits,
+                                          Table table) const {
+    if (limits.parent != kNoGroup) {
+      const GroupLimits& group = gates_.limits(limits.parent);
+      return group.serial != 0 && group.shadow != limits.shadow;
+    }
+    return before.serial == limits.serial && before.shadow != limits.shadow &&
+           (limits.shadow || table == Table::kProvisional);
+  }
+
   GateTable& gates_;
   absl::btree_set<GroupId> slots_;  // Their caps in force may differ from the table's.
 };

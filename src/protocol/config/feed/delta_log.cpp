@@ -1,5 +1,7 @@
 #include "config/feed/delta_log.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -49,16 +51,17 @@ std::size_t DeltaLog::pieces_after(ConfigVersion version) const {
   return has_deltas_after(version) && version < newest() ? deltas_[version - base_].pieces.size() : 0;
 }
 
-wire::DeltaBatch DeltaLog::last_up_to(ConfigVersion version, std::size_t bytes) const {
+wire::DeltaBatch DeltaLog::last_up_to(ConfigVersion version, std::size_t bytes,
+                                      ConfigVersion all_after) const {
   ConfigVersion after = version;
-  for (std::size_t taken = 0; pieces_after(after - 1) == 1; --after) {
-    taken += cost(deltas_[after - 1 - base_].pieces);
-    if (taken > bytes) break;
+  for (std::size_t taken = 0; pieces_after(after - 1) != 0; --after) {
+    taken += cost(delta_after(after - 1));
+    if (taken > (after > all_after ? budget_bytes_ : bytes)) break;
   }
   wire::DeltaBatch batch;
   batch.set_after(after);
   batch.set_newest(version);
-  for (; after < version; ++after) batch.add_deltas(deltas_[after - base_].pieces.front());
+  for (; after < version; ++after) batch.add_deltas(absl::StrJoin(delta_after(after), ""));
   return batch;
 }
 

@@ -32,7 +32,9 @@ class DeltaLog {
   [[nodiscard]] std::vector<wire::Envelope> answer(const wire::DeltaRequest& request) const;
 
   // The deltas that lead up to `version`, as far back as they fit in `bytes`.
-  [[nodiscard]] wire::DeltaBatch last_up_to(ConfigVersion version, std::size_t bytes) const;
+  // Those after `all_after` need only fit in the budget.
+  [[nodiscard]] wire::DeltaBatch last_up_to(ConfigVersion version, std::size_t bytes,
+                                            ConfigVersion all_after) const;
 
   [[nodiscard]] bool has_deltas_after(ConfigVersion version) const { return version >= base_; }
   [[nodiscard]] const DeltaPieces& delta_after(ConfigVersion version) const {

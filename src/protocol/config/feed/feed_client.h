@@ -45,8 +45,9 @@ class FeedClient {
 
   // For the server's next process, which may find only an older table. It applies those that this lacks,
   // unless it is fetching something.
-  [[nodiscard]] wire::DeltaBatch last_deltas(ConfigVersion up_to, std::size_t bytes) const {
-    return log_.last_up_to(up_to, bytes);
+  [[nodiscard]] wire::DeltaBatch last_deltas(ConfigVersion up_to, std::size_t bytes,
+                                             ConfigVersion all_after) const {
+    return log_.last_up_to(up_to, bytes, all_after);
   }
   void redo(Instant now, NodeId self, wire::DeltaBatch batch);
 

@@ -20,9 +20,12 @@ bool TableSwitch::approach(GroupTable& live, const GroupTable& next, ConfigUpdat
     const GroupLimits before = live.limits(next_slot_);
     const GroupLimits after = next.limits(next_slot_);
     if (before == after) continue;
-    const GroupLimits between = limits_between(before, after);
-    if (between != after)
-      (after != GroupLimits{} && between.serial != after.serial ? reused_ : later_).push_back(next_slot_);
+    // A slot keeps its customer across an import (see Stage), though a restore may change the serial.
+    GroupLimits as_numbered = after;
+    const bool is_renumbered = before.serial != 0 && after.serial != 0 && before.serial != after.serial;
+    if (is_renumbered) as_numbered.serial = before.serial;
+    const GroupLimits between = limits_between(before, as_numbered);
+    if (between != after) (is_renumbered ? renumbered_ : later_).push_back(next_slot_);
     if (between == before) continue;
     live.set_limits(next_slot_, between, &update);
     cost += kComparisonsPerChange;
@@ -35,7 +38,8 @@ void TableSwitch::finish(GroupTable& live, GroupTable& next, ConfigUpdate& updat
   }
   next_slot_ = kNoGroup;
   live.replace_with(next);
-  for (const GroupId slot : std::exchange(reused_, {})) update.set_limits(slot, live.limits(slot));
+  update.renumbered = std::exchange(renumbered_, {});
+  for (const GroupId slot : update.renumbered) update.set_limits(slot, live.limits(slot));
   close_some(live, update);
 }
 

@@ -24,8 +24,8 @@ class TableSwitch {
 
  private:
   GroupId next_slot_ = kNoGroup;
-  std::vector<GroupId> reused_;  // By another group, so their limits must change with the addresses.
-  std::vector<GroupId> later_;   // Deleted, or freer than before.
+  std::vector<GroupId> renumbered_;  // Their limits change with the addresses.
+  std::vector<GroupId> later_;       // Deleted, or freer than before.
 };
 
 }  // namespace tidegate

@@ -26,6 +26,8 @@ void LeaseClient::set_region(const Region& region) {
   watch_.set_replicas(region);
   attestations_.set_region(region);
   policy_.set(region.outage_policy);
+  scout_.set_region(region);
+  outsiders_.follow(context_.roster);
   if (!same_roster) forget_pledges();
 }
 
@@ -83,9 +85,8 @@ void LeaseClient::keep_record(Instant now) {
   context_.trusts_table = record_.speaks_for(context_.version);
 }
 
-std::string_view LeaseClient::changes_to_redo(Instant now) const {
-  if (now < pledge_gate_.seeks_from() || context_.version >= context_.least_version) return {};
-  return record_.last_changes();
+bool LeaseClient::must_redo_changes(Instant now) const {
+  return now >= pledge_gate_.seeks_from() && context_.version < context_.least_version;
 }
 
 // Brings the rest of the LeaseTerms in line with whatever has just changed.
@@ -154,6 +155,8 @@ void LeaseClient::dispatch(Instant now, NodeId from, const wire::LeaseMessage& m
   if (from.role == Role::kServer && context_.version != 0 &&
       (message.reminder().wants_reply() || message.has_roll_call()))
     watch_.answer(now, from, renewer_.majority());
+  if (!context_.roster.contains(from) && !message.roll_call().address().empty())
+    outsiders_.note_address(from, message.roll_call().address());
   if (!context_.roster.contains(from)) return;
   if (message.has_roll_call_reply()) watch_.on_reply(now, from, message.roll_call_reply());
   if (message.has_pledge_request()) {

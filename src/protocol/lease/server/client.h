@@ -14,6 +14,7 @@
 #include "lease/outage/table_scout.h"
 #include "lease/outage/version_record.h"
 #include "lease/server/renewer.h"
+#include "lease/voter/outsiders.h"
 
 namespace tidegate {
 
@@ -44,8 +45,8 @@ class LeaseClient {
   // See VersionRecord. There is nothing to redo unless the table lacks them, and no node has helped in time.
   void record_changes(lease::VersionRecord::ChangesUpTo from) { record_.take_changes_from(std::move(from)); }
   void record_changes_anew() { record_.take_changes_anew(); }
-  [[nodiscard]] std::string_view recorded_changes() const { return record_.last_changes(); }
-  [[nodiscard]] std::string_view changes_to_redo(Instant now) const;
+  [[nodiscard]] const std::string& recorded_changes() const { return record_.last_changes(); }
+  [[nodiscard]] bool must_redo_changes(Instant now) const;
 
   // Whether it has yet to forward by a table that is as new as its last process's.
   [[nodiscard]] bool awaits_first_table() const { return !has_served_; }
@@ -107,6 +108,7 @@ class LeaseClient {
   // It can forward only what has no cap, and no server that it knows of can do better.
   [[nodiscard]] bool is_last_resort(Instant now) const;
   [[nodiscard]] const lease::StandingPolicy& policy() const { return policy_; }
+  [[nodiscard]] const lease::Outsiders& outsiders() const { return outsiders_; }
 
   // For a while now, other servers have been seen to hold leases, or to hear a majority of the replicas.
   [[nodiscard]] bool are_others_served(Instant now) const;
@@ -143,6 +145,7 @@ class LeaseClient {
   lease::PledgeGate pledge_gate_;
   lease::VersionRecord record_;
   lease::TableScout scout_;
+  lease::Outsiders outsiders_;
   lease::StandingPolicy policy_;
   lease::Sender pledges_;
 

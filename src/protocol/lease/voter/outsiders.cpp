@@ -11,10 +11,12 @@ namespace tidegate::lease {
 void Outsiders::on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat) {
   const bool has_stopped = heartbeat.lease_state() == static_cast<std::uint32_t>(LeaseState::kStopped);
   if (has_stopped && !outsiders_.contains(from)) return;
-  Outsider& outsider = outsiders_[from];
-  outsider.heard = now;
-  if (heartbeat.address().empty()) return;
-  if (std::exchange(outsider.address, heartbeat.address()) != heartbeat.address()) ++changes_;
+  outsiders_[from].heard = now;
+  if (!heartbeat.address().empty()) note_address(from, heartbeat.address());
+}
+
+void Outsiders::note_address(NodeId server, const std::string& address) {
+  if (std::exchange(outsiders_[server].address, address) != address) ++changes_;
 }
 
 void Outsiders::note_heard(Instant now, NodeId from) {

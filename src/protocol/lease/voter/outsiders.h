@@ -19,6 +19,7 @@ class Outsiders {
   // From a server outside the roster, whose table is older than this replica's.
   void on_heartbeat(Instant now, NodeId from, const wire::Heartbeat& heartbeat);
   void note_heard(Instant now, NodeId from);  // From any other.
+  void note_address(NodeId server, const std::string& address);
   void follow(const Roster& roster);
 
   // Those that still run, whether or not they have stopped forwarding since.
