@@ -90,7 +90,7 @@ It keeps no cut that the same backlog undoes.
 
 **Tests.** `PeerThatKnowsNoBetter.*`. The simulator's new check `stale raise` fails if a cap rises on a server that lacks a change acknowledged 2 s ago.
 
-**Cost.** A raise that stands is withheld too. A server that missed it for over a second keeps the even share of the old cap until it has such word, or restarts. That happened in 26 of about 1,900 storms.
+**Cost.** A raise that stands is withheld too. A server that missed it for over a second keeps the even share of the old cap until it has such word. That happened in 26 of about 1,900 storms.
 A change is owed only to reachable servers, and no storm missed the floor of its even shares by it. The check `stale cap` had asked for the table's cap on every server, which is this bug. It now lets one that is out of date keep a lower cap that the group has had.
 
 ## Open: a server that had the raise in force
@@ -108,11 +108,18 @@ Two things still spread from such a source, be it a peer or a lagging replica:
 
 | what | why it is not withheld |
 | --- | --- |
-| A removal or a move of members, a deleted group or ceiling, or a switch to shadow | A server has one table of addresses, and a move loosens one cap as it tightens another. A group's shadow setting must agree with that of its ceilings, new ones too |
-| A raise, to a server that restarts | It has no older cap to keep |
+| A removal or a move of members, or a deleted group or ceiling | A server has one table of addresses, and a move loosens one cap as it tightens another. |
+| A raise, to a server that was off when it came | It has no older cap to keep |
 
 The server could refuse such a version whole. Behind more than K peers it would then have no even share for any group, after as little as one missed removal of an address. Behind a lone replica it would forgo the cuts that came with it.
 Neither keeps the cap where one server had the change in force, since all of an address's traffic may come to that one.
 
-**What the argument does not cover,** as the tester of the fixes to leases (a model) read it. It holds for the server that had the raise in force.
-The spread of removals, deletions and shadow mode to its peers is a choice for availability. So is the raise on a restarted server: that has no older cap only because withheld caps are not saved, and it also drops the lower caps of the first table that it loads.
+**What the argument did not cover.** Two other models checked it. It holds for the server that had the change in force, and not for those that it spreads to.
+
+| case | now | test, in `PeerThatKnowsNoBetter` |
+| --- | --- | --- |
+| A switch to shadow | It is withheld as a raise is, with the caps from before it. A ceiling goes by its group, and a new one is unlimited meanwhile | `PassesNoSwitchToShadowOn` |
+| A restart of a server that withholds something | Its record holds those limits | `PassesNoRaiseOnToAServerThatThenRestarts` |
+| Removals and deletions | Open. The server would have to drop all traffic in no group for the rest of the outage, or keep a second table of addresses | `KnownIssuePassesOnARemoval*` |
+
+The cost is that a switch to shadow which stands is withheld too, so that group is still capped on such a server.

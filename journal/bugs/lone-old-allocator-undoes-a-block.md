@@ -12,7 +12,9 @@
 
 **Cost.** If a witness is dead or has lost its disk, it takes a second allocator to free the pledges, as in 0.4.0.
 
-**What is left.** No witness's disk may have the change: all servers were off or cut off, or those that had it crashed within the 200 ms between the leader's polls, or are on old disks too.
+**If no server has heard of the change.** An allocator now notes in the machine's memory how far it has applied, ten times a second at most. A process whose log is shorter gives no word: `LoneOldReplica.NorIfItsMachineRemembersMore`.
+
+**What is left.** The machine may have rebooted. No witness's disk may have the change: all servers were off or cut off, or those that had it crashed within the 200 ms between the leader's polls, or are on old disks too.
 The disks in reach are then those of a region that stopped before the change, where one allocator must do. A second allocator ends it.
 To close it, changes would have to wait for a witness, so that none could be made while all servers are down, or a lone allocator would have to stay silent.
 The test is `LoneOldReplica.KnownIssueUndoesNoCutThatNoServerHeardOf`.

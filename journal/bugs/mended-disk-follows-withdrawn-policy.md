@@ -1,6 +1,6 @@
 # mended-disk-follows-withdrawn-policy: a disk that had failed for a while brought a policy back
 
-Open. It is a case of [withdrawn-policy-comes-back](withdrawn-policy-comes-back.md), and 0.4.0 has it too.
+Mended, but for a reboot. It is a case of [withdrawn-policy-comes-back](withdrawn-policy-comes-back.md), and 0.4.0 has it too.
 
 **Found by** the tester of the fixes to leases (a model).
 
@@ -8,6 +8,14 @@ Open. It is a case of [withdrawn-policy-comes-back](withdrawn-policy-comes-back.
 
 **Cause.** A record that takes no write is not believed, but only while the disk stays broken. The next process cannot tell that the last one failed to write.
 
-**To try.** The running server knew. `outage-policy --wait` could refuse to count it, and name it. That would tell the operator, but not stop the server, and has not been built.
+**Fix.** The record has a copy in the machine's memory, which is written as each version goes into force. The next process takes the newer of the two.
+That also covers a crash before the sync, and a disk that is emptied or put back to an image.
 
-**Test.** `StandingPolicy.KnownIssueStaysWithdrawnOnADiskThatFailedMeanwhile`.
+**Tests.** `StandingPolicy.NorOnAnOldDiskUnlessTheMachineHasRebooted`, `StandingPolicy.IsFollowedOnAnEmptyOrBrokenDisk*`. The tester's steps, which restart only the process, gave 99% in one run.
+
+**Cost.** One file in `/dev/shm` for each server, which the control thread writes anew for each batch of changes.
+
+**What is left.** After a real reboot, a disk that took no write from some moment on is byte for byte that of a server which lost power at that moment, and must follow the policy. What the last process knew is gone with the memory.
+`status` names the failing disk meanwhile. The test is `StandingPolicy.KnownIssueStaysWithdrawnOnADiskThatFailedMeanwhile`.
+
+**A wrong guess.** To keep only the version in memory would stop a zone that is killed under many writes, as the deltas on its disks would not reach that version.

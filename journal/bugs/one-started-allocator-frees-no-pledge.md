@@ -8,8 +8,8 @@
 
 **Fix.** It now says what its log and every witness show, marked as unchecked. That frees a pledge, and nothing else, if the server's table is also no older than [its own record](restart-under-policy-undoes-block.md). Nodes of 0.4.0 make no use of such a word.
 A cut can then be forgotten only if that allocator's disk is old, and [no witness's disk has heard of it](lone-old-allocator-undoes-a-block.md). A server that had applied it must also have lost that from its record.
-Besides an image, three records pass for a server's own though they may lack a change: one from 0.4.0, which has only the last change of policy, one that was read-only for a while, and one that an emptied server wrote beside a peer.
+Besides an image, two records pass for a server's own though they may lack a change: one from 0.4.0, which has only the last change of policy, and one that was read-only until a reboot.
 
 **Tests.** `OutageRestarts.OneReplicaThatIsStartedFreesThePledgesOfRebootedServers`, `Disks/CutThatOnlyS0Knew.*`.
 
-**Cost.** The assumption above. A second allocator is still needed if the first lacks a change or holds an unfinished one, or if a witness is dead or has lost its disk.
+**Cost.** The assumption above. A second allocator is still needed if the first lacks a change or holds one that no server has, or if a witness is dead or has lost its disk.

@@ -13,8 +13,14 @@ They follow the version on a line of their own. 0.4.0 reads no further than the 
 
 **Cost.** The record grows, within its one block. No write or message is added.
 
-**What is left.** If the changes that the allocator lacks do not fit, as with an import, the server stays stopped until it reaches a newer table, or is overridden:
-`StandingPolicy.KnownIssueIsFollowedAfterALossOfPowerJustAfterALargeChange`.
+**Larger changes.** The deltas that a server applied last, together, are now kept up to 1 MiB. If the disk has no room for that, it gets the version alone. The test is `PowerCutAfterALargeChange.EndsNoPolicy`.
+A server thus writes up to each byte of an import once more, to its disk and to `/dev/shm`.
+
+**One allocator after such a crash.** It gave no word that [frees pledges](one-started-allocator-frees-no-pledge.md), as its log had entries that it could not apply. It now counts the most versions that they can take, and its word holds for a server that has that version.
+The tests are `OutageRestarts.AlsoIfAllCrashedJustAfterAWrite` and `OutageRestarts.ButNotIfTheServersHaveLostThatWrite`.
+
+**What is left.** A server stays stopped until it reaches a newer table, or is overridden, if the last change was over 1 MiB, or over 3,800 bytes on a full disk: `PowerCutAfterALargeChange.KnownIssue*`.
+A second allocator is needed if no server has the last write, which may have been acknowledged.
 
 | weighed, and not built | why not |
 | --- | --- |

@@ -1,6 +1,6 @@
 # restarted-peers-ignore-a-removed-server: peers that had restarted could not tell a server of its removal
 
-Open. 0.4.0 has it too.
+0.4.0 has it too.
 
 **Found by** the tester of the fixes to leases (a model).
 
@@ -8,9 +8,9 @@ Open. 0.4.0 has it too.
 
 **Cause.** Peers [answer its roll calls](forgotten-server-forwards-for-good.md), but after a restart they have no address for it.
 
-| option | verdict |
-| --- | --- |
-| Answer to the datagram's source | No. Anybody can repeat a datagram, so `Routes` never takes an address from there |
-| Quote the address in the roll call, as a heartbeat does | It should work. It changes a message, and has not been tried |
+**Fix.** From level 2, a server that follows the policy quotes its address in its roll calls, as a heartbeat does. A peer takes that only for a server outside its roster.
+To answer to the datagram's source would not do: anybody can repeat a datagram.
 
-**Test.** `RemovedWhileCutOff.KnownIssueOrOnlyPeersThatHaveRestarted`.
+**Test.** `RemovedWhileCutOff.OrOnlyPeersThatHaveRestarted`. The tester's steps gave 99%, in one run.
+
+**Cost.** About 20 bytes in each of 50 datagrams a second, while the policy is in use.

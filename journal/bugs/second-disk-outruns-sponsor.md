@@ -1,6 +1,6 @@
 # second-disk-outruns-sponsor: a replica ran on a second disk behind its sponsor's back
 
-Open. It was found when [the orderly restart](restart-after-zone-loss.md) was designed, and has been played only in the simulator.
+Mended for two disks in one machine that has not rebooted. It was found when [the orderly restart](restart-after-zone-loss.md) was designed, and has been played only in the simulator.
 
 1. One replica and most servers are cut off. A second replica stops in order, and leaves its note with the third.
 2. It starts on another disk on the far side of the cut, and saves a change there.
@@ -18,4 +18,6 @@ The sponsor's side gets exactly the messages that it would if the replica had be
 
 **What the argument does not cover,** as the tester of the fixes to leases (a model) read it. It holds if the cut is total, and no server on the sponsor's side heard the second process.
 It shows that the sponsor cannot tell, and not that there is no fix: the first and third options close it, at a cost in availability.
-Nor does it cover two disks in one machine that has not rebooted, where a mark in `/dev/shm` could veto the note.
+
+**Fix.** Nor did it cover two disks in one machine. An allocator now notes in `/dev/shm` how far it has applied, and the next process believes the sponsor only once it has applied as much.
+The test is `OrderlyStopTest.ItsDiskIsNotBelievedIfTheMachineRemembers*`. It costs a small write to memory, ten times a second at most.

@@ -6,10 +6,12 @@
 
 **What is done.** Cuts of a cap bind as they are fetched. A server that is not current drops the packets of addresses that it does not know, so a new member does not pass uncapped.
 
-**Why it stays.** These were weighed, and none was built.
+**Blocks.** Such a server is *alone*, and forwards a share of the lowest cap that a group can have. So no cut could be passed there, but a block could.
+It now forwards nothing from half a second after it went out of date, if a majority has named a newer version. It was not ready anyway. The test is `UndoneRaise.AServerThatIsStillFetchingABlock*`.
+
+**Why it stays.** A raise, or the end of a block, still comes late to that server. These were weighed, and none was built.
 
 | option | why not |
 | --- | --- |
 | Hold every answer until such a server has the change | One server on a bad link would stop every write, cuts included |
 | Send the newest changes first | A move of members means nothing without the changes before it |
-| Forward nothing until it has caught up | It would stop every group's sound traffic on that server, for one group's change |

@@ -1,6 +1,6 @@
 # withdrawn-policy-comes-back: a restarted server obeyed an older table's outage policy
 
-Mended, but for a server whose disk goes back to when the policy stood. On real processes, a strict cap got 133% for as long as a partition lasted, though the policy was `stop`.
+Mended, but for a server that reboots on a disk from when the policy stood. On real processes, a strict cap got 133% for as long as a partition lasted, though the policy was `stop`.
 
 1. The policy is set to `even-shares`, and then back to `stop`. Every server applies that.
 2. One zone of three is cut off, and restarts. Its allocator has the last change in its log, but no longer knows that it was committed. An allocator that had missed the change, or is on an old disk, does as well.
@@ -14,12 +14,15 @@ It was found by chance: after a cold start with two zones of three, `status` nam
 | Have the allocator hold back a table that it cannot vouch for | No, for the same reason. Nor can an allocator that was cut off know what it lacks |
 | Note each change of the policy on the server's disk, with its version | Chosen. An older table gets the stricter of the two policies. A region that never sets one writes nothing |
 
-The record [now holds every version](restart-under-policy-undoes-block.md). A server without one follows no policy, unless it has had a proof, or a peer goes by a table that is no newer: `StandingPolicy.NorIfTheServerHasLostItsDisk`.
-So a server on an empty disk that reaches only a lone allocator now stays stopped.
+The record [now holds every version](restart-under-policy-undoes-block.md). A server without one follows no policy, unless it has had a proof: `StandingPolicy.NorIfTheServerHasLostItsDisk`.
+So a server on an empty disk that can prove nothing stays stopped.
 
 **What is left.** A disk from an image is, byte for byte, that of a server which was off since the image was taken, and which must follow the policy. Only the first option above would close that, and it would stop every server that restarts in such an outage.
-The same holds for a server on an empty disk beside a peer that has missed the withdrawal, and so follows the policy itself. The test is `StandingPolicy.KnownIssueNorIfItsDiskIsFromWhenThePolicyStood`.
+The test is `StandingPolicy.KnownIssueNorIfItsDiskIsFromWhenThePolicyStood`.
 
-**What the argument does not cover,** as the tester of the fixes to leases (a model) read it. It holds for an image.
-It does not for [a disk that failed and was mended](mended-disk-follows-withdrawn-policy.md), or for a crash before the sync, as the server then knew that its record was not written.
-To follow the policy on an empty disk beside a peer is a choice. Any peer whose table is no newer will do, even one that follows no policy.
+**What the argument did not cover.** Two other models checked it. It holds only after a reboot, and only for a disk that has a record.
+
+| case | now |
+| --- | --- |
+| An image, a failed write or a crash before the sync, with no reboot | [The machine's memory has the record](mended-disk-follows-withdrawn-policy.md) |
+| An empty disk beside a peer that missed the withdrawal | A peer's table no longer counts: `StandingPolicy.NorOnAnEmptyDiskBeside*`. The cost is that a new or rebooted machine with an empty or broken disk follows no policy, and needs proof or the override |
