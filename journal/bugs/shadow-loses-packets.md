@@ -16,4 +16,7 @@ None of those runs loses a packet now. The share that `explain` says enforcing w
 
 **Tests.** The `Regrouping` tests that name a shadow or a ceiling, and `Feed.ASlotHasItsLimitsBeforeAnAddressLeadsToIt`.
 
-**Cost.** About 1 MB for each worker, by the size of the queue. With `never_hold`, a new *enforced* ceiling still drops until its lane opens: 19 of 600,000 packets in 24 changes. `NeverHolds.KnownIssue*` bounds it.
+**Cost.** About 1 MB for each worker, by the size of the queue.
+
+**A new enforced ceiling.** With `never_hold`, that still dropped packets until its lane opened: 19 of 600,000 in 24 changes. The lane now opens with the limits, before any address leads to it: `NeverHolds.ANewCeiling*`, an expected failure until then. The real case was not run again.
+Only 512 slots are opened so in one turn of the control thread, which must stay short. The rest of a larger change still opens a few milliseconds late.

@@ -53,16 +53,26 @@ TEST(OneCall, KnownIssueSeveralLatePacketsOrALongOnePassASmallCap) {
   }
 }
 
-TEST(NeverHolds, KnownIssueANewCeilingDropsItsFirstPackets) {
+// Of 100,000 bytes, under the last of so many new ceilings.
+std::uint64_t passed_under_new_ceiling(GroupId count) {
   const Rate cap{10'000'000'000};
   WorkerRig rig(1, /*never_holds=*/true, cap);
   rig.offer(100ms, 1ms, 1, 1000);
-  rig.set_limits(3, {.caps = {cap, cap}, .serial = 3, .parent = 1});
-  rig.table.insert(Prefix::single(WorkerRig::member_of(1)), 3);
+  const GroupId last = 2 + count;
+  for (GroupId slot = 3; slot <= last; ++slot)
+    rig.set_limits(slot, {.caps = {cap, cap}, .serial = slot, .parent = 1});
+  rig.table.insert(Prefix::single(WorkerRig::member_of(1)), last);
   rig.passed_bytes = 0;
   rig.offer(100ms, 1ms, 1, 1000);
-  EXPECT_GE(rig.passed_bytes, 95'000);
-  known_issue::fails("shadow-loses-packets", [&] { EXPECT_EQ(rig.passed_bytes, 100'000); });
+  return rig.passed_bytes;
+}
+
+TEST(NeverHolds, ANewCeilingPassesItsFirstPackets) { EXPECT_EQ(passed_under_new_ceiling(1), 100'000); }
+
+TEST(NeverHolds, KnownIssueSoDoesTheLastOfAThousand) {
+  const std::uint64_t passed = passed_under_new_ceiling(1000);
+  EXPECT_GE(passed, 95'000);
+  known_issue::fails("shadow-loses-packets", [&] { EXPECT_EQ(passed, 100'000); });
 }
 
 // The control thread passes a held packet at once, and the worker is late.

@@ -118,6 +118,7 @@ std::size_t Lanes::credit_holders() const {
 
 void Lanes::poll(Instant now) {
   polled_at_ = now;
+  opened_at_once_ = 0;
   gates_.keep_up(now);
   const double even_part = to_fraction(gates_.ladder().even) / static_cast<double>(workers_.size());
   even_part_.update(static_cast<float>(even_part));
@@ -168,12 +169,15 @@ void Lanes::take_back_shed(Instant now) {
   while (shed_.next < shed_.end && new_caps_.size() <= kMostOpenedAtOnce) new_caps_.push_back(shed_.next++);
 }
 
+void Lanes::open_ahead(Instant now, CapId cap) {
+  if (const Rate rate = gates_.rate_of(cap); rate != kUnlimited && rate != Rate{})
+    review(now, gates_.open(now, cap));
+}
+
 void Lanes::open_ahead(Instant now) {
   if (shed_.next < shed_.end) take_back_shed(now);
-  for (std::size_t i = 0; i < kMostOpenedAtOnce && !new_caps_.empty(); ++i, new_caps_.pop_front()) {
-    if (const Rate cap = gates_.rate_of(new_caps_.front()); cap != kUnlimited && cap != Rate{})
-      review(now, gates_.open(now, new_caps_.front()));
-  }
+  for (std::size_t i = 0; i < kMostOpenedAtOnce && !new_caps_.empty(); ++i, new_caps_.pop_front())
+    open_ahead(now, new_caps_.front());
   if (now < retry_at_ || retries_.empty()) return;
   retry_at_ = now + kRetryGap;
   for (std::size_t left = std::min<std::size_t>(retries_.size(), 4 * kMostOpenedAtOnce); left > 0; --left) {
@@ -225,6 +229,9 @@ void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
     }
     if (Gate* const gate = gates_.find(cap)) {
       review(now, *gate);
+    } else if (options_.never_holds && opened_at_once_ < kMostOpenedAtOnce) {
+      ++opened_at_once_;  // Its addresses come next, and their packets cannot wait for the lane.
+      open_ahead(now, cap);
     } else if (keeps_gate(cap)) {
       new_caps_.push_back(cap);
     }

@@ -107,6 +107,7 @@ class Lanes {
   void count_sample(Instant now, Gate& gate, const Arrival& sample);
   void take_back_shed(Instant now);
   void open_ahead(Instant now);
+  void open_ahead(Instant now, CapId cap);
 
   GateTable& gates_;
   Options options_;
@@ -125,6 +126,8 @@ class Lanes {
   Ring<CapId> retries_;  // Lanes to open without waiting for a packet.
   Instant retry_at_ = kLongAgo;
   Ring<CapId> new_caps_;
+  std::size_t opened_at_once_ = 0;  // Since the last poll.
+
   // The caps whose gates were shed though no packet can wait for one. They return once the lease holds.
   struct Shed {
     CapId next = 0;
