@@ -41,4 +41,5 @@ An independent tester found a fourth: through a Linux bridge whose port had a fu
 **A queue that others overtake, on a link without timestamps,** passed 131% of a cap. The socket's memory was put down to the newest datagrams, which were another customer's. Three earlier layouts had shown nothing, as all their datagrams were one group's.
 From Linux 6.13 a sender can number each stamp, so the server now knows which datagrams have left, even if the stamp shows an encrypted packet or none: `test_a_class_that_others_overtake_passes_no_cap_behind_*`. The firewall stood in for encryption.
 Such a link still counts as one without stamps for bills. By reading, a tunnel gives none for a datagram that it cuts into fragments, which would then go unbilled.
+A tester (a model) found that the first version took such a datagram for lost, with no gap, if the link had also had readable stamps. It is now billed: `test_bills_what_leaves_encrypted_*`.
 **Open** on older kernels, and where no driver stamps at all: `test_known_issue_a_link_without_stamps_hides_a_stalled_queue_*` shows 131 to 134%. Charging every cap for all that the socket holds would starve small ones behind any standing queue.

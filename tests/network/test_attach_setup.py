@@ -7,6 +7,7 @@ import ctypes
 import os
 import re
 import socket
+import subprocess
 import sys
 import time
 import unittest
@@ -174,6 +175,27 @@ class Setup(RouterTest):
         for said in ("is detached", "is not attached"):
             self.assertIn(said, run(["env", path, "bash", PACKAGING / "prerm", "remove"], "router"))
             self.assertTrue(answers("customer", OUTSIDE[0]))
+
+    def test_starts_again_though_one_of_its_devices_has_gone(self):
+        self.lay(cap=None)
+        self.router.write_region(["lan0", spare_port("lan1")])
+        self.start()
+        run("ip link delete lan1", "router")
+        self.stop()
+        self.router.nodes["s0"] = subprocess.Popen(self.router.node_command("server"))
+        eventually(lambda: answers("customer", OUTSIDE[0]), 20)
+        spare_port("lan1")
+        eventually(self.router.is_leased, 20)
+
+    def test_soon_puts_back_an_exit_program_that_was_removed(self):
+        def wait():
+            run("tc qdisc delete dev wan0 clsact", "router")
+            start = time.monotonic()
+            eventually(lambda: run("tc filter show dev wan0 egress", "router"))
+            return time.monotonic() - start
+        self.lay(environment={"LD_PRELOAD": no_tcx})
+        wait()  # So the next look at all devices is a second away.
+        self.assertTrue(any(wait() < 0.3 for _ in range(10)))
 
     def test_is_not_ready_without_a_link(self):
         self.lay()

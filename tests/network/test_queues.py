@@ -368,6 +368,14 @@ class Queues(unittest.TestCase):
         self.start("10Mbps")
         self.assertLessEqual(self.fullest_second_behind_a_hidden_class_that_others_overtake(), 1010)
 
+    @unittest.skipIf(KERNEL < [6, 13], "it takes stamps with numbers")
+    def test_bills_what_leaves_encrypted_on_a_link_that_has_had_stamps(self):
+        self.start("1Gbps")
+        self.offer(500, 0.2).result()
+        self.hide_stamps()
+        self.offer(500, 0.2).result()
+        self.check_bill(len(self.arrivals()))
+
     def test_known_issue_a_link_without_stamps_hides_a_stalled_queue_that_others_overtake(self):
         self.device = "near"  # No driver lies between two macvlans.
         self.addCleanup(run, "ip link del near", "s1")

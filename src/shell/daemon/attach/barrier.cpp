@@ -163,6 +163,12 @@ absl::Status ensure_barrier(const std::vector<std::string>& names) {
   return write(kRemoval, closed_for(names), "closed");
 }
 
+bool was_attached(const std::string& name) {
+  const std::string rules = list_tables_with("stamp ");
+  const std::size_t start = std::min(rules.find("iifname "), rules.size());
+  return absl::StrContains(rules.substr(start, rules.find('\n', start) - start), '"' + name + '"');
+}
+
 bool has_barrier_tables() { return absl::StrContains(run_nft("list tables").value_or(""), " tidegate\n"); }
 
 absl::Status remove_barrier() { return run_nft(kRemoval).status(); }

@@ -33,6 +33,9 @@ struct Barrier {
 // Makes a barrier that stops everything, unless there is a barrier already.
 [[nodiscard]] absl::Status ensure_barrier(const std::vector<std::string>& names);
 
+// Whether a daemon has run with that attached device since the barrier was put up.
+[[nodiscard]] bool was_attached(const std::string& name);
+
 [[nodiscard]] bool has_barrier_tables();
 [[nodiscard]] absl::Status remove_barrier();
 

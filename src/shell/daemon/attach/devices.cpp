@@ -23,7 +23,8 @@ namespace tidegate::attach {
 namespace {
 
 // The kernel does not say when somebody removes a program, or puts another in front of it. So the attached
-// devices are looked at this often, or less if there are many, and all the others once in kExitCheckGap.
+// devices are looked at this often, or less if there are many, with one of the others each time. All are
+// looked at once in kExitCheckGap.
 constexpr Duration kCheckGap = 4ms;
 constexpr Duration kGapForEachDevice = 200us;
 constexpr Duration kExitCheckGap = 1s;
@@ -81,6 +82,7 @@ bool may_yet_be_moved(const Device& device) {
 
 absl::Status resolve_devices(DeviceNames& names) {
   for (std::string& name : names) {
+    if (if_nametoindex(name.c_str()) == 0 && was_attached(name)) continue;
     TIDEGATE_ASSIGN(const Found device, find_device(name));
     name = device.main_name;
   }
@@ -140,9 +142,11 @@ Attachment::Attachment(const Program& program, DeviceNames names, DeviceNames xd
 }
 
 absl::Status Attachment::prepare() {
-  TIDEGATE_ASSIGN(changes_,
-                  netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR,
-                                     "the devices"));
+  const std::uint32_t filters = Hook{static_cast<int>(if_nametoindex("lo"))}.is_tcx() ? 0 : RTMGRP_TC;
+  TIDEGATE_ASSIGN(
+      changes_,
+      netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK | filters | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR,
+                         "the devices"));
   TIDEGATE_ASSIGN(firewall_changes_,
                   netlink::subscribe(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1U), "nftables"));
   TIDEGATE_TRY(publish_own_addresses());
@@ -151,6 +155,7 @@ absl::Status Attachment::prepare() {
   TIDEGATE_TRY(roles_.publish());
   TIDEGATE_TRY(program_.pin());
   for (const std::string& name : names_) {
+    if (if_nametoindex(name.c_str()) == 0) continue;
     TIDEGATE_ASSIGN(const Found device, find_device(name));
     for (const Hook::Side side : kSides) {
       if (const absl::Status status = Hook{device.index, side}.try_out(); !status.ok())
@@ -310,13 +315,20 @@ bool Attachment::is_first_on_attached_devices() const {
   });
 }
 
+bool Attachment::is_first_on_next_exit() {
+  if (wanted_.exits.empty()) return true;
+  const auto next = wanted_.exits.upper_bound(checked_exit_);
+  checked_exit_ = next == wanted_.exits.end() ? *wanted_.exits.begin() : *next;
+  return static_cast<bool>(find_own_program(Hook{checked_exit_, Hook::Side::kOutgoing}.first_id()));
+}
+
 void Attachment::wait_for_change(const std::stop_token& stop) {
   std::array inputs = {pollfd{.fd = changes_.get(), .events = POLLIN},
                        pollfd{.fd = firewall_changes_.get(), .events = POLLIN}};
   const timespec gap = to_timespec(kCheckGap + std::ssize(names_) * kGapForEachDevice);
   for (const Instant end = local_now() + kExitCheckGap; !stop.stop_requested() && local_now() < end;) {
     if (ppoll(inputs.data(), inputs.size(), &gap, nullptr) != 0) return;
-    if (is_whole_ && !is_first_on_attached_devices()) return;
+    if (is_whole_ && !(is_first_on_attached_devices() && is_first_on_next_exit())) return;
   }
 }
 

@@ -20,8 +20,8 @@ namespace tidegate::attach {
 
 using DeviceNames = std::vector<std::string>;
 
-// Fails unless each is an Ethernet device of this machine. It replaces alternative names by main ones, which
-// are all that the firewall and the kernel's settings go by.
+// Fails unless each is an Ethernet device of this machine, or has gone since a daemon attached it. It
+// replaces alternative names by main ones, which are all that the firewall and the kernel's settings go by.
 [[nodiscard]] absl::Status resolve_devices(DeviceNames& names);
 
 [[nodiscard]] bool is_any_up_without_programs(const DeviceNames& names);
@@ -73,6 +73,7 @@ class Attachment {
   [[nodiscard]] absl::Status attach_all();
   [[nodiscard]] absl::Status publish_own_addresses();
   [[nodiscard]] bool is_first_on_attached_devices() const;
+  [[nodiscard]] bool is_first_on_next_exit();
   void wait_for_change(const std::stop_token& stop);
   void follow_changes(const std::stop_token& stop);
 
@@ -84,10 +85,11 @@ class Attachment {
   Barrier wanted_;
   BarrierKeeper barrier_;
   std::set<Prefix> own_addresses_;
+  int checked_exit_ = 0;
   bool is_whole_ = false;  // The programs are on every device.
   std::atomic<bool> has_begun_ = false;
   std::atomic<bool> can_forward_ = false;
-  Fd changes_;  // Readable when a device or an address has changed.
+  Fd changes_;  // Readable when a device, a filter or an address has changed.
   Fd firewall_changes_;
   std::jthread thread_;  // Attaching waits for the kernel's locks, which the control thread must not.
 };

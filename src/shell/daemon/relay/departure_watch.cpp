@@ -105,7 +105,8 @@ void DepartureWatch::note_departure(Instant now, OutletState& outlet, const Trac
 // link has a carrier, and the bill is in doubt if it has none, or its queue has lately delayed or refused
 // any.
 DepartureWatch::Outcome DepartureWatch::judge(Instant now, OutletState& outlet, const Trace& trace) {
-  const bool is_stamped = trace.fate == Trace::Fate::kLeft;
+  const bool is_stamped =
+      trace.fate == Trace::Fate::kLeft || (trace.fate == Trace::Fate::kLeftUnreadable && has_had_stamps());
   if (!is_stamped && (has_had_stamps() || trace.fate == Trace::Fate::kDropped))
     return judge_unstamped(now, trace);
   if (!is_stamped && hop_.signs().no_carrier) return {.is_in_doubt = true};

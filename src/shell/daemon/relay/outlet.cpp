@@ -151,12 +151,13 @@ bool Outlet::read_reports() {
 
 // The stamp shows an encrypted packet, or none. A tunnel may give no stamp for a datagram that it cuts into
 // fragments, so this does not make the link one with stamps.
-void Outlet::note_unreadable_departure(std::uint32_t number) {
+bool Outlet::note_unreadable_departure(std::uint32_t number) {
   const auto found = std::ranges::find(traces_, number, &Trace::number);
-  if (found == traces_.end() || is_settled(*found)) return;
-  (*found)->fate = Trace::Fate::kVanished;
+  if (found == traces_.end() || is_settled(*found)) return false;
+  (*found)->fate = Trace::Fate::kLeftUnreadable;
   for (const std::shared_ptr<Trace>& earlier : std::span(traces_.begin(), found))
     earlier->memory_passed += least_kernel_memory_of((*found)->size);
+  return true;
 }
 
 void Outlet::note_departure(std::string_view packet, std::uint32_t number) {
@@ -164,7 +165,7 @@ void Outlet::note_departure(std::string_view packet, std::uint32_t number) {
     return !is_settled(trace) && packet.find(trace->head) != std::string_view::npos;
   });
   if (found == traces_.end()) {
-    note_unreadable_departure(number);
+    if (note_unreadable_departure(number)) return;
     if (taken_for_lost_ == 0) return;  // Stacked devices may each stamp a datagram.
     --taken_for_lost_;
     misjudged_ = true;

@@ -25,11 +25,12 @@ namespace tidegate {
 // the socket's error queue, with a copy of the packet, when it takes the datagram.
 struct Trace {
   enum class Fate : std::uint8_t {
-    kHeld,      // The kernel may still have it.
-    kLeft,      // It was stamped.
-    kRefused,   // The system call did not take it.
-    kDropped,   // The kernel freed it unstamped, and stamped a later one.
-    kVanished,  // The kernel freed it unstamped: it was dropped, or its device gives no stamps.
+    kHeld,            // The kernel may still have it.
+    kLeft,            // It was stamped.
+    kLeftUnreadable,  // The same, but only the stamp's number shows it.
+    kRefused,         // The system call did not take it.
+    kDropped,         // The kernel freed it unstamped, and stamped a later one.
+    kVanished,        // The kernel freed it unstamped: it was dropped, or its device gives no stamps.
   };
 
   std::string head;          // The datagram's first bytes, by which its stamp is recognised.
@@ -81,7 +82,7 @@ class Outlet {
   [[nodiscard]] std::size_t held_memory() const;  // Of the datagrams that the kernel has yet to free.
   [[nodiscard]] bool read_reports();
   void note_departure(std::string_view packet, std::uint32_t number);
-  void note_unreadable_departure(std::uint32_t number);
+  [[nodiscard]] bool note_unreadable_departure(std::uint32_t number);
 
   Fd socket_;
   Endpoint to_;
