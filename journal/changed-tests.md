@@ -360,3 +360,12 @@ A model that wrote none of them read each changed line of an existing test, judg
 | `Shards*`, `PoolStory.AsksForEverMore*`, `EvenLongPaths.CarryDemandThatHops`, `Codec.*`, the lab's verdict, the unit's capabilities, and two expected failures that are now plain tests | Stricter |
 | The other expected failures | Stricter: they have bounds, though that of `ABriefOutageOnThinEvenShares` is 0 and that of `HugeTrains` is 10%. XDP's only prints, so it will not tell when its bug has gone |
 | Safety rules with another edit or test | `scripts/remove-rules` catches the nine that were played. The two for a member's scope only follow a change of wording |
+
+## With the machine's memory of records
+
+Nobody but their author has checked these yet.
+
+| test | change |
+| --- | --- |
+| `StandingPolicy.IsFollowedOnAnEmptyDiskIfAPeer*` | It asserted [a case of a bug](bugs/withdrawn-policy-comes-back.md). One new test says that such a server stops, and another keeps the scene and checks for a machine that has not rebooted |
+| `LimitsBetween.*`, `RemovedWhileCutOff.OrOnlyPeersThatHaveRestarted`, `PowerCutAfterALargeChange.EndsNoPolicy` | They were expected failures. The first now goes through `TableSwitch`, and the second's network knows the addresses that a server is told |

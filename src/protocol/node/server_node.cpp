@@ -67,7 +67,7 @@ class ServerNode::Parts {
     post_bulletin(now);
   }
 
-  [[nodiscard]] std::string write_notes(std::uint64_t version) {
+  [[nodiscard]] std::string write_notes(std::uint64_t version) const {
     wire::RestartNotes notes;
     notes.set_region(filter.region());
     *notes.mutable_deltas() = feed.last_deltas(version, kRecordedDeltaBytes, version_before);
