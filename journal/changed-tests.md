@@ -369,3 +369,4 @@ Nobody but their author has checked these yet.
 | --- | --- |
 | `StandingPolicy.IsFollowedOnAnEmptyDiskIfAPeer*` | It asserted [a case of a bug](bugs/withdrawn-policy-comes-back.md). One new test says that such a server stops, and another keeps the scene and checks for a machine that has not rebooted |
 | `LimitsBetween.*`, `RemovedWhileCutOff.OrOnlyPeersThatHaveRestarted`, `PowerCutAfterALargeChange.EndsNoPolicy` | They were expected failures. The first now goes through `TableSwitch`, and the second's network knows the addresses that a server is told |
+| `StandingPolicy.TakesNoChangeFromTheRecordOfAnotherRegion`, `UndoneRaise.AServerThatIsStillFetchingABlock*` | Stricter. Both passed without their safety rules. The first now cuts the zone off earlier, and the second offers packets that fit the alone rate |

@@ -329,7 +329,14 @@ TEST_F(UndoneRaise, AServerThatIsStillFetchingABlockPassesNothingOfItAfterTwoSec
   block.set_rules(kPresentRules);
   a(0).allocator->submit(now, block, [](Instant, const auto&) {});
   run(2s);
-  for (const Instant end = now + 2s; now < end; run(50ms)) ASSERT_FALSE(forwards(*s(0).server));
+  const PacketHeader packet{Address::ipv4(0xc0000201), Address::ipv4(0x0a000001), 40};
+  for (const Instant end = now + 2s; now < end; run(kStep)) {
+    std::vector<Decision> decisions(1);
+    s(0).server->admit(now, {&packet, 1}, decisions);
+    s(0).server->release(now, decisions);
+    s(0).server->sent(now);
+    for (const Decision& decision : decisions) ASSERT_FALSE(passes(decision.verdict));
+  }
   filter = nullptr;
   run(2s);
   expect_lease_and_newest_version();

@@ -370,6 +370,8 @@ TEST_F(StandingPolicy, TakesNoChangeFromTheRecordOfAnotherRegion) {
   kill(all);
   for (int server = 0; server < 3; ++server) s(server).records.clear();
   found_with(kEvenShares);
+  isolate({server_id(0), allocator_id(2)});
+  run(2s);  // Or a2 could still call its table current.
   s(0).records["policy"] = record;
   restart_s0_beside_a2();
   EXPECT_EQ(status().applied_version, a(2).allocator->applied_version());
