@@ -17,6 +17,11 @@ Nodes exchange their stops with the time, and servers store them too, so a regio
 
 **Ruled out.** Rewriting every record on every node cannot be one step while some nodes are away. The machine's boot id and monotonic clock measure a stop only if the machine was not rebooted, and wrong clocks mostly come with a reboot.
 
+**What failed.** The tester of this fix (a model) showed that closed bills did not come back with the wall clocks. The leaps of a revision and its undoing stayed in the stop's excess; they are now a stop of their own.
+And a later start with wall clocks behind the records was put down to the earlier, true stop, for good; the excess now goes to the later one when the wall clocks come forward (`ClosedBillsTest.*`).
+If they were behind the records, and are set right during a further stop, nothing tells how the time divides between the two stops, so all of it is a gap.
+If they were ahead, and that further stop is longer than their error less five minutes, nothing shows the error at all.
+
 **What stays open, and why.** Take a stop of an hour with the wall clocks an hour ahead, which are then set right. And take a stop of two hours with right wall clocks, which are then stepped an hour back. Every node sees the same in both, so one must get wrong dates.
 It is now the second, which is the less likely. Its dates come back with the wall clocks, and the time before the step is marked meanwhile (`CalendarTest.KnownIssue*`).
 For the same reason a stop is final after two days, and wall clocks that start behind the truth but ahead of the records are believed: otherwise any later step could move bills. Those errors, and ones under five minutes, fade by three minutes a day.

@@ -11,8 +11,9 @@
 **Review.** An independent tester found that a gateway's JSON still ended a command with 1 after a saved write: in an import's progress, in a fleet command's polls, or with a `version` that was no number. And the fix had made a plain 413 a repeated, uncertain write.
 Those answers are now passed over, a gateway's 401, 403 and 413 deny only their own attempt, and a dry run is never said to be saved. `ApiClient.DoesNotRepeatAWriteThatAGateway*` and `Slips.AGatewaysAnswerToALater*`; the import's case has only the tester's run.
 
-**Cost.** A write that a gateway refuses in another way takes the whole `--timeout` and exits with 3. A gateway that copies a replica's error exactly is still believed. A header of tidegate's own was not chosen, as the commands must work with 0.2.0 during an upgrade.
+**Cost.** A write that a gateway refuses in another way takes the whole `--timeout` and exits with 3.
 
 **A 403 after the write.** A model that listed the known bugs pointed out that a filter of answers sends 403 after passing a write on. A stranger's 403 to a write now ends with 3, "may or may not be saved", and a first attempt that gets one is still not repeated (`ApiClient.DoesNotRepeatAWriteThatAGateway*`).
 
-**Open.** A gateway holds the token and sees every header, so only a signature by the replica could tell its copy of a refusal from a true one. `ApiClient.KnownIssue*` keeps the case.
+**An exact copy of a refusal** was still believed. Every answer now gives the call's `Idempotency-Key` back. If a refusal of a write lacks it, the client asks `/healthz` on the same path, and takes the refusal for a stranger's if that answer has the key (`ApiClient.AGatewaysCopy*`).
+So refusals from 0.4.0, or through a gateway that drops the header, are believed as before, at the cost of one more request. A gateway that forges the header too cannot be told from a replica, as it holds the token and sees all.

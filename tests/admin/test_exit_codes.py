@@ -124,6 +124,23 @@ class ExitCodes(unittest.TestCase):
                              lambda n: f"ceiling set acme 10.0.0.1 --cap {n}Mbps", deletion):
             self.fail_each_step(make_command)
 
+    def test_changes_of_members_and_their_rates(self):
+        def after(first, command):
+            def make_command(number):
+                address = f"10.2.{number >> 8}.{number & 255}"
+                self.direct(first.format(address))
+                return command.format(address)
+            return make_command
+
+        self.direct("group set other --cap 100Gbps --members 10.3.0.1")
+        for make_command in (after("member add other {}", "member remove other {}"),
+                             after("member add other {}", "member move acme {}"),
+                             after("ceiling set other 10.3.0.1 --cap 1Gbps", "ceiling remove other 10.3.0.1"),
+                             after("minimum set other 10.3.0.1 --rate 1Mbps",
+                                   "minimum remove other 10.3.0.1"),
+                             lambda n: f"minimum set other 10.3.0.1 --rate {n}Mbps"):
+            self.fail_each_step(make_command)
+
     def write_groups(self, number):
         (self.folder / "groups.csv").write_text(f"{HEADER}acme,strict,{number}Mbps,10Mbps,10.0.0.0/16\n")
         return "import groups.csv"

@@ -7,7 +7,6 @@
 #include "base/time.h"
 #include "client/token_file.h"
 #include "http/server.h"
-#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -137,12 +136,17 @@ TEST(ApiClient, DoesNotRepeatAWriteThatAGatewayRefusesToPassOn) {
   }
 }
 
-TEST(ApiClient, KnownIssueAGatewaysCopyOfAReplicasRefusalIsNotBelieved) {
-  FakeReplica gateway(http::error_response(absl::NotFoundError("there is no group called acme")));
-  ApiClient client = ApiClient::create({.endpoints = {gateway.url()}, .patience = 100ms}).value();
-  const absl::Status result = client.delete_group("acme").status();
-  ASSERT_FALSE(result.ok());
-  known_issue::fails("gateway-answers-taken-as-own", [&] { EXPECT_TRUE(absl::IsUnavailable(result)); });
+TEST(ApiClient, AGatewaysCopyOfAReplicasRefusalIsNotBelieved) {
+  http::Response refusal = http::error_response(absl::NotFoundError("there is no group called acme"));
+  const auto result = [&] {
+    const FakeReplica replica(refusal);
+    return ApiClient::create({.endpoints = {replica.url()}, .patience = 100ms})
+        ->delete_group("acme")
+        .status();
+  };
+  EXPECT_TRUE(absl::IsNotFound(result()));
+  refusal.headers["idempotency-key"] = "of-the-call-that-it-was-copied-from";
+  EXPECT_THAT(result().message(), HasSubstr("the change may or may not be saved"));
 }
 
 // Its export takes as long as `probes` checks of its health. With none, it freezes as the export begins.

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "monitor/monitor.h"
 #include "monitor/watched_cluster.h"
 #include "telemetry/billing/usage_book.h"
 
@@ -95,6 +96,16 @@ TEST_F(BadDisk, AServerThatCannotOpenItsFileIsBilledAndItsLostTimeStaysAGap) {
   ASSERT_TRUE(settles());
   let_seconds_end();
   EXPECT_GT(usage()["intervals_with_gaps"], 0);
+}
+
+TEST(ServerMonitor, LeavesNoMarkIfItsNodeNeverRuns) {
+  const ScratchDir scratch;
+  {
+    const auto monitor = Monitor::start(MonitorHost<ServerNode>{
+        .self = server_id(0), .directory = scratch.path(), .post = [](const auto&) {}});
+    sleep_for(200ms);
+  }
+  EXPECT_TRUE(std::filesystem::is_empty(scratch.path()));
 }
 
 TEST_F(BadDisk, EveryAllocatorNamesOneThatCannotOpenItsUsage) {

@@ -149,6 +149,54 @@ TEST_F(CalendarTest, OneThatItCanIsUndoneWithTheStep) {
   EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
+class ClosedBillsTest : public CalendarTest {
+ protected:
+  ClosedBillsTest() {
+    start_cold(2h, 0s);
+    region.run(1500s);
+    closed_ = {FakeRegion::kStart, region.now() - 3 * kInterval};
+    before_ = ingress(closed_bill(0)).bytes;
+  }
+
+  UsageReport closed_bill(std::uint16_t replica) {
+    return region.usage(replica, {.name = "acme"}, closed_).value().report;
+  }
+
+  void expect_them_as_they_were() {
+    region.run(20s);
+    expect_true_dates();
+    settle();
+    for (const NodeId replica : kReplicas) {
+      EXPECT_EQ(ingress(report(replica.index)).total_bytes, region.forwarded(kAcme));
+      EXPECT_EQ(ingress(closed_bill(replica.index)).bytes, before_);
+      EXPECT_THAT(gaps(closed_bill(replica.index)), IsEmpty());
+    }
+  }
+
+ private:
+  Span closed_;
+  std::vector<std::uint64_t> before_;
+};
+
+TEST_F(ClosedBillsTest, ComeBackAfterAStepOfNoWholeIntervals) {
+  step_all(-400s);
+  region.run(30s);
+  step_all(400s);
+  expect_them_as_they_were();
+}
+
+TEST_F(ClosedBillsTest, ComeBackAfterALaterStartWithWallClocksBehind) {
+  start_cold(1000s, -1h);
+  step_all(1h);
+  expect_them_as_they_were();
+}
+
+TEST_F(CalendarTest, TheTimeAfterAStartBehindTheRecordsIsAGapIfTheClocksAreSetInAStop) {
+  start_cold(30min, -1h);
+  start_cold(20s, 1h);
+  expect_true_bills();
+}
+
 // Every node sees the same as if the clocks had been an hour ahead at the start, and were now set right.
 TEST_F(CalendarTest, KnownIssueWallClocksThatGoWrongAfterALongStopMoveNoDate) {
   start_cold(2h, 0s);

@@ -151,6 +151,18 @@ TEST_F(Conditions, SecondsThatNobodyMayHaveWatchedGetOnlyTheEventsThatTheyLack) 
   EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-3", "g2+1", "g2-5"));
 }
 
+TEST_F(Conditions, ANewLeaderDatesAnEndByThoseSeconds) {
+  pass(3, {full(1)});
+  pass(5);
+  watch = {};
+  watch.note_unwatched({1, 9});
+  pass(1);
+  while (const std::optional<Second> past = watch.second_to_revisit())
+    watch.revisit({.second = *past, .caps = *past <= 3 ? std::vector{full(1)} : std::vector<CapRate>{}});
+  pass(2 * kEasesAfter);
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-4"));
+}
+
 TEST_F(Conditions, AReportThatIsLostIsMadeAgainAndOneThatIsLateIsIgnored) {
   const wire::Observations late = look({full(1)}).value();
   pass(30);

@@ -3,7 +3,7 @@
 
 #include "support/scratch_dir.h"
 #include "telemetry/billing/statement_writer.h"
-#include "telemetry/billing/usage_book.h"
+#include "telemetry/billing/usage_report.h"
 #include "telemetry/explain/membership_log.h"
 
 namespace tidegate::telemetry {
@@ -14,8 +14,8 @@ using testing::Pair;
 
 class ReleasedFileTest : public testing::Test {
  protected:
-  Database open(const char* name) {
-    std::filesystem::copy(std::filesystem::path(TIDEGATE_SOURCE_DIR) / "tests/fixtures/telemetry-v1" / name,
+  Database open(const char* name, const char* folder = "telemetry-v1") {
+    std::filesystem::copy(std::filesystem::path(TIDEGATE_SOURCE_DIR) / "tests/fixtures" / folder / name,
                           scratch.path());
     return Database(scratch.path() / name);
   }
@@ -70,6 +70,21 @@ TEST_F(ReleasedFileTest, AReplicasOpensWholeAndKeepsADeletedGroupForItsTime) {
 
   book.prune(now + kBookRetention + 1);
   EXPECT_THAT(book.groups_after(0, 9), ElementsAre(NamedGroup{1, "acme"}));
+}
+
+TEST_F(ReleasedFileTest, ABillOfTheFourthReleaseIsTheSameToTheByteAndTheGap) {
+  Database database = open("a0.db", "telemetry-0.4.0");
+  UsageBook book(database);
+  constexpr Second kEnd = 1'799'492'400;
+  const UsageQuery query{.groups = {{117'931'492'966'401, "acme"}},
+                         .span = {kEnd - 86400, kEnd},
+                         .horizon = book.booked_until(),
+                         .roster = {0, 1, 2}};
+  const UsageReport report = report_usage(book, query, {});
+  EXPECT_THAT(report.groups.at(0).directions[0].bytes, ElementsAre(800'000, 600'000, 0));
+  EXPECT_THAT(report.intervals.at(0).gaps, ElementsAre(Gap{1, 4}));
+  EXPECT_THAT(report.intervals.at(1).gaps, ElementsAre(Gap{2, 7}, Gap{kUnknownServer, 3}));
+  EXPECT_THAT(report.intervals.at(2).gaps, ElementsAre());
 }
 
 }  // namespace

@@ -61,7 +61,7 @@ bool is_in_step(const Look& seen) {
 std::set<NodeId> silent_nodes(const FleetStatus& fleet) {
   std::set<NodeId> silent;
   for (const FleetServer& server : fleet.servers) {
-    if (!is_heard(server.last_heard)) silent.insert(server.id);
+    if (!is_heard(server.last_heard) && !server.is_reached) silent.insert(server.id);
   }
   for (const FleetReplica& replica : fleet.replicas) {
     if (!is_heard(replica.last_heard)) silent.insert(replica.id);

@@ -22,6 +22,7 @@ constexpr Duration kMuteLeaderPatience = 3s;
 // A new leader also looks at the seconds before its election, though not at any whose conditions may have
 // ended already.
 constexpr Second kLookBack = telemetry::kEasesAfter - 2;
+constexpr Second kLongestLookBack = telemetry::kMostSecondsRevisited;
 
 // The servers that it hears would have leases if the other replicas had a majority that reached them.
 bool sees_outage(const FleetStatus& fleet) {
@@ -79,6 +80,7 @@ struct Observer::Term {
   Instant settled_at = kNever;
   Second next_second = 0;
   Instant next_news = kLongAgo;
+  bool has_looked_back = false;
   Instant next_sweep = kLongAgo;  // kNever while one is under way.
 };
 
@@ -94,9 +96,12 @@ void Observer::watch(const Look& seen, telemetry::Hub& hub) {
   if (!hub.clock().can_be_read()) return;
   // A second later than need be, for servers that are late.
   const Second horizon = hub.clock().second_at(now) - 1;
-  if (is_on_duty && !std::exchange(has_been_watched_, true) && hub.booked_at_start() != 0) {
-    const Second oldest = horizon - static_cast<Second>(telemetry::kMostSecondsRevisited);
-    term_->watch.note_unwatched({std::max(hub.booked_at_start() - kLookBack, oldest), horizon - kLookBack});
+  if (is_on_duty && !std::exchange(term_->has_looked_back, true)) {
+    // The last leader may have seen a condition for the last time, and left before it could end it.
+    Second from = horizon - kLookBack - telemetry::kEasesAfter;
+    if (!std::exchange(has_been_watched_, true) && hub.booked_at_start() != 0)
+      from = std::clamp(hub.booked_at_start() - kLookBack, horizon - kLongestLookBack, from);
+    term_->watch.note_unwatched({from, horizon - kLookBack});
   }
   look_at_caps(now, horizon, seen.fleet, hub);
   if (is_on_duty && (saves || is_in_step(seen))) {

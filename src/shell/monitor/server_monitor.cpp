@@ -89,7 +89,10 @@ class ServerMonitor final : public Monitor {
         startup_recorder_(std::in_place, local_now(), std::chrono::system_clock::now().time_since_epoch(),
                           thread_.host().self, thread_, random_seed()) {
     keeper_.set_region(Region{}, consensus::kUnknownRegion, last_region_);
-    thread_.start([this](Instant now) { return turn(now); });
+    // A start that fails never runs the node, and must not leave the mark of a run on the disk.
+    thread_.visit_node([](Instant, ServerNode&) { return true; },
+                       [this](Instant, bool runs) { node_runs_ = runs; });
+    thread_.start([this](Instant now) { return node_runs_ ? turn(now) : kNever; });
     absl::Cleanup undo = [this] { thread_.stop(); };  // No destructor runs if the second thread cannot start.
     alarm_.start([this](Instant now) { return sample_if_overdue(now); }, "alarm");
     std::move(undo).Cancel();
@@ -364,6 +367,7 @@ class ServerMonitor final : public Monitor {
   Instant last_look_ = kLongAgo;
   std::uint64_t region_changes_ = 0;
   consensus::RegionId region_id_ = consensus::kUnknownRegion;
+  bool node_runs_ = false;
   bool looking_ = false;
   bool finished_ = false;
   std::uint64_t openings_ = 0;

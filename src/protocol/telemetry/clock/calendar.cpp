@@ -17,6 +17,7 @@ constexpr Second kTimeToRevise = 2 * 86400;
 
 // The other replicas follow a revision in one round of the clock, and the servers in the next.
 constexpr Second kTimeToFollow = 12;
+constexpr Second kLongestRevision = kInterval + kTimeToFollow + 1;  // With its leap.
 
 bool is_unmeasured(const wire::Stop& stop) { return stop.from() == stop.until(); }
 
@@ -41,6 +42,15 @@ auto rank_of(const wire::Stop& stop) {
 
 void erase_stops(Calendar::Stops& stops, const auto& is_unwanted) {
   stops.erase(std::ranges::remove_if(stops, is_unwanted).begin(), stops.end());
+}
+
+// The earlier stop that was revised as this unmeasured one ended. Either may be the one that was misjudged.
+wire::Stop* rival_of(const wire::Stop& unmeasured, Calendar::Stops& stops) {
+  const Span start{unmeasured.until(), unmeasured.until() + kLongestRevision};
+  const auto rival = std::ranges::find_if(stops, [&](const wire::Stop& stop) {
+    return !is_unmeasured(stop) && stop.excess() > 0 && start.contains(stop.revised());
+  });
+  return is_unmeasured(unmeasured) && rival != stops.end() ? &*rival : nullptr;
 }
 
 }  // namespace
@@ -69,7 +79,7 @@ void Calendar::arrange() {
   std::ranges::sort(stops_, {}, &wire::Stop::until);
   eras_ = {{.intervals = {-kEndOfTime, kEndOfTime}, .real = {-kEndOfTime, kEndOfTime}}};
   for (const wire::Stop& stop : stops_) {
-    if (stop.excess() == 0) continue;
+    if (stop.excess() == 0 && !(is_unmeasured(stop) && stop.revised() != 0)) continue;
     const Second turn = interval_of((stop.from() + stop.until() + kInterval) / 2);
     const Span unreal = is_unmeasured(stop)
                             ? Span{turn, turn}
@@ -129,7 +139,13 @@ void Calendar::note_cold_start(Second reached, Second resumed) {
   wire::Stop stop;
   stop.set_from(reached);
   stop.set_until(resumed);
-  if (resumed - reached >= kLeastRevision) learn(stop);
+  if (resumed - reached < kLeastRevision) return;
+  // Any part of this stop may belong to an unmeasured one, so the dates between them stay unsure.
+  for (wire::Stop& earlier : stops_) {
+    if (is_unmeasured(earlier) && earlier.revised() == 0 && rival_of(earlier, stops_) == nullptr)
+      earlier.set_revised(resumed);
+  }
+  learn(stop);
 }
 
 void Calendar::note_unmeasured_stop(Second resumed) {
@@ -142,16 +158,31 @@ void Calendar::note_unmeasured_stop(Second resumed) {
 std::optional<Duration> Calendar::revise(Second now, Duration lead) {
   const Second error = lead / 1s;
   if (std::abs(error) < kLeastRevision) return std::nullopt;
+  using Intervals = std::chrono::duration<Second, std::ratio<kInterval>>;
+  const std::chrono::seconds whole = std::chrono::ceil<Intervals>(lead - kSlack * 1s);
+  const Duration leap = std::max<Duration>(whole - lead, {});
+  const auto set_excess = [&](wire::Stop& stop, Second excess) {
+    stop.set_excess(excess);
+    stop.set_revised(std::max(now + leap / 1s + kTimeToFollow, stop.revised() + 1));
+  };
   for (wire::Stop& stop : stops_ | std::views::reverse) {
     const Second excess = stop.excess() + error;
-    const bool fits =
-        excess <= stop.until() - stop.from() + kSlack && (is_unmeasured(stop) || excess >= -kSlack);
+    const bool leaves_a_leap = stop.excess() != 0 && kSlack < excess && excess < kInterval - kSlack;
+    const bool fits = leaves_a_leap || (excess <= stop.until() - stop.from() + kSlack &&
+                                        (is_unmeasured(stop) || excess >= -kSlack));
     if (!fits || now < stop.until() || is_settled(stop, now)) continue;
-    using Intervals = std::chrono::duration<Second, std::ratio<kInterval>>;
-    const std::chrono::seconds whole = std::chrono::ceil<Intervals>(lead - kSlack * 1s);
-    stop.set_excess(stop.excess() + whole.count());
-    const Duration leap = std::max<Duration>(whole - lead, {});
-    stop.set_revised(std::max(now + leap / 1s + kTimeToFollow, stop.revised() + 1));
+    Second total = stop.excess() + whole.count();
+    if (wire::Stop* rival = rival_of(stop, stops_); rival != nullptr && rival->excess() + error < kInterval) {
+      total += rival->excess();
+      set_excess(*rival, 0);
+    }
+    // The revision is undone, but the clock keeps both leaps. They count as a stop, from the first on.
+    wire::Stop leaps;
+    leaps.set_from(std::max(stop.revised() - kLongestRevision, stop.until() + 1));
+    leaps.set_until(now + leap / 1s);
+    set_excess(leaps, total);
+    set_excess(stop, leaves_a_leap ? 0 : total);
+    if (leaves_a_leap) learn(leaps);
     is_saved_ = false;
     arrange();
     return leap;

@@ -251,8 +251,8 @@ void RegionClock::start_replica(Instant now, const Round& round) {
 void RegionClock::start_cold(Instant now, Second reached, Duration wall) {
   set(now, std::max<Duration>(wall, std::chrono::seconds{reached} - now.time_since_epoch()));
   calendar_.note_cold_start(reached, second_at(now));
-  if (!revise_calendar(now, wall) && *offset_ - wall >= kLeastRevision * 1s)
-    calendar_.note_unmeasured_stop(second_at(now));
+  if (*offset_ - wall >= kLeastRevision * 1s) calendar_.note_unmeasured_stop(second_at(now));
+  revise_calendar(now, wall);
 }
 
 void RegionClock::steer_replica(Instant now, const Round& round) {

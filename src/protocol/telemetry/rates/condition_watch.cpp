@@ -79,13 +79,18 @@ void ConditionWatch::see(ConditionId id, Second second, const CapRate& cap) {
     sighting.rate = cap;
   }
   sighting.last = second;
+  sighting.is_guess = false;
 }
 
 void ConditionWatch::see_late(ConditionId id, Second second, const CapRate& cap) {
   const auto takes_it_in = [&](Sighting& sighting) {
-    if (second < sighting.first || second > sighting.last + kEasesAfter) return false;
-    if (second > sighting.last) sighting.found = seen_;
-    sighting.last = std::max(sighting.last, second);
+    // One that only the log holds open has lasted until now, as far as anybody was told.
+    const bool is_later = sighting.first != 0 && second > sighting.last + kEasesAfter;
+    if (second < sighting.first || is_later) return false;
+    if (std::exchange(sighting.is_guess, false) || second > sighting.last) {
+      sighting.last = second;
+      sighting.found = seen_;
+    }
     return true;
   };
   if (sightings_.contains(id) && takes_it_in(sightings_.at(id))) return;
@@ -122,7 +127,8 @@ void ConditionWatch::follow(const EventLog& log) {
     return std::exchange(entry.second.logged, false) && has_eased(entry.second) && !log.is_open(entry.first);
   });
   for (const ConditionId id : log.open_conditions()) {
-    if (!node_of(id)) sightings_.try_emplace(id, Sighting{.last = seen_}).first->second.logged = true;
+    if (!node_of(id))
+      sightings_.try_emplace(id, Sighting{.last = seen_, .is_guess = true}).first->second.logged = true;
   }
 }
 

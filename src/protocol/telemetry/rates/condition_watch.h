@@ -55,13 +55,14 @@ class ConditionWatch {
  private:
   // A cap's condition that has been seen, or that the log holds open.
   struct Sighting {
-    Second since = 0;      // When it began. 0 if only the log tells of it.
-    Second last = 0;       // When it was last seen.
-    Second found = 0;      // The newest second by the time that was known.
-    CapRate rate;          // The cap's figures in the second `since`.
-    bool logged = false;   // The log holds it open.
-    Second first = 0;      // The first value of `since`.
-    bool is_over = false;  // A revisit has found all of it.
+    Second since = 0;       // When it began. 0 if only the log tells of it.
+    Second last = 0;        // When it was last seen.
+    Second found = 0;       // The newest second by the time that was known.
+    CapRate rate;           // The cap's figures in the second `since`.
+    bool logged = false;    // The log holds it open.
+    Second first = 0;       // The first value of `since`.
+    bool is_guess = false;  // Only the log tells of it, so `last` may be too late.
+    bool is_over = false;   // A revisit has found all of it.
   };
 
   void see(ConditionId id, Second second, const CapRate& cap);
