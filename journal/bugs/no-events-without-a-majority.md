@@ -18,6 +18,8 @@ An allocator that was only cut off must not call the others dead. So it drops it
 
 **If no allocator ran throughout,** the held events were lost with its memory. The first allocator to lead after its start now sweeps the seconds since its book's last entry, for up to five minutes back, and reports the episodes that the log lacks (`Events.SoItIsIfNoReplicaRanThroughout`, `Conditions.SecondsThatNobody*`).
 
+The tester of that fix (a model) showed that a condition which was open before swallowed all those seconds. It now lasts only as far as they bear it out (`Conditions.AndTellsLaterEpisodes*`).
+
 **Held episodes were dropped** once the new leader had reported a later one of the same cap, as the tester of clients (a model) found. Now only one that overlaps a logged episode is dropped, and the others wait until the open one has ended (`HeldConditions.GiveWay*`).
 
 For anything older, `explain` still has the drops.

@@ -143,7 +143,7 @@ TEST_F(Conditions, SecondsThatNobodyMayHaveWatchedGetOnlyTheEventsThatTheyLack) 
   pass(2, {full(1)});
   pass(20);
   watch = {};
-  watch.note_unwatched({1, 5});
+  watch.note_unwatched({1, 5}, log);
   pass(1);
   while (const std::optional<Second> past = watch.second_to_revisit())
     watch.revisit({.second = *past, .caps = {full(1), full(2)}});
@@ -155,12 +155,27 @@ TEST_F(Conditions, ANewLeaderDatesAnEndByThoseSeconds) {
   pass(3, {full(1)});
   pass(5);
   watch = {};
-  watch.note_unwatched({1, 9});
+  watch.note_unwatched({1, 9}, log);
   pass(1);
   while (const std::optional<Second> past = watch.second_to_revisit())
     watch.revisit({.second = *past, .caps = *past <= 3 ? std::vector{full(1)} : std::vector<CapRate>{}});
   pass(2 * kEasesAfter);
   EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-4"));
+}
+
+TEST_F(Conditions, AndTellsLaterEpisodesFromTheOneThatWasOpen) {
+  pass(3, {full(1), full(2)});
+  watch = {};
+  second = 45;
+  watch.note_unwatched({1, 46}, log);
+  pass(2, {full(1), full(2)});
+  while (const std::optional<Second> past = watch.second_to_revisit()) {
+    Rates rates{.second = *past, .caps = {full(2)}};
+    if (*past <= 3 || *past == 20 || *past >= 44) rates.caps.push_back(full(1));
+    watch.revisit(rates);
+  }
+  pass(2 * kEasesAfter, {full(2)});
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g2+1", "g1-4", "g1+20", "g1-21", "g1+44", "g1-48"));
 }
 
 TEST_F(Conditions, AReportThatIsLostIsMadeAgainAndOneThatIsLateIsIgnored) {

@@ -101,7 +101,8 @@ void Observer::watch(const Look& seen, telemetry::Hub& hub) {
     Second from = horizon - kLookBack - telemetry::kEasesAfter;
     if (!std::exchange(has_been_watched_, true) && hub.booked_at_start() != 0)
       from = std::clamp(hub.booked_at_start() - kLookBack, horizon - kLongestLookBack, from);
-    term_->watch.note_unwatched({from, horizon - kLookBack});
+    term_->watch.note_unwatched({from, horizon - kLookBack}, *seen.events,
+                                hub.clock().calendar().present_shift());
   }
   look_at_caps(now, horizon, seen.fleet, hub);
   if (is_on_duty && (saves || is_in_step(seen))) {

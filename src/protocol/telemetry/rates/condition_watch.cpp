@@ -65,13 +65,37 @@ void ConditionWatch::revisit(const Rates& rates) {
     std::ranges::set_intersection(rates.missing, newest->second, std::back_inserter(awaited));
   missing_.erase(rates.second);
   if (!awaited.empty()) missing_[rates.second] = std::move(awaited);
-  if (rates.second == unwatched_.from) ++unwatched_.from;
   for_each_condition(rates, std::bind_front(&ConditionWatch::see_late, this));
+  if (rates.second == unwatched_.from && ++unwatched_.from == unwatched_.until) settle_inherited();
+}
+
+void ConditionWatch::note_unwatched(Span seconds, const EventLog& log, Second shift) {
+  unwatched_ = seconds;
+  if (log.open_conditions().empty()) return;
+  auto logged = episodes_after(log.forgotten(), log);
+  for (const ConditionId id : log.open_conditions()) {
+    const Second began = logged[id].empty() ? 0 : logged[id].back().from / 1000 + shift;
+    // A beginning can lie in the future, if it was dated by wrong wall clocks.
+    const Second last = std::clamp(began, seconds.from, seconds.until + kEasesAfter);
+    if (!node_of(id)) sightings_.try_emplace(id, Sighting{.last = last, .logged = true});
+  }
+}
+
+// What has been seen since either continues such a condition, or must wait for its end.
+void ConditionWatch::settle_inherited() {
+  for (auto& [id, queue] : late_) {
+    if (!sightings_.contains(id) || sightings_.at(id).first != 0) continue;
+    Sighting& inherited = sightings_.at(id);
+    std::ranges::sort(queue, {}, &Sighting::since);
+    for (; !queue.empty() && queue.front().since <= inherited.last + kEasesAfter; queue.pop_front())
+      inherited.last = std::max(inherited.last, queue.front().last);
+    inherited.is_over = !queue.empty();
+  }
 }
 
 void ConditionWatch::see(ConditionId id, Second second, const CapRate& cap) {
   Sighting& sighting = sightings_.try_emplace(id, Sighting{.first = second}).first->second;
-  if (sighting.is_over) return see_late(id, second, cap);
+  if (sighting.is_over || awaits_revisits(sighting)) return see_late(id, second, cap);
   // The end of a logged condition may already be on its way to the log, so keep this second as a new
   // beginning.
   if (sighting.since == 0 || sighting.logged) {
@@ -79,18 +103,13 @@ void ConditionWatch::see(ConditionId id, Second second, const CapRate& cap) {
     sighting.rate = cap;
   }
   sighting.last = second;
-  sighting.is_guess = false;
 }
 
 void ConditionWatch::see_late(ConditionId id, Second second, const CapRate& cap) {
   const auto takes_it_in = [&](Sighting& sighting) {
-    // One that only the log holds open has lasted until now, as far as anybody was told.
-    const bool is_later = sighting.first != 0 && second > sighting.last + kEasesAfter;
-    if (second < sighting.first || is_later) return false;
-    if (std::exchange(sighting.is_guess, false) || second > sighting.last) {
-      sighting.last = second;
-      sighting.found = seen_;
-    }
+    if (second < sighting.first || second > sighting.last + kEasesAfter) return false;
+    if (second > sighting.last) sighting.found = seen_;
+    sighting.last = std::max(sighting.last, second);
     return true;
   };
   if (sightings_.contains(id) && takes_it_in(sightings_.at(id))) return;
@@ -103,10 +122,13 @@ void ConditionWatch::admit_late(const EventLog& log, Second shift) {
   if (second_to_revisit()) return;
   std::optional<std::map<ConditionId, std::vector<Episode>>> logged;
   for (auto& [id, queue] : late_) {
-    if (sightings_.contains(id)) continue;
+    if (queue.empty() || sightings_.contains(id)) continue;
     if (!logged) logged = episodes_after(before_late_, log);
     Sighting next = queue.front();
-    queue.pop_front();
+    for (queue.pop_front();
+         !queue.empty() && Span{next.since, next.last + kEasesAfter}.contains(queue.front().since);
+         queue.pop_front())
+      next.last = std::max(next.last, queue.front().last);
     next.is_over = seen_ - next.last >= kEasesAfter;
     const Episode around{(next.since - shift - kEasesAfter) * 1000, (next.last - shift + kEasesAfter) * 1000};
     if (std::ranges::none_of((*logged)[id], std::bind_front(&Episode::overlaps, around)))
@@ -127,8 +149,7 @@ void ConditionWatch::follow(const EventLog& log) {
     return std::exchange(entry.second.logged, false) && has_eased(entry.second) && !log.is_open(entry.first);
   });
   for (const ConditionId id : log.open_conditions()) {
-    if (!node_of(id))
-      sightings_.try_emplace(id, Sighting{.last = seen_, .is_guess = true}).first->second.logged = true;
+    if (!node_of(id)) sightings_.try_emplace(id, Sighting{.last = seen_}).first->second.logged = true;
   }
 }
 

@@ -35,8 +35,9 @@ class ConditionWatch {
   // lacks any of the `running` servers ends only conditions that showed without them.
   void see_caps(const Rates& rates, const std::set<NodeId>& running = {});
 
-  // Perhaps no replica watched these seconds, so they are to be revisited.
-  void note_unwatched(Span seconds) { unwatched_ = seconds; }
+  // Perhaps no replica watched these seconds, so they are to be revisited. They show how long the conditions
+  // that `log` holds open have lasted. See report() for `shift`.
+  void note_unwatched(Span seconds, const EventLog& log, Second shift = 0);
 
   // The oldest second that was not watched, or lacked a server which has answered since. Sweep it again, and
   // pass that on.
@@ -55,21 +56,25 @@ class ConditionWatch {
  private:
   // A cap's condition that has been seen, or that the log holds open.
   struct Sighting {
-    Second since = 0;       // When it began. 0 if only the log tells of it.
-    Second last = 0;        // When it was last seen.
-    Second found = 0;       // The newest second by the time that was known.
-    CapRate rate;           // The cap's figures in the second `since`.
-    bool logged = false;    // The log holds it open.
-    Second first = 0;       // The first value of `since`.
-    bool is_guess = false;  // Only the log tells of it, so `last` may be too late.
-    bool is_over = false;   // A revisit has found all of it.
+    Second since = 0;      // When it began. 0 if only the log tells of it.
+    Second last = 0;       // When it was last seen.
+    Second found = 0;      // The newest second by the time that was known.
+    CapRate rate;          // The cap's figures in the second `since`.
+    bool logged = false;   // The log holds it open.
+    Second first = 0;      // The first value of `since`.
+    bool is_over = false;  // A revisit has found all of it.
   };
 
   void see(ConditionId id, Second second, const CapRate& cap);
   void see_late(ConditionId id, Second second, const CapRate& cap);
+  void settle_inherited();
+  [[nodiscard]] bool awaits_revisits(const Sighting& sighting) const {
+    return sighting.first == 0 && unwatched_.length() > 0;
+  }
   void admit_late(const EventLog& log, Second shift);
   void follow(const EventLog& log);
   [[nodiscard]] bool has_eased(const Sighting& sighting) const {
+    if (awaits_revisits(sighting)) return false;
     const bool may_be_hidden = sighting.since == 0 || sighting.last < unheard_since_;
     return sighting.is_over ||
            seen_ - std::max({sighting.last, sighting.found, may_be_hidden ? last_incomplete_ : 0}) >=
