@@ -335,6 +335,7 @@ A model that wrote none of them read each changed line of an existing test, judg
 | `LostServersTest.TrustedImagesNeedProof*` | Its replicas took their old roster for current | The old test is back. The change had hidden [a false gap](bugs/drain-before-a-recovery-leaves-a-gap.md) |
 | `MovedServerTest.ItsTimeOffIsNoPart*` | Its check held only after a discard | The time off is no gap before the discard either: at most 105 s, where there were 1,200. The old count of intervals cannot hold then, as the run that is kept aside must be listed |
 | `RegionCreatedAnewTest.*`, `StayingServerTest.*` | They allowed up to 12 and 3 s of `unknown` | The 10 s in which no server ran, and an exact figure |
+| The expected failures for merged books, a cold start, events without an allocator and a gateway's copy | They are plain tests now | The first limits the spares by a parameter, where it emptied them by hand. The last one's copy has another call's key |
 | `LostRunTest`'s `restart_as_the_second_ends()`, `AbsenceTest.AGroupThatNoReplicaCanName*` | Each scene hung on a clock's error of under 1 ms, which new messages drew anew | The first restarts 10 ms sooner, so always within the second. The other compares with the bytes forwarded, not with 30,000 |
 
 ### Looser, and left so

@@ -197,6 +197,22 @@ TEST_F(CalendarTest, TheTimeAfterAStartBehindTheRecordsIsAGapIfTheClocksAreSetIn
   expect_true_bills();
 }
 
+TEST_F(CalendarTest, ServersThatRanOnUnheardPutNoBytesIntoAnUnmarkedInterval) {
+  run_into_next_interval(270);
+  for (const NodeId replica : kReplicas) {
+    region.kill(replica);
+    region.step_wall_clock(replica, 335s);
+  }
+  for (std::uint16_t server = 0; server < 4; ++server) region.cut_off(server_id(server), true);
+  start_the_rest();
+  region.run(10s);
+  for (const NodeId replica : kReplicas) region.step_wall_clock(replica, -335s);
+  region.run(40s);
+  for (std::uint16_t server = 0; server < 4; ++server) region.cut_off(server_id(server), false);
+  region.run(20s);
+  expect_true_bills();
+}
+
 // Every node sees the same as if the clocks had been an hour ahead at the start, and were now set right.
 TEST_F(CalendarTest, KnownIssueWallClocksThatGoWrongAfterALongStopMoveNoDate) {
   start_cold(2h, 0s);

@@ -241,13 +241,16 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
       missing[kUnknownServer] |= seconds_of(era.unsure, date) & seconds_of(elapsed, date);
       const Second start = date + era.shift;
       if (!era.intervals.contains(start)) continue;
+      const Coverage::Seconds real = seconds_of(era.real, start);
       add_all(tallies, book.tallies(start, keys));
       const auto preview = previewed.find(start);
       if (preview != previewed.end()) add_all(tallies, preview->second.unbooked);
       Coverage coverage = preview == previewed.end() ? book.coverage(start) : preview->second.coverage;
+      // Servers that the replicas could not hear may have run all through a stop, and by either era's clock.
+      for (const auto& [server, part] : coverage.parts()) missing[kUnknownServer] |= part.recorded & ~real;
       if (orphans[index].are_in(start)) coverage = {};
       for (const auto& [server, seconds] : missing_from(start, coverage, accounts, lost, query))
-        missing[server] |= seconds & seconds_of(era.real, start);
+        missing[server] |= seconds & real;
     }
     report.intervals.push_back(state_of(elapsed, missing));
     append_bytes(tallies, report.groups);

@@ -178,7 +178,7 @@ std::optional<Duration> Calendar::revise(Second now, Duration lead) {
     }
     // The revision is undone, but the clock keeps both leaps. They count as a stop, from the first on.
     wire::Stop leaps;
-    leaps.set_from(std::max(stop.revised() - kLongestRevision, stop.until() + 1));
+    leaps.set_from(std::max(stop.revised() - kTimeToFollow - excess - kSlack, stop.until() + 1));
     leaps.set_until(now + leap / 1s);
     set_excess(leaps, total);
     set_excess(stop, leaves_a_leap ? 0 : total);

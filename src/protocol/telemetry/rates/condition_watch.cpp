@@ -66,7 +66,9 @@ void ConditionWatch::revisit(const Rates& rates) {
   missing_.erase(rates.second);
   if (!awaited.empty()) missing_[rates.second] = std::move(awaited);
   for_each_condition(rates, std::bind_front(&ConditionWatch::see_late, this));
-  if (rates.second == unwatched_.from && ++unwatched_.from == unwatched_.until) settle_inherited();
+  if (rates.second != unwatched_.from) return;
+  ++unwatched_.from;
+  if (unwatched_.from == unwatched_.until) settle_inherited();
 }
 
 void ConditionWatch::note_unwatched(Span seconds, const EventLog& log, Second shift) {
