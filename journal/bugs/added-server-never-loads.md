@@ -24,4 +24,11 @@ A lender that would be out of date within 500 ms holds nothing back.
 **Not built.** Replaying the changes over a copy of a moving table: a scan can miss entries when the table is resized.
 
 **What is left.** A server keeps 1 MiB of changes, so a copy still fails if more come during each: `Feed.KnownIssuePeersGiveNoTable*`.
-A link that other traffic keeps full now has [a second way](changes-need-tcp.md), which resumes where TCP starts over. That was not tried on such a link.
+A link that other traffic keeps full now has [a second way](changes-need-tcp.md), which resumes where TCP starts over.
+It helps little. A table of 50,000 members took this long over 10 Mbps, in one run each:
+
+| other traffic | before | after |
+| --- | --- | --- |
+| 100% of the link | 10 s | 13 s |
+| 110% | over 40 s | 28 s |
+| 150% | over 40 s | over 40 s |

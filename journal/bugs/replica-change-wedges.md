@@ -29,3 +29,6 @@ the first replica crashed, and the newcomer stayed off because the region no lon
 The fault was that `status` had ceased to list the newcomer, so that `fleet remove` called it removed. It is now `leaving` until the change ends (`AllocatorList.*`).
 
 `MembershipTest.KnownIssueASecondVoter*` shows it without a seed, and that starting the newcomer ends it. The first replica cannot go on alone: the two may have saved more than its disk holds.
+
+**Review.** Two histories leave the first replica the same disk. In one the newcomer is merely off. In the other the two saved a cut, and the first was then put back on its disk from before.
+The servers cannot tell them apart, as a change that every replica holds needs no witness. So going on alone would take giving up old disks, and no fix was built.
