@@ -27,7 +27,10 @@ An independent tester found the same, and that a restart of the missed servers g
 If the awaited server dies, the join waits until it is back or removed, and `status` says so.
 
 **A server that was down.** It cannot be checked, so the cause had to go. From level 2, a node that hears another from an unknown address asks the allocators. One that has found it moved from the same entry of the roster says where,
-and that counts as the asker's own file would. So some file must still name the address. `MovedNode.IsFoundByAnAllocator*` tests it, and `test_a_new_allocator_learns_*` in `tests/network`, which failed before.
+and the asker uses that address once the node answers there. So some file must still name the address. `MovedNode.IsFoundByAnAllocator*` tests it, and `test_a_new_allocator_learns_*` in `tests/network`, which failed before.
+
+**Review.** At first that word took the place of the address in the asker's own file. The tester of these fixes (a model) moved the servers a second time, and they were lost for good.
+It is now kept beside that address, and the first test goes on to such a move.
 
 **What is left.** If a firewall parts the newcomer from a server that is down all through the join, or while the leader restarts in it, that server may come back without a majority (`Joining.KnownIssue*`).
 Such a server looks like a dead one, and to wait for those would keep a region with a dead server from gaining an allocator.

@@ -28,3 +28,9 @@ and the replicas count none of that server's heartbeats until its lease is prove
 **Cost.** The server loses one lease, and is then not ready until its path is mended.
 
 **Tests.** `test_shards_open_without_*` in `tests/network`, which failed before, `SliceThreadFaults.AServerWhoseSliceMessagesAreLost*`, `SliceThreadFaults.NorDoesItKeepItsSlice*` and `SliceThreadFaults.AnOwnerThatGetsNoSliceMessages*`.
+
+**Review.** The tester of this fix (a model) made two allocators deaf. Each was fit again as soon as it had no shards, so half of the caps stayed at 0%. Such an owner now stays unfit for 15 s, and twice as long each time, up to four minutes.
+Each new try costs its shards a second. `status` names one that keeps its shards for want of a better. `SliceThreadFaults.NorDoTwoSuchOwners*` tests it.
+
+**What is left.** A server whose slice messages miss just one owner is not ready either, although another allocator could pass them on. It picks its way by heartbeats alone: `SliceThreadFaults.KnownIssue*`.
+Before this fix it stayed ready, and could get no token or slice of that owner's.

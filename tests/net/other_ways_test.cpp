@@ -67,8 +67,10 @@ TEST_F(MovedNode, IsFoundByAnAllocatorWhoseFileLacksItIfAnotherHasFoundIt) {
   newcomer->set_address(kRight, right->address());
   for (Transport* const other : {left.get(), right.get()})
     other->set_address(allocator_id(1), newcomer->address());
+  const std::unique_ptr<Transport> next_place = open(kLeft);
+  newcomer->suggest_address(kLeft, next_place->address());
   const auto speak_and_ask = [&] {
-    for (int turn = 0; turn < 4; ++turn) {
+    for (int turn = 0; turn < 10; ++turn) {
       ASSERT_TRUE(reaches(*left, allocator_id(1), *newcomer));
       newcomer->check_addresses({kRight});
       ASSERT_TRUE(reaches(*newcomer, kRight, *right));
@@ -82,6 +84,29 @@ TEST_F(MovedNode, IsFoundByAnAllocatorWhoseFileLacksItIfAnotherHasFoundIt) {
   ASSERT_TRUE(reaches(*left, kRight, *right));
   speak_and_ask();
   EXPECT_THAT(newcomer->take_moves(), ElementsAre(std::pair(kLeft, left->address())));
+
+  next_place->set_address(allocator_id(1), newcomer->address());
+  ASSERT_TRUE(reaches(*next_place, allocator_id(1), *newcomer));
+  EXPECT_THAT(newcomer->take_moves(), ElementsAre(std::pair(kLeft, next_place->address())));
+}
+
+TEST_F(TransportTest, AStreamThatHasStalledIsStillFailingOnceItsConnectionIsGone) {
+  EventLoop own_loop;
+  const Keyring keys = key_of('k');
+  StreamSender sender(own_loop, kLeft, keys);
+  const auto turn = [&] {
+    sender.flush();
+    own_loop.run_once(local_now() + 1ms);
+  };
+  ASSERT_TRUE(run_until([&] {
+    sender.queue(kRight, right->address(), seal_frame(keys, kLeft, kRight, feed_message()));
+    turn();
+    return !arrivals.empty();
+  }));
+  sender.queue(kRight, right->address(), std::string(std::size_t{15} << 20U, 'x'));  // Nobody reads it.
+  for (const Instant end = local_now() + 3s; local_now() < end;) turn();
+  for (const Instant end = local_now() + 10s; local_now() < end && !sender.is_failing(kRight);) turn();
+  EXPECT_TRUE(sender.is_failing(kRight));
 }
 
 // Neither end listens for connections.

@@ -5,6 +5,7 @@
 #include "node/small_region.h"
 #include "packet/header.h"
 #include "session/service.h"
+#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -88,6 +89,12 @@ class SliceThreadFaults : public SmallRegion {
       if (now >= end - 1s) passed += std::ranges::count_if(decisions, passes, &Decision::verdict);
     }
     return to_seconds(passed * kAtCap);
+  }
+
+  void lose_slice_messages(const std::function<bool(NodeId from, NodeId to)>& is_lost) {
+    filter = [=, rest = filter](NodeId from, NodeId to, const wire::Envelope& message) {
+      return !(message.has_slice() && is_lost(from, to)) && rest(from, to, message);
+    };
   }
 
   void stall(int replica, Duration stopped, Duration running) {
@@ -207,6 +214,19 @@ TEST_F(SliceThreadFaults, AnOwnerThatGetsNoSliceMessagesLosesItsShardsAndCostsNo
   for (int tenth = 0; tenth < 600; ++tenth, play(100ms)) served += are_all_served() ? 1 : 0;
   EXPECT_GT(served, 570);
   EXPECT_THAT((std::array{leases_won(0), leases_won(1), leases_won(2)}), ElementsAre(1, 1, 1));
+}
+
+TEST_F(SliceThreadFaults, NorDoTwoSuchOwnersPassTheShardsBetweenThem) {
+  lose_slice_messages([this](NodeId, NodeId to) { return to == allocators[0] || to == allocators[1]; });
+  stall(2, 400ms, 6s);
+  for (int tenth = 0; tenth < 80; ++tenth, play(100ms)) ASSERT_EQ(shards_of(2), 24) << tenth;
+}
+
+TEST_F(SliceThreadFaults, KnownIssueAServerWhoseSliceMessagesMissOneOwnerStaysReady) {
+  lose_slice_messages([this](NodeId from, NodeId to) { return from == servers[0] && to == allocators[1]; });
+  stall(0, 400ms, 6s);
+  EXPECT_TRUE(s(1).server->ready(now) && s(2).server->ready(now));
+  known_issue::fails("stuck-relay-closes-shards", [&] { EXPECT_TRUE(s(0).server->ready(now)); });
 }
 
 }  // namespace

@@ -19,7 +19,8 @@ wire::SliceLoad SliceLoads::measure(Instant now, const SliceService& slices, Lev
     report.add_shard_thousandths(std::lround(1000 * load.busy));
     owns |= load.owned;
   }
-  closed_since_ = owns && !slices.allocating() ? std::min(closed_since_, now) : kNever;
+  closed_since_ =
+      owns && (!slices.allocating() || slices.overdue().most) ? std::min(closed_since_, now) : kNever;
   // The threads have shared any pause of this one.
   if (now > std::exchange(measured_at_, now) + kSilentAfter) awake_since_ = now;
   if (level < kSecondLevel || now < awake_since_ + kSilentAfter) return report;

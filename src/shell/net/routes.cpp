@@ -35,8 +35,10 @@ bool Routes::hear(Instant now, NodeId node, const Endpoint& source, bool may_be_
     known.recalled.reset();
     ++changes_;
   }
-  if (known.recalled == source && !may_be_old && !std::exchange(known.recalled_has_answered, true))
+  if (known.recalled == source && !may_be_old && !std::exchange(known.recalled_has_answered, true)) {
     ++changes_;
+    if (known.is_hearsay) return true;
+  }
   if (!known.stated || !known.listed) return false;
   if (known.listed == source && known.stated_has_spoken && may_be_old) {
     known.doubted_until = now + kSilence;
@@ -94,12 +96,22 @@ std::vector<std::pair<NodeId, Endpoint>> Routes::take_strays(Instant now) {
   std::vector<std::pair<NodeId, Endpoint>> found;
   for (auto& [node, known] : nodes_) {
     if (!known.listed) continue;
-    const unsigned times = stray(now, node) && !move_from(node, *known.listed) ? known.times_astray + 1 : 0;
+    const unsigned times = stray(now, node) ? known.times_astray + 1 : 0;
     known.times_astray = times;
     if (std::has_single_bit(times) || times % kMostStraysSkipped == 1)
       found.emplace_back(node, *known.listed);
   }
   return found;
+}
+
+void Routes::confirm_stray(Instant now, NodeId node, const Endpoint& address) {
+  if (stray(now, node) != address) return;
+  Candidates& known = nodes_[node];
+  if (known.listed == address || known.stated == address || known.recalled == address) return;
+  known.recalled = address;
+  known.is_hearsay = true;
+  known.recalled_has_answered = false;
+  ++changes_;
 }
 
 std::optional<Endpoint> Routes::move_from(NodeId node, const Endpoint& listed) const {

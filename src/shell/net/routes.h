@@ -44,8 +44,11 @@ class Routes {
   // Where the node has just spoken from, if that is not its route. It may be a process that was replaced.
   [[nodiscard]] std::optional<Endpoint> stray(Instant now, NodeId node) const;
 
-  // The nodes that stray from their listed addresses, with those. Each is given ever less often.
+  // The nodes that stray, with their listed addresses. Each is given ever less often.
   [[nodiscard]] std::vector<std::pair<NodeId, Endpoint>> take_strays(Instant now);
+
+  // Another node has found it at this address. If it strays from there, that counts as recalled.
+  void confirm_stray(Instant now, NodeId node, const Endpoint& address);
 
   // Where the node has been found instead, if it is listed at `listed`.
   [[nodiscard]] std::optional<Endpoint> move_from(NodeId node, const Endpoint& listed) const;
@@ -65,6 +68,7 @@ class Routes {
     Instant doubted_until = kLongAgo;  // It seems to have spoken after the stated one.
     bool stated_has_spoken = false;
     bool recalled_has_answered = false;
+    bool is_hearsay = false;  // The recalled one.
     bool moved = false;
     std::optional<Endpoint> last_source;
     Instant heard_at = kLongAgo;

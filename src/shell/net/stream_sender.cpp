@@ -25,6 +25,7 @@ constexpr int kStallPatienceMs = 1000;
 constexpr Duration kConnectSpacing = 10ms;
 
 constexpr Duration kIdleAfter = 3s;
+constexpr Duration kStallRemembered = 10s;
 
 bool is_connected(const Fd& socket) {
   sockaddr_storage peer{};
@@ -56,6 +57,7 @@ bool StreamSender::queue(NodeId to, const Endpoint& address, std::string frame) 
 }
 
 bool StreamSender::is_failing(NodeId to) const {
+  if (stalls_until_.contains(to) && local_now() < stalls_until_.at(to)) return true;
   if (const auto since = unproven_since_.find(to); since != unproven_since_.end())
     return local_now() >= since->second + kConnectPatience;
   const auto found = streams_.find(to);
@@ -146,7 +148,8 @@ void StreamSender::consume(Stream& stream, std::size_t bytes) {
 
 void StreamSender::on_ready(NodeId to) {
   Stream& stream = streams_.at(to);
-  read_challenge(to, stream) ? write(to, stream) : drop(to);
+  errno = 0;
+  read_challenge(to, stream) ? write(to, stream) : drop_after_error(to, stream);
 }
 
 // A peer writes nothing else, so anything more means that the connection is over.
@@ -193,14 +196,20 @@ void StreamSender::write(NodeId to, Stream& stream) {
     consume(stream, written);
     stream.window.note_written(written, stream.queued_bytes > 0);
   } else if (errno != EAGAIN) {
-    drop(to);
-    return;
+    return drop_after_error(to, stream);
   }
   if (const bool blocked = stream.writable_pieces() > 0; blocked != stream.blocked) {
     stream.blocked = blocked;
     loop_.change(stream.socket, blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   }
   if (stream.blocked && room == 0) loop_.rest(stream.socket);  // No event tells of acknowledgements.
+}
+
+// A partition stalls one old connection. A narrow link also stalls each that follows.
+void StreamSender::drop_after_error(NodeId to, const Stream& stream) {
+  if (errno == ETIMEDOUT && stream.is_proven() && local_now() < stream.opened + kStallRemembered)
+    stalls_until_[to] = local_now() + kStallRemembered;
+  drop(to);
 }
 
 void StreamSender::drop(NodeId to) {

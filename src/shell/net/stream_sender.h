@@ -29,7 +29,7 @@ class StreamSender {
   // Returns false if the frame was dropped at once.
   bool queue(NodeId to, const Endpoint& address, std::string frame);
 
-  // Whether no connection to it has come about for a while, or its peer has ceased to acknowledge.
+  // Whether no connection to it has come about for a while, or its peer ceases to acknowledge.
   [[nodiscard]] bool is_failing(NodeId to) const;
 
   // The peers to which it has tried in vain to connect for some seconds, up to now.
@@ -68,6 +68,7 @@ class StreamSender {
   [[nodiscard]] static std::size_t room_in(Stream& stream);
   void write(NodeId to, Stream& stream);
   void drop_idle(Instant now);
+  void drop_after_error(NodeId to, const Stream& stream);
   void drop(NodeId to);
 
   EventLoop& loop_;
@@ -76,6 +77,7 @@ class StreamSender {
   std::map<NodeId, Stream> streams_;
   std::map<NodeId, Instant> last_attempts_;
   std::map<NodeId, Instant> unproven_since_;  // The first attempt since the last that succeeded.
+  std::map<NodeId, Instant> stalls_until_;
   std::vector<NodeId> unflushed_;
   Instant next_idle_at_ = kNever;  // No stream's is earlier.
   std::size_t queued_bytes_ = 0;

@@ -173,7 +173,7 @@ void Transport::on_address_check(NodeId from, const wire::AddressCheck& check) {
   }
   if (check.nonce() != nonce_) return;
   if (!third) return hear(local_now(), from, *named, /*may_be_old=*/false);
-  routes_.state(*third, *named);
+  routes_.confirm_stray(local_now(), *third, *named);
 }
 
 std::vector<std::string> Transport::problems(Instant now) const {

@@ -95,7 +95,7 @@ class Transport final : public Outbox {
   [[nodiscard]] std::vector<std::pair<NodeId, Endpoint>> take_moves() { return std::exchange(moves_, {}); }
 
   // Asks at each address that is in doubt whether its node is there, and asks the allocators about nodes that
-  // speak from an unknown one. Their word counts as the file's. From level 2, call it twice a second.
+  // speak from an unknown one. From level 2, call it twice a second.
   void check_addresses(const std::vector<NodeId>& allocators = {});
 
   void set_keys(Keyring keys);

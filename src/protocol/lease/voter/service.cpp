@@ -14,6 +14,10 @@ namespace {
 constexpr Duration kUnreachedAfter = 1s;
 constexpr Duration kHandOverWithin = 100ms;
 
+// Without shards, a replica cannot tell whether the servers would answer it by now. Each try costs a second.
+constexpr Duration kFirstUnfit = 15s;
+constexpr Duration kLongestUnfit = 4min;
+
 // In a large and busy fleet, some server is often out of touch. That puts off the taking of an offer, but
 // does not call the offer off unless it outlasts a server's death and return.
 constexpr Duration kStillCloseFor = kLeaseLength + lease::kServerStartWait;
@@ -75,6 +79,11 @@ void LeaseService::set_overdue(Instant now, const std::set<std::uint16_t>& serve
   if (!std::ranges::includes(overdue_, servers)) announce_soon(now);
   overdue_ = servers;
   are_most_overdue_ = most;
+  if (!most) return;
+  const Duration since = now - std::exchange(most_overdue_at_, now);
+  if (since > unfit_after_that_)
+    unfit_after_that_ =
+        since > 2 * kLongestUnfit ? kFirstUnfit : std::min(2 * unfit_after_that_, kLongestUnfit);
 }
 
 void LeaseService::set_consensus(Instant now, bool current, std::optional<NodeId> leader) {
@@ -206,7 +215,8 @@ void LeaseService::judge_placement(Instant now) {
   // If every replica's threads are stuck, as after one huge change, none outdoes another, and nothing moves.
   const bool is_stuck = slice_lag_ > lease::kLeastPatience || are_most_overdue_;
   grantor_.promises().set_stuck(is_stuck);
-  const bool is_unfit = being_removed_ || lag_.is_behind(now, version_) || is_stuck;
+  const bool is_unfit = being_removed_ || lag_.is_behind(now, version_) || is_stuck ||
+                        now < most_overdue_at_ + unfit_after_that_;
   placement_ = is_unfit ? 0 : grantor_.sum_of_grades(now);
   // A takeover stops the pools until the slowest server has answered. Stalls from before this replica took
   // office are not worth that.

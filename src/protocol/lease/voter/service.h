@@ -151,6 +151,8 @@ class LeaseService {
   Duration slice_lag_{};
   std::set<std::uint16_t> overdue_;
   bool are_most_overdue_ = false;
+  Instant most_overdue_at_ = kLongAgo;
+  Duration unfit_after_that_{};
   lease::Placement placement_ = 0;
   bool has_stragglers_ = false;
   bool takes_offers_ = false;
