@@ -6,8 +6,10 @@
 
 **Cause.** The firewall's first hook runs at the port, before the bridge's own. A packet that came back from a TAP had been translated or put together already, and passed that hook again as a stranger.
 
-**Fix.** While `bridge-nf-call-iptables` or `-ip6tables` is on, packets that come in at a bridge wait only at their exit. The upload then got 48.0 Mbps.
+**Fix.** A note from [the port](hairpin-on-a-bridge-is-free.md) shows whether a packet has been translated, or is IPv6 that has been put together. Such a packet waits only at its exit.
 
 **Test.** `Packets.test_packets_keep_their_tracked_connection_*`. Its first form passed without the fix too, as no packet had to wait.
 
-**Cost.** A full cap there now judges each IPv4 fragment alone, as elsewhere: at twice the cap, whole datagrams fell from 19.7 to 5.0 Mbps of 20. Packets over the cap are routed before they are dropped. Those [beyond what may come in unpaid](packets-past-the-exit-skip-the-cap.md) still wait at the entry.
+**Cost.** Those packets are routed before a full cap drops them, and their fragments are judged singly. Any [beyond what may come in unpaid](packets-past-the-exit-skip-the-cap.md) still wait at the entry.
+
+**What failed.** At first all of the bridge's packets waited at the exit. The tester of the fixes for routers (a model) then got 200 to 470 Mbps past a cap of 10 through a transparent proxy, half the cap through a narrow uplink, and nothing through a tunnel in `external` mode. `Guests.test_a_full_cap_at_an_attached_bridge_*` fails with that form.

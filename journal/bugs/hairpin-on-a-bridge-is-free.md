@@ -13,3 +13,5 @@
 **Cost.** One more program and record for each packet that such a bridge routes. Before Linux 6.6, a port whose incoming filters have taken priority 1 goes without.
 
 **What failed.** At first one packet went unbilled. A frame that has waited for ARP does pass the bridge's outgoing hook.
+
+The tester of the fixes for routers (a model) went back to 0.4.0, which left the ports' programs in place and dropped the packets that had their notes. Once its daemon has gone, a port now sets only a mark that 0.4.0 ignores: `Reload.test_the_last_release_forwards_for_all_*`.

@@ -13,3 +13,5 @@
 **Cost.** There, a flow's first datagram in fragments pays twice. It is billed once.
 
 **Open.** By reading, an ipvlan has the machine's link address, and so is still taken for it. Without a daemon, `bpf_redirect_peer()` still takes frames that are addressed to the router, as any may be for a new address: `test_known_issue_a_stopped_server_passes_nothing_*`.
+
+**What failed.** The tester of the fixes for routers (a model) found two faults in the first form. Fragments that the firewall kept for over a millisecond paid twice, so a flow may now have 68 unseen: `test_fragments_that_the_firewall_keeps_*`. And a stopped server took the router's own new macvlan for a container's: `test_the_router_answers_by_a_macvlan_*`. Without a daemon, the rule now holds only at devices that had a macvlan or another program before. There, an address on a new macvlan of the router's is still silent. Elsewhere, a container that starts meanwhile is not stopped.

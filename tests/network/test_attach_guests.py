@@ -10,7 +10,7 @@ import unittest
 
 from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_link, masquerade, skip_without_bpf,
                              slow_down, speed_up)
-from flows import CAP, LENGTH, Flow, answers, socket_on
+from flows import CAP, LENGTH, Flow, answers, fullest_second, socket_on
 from layouts import SECOND, bridge_over, filter_all, on_router, spare_port
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
@@ -65,6 +65,38 @@ class Guests(RouterTest):
         self.expect_stopped(flow_between(*ends))
         self.assertTrue(answers("customer", GATEWAYS[0]))
 
+    def test_the_router_answers_by_a_macvlan_that_it_gets_while_its_server_is_stopped(self):
+        self.lay()
+        self.stop()
+        time.sleep(1.1)
+        on_router("ip link add spare link lan0 up type macvlan", "sysctl -w net.ipv4.conf.all.arp_ignore=1",
+                  "ip address add 100.64.5.1/24 dev spare")
+        run("ip address add 100.64.5.2/24 dev eth0", "customer")
+        eventually(lambda: answers("customer", "100.64.5.1"), 10)
+
+    def test_fragments_that_the_firewall_keeps_for_a_while_pay_once_beside_a_macvlan(self):
+        self.lay(cap=None)
+        on_router("ip link add spare link lan0 up type macvlan", "sysctl -w net.ipv4.conf.all.arp_ignore=1")
+        run("tc qdisc add dev eth0 root tbf rate 25mbit burst 3k limit 5m", "customer")
+        masquerade()
+        self.start()
+        flow = Flow(MEMBERS[0], 0.85 * CAP / 12)
+        flow.padding = bytes(12 * LENGTH)
+        with flow:
+            since = time.time() + 1
+            eventually(lambda: 12 * fullest_second(flow, since=since) > 0.8 * CAP, 15)
+
+    def test_a_full_cap_at_an_attached_bridge_passes_whole_datagrams_to_a_narrow_uplink(self):
+        self.lay(cap=None)
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip link set wan0 mtu 1300", "sysctl -e -w net.bridge.bridge-nf-call-iptables=1")
+        run("sysctl -w net.ipv4.ip_no_pmtu_disc=1", "customer")
+        self.router.write_region(["br0"])
+        self.start()
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            since = time.time() + 1
+            eventually(lambda: fullest_second(flow, since=since) > 0.9 * CAP, 15)
+
     def test_a_stopped_server_forwards_nothing_to_a_new_port_of_a_bridge(self):
         self.lay(cap=None)
         bridge_over("wan0", "198.51.100.1")
@@ -107,10 +139,13 @@ class Guests(RouterTest):
         self.router.write_region(["br0"])
         self.start()
         self.router.tidegate(f"group set shop --cap 30Mbps --members {SECOND} --wait")
-        flow = flow_between(("customer", MEMBERS[0]), ("guest", SECOND))
-        flow.target = ("198.51.100.1", flow.target[1])
+        flow, later = (flow_between(("customer", MEMBERS[0]), ("guest", SECOND)) for _ in range(2))
+        for one in flow, later:
+            one.target = ("198.51.100.1", one.target[1])
         self.expect_bill("egress", self.expect_capped(flow))
         self.assertEqual(self.billed("ingress", "shop"), self.billed("egress"))
+        self.stop()
+        self.expect_stopped(later)
 
     def test_a_mirror_of_downloads_to_an_attached_device_pays_nothing(self):
         self.lay(cap=None)

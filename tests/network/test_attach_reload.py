@@ -18,8 +18,9 @@ import threading
 import time
 import unittest
 
-from attached_router import MEMBERS, OUTSIDE, PINS, skip_without_bpf, unit_setting
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, PINS, skip_without_bpf, unit_setting
 from flows import CAP, Flow, answers, socket_on
+from layouts import bridge_over
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
@@ -195,6 +196,16 @@ class Reload(RouterTest):
         eventually(lambda: not self.router.is_leased())
         self.router.nodes["new"] = subprocess.Popen(self.router.node_command("server"))
         self.assertEqual(self.router.nodes["s0"].wait(30), 0)
+        eventually(lambda: answers("customer", OUTSIDE[0]), 10)
+
+    @unittest.skipUnless(os.environ.get("TIDEGATE_LAST_RELEASE"), "it takes the last release")
+    def test_the_last_release_forwards_for_all_behind_a_bridge_that_it_has_taken_over(self):
+        self.lay(cap=None)
+        bridge_over("lan0", GATEWAYS[0])
+        self.router.write_region(["br0"])
+        self.router.start_server()
+        self.router.program = str(pathlib.Path(os.environ["TIDEGATE_LAST_RELEASE"]).absolute())
+        self.router.replace_server()
         eventually(lambda: answers("customer", OUTSIDE[0]), 10)
 
     @unittest.skipUnless(os.environ.get("TIDEGATE_LAST_RELEASE"), "it takes the last release")

@@ -67,6 +67,15 @@ class Tunnels(RouterTest):
         self.expect_to_fill(flow, CAP * LENGTH / (LENGTH + OVERHEAD))
         self.expect_bill("egress", flow)
 
+    def test_so_they_do_by_a_macvlan_over_it(self):
+        inner = self.lay_tunnel_to_second_member("30Mbps", "20Mbps")
+        on_router("ip address flush dev vx0", "ip link add gateway link vx0 up type macvlan mode bridge",
+                  "ip address add 203.0.113.1/24 dev gateway")
+        eventually(lambda: answers("router", inner))
+        time.sleep(1)  # For the daemon to see it.
+        flow = Flow(MEMBERS[0], 2 * CAP, sockets=ends(MEMBERS[0], inner))
+        self.expect_to_fill(flow, CAP * LENGTH / (LENGTH + OVERHEAD))
+
     def test_small_packets_to_a_member_beyond_an_overlay_pay_their_inner_length(self):
         self.lay(cap=None)
         inner = tunnel("internet", "198.51.100.1", OUTSIDE[0], "203.0.113")

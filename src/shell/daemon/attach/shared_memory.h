@@ -204,6 +204,12 @@ struct Unseen {
   Published<std::uint32_t> refused_at;  // The last tick in which its destination may have dropped one.
 };
 
+// See take_way_down().
+struct WayDown {
+  Published<std::uint32_t> hash;
+  Published<std::uint32_t> unseen;  // Packets.
+};
+
 // Where a flow's packets were last made into copies that owe different caps. See bpf/copies.h.
 struct Fork {
   Published<std::uint32_t> device;
@@ -320,6 +326,7 @@ struct SharedMemory {
   std::array<Unseen, 65'536> flows_unseen;
   std::array<std::atomic<std::int32_t>, 65'536> groups_unseen;  // Bytes. Some groups may share one.
   std::array<Fork, 65'536> forks;
+  std::array<WayDown, 65'536> ways_down;
   std::array<Published<Entrance>, 65'536> entrances;  // By a hash of the source.
 
   // The last tick in which an override or a trial has let a packet pass some of those, which are then

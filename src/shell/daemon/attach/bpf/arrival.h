@@ -39,6 +39,9 @@ extern "C" [[gnu::noinline]] int is_sent_by_guest(__sk_buff* packet, FrameWords*
   if (is_own(frame.header.source))
     return socket == nullptr && shared().has_tunnels_elsewhere.get() && may_be_tunnel(frame);
   if (socket != nullptr && socket->family == kPacketSocket && has_trait(packet->ifindex, kReenters)) return 1;
+  // Without a daemon it may be from a new device of the machine's, unless this one had macvlans before.
+  if (has_daemon_gone() && (traits_of(packet->ifindex) & (kAttached | kGuarded | kOnlyWatched)) != kAttached)
+    return 0;
   return frame.link_bytes != 0 && !is_own(*packet, LinkEnd::kSender);
 }
 
@@ -125,6 +128,8 @@ inline void follow_cut(Frame& frame, Passage& passage) {
     if (passage->kind != Passage::kOwn && is_mirrored(packet, frame, *passage)) return Standing::kPaid;
     note.set_need(is_late(passage->tick) ? Need::kSoon : Need::kNone);  // A queue may have cut it up.
     if (CoreMemory* const core = this_core()) core->notes_read.add(1);
+    if (passage->tab.path != 0 && has_trait(passage->device, kHidesSiblings))
+      note_way_down(packet, passage->device);
     return read_passage(frame, *passage);
   }
   if (is_sent_by_machine(packet, frame))

@@ -166,7 +166,8 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
   if (const CapId source = frame.tab.payers.source;
       toll.direction == Direction::kIngress && source != 0 && !frame.tab.pays_apart &&
       !away_of(frame, outcome.cap).any() &&
-      may_wait_at_exit(words_of(frame), /*is_guarded=*/1, frame.has_waited) != 0 &&
+      may_wait_at_exit(words_of(frame), /*is_guarded=*/1, frame.has_waited ? kQueueUnseen : kFewUnseen) !=
+          0 &&
       can_wait_again(frame, source)) {
     outcome.cap = source;
     toll = {.direction = Direction::kEgress, .leads_paid = true, .pays_both = true};
@@ -175,13 +176,12 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
   if (toll.is_incoming && outcome.cap != 0) {
     const FlowAway away = away_of(frame, outcome.cap);
     const bool is_guarded = has_trait(packet.ifindex, kGuarded);
-    if (outcome.is_starved && may_wait_at_exit(words_of(frame), is_guarded, /*has_queue_ahead=*/1) != 0)
+    if (outcome.is_starved && may_wait_at_exit(words_of(frame), is_guarded, kQueueUnseen) != 0)
       return away.any_at_entry() ? kDrop : kWaitsAtExit;
-    // A TAP would part it from its tracked connection, and NAT would take it for a new one.
-    const bool needs_exit = is_member(peer) || has_trait(packet.ifindex, kFiltersFirst);
+    const bool needs_exit = is_member(peer) || frame.is_changed_by_firewall;
     toll.leads_paid =
         (away.any_leads_paid() || is_being_refused(frame) || (needs_exit && !away.any_at_entry())) &&
-        may_wait_at_exit(words_of(frame), is_guarded, /*has_queue_ahead=*/0) != 0;
+        may_wait_at_exit(words_of(frame), is_guarded, kFewUnseen) != 0;
     if (toll.leads_paid && !away.any_at_entry()) return kWaitsAtExit;
   }
   if (toll.pays_both && is_member(peer) && is_being_refused(frame)) note_refusal(frame);

@@ -7,6 +7,7 @@
 #include "daemon/attach/bpf/departure.h"
 #include "daemon/attach/bpf/inner_prints.h"
 #include "daemon/attach/bpf/neighbours.h"
+#include "daemon/attach/bpf/ports.h"
 #include "daemon/attach/bpf/xdp.h"
 
 namespace tidegate::attach {
@@ -40,7 +41,8 @@ extern "C" [[gnu::noinline]] int may_trust_fragment(FrameWords* words) {
   const auto& frame = reinterpret_cast<Frame&>(*words);
   const FlowAway away(wrapped_at(shared().flows_away, frame.flow(Direction::kEgress)).load());
   return has_been_seen(frame) && !away.any_at_entry() && is_cap_blocked(sources_group_cap(words)) == 0 &&
-         may_wait_at_exit(words, /*is_guarded=*/0, has_lately_waited(frame)) != 0;
+         may_wait_at_exit(words, /*is_guarded=*/0, has_lately_waited(frame) ? kQueueUnseen : kBatchUnseen) !=
+             0;
 }
 
 namespace {
@@ -81,29 +83,21 @@ void charge_fragments_ahead(Packet& packet, const CoreMemory& core, Frame& frame
 }
 
 int pass_follower(Packet& packet, CoreMemory& core, Frame& frame) {
-  if (may_wait_at_exit(words_of(frame), has_trait(packet.ifindex, kGuarded), /*has_queue_ahead=*/0) != 0)
+  if (may_wait_at_exit(words_of(frame), has_trait(packet.ifindex, kGuarded), kFewUnseen) != 0)
     return pass_with_note(&packet, words_of(frame), Passage::kWaiting);
   core.overflowed_packets.add(1);
   return kDrop;
 }
 
-void remove_ports_note(Packet& packet) {
-  const Note note = Note::on(packet);
-  if (!note.exists()) return;
-  if (const Passage* const passage = note.passage(); passage == nullptr || passage->kind != Passage::kAtPort)
-    return;
-  note.set_need(Need::kNone);
-  Note::remove_from(packet);
-}
-
 int police_incoming(Packet& packet) {
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
-  remove_ports_note(packet);
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
   Frame& frame = new_frame(*core);
   if (const Content content = read(packet, frame); content != Content::kIp)
     return pass_unless_malformed(*core, content);
+
+  if (Note::on(packet).exists()) take_ports_note(&packet, words_of(frame));
 
   // A later tcx program that accepts the packet puts the second of these in the first.
   packet.tc_index = 0;
@@ -159,19 +153,8 @@ int watch_incoming(Packet& packet) {
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
   Frame& frame = new_frame(*core);
-  if (is_plain_ip(packet) && read(packet, frame) == Content::kIp)
-    std::ignore = Note::write(packet, *core, frame, Passage::kAtPort).try_put_on(packet);
+  if (is_plain_ip(packet) && read(packet, frame) == Content::kIp) put_ports_note(packet, *core, frame);
   return kGoOn;
-}
-
-// Has the bridge send the frame after all, as if it had been routed.
-int send_by_bridge(Packet& packet, CoreMemory& core, Frame& frame) {
-  const std::uint32_t bridge = role_of(packet.ifindex).attached_bridge;
-  const std::uint64_t sender = role_of(bridge).link_address;
-  if (call<BPF_FUNC_skb_store_bytes>(&packet, ETH_ALEN, &sender, ETH_ALEN, 0UL) != 0 ||
-      !Note::write(packet, core, frame, Passage::kUnpaid).put_on(packet))
-    return kDrop;
-  return call<BPF_FUNC_redirect>(bridge, 0UL);
 }
 
 // What is left to do for a packet at an outgoing hook.
@@ -236,7 +219,8 @@ extern "C" [[gnu::noinline]] int may_pay_below(__sk_buff* packet, FrameWords* wo
   // Without a daemon, the device below may be new, and have no program. A veth may lead to the machine
   // itself.
   if (frame.tab.pays_apart || (owes && (traits & kReenters) == 0 && has_daemon_gone())) return 0;
-  if ((traits & kHasSiblings) != 0) return (traits & kHidesSiblings) == 0 && is_for_sibling(packet) == 0;
+  if ((traits & kHasSiblings) != 0)
+    return (traits & kHidesSiblings) != 0 ? take_way_down(*packet) : is_for_sibling(packet) == 0;
   if ((traits & kWraps) == 0) return 1;
   if (!is_plain_ip(*packet)) return 0;
   const ExitState& tunnel = wrapped_at(shared().exits, packet->ifindex);
@@ -332,6 +316,8 @@ template <bool kFacesMembers>
 [[gnu::always_inline]] int police_outgoing(Packet& packet, std::uint8_t link_bytes) {
   if (has_trait(packet.ingress_ifindex, kReturns) && has_returned(&packet) != 0) return kGoOn;
   const std::uint32_t traits = traits_of(packet.ifindex);
+  if ((traits & kPort) != 0 && delivery_time(packet) == kPortsMark && is_turned_back(&packet) != 0)
+    return kDrop;
   if (!kFacesMembers && (traits & kSendsDown) == 0 && !Note::on(packet).exists() &&
       !ShortNote::is_on(packet) && !may_have_skipped_entry(packet))
     return kGoOn;

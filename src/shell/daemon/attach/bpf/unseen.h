@@ -48,8 +48,9 @@ extern "C" [[gnu::noinline]] unsigned sources_group_cap(FrameWords* words) {
 
 inline void note_refusal(const Frame& frame) { unseen_of_flow(frame).refused_at.update(tick()); }
 
-// A flow that no exit has seen yet gets only what fits in a strict cap's margin.
-extern "C" [[gnu::noinline]] int may_wait_at_exit(FrameWords* words, int is_guarded, int has_queue_ahead) {
+// The flow may have `lasting` packets for longer than a batch takes. One that no exit has seen yet gets only
+// what fits in a strict cap's margin.
+extern "C" [[gnu::noinline]] int may_wait_at_exit(FrameWords* words, int is_guarded, int lasting) {
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
   Unseen& unseen = unseen_of_flow(frame);
@@ -57,15 +58,14 @@ extern "C" [[gnu::noinline]] int may_wait_at_exit(FrameWords* words, int is_guar
   const std::int32_t bytes = unseen.bytes.load();
   const Instant now = Clock::read().now;
   if (bytes < kFewUnseen * packet) unseen.few_at.set(now);
-  const std::int32_t most = has_queue_ahead != 0 ? kQueueUnseen : kBatchUnseen;
-  if (bytes >= (has_queue_ahead != 0 || now - unseen.few_at.get() < kBatchTime ? most : kFewUnseen) * packet)
-    return 0;
+  const std::int32_t most = std::max(lasting, +kBatchUnseen);
+  if (bytes >= (now - unseen.few_at.get() < kBatchTime ? most : lasting) * packet) return 0;
   if (is_guarded != 0) return 1;
 
   const CapId cap = sources_group_cap(words);
   const std::int64_t all =
       wrapped_at(shared().groups_unseen, group_of(cap)).load() + std::int64_t{frame.header.length};
-  const bool is_known = has_queue_ahead != 0 || has_been_seen(frame);
+  const bool is_known = lasting == kQueueUnseen || has_been_seen(frame);
   return all <= (is_known ? most * packet : kFewUnseen * ETH_DATA_LEN) ||
          all <= static_cast<std::int64_t>(least_cap(cap) / 1000);
 }
@@ -92,6 +92,27 @@ extern "C" [[gnu::noinline]] int note_seen(FrameWords* words, unsigned device, i
   forgive(unseen.bytes);
   if (!is_guarded) forgive(unseen_of_group(frame));
   return 0;
+}
+
+// A device with kHidesSiblings sends unpaid frames only to link addresses that the device below has just
+// seen.
+[[nodiscard]] inline std::uint64_t way_down_of(Packet& packet, std::uint32_t device) {
+  return scramble(scramble(device) ^ link_address(packet, LinkEnd::kReceiver));
+}
+
+inline void note_way_down(Packet& packet, std::uint32_t upper_device) {
+  const std::uint64_t hash = way_down_of(packet, upper_device);
+  WayDown& way = wrapped_at(shared().ways_down, hash >> 32U);
+  way.hash.update(hash);
+  way.unseen.update(0);
+}
+
+[[nodiscard]] inline bool take_way_down(Packet& packet) {
+  const std::uint64_t hash = way_down_of(packet, packet.ifindex);
+  WayDown& way = wrapped_at(shared().ways_down, hash >> 32U);
+  if (way.hash.get() != static_cast<std::uint32_t>(hash) || way.unseen.get() >= kFewUnseen) return false;
+  way.unseen.add(1);
+  return true;
 }
 
 }  // namespace tidegate::attach
