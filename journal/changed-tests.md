@@ -371,3 +371,13 @@ Nobody but their author has checked these yet.
 | `StandingPolicy.IsFollowedOnAnEmptyDiskIfAPeer*` | It asserted [a case of a bug](bugs/withdrawn-policy-comes-back.md). One new test says that such a server stops, and another keeps the scene and checks for a machine that has not rebooted |
 | `LimitsBetween.*`, `RemovedWhileCutOff.OrOnlyPeersThatHaveRestarted`, `PowerCutAfterALargeChange.EndsNoPolicy` | They were expected failures. The first now goes through `TableSwitch`, and the second's network knows the addresses that a server is told |
 | `StandingPolicy.TakesNoChangeFromTheRecordOfAnotherRegion`, `UndoneRaise.AServerThatIsStillFetchingABlock*` | Stricter. Both passed without their safety rules. The first now cuts the zone off earlier, and the second offers packets that fit the alone rate |
+
+## The packet path of attached routers, not yet checked by another
+
+| test | change |
+| --- | --- |
+| The expected failures of tunnels and floods between members, of an erased tunnel's note, an unnumbered veth, and frames for others beside a mirror | They are plain tests |
+| That of a flooded shaper | The same. Its flood has a class of its own, so that it can be the flow's own too |
+| That of the incoming device | The same. It waits 2 s for the daemon to see the filter |
+| That of first packets past the exits | The same, over IPv4. `redirect_past_the_exit` waits 1 s for the daemon to see the program |
+| That of a program in front, and `expect_leak_until_the_server_starts` | They show their leak by a download, as uploads are now dropped |

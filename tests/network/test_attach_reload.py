@@ -200,12 +200,14 @@ class Reload(RouterTest):
 
     @unittest.skipUnless(os.environ.get("TIDEGATE_LAST_RELEASE"), "it takes the last release")
     def test_the_last_release_forwards_for_all_behind_a_bridge_that_it_has_taken_over(self):
+        programs = (self.program, str(pathlib.Path(os.environ["TIDEGATE_LAST_RELEASE"]).absolute()))
+        self.program = programs[1]
         self.lay(cap=None)
         bridge_over("lan0", GATEWAYS[0])
         self.router.write_region(["br0"])
         self.router.start_server()
-        self.router.program = str(pathlib.Path(os.environ["TIDEGATE_LAST_RELEASE"]).absolute())
-        self.router.replace_server()
+        for self.router.program in programs:
+            self.router.replace_server()
         eventually(lambda: answers("customer", OUTSIDE[0]), 10)
 
     @unittest.skipUnless(os.environ.get("TIDEGATE_LAST_RELEASE"), "it takes the last release")
