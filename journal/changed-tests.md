@@ -381,3 +381,7 @@ Nobody but their author has checked these yet.
 | That of the incoming device | The same. It waits 2 s for the daemon to see the filter |
 | That of first packets past the exits | The same, over IPv4. `redirect_past_the_exit` waits 1 s for the daemon to see the program |
 | That of a program in front, and `expect_leak_until_the_server_starts` | They show their leak by a download, as uploads are now dropped |
+
+## An owner that cannot open
+
+`SliceThreadFaults.EveryAllocatorNamesAnOwnerThatCannotOpen` loses every server's slice messages, as the loss of one server's [no longer keeps a shard closed](bugs/stuck-relay-closes-shards.md). Its check is the same.
