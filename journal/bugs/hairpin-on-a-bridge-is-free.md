@@ -15,3 +15,5 @@
 **What failed.** At first one packet went unbilled. A frame that has waited for ARP does pass the bridge's outgoing hook.
 
 The tester of the fixes for routers (a model) went back to 0.4.0, which left the ports' programs in place and dropped the packets that had their notes. Once its daemon has gone, a port now sets only a mark that 0.4.0 ignores: `Reload.test_the_last_release_forwards_for_all_*`.
+
+The same tester flooded a port's shaper, and packets whose record was gone were dropped. The bridge now removes such a note: `test_so_do_those_of_a_host_in_no_group_*`. Without masquerading, replies go from host to host, and are free like all frames between the ports.

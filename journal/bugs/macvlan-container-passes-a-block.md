@@ -6,11 +6,11 @@
 
 **Cause.** The container's packets have no incoming device, like the machine's own. And those for it meet no exit, though fragments, and all packets without a daemon, came in unpaid.
 
-**Fix.** A frame is not the machine's if both its IP source and its link address are another's. At a device that is not guarded, a fragment also pays at the entry until its flow is seen at an exit, and then counts as [unseen](packets-past-the-exit-skip-the-cap.md). Without a daemon, only frames for the machine's link addresses come in there. A macvlan on a bridge now counts for its ports.
+**Fix.** A frame is not the machine's if both its IP source and its link address are another's. At a device that is not guarded, fragments count as [unseen](packets-past-the-exit-skip-the-cap.md), and those beyond the allowance also pay at the entry. Without a daemon, only frames for the machine's link addresses come in there. A macvlan on a bridge now counts for its ports.
 
 **Tests.** `Guests.test_caps_what_a_container_sends_*` and `test_a_blocked_member_reaches_it_*`.
 
-**Cost.** There, a flow's first datagram in fragments pays twice. It is billed once.
+**Cost.** There, a flow's first datagram pays twice for its fragments beyond 6,000 bytes. It is billed once. At first all of it did, so a name server's answers got a third of the cap: `test_so_do_those_of_new_flows`.
 
 **Open.** By reading, an ipvlan has the machine's link address, and so is still taken for it. Without a daemon, `bpf_redirect_peer()` still takes frames that are addressed to the router, as any may be for a new address: `test_known_issue_a_stopped_server_passes_nothing_*`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `Guests.test_a_mirror_of_downloads_to_an_attached_device_*`.
 
-**Open.** A mirror of bridged frames to an attached device still pays: `test_known_issue_nor_does_one_of_bridged_frames`. Freeing all frames with another's address would free a pair of mirrors that serves as a wire.
+**Open.** A mirror of bridged frames to an attached device still pays: `test_known_issue_nor_does_one_of_bridged_frames`. So does one of frames that a bridge or a macvlan above the mirrored device has routed. Freeing all frames with another's address would free a pair of mirrors that serves as a wire.

@@ -86,6 +86,20 @@ class Guests(RouterTest):
             since = time.time() + 1
             eventually(lambda: 12 * fullest_second(flow, since=since) > 0.8 * CAP, 15)
 
+    def test_so_do_those_of_new_flows(self):
+        self.lay(cap=None)
+        on_router("ip link add spare link lan0 up type macvlan", "sysctl -w net.ipv4.conf.all.arp_ignore=1",
+                  f"ip route add 198.18.0.0/16 via {OUTSIDE[0]}")
+        run("ip route add local 198.18.0.0/16 dev lo", "internet")
+        masquerade()
+        self.start()
+        flow = flow_between(("customer", MEMBERS[0]), ("internet", "0.0.0.0"), 0.85 * CAP / 2)
+        flow.send = lambda payload: flow.sender.sendto(
+            2 * payload, (f"198.18.{flow.sent // 250}.{flow.sent % 250 + 1}", flow.target[1]))
+        with flow:
+            since = time.time() + 1
+            eventually(lambda: 2 * fullest_second(flow, since=since) > 0.8 * CAP, 15)
+
     def test_a_full_cap_at_an_attached_bridge_passes_whole_datagrams_to_a_narrow_uplink(self):
         self.lay(cap=None)
         bridge_over("lan0", GATEWAYS[0])
@@ -181,11 +195,14 @@ class Guests(RouterTest):
         self.router.tidegate("group set acme --cap blocked --wait")
         self.assertTrue(answers("customer", GATEWAYS[0]))
 
-    def expect_a_queue_to_outlast_a_flood_from(self, source):
+    def expect_a_queue_to_outlast_a_flood_from(self, source, sender=MEMBERS[0], at_bridge=False):
         cores = os.sched_getaffinity(0)
         self.addCleanup(os.sched_setaffinity, 0, cores)
         self.lay(cap=None)
-        self.assertTrue(answers("customer", OUTSIDE[0]))
+        if at_bridge:
+            bridge_over("lan0", GATEWAYS[0])
+            self.router.write_region(["br0"])
+        eventually(lambda: answers("customer", OUTSIDE[0]))
         on_router("ip link add entrance up type ifb")
         slow_down("entrance", "8kbit")
         room = 20
@@ -198,14 +215,15 @@ class Guests(RouterTest):
         self.router.tidegate(f"group set acme --members {MEMBERS[0]}")
         self.router.tidegate(f"group set shop --cap unlimited --members {NEIGHBOUR} --wait")
         os.sched_setaffinity(0, {max(cores)})
-        with Flow(MEMBERS[0], CAP / 20) as flow, socket_on("customer", source, socket.SOCK_DGRAM) as flood:
+        with Flow(sender, CAP / 20) as flow, socket_on("customer", source, socket.SOCK_DGRAM) as flood:
             eventually(lambda: flow.sent > 2 * room and flow.times[-1] > flow.times[0] + 0.1)
             for _ in range(100_000):
                 flood.sendto(b"", (OUTSIDE[0], 9))
             speed_up("entrance")
             later = flow.sent + 5
             eventually(lambda: flow.numbers[-1] > later, 10)
-        self.expect_bill("egress", flow)
+        if sender != GUEST:
+            self.expect_bill("egress", flow)
         self.assertEqual(flow.numbers[:room], list(range(room)))
 
     def test_packets_outlast_a_queue_before_their_exit_that_drops_anothers_flood(self):
@@ -213,6 +231,9 @@ class Guests(RouterTest):
 
     def test_they_outlast_their_own_flows_flood_too(self):
         self.expect_a_queue_to_outlast_a_flood_from(MEMBERS[0])
+
+    def test_so_do_those_of_a_host_in_no_group_at_a_port_of_an_attached_bridge(self):
+        self.expect_a_queue_to_outlast_a_flood_from(GUEST, GUEST, at_bridge=True)
 
 
 if __name__ == "__main__":

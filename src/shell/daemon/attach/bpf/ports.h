@@ -35,7 +35,12 @@ extern "C" [[gnu::noinline]] int take_ports_note(__sk_buff* packet, FrameWords* 
   auto& frame = reinterpret_cast<Frame&>(*words);
   const Note note = Note::on(*packet);
   const Passage* const passage = note.passage();
-  if (passage == nullptr || passage->kind != Passage::kAtPort) return 0;
+  if (passage == nullptr) {
+    // A flood may have pushed it out while the packet was in a port's queue.
+    if (!note.is_release() && has_trait(packet->ifindex, kFiltersFirst)) Note::remove_from(*packet);
+    return 0;
+  }
+  if (passage->kind != Passage::kAtPort) return 0;
   const std::uint32_t before = passage->tab.path;
   const bool was_ipv4_fragment =
       frame.header.destination.family == Family::kIpv4 && static_cast<std::uint16_t>(before) == 0;

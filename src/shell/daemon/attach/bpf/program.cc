@@ -34,13 +34,13 @@ extern "C" [[gnu::noinline]] int pass_with_note(__sk_buff* packet, FrameWords* w
   return note.put_on(*packet) ? kGoOn : kDrop;
 }
 
-// At a device that is not guarded, a fragment pays at the entry as well, unless its flow is known to reach an
-// exit.
+// At a device that is not guarded, a fragment pays at the entry as well if too many are unseen.
 extern "C" [[gnu::noinline]] int may_trust_fragment(FrameWords* words) {
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
   const FlowAway away(wrapped_at(shared().flows_away, frame.flow(Direction::kEgress)).load());
-  return has_been_seen(frame) && !away.any_at_entry() && is_cap_blocked(sources_group_cap(words)) == 0 &&
+  const CapId cap = cap_id(slot_of(frame.header.source), Direction::kEgress);
+  return !away.any_at_entry() && is_cap_blocked(cap) == 0 &&
          may_wait_at_exit(words, /*is_guarded=*/0, has_lately_waited(frame) ? kQueueUnseen : kBatchUnseen) !=
              0;
 }
