@@ -65,6 +65,13 @@ TEST_F(FileDiskTest, ADirectoryThatWasJustCopiedOutlastsAPowerCutOnceItIsOpen) {
   EXPECT_FALSE(has_no_place_on_disk(copy / "snapshot"));
 }
 
+TEST_F(FileDiskTest, OnlyItsOwnFilesStopAStartIfTheyCannotBeSynced) {
+  fs::create_symlink("/proc/version", dir / "telemetry.db-wal");
+  EXPECT_EQ(disk.open(dir), absl::OkStatus());
+  fs::create_symlink("/proc/version", dir / "snapshot");
+  EXPECT_THAT(error_on_opening(), HasSubstr("cannot sync"));
+}
+
 TEST_F(FileDiskTest, WhatRootWritesBelongsToTheOwnerOfTheDirectory) {
   constexpr uid_t kService = 65'534;
   if (chown(scratch.path().c_str(), kService, kService) != 0) GTEST_SKIP() << "it takes root";

@@ -137,7 +137,7 @@ absl::Status check_log_is_there(const fs::path& directory) {
 absl::StatusOr<OpenedDisk> open_disk(const fs::path& directory, NodeId self, Post post) {
   TIDEGATE_TRY(make_private_directory(directory));
   TIDEGATE_ASSIGN(Fd lock, lock_directory(directory));
-  TIDEGATE_TRY(sync_contents(directory));
+  TIDEGATE_TRY(sync_contents(directory, {kLogName, std::string(kLogName) + "-wal", kSnapshotName}));
   TIDEGATE_TRY(check_log_is_there(directory));
   TIDEGATE_ASSIGN(std::unique_ptr<LogFile> log, LogFile::open(directory / kLogName, self));
   TIDEGATE_TRY(sync_directory(directory));

@@ -128,8 +128,7 @@ class RecordFiles final : public ServerDisk {
 
 std::unique_ptr<ServerDisk> open_server_disk(fs::path directory, NodeId self, const std::string& address,
                                              Post post) {
-  if (const absl::Status synced = sync_contents(directory); !synced.ok())
-    spdlog::warn("{}", message_of(synced));
+  sync_contents(directory, /*vital=*/{}).IgnoreError();
   return std::make_unique<RecordFiles>(std::move(directory), self, address, std::move(post));
 }
 

@@ -1,6 +1,7 @@
 #include "store/snapshot_file.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -89,16 +90,19 @@ absl::Status sync_directory(const std::filesystem::path& directory) {
 }
 
 // All at once, so that a slow disk delays a start by one sync.
-absl::Status sync_contents(const std::filesystem::path& directory) {
+absl::Status sync_contents(const std::filesystem::path& directory, const std::set<std::string>& vital) {
   std::vector<std::future<absl::Status>> syncs;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
        entry.increment(error)) {
     if (!entry->is_regular_file(error)) continue;
-    syncs.push_back(std::async([path = entry->path()] {
+    syncs.push_back(std::async([&vital, path = entry->path()] {
       const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-      return file && ::fsync(file.get()) != 0 ? errno_status("cannot sync " + path.string())
-                                              : absl::OkStatus();
+      if (!file || ::fsync(file.get()) == 0) return absl::OkStatus();
+      absl::Status failure = errno_status("cannot sync " + path.string());
+      if (vital.contains(path.filename())) return failure;
+      spdlog::warn("{}", message_of(failure));
+      return absl::OkStatus();
     }));
   }
   // This process need not be able to read the parent.

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
+#include <string>
 #include <string_view>
 
 #include "absl/status/statusor.h"
@@ -22,7 +24,9 @@ namespace tidegate::store {
 [[nodiscard]] absl::Status sync_directory(const std::filesystem::path& directory);
 
 // The same for its files, which an operator may just have copied, and for its own name. Call it before this
-// process opens a database there, as closing a file gives up the process's locks on it.
-[[nodiscard]] absl::Status sync_contents(const std::filesystem::path& directory);
+// process opens a database there, as closing a file gives up the process's locks on it. Only the failure of a
+// `vital` file is an error. Any other is logged.
+[[nodiscard]] absl::Status sync_contents(const std::filesystem::path& directory,
+                                         const std::set<std::string>& vital);
 
 }  // namespace tidegate::store
