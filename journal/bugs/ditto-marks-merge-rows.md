@@ -11,3 +11,5 @@
 **Test.** `GroupsFile.NorToDittoMarksInAnyColumn`.
 
 **Cost.** A note that quotes a whole row of the table is refused too.
+
+**What failed.** The first version missed rows whose notes held a comma, some of which the earlier check had refused. The tester of the fixes (a model) found that. The mode may now stand as many cells later as the line has too many: `*NorToStrayQuotes*`.

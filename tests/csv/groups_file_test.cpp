@@ -209,6 +209,15 @@ TEST(GroupsFile, NorToDittoMarksInAnyColumn) {
   }
 }
 
+TEST(GroupsFile, NorToStrayQuotesInNotesWithCommas) {
+  for (const std::string between : {"", "b,x,strict,10Mbps,10Mbps,10.0.0.2\n"}) {
+    EXPECT_THAT(problems_in("name,notes,mode,ingress_cap,egress_cap,members\n"
+                            "a,\"old, slow,strict,10Mbps,10Mbps,10.0.0.1\n" +
+                            between + "c,rack, 19\",strict,10Mbps,10Mbps,10.0.0.3\n"),
+                ElementsAre(StartsWith("line 2: a quote")));
+  }
+}
+
 TEST(GroupsFile, LosesNoItemOfAListToTheNextColumn) {
   const auto file = [](const std::string& columns, const std::string& cells) {
     return problems_in("name,mode,ingress_cap,egress_cap,members," + columns + "\na,strict,10Mbps,10Mbps," +

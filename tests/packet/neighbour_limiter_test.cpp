@@ -75,9 +75,7 @@ TEST(NeighbourLimiter, CustomersWhoShareANameUseUpOnlyTheirOwnParts) {
       {NeighbourLimiter::kPerHost,
        [](std::uint32_t) { return kFlooder; }},  // A gateway that answers them all.
       {NeighbourLimiter::kPerPort,
-       [](std::uint32_t host) {
-         return NeighbourSender{kFlooder.tunnel, 1, host, Address::ipv4(host)};
-       }},
+       [](std::uint32_t host) { return NeighbourSender{kFlooder.tunnel, 1, host, Address::ipv4(host)}; }},
       {NeighbourLimiter::kPerTunnel, [](std::uint32_t host) {
          return NeighbourSender{kFlooder.tunnel, static_cast<std::uint16_t>(host), host, Address::ipv4(host)};
        }}};

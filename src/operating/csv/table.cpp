@@ -221,20 +221,32 @@ class RowArranger {
     return read_row(arrange(line, std::move(cells)));
   }
 
-  [[nodiscard]] bool looks_like_a_row(std::string_view line, bool by_lists = true) const {
-    Splitter splitter(header_.separator, 0);
-    if (!is_row_ || !splitter.feed_line(line.substr(0, kMaxCells * 4))) return false;
-    auto cells = splitter.take_row();
-    if (!cells && splitter.feed_line("\"")) cells = splitter.take_row();  // A quoted cell ran on.
-    if (!cells) return false;
-    Row row = arrange(0, *std::move(cells));
-    for (std::size_t i = 0; i < columns_.size() && !by_lists; ++i) {
-      if (columns_[i].is_list != nullptr) row.cells[i].clear();
-    }
-    return is_row_(row);
+  [[nodiscard]] bool looks_like_a_row(std::string_view line) const {
+    return is_row_ && is_row_(arrange(0, cells_of(line)));
   }
 
  private:
+  [[nodiscard]] std::vector<std::string> cells_of(std::string_view line) const {
+    Splitter splitter(header_.separator, 0);
+    if (!splitter.feed_line(line.substr(0, kMaxCells * 4))) return {};
+    auto cells = splitter.take_row();
+    if (!cells && splitter.feed_line("\"")) cells = splitter.take_row();  // A quoted cell ran on.
+    return std::move(cells).value_or(std::vector<std::string>{});
+  }
+
+  // Separators in a note move the later cells. Lists prove nothing, as a note may hold one.
+  [[nodiscard]] bool has_a_rows_settings(const std::vector<std::string>& cells) const {
+    for (std::size_t shift = 0; shift + fewest_cells_ <= cells.size(); ++shift) {
+      Row row{.separator = header_.separator};
+      for (std::size_t i = 0; i < columns_.size(); ++i) {
+        const std::size_t position = positions_[i] + shift;
+        row.cells.push_back(position < cells.size() && columns_[i].is_list == nullptr ? cells[position] : "");
+      }
+      if (is_row_ && is_row_(row)) return true;
+    }
+    return false;
+  }
+
   // A cell of an unknown column must not hold the rest of the list before it.
   [[nodiscard]] absl::Status check_no_spill(std::size_t position, const std::string& cell,
                                             bool is_row_shifted) const {
@@ -257,7 +269,7 @@ class RowArranger {
       const std::size_t stray = lines.number == 1 ? line.rfind('"') : line.find('"');
       if (stray != std::string::npos) line[stray] = ' ';
       if (std::cmp_greater_equal(std::ranges::count(line, header_.separator) + 1, fewest_cells_) &&
-          looks_like_a_row(line, /*by_lists=*/false))
+          has_a_rows_settings(cells_of(line)))
         ++rows;
     }
     return rows == 2;
