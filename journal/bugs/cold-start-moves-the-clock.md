@@ -19,7 +19,7 @@ Nodes exchange their stops with the time, and servers store them too, so a regio
 
 **What failed.** The tester of this fix (a model) showed that closed bills did not come back with the wall clocks. The leaps of a revision and its undoing stayed in the stop's excess; they are now a stop of their own.
 And a later start with wall clocks behind the records was put down to the earlier, true stop, for good; the excess now goes to the later one when the wall clocks come forward (`ClosedBillsTest.*`).
-Servers that had run on unheard during the stop put bytes into an earlier interval with no gap; any recorded second that the calendar takes out is now a gap (`CalendarTest.ServersThatRanOn*`).
+Servers that had run on unheard during the stop put bytes into an earlier interval with no gap; any recorded second that the calendar takes out is now a gap (`UnheardServersTest.*`). The bytes can still land in that earlier interval, as an interval's sums do not say by which clock each was filed.
 If they were behind the records, and are set right during a further stop, nothing tells how the time divides between the two stops, so all of it is a gap.
 If they were ahead, and that further stop is longer than their error less five minutes, nothing shows the error at all.
 

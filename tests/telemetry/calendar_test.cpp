@@ -197,20 +197,33 @@ TEST_F(CalendarTest, TheTimeAfterAStartBehindTheRecordsIsAGapIfTheClocksAreSetIn
   expect_true_bills();
 }
 
-TEST_F(CalendarTest, ServersThatRanOnUnheardPutNoBytesIntoAnUnmarkedInterval) {
-  run_into_next_interval(270);
-  for (const NodeId replica : kReplicas) {
-    region.kill(replica);
-    region.step_wall_clock(replica, 335s);
+// Only the replicas start on wrong wall clocks, and for a while they hear no server.
+class UnheardServersTest : public CalendarTest {
+ protected:
+  UnheardServersTest() {
+    run_into_next_interval(270);
+    for (const NodeId replica : kReplicas) {
+      region.kill(replica);
+      region.step_wall_clock(replica, 335s);
+    }
+    for (std::uint16_t server = 0; server < 4; ++server) region.cut_off(server_id(server), true);
+    start_the_rest();
+    region.run(10s);
+    for (const NodeId replica : kReplicas) region.step_wall_clock(replica, -335s);
+    region.run(40s);
+    for (std::uint16_t server = 0; server < 4; ++server) region.cut_off(server_id(server), false);
+    region.run(20s);
   }
-  for (std::uint16_t server = 0; server < 4; ++server) region.cut_off(server_id(server), true);
-  start_the_rest();
-  region.run(10s);
-  for (const NodeId replica : kReplicas) region.step_wall_clock(replica, -335s);
-  region.run(40s);
-  for (std::uint16_t server = 0; server < 4; ++server) region.cut_off(server_id(server), false);
-  region.run(20s);
-  expect_true_bills();
+};
+
+TEST_F(UnheardServersTest, PutNoBytesIntoAnUnmarkedInterval) { expect_true_bills(); }
+
+TEST_F(UnheardServersTest, KnownIssueNorIntoOneThatHadEnded) {
+  const UsageReport usage = report();
+  ASSERT_LE(ingress(usage).bytes.at(1), 2 * kFullInterval);
+  ASSERT_THAT(usage.intervals.at(0).gaps, IsEmpty());
+  known_issue::fails("cold-start-moves-the-clock",
+                     [&] { EXPECT_EQ(ingress(usage).bytes.at(1), kFullInterval); });
 }
 
 // Every node sees the same as if the clocks had been an hour ahead at the start, and were now set right.
@@ -222,6 +235,15 @@ TEST_F(CalendarTest, KnownIssueWallClocksThatGoWrongAfterALongStopMoveNoDate) {
   EXPECT_THAT(gaps(report()), testing::Contains(testing::Key(kUnknownServer)));
   EXPECT_GE(region.clock_of(kA0), region.now() - 3600);
   known_issue::fails("cold-start-moves-the-clock", [&] { EXPECT_EQ(region.clock_of(kA0), region.now()); });
+}
+
+// The second stop then only looks shorter than it was.
+TEST_F(CalendarTest, KnownIssueTheDatesComeBackAfterASecondStopThatOutlastsTheError) {
+  start_cold(20s, 600s);
+  start_cold(1h, -600s);
+  expect_exact_everywhere();
+  expect_true_dates();
+  known_issue::fails("cold-start-moves-the-clock", [&] { EXPECT_EQ(ingress(report()).bytes.at(3), 0); });
 }
 
 TEST_F(CalendarTest, NothingIsRevisedBeforeLevelTwo) {
