@@ -13,7 +13,9 @@ Both the region's clock and the server's wall clock must show the overlap, as ei
 
 **Cost.** About ten bytes in each such question, and a small write without a sync on the server, once a second at most. A server that moves back does not hand in its earlier records by itself.
 
+**What failed.** An overlap of 5 s was enough at first. The tester of this fix (a model) started a region cold with all wall clocks 20 s behind, and its servers took it for a clone. A cold start cannot go back behind the books, which lag by an interval and a minute at most, so the overlap must now be longer (`UsageTest.AColdStartThatSetsTheClocksBack*`).
+
 **Ruled out.** A command that draws a new id helps only an operator who knows of the trap.
 
-**What stays open, and why.** If the first allocator to ask started after the server left the other region, or under 5 s before, the server sees just what it would if its own allocators had gone back to images. There its records are the only copy, and are billed unasked.
+**What stays open, and why.** If the first allocator to ask started after the server left the other region, or under six minutes before, the server sees just what it would if its own allocators had gone back to images. There its records are the only copy, and are billed unasked.
 Nor does an allocator show anything if the other region never had its name. `CloneTest.KnownIssue*` keeps the first case.

@@ -23,3 +23,5 @@ The tester of that fix (a model) showed that a condition which was open before s
 **Held episodes were dropped** once the new leader had reported a later one of the same cap, as the tester of clients (a model) found. Now only one that overlaps a logged episode is dropped, and the others wait until the open one has ended (`HeldConditions.GiveWay*`).
 
 For anything older, `explain` still has the drops.
+
+**Open.** If every allocator was paused, not restarted, the leader looks back only 18 s. The same tester found it, and no fix was tried. `Events.KnownIssue*` shows it.

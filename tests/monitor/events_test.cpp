@@ -4,6 +4,7 @@
 
 #include "http/raw_client.h"
 #include "monitor/watched_cluster.h"
+#include "support/known_issue.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -228,6 +229,23 @@ TEST_F(Events, SoItIsIfNoReplicaRanThroughout) {
   std::this_thread::sleep_for(10s);
   fault({"start", "a0 a1 a2"});
   EXPECT_TRUE(comes({{"kind", "provider_drops"}, {"group", "acme"}}));
+}
+
+TEST_F(Events, KnownIssueSoItIsIfEveryReplicaWasPaused) {
+  let_seconds_end();
+  fault({"pause", "a0 a1 a2"});
+  auto flood = flow(0, 20);
+  std::this_thread::sleep_for(3s);
+  flood.reset();
+  std::this_thread::sleep_for(25s);
+  fault({"resume", "a0 a1 a2"});
+  ASSERT_TRUE(wait_until(
+      kPatience, [&] { return get("/v1/explain/acme")["ingress"]["dropped_below_cap"]["bytes"] > 0; }));
+  ASSERT_TRUE(set_cap(Rate{20'000'000}));
+  let_seconds_end();
+  const std::string events = page_from(0).dump();
+  known_issue::fails("no-events-without-a-majority",
+                     [&] { EXPECT_THAT(events, testing::HasSubstr("provider_drops")); });
 }
 
 TEST_F(Events, SoIsWhatHappensWhileTheLeaderCannotSave) {

@@ -5,6 +5,8 @@
 
 #include "telemetry/rates/held_events.h"
 
+#include "support/known_issue.h"
+
 namespace tidegate::telemetry {
 namespace {
 
@@ -176,6 +178,16 @@ TEST_F(Conditions, AndTellsLaterEpisodesFromTheOneThatWasOpen) {
   }
   pass(2 * kEasesAfter, {full(2)});
   EXPECT_THAT(logged(), ElementsAre("g1+1", "g2+1", "g1-4", "g1+20", "g1-21", "g1+44", "g1-48"));
+}
+
+TEST_F(Conditions, KnownIssueAnEpisodeFromBeforeACutIsNotMergedWithOneDuringIt) {
+  pass(2, {full(1)});
+  missing = running = {server_id(0)};
+  pass(20);
+  pass(2, {full(1)});
+  pass(20);
+  ASSERT_EQ(logged().back(), "g1-25");
+  known_issue::fails("second-cut-off-server-has-no-event", [&] { EXPECT_EQ(logged().size(), 4); });
 }
 
 TEST_F(Conditions, AReportThatIsLostIsMadeAgainAndOneThatIsLateIsIgnored) {

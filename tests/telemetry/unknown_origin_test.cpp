@@ -113,6 +113,20 @@ TEST_F(CloneTest, DoesNotBillTheRecordsOfItsOriginalUntilTheyAreAdopted) {
   EXPECT_GE(billed("acme"), other.forwarded(kAcme) + 100'000);
 }
 
+TEST_F(UsageTest, AColdStartThatSetsTheClocksBackMakesNoClone) {
+  region.stop_traffic();
+  region.run(290s);
+  for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1, server_id(2), server_id(3)}) {
+    region.kill(node);
+    region.step_wall_clock(node, -280s);
+  }
+  for (const NodeId replica : {kA0, kA1, kA2}) region.start(replica);
+  region.run(300s);
+  start_the_rest();
+  region.run(10s);
+  EXPECT_THAT(region.foreign_usage().kept_aside, SizeIs(0));
+}
+
 // The server then sees the same as if its own allocators had gone back to images.
 TEST_F(CloneTest, KnownIssueNorIfItsAllocatorsStartedAfterTheServerLeft) {
   for (const NodeId replica : {kA0, kA1, kA2}) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "telemetry/clock/region_clock.h"
+#include "telemetry/billing/coverage.h"
 
 namespace tidegate::telemetry {
 
@@ -22,8 +22,9 @@ bool TwinCheck::shows_twin(NodeId replica, const wire::Question::Statements& que
   if (question.process() == 0) return false;
   const Asker last = std::exchange(askers_[replica], {.process = question.process(), .asked = now});
   is_saved_ = false;
-  // Less what the clocks' rates and readings can differ by.
-  const Second age = question.process_age() - question.process_age() / 100 - kMostRecordedAhead;
+  // A cold start on wall clocks that are behind can set both clocks back to the books' last statement.
+  constexpr Second kMostSetBack = kInterval + 60;
+  const Second age = question.process_age() - question.process_age() / 100 - kMostSetBack;
   const auto was_running = [age](Second then, Second present) {
     return then <= present && present - then < age;
   };
