@@ -65,10 +65,9 @@ The second guess left a rule that a reserve cuts slices at once. It gained nothi
 | option, not built | why not |
 | --- | --- |
 | Count each cap's bytes in and out | The filter cannot read the note, and every drop would stay on the count |
-| Know a packet by its headers | The filter sees the segments of an offloaded packet |
 | Mark it by its flow hash | Fair queues would reorder the flow |
 
-The mark is in `tc_index`, which any other filter can erase. And a probe that CoDel drops would wait for ever, so that one member's slow class could starve the others. So devices with either are not probed.
+The mark is in `tc_index`, which any other filter can erase, so beside one a probe is [known by its bytes](bugs/class-beside-a-filter-passes-the-cap.md). A probe that CoDel drops would wait for ever, so that one member's slow class could starve the others. Such devices are not probed.
 
 ## Drops
 

@@ -188,8 +188,10 @@ class Queues(RouterTest):
             time.sleep(1.2)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
-    def fullest_second_behind_a_class_that_holds_some_traffic(self):
+    def fullest_second_behind_a_class_that_holds_some_traffic(self, queue=""):
         slow_down("lan0", "8kbit")
+        if queue:
+            run(f"tc qdisc add dev lan0 parent 1:1 {queue}", "router")
         run("tc class add dev lan0 parent 1: classid 1:2 htb rate 10gbit burst 1m", "router")
         run("tc filter add dev lan0 parent 1: protocol ipv6 u32 match u32 0 0 classid 1:2", "router")
         self.router.tidegate(f"group set acme --members {' '.join(MEMBERS)}")
@@ -215,12 +217,16 @@ class Queues(RouterTest):
         self.router.tidegate(f"ceiling set acme {MEMBERS[0]} --cap 20Mbps")
         self.assertLessEqual(self.fullest_second_behind_a_class_that_holds_some_traffic(), STRICT * CAP)
 
-    def test_known_issue_keeps_the_cap_behind_a_class_beside_another_filter(self):
+    def test_keeps_the_cap_behind_a_class_beside_another_filter(self):
         self.lay()
         run("tc qdisc add dev lan0 clsact", "router")
         run("tc filter add dev lan0 egress u32 match u32 0 0 classid :1", "router")
-        queue = 1000 * 8 * LENGTH / CAP
-        self.expect_known_excess(self.fullest_second_behind_a_class_that_holds_some_traffic(), STRICT + queue)
+        self.assertLessEqual(self.fullest_second_behind_a_class_that_holds_some_traffic(), STRICT * CAP)
+
+    def test_known_issue_keeps_the_cap_behind_a_class_that_may_drop_old_packets(self):
+        self.lay()
+        fullest = self.fullest_second_behind_a_class_that_holds_some_traffic("pfifo_head_drop limit 1000")
+        self.expect_known_excess(fullest, STRICT + 1000 * 8 * LENGTH / CAP)
 
     def test_keeps_the_cap_behind_a_queue_that_its_traffic_has_left_for_another_device(self):
         self.lay(cap=None)

@@ -34,17 +34,27 @@ void ClassProbes::listen(Instant now, const SlowClasses& slow) {
   for (auto& [device, listener] : listeners_) {
     if (now < listener.checked_at + kFilterCheckGap) continue;
     listener.checked_at = now;
-    // Another filter could erase a probe's mark, or send it elsewhere.
-    const bool is_wanted = now < listener.needed_at + kListensOnFor &&
-                           Hook{device, Hook::Side::kOutgoing}.count_all().value_or(0) == 1;
+    const bool is_wanted = now < listener.needed_at + kListensOnFor;
+    ExitState& exit = wrapped_at(program_.shared->exits, device);
+    const bool by_print = Hook{device, Hook::Side::kOutgoing}.count_all().value_or(0) != 1;
+    if (by_print != exit.probes_by_print.get() || !is_wanted) {
+      exit.probes_by_print.set(by_print);
+      exit.has_shown_print.set(false);
+      listener.changed_at = now;
+    }
     if (is_wanted && !listener.socket) listener.socket = open_socket(device);
-    wrapped_at(program_.shared->exits, device)
-        .probed_device.update(is_wanted && listener.socket ? device : 0);
+    exit.probed_device.update(is_wanted && listener.socket ? device : 0);
     if (!is_wanted) listener.socket = Fd();
   }
   std::erase_if(listeners_, [&](const auto& entry) {
     return !entry.second.socket && now > entry.second.needed_at + 2 * kListensOnFor;
   });
+}
+
+// A filter that rewrites or diverts all packets would make each probe seem to wait.
+bool ClassProbes::is_believed(const Stay& stay) const {
+  const ExitState& exit = wrapped_at(program_.shared->exits, stay.device);
+  return !exit.probes_by_print.get() || exit.has_shown_print.get();
 }
 
 // Adds the stay to its caps, if some class has its oldest packet from between those times. Returns whether
@@ -84,12 +94,19 @@ std::map<CapId, KernelQueue> ClassProbes::follow(Instant now, const SlowClasses&
       continue;
     }
     stay.last_seen = now;
-    const bool is_heard = wrapped_at(program_.shared->exits, device).probed_device.get() == device;
-    if (!is_heard || !count(stay, kLongAgo, stay.first_seen, slow, waiting))
-      probe.device.compare_exchange_strong(device, 0);
+    const ExitState& exit = wrapped_at(program_.shared->exits, device);
+    const bool is_heard =
+        exit.probed_device.get() == device && stay.from >= listeners_[stay.device].changed_at;
+    std::map<CapId, KernelQueue> doubted;
+    if (is_heard && count(stay, kLongAgo, stay.first_seen, slow, is_believed(stay) ? waiting : doubted))
+      continue;
+    std::uint64_t print = probe.print.get();
+    wrapped_at(program_.shared->printed_probes, print >> 32U).compare_exchange_strong(print, 0);
+    probe.device.compare_exchange_strong(device, 0);
   }
-  std::erase_if(ended_,
-                [&](const Stay& stay) { return !count(stay, stay.from, stay.last_seen, slow, waiting); });
+  std::erase_if(ended_, [&](const Stay& stay) {
+    return !is_believed(stay) || !count(stay, stay.from, stay.last_seen, slow, waiting);
+  });
   looks_ = {now, looks_[0]};
   return waiting;
 }

@@ -10,7 +10,8 @@ namespace tidegate::attach {
 
 // Finds out whose packets wait in the slow classes of a shaper, which no counter says. The exit program marks
 // one packet of each cap at a time, as its Probe, and a filter on a packet socket sees that leave the queue.
-// So a cap's probes follow each other until one gets stuck.
+// So a cap's probes follow each other until one gets stuck. Another outgoing filter could erase the mark, so
+// beside one, a probe is known by its *print*: a hash of some of its bytes.
 class ClassProbes {
  public:
   using SlowClasses = std::map<int, std::vector<KernelQueue>>;  // By device.
@@ -26,6 +27,7 @@ class ClassProbes {
     Fd socket;  // None if probes cannot work on this device.
     Instant needed_at = kLongAgo;
     Instant checked_at = kLongAgo;
+    Instant changed_at = kLongAgo;  // Earlier probes may be of the other kind.
   };
 
   // The wait of one probe. Its caps' packets may have followed it into its class until it left.
@@ -40,6 +42,7 @@ class ClassProbes {
 
   void listen(Instant now, const SlowClasses& slow);
   [[nodiscard]] Fd open_socket(int device);
+  [[nodiscard]] bool is_believed(const Stay& stay) const;
   [[nodiscard]] static bool count(const Stay& stay, Instant from, Instant to, const SlowClasses& slow,
                                   std::map<CapId, KernelQueue>& waiting);
 

@@ -262,7 +262,8 @@ std::size_t QueueWatch::read_queues() {
 ClassProbes::SlowClasses QueueWatch::slow_classes() const {
   ClassProbes::SlowClasses slow;
   for (const auto& [device, queues] : queues_) {
-    if (!queues.may_drop_later && !queues.in_classes.empty()) slow[device] = queues.in_classes;
+    const bool may_divert = layout_.filtered.contains(device) || layout_.returned_to.contains(device);
+    if (!queues.may_drop_later && !may_divert && !queues.in_classes.empty()) slow[device] = queues.in_classes;
   }
   return slow;
 }

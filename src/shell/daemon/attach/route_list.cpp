@@ -121,21 +121,21 @@ absl::StatusOr<RouteList> list_routes(Family family, bool checks_sources) {
   std::set<Neighbour> stale;
   const auto resolve = [&](const Neighbour& neighbour) {
     const auto found = neighbours.find(neighbour);
-    if (found == neighbours.end()) return XdpRoute::Hop{};
+    if (found == neighbours.end()) return XdpRoute{};
     if (found->second.is_stale) stale.insert(neighbour);
-    return XdpRoute::Hop{neighbour.device, found->second.bytes};
+    return XdpRoute{neighbour.device, found->second.bytes};
   };
   RouteList list;
   for (const auto& [prefix, route] : routes) {
     const Hop& hop = route.hop;
-    list.routes[prefix] = {.hops = {hop.gateway ? resolve({hop.device, *hop.gateway}) : XdpRoute::Hop{}}};
+    list.routes[prefix] = hop.gateway ? resolve({hop.device, *hop.gateway}) : XdpRoute{};
   }
   // A neighbour that finds no room is still reached, by way of the kernel.
   const std::uint8_t bits = family == Family::kIpv4 ? 32 : 128;
   for (const auto& [neighbour, link] : neighbours) {
     if (neighbour.address.family == family && list.routes.size() < kXdpRoutes &&
         is_on_link(routes, neighbour, bits))
-      list.routes[{neighbour.address, bits}] = {.count = 1, .hops = {resolve(neighbour)}};
+      list.routes[{neighbour.address, bits}] = resolve(neighbour);
   }
   list.stale.assign(stale.begin(), stale.end());
   return list;

@@ -154,6 +154,8 @@ struct ExitState {
   Published<std::uint32_t> surcharge_bytes;  // No cap gives up more in a second.
   std::atomic<std::uint32_t> refusals;       // Traced packets that were not taken, ever.
   Published<std::uint32_t> probed_device;    // See ClassProbes. 0 is none.
+  Published<bool> probes_by_print;
+  Published<bool> has_shown_print;                // Such a probe has been seen to leave.
   std::array<Published<DeviceTraits>, 8> traits;  // Of the devices that share it.
   Published<std::uint32_t> leads_to_member;  // This tunnel's packets have met their far end's cap below...
   Published<std::uint32_t> leads_elsewhere;  // ...or have not. 0 is none.
@@ -221,6 +223,7 @@ struct Fork {
 struct Probe {
   std::atomic<std::uint32_t> device;  // 0 if there is no such packet.
   Published<std::uint32_t> serial;
+  Published<std::uint64_t> print;        // Its entry in `printed_probes`, if it has one.
   std::array<Published<CapId>, 4> caps;  // That it has paid. 0 is none.
 };
 
@@ -272,7 +275,7 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to this file, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0020;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0021;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -289,18 +292,10 @@ struct XdpPort {
 
 // Where that program sends the packets for one prefix.
 struct XdpRoute {
-  static constexpr std::size_t kMostHops = 16;
   using LinkAddress = std::array<std::uint16_t, 3>;
 
-  struct Hop {
-    std::uint32_t device = 0;  // With none, the kernel forwards the packet.
-    LinkAddress address{};
-
-    bool operator==(const Hop&) const = default;
-  };
-
-  std::uint32_t count = 0;  // A flow takes one of the first so many hops, or with none, the first.
-  std::array<Hop, kMostHops> hops{};
+  std::uint32_t device = 0;  // With none, the kernel forwards the packet.
+  LinkAddress address{};
 
   bool operator==(const XdpRoute&) const = default;
 };
@@ -368,6 +363,9 @@ struct SharedMemory {
   std::array<Surcharged, 65'536> surcharged;                      // By cap. Some may share one.
   std::array<Published<Instant>, 65'536> neighbours_spent_until;  // The same. See bpf/neighbours.h.
   std::array<Probe, kProbes> probes;  // By the packet's `tc_index`. The first is not used.
+  // A hash of a probe's packet, whose low bits are replaced by the probe's index. By the high bits. 0 is
+  // none.
+  std::array<std::atomic<std::uint64_t>, 4 * kProbes> printed_probes;
   alignas(64) Fragmenting fragmenting;
 
   std::array<Detour, kMostTapThreads> detours;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/attach/bpf/arrival.h"
+#include "daemon/attach/bpf/probes.h"
 
 // The last step of a packet that has paid: it goes into its device's queue, and is billed if that takes it.
 namespace tidegate::attach {
@@ -197,29 +198,6 @@ bool is_watch_behind() {
          shared().turned_at.load() > shared().watched_until.load();
 }
 
-// Makes the packet the Probe of its caps, unless they have one.
-void try_probe(Packet& packet, Payers payers) {
-  const std::uint32_t index = (payers.source + payers.destination) % (kProbes - 1) + 1;
-  Probe& probe = wrapped_at(shared().probes, index);
-  packet.tc_index = 0;
-  std::uint32_t none = 0;
-  if (probe.device.load() != 0 || !probe.device.compare_exchange_strong(none, packet.ifindex)) return;
-  probe.serial.add(1);
-  probe.caps[0].set(payers.source);
-  probe.caps[1].set(parent_of(payers.source));
-  probe.caps[2].set(payers.destination);
-  probe.caps[3].set(parent_of(payers.destination));
-  packet.tc_index = index;
-}
-
-// The packet is no longer in the queue. Returns how many of its bytes a socket is to keep.
-int end_probe(const Packet& packet) {
-  std::uint32_t device = packet.ifindex;
-  if (packet.tc_index != 0 && packet.tc_index < kProbes)
-    wrapped_at(shared().probes, packet.tc_index).device.compare_exchange_strong(device, 0);
-  return 0;
-}
-
 // Frees a packet whose copy has gone in its place. Its sender must hear of no loss, or it would give up the
 // rest of a datagram that it is cutting. Only a redirect does that at both tcx and clsact.
 int discard_original() { return call<BPF_FUNC_redirect>(0, 0UL); }
@@ -275,7 +253,7 @@ extern "C" {
   const bool is_refused = is_traced && !is_copy_accepted(*packet, *core);
   if (biller == kEither && core->notes_read.get() != notes_read) return discard_original();
   if (is_refused) {
-    end_probe(*packet);
+    end_probe(*packet, /*has_left=*/false);
     ++exit.refusals;
     count_unsent(*core, tab.payers.source, length);
     count_unsent(*core, tab.payers.destination, length);

@@ -61,14 +61,13 @@ bool read_usual(const xdp_md& context, const XdpPort& port, Frame& frame) {
          is_usual_source(frame.header.source);
 }
 
-XdpRoute::Hop next_hop(const Frame& frame) {
+XdpRoute next_hop(const Frame& frame) {
   const TrieKey key(Prefix{frame.header.destination, is_ipv4(frame) ? std::uint8_t{32} : std::uint8_t{128}});
   XdpRoute* const route = call<BPF_FUNC_map_lookup_elem, XdpRoute*>(&routes, &key);
-  if (route == nullptr) return {};
-  return wrapped_at(route->hops, frame.flow(Direction::kIngress) * route->count >> 16U);
+  return route == nullptr ? XdpRoute{} : *route;
 }
 
-int send(const xdp_md& context, const Frame& frame, const XdpRoute::Hop& hop, bool marks_congestion) {
+int send(const xdp_md& context, const Frame& frame, const XdpRoute& hop, bool marks_congestion) {
   std::byte* const start = start_of(context);
   if (!has_plain_headers(context, start)) return XDP_ABORTED;  // It has them, but the verifier has forgotten.
   const auto own =
@@ -113,7 +112,7 @@ int police_early(const xdp_md& context) {
   if (core == nullptr || entry.device.load() != entered_at) return XDP_PASS;
   Frame& frame = new_frame(*core);
   if (!read_usual(context, entry, frame)) return XDP_PASS;
-  const XdpRoute::Hop hop = next_hop(frame);
+  const XdpRoute hop = next_hop(frame);
   const XdpPort& exit = wrapped_at(shared().xdp_ports, hop.device);
   const bool is_from_member = entry.faces_members.get();
   if (hop.device == 0 || exit.device.load() != hop.device || exit.faces_members.get() == is_from_member ||
