@@ -14,7 +14,7 @@ from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_progr
                              skip_without_bpf, slow_down, speed_up)
 from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, Flow, TaggedFlow, answers,
                    fullest_second, socket_on, socket_pair)
-from layouts import bridge_over, on_router
+from layouts import bridge_over, filter_all, on_router
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
@@ -231,6 +231,25 @@ class Bills(RouterTest):
             time.sleep(0.5)
         self.expect_bill("egress", flow)
         self.expect_bill_of_fragments(LENGTH * len(flow.times))
+
+    def test_not_even_the_first_packet_through_a_bridges_ifb_passes_a_block(self):
+        self.lay(cap=None)
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip link add shaper up type ifb")
+        filter_all("br0", "egress", "mirred egress redirect dev shaper")
+        self.start("blocked")
+        with Flow(MEMBERS[0], CAP / 10, inwards=True) as flow:
+            eventually(lambda: flow.sent > 20)
+        self.assertEqual(flow.times, [])
+
+    def test_status_names_a_router_whose_members_use_an_unproved_device(self):
+        self.lay(cap=None)
+        bridge_over("wan0", "198.51.100.1")
+        filter_all("lan0", "ingress", "mirred egress mirror dev wan0")
+        self.start()
+        with Flow(MEMBERS[0], CAP / 10):
+            eventually(lambda: "see their logs: s0" in self.router.tidegate("status --json"), 20)
+            self.assertTrue(self.router.is_leased())
 
     def test_bills_the_fragments_that_the_firewall_puts_together_and_makes_anew(self):
         self.lay("10Gbps")

@@ -220,6 +220,11 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   name_those(servers, "cannot write to their disks, so usage and changes are at risk", [&](const Json& node) {
     return seen(overview.fleet, parse_node_id(node["id"].get<std::string>()).value_or(NodeId{})).disk_fails;
   });
+  name_those(servers, "bills have gaps, as members use a device that these cannot follow; see their logs",
+             [&](const Json& node) {
+               return seen(overview.fleet, parse_node_id(node["id"].get<std::string>()).value_or(NodeId{}))
+                   .unproved_exit;
+             });
   for (const OverrideMode mode : {OverrideMode::kEvenShares, OverrideMode::kForwardAll}) {
     name_those(servers, fmt::format("caps may leak under the override {}", to_string(mode)),
                [name = std::string(to_string(mode))](const Json& node) { return node["override"] == name; });

@@ -430,6 +430,10 @@ void ServerNode::note_message_arriving(Instant at) { parts_->feed.note_answer_ar
 
 void ServerNode::set_can_send(bool can_send) { parts_->can_send = can_send; }
 
+void ServerNode::set_unproved_exit(bool has_one) {
+  parts_->lease.set_unproved_exit(has_one && parts_->feed.loaded() && region().level >= kSecondLevel);
+}
+
 void ServerNode::set_can_store(bool can_store) { parts_->can_store = can_store; }
 
 void ServerNode::set_override(Instant now, const Override& override) {

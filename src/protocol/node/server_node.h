@@ -93,6 +93,9 @@ class ServerNode {
   // A server that cannot send to its next hop is not ready, whatever else holds.
   void set_can_send(bool can_send);
 
+  // For `status`: members have lately used a device whose packets the server cannot follow.
+  void set_unproved_exit(bool has_one);
+
   // Whether its usage reaches its disk. It only tells the replicas, for `status`.
   void set_can_store(bool can_store);
 

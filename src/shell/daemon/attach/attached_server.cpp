@@ -145,6 +145,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
     std::future<void> stopping;  // That thread may be waiting for nft or the kernel, and traffic must not.
     const auto each_turn = [&] {
       is_attached = true;
+      host.node().set_unproved_exit(queues.has_unproved_exit());
       if (attachment.has_begun()) caller.tell_of_success();
       service.turn(host, process, successor);
       successor_port.turn(service.is_restarting());

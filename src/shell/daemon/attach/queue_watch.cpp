@@ -100,6 +100,7 @@ void QueueWatch::run(const std::stop_token& stop) {
     const auto qdiscs = static_cast<std::int64_t>(read_queues());
     const bool has_learnt = learn_from_packets();
     if (check_next_guard(now) || has_learnt || has_changed) place_exits();
+    if (has_changed) expect_returns();
     check_next_filters(now, notices);
     looked_at_ = now;
     publish(local_now());
@@ -191,6 +192,18 @@ void QueueWatch::place_exits() {
   for (auto& [index, place] : places_) place.exits.clear();
   exits_ = sort_exits(layout_);
   for (const Exit& exit : exits_) places_[exit.device % kExits].exits.push_back(exit);
+}
+
+// The device below would take a packet that comes from an IFB device with no note for one that it has seen.
+void QueueWatch::expect_returns() {
+  const auto takes_detours = [this](const Device& device) {
+    return device.kind == "ifb" && layout_.redirected_to.contains(device.index);
+  };
+  if (std::ranges::none_of(layout_.devices, takes_detours)) return;
+  for (const Exit& exit : exits_) {
+    if ((exit.traits & kSendsDown) != 0 && has_other_filters(exit))
+      wrapped_at(shared_.exits, exit.device).returned_to.update(exit.device);
+  }
 }
 
 // They stay where they are, as a program may be looking for them. Returns false if there is no room.
@@ -326,6 +339,7 @@ void QueueWatch::publish(Instant now) {
       if ((!publish_traits(exit, state) || !exit.is_proved) && place.used_at == now) {
         is_in_doubt = true;
         name_unproved(exit.device);
+        unproved_at_ = now;
       }
       for (const int device : exit.below) {
         if (const auto lost = discarded_.find(device); lost != discarded_.end())

@@ -24,6 +24,9 @@ class QueueWatch {
   // before its start.
   [[nodiscard]] bool has_seen_a_second() const { return local_now() > started_at_ + 1100ms; }
 
+  // Whether members have lately used an exit that is not proved.
+  [[nodiscard]] bool has_unproved_exit() const { return local_now() < unproved_at_.load() + 10s; }
+
  private:
   // The qdiscs of one device. The counts are those of its root, which include all others.
   struct Queues {
@@ -68,6 +71,7 @@ class QueueWatch {
   [[nodiscard]] bool learn_from_packets();
   [[nodiscard]] bool check_next_guard(Instant now);
   void place_exits();
+  void expect_returns();
   [[nodiscard]] bool publish_traits(const Exit& exit, ExitState& state) const;
   [[nodiscard]] std::size_t read_queues();
   void name_unproved(int index);
@@ -87,6 +91,7 @@ class QueueWatch {
   Instant guard_due_ = kLongAgo;
   std::size_t guards_checked_ = 0;
   std::set<int> named_;  // The unproved exits that the log has named.
+  std::atomic<Instant> unproved_at_ = kLongAgo;
   Instant started_at_ = local_now();
   Instant looked_at_ = started_at_ - 3s;  // So a backlog from before the start is taken to be old.
   std::map<int, Queues> queues_;          // By device, for those that have any.
