@@ -385,3 +385,12 @@ Nobody but their author has checked these yet.
 ## An owner that cannot open
 
 `SliceThreadFaults.EveryAllocatorNamesAnOwnerThatCannotOpen` loses every server's slice messages, as the loss of one server's [no longer keeps a shard closed](bugs/stuck-relay-closes-shards.md). Its check is the same.
+
+## A router's daemon, and a relay's queues
+
+| test | change |
+| --- | --- |
+| `test_spreads_flows_over_equal_routes_*` | It required XDP's own choice of next hop, which [was the bug](bugs/xdp-splits-an-ecmp-flow.md). It now requires each flow to take the same hop with and without XDP |
+| The expected failure of a device with its old index | It follows a crash. The scene with a stop is now a plain test |
+| That of a class beside another filter | It is now a plain test. A new one has a queue that drops old packets |
+| That of a queue that others overtake, on a link without stamps | Its scene never showed the bug. In the new one, another customer's packets overtake, so `arrivals()` counts only the group's network |
