@@ -25,4 +25,7 @@
 By then minimums had a rank of their own, so the third option was cheap. Such a packet skips its lane, pays the cap, and takes that rank (`Worker::favour()`), as far as its sender's limits allow.
 `FullCap.PassesNeighbourDiscovery` failed before at 1 Mbps on four threads. The cost is that these packets are billed, as they were before, and can take up to their sender's allowance from the group's minimums.
 
+**What failed.** That test then failed on a busy machine, and in 6 of 32 runs on crowded cores. A flood's first 200 ms are queued while the cap still seems to have room, and the rank counted only against a full cap's short queue.
+Such packets now have a line of their own, and the highest rank is taken in behind that first queue too. It then passed 96 of 96 such runs, unchanged.
+
 **Open.** A server that never holds a packet has only lanes, which know no ranks: `LibraryNeighbours.KnownIssue*`.

@@ -32,7 +32,7 @@ class Pool {
 
   [[nodiscard]] Shaper& shaper() { return shaper_; }
   [[nodiscard]] Duration longest_wait(Instant now, Priority priority) const {
-    return cap_.is_full() && !awaits_share(now) ? shaper_.limits().queue + extra_queue(priority)
+    return cap_.is_full() && !awaits_share(now) ? queue_for(now, priority) + extra_queue(priority)
                                                 : tuning::kLongestHold;
   }
   void send(Instant now, std::uint32_t bytes, Duration late) {
@@ -82,6 +82,11 @@ class Pool {
   [[nodiscard]] bool is_owed_more(const Standing& standing, const Ask& ask) const;
   [[nodiscard]] Fit fit_full_cap(Instant now, Reach reach, const Standing& standing, const Ask& ask,
                                  Duration queue);
+  // A flood's first packets were taken in while the cap had room, and must not shut out the highest rank.
+  [[nodiscard]] Duration queue_for(Instant now, Priority priority) const {
+    const Duration queue = shaper_.limits().queue;
+    return priority == Priority::kGuaranteed ? std::max(now + queue, roomy_queue_ends_) - now : queue;
+  }
   [[nodiscard]] bool awaits_share(Instant now) const {
     return now < recalled_until_ && ledger_.pool_share() < planned_share_ / 2;
   }
@@ -111,6 +116,7 @@ class Pool {
   Instant refused_at_ = kLongAgo;  // The last refusal of a server that is near.
   Instant backlog_at_ = kLongAgo;  // The last ask for a backlog, on a cap with room.
   Instant tied_until_ = kLongAgo;  // The last token of a shaky server is written off by then, if it is lost.
+  Instant roomy_queue_ends_ = kLongAgo;
   Instant light_asked_at_ = kLongAgo;
   Instant discounted_at_ = kLongAgo;  // The last ask that counted for less than its demand.
   Instant unreported_at_ = kLongAgo;  // The last ask for bytes that no report counts in full.

@@ -73,7 +73,8 @@ Fit Pool::fit(Instant now, ServerIndex server, const Standing& standing, const A
   // dropped now.
   const bool is_backlog = ask.age > 0s && !cap_.was_full_lately(now);
   if (is_backlog) backlog_at_ = now;
-  Duration queue = is_backlog || awaits_share(now) ? tuning::kLongestHold : shaper_.limits().queue;
+  Duration queue =
+      is_backlog || awaits_share(now) ? tuning::kLongestHold : queue_for(now, ask.precedence.priority);
   // The server must still be holding the packet when its token comes.
   const Duration hold = cap_.fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestHold;
   queue = std::min(queue,
@@ -86,7 +87,12 @@ Fit Pool::fit(Instant now, ServerIndex server, const Standing& standing, const A
   if (cap_.is_full()) return fit_full_cap(now, view.reach, standing, ask, queue);
   // On a cap with room, the pool can count on getting the share that it lacks.
   const double capacity = bytes_per_second(kLedgerLimit - cap_.stranded + ledger_.overdraft(), cap_.rate);
-  return shaper_.wait(now, capacity) <= queue ? Fit::kRoom : Fit::kNoRoom;
+  const Duration wait = shaper_.wait(now, capacity);
+  if (ask.holds_slice && ask.precedence.priority == Priority::kGuaranteed)
+    queue += extra_queue(Priority::kGuaranteed);
+  if (wait > queue) return Fit::kNoRoom;
+  roomy_queue_ends_ = now + wait;
+  return Fit::kRoom;
 }
 
 Fit Pool::fit_full_cap(Instant now, Reach reach, const Standing& standing, const Ask& ask, Duration queue) {

@@ -91,7 +91,8 @@ void Policer::keep_up(Instant now) {
 }
 
 Decision Policer::admit(Instant now, const PacketHeader& header, const Charge& charge) {
-  const QueueKey key{charge.source, charge.destination};
+  const QueueKey key{
+      .source = charge.source, .destination = charge.destination, .goes_first = header.goes_first};
   const Decision decision = offer(now, key, path_of(now, key), header);
   if (decision.verdict != Verdict::kDrop) offer_to_shadow_caps(now, header, charge);
   return decision;

@@ -53,11 +53,12 @@ struct QueueKey {
   GroupId source = kNoGroup;
   GroupId destination = kNoGroup;
   bool is_shadow = false;
+  bool goes_first = false;  // Such packets have a line of their own too, here and at the pool.
 
   auto operator<=>(const QueueKey&) const = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const QueueKey& key) {
-    return Hash::combine(std::move(hash), key.source, key.destination, key.is_shadow);
+    return Hash::combine(std::move(hash), key.source, key.destination, key.is_shadow, key.goes_first);
   }
 };
 

@@ -47,7 +47,7 @@ constexpr double kMostRunBytes = 1 << 28;
           .in_train = first.in_train};
   ask.is_partial = wanted.pays != first.unplaced;
   // An ask that renews a token has had its turn in the pool's queue already.
-  ask.holds_slice = first.due_since > first.arrived;
+  ask.holds_slice = first.due_since > first.arrived || first.queue->key.goes_first;
   for (std::size_t i = 0; i < path.size; ++i) {
     Gate& gate = path[i];
     // A light flow's slice stands still behind its ask, too.
