@@ -364,15 +364,13 @@ A model that wrote none of them read each changed line of an existing test, judg
 
 ## With the machine's memory of records
 
-Nobody but their author has checked these yet.
-
 | test | change |
 | --- | --- |
 | `StandingPolicy.IsFollowedOnAnEmptyDiskIfAPeer*` | It asserted [a case of a bug](bugs/withdrawn-policy-comes-back.md). One new test says that such a server stops, and another keeps the scene and checks for a machine that has not rebooted |
 | `LimitsBetween.*`, `RemovedWhileCutOff.OrOnlyPeersThatHaveRestarted`, `PowerCutAfterALargeChange.EndsNoPolicy` | They were expected failures. The first now goes through `TableSwitch`, and the second's network knows the addresses that a server is told |
 | `StandingPolicy.TakesNoChangeFromTheRecordOfAnotherRegion`, `UndoneRaise.AServerThatIsStillFetchingABlock*` | Stricter. Both passed without their safety rules. The first now cuts the zone off earlier, and the second offers packets that fit the alone rate |
 
-## The packet path of attached routers, not yet checked by another
+## The packet path of attached routers
 
 | test | change |
 | --- | --- |
@@ -394,3 +392,16 @@ Nobody but their author has checked these yet.
 | The expected failure of a device with its old index | It follows a crash. The scene with a stop is now a plain test |
 | That of a class beside another filter | It is now a plain test. A new one has a queue that drops old packets |
 | That of a queue that others overtake, on a link without stamps | Its scene never showed the bug. In the new one, another customer's packets overtake, so `arrivals()` counts only the group's network |
+
+## The second review after 0.4.0
+
+A reviewer (a model) who wrote none of them read every change since `b79c2002`, and ran nothing. It found no limit loosened, but ten scenes that were eased or no longer played.
+
+| what it found | what was done |
+| --- | --- |
+| Eight scenes of attached routers had gained a pause, lost a check, or given way to another layout | The old scenes are played again, beside the new |
+| The simulator answered an unknown allocator with any message, for ever, where a real server sends only requests, for a second | It does as the server does |
+| `ScriptedAbsence.AServerThatKnowsNoNode*` no longer played a restart | It does again |
+| A row of the known issues was deleted too early, and an expected failure of the calendar had no bound | Both are mended |
+
+It found the rest as strict, and these unlisted changes sound: `FakeRegion` stops as the daemon does and reads the calendar's date, `strip_region_id` also drops `askers`, `Forwarding` sets `min_cap`, simulated servers use the addresses that they are told, and five safety rules have new edits.

@@ -47,16 +47,22 @@ TEST(ScriptedZoneLoss, AColdStartDoesNotNeedTheServerThatStoppedLast) {
 }
 
 TEST(ScriptedAbsence, AServerThatKnowsNoNodeAnyMoreAsksTheReplicasThatRemindIt) {
-  Story story(28s);
-  story.flood({0}, 25s);
-  story.script.fault(1s, "partition", "s0");
-  story.mishap(2s, Mishap::Kind::kReplaceReplica, "a0", 0s);
-  story.mishap(6s, Mishap::Kind::kReplaceReplica, "a1", 0s);
-  story.mishap(10s, Mishap::Kind::kReplaceReplica, "a2", 0s);
-  story.script.fault(15s, "kill", "s1-3");
-  story.script.fault(16s, "heal");
-  const audit::Totals totals = story.play().totals;
-  EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
+  for (const bool restarts : {false, true}) {
+    Story story(28s);
+    story.flood({0}, 25s);
+    story.script.fault(1s, "partition", "s0");
+    story.mishap(2s, Mishap::Kind::kReplaceReplica, "a0", 0s);
+    story.mishap(6s, Mishap::Kind::kReplaceReplica, "a1", 0s);
+    story.mishap(10s, Mishap::Kind::kReplaceReplica, "a2", 0s);
+    story.script.fault(15s, "kill", "s1-3");
+    story.script.fault(16s, "heal");
+    if (restarts) {
+      story.script.fault(20s, "kill", "s0");
+      story.script.fault(21s, "start", "s0");
+    }
+    const audit::Totals totals = story.play().totals;
+    EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
+  }
 }
 
 // Its table names no replica that is left.

@@ -243,6 +243,7 @@ TEST_F(CalendarTest, KnownIssueTheDatesComeBackAfterASecondStopThatOutlastsTheEr
   start_cold(1h, -600s);
   expect_exact_everywhere();
   expect_true_dates();
+  EXPECT_LE(ingress(report()).bytes.at(3), kFullInterval);
   known_issue::fails("cold-start-moves-the-clock", [&] { EXPECT_EQ(ingress(report()).bytes.at(3), 0); });
 }
 

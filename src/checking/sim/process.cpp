@@ -155,7 +155,7 @@ Processor::Lane Process::lane_of(NodeId from, const std::string& bytes) const {
 void Process::note_sender(const Identity& sender) {
   if (sender.name.role != Role::kAllocator) return;
   last_senders_.resize(std::max<std::size_t>(last_senders_.size(), sender.name.index + 1));
-  last_senders_[sender.name.index] = &sender;
+  last_senders_[sender.name.index] = {&sender, world_.now()};
 }
 
 void Process::deliver(NodeId from, const std::string& bytes) {
@@ -203,9 +203,10 @@ void Process::send_on(Processor* processor, NodeId to, const wire::Envelope& mes
   if (booted_) learn_routes();
   Station* station = route(to);
   // As in Transport::bypass_stream().
-  if (station == nullptr && message.has_feed() && to.role == Role::kAllocator &&
-      to.index < last_senders_.size() && last_senders_[to.index] != nullptr)
-    station = network_.find(last_senders_[to.index]->address);
+  const bool is_request = message.feed().has_delta_request() || message.feed().has_chunk_request();
+  if (station == nullptr && is_request && to.role == Role::kAllocator && to.index < last_senders_.size() &&
+      world_.now() < last_senders_[to.index].heard_at + 1s)
+    station = network_.find(last_senders_[to.index].identity->address);
   if (station == nullptr) return;
   for (const wire::Reminder& relayed : message.lease().relayed_reminders().reminders())
     world_.relayed_spells.insert(relayed.spell());

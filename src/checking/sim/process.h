@@ -147,7 +147,11 @@ class Process : public Station, protected Outbox, private Sleeper {
 
   std::array<std::vector<Station*>, 2> routes_;  // By Role, then index. Like the daemon's, they never lapse.
   std::uint64_t routes_changes_ = 0;
-  std::vector<const Identity*> last_senders_;  // By allocator.
+  struct Sender {
+    const Identity* identity = nullptr;
+    TrueTime heard_at = TrueTime::min();
+  };
+  std::vector<Sender> last_senders_;  // By allocator.
   std::string outgoing_;
 };
 
