@@ -142,11 +142,12 @@ Attachment::Attachment(const Program& program, DeviceNames names, DeviceNames xd
 }
 
 absl::Status Attachment::prepare() {
-  const std::uint32_t filters = Hook{static_cast<int>(if_nametoindex("lo"))}.is_tcx() ? 0 : RTMGRP_TC;
-  TIDEGATE_ASSIGN(
-      changes_,
-      netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK | filters | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR,
-                         "the devices"));
+  TIDEGATE_ASSIGN(changes_,
+                  netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR,
+                                     "the devices"));
+  if (!Hook{static_cast<int>(if_nametoindex("lo"))}.is_tcx()) {
+    TIDEGATE_ASSIGN(filter_changes_, netlink::subscribe(NETLINK_ROUTE, RTMGRP_TC, "the filters"));
+  }
   TIDEGATE_ASSIGN(firewall_changes_,
                   netlink::subscribe(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1U), "nftables"));
   TIDEGATE_TRY(publish_own_addresses());
@@ -269,6 +270,7 @@ absl::Status Attachment::attach_to_exits() {
 // It does all that it can, and returns the first failure.
 absl::Status Attachment::attach_all() {
   netlink::discard_notices(changes_);
+  if (filter_changes_) netlink::discard_notices(filter_changes_);
   const bool has_firewall_changed = netlink::discard_notices(firewall_changes_);
   absl::Status status = publish_own_addresses();
   for (const std::string& name : names_) status.Update(attach_to(name));
@@ -323,7 +325,9 @@ bool Attachment::is_first_on_next_exit() {
 }
 
 void Attachment::wait_for_change(const std::stop_token& stop) {
+  // A try that fails changes filters itself, and must not bring on the next at once.
   std::array inputs = {pollfd{.fd = changes_.get(), .events = POLLIN},
+                       pollfd{.fd = is_whole_ ? filter_changes_.get() : -1, .events = POLLIN},
                        pollfd{.fd = firewall_changes_.get(), .events = POLLIN}};
   const timespec gap = to_timespec(kCheckGap + std::ssize(names_) * kGapForEachDevice);
   for (const Instant end = local_now() + kExitCheckGap; !stop.stop_requested() && local_now() < end;) {

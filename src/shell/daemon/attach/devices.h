@@ -89,7 +89,8 @@ class Attachment {
   bool is_whole_ = false;  // The programs are on every device.
   std::atomic<bool> has_begun_ = false;
   std::atomic<bool> can_forward_ = false;
-  Fd changes_;  // Readable when a device, a filter or an address has changed.
+  Fd changes_;         // Readable when a device or an address has changed.
+  Fd filter_changes_;  // Only at clsact.
   Fd firewall_changes_;
   std::jthread thread_;  // Attaching waits for the kernel's locks, which the control thread must not.
 };
