@@ -16,4 +16,6 @@ More flows now begin to wait at the entry, and [moving their wait](wait-at-both-
 
 **Open.** Flows of which some packets have reached an exit can pass their group's cap by 68 packets together: 103% of 20 Mbps in `test_known_issue_nor_may_those_whose_earlier_*`. By reading, each pair of addresses still gets its first packets free if a transparent proxy takes them, or if they are taken beside an incoming queue.
 
+A group's count also begins only once the daemon has seen the other program. Bursts from 100 addresses right after it was attached passed the cap in 4 of 9 runs on busy cores, with 102 to 414% (`test_known_issue_caps_such_bursts_*`). A second later, they did in none of 6.
+
 **What was tried.** Only reasoning. A flow could leave a paid deposit in place of this allowance, but many flows could save theirs up. Paying both caps at the entry has no leak, but would charge the destination for what the firewall drops.

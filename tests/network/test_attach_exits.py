@@ -307,22 +307,31 @@ class UpperDevice(RouterTest):
 class MacvlanWithAQueue(RouterTest):
     """It lies over a bridge, and is attached."""
 
-    def setUp(self):
+    def lay_macvlan(self, sibling=True):
         self.lay(cap=None)
         bridge_over("lan0", GATEWAYS[0])
         on_router("ip address flush dev br0", "ip link add own0 link br0 up type macvlan mode bridge",
                   f"ip address add {GATEWAYS[0]}/24 dev own0",
-                  "tc qdisc add dev own0 root tbf rate 1gbit burst 1m limit 1m",
-                  "ip link add guest link br0 netns customer type macvlan mode bridge")
-        run("sysctl -w net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.rp_filter=2", "customer")
-        run(f"ip address delete {NEIGHBOUR}/24 dev eth0", "customer")
-        run(f"ip address add {NEIGHBOUR}/32 dev guest", "customer")
+                  "tc qdisc add dev own0 root tbf rate 1gbit burst 1m limit 1m")
+        if sibling:
+            on_router("ip link add guest link br0 netns customer type macvlan mode bridge")
+            run("sysctl -w net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.rp_filter=2", "customer")
+            run(f"ip address delete {NEIGHBOUR}/24 dev eth0", "customer")
+            run(f"ip address add {NEIGHBOUR}/32 dev guest", "customer")
         self.router.write_region(["own0"])
         self.start()
         time.sleep(3)  # Until the gap of the start has closed.
         self.gaps = self.gap_seconds()
 
+    def test_bills_one_that_has_no_sibling_with_no_gap(self):
+        self.lay_macvlan(sibling=False)
+        with Flow(MEMBERS[0], CAP / 4, inwards=True) as flow:
+            eventually(lambda: len(flow.times) > 1500)
+        self.expect_bill("ingress", flow)
+        self.assertEqual(self.gap_seconds(), self.gaps)
+
     def test_bills_what_goes_down_and_what_goes_to_a_sibling_with_no_gap(self):
+        self.lay_macvlan()
         run("ip link set guest up", "customer")
         time.sleep(1.5)  # For the daemon to see it.
         with Flow(MEMBERS[0], CAP / 4, inwards=True) as far, Flow(NEIGHBOUR, CAP / 4, inwards=True) as near:
@@ -334,6 +343,7 @@ class MacvlanWithAQueue(RouterTest):
         self.assertEqual(self.gap_seconds(), self.gaps)
 
     def test_a_sibling_that_comes_up_under_traffic_is_a_gap(self):
+        self.lay_macvlan()
         with Flow(MEMBERS[0], CAP / 4, inwards=True) as flow:
             eventually(lambda: flow.times)
             run("ip link set guest up", "customer")

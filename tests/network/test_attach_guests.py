@@ -16,6 +16,7 @@ from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
 GUEST = "100.64.0.77"  # In no group.
+ROOM = 20  # In a shaper's queue, in packets.
 
 
 def flow_between(sender, receiver, rate=2 * CAP):
@@ -195,7 +196,7 @@ class Guests(RouterTest):
         self.router.tidegate("group set acme --cap blocked --wait")
         self.assertTrue(answers("customer", GATEWAYS[0]))
 
-    def expect_a_queue_to_outlast_a_flood_from(self, source, sender=MEMBERS[0], at_bridge=False):
+    def arrivals_beside_a_flood_from(self, source, sender=MEMBERS[0], at_bridge=False, apart=True, least_s=0):
         cores = os.sched_getaffinity(0)
         self.addCleanup(os.sched_setaffinity, 0, cores)
         self.lay(cap=None)
@@ -205,29 +206,47 @@ class Guests(RouterTest):
         eventually(lambda: answers("customer", OUTSIDE[0]))
         on_router("ip link add entrance up type ifb")
         slow_down("entrance", "8kbit")
-        room = 20
-        on_router(f"tc qdisc add dev entrance parent 1:1 pfifo limit {room}")
-        on_router("tc class add dev entrance parent 1: classid 1:2 htb rate 8kbit",
-                  "tc qdisc add dev entrance parent 1:2 bfifo limit 1",  # It takes none of the flood.
-                  "tc filter add dev entrance parent 1: protocol ip u32 match ip dport 9 0xffff classid 1:2")
+        on_router(f"tc qdisc add dev entrance parent 1:1 pfifo limit {ROOM}")
+        if apart:
+            on_router("tc class add dev entrance parent 1: classid 1:2 htb rate 8kbit",
+                      "tc qdisc add dev entrance parent 1:2 bfifo limit 1",  # It takes none of the flood.
+                      "tc filter add dev entrance parent 1: protocol ip u32 "
+                      "match ip dport 9 0xffff classid 1:2")
         filter_all("lan0", "ingress", "mirred egress redirect dev entrance")
         self.start("unlimited")
         self.router.tidegate(f"group set acme --members {MEMBERS[0]}")
         self.router.tidegate(f"group set shop --cap unlimited --members {NEIGHBOUR} --wait")
         os.sched_setaffinity(0, {max(cores)})
         with Flow(sender, CAP / 20) as flow, socket_on("customer", source, socket.SOCK_DGRAM) as flood:
-            eventually(lambda: flow.sent > 2 * room and flow.times[-1] > flow.times[0] + 0.1)
+            eventually(lambda: flow.sent > 2 * ROOM and flow.times[-1] > flow.times[0] + 0.1)
+            end = time.monotonic() + least_s
             for _ in range(100_000):
+                flood.sendto(b"", (OUTSIDE[0], 9))
+            while time.monotonic() < end:
                 flood.sendto(b"", (OUTSIDE[0], 9))
             speed_up("entrance")
             later = flow.sent + 5
             eventually(lambda: flow.numbers[-1] > later, 10)
         if sender != GUEST:
             self.expect_bill("egress", flow)
-        self.assertEqual(flow.numbers[:room], list(range(room)))
+        return flow.numbers
+
+    def expect_a_queue_to_outlast_a_flood_from(self, *sources, **scene):
+        self.assertEqual(self.arrivals_beside_a_flood_from(*sources, **scene)[:ROOM], list(range(ROOM)))
+
+    def expect_known_loss_beside_a_flood(self, **scene):
+        """The bill must be exact all the same, and the flow must go on."""
+        if lost := set(range(ROOM)) - set(self.arrivals_beside_a_flood_from(NEIGHBOUR, **scene)):
+            print(f"Known issue of a flooded shaper shows: {len(lost)} of its {ROOM} packets were lost")
 
     def test_packets_outlast_a_queue_before_their_exit_that_drops_anothers_flood(self):
         self.expect_a_queue_to_outlast_a_flood_from(NEIGHBOUR)
+
+    def test_known_issue_they_outlast_it_in_the_same_full_queue(self):
+        self.expect_known_loss_beside_a_flood(apart=False)
+
+    def test_known_issue_they_outlast_it_if_it_goes_on_for_seconds(self):
+        self.expect_known_loss_beside_a_flood(least_s=6)
 
     def test_they_outlast_their_own_flows_flood_too(self):
         self.expect_a_queue_to_outlast_a_flood_from(MEMBERS[0])

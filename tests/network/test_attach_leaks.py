@@ -284,9 +284,10 @@ class Leaks(RouterTest):
         with Flow(MEMBERS[0], CAP, inwards=True) as download:
             eventually(lambda: download.times, 10)  # If not, the known issue has gone.
         self.router.start_server()
-        with Flow(MEMBERS[0], 2 * CAP) as flow:
-            time.sleep(2)
-        self.expect_full_cap(flow)
+        for inwards in False, True:
+            with Flow(MEMBERS[0], 2 * CAP, inwards) as flow:
+                time.sleep(2)
+            self.expect_full_cap(flow)
 
     def test_polices_ip_inside_mpls_and_pppoe(self):
         self.lay()
@@ -432,6 +433,7 @@ class Leaks(RouterTest):
             self.expect_only_the_routers_own_traffic()
             masquerade()
             self.expect_only_the_routers_own_traffic()
+        self.expect_cap_once_the_daemon_has_resumed(inwards=False)
 
     def test_known_issue_caps_what_a_program_in_front_accepts_while_no_daemon_runs(self):
         self.lay()
@@ -439,8 +441,11 @@ class Leaks(RouterTest):
             put_in_front("egress")
             with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow:
                 eventually(lambda: fullest_second(flow) > STRICT * CAP, 10)  # If not, it has been mended.
+        self.expect_cap_once_the_daemon_has_resumed(inwards=True)
+
+    def expect_cap_once_the_daemon_has_resumed(self, inwards):
         eventually(self.router.is_leased)
-        with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow:
+        with Flow(MEMBERS[0], 2 * CAP, inwards) as flow:
             time.sleep(2.5)
         self.expect_full_cap(flow, since=flow.times[0] + 0.5)
 
@@ -452,13 +457,13 @@ class Leaks(RouterTest):
             run(f"ip address add {inner}/24 dev tunnel0", host)
         run(f"ip route add {OUTSIDE[0]} via 192.0.2.1", "customer")
 
-    def expect_cap_on_a_tunnel_that_ends_on_the_router(self):
+    def expect_cap_on_a_tunnel_that_ends_on_the_router(self, *earlier_flows):
         self.lay_tunnel()
         with Flow("192.0.2.2", 2 * CAP) as flow:
             eventually(lambda: flow.times)  # The daemon must first see the device.
             time.sleep(1.5)
         self.expect_full_cap(flow)
-        self.expect_bill("egress", flow)
+        self.expect_bill("egress", flow, *earlier_flows)
 
     def test_caps_what_comes_out_of_a_tunnel(self):
         self.lay()
@@ -476,8 +481,10 @@ class Leaks(RouterTest):
                        "b702000001000000 6321200000000000 b7000000ffffffff 9500000000000000")
         run("tc qdisc add dev lan0 clsact", "router")
         run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
-        time.sleep(1)  # For the daemon to see those.
-        self.expect_cap_on_a_tunnel_that_ends_on_the_router()
+        with Flow(MEMBERS[0], 2 * CAP) as plain:
+            time.sleep(2)
+        self.expect_full_cap(plain)
+        self.expect_cap_on_a_tunnel_that_ends_on_the_router(plain)
 
 
 if __name__ == "__main__":

@@ -110,7 +110,7 @@ class BetweenMembers(RouterTest):
         self.expect_full_cap(sound)
         self.assertEqual(refused.times, [])
 
-    def redirect_past_the_exit(self, code=""):
+    def redirect_past_the_exit(self, code="", wait_s=1):
         self.lay_members("20Mbps", "10Gbps")
         eventually(lambda: all(answers("customer", address) for address in OUTSIDE))
         lan, wan = (json.loads(run(f"ip -json link show {name}", "router"))[0] for name in ("lan0", "wan0"))
@@ -119,10 +119,10 @@ class BetweenMembers(RouterTest):
         attach_program("lan0", "ingress",  # return bpf_redirect_peer(wan0, 0)
                        f"{code} b7010000{wan['ifindex']:02x}000000 b702000000000000 850000009b000000 "
                        "9500000000000000")
-        time.sleep(1)  # For the daemon to see that program.
+        time.sleep(wait_s)  # For the daemon to see that program.
 
     def test_caps_what_another_program_takes_past_the_exit(self):
-        self.redirect_past_the_exit()
+        self.redirect_past_the_exit(wait_s=0)
         with Flow(MEMBERS[0], 2 * CAP) as flow:
             eventually(lambda: len(flow.times) > 4000)
         self.expect_full_cap(flow)
@@ -153,6 +153,28 @@ class BetweenMembers(RouterTest):
         self.redirect_past_the_exit()
         self.router.tidegate("group set acme --members 100.64.0.0/24 --wait")
         self.assertTrue(0 < self.fullest_second_of_many_addresses(*4 * [range(BATCH)]) <= STRICT * CAP)
+
+    @staticmethod
+    def fullest_second_of_ipv6_bursts(count=100):
+        flow = Flow(MEMBERS[1], CAP)
+        for last in range(0x100, 0x100 + count):
+            with socket_on("customer", f"2001:db8:1::{last:x}", socket.SOCK_DGRAM) as sender:
+                for _ in range(2 * BATCH):
+                    sender.sendto(bytes(8) + flow.padding, flow.target)
+        flow.running = False
+        with flow:
+            pass
+        return fullest_second(flow)
+
+    def test_caps_them_in_ipv6_bursts_with_no_pause(self):
+        self.redirect_past_the_exit()
+        self.assertTrue(0 < self.fullest_second_of_ipv6_bursts() <= STRICT * CAP)
+
+    def test_known_issue_caps_such_bursts_before_the_daemon_has_seen_that_program(self):
+        self.redirect_past_the_exit(wait_s=0)
+        count = 100
+        fullest = self.fullest_second_of_ipv6_bursts(count)
+        self.expect_known_excess(fullest, STRICT + count * BATCH * 8 * 1500 / CAP)
 
     def test_known_issue_nor_may_those_whose_earlier_packets_have_reached_it_send_a_batch_more(self):
         self.redirect_past_the_exit(SPARES_EVERY_FOURTH)

@@ -106,12 +106,22 @@ class Tunnels(RouterTest):
         self.expect_to_fill(flow, CAP * LENGTH / (LENGTH + OVERHEAD))
         self.expect_bill("egress", flow)
 
-    def test_copies_for_several_far_ends_pay_their_source_once_and_share_no_other_fate(self):
+    def lay_tunnel_with_two_more_far_ends(self):
         destination = self.lay_tunnel_to_second_member("10Mbps", "10Gbps")
         on_router("ip link set vx0 type vxlan nolearning", "ip link set vx0 down", "ip link set vx0 up")
-        for last, cap in (3, "blocked"), (4, "10Gbps"):
+        for last in 3, 4:
             on_router(f"bridge fdb append 00:00:00:00:00:00 dev vx0 dst 198.51.100.{last}",
                       f"ip neighbour replace 198.51.100.{last} lladdr 02:00:00:00:00:0{last} dev wan0")
+        return destination
+
+    def test_copies_for_far_ends_in_no_group_pay_their_source_once(self):
+        flow = Flow(MEMBERS[0], CAP, sockets=ends(MEMBERS[0], self.lay_tunnel_with_two_more_far_ends()))
+        self.expect_to_fill(flow, CAP / 2)
+        self.expect_bill("egress", flow)
+
+    def test_copies_for_several_far_ends_pay_their_source_once_and_share_no_other_fate(self):
+        destination = self.lay_tunnel_with_two_more_far_ends()
+        for last, cap in (3, "blocked"), (4, "10Gbps"):
             self.router.tidegate(f"group set end{last} --cap {cap} --members 198.51.100.{last} --wait")
         flow = Flow(MEMBERS[0], CAP, sockets=ends(MEMBERS[0], destination))
         self.expect_to_fill(flow, CAP / 2)
