@@ -399,7 +399,7 @@ A reviewer (a model) who wrote none of them read every change since `b79c2002`, 
 
 | what it found | what was done |
 | --- | --- |
-| Eight scenes of attached routers had gained a pause, lost a check, or given way to another layout | The old scenes are played again, beside the new |
+| Eight scenes of attached routers had gained a pause, lost a check, or given way to another layout | The old scenes are played again, beside the new. Two still fail, and are expected failures again: bursts before the daemon has seen another program, and a flood in the same full queue |
 | The simulator answered an unknown allocator with any message, for ever, where a real server sends only requests, for a second | It does as the server does |
 | `ScriptedAbsence.AServerThatKnowsNoNode*` no longer played a restart | It does again |
 | A row of the known issues was deleted too early, and an expected failure of the calendar had no bound | Both are mended |
