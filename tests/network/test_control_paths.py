@@ -2,6 +2,7 @@
 
 Usage: test_control_paths.py TIDEGATE_PROGRAM [TEST]
 """
+import ctypes
 import json
 import os
 import random
@@ -70,11 +71,34 @@ class ControlPaths(OperatedRegion):
         expect_none_silent()
 
     def test_nodes_go_on_while_the_opening_of_their_key_file_hangs(self):
+        os.link(self.folder / "cluster.key", self.folder / "key")
         os.mkfifo(self.folder / "pipe", 0o600)
         (self.folder / "pipe").replace(self.folder / "cluster.key")
         time.sleep(1.5)
         self.await_traffic(SOUND)
         self.stop("a0")
+        log = self.folder / "s0.log"
+        eventually(lambda: "does not answer" in log.read_text())
+        (self.folder / "key").replace(self.folder / "cluster.key")
+        eventually(lambda: "loaded 1 cluster key" in log.read_text())
+
+    def test_a_token_is_revoked_after_the_dead_mount_of_its_file_has_been_taken_away(self):
+        secrets, libc = self.folder / "secrets", ctypes.CDLL(None)
+        secrets.mkdir()
+        self.tidegate("token add tokens leaver write")
+        (self.folder / "tokens").replace(secrets / "tokens")
+        (self.folder / "tokens").symlink_to(secrets / "tokens")
+        os.link(secrets / "tokens", self.folder / "mine")
+        fuse = self.enterContext(open("/dev/fuse", "r+b", 0)).fileno() if os.access("/dev/fuse", os.W_OK) else -1
+        if libc.mount(b"dead", bytes(secrets), b"fuse", 0, b"fd=%d,rootmode=40000,user_id=0,group_id=0" % fuse):
+            self.skipTest("this machine has no FUSE")
+        try:
+            eventually(lambda: "does not answer" in self.attempt("token list --token-file mine").stdout)
+        finally:
+            lazily = 2
+            libc.umount2(bytes(secrets), lazily)
+        self.tidegate("token remove tokens leaver")
+        self.assertNotIn("leaver", self.tidegate("token list"))
 
     def test_a_new_allocator_learns_from_the_others_where_a_server_has_moved(self):
         self.write_file(moved={"s0": "127.0.3.10"})

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "absl/status/statusor.h"
 #include "http/watched_file.h"
@@ -21,10 +22,17 @@ class KeyWatch {
   }
 
   [[nodiscard]] const std::filesystem::path& path() const { return shared_->file.path(); }
-  void look() { errands_->run(std::bind_front(&Shared::look, shared_), 0s); }
+  void look() {
+    if (errands_->leave_hung_job()) {
+      shared_ = std::make_shared<Shared>(path());
+      hangs_ = true;
+    }
+    errands_->run(std::bind_front(&Shared::look, shared_), 0s);
+  }
 
   // What a look has found, if that is news.
   [[nodiscard]] std::optional<absl::StatusOr<Keyring>> take_news() {
+    if (std::exchange(hangs_, false)) return shared_->file.hang();
     if (!shared_->has_news) return std::nullopt;
     absl::StatusOr<Keyring> keys = shared_->keys;
     shared_->has_news = false;
@@ -45,6 +53,7 @@ class KeyWatch {
   };
 
   std::shared_ptr<Shared> shared_;
+  bool hangs_ = false;
   std::unique_ptr<DiskErrands> errands_ = std::make_unique<DiskErrands>();
 };
 

@@ -9,11 +9,17 @@ namespace tidegate::http {
 std::optional<absl::Status> WatchedFile::follow(absl::FunctionRef<absl::Status()> load) {
   if (!errands_ && !status_.ok()) return follow_patiently(load);
   if (!errands_) errands_ = std::make_unique<DiskErrands>();
+  const bool hangs = errands_->leave_hung_job();
   const auto stamps = std::make_shared<Stamps>(stamps_);
-  if (!errands_->run([stamps, path = path_, companion = companion_] { *stamps = stamps_of(path, companion); },
-                     1s))
-    return std::nullopt;
-  return follow(*stamps, load);
+  if (errands_->run([stamps, path = path_, companion = companion_] { *stamps = stamps_of(path, companion); },
+                    1s))
+    return follow(*stamps, load);
+  if (!hangs || status_ == hang()) return std::nullopt;
+  return status_ = hang();
+}
+
+absl::Status WatchedFile::hang() const {
+  return absl::DeadlineExceededError("the file system of " + path_.string() + " does not answer");
 }
 
 // The stamps are taken before the reading, so that a change during it shows at the next call.

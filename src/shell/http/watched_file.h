@@ -25,8 +25,8 @@ class WatchedFile {
 
   // Calls `load` unless the file has been loaded as it is now. So a failure is tried again at every call, as
   // it may have been the machine's. Returns the outcome if it is news: not the same failure of the same file.
-  // Once it has been loaded, a file system that hangs holds up one call for a second, and counts as no
-  // change.
+  // Once it has been loaded, a file system that hangs is such a failure, and holds up a call for a second now
+  // and then.
   std::optional<absl::Status> follow(absl::FunctionRef<absl::Status()> load);
 
   // The same, for a thread that may wait for as long as that hangs.
@@ -36,6 +36,7 @@ class WatchedFile {
 
   // Why the file is not in force, if it is not.
   [[nodiscard]] const absl::Status& status() const { return status_; }
+  [[nodiscard]] absl::Status hang() const;
 
  private:
   using Stamps = std::array<std::array<std::int64_t, 4>, 2>;

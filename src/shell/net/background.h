@@ -2,9 +2,11 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <thread>
 
 #include "base/time.h"
+#include "net/fd.h"
 
 namespace tidegate {
 
@@ -24,11 +26,26 @@ class DiskErrands {
   // process could start no thread, the job runs here.
   bool run(std::function<void()> job, Duration patience);
 
+  // A job on a dead mount may never end, though its path works again. So this leaves it behind for a new
+  // thread, if one is due, and returns whether it did. Each costs a thread, so one is due when the trouble
+  // has doubled its age. The first few are also due when the mounts have changed.
+  bool leave_hung_job();
+
  private:
   struct Shared;
+  struct Trouble {
+    Instant began;
+    Instant next_try;
+    Fd mounts;
+    int jobs_left = 0;
+  };
+
+  void end_thread(Duration patience);
 
   std::shared_ptr<Shared> shared_;
   std::thread thread_;
+  Instant job_began_;
+  std::optional<Trouble> trouble_;  // Since a job was seen to run on, until one ends.
 };
 
 }  // namespace tidegate
