@@ -89,8 +89,10 @@ class ControlPaths(OperatedRegion):
         (self.folder / "tokens").replace(secrets / "tokens")
         (self.folder / "tokens").symlink_to(secrets / "tokens")
         os.link(secrets / "tokens", self.folder / "mine")
-        fuse = self.enterContext(open("/dev/fuse", "r+b", 0)).fileno() if os.access("/dev/fuse", os.W_OK) else -1
-        if libc.mount(b"dead", bytes(secrets), b"fuse", 0, b"fd=%d,rootmode=40000,user_id=0,group_id=0" % fuse):
+        has_fuse = os.access("/dev/fuse", os.W_OK)
+        fuse = self.enterContext(open("/dev/fuse", "r+b", 0)).fileno() if has_fuse else -1
+        options = b"fd=%d,rootmode=40000,user_id=0,group_id=0" % fuse
+        if libc.mount(b"dead", bytes(secrets), b"fuse", 0, options):
             self.skipTest("this machine has no FUSE")
         try:
             eventually(lambda: "does not answer" in self.attempt("token list --token-file mine").stdout)
