@@ -32,5 +32,13 @@ and the replicas count none of that server's heartbeats until its lease is prove
 **Review.** The tester of this fix (a model) made two allocators deaf. Each was fit again as soon as it had no shards, so half of the caps stayed at 0%. Such an owner now stays unfit for 15 s, and twice as long each time, up to four minutes.
 Each new try costs its shards a second. `status` names one that keeps its shards for want of a better. `SliceThreadFaults.NorDoTwoSuchOwners*` tests it.
 
-**What is left.** A server whose slice messages miss just one owner is not ready either, although another allocator could pass them on. It picks its way by heartbeats alone: `SliceThreadFaults.KnownIssue*`.
-Before this fix it stayed ready, and could get no token or slice of that owner's.
+## A server that misses just one owner
+
+That fix left it unready too, although another allocator could have passed its messages on. It picked its way by heartbeats alone. If each server missed one owner, the whole fleet withdrew.
+
+**Fix.** `session/detours`. A server whose knock or frame has had no answer for 400 ms tries the next allocator that reaches the owner. It knocks along the usual way meanwhile, and goes back once that brings an invitation.
+A way that fails again is left alone for longer each time, as it may pass only short messages. It needs no new message, and so holds at level 1.
+
+**Tests.** `SliceThreadFaults.AServerWhoseSliceMessagesMissOneOwner*`, which was an expected failure, and `SliceThreadFaults.ServersThatEachMiss*`.
+
+**Cost.** One knock for each heartbeat during a detour. A server that has nothing to tell the owner does not notice that its acknowledgements are lost, so it can still lose one lease first.

@@ -24,3 +24,9 @@ An allocator that has one forks the history at its start, and whenever the list 
 Take two histories. In one, a0 had restarted before the import, so it committed that, and refused the write. In the other it had not, and acknowledged the write. That difference lay in the memory of a0's process, and the commands in both logs are the same.
 To make the write in both would move an address to a customer who was told no. To refuse the commit in both would lose an acknowledged import. So the operator decides. `TwoReplicas.KnownIssue*` keeps this.
 An allocator forgets the names if it restarts after a later snapshot. They stay in its log of messages.
+
+**No release can keep it.** Another model tried again, and found three things:
+
+- The loss needs no new code. In the tester's steps with 0.4.0 restarted in place of the upgrade, the write was gone from all three allocators too, and nothing named it. So any crash before an allocator's turn in the upgrade loses it there.
+- No state holds both changes. The import gave an address to one group, the write gave it to another, both were acknowledged, and an address has one group. To keep the write is to roll back a part of the import.
+- The log does not say what the caller was told. An entry names the process that waited for it, but only by a random number. The allocators that still run could say whether they refused the import, yet the first to be upgraded may be the one that answered.

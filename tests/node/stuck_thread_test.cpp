@@ -5,7 +5,6 @@
 #include "node/small_region.h"
 #include "packet/header.h"
 #include "session/service.h"
-#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -84,8 +83,11 @@ class SliceThreadFaults : public SmallRegion {
     for (const Instant end = now + span; now < end; play(kStep)) {
       std::vector<Decision> decisions(packets.size());
       server.admit(now, packets, decisions);
-      server.release(now, decisions);
-      server.sent(now);
+      for (const NodeId id : servers) {
+        std::vector<Decision> earlier;
+        hosts.at(id).server->release(now, id.index == index ? decisions : earlier);
+        hosts.at(id).server->sent(now);
+      }
       if (now >= end - 1s) passed += std::ranges::count_if(decisions, passes, &Decision::verdict);
     }
     return to_seconds(passed * kAtCap);
@@ -222,11 +224,41 @@ TEST_F(SliceThreadFaults, NorDoTwoSuchOwnersPassTheShardsBetweenThem) {
   for (int tenth = 0; tenth < 80; ++tenth, play(100ms)) ASSERT_EQ(shards_of(2), 24) << tenth;
 }
 
-TEST_F(SliceThreadFaults, KnownIssueAServerWhoseSliceMessagesMissOneOwnerStaysReady) {
+TEST_F(SliceThreadFaults, AServerWhoseSliceMessagesMissOneOwnerStaysReady) {
   lose_slice_messages([this](NodeId from, NodeId to) { return from == servers[0] && to == allocators[1]; });
   stall(0, 400ms, 6s);
   EXPECT_TRUE(s(1).server->ready(now) && s(2).server->ready(now));
-  known_issue::fails("stuck-relay-closes-shards", [&] { EXPECT_TRUE(s(0).server->ready(now)); });
+  EXPECT_TRUE(s(0).server->ready(now));
+}
+
+TEST_F(SliceThreadFaults, ServersThatEachMissAnotherOwnerFillACapAndGoBackOnceThatIsMended) {
+  a(0).allocator->submit(now, batch({put("acme", "10.0.0.1", 400 * kMbps)}), [](Instant, const auto&) {});
+  bool is_mended = false;
+  int detoured = 0;
+  filter = [&](NodeId from, NodeId to, const wire::Envelope& message) {
+    if (!message.has_slice()) return true;
+    detoured += from.role == to.role ? 1 : 0;
+    return is_mended || from.index != to.index;
+  };
+  for (int server = 0; server < 3; ++server) EXPECT_GT(flood(server, 4s), 0.9) << server;
+  for (int server = 0; server < 3; ++server) EXPECT_TRUE(s(server).server->ready(now)) << server;
+  is_mended = true;
+  play(500ms);
+  EXPECT_GT(std::exchange(detoured, 0), 0);
+  for (int server = 0; server < 3; ++server) EXPECT_GT(flood(server, 2s), 0.9) << server;
+  EXPECT_EQ(detoured, 0);
+}
+
+TEST_F(SliceThreadFaults, AllocatorsThatWereAllDeafStillRelieveOneThatIsDeafAgain) {
+  a(0).allocator->submit(now, batch({put("acme", "10.0.0.1", 400 * kMbps)}), [](Instant, const auto&) {});
+  for (int round = 0; round < 3; ++round) {
+    hears_any = false;
+    stall(round, 400ms, 5s);
+    hears_any = true;
+    unheard = std::ranges::max(allocators, {}, [this](NodeId replica) { return shards_of(replica.index); });
+    EXPECT_GT(flood(round, 4s), 0.9) << round;
+    EXPECT_EQ(shards_of(unheard->index), 0) << round;
+  }
 }
 
 }  // namespace

@@ -134,14 +134,14 @@ class AllocatorNode::Parts {
     if (now < next_placement_check) return;
     next_placement_check = now + kPlacementCheckGap;
     replica.set_well_placed(lease.is_near_most_servers(now));
-    wire::SliceLoad load = slice_loads.measure(now, slices, config.region().level);
+    wire::SliceLoad load = slice_loads.measure(now, slices, lease.may_be_deaf(), config.region().level);
     slice_loads.note(now, id, load);
     lease.set_slice_load(std::move(load));
     share_reach(now);
     lease.set_slice_lag(slices.lag(now));
     if (config.region().level >= kSecondLevel) {
       const SliceService::Overdue overdue = slices.overdue();
-      lease.set_overdue(now, overdue.servers, overdue.most);
+      lease.set_overdue(now, overdue.servers, overdue.open, overdue.deaf);
     }
     for (SliceThreadId thread = 0; thread < slices.thread_count(); ++thread)
       lease.set_slice_stalls(now, thread, slices.thread(thread).stalls().total());

@@ -337,7 +337,9 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
       parts.release_raises(now);
       break;
     case wire::Envelope::kSlice:
-      if (from.role == Role::kAllocator) parts.slices.receive(now, message.slice());
+      if (from.role != Role::kAllocator) break;
+      parts.slices.note_way(now, from, message.slice());
+      parts.slices.receive(now, message.slice());
       break;
     case wire::Envelope::kFeed:
       parts.brief_feed(now);
@@ -368,6 +370,7 @@ void ServerNode::tick(Instant now) {
                        : 0s);
     parts.lease.tick(now, ready(now));
     parts.share_lease_terms(now);
+    parts.slices.review_routes(now, [&](NodeId owner) { return parts.lease.ways_to(now, owner); });
   }
   if (now >= parts.feed.next_deadline()) {
     parts.feed.tick(now);

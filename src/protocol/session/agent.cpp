@@ -25,9 +25,43 @@ void Agent::set_region(Instant now, const Region& region) {
 }
 
 void Agent::set_lease_terms(Instant now, const LeaseTerms& terms) {
+  usual_terms_ = terms;
+  follow_terms(now);
+}
+
+void Agent::follow_terms(Instant now) {
+  const LeaseTerms terms = detours_.apply(usual_terms_);
   for (ShardAgent& shard : shards_) shard.prepare_for(now, terms);
   ladder_.set_terms(now, terms);
   review(every_shard_);
+}
+
+void Agent::follow_detours(Instant now) {
+  if (detours_.apply(usual_terms_) != ladder_.terms()) follow_terms(now);
+}
+
+void Agent::review_routes(Instant now, absl::FunctionRef<std::vector<NodeId>(NodeId)> ways_to) {
+  if (now >= usual_terms_.lease_until) return;
+  for (const OwnerRoute& route : usual_terms_.owners) {
+    std::optional<ShardId> slowest;
+    for_each_shard(route.shards & every_shard_, [&](ShardId shard) {
+      if (!slowest || shards_[shard].awaited_since() < shards_[*slowest].awaited_since()) slowest = shard;
+    });
+    if (route.ballot == 0 || !slowest) continue;
+    if (detours_.review(now, route, ways_to(owner_of(route.ballot)), shards_[*slowest].awaited_since()))
+      knocker_.knock(route, *slowest);
+  }
+  follow_detours(now);
+}
+
+void Agent::note_way(Instant now, NodeId via, const wire::SliceBundle& bundle) {
+  for (const wire::SliceMessage& message : bundle.messages()) {
+    if (!message.has_invite() || message.shard() >= shards_.size()) continue;
+    const OwnerRoute usual = usual_terms_.owner(message.shard());
+    if (message.channel() != usual.ballot) continue;
+    detours_.note_invite(now, usual, via);
+    return follow_detours(now);
+  }
 }
 
 void Agent::receive(Instant now, const wire::SliceBundle& bundle) {

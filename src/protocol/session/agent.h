@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
+#include "session/detours.h"
 #include "session/shard_agent.h"
 
 namespace tidegate {
@@ -21,6 +23,10 @@ class Agent {
   void receive(Instant now, const wire::SliceBundle& bundle);
   void tick(Instant now);
 
+  // Call it about as often as heartbeats leave. `ways_to` lists the replicas that lead to an owner.
+  void review_routes(Instant now, absl::FunctionRef<std::vector<NodeId>(NodeId)> ways_to);
+  void note_way(Instant now, NodeId via, const wire::SliceBundle& bundle);  // Before receive().
+
   // Any call on the Policer may bring this forward.
   [[nodiscard]] Instant next_deadline() const;
 
@@ -38,12 +44,17 @@ class Agent {
   [[nodiscard]] const AgentStats& stats() const { return stats_; }
 
  private:
+  void follow_terms(Instant now);
+  void follow_detours(Instant now);
+
   // Brings `greeted_` and the deadlines up to date. Call it after any change to those shards.
   void review(ShardSet changed);
   [[nodiscard]] ShardSet take_stirred() const;
 
   NodeId self_;
   Policer& policer_;
+  LeaseTerms usual_terms_;  // Without the detours.
+  Detours detours_;
   LadderKeeper ladder_;
   Links links_;
   AgentStats stats_;

@@ -23,6 +23,15 @@ Duration Knocker::note_session(Instant now, ShardId shard) {
   return now - wanted_since_.at(shard);
 }
 
+wire::Knock& Knocker::knock(const OwnerRoute& route, ShardId shard) {
+  const NodeId owner = owner_of(route.ballot);
+  wire::SliceMessage& message = links_.post(owner, route.via.value_or(owner));
+  message.set_channel(route.ballot);
+  message.set_shard(shard);
+  message.mutable_knock()->set_lease(terms_.lease);
+  return *message.mutable_knock();
+}
+
 void Knocker::tick(Instant now, absl::FunctionRef<void(ShardId, wire::Knock&)> add_holdings) {
   if (now < next_deadline()) return;
   const bool retries = now >= retry_at_;
@@ -36,13 +45,9 @@ void Knocker::tick(Instant now, absl::FunctionRef<void(ShardId, wire::Knock&)> a
         if (turn-- == 0) due_[shard] = retried_[shard] = true;
       });
     }
-    const NodeId owner = owner_of(route.ballot);
     for_each_shard(due_ & wanted, [&](ShardId shard) {
-      wire::SliceMessage& message = links_.post(owner, route.via.value_or(owner));
-      message.set_channel(route.ballot);
-      message.set_shard(shard);
-      message.mutable_knock()->set_lease(terms_.lease);
-      if (route.is_lossy) add_holdings(shard, *message.mutable_knock());
+      wire::Knock& sent = knock(route, shard);
+      if (route.is_lossy) add_holdings(shard, sent);
     });
   }
   due_.reset();

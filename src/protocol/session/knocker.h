@@ -26,6 +26,12 @@ class Knocker {
   // The shard has its session. Returns how long that took.
   [[nodiscard]] Duration note_session(Instant now, ShardId shard);
 
+  [[nodiscard]] Instant wanted_since(ShardId shard) const {
+    return wanted_[shard] ? wanted_since_.at(shard) : kNever;
+  }
+
+  wire::Knock& knock(const OwnerRoute& route, ShardId shard);
+
   // `add_holdings` is called for each knock on a lossy path.
   void tick(Instant now, absl::FunctionRef<void(ShardId, wire::Knock&)> add_holdings);
   [[nodiscard]] Instant next_deadline() const {

@@ -183,7 +183,8 @@ SliceService::Overdue SliceService::overdue() const {
     if (records_[shard].ballot == 0) continue;
     const Owner::Blame blame = keepers_[shard].figures().blame.get();
     if (blame.has_server) overdue.servers.insert(blame.server);
-    overdue.most |= blame.own_paths;
+    overdue.open[shard] = keepers_[shard].figures().open_under.get() == records_[shard].ballot;
+    overdue.deaf[shard] = blame.own_paths;
   }
   return overdue;
 }

@@ -75,7 +75,8 @@ class SliceService {
   // See Owner::Blame.
   struct Overdue {
     std::set<ServerIndex> servers;
-    bool most = false;
+    ShardSet open;
+    ShardSet deaf;
   };
   [[nodiscard]] Overdue overdue() const;
 

@@ -61,6 +61,11 @@ class ShardAgent {
   // Whether the owner has acknowledged this lease's greeting.
   [[nodiscard]] bool greeted() const { return session_ && session_->greeting == 0; }
 
+  // From when the owner's answer is missing; kNever if none is.
+  [[nodiscard]] Instant awaited_since() const {
+    return session_ ? session_->stream.overdue_at() : knocker_.wanted_since(shard_.id);
+  }
+
   // Tells the owner that the server has given up everything.
   void say_farewell(Instant now);
   [[nodiscard]] bool has_said_farewell() const;

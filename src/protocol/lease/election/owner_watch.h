@@ -17,9 +17,11 @@ namespace tidegate::lease {
 // its own stalls, or zero while its configuration is behind, its threads are stuck, or it is being removed.
 using Placement = std::uint32_t;
 
+inline constexpr Placement kLeastLead = 4;
+
 // Whether `better` is worth a change of owner. The margins keep a few lost heartbeats from causing one.
 [[nodiscard]] constexpr bool outdoes(Placement better, Placement worse) {
-  return std::uint64_t{worse} * 4 < std::uint64_t{better} * 3 && better - worse >= 4;
+  return std::uint64_t{worse} * 4 < std::uint64_t{better} * 3 && better - worse >= kLeastLead;
 }
 
 // An owner's word that one other replica may take some of its shards.

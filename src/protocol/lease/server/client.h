@@ -79,6 +79,10 @@ class LeaseClient {
   // Whether every owner in the LeaseTerms has heard what this server holds.
   void set_greeted(Instant now, bool greeted);
 
+  [[nodiscard]] std::vector<NodeId> ways_to(Instant now, NodeId owner) const {
+    return renewer_.ways_to(now, owner);
+  }
+
   // Replaces the operator's last word. kTrial stays for good, whatever is set later.
   void set_override(Instant now, const Override& override);
   [[nodiscard]] Override override(Instant now) const;

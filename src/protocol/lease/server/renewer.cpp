@@ -322,6 +322,16 @@ void LeaseRenewer::choose_route(Instant now, OwnerRoute& route) const {
   }
 }
 
+std::vector<NodeId> LeaseRenewer::ways_to(Instant now, NodeId owner) const {
+  std::vector<NodeId> ways;
+  for (std::size_t seat = 0; seat < replica_states_.size(); ++seat) {
+    const ReplicaState& replica_state = replica_states_[seat];
+    if (now - replica_state.heard < kLately && replica_state.relays.owned_by(owner).any())
+      ways.push_back(quorum_.members()[seat]);
+  }
+  return ways;
+}
+
 bool LeaseRenewer::hears_majority(Instant now) const {
   return now < quorum_.latest([&](std::size_t seat) { return replica_states_[seat].heard; }) + kLately;
 }

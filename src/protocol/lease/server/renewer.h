@@ -83,6 +83,9 @@ class LeaseRenewer {
   // Until then it hears a replica that has been ahead of it ever since they met.
   [[nodiscard]] Instant behind_until() const;
 
+  // The replicas that it hears, and that reach this owner or are that owner.
+  [[nodiscard]] std::vector<NodeId> ways_to(Instant now, NodeId owner) const;
+
   // Whether or not they count its heartbeats.
   [[nodiscard]] bool hears_majority(Instant now) const;
 

@@ -14,10 +14,6 @@ namespace {
 constexpr Duration kUnreachedAfter = 1s;
 constexpr Duration kHandOverWithin = 100ms;
 
-// Without shards, a replica cannot tell whether the servers would answer it by now. Each try costs a second.
-constexpr Duration kFirstUnfit = 15s;
-constexpr Duration kLongestUnfit = 4min;
-
 // In a large and busy fleet, some server is often out of touch. That puts off the taking of an offer, but
 // does not call the offer off unless it outlasts a server's death and return.
 constexpr Duration kStillCloseFor = kLeaseLength + lease::kServerStartWait;
@@ -75,15 +71,11 @@ void LeaseService::set_version(std::uint64_t version) {
   introductions_.set_version(version);
 }
 
-void LeaseService::set_overdue(Instant now, const std::set<std::uint16_t>& servers, bool most) {
+void LeaseService::set_overdue(Instant now, const std::set<std::uint16_t>& servers, ShardSet open,
+                               ShardSet deaf) {
   if (!std::ranges::includes(overdue_, servers)) announce_soon(now);
   overdue_ = servers;
-  are_most_overdue_ = most;
-  if (!most) return;
-  const Duration since = now - std::exchange(most_overdue_at_, now);
-  if (since > unfit_after_that_)
-    unfit_after_that_ =
-        since > 2 * kLongestUnfit ? kFirstUnfit : std::min(2 * unfit_after_that_, kLongestUnfit);
+  deafness_.note(now, open, deaf);
 }
 
 void LeaseService::set_consensus(Instant now, bool current, std::optional<NodeId> leader) {
@@ -213,19 +205,20 @@ void LeaseService::settle(Instant now) {
 void LeaseService::judge_placement(Instant now) {
   has_stragglers_ = grantor_.has_stragglers(now);
   // If every replica's threads are stuck, as after one huge change, none outdoes another, and nothing moves.
-  const bool is_stuck = slice_lag_ > lease::kLeastPatience || are_most_overdue_;
+  const bool is_stuck = slice_lag_ > lease::kLeastPatience || deafness_.is_deaf();
   grantor_.promises().set_stuck(is_stuck);
-  const bool is_unfit = being_removed_ || lag_.is_behind(now, version_) || is_stuck ||
-                        now < most_overdue_at_ + unfit_after_that_;
+  const bool is_unfit = being_removed_ || lag_.is_behind(now, version_) || is_stuck;
   placement_ = is_unfit ? 0 : grantor_.sum_of_grades(now);
   // A takeover stops the pools until the slowest server has answered. Stalls from before this replica took
   // office are not worth that.
   const bool is_spared =
       !offices_.proposers().empty() && !stalls_.has_stalled_since(offices_.last_stood_at());
   if (!is_spared) placement_ = stalls_.discount(now, placement_);
+  placement_ = deafness_.discount(now, placement_, quorum_.members().size());
   lineup_.set_placement(placement_);
   if (grantor_.is_close_to_all(now)) close_at_ = now;
-  takes_offers_ = is_eligible(now) && !is_unfit && now - close_at_ < kStillCloseFor;
+  takes_offers_ =
+      is_eligible(now) && !is_unfit && !deafness_.is_last_resort(now) && now - close_at_ < kStillCloseFor;
 }
 
 // All ballots go together, or a flow that pays caps in two of them would be stopped twice in a second.

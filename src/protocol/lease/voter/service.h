@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/news.h"
+#include "lease/election/deafness.h"
 #include "lease/election/election.h"
 #include "lease/election/offices.h"
 #include "lease/election/stall_meter.h"
@@ -65,9 +66,10 @@ class LeaseService {
   }
   void note_other_work(Instant now) { stalls_.note(now); }
 
-  // Every replica is to refuse these servers' heartbeats: see Grantor::refuse(). If it is `most` servers that
-  // do not answer its shards, other replicas take those over.
-  void set_overdue(Instant now, const std::set<std::uint16_t>& servers, bool most);
+  // Every replica is to refuse these servers' heartbeats: see Grantor::refuse(). Most servers do not answer
+  // the shards in `deaf`, so other replicas take over.
+  void set_overdue(Instant now, const std::set<std::uint16_t>& servers, ShardSet open, ShardSet deaf);
+  [[nodiscard]] bool may_be_deaf() const { return deafness_.is_suspect(); }
 
   // It only passes this on to the other replicas.
   void set_digest(std::uint64_t digest) { digest_ = digest; }  // Of the configuration at that version.
@@ -150,9 +152,7 @@ class LeaseService {
   lease::StallMeter stalls_;
   Duration slice_lag_{};
   std::set<std::uint16_t> overdue_;
-  bool are_most_overdue_ = false;
-  Instant most_overdue_at_ = kLongAgo;
-  Duration unfit_after_that_{};
+  lease::Deafness deafness_;
   lease::Placement placement_ = 0;
   bool has_stragglers_ = false;
   bool takes_offers_ = false;
