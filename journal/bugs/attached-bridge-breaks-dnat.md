@@ -10,6 +10,6 @@
 
 **Test.** `Packets.test_packets_keep_their_tracked_connection_*`. Its first form passed without the fix too, as no packet had to wait.
 
-**Cost.** Those packets are routed before a full cap drops them, and their fragments are judged singly. Any [beyond what may come in unpaid](packets-past-the-exit-skip-the-cap.md) still wait at the entry.
+**Cost.** Those packets are routed before a full cap drops them, and their fragments are judged singly. [Some still waited at the entry](dnat-beside-a-direct-flow-breaks.md) at first.
 
 **What failed.** At first all of the bridge's packets waited at the exit. The tester of the fixes for routers (a model) then got 200 to 470 Mbps past a cap of 10 through a transparent proxy, half the cap through a narrow uplink, and nothing through a tunnel in `external` mode. `Guests.test_a_full_cap_at_an_attached_bridge_*` fails with that form.

@@ -10,8 +10,10 @@
 
 **Tests.** `Guests.test_caps_what_a_container_sends_*` and `test_a_blocked_member_reaches_it_*`.
 
-**Cost.** There, a flow's first datagram pays twice for its fragments beyond 6,000 bytes. It is billed once. At first all of it did, so a name server's answers got a third of the cap: `test_so_do_those_of_new_flows`.
+**Cost.** [A group's first datagram](large-datagrams-to-new-peers.md) can pay twice for its fragments beyond 6,000 bytes. It is billed once.
 
-**Open.** By reading, an ipvlan has the machine's link address, and so is still taken for it. Without a daemon, `bpf_redirect_peer()` still takes frames that are addressed to the router, as any may be for a new address: `test_known_issue_a_stopped_server_passes_nothing_*`.
+**Without a daemon,** nobody lists the machine's link addresses. A first form took each new one for a container's, and silenced the router's own new macvlan. A second guessed by whether the device had macvlans before, and the tester of the latest fixes (a model) got 893 of 893 packets from a new container past a stopped server. From Linux 6.13 a program can ask for a socket's namespace. So the programs now learn whose an address is from the first IP packet that it sends, and guess only until then: `test_a_stopped_server_passes_nothing_to_or_from_a_new_container` and `test_so_it_does_beside_an_older_macvlan`. By reading, that also tells what a container sends by an ipvlan.
 
-**What failed.** The tester of the fixes for routers (a model) found two faults in the first form. Fragments that the firewall kept for over a millisecond paid twice, so a flow may now have 68 unseen: `test_fragments_that_the_firewall_keeps_*`. And a stopped server took the router's own new macvlan for a container's: `test_the_router_answers_by_a_macvlan_*`. Without a daemon, the rule now holds only at devices that had a macvlan or another program before. There, an address on a new macvlan of the router's is still silent. Elsewhere, a container that starts meanwhile is not stopped.
+**Open.** That guess is wrong for a container that has sent nothing yet, not even IPv6's announcements (`test_known_issue_nor_to_one_that_has_sent_nothing_yet`), and always stands before Linux 6.13. Without a daemon, `bpf_redirect_peer()` still takes frames that are addressed to the router, as any may be for a new address: `test_known_issue_a_stopped_server_passes_nothing_*`.
+
+**What failed.** Fragments that the firewall kept for over a millisecond paid twice in the first form, so a flow may now have 68 unseen: `test_fragments_that_the_firewall_keeps_*`. The kernel's helper for routes could tell the machine's addresses, but only programs under the GPL may call it.

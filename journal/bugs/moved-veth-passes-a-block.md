@@ -8,6 +8,8 @@
 
 **Fix.** The daemon clears the traits of each device that has gone. A new daemon, and `detach`, clear all those of the earlier ones, for a device that moved while none ran.
 
-**Left.** Such a container's packets pass until then. An earlier daemon whose memory has another layout is left alone.
+From Linux 6.13, the program also sees that their sockets are of another namespace.
+
+**Left.** Before that, or if it only forwards them, such a container's packets pass until a daemon runs. An earlier daemon whose memory has another layout is left alone.
 
 **Test.** `Setup.test_such_a_program_leaves_the_containers_packets_alone`.

@@ -53,6 +53,11 @@ def skip_without_bpf() -> None:
         sys.exit(SKIPPED)
 
 
+def tells_namespaces() -> bool:
+    """Whether the programs can ask for a socket's network namespace."""
+    return tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 13)
+
+
 def attach_program(device: str, side: str, hex_code: str, flags: int = 0) -> None:
     """At tcx, on one of the router's devices."""
     libbpf, code = ctypes.CDLL("libbpf.so.1"), bytes.fromhex(hex_code)

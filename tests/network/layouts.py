@@ -175,6 +175,16 @@ def attached_bridge(scene):
     scene.attached, scene.peer_has_cap = ["lan0", "br0"], True
 
 
+def macvlan_on_a_bridge(scene):
+    """The bridge's own NAT takes the flow's frames away from the attached macvlan."""
+    on_router("ip address flush dev lan0", "ip link add lower up type bridge nf_call_iptables 1",
+              "ip link set lan0 master lower", "ip link add upper link lower up type macvlan",
+              f"ip address add {GATEWAYS[0]}/24 dev upper", "sysctl -w net.ipv4.conf.all.arp_ignore=1",
+              "sysctl -w net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.lower.rp_filter=0")
+    floating_address(scene)
+    scene.attached, scene.peer_has_cap = ["upper"], False
+
+
 def frames_for_others(scene):
     """The member also sends to a neighbour on its own link, and lan0 sees those frames."""
     scene.rival, scene.rival_target = ("customer", MEMBERS[0]), "100.64.0.9"

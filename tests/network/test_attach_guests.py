@@ -9,7 +9,7 @@ import time
 import unittest
 
 from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_link, masquerade, skip_without_bpf,
-                             slow_down, speed_up)
+                             slow_down, speed_up, tells_namespaces)
 from flows import CAP, LENGTH, Flow, answers, fullest_second, socket_on
 from layouts import SECOND, bridge_over, filter_all, on_router, spare_port
 from network import enter_own_namespaces, eventually, run
@@ -68,12 +68,50 @@ class Guests(RouterTest):
 
     def test_the_router_answers_by_a_macvlan_that_it_gets_while_its_server_is_stopped(self):
         self.lay()
+        self.expect_an_answer_by_a_new_macvlan()
+
+    def expect_an_answer_by_a_new_macvlan(self):
         self.stop()
         time.sleep(1.1)
         on_router("ip link add spare link lan0 up type macvlan", "sysctl -w net.ipv4.conf.all.arp_ignore=1",
                   "ip address add 100.64.5.1/24 dev spare")
         run("ip address add 100.64.5.2/24 dev eth0", "customer")
         eventually(lambda: answers("customer", "100.64.5.1"), 10)
+
+    @unittest.skipUnless(tells_namespaces(), "it takes Linux 6.13")
+    def test_so_it_does_beside_an_older_macvlan(self):
+        self.lay(cap=None)
+        on_router("ip link add older link lan0 up type macvlan")
+        self.start()
+        self.expect_an_answer_by_a_new_macvlan()
+
+    def flows_of_a_container_that_is_new_to_a_stopped_server(self, has_ipv6=True):
+        self.lay_with_guest()
+        self.start()
+        self.stop()
+        time.sleep(1.1)
+        run(f"sysctl -w net.ipv6.conf.default.disable_ipv6={int(not has_ipv6)}", "guest")
+        on_router("ip link add eth0 link lan0 netns guest type macvlan mode bridge")
+        run("ip link set eth0 up", "guest")
+        run(f"ip address add {GUEST}/24 dev eth0", "guest")
+        eventually(lambda: not has_ipv6 or int(run("cat /sys/class/net/eth0/statistics/tx_packets", "guest")))
+        ends = ("customer", MEMBERS[0]), ("guest", GUEST)
+        return flow_between(*ends), flow_between(*ends[::-1])
+
+    @unittest.skipUnless(tells_namespaces(), "it takes Linux 6.13")
+    def test_a_stopped_server_passes_nothing_to_or_from_a_new_container(self):
+        for flow in self.flows_of_a_container_that_is_new_to_a_stopped_server():
+            self.expect_stopped(flow)
+
+    def test_known_issue_nor_to_one_that_has_sent_nothing_yet(self):
+        inwards, outwards = self.flows_of_a_container_that_is_new_to_a_stopped_server(has_ipv6=False)
+        with inwards:
+            eventually(lambda: inwards.times, 10)  # If not, the known issue has gone.
+        with outwards:
+            eventually(lambda: outwards.sent > 200)
+        if tells_namespaces():
+            self.assertEqual(outwards.times, [])
+            self.expect_stopped(flow_between(("customer", MEMBERS[0]), ("guest", GUEST)))
 
     def test_fragments_that_the_firewall_keeps_for_a_while_pay_once_beside_a_macvlan(self):
         self.lay(cap=None)
@@ -89,17 +127,25 @@ class Guests(RouterTest):
 
     def test_so_do_those_of_new_flows(self):
         self.lay(cap=None)
+        self.expect_datagrams_to_new_peers_to_pay_once(packets=2)
+
+    def test_so_do_large_ones_beside_a_mirror_too(self):
+        self.lay(cap=None)
+        filter_all("lan0", "ingress", f"mirred egress mirror dev {spare_port('mon0')}")
+        self.expect_datagrams_to_new_peers_to_pay_once(packets=12)
+
+    def expect_datagrams_to_new_peers_to_pay_once(self, packets):
         on_router("ip link add spare link lan0 up type macvlan", "sysctl -w net.ipv4.conf.all.arp_ignore=1",
                   f"ip route add 198.18.0.0/16 via {OUTSIDE[0]}")
         run("ip route add local 198.18.0.0/16 dev lo", "internet")
         masquerade()
         self.start()
-        flow = flow_between(("customer", MEMBERS[0]), ("internet", "0.0.0.0"), 0.85 * CAP / 2)
+        flow = flow_between(("customer", MEMBERS[0]), ("internet", "0.0.0.0"), 0.85 * CAP / packets)
         flow.send = lambda payload: flow.sender.sendto(
-            2 * payload, (f"198.18.{flow.sent // 250}.{flow.sent % 250 + 1}", flow.target[1]))
+            packets * payload, (f"198.18.{flow.sent // 250}.{flow.sent % 250 + 1}", flow.target[1]))
         with flow:
             since = time.time() + 1
-            eventually(lambda: 2 * fullest_second(flow, since=since) > 0.8 * CAP, 15)
+            eventually(lambda: packets * fullest_second(flow, since=since) > 0.8 * CAP, 15)
 
     def test_a_full_cap_at_an_attached_bridge_passes_whole_datagrams_to_a_narrow_uplink(self):
         self.lay(cap=None)

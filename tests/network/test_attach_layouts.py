@@ -38,6 +38,7 @@ TABLE = [
     Row((wiring.tunnel_to_member, wiring.routing_bridge, wiring.container_with_a_like_index)),
     Row((wiring.tunnel_by_routes,)),
     Row((wiring.attached_bridge,)),
+    Row((wiring.macvlan_on_a_bridge,)),
     Row((wiring.outgoing_ifb,)),
     Row((wiring.outgoing_redirect,)),
     Row((wiring.download, wiring.outgoing_ifb), at_clsact=True),

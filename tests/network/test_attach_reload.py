@@ -8,6 +8,7 @@ import contextlib
 import json
 import os
 import pathlib
+import re
 import select
 import shutil
 import signal
@@ -73,6 +74,15 @@ class Reload(RouterTest):
             self.assertNotEqual(code, 0)
             self.assertIsNone(self.router.nodes["s0"].poll())
             self.assertEqual(set(PINS.iterdir()), pinned)
+
+    def test_the_old_process_on_a_device_is_no_proof_that_the_new_one_can_attach_there(self):
+        self.lay("10Gbps", {"LD_PRELOAD": no_tcx})
+        self.addCleanup(self.stop_reloaded_server)
+        run("ip link add old up type ifb", "router")  # The old process leaves this kind alone.
+        run("tc qdisc add dev old ingress", "router")
+        number = re.search(r" id (\d+)", run("tc filter show dev wan0 egress", "router"))[1]
+        run(f"tc filter add dev old ingress prio 1 bpf da pinned {PINS}/program-{number}", "router")
+        self.expect_refusal("old: replace its `ingress` qdisc", ["lan0", "old"])
 
     def test_each_mistake_is_found_while_the_old_process_forwards(self):
         self.lay("10Gbps", {"LD_PRELOAD": no_tcx})

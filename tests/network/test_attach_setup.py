@@ -13,7 +13,7 @@ import time
 import unittest
 
 from attached_router import (BPF_TCX, GATEWAYS, MEMBERS, OUTSIDE, PACKAGING, PINS, lay_lan, lay_link,
-                             mount_pins, put_in_front, skip_without_bpf, unit_setting,
+                             mount_pins, put_in_front, skip_without_bpf, tells_namespaces, unit_setting,
                              with_units_capabilities)
 from flows import CAP, Flow, answers, socket_on
 from layouts import on_router, spare_port, tunnel
@@ -242,6 +242,7 @@ class Setup(RouterTest):
         eventually(lambda: not passes(), 5)
         self.stop()
         move(3)
+        self.assertFalse(passes() and tells_namespaces())
         self.start()
         eventually(passes, 5)
 

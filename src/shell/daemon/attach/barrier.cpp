@@ -54,8 +54,8 @@ std::string forwarding_rules(const Barrier& barrier, std::string_view stamp) {
       list_of(attached), list_of(exits), list_of(barrier.seen), fmt::join(names, ","), stamp);
 }
 
-// A new port with an attached name passes only the machine's own IP to and from its bridge. Any other new
-// port gets only that, as a bridge leaves caps and bills to the programs of its ports.
+// A new port passes only the machine's own IP to and from its bridge, which relies on the programs of its
+// ports for caps and bills.
 std::string port_chains(const Barrier& barrier) {
   if (barrier.own_addresses.empty()) return {};
   std::string ipv4 = "0.0.0.0, 224.0.0.0/24, 255.255.255.255";
@@ -68,7 +68,7 @@ std::string port_chains(const Barrier& barrier) {
         end);
   };
   const auto rules = [&](const char* port, const char* end) {
-    std::string text;
+    std::string text = only_own(fmt::format("{} != {}", port, list_of(barrier.seen)), end);
     for (const auto& [name, index] : barrier.attached)
       text += only_own(fmt::format(R"({0} != {1} {0}name "{2}")", port, number_of(index), name), end);
     return text;
@@ -79,8 +79,7 @@ std::string port_chains(const Barrier& barrier) {
         elements);
   };
   return set(4, ipv4) + set(6, ipv6) + chain("from_ports", "input", rules("iif", "daddr")) +
-         chain("to_ports", "output",
-               rules("oif", "saddr") + only_own("oif != " + list_of(barrier.seen), "saddr"));
+         chain("to_ports", "output", rules("oif", "saddr"));
 }
 
 std::string contents_of(const Fd& file) {

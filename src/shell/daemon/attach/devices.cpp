@@ -64,8 +64,9 @@ bool is_tap(const Device& device) { return device.kind == "tun" && device.name.s
 
 std::vector<OwnProgram> own_programs_of(const Device& device) {
   std::vector<OwnProgram> programs;
-  std::ranges::transform(kSides, std::back_inserter(programs),
-                         [&](Hook::Side side) { return Hook{device.index, side}.own_program(); });
+  std::ranges::transform(kSides, std::back_inserter(programs), [&](Hook::Side side) {
+    return Hook{device.index, side}.own_program();
+  });
   if (device.has_xdp) programs.push_back(own_xdp_program(device.index));
   std::erase_if(programs, std::logical_not());
   return programs;
@@ -181,12 +182,8 @@ absl::Status Attachment::try_out_exits() const {
 absl::Status Attachment::keep_first(const Hook& hook, const Fd& code, const std::string& name) {
   if (hook.first_id() == id_of(code)) return absl::OkStatus();
   const bool is_incoming = hook.side == Hook::Side::kIncoming;
-  absl::Status status =
+  const absl::Status status =
       hook.attach(code, is_incoming ? program_.incoming_stand_in : program_.outgoing_stand_in);
-  if (const absl::Status side = hook.check_own_side(code); !side.ok()) {
-    hook.detach().IgnoreError();
-    status = side;
-  }
   const auto policed = wanted_.attached.find(name);
   if (status.ok() && (wanted_.exits.contains(hook.device) ||
                       (policed != wanted_.attached.end() && policed->second == hook.device))) {

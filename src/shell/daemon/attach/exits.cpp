@@ -33,6 +33,12 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
   device.far_namespace = value_of<int>(find_attribute(attributes, IFLA_LINK_NETNSID));
   int& near = device.kind == "veth" ? device.peer : device.lower;
   (device.leads_elsewhere ? device.far_device : near) = value_of<int>(find_attribute(attributes, IFLA_LINK));
+  if (device.kind == "bridge") {
+    const std::string_view settings =
+        find_attribute(find_attribute(attributes, IFLA_LINKINFO), IFLA_INFO_DATA);
+    for (const std::uint16_t family : {IFLA_BR_NF_CALL_IPTABLES, IFLA_BR_NF_CALL_IP6TABLES})
+      device.calls_firewall |= value_of<std::uint8_t>(find_attribute(settings, family)) != 0;
+  }
   if (device.type == ARPHRD_ETHER)
     device.link_address = value_of<std::uint64_t>(find_attribute(attributes, IFLA_ADDRESS));
   return device;

@@ -19,6 +19,7 @@ struct Device {
   std::uint32_t drops = 0;  // Of outgoing packets, by its driver, ever.
   bool is_up = false;
   bool has_xdp = false;
+  bool calls_firewall = false;     // As a bridge, by its own setting.
   int peer = 0;                    // The other end of a veth, if that is in this namespace.
   bool leads_elsewhere = false;    // What it sends goes on in another namespace.
   int far_namespace = 0;           // That one's number here...

@@ -26,7 +26,8 @@ constexpr std::uint32_t kAttachFirst = 1U << 3U;
 constexpr std::uint32_t kAfterNumber = 1U << 4U | 1U << 5U;
 constexpr std::size_t kMostTcxPrograms = 64;
 
-constexpr std::uint32_t kFirstHandle = 0x7467;  // "tg"
+constexpr std::uint32_t kFirstHandle = 0x7467;            // "tg"
+constexpr std::uint32_t kTrialHandle = 2 * kFirstHandle;  // A running daemon may take that one at any moment.
 constexpr std::uint32_t kFirstPriority = 1;
 constexpr std::uint32_t kAnyPriority = 0;
 
@@ -104,9 +105,9 @@ class Chain {
   }
 
   // In place of the first entry if that is tidegate's and can be replaced, and otherwise before it.
-  [[nodiscard]] absl::Status put_first(const Fd& program) {
+  [[nodiscard]] absl::Status put_first(const Fd& program, std::uint32_t first_handle = kFirstHandle) {
     const Entry* const earlier = !entries_.empty() && entries_.front().own ? &entries_.front() : nullptr;
-    TIDEGATE_TRY(has_tcx_ ? put_at_tcx(program, earlier) : put_at_clsact(program, earlier));
+    TIDEGATE_TRY(has_tcx_ ? put_at_tcx(program, earlier) : put_at_clsact(program, earlier, first_handle));
     return read();
   }
 
@@ -123,6 +124,21 @@ class Chain {
       if (entry.own) TIDEGATE_TRY(remove(entry));
     }
     return read();
+  }
+
+  // The older kind of qdisc takes filters for both sides, and puts them all on the incoming one.
+  [[nodiscard]] absl::Status check_own_side() const {
+    if (has_tcx_ || is_incoming() ||
+        (!entries_.empty() && entries_.front().id != Hook{hook_.device, Hook::Side::kIncoming}.first_id()))
+      return absl::OkStatus();
+    bool is_older = false;
+    const auto take = [&](const tcmsg& qdisc, std::string_view attributes) {
+      is_older |= qdisc.tcm_ifindex == hook_.device &&
+                  netlink::text_of(netlink::find_attribute(attributes, TCA_KIND)) == "ingress";
+    };
+    TIDEGATE_TRY(netlink::list(RTM_GETQDISC, tcmsg{.tcm_ifindex = hook_.device}, take));
+    return is_older ? absl::FailedPreconditionError("replace its `ingress` qdisc by `clsact`")
+                    : absl::OkStatus();
   }
 
  private:
@@ -164,19 +180,21 @@ class Chain {
 
   [[nodiscard]] absl::Status put_at_tcx(const Fd& program, const Entry* earlier) const {
     const bool replaces = earlier != nullptr && earlier->own.code;
-    const struct bpf_prog_attach_opts options{.sz = sizeof options,
-                                              .flags = replaces ? BPF_F_REPLACE : kAttachFirst,
-                                              .replace_prog_fd = replaces ? earlier->own.code.get() : 0};
+    const struct bpf_prog_attach_opts options {
+      .sz = sizeof options, .flags = replaces ? BPF_F_REPLACE : kAttachFirst,
+      .replace_prog_fd = replaces ? earlier->own.code.get() : 0
+    };
     if (bpf_prog_attach_opts(program.get(), hook_.device, tcx_type(), &options) != 0)
       return errno_status("cannot attach at tcx");
     return absl::OkStatus();
   }
 
-  [[nodiscard]] absl::Status put_at_clsact(const Fd& program, const Entry* earlier) const {
+  [[nodiscard]] absl::Status put_at_clsact(const Fd& program, const Entry* earlier,
+                                           std::uint32_t unused) const {
     bpf_tc_hook clsact = clsact_hook();
-    if (entries_.empty() && bpf_tc_hook_create(&clsact) != 0 && errno != EEXIST)
-      return errno_status("the kernel has neither tcx nor clsact");
-    std::uint32_t unused = kFirstHandle;
+    const int error = entries_.empty() ? bpf_tc_hook_create(&clsact) : -EEXIST;
+    if (error != 0 && error != -EEXIST) return errno_status("the kernel has neither tcx nor clsact");
+    if (error != 0) TIDEGATE_TRY(check_own_side());
     while (std::ranges::count(entries_, unused, &Entry::handle) > 0) ++unused;
     bpf_tc_opts filter = filter_with(earlier != nullptr ? earlier->handle : unused);
     filter.prog_fd = program.get();
@@ -206,25 +224,20 @@ absl::Status Hook::attach(const Fd& program, const Fd& stand_in) const {
 }
 
 absl::Status Hook::try_out() const {
-  if (own_program()) return absl::OkStatus();
   const std::array<bpf_insn, 2> go_on = {
       {{.code = BPF_ALU64 | BPF_MOV, .imm = TC_ACT_UNSPEC}, {.code = BPF_JMP | BPF_EXIT}}};
   const Fd trial(bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "trial", "", go_on.data(), go_on.size(), nullptr));
   if (!trial) return errno_status("cannot load a BPF program");
   Chain chain(*this);
   TIDEGATE_TRY(chain.read());
-  TIDEGATE_TRY(chain.put_first(trial));
-  absl::Status status = check_own_side(trial);
+  if (std::ranges::any_of(chain.entries(), [](const Entry& entry) { return static_cast<bool>(entry.own); }))
+    return chain.check_own_side();
+  TIDEGATE_TRY(chain.put_first(trial, kTrialHandle));
+  absl::Status status;
   for (const Entry& entry : chain.entries()) {
     if (entry.id == id_of(trial)) status.Update(chain.remove(entry));
   }
   return status;
-}
-
-absl::Status Hook::check_own_side(const Fd& program) const {
-  if (side == Side::kIncoming || Hook{device, Side::kIncoming}.first_id() != id_of(program))
-    return absl::OkStatus();
-  return absl::FailedPreconditionError("replace its `ingress` qdisc by `clsact`");
 }
 
 bool Hook::is_tcx() const {

@@ -37,10 +37,6 @@ struct Hook {
   // If so, no qdisc or filter can be in the way, and its programs go with the device into another namespace.
   [[nodiscard]] bool is_tcx() const;
 
-  // The older kind of queue takes filters for both sides, and puts them all on the incoming one. So this
-  // fails if the program that was just attached here is there too.
-  [[nodiscard]] absl::Status check_own_side(const Fd& program) const;
-
   int device = 0;
   Side side = Side::kIncoming;
 };

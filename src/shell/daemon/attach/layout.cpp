@@ -152,10 +152,11 @@ class Sorter {
         !is_attached(device) && device.peer == 0 && is_one_of(device, {"", "tun", "veth"});
     const bool has_guard = layout_.guards.contains(device.index) && (is_port || device.master == 0);
     std::uint32_t guard = has_guard ? layout_.guards.at(device.index) : 0;
-    if (guard == kOnlyWatched && layout_.has_diversions) guard = 0;
-    const auto is_bridge = [&](int index) { return by_index_[index].kind == "bridge"; };
-    const bool filters_first =
-        layout_.bridges_call_firewall && std::ranges::any_of(stack_from(device.index), is_bridge);
+    if (layout_.has_diversions) guard &= ~std::uint32_t{kOnlyWatched};
+    const bool filters_first = std::ranges::any_of(stack_from(device.index), [&](int index) {
+      const Device& lower = by_index_[index];
+      return lower.kind == "bridge" && (layout_.bridges_call_firewall || lower.calls_firewall);
+    });
     return (is_attached(device) ? kAttached : 0) | guard | (filters_first ? kFiltersFirst : 0) |
            (is_port ? kPort : 0) | (is_monitor ? kMonitor : 0) | (is_foreign ? kForeign : 0) |
            (device.kind == "ifb" ? kReturns : 0) | (way_of(device) == Way::kTunnel ? kWraps : 0);
@@ -233,8 +234,9 @@ std::uint32_t guard_of(const Device& device) {
     const auto added = added_addresses_of(index);
     return added.ok() && added->empty();
   };
-  if (!has_none_added(device.index) || (device.master != 0 && !has_none_added(device.master))) return 0;
-  return is_alone ? kGuarded : kOnlyWatched;
+  const bool shares_link =
+      !has_none_added(device.index) || (device.master != 0 && !has_none_added(device.master));
+  return (is_alone ? kGuarded : kOnlyWatched) | (shares_link ? kSharesLink : 0);
 }
 
 absl::Status read_layout(Layout& layout) {

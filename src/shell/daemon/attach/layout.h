@@ -49,8 +49,8 @@ struct Exit {
 // while it is up, and shows by nothing else if it is in another namespace.
 [[nodiscard]] absl::StatusOr<std::vector<std::uint64_t>> added_addresses_of(int device);
 
-// For an attached device with no other incoming program, and no link address but its own: kGuarded, or
-// kOnlyWatched if it has other filters. Otherwise 0.
+// For an attached device with no other incoming program: kGuarded, or kOnlyWatched if it has other filters,
+// and kSharesLink if that holds. Otherwise 0.
 [[nodiscard]] std::uint32_t guard_of(const Device& device);
 
 }  // namespace tidegate::attach

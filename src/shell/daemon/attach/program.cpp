@@ -4,6 +4,7 @@
 #include <bpf/libbpf.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 
 #include <cstdio>
 #include <system_error>
@@ -87,6 +88,18 @@ int print_program_warnings(libbpf_print_level level, const char* format, va_list
              : 0;
 }
 
+// See bpf/guests.h.
+std::uint64_t own_namespace() {
+  const std::array<bpf_insn, 2> ask = {
+      {{.code = BPF_JMP | BPF_CALL, .imm = BPF_FUNC_get_netns_cookie}, {.code = BPF_JMP | BPF_EXIT}}};
+  std::uint64_t number = 0;
+  socklen_t size = sizeof number;
+  if (Fd(bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "trial", "", ask.data(), ask.size(), nullptr)))
+    getsockopt(Fd(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)).get(), SOL_SOCKET, SO_NETNS_COOKIE, &number,
+               &size);
+  return number;
+}
+
 absl::Status load_code(Program& program) {
   libbpf_set_print(print_program_warnings);
   const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
@@ -96,7 +109,10 @@ absl::Status load_code(Program& program) {
   const auto use = [&](const char* name, const Fd& map) {
     return bpf_map__reuse_fd(bpf_object__find_map_by_name(object.get(), name), map.get()) == 0;
   };
-  if (!use(".bss", program.shared_map) || !use("cores", program.core_map) ||
+  const std::uint64_t own = own_namespace();
+  if (bpf_map__set_initial_value(bpf_object__find_map_by_name(object.get(), ".rodata.own"), &own,
+                                 sizeof own) != 0 ||
+      !use(".bss", program.shared_map) || !use("cores", program.core_map) ||
       !use("cap_pages", program.page_map) || !use("own_addresses", program.own_address_map) ||
       !use("routes", program.route_map) || !use("siblings", program.sibling_map) ||
       !use("roles", program.role_map) || bpf_object__load(object.get()) != 0) {

@@ -53,6 +53,16 @@ bool leads_to_own_tunnel(const Device& veth) {
          });
 }
 
+// The device itself if it is a bridge, or the bridge below a macvlan. Otherwise 0.
+int bridge_under(const Device& device, const std::vector<Device>& devices) {
+  if (device.kind == "bridge") return device.index;
+  if (device.kind != "macvlan") return 0;
+  auto lower = std::ranges::find(devices, device.lower, &Device::index);
+  while (lower != devices.end() && lower->kind == "vlan")
+    lower = std::ranges::find(devices, lower->lower, &Device::index);
+  return lower != devices.end() && lower->kind == "bridge" ? lower->index : 0;
+}
+
 }  // namespace
 
 // There may be very many filters, so they are read only after a change.
@@ -66,19 +76,21 @@ void Roles::find(const std::vector<Device>& devices, const std::vector<std::stri
   }
   std::set<int> attached_bridges;
   for (const Device& device : devices) {
-    if (device.kind == "bridge" && std::ranges::count(attached, device.name) > 0)
-      attached_bridges.insert(device.index);
+    if (std::ranges::count(attached, device.name) > 0) attached_bridges.insert(bridge_under(device, devices));
   }
   found_.clear();
   for (const Device& device : devices) {
-    found_[device.index] = {.link_address = device.link_address,
-                            .attached_bridge = attached_bridges.contains(device.master)
-                                                   ? static_cast<std::uint32_t>(device.master)
-                                                   : 0,
-                            .brings_unwrapped = leads_to_own_tunnel(device),
-                            .is_asked_for = device.type == ARPHRD_ETHER && device.kind != "ifb" &&
-                                            asked_for_.contains(device.index)};
-    if (device.link_address != 0) found_[Role::kByAddress + device.link_address] = {};
+    const int bridge = device.kind == "bridge" ? device.index : device.master;
+    const Role role = found_[device.index] = {
+        .link_address = device.link_address,
+        .attached_bridge = attached_bridges.contains(bridge) ? static_cast<std::uint32_t>(bridge) : 0,
+        .is_attached = std::ranges::count(attached, device.name) > 0,
+        .brings_unwrapped = leads_to_own_tunnel(device),
+        .is_asked_for =
+            device.type == ARPHRD_ETHER && device.kind != "ifb" && asked_for_.contains(device.index)};
+    const std::uint64_t by_address = Role::kByAddress + device.link_address;
+    if (device.link_address != 0 && (role.is_attached || !found_.contains(by_address)))
+      found_[by_address] = role;
   }
 }
 

@@ -206,6 +206,18 @@ struct Unseen {
   Published<std::uint32_t> refused_at;  // The last tick in which its destination may have dropped one.
 };
 
+// The same for a group, of its packets that are not guarded.
+struct GroupUnseen {
+  std::atomic<std::int32_t> bytes;
+  Published<std::uint32_t> seen_at;  // The last tick in which such a packet came to an exit.
+};
+
+// The port in a datagram's first fragment. See bpf/ports.h.
+struct alignas(8) FirstFragment {
+  std::uint32_t datagram = 0;  // A hash of its source and its number.
+  std::uint32_t port = 0;
+};
+
 // See take_way_down().
 struct WayDown {
   Published<std::uint32_t> hash;
@@ -275,7 +287,7 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to this file, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0021;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0022;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -319,7 +331,9 @@ struct SharedMemory {
   // cap and not by flow, a busy cap would never return to the kernel.
   alignas(64) std::array<std::atomic<std::uint64_t>, 65'536> flows_away;
   std::array<Unseen, 65'536> flows_unseen;
-  std::array<std::atomic<std::int32_t>, 65'536> groups_unseen;  // Bytes. Some groups may share one.
+  std::array<GroupUnseen, 65'536> groups_unseen;  // Some groups may share one.
+  std::array<Published<FirstFragment>, 4096> first_fragments;
+  std::array<Published<std::uint64_t>, 16'384> link_owners;  // See bpf/guests.h.
   std::array<Fork, 65'536> forks;
   std::array<WayDown, 65'536> ways_down;
   std::array<Published<Entrance>, 65'536> entrances;  // By a hash of the source.

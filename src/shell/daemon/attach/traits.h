@@ -15,13 +15,14 @@ enum Trait : std::uint16_t {
   kMonitor = 1U << 5U,      // A filter mirrors packets to it.
   kReturns = 1U << 6U,      // It hands packets back to the hook that redirected them, as an IFB device does.
   kForeign = 1U << 7U,      // What comes in at it has come from outside, and past no program.
-  kGuarded = 1U << 8U,      // It is attached, and nothing takes what comes in at it past the exits.
+  kGuarded = 1U << 8U,      // It is attached, and no filter takes what comes in at it past the exits.
   kHasSiblings = 1U << 9U,  // What it sends to those passes no device below, as between macvlans.
   kHidesSiblings = 1U << 10U,  // Their addresses are not known.
   kFiltersFirst = 1U << 11U,   // The firewall's first hook sees its packets before they come in at it.
   kAttached = 1U << 12U,
   kFirstHand = 1U << 13U,    // No packet that another device has billed goes on to it.
   kOnlyWatched = 1U << 14U,  // It would be guarded, but for filters that at most mirror its packets.
+  kSharesLink = 1U << 15U,   // It takes frames for further link addresses, which may be containers'.
 };
 
 struct alignas(8) DeviceTraits {
@@ -33,13 +34,14 @@ struct alignas(8) DeviceTraits {
 
 // What the programs need of a device only for unusual packets. See roles.h.
 struct Role {
-  // A Role is kept under its device's index, and an empty one under this plus its link address.
+  // A Role is kept under its device's index, and again under this plus its link address.
   static constexpr std::uint64_t kByAddress = std::uint64_t{1} << 48U;
 
   std::uint64_t link_address = 0;     // Its six bytes, and two of zero.
-  std::uint32_t attached_bridge = 0;  // Of which it is a port.
-  bool brings_unwrapped = false;      // It leads to a namespace that has one of this one's tunnels.
-  bool is_asked_for = false;          // Some outgoing filter matches the packets that have come in at it.
+  std::uint32_t attached_bridge = 0;  // Which it is, or is a port of. That or a macvlan on it is attached.
+  bool is_attached = false;
+  bool brings_unwrapped = false;  // It leads to a namespace that has one of this one's tunnels.
+  bool is_asked_for = false;      // Some outgoing filter matches the packets that have come in at it.
 
   bool operator==(const Role&) const = default;
 };

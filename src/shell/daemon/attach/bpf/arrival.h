@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/attach/bpf/guests.h"
 #include "daemon/attach/bpf/policing.h"
 
 // The first step at a device's outgoing hook: what is known of the packet that has come there?
@@ -26,23 +27,6 @@ enum class Standing : std::uint8_t {
   return packet.ingress_ifindex == 0 &&
          (packet.sk != nullptr || frame.header.destination.family == Family::kIpv4 ||
           !may_be_fragment(frame));
-}
-
-// Whether such a packet is another's all the same. A switch in user space hands the router other hosts'
-// frames by way of a veth. A container sends by its macvlan. A tunnel in another namespace gets no note.
-extern "C" [[gnu::noinline]] int is_sent_by_guest(__sk_buff* packet, FrameWords* words) {
-  constexpr unsigned kPacketSocket = 17;  // AF_PACKET
-  if (words == nullptr) return 0;
-  const auto& frame = reinterpret_cast<Frame&>(*words);
-  if (frame.ip_header_bytes == 0) return 0;
-  const bpf_sock* const socket = packet->sk;
-  if (is_own(frame.header.source))
-    return socket == nullptr && shared().has_tunnels_elsewhere.get() && may_be_tunnel(frame);
-  if (socket != nullptr && socket->family == kPacketSocket && has_trait(packet->ifindex, kReenters)) return 1;
-  // Without a daemon it may be from a new device of the machine's, unless this one had macvlans before.
-  if (has_daemon_gone() && (traits_of(packet->ifindex) & (kAttached | kGuarded | kOnlyWatched)) != kAttached)
-    return 0;
-  return frame.link_bytes != 0 && !is_own(*packet, LinkEnd::kSender);
 }
 
 // Whether a filter has mirrored a frame that was to or from another of the machine's devices.

@@ -29,9 +29,11 @@ struct Frame {
   bool may_be_copy = false;
   bool follows_copy = false;  // Which has gone to the daemon.
   bool is_at_entry = false;
-  bool is_changed_by_firewall = false;  // Before the entry: see ports.h.
-  bool has_waited = false;              // Inside the machine, since its last program...
-  bool is_late = false;                 // ...and no surcharge has paid for that.
+  bool is_only_watched = false;  // It would be guarded, but for filters that at most mirror it.
+  bool is_put_together = false;  // From IPv6 fragments, before the entry: see ports.h.
+  bool goes_by_group = false;    // See has_room_in_group().
+  bool has_waited = false;       // Inside the machine, since its last program...
+  bool is_late = false;          // ...and no surcharge has paid for that.
 
   [[nodiscard]] Address member(Direction direction) const {
     return direction == Direction::kEgress ? header.source : header.destination;

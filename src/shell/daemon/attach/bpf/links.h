@@ -14,6 +14,8 @@ namespace tidegate::attach {
   return role == nullptr ? Role{} : *role;
 }
 
+inline constexpr unsigned kForOtherHost = 3;  // PACKET_OTHERHOST
+
 // By their offsets in an Ethernet header.
 enum class LinkEnd : std::uint8_t { kReceiver = 0, kSender = ETH_ALEN };
 

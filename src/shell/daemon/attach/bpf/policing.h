@@ -173,15 +173,18 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
     toll = {.direction = Direction::kEgress, .leads_paid = true, .pays_both = true};
   }
   const GroupId peer = toll.is_incoming || toll.pays_both ? slot_of(frame.header.destination) : kNoGroup;
-  if (toll.is_incoming && outcome.cap != 0) {
+  if (toll.is_incoming && frame.tab.is_translated) {
+    if (frame.tab.is_guarded || frame.is_only_watched ||
+        (is_cap_blocked(outcome.cap) == 0 && has_room_in_group(words_of(frame), kBatchUnseen) != 0))
+      return kWaitsAtExit;
+  } else if (toll.is_incoming && outcome.cap != 0) {
     const FlowAway away = away_of(frame, outcome.cap);
-    const bool is_guarded = has_trait(packet.ifindex, kGuarded);
+    const bool is_guarded = frame.tab.is_guarded;
     if (outcome.is_starved && may_wait_at_exit(words_of(frame), is_guarded, kQueueUnseen) != 0)
       return away.any_at_entry() ? kDrop : kWaitsAtExit;
-    const bool needs_exit = is_member(peer) || frame.is_changed_by_firewall;
-    toll.leads_paid =
-        (away.any_leads_paid() || is_being_refused(frame) || (needs_exit && !away.any_at_entry())) &&
-        may_wait_at_exit(words_of(frame), is_guarded, kFewUnseen) != 0;
+    toll.leads_paid = (away.any_leads_paid() || is_being_refused(frame) || frame.is_put_together ||
+                       (is_member(peer) && !away.any_at_entry())) &&
+                      may_wait_at_exit(words_of(frame), is_guarded, kFewUnseen) != 0;
     if (toll.leads_paid && !away.any_at_entry()) return kWaitsAtExit;
   }
   if (toll.pays_both && is_member(peer) && is_being_refused(frame)) note_refusal(frame);

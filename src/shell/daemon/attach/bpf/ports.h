@@ -10,12 +10,43 @@ namespace tidegate::attach {
 // program where it is, and drop its notes. As a delivery time, this is long past.
 inline constexpr std::uint64_t kPortsMark = 1;
 
-// A hash of all that NAT may change there. Putting fragments together changes it too.
-[[nodiscard]] inline std::uint32_t target_of(Packet& packet, const Frame& frame) {
+// Any fragment's note may become that of the whole datagram, but only the first has the port. 0 until that
+// has come.
+extern "C" [[gnu::noinline]] unsigned port_of_fragment(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  const bool is_ipv4 = frame.header.destination.family == Family::kIpv4;
+  const std::uint32_t end = frame.ip_offset + frame.ip_header_bytes;
+  std::uint64_t fields = 0;  // The start of IPv4's header, or IPv6's fragment header.
+  std::ignore = load(*packet, is_ipv4 ? frame.ip_offset : end, fields);
+  fields = be64toh(fields);
+  const std::uint64_t hash =
+      scramble(hash_of(frame.header.source) ^ (fields & (is_ipv4 ? 0xffff'0000U : 0xffff'ffffU)));
+  const auto datagram = static_cast<std::uint32_t>(hash);
+  Published<FirstFragment>& first = wrapped_at(shared().first_fragments, hash >> 32U);
   std::uint16_t port = 0;
-  if (frame.protocol == octets::kTcp || frame.protocol == octets::kUdp)
+  if ((fields >> (is_ipv4 ? 0U : 35U) & 0x1fffU) == 0 &&
+      load(*packet, end + (is_ipv4 ? 0 : sizeof fields) + 2, port))
+    first.set({datagram, port});
+  const FirstFragment known = first.get();
+  return known.datagram == datagram ? known.port : 0;
+}
+
+// A hash of all that NAT may change there.
+[[nodiscard]] inline std::uint32_t target_of(Packet& packet, Frame& frame) {
+  std::uint16_t port = 0;
+  if (frame.protocol == kFragment) {
+    port = port_of_fragment(&packet, reinterpret_cast<FrameWords*>(&frame));
+  } else {
     std::ignore = load(packet, frame.ip_offset + frame.ip_header_bytes + 2, port);
+  }
   return hash_of(frame.header.destination) >> 48U << 16U | port;
+}
+
+[[nodiscard]] inline bool needs_ports_note(Packet& packet, std::uint32_t bridge) {
+  const Role* const receiver = find_role(Role::kByAddress + link_address(packet, LinkEnd::kReceiver));
+  if (receiver == nullptr || !has_trait(packet.ifindex, kPort) || Note::on(packet).exists()) return false;
+  return has_trait(bridge, kAttached) ? has_trait(bridge, kFiltersFirst) : receiver->is_attached;
 }
 
 inline void put_ports_note(Packet& packet, CoreMemory& core, Frame& frame) {
@@ -24,12 +55,14 @@ inline void put_ports_note(Packet& packet, CoreMemory& core, Frame& frame) {
     return;
   }
   frame.tab.path = target_of(packet, frame);
+  frame.tab.is_segment = frame.protocol == kFragment;
   std::ignore = Note::write(packet, core, frame, Passage::kAtPort).try_put_on(packet);
 }
 
 // At the bridge's entry. A packet that has been translated must not wait there: a TAP would part it from its
-// tracked connection, and NAT would take it for a new one. Nor must IPv6 that has been put together, which
-// would then be too big to forward. The verifier wants a result.
+// tracked connection, and NAT would take it for a new one. So it counts as of another flow than those that
+// do. Nor should IPv6 that has been put together, which would then be too big to forward. The verifier wants
+// a result.
 extern "C" [[gnu::noinline]] int take_ports_note(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
   auto& frame = reinterpret_cast<Frame&>(*words);
@@ -41,13 +74,21 @@ extern "C" [[gnu::noinline]] int take_ports_note(__sk_buff* packet, FrameWords* 
     return 0;
   }
   if (passage->kind != Passage::kAtPort) return 0;
-  const std::uint32_t before = passage->tab.path;
-  const bool was_ipv4_fragment =
-      frame.header.destination.family == Family::kIpv4 && static_cast<std::uint16_t>(before) == 0;
-  frame.is_changed_by_firewall = (before ^ target_of(*packet, frame)) >> (was_ipv4_fragment ? 16U : 0U) != 0;
+  frame.tab.is_translated = frame.goes_by_group = passage->tab.path != target_of(*packet, frame);
+  if (frame.tab.is_translated) frame.tab.entry_flow = ~frame.flow(Direction::kEgress);
+  frame.is_put_together = passage->tab.is_segment && frame.protocol != kFragment &&
+                          frame.header.destination.family == Family::kIpv6;
   note.set_need(Need::kNone);
   Note::remove_from(*packet);
   return 0;
+}
+
+// Whether NAT has taken a frame for an attached macvlan, and given it to the bridge below.
+[[nodiscard]] inline bool has_missed_macvlan(Packet& packet, const Role& bridge) {
+  if (link_address(packet, LinkEnd::kReceiver) != bridge.link_address) return false;
+  const Note note = Note::on(packet);
+  const Passage* const passage = note.exists() ? note.passage() : nullptr;
+  return note.bits() == kPortsMark || (passage != nullptr && passage->kind == Passage::kAtPort);
 }
 
 // For a frame with kPortsMark that goes out of a port. With a note, read_port_passage() tells.

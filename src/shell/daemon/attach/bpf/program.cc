@@ -27,17 +27,17 @@ extern "C" [[gnu::noinline]] int pass_with_note(__sk_buff* packet, FrameWords* w
   auto& frame = reinterpret_cast<Frame&>(*words);
   frame.tab.entry_flow = frame.flow(Direction::kEgress);
   // One that is to pay a second time makes up for another that has gone missing.
-  if (kind == Passage::kWaiting && std::exchange(frame.tab.payers.source, 0) == 0)
-    note_unseen(*packet, frame);
+  if (kind == Passage::kWaiting && std::exchange(frame.tab.payers.source, 0) == 0) note_unseen(frame);
   const Need need = has_lately_waited(frame) ? Need::kAfterQueue : Need::kSoon;
   const Note note = Note::write(*packet, *core, frame, static_cast<Passage::Kind>(kind), need);
   return note.put_on(*packet) ? kGoOn : kDrop;
 }
 
-// At a device that is not guarded, a fragment pays at the entry as well if too many are unseen.
-extern "C" [[gnu::noinline]] int may_trust_fragment(FrameWords* words) {
+// A fragment that is not guarded pays at the entry as well if too many are unseen.
+extern "C" [[gnu::noinline]] int may_trust_fragment(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
-  const auto& frame = reinterpret_cast<Frame&>(*words);
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  frame.goes_by_group = is_own(*packet, LinkEnd::kReceiver);
   const FlowAway away(wrapped_at(shared().flows_away, frame.flow(Direction::kEgress)).load());
   const CapId cap = cap_id(slot_of(frame.header.source), Direction::kEgress);
   return !away.any_at_entry() && is_cap_blocked(cap) == 0 &&
@@ -51,7 +51,7 @@ namespace {
 // the address up.
 int pass_to_machine(Packet& packet, Frame& frame) {
   ShortNote::put_on(packet, frame);
-  if (may_be_tunnel(frame) && !has_trait(packet.ifindex, kGuarded)) keep_prints(packet, frame);
+  if (may_be_tunnel(frame) && !frame.tab.is_guarded) keep_prints(packet, frame);
   return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
 }
 
@@ -59,14 +59,14 @@ int pass_to_machine(Packet& packet, Frame& frame) {
 bool may_be_for_machine(Packet& packet, const CoreMemory& core, const Frame& frame) {
   return is_own(frame.header.destination) || is_multicast(frame.header.destination) ||
          (has_daemon_gone(core.last_packet.get()) &&
-          (has_trait(packet.ifindex, kGuarded) || is_own(packet, LinkEnd::kReceiver)));
+          may_be_own(&packet, static_cast<unsigned>(LinkEnd::kReceiver), frame.tab.is_guarded) != 0);
 }
 
 // Whether the packet's source is to pay only as it leaves the machine. Fragments do, as the firewall may keep
 // them for long. Neighbour discovery mostly does not leave at all, or for nothing.
 bool pays_at_exit(Packet& packet, const Frame& frame) {
-  return (may_be_fragment(frame) && has_trait(packet.ifindex, kGuarded)) ||
-         is_neighbour_discovery(packet, frame) || is_likely_stray(packet, frame);
+  return (may_be_fragment(frame) && frame.tab.is_guarded) || is_neighbour_discovery(packet, frame) ||
+         is_likely_stray(packet, frame);
 }
 
 // Fragments that come in have unpaid notes, so the machine has made any whose note is paid.
@@ -83,9 +83,18 @@ void charge_fragments_ahead(Packet& packet, const CoreMemory& core, Frame& frame
 }
 
 int pass_follower(Packet& packet, CoreMemory& core, Frame& frame) {
-  if (may_wait_at_exit(words_of(frame), has_trait(packet.ifindex, kGuarded), kFewUnseen) != 0)
+  if (may_wait_at_exit(words_of(frame), frame.tab.is_guarded, kFewUnseen) != 0)
     return pass_with_note(&packet, words_of(frame), Passage::kWaiting);
   core.overflowed_packets.add(1);
+  return kDrop;
+}
+
+// A translated packet has waited at the entry, as too many were unseen. It has lost its connection, and what
+// it has paid makes room for the next.
+int forfeit(CoreMemory& core, Frame& frame, CapId cap) {
+  forgive(unseen_of_group(frame).bytes, frame.header.length);
+  core.overflowed_packets.add(1);
+  count_unsent(core, cap, frame.header.length);
   return kDrop;
 }
 
@@ -97,6 +106,7 @@ int police_incoming(Packet& packet) {
   if (const Content content = read(packet, frame); content != Content::kIp)
     return pass_unless_malformed(*core, content);
 
+  find_guard(&packet, words_of(frame));
   if (Note::on(packet).exists()) take_ports_note(&packet, words_of(frame));
 
   // A later tcx program that accepts the packet puts the second of these in the first.
@@ -106,13 +116,15 @@ int police_incoming(Packet& packet) {
   if (is_released(packet)) {
     payment.cap = release_of(packet).payers.source;
     const bool is_unpaid = release_of(packet).origin.toll.only_follows();
+    const bool is_translated = release_of(packet).origin.tab.is_translated;
     payment.action = take_back(&packet, words_of(frame));
+    if (is_translated && payment.action == kGoOn) return forfeit(*core, frame, payment.cap);
     if (is_unpaid && payment.action == kGoOn) return pass_follower(packet, *core, frame);
   } else if (may_be_for_machine(packet, *core, frame)) {
     return pass_to_machine(packet, frame);
   } else {
     if (pays_at_exit(packet, frame)) return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
-    if (may_be_fragment(frame) && may_trust_fragment(words_of(frame)) != 0)
+    if (may_be_fragment(frame) && may_trust_fragment(&packet, words_of(frame)) != 0)
       return pass_with_note(&packet, words_of(frame), Passage::kWaiting);
     charge_fragments_ahead(packet, *core, frame);
     frame.is_at_entry = true;
@@ -146,14 +158,20 @@ void restore_note(Packet& packet) {
 int watch_incoming(Packet& packet) {
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
   if (!has_trait(packet.ifindex, kForeign)) restore_note(packet);
-  const std::uint32_t bridge = has_trait(packet.ifindex, kPort) ? role_of(packet.ifindex).attached_bridge : 0;
-  if (bridge == 0 || !has_trait(bridge, kFiltersFirst) || Note::on(packet).exists() ||
-      !is_own(packet, LinkEnd::kReceiver))
+  const Role* const role = find_role(packet.ifindex);
+  if (role == nullptr || role->attached_bridge == 0 || !is_plain_ip(packet)) return kGoOn;
+  const bool is_bridge = role->attached_bridge == packet.ifindex;
+  if (!(is_bridge ? has_missed_macvlan(packet, *role) : needs_ports_note(packet, role->attached_bridge)))
     return kGoOn;
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
   Frame& frame = new_frame(*core);
-  if (is_plain_ip(packet) && read(packet, frame) == Content::kIp) put_ports_note(packet, *core, frame);
+  if (read(packet, frame) != Content::kIp) return kGoOn;
+  if (is_bridge) {
+    return is_own(frame.header.destination) ? pass_to_machine(packet, frame)
+                                            : pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
+  }
+  put_ports_note(packet, *core, frame);
   return kGoOn;
 }
 

@@ -4,7 +4,7 @@
 #include "daemon/attach/bpf/look_up.h"
 
 // A packet that comes in unpaid, to wait at its exit, never pays if something takes it past the exits. So
-// only so many bytes may be *unseen* by them: of each flow, and of a whole group at devices that are not
+// only so many bytes may be *unseen* by them: of each flow, and of a whole group's packets that are not
 // guarded.
 namespace tidegate::attach {
 
@@ -22,7 +22,7 @@ extern "C" [[gnu::noinline]] unsigned sources_group_cap(FrameWords* words) {
   return parent != 0 ? parent : cap;
 }
 
-[[nodiscard]] inline std::atomic<std::int32_t>& unseen_of_group(Frame& frame) {
+[[nodiscard]] inline GroupUnseen& unseen_of_group(Frame& frame) {
   return wrapped_at(shared().groups_unseen,
                     group_of(sources_group_cap(reinterpret_cast<FrameWords*>(&frame))));
 }
@@ -48,8 +48,24 @@ extern "C" [[gnu::noinline]] unsigned sources_group_cap(FrameWords* words) {
 
 inline void note_refusal(const Frame& frame) { unseen_of_flow(frame).refused_at.update(tick()); }
 
-// The flow may have `lasting` packets for longer than a batch takes. One that no exit has seen yet gets only
-// what fits in a strict cap's margin.
+// The group may have `most` packets, but a flow that no exit has seen yet gets only what fits in a strict
+// cap's margin. Fragments and translated packets cannot pay once at the entry, so they go by their group's
+// other flows.
+extern "C" [[gnu::noinline]] int has_room_in_group(FrameWords* words, int most) {
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  const CapId cap = sources_group_cap(words);
+  const GroupUnseen& group = wrapped_at(shared().groups_unseen, group_of(cap));
+  const bool is_known = most == kQueueUnseen || has_been_seen(frame) ||
+                        (frame.goes_by_group && static_cast<std::uint32_t>(tick()) - group.seen_at.get() <
+                                                    static_cast<unsigned>(Need::kAfterQueue));
+  const std::int64_t packet = std::max<std::uint32_t>(frame.header.length, ETH_DATA_LEN);
+  const std::int64_t all = group.bytes.load() + std::int64_t{frame.header.length};
+  return all <= (is_known ? most * packet : kFewUnseen * ETH_DATA_LEN) ||
+         all <= static_cast<std::int64_t>(least_cap(cap) / 1000);
+}
+
+// The flow may have `lasting` packets for longer than a batch takes.
 extern "C" [[gnu::noinline]] int may_wait_at_exit(FrameWords* words, int is_guarded, int lasting) {
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
@@ -60,19 +76,16 @@ extern "C" [[gnu::noinline]] int may_wait_at_exit(FrameWords* words, int is_guar
   if (bytes < kFewUnseen * packet) unseen.few_at.set(now);
   const std::int32_t most = std::max(lasting, +kBatchUnseen);
   if (bytes >= (now - unseen.few_at.get() < kBatchTime ? most : lasting) * packet) return 0;
-  if (is_guarded != 0) return 1;
-
-  const CapId cap = sources_group_cap(words);
-  const std::int64_t all =
-      wrapped_at(shared().groups_unseen, group_of(cap)).load() + std::int64_t{frame.header.length};
-  const bool is_known = lasting == kQueueUnseen || has_been_seen(frame);
-  return all <= (is_known ? most * packet : kFewUnseen * ETH_DATA_LEN) ||
-         all <= static_cast<std::int64_t>(least_cap(cap) / 1000);
+  return is_guarded != 0 || has_room_in_group(words, most) != 0;
 }
 
-inline void note_unseen(const Packet& packet, Frame& frame) {
+inline void note_unseen(Frame& frame) {
   unseen_of_flow(frame).bytes += frame.header.length;
-  if (!has_trait(packet.ifindex, kGuarded)) unseen_of_group(frame) += frame.header.length;
+  if (!frame.tab.is_guarded) unseen_of_group(frame).bytes += frame.header.length;
+}
+
+inline void forgive(std::atomic<std::int32_t>& unseen, std::int32_t bytes, bool all = false) {
+  if (unseen.load() != 0 && (all || unseen.fetch_sub(bytes) < bytes)) unseen.store(0);
 }
 
 // For a packet that has come straight from that attached device to an outgoing hook. Those that are missing
@@ -84,13 +97,14 @@ extern "C" [[gnu::noinline]] int note_seen(FrameWords* words, unsigned device, i
   Unseen& unseen = unseen_of_flow(frame);
   unseen.source.update(hash_of(frame.header.source));
   if (frame.has_waited) unseen.late_at.update(tick());
-  const bool is_guarded = has_trait(device, kGuarded);
-  const std::int32_t seen = (was_unseen != 0 ? frame.header.length : 0) + frame.header.length / 256;
-  const auto forgive = [&](std::atomic<std::int32_t>& bytes) {
-    if (bytes.load() != 0 && (is_guarded || frame.has_waited || bytes.fetch_sub(seen) < seen)) bytes.store(0);
-  };
-  forgive(unseen.bytes);
-  if (!is_guarded) forgive(unseen_of_group(frame));
+  const bool is_guarded = frame.tab.is_guarded;
+  const std::int32_t own = was_unseen != 0 ? frame.header.length : 0;
+  const std::int32_t part = frame.header.length / 256;
+  forgive(unseen.bytes, own + part, is_guarded || frame.has_waited);
+  if (is_guarded && !has_trait(device, kSharesLink)) return 0;
+  GroupUnseen& group = unseen_of_group(frame);
+  if (!is_guarded && own != 0) group.seen_at.update(tick());
+  forgive(group.bytes, is_guarded ? part : own + part, !is_guarded && frame.has_waited);
   return 0;
 }
 
