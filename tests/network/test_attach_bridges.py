@@ -2,14 +2,15 @@
 
 Usage: test_attach_bridges.py TIDEGATE_PROGRAM [TEST]
 """
+import re
 import select
 import socket
 import sys
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, skip_without_bpf
-from flows import CAP, STRICT, Flow, fullest_second, socket_on
-from layouts import bridge_over, on_router
+from flows import CAP, LENGTH, STRICT, Flow, fullest_second, socket_on
+from layouts import bridge_over, filter_all, on_router, spare_port
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
@@ -67,6 +68,20 @@ class Translated(RouterTest):
     def test_so_does_one_beside_another_program_and_such_packets(self):
         attach_program("br0", "ingress", "b7000000ffffffff 9500000000000000")  # return TCX_NEXT
         self.expect_a_session_beside_a_direct_flow(size=1300, refused=200)
+
+    def test_packets_that_have_waited_come_by_their_port_again_and_skip_its_filters(self):
+        """iptables' `physdev` needs that. Here the bridge's own firewall counts them."""
+        filter_all("lan0", "ingress", f"mirred egress mirror dev {spare_port('mon0')}")
+        run(["nft", "table bridge count { chain in { type filter hook input priority 0; "
+             f"iif lan0 ip length {LENGTH} counter; }}; }}"], "router")
+        self.start()
+        with Flow(MEMBERS[0], 1.2 * CAP) as flow:
+            eventually(lambda: len(flow.times) > 4000, 20)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+        by_port = int(re.search(r"packets (\d+)", run("nft list table bridge count", "router"))[1])
+        self.assertGreater(by_port, flow.sent + len(flow.times) / 2)
+        self.assertLess(int(run("cat /sys/class/net/mon0/statistics/tx_packets", "router")), flow.sent + 100)
 
 
 if __name__ == "__main__":

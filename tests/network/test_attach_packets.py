@@ -137,6 +137,35 @@ class Packets(RouterTest):
         eventually(lambda: is_answered(MEMBERS[0], "203.0.113.8"), 10)
         eventually(lambda: is_answered(MEMBERS[1], OUTSIDE[1]), 10)
 
+    def test_a_connection_keeps_its_uplink_when_its_packets_begin_to_wait(self):
+        """A connected socket gives its packets a hash, as a network card would."""
+        self.lay(cap=None)
+        far = "203.0.113.1"
+        lay_link("wan1", "internet", ("192.0.2.1",), ("192.0.2.2",), "eth1")
+        on_router("sysctl -w net.ipv4.fib_multipath_hash_policy=1",
+                  f"ip route add {far} nexthop via {OUTSIDE[0]} nexthop via 192.0.2.2")
+        run(f"ip address add {far} dev lo", "internet")
+        masquerade()
+        self.start()
+        receiver = self.enterContext(socket_on("internet", far, socket.SOCK_DGRAM))
+        senders = [self.enterContext(socket_on("customer", MEMBERS[0], socket.SOCK_DGRAM)) for _ in range(30)]
+        for sender in senders:
+            sender.connect(receiver.getsockname())
+        ways = []
+
+        def have_come(count):
+            for number, sender in enumerate(senders):
+                sender.send(bytes([number]))
+            while select.select([receiver], [], [], 0)[0]:
+                number, (uplink, _) = receiver.recvfrom(1)
+                ways.append((number, uplink))
+            return len(ways) > count
+        eventually(lambda: have_come(600))
+        with Flow(MEMBERS[0], 1.2 * CAP):
+            eventually(lambda: have_come(1200))
+        self.assertEqual(len({uplink for _, uplink in ways}), 2)
+        self.assertEqual(len(set(ways)), len(senders))
+
     def test_a_download_is_not_exempt_for_the_address_that_nat_gives_it(self):
         self.lay()
         masquerade()

@@ -64,9 +64,8 @@ bool is_tap(const Device& device) { return device.kind == "tun" && device.name.s
 
 std::vector<OwnProgram> own_programs_of(const Device& device) {
   std::vector<OwnProgram> programs;
-  std::ranges::transform(kSides, std::back_inserter(programs), [&](Hook::Side side) {
-    return Hook{device.index, side}.own_program();
-  });
+  std::ranges::transform(kSides, std::back_inserter(programs),
+                         [&](Hook::Side side) { return Hook{device.index, side}.own_program(); });
   if (device.has_xdp) programs.push_back(own_xdp_program(device.index));
   std::erase_if(programs, std::logical_not());
   return programs;

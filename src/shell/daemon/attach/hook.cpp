@@ -180,10 +180,9 @@ class Chain {
 
   [[nodiscard]] absl::Status put_at_tcx(const Fd& program, const Entry* earlier) const {
     const bool replaces = earlier != nullptr && earlier->own.code;
-    const struct bpf_prog_attach_opts options {
-      .sz = sizeof options, .flags = replaces ? BPF_F_REPLACE : kAttachFirst,
-      .replace_prog_fd = replaces ? earlier->own.code.get() : 0
-    };
+    const struct bpf_prog_attach_opts options{.sz = sizeof options,
+                                              .flags = replaces ? BPF_F_REPLACE : kAttachFirst,
+                                              .replace_prog_fd = replaces ? earlier->own.code.get() : 0};
     if (bpf_prog_attach_opts(program.get(), hook_.device, tcx_type(), &options) != 0)
       return errno_status("cannot attach at tcx");
     return absl::OkStatus();

@@ -117,11 +117,14 @@ struct Origin {
   std::uint32_t incoming_device;  // At which it is to come in again. With 0, it goes straight to `device`.
   std::uint32_t mark;
   std::uint32_t priority;
+  std::uint32_t hash;  // By which Linux picks one of several routes, links or queues. 0 is none.
   std::uint32_t tick;  // Of the kernel's timer.
   Toll toll;
   Tab tab;
   std::array<std::uint32_t, 11> tunnel_key;  // See bpf/tunnel_key.h.
   std::uint8_t tunnel_version;               // Of IP. 0 if its route has no such key.
+  std::uint16_t
+      port_vlan;  // The tag that it had at `incoming_device`, if a bridge has taken that off. 0 is none.
 };
 
 }  // namespace tidegate::attach

@@ -21,8 +21,8 @@ namespace tidegate::attach {
   return call<BPF_FUNC_skb_set_tstamp>(&packet, time, unsigned{BPF_SKB_TSTAMP_DELIVERY_MONO}) == 0;
 }
 
-[[nodiscard]] inline bool push_tag(Packet& packet) {
-  return call<BPF_FUNC_skb_vlan_push>(&packet, unsigned{htobe16(ETH_P_8021Q)}, 0U) == 0;
+[[nodiscard]] inline bool push_tag(Packet& packet, unsigned tag = 0) {
+  return call<BPF_FUNC_skb_vlan_push>(&packet, unsigned{htobe16(ETH_P_8021Q)}, tag) == 0;
 }
 
 [[nodiscard]] inline bool pop_tag(Packet& packet) { return call<BPF_FUNC_skb_vlan_pop>(&packet) == 0; }

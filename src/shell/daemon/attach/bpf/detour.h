@@ -78,6 +78,18 @@ extern "C" [[gnu::noinline]] unsigned long least_cap(unsigned cap) {
          call<BPF_FUNC_skb_store_bytes>(&packet, 2 * ETH_ALEN, &type, sizeof type, 0UL) == 0;
 }
 
+// Linux goes by a card's hash only if that covers the ports, and otherwise makes its own when it is asked.
+[[nodiscard]] inline std::uint32_t lasting_hash(Packet& packet) {
+  const std::uint32_t hash = packet.hash;
+  return hash != 0 && call<BPF_FUNC_get_hash_recalc, std::uint32_t>(&packet) == hash ? hash : 0;
+}
+
+// Any hash that a program sets counts as one of the ports. Linux's own may not be.
+inline void restore_hash(Packet& packet, std::uint32_t hash) {
+  if (hash != 0 && call<BPF_FUNC_get_hash_recalc, std::uint32_t>(&packet) != hash)
+    call<BPF_FUNC_set_hash>(&packet, hash);
+}
+
 // Returns kDrop if there is no room.
 [[nodiscard]] inline int hand_over(Packet& packet, const Frame& frame, Toll toll, CapId cap, bool may_draw,
                                    bool must_cut) {
@@ -86,10 +98,11 @@ extern "C" [[gnu::noinline]] unsigned long least_cap(unsigned cap) {
   const FlowHash flow = frame.flow(toll.direction);
   Detour& detour = wrapped_at(shared().detours, flow * shared().tap_threads >> 16U);
   const std::uint32_t index = detour.next_handover.fetch_add(1) % kHandovers;
+  const std::uint32_t hash = lasting_hash(packet);
   if (frame.ip_offset == 0 && !add_ethernet_header(packet)) return kDrop;
   const std::uint8_t link_bytes =
       std::max<std::uint32_t>(frame.ip_offset, ETH_HLEN) + (packet.vlan_present != 0 ? 4 : 0);
-  if (call<BPF_FUNC_skb_vlan_push>(&packet, unsigned{htobe16(ETH_P_8021Q)}, index) != 0) return kDrop;
+  if (!push_tag(packet, index)) return kDrop;
 
   Handover& handover = wrapped_at(detour.handovers, index);
   if (std::uint32_t free = Handover::kFree; !handover.state.compare_exchange_strong(free, Handover::kFilling))
@@ -103,6 +116,9 @@ extern "C" [[gnu::noinline]] unsigned long least_cap(unsigned cap) {
   held.origin.incoming_device = toll.is_incoming                               ? packet.ifindex
                                 : role_of(packet.ingress_ifindex).is_asked_for ? packet.ingress_ifindex
                                                                                : 0;
+  if (frame.port != 0 && !frame.tab.is_translated) held.origin.incoming_device = frame.port;
+  held.origin.port_vlan = frame.port_vlan;
+  held.origin.hash = hash;
   held.origin.mark = packet.mark;
   held.origin.priority = packet.priority;
   held.origin.tick = tick();
@@ -136,6 +152,9 @@ extern "C" [[gnu::noinline]] unsigned long least_cap(unsigned cap) {
     return kDrop;
   release.note = Note::for_release(index).bits();
   if (!Note(release.note).put_on(packet)) return kDrop;
+  if (const unsigned tag = release.origin.port_vlan; tag != 0 && !push_tag(packet, tag)) return kDrop;
+  restore_hash(packet, release.origin.hash);
+  packet.mark = release.origin.mark;  // A bridge's firewall comes before take_back().
   const std::uint32_t incoming = release.origin.incoming_device;
   return call<BPF_FUNC_redirect>(incoming != 0 ? incoming : release.origin.device,
                                  incoming != 0 ? BPF_F_INGRESS : 0UL);

@@ -10,12 +10,24 @@
 // same.
 extern "C" {
 alignas(64) char shared_bytes[sizeof(tidegate::attach::SharedMemory)];
-[[gnu::section(".maps")]] struct CoreMap { int (*type)[BPF_MAP_TYPE_ARRAY]; } cores;
-[[gnu::section(".maps")]] struct PageMap { int (*type)[BPF_MAP_TYPE_ARRAY_OF_MAPS]; } cap_pages;
-[[gnu::section(".maps")]] struct OwnMap { int (*type)[BPF_MAP_TYPE_LPM_TRIE]; } own_addresses;
-[[gnu::section(".maps")]] struct RouteMap { int (*type)[BPF_MAP_TYPE_LPM_TRIE]; } routes;
-[[gnu::section(".maps")]] struct SiblingMap { int (*type)[BPF_MAP_TYPE_HASH]; } siblings;
-[[gnu::section(".maps")]] struct RoleMap { int (*type)[BPF_MAP_TYPE_HASH]; } roles;
+[[gnu::section(".maps")]] struct CoreMap {
+  int (*type)[BPF_MAP_TYPE_ARRAY];
+} cores;
+[[gnu::section(".maps")]] struct PageMap {
+  int (*type)[BPF_MAP_TYPE_ARRAY_OF_MAPS];
+} cap_pages;
+[[gnu::section(".maps")]] struct OwnMap {
+  int (*type)[BPF_MAP_TYPE_LPM_TRIE];
+} own_addresses;
+[[gnu::section(".maps")]] struct RouteMap {
+  int (*type)[BPF_MAP_TYPE_LPM_TRIE];
+} routes;
+[[gnu::section(".maps")]] struct SiblingMap {
+  int (*type)[BPF_MAP_TYPE_HASH];
+} siblings;
+[[gnu::section(".maps")]] struct RoleMap {
+  int (*type)[BPF_MAP_TYPE_HASH];
+} roles;
 }
 
 namespace tidegate::attach {
@@ -24,6 +36,7 @@ using Packet = __sk_buff;
 
 // What a program returns. They mean the same to tcx and to clsact.
 inline constexpr int kGoOn = -1;  // To the next program, and then into the kernel's own path.
+inline constexpr int kSkipFilters = 0;
 inline constexpr int kDrop = 2;
 
 template <bpf_func_id kHelper, typename Result = long, typename... Arguments>

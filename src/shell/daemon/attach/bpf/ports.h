@@ -3,7 +3,8 @@
 #include "daemon/attach/bpf/notes.h"
 
 // With br_netfilter, the firewall's first hook runs between a port and its attached bridge. So the port gives
-// the router's frames a note, which shows what that has done to them.
+// the router's frames a note, which shows what that has done to them. One that has waited at the entry comes
+// in at its port again, as the firewall may ask for that.
 namespace tidegate::attach {
 
 // Stands for the note once the daemon has gone. An older release may follow it, which would leave the port's
@@ -49,6 +50,7 @@ extern "C" [[gnu::noinline]] unsigned port_of_fragment(__sk_buff* packet, FrameW
   return has_trait(bridge, kAttached) ? has_trait(bridge, kFiltersFirst) : receiver->is_attached;
 }
 
+// No cap has been paid yet, so the note's Tab has room for what the frame is like at the port.
 inline void put_ports_note(Packet& packet, CoreMemory& core, Frame& frame) {
   if (shared().has_closed_bills.get() || has_daemon_gone()) {
     std::ignore = try_set_delivery_time(packet, kPortsMark);
@@ -56,6 +58,7 @@ inline void put_ports_note(Packet& packet, CoreMemory& core, Frame& frame) {
   }
   frame.tab.path = target_of(packet, frame);
   frame.tab.is_segment = frame.protocol == kFragment;
+  frame.tab.tunnel = packet.vlan_present != 0 ? packet.vlan_tci : 0;
   std::ignore = Note::write(packet, core, frame, Passage::kAtPort).try_put_on(packet);
 }
 
@@ -78,6 +81,8 @@ extern "C" [[gnu::noinline]] int take_ports_note(__sk_buff* packet, FrameWords* 
   if (frame.tab.is_translated) frame.tab.entry_flow = ~frame.flow(Direction::kEgress);
   frame.is_put_together = passage->tab.is_segment && frame.protocol != kFragment &&
                           frame.header.destination.family == Family::kIpv6;
+  frame.port = passage->device;
+  frame.port_vlan = packet->vlan_present == 0 ? passage->tab.tunnel : 0;
   note.set_need(Need::kNone);
   Note::remove_from(*packet);
   return 0;

@@ -157,6 +157,7 @@ void restore_note(Packet& packet) {
 // The incoming program of a device that is not attached, but unwraps packets or has a Role.
 int watch_incoming(Packet& packet) {
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
+  if (is_released(packet)) return release_of(packet).note == packet.tstamp ? kSkipFilters : kDrop;
   if (!has_trait(packet.ifindex, kForeign)) restore_note(packet);
   const Role* const role = find_role(packet.ifindex);
   if (role == nullptr || role->attached_bridge == 0 || !is_plain_ip(packet)) return kGoOn;
