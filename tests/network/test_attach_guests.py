@@ -217,18 +217,38 @@ class Guests(RouterTest):
         self.start()
         self.expect_bill("ingress", self.expect_capped(Flow(MEMBERS[0], 2 * CAP, inwards=True)))
 
-    def test_known_issue_nor_does_one_of_bridged_frames(self):
+    def expect_a_mirror_of_bridged_frames_to_pay_nothing(self, device, side):
         self.lay(cap=None)
         bridge_over("lan0", GATEWAYS[0])
         on_router("ip link set wan0 master br0")
         run(f"ip address add {GUEST}/24 dev eth0", "internet")
-        filter_all("lan0", "egress", f"mirred egress mirror dev {spare_port('lan1')}")
+        filter_all(device, side, f"mirred egress mirror dev {spare_port('lan1')}")
         self.router.write_region(["lan0", "lan1"])
         self.start()
         with flow_between(("internet", GUEST), ("customer", MEMBERS[0]), CAP / 4) as flow:
             eventually(lambda: len(flow.times) > 200)
-        eventually(lambda: self.billed("ingress") > LENGTH * len(flow.times), 20)  # If not, it has gone.
-        self.assertLessEqual(self.billed("ingress"), 2 * LENGTH * flow.sent)
+        self.expect_bill("ingress", flow)
+
+    def test_nor_does_one_of_bridged_frames(self):
+        self.expect_a_mirror_of_bridged_frames_to_pay_nothing("lan0", "egress")
+
+    def test_nor_does_one_of_those_that_come_in_at_a_port(self):
+        self.expect_a_mirror_of_bridged_frames_to_pay_nothing("wan0", "ingress")
+
+    def test_nor_does_one_from_above_or_below_a_macvlan(self):
+        self.lay(cap=None)
+        spare_port("lan1")
+        for device, gateway in ("lan0", GATEWAYS[0]), ("wan0", "198.51.100.1"):
+            on_router(f"ip address flush dev {device}",
+                      f"ip link add m{device} link {device} up type macvlan",
+                      f"ip address add {gateway}/24 dev m{device}")
+        on_router("sysctl -w net.ipv4.conf.all.arp_ignore=1")
+        for device, side in ("mlan0", "egress"), ("lan0", "egress"), ("wan0", "ingress"):
+            filter_all(device, side, "mirred egress mirror dev lan1")
+        self.router.write_region(["lan0", "lan1"])
+        self.start()
+        eventually(lambda: answers("router", MEMBERS[0]) and answers("router", OUTSIDE[0]))  # ARP reorders.
+        self.expect_bill("ingress", self.expect_capped(Flow(MEMBERS[0], 2 * CAP, inwards=True)))
 
     def test_the_router_answers_a_blocked_member_behind_an_unnumbered_veth(self):
         self.lay(cap=None)

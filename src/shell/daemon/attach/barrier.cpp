@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <net/if.h>
 #include <spawn.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 
 #include "absl/strings/match.h"
 #include "base/status.h"
+#include "daemon/attach/traits.h"
 #include "net/fd.h"
 #include "net/secrets.h"
 
@@ -82,6 +84,19 @@ std::string port_chains(const Barrier& barrier) {
          chain("to_ports", "output", rules("oif", "saddr"));
 }
 
+// The firewall sends a copy as if it were the machine's own packet, but of no socket.
+std::string copy_chain(const Barrier& barrier) {
+  if (barrier.collectors.empty()) return {};
+  std::string rules = "meta skuid >= 0 accept; ";
+  for (const Address& collector : barrier.collectors) {
+    rules += fmt::format(
+        "meta nfproto {0} rt {1} nexthop {2} {1} daddr != {2} meta priority set \"{3:x}:0\"; ",
+        collector.family == Family::kIpv4 ? "ipv4" : "ipv6", collector.family == Family::kIpv4 ? "ip" : "ip6",
+        to_string(collector), kCopysPriority >> 16U);
+  }
+  return chain("copies", "output", rules);
+}
+
 std::string contents_of(const Fd& file) {
   std::string text(std::max<off_t>(0, lseek(file.get(), 0, SEEK_END)), '\0');
   return pread(file.get(), text.data(), text.size(), 0) == std::ssize(text) ? text : std::string();
@@ -128,8 +143,8 @@ absl::Status write(std::string_view first, const Barrier& barrier, std::string_v
   const std::string shut =
       barrier.shut.empty() ? "" : fmt::format("iif {0} drop; oif {0} drop; ", list_of(barrier.shut));
   return run_nft(fmt::format("{}table inet tidegate {{ {} }}\ntable bridge tidegate {{ {}{} }}\n", first,
-                             chain("barrier", "forward", shut + rules), chain("barrier", "forward", rules),
-                             port_chains(barrier)),
+                             chain("barrier", "forward", shut + rules) + copy_chain(barrier),
+                             chain("barrier", "forward", rules), port_chains(barrier)),
                  run)
       .status();
 }
@@ -178,7 +193,12 @@ absl::Status BarrierKeeper::keep(const Barrier& wanted, bool has_firewall_change
     return absl::OkStatus();
   in_force_.reset();
   const std::string stamp = fmt::format("stamp {:016x}", random_seed());
-  TIDEGATE_TRY(write(kRemoval, wanted, stamp));
+  if (absl::Status status = write(kRemoval, wanted, stamp); !status.ok()) {
+    Barrier plain = wanted;
+    if (std::exchange(plain.collectors, {}).empty()) return status;
+    TIDEGATE_TRY(write(kRemoval, plain, stamp));
+    spdlog::warn("the firewall's copies of packets may be billed: {}", message_of(status));
+  }
   listing_ = list_tables_with(stamp);
   if (!listing_.empty()) in_force_ = wanted;
   return absl::OkStatus();

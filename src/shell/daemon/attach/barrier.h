@@ -24,6 +24,8 @@ struct Barrier {
   // packets from routed ones. Empty on a machine without bridges.
   std::set<Prefix> own_addresses;
 
+  std::set<Address> collectors;  // See collectors.h.
+
   bool operator==(const Barrier&) const = default;
 };
 

@@ -150,6 +150,7 @@ absl::Status Attachment::prepare() {
   }
   TIDEGATE_ASSIGN(firewall_changes_,
                   netlink::subscribe(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1U), "nftables"));
+  wanted_.collectors = collectors_.find().neighbours;
   TIDEGATE_TRY(publish_own_addresses());
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
   roles_.find(devices, names_);
@@ -273,6 +274,7 @@ absl::Status Attachment::attach_all() {
   status.Update(attach_to_exits());
   status.Update(xdp_.update());
   if (!has_begun_) status.Update(xdp_.detach_others());
+  wanted_.collectors = collectors_.find().neighbours;
   status.Update(barrier_.keep(wanted_, has_firewall_changed));
   return status;
 }

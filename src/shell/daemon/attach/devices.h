@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "daemon/attach/barrier.h"
+#include "daemon/attach/collectors.h"
 #include "daemon/attach/exits.h"
 #include "daemon/attach/hook.h"
 #include "daemon/attach/leftover_usage.h"
@@ -81,6 +82,7 @@ class Attachment {
   DeviceNames names_;
   XdpPorts xdp_;
   Roles roles_{program_};
+  CollectorWatch collectors_;
   EarlierMemory earlier_;
   Barrier wanted_;
   BarrierKeeper barrier_;

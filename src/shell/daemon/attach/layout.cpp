@@ -146,8 +146,9 @@ class Sorter {
 
   std::uint32_t traits_of(const Device& device) {
     const bool is_port = by_index_[device.master].kind == "bridge";
-    const bool is_monitor = layout_.mirrored_to.contains(device.index) && !is_port &&
-                            !layout_.redirected_to.contains(device.index);
+    const bool is_monitor =
+        (layout_.mirrored_to.contains(device.index) || layout_.copied_to.contains(device.index)) &&
+        !is_port && !layout_.redirected_to.contains(device.index);
     const bool is_foreign =
         !is_attached(device) && device.peer == 0 && is_one_of(device, {"", "tun", "veth"});
     const bool has_guard = layout_.guards.contains(device.index) && (is_port || device.master == 0);
@@ -207,6 +208,7 @@ std::vector<Exit> sort_exits(const Layout& layout) {
   exits.reserve(layout.devices.size());
   for (const Device& device : layout.devices) exits.push_back(sorter.exit_of(device));
   std::set<int> second_hand = layout.mirrored_to;
+  second_hand.insert(layout.copied_to.begin(), layout.copied_to.end());
   for (const Exit& exit : exits) second_hand.insert(exit.below.begin() + 1, exit.below.end());
   for (Exit& exit : exits) exit.traits |= second_hand.contains(exit.device) ? 0 : kFirstHand;
   return exits;

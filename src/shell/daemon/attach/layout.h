@@ -16,6 +16,7 @@ struct Layout {
   std::vector<std::string> attached;
   std::set<int> mirrored_to;    // By some tc action.
   std::set<int> redirected_to;  // The same.
+  std::set<int> copied_to;      // By the firewall.
   std::set<int> filtered;       // They have other outgoing filters than the program.
   std::set<int> redirecting;    // Ends of veths here that have incoming filters, while some action redirects.
   std::map<int, std::uint32_t> guards;  // See guard_of().

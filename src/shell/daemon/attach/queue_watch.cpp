@@ -99,7 +99,9 @@ void QueueWatch::run(const std::stop_token& stop) {
     }
     const auto qdiscs = static_cast<std::int64_t>(read_queues());
     const bool has_learnt = learn_from_packets();
-    if (check_next_guard(now) || has_learnt || has_changed) place_exits();
+    const std::set<int>& copied_to = collectors_.find().devices;
+    const bool has_new_copies = std::exchange(layout_.copied_to, copied_to) != copied_to;
+    if (check_next_guard(now) || has_learnt || has_new_copies || has_changed) place_exits();
     if (has_changed) expect_returns();
     check_next_filters(now, notices);
     looked_at_ = now;

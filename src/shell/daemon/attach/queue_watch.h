@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "daemon/attach/class_probes.h"
+#include "daemon/attach/collectors.h"
 #include "daemon/attach/layout.h"
 #include "daemon/attach/queue_board.h"
 #include "daemon/attach/queue_surcharge.h"
@@ -85,6 +86,7 @@ class QueueWatch {
   QueueBoard& board_;
   ClassProbes probes_;
   SiblingWatch siblings_;
+  CollectorWatch collectors_;
   Layout layout_;
   std::vector<Exit> exits_;
   Instant siblings_seen_at_ = local_now();

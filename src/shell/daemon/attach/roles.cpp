@@ -63,6 +63,28 @@ int bridge_under(const Device& device, const std::vector<Device>& devices) {
   return lower != devices.end() && lower->kind == "bridge" ? lower->index : 0;
 }
 
+// See Role::stack.
+class Stacks {
+ public:
+  explicit Stacks(const std::vector<Device>& devices) {
+    for (const Device& device : devices) {
+      for (const int other : {device.lower, device.master, device.peer}) {
+        const int first = of(device.index);
+        if (const int second = of(other); other != 0 && first != second)
+          joined_to_[std::max(first, second)] = std::min(first, second);
+      }
+    }
+  }
+
+  [[nodiscard]] int of(int device) const {
+    while (joined_to_.contains(device)) device = joined_to_.at(device);
+    return device;
+  }
+
+ private:
+  std::map<int, int> joined_to_;
+};
+
 }  // namespace
 
 // There may be very many filters, so they are read only after a change.
@@ -78,19 +100,22 @@ void Roles::find(const std::vector<Device>& devices, const std::vector<std::stri
   for (const Device& device : devices) {
     if (std::ranges::count(attached, device.name) > 0) attached_bridges.insert(bridge_under(device, devices));
   }
+  const Stacks stacks(devices);
   found_.clear();
   for (const Device& device : devices) {
     const int bridge = device.kind == "bridge" ? device.index : device.master;
     const Role role = found_[device.index] = {
         .link_address = device.link_address,
         .attached_bridge = attached_bridges.contains(bridge) ? static_cast<std::uint32_t>(bridge) : 0,
+        .stack = static_cast<std::uint32_t>(stacks.of(device.index)),
         .is_attached = std::ranges::count(attached, device.name) > 0,
         .brings_unwrapped = leads_to_own_tunnel(device),
         .is_asked_for =
             device.type == ARPHRD_ETHER && device.kind != "ifb" && asked_for_.contains(device.index)};
-    const std::uint64_t by_address = Role::kByAddress + device.link_address;
-    if (device.link_address != 0 && (role.is_attached || !found_.contains(by_address)))
-      found_[by_address] = role;
+    if (device.link_address == 0) continue;
+    Role& by_address = found_.try_emplace(Role::kByAddress + device.link_address, role).first->second;
+    by_address.is_attached |= role.is_attached;
+    if (by_address.stack != role.stack) by_address.stack = 0;
   }
 }
 

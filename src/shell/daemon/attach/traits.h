@@ -39,12 +39,17 @@ struct Role {
 
   std::uint64_t link_address = 0;     // Its six bytes, and two of zero.
   std::uint32_t attached_bridge = 0;  // Which it is, or is a port of. That or a macvlan on it is attached.
+  std::uint32_t stack =
+      0;  // The same for all devices that hand each other frames. 0 for an address of several.
   bool is_attached = false;
   bool brings_unwrapped = false;  // It leads to a namespace that has one of this one's tunnels.
   bool is_asked_for = false;      // Some outgoing filter matches the packets that have come in at it.
 
   bool operator==(const Role&) const = default;
 };
+
+// The barrier gives this to the copies that the firewall makes. See collectors.h.
+inline constexpr std::uint32_t kCopysPriority = 0x7500'0000;
 
 // Says that what the device sends to that link address passes no device below.
 struct Sibling {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/attach/bpf/guests.h"
+#include "daemon/attach/bpf/mirrors.h"
 #include "daemon/attach/bpf/policing.h"
 
 // The first step at a device's outgoing hook: what is known of the packet that has come there?
@@ -29,15 +30,6 @@ enum class Standing : std::uint8_t {
           !may_be_fragment(frame));
 }
 
-// Whether a filter has mirrored a frame that was to or from another of the machine's devices.
-extern "C" [[gnu::noinline]] int is_another_devices_frame(__sk_buff* packet) {
-  const std::uint64_t other = role_of(packet->ingress_ifindex).link_address;
-  const std::uint64_t sender = link_address(*packet, LinkEnd::kSender);
-  if (other == 0 || sender == role_of(packet->ifindex).link_address) return 0;
-  if (sender == other) return !has_trait(packet->ingress_ifindex, kSendsDown);
-  return link_address(*packet, LinkEnd::kReceiver) == other && !is_own(*packet, LinkEnd::kSender);
-}
-
 // For a packet without a note. While the daemon stands still, the entry passes no member's packet that way,
 // and after a second nobody's. So another program has been put in front of it.
 [[nodiscard]] inline bool may_have_skipped_entry(const Packet& packet) {
@@ -57,14 +49,6 @@ extern "C" [[gnu::noinline]] int is_another_devices_frame(__sk_buff* packet) {
   const std::uint16_t port = packet.ifindex << 1U | 1U;
   if (passage.first_dues == 0) passage.first_dues = port;
   return passage.first_dues == port ? Standing::kAstray : Standing::kLost;
-}
-
-// A filter mirrors a packet before the router lowers its hop limit, and makes its own device the incoming
-// one.
-[[nodiscard]] inline bool is_mirrored(const Packet& packet, const Frame& frame, const Passage& passage) {
-  return has_trait(packet.ifindex, kMonitor) &&
-         (passage.tab.path == 0 ? frame.hop_limit == passage.hop_limit
-                                : packet.ingress_ifindex == passage.device);
 }
 
 // A tunnel, or a queue near it, may have cut an offloaded packet. Each segment then has lengths of its own.
@@ -96,8 +80,7 @@ inline void follow_cut(Frame& frame, Passage& passage) {
 }
 
 [[nodiscard]] inline Standing read_notes(Packet& packet, Frame& frame) {
-  if (frame.link_bytes != 0 && has_trait(packet.ifindex, kMonitor) &&
-      is_another_devices_frame(&packet) != 0) {
+  if (is_for_monitor(packet, frame)) {
     if (Note::on(packet).exists()) Note::remove_from(packet);
     return Standing::kOwn;
   }
