@@ -4,6 +4,11 @@
 #include <netinet/udp.h>
 #include <poll.h>
 
+#include <thread>
+
+#include "daemon/relay/data_reader.h"
+#include "net/clock.h"
+
 namespace tidegate {
 namespace {
 
@@ -21,6 +26,24 @@ TEST(DataSocket, TakesAZeroChecksumOverIpv6) {
   ASSERT_EQ(sendto(sender.get(), "x", 1, 0, address.data(), address.size()), 1);
   pollfd input{.fd = sockets->front().inlet.get(), .events = POLLIN};
   EXPECT_EQ(poll(&input, 1, 5000), 1);
+}
+
+TEST(DataSocket, TellsHowLongAPacketLayInItUnlessTheWallClockWasStepped) {
+  const std::vector<DataSocket> sockets = open("127.0.0.1:0", "127.0.0.1:9").value();
+  const Endpoint address = Endpoint::of_socket(sockets[0].inlet.get());
+  DataReader reader(sockets[0]);
+  const auto unread_ms = [&](bool seemed_empty) {
+    std::vector<std::byte> datagram(kVxlanOverhead + 100);
+    build_vxlan({Address::ipv4(1), Address::ipv4(2), 100}, datagram);
+    sendto(sockets[0].inlet.get(), datagram.data(), datagram.size(), 0, address.data(), address.size());
+    std::this_thread::sleep_for(200ms);
+    if (seemed_empty) reader.note_empty(local_now());
+    EXPECT_EQ(reader.read(UINT16_MAX), 1);
+    return reader.packets().headers.at(0).unread_ms;
+  };
+  std::ignore = unread_ms(false);  // The kernel takes a moment to begin dating packets.
+  EXPECT_GE(unread_ms(false), 150);
+  EXPECT_EQ(unread_ms(true), 0);
 }
 
 // IPV6_DONTFRAG is checked only against the first route, which a firewall's mark may change.

@@ -31,6 +31,21 @@ TEST_P(LongHolds, DoNotFollowAFewPausesOfTheWholeRegion) {
   EXPECT_EQ(simulate(story.plan, {}).report.delays.overdue, 0);
 }
 
+TEST_P(LongHolds, CountTheTimeInARelaysSocket) {
+  story.plan.conditions.knows_arrivals = true;
+  story.script.fault(1s, "kill", "a0-1");
+  for (Duration at = 2500ms; at < 6s; at += 1100ms) {
+    story.script.fault(at, "pause", "s0");
+    story.script.fault(at + 270ms, "resume", "s0");
+  }
+  Duration longest{};
+  for (const audit::PacketRecord& packet : simulate(story.plan, {}).packets) {
+    if (packet.received_us < audit::PacketRecord::kLostByHarness)
+      longest = std::max<Duration>(longest, (packet.received_us - packet.sent_us) * 1us);
+  }
+  EXPECT_LE(longest / 1ms, 300);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LongHolds, testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace

@@ -63,6 +63,9 @@ struct Conditions {
   Duration disk_latency = 1ms;      // A synced write takes from half to one and a half times this.
   double lost_answers = 0;          // The share of admin calls that succeed unknown to the caller.
 
+  // Servers know how long each packet lay unread, as relays do. Attached servers and the library do not.
+  bool knows_arrivals = false;
+
   // From the start of traffic, an allocator's network carries at most so many messages a second each way.
   // With 0, there is no limit.
   std::uint32_t allocator_messages_per_second = 0;

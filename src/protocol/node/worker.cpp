@@ -286,7 +286,7 @@ Decision Worker::hold(Instant now, const PacketHeader& header, const Charge& cha
     return {Verdict::kDrop};
   }
   const Ticket ticket = held_.add(header, charge, customers);
-  held_[ticket].came_at = now - stalls_.time_unread(now);
+  held_[ticket].came_at = now - std::max<Duration>(header.unread_ms * 1ms, stalls_.time_unread(now));
   if (waits) {
     held_.wait(ticket);
     policer_.start_waiting(now, header, charge);

@@ -20,6 +20,7 @@ struct PacketHeader {
   bool markable = false;     // Its transport understands ECN.
   TcpFlow tcp_flow = kNotTcp;
   bool goes_first = false;  // See Worker::favour().
+  std::uint16_t unread_ms = 0;  // For how long it has lain in its socket, if that is known.
 
   [[nodiscard]] bool is_tcp() const { return tcp_flow > kUnknownFlow; }
   bool operator==(const PacketHeader&) const = default;

@@ -60,7 +60,7 @@ void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, DataP
     woke = host.loop().run_once(alarm);
     if (now < alarm && alarm <= woke) port.note_oversleep(woke - alarm);
     host.monitor().before_packets(woke, host.node());
-    if (std::exchange(readable, false) || !watched) port.serve();
+    std::exchange(readable, false) || !watched ? port.serve() : port.note_empty(now);
     due = end_round(process, host, hops, &port);
   }
 }

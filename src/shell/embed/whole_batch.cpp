@@ -10,7 +10,6 @@ namespace {
 
 // Nothing wakes a worker when the verdict on a held packet is ready.
 constexpr Duration kReleaseGap = 200us;
-constexpr Duration kIdleGap = 1s;
 
 template <typename Item>
 using Run = boost::container::static_vector<Item, kRun>;
@@ -170,8 +169,9 @@ class WholeBatch {
 int64_t tidegate_worker_run(tidegate_worker* worker, const tidegate_buffer* buffers, size_t count,
                             const tidegate_data_plane* plane) {
   namespace embed = tidegate::embed;
+  worker->worker.promise_batches();
   embed::WholeBatch(*worker, nullptr, *plane).run({buffers, count});
-  return (worker->worker.held() > 0 ? embed::kReleaseGap : embed::kIdleGap).count();
+  return (worker->worker.held() > 0 ? embed::kReleaseGap : tidegate::Worker::kIdleBatchGap).count();
 }
 
 int64_t tidegate_run(tidegate_server* server, const tidegate_buffer* buffers, size_t count,

@@ -6,6 +6,7 @@
 #include <array>
 #include <cstring>
 
+#include "net/clock.h"
 #include "net/socket.h"
 
 namespace tidegate {
@@ -13,6 +14,17 @@ namespace {
 
 // More than UDP carries, and no power of two, so that the buffers' first lines do not compete in the cache.
 constexpr std::size_t kLongestBuffer = 65'536 + 192;
+
+template <typename Value>
+std::optional<Value> find_control(msghdr message, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr; control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level != level || control->cmsg_type != type) continue;
+    Value value{};
+    std::memcpy(&value, CMSG_DATA(control), sizeof value);
+    return value;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -59,13 +71,17 @@ std::span<const std::string_view> DatagramBatch::read(const Fd& socket) {
 }
 
 std::uint8_t DatagramBatch::traffic_class(std::size_t index) const {
-  const cmsghdr* const control = CMSG_FIRSTHDR(&headers_[index].msg_hdr);
-  if (control == nullptr) return 0;
-  if (control->cmsg_level == SOL_IP) return *CMSG_DATA(control);  // One byte for IPv4, an int for IPv6.
-  int value = 0;
-  std::memcpy(&value, CMSG_DATA(control), sizeof value);
-  return static_cast<std::uint8_t>(value);
+  const msghdr& message = headers_[index].msg_hdr;
+  if (const auto of_ipv4 = find_control<std::uint8_t>(message, SOL_IP, IP_TOS)) return *of_ipv4;
+  return static_cast<std::uint8_t>(find_control<int>(message, SOL_IPV6, IPV6_TCLASS).value_or(0));
 }
+
+std::optional<Duration> DatagramBatch::arrival_time(std::size_t index) const {
+  const auto time = find_control<timespec>(headers_[index].msg_hdr, SOL_SOCKET, SCM_TIMESTAMPNS);
+  return time ? std::optional(to_duration(*time)) : std::nullopt;
+}
+
+void report_arrival_time(const Fd& socket) { set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1); }
 
 // An IPv6 socket may hear both families. An IPv4 one refuses the second option.
 void report_traffic_class(const Fd& socket) {

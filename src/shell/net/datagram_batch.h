@@ -5,10 +5,12 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "base/time.h"
 #include "net/endpoint.h"
 #include "net/fd.h"
 
@@ -37,9 +39,12 @@ class DatagramBatch {
   [[nodiscard]] const Endpoint& sender(std::size_t index) const { return origins_[index].sender; }
   [[nodiscard]] std::uint8_t traffic_class(std::size_t index) const;
 
+  // What the wall clock read as the datagram came. None without report_arrival_time().
+  [[nodiscard]] std::optional<Duration> arrival_time(std::size_t index) const;
+
  private:
   struct Origin {
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> control{};
     Endpoint sender;
   };
 
@@ -58,6 +63,9 @@ class DatagramBatch {
 
 // Has the kernel give the traffic class of each datagram at `socket`.
 void report_traffic_class(const Fd& socket);
+
+// Likewise its time of arrival.
+void report_arrival_time(const Fd& socket);
 
 // How many datagrams the kernel has dropped at `socket`, for lack of room or a wrong checksum. Wraps at 2^32.
 [[nodiscard]] std::uint32_t datagrams_overflowed(const Fd& socket);

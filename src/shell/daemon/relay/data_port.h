@@ -15,7 +15,7 @@
 namespace tidegate {
 
 // One thread's packet path: reads VXLAN datagrams, asks the node about each, and sends, keeps or drops them.
-// A packet is policed as of when it is read, however long ago it arrived. It belongs to the thread that
+// A packet is policed as of when it is read, and its time in the socket comes off its hold. It belongs to the thread that
 // constructs it.
 class DataPort {
  public:
@@ -27,6 +27,7 @@ class DataPort {
     return reader_.was_full() ? kLongAgo : pacer_.rest_until(woke, frame_gap);
   }
   void note_oversleep(Duration by) { pacer_.note_oversleep(by); }
+  void note_empty(Instant time) { reader_.note_empty(time); }
 
   // Handles what is waiting in the socket, for kTurnLength at
   // most.

@@ -9,6 +9,7 @@
 #include "net/clock.h"
 #include "packet/unfinished.h"
 #include "packet/vxlan.h"
+#include "policy/tuning.h"
 
 namespace tidegate {
 namespace {
@@ -27,10 +28,17 @@ constexpr std::size_t kLongestDatagram = std::size_t{512} << 10;
 constexpr std::size_t kSegmentBytes =
     (kEnoughBytes + kChunkSize * kLongestDatagram) * UnfinishedPacket::kMostGrowth;
 
+// The kernel dates a datagram by the wall clock. One that seems to have come while the socket was still empty
+// shows only that this clock has been stepped since.
+std::uint16_t unread_ms(Duration age, Duration since_empty) {
+  if (age < 0s || age > since_empty + tuning::kTimerSlack) return 0;
+  return static_cast<std::uint16_t>(std::min<Duration::rep>(age / 1ms, UINT16_MAX));
+}
+
 }  // namespace
 
 DataReader::DataReader(const DataSocket& socket)
-    : socket_(socket), segments_(std::make_unique_for_overwrite<std::byte[]>(kSegmentBytes)) {}
+    : socket_(socket), empty_at_(local_now()), segments_(std::make_unique_for_overwrite<std::byte[]>(kSegmentBytes)) {}
 
 std::size_t DataReader::read(std::size_t longest_datagram) {
   packets_.resize(0);
@@ -54,8 +62,12 @@ std::size_t DataReader::read(std::size_t longest_datagram) {
 }
 
 std::size_t DataReader::take_chunk(DatagramBatch& chunk, std::size_t longest_datagram) {
+  const Instant began = local_now();
   const std::size_t count = chunk.read(socket_.inlet).size();
+  const Duration wall = std::chrono::system_clock::now().time_since_epoch();
+  const Duration since_empty = local_now() - empty_at_;
   was_full_ = chunk.was_full();
+  if (!was_full_) note_empty(began);
   Onward onward;
   for (std::size_t i = 0; i < count; ++i) {
     if (i == 0 || chunk.sender(i) != chunk.sender(i - 1) || chunk.traffic_class(i) != onward.traffic_class)
@@ -65,6 +77,7 @@ std::size_t DataReader::take_chunk(DatagramBatch& chunk, std::size_t longest_dat
     outlets_.set(datagram.onward.outlet);
     PacketHeader header;
     const PacketFault fault = parse_vxlan(datagram.bytes, header);
+    header.unread_ms = unread_ms(wall - chunk.arrival_time(i).value_or(wall), since_empty);
     if (fault == PacketFault::kNone && !is_neighbour_discovery(datagram.bytes, header)) {
       if (datagram.bytes.size() > longest_datagram) long_senders_[datagram.bytes.data()] = chunk.sender(i);
       take_ip(datagram, header, longest_datagram);

@@ -24,6 +24,9 @@ class DataReader {
   std::size_t read(std::size_t longest_datagram);
   [[nodiscard]] bool was_full() const { return was_full_; }
 
+  // No datagram was waiting at that time.
+  void note_empty(Instant time) { empty_at_ = time; }
+
   // Valid until the next read.
   [[nodiscard]] PacketBatch& packets() { return packets_; }
   [[nodiscard]] PacketBatch& discovery() { return discovery_; }  // ARP and IPv6 neighbour discovery.
@@ -52,6 +55,7 @@ class DataReader {
   const DataSocket& socket_;
   std::deque<DatagramBatch> chunks_;  // One for each system call of a read.
   bool was_full_ = false;
+  Instant empty_at_;
   bool has_warned_ = false;
   std::size_t bytes_ = 0;                   // Of this read.
   std::bitset<NextHop::kOutlets> outlets_;  // Likewise.

@@ -54,6 +54,7 @@ absl::StatusOr<std::vector<DataSocket>> open_data_sockets(const RegionFile::Serv
     // RFC 7348 has senders leave the checksum zero, which Linux otherwise drops over IPv6.
     if (listen.family() == AF_INET6) set_option(inlet, SOL_UDP, UDP_NO_CHECK6_RX, 1);
     report_traffic_class(inlet);
+    report_arrival_time(inlet);
     const int granted = enlarge_buffers(inlet, kSocketBufferBytes);
     if (granted < kSocketBufferBytes && sockets.empty()) {
       spdlog::warn("the data socket holds only {} bytes; raise net.core.rmem_max and wmem_max to {}", granted,

@@ -59,6 +59,7 @@ void DataThreads::forward(const std::stop_token& stop, DataPort& port, const Fd&
                            pollfd{.fd = stopped_.get(), .events = POLLIN}};
       const timespec timeout = to_timespec(release_at == kNever ? Worker::kIdleBatchGap : kReleasePoll);
       reads = ppoll(inputs.data(), inputs.size(), &timeout, nullptr) > 0;
+      if (!reads) port.note_empty(now);
     } else if (const Instant due = std::min(read_at, release_at); due > now) {
       std::this_thread::sleep_for(due - now);
       if (reads) port.note_oversleep(local_now() - due);
