@@ -32,21 +32,17 @@ Sharers minimum_beside_flood(Rate minimum, std::uint16_t flooded_server) {
   return region;
 }
 
-TEST(FairnessKnownIssue, AMinimumWhoseTrafficBeginsInAnOutage) {
+TEST(AMinimum, IsKeptIfItsTrafficBeginsInAnOutage) {
   Sharers region = minimum_beside_flood(mbps(20), 0);
   for (scenario::Row& row : region.plan.scenario.rows) row.start = 4s;
   region.script.fault(1s, "kill", "a0-1");
-  const double part = delivered(region, 7s)[0];
-  EXPECT_GT(part, 0.09);  // Its proportional part of the even share is 0.11.
-  known_issue::fails("minimums-need-an-owner", [&] { EXPECT_GT(part, 0.9); });
+  EXPECT_GT(delivered(region, 7s)[0], 0.9);
 }
 
-TEST(FairnessKnownIssue, AMinimumOnAServerThatIsTooFarForTokens) {
+TEST(AMinimum, IsKeptOnAServerThatIsTooFarForTokens) {
   Sharers region = minimum_beside_flood(mbps(20), 1);
   region.script.fault(0s, "degrade", "s0", "delay_ms=60");
-  const double part = delivered(region, 7s)[0];
-  EXPECT_GT(part, 0.1);
-  known_issue::fails("minimums-need-an-owner", [&] { EXPECT_GT(part, 0.9); });
+  EXPECT_GT(delivered(region, 7s)[0], 0.9);
 }
 
 TEST(FairnessKnownIssue, ServersWithBurstyAndSmoothTrafficLoseAlike) {

@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "allocate/minimum_table.h"
+#include "base/minimum_table.h"
 #include "ledger/ledger.h"
 #include "policy/address_list.h"
 #include "policy/demand.h"

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "allocate/minimum_table.h"
+#include "base/minimum_table.h"
 #include "ledger/ledger.h"
 #include "policy/messages.h"
 #include "policy/plan.h"

@@ -83,7 +83,8 @@ void AddressShares::publish(MemberKey key) {
 
 bool AddressShares::has_minimum(MemberKey key) const {
   const auto found = places_.find(key);
-  return found != places_.end() && entries_[found->second].minimum > 0;
+  if (found != places_.end()) return entries_[found->second].minimum > 0;
+  return room_.minimums != nullptr && room_.minimums->rate_of(cap_, key) > 0;
 }
 
 // Together they may have one address's rate, or as much as if the cap made no difference between addresses.
@@ -174,14 +175,15 @@ AddressShares::Entry* AddressShares::find(MemberKey key) {
 // Null if there is no room.
 AddressShares::Entry* AddressShares::open(Instant now, MemberKey key) {
   if (Entry* const entry = find(key)) return entry;
-  return entries_.size() < most_addresses(room_) ? &add(now, key) : nullptr;
+  return entries_.size() < most_addresses(room_) || has_minimum(key) ? &add(now, key) : nullptr;
 }
 
 AddressShares::Entry& AddressShares::add(Instant now, MemberKey key) {
   if (!is_divided()) hurry(now);
   ++room_.addresses;
   places_[key] = entries_.size();
-  return entries_.emplace_back(Entry{.key = key, .at = now, .seen_at = now});
+  const float minimum = room_.minimums == nullptr ? 0 : room_.minimums->rate_of(cap_, key);
+  return entries_.emplace_back(Entry{.key = key, .minimum = minimum, .at = now, .seen_at = now});
 }
 
 void AddressShares::keep_up(Instant now) {
@@ -260,7 +262,7 @@ Odds AddressShares::odds_of(const Entry& entry) const {
 
 // What goes first leaves a smaller chance to the rest of the address's packets.
 Odds AddressShares::with_minimum_first(const Entry& entry, Odds odds) const {
-  if (entry.minimum == 0) return odds;
+  if (entry.minimum == 0 || !is_divided()) return odds;
   if (entry.rights >= 0) return {.passing = odds.passing, .is_guaranteed = true};
   const double within = entry.minimum / std::max(1.0F, entry.here + entry.elsewhere);
   if (within >= 1) return odds;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/cap_array.h"
+#include "base/minimum_table.h"
 #include "datapath/address_chances.h"
 #include "enforce/share.h"
 #include "policy/fairness.h"
@@ -15,6 +16,7 @@ namespace tidegate {
 // What all caps of one server share for their addresses.
 struct AddressRoom {
   std::size_t addresses = 0;
+  const MinimumTable* minimums = nullptr;  // They count until an owner has answered.
   CapArray<AddressChances::Set> sets;  // Only for its memory, which is not resident until it is used.
 
   [[nodiscard]] AddressChances& chances() const { return reinterpret_cast<AddressChances&>(sets[0]); }
@@ -64,7 +66,7 @@ class AddressShares {
   [[nodiscard]] double guaranteed_rate() const { return guaranteed_.here; }
 
   [[nodiscard]] bool has_minimum(MemberKey key) const;
-  [[nodiscard]] bool has_minimum_in_use() const { return now_ < guaranteed_at_ + kWindow; }
+  [[nodiscard]] bool has_minimum_in_use() const { return is_divided() && now_ < guaranteed_at_ + kWindow; }
 
   // For an address of which the owner has said nothing yet.
   [[nodiscard]] float newcomers_chance() const;

@@ -52,7 +52,7 @@ struct Gate {
   Allowance allowance;
   Shaper shaper;
   Fairness fairness;
-  std::unique_ptr<AddressShares> addresses;  // Only while it has advice.
+  std::unique_ptr<AddressShares> addresses;  // Only while it has advice, or minimums on an even share.
   MemberKey last_key = 0;                    // Of the Policer's last packet.
   LaneState lane;
 

@@ -51,6 +51,9 @@ void GateTable::retune(Instant now, Gate& gate) const {
     if (gate.demand.rate() >= tuning::kDenseArrivals * gate.demand.lump())
       most = std::min(most, std::max(lumps, tuning::kLongestBurstBytes));
     queue = std::clamp(from_seconds(most / std::max(most, rate)), queue, tuning::kLongestHold);
+    // A packet within a minimum must be able to wait longer than the others.
+    if (gate.addresses != nullptr && gate.addresses->has_minimum_in_use())
+      queue = std::min(queue, tuning::kLongestHold - extra_queue(Priority::kGuaranteed));
   }
   // An overloaded share with no pool behind it is paced: a burst would leave a hole in every later second.
   const double burst =

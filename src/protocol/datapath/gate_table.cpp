@@ -137,7 +137,18 @@ void GateTable::take_answer(Instant now, const AddressList& answer) {
   schedule_list(now, *gate);
 }
 
+// No owner says that an even share is full, so there a cap with minimums always tells its addresses apart.
+void GateTable::rank_without_advice(Instant now, Gate& gate) {
+  const MinimumTable* const minimums = address_room_.minimums;
+  if (state_ != LeaseState::kHeadless || minimums == nullptr || minimums->find(gate.cap) == nullptr) {
+    gate.addresses.reset();
+  } else if (gate.addresses == nullptr) {
+    gate.addresses = std::make_unique<AddressShares>(now, gate.cap, address_room_);
+  }
+}
+
 Odds GateTable::odds(Instant now, Gate& gate, MemberKey key) {
+  if (gate.fairness == Fairness{}) rank_without_advice(now, gate);
   if (gate.addresses == nullptr) return {};
   gate.addresses->set_pressure(gate.tcp.pressure());
   const Odds odds = gate.addresses->odds(now, key);

@@ -22,6 +22,7 @@ class GateTable {
 
   // It is told of every change from then on.
   void attach(Lanes& lanes) { lanes_ = &lanes; }
+  void use(const MinimumTable& minimums) { address_room_.minimums = &minimums; }
 
   // ---- From the configuration and the lease
 
@@ -177,6 +178,7 @@ class GateTable {
   void retune(Instant now, Gate& gate) const;
   Report tell(Instant now, Gate& gate, bool has_demand);
   void advise_addresses(Instant now, Gate& gate, bool was_shared);
+  void rank_without_advice(Instant now, Gate& gate);
   void schedule_list(Instant now, const Gate& gate);
   void queue_report(Gate& gate);
   void close_some(Instant now, ShardState& shard);

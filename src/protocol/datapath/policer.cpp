@@ -198,12 +198,12 @@ Decision Policer::refuse(QueueKey key, const Path& path, const Packet& packet, P
 }
 
 // Marks the packet if it only just fits. It is `held_up` for so long anyway, behind packets that need tokens.
-bool Policer::fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up) {
+bool Policer::fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up) const {
   // A slice that overflows is no sign of congestion while its cap has room.
   Precedence precedence = packet.precedence;
   precedence.markable &= gate.fairness.full;
   // A longer wait only takes room from other traffic. Where there is none, the pool has what the slice lacks.
-  if (precedence.priority == Priority::kGuaranteed && minimums_fill_slice(gate))
+  if (precedence.priority == Priority::kGuaranteed && gates_.has_pool(gate) && minimums_fill_slice(gate))
     precedence.priority = Priority::kLight;
   const Fit fit = gate.shaper.fit(now, gate.allowance.meter(), packet.length, precedence,
                                   gate.shaper.limits().queue, held_up);

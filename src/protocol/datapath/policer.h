@@ -105,7 +105,7 @@ class Policer {
   [[nodiscard]] PathMask choose_payers(Instant now, const Path& path, Packet& packet, double excess,
                                        Duration held_up);
   [[nodiscard]] Decision refuse(QueueKey key, const Path& path, const Packet& packet, PathMask refusers);
-  [[nodiscard]] static bool fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up);
+  [[nodiscard]] bool fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up) const;
   [[nodiscard]] double classify(Instant now, const Path& path, Packet& packet);
   [[nodiscard]] Decision hold(Instant now, QueueKey key, const Path& path, const Packet& packet);
 

@@ -57,6 +57,7 @@ class ServerNode::Parts {
         slices(options.id, policer, outbox, options.never_hold),
         threaded(options.workers > 0),
         started(now) {
+    policer.gates().use(feed.minimums());
     start_lease(now);
   }
 

@@ -33,6 +33,8 @@ constexpr std::array kFarAddresses{AddressBand{.part = 1, .addresses = 4}};
          demand.lump < 2 * kSmallestBuffer;
 }
 
+[[nodiscard]] double within_minimums(const Demand& demand) { return demand.rate - demand.beyond_minimums(); }
+
 // What it could send, if this cap had room for all.
 [[nodiscard]] double usable(const Demand& demand) { return demand.limit > 0 ? demand.limit : demand.rate; }
 
@@ -118,8 +120,8 @@ class Division {
   }
 
   [[nodiscard]] double far_rate(const Claim& claim) const {
-    return far_are_short_ ? far_fairness_.passing(claim.demand)
-                          : std::max(least_far_rate_, claim.demand.rate * (1 + headroom_));
+    if (far_are_short_) return far_fairness_.passing(claim.demand);
+    return std::max(least_far_rate_, claim.demand.rate * (1 + headroom_) + far_margin_ * within_minimums(claim.demand));
   }
 
   // What another cap keeps a flow from using goes to those that want more, as far as they do.
@@ -210,10 +212,11 @@ class Division {
     pool.queue = plan_.is_loaded ? std::min(in_doubt, tuning::kLongestHold) : tuning::kLongestHold;
   }
 
-  // Far servers get only what the others cannot fill.
+  // Far servers get their minimums, and what the others cannot fill.
   void add_up() {
     std::vector<Demand> far_demands;
     double thin_reports = 0;
+    double far_minimums = 0;
     demands_.push_back(situation_.pooled);
     total_ = thin_ = situation_.pooled.rate;
     for (const Claim& claim : situation_.claims) {
@@ -221,6 +224,7 @@ class Division {
       if (claim.reach == Reach::kFar) {
         far_demands.push_back(claim.demand);
         far_ += claim.demand.rate;
+        far_minimums += within_minimums(claim.demand);
         continue;
       }
       if (!is_dense(claim, cap_)) thin_reports += claim.demand.rate;
@@ -232,11 +236,15 @@ class Division {
     // While the pool is swamped, what it is asked for is a surer measure of the others than the estimate.
     const double unseen =
         situation_.swamped ? std::max(0.0, situation_.asked.rate - situation_.pooled.rate) : 0;
-    const double far_room = std::max(capacity_ - total_ - unseen, tuning::kFarPart * capacity_);
+    const double far_room = std::max(capacity_ - total_ - unseen, std::min(far_minimums + tuning::kFarPart * capacity_, capacity_));
     far_fairness_ = share_fairly(far_demands, far_room);
     far_are_short_ = far_ > far_room;
     far_ = std::min(far_, far_room);
-    demands_.push_back({.rate = far_, .bands = kFarAddresses});
+    // No token takes what overflows such a slice by chance.
+    const double margin = std::min({far_room - far_, far_minimums, tuning::kFarPart * capacity_});
+    far_margin_ = margin / std::max(1.0, far_minimums);
+    far_ += margin;
+    demands_.push_back({.rate = far_, .bands = kFarAddresses, .guaranteed = static_cast<float>(far_minimums + margin)});
     total_ += far_;
     dense_ += far_;
     thin_ = std::max(thin_, thin_reports);
@@ -387,7 +395,7 @@ class Division {
           is_too_thin_for_jumbos(claim.demand, far_rate(claim)))
         return {settle(claim, 0, 0)};
       // No token fills what such a slice lacks, and a list of addresses is less noisy than a report.
-      const bool is_exact = far_are_short_ && !claim.demand.bands.empty();
+      const bool is_exact = claim.demand.guaranteed > 0 || (far_are_short_ && !claim.demand.bands.empty());
       return {settle(claim, far_rate(claim), is_exact ? tuning::kFinestChange : tuning::kFairnessChange)};
     }
     const double fair = fair_part(claim);
@@ -428,6 +436,7 @@ class Division {
   double thin_ = 0;
   double far_ = 0;  // What far servers are to pass.
   double least_far_rate_ = 0;
+  double far_margin_ = 0;  // Over their traffic within minimums.
   bool far_are_short_ = false;
   Fairness far_fairness_;  // Among them.
   Fairness steady_fairness_;

@@ -91,6 +91,7 @@ class FeedClient {
 
   [[nodiscard]] const Region& region() const { return tables_.region(); }
   [[nodiscard]] const AddressTable& addresses() const { return tables_.addresses(); }
+  [[nodiscard]] const MinimumTable& minimums() const { return tables_.live().minimums(); }
   [[nodiscard]] bool is_writing() const { return tables_.is_writing(); }
   [[nodiscard]] GroupLimits limits(GroupId id) const { return tables_.limits(id); }
 

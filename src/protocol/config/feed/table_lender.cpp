@@ -27,11 +27,15 @@ enum Part : std::uint8_t { kLiveLimits, kLiveMembers, kStagedLimits, kStagedMemb
 constexpr unsigned kPlaceBits = 28;
 
 std::optional<std::uint32_t> copy_limits(const GroupTable& table, GroupId from, wire::TableEdit& edit) {
-  const GroupId end = std::min(table.slots(), from + kGroupsPerChunk);
-  for (GroupId id = from; id < end; ++id) {
-    if (table.limits(id) != GroupLimits{}) append_limits(id, table.limits(id), edit);
+  GroupId id = from;
+  for (std::size_t copied = 0; id < table.slots() && copied < kGroupsPerChunk; ++id, ++copied) {
+    if (table.limits(id) == GroupLimits{}) continue;
+    wire::GroupEdit& group = append_limits(id, table.limits(id), edit);
+    const std::span<const Minimum> minimums = table.minimums().of(id);
+    if (!minimums.empty()) write_minimums(minimums, group);
+    copied += minimums.size();
   }
-  return end < table.slots() ? std::optional(end) : std::nullopt;
+  return id < table.slots() ? std::optional(id) : std::nullopt;
 }
 
 std::optional<std::uint32_t> copy_members(const GroupTable& table, std::uint32_t from,

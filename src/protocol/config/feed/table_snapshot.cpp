@@ -15,7 +15,12 @@ namespace {
 constexpr std::size_t kChunkBytes = std::size_t{256} << 10U;
 constexpr std::size_t kBytesPerGroup = 32;
 constexpr std::size_t kBytesPerCeiling = 96;
+constexpr std::size_t kBytesPerMinimum = 32;
 constexpr int kCutsAtOnce = 4;
+
+std::span<const Minimum> minimums_to_send(const Group& group, const Region& region) {
+  return region.level >= kSecondLevel ? group.minimums : std::span<const Minimum>();
+}
 
 // A group's offsets run through its packed members, and then through its ceilings.
 std::size_t size_of(const Group& group) {
@@ -32,10 +37,11 @@ std::size_t boundary_from(const Group& group, std::size_t offset, std::size_t di
   return members.size() - rest.size();
 }
 
-void append_part(const Group& group, std::size_t from, std::size_t to, wire::TableEdit& edit) {
+void append_part(const Group& group, std::span<const Minimum> minimums, std::size_t from, std::size_t to, wire::TableEdit& edit) {
   const std::string_view members = group.disjoint();
-  append_limits(group.id, group.limits, edit)
-      .set_added_gaps(to_gaps(members.substr(std::min(from, members.size()), to - from)));
+  wire::GroupEdit& part = append_limits(group.id, group.limits, edit);
+  part.set_added_gaps(to_gaps(members.substr(std::min(from, members.size()), to - from)));
+  if (from == 0 && !minimums.empty()) write_minimums(minimums, part);
   const auto ceilings_below = [&](std::size_t offset) {
     return (offset - std::min(offset, members.size())) / kBytesPerCeiling;
   };
@@ -56,7 +62,7 @@ TableSnapshot::Cut TableSnapshot::cut_after(Cut cut) const {
     if (!group) continue;
     const std::size_t left = size_of(*group) - cut.offset;
     if (left > kChunkBytes) return {cut.position, boundary_from(*group, cut.offset, kChunkBytes - bytes)};
-    bytes += kBytesPerGroup + left;
+    bytes += kBytesPerGroup + left + kBytesPerMinimum * minimums_to_send(*group, view_.region).size();
   }
   return cut;
 }
@@ -76,7 +82,7 @@ std::string TableSnapshot::delta_of(std::size_t index) const {
   for (std::size_t position = from.position; position < to.position + (to.offset > 0 ? 1 : 0); ++position) {
     const GroupPtr& group = group_at(position);
     if (!group) continue;
-    append_part(*group, position == from.position ? from.offset : 0,
+    append_part(*group, minimums_to_send(*group, view_.region), position == from.position ? from.offset : 0,
                 position == to.position ? to.offset : size_of(*group),
                 is_live(position) ? *delta.mutable_live() : *delta.mutable_staged());
   }

@@ -181,7 +181,7 @@ std::optional<Refusal> ChangePlanner::amend(const Catalog& catalog, std::vector<
   const bool live = &catalog == &live_;
   wire::Delta delta;
   wire::TableEdit& edit = live ? *delta.mutable_live() : *delta.mutable_staged();
-  for (const Revision& revision : revisions) append_edit(revision, edit);
+  for (const Revision& revision : revisions) append_edit(revision, edit, rules_ >= wire::FIFTH_RULES);
   ChangePlan::Amendment& amendment = live ? plan_.live : plan_.staged;
   amendment = {std::move(revisions), cut_delta(delta), edit.weight(),
                std::ranges::max_element(edit.groups(), {}, &wire::GroupEdit::id)->id()};

@@ -164,14 +164,21 @@ wire::GroupEdit& append_limits(GroupId id, const GroupLimits& limits, wire::Tabl
   return group;
 }
 
-void append_edit(const Revision& revision, wire::TableEdit& edit) {
+void write_minimums(std::span<const Minimum> minimums, wire::GroupEdit& group) {
+  wire::GroupEdit::Minimums& list = *group.mutable_minimums();
+  for (const Minimum& minimum : minimums) *list.add_all() = to_spec(minimum);
+}
+
+void append_edit(const Revision& revision, wire::TableEdit& edit, bool with_minimums) {
   edit.set_weight(edit.weight() + weight_of(revision.removed) + weight_of(revision.added));
   const auto has_scope = [](const Prefix& member) { return !member.base.scope.is_plain(); };
   if (std::ranges::any_of(revision.removed, has_scope) || std::ranges::any_of(revision.added, has_scope))
     edit.set_has_scopes(true);
   if (!revision.removed.empty()) edit.add_removed(to_gaps(pack_members(revision.removed)));
-  append_limits(revision.either().id, limits_in(revision.after), edit)
-      .set_added_gaps(to_gaps(pack_members(revision.added)));
+  wire::GroupEdit& group = append_limits(revision.either().id, limits_in(revision.after), edit);
+  group.set_added_gaps(to_gaps(pack_members(revision.added)));
+  if (with_minimums && !std::ranges::equal(minimums_in(revision.before), minimums_in(revision.after)))
+    write_minimums(minimums_in(revision.after), group);
   const int slots = edit.groups_size();
   append_ceilings(revision.before.get(), revision.after.get(), edit);
   edit.set_weight(edit.weight() + kSlotWeight * (edit.groups_size() - slots));

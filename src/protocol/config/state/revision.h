@@ -40,7 +40,8 @@ struct Revision {
 void note_limits(const GroupPtr& before, const GroupPtr& after, ConfigUpdate& update);
 
 // For servers.
-void append_edit(const Revision& revision, wire::TableEdit& edit);
+void append_edit(const Revision& revision, wire::TableEdit& edit, bool with_minimums = true);
+void write_minimums(std::span<const Minimum> minimums, wire::GroupEdit& group);
 void append_new_ceiling(const Group& group, const PlacedCeiling& ceiling, wire::TableEdit& edit);
 wire::GroupEdit& append_limits(GroupId id, const GroupLimits& limits, wire::TableEdit& edit);
 

@@ -58,6 +58,16 @@ GroupLimits limits_in(const wire::GroupEdit& group) {
   return limits;
 }
 
+std::vector<Minimum> minimums_in(const wire::GroupEdit& group) {
+  std::vector<Minimum> minimums;
+  for (const wire::MinimumSpec& spec : group.minimums().all()) {
+    std::string_view packed = spec.member();
+    if (const auto member = take_member(packed))
+      minimums.push_back({*member, {Rate{spec.ingress_rate()}, Rate{spec.egress_rate()}}});
+  }
+  return minimums;
+}
+
 void for_each_added(const wire::TableEdit& edit, bool of_ceilings, const auto& visit) {
   for (const wire::GroupEdit& group : edit.groups()) {
     if (!has_valid_slots(group) || (group.parent() != kNoGroup) != of_ceilings) continue;
@@ -133,7 +143,9 @@ void GroupTable::open_slots(const wire::TableEdit& edit, ConfigUpdate* update) {
 
 void GroupTable::close_slots(const wire::TableEdit& edit, ConfigUpdate* update) {
   for (const wire::GroupEdit& group : edit.groups()) {
-    if (has_valid_slots(group)) set_limits(group.id(), limits_in(group), update);
+    if (!has_valid_slots(group)) continue;
+    set_limits(group.id(), limits_in(group), update);
+    if (group.has_minimums()) minimums_.set(group.id(), minimums_in(group));
   }
 }
 
@@ -183,6 +195,7 @@ void GroupTable::write(const wire::TableEdit& edit, std::span<const Prefix> old_
 void GroupTable::replace_with(GroupTable& next) {
   addresses_.replace_with(next.addresses_);
   std::swap(limits_, next.limits_);
+  std::swap(minimums_, next.minimums_);
 }
 
 void GroupTable::compare(const GroupTable& next, ConfigUpdate& update) const {

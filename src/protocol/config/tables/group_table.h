@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/minimum_table.h"
 #include "config/tables/update.h"
 #include "packet/address_table.h"
 #include "wire/feed.pb.h"
@@ -13,7 +14,7 @@ namespace tidegate {
 // another group is blocked.
 [[nodiscard]] GroupLimits limits_between(const GroupLimits& before, const GroupLimits& after);
 
-// What a server knows of a set of groups: whose each address is, and their limits.
+// What a server knows of a set of groups: whose each address is, their limits and their minimums.
 class GroupTable {
  public:
   // Adds the limits that it changed to `update`, if there is one.
@@ -38,6 +39,7 @@ class GroupTable {
   void compare(const GroupTable& next, ConfigUpdate& update) const;
 
   [[nodiscard]] const AddressTable& addresses() const { return addresses_; }
+  [[nodiscard]] const MinimumTable& minimums() const { return minimums_; }
   [[nodiscard]] GroupId slots() const { return static_cast<GroupId>(limits_.size()); }
   [[nodiscard]] GroupLimits limits(GroupId id) const {
     return id < limits_.size() ? limits_[id] : GroupLimits{};
@@ -51,6 +53,7 @@ class GroupTable {
 
   AddressTable addresses_;
   std::vector<GroupLimits> limits_;  // By GroupId.
+  MinimumTable minimums_;
 };
 
 }  // namespace tidegate

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "allocate/minimum_table.h"
+#include "base/minimum_table.h"
 #include "base/published.h"
 #include "session/owner.h"
 #include "session/threads/mailbox.h"

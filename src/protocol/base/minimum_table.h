@@ -3,18 +3,21 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <span>
+#include <vector>
 
+#include "base/member_key.h"
 #include "base/minimum.h"
-#include "policy/address_list.h"
 
 namespace tidegate {
 
-// The minimums of one shard's caps. Servers learn of them only from a Census.
+// Minimums, by cap and address: an owner's for its shard, or a server's for all groups.
 class MinimumTable {
  public:
   using Rates = absl::flat_hash_map<MemberKey, float>;  // Bytes a second.
 
   void set(GroupId group, std::span<const Minimum> minimums) {
+    groups_.erase(group);
+    if (!minimums.empty()) groups_[group].assign(minimums.begin(), minimums.end());
     for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
       const CapId cap = cap_id(group, direction);
       caps_.erase(cap);
@@ -31,7 +34,18 @@ class MinimumTable {
     return found == caps_.end() ? nullptr : &found->second;
   }
 
+  [[nodiscard]] float rate_of(CapId cap, MemberKey key) const {
+    const Rates* const rates = find(cap);
+    return rates != nullptr && rates->contains(key) ? rates->at(key) : 0;
+  }
+
+  [[nodiscard]] std::span<const Minimum> of(GroupId group) const {
+    const auto found = groups_.find(group);
+    return found == groups_.end() ? std::span<const Minimum>() : found->second;
+  }
+
  private:
+  absl::flat_hash_map<GroupId, std::vector<Minimum>> groups_;
   absl::flat_hash_map<CapId, Rates> caps_;
 };
 
