@@ -91,6 +91,15 @@ constexpr double kWatchedLoad = tuning::kStillDense * tuning::kDefaultSliceUse;
   return std::clamp(std::max(fair_rate / 1000, rate / 100'000), 1.0, 0x1p22);
 }
 
+[[nodiscard]] bool has_minimum_in_use(const Gate& gate) {
+  return gate.addresses != nullptr && gate.addresses->has_minimum_in_use();
+}
+
+// Without a pool, such a slice lasts only while its addresses are listed. A lane with room samples none.
+[[nodiscard]] bool rests_on_minimums(const GateTable& gates, const Gate& gate) {
+  return gate.fairness.full && !gates.has_pool(gate) && has_minimum_in_use(gate);
+}
+
 // While a raise is withheld, a group keeps its old caps in its new mode. Those come first.
 [[nodiscard]] std::uint8_t flags_of(const GroupLimits& limits, Direction direction) {
   const Rate cap = limits.cap(direction);
@@ -252,10 +261,10 @@ bool Lanes::is_flood(const Gate& gate) const {
 
 // Whether nothing but its slice is coming for an overloaded flow, and it is dense enough to need no queue.
 bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
-  const bool has_minimum = gate.addresses != nullptr && gate.addresses->has_minimum_in_use();
-  if ((gate.tcp.is_mostly_tcp() || has_minimum) && packets_per_second(gate) < tuning::kCheapPackets)
+  if ((gate.tcp.is_mostly_tcp() || has_minimum_in_use(gate)) && packets_per_second(gate) < tuning::kCheapPackets)
     return false;
-  if (gates_.has_pool(gate) ? !gate.slice_is_all : gate.demand.rate() < rate_of(gate)) return false;
+  const bool has_spare = gate.demand.rate() < rate_of(gate) && !rests_on_minimums(gates_, gate);
+  if (gates_.has_pool(gate) ? !gate.slice_is_all : has_spare) return false;
   if (gate.allowance.is_lent() && gate.lane.shallow)
     return packets_per_second(gate) > tuning::kDensePackets * tuning::kStillDense;
   // Until then, packets may be waiting long for tokens.
@@ -293,6 +302,7 @@ bool Lanes::has_slow_room(const Gate& gate) const {
 }
 
 bool Lanes::has_room(Instant now, const Gate& gate) const {
+  if (rests_on_minimums(gates_, gate)) return false;
   const double rate = rate_of(gate);
   const double depth = rate * to_seconds(roomy_depth(gate));
   const bool is_slow = gate.allowance.is_lent() ? gate.allowance.is_lent_slowly() : is_thin(gate);
