@@ -14,8 +14,8 @@ A minimum is for a single address, as [fairness](fairness.md) counts single addr
 
 ## Who knows it
 
-Only the owner. A server learns a minimum in the answer to its list of addresses, so the feed, the servers' tables and disks, the library and the kernel's program are unchanged, and a minimum costs nothing until its cap is busy.
-The price is that a minimum cannot begin while there is no owner.
+The owner, which names a minimum in its answer to a server's list of addresses. So a minimum costs packets nothing until its cap is busy.
+At first nobody else knew it, and none could begin without an owner. From level 2 the servers' tables [have them too](bugs/minimums-need-an-owner.md).
 
 A sweep can fill a server's list of 16,384 addresses, and an address that began later would never be listed. Such a server says so, and the answer then names every address that has a minimum.
 

@@ -35,7 +35,11 @@ And packets that stayed unread while [a jump of the wall clock](wall-step-costs-
 
 **Cost.** An idle forwarding thread wakes 250 times a second.
 
-**Still open.** A worker of the library that holds no packet may sleep, so its stall between two batches does not show: `AccountStory.KnownIssueASmoothPacketWaitsBehindAnotherServersBacklogs`. Only its data plane's times of arrival would tell.
-To hold no smooth packet for over 300 ms instead would drop all of them beside true huge trains, whose queue is longer. A stall of over 150 ms still adds the rest of its length to a wait, or its whole backlog would be dropped even under a cap with room.
+**Times of arrival.** An even share holds packets for up to 280 ms, so a short wait in the socket passed the limit too: the second checker saw 304 and 310 ms, and 319 in a long run. A relay now has the kernel date each datagram. That wait comes off the hold, and a packet that lay for over 10 ms counts for no train.
+The date is by the wall clock. One from before the socket was last empty shows a step of that clock, and is ignored. `tidegate_worker_run()` now asks to be run every 4 ms, not every second, so a stall between its batches shows as the daemon's do.
+Tests: `LongHolds.CountTheTimeInARelaysSocket` and `DataSocket.TellsHowLong*`.
 
-An even share holds packets for up to 280 ms, so a short wait before the server reads one can pass the limit too. The second checker saw 304 and 310 ms in outages, when free packets took 25 and 30 ms.
+**Cost.** A relay drops a packet that has lain for over 280 ms, unless a lane passes it at once. The kernel reads a clock for each packet that the machine receives, which was not timed. An idle worker of the library wakes 250 times a second.
+
+**Still open.** A library that is driven in single steps may sleep while it holds no packet, so its stall between two batches does not show: `AccountStory.KnownIssueASmoothPacketWaitsBehindAnotherServersBacklogs`. Only its data plane's times of arrival would tell.
+To hold no smooth packet for over 300 ms instead would drop all of them beside true huge trains, whose queue is longer. In the library and on an attached server, a stall of over 150 ms still adds the rest of its length to a wait.

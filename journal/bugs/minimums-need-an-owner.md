@@ -1,14 +1,22 @@
-# Open: a minimum needs its cap's owner
+# minimums-need-an-owner: an address got a tenth of its minimum on a far server, or in an outage
 
-**Found** when [minimums](../minimums.md) were designed. The lead (a model) measured it in the simulator.
+**Found by** the lead (a model), in the simulator, when [minimums](../minimums.md) were designed.
 
-**How it shows.** An address with a minimum of 20 Mbps, beside a flood of twice its cap of 100, gets 11% of that if its traffic begins while
-the allocators have no majority. It gets 15% if its server is 120 ms from the allocators, and the flood's is near.
+**How it showed.** An address with a minimum of 20 Mbps, beside a flood of twice its cap of 100, got 11% of that if its traffic began while the allocators had no majority. It got 15% if its server was 120 ms from the allocators, and the flood's was near.
 
-**Cause.** Servers learn minimums from the owner's answers, and not from their tables. A server that is too far for tokens gets only what
-the others leave, with 3% of the cap at least.
+**Cause.** Servers learnt minimums only from the owner's answers. And the plan gave servers that are too far for tokens only what the others left, with 3% of the cap at least.
 
-**A fix to try.** Put minimums into the servers' tables, at a new level, and keep a far server's reported minimums out of what the others
-get. Neither has been tried.
+**Fix.** From level 2, minimums are in the servers' tables. On an even share, a cap with minimums tells its addresses apart without any advice, and its queue leaves 100 ms for the packets that go first. The table also ranks an address's first packet, before the owner has answered.
+Far servers get their traffic within minimums before the rest is shared, with a margin of up to 3% of the cap, as no token takes what overflows.
 
-**Tests.** `FairnessKnownIssue.AMinimum*`.
+**Test.** `AMinimum.IsKeptIfItsTrafficBeginsInAnOutage` and `AMinimum.IsKeptOnAServerThatIsTooFarForTokens` were the expected failures. `ServersMinimums.*` follows changes, imports and copies.
+Of 400 random cases, half of each kind, 5 have a second under 90%. All five are on [thin even shares](thin-even-shares.md), with minimums of under 50 packets a second.
+
+**Cost.** Each server keeps all minimums in memory. Up to 3% of a full cap can lie idle on a far server.
+
+**What failed first.** The first version passed both tests, and missed in 9 of 120 random cases.
+
+- Packets within minimums that fill a slice wait only as long as light ones, as the pool has the rest. Without a pool they now keep their rank.
+- With the margin, a far slice had room, and so got a lane that samples no addresses. The owner then saw no traffic within the minimum, and cut the slice to 3%, about once a second. Such a slice now gets no lane of that kind.
+
+**Limit.** A table that a server loaded before `upgrade finish` has no minimums. Until that server restarts, or the group's minimums change, it learns them only from an owner, and none begins in an outage.

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "config/commands.h"
+#include "config/feed.h"
 
 namespace tidegate::test {
 namespace {
@@ -36,6 +36,75 @@ TEST(Minimums, ReachEnforcementByAPutAnImportAndASnapshot) {
   ASSERT_EQ(finish({std::vector<ImportRow>{{"acme", with_minimums(0)}}, ImportMode::kReplace, {}}, *machine),
             absl::OkStatus());
   EXPECT_TRUE(is_told(*machine));
+}
+
+class ServersMinimums : public Feed {
+ protected:
+  wire::CommandResult save(wire::Command command) {
+    command.set_rules(newest_rules_at(replicas[0].machine->region().level));
+    return commit(command);
+  }
+
+  void save(Import import) {
+    while (!import.done()) import.on_result(save(import.next_command()));
+  }
+
+  void put_minimums(std::uint32_t count) {
+    wire::GroupChange change = named("acme");
+    *change.mutable_put() = with_minimums(count);
+    save(batch({change}));
+    id = replicas[0].machine->find("acme")->id;
+  }
+
+  void expect_minimums(std::size_t count) {
+    run(800ms);
+    expect_all_current();
+    for (const Server& server : servers) {
+      const MinimumTable& table = server.client.minimums();
+      EXPECT_EQ(table.of(id).size(), count);
+      EXPECT_EQ(table.rate_of(cap_id(id, Direction::kIngress), key_of(Address::ipv4(0x0a000000))),
+                count > 0 ? kMbps / 8 : 0);
+    }
+  }
+
+  GroupId id = kNoGroup;
+};
+
+TEST_F(ServersMinimums, FollowChangesAndImports) {
+  run(60ms);
+  put_minimums(kMaxGroupMinimums);
+  save(batch({set_ceiling("acme", "10.0.0.1", 20 * kMbps)}));
+  expect_minimums(kMaxGroupMinimums);
+  for (const std::uint32_t count : {3, 3, 0, 2}) {
+    std::vector<ImportRow> rows = many_rows(70, 1000, 0x64400100 + count);
+    rows.push_back({"acme", with_minimums(count)});
+    save({rows, ImportMode::kReplace, {}});
+    expect_minimums(count);
+  }
+  save({many_rows(70, 1000, 0x65400100), ImportMode::kMerge, {}});
+  expect_minimums(2);
+  save(batch({erase("acme")}));
+  expect_minimums(0);
+}
+
+TEST_F(ServersMinimums, ComeWithATableFromAReplicaOrAPeer) {
+  put_minimums(5);
+  restart(servers[0]);
+  expect_minimums(5);
+  cut_off = {allocator_id(0), allocator_id(1), allocator_id(2)};
+  restart(servers[1]);
+  expect_minimums(5);
+}
+
+TEST_F(ServersMinimums, AreNotSentAtTheFirstLevel) {
+  for (Replica& replica : replicas) {
+    replica.machine = created_machine(kFirstLevel);
+    restart(replica);
+  }
+  run(60ms);
+  put_minimums(5);
+  restart(servers[0]);
+  expect_minimums(0);
 }
 
 }  // namespace

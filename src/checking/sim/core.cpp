@@ -19,7 +19,8 @@ void Core::offer(std::uint32_t record, const PacketHeader& header) {
 void Core::admit(std::size_t count, Police police) {
   decisions_.resize(count);
   for (std::size_t i = 0; i < count && world_.conditions.knows_arrivals; ++i) {
-    const auto unread_us = static_cast<std::uint32_t>(to_micros(world_.now())) - world_.packets[records_[i]].sent_us;
+    const auto unread_us =
+        static_cast<std::uint32_t>(to_micros(world_.now())) - world_.packets[records_[i]].sent_us;
     headers_[i].unread_ms = static_cast<std::uint16_t>(std::min<std::uint32_t>(unread_us / 1000, UINT16_MAX));
   }
   police(std::span(headers_).first(count), decisions_);

@@ -17,7 +17,7 @@ namespace tidegate {
 struct AddressRoom {
   std::size_t addresses = 0;
   const MinimumTable* minimums = nullptr;  // They count until an owner has answered.
-  CapArray<AddressChances::Set> sets;  // Only for its memory, which is not resident until it is used.
+  CapArray<AddressChances::Set> sets;      // Only for its memory, which is not resident until it is used.
 
   [[nodiscard]] AddressChances& chances() const { return reinterpret_cast<AddressChances&>(sets[0]); }
 };

@@ -261,7 +261,8 @@ bool Lanes::is_flood(const Gate& gate) const {
 
 // Whether nothing but its slice is coming for an overloaded flow, and it is dense enough to need no queue.
 bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
-  if ((gate.tcp.is_mostly_tcp() || has_minimum_in_use(gate)) && packets_per_second(gate) < tuning::kCheapPackets)
+  if ((gate.tcp.is_mostly_tcp() || has_minimum_in_use(gate)) &&
+      packets_per_second(gate) < tuning::kCheapPackets)
     return false;
   const bool has_spare = gate.demand.rate() < rate_of(gate) && !rests_on_minimums(gates_, gate);
   if (gates_.has_pool(gate) ? !gate.slice_is_all : has_spare) return false;

@@ -167,7 +167,8 @@ Packet Policer::describe(Instant now, const PacketHeader& header, bool is_shadow
           .length = header.length,
           .precedence = {.markable = header.markable && !is_shadow, .is_tcp = header.is_tcp()},
           .tcp_flow = header.tcp_flow,
-          .after_stall = header.unread_ms * 1ms > tuning::kTimerSlack || now < std::max(stalls_.backlog_until(), workers_backlog_until_),
+          .after_stall = header.unread_ms * 1ms > tuning::kTimerSlack ||
+                         now < std::max(stalls_.backlog_until(), workers_backlog_until_),
           .keys = {key_of(header.destination), key_of(header.source)}};
 }
 

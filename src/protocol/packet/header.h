@@ -19,7 +19,7 @@ struct PacketHeader {
   std::uint32_t length = 0;  // Of the IP packet, its header included.
   bool markable = false;     // Its transport understands ECN.
   TcpFlow tcp_flow = kNotTcp;
-  bool goes_first = false;  // See Worker::favour().
+  bool goes_first = false;      // See Worker::favour().
   std::uint16_t unread_ms = 0;  // For how long it has lain in its socket, if that is known.
 
   [[nodiscard]] bool is_tcp() const { return tcp_flow > kUnknownFlow; }

@@ -121,7 +121,8 @@ class Division {
 
   [[nodiscard]] double far_rate(const Claim& claim) const {
     if (far_are_short_) return far_fairness_.passing(claim.demand);
-    return std::max(least_far_rate_, claim.demand.rate * (1 + headroom_) + far_margin_ * within_minimums(claim.demand));
+    return std::max(least_far_rate_,
+                    claim.demand.rate * (1 + headroom_) + far_margin_ * within_minimums(claim.demand));
   }
 
   // What another cap keeps a flow from using goes to those that want more, as far as they do.
@@ -236,7 +237,8 @@ class Division {
     // While the pool is swamped, what it is asked for is a surer measure of the others than the estimate.
     const double unseen =
         situation_.swamped ? std::max(0.0, situation_.asked.rate - situation_.pooled.rate) : 0;
-    const double far_room = std::max(capacity_ - total_ - unseen, std::min(far_minimums + tuning::kFarPart * capacity_, capacity_));
+    const double far_room = std::max(capacity_ - total_ - unseen,
+                                     std::min(far_minimums + tuning::kFarPart * capacity_, capacity_));
     far_fairness_ = share_fairly(far_demands, far_room);
     far_are_short_ = far_ > far_room;
     far_ = std::min(far_, far_room);
@@ -244,7 +246,8 @@ class Division {
     const double margin = std::min({far_room - far_, far_minimums, tuning::kFarPart * capacity_});
     far_margin_ = margin / std::max(1.0, far_minimums);
     far_ += margin;
-    demands_.push_back({.rate = far_, .bands = kFarAddresses, .guaranteed = static_cast<float>(far_minimums + margin)});
+    demands_.push_back(
+        {.rate = far_, .bands = kFarAddresses, .guaranteed = static_cast<float>(far_minimums + margin)});
     total_ += far_;
     dense_ += far_;
     thin_ = std::max(thin_, thin_reports);

@@ -17,7 +17,8 @@ constexpr std::size_t kLongestBuffer = 65'536 + 192;
 
 template <typename Value>
 std::optional<Value> find_control(msghdr message, int level, int type) {
-  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr; control = CMSG_NXTHDR(&message, control)) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+       control = CMSG_NXTHDR(&message, control)) {
     if (control->cmsg_level != level || control->cmsg_type != type) continue;
     Value value{};
     std::memcpy(&value, CMSG_DATA(control), sizeof value);

@@ -37,7 +37,8 @@ std::size_t boundary_from(const Group& group, std::size_t offset, std::size_t di
   return members.size() - rest.size();
 }
 
-void append_part(const Group& group, std::span<const Minimum> minimums, std::size_t from, std::size_t to, wire::TableEdit& edit) {
+void append_part(const Group& group, std::span<const Minimum> minimums, std::size_t from, std::size_t to,
+                 wire::TableEdit& edit) {
   const std::string_view members = group.disjoint();
   wire::GroupEdit& part = append_limits(group.id, group.limits, edit);
   part.set_added_gaps(to_gaps(members.substr(std::min(from, members.size()), to - from)));

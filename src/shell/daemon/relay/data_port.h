@@ -15,8 +15,8 @@
 namespace tidegate {
 
 // One thread's packet path: reads VXLAN datagrams, asks the node about each, and sends, keeps or drops them.
-// A packet is policed as of when it is read, and its time in the socket comes off its hold. It belongs to the thread that
-// constructs it.
+// A packet is policed as of when it is read, and its time in the socket comes off its hold. It belongs to the
+// thread that constructs it.
 class DataPort {
  public:
   DataPort(const DataSocket& socket, ServerHost& host, std::size_t worker);

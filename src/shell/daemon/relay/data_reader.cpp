@@ -38,7 +38,9 @@ std::uint16_t unread_ms(Duration age, Duration since_empty) {
 }  // namespace
 
 DataReader::DataReader(const DataSocket& socket)
-    : socket_(socket), empty_at_(local_now()), segments_(std::make_unique_for_overwrite<std::byte[]>(kSegmentBytes)) {}
+    : socket_(socket),
+      empty_at_(local_now()),
+      segments_(std::make_unique_for_overwrite<std::byte[]>(kSegmentBytes)) {}
 
 std::size_t DataReader::read(std::size_t longest_datagram) {
   packets_.resize(0);
