@@ -165,8 +165,7 @@ void GroupTable::set_limits(GroupId id, const GroupLimits& limits, ConfigUpdate*
 void GroupTable::regroup(const wire::TableEdit& edit) {
   const std::vector<Prefix> old_ceilings = removed_ceilings(edit);
   const bool by_rank = has_scopes(edit, old_ceilings);
-  addresses_.regroup(
-      moving(edit, by_rank), [&] { write(edit, old_ceilings, by_rank); }, old_ceilings);
+  addresses_.regroup(moving(edit, by_rank), [&] { write(edit, old_ceilings, by_rank); }, old_ceilings);
 }
 
 // In the order that AddressTable::regroup() asks for.
