@@ -36,6 +36,16 @@ TEST_F(Numbers, ReplicasOnOldDisksGiveNoSerialAgainWhileTheServersAreOff) {
   EXPECT_EQ(create("next"), stranger + 1) << "bills are kept in pages of consecutive serials";
 }
 
+TEST_F(Numbers, OneWrongWallClockPutsNoSerialAhead) {
+  found();
+  wall_clocks_ahead = 30 * 24h;
+  start({allocators[0]});
+  run(1s);
+  a(0).allocator->note_region_time(now, unix_ms() / 1000 * 1s);
+  const std::uint64_t serial = create("acme");
+  EXPECT_LT(serial, consensus::stretch_at(unix_ms() + 1000, consensus::kSerialStretch));
+}
+
 TEST_F(Numbers, AReplicaWhoseGroupsDifferIsNamedUntilItIsStartedOnAnEmptyDisk) {
   snapshot_after_bytes = 500;
   found();

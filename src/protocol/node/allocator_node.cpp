@@ -330,6 +330,10 @@ void AllocatorNode::submit(Instant now, wire::Command command, Submitted done, s
   });
 }
 
+void AllocatorNode::note_region_time(Instant now, std::chrono::seconds since_epoch) {
+  parts_->housekeeper.note_region_time(now, since_epoch);
+}
+
 void AllocatorNode::submit_at_level(Instant now, wire::Command command, Submitted done,
                                     std::stop_token called_off) {
   parts_->follow_consensus(now);

@@ -54,6 +54,7 @@ class AllocatorNode {
   [[nodiscard]] const absl::Status& failure() const;
 
   void receive(Instant now, NodeId from, const wire::Envelope& message);
+  void note_region_time(Instant now, std::chrono::seconds since_epoch);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdlib>
 #include <functional>
 #include <utility>
 #include <vector>
@@ -49,6 +50,13 @@ class Housekeeper {
   void note_election(Instant now) { elected_ = now; }
   [[nodiscard]] std::uint64_t least_serial() const {
     return consensus::stretch_at(started_unix_ms_ + (elected_ - started_) / 1ms, consensus::kSerialStretch);
+  }
+
+  // One replica's wall clock may be wrong, and numbers that it put ahead would leap no more. So it takes the
+  // region's time, which comes in whole seconds.
+  void note_region_time(Instant now, std::chrono::seconds since_epoch) {
+    const std::int64_t started_ms = (since_epoch - (now - started_)) / 1ms;
+    if (std::abs(started_ms - started_unix_ms_) * 1ms > 2s) started_unix_ms_ = started_ms;
   }
 
   void tick(Instant now);

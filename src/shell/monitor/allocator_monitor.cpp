@@ -319,8 +319,13 @@ class AllocatorMonitor final : public Monitor {
   }
 
   void look(std::function<void(Instant)> then) {
+    const Instant at = local_now();
+    std::optional<Second> second;
+    if (telemetry::Hub* hub = keeper_.core(); hub != nullptr && hub->clock().is_set())
+      second = hub->clock().second_at(at);
     thread_.visit_node(
-        [this, known = groups_.version()](Instant now, AllocatorNode& node) {
+        [this, at, second, known = groups_.version()](Instant now, AllocatorNode& node) {
+          if (second) node.note_region_time(at, *second * 1s);
           return look_at(now, node, thread_.host().counters(), known);
         },
         [this, then = std::move(then)](Instant now, Look seen) {
