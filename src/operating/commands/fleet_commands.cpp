@@ -21,6 +21,7 @@ namespace {
 constexpr std::string_view kActive = "active";
 constexpr std::string_view kCordoned = "cordoned";
 constexpr std::string_view kRemoved = "removed";
+constexpr std::string_view kUnknown = "unknown";
 
 // A replica holds a change of replicas back until the one before has settled.
 constexpr auto kStepAttempt = 8s;
@@ -66,6 +67,13 @@ Json entry_of(const Json& status, NodeId id) {
     if (entry.at("id") == to_string(id)) return entry;
   }
   return nullptr;
+}
+
+// Whether a node in that state gets to the goal without another change.
+bool is_on_the_way(std::string_view state, std::string_view goal) {
+  if (state == kUnknown) return true;
+  return goal == kRemoved ? state == "leaving" || state == "draining" || state == "drained"
+                          : state == "joining";
 }
 
 // Takes steps, and sees each through before the next.
@@ -168,6 +176,14 @@ class FleetChange {
     const std::string state = follow(id, version, goal);
     if (json) print(to_text({{"id", to_string(id)}, {"version", version}, {"state", state}}));
     if (state == goal) return;
+    if (!is_on_the_way(state, goal)) {
+      remark(fmt::format("tidegate: {} is {}, as another change has taken the place of this one\n",
+                         to_string(id), state));
+      saved_version_ = 0;
+      if (saved_step_.empty()) throw CLI::RuntimeError(1);
+      remark(fmt::format("tidegate: {} before that.\n", saved_step_));
+      still_pending();
+    }
     remark(fmt::format("tidegate: {} is not {} yet, and the change goes on. {}\n", to_string(id), goal,
                        advice(id, goal)));
     still_pending();
@@ -238,16 +254,16 @@ class FleetChange {
     still_pending();
   }
 
-  // Returns the node's state once it is `goal`, or when the time is up.
+  // Returns the node's state once it is no longer on the way to `goal`, or when the time is up.
   std::string follow(NodeId id, std::uint64_t version, std::string_view goal) {
-    std::string state = "unknown";
+    std::string state(kUnknown);
     watch_status([&](const Json& status) {
       if (status.at("version") < version) return false;
       const Json entry = entry_of(status, id);
       const std::string seen = entry.is_null() ? std::string(kRemoved) : cell(entry.at("state"));
       if (seen != state && !arguments_.target->json) print(fmt::format("{} is {}.\n", to_string(id), seen));
       state = seen;
-      return state == goal;
+      return !is_on_the_way(state, goal);
     });
     return state;
   }
