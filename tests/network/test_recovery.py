@@ -84,6 +84,15 @@ class Recovery(OperatedRegion):
         self.expect_problem("waiting for a2")
         self.go_on_without_the_newest_changes(["a0", "a1"])
 
+    def test_only_one_disk_is_left_and_it_is_behind(self):
+        self.stop("a2")
+        self.tidegate("group set acme --cap blocked --wait")
+        self.kill("a0", "a1")
+        self.wipe("a0", "a1")
+        self.start("a2", command="allocator --trust-disk")
+        self.expect_problem("takes a majority.*empty directory.*a0, a1")
+        self.go_on_without_the_newest_changes(["a2", "a0", "a1"])
+
     def test_every_allocator_is_restored_from_an_image(self):
         self.stop(*ALLOCATORS)
         for node in ALLOCATORS:

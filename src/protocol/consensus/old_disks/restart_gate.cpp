@@ -364,6 +364,11 @@ std::string RestartGate::problem() const {
       absl::StrAppend(&silent, silent.empty() ? "a" : ", a", voter);
   }
   if (silent.empty()) return "checking that the disk is not old";
+  if (options_.trust_disk && !has_heard_majority())
+    return absl::StrCat(
+        "--trust-disk takes a majority. Start more of these with it, on an empty directory if the disk is "
+        "lost: ",
+        silent);
   if (options_.trust_disk)
     return absl::StrCat("about to give up the changes that only these may hold, unless they start: ", silent);
   return absl::StrCat("cannot rule out an old disk: waiting for ", silent,
