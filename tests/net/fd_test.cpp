@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -61,6 +62,25 @@ TEST(PrivateFile, WhatRootWritesStaysReadableByTheService) {
   ASSERT_TRUE(write_private_file(file, "two").ok());
   stat(file.c_str(), &found);
   EXPECT_EQ(std::tuple(found.st_uid, found.st_gid, found.st_mode & 0777), std::tuple(0U, kService, 0640U));
+}
+
+TEST(PrivateFile, CanKeepAllItsReaders) {
+  const ScratchDir folder;
+  const std::string file = folder / "tokens";
+  ASSERT_TRUE(write_private_file(file, "one").ok());
+  ASSERT_EQ(chmod(file.c_str(), 0644), 0);
+  ASSERT_TRUE(write_private_file(file, "two", Others::kReadAsBefore).ok());
+  EXPECT_EQ(std::filesystem::status(file).permissions(), std::filesystem::perms{0644});
+
+  // A version, and then the tag and rights, and the id, of: the owner, user 4242, the group, the mask,
+  // others.
+  const std::vector<std::uint32_t> list{2, 0x60001, ~0U, 0x40002, 4242, 0x4, ~0U, 0x40010, ~0U, 0x20, ~0U};
+  constexpr const char* kName = "system.posix_acl_access";
+  if (setxattr(file.c_str(), kName, list.data(), 4 * list.size(), 0) != 0) GTEST_SKIP() << "no access lists";
+  ASSERT_TRUE(write_private_file(file, "three").ok());
+  std::vector<std::uint32_t> kept(list.size());
+  getxattr(file.c_str(), kName, kept.data(), 4 * kept.size());
+  EXPECT_EQ(kept, list);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 Usage: test_control_paths.py TIDEGATE_PROGRAM [TEST]
 """
+import concurrent.futures
 import ctypes
 import json
 import os
@@ -9,7 +10,7 @@ import random
 import signal
 import time
 
-from network import eventually
+from network import eventually, run
 from operated_region import (ALLOCATORS, CONTROL_PORT, DESTINATIONS, SOUND, OperatedRegion, host_of, main)
 
 # The body of a frame begins after UDP's header and two bytes of its own.
@@ -76,6 +77,9 @@ class ControlPaths(OperatedRegion):
         (self.folder / "pipe").replace(self.folder / "cluster.key")
         time.sleep(1.5)
         self.await_traffic(SOUND)
+        (self.folder / "operator.json").write_text(json.dumps(
+            json.loads((self.folder / "region.json").read_text()) | {"key_file": "key"}))
+        run([self.program, "override", "clear", "--all", "--config", self.folder / "operator.json"])
         self.stop("a0")
         log = self.folder / "s0.log"
         eventually(lambda: "does not answer" in log.read_text())
@@ -101,6 +105,20 @@ class ControlPaths(OperatedRegion):
             libc.umount2(bytes(secrets), lazily)
         self.tidegate("token remove tokens leaver")
         self.assertNotIn("leaver", self.tidegate("token list"))
+
+    def test_status_names_a_token_file_that_cannot_be_read(self):
+        (self.folder / "tokens").rename(self.folder / "mine")
+        self.assertIn("keeps old tokens", self.attempt("status --check --token-file mine").stdout)
+        (self.folder / "mine").rename(self.folder / "tokens")
+        self.tidegate("status --check")
+
+    def test_a_replacement_that_is_called_off_says_so(self):
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            replacing = pool.submit(self.attempt, f"fleet replace a0 a3 {host_of('a3')}:{CONTROL_PORT}")
+            eventually(lambda: "a3" in self.attempt("status").stdout)
+            self.tidegate("fleet remove a3")
+        self.assertEqual(replacing.result().returncode, 1, replacing.result().stdout)
+        self.assertTrue(replacing.result().stdout.endswith("has taken the place of this one\n"))
 
     def test_a_new_allocator_learns_from_the_others_where_a_server_has_moved(self):
         self.write_file(moved={"s0": "127.0.3.10"})

@@ -50,6 +50,7 @@ class RunningService final : public AdminService {
   }
 
   [[nodiscard]] std::string url() const override { return server_->url(); }
+  [[nodiscard]] bool follows_token_file() const override { return tokens_.was_in_force(); }
 
  private:
   void add_routes(http::Router& router) {

@@ -55,6 +55,7 @@ class AdminService {
   virtual ~AdminService() = default;
 
   [[nodiscard]] virtual std::string url() const = 0;
+  [[nodiscard]] virtual bool follows_token_file() const = 0;
 };
 
 }  // namespace tidegate

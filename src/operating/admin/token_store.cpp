@@ -44,6 +44,7 @@ TokenStore::Digest TokenStore::digest_of(std::string_view secret) {
 void TokenStore::follow_file() {
   const bool first = callers_.empty();
   const std::optional<absl::Status> news = file_.follow([this] { return load(); });
+  was_in_force_ = file_.status().ok();
   if (first || !news) return;
   if (news->ok()) {
     spdlog::info("read {} API tokens from {}", callers_.size(), file_.path().string());

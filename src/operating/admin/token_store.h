@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -22,6 +23,7 @@ class TokenStore {
 
   // Why the file is not in force, if it is not.
   [[nodiscard]] absl::Status status();
+  [[nodiscard]] bool was_in_force() const { return was_in_force_; }  // At the last call. This never waits.
 
   [[nodiscard]] std::optional<http::Caller> authenticate(std::string_view secret);
   [[nodiscard]] std::vector<http::Caller> callers();
@@ -34,6 +36,7 @@ class TokenStore {
   void follow_file();
   [[nodiscard]] absl::Status load();
 
+  std::atomic<bool> was_in_force_ = true;
   std::mutex mutex_;
   http::WatchedFile file_;
   std::map<Digest, http::Caller> callers_;

@@ -27,13 +27,15 @@ Fd lock_folder_of(const std::string& file) {
   return lock;
 }
 
-// Refuses to write a file that an allocator would not take.
+// Refuses to write a file that an allocator would not take. One that could read the old file must be able to
+// read the new one, or it would keep the old tokens.
 void store(const std::string& file, const std::vector<Token>& tokens) {
   if (tokens.empty()) fail(absl::InvalidArgumentError("that is the file's last token; add another first"));
   const std::string text = write_tokens(tokens);
   if (or_fail(parse_tokens(text)).size() != tokens.size())
     fail(absl::InvalidArgumentError("a name must not start with #"));
-  if (const absl::Status written = write_private_file(file, text); !written.ok()) fail(written);
+  if (const absl::Status written = write_private_file(file, text, Others::kReadAsBefore); !written.ok())
+    fail(written);
 }
 
 void add_add(CLI::App& parent) {

@@ -173,6 +173,9 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file) {
 std::vector<std::string> AllocatorDaemon::problems(Instant now) {
   std::vector<std::string> lines = control_->problems(now, *node_);
   std::ranges::move(monitor_->problems(), std::back_inserter(lines));
+  if (admin_ && !admin_->follows_token_file())
+    lines.push_back("cannot read the token file, and keeps old tokens, see `tidegate token list`: " +
+                    to_string(self_));
   return lines;
 }
 

@@ -30,19 +30,17 @@ struct Order {
 // The prefix keeps it from passing for a control message, which the same key signs.
 std::string signed_text(std::string_view body) { return fmt::format("tidegate override\n{}", body); }
 
-absl::Status check_signature(const http::Request& request, const std::filesystem::path& key_file) {
-  const absl::StatusOr<Keyring> keys = Keyring::load(key_file);
-  if (!keys.ok()) return absl::UnavailableError("the server cannot read its cluster key");
+absl::Status check_signature(const http::Request& request, const Keyring& keys) {
   std::string tag;
   if (absl::Base64Unescape(http::find(request.headers, kSignatureHeader).value_or(""), &tag) &&
-      tag.size() == Keyring::kTagBytes && keys->verifies(signed_text(request.body), tag)) {
+      tag.size() == Keyring::kTagBytes && keys.verifies(signed_text(request.body), tag)) {
     return absl::OkStatus();
   }
   return absl::UnauthenticatedError("the order is not signed with this region's cluster key");
 }
 
-absl::StatusOr<Order> read_order(const http::Request& request, const std::filesystem::path& key_file) {
-  TIDEGATE_TRY(check_signature(request, key_file));
+absl::StatusOr<Order> read_order(const http::Request& request, const Keyring& keys) {
+  TIDEGATE_TRY(check_signature(request, keys));
   json body = json::parse(request.body, nullptr, /*allow_exceptions=*/false);
   if (!body.is_object()) return absl::InvalidArgumentError("the body must be a JSON object");
   Order order;
@@ -104,16 +102,15 @@ std::string sign_override(const Keyring& keys, std::string_view body) {
   return absl::Base64Escape(std::string(tag.begin(), tag.end()));
 }
 
-void add_override_routes(http::Router& router, const std::filesystem::path& key_file,
-                         const NodeVisitor& visit) {
+void add_override_routes(http::Router& router, const Keyring& keys, const NodeVisitor& visit) {
   const auto state = std::make_shared<Switch>();
   const auto show = [=](const http::Request&, const http::Reply& reply) {
     visit([=](Instant now, const ServerNode& node) { reply(state->describe(now, node)); });
   };
-  const auto set = [=](const http::Request& request, const http::Reply& reply) {
-    const absl::StatusOr<Order> order = read_order(request, key_file);
-    if (!order.ok()) return reply(http::error_response(order.status()));
-    visit([=](Instant now, ServerNode& node) {
+  const auto set = [=, &keys](const http::Request& request, const http::Reply& reply) {
+    visit([=, &keys](Instant now, ServerNode& node) {
+      const absl::StatusOr<Order> order = read_order(request, keys);
+      if (!order.ok()) return reply(http::error_response(order.status()));
       const absl::Status status = state->obey(now, node, *order);
       reply(status.ok() ? state->describe(now, node) : http::error_response(status));
     });

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <functional>
 #include <string>
 #include <string_view>
@@ -23,7 +22,7 @@ inline constexpr const char* kSignatureHeader = "tidegate-signature";
 // Runs a task on the thread that drives the node.
 using NodeVisitor = std::function<void(std::function<void(Instant, ServerNode&)> task)>;
 
-void add_override_routes(http::Router& router, const std::filesystem::path& key_file,
-                         const NodeVisitor& visit);
+// `keys` are those in force. They are read on that thread, for each order.
+void add_override_routes(http::Router& router, const Keyring& keys, const NodeVisitor& visit);
 
 }  // namespace tidegate

@@ -42,7 +42,7 @@ absl::Status ServerHost::start(const RegionFile& file, const Faults* faults) {
   reminders_.emplace(control_->transport(), *node_, has_workers());
   control_->transport().set_stamper(std::bind_front(&ServerNode::stamp, &*node_));
   start_monitor(file);
-  TIDEGATE_TRY(open_health_port(entry.health, file.key_file));
+  TIDEGATE_TRY(open_health_port(entry.health));
   if (file.trial) spdlog::warn("the region is on trial: without a lease this server forwards everything");
   spdlog::info("started: control {}, health {}", entry.control, health_->url());
   return absl::OkStatus();
@@ -104,7 +104,7 @@ Instant ServerHost::last_stalled(Instant now) const {
   return due != kLongAgo && now - kStalledAfter > due ? now : stall_ended_;
 }
 
-absl::Status ServerHost::open_health_port(const std::string& address, const std::filesystem::path& key_file) {
+absl::Status ServerHost::open_health_port(const std::string& address) {
   const auto alive = [this] { return local_now() < last_flush_.load() + kStuckAfter; };
   const auto health = [alive](const http::Request&, const http::Reply& reply) {
     reply(alive() ? plain_answer(true, "ok") : plain_answer(false, "stuck"));
@@ -120,7 +120,7 @@ absl::Status ServerHost::open_health_port(const std::string& address, const std:
   router.add({"GET", "/healthz", http::Access::kPublic, health});
   router.add({"GET", "/readyz", http::Access::kPublic, readiness});
   monitor_->add_routes(router);
-  add_override_routes(router, key_file, visitor());
+  add_override_routes(router, keys(), visitor());
 
   // This port takes no token and names no customer, and routers probe it in plain HTTP.
   TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(address));

@@ -111,7 +111,7 @@ class ServerHost {
   void count_unread(Instant now);
   [[nodiscard]] Instant last_stalled(Instant now) const;
   void start_monitor(const RegionFile& file);
-  absl::Status open_health_port(const std::string& address, const std::filesystem::path& key_file);
+  absl::Status open_health_port(const std::string& address);
   [[nodiscard]] NodeVisitor visitor();
   void receive(Instant now, NodeId from, const wire::Envelope& message);
 

@@ -1,8 +1,10 @@
 #include "net/fd.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
@@ -27,6 +29,13 @@ bool sync_folder_of(const fs::path& path) {
   return (folder && fsync(folder.get()) == 0) || errno == EACCES || errno == EINVAL;
 }
 
+void copy_access_list(const fs::path& from, int to) {
+  constexpr const char* kName = "system.posix_acl_access";
+  std::string list(XATTR_SIZE_MAX, '\0');
+  const ssize_t size = getxattr(from.c_str(), kName, list.data(), list.size());
+  if (size > 0) fsetxattr(to, kName, list.data(), size, 0);
+}
+
 absl::Status replace_file(const fs::path& path, std::string_view contents, const struct stat* old) {
   std::string draft = path.string() + ".XXXXXX";
   const Fd file(mkostemp(draft.data(), O_CLOEXEC));
@@ -34,7 +43,8 @@ absl::Status replace_file(const fs::path& path, std::string_view contents, const
   if (old == nullptr) {
     give_to_owner_of_folder(draft);
   } else if (fchown(file.get(), old->st_uid, old->st_gid) == 0) {
-    fchmod(file.get(), S_IRUSR | S_IWUSR | (old->st_mode & S_IRGRP));
+    copy_access_list(path, file.get());
+    fchmod(file.get(), S_IRUSR | S_IWUSR | (old->st_mode & (S_IRGRP | S_IROTH)));
   }
   if (write_all(file.get(), contents) && fsync(file.get()) == 0 && rename(draft.c_str(), path.c_str()) == 0 &&
       sync_folder_of(path)) {
@@ -99,13 +109,14 @@ absl::StatusOr<std::string> read_small_file(const std::filesystem::path& path) {
   return absl::InvalidArgumentError(path.string() + " is larger than 16 MiB");
 }
 
-absl::Status write_private_file(const fs::path& path, std::string_view contents) {
+absl::Status write_private_file(const fs::path& path, std::string_view contents, Others others) {
   struct stat old{};
   if (stat(path.c_str(), &old) != 0) {
     return errno == ENOENT ? replace_file(path, contents, nullptr)
                            : errno_status("cannot create " + path.string());
   }
   if (S_ISREG(old.st_mode)) {
+    if (others == Others::kShutOut) old.st_mode &= ~mode_t{S_IROTH};
     std::error_code error;
     const fs::path target = fs::canonical(path, error);
     return replace_file(error ? path : target, contents, &old);

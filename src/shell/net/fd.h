@@ -41,12 +41,15 @@ class Fd {
 // Refuses a file of over 16 MiB.
 [[nodiscard]] absl::StatusOr<std::string> read_small_file(const std::filesystem::path& path);
 
+enum class Others : bool { kShutOut, kReadAsBefore };
+
 // Replaces the file, or a link's target, in one step, and waits for the disk. The file keeps its owner, and
-// its group's right to read. Nobody else may read it. A device or a pipe is just written to.
+// the right to read of its group and of those on its access list. A device or a pipe is just written to.
 //
 // What root creates here or below goes to the owner of its folder, so that a service can read what sudo
 // wrote.
-[[nodiscard]] absl::Status write_private_file(const std::filesystem::path& path, std::string_view contents);
+[[nodiscard]] absl::Status write_private_file(const std::filesystem::path& path, std::string_view contents,
+                                              Others others = Others::kShutOut);
 
 // For a file that an operator has put there, and that the next start needs: a power cut could leave it
 // empty. It does not wait for the disk.
