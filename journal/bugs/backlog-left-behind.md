@@ -33,7 +33,13 @@ I had argued that others would have to hold 5% back after every server's death. 
 
 By reading, a thread under half of its even share, which repaid nothing, could also pass a cap that others filled: by 1.6% among three servers. It now repays if the owner has called the cap busy.
 
-**What is left.** A silent server may be dead, and a reserve for ever would break the floor for ever. So it ends 10 s after the lease, and a new owner never hears of it. A longer stall, such as only a shaper is likely to make, still passes the cap once.
+**A change of owner.** A new owner never heard of a silent server's reserve. Owners now tell the other allocators of each, from level 2, and a shard's next owner begins with those (`session/reserve_notes`). A server's greeting takes their place.
+The tests are `Reserves.ANewOwner*`, which was an expected failure, and `Reserves.SoDoesOneOnAnother*`. It costs no message while no queue is long. A new owner counts its 10 s anew.
+Heartbeats would have reached every allocator without a new message, but have no room for thousands of caps.
+
+**What is left.** A silent server may be dead, and a reserve for ever would break the floor for ever. So it ends 10 s after the lease. A longer stall, such as only a shaper is likely to make, still passes the cap once: `Reserves.KnownIssue*`.
+The others have the same messages whether that server is dead or stalled. If it is dead they owe 90%, so no design covers a backlog of over 11%, and the case above has 10 to 12%.
+Nor is a queue covered that its server never reported, whose owner died within about 30 ms of the report, or that outlasts a restart of every allocator.
 
 **Options that were not built.**
 

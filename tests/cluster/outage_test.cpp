@@ -58,6 +58,19 @@ class Outage : public RunningCluster {
   }
 };
 
+TEST_F(Outage, AnOverrideOfAllServersNamesOneThatTheFileLacks) {
+  ASSERT_TRUE(becomes(0, "leased", true));
+  EXPECT_EQ(override({"forward-all", "--all"}).exit_code, 0);
+  json file = json::parse(std::ifstream(layout.region_file()));
+  file["servers"].erase(2);
+  const auto stale = layout.region_file().replace_filename("stale.json");
+  std::ofstream(stale) << file;
+  const auto cleared = run_tidegate({"override", "clear", "--all", "--config", stale});
+  EXPECT_EQ(cleared.exit_code, 1);
+  EXPECT_THAT(cleared.output, HasSubstr("s2: not called"));
+  EXPECT_EQ(run_tidegate({"override", "clear", "s0", "--config", stale}).exit_code, 0);
+}
+
 TEST_F(Outage, RestartedServersCopyAPeerAndTakeEvenSharesWithNoAllocator) {
   fault({"kill", "a0-2"});
   for (const NodeId id : {server_id(0), server_id(1), server_id(2)})

@@ -9,6 +9,9 @@ namespace {
 class Reserves : public SessionStory {
  protected:
   void SetUp() override {
+    region.level = kSecondLevel;
+    region.replicas = {{allocator_id(0)}, {allocator_id(1)}};
+    std::ignore = service.set_region(now, region);
     servers[0].packet = 10'000;
     pass(2s);
     queue_ = {.oldest = now, .seconds = 0.3, .bytes = 1e6};
@@ -21,6 +24,7 @@ class Reserves : public SessionStory {
     for (const Instant end = now + span; now < end; pass(kStep)) {
       servers[0].policer.gates().follow_kernel_queue(now, queue_.oldest != kNever,
                                                      [&](CapId) { return queue_; });
+      service.share_reserves(now);
       most = std::max(most, slice(1));
     }
     return most;
@@ -30,7 +34,29 @@ class Reserves : public SessionStory {
   void stop_repaying() { queue_.repaid = 0; }
   void empty_queue() { queue_ = {}; }
 
+  // Its successor has only what was sent to another replica.
+  void lose_server_and_allocator() {
+    cut_off(0);
+    move_traffic();
+    std::destroy_at(&service);
+    std::construct_at(&service, allocator_id(0), *this);
+    service.set_shards({.count = 1});
+    std::ignore = service.set_region(now, region);
+    service.set_limits(now, 1, kLimits);
+    for (const wire::ReserveNotice& notice : notices_) service.receive(now, notice);
+    new_owner();
+    watch(kLeaseLength + 10ms);
+    prove_lapsed(0);
+    prove_silent(0);
+  }
+
+  void send(NodeId to, const wire::Envelope& message) override {
+    if (message.has_slice()) return SessionStory::send(to, message);
+    notices_.push_back(message.lease().reserve_notice());
+  }
+
  private:
+  std::vector<wire::ReserveNotice> notices_;
   KernelQueue queue_;
 };
 
@@ -83,14 +109,37 @@ TEST_F(Reserves, OutlastTheServersLeaseButNotForEver) {
   EXPECT_GT(slice(1), 0.98);
 }
 
-TEST_F(Reserves, KnownIssueANewOwnerKnowsNothingOfASilentServersQueue) {
+TEST_F(Reserves, ANewOwnerKnowsOfASilentServersQueue) {
   cut_off(0);
   move_traffic();
   new_owner();
   watch(kLeaseLength + 10ms);
   prove_lapsed(0);
   prove_silent(0);
-  known_issue::fails("backlog-left-behind", [&] { EXPECT_LE(watch(3s), 0.9); });
+  EXPECT_LE(watch(3s), 0.9);
+}
+
+TEST_F(Reserves, SoDoesOneOnAnotherAllocatorButNotForEver) {
+  lose_server_and_allocator();
+  EXPECT_LE(watch(kLongestKernelStall - 100ms), 0.9);
+  EXPECT_GT(slice(1), 0.8);
+  watch(2500ms);
+  EXPECT_GT(slice(1), 0.98);
+}
+
+TEST_F(Reserves, NoneIsHandedOnOnceTheQueueHasEmptied) {
+  empty_queue();
+  watch(2s);
+  lose_server_and_allocator();
+  EXPECT_GT(watch(1s), 0.98);
+}
+
+TEST_F(Reserves, KnownIssueLastAsLongAsTheQueueOfASilentServer) {
+  cut_off(0);
+  move_traffic();
+  watch(kLeaseLength + 10ms);
+  prove_silent(0);
+  known_issue::fails("backlog-left-behind", [&] { EXPECT_LE(watch(kLongestKernelStall + 3s), 0.9); });
 }
 
 }  // namespace

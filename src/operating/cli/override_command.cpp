@@ -93,6 +93,18 @@ Json visit_all(const std::vector<RegionFile::Server>& servers, const std::option
   return answers;
 }
 
+// A server that was added later may be in no file but its own. The newest table knows of it.
+void add_unlisted(Json& answers) {
+  const auto newest = std::ranges::max_element(
+      answers, {}, [](const Json& answer) { return answer.value("applied_version", Json()); });
+  if (newest == answers.end()) return;
+  for (const Json& name : newest->value("roster", Json())) {
+    if (std::ranges::any_of(answers, [&](const Json& answer) { return answer["server"] == name; })) continue;
+    answers.push_back(
+        {{"server", name}, {"error", "not called, as it is in the roster but not in this region file"}});
+  }
+}
+
 std::string describe(const Json& answers) {
   using commands::cell;
   TextTable rows{{"SERVER", "OVERRIDE", "LAPSES IN", "LEASE", "READY", "VERSION", "POLICY IN USE"}};
@@ -140,7 +152,9 @@ void run(const Arguments& arguments, std::optional<OverrideMode> mode) {
   const auto servers = or_fail(chosen_servers(file, arguments, mode.has_value()));
   std::optional<Order> order;
   if (mode) order.emplace(Override{*mode, span}, or_fail(Keyring::load(file.key_file)));
-  const Json answers = visit_all(servers, order);
+  Json answers = visit_all(servers, order);
+  if (arguments.servers.empty()) add_unlisted(answers);
+  for (Json& answer : answers) answer.erase("roster");
   commands::print(arguments.json ? to_text({{"servers", answers}}) : describe(answers));
   if (std::ranges::any_of(answers, [](const Json& answer) { return answer.contains("error"); }))
     throw CLI::RuntimeError(1);

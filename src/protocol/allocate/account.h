@@ -65,6 +65,9 @@ class Account {
   // ---- Planning (account_plans.cpp)
 
   void replan(Instant now, std::vector<Stranded>& stranded);
+  void list_reserves(Instant now, std::vector<KeptReserve>& kept) {
+    reserves_.list(now, cap_.id, fleet_, kept);
+  }
   [[nodiscard]] bool has_plan() const { return cap_.planned_at != kLongAgo; }
   [[nodiscard]] Instant next_plan(Instant now) const;
   [[nodiscard]] bool at_rest(Instant now) const;

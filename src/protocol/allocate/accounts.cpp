@@ -59,6 +59,7 @@ void Accounts::reach_changed(Instant now, ServerIndex server) {
 
 void Accounts::plan_now(Instant now, Account& account) {
   account.replan(now, stranded_);
+  account.list_reserves(now, reserves_);
   schedule(now, account);
 }
 

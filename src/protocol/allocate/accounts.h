@@ -49,6 +49,9 @@ class Accounts {
   // The shares that a cap was short of since the last call, because a silent server held them.
   [[nodiscard]] std::vector<Stranded> take_stranded() { return std::exchange(stranded_, {}); }
 
+  // Those of the caps that have had a plan since the last call.
+  [[nodiscard]] std::vector<KeptReserve> take_reserves() { return std::exchange(reserves_, {}); }
+
   // These start to load the cap's account if it has one, or some that are due a plan, and list them.
   void prefetch(CapId cap, std::vector<const Account*>& loaded) const;
   void prefetch_due(Instant now, std::vector<const Account*>& loaded) const;
@@ -65,6 +68,7 @@ class Accounts {
   std::vector<std::unique_ptr<Account>> by_index_;
   Timers<CapId> timers_;
   std::vector<Stranded> stranded_;
+  std::vector<KeptReserve> reserves_;
 };
 
 }  // namespace tidegate

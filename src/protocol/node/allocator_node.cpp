@@ -138,6 +138,7 @@ class AllocatorNode::Parts {
     slice_loads.note(now, id, load);
     lease.set_slice_load(std::move(load));
     share_reach(now);
+    slices.share_reserves(now);
     lease.set_slice_lag(slices.lag(now));
     if (config.region().level >= kSecondLevel) {
       const SliceService::Overdue overdue = slices.overdue();
@@ -268,6 +269,8 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
   if (message.lease().presence().has_slice_load())
     parts.slice_loads.note(now, from, message.lease().presence().slice_load());
   if (message.lease().has_presence()) parts.split_watch.note(now, from, message.lease().presence());
+  if (message.lease().has_reserve_notice() && from.role == Role::kAllocator)
+    parts.slices.receive(now, message.lease().reserve_notice());
   if (message.lease().has_attestation_request())
     parts.attester.answer(now, from, message.lease().attestation_request());
   if (message.lease().has_attestation() && from.role == Role::kAllocator) {

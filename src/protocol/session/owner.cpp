@@ -33,6 +33,15 @@ Owner::Owner(Instant now, const OwnerLease& owner_lease, Shard shard, const Regi
   for (const RosterEntry& entry : region.servers) add_to_roster(entry.id.index);
 }
 
+void Owner::inherit(Instant now, std::span<const KeptReserve> reserves) {
+  for (const KeptReserve& kept : reserves) {
+    if (!knows(kept.server)) continue;
+    accounts_.visit(now, kept.cap, [&](Account& account) {
+      account.report(now, kept.server, {.reserve = {.now = kept.share, .if_silent = kept.share}});
+    });
+  }
+}
+
 void Owner::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
   const bool vouched_anew = now >= terms.vouched_until && now < owner_lease.vouched_until;
   terms.vouched_until = std::max(terms.vouched_until, owner_lease.vouched_until);

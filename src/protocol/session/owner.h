@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -28,6 +29,9 @@ class Owner final : private FleetView {
 
   void use(const MinimumTable& table) { minimums = &table; }
   void set_owner_lease(Instant now, const OwnerLease& owner_lease);
+
+  // Before anything else. A server's greeting takes the place of its reserves.
+  void inherit(Instant now, std::span<const KeptReserve> reserves);
 
   // Returns false if only a new owner can take in the new roster.
   [[nodiscard]] bool follow_roster(Instant now, const Region& region);

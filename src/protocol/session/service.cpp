@@ -73,7 +73,10 @@ void SliceService::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
   const auto shared = std::make_shared<const OwnerLease>(owner_lease);
   for (ShardId shard = 0; shard < map_.count; ++shard) {
     if (!owner_lease.shards[shard]) continue;
-    records_[shard].ballot = owner_lease.ballot;
+    if (std::exchange(records_[shard].ballot, owner_lease.ballot) < owner_lease.ballot) {
+      share_reserves(now);
+      keepers_[shard].mailbox().post(now, reserves_.of(now, {map_, shard}));
+    }
     post(now, shard, shared);
   }
 }
@@ -196,6 +199,12 @@ OwnerStats SliceService::stats() const {
     sum.token_entries += keeper.figures().token_entries.get();
   }
   return sum;
+}
+
+void SliceService::share_reserves(Instant now) {
+  std::vector<KeptReserve> own;
+  for (ShardKeeper& keeper : keepers_) keeper.collect_reserves(own);
+  reserves_.share(now, *region_, own);
 }
 
 void SliceService::collect_stranded(std::vector<Stranded>& stranded) {

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "session/reserve_notes.h"
 #include "session/threads/placement.h"
 #include "session/threads/slice_thread.h"
 
@@ -91,6 +92,10 @@ class SliceService {
   // Appends the shares that a cap was short of since the last call, because a silent server held them.
   void collect_stranded(std::vector<Stranded>& stranded);
 
+  // See ReserveNotes. Call the first often: a successor knows nothing of what has come since.
+  void share_reserves(Instant now);
+  void receive(Instant now, const wire::ReserveNotice& notice) { reserves_.receive(now, notice); }
+
  private:
   // What the node's thread keeps of a shard.
   struct Record {
@@ -106,6 +111,7 @@ class SliceService {
 
   NodeId self_;
   Outbox& outbox_;
+  ReserveNotes reserves_{self_, outbox_};
   Planner planner_ = plan;
   ShardMap map_;
   std::shared_ptr<const Region> region_ = std::make_shared<Region>();

@@ -66,6 +66,10 @@ class Switch {
  public:
   [[nodiscard]] http::Response describe(Instant now, const ServerNode& node) const {
     const ServerStatus status = node.status(now);
+    json roster = json::array();
+    for (const RosterEntry& entry : node.region().servers) {
+      if (entry.state != ServerState::kLeaving) roster.push_back(to_string(entry.id));
+    }
     const json answer = {{"server", to_string(status.id)},
                          {"mode", to_string(status.override.mode)},
                          {"seconds", std::chrono::ceil<std::chrono::seconds>(status.override.left).count()},
@@ -73,6 +77,7 @@ class Switch {
                          {"policy_in_use", to_string(status.policy_in_use)},
                          {"ready", status.ready},
                          {"applied_version", status.applied_version},
+                         {"roster", roster},
                          {"challenge", std::to_string(challenges_.stamp(now))}};
     return {.body = answer.dump() + "\n"};
   }

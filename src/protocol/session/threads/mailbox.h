@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "allocate/queue_reserves.h"
 #include "base/minimum.h"
 #include "base/published.h"
 #include "base/region.h"
@@ -24,11 +25,12 @@ class ShardMailbox {
     GroupId group = kNoGroup;
     std::vector<Minimum> all;
   };
+  using Reserves = std::vector<KeptReserve>;  // For the next Owner.
   struct Move {
     SliceThreadId to = 0;
   };
-  using Content =
-      std::variant<Limits, Minimums, std::shared_ptr<const Region>, std::shared_ptr<const OwnerLease>, Move>;
+  using Content = std::variant<Limits, Minimums, std::shared_ptr<const Region>,
+                               std::shared_ptr<const OwnerLease>, Reserves, Move>;
   struct Letter {
     Instant posted;
     Content content;

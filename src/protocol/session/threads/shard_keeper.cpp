@@ -69,11 +69,14 @@ void ShardKeeper::take(Instant posted, const std::shared_ptr<const OwnerLease>& 
     last_ballot_ = owner_lease->ballot;
     owner_ =
         std::make_unique<Owner>(now_, *owner_lease, shard_, *region_, limits_, *links_, stats_, planner_);
+    owner_->inherit(now_, std::exchange(inherited_, {}));
     owner_->use(minimums_);
   }
   until_ = owner_lease->until;
   if (owner_) owner_->set_owner_lease(now_, *owner_lease);
 }
+
+void ShardKeeper::take(Instant /*posted*/, const ShardMailbox::Reserves& reserves) { inherited_ = reserves; }
 
 void ShardKeeper::take(Instant /*posted*/, const ShardMailbox::Move& move) { destination_ = move.to; }
 
@@ -109,8 +112,10 @@ void ShardKeeper::publish() {
     if (needed_token_debt_.compare_exchange_weak(known, debt)) break;
   }
   const std::vector<Stranded> shares = owner_->accounts().take_stranded();
-  if (shares.empty()) return;
-  const std::scoped_lock lock(stranded_mutex_);
+  const std::vector<KeptReserve> reserves = owner_->accounts().take_reserves();
+  if (shares.empty() && reserves.empty()) return;
+  const std::scoped_lock lock(lists_mutex_);
+  for (const KeptReserve& reserve : reserves) reserves_[{reserve.cap, reserve.server}] = reserve;
   for (const Stranded& share : shares) {
     if (stranded_.size() >= kMostStranded / shard_.map.count) break;
     double& fraction = stranded_[{share.cap, share.server}];
@@ -122,8 +127,15 @@ Duration ShardKeeper::take_needed_token_debt() {
   return needed_token_debt_.load() == 0s ? 0s : needed_token_debt_.exchange(0s);
 }
 
+void ShardKeeper::collect_reserves(std::vector<KeptReserve>& reserves) {
+  std::unique_lock lock(lists_mutex_);
+  const auto newest = std::exchange(reserves_, {});
+  lock.unlock();
+  for (const auto& [key, reserve] : newest) reserves.push_back(reserve);
+}
+
 void ShardKeeper::collect_stranded(std::vector<Stranded>& stranded) {
-  std::unique_lock lock(stranded_mutex_);
+  std::unique_lock lock(lists_mutex_);
   const auto shares = std::exchange(stranded_, {});
   lock.unlock();
   for (const auto& [key, fraction] : shares) stranded.push_back({key.first, key.second, fraction});

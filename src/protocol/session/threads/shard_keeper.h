@@ -38,6 +38,7 @@ class ShardKeeper {
   [[nodiscard]] const Figures& figures() const { return figures_; }
   [[nodiscard]] Duration take_needed_token_debt();
   void collect_stranded(std::vector<Stranded>& stranded);
+  void collect_reserves(std::vector<KeptReserve>& reserves);
 
   // ---- For the thread that its mailbox names
 
@@ -56,6 +57,7 @@ class ShardKeeper {
   void take(Instant posted, const ShardMailbox::Minimums& minimums);
   void take(Instant posted, const std::shared_ptr<const Region>& region);
   void take(Instant posted, const std::shared_ptr<const OwnerLease>& owner_lease);
+  void take(Instant posted, const ShardMailbox::Reserves& reserves);
   void take(Instant posted, const ShardMailbox::Move& move);
   [[nodiscard]] bool may_act() const { return owner_ && now_ < until_; }
   void publish();
@@ -72,6 +74,7 @@ class ShardKeeper {
   std::shared_ptr<const Region> region_ = std::make_shared<Region>();
   std::vector<GroupLimits> limits_;  // By place in the shard.
   MinimumTable minimums_;
+  ShardMailbox::Reserves inherited_;
   Ballot last_ballot_ = 0;
   Instant until_ = kLongAgo;
   OwnerStats stats_;
@@ -79,8 +82,9 @@ class ShardKeeper {
 
   Figures figures_;
   std::atomic<Duration> needed_token_debt_{};
-  std::mutex stranded_mutex_;
+  std::mutex lists_mutex_;  // For these two.
   std::map<std::pair<CapId, ServerIndex>, double> stranded_;
+  std::map<std::pair<CapId, ServerIndex>, KeptReserve> reserves_;
 };
 
 }  // namespace tidegate

@@ -1,0 +1,60 @@
+#include "session/reserve_notes.h"
+
+#include <algorithm>
+
+namespace tidegate {
+namespace {
+
+constexpr int kMostInADatagram = 48;
+
+}  // namespace
+
+void ReserveNotes::share(Instant now, const Region& region, std::span<const KeptReserve> own) {
+  if (now >= next_sweep_) {
+    next_sweep_ = now + kWindow;
+    std::erase_if(notes_, [&](const auto& note) { return now >= note.second.reserve.until; });
+  }
+  wire::Envelope message;
+  const auto send = [&] {
+    for (const ReplicaEntry& replica : region.replicas) {
+      if (replica.id != self_ && region.level >= kSecondLevel) outbox_.send(replica.id, message);
+    }
+    message.Clear();
+  };
+  for (const KeptReserve& reserve : own) {
+    Note& note = notes_[{reserve.cap, reserve.server}];
+    // Each plan repeats it, which mends a loss.
+    if (std::exchange(note.reserve, reserve).share == reserve.share && now < note.told_at + kLeaseLength)
+      continue;
+    note.told_at = now;
+    wire::ReserveNotice& notice = *message.mutable_lease()->mutable_reserve_notice();
+    wire::ReserveNotice::Entry& entry = *notice.add_entries();
+    entry.set_cap(reserve.cap);
+    entry.set_server(reserve.server);
+    entry.set_share(reserve.share);
+    entry.set_left_ms(std::max<Duration>(0s, reserve.until - now) / 1ms);
+    if (notice.entries_size() == kMostInADatagram) send();
+  }
+  if (message.has_lease()) send();
+}
+
+void ReserveNotes::receive(Instant now, const wire::ReserveNotice& notice) {
+  for (const wire::ReserveNotice::Entry& entry : notice.entries()) {
+    const KeptReserve reserve{.cap = entry.cap(),
+                              .server = static_cast<ServerIndex>(entry.server()),
+                              .share = static_cast<Share>(std::min<std::uint32_t>(entry.share(), kWholeCap)),
+                              .until = now + std::min<Duration>(entry.left_ms() * 1ms, kLongestKernelStall)};
+    notes_[{reserve.cap, reserve.server}].reserve = reserve;
+  }
+}
+
+std::vector<KeptReserve> ReserveNotes::of(Instant now, Shard shard) const {
+  std::vector<KeptReserve> found;
+  for (const auto& [key, note] : notes_) {
+    if (shard.has(key.first) && note.reserve.share > 0 && now < note.reserve.until)
+      found.push_back(note.reserve);
+  }
+  return found;
+}
+
+}  // namespace tidegate

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "allocate/queue_reserves.h"
+#include "base/region.h"
+#include "base/shard_map.h"
+#include "wire/outbox.h"
+
+namespace tidegate {
+
+// The reserves of every replica's shards. A server that is cut off behind its queue cannot tell a new owner
+// of that, so the owners tell the other replicas beforehand.
+class ReserveNotes {
+ public:
+  ReserveNotes(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {}
+
+  void share(Instant now, const Region& region, std::span<const KeptReserve> own);
+  void receive(Instant now, const wire::ReserveNotice& notice);
+
+  [[nodiscard]] std::vector<KeptReserve> of(Instant now, Shard shard) const;
+
+ private:
+  struct Note {
+    KeptReserve reserve;
+    Instant told_at = kLongAgo;
+  };
+
+  NodeId self_;
+  Outbox& outbox_;
+  std::map<std::pair<CapId, ServerIndex>, Note> notes_;
+  Instant next_sweep_ = kLongAgo;
+};
+
+}  // namespace tidegate
