@@ -18,7 +18,7 @@ The control thread probes by itself, since routers send nothing to a server that
 A firewall may forbid that datagram and pass real ones. So that verdict only fails readiness, drops nothing, and lapses after 30 s.
 `test_a_server_whose_gateway_is_dead_*` and `test_a_server_whose_firewall_*` failed before. They cover IPv4. An IPv6 neighbour or gateway, and an IPv6 gateway for IPv4, were each noticed in a run by hand. It costs a thread and two netlink calls for each next hop every 200 ms, and was not timed.
 
-**Not covered.** A loss beyond the first link, and one dead gateway of several. ICMP errors were not used: anybody can forge them, and one would withdraw a server.
+**Not covered.** A loss beyond the first link. ICMP errors were not used: anybody can forge them, and one would withdraw a server.
 
 **Review.** An independent tester broke the watch on neighbours twice, each time stopping traffic that had passed before. With a rule that routes the tunnel's port another way, it judged by the wrong gateway. Behind a firewall that forbids the empty datagram, it never recovered.
 The kernel's tables now only raise a suspicion. The verdict needs the empty datagram itself to be waiting in the kernel, and ends when none is. `test_a_dead_gateway_that_datagrams_do_not_take_*` failed before. In those two setups a dead gateway goes unnoticed.
@@ -45,4 +45,17 @@ At first the header went last, and the kernel asked for the gateway in the anyca
 
 Another run of `test_a_server_comes_back_though_*` failed on a loaded machine, as its packet was not counted as `not_sent`. By reading, forwarding threads heard the verdict up to 200 ms after the server had turned unready. They now read it for each packet: `DataWriter.HeedsADeadGateway*`.
 
-**Still open.** `test_known_issue_a_server_stays_ready_behind_one_dead_gateway_of_two` lost 577 of 1,000 packets in one run, and billed none of them. No fix was tried: servers share their gateways, so all would withdraw together, and stop the sound half too.
+## One dead gateway of several
+
+It lost 577 of 1,000 packets, for good. To withdraw is no answer: servers share their gateways, so all would, and stop the sound half too.
+
+**Fix.** `daemon/relay/dead_ends`. The route spreads flows by their source port, which the server picks. An outlet whose datagram was held for long or lost sends an empty one, and asks for a stamp as that reaches a device.
+If it gets no stamp of any kind for 1.1 s, its flows take the other outlets until one comes.
+
+**Test.** `test_flows_go_round_one_dead_gateway_*`. Of 400 later packets 240 arrived before, and all do now.
+
+**Cost.** Behind a queue that is very long or drops, each source port sends an empty datagram every 2 s. A flow may be reordered as it changes ports.
+
+**Not built.** To move a flow whenever its outlet is stalled: behind a slow class, each outlet in turn would add to the backlog.
+
+**Still open.** A firewall that forbids the empty datagram, or a device that refuses all for one of two next hops.

@@ -16,7 +16,10 @@ It forwarded nothing, with `/readyz` at 200. The probe of the route could not bi
 
 ## A link-local next hop was lost when its interface was created again
 
-The interface's index was resolved once. The watch of the next hops now looks up its name at each check, and the forwarding threads read the index from there. Test: `test_a_link_local_next_hop_returns_with_an_interface_of_its_name`. A `data` or `control` address that is itself link-local still needs a restart then.
+The interface's index was resolved once. The watch of the next hops now looks up its name at each check, and the forwarding threads read the index from there. Test: `test_a_link_local_next_hop_returns_with_an_interface_of_its_name`.
+
+A relay's own link-local `data`, `control` or `health` address needed a restart then. It now stops in order and starts again within its process, once the addresses are back: `test_so_does_a_link_local_data_address`. That costs a lease's start.
+To tie each socket anew would have left the peers' addresses with the old index. An allocator, an attached server or a library with such an address still needs a restart.
 
 ## After a large import, a group's version was one from before the switch
 

@@ -271,6 +271,31 @@ class StockTunnels(unittest.TestCase):
 
             eventually(arrives, patience_s=20)
 
+    def test_so_does_a_link_local_data_address(self):
+        def lay_link():
+            run("ip link add yonder up type veth peer name near netns s1")
+            run("ip address add fe80::1/64 dev yonder nodad")
+            run("ip link set near up", "s1")
+            run("ip address add fe80::2/64 dev near nodad", "s1")
+
+        def comes_back():
+            with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as tunnel:
+                tunnel.bind(("::", 4790))
+                datagram = bytes.fromhex("0800000000006400 ffffffffffff 020000000001 0800 45000014 00000000"
+                                         "40fd0000 c6336401 c6336402")
+                tunnel.sendto(datagram, ("fe80::2", 4789, 0, socket.if_nametoindex("yonder")))
+                return select.select([tunnel], [], [], 0.2)[0] and tunnel.recv(100) == datagram
+
+        lay_link()
+        self.addCleanup(run, "ip link del yonder")
+        self.restart_s1_with(data="[fe80::2%near]:4789", next_hop="[fe80::1%near]:4790",
+                             ingress_next_hop="[fe80::1%near]:4791")
+        eventually(comes_back, patience_s=20)
+        run("ip link del yonder")
+        lay_link()
+        eventually(comes_back, patience_s=20)
+        eventually(lambda: health("s1", "/readyz") is not None, patience_s=20)
+
     def test_a_server_whose_gateway_is_dead_is_not_ready_and_bills_no_more(self):
         route = f"{outer('border')} via 10.0.11.77"
         self.addCleanup(run, "ip address del 10.0.11.77/24 dev s1")

@@ -391,7 +391,7 @@ class Queues(unittest.TestCase):
         shows = f"shows: {fullest / 10}% of the cap" if fullest > 1010 else "does not show."
         print("Known issue own-queue-drops-are-billed", shows)
 
-    def test_known_issue_a_server_stays_ready_behind_one_dead_gateway_of_two(self):
+    def test_flows_go_round_one_dead_gateway_of_two_and_come_back(self):
         self.addCleanup(run, "ip address del 10.0.21.1/32 dev far")
         run("ip address add 10.0.21.1/32 dev far")
         self.addCleanup(run, "sysctl -qw net.ipv4.fib_multipath_hash_policy=0", "s1")
@@ -402,9 +402,26 @@ class Queues(unittest.TestCase):
         self.offer(200, 5).result()
         arrived = len(self.arrivals())
         self.assertLessEqual(self.egress()["forwarded"]["bytes"], arrived * SIZE, "it bills no loss")
-        is_hidden = arrived < self.sent and health("s1", "/readyz") is not None
-        shows = f"shows: {arrived} of {self.sent} packets arrived" if is_hidden else "does not show."
-        print("Known issue no-route-stays-ready", shows)
+        self.sent = 0
+        self.offer(200, 2).result()
+        self.assertEqual(len(self.arrivals()), self.sent)
+        self.assertIsNotNone(health("s1", "/readyz"))
+
+        def source_ports():
+            self.offer(200, 0.5).result()
+            ports = set()
+            with contextlib.suppress(TimeoutError):
+                while True:
+                    datagram, sender = self.sink.recvfrom(2000)
+                    if len(datagram) > SIZE:
+                        ports.add(sender[1])
+            return ports
+
+        without_it = source_ports()
+        self.addCleanup(run, "ip address del 10.0.20.77/24 dev far")
+        run("ip address add 10.0.20.77/24 dev far")
+        self.addCleanup(run, "ip neighbour flush 10.0.20.77", "s1")
+        eventually(lambda: source_ports() - without_it, patience_s=20)
 
     def test_writes_that_fill_the_control_link_spare_a_bystander(self):
         self.start("10Mbps")

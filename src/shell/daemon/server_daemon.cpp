@@ -11,6 +11,7 @@
 #include "daemon/relay/data_threads.h"
 #include "daemon/relay/hop_watch.h"
 #include "daemon/relay/overflow_watch.h"
+#include "daemon/relay/own_links.h"
 #include "daemon/server_host.h"
 #include "net/clock.h"
 #include "session/shard_agent.h"
@@ -19,8 +20,11 @@ namespace tidegate {
 namespace {
 
 // Follows a turn of the loop, and returns when the next is due.
-Instant end_round(Process& process, ServerHost& host, HopWatch& hops, DataPort* port) {
-  host.node().set_can_send(hops.can_send(local_now()));
+Instant end_round(Process& process, ServerHost& host, HopWatch& hops, OwnLinks& links, DataPort* port) {
+  const Instant now = local_now();
+  host.node().set_can_send(hops.can_send(now));
+  links.follow(now);
+  if (links.are_new()) host.leave();
   host.drive();
   host.obey(process);
   if (port != nullptr) port->send_released(local_now());
@@ -34,7 +38,8 @@ Instant end_round(Process& process, ServerHost& host, HopWatch& hops, DataPort* 
 //
 // Packets come after the loop's turn: a machine that wakes from a pause must first read that its lease is
 // over.
-void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, DataPort& port, const Fd& inlet) {
+void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, OwnLinks& links, DataPort& port,
+                       const Fd& inlet) {
   bool watched = false;
   bool readable = false;
   Instant due = kLongAgo;
@@ -61,7 +66,7 @@ void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, DataP
     if (now < alarm && alarm <= woke) port.note_oversleep(woke - alarm);
     host.monitor().before_packets(woke, host.node());
     std::exchange(readable, false) || !watched ? port.serve() : port.note_empty(now);
-    due = end_round(process, host, hops, &port);
+    due = end_round(process, host, hops, links, &port);
   }
 }
 
@@ -84,13 +89,14 @@ bool resolve_next_hops(Process& process, ServerHost& host, RegionFile::Server& e
   return true;
 }
 
-}  // namespace
+RegionFile::Server& entry_of(RegionFile& file, NodeId self) {
+  return *std::ranges::find(file.servers, self, &RegionFile::Server::id);
+}
 
-absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervisor) {
-  TIDEGATE_TRY(file.server(self).status());
-  RegionFile resolved = file;
-  RegionFile::Server& entry = *std::ranges::find(resolved.servers, self, &RegionFile::Server::id);
-  if (!entry.attach.empty()) return attach::run(resolved, entry, supervisor);
+// It sets `starts_again` if it has stopped only to bind its sockets anew.
+absl::Status run_relay(RegionFile resolved, NodeId self, Supervisor* supervisor, bool& starts_again) {
+  RegionFile::Server& entry = entry_of(resolved, self);
+  OwnLinks links({entry.control, entry.health, entry.data});
   // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
   std::optional<Process> outliving;
   ServerHost host(self, {.workers = entry.threads > 1 ? static_cast<std::size_t>(entry.threads) : 0});
@@ -105,14 +111,26 @@ absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervi
   HopWatch hops(*sockets[0].next_hops);
   if (host.has_workers()) {
     const DataThreads threads(sockets, host);
-    for (Instant due = kLongAgo; !host.has_left(); due = end_round(process, host, hops, nullptr))
+    for (Instant due = kLongAgo; !host.has_left(); due = end_round(process, host, hops, links, nullptr))
       host.loop().run_once(due);
   } else {
     DataPort port(sockets[0], host, 0);
-    run_on_one_thread(process, host, hops, port, sockets[0].inlet);
+    run_on_one_thread(process, host, hops, links, port, sockets[0].inlet);
   }
   TIDEGATE_TRY(host.node().failure());
-  spdlog::info("stopped");
+  starts_again = links.are_new() && !process.stop_requested();
+  spdlog::info(starts_again ? "starting again: the interface of a link-local address is new" : "stopped");
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervisor) {
+  TIDEGATE_TRY(file.server(self).status());
+  if (RegionFile resolved = file; !entry_of(resolved, self).attach.empty())
+    return attach::run(resolved, entry_of(resolved, self), supervisor);
+  for (bool starts = true; std::exchange(starts, false);)
+    TIDEGATE_TRY(run_relay(file, self, supervisor, starts));
   return absl::OkStatus();
 }
 

@@ -107,7 +107,7 @@ std::size_t DataWriter::send_in_order(std::span<const Datagram> queue, Instant d
 // to `late_` if they missed the deadline.
 std::size_t DataWriter::send_run(std::span<const Datagram> run, Instant deadline,
                                  TimelySender::Revoked revoked) {
-  const Onward onward = run.front().onward;
+  const Onward onward = way_for(run.front().onward);
   DepartureWatch& watch = watches_[onward.hop];
   const std::size_t untraced = run.size() - watch.choose_traced(run.size());
   std::size_t taken = untraced > 0 ? send_untraced(run.first(untraced), deadline, revoked) : 0;
@@ -123,7 +123,7 @@ std::size_t DataWriter::send_run(std::span<const Datagram> run, Instant deadline
 
 std::size_t DataWriter::send_untraced(std::span<const Datagram> run, Instant deadline,
                                       TimelySender::Revoked revoked) {
-  const Onward onward = run.front().onward;
+  const Onward onward = way_for(run.front().onward);
   const std::size_t taken = hand_over(run, 0, deadline, revoked);
   if (taken < run.size() || watches_[onward.hop].has_had_stamps()) return taken;
   std::size_t bytes = 0;
@@ -134,7 +134,7 @@ std::size_t DataWriter::send_untraced(std::span<const Datagram> run, Instant dea
 
 std::size_t DataWriter::send_traced(Instant now, std::span<const Datagram> run, Instant deadline,
                                     TimelySender::Revoked revoked) {
-  const Onward onward = run.front().onward;
+  const Onward onward = way_for(run.front().onward);
   const NextHop& hop = hops_[onward.hop];
   Outlet& outlet = hop.outlet(onward.outlet);
   outlet.update_traces();  // ICMP errors may have taken the room that the stamps need.
@@ -164,7 +164,7 @@ std::size_t DataWriter::send_traced(Instant now, std::span<const Datagram> run, 
 
 std::size_t DataWriter::hand_over(std::span<const Datagram> run, std::uint32_t stamps, Instant deadline,
                                   TimelySender::Revoked revoked) {
-  const Onward onward = run.front().onward;
+  const Onward onward = way_for(run.front().onward);
   const NextHop& hop = hops_[onward.hop];
   const Endpoint to = hop.address();
   run_.clear();

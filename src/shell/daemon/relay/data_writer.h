@@ -54,10 +54,14 @@ class DataWriter {
     return std::ranges::min(watches_ | std::views::transform(&DepartureWatch::delayed_since));
   }
   [[nodiscard]] bool is_stalled(Onward onward) const {
-    return watches_[onward.hop].is_stalled(onward.outlet);
+    return watches_[onward.hop].is_stalled(way_for(onward).outlet);
   }
 
  private:
+  [[nodiscard]] Onward way_for(Onward onward) const {
+    onward.outlet = watches_[onward.hop].in_place_of(onward.outlet);
+    return onward;
+  }
   std::size_t send_in_order(std::span<const Datagram> queue, Instant deadline, OwnDeadline own_deadline,
                             TimelySender::Revoked revoked);
   std::size_t send_run(std::span<const Datagram> run, Instant deadline, TimelySender::Revoked revoked);

@@ -1,6 +1,7 @@
 #include "daemon/relay/departure_watch.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace tidegate {
@@ -44,6 +45,14 @@ std::size_t DepartureWatch::choose_traced(std::size_t count) {
   return samples;
 }
 
+std::uint8_t DepartureWatch::in_place_of(std::uint8_t outlet) const {
+  static_assert(NextHop::kOutlets == 64);
+  std::uint64_t sound = ~dead_ends_;
+  if (sound == 0 || (sound >> outlet & 1U) != 0) return outlet;
+  for (int skipped = outlet % std::popcount(sound); skipped > 0; --skipped) sound &= sound - 1;
+  return std::countr_zero(sound);
+}
+
 std::size_t DepartureWatch::room(std::size_t outlet) const {
   return kMostFollowed - outlets_[outlet].followed.size();
 }
@@ -63,6 +72,7 @@ void DepartureWatch::note_refusal() { traces_all_until_ = now_ + kTracesAllFor; 
 
 void DepartureWatch::poll(Instant now, std::vector<Outcome>& outcomes) {
   now_ = now;
+  dead_ends_ = hop_.signs().dead_ends.load(std::memory_order_relaxed);
   std::atomic<bool>& misjudged = hop_.signs().misjudged;
   if (misjudged.load(std::memory_order_relaxed) && misjudged.exchange(false) && has_had_stamps())
     outcomes.push_back({.has_left = true, .is_in_doubt = true});
@@ -73,7 +83,11 @@ void DepartureWatch::poll(Instant now, std::vector<Outcome>& outcomes) {
     OutletState& outlet = outlets_[index];
     if (outlet.followed.empty()) continue;
     has_had_stamps() ? hop_.outlet(index).update_traces() : hop_.outlet(index).update_traces_by_memory();
+    const std::size_t known = outcomes.size();
     take_outcomes(now, outlet, outcomes);
+    if (outlet.oldest_held() < now - kLongestQueue ||
+        !std::ranges::all_of(std::span(outcomes).subspan(known), &Outcome::has_left))
+      hop_.signs().suspects |= std::uint64_t{1} << index;
     oldest_held_ = std::min(oldest_held_, outlet.oldest_held());
   }
   if (is_delayed()) traces_all_until_ = now + kTracesAllFor;

@@ -36,6 +36,9 @@ class DepartureWatch {
   // How many of the next `count` datagrams to trace. The others count as sent untraced.
   [[nodiscard]] std::size_t choose_traced(std::size_t count);
 
+  // That outlet, or the one that stands in for it while it is a dead end. Only poll() changes the answer.
+  [[nodiscard]] std::uint8_t in_place_of(std::uint8_t outlet) const;
+
   // How many more traced datagrams the outlet may be given.
   [[nodiscard]] std::size_t room(std::size_t outlet) const;
 
@@ -83,6 +86,7 @@ class DepartureWatch {
   const NextHop& hop_;
   std::array<OutletState, NextHop::kOutlets> outlets_;
   std::size_t followed_ = 0;  // In all outlets.
+  std::uint64_t dead_ends_ = 0;
 
   Instant now_ = local_now();  // Of the last poll().
   Instant samples_spent_until_ = kLongAgo;

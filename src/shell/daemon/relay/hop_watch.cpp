@@ -36,6 +36,7 @@ bool HopWatch::can_send(Instant now) {
     hop.follow_interface();
     hop.follow_route();
     hop.follow_carrier();
+    watched.dead_ends.follow(now);
     hop.signs().unanswered = !hop.address().is_loopback() && is_stuck(now, watched);
     if (!hop.longest_datagram()) {
       problem =

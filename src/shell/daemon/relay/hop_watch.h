@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "daemon/relay/dead_ends.h"
 #include "daemon/relay/next_hop.h"
 #include "daemon/relay/path_probe.h"
 
@@ -20,6 +21,7 @@ class HopWatch {
  private:
   struct Watched {
     const NextHop& hop;
+    DeadEnds dead_ends{hop};
     PathProbe probe{hop};
     Instant refused_since = kNever;  // Nothing has been taken since.
     Instant forbidden_until = kLongAgo;

@@ -86,7 +86,8 @@ void NextHop::follow_carrier() const {
   signs_->no_carrier = connect(probe.get(), to.data(), to.size()) == 0 && lacks_carrier(probe, to);
 }
 
-bool NextHop::knock_from(const Fd& socket, std::span<std::byte> payload, std::uint8_t traffic_class) const {
+bool NextHop::knock_from(const Fd& socket, std::span<std::byte> payload, std::uint8_t traffic_class,
+                         bool wants_stamp) const {
   Endpoint to = address();
   iovec part{payload.data(), payload.size()};
   alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(int))> control{};
@@ -96,7 +97,7 @@ bool NextHop::knock_from(const Fd& socket, std::span<std::byte> payload, std::ui
                  .msg_iovlen = 1,
                  .msg_control = control.data()};
   append_traffic_class(message, to, traffic_class);
-  if (signs_->traced)
+  if (wants_stamp || signs_->traced)
     append_control<std::uint32_t>(message, SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_TX_SCHED);
   for (int tries = 1; sendmsg(socket.get(), &message, 0) < 0; ++tries) {
     if (tries == kMostSendTries || !may_be_about_an_earlier_datagram(errno))
@@ -116,6 +117,10 @@ void NextHop::knock_on_every_path() const {
     if (!outlet.holds_a_datagram()) std::ignore = knock_from(outlet.socket());
   }
   if (!source_.is_wildcard()) std::ignore = knock_from(unbound_);
+}
+
+bool NextHop::knock_for_stamp(std::size_t index) const {
+  return can_trace_ && knock_from(outlet(index).socket(), {}, signs_->looks.load().traffic_class, true);
 }
 
 void NextHop::knock_like_traffic() const {

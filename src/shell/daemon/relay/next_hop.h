@@ -43,6 +43,11 @@ class NextHop {
     std::atomic<bool> no_carrier = false;  // On its route's device. It is followed only until `stamped`.
     std::atomic<std::uint32_t> scope = 0;  // Of the address, as follow_interface() last found it.
 
+    // These have a bit for each outlet.
+    std::atomic<std::uint64_t> suspects =
+        0;  // A datagram was held for long or lost, since the watch last looked.
+    std::atomic<std::uint64_t> dead_ends = 0;  // See DeadEnds.
+
     std::atomic<std::size_t> route_mtu = kNoMtu;     // As follow_route() last found it, or 0 for no route.
     std::atomic<std::size_t> path_mtu = kNoMtu;      // Of the narrowest link that the PathProbe knows of.
     std::atomic<std::size_t> reported_mtu = kNoMtu;  // From an ICMP error about traffic, for the PathProbe.
@@ -84,6 +89,9 @@ class NextHop {
   // Sends one from each outlet that holds none, as each may have a path of its own.
   void knock_on_every_path() const;
 
+  // Sends one that is stamped as it reaches a device's queue. Returns false if it is refused, or cannot be.
+  [[nodiscard]] bool knock_for_stamp(std::size_t index) const;
+
   // Sends a bare VXLAN header, which no tunnel accepts either, the way that traffic last went.
   void knock_like_traffic() const;
 
@@ -101,7 +109,7 @@ class NextHop {
 
  private:
   [[nodiscard]] bool knock_from(const Fd& socket, std::span<std::byte> payload = {},
-                                std::uint8_t traffic_class = 0) const;
+                                std::uint8_t traffic_class = 0, bool wants_stamp = false) const;
 
   Endpoint listen_;
   Endpoint source_;

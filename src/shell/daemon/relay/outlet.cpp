@@ -114,8 +114,13 @@ void Outlet::update_traces_by_memory() {
 }
 
 bool Outlet::take_stamped() {
+  const std::uint64_t stamps = count_stamps();
+  return std::exchange(stamps_taken_, stamps) != stamps;
+}
+
+std::uint64_t Outlet::count_stamps() {
   if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) std::ignore = read_reports();
-  return stamped_.exchange(false);
+  return stamps_;
 }
 
 // Returns whether it reached the end of the queue.
@@ -140,7 +145,7 @@ bool Outlet::read_reports() {
       if (const std::optional<std::size_t> mtu = reported_mtu(error); mtu && error.is_about_datagram_to(to_))
         reported_mtu_ = *mtu;
       if (error.ee_origin != SO_EE_ORIGIN_TIMESTAMPING) continue;
-      stamped_ = true;
+      ++stamps_;
       if (error.ee_info == SCM_TSTAMP_SND)
         note_departure({reports[i].packet.data(), headers[i].msg_len}, error.ee_data);
     }

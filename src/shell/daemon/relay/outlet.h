@@ -77,6 +77,7 @@ class Outlet {
 
   // Whether a stamp of any kind has come since the last call. It never waits for another thread.
   [[nodiscard]] bool take_stamped();
+  [[nodiscard]] std::uint64_t count_stamps();  // So far. Nor does this wait.
 
  private:
   [[nodiscard]] std::size_t held_memory() const;  // Of the datagrams that the kernel has yet to free.
@@ -88,7 +89,8 @@ class Outlet {
   Endpoint to_;
   std::atomic<std::size_t>& reported_mtu_;
   std::atomic<bool>& misjudged_;
-  std::atomic<bool> stamped_ = false;
+  std::atomic<std::uint64_t> stamps_ = 0;
+  std::uint64_t stamps_taken_ = 0;
   std::atomic<std::uint64_t> sent_memory_ = 0;
   std::atomic<std::uint32_t> next_number_ = 1;  // The stamps of older kernels all have 0.
   std::mutex mutex_;
