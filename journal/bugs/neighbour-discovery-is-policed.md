@@ -28,4 +28,8 @@ By then minimums had a rank of their own, so the third option was cheap. Such a 
 **What failed.** That test then failed on a busy machine, and in 6 of 32 runs on crowded cores. A flood's first 200 ms are queued while the cap still seems to have room, and the rank counted only against a full cap's short queue.
 Such packets now have a line of their own, and the highest rank is taken in behind that first queue too. It then passed 96 of 96 such runs, unchanged.
 
+**Even shares.** The tester of the clients' record (a model) saw over half of the solicitations lost in an outage, at 2 Mbps. They went first only in a pool. On an even share they joined the back of a queue of 280 ms, and expired.
+The tester's guess, and then ours, was that they were refused for lack of room. Letting them wait longer changed nothing. They now go first at a slice too, and keep their rank when their own address is the flooded one.
+`ThinShare.PassesNeighbourDiscovery*` passed 19 to 38 of 100 before at 2 to 20 Mbps, and now 99 or 100. At 1 Mbps on 24 servers, 3 are lost as before.
+
 **Open.** A server that never holds a packet has only lanes, which know no ranks: `LibraryNeighbours.KnownIssue*`.

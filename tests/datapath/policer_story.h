@@ -68,7 +68,7 @@ class PolicerStory : public testing::Test {
   void pass(Duration span) { run_until(now + span); }
 
   Decision admit(Charge charge) {
-    const PacketHeader header{.length = charge.length, .markable = markable};
+    const PacketHeader header{.length = charge.length, .markable = markable, .goes_first = goes_first};
     Decision decision;
     policer.admit(now, {&header, 1}, {&charge, 1}, {&decision, 1});
     return decision;
@@ -141,6 +141,7 @@ class PolicerStory : public testing::Test {
   Policer policer;
   GateTable& gates = policer.gates();
   Instant now{1000s};
+  bool goes_first = false;
   bool markable = false;
   bool keeps_log = true;
   std::map<Ticket, Packet> held;

@@ -110,6 +110,25 @@ TEST_F(ThinShare, InTrainsHasNoPoorStretch) {
   EXPECT_GE(least, 0.9);
 }
 
+// On a share of under ten packets a second, the flood's first burst can leave a pause that outlasts a hold.
+TEST_F(ThinShare, PassesNeighbourDiscoveryBesideAFlood) {
+  GroupId group = 0;
+  for (const std::uint64_t mbps : {1, 2, 5, 20}) {
+    add_group(++group, Rate{mbps * 1'000'000});
+    log.clear();
+    for (std::uint64_t ms = 0; ms < 13'000; ++ms, pass(1ms)) {
+      gates.set_ladder(now, {.headless_until = now + 390ms, .even = kWholeCap / kServers});
+      if (ms < 2000 || ms >= 12'000) continue;
+      if (ms % (40 / mbps) == 0) offer({kNoGroup, group, 1200});
+      goes_first = true;
+      if (ms % 100 == 0) offer({kNoGroup, group, 72});
+      goes_first = false;
+    }
+    std::erase_if(log, [](const Packet& sent) { return sent.charge.length != 72; });
+    EXPECT_GE(log.size(), mbps < 5 ? 95 : 100) << mbps;
+  }
+}
+
 TEST_F(ThinShare, KnownIssueOfJumboAndShortPacketsHasNoPoorSecond) {
   add_group(1);
   play({{{kNoGroup, 1, 9000}, 6, false}, {{kNoGroup, 1, 1500}, 9}, {{kNoGroup, 1, 64}, 0.5}});

@@ -160,8 +160,9 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet,
         gates_.needs_pool(now, path[i], packet.length))
       return now + kTimerGrain;
     const bool is_paced = !tokens.empty() && is_slow_beside_full(path, i, packet.length);
-    turn = std::max(turn, is_paced ? meter.guard_opens(now, allowances[i]->price().of(packet.length))
-                                   : path[i].shaper.turn(now, meter, packet.places[i], packet.length));
+    turn = std::max(
+        turn, is_paced ? meter.guard_opens(now, allowances[i]->price().of(packet.length))
+                       : path[i].shaper.turn(now, meter, packet.places[i], packet.length, packet.goes_first));
   }
   if (turn > now) return turn;
   // A shadow cap must not make real packets miss a deadline.

@@ -142,7 +142,6 @@ Duration Policer::answer_time(const Path& path, PathMask places) const {
 Decision Policer::offer(Instant now, QueueKey key, const Path& path, const PacketHeader& header) {
   if (path.size == 0) return {Verdict::kForward};
   Packet packet = describe(now, header, key.is_shadow);
-  if (header.goes_first) packet.precedence.priority = Priority::kGuaranteed;
   for (Gate* const gate : path) {
     if (gate->is_blocked()) {
       count_drop(key, path, packet, *gate, false);
@@ -169,6 +168,7 @@ Packet Policer::describe(Instant now, const PacketHeader& header, bool is_shadow
           .tcp_flow = header.tcp_flow,
           .after_stall = header.unread_ms * 1ms > tuning::kTimerSlack ||
                          now < std::max(stalls_.backlog_until(), workers_backlog_until_),
+          .goes_first = header.goes_first,
           .keys = {key_of(header.destination), key_of(header.source)}};
 }
 
@@ -247,9 +247,9 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
   }
   if (packet.precedence.priority == Priority::kGuaranteed) return 0;
   const double luck = least.chance == 1 ? 0 : draw(random_);
-  if (luck >= least.chance) {
+  if (luck >= least.chance && !packet.goes_first) {
     packet.precedence.priority = Priority::kExcess;
-  } else if (spend_rights(path, odds, packet)) {
+  } else if (packet.goes_first || spend_rights(path, odds, packet)) {
     packet.precedence.priority = Priority::kGuaranteed;
     return 0;
   } else if (least.chance == 1 ? is_thinned : is_light_past_ceiling(path, odds, packet.strictest)) {

@@ -24,7 +24,8 @@ struct Packet {
   Precedence precedence;
   TcpFlow tcp_flow = kNotTcp;
   bool marked = false;
-  bool after_stall = false;    // See Ask.
+  bool after_stall = false;  // See Ask.
+  bool goes_first = false;
   bool in_burst = false;       // So much came before it that not even the whole cap would have helped soon.
   bool in_train = true;        // At each of its pools, it came with the last packet that needed a token.
   PathMask unplaced = 0;       // The caps that a token must pay. It has a place at the slices of the others.
