@@ -19,7 +19,7 @@ import unittest
 from contextlib import ExitStack
 
 from attached_router import GATEWAYS, HOSTS, MEMBERS, OUTSIDE, AttachedRouter, skip_without_bpf
-from flows import CAP, LENGTH, Flow, fullest_second
+from flows import CAP, LENGTH, STRICT, Flow, fullest_second
 from network import enter_own_namespaces, eventually, run, words_for
 from router_test import RouterTest
 
@@ -67,12 +67,12 @@ def lay_second_router():
 
 
 class Region:
-    def __init__(self, program, folder):
+    def __init__(self, program, folder, first_attached):
         self.program, self.folder, self.nodes = program, folder, {}
         AttachedRouter.lay_links()
         lay_second_router()
         routers = [{"id": f"s{i}", "control": f"10.0.{i}.2:7400", "health": f"10.0.{i}.2:7480",
-                    "attach": ["lan0"]} for i in range(2)]
+                    "attach": attached} for i, attached in enumerate((first_attached, ["lan0"]))]
         relay = {"id": "s2", "control": "10.0.0.1:7410", "health": "10.0.0.1:7480",
                  "data": "%s:%d" % RELAY, "next_hop": "%s:%d" % NEXT_HOP}
         (folder / "region.json").write_text(json.dumps({
@@ -116,6 +116,10 @@ def packets_out_of(router):
     return json.loads(run("ip -json -stats link show wan0", router))[0]["stats64"]["tx"]["packets"]
 
 
+def knows_its_fellow(router):
+    return "nexthop" in run("nft list ruleset", router)
+
+
 class MixedRegion(RouterTest):
     def wait_for_full_cap(self, flows):
         since = time.time()
@@ -125,28 +129,65 @@ class MixedRegion(RouterTest):
             return fullest_second(*flows, since=since) > 0.8 * CAP
         eventually(is_full)
 
-    def start_region(self):
+    def start_region(self, rewire=lambda: None, first_attached=("lan0",)):
         folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
-        region = self.router = Region(self.program, folder)
+        region = self.router = Region(self.program, folder, first_attached)
         self.addCleanup(region.close)
+        rewire()
         for node in (*ALLOCATORS, *SERVERS):
             region.start(node)
         eventually(region.is_ready)
         region.tidegate(f"group set acme --cap 20Mbps --members {MEMBERS[0]} --wait")
         return region
 
-    def test_known_issue_a_packet_pays_once_though_the_link_between_two_routers_is_attached(self):
-        self.start_region()
+    def route_by_the_second_router(self):
         run(f"ip route replace default via {GATEWAYS[0]}", "customer")
         run("ip link set second netns router", "customer")
         for step in ("link set second up", "address add 10.0.2.1/24 dev second",
                      f"route add {OUTSIDE[0]} via 10.0.2.2"):
             run(f"ip {step}", "router")
+
+    def test_a_new_link_between_two_routers_leaves_a_gap_or_an_exact_bill(self):
+        self.start_region()
+        gaps = self.gap_seconds()
+        self.route_by_the_second_router()
         with Flow(MEMBERS[0], CAP / 4) as flow:
-            eventually(lambda: len(flow.times) > 200)
+            eventually(lambda: knows_its_fellow("router"))
+            later = len(flow.times) + 200
+            eventually(lambda: len(flow.times) > later)
         arrived = LENGTH * len(flow.times)
-        eventually(lambda: self.billed("egress") > arrived, 20)  # If not, the known issue has gone.
-        self.assertLessEqual(self.billed("egress"), 2 * LENGTH * flow.sent)
+        time.sleep(3)  # For both routers' usage.
+        eventually(lambda: self.billed("egress") == arrived or self.gap_seconds() > gaps, 10)
+
+    def test_a_packet_pays_once_though_the_link_between_two_routers_is_attached(self):
+        self.start_region(self.route_by_the_second_router, ["lan0", "second"])
+        for router in "router", "router2":
+            eventually(lambda: knows_its_fellow(router))
+        run("ip route replace default via 10.0.3.2", "internet")
+        for direction in "egress", "ingress":
+            with Flow(MEMBERS[0], 2 * CAP, inwards=direction == "ingress") as flow:
+                eventually(lambda: fullest_second(flow) > 0.9 * CAP, 20)
+            self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+            self.expect_bill(direction, flow)
+
+    def test_known_issue_so_does_a_download_if_only_the_senders_end_of_that_link_is(self):
+        self.start_region(self.route_by_the_second_router)
+        run("ip route replace default via 10.0.3.2", "internet")
+        with Flow(MEMBERS[0], CAP / 4, inwards=True) as flow:
+            eventually(lambda: len(flow.times) > 200)
+        eventually(lambda: self.billed("ingress") > LENGTH * len(flow.times), 20)  # If not, it has gone.
+        self.assertLessEqual(self.billed("ingress"), 2 * LENGTH * flow.sent)
+
+    def test_a_neighbour_that_claims_the_other_routers_link_address_still_pays(self):
+        self.start_region(self.route_by_the_second_router, ["lan0", "second"])
+        eventually(lambda: knows_its_fellow("router"))
+        address = run("cat /sys/class/net/lan0/address", "router2").strip()
+        run(f"ip neighbour add 10.0.2.9 lladdr {address} dev second", "router")
+        flow = Flow(MEMBERS[0], CAP / 4)
+        flow.target = ("10.0.2.9", 9)
+        run("ip route add blackhole 10.0.2.9", "router2")
+        with flow:
+            eventually(lambda: self.billed("egress") > 0, 20)
 
     def test_keeps_one_cap_and_an_exact_bill_while_allocators_are_killed(self):
         region = self.start_region()

@@ -55,6 +55,10 @@ absl::Status serve(const Program& program, Attachment& attachment, std::vector<T
   if (leftover) host.monitor().bill_predecessor(leftover->since, leftover->is_whole_run, leftover->usage);
   kernel.note_start(local_now());
 
+  host.give_gateways_to([&](NodeId from, const wire::Envelope& message) {
+    attachment.fellows().receive(local_now(), from, message);
+  });
+
   // Last, so that a start which fails leaves the devices as they were. The node wins its lease meanwhile.
   attachment.start();
   for (Instant due = kLongAgo; !host.has_left();) {
@@ -145,6 +149,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
     std::future<void> stopping;  // That thread may be waiting for nft or the kernel, and traffic must not.
     const auto each_turn = [&] {
       is_attached = true;
+      attachment.fellows().announce(local_now(), entry.id, host.node().region(), host.outbox());
       host.node().set_unproved_exit(queues.has_unproved_exit());
       if (attachment.has_begun()) caller.tell_of_success();
       service.turn(host, process, successor);

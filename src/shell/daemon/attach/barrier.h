@@ -25,6 +25,7 @@ struct Barrier {
   std::set<Prefix> own_addresses;
 
   std::set<Address> collectors;  // See collectors.h.
+  std::set<Address> gateways;    // See fellows.h.
 
   bool operator==(const Barrier&) const = default;
 };

@@ -153,7 +153,7 @@ absl::Status Attachment::prepare() {
   wanted_.collectors = collectors_.find().neighbours;
   TIDEGATE_TRY(publish_own_addresses());
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
-  roles_.find(devices, names_);
+  find_roles(devices);
   TIDEGATE_TRY(roles_.publish());
   TIDEGATE_TRY(program_.pin());
   for (const std::string& name : names_) {
@@ -223,11 +223,28 @@ absl::Status Attachment::keep_closed(const Device& device) {
   return keep_first({device.index, Hook::Side::kOutgoing}, program_.outgoing_stand_in, device.name);
 }
 
+// If packets go to a gateway as soon as that is known, both routers have probably billed the ones before.
+void Attachment::find_roles(const std::vector<Device>& devices) {
+  const Instant now = local_now();
+  const std::uint32_t handed_on_at = program_.shared->handed_on_at.get();
+  const bool has_handed_on = std::exchange(handed_on_at_, handed_on_at) != handed_on_at;
+  if (has_handed_on && found_gateway_at_ != kLongAgo) ++program_.shared->billing_doubts;
+  if (has_handed_on || now >= found_gateway_at_ + kExitCheckGap) found_gateway_at_ = kLongAgo;
+
+  const std::set<Gateway> before =
+      std::exchange(gateways_, fellows_.exchange(now, devices, names_, device_addresses_));
+  if (!std::ranges::includes(before, gateways_)) found_gateway_at_ = now;
+  wanted_.gateways.clear();
+  for (const Gateway& gateway : gateways_) wanted_.gateways.insert(gateway.address);
+  roles_.find(devices, names_);
+  for (const Gateway& gateway : gateways_) roles_.add_fellow(gateway.link_address);
+}
+
 // It tries all devices, and returns the first failure.
 absl::Status Attachment::attach_to_exits() {
   TIDEGATE_ASSIGN(std::vector<Device> devices, list_devices());
   absl::Status result = check_no_bond_ports(devices, names_);
-  roles_.find(devices, names_);
+  find_roles(devices);
   std::erase_if(devices, [this](const Device& device) {
     return exit_program(program_, device) != nullptr && std::ranges::count(names_, device.name) == 0 &&
            may_yet_be_moved(device);
@@ -290,7 +307,8 @@ absl::Status Attachment::shut() {
 }
 
 absl::Status Attachment::publish_own_addresses() {
-  TIDEGATE_ASSIGN(const std::set<Prefix> present, list_own_addresses());
+  TIDEGATE_ASSIGN(device_addresses_, list_device_addresses());
+  TIDEGATE_ASSIGN(const std::set<Prefix> present, list_own_addresses(device_addresses_));
   const int map = program_.own_address_map.get();
   std::erase_if(own_addresses_, [&](const Prefix& address) {
     const TrieKey key(address);
@@ -329,7 +347,7 @@ void Attachment::wait_for_change(const std::stop_token& stop) {
                        pollfd{.fd = firewall_changes_.get(), .events = POLLIN}};
   const timespec gap = to_timespec(kCheckGap + std::ssize(names_) * kGapForEachDevice);
   for (const Instant end = local_now() + kExitCheckGap; !stop.stop_requested() && local_now() < end;) {
-    if (ppoll(inputs.data(), inputs.size(), &gap, nullptr) != 0) return;
+    if (ppoll(inputs.data(), inputs.size(), &gap, nullptr) != 0 || fellows_.has_news()) return;
     if (is_whole_ && !(is_first_on_attached_devices() && is_first_on_next_exit())) return;
   }
 }

@@ -10,6 +10,7 @@
 #include "daemon/attach/barrier.h"
 #include "daemon/attach/collectors.h"
 #include "daemon/attach/exits.h"
+#include "daemon/attach/fellows.h"
 #include "daemon/attach/hook.h"
 #include "daemon/attach/leftover_usage.h"
 #include "daemon/attach/program.h"
@@ -65,6 +66,8 @@ class Attachment {
   // Whether the programs are on every device, and an attached one has a link.
   [[nodiscard]] bool can_forward() const { return can_forward_; }
 
+  [[nodiscard]] Fellows& fellows() { return fellows_; }
+
  private:
   [[nodiscard]] absl::Status keep_first(const Hook& hook, const Fd& code, const std::string& name);
   [[nodiscard]] absl::Status attach_to(const std::string& name);
@@ -73,6 +76,7 @@ class Attachment {
   [[nodiscard]] absl::Status attach_to_exits();
   [[nodiscard]] absl::Status attach_all();
   [[nodiscard]] absl::Status publish_own_addresses();
+  void find_roles(const std::vector<Device>& devices);
   [[nodiscard]] bool is_first_on_attached_devices() const;
   [[nodiscard]] bool is_first_on_next_exit();
   void wait_for_change(const std::stop_token& stop);
@@ -86,6 +90,11 @@ class Attachment {
   EarlierMemory earlier_;
   Barrier wanted_;
   BarrierKeeper barrier_;
+  Fellows fellows_;
+  std::set<Gateway> gateways_;  // Of those, on the machine's links.
+  Instant found_gateway_at_ = kLongAgo;
+  std::uint32_t handed_on_at_ = 0;  // As in the shared memory, when it last looked.
+  std::vector<DeviceAddress> device_addresses_;
   std::set<Prefix> own_addresses_;
   int checked_exit_ = 0;
   bool is_whole_ = false;  // The programs are on every device.

@@ -9,6 +9,8 @@
 namespace tidegate::attach {
 namespace {
 
+using netlink::find_attribute;
+
 // The kernel leaves out the base of a default route.
 Prefix prefix_of(std::uint8_t number, std::string_view bytes, std::uint8_t length) {
   const auto base = netlink::value_of<std::array<std::byte, 16>>(bytes);
@@ -17,18 +19,26 @@ Prefix prefix_of(std::uint8_t number, std::string_view bytes, std::uint8_t lengt
 
 }  // namespace
 
+absl::StatusOr<std::vector<DeviceAddress>> list_device_addresses() {
+  std::vector<DeviceAddress> addresses;
+  const auto take = [&](const ifaddrmsg& header, std::string_view attributes) {
+    if (header.ifa_family != AF_INET && header.ifa_family != AF_INET6) return;
+    const std::string_view local =
+        find_attribute(attributes, IFA_LOCAL);  // With it, the other is the peer's.
+    Prefix subnet =
+        prefix_of(header.ifa_family, find_attribute(attributes, IFA_ADDRESS), header.ifa_prefixlen);
+    const Address address = local.empty() ? subnet.base : prefix_of(header.ifa_family, local, 0).base;
+    subnet.base = Address::of(address.family, subnet.base.value() & ~subnet.host_mask());
+    addresses.push_back({static_cast<int>(header.ifa_index), address, subnet});
+  };
+  TIDEGATE_TRY(netlink::list(RTM_GETADDR, ifaddrmsg{}, take));
+  return addresses;
+}
+
 // A device that is down has addresses, but may have no routes for them.
-absl::StatusOr<std::set<Prefix>> list_own_addresses() {
-  using netlink::find_attribute;
+absl::StatusOr<std::set<Prefix>> list_own_addresses(const std::vector<DeviceAddress>& of_devices) {
   std::set<Prefix> addresses;
-  TIDEGATE_TRY(
-      netlink::list(RTM_GETADDR, ifaddrmsg{}, [&](const ifaddrmsg& header, std::string_view attributes) {
-        const std::string_view local =
-            find_attribute(attributes, IFA_LOCAL);  // With it, the other is the peer's.
-        const std::string_view bytes = local.empty() ? find_attribute(attributes, IFA_ADDRESS) : local;
-        if (header.ifa_family == AF_INET || header.ifa_family == AF_INET6)
-          addresses.insert(prefix_of(header.ifa_family, bytes, 8 * bytes.size()));
-      }));
+  for (const DeviceAddress& own : of_devices) addresses.insert(Prefix::single(own.address));
   const auto take_route = [&](std::string_view entry) {
     const auto route = netlink::value_of<rtmsg>(entry);
     if (route.rtm_type != RTN_LOCAL && route.rtm_type != RTN_BROADCAST && route.rtm_type != RTN_ANYCAST)

@@ -119,6 +119,11 @@ void Roles::find(const std::vector<Device>& devices, const std::vector<std::stri
   }
 }
 
+void Roles::add_fellow(std::uint64_t link_address) {
+  found_[Role::kOfFellow + link_address] = {};
+  program_.shared->may_be_fellow(link_address).update(true);
+}
+
 bool Roles::needs_incoming_program(int device) {
   return found_[device].attached_bridge != 0 || found_[device].is_asked_for;
 }

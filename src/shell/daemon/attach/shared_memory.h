@@ -182,6 +182,8 @@ struct Surcharged {
 
 // The attached devices by which a source's packets have come in, and gone on to an exit.
 struct alignas(8) Entrance {
+  static constexpr unsigned kHandedOn = 31;  // This bit says that some have gone on to a fellow.
+
   std::uint32_t source = 0;   // Another hash of it.
   std::uint32_t devices = 0;  // A bit for each, by its index.
 
@@ -287,7 +289,7 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to this file, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0022;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0023;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -317,6 +319,11 @@ struct SharedMemory {
   void add_away(CapState& cap, FlowHash flow, Toll toll, int packets) {
     cap.away += packets;
     wrapped_at(flows_away, flow) += packets * FlowAway::one(toll);
+  }
+
+  // Saves most look-ups of a Role.
+  [[nodiscard]] Published<bool>& may_be_fellow(std::uint64_t link_address) {
+    return wrapped_at(fellow_filter, scramble(link_address) >> 32U);
   }
 
   // The table arena. The daemon maps it at a multiple of its size, so the low bits of a pointer are an
@@ -365,6 +372,8 @@ struct SharedMemory {
   Published<bool> has_tunnels_elsewhere;  // See Role::brings_unwrapped.
   std::uint32_t tap_threads;
   OwnFilter own_filter;
+  std::array<Published<bool>, 4096> fellow_filter;
+  alignas(64) Published<std::uint32_t> handed_on_at;  // The last tick in which a fellow was left a packet.
 
   // For `explain`'s top talkers, the cores sample one packet in two to this power. It is by cap, and many
   // caps share one entry.

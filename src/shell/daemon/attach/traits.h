@@ -36,6 +36,7 @@ struct alignas(8) DeviceTraits {
 struct Role {
   // A Role is kept under its device's index, and again under this plus its link address.
   static constexpr std::uint64_t kByAddress = std::uint64_t{1} << 48U;
+  static constexpr std::uint64_t kOfFellow = 2 * kByAddress;  // An empty one is under this plus a Gateway's.
 
   std::uint64_t link_address = 0;     // Its six bytes, and two of zero.
   std::uint32_t attached_bridge = 0;  // Which it is, or is a port of. That or a macvlan on it is attached.
@@ -50,6 +51,9 @@ struct Role {
 
 // The barrier gives this to the copies that the firewall makes. See collectors.h.
 inline constexpr std::uint32_t kCopysPriority = 0x7500'0000;
+
+// And this to packets that are routed to a fellow. See fellows.h.
+inline constexpr std::uint32_t kFellowsPriority = 0x7600'0000;
 
 // Says that what the device sends to that link address passes no device below.
 struct Sibling {

@@ -117,7 +117,22 @@ extern "C" {
 // Takes the packet's note off, and fills in the frame's Tab and its source before NAT. Returns a Standing.
 [[gnu::noinline]] int take_notes(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return static_cast<int>(Standing::kLost);
-  return static_cast<int>(read_notes(*packet, reinterpret_cast<Frame&>(*words)));
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  if (packet->priority == kFellowsPriority) frame.leaving_source = hash_of(frame.header.source);
+  return static_cast<int>(read_notes(*packet, frame));
+}
+
+// After that, for a packet with kFellowsPriority: whether the next router will have it pay instead. That
+// cannot see a member behind NAT.
+[[gnu::noinline]] int hands_on(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  packet->priority = 0;
+  if (frame.link_bytes == 0 || !is_fellows(link_address(*packet, LinkEnd::kReceiver)) || has_daemon_gone() ||
+      (frame.leaving_source != hash_of(frame.header.source) && slot_of(frame.header.source) != kNoGroup))
+    return 0;
+  note_handing_on(frame.header.source);
+  return 1;
 }
 
 // Whether the packet has passed this hook before, and a filter has sent it through an IFB device since. If

@@ -21,7 +21,8 @@ struct Frame {
   std::uint32_t ip_header_bytes = 0;
   std::uint32_t protocol = 0;  // That follows the IP header. kFragment for a fragment of IPv4 too.
   Tab tab;
-  std::uint64_t note = 0;           // That it has come with.
+  std::uint64_t note = 0;            // That it has come with.
+  std::uint64_t leaving_source = 0;  // A hash of that after NAT, for hands_on().
   std::uint32_t port = 0;           // By which it has come to a bridge, and passed the firewall: see ports.h.
   std::uint16_t port_vlan = 0;      // As in an Origin.
   std::uint16_t segment_bytes = 0;  // As in a Passage.

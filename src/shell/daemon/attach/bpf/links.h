@@ -29,4 +29,8 @@ enum class LinkEnd : std::uint8_t { kReceiver = 0, kSender = ETH_ALEN };
   return find_role(Role::kByAddress + link_address(packet, end)) != nullptr;
 }
 
+[[nodiscard]] inline bool is_fellows(std::uint64_t address) {
+  return shared().may_be_fellow(address).get() && find_role(Role::kOfFellow + address) != nullptr;
+}
+
 }  // namespace tidegate::attach

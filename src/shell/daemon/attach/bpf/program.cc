@@ -362,7 +362,9 @@ template <bool kFacesMembers>
       return kDrop;
     }
     if (standing == Standing::kAstray) return send_by_bridge(packet, *core, frame);
-    if (content != Content::kIp) frame.tab = {};
+    if (packet.priority == kFellowsPriority && hands_on(&packet, words_of(frame)) != 0)
+      standing = Standing::kOwn;
+    if (content != Content::kIp || standing == Standing::kOwn) frame.tab = {};
   }
   frame.may_be_copy = (traits & kPort) != 0 || is_multicast(frame.header.destination);
   if ((frame.may_be_copy || (traits & kWraps) != 0 || frame.tab.tunnel != 0) &&

@@ -26,6 +26,11 @@ std::uint16_t header_sum(const std::byte* ip) {
   return sum + (sum >> 16U);
 }
 
+// As in a Role.
+std::uint64_t number_of(const XdpRoute::LinkAddress& address) {
+  return std::bit_cast<std::uint64_t>(std::array<std::uint16_t, 4>{address[0], address[1], address[2]});
+}
+
 bool is_ipv4(const Frame& frame) { return frame.header.source.family == Family::kIpv4; }
 
 // The kernel drops packets from the others: unspecified, loopback, multicast, link-local and its own.
@@ -43,9 +48,7 @@ bool read_usual(const xdp_md& context, const XdpPort& port, Frame& frame) {
   const std::byte* const start = start_of(context);
   if (!has_plain_headers(context, start)) return false;
   const auto& ethernet = *reinterpret_cast<const Ethernet*>(start);
-  const auto& [first, second, third] = ethernet.destination;
-  if (std::bit_cast<std::uint64_t>(std::array<std::uint16_t, 4>{first, second, third}) !=
-          port.address.get() ||
+  if (number_of(ethernet.destination) != port.address.get() ||
       !parse_plain(start, be16toh(ethernet.type), kAnyLength, frame))
     return false;
 
@@ -64,7 +67,7 @@ bool read_usual(const xdp_md& context, const XdpPort& port, Frame& frame) {
 XdpRoute next_hop(const Frame& frame) {
   const TrieKey key(Prefix{frame.header.destination, is_ipv4(frame) ? std::uint8_t{32} : std::uint8_t{128}});
   XdpRoute* const route = call<BPF_FUNC_map_lookup_elem, XdpRoute*>(&routes, &key);
-  return route == nullptr ? XdpRoute{} : *route;
+  return route == nullptr || is_fellows(number_of(route->address)) ? XdpRoute{} : *route;
 }
 
 int send(const xdp_md& context, const Frame& frame, const XdpRoute& hop, bool marks_congestion) {

@@ -1,0 +1,106 @@
+#include "daemon/attach/fellows.h"
+
+#include <algorithm>
+
+#include "wire/envelope.pb.h"
+
+namespace tidegate::attach {
+namespace {
+
+constexpr Duration kRoundGap = 10s;
+
+// A fellow that has stopped forwards nothing, so it does no harm to remember it for long.
+constexpr Duration kMemory = 10min;
+
+constexpr int kMostInOneDatagram = 16;
+
+bool is_link_local(const Address& address) { return address.high >> 54U == 0xfe80U >> 6U; }
+
+// A bridge may have other ports than attached ones, so it counts only by its own name.
+std::set<Gateway> gateways_among(const std::vector<Device>& devices, const std::vector<std::string>& attached,
+                                 const std::vector<DeviceAddress>& addresses) {
+  std::map<int, const Device*> by_index;
+  for (const Device& device : devices) by_index[device.index] = &device;
+  std::set<Gateway> gateways;
+  for (const DeviceAddress& own : addresses) {
+    const Device* device = by_index[own.device];
+    while (device != nullptr && std::ranges::count(attached, device->name) == 0)
+      device = device->kind == "vlan" || device->kind == "macvlan" ? by_index[device->lower] : nullptr;
+    if (device != nullptr) gateways.insert({own.address, by_index[own.device]->link_address});
+  }
+  return gateways;
+}
+
+}  // namespace
+
+void Fellows::receive(Instant now, NodeId from, const wire::Envelope& message) {
+  heard_from_.insert(from);
+  if (message.gateways().wants_answer()) due_.insert(from);
+  const std::scoped_lock lock(mutex_);
+  for (const wire::Gateways::Gateway& gateway : message.gateways().gateways()) {
+    const absl::StatusOr<Address> address = parse_address(gateway.address());
+    if (address.ok() &&
+        std::ranges::any_of(subnets_, [&](const Prefix& subnet) { return subnet.contains(*address); }) &&
+        heard_.insert_or_assign({*address, gateway.link_address()}, now).second)
+      has_news_ = true;
+  }
+}
+
+// One fellow in each turn.
+void Fellows::announce(Instant now, NodeId self, const Region& region, Outbox& outbox) {
+  if (region.level < kSecondLevel) return;
+  const bool has_changed = has_new_own_.exchange(false);
+  if (has_changed) heard_from_.clear();
+  if (has_changed || now >= next_round_) {
+    next_round_ = now + kRoundGap;
+    for (const RosterEntry& server : region.servers) due_.insert(server.id);
+    due_.erase(self);
+  }
+  if (!due_.empty()) send(due_.extract(due_.begin()).value(), outbox);
+}
+
+void Fellows::send(NodeId to, Outbox& outbox) {
+  wire::Envelope message;
+  wire::Gateways& list = *message.mutable_gateways();
+  const std::scoped_lock lock(mutex_);
+  for (const Gateway& own : own_) {
+    if (list.gateways_size() == kMostInOneDatagram) {
+      outbox.send(to, message);
+      list.Clear();
+    }
+    wire::Gateways::Gateway& gateway = *list.add_gateways();
+    gateway.set_address(to_string(own.address));
+    gateway.set_link_address(own.link_address);
+  }
+  list.set_wants_answer(!heard_from_.contains(to));
+  outbox.send(to, message);
+}
+
+std::set<Gateway> Fellows::exchange(Instant now, const std::vector<Device>& devices,
+                                    const std::vector<std::string>& attached,
+                                    const std::vector<DeviceAddress>& addresses) {
+  std::set<Gateway> own = gateways_among(devices, attached, addresses);
+  std::set<Prefix> subnets;
+  for (const DeviceAddress& address : addresses) subnets.insert(address.subnet);
+  std::set<Gateway> near;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!std::ranges::includes(own_, own) || !std::ranges::includes(subnets_, subnets)) has_new_own_ = true;
+    own_.swap(own);
+    subnets_.swap(subnets);
+    std::erase_if(heard_, [now](const auto& entry) { return now > entry.second + kMemory; });
+    for (const auto& [gateway, at] : heard_) near.insert(gateway);
+    has_news_ = false;
+  }
+  // Fellows may share an address. And every link has the same subnet of link-local ones.
+  for (const DeviceAddress& mine : addresses)
+    near.erase(near.lower_bound({mine.address}), near.upper_bound({mine.address, UINT64_MAX}));
+  std::set<std::uint64_t> links;
+  for (const Gateway& gateway : near) {
+    if (!is_link_local(gateway.address)) links.insert(gateway.link_address);
+  }
+  std::erase_if(near, [&](const Gateway& gateway) { return !links.contains(gateway.link_address); });
+  return near;
+}
+
+}  // namespace tidegate::attach

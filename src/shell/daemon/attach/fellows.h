@@ -1,0 +1,55 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <set>
+#include <vector>
+
+#include "base/region.h"
+#include "base/time.h"
+#include "daemon/attach/exits.h"
+#include "daemon/attach/own_addresses.h"
+#include "wire/outbox.h"
+
+namespace tidegate::attach {
+
+// An address on an attached device, by which a neighbour may route.
+struct Gateway {
+  Address address;
+  std::uint64_t link_address = 0;  // As in a Role.
+
+  auto operator<=>(const Gateway&) const = default;
+};
+
+// A router's *fellows* are the region's other attached servers. What it routes to one of their attached
+// devices pays there, and so must not pay here. For that they tell each other their gateways.
+class Fellows {
+ public:
+  // These two are for the control thread.
+  void receive(Instant now, NodeId from, const wire::Envelope& message);
+  void announce(Instant now, NodeId self, const Region& region, Outbox& outbox);
+
+  // These two are for one other thread. The second takes the machine's own addresses, and returns the
+  // gateways of fellows that are on its links.
+  [[nodiscard]] bool has_news() const { return has_news_; }
+  [[nodiscard]] std::set<Gateway> exchange(Instant now, const std::vector<Device>& devices,
+                                           const std::vector<std::string>& attached,
+                                           const std::vector<DeviceAddress>& addresses);
+
+ private:
+  void send(NodeId to, Outbox& outbox);
+
+  std::set<NodeId> heard_from_;
+  std::set<NodeId> due_;
+  Instant next_round_ = kLongAgo;
+  std::atomic<bool> has_news_ = false;
+  std::atomic<bool> has_new_own_ = false;
+
+  std::mutex mutex_;  // For the rest.
+  std::set<Gateway> own_;
+  std::set<Prefix> subnets_;
+  std::map<Gateway, Instant> heard_;  // Those in the subnets, and when.
+};
+
+}  // namespace tidegate::attach
