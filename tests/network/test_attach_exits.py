@@ -2,10 +2,12 @@
 
 Usage: test_attach_exits.py TIDEGATE_PROGRAM [TEST]
 """
+import fcntl
 import json
 import random
 import select
 import socket
+import struct
 import sys
 import time
 import unittest
@@ -15,8 +17,10 @@ from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_progr
 from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, Flow, TaggedFlow, answers,
                    fullest_second, socket_on, socket_pair)
 from layouts import bridge_over, filter_all, on_router
-from network import enter_own_namespaces, eventually, run
+from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
+
+TUNSETIFF, IFF_TAP = 0x400454ca, 2
 
 # return protocol == htons(ETH_P_IPV6) ? TCX_DROP : TCX_NEXT
 DROP_IPV6 = "6112100000000000 b7000000ffffffff 5502010086dd0000 b700000002000000 9500000000000000"
@@ -152,6 +156,25 @@ class Bills(RouterTest):
         with Flow(MEMBERS[0], CAP / 100):
             time.sleep(0.3)
         eventually(lambda: self.gap_seconds() > before, 20)
+
+    def test_a_guest_that_does_not_read_its_tap_soon_costs_no_bytes_and_no_gaps(self):
+        self.lay(cap=None)
+        tap = self.enterContext(made_on("router", lambda: open("/dev/net/tun", "r+b", buffering=0)))
+        fcntl.ioctl(tap, TUNSETIFF, struct.pack("16sH22x", b"guest", IFF_TAP))
+        on_router("ip link set guest up txqueuelen 100", f"ip route add {NEIGHBOUR} dev guest",
+                  f"ip neighbour add {NEIGHBOUR} lladdr 02:00:00:00:00:05 dev guest")
+        self.router.write_region(["lan0", "guest"])
+        self.start("10Gbps")
+
+        def stands_still():
+            before = self.billed("ingress"), self.gap_seconds()
+            time.sleep(2.5)
+            return all(before) and before == (self.billed("ingress"), self.gap_seconds())
+        with Flow(NEIGHBOUR, CAP / 10, inwards=True):
+            eventually(stands_still, 20)
+            billed, gaps = self.billed("ingress"), self.gap_seconds()
+            eventually(lambda: tap.read(2000) and self.billed("ingress") > billed, 20)
+            eventually(lambda: self.gap_seconds() > gaps, 20)
 
     def test_a_queue_that_is_deleted_with_its_backlog_leaves_a_gap(self):
         self.lay("10Gbps")

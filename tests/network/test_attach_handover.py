@@ -18,8 +18,9 @@ import sys
 import time
 import unittest
 
-from attached_router import BPF_TCX, MEMBERS, OUTSIDE, skip_without_bpf
+from attached_router import BPF_TCX, GATEWAYS, MEMBERS, OUTSIDE, lay_link, skip_without_bpf
 from flows import CAP, LENGTH, Flow, answers
+from layouts import bridge_over
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
@@ -54,6 +55,22 @@ class Handover(RouterTest):
             self.router.start_server()
             time.sleep(0.3)
         self.assertGreater(longest_gap(flow), START_WAIT, "after a crash, nothing has been handed over")
+
+    def test_many_ports_of_an_attached_bridge_do_not_make_it_stop_for_longer(self):
+        self.lay(cap=None)
+        bridge_over("lan0", GATEWAYS[0])
+        for number in range(100):
+            run(f"ip link add p{number} up master br0 type veth peer netns internet", "router")
+        run("ip link delete wan0", "router")
+        lay_link("wan0", "internet", ("198.51.100.1",), OUTSIDE)  # It is now the last device.
+        self.router.write_region(["br0"])
+        self.start("10Gbps")
+        with Flow(MEMBERS[0], CAP / 10) as flow:
+            eventually(lambda: flow.times)
+            self.router.replace_server()
+            ready = time.time()
+            eventually(lambda: flow.times[-1] > ready)
+        self.assertLess(longest_gap(flow), START_WAIT)
 
     def test_follows_changes_while_it_loads_its_table(self):
         self.lay("10Gbps")

@@ -10,7 +10,7 @@ import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, masquerade, skip_without_bpf, slow_down, speed_up
 from flows import CAP, LENGTH, STRICT, Flow, OffloadedFlow, answers, fullest_second, socket_on
-from layouts import filter_all, on_router, spare_port, tunnel
+from layouts import bridge_over, filter_all, on_router, spare_port, tunnel
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
@@ -31,6 +31,21 @@ def lay_second_tunnel():
 
 
 class Tunnels(RouterTest):
+    def test_bills_neither_a_bridged_frame_that_is_too_big_for_one_nor_its_error(self):
+        self.lay(cap=None)
+        tunnel("internet", "198.51.100.1", OUTSIDE[0], "203.0.113")
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip link set vx0 mtu 1500 master br0")
+        far = "100.64.0.9"
+        run(f"ip address add {far}/24 dev vx0", "internet")
+        self.start("10Gbps")
+        with Flow(MEMBERS[0], CAP / 10, sockets=ends(MEMBERS[0], far)) as flow:
+            eventually(lambda: flow.times)
+            flow.sender.sendto(bytes(1472), (far, 9))
+            eventually(lambda: "mtu" in run(f"ip route get {far}", "customer"), 10)
+        self.expect_bill("egress", flow)
+        self.assertEqual(self.billed("ingress"), 0)
+
     def lay_tunnel_to_second_member(self, source_cap, destination_cap):
         self.lay(cap=None)
         inner = tunnel("internet", "198.51.100.1", OUTSIDE[0], "203.0.113")

@@ -203,13 +203,13 @@ absl::Status Attachment::attach_to(const std::string& name) {
   return absl::OkStatus();
 }
 
-absl::Status Attachment::attach_to_exit(const Device& device, const Fd& code) {
-  TIDEGATE_TRY(keep_first({device.index, Hook::Side::kOutgoing}, code, device.name));
+absl::Status Attachment::watch_incoming(const Device& device) {
   const Hook incoming{device.index, Hook::Side::kIncoming};
   if (!unwraps(device) && !roles_.needs_incoming_program(device.index))
     return incoming.own_program() ? incoming.detach() : absl::OkStatus();
   if (incoming.first_id() == id_of(program_.unwrapping)) return absl::OkStatus();
-  TIDEGATE_TRY(incoming.detach());
+  // Detaching takes tens of milliseconds, where replacing an earlier daemon's program does not.
+  if (id_of(incoming.own_program().code) == id_of(program_.unwrapping)) TIDEGATE_TRY(incoming.detach());
   const absl::Status status = incoming.attach(program_.unwrapping, Fd());
   if (!status.ok()) roles_.give_up(device.index);
   return status.ok() || !unwraps(device) ? absl::OkStatus() : in_context(device.name, status);
@@ -249,7 +249,8 @@ absl::Status Attachment::attach_to_exits() {
     return exit_program(program_, device) != nullptr && std::ranges::count(names_, device.name) == 0 &&
            may_yet_be_moved(device);
   });
-  std::set<int> exits;
+  // An earlier daemon's exit programs drop this one's packets, so all of those are replaced first.
+  std::vector<std::pair<const Device&, absl::Status>> tried;
   for (const Device& device : devices) {
     const Fd* const code = exit_program(program_, device);
     // A device with any other program on its incoming side is attached, or was once, or is one of the TAPs.
@@ -259,7 +260,11 @@ absl::Status Attachment::attach_to_exits() {
       continue;
     }
     if (code == nullptr || is_tap(device)) continue;  // A successor's TAP may have no program yet.
-    const absl::Status status = attach_to_exit(device, *code);
+    tried.emplace_back(device, keep_first({device.index, Hook::Side::kOutgoing}, *code, device.name));
+  }
+  std::set<int> exits;
+  for (auto& [device, status] : tried) {
+    if (status.ok()) status = watch_incoming(device);
     if (status.ok()) exits.insert(device.index);
     // A device that is down, or has just been deleted, needs no program.
     if (status.ok() || !device.is_up || if_nametoindex(device.name.c_str()) == 0) continue;

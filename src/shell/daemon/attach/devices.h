@@ -71,7 +71,7 @@ class Attachment {
  private:
   [[nodiscard]] absl::Status keep_first(const Hook& hook, const Fd& code, const std::string& name);
   [[nodiscard]] absl::Status attach_to(const std::string& name);
-  [[nodiscard]] absl::Status attach_to_exit(const Device& device, const Fd& code);
+  [[nodiscard]] absl::Status watch_incoming(const Device& device);
   [[nodiscard]] absl::Status keep_closed(const Device& device);
   [[nodiscard]] absl::Status attach_to_exits();
   [[nodiscard]] absl::Status attach_all();

@@ -26,6 +26,7 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
   device.mtu = value_of<int>(find_attribute(attributes, IFLA_MTU));
   const auto counts = value_of<rtnl_link_stats>(find_attribute(attributes, IFLA_STATS));
   device.drops = counts.tx_dropped + counts.tx_errors;
+  device.sent = counts.tx_packets;
   device.is_up = (header.ifi_flags & IFF_UP) != 0;
   device.has_xdp =
       value_of<std::uint8_t>(find_attribute(find_attribute(attributes, IFLA_XDP), IFLA_XDP_ATTACHED)) != 0;

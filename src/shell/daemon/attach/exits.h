@@ -17,6 +17,7 @@ struct Device {
   int master = 0;     // The bond or the bridge that it is a part of.
   int mtu = 0;
   std::uint32_t drops = 0;  // Of outgoing packets, by its driver, ever.
+  std::uint32_t sent = 0;
   bool is_up = false;
   bool has_xdp = false;
   bool calls_firewall = false;     // As a bridge, by its own setting.

@@ -143,18 +143,26 @@ void QueueWatch::check_siblings(Instant now) {
   siblings_seen_at_ = now;
 }
 
-// A driver drops packets after their bill, unless they are traced and it says so.
+// A driver drops packets after their bill, unless they are traced and it says so. Behind a queue it cannot.
+// But a TAP that is full stays so until it is read, and only then are the bills in doubt again.
 void QueueWatch::check_drivers(Instant now) {
   std::map<int, Driver> drivers;
   for (const Device& device : layout_.devices) {
     Place& place = places_[device.index % kExits];
-    const Driver present =
-        drivers[device.index] = {device.drops, wrapped_at(shared_.exits, device.index).refusals.load(), now};
+    ExitState& state = wrapped_at(shared_.exits, device.index);
+    const Driver present = drivers[device.index] = {device.drops, device.sent, state.refusals.load(), now};
     const auto last = drivers_.find(device.index);
-    if (last == drivers_.end() || present.drops == last->second.drops || place.used_at < last->second.read_at)
-      continue;
-    place.troubled_at = now;
-    if (present.refusals == last->second.refusals) ++shared_.billing_doubts;
+    const bool has_sent = last == drivers_.end() || present.sent != last->second.sent;
+    const bool is_used = last != drivers_.end() && place.used_at >= last->second.read_at;
+    if (std::cmp_equal(state.unread_device.get(), device.index)) {
+      if (has_sent) state.unread_device.set(0);
+      if (has_sent && (is_used || state.is_used.get())) ++shared_.billing_doubts;
+    } else if (is_used && present.drops != last->second.drops) {
+      place.troubled_at = now;
+      if (present.refusals != last->second.refusals) continue;
+      ++shared_.billing_doubts;
+      if (!has_sent && device.kind == "tun") state.unread_device.set(device.index);
+    }
   }
   drivers_ = std::move(drivers);
 }

@@ -61,6 +61,7 @@ class QueueWatch {
 
   struct Driver {
     std::uint32_t drops = 0;
+    std::uint32_t sent = 0;
     std::uint32_t refusals = 0;
     Instant read_at;
   };

@@ -44,9 +44,10 @@ absl::StatusOr<std::set<int>> list_asked_for() {
 
 // A tunnel that is moved goes on sending and receiving in the namespace where it was made. The veth's other
 // end shows by which number that is known.
-bool leads_to_own_tunnel(const Device& veth) {
+bool leads_to_own_tunnel(const Device& veth, std::map<int, std::vector<Device>>& by_namespace) {
   if (veth.kind != "veth" || !veth.leads_elsewhere) return false;
-  const std::vector<Device> far = list_devices_in(veth.far_namespace).value_or(std::vector<Device>());
+  std::vector<Device>& far = by_namespace[veth.far_namespace];
+  if (far.empty()) far = list_devices_in(veth.far_namespace).value_or(far);
   const auto peer = std::ranges::find(far, veth.far_device, &Device::index);
   return peer != far.end() && std::ranges::any_of(far, [&](const Device& device) {
            return is_tunnel(device) && device.leads_elsewhere && device.far_namespace == peer->far_namespace;
@@ -101,6 +102,7 @@ void Roles::find(const std::vector<Device>& devices, const std::vector<std::stri
     if (std::ranges::count(attached, device.name) > 0) attached_bridges.insert(bridge_under(device, devices));
   }
   const Stacks stacks(devices);
+  std::map<int, std::vector<Device>> by_namespace;
   found_.clear();
   for (const Device& device : devices) {
     const int bridge = device.kind == "bridge" ? device.index : device.master;
@@ -109,7 +111,7 @@ void Roles::find(const std::vector<Device>& devices, const std::vector<std::stri
         .attached_bridge = attached_bridges.contains(bridge) ? static_cast<std::uint32_t>(bridge) : 0,
         .stack = static_cast<std::uint32_t>(stacks.of(device.index)),
         .is_attached = std::ranges::count(attached, device.name) > 0,
-        .brings_unwrapped = leads_to_own_tunnel(device),
+        .brings_unwrapped = leads_to_own_tunnel(device, by_namespace),
         .is_asked_for =
             device.type == ARPHRD_ETHER && device.kind != "ifb" && asked_for_.contains(device.index)};
     if (device.link_address == 0) continue;

@@ -260,7 +260,10 @@ extern "C" {
     note_loss(*packet, tab, length);
     return kDrop;
   }
-  if (biller != kBelow) {
+  if (exit.unread_device.get() == packet->ifindex) {
+    count_unsent(*core, tab.payers.source, length);
+    count_unsent(*core, tab.payers.destination, length);
+  } else if (biller != kBelow) {
     bill_end(*core, tab.payers.source, tab.source_bytes, length, take_claim(tab));
     bill_end(*core, tab.payers.destination, tab.destination_bytes, length,
              take_destinations_claim(tab, far_end));

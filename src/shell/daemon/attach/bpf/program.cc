@@ -33,6 +33,15 @@ extern "C" [[gnu::noinline]] int pass_with_note(__sk_buff* packet, FrameWords* w
   return note.put_on(*packet) ? kGoOn : kDrop;
 }
 
+// A tunnel turns a frame that is too big for it into the ICMP error, and takes that in with the frame's note.
+extern "C" [[gnu::noinline]] int is_tunnels_own_error(__sk_buff* packet) {
+  const Passage* const passage = Note::on(*packet).passage();
+  if (passage == nullptr || passage->device != packet->ifindex || passage->tab.tunnel == 0) return 0;
+  const bool is_ipv4 = packet->protocol == htobe16(ETH_P_IP);
+  std::uint8_t protocol = 0;
+  return load(*packet, ETH_HLEN + (is_ipv4 ? 9 : 6), protocol) && protocol == (is_ipv4 ? 1 : 58);
+}
+
 // A fragment that is not guarded pays at the entry as well if too many are unseen.
 extern "C" [[gnu::noinline]] int may_trust_fragment(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
@@ -98,8 +107,14 @@ int forfeit(CoreMemory& core, Frame& frame, CapId cap) {
   return kDrop;
 }
 
+int pass_as_own(Packet& packet) {
+  CoreMemory* const core = this_core();
+  return core == nullptr ? kDrop : pass_with_note(&packet, words_of(new_frame(*core)), Passage::kOwn);
+}
+
 int police_incoming(Packet& packet) {
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
+  if (Note::on(packet).exists() && is_tunnels_own_error(&packet) != 0) return pass_as_own(packet);
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
   Frame& frame = new_frame(*core);
@@ -158,6 +173,7 @@ void restore_note(Packet& packet) {
 int watch_incoming(Packet& packet) {
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
   if (is_released(packet)) return release_of(packet).note == packet.tstamp ? kSkipFilters : kDrop;
+  if (Note::on(packet).exists() && is_tunnels_own_error(&packet) != 0) return pass_as_own(packet);
   if (!has_trait(packet.ifindex, kForeign)) restore_note(packet);
   const Role* const role = find_role(packet.ifindex);
   if (role == nullptr || role->attached_bridge == 0 || !is_plain_ip(packet)) return kGoOn;
