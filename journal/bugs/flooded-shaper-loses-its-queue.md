@@ -14,4 +14,4 @@
 
 **Open.** By reading, floods of several customers at once still push records out. So does a customer's own flood, of many flows or at a bridge's port.
 
-A flood of 6 s still costs 14 or 15 of the 20 packets (`test_known_issue_they_outlast_it_if_it_goes_on_*`). By reading, a waiting packet's record counts as needed for only 4,096 ticks. The plain tests' flood of 100,000 packets lasts that long on a starved core, and then they fail: in 8 of 18 runs that shared one core. With the flood in the same queue (`test_known_issue_they_outlast_it_in_the_same_*`), 2 of 9 runs lost 15 packets, and there it had lasted 5 s. One run on busy cores lost a single packet, for a reason that was not traced.
+**What failed.** The fourth place was spared only while its record counted as needed, which is 4 s. So a flood of 6 s still cost 15 of the 20 packets, and the tests failed on a starved core. It is now spared until its packet has been seen to leave: `test_they_outlast_it_if_it_goes_on_for_seconds`. One run on busy cores once lost a single packet, for a reason that was not traced.

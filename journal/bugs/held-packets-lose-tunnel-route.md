@@ -6,10 +6,10 @@
 
 **Cause.** The key is in the packet's route, which a TAP does not keep.
 
-**Fix.** The program saves the key, and puts it back.
+**Fix.** The program saves the key, and puts it back. With options, or a queue on the tunnel, that cannot be done safely. At first such packets were dropped, and a full cap passed 2%. They are now routed again by `bpf_redirect_neigh()`, and go on if that gives them the same key.
 
-**Test.** `Layouts.test_tunnel_by_routes` in `tests/network/test_attach_layouts.py`.
+**Tests.** `Layouts.test_tunnel_by_routes`, and `Tunnels.test_packets_wait_before_a_tunnel_that_has_a_queue_*`. Options were not run.
 
-**Cost.** 8 MB of kernel memory. With options, or a queue on the tunnel, the key cannot be put back safely. Such packets are dropped unbilled in place of waiting.
+**Cost.** 8 MB of kernel memory, and a second look-up of the route.
 
-**Open.** A full cap of 20 Mbps then passes 2% or less, as nearly all its packets must wait: `test_known_issue_packets_wait_before_a_tunnel_*` in `tests/network/test_attach_known_issues.py`.
+**Left,** by reading: those packets are still dropped if their key came from a bridge or a filter, or if their route depends on their incoming device or their ports.

@@ -10,5 +10,4 @@
 
 **Test.** `Barrier.test_a_port_that_is_new_while_no_daemon_runs_*`.
 
-**Still open,** as in 0.4.0: a tunnel that ends on the router passes the barrier, if the attached device below it is made anew while no daemon runs. To the firewall, its outer packets are the machine's own. Stopping them would also stop the machine's own traffic in that tunnel.
-`test_known_issue_a_tunnel_over_a_device_that_is_made_anew_*` shows it, and requires that it ends with the server's start.
+**So did a tunnel** that ends on the router, if the attached device below it was made anew while no daemon ran, as in 0.4.0. To the firewall, its outer packets are the machine's own, and stopping them would stop the machine's traffic in that tunnel too. So the barrier and the tunnel's programs now tell each other by a packet's priority: the one marks what comes in at such a device, the other what is forwarded into the tunnel. `test_a_tunnel_over_a_device_that_is_made_anew_*` shows it. The machine's own packets pass one more rule each way.

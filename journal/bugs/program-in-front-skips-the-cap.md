@@ -15,3 +15,5 @@
 **What failed.** At first this stopped a router a second after a handover, which `Reload.test_the_last_release_hands_over_*` showed. The old daemon had left its exit program on its successor's TAPs. I first blamed busy cores.
 
 **Open.** Nothing comes after an outgoing program: `test_known_issue_caps_what_a_program_in_front_*`. A running daemon still takes some milliseconds on either side, which are a gap. The exits leave alone a device that has others stacked on it, as packets that are billed already pass there without a note.
+
+**What was weighed.** After an orderly stop, the barrier stops routed packets. For a crash or a pause, the daemon's own packets could keep an entry in an nftables set alive, with no lock and no call of `nft`. That was not built. It could close only after a second, by when the unit is starting the next daemon, and every router would pay a look-up for each packet.

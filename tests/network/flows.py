@@ -33,6 +33,13 @@ def socket_pair(member, inwards, kind):
     return ends[::-1] if inwards else ends
 
 
+def ip_header(source, destination, protocol, length, fragment=0):
+    header = bytearray(struct.pack("!HHIBBH4s4s", 0x4500, 20 + length, fragment, 64, protocol, 0,
+                                   socket.inet_aton(source), socket.inet_aton(destination)))
+    struct.pack_into("!H", header, 10, -int.from_bytes(header, "big") % 0xffff)
+    return bytes(header)
+
+
 class Flow:
     """Numbered UDP packets from or to a member, and the kernel's time of each arrival."""
 
@@ -101,9 +108,7 @@ class TaggedFlow(Flow):
         self.sender = made_on("customer", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
         self.sender.bind(("eth0", 0))
         router = json.loads(run("ip -json link show lan0", "router"))[0]["address"].replace(":", "")
-        ip = bytearray(struct.pack("!HHIBBH4s4s", 0x4500, LENGTH, 0, 64, socket.IPPROTO_UDP, 0,
-                                   socket.inet_aton(MEMBERS[0]), socket.inet_aton(OUTSIDE[0])))
-        struct.pack_into("!H", ip, 10, -int.from_bytes(ip, "big") % 0xffff)
+        ip = ip_header(MEMBERS[0], OUTSIDE[0], socket.IPPROTO_UDP, LENGTH - 20)
         udp = struct.pack("!HHHH", 9, self.receiver.getsockname()[1], LENGTH - 20, 0)
         self.headers = bytes.fromhex(router + "020000000001 88a80000 81000000 0800") + ip + udp
 

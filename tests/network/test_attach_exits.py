@@ -14,13 +14,13 @@ import unittest
 
 from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program, lay_link,
                              skip_without_bpf, slow_down, speed_up)
-from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, Flow, TaggedFlow, answers,
-                   fullest_second, socket_on, socket_pair)
+from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, Flow, TaggedFlow, answers, fullest_second, ip_header,
+                   socket_on, socket_pair)
 from layouts import bridge_over, filter_all, on_router
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
-TUNSETIFF, IFF_TAP = 0x400454ca, 2
+TUNSETIFF, TAP_WITH_VIRTIO_HEADERS, VIRTIO_NET_HDR_GSO_UDP = 0x400454ca, 0x5002, 3
 
 # return protocol == htons(ETH_P_IPV6) ? TCX_DROP : TCX_NEXT
 DROP_IPV6 = "6112100000000000 b7000000ffffffff 5502010086dd0000 b700000002000000 9500000000000000"
@@ -157,14 +157,28 @@ class Bills(RouterTest):
             time.sleep(0.3)
         eventually(lambda: self.gap_seconds() > before, 20)
 
-    def test_a_guest_that_does_not_read_its_tap_soon_costs_no_bytes_and_no_gaps(self):
+    def lay_guest_on_a_tap(self):
         self.lay(cap=None)
         tap = self.enterContext(made_on("router", lambda: open("/dev/net/tun", "r+b", buffering=0)))
-        fcntl.ioctl(tap, TUNSETIFF, struct.pack("16sH22x", b"guest", IFF_TAP))
+        fcntl.ioctl(tap, TUNSETIFF, struct.pack("16sH22x", b"guest", TAP_WITH_VIRTIO_HEADERS))
         on_router("ip link set guest up txqueuelen 100", f"ip route add {NEIGHBOUR} dev guest",
                   f"ip neighbour add {NEIGHBOUR} lladdr 02:00:00:00:00:05 dev guest")
         self.router.write_region(["lan0", "guest"])
         self.start("10Gbps")
+        return tap
+
+    def test_known_issue_bills_a_datagram_that_a_guest_leaves_to_be_fragmented_for_one_udp_header(self):
+        tap, size = self.lay_guest_on_a_tap(), 8 + 4000
+        router = run("cat /sys/class/net/guest/address", "router").replace(":", "")
+        tap.write(struct.pack("BBHHHH", 1, VIRTIO_NET_HDR_GSO_UDP, 42, 1480, 34, 6)
+                  + bytes.fromhex(router + "020000000005 0800")
+                  + ip_header(NEIGHBOUR, OUTSIDE[0], socket.IPPROTO_UDP, size)
+                  + struct.pack("!4H", 9, 9, size, 0).ljust(size, b"\0"))
+        eventually(lambda: self.billed("egress"), 20)
+        self.assertEqual(self.billed("egress") - (size + 3 * 20), 2 * 8, "if it is 0, the issue has gone")
+
+    def test_a_guest_that_does_not_read_its_tap_soon_costs_no_bytes_and_no_gaps(self):
+        tap = self.lay_guest_on_a_tap()
 
         def stands_still():
             before = self.billed("ingress"), self.gap_seconds()

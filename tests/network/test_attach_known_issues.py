@@ -10,7 +10,6 @@ import unittest
 
 from attached_router import MEMBERS, OUTSIDE, skip_without_bpf
 from flows import CAP, STRICT, Flow, fullest_second
-from layouts import Scene, on_router, tunnel_by_routes
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from test_attach_handover import longest_gap
@@ -57,23 +56,6 @@ class KnownIssues(RouterTest):
             if overtaken := sum(one > later for one, later in zip(numbers, numbers[1:])):
                 print(f"Known issue of order in a handover shows: {overtaken} of {len(numbers)} packets")
             self.assertLessEqual(overtaken, 2)
-
-    def test_known_issue_packets_wait_before_a_tunnel_that_has_a_queue_and_goes_by_routes(self):
-        self.lay(cap=None)
-        tunnel_by_routes(scene := Scene())
-        on_router("tc qdisc add dev vx0 root tbf rate 1gbit burst 1m limit 1m")
-        self.router.write_region(scene.attached)
-        self.start()
-        self.router.tidegate(f"group set acme --members {scene.members[0]} --wait")
-        with Flow(scene.members[0], 2 * CAP, inwards=True) as flow:
-            time.sleep(2)
-            best = fullest_second(flow) / CAP
-            self.router.tidegate("group set acme --cap 10Gbps --wait")
-            eventually(lambda: fullest_second(flow) > STRICT * CAP, 15)
-        self.assertLessEqual(best, STRICT)
-        self.expect_bill("ingress", flow)
-        if best < 0.9:
-            print(f"Known issue of a tunnel's queue shows: the best second held {best:.0%}")
 
 
 class KnownIssuesInTheDriver(XdpTest):

@@ -12,8 +12,8 @@ import threading
 import time
 import unittest
 
-from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_link, masquerade, skip_without_bpf,
-                             slow_down)
+from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program, lay_link, masquerade,
+                             skip_without_bpf, slow_down)
 from flows import (CAP, LENGTH, SO_RCVBUFFORCE, UDP_SEGMENT, Flow, answers, fullest_second, socket_on,
                    socket_pair)
 from layouts import bridge_over, on_router, spare_port
@@ -165,6 +165,18 @@ class Packets(RouterTest):
             eventually(lambda: have_come(1200))
         self.assertEqual(len({uplink for _, uplink in ways}), 2)
         self.assertEqual(len(set(ways)), len(senders))
+
+    def test_so_it_does_the_ring_by_which_it_has_come_in_and_is_to_leave(self):
+        self.lay()
+        attach_program("wan0", "ingress",  # queue_mapping = 2
+                       "b702000002000000 63210c0000000000 b7000000ffffffff 9500000000000000")
+        eventually(lambda: answers("router", MEMBERS[0]))
+        run(f"ip neighbour change {MEMBERS[0]} dev lan0 nud permanent", "router")
+        attach_program("lan0", "egress",  # return queue_mapping == 2 ? TCX_NEXT : TCX_DROP
+                       "61120c0000000000 b7000000ffffffff 1502010002000000 b700000002000000 9500000000000000")
+        with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow:
+            eventually(lambda: len(flow.times) > 4000, 20)
+        self.expect_full_cap(flow)
 
     def test_a_download_is_not_exempt_for_the_address_that_nat_gives_it(self):
         self.lay()

@@ -290,7 +290,7 @@ class Barrier(RouterTest):
             self.router.start_server()
             eventually(lambda: flow.times, 10)
 
-    def test_known_issue_a_tunnel_over_a_device_that_is_made_anew_forwards_nothing(self):
+    def test_a_tunnel_over_a_device_that_is_made_anew_forwards_nothing(self):
         self.lay(cap=None)
         inner = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9")
         self.start("blocked")
@@ -298,7 +298,10 @@ class Barrier(RouterTest):
         run("ip link delete lan0", "router")
         lay_lan()
         run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
-        eventually(lambda: answers("internet", inner), 10)  # If not, the known issue has gone.
+        eventually(lambda: answers("router", inner), 10)
+        with Flow(inner, CAP / 10) as upload, Flow(inner, CAP / 10, inwards=True) as download:
+            time.sleep(1.5)
+        self.assertEqual((len(upload.times), len(download.times)), (0, 0))
         self.router.start_server()
         self.assertFalse(answers("internet", inner))
 

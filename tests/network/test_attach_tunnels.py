@@ -3,15 +3,17 @@
 Usage: test_attach_tunnels.py TIDEGATE_PROGRAM [TEST]
 """
 import socket
+import struct
 import sys
 import threading
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, OUTSIDE, masquerade, skip_without_bpf, slow_down, speed_up
-from flows import CAP, LENGTH, STRICT, Flow, OffloadedFlow, answers, fullest_second, socket_on
-from layouts import bridge_over, filter_all, on_router, spare_port, tunnel
-from network import enter_own_namespaces, eventually, run
+from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf,
+                             slow_down, speed_up)
+from flows import CAP, LENGTH, STRICT, Flow, OffloadedFlow, answers, fullest_second, ip_header, socket_on
+from layouts import Scene, bridge_over, filter_all, on_router, spare_port, tunnel, tunnel_by_routes
+from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
 OVERHEAD = 50
@@ -31,6 +33,50 @@ def lay_second_tunnel():
 
 
 class Tunnels(RouterTest):
+    def flow_in(self, wrap):
+        """From an address in no group. `wrap` turns an IP packet into those that the member sends."""
+        flow = Flow(MEMBERS[0], 2 * CAP)
+        raw = self.enterContext(made_on("customer", lambda: socket.socket(type=socket.SOCK_RAW, proto=255)))
+        headers = (ip_header("100.64.9.2", OUTSIDE[0], socket.IPPROTO_UDP, LENGTH - 20)
+                   + struct.pack("!HHHH", 9, flow.target[1], LENGTH - 20, 0))
+        flow.send = lambda payload: [raw.sendto(one, (GATEWAYS[0], 0)) for one in wrap(headers + payload)]
+        return flow
+
+    def test_caps_what_comes_in_again_at_an_attached_device_once_it_is_unwrapped(self):
+        """So it does out of IPsec, for which an attached tunnel stands in."""
+        self.lay(cap=None)
+        inner = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9")
+        run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
+        self.router.write_region(["lan0", "vx0"])
+        self.start()
+        eventually(lambda: answers("internet", inner))
+        with Flow(inner, 2 * CAP) as flow:
+            eventually(lambda: len(flow.times) > 4000, 20)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+
+    def test_known_issue_caps_a_tunnel_that_hides_its_inner_header_though_filters_erase_both_notes(self):
+        """An encrypted one does. Here that header is split between two fragments."""
+        self.lay()
+        tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9")
+        attach_program("lan0", "ingress",  # priority = 1
+                       "b702000001000000 6321200000000000 b7000000ffffffff 9500000000000000")
+        on_router("tc qdisc add dev lan0 clsact", "ip link set vx0 address 02:00:00:00:00:01",
+                  "tc filter add dev lan0 ingress u32 match u32 0 0 classid :1")
+        first = struct.pack("!HHHHII", 9, 4789, 30 + LENGTH, 0, 8 << 24, 1 << 8)
+        ethernet = bytes.fromhex("020000000001 020000000002 0800")
+
+        def wrap(inner):
+            whole, number = first + ethernet + inner, flow.sent % 0xffff + 1 << 16
+            return [ip_header(MEMBERS[0], GATEWAYS[0], socket.IPPROTO_UDP, len(part), number + place) + part
+                    for part, place in ((whole[:40], 0x2000), (whole[40:], 5))]
+        with self.flow_in(wrap) as flow:
+            eventually(lambda: fullest_second(flow) > STRICT * CAP, 20)  # If not, the known issue has gone.
+            on_router("tc filter delete dev lan0 ingress")
+            since = time.time() + 0.1
+            time.sleep(2)
+        self.assertLessEqual(fullest_second(flow, since=since), STRICT * CAP)
+
     def test_bills_neither_a_bridged_frame_that_is_too_big_for_one_nor_its_error(self):
         self.lay(cap=None)
         tunnel("internet", "198.51.100.1", OUTSIDE[0], "203.0.113")
@@ -45,6 +91,23 @@ class Tunnels(RouterTest):
             eventually(lambda: "mtu" in run(f"ip route get {far}", "customer"), 10)
         self.expect_bill("egress", flow)
         self.assertEqual(self.billed("ingress"), 0)
+
+    def test_packets_wait_before_a_tunnel_that_has_a_queue_and_goes_by_routes(self):
+        self.lay(cap=None)
+        tunnel_by_routes(scene := Scene())
+        on_router("tc qdisc add dev vx0 root tbf rate 1gbit burst 1m limit 1m")
+        self.router.write_region(scene.attached)
+        self.start()
+        self.router.tidegate(f"group set acme --members {scene.members[0]} --wait")
+        with Flow(scene.members[0], 2 * CAP, inwards=True) as flow:
+            time.sleep(2)
+            eventually(lambda: fullest_second(flow) > 0.9 * CAP, 15)
+            best = fullest_second(flow) / CAP
+            self.router.tidegate("group set acme --cap 10Gbps --wait")
+            eventually(lambda: fullest_second(flow) > STRICT * CAP, 15)
+        self.assertLessEqual(best, STRICT)
+        self.expect_bill("ingress", flow)
+        self.expect_order(flow)
 
     def lay_tunnel_to_second_member(self, source_cap, destination_cap):
         self.lay(cap=None)

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "absl/strings/match.h"
 #include "base/status.h"
@@ -40,20 +41,32 @@ std::string list_of(const std::set<int>& devices) {
   return devices.empty() ? number_of(0) : fmt::format("{{ {} }}", fmt::join(numbers, ","));
 }
 
+std::string names_in(const Barrier& barrier) {
+  return fmt::format(R"({{ "{}" }})", fmt::join(std::views::keys(barrier.attached), R"(",")"));
+}
+
 // Members' packets meet only the first two rules.
 std::string forwarding_rules(const Barrier& barrier, std::string_view stamp) {
   std::set<int> attached;
   std::set<int> exits = barrier.exits;
-  std::vector<std::string> names;
   for (const auto& [name, index] : barrier.attached) {
     attached.insert(index);
     exits.insert(index);
-    names.push_back('"' + name + '"');
   }
   return fmt::format(
       "iif {0} oif {1} accept; oif {0} iif {2} accept; iif {0} drop; "
-      "iifname {{ {3} }} drop; oifname {{ {3} }} drop; iif != {2} drop; oif != {2} drop comment \"{4}\";",
-      list_of(attached), list_of(exits), list_of(barrier.seen), fmt::join(names, ","), stamp);
+      "iifname {3} drop; oifname {3} drop; iif != {2} drop; oif != {2} drop comment \"{4}\";",
+      list_of(attached), list_of(exits), list_of(barrier.seen), names_in(barrier), stamp);
+}
+
+// For the machine's own packets: see kBarredPriority. `side` is "iif" or "oif".
+std::string tunnel_rules(const Barrier& barrier, std::string_view side) {
+  std::set<int> attached;
+  for (const auto& [name, index] : barrier.attached) attached.insert(index);
+  const bool is_incoming = side == "iif";
+  return fmt::format(R"({0} != {1} {0}name {2} meta priority {3} "{4:x}:0" {5}; )", side, list_of(attached),
+                     names_in(barrier), is_incoming ? "set" : "", kBarredPriority >> 16U,
+                     is_incoming ? "" : "drop");
 }
 
 // A new port passes only the machine's own IP to and from its bridge, which relies on the programs of its
@@ -73,7 +86,7 @@ std::string port_chains(const Barrier& barrier) {
     std::string text = only_own(fmt::format("{} != {}", port, list_of(barrier.seen)), end);
     for (const auto& [name, index] : barrier.attached)
       text += only_own(fmt::format(R"({0} != {1} {0}name "{2}")", port, number_of(index), name), end);
-    return text;
+    return text + tunnel_rules(barrier, port);
   };
   const auto set = [](int version, const std::string& elements) {
     return fmt::format(
@@ -155,10 +168,12 @@ absl::Status write(std::string_view first, const Barrier& barrier, std::string_v
   const std::string rules = forwarding_rules(barrier, stamp);
   const std::string shut =
       barrier.shut.empty() ? "" : fmt::format("iif {0} drop; oif {0} drop; ", list_of(barrier.shut));
-  return run_nft(fmt::format(
-                     "{}table inet tidegate {{ {} }}\ntable bridge tidegate {{ {}{} }}\n", first,
-                     chain("barrier", "forward", shut + fellow_rules(barrier) + rules) + copy_chain(barrier),
-                     chain("barrier", "forward", rules), port_chains(barrier)),
+  return run_nft(fmt::format("{}table inet tidegate {{ {} }}\ntable bridge tidegate {{ {}{} }}\n", first,
+                             chain("barrier", "forward", shut + fellow_rules(barrier) + rules) +
+                                 chain("from_tunnels", "input", tunnel_rules(barrier, "iif")) +
+                                 chain("to_tunnels", "output", tunnel_rules(barrier, "oif")) +
+                                 copy_chain(barrier),
+                             chain("barrier", "forward", rules), port_chains(barrier)),
                  run)
       .status();
 }

@@ -123,8 +123,9 @@ struct Origin {
   Tab tab;
   std::array<std::uint32_t, 11> tunnel_key;  // See bpf/tunnel_key.h.
   std::uint8_t tunnel_version;               // Of IP. 0 if its route has no such key.
-  std::uint16_t
-      port_vlan;  // The tag that it had at `incoming_device`, if a bridge has taken that off. 0 is none.
+  bool needs_route;                          // Only that can give it the key back.
+  std::uint16_t ring;                        // That it has come in by, which picks its way out.
+  std::uint16_t port_vlan;                   // A tag that a bridge has taken off. 0 is none.
 };
 
 }  // namespace tidegate::attach

@@ -155,6 +155,7 @@ struct ExitState {
   std::atomic<std::uint32_t> refusals;       // Traced packets that were not taken, ever.
   Published<std::uint32_t> probed_device;    // See ClassProbes. 0 is none.
   Published<std::uint32_t> unread_device;    // A TAP that drops all packets, as nobody reads it. 0 is none.
+  Published<std::uint32_t> rerouted_at;      // See send_by_route().
   Published<bool> probes_by_print;
   Published<bool> has_shown_print;                // Such a probe has been seen to leave.
   std::array<Published<DeviceTraits>, 8> traits;  // Of the devices that share it.

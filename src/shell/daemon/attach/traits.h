@@ -55,6 +55,10 @@ inline constexpr std::uint32_t kCopysPriority = 0x7500'0000;
 // And this to packets that are routed to a fellow. See fellows.h.
 inline constexpr std::uint32_t kFellowsPriority = 0x7600'0000;
 
+// A tunnel may lie on an attached device that has no programs. The barrier gives this to what comes in there,
+// and drops what would go out with it. The tunnel's programs do the opposite, to packets that are forwarded.
+inline constexpr std::uint32_t kBarredPriority = 0x7700'0000;
+
 // Says that what the device sends to that link address passes no device below.
 struct Sibling {
   std::uint64_t device = 0;

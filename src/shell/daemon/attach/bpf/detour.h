@@ -119,6 +119,7 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   if (frame.port != 0 && !frame.tab.is_translated) held.origin.incoming_device = frame.port;
   held.origin.port_vlan = frame.port_vlan;
   held.origin.hash = hash;
+  held.origin.ring = packet.queue_mapping;
   held.origin.mark = packet.mark;
   held.origin.priority = packet.priority;
   held.origin.tick = tick();
@@ -143,6 +144,20 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   return call<BPF_FUNC_redirect>(wrapped_at(detour.tap_devices, tap), 0UL);
 }
 
+// The daemon waits for a packet that finds no route, so after one such no more are tried for a while.
+[[nodiscard]] inline int send_by_route(Release& release) {
+  Published<std::uint32_t>& first_missing = wrapped_at(shared().exits, release.origin.device).rerouted_at;
+  const std::uint32_t now = tick();
+  if (const std::uint32_t at = first_missing.get();
+      at == 0 || now - at >= static_cast<unsigned>(Need::kSoon)) {
+    first_missing.set(now);
+  } else if (is_late(at)) {
+    release.state.store(Release::kDropped);
+    return kDrop;
+  }
+  return call<BPF_FUNC_redirect_neigh>(release.origin.device, nullptr, 0, 0UL);
+}
+
 // Sends a packet that the daemon has written to a TAP back to the hook that it came from.
 [[nodiscard]] inline int send_back(Packet& packet) {
   const std::uint32_t index = packet.vlan_tci % (kMostTapThreads * kReleases);
@@ -155,6 +170,7 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   if (const unsigned tag = release.origin.port_vlan; tag != 0 && !push_tag(packet, tag)) return kDrop;
   restore_hash(packet, release.origin.hash);
   packet.mark = release.origin.mark;  // A bridge's firewall comes before take_back().
+  if (release.origin.needs_route) return send_by_route(release);
   const std::uint32_t incoming = release.origin.incoming_device;
   return call<BPF_FUNC_redirect>(incoming != 0 ? incoming : release.origin.device,
                                  incoming != 0 ? BPF_F_INGRESS : 0UL);
@@ -181,9 +197,14 @@ extern "C" [[gnu::noinline]] int take_back(__sk_buff* context, FrameWords* words
   std::uint32_t state = release.state.load();
   if (words == nullptr || state != Release::kPending || release.note != packet.tstamp) return kDrop;
   Note::remove_from(packet);
-  if (!restore_tunnel_key(packet, release.origin)) return kDrop;
+  if (release.origin.needs_route) wrapped_at(shared().exits, packet.ifindex).rerouted_at.set(0);
+  if (!restore_tunnel_key(packet, release.origin)) {
+    release.state.store(Release::kDropped);
+    return kDrop;
+  }
   packet.mark = release.origin.mark;
   packet.priority = release.origin.priority;
+  packet.queue_mapping = release.origin.ring;
   if (release.marks_congestion) mark_congestion(packet, reinterpret_cast<Frame&>(*words));
   const std::uint64_t overtaken_at = shared().overtaken_at.get();
   const std::uint64_t now = tick();

@@ -35,7 +35,8 @@ inline constexpr unsigned kChoices = 4;
 }
 
 extern "C" {
-// A source that has all of the choices but one leaves that to the other, whose packet may be in a queue.
+// A source that has all of the choices but one leaves that to the other, whose packet may be in a queue for
+// however long, unless that has been seen to leave.
 [[gnu::noinline]] unsigned spared_passage(FrameWords* words, unsigned first) {
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr) return kChoices;
@@ -46,7 +47,9 @@ extern "C" {
   for (unsigned i = 0; i < kChoices; ++i) {
     const Passage& other = wrapped_at(core->passages, first + i);
     if (cap != 0 ? other.tab.payers.source == cap : other.source.low == frame.header.source.low) continue;
-    if (std::exchange(spared, i) != kChoices) return kChoices;
+    const std::uint32_t kept_for = wrapped_at(core->needed_until, first + i).get() - other.tick;
+    if (kept_for < static_cast<unsigned>(Need::kSoon) - kLateTicks || std::exchange(spared, i) != kChoices)
+      return kChoices;
   }
   return spared;
 }
@@ -58,12 +61,13 @@ extern "C" {
   if (need == static_cast<unsigned>(Need::kAfterQueue)) core->has_queued_notes = true;
   const std::uint32_t first = ++core->notes * kChoices % kPassages;
   const std::uint32_t now = tick();
-  bool is_crowded = true;
+  unsigned needed = 0;
 #pragma unroll
   for (unsigned i = 0; i < kChoices; ++i)
-    is_crowded &= static_cast<std::int32_t>(wrapped_at(core->needed_until, first + i).get() - now) > 0;
-  if (!is_crowded) return take_place(core->needed_until, first, need);
-  return kPassages + take_place(core->needed_until, first, need, spared_passage(words, first));
+    needed += (now - wrapped_at(core->needed_until, first + i).get()) >> 31U;
+  if (needed < kChoices - 1) return take_place(core->needed_until, first, need);
+  return needed / kChoices * kPassages +
+         take_place(core->needed_until, first, need, spared_passage(words, first));
 }
 
 // Returns the index of the frame's source among the unpaid ones.
@@ -119,6 +123,9 @@ class Note {
   }
 
   [[nodiscard]] static Note for_release(std::uint32_t index) { return random(kReleaseCore, index); }
+
+  // Every exit drops a packet with this.
+  [[nodiscard]] static Note of_nothing() { return Note(kMagic << kMagicAt); }
 
   [[nodiscard]] static Note on(const Packet& packet) { return Note(delivery_time(packet)); }
 

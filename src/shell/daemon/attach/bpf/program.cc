@@ -42,6 +42,16 @@ extern "C" [[gnu::noinline]] int is_tunnels_own_error(__sk_buff* packet) {
   return load(*packet, ETH_HLEN + (is_ipv4 ? 9 : 6), protocol) && protocol == (is_ipv4 ? 1 : 58);
 }
 
+// IPsec has a packet come in again at the same device once it is unwrapped. Unless its inner source is a
+// member, the outer one pays, and it returns true.
+extern "C" [[gnu::noinline]] int take_outer_source(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr) return 0;
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  if (slot_of(frame.header.source) != kNoGroup) return 0;
+  frame.header.source = ShortNote::spare_source(*packet);
+  return 1;
+}
+
 // A fragment that is not guarded pays at the entry as well if too many are unseen.
 extern "C" [[gnu::noinline]] int may_trust_fragment(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
@@ -135,7 +145,8 @@ int police_incoming(Packet& packet) {
     payment.action = take_back(&packet, words_of(frame));
     if (is_translated && payment.action == kGoOn) return forfeit(*core, frame, payment.cap);
     if (is_unpaid && payment.action == kGoOn) return pass_follower(packet, *core, frame);
-  } else if (may_be_for_machine(packet, *core, frame)) {
+  } else if ((ShortNote::has_spare(packet) && take_outer_source(&packet, words_of(frame)) != 0) ||
+             may_be_for_machine(packet, *core, frame)) {
     return pass_to_machine(packet, frame);
   } else {
     if (pays_at_exit(packet, frame)) return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
@@ -174,6 +185,10 @@ int watch_incoming(Packet& packet) {
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
   if (is_released(packet)) return release_of(packet).note == packet.tstamp ? kSkipFilters : kDrop;
   if (Note::on(packet).exists() && is_tunnels_own_error(&packet) != 0) return pass_as_own(packet);
+  if (packet.priority == kBarredPriority) {
+    packet.priority = 0;
+    return !is_plain_ip(packet) || Note::of_nothing().try_put_on(packet) ? kGoOn : kDrop;
+  }
   if (!has_trait(packet.ifindex, kForeign)) restore_note(packet);
   const Role* const role = find_role(packet.ifindex);
   if (role == nullptr || role->attached_bridge == 0 || !is_plain_ip(packet)) return kGoOn;
@@ -400,6 +415,9 @@ template <bool kFacesMembers>
     frame.tab.owes_headers = false;
     if (standing != Standing::kOwn) standing = Standing::kPaid;
   }
+  if ((traits & kWraps) != 0 && standing != Standing::kOwn &&
+      (shared().has_closed_bills.get() || has_daemon_gone()))
+    packet.priority = kBarredPriority;
   return depart(packet, *core, frame, traits, standing);
 }
 

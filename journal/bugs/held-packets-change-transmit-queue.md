@@ -1,0 +1,11 @@
+# Packets that had waited left by another transmit queue
+
+**Found by** the tester of routers (a model). Release 0.4.0 has it.
+
+**How it showed.** With two transmit queues on the uplink, 69 of a flow's 13,863 datagrams were overtaken.
+
+**Cause.** Linux picks the queue by the one at which a packet came in, and a TAP makes that the first.
+
+**Fix.** The program saves it, and puts it back.
+
+**Test.** `Packets.test_so_it_does_the_ring_*`.
