@@ -74,6 +74,9 @@ class Translated(RouterTest):
         filter_all("lan0", "ingress", f"mirred egress mirror dev {spare_port('mon0')}")
         run(["nft", "table bridge count { chain in { type filter hook input priority 0; "
              f"iif lan0 ip length {LENGTH} counter; }}; }}"], "router")
+        on_router("ip neighbour add 198.51.100.9 lladdr 02:00:00:00:00:09 dev wan0",
+                  "nft table ip tap { chain in { type filter hook prerouting priority 0; "
+                  "iif br0 dup to 198.51.100.9 device wan0; }; }")  # Such copies must not take their place.
         self.start()
         with Flow(MEMBERS[0], 1.2 * CAP) as flow:
             eventually(lambda: len(flow.times) > 4000, 20)

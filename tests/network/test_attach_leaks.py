@@ -425,6 +425,15 @@ class Leaks(RouterTest):
                     self.expect_bill("ingress" if inwards else "egress", flow)
                 self.doCleanups()
 
+    def test_caps_what_an_incoming_program_in_front_accepts_though_the_daemon_is_slow_to_notice(self):
+        self.lay()
+        with self.thread_paused("devices"):
+            put_in_front("ingress")
+            with Flow(MEMBERS[0], 2 * CAP) as flow:
+                eventually(lambda: len(flow.times) > 4000, 20)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+
     def test_drops_what_an_incoming_program_in_front_accepts_while_no_daemon_runs(self):
         self.lay()
         with self.server_paused():

@@ -358,6 +358,7 @@ void Attachment::wait_for_change(const std::stop_token& stop) {
 }
 
 void Attachment::follow_changes(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "devices");
   for (std::optional<absl::Status> last; !stop.stop_requested(); wait_for_change(stop)) {
     absl::Status status = attach_all();
     is_whole_ = status.ok();

@@ -31,6 +31,22 @@ std::set<Gateway> gateways_among(const std::vector<Device>& devices, const std::
   return gateways;
 }
 
+// Without those that lie in others.
+std::set<Prefix> subnets_of(const std::vector<DeviceAddress>& addresses) {
+  std::set<Prefix> all;
+  for (const DeviceAddress& address : addresses) all.insert(address.subnet);
+  std::set<Prefix> widest;
+  for (const Prefix& subnet : all) {
+    if (widest.empty() || !widest.rbegin()->contains(subnet)) widest.insert(subnet);
+  }
+  return widest;
+}
+
+bool is_in(const std::set<Prefix>& subnets, const Address& address) {
+  const auto next = subnets.upper_bound(Prefix::single(address));
+  return next != subnets.begin() && std::prev(next)->contains(address);
+}
+
 }  // namespace
 
 void Fellows::receive(Instant now, NodeId from, const wire::Envelope& message) {
@@ -39,8 +55,7 @@ void Fellows::receive(Instant now, NodeId from, const wire::Envelope& message) {
   const std::scoped_lock lock(mutex_);
   for (const wire::Gateways::Gateway& gateway : message.gateways().gateways()) {
     const absl::StatusOr<Address> address = parse_address(gateway.address());
-    if (address.ok() &&
-        std::ranges::any_of(subnets_, [&](const Prefix& subnet) { return subnet.contains(*address); }) &&
+    if (address.ok() && is_in(subnets_, *address) &&
         heard_.insert_or_assign({*address, gateway.link_address()}, now).second)
       has_news_ = true;
   }
@@ -80,8 +95,7 @@ std::set<Gateway> Fellows::exchange(Instant now, const std::vector<Device>& devi
                                     const std::vector<std::string>& attached,
                                     const std::vector<DeviceAddress>& addresses) {
   std::set<Gateway> own = gateways_among(devices, attached, addresses);
-  std::set<Prefix> subnets;
-  for (const DeviceAddress& address : addresses) subnets.insert(address.subnet);
+  std::set<Prefix> subnets = subnets_of(addresses);
   std::set<Gateway> near;
   {
     const std::scoped_lock lock(mutex_);

@@ -75,12 +75,14 @@ struct Tab {
 // Describes a packet between two of the machine's devices. The packet carries its `note`: see bpf/notes.h.
 struct Passage {
   enum Kind : std::uint8_t {
-    kPaid,     // Its source has, or need not.
-    kQueued,   // The same, and it has paid for the queue that it is in.
-    kUnpaid,   // Its source pays at the exit.
-    kWaiting,  // The same, and later packets of its flow wait behind it there.
-    kOwn,      // The machine itself has sent it.
-    kAtPort,   // It is on its way from a port to an attached bridge.
+    kPaid,       // Its source has, or need not.
+    kQueued,     // The same, and it has paid for the queue that it is in.
+    kUnpaid,     // Its source pays at the exit.
+    kWaiting,    // The same, and later packets of its flow wait behind it there.
+    kOwn,        // The machine itself has sent it.
+    kAtPort,     // It is on its way from a port to an attached bridge.
+    kReleased,   // The same again, after it has paid at the daemon...
+    kFollowing,  // ...or has only followed others there.
   };
 
   std::uint64_t note;
@@ -97,6 +99,8 @@ struct Passage {
   std::uint16_t wrapping_bytes;    // What that has added to the first segment. 0 is not known yet.
   std::uint8_t hop_limit;
   Kind kind;
+
+  [[nodiscard]] bool is_back_at_port() const { return kind == kReleased || kind == kFollowing; }
 };
 
 // Which caps a packet has to pay, and on which side of its device.

@@ -156,6 +156,7 @@ struct ExitState {
   Published<std::uint32_t> probed_device;    // See ClassProbes. 0 is none.
   Published<std::uint32_t> unread_device;    // A TAP that drops all packets, as nobody reads it. 0 is none.
   Published<std::uint32_t> rerouted_at;      // See send_by_route().
+  Published<std::uint32_t> entered_at;  // The last tick in which an attached device's entry saw a packet.
   Published<bool> probes_by_print;
   Published<bool> has_shown_print;                // Such a probe has been seen to leave.
   std::array<Published<DeviceTraits>, 8> traits;  // Of the devices that share it.

@@ -30,12 +30,25 @@ enum class Standing : std::uint8_t {
           !may_be_fragment(frame));
 }
 
-// For a packet without a note. While the daemon stands still, the entry passes no member's packet that way,
-// and after a second nobody's. So another program has been put in front of it.
+// For a packet without a note: whether another program may have been put in front of the entry. That shows
+// while the daemon stands still, as the entry then passes no member's packet that way, and after a second
+// nobody's. Until a running daemon has noticed, it shows by the entry's seeing no packets.
 [[nodiscard]] inline bool may_have_skipped_entry(const Packet& packet) {
   if (!has_trait(packet.ingress_ifindex, kAttached) || !has_trait(packet.ifindex, kFirstHand)) return false;
   const Clock clock = Clock::read();
-  return clock.since_turn >= kLongestSilence && !shared().bulletin.is_open(clock.now);
+  return (clock.since_turn >= kLongestSilence ||
+          is_late(wrapped_at(shared().exits, packet.ingress_ifindex).entered_at.get())) &&
+         !shared().bulletin.is_open(clock.now);
+}
+
+// For such a packet. A running daemon lets it pay now, if it was routed and NAT has not hidden its source.
+[[nodiscard]] inline Standing judge_skipped(Packet& packet, const Frame& frame) {
+  if (frame.ip_header_bytes == 0 || stays_on_link(frame.header.destination)) return Standing::kPaid;
+  if (has_daemon_gone()) return Standing::kLost;
+  if (!is_member(paying_slot(frame, Direction::kEgress))) return Standing::kPaid;
+  if (Clock::read().since_turn >= kLongestSilence) return Standing::kLost;
+  const bool is_routed = frame.link_bytes == 0 || is_own(packet, LinkEnd::kSender);
+  return is_routed && !is_own(frame.header.source) ? Standing::kUnpaid : Standing::kPaid;
 }
 
 // With br_netfilter, a bridge itself passes on a frame for the router that NAT turns to another of its hosts.
@@ -91,6 +104,7 @@ inline void follow_cut(Frame& frame, Passage& passage) {
       wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress)).late_at.update(tick());
       return Standing::kLost;
     }
+    if (passage->is_back_at_port()) return Standing::kLost;
     if (passage->kind == Passage::kAtPort) return read_port_passage(packet, frame, *passage);
     if (passage->kind != Passage::kOwn && is_mirrored(packet, frame, *passage)) return Standing::kPaid;
     note.set_need(is_late(passage->tick) ? Need::kSoon : Need::kNone);  // A queue may have cut it up.
@@ -101,12 +115,8 @@ inline void follow_cut(Frame& frame, Passage& passage) {
   }
   if (is_sent_by_machine(packet, frame))
     return is_sent_by_guest(&packet, words_of(frame)) != 0 ? Standing::kPaid : Standing::kOwn;
-  if (!ShortNote::is_on(packet)) {
-    const bool has_skipped = frame.ip_header_bytes != 0 && may_have_skipped_entry(packet) &&
-                             !stays_on_link(frame.header.destination) &&
-                             (has_daemon_gone() || is_member(paying_slot(frame, Direction::kEgress)));
-    return has_skipped ? Standing::kLost : Standing::kPaid;
-  }
+  if (!ShortNote::is_on(packet))
+    return may_have_skipped_entry(packet) ? judge_skipped(packet, frame) : Standing::kPaid;
   if (has_trait(packet.ingress_ifindex, kForeign) && !role_of(packet.ingress_ifindex).brings_unwrapped)
     return Standing::kPaid;
   frame.header.source = ShortNote::source(packet);

@@ -169,7 +169,6 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   if (!Note(release.note).put_on(packet)) return kDrop;
   if (const unsigned tag = release.origin.port_vlan; tag != 0 && !push_tag(packet, tag)) return kDrop;
   restore_hash(packet, release.origin.hash);
-  packet.mark = release.origin.mark;  // A bridge's firewall comes before take_back().
   if (release.origin.needs_route) return send_by_route(release);
   const std::uint32_t incoming = release.origin.incoming_device;
   return call<BPF_FUNC_redirect>(incoming != 0 ? incoming : release.origin.device,

@@ -64,8 +64,8 @@ inline void put_ports_note(Packet& packet, CoreMemory& core, Frame& frame) {
 
 // At the bridge's entry. A packet that has been translated must not wait there: a TAP would part it from its
 // tracked connection, and NAT would take it for a new one. So it counts as of another flow than those that
-// do. Nor should IPv6 that has been put together, which would then be too big to forward. The verifier wants
-// a result.
+// do. Nor should IPv6 that has been put together, which would then be too big to forward. Returns the
+// Passage::Kind of one that is back from the daemon, or 0.
 extern "C" [[gnu::noinline]] int take_ports_note(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
   auto& frame = reinterpret_cast<Frame&>(*words);
@@ -76,15 +76,17 @@ extern "C" [[gnu::noinline]] int take_ports_note(__sk_buff* packet, FrameWords* 
     if (!note.is_release() && has_trait(packet->ifindex, kFiltersFirst)) Note::remove_from(*packet);
     return 0;
   }
-  if (passage->kind != Passage::kAtPort) return 0;
+  if (passage->kind != Passage::kAtPort && !passage->is_back_at_port()) return 0;
+  note.set_need(Need::kNone);
+  Note::remove_from(*packet);
+  frame.tab.payers = passage->tab.payers;
+  if (passage->is_back_at_port()) return passage->kind;
   frame.tab.is_translated = frame.goes_by_group = passage->tab.path != target_of(*packet, frame);
   if (frame.tab.is_translated) frame.tab.entry_flow = ~frame.flow(Direction::kEgress);
   frame.is_put_together = passage->tab.is_segment && frame.protocol != kFragment &&
                           frame.header.destination.family == Family::kIpv6;
   frame.port = passage->device;
   frame.port_vlan = packet->vlan_present == 0 ? passage->tab.tunnel : 0;
-  note.set_need(Need::kNone);
-  Note::remove_from(*packet);
   return 0;
 }
 

@@ -131,14 +131,18 @@ int police_incoming(Packet& packet) {
   if (const Content content = read(packet, frame); content != Content::kIp)
     return pass_unless_malformed(*core, content);
 
+  wrapped_at(shared().exits, packet.ifindex).entered_at.update(tick());
   find_guard(&packet, words_of(frame));
-  if (Note::on(packet).exists()) take_ports_note(&packet, words_of(frame));
+  const int at_port = Note::on(packet).exists() ? take_ports_note(&packet, words_of(frame)) : 0;
 
   // A later tcx program that accepts the packet puts the second of these in the first.
   packet.tc_index = 0;
   packet.tc_classid = 0;
   Payment payment;
-  if (is_released(packet)) {
+  if (at_port == Passage::kFollowing) return pass_follower(packet, *core, frame);
+  if (at_port == Passage::kReleased) {
+    payment = {kGoOn, frame.tab.payers.source};
+  } else if (is_released(packet)) {
     payment.cap = release_of(packet).payers.source;
     const bool is_unpaid = release_of(packet).origin.toll.only_follows();
     const bool is_translated = release_of(packet).origin.tab.is_translated;
@@ -180,10 +184,24 @@ void restore_note(Packet& packet) {
   std::ignore = Note::write(packet, *core, frame, Passage::kUnpaid).try_put_on(packet);
 }
 
+// The daemon waits for this, so it must come before the firewall, which may drop the packet.
+int take_back_at_port(Packet& packet) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return kDrop;
+  Frame& frame = new_frame(*core);
+  frame.tab.payers.source = release_of(packet).payers.source;
+  const Passage::Kind kind =
+      release_of(packet).origin.toll.only_follows() ? Passage::kFollowing : Passage::kReleased;
+  return read(packet, frame) == Content::kIp && take_back(&packet, words_of(frame)) == kGoOn &&
+                 Note::write(packet, *core, frame, kind).put_on(packet)
+             ? kSkipFilters
+             : kDrop;
+}
+
 // The incoming program of a device that is not attached, but unwraps packets or has a Role.
 int watch_incoming(Packet& packet) {
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
-  if (is_released(packet)) return release_of(packet).note == packet.tstamp ? kSkipFilters : kDrop;
+  if (is_released(packet)) return take_back_at_port(packet);
   if (Note::on(packet).exists() && is_tunnels_own_error(&packet) != 0) return pass_as_own(packet);
   if (packet.priority == kBarredPriority) {
     packet.priority = 0;
