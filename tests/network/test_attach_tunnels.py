@@ -49,7 +49,7 @@ class Tunnels(RouterTest):
         run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
         self.router.write_region(["lan0", "vx0"])
         self.start()
-        eventually(lambda: answers("internet", inner))
+        eventually(lambda: answers("router", inner) and answers("router", OUTSIDE[0]))
         with Flow(inner, 2 * CAP) as flow:
             eventually(lambda: len(flow.times) > 4000, 20)
         self.expect_full_cap(flow)

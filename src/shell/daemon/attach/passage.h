@@ -123,13 +123,13 @@ struct Origin {
   std::uint32_t priority;
   std::uint32_t hash;  // By which Linux picks one of several routes, links or queues. 0 is none.
   std::uint32_t tick;  // Of the kernel's timer.
-  Toll toll;
   Tab tab;
+  Toll toll;
   std::array<std::uint32_t, 11> tunnel_key;  // See bpf/tunnel_key.h.
-  std::uint8_t tunnel_version;               // Of IP. 0 if its route has no such key.
-  bool needs_route;                          // Only that can give it the key back.
+  std::uint16_t tunnel_version : 3;          // Of IP. 0 if its route has no such key.
+  std::uint16_t needs_route : 1;             // Only that can give it the key back.
+  std::uint16_t port_vlan : 12;              // Of a tag that a bridge has taken off. 0 is none.
   std::uint16_t ring;                        // That it has come in by, which picks its way out.
-  std::uint16_t port_vlan;                   // A tag that a bridge has taken off. 0 is none.
 };
 
 }  // namespace tidegate::attach

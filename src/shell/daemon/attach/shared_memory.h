@@ -119,17 +119,19 @@ struct alignas(64) Handover {
     FlowHash flow;
     std::uint16_t places;     // In the TAP's queue: one for each segment that it is cut into.
     std::uint8_t link_bytes;  // Before its IP header, without the extra tag.
-    bool is_offloaded;        // It may arrive as several segments.
-    bool markable;
-    bool hides_peer;  // See hides_peer().
+    bool is_offloaded : 1;    // It may arrive as several segments.
+    bool markable : 1;
+    bool hides_peer : 1;  // See hides_peer().
+    std::uint8_t age;     // How often the daemon has found it sent, but missing from the TAPs.
   };
 
   std::atomic<std::uint32_t> state;
-  std::uint32_t age;      // How often the daemon has found it sent, but missing from the TAPs.
-  std::uint32_t read;     // Of its segments.
-  std::uint32_t awaited;  // Once it is read: its segments that count as away, and have yet to come.
+  std::uint16_t read;     // Of its segments.
+  std::uint16_t awaited;  // Once it is read: its segments that count as away, and have yet to come.
   Packet packet;
 };
+
+static_assert(sizeof(Handover) == 192, "another cache line would take 8 MB");
 
 // Describes a packet on its way back, which again has the index in its extra tag.
 struct Release {

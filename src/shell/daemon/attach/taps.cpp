@@ -247,7 +247,7 @@ std::size_t Taps::forget_lost() {
   std::size_t lost = 0;
   for (Handover& handover : detour_->handovers) {
     const bool is_unread = handover.state.load() == Handover::kSent;
-    if ((!is_unread && handover.awaited == 0) || ++handover.age < kLooksUntilLost) continue;
+    if ((!is_unread && handover.awaited == 0) || ++handover.packet.age < kLooksUntilLost) continue;
     if (is_unread) note_read(handover);
     stop_awaiting(handover);
     lost += is_unread ? 1 : 0;

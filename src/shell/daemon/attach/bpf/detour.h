@@ -108,7 +108,7 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   if (std::uint32_t free = Handover::kFree; !handover.state.compare_exchange_strong(free, Handover::kFilling))
     return kDrop;
   const Tap tap = must_cut ? kCuttingTap : state->tap.get();
-  handover.age = 0;
+  handover.packet.age = 0;
   Handover::Packet& held = handover.packet;
   held.origin.source = frame.header.source;
   held.destination = frame.header.destination;
