@@ -8,7 +8,7 @@ seeds had a second of 73 to 86%.
 **Cause.** The cap with room gave the flow a slice in advance, and took it back about once a second. The flow had a queue of 150 ms at the
 full cap's pool. At each cut all those packets had to ask again, and the full cap's tokens ran out meanwhile.
 
-**Fix.** A flow that pays another group's full cap gets no advance: it mostly waits for that cap's tokens anyway. Its server reports that
+**Fix.** A flow that pays another group's full cap from its pool gets no advance: it mostly waits for that cap's tokens anyway. Its server reports that
 as soon as it knows.
 
 **Test.** `CapWithRoom.CostsNoFloorOfAFullCapThatSendsToIt`. Its emptiest second is now 97%.

@@ -77,19 +77,28 @@ TEST(CapWithRoom, CostsNoFloorOfAFullCapThatSendsToIt) {
   }
 }
 
-TEST(CapWithRoom, KnownIssueKeepsItsTrainsBesideAFullCapThatSendsToIt) {
+// Of 106,000.
+std::ptrdiff_t packets_of_trains_lost_beside_a_full_sender(std::uint16_t senders_bytes) {
   Sharers region(4, 20s);
   const std::uint32_t sender = region.script.add_group("sender", mbps(10));
   const std::uint32_t receiver = region.script.add_group("receiver", mbps(100));
   for (std::uint64_t flow = 0; flow < 100; ++flow)  // 70 Mbps in all.
     region.offer_trains(receiver, Rate{502'000 + 4'001 * flow}, 1400, 20, {0});
-  region.offer(receiver, mbps(18), 1400, {0});
+  region.offer(receiver, mbps(18), senders_bytes, {0});
   region.send_last_row_from(sender);
-  const auto lost = std::ranges::count_if(simulate(region.plan, {}).packets, [](const auto& packet) {
+  return std::ranges::count_if(simulate(region.plan, {}).packets, [](const auto& packet) {
     return packet.row < 100 && packet.sent_us * 1us > 3s &&
            packet.received_us >= audit::PacketRecord::kLostByHarness;
   });
-  EXPECT_LT(lost, 500) << "of 106,000";
+}
+
+TEST(CapWithRoom, KeepsItsTrainsBesideAFullCapThatSendsToIt) {
+  EXPECT_EQ(packets_of_trains_lost_beside_a_full_sender(1400), 0);
+}
+
+TEST(CapWithRoom, KnownIssueKeepsItsTrainsBesideAThinFlowFromAFullCap) {
+  const std::ptrdiff_t lost = packets_of_trains_lost_beside_a_full_sender(9000);
+  EXPECT_LT(lost, 500);
   known_issue::fails("cap-with-room-drops-beside-a-full-sender", [&] { EXPECT_EQ(lost, 0); });
 }
 

@@ -17,13 +17,17 @@ void filter_pulse(Instant now, Gate& gate) {
   gate.pulse.follow(now, gate.demand, gate.told, gate.fairness.full && is_steady, is_overloaded);
 }
 
+// A cap with room gives no advance to a flow with a limit. Only one that waits at a full pool needs that.
+[[nodiscard]] double limit_of(Instant now, const Gate& gate) {
+  return gate.fairness.full || gate.joint.is_pooled(now) ? gate.joint.rate(now, gate.told.rate) : 0;
+}
+
 // The further it is above the slice, the less a change matters.
 [[nodiscard]] bool has_new_limit(Instant now, const Gate& gate, double slice) {
-  // A flow that pays a full cap is to have no advance from one with room.
-  if (!gate.fairness.full && gate.told.limit == 0 && gate.joint.is_in_use(now)) return true;
+  if (!gate.fairness.full && (gate.told.limit > 0) != gate.joint.is_pooled(now)) return true;
   const auto near = [&](double limit) { return limit > 0 ? std::min(limit, 2 * slice) : 2 * slice; };
   const double told = near(gate.told.limit);
-  return std::abs(near(gate.joint.rate(now, gate.told.rate)) - told) >
+  return std::abs(near(limit_of(now, gate)) - told) >
          std::max(gate.joint.tolerance() * told, (told - slice) / 2);
 }
 
@@ -128,7 +132,7 @@ Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
   if (gate.addresses != nullptr && std::max(before, gate.told.rate) > 2 * std::min(before, gate.told.rate))
     gate.addresses->hurry(now);
   gate.told_error = static_cast<float>(gate.demand.error());
-  gate.told.limit = gate.joint.rate(now, gate.told.rate);
+  gate.told.limit = limit_of(now, gate);
   gate.told.pays_other_caps = gate.pays_other_caps(now);
   // A deadline in the past would look like a stall.
   if (gate.told.rate > 0) silences_.wake(gate.cap, gate, std::max(now, gate.demand.silent_at()));

@@ -233,7 +233,9 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
     for (std::size_t other = 0; other < path.size; ++other) {
       if (other == i) continue;
       passing = std::min<double>(passing, odds[other].passing);
-      is_joint |= path[other].fairness.full && direction_of(path[other].cap) != direction_of(gate.cap);
+      if (!path[other].fairness.full || direction_of(path[other].cap) == direction_of(gate.cap)) continue;
+      is_joint = true;
+      if (path[other].allowance.slice() == 0) gate.joint.note_pooled(now);
     }
     // What workers send on a lent slice is not seen here.
     if (is_joint && !gate.allowance.is_lent()) passing = gate.joint.follow(now, passing, gate.demand.lump());

@@ -20,6 +20,10 @@ class JointLimit {
 
   [[nodiscard]] bool is_in_use(Instant now) const { return now < followed_at_ + 2 * tuning::kUseCheck; }
 
+  // Such a packet's other cap has no slice here, so it may wait long at that cap's pool.
+  void note_pooled(Instant now) { pooled_at_ = now; }
+  [[nodiscard]] bool is_pooled(Instant now) const { return now < pooled_at_ + 2 * tuning::kUseCheck; }
+
   // In bytes a second; `demand` until it has been measured, and 0 if there is no such traffic.
   [[nodiscard]] double rate(Instant now, double demand) const;
 
@@ -32,6 +36,7 @@ class JointLimit {
   double lump_ = tuning::kFullPacket;
   double weight_ = 1;
   Instant followed_at_ = kLongAgo;
+  Instant pooled_at_ = kLongAgo;
 };
 
 }  // namespace tidegate
