@@ -12,7 +12,7 @@ It had 60,000 busy caps. Each figure is of one run on a busy machine.
 | Late reports add up and look like trains, so thin lanes closed, and their packets put the thread further behind | 5,300 lanes gone in 2 s, and 90% passed, with short turns too | A thread that is behind goes by the packets' length: 98 to 100% pass at once |
 | After a lapse, 260,000 requests were too old to pass. New packets waited behind them, and a turn took 512 | 54% passed 1.3 s after the stall, and no more than at 0.6 s | A turn takes 8,192 such requests: 85% by then, and all after 1.6 s |
 | Each `release()` looked at every line with a waiting packet | Found by reading | It takes them in turns. Not timed by itself |
-| The owner wants 100 arrivals a second in what passes of a flood. Workers report at most 2,857, so a flood of over 28 times its cap lost its slice | At 41 times, tokens carried 5 to 10 of 10 Gbps | A flow that passes over 1.2 Gbps is exempt: 9.9 Gbps, with no packet held |
+| The owner wants 100 arrivals a second in what passes of a flood. Workers report at most 2,857, so a flood of over 28 times its cap lost its slice | At 41 times, tokens carried 5 to 10 of 10 Gbps | A flow that passes over 1.2 Gbps is exempt: 9.9 Gbps, with no packet held. That bar has [since been lowered](flood-gets-no-slice.md) |
 | The benchmark's owner runs on the server's control thread. It lost its own lease with the server's, and never came back | Nothing passed after a lapse, even with short turns | Only the server's lease can end, and the next has a new identity, as in a region |
 
 So the long turns were the product's, and the lasting zero was at least in part the benchmark's. The first lapse of `uniform` was not reproduced: on one thread its longest turn was 83 ms.
@@ -37,5 +37,4 @@ The simulator took the same number of steps before and after, in 400 `loads`, 10
 
 - A lapse under such load costs seconds. The last two rows are from 3 to 5 s after a stall of 500 ms. Packets wait behind old requests though their lanes are open (`ManyWorkers.KnownIssue*`),
   and a worker with all its tickets in use spends half its time finding lines.
-- A flood of over 28 times what passes still has no slice if less than 1.2 Gbps passes: `PlanStory.KnownIssue*`.
 - A collection still grows with workers times busy caps. An attached server's cores each keep their own 4,096 reports.

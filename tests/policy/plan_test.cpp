@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "support/dice.h"
-#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -172,13 +171,13 @@ TEST_F(PlanStory, AFortyfoldFloodOnALargeCapGetsItsSlice) {
   EXPECT_GT(slice(0), 0.99);
 }
 
-TEST_F(PlanStory, KnownIssueAFortyfoldFloodOnOneGigabitGetsItsSlice) {
+TEST_F(PlanStory, AFortyfoldFloodOnOneGigabitGetsItsSlice) {
   situation.cap = Rate{1'000'000'000};
   Claim& flood = offer(40);
   flood.passing = 1.0 / 40;
   flood.demand.lump = flood.demand.rate * to_seconds(tuning::kLaneReport);
   settle();
-  known_issue::fails("many-workers", [&] { EXPECT_GT(slice(0), 0.99); });
+  EXPECT_GT(slice(0), 0.99);
 }
 
 TEST_F(PlanStory, AFarServerGetsNothingThatASwampedPoolIsAskedFor) {

@@ -15,6 +15,9 @@ namespace {
 // What far servers are to pass has been cut to size already, so it counts as a few addresses.
 constexpr std::array kFarAddresses{AddressBand{.part = 1, .addresses = 4}};
 
+// In bytes. A larger lump is a train.
+constexpr double kLongestLonePacket = 2 * kSmallestBuffer;
+
 [[nodiscard]] bool has_large_slice(const Claim& claim) { return claim.has_own_slice && claim.slice > 0; }
 
 [[nodiscard]] bool is_steady_and_near(const Claim& claim) {
@@ -30,7 +33,7 @@ constexpr std::array kFarAddresses{AddressBand{.part = 1, .addresses = 4}};
 // trains, whose packets may pass one by one.
 [[nodiscard]] bool is_too_thin_for_jumbos(const Demand& demand, double rate) {
   return demand.lump > std::max(kSmallestBuffer, rate * to_seconds(tuning::kLongestDebt)) &&
-         demand.lump < 2 * kSmallestBuffer;
+         demand.lump < kLongestLonePacket;
 }
 
 [[nodiscard]] double within_minimums(const Demand& demand) { return demand.rate - demand.beyond_minimums(); }
@@ -58,9 +61,9 @@ constexpr std::array kFarAddresses{AddressBand{.part = 1, .addresses = 4}};
   const bool prefers_pool = claim.demand.lump >= tuning::kLumpy * cap ||
                             (claim.has_lulls && to_seconds(claim.round_trip) < tuning::kSpreadLoss);
   const double cheapness = std::max(cheapness_of_tokens(claim), prefers_pool ? 1.0 : 0.0);
-  // What passes of a flood may be thin too, but not if it is more than tokens could carry. Packets that come
-  // so fast count as few arrivals.
-  const bool passes_fast = claim.passing * claim.demand.rate > tuning::kCheapPackets * tuning::kFullPacket;
+  // What passes of a flood may be thin too, but not if it would be dense even in the longest packets. Packets
+  // that come so fast count as few arrivals.
+  const bool passes_fast = claim.passing * claim.demand.rate > tuning::kDenseArrivals * kLongestLonePacket;
   const double bar = std::max(tuning::kFewestDenseArrivals / (passes_fast ? 1 : claim.passing),
                               tuning::kDenseArrivals * cheapness) *
                      (has_large_slice(claim) || claim.awaits_slice ? tuning::kStillDense : 1);
