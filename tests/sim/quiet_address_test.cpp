@@ -58,5 +58,22 @@ TEST(QuietAddressInACrowd, KeepsItsTrafficBesideEightBusyOnes) {
   EXPECT_GT(quiet->mean_rate, 0.95 * 0.01);
 }
 
+// Its server has no slice, and asks only once a second while it takes all packets for the flood's.
+TEST(SparseAddress, GetsThroughWithinASecondBesideAFloodElsewhere) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Sharers region(4, 4s, seed);
+    const std::uint32_t group = region.script.add_group("acme", mbps(10));
+    region.offer(group, mbps(300), 1500, {0, 1});
+    region.script.offer(group,
+                        {.start = 1s, .end = kForever, .rate = Rate{60'000}, .bytes = 1500, .servers = {2}});
+    region.last_row().pacing = Pacing::kEven;
+    region.send_last_row_to_new_member(group);
+    const auto is_lost = [](const audit::PacketRecord& packet) {
+      return packet.row == 1 && packet.sent_us * 1us > 2s && !packet.received();
+    };
+    EXPECT_EQ(std::ranges::count_if(simulate(region.plan, {}).packets, is_lost), 0) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace tidegate::sim

@@ -1,14 +1,16 @@
 #include "allocate/adviser.h"
 
+#include <utility>
+
 namespace tidegate {
 
 void Adviser::follow(Instant now, const Plan& plan, ClaimTable& claims, const Ledger& ledger) {
   if (is_news(now, plan.fairness)) {
     changed_at_ = now;
-    cap_.fairness = plan.fairness;
+    const bool was_shared = std::exchange(cap_.fairness, plan.fairness).is_shared;
     last_version_ = last_version_ % (kStaleFairness - 1) + 1;
     version_ = cap_.fairness == Fairness{} ? kNoFairness : last_version_;
-    listeners_.follow(plan.load, [&](ServerIndex server) {
+    listeners_.follow(plan.load, plan.fairness.is_shared && !was_shared, [&](ServerIndex server) {
       if (fleet_.servers[server].session != 0) tell(now, server, claims.standing(now, server).slice_is_all);
     });
   }

@@ -16,10 +16,11 @@ class Listeners {
     servers_[server] = true;
   }
 
-  // There is new advice, for this load. Calls `tell` for each server that must hear of it at once.
-  void follow(double load, const auto& tell) {
+  // There is new advice, for this load. Calls `tell` for each server that must hear of it at once. All
+  // must when a second address turns up, as they would go on dropping its packets like the first one's.
+  void follow(double load, bool is_newly_shared, const auto& tell) {
     highest_load_ = std::max(highest_load_, load);
-    if (highest_load_ <= kStaleRatio * std::max(load, 1.0)) return;
+    if (!is_newly_shared && highest_load_ <= kStaleRatio * std::max(load, 1.0)) return;
     highest_load_ = load;
     for (std::size_t server = 0; server < servers_.size(); ++server) {
       if (servers_[server]) tell(static_cast<ServerIndex>(server));
