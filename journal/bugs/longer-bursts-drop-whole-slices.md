@@ -1,6 +1,6 @@
 # longer-bursts-drop-whole-slices: a busy slice is withdrawn all at once
 
-**Open.** **Found by** the tester who checked the record against every promise (a model).
+**Open in part.** **Found by** the tester who checked the record against every promise (a model).
 
 **How it shows.** The allocators are 48 ms away, and a cap of 10 Mbps is offered 18 on two servers. When its packets begin to come in sixes, it has a second of 86.5 to 89.8%.
 
@@ -23,6 +23,15 @@ Trains do leave a slice partly idle, so moving it slowly costs more than moving 
 Keeping slices longer raised the mean of the emptiest seconds from 93.9 to 95.6%, but left as many misses. Nothing was kept.
 
 **What the simulator shows.** The finder's exact case misses on real processes, but keeps 92.5% there. Of eleven poor schedules above that were looked at, ten had their worst second 1 to 4.5 s after the trains had *ended*.
-That is when flows move back to slices. It was not traced, and may be a second cause, so a variant could have mended the first without showing it.
+That is when flows move back to slices.
 
-**Test.** `FloorKnownIssue.TrainsThatComeAndGoOnALongPath`, which also requires 80%. It misses on 5 of its 60 seeds, down to 85.7%.
+**That was a second cause, and is mended.** The trains' last burst returns as a hole of about 100 ms each second, through which the pool queues. No share is to move meanwhile, as the queued packets would be dropped for blocking the new slice.
+But on a long path the pool queues through holes from 24 ms, while moves stopped only from 60 ms. Both now go by the same length. Of the test's first 80 seeds, 7 missed, down to 84.2%, and now one has 88.5%. Asks rose by 4%.
+
+| also tried, on those seeds | misses; the worst second, % |
+| --- | --- |
+| Never dropping a packet for blocking a slice that holds less than waits for the pool | 4; 89.0. It raised the shortfall of two full caps by a third |
+| Pacing a full pool at its share less the round trip | 17; 85.2 |
+| The fix, and slowing the pool while it queues through a hole | 2; 88.8 |
+
+**Test.** `FloorKnownIssue.TrainsThatComeAndGoOnALongPath`, which also requires 80%. It misses on one of its 60 seeds. `TrainsThatEnd.*` plays the five that missed before.

@@ -14,7 +14,7 @@ class HoleBridge {
 
   // Whether the pool has such a queue. Its packets would be dropped for blocking a new slice.
   [[nodiscard]] bool is_long(Instant now) const {
-    return hole_ >= tuning::kBridgedHole * tuning::kHarmlessHole && now < measured_at_ + tuning::kFullMemory;
+    return hole_ >= tuning::kBridgedHole * harmless_ && now < measured_at_ + tuning::kFullMemory;
   }
 
   // Whether the pool owes much more than its last second explains. At its full rate it would do so for good,
@@ -27,6 +27,7 @@ class HoleBridge {
 
  private:
   double hole_ = 0;  // Seconds for which the guard will close the pool, or lately did.
+  double harmless_ = tuning::kHarmlessHole;
   Instant measured_at_ = kLongAgo;
   double aging_hole_ = 0;  // What that was at `aged_at_`,
   double old_hole_ = 0;    // and at the time before.
