@@ -26,6 +26,7 @@ A share held for a time is [area](area-and-ledger.md). The cap holds if no area 
 comes from a majority that has promised the new ballot. A later short lease needs an answer from one of them, which brings that ballot and ends the old session. So the server stays at or below E until it greets.
 
 **The use of tokens.** Tokens used to be good for as long as the lease. Now a server cuts each token's life to its short lease, so the same proof shows that it has used its last old token.
+A renewal of that short lease [prolongs the tokens](bugs/token-ends-with-an-old-short-lease.md) that have not run out, as if they had come after it.
 This rests on the server's clock alone. It does not matter for how long the old owner runs on, whether its mandate has ended, or whether its clock stood still.
 
 **The debt of tokens.** A pool lends ahead, and has paid for a token at most its *debt* after the token's use. That could be 400 ms, though it is usually a few tens. So the owner now limits it, and the limit is agreed as a ballot is:

@@ -135,7 +135,7 @@ class PolicerStory : public testing::Test {
     return asks;
   }
   void lend(AskId ask, Duration life = 5ms, Fit fit = Fit::kRoom) {
-    policer.take(now, 0, {.ask = ask, .fit = fit, .until = now + life});
+    policer.take(now, 0, {.ask = ask, .fit = fit, .until = now + life}, kNever);
   }
 
   Policer policer;

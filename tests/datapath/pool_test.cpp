@@ -39,7 +39,7 @@ TEST_F(PoolStory, AsksOnlyForTheCapsThatItsSlicesCannotPay) {
 TEST_F(PoolStory, TheNextOwnerIsToldOfThePoolsDebtFromWhenThePacketLeft) {
   ASSERT_EQ(offer({1, 2, 1000}), Verdict::kHold);
   take_asks();
-  policer.take(now, 0, {.ask = 1, .fit = Fit::kRoom, .until = now + 50ms, .debt = 100ms});
+  policer.take(now, 0, {.ask = 1, .fit = Fit::kRoom, .until = now + 50ms, .debt = 100ms}, kNever);
   std::vector<Decision> released;
   policer.release(now, released);
   policer.sent(now += 20ms);
@@ -51,7 +51,7 @@ TEST_F(PoolStory, TheNextOwnerIsToldOfThePoolsDebtFromWhenThePacketLeft) {
 TEST_F(PoolStory, ARefusalDropsThePacketAndIsCountedAtThePoolThatRefused) {
   ASSERT_EQ(offer({1, 2, 1000}), Verdict::kHold);
   ASSERT_EQ(take_asks().at(0).parts.size(), 2);
-  policer.take(now, 0, {.ask = 1, .refuser = 1});
+  policer.take(now, 0, {.ask = 1, .refuser = 1}, kNever);
   pass(1ms);
   EXPECT_TRUE(held.empty() && log.empty());
   EXPECT_EQ(dropped_by(out(1)), 0);

@@ -31,7 +31,7 @@ class TwoShards : public PolicerStory {
     ASSERT_EQ(take_asks(kReceiver).size(), 1);
   }
   void answer(ShardId shard, AskId ask, Fit fit = Fit::kRoom) {
-    policer.take(now, shard, {.ask = ask, .fit = fit, .until = now + 30ms});
+    policer.take(now, shard, {.ask = ask, .fit = fit, .until = now + 30ms}, kNever);
     pass(1ms);
   }
   std::vector<std::pair<AskId, bool>> receipts(ShardId shard) {
@@ -114,6 +114,43 @@ TEST_F(TwoShards, AShardThatDoesNotAnswerHoldsUpNoPacketOfTheOtherAlone) {
   ASSERT_FALSE(take_asks(kReceiver).at(0).is_partial);
   answer(kReceiver, 2);
   EXPECT_EQ(bytes, 500);
+}
+
+// The sender's token is lent for 100 ms, under a short lease that has 20 ms left.
+class ProlongedToken : public TwoShards {
+ protected:
+  ProlongedToken() {
+    policer.tokens().set_level(kSecondLevel);
+    ask_both();
+    policer.take(now, kSender, {.ask = 1, .fit = Fit::kRoom, .until = now + 100ms}, now + 20ms);
+  }
+
+  bool pays_after(Duration wait) {
+    pass(wait);
+    answer(kReceiver, 1);
+    return bytes > 0;
+  }
+};
+
+TEST_F(ProlongedToken, LastsAsTheShortLeaseIsRenewed) {
+  policer.tokens().prolong(now, kSender, now + 60ms);
+  EXPECT_TRUE(pays_after(50ms));
+}
+
+TEST_F(ProlongedToken, EndsWithTheRenewedShortLease) {
+  policer.tokens().prolong(now, kSender, now + 60ms);
+  EXPECT_FALSE(pays_after(61ms));
+}
+
+TEST_F(ProlongedToken, EndsWhenItsOwnerSays) {
+  policer.tokens().prolong(now, kSender, now + 170ms);
+  EXPECT_FALSE(pays_after(101ms));
+}
+
+TEST_F(ProlongedToken, StaysVoidOnceItHasRunOut) {
+  now += 21ms;
+  policer.tokens().prolong(now, kSender, now + 170ms);
+  EXPECT_FALSE(pays_after(1ms));
 }
 
 }  // namespace

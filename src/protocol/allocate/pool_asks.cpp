@@ -75,10 +75,12 @@ Fit Pool::fit(Instant now, ServerIndex server, const Standing& standing, const A
   if (is_backlog) backlog_at_ = now;
   Duration queue =
       is_backlog || awaits_share(now) ? tuning::kLongestHold : queue_for(now, ask.precedence.priority);
-  // The server must still be holding the packet when its token comes.
+  // The server must still be holding the packet when its token comes, and when it has fetched another shard's
+  // again, which may have run out meanwhile.
   const Duration hold = cap_.fairness.huge_trains ? tuning::kLongestHugeHold : tuning::kLongestHold;
-  queue = std::min(queue,
-                   hold - ask.age - std::min(view.round_trip, tuning::kFarRoundTrip) - tuning::kTimerSlack);
+  const int trips = ask.is_partial && !ask.holds_slice ? 2 : 1;
+  queue = std::min(
+      queue, hold - ask.age - trips * std::min(view.round_trip, tuning::kFarRoundTrip) - tuning::kTimerSlack);
   if (queue < 0s) return Fit::kNoRoom;
   if (awaits_share(now)) {
     const Duration wait = shaper_.wait(now, bytes_per_second(planned_share_, cap_.rate));

@@ -114,8 +114,8 @@ Instant Policer::next_deadline() const {
   return released_.empty() ? std::min(timers_.next(), gates_.next_deadline()) : kLongAgo;
 }
 
-void Policer::take(Instant now, ShardId shard, const Answer& answer) {
-  const TokenClient::Answered answered = tokens_.take(shard, answer);
+void Policer::take(Instant now, ShardId shard, const Answer& answer, Instant short_lease_until) {
+  const TokenClient::Answered answered = tokens_.take(shard, answer, short_lease_until);
   for (const Ticket ticket : answered.packets) {
     HeldPacket& packet = queues_[ticket];
     Queue& queue = *packet.queue;

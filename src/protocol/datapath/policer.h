@@ -80,7 +80,7 @@ class Policer {
     return !tokens_.has_debts_in_flight(shard) && !gates_.is_cutting(shard);
   }
 
-  void take(Instant now, ShardId shard, const Answer& answer);
+  void take(Instant now, ShardId shard, const Answer& answer, Instant short_lease_until);
 
   // How long an ask takes to be answered, unless it waits at its pool.
   void set_answer_time(ShardId shard, Duration span) { answer_times_[shard] = span; }

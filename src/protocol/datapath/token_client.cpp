@@ -141,18 +141,27 @@ std::vector<Ticket> TokenClient::ask(Instant now, ShardId shard, Duration gap, s
   return late;
 }
 
-TokenClient::Answered TokenClient::take(ShardId shard, const Answer& answer) {
+TokenClient::Answered TokenClient::take(ShardId shard, const Answer& answer, Instant short_lease_until) {
   OpenAsk* const ask = find(shard, answer.ask);
   if (ask == nullptr || std::exchange(ask->answered, true)) return {};
   ask->fit = answer.fit;
   Answered answered{waiting_for(shard, answer.ask), ask->token.pays};
   if (answer.fit != Fit::kNoRoom) {
-    ask->token.until = answer.until + answer.extension;
+    ask->lent_until = answer.until + answer.extension;
+    ask->end_by(short_lease_until);
     ask->debt = answer.debt;
     granted_.push_back({{shard, sessions_[shard].resets}, answer.ask});
   }
   close_if_done(shard, answer.ask);
   return answered;
+}
+
+void TokenClient::prolong(Instant now, ShardId shard, Instant short_lease_until) {
+  // The first level's pools leave no time to fetch a token again that runs out so late.
+  if (level_ < kSecondLevel) return;
+  for (OpenAsk& ask : sessions_[shard].asks) {
+    if (now < ask.token.until) ask.end_by(short_lease_until);
+  }
 }
 
 TokenClient::Granted TokenClient::granted(const HeldPacket& packet) {

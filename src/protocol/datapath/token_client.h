@@ -23,11 +23,14 @@ class TokenClient {
     absl::InlinedVector<Ticket, 2> packets;  // Some may have left, or have passed to a later ask.
     std::uint32_t waiting = 0;               // The others.
     Token token;
+    Instant lent_until = kLongAgo;
     Duration debt{};
     Fit fit = Fit::kNoRoom;
     bool is_partial = false;  // See Ask.
     bool answered = false;
     bool used = false;
+
+    void end_by(Instant short_lease_until) { token.until = std::min(lent_until, short_lease_until); }
   };
 
   // The tokens that one packet has so far.
@@ -62,7 +65,10 @@ class TokenClient {
     absl::InlinedVector<Ticket, 2> packets;
     PathMask places = 0;
   };
-  [[nodiscard]] Answered take(ShardId shard, const Answer& answer);
+  // A token ends when its owner says, or with the short lease if that is sooner.
+  [[nodiscard]] Answered take(ShardId shard, const Answer& answer, Instant short_lease_until);
+  // The same short lease has a new end.
+  void prolong(Instant now, ShardId shard, Instant short_lease_until);
 
   // ---- Spending
 

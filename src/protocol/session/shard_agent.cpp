@@ -45,8 +45,11 @@ void ShardAgent::prepare_for(Instant now, const LeaseTerms& terms) {
   follow_route();
   // The owner answers along the route that it last heard from.
   if (owner_.via != last.via) session_->stream.batch(0);
-  if (terms.short_lease != terms_.short_lease)
+  if (terms.short_lease == terms_.short_lease) {
+    policer_.tokens().prolong(now, shard_.id, terms.short_lease_until);
+  } else {
     session_->stream.batch(kEntryBytes).set_short_lease(terms.short_lease);
+  }
 }
 
 void ShardAgent::receive(Instant now, const wire::SliceBundle& bundle, const wire::SliceMessage& message) {
@@ -172,10 +175,9 @@ void ShardAgent::apply(Instant now, const wire::SliceBatch& batch) {
     follow_owners_roster(now);
   }
   if (batch.has_too_far()) gates.set_pool_far(shard_.id, batch.too_far());
-  session_->tokens.read_answers(now, batch, [&](Answer answer) {
+  session_->tokens.read_answers(now, batch, [&](const Answer& answer) {
     // A new owner that cannot hear this server reuses the pools once the short lease is over.
-    answer.until = std::min(answer.until + std::exchange(answer.extension, {}), terms_.short_lease_until);
-    policer_.take(now, shard_.id, answer);
+    policer_.take(now, shard_.id, answer, terms_.short_lease_until);
   });
 }
 

@@ -1,0 +1,25 @@
+// A flow queues at a full cap's pool, while it holds a token of a cap with room in another shard.
+#include "sim/sharing_story.h"
+
+namespace tidegate::sim {
+namespace {
+
+void expect_floor(Rate offered, Duration delay) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(8, 9s, seed);
+    region.plan.conditions.delay = delay;
+    region.offer(region.script.add_group("receiver", mbps(10)), offered, 9000, {0, 1});
+    region.last_row().pacing = Pacing::kEven;
+    region.send_last_row_from(region.script.add_group("sender", mbps(30)));
+    region.expect_floor_above(0.9);
+  }
+}
+
+TEST(TokenBesideASlowPool, OutlastsTheShortLeaseThatItCameUnder) { expect_floor(Rate{14'500'000}, 24ms); }
+
+// With so little overload, the pool's queue is at its longest.
+TEST(TokenBesideASlowPool, CanBeFetchedAgainInTime) { expect_floor(mbps(12), 24ms); }
+
+}  // namespace
+}  // namespace tidegate::sim
