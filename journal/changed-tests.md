@@ -418,3 +418,11 @@ Each plays its old scene, and fails on 3d890609.
 | `Barrier.test_a_tunnel_over_a_device_that_is_made_anew_*` | Nothing passes either way, where a ping needed both, and the router's own ping does |
 | `Tunnels.test_packets_wait_before_a_tunnel_*` | The floor, and order |
 | `MixedRegion.test_a_new_link_between_two_routers_*` | A gap or an exact bill, as its link is laid just before the first packet. `test_a_packet_pays_once_*` lays it earlier, and requires the exact bill and the floor |
+
+## Tokens beside a slow pool
+
+| test | change | why |
+| --- | --- | --- |
+| `AccountStory.APartialAsksTokenIsReservedForItsExtensionToo` | It expects an extension of 200 ms, not 150 | Such a token now [lasts for a whole hold](bugs/token-ends-with-an-old-short-lease.md). The checks of its reservation are the same |
+| The safety rules `*token-ends-with-the-short-lease` | They edit `TokenClient` | That line has moved there |
+| `FloorKnownIssue.AFullCapWhosePacketsPayOneWithRoom*` | It is `TokenBesideASlowPool.CostsNoFloorUnderShortTrains`, on 40 seeds | It stopped at its first miss. All its 200 seeds passed once, which took 37 s |

@@ -47,4 +47,4 @@ Of 288 simulated caps whose traffic moved once, 39 missed the floor with 10 ms e
 Now a full cap makes that move only on a short path, and 1 and 4 miss again: `SoleCarrier.KeepsItsFloorOnALongPath*`.
 
 **Also open.** The second cap need not be full. Of 720 simulated caps of 10 or 20 Mbps whose packets came from a group with room, on those two paths, 20 missed the floor at `24293fc6`. With slices paid in advance 36 did, down to 72%, and 39 in one shard.
-A distant flow that pays another cap now gets no such slice, and 20 miss again, down to 76%. Most were [tokens that ran out early](token-ends-with-an-old-short-lease.md). About one case in 100 still has 88 to 90%: `FloorKnownIssue.AFullCapWhosePacketsPay*`.
+A distant flow that pays another cap now gets no such slice, and 20 miss again, down to 76%. Most were [tokens that ran out early](token-ends-with-an-old-short-lease.md). About one case in 100 still has 88 to 90%, and more miss if the other cap has little room: `FloorKnownIssue.AFullCapWhosePacketsPay*`.

@@ -86,16 +86,14 @@ TEST(FloorKnownIssue, JumboPacketsBetweenTwoFullCapsOnALongPath) {
   expect_known_miss("long-path-floor", least, 0.75);
 }
 
-// The sender's cap is never half full.
-TEST(FloorKnownIssue, AFullCapWhosePacketsPayOneWithRoomOnALongPath) {
+// The sender's cap is over three quarters full, and counts as full now and then.
+TEST(FloorKnownIssue, AFullCapWhosePacketsPayOneWithLittleRoomOnALongPath) {
   double least = 1;
-  for (std::uint64_t seed = 1; seed <= 200 && least >= 0.9; ++seed) {
-    Sharers region(8, 9s, seed);
-    region.plan.conditions.delay = 24ms;
-    const std::uint32_t receiver = region.script.add_group("receiver", mbps(20));
-    const std::uint32_t sender = region.script.add_group("sender", mbps(60));
-    region.offer_trains(receiver, mbps(29), 9000, 3, {0, 1});
-    region.send_last_row_from(sender);
+  for (std::uint64_t seed = 1; seed <= 20 && least >= 0.9; ++seed) {
+    Sharers region(8, 7s, seed);
+    region.plan.conditions.delay = 16ms;
+    region.offer(region.script.add_group("receiver", mbps(10)), mbps(12), 9000, server_range(0, 8));
+    region.send_last_row_from(region.script.add_group("sender", mbps(13)));
     const Outcome outcome = simulate(region.plan, {});
     for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
     least = outcome.report.floor.value().value;

@@ -21,5 +21,17 @@ TEST(TokenBesideASlowPool, OutlastsTheShortLeaseThatItCameUnder) { expect_floor(
 // With so little overload, the pool's queue is at its longest.
 TEST(TokenBesideASlowPool, CanBeFetchedAgainInTime) { expect_floor(mbps(12), 24ms); }
 
+// The sender's cap is never half full.
+TEST(TokenBesideASlowPool, CostsNoFloorUnderShortTrains) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Sharers region(8, 9s, seed);
+    region.plan.conditions.delay = 24ms;
+    region.offer_trains(region.script.add_group("receiver", mbps(20)), mbps(29), 9000, 3, {0, 1});
+    region.send_last_row_from(region.script.add_group("sender", mbps(60)));
+    std::ignore = region.play();
+  }
+}
+
 }  // namespace
 }  // namespace tidegate::sim
