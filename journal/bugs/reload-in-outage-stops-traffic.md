@@ -6,7 +6,7 @@
 
 **Cause.** It has nothing to hand over, so the new process waits like one that has crashed, and an override ends.
 
-**Fix.** The old process tells the new one to hold on. That waits 5 s for a lease, and then fails with the reason. `systemctl restart` goes ahead, and so does a reload from or to 0.4.0.
+**Fix.** The old process tells the new one to hold on. That waits 5 s for a lease, and then fails with the reason. `systemctl restart` goes ahead, and so does a reload to 0.4.0. That release tells its successor nothing, and the tester of the operator's tools (a model) stopped a router that way. So the successor asks its health port: `test_nor_is_one_that_does_not_tell_*`.
 
 **Test.** `Reload.test_a_server_that_forwards_without_a_lease_is_not_replaced`. The tester's script was lost.
 

@@ -25,17 +25,17 @@ from layouts import bridge_over
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
-KEY_PROOF = 3  # A kind of message in succession.cpp.
+KEY_PROOF = 3  # The first kind of message in succession.cpp that release 0.4.0 lacks.
 
 
-def pass_on_all_but_key_proofs(listener, old_path):
-    """So the old process seems to ignore them, as release 0.4.0 does."""
+def pass_on_older_kinds(listener, old_path):
+    """So the old process seems to be of that release."""
     while True:
         with (listener.accept()[0] as new, socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as old,
               contextlib.suppress(ConnectionError)):
             old.connect(str(old_path))
             while message := (source := select.select([new, old], [], [])[0][0]).recv(1 << 20):
-                if message[4] != KEY_PROOF:
+                if message[4] < KEY_PROOF:
                     (old if source is new else new).send(message)
 
 
@@ -125,15 +125,18 @@ class Reload(RouterTest):
         eventually(self.router.is_leased)
         self.assertTrue(answers("customer", OUTSIDE[0]))
 
-    def test_a_wrong_key_or_port_is_found_though_the_old_process_tells_of_neither(self):
-        self.lay()
-        self.addCleanup(self.stop_reloaded_server)
+    def silence_the_old_process(self):
         [path] = self.router.folder.rglob("successor.socket")
         old_path = path.rename(path.with_name("old.socket"))
         listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         listener.bind(str(path))
         listener.listen()
-        threading.Thread(target=pass_on_all_but_key_proofs, args=(listener, old_path), daemon=True).start()
+        threading.Thread(target=pass_on_older_kinds, args=(listener, old_path), daemon=True).start()
+
+    def test_a_wrong_key_or_port_is_found_though_the_old_process_tells_of_neither(self):
+        self.lay()
+        self.addCleanup(self.stop_reloaded_server)
+        self.silence_the_old_process()
         (self.router.folder / "other.key").write_text("k" * 64)
         self.enterContext(socket_on("router", "10.0.0.2", socket.SOCK_STREAM, port=7481)).listen()
 
@@ -167,6 +170,14 @@ class Reload(RouterTest):
 
     def test_a_server_that_forwards_without_a_lease_is_not_replaced(self):
         self.lay()
+        self.expect_no_reload_without_a_lease()
+
+    def test_nor_is_one_that_does_not_tell_of_its_lease(self):
+        self.lay()
+        self.silence_the_old_process()
+        self.expect_no_reload_without_a_lease()
+
+    def expect_no_reload_without_a_lease(self):
         self.addCleanup(self.stop_reloaded_server)
         self.router.override("forward-all")
         new = subprocess.Popen(self.router.node_command("server"), stderr=subprocess.PIPE, text=True)

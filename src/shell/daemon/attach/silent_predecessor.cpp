@@ -27,6 +27,13 @@ std::optional<std::string> ask(const Endpoint& port, const std::string& question
   return answer;
 }
 
+std::optional<std::string> get(const Endpoint& health, std::string_view path) {
+  return ask(
+      health,
+      fmt::format("GET {} HTTP/1.1\r\nHost: {}\r\nConnection: close\r\n\r\n", path, health.to_string()),
+      kLongestHttpAnswer);
+}
+
 }  // namespace
 
 bool refuses_greeting(const Endpoint& control, NodeId server, const Keyring& keys) {
@@ -39,12 +46,13 @@ bool refuses_greeting(const Endpoint& control, NodeId server, const Keyring& key
 }
 
 bool is_strangers(const Endpoint& health, NodeId server) {
-  const std::optional<std::string> answer =
-      ask(health,
-          fmt::format("GET {} HTTP/1.1\r\nHost: {}\r\nConnection: close\r\n\r\n", kOverridePath,
-                      health.to_string()),
-          kLongestHttpAnswer);
+  const std::optional<std::string> answer = get(health, kOverridePath);
   return answer && answer->find(fmt::format(R"("server":"{}")", to_string(server))) == std::string::npos;
+}
+
+bool forwards_without_lease(const Endpoint& health) {
+  const std::string answer = get(health, "/readyz").value_or("");
+  return answer.starts_with("HTTP/1.1 200") && answer.find("leased") == std::string::npos;
 }
 
 }  // namespace tidegate::attach

@@ -186,8 +186,8 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
     const Instant now = local_now();
     if (now >= node.next_deadline()) node.tick(now);
     // On trial, this process needs only the table.
-    const bool must_hold_on = gives_up_at != kNever && !has_asked && !(file.trial && is_fed);
-    if (must_hold_on && now >= gives_up_at)
+    const auto must_hold_on = [&] { return gives_up_at != kNever && !has_asked && !(file.trial && is_fed); };
+    if (must_hold_on() && now >= gives_up_at)
       refusal = absl::UnavailableError(
           "the running server forwards without a lease, so a reload would stop its traffic: reload it once "
           "it has one, or stop and start it");
@@ -196,7 +196,9 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
       continue;
     refusal.Update(check_ports(entry, old_addresses, node.region()));
     if (refusal.ok() && !has_answered) refusal = check_silent_predecessor(file, entry, keys);
-    if (!refusal.ok() || must_hold_on) continue;
+    if (const auto health = Endpoint::resolve(entry.health); health.ok() && refusal.ok() && !has_answered)
+      gives_up_at = forwards_without_lease(*health) ? std::min(gives_up_at, now + kLeasePatience) : kNever;
+    if (!refusal.ok() || must_hold_on()) continue;
     service.become_main();
     has_asked = write(socket_, {.kind = Header::kStop});
   }
