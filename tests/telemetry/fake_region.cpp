@@ -275,8 +275,7 @@ void FakeRegion::stop_traffic(NodeId server) {
 
 Second FakeRegion::clock_of(NodeId id) {
   Node& node = nodes_.at(id);
-  const RegionClock& clock = node.hub ? node.hub->clock() : node.recorder->clock();
-  return clock.calendar().date_of(clock.second_at(local(node)));
+  return (node.hub ? node.hub->clock() : node.recorder->clock()).second_at(local(node));
 }
 
 void FakeRegion::name(const NamedGroup& group) {

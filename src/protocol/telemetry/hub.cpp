@@ -19,29 +19,6 @@ constexpr Duration kTimePerSecondAsked = 500us;  // For servers that are short o
 constexpr Duration kBusiestRoundTimeout = 400ms;
 constexpr std::size_t kMaxCallsInFlight = 32;
 
-void move_back(Explanation& explanation, Second shift) {
-  explanation.span = {explanation.span.from - shift, explanation.span.until - shift};
-  for (ExplainedDirection& direction : explanation.directions) {
-    for (Carrier& carrier : direction.carriers) carrier.last_second -= shift;
-  }
-}
-
-void give_dates(wire::Answer::Holder& holder, const Calendar& calendar) {
-  holder.set_only_since(calendar.date_of(holder.only_since()));
-  for (auto& settings : *holder.mutable_settings()) settings.set_until(calendar.date_of(settings.until()));
-  for (auto& move : *holder.mutable_moves()) move.set_second(calendar.date_of(move.second()));
-}
-
-ForeignUsage::Done with_dates(const Calendar& calendar, ForeignUsage::Done done) {
-  return [&calendar, done = std::move(done)](Instant now, ForeignUsageReport report) {
-    for (std::vector<KeptAside>* entries : {&report.decided, &report.kept_aside}) {
-      for (KeptAside& entry : *entries)
-        entry.span = {calendar.date_of(entry.span.from), calendar.date_of(entry.span.until)};
-    }
-    done(now, std::move(report));
-  };
-}
-
 }  // namespace
 
 Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Complain complain,
@@ -65,7 +42,7 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
         sweep(now, gatherer_, {second, servers_, silent_}, std::move(done));
       }) {
   clock_.set_recorded_until(booked_at_start_);
-  clock_.calendar().load(database);
+  clock_.stop_log().load(database);
 }
 
 void Hub::set_region(const Region& region, consensus::RegionId id) {
@@ -188,7 +165,7 @@ void Hub::tick(Instant now) {
 void Hub::flush() {
   survive(complain_, [&] {
     database_.flush();
-    clock_.calendar().save(database_);
+    clock_.stop_log().save(database_);
   });
 }
 
@@ -205,7 +182,7 @@ absl::StatusOr<Second> Hub::horizon(Instant now) const {
     return absl::ResourceExhaustedError(
         fmt::format("{} telemetry calls are under way on this replica; try again", kMaxCallsInFlight));
   }
-  return clock_.calendar().date_of(horizon_at(now));
+  return horizon_at(now);
 }
 
 absl::Status Hub::storage_failure() {
@@ -221,12 +198,7 @@ Inquiry Hub::to_servers(const wire::Question& question) const {
 }
 
 void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done) {
-  const Second shift = clock_.calendar().second_of(span.until) - span.until;
-  const auto date = [shift, done = std::move(done)](absl::StatusOr<Explanation> explanation) {
-    if (explanation.ok()) move_back(*explanation, shift);
-    done(std::move(explanation));
-  };
-  explain_seconds(now, serial, {span.from + shift, span.until + shift}, date, /*with_other_ends=*/true);
+  explain_seconds(now, serial, span, std::move(done), /*with_other_ends=*/true);
 }
 
 void Hub::explain_seconds(Instant now, Serial serial, Span span, Done<Explanation> done,
@@ -258,11 +230,7 @@ void Hub::explain_seconds(Instant now, Serial serial, Span span, Done<Explanatio
 }
 
 // This replica may have been down or cut off when the address moved.
-void Hub::holder(Instant now, wire::Question::Holder question, Done<wire::Answer::Holder> done) {
-  const Calendar& calendar = clock_.calendar();
-  question.set_second(calendar.second_of(question.second()));
-  question.set_from(calendar.second_of(question.from()));
-  question.set_until(calendar.second_of(question.until()));
+void Hub::holder(Instant now, const wire::Question::Holder& question, Done<wire::Answer::Holder> done) {
   Inquiry inquiry{.optional = silent_};
   for (const NodeId peer : peers_) *inquiry.questions[peer].mutable_holder() = question;
   gatherer_.ask(now, std::move(inquiry),
@@ -273,13 +241,12 @@ void Hub::holder(Instant now, wire::Question::Holder question, Done<wire::Answer
                   for (const auto& [peer, heard] : answers) {
                     if (knows_better(heard.answer.holder(), best)) best = heard.answer.holder();
                   }
-                  give_dates(best, clock_.calendar());
                   done(best);
                 });
 }
 
 void Hub::list_foreign_usage(Instant now, ForeignUsage::Done done) {
-  foreign_usage_.list(now, servers_, with_dates(clock_.calendar(), std::move(done)));
+  foreign_usage_.list(now, servers_, std::move(done));
 }
 
 absl::Status Hub::decide_foreign_usage(Instant now, const wire::Question::Decision& decision,
@@ -287,13 +254,13 @@ absl::Status Hub::decide_foreign_usage(Instant now, const wire::Question::Decisi
   if (server && std::ranges::count(servers_, *server) == 0)
     return absl::NotFoundError(fmt::format("server: {} is not in the roster", to_string(*server)));
   foreign_usage_.decide(now, server ? std::vector{*server} : servers_, decision,
-                        with_dates(clock_.calendar(), std::move(done)));
+                        std::move(done));
   return absl::OkStatus();
 }
 
 void Hub::busiest(Instant now, Done<Busiest> done) {
   const Second second = horizon_at(now) - 1;
-  if (busiest_.second == clock_.calendar().date_of(second)) return done(busiest_);
+  if (busiest_.second == second) return done(busiest_);
   awaiting_busiest_.push_back(std::move(done));
   if (awaiting_busiest_.size() > 1) return;
 
@@ -317,14 +284,12 @@ void Hub::busiest(Instant now, Done<Busiest> done) {
 }
 
 void Hub::rates(Instant now, std::optional<Second> second, const RateQuery& query, Done<RatePage> done) {
-  if (second) second = clock_.calendar().second_of(*second);
   if (second && (*second < 0 || *second > horizon_at(now)))
     return done(absl::InvalidArgumentError("after: this cursor is of a second that has not been recorded"));
   if (rates_.sweeps_waiting() >= kMaxCallsInFlight)
     return done(absl::ResourceExhaustedError("too many listings of rates are under way; try again"));
   const auto make_page = [this, query, done = std::move(done)](const Rates& all) {
     RatePage page = page_of(all, query);
-    page.second = clock_.calendar().date_of(page.second);
     for (GroupRate& group : page.groups) group.name = name_of(group.serial);
     done(std::move(page));
   };
@@ -344,7 +309,7 @@ std::string Hub::name_of(Serial serial) {
 }
 
 void Hub::finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects) {
-  busiest_ = rank_busiest(clock_.calendar().date_of(second), answers, suspects);
+  busiest_ = rank_busiest(second, answers, suspects);
   for (BusyCap& cap : busiest_.caps) cap.name = name_of(serial_of(cap.key));
   for (const Done<Busiest>& done : std::exchange(awaiting_busiest_, {})) done(busiest_);
 }

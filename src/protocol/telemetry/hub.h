@@ -97,10 +97,9 @@ class Hub {
   // or ResourceExhausted while too many calls are under way. The calls below need it to have succeeded.
   [[nodiscard]] absl::StatusOr<Second> horizon(Instant now) const;
 
-  // Each `done` runs once, perhaps at once, and does not wait long for a node that fails to answer. Times are
-  // the Calendar's dates, in all calls but losing_caps().
+  // Each `done` runs once, perhaps at once, and does not wait long for a node that fails to answer.
   void explain(Instant now, Serial serial, Span span, Done<Explanation> done);
-  void holder(Instant now, wire::Question::Holder question, Done<wire::Answer::Holder> done);
+  void holder(Instant now, const wire::Question::Holder& question, Done<wire::Answer::Holder> done);
   void usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done);
   void busiest(Instant now, Done<Busiest> done);
 

@@ -49,7 +49,7 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
                    .last_given = subject.last_given,
                    .undecided = book_.undecided(),
                    .lost_aside = foreign_usage_.lost(),
-                   .calendar = clock_.calendar()};
+                   .doubted = clock_.stop_log().doubted()};
   for (const NodeId server : servers_) query.roster.insert(server.index);
   UsagePage page;
   absl::Status chosen = storage_failure();
@@ -189,16 +189,15 @@ absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, 
 
 Inquiry Hub::ask_for_previews(Instant now, const UsageQuery& query) {
   const KeyRange keys = query.keys();
-  const Span span = query.calendar.seconds_of(query.span);
   Inquiry inquiry{.optional = silent_};
   for (const NodeId server : servers_) {
     const auto account = book_.accounts().find(server.index);
     const Second booked = account == book_.accounts().end() ? 0 : account->second.until;
-    if (booked >= span.until) continue;
+    if (booked >= query.span.until) continue;
     wire::Question::Statements& question = *inquiry.questions[server].mutable_statements();
     question.set_preview(true);
-    question.set_after(std::max(booked, span.from));
-    question.set_until(span.until);
+    question.set_after(std::max(booked, query.span.from));
+    question.set_until(query.span.until);
     question.set_first_key(keys.first);
     question.set_last_key(keys.last);
     region_ids_.add_to(now, question);

@@ -77,7 +77,7 @@ Recorder::Recorder(NodeId self, Database& database, Outbox& outbox, std::uint64_
       announcer_(self, outbox),
       random_(seed) {
   clock_.set_recorded_until(statements_.until());
-  survive(complain_, [&] { clock_.calendar().load(database); });
+  survive(complain_, [&] { clock_.stop_log().load(database); });
   save(/*durably=*/true);
 }
 
@@ -87,7 +87,7 @@ void Recorder::save(bool durably) {
     origin_.save();
     if (durably) database_.flush();
     twins_.save();
-    clock_.calendar().save(database_);
+    clock_.stop_log().save(database_);
   });
 }
 

@@ -101,8 +101,7 @@ void Observer::watch(const Look& seen, telemetry::Hub& hub) {
     Second from = horizon - kLookBack - telemetry::kEasesAfter;
     if (!std::exchange(has_been_watched_, true) && hub.booked_at_start() != 0)
       from = std::clamp(hub.booked_at_start() - kLookBack, horizon - kLongestLookBack, from);
-    term_->watch.note_unwatched({from, horizon - kLookBack}, *seen.events,
-                                hub.clock().calendar().present_shift());
+    term_->watch.note_unwatched({from, horizon - kLookBack}, *seen.events);
   }
   look_at_caps(now, horizon, seen.fleet, hub);
   if (is_on_duty && (saves || is_in_step(seen))) {
@@ -132,8 +131,7 @@ void Observer::hold_news(const Look& seen, telemetry::Hub& hub) {
   term_->watch.see_nodes(hub.clock().second_at(seen.at), seen.at >= term_->settled_at
                                                              ? nodes_down(seen.fleet, seen.region, log)
                                                              : std::map<NodeId, bool>{});
-  const auto report = term_->watch.report(seen.at, log, std::bind_front(&telemetry::Hub::name_of, &hub),
-                                          hub.clock().calendar().present_shift());
+  const auto report = term_->watch.report(seen.at, log, std::bind_front(&telemetry::Hub::name_of, &hub));
   if (report) held_->events.hold(*report, seen.region);
 }
 

@@ -95,9 +95,9 @@ Coverage::Seconds undecided(std::uint16_t server, Span elapsed, const Coverage& 
   return query.roster.contains(server) ? seconds : seconds & ~coverage.part(server).covered();
 }
 
-MissingSeconds missing_from(Second start, const Coverage& coverage, const ServerAccounts& accounts,
+MissingSeconds missing_from(Span elapsed, const Coverage& coverage, const ServerAccounts& accounts,
                             const LostHistory& lost, const UsageQuery& query) {
-  const Span elapsed{start, std::min(start + kInterval, query.horizon)};
+  const Second start = elapsed.from;
   const Coverage::Seconds forgotten = lost.seconds_in(start);
   const Coverage::Seconds unfollowed = seconds_of(query.unfollowed, start);
   MissingSeconds missing = owed_by_rosters(elapsed, forgotten | unfollowed, coverage, accounts);
@@ -117,6 +117,8 @@ MissingSeconds missing_from(Second start, const Coverage& coverage, const Server
   for (const auto& [server, seconds] : missing) named |= seconds;
   missing[kUnknownServer] =
       (forgotten | (unfollowed & ~named)) & seconds_of(elapsed, start) & ~coverage.witnessed();
+  for (const Span span : query.doubted)
+    missing[kUnknownServer] |= seconds_of(span, start) & seconds_of(elapsed, start);
   return missing;
 }
 
@@ -170,11 +172,6 @@ std::map<Serial, std::string> names_in(const UsageQuery& query, const std::map<S
   return names;
 }
 
-void add_all(Tallies& tallies, Tallies more) {
-  if (tallies.empty()) tallies.swap(more);
-  for (const auto& [key, bytes] : more) tallies[key] += bytes;
-}
-
 void append_bytes(const Tallies& tallies, std::vector<GroupUsage>& groups) {
   auto next = tallies.begin();
   for (GroupUsage& usage : groups) {
@@ -208,13 +205,10 @@ Span reported_span(UsageBook& book, const UsageQuery& query, const ServerAccount
   for (const auto& [server, kept_aside] : query.undecided) began = std::min(began, kept_aside.from);
   for (const auto& [server, lost] : query.lost_aside) began = std::min(began, lost.from);
   if (query.earlier_region.length() > 0) began = std::min(began, query.earlier_region.from);
-  const Calendar& calendar = query.calendar;
-  const Second today = calendar.date_of(query.horizon);
-  const Second oldest = calendar.first_date_from(book.oldest_interval().value_or(query.horizon));
-  const Second until = std::min(query.span.until, today + 1);
-  const Second kept_from = std::min(oldest, today - kBookRetention + kInterval);
-  return {interval_of(std::max({query.span.from, calendar.first_date_from(began), kept_from,
-                                until - 1 - kBookRetention + kInterval})),
+  const Second until = std::min(query.span.until, query.horizon + 1);
+  const Second kept_from =
+      std::min(book.oldest_interval().value_or(query.horizon), query.horizon - kBookRetention + kInterval);
+  return {interval_of(std::max({query.span.from, began, kept_from, until - 1 - kBookRetention + kInterval})),
           until};
 }
 
@@ -226,33 +220,21 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
   const KeyRange keys = query.keys();
 
   const Span held = reported_span(book, query, accounts);
-  const std::vector<Calendar::Era>& eras = query.calendar.eras();
-  std::vector orphans(eras.size(), Orphans(book, query.last_given));
+  Orphans orphans(book, query.last_given);
 
   UsageReport report;
   for (const auto& [serial, name] : names_in(query, previewed))
     report.groups.push_back({.group = {serial, name}});
-  for (Second date = held.from; date < held.until; date += kInterval) {
-    const Span elapsed{date, std::min(date + kInterval, query.calendar.date_of(query.horizon))};
-    Tallies tallies;
-    MissingSeconds missing;
-    for (std::size_t index = 0; index < eras.size(); ++index) {
-      const Calendar::Era& era = eras[index];
-      missing[kUnknownServer] |= seconds_of(era.unsure, date) & seconds_of(elapsed, date);
-      const Second start = date + era.shift;
-      if (!era.intervals.contains(start)) continue;
-      const Coverage::Seconds real = seconds_of(era.real, start);
-      add_all(tallies, book.tallies(start, keys));
-      const auto preview = previewed.find(start);
-      if (preview != previewed.end()) add_all(tallies, preview->second.unbooked);
-      Coverage coverage = preview == previewed.end() ? book.coverage(start) : preview->second.coverage;
-      // Servers that the replicas could not hear may have run all through a stop, and by either era's clock.
-      for (const auto& [server, part] : coverage.parts()) missing[kUnknownServer] |= part.recorded & ~real;
-      if (orphans[index].are_in(start)) coverage = {};
-      for (const auto& [server, seconds] : missing_from(start, coverage, accounts, lost, query))
-        missing[server] |= seconds & real;
+  for (Second start = held.from; start < held.until; start += kInterval) {
+    const Span elapsed{start, std::min(start + kInterval, query.horizon)};
+    Tallies tallies = book.tallies(start, keys);
+    const auto preview = previewed.find(start);
+    Coverage coverage = preview == previewed.end() ? book.coverage(start) : preview->second.coverage;
+    if (orphans.are_in(start)) coverage = {};
+    report.intervals.push_back(state_of(elapsed, missing_from(elapsed, coverage, accounts, lost, query)));
+    if (preview != previewed.end()) {
+      for (const auto& [key, bytes] : preview->second.unbooked) tallies[key] += bytes;
     }
-    report.intervals.push_back(state_of(elapsed, missing));
     append_bytes(tallies, report.groups);
   }
 

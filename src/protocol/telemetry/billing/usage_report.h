@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "telemetry/billing/usage_book.h"
-#include "telemetry/clock/calendar.h"
 #include "telemetry/gatherer.h"
 
 namespace tidegate::telemetry {
@@ -49,7 +48,7 @@ struct UsageReport {
 struct UsageQuery {
   std::vector<NamedGroup> groups;  // Sorted by serial, and not empty.
   std::optional<KeyRange> listed;  // For a page of all groups: it also gets any others here that have bytes.
-  Span span;                       // Dates, unlike the rest. Both ends are the starts of intervals.
+  Span span;                       // Both ends are the starts of intervals.
   Second horizon = 0;              // Every running server has recorded up to here.
   std::set<std::uint16_t> roster;
   Serial last_given = 0;
@@ -57,7 +56,7 @@ struct UsageQuery {
   std::multimap<std::uint16_t, Span> lost_aside;  // The same for usage that went with its disk.
   Span earlier_region;  // From when a region before this one may have billed its groups, up to the founding.
   Span unfollowed;      // Servers may have joined in this time without this replica's knowledge.
-  Calendar calendar;
+  std::vector<Span> doubted;  // Time whose dates may be wrong.
 
   [[nodiscard]] KeyRange keys() const {
     return listed.value_or(keys_of(groups.front().serial, groups.back().serial));

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kRoundTimeout = 400ms;
 constexpr Duration kRoundInterval = 5s;
 constexpr Duration kRetryInterval = 100ms;
-constexpr Duration kMostCreep = kRoundInterval / 500;  // Stretches a billing interval by 0.2% at most.
+constexpr Duration kMostCreep = kRoundInterval / kCreepRatio;
 constexpr Duration kMostDisagreement = 100ms;
 constexpr Duration kMostWallDisagreement = 1s;
 constexpr std::size_t kPeersAsked =
@@ -132,7 +132,7 @@ void RegionClock::tick(Instant now) {
 }
 
 // A server may be from another region. Its stops count only where its records set the clock, and they never
-// date anything that this replica has booked. That is so after every replica has lost them.
+// mark anything that this replica has booked. That is so after every replica has lost them.
 void RegionClock::learn_stops(const Answers& answers) {
   const bool is_told = std::ranges::any_of(answers, [](const auto& entry) {
     return entry.first.role == Role::kAllocator && entry.second.answer.time().region_micros() != 0;
@@ -141,14 +141,14 @@ void RegionClock::learn_stops(const Answers& answers) {
     for (const wire::Stop& stop : heard.answer.time().stops()) {
       const bool lies_ahead = is_set() ? latecomers_.contains(node) && stop.until() > second_at(heard.at)
                                        : !is_told && stop.until() > recorded_until_;
-      if (node.role == Role::kAllocator || lies_ahead) calendar_.learn(stop);
+      if (node.role == Role::kAllocator || lies_ahead) stop_log_.learn(stop);
     }
   }
 }
 
 // A server keeps its own stops while its records lie ahead, as the replicas may be about to take both.
 void RegionClock::copy_stops(Instant now, const Answers& answers) {
-  Calendar theirs;
+  StopLog theirs;
   std::size_t replicas = 0;
   for (const auto& [node, heard] : answers) {
     if (node.role != Role::kAllocator || heard.answer.time().region_micros() == 0) continue;
@@ -156,21 +156,14 @@ void RegionClock::copy_stops(Instant now, const Answers& answers) {
     for (const wire::Stop& stop : heard.answer.time().stops()) theirs.learn(stop);
   }
   if (is_set() && replicas > replicas_.size() / 2 && recorded_until_ <= second_at(now) + kMostRecordedAhead)
-    calendar_.replace(theirs);
-}
-
-bool RegionClock::revise_calendar(Instant now, Duration wall) {
-  if (level_ < kSecondLevel) return false;
-  const std::optional<Duration> leap = calendar_.revise(second_at(now), *offset_ - wall);
-  if (leap) *offset_ += *leap;
-  return leap.has_value();
+    stop_log_.replace(theirs);
 }
 
 RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) const {
-  Round round{.recorded_until = std::max(recorded_until_, calendar_.revised_until())};
+  Round round{.recorded_until = recorded_until_};
   if (self_.role == Role::kAllocator) {
     round.replicas = 1;
-    round.wall.push_back({wall_offset_ + shift(), {}});
+    round.wall.push_back({wall_offset_, {}});
     if (is_set()) round.region.push_back({*offset_, {}});
   }
   for (const auto& [node, heard] : answers) {
@@ -185,7 +178,7 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
       round.recorded[node] = std::chrono::seconds{time.recorded_until()} - midway;
       continue;
     }
-    round.wall.push_back({micros(time.wall_micros()) + shift() - midway, error});
+    round.wall.push_back({micros(time.wall_micros()) - midway, error});
     round.replicas += node.role == Role::kAllocator ? 1 : 0;
     for (const std::uint32_t server : time.latecomers()) round.latecomers.insert(server_id(server));
     round.latecomers_until = std::max(round.latecomers_until, asked + micros(time.latecomers_micros()));
@@ -218,7 +211,7 @@ void RegionClock::follow_replicas(Instant now, const Round& round) {
   if (asks_peers_) {
     std::vector<Reading> all = round.all_readings();
     all.push_back({*offset_, {}});
-    const Reading latest = latest_vouched(std::move(all), {wall_offset_ + shift(), {}});
+    const Reading latest = latest_vouched(std::move(all), {wall_offset_, {}});
     if (latest.offset > *offset_ && differs(*offset_, latest, kMostDisagreement)) move_to(latest.offset);
     return;
   }
@@ -250,9 +243,7 @@ void RegionClock::start_replica(Instant now, const Round& round) {
 
 void RegionClock::start_cold(Instant now, Second reached, Duration wall) {
   set(now, std::max<Duration>(wall, std::chrono::seconds{reached} - now.time_since_epoch()));
-  calendar_.note_cold_start(reached, second_at(now));
-  if (*offset_ - wall >= kLeastRevision * 1s) calendar_.note_unmeasured_stop(second_at(now));
-  revise_calendar(now, wall);
+  stop_log_.note_cold_start(reached, second_at(now), (*offset_ - wall) / 1s);
 }
 
 void RegionClock::steer_replica(Instant now, const Round& round) {
@@ -273,9 +264,10 @@ void RegionClock::steer_replica(Instant now, const Round& round) {
   }
   if (differs(*offset_, agreed, kMostDisagreement)) {
     offset_ = agreed.offset;
-  } else if (const Reading wall = median_nearest(*offset_, round.wall); majority && differs(*offset_, wall)) {
-    if (revise_calendar(now, wall.offset)) return;
-    *offset_ += std::clamp(wall.offset - *offset_, -kMostCreep, kMostCreep);
+  } else if (majority) {
+    const Reading wall = median_nearest(*offset_, round.wall);
+    const Duration lead = differs(*offset_, wall) ? *offset_ - wall.offset : Duration{};
+    *offset_ -= stop_log_.judge(second_at(now), lead / 1s) ? lead : std::clamp(lead, -kMostCreep, kMostCreep);
   }
 }
 
@@ -286,8 +278,7 @@ wire::Answer RegionClock::answer(Instant now) const {
   time.set_wall_micros(to_micros(now + wall_offset_));
   time.set_recorded_until(recorded_until_);
   time.set_first_timed(first_timed_);
-  // A node that has just started may not know the level yet, but a revision shows it.
-  if (level_ >= kSecondLevel || calendar_.revised_until() != 0) *time.mutable_stops() = calendar_.stops();
+  if (level_ >= kSecondLevel) *time.mutable_stops() = stop_log_.stops();
   for (const NodeId server : latecomers_) time.add_latecomers(server.index);
   if (!latecomers_.empty()) time.set_latecomers_micros((latecomers_until_ - now) / 1us);
   return answer;

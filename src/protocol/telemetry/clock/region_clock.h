@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/region.h"
-#include "telemetry/clock/calendar.h"
+#include "telemetry/clock/stop_log.h"
 #include "telemetry/gatherer.h"
 #include "telemetry/lines.h"
 
@@ -23,7 +23,7 @@ inline constexpr Second kMostRecordedAhead = 5;
 // wall clocks, enough of them that one which is wrong does not count, and never goes back behind what it has
 // recorded. From there the replicas creep towards the median of their wall clocks, and the servers follow
 // them. A monotonic clock stands still while its machine is paused, so where nodes differ the later are
-// right. If most wall clocks were wrong at a cold start, the Calendar mends that afterwards.
+// right. If most wall clocks were wrong at a cold start, the StopLog marks what follows.
 class RegionClock {
  public:
   RegionClock(NodeId self, Gatherer& gatherer) : self_(self), gatherer_(gatherer) {}
@@ -53,22 +53,20 @@ class RegionClock {
   [[nodiscard]] bool is_set() const { return set_; }
 
   // The owner loads it, and saves it now and then.
-  [[nodiscard]] Calendar& calendar() { return calendar_; }
-  [[nodiscard]] const Calendar& calendar() const { return calendar_; }
+  [[nodiscard]] StopLog& stop_log() { return stop_log_; }
+  [[nodiscard]] const StopLog& stop_log() const { return stop_log_; }
 
   // The rest need this. Until the clock is set they give a guess, by which nothing may be filed or expired.
   [[nodiscard]] bool can_be_read() const { return offset_.has_value(); }
   [[nodiscard]] Second second_at(Instant time) const;
   [[nodiscard]] Instant start_of(Second second) const;
-  [[nodiscard]] Duration ahead_of_wall_clock() const { return *offset_ - wall_offset_ - shift(); }
+  [[nodiscard]] Duration ahead_of_wall_clock() const { return *offset_ - wall_offset_; }
 
  private:
   struct Round;
 
-  [[nodiscard]] Duration shift() const { return calendar_.present_shift() * 1s; }
   void learn_stops(const Answers& answers);
   void copy_stops(Instant now, const Answers& answers);
-  bool revise_calendar(Instant now, Duration wall);
   [[nodiscard]] Round tally(Instant asked, const Answers& answers) const;
   void set(Instant now, Duration offset);
   void follow_replicas(Instant now, const Round& round);
@@ -81,7 +79,7 @@ class RegionClock {
   std::vector<NodeId> replicas_;
   std::vector<NodeId> servers_;
   Level level_ = kFirstLevel;
-  Calendar calendar_;
+  StopLog stop_log_;
   Duration wall_offset_{};
   Second recorded_until_ = 0;
   std::optional<Duration> offset_;

@@ -71,12 +71,12 @@ void ConditionWatch::revisit(const Rates& rates) {
   if (unwatched_.from == unwatched_.until) settle_inherited();
 }
 
-void ConditionWatch::note_unwatched(Span seconds, const EventLog& log, Second shift) {
+void ConditionWatch::note_unwatched(Span seconds, const EventLog& log) {
   unwatched_ = seconds;
   if (log.open_conditions().empty()) return;
   auto logged = episodes_after(log.forgotten(), log);
   for (const ConditionId id : log.open_conditions()) {
-    const Second began = logged[id].empty() ? 0 : logged[id].back().from / 1000 + shift;
+    const Second began = logged[id].empty() ? 0 : logged[id].back().from / 1000;
     // A beginning can lie in the future, if it was dated by wrong wall clocks.
     const Second last = std::clamp(began, seconds.from, seconds.until + kEasesAfter);
     if (!node_of(id)) sightings_.try_emplace(id, Sighting{.last = last, .logged = true});
@@ -120,7 +120,7 @@ void ConditionWatch::see_late(ConditionId id, Second second, const CapRate& cap)
 }
 
 // One episode of each condition becomes a sighting, unless the log has it from the other servers.
-void ConditionWatch::admit_late(const EventLog& log, Second shift) {
+void ConditionWatch::admit_late(const EventLog& log) {
   if (second_to_revisit()) return;
   std::optional<std::map<ConditionId, std::vector<Episode>>> logged;
   for (auto& [id, queue] : late_) {
@@ -132,7 +132,7 @@ void ConditionWatch::admit_late(const EventLog& log, Second shift) {
          queue.pop_front())
       next.last = std::max(next.last, queue.front().last);
     next.is_over = seen_ - next.last >= kEasesAfter;
-    const Episode around{(next.since - shift - kEasesAfter) * 1000, (next.last - shift + kEasesAfter) * 1000};
+    const Episode around{(next.since - kEasesAfter) * 1000, (next.last + kEasesAfter) * 1000};
     if (std::ranges::none_of((*logged)[id], std::bind_front(&Episode::overlaps, around)))
       sightings_[id] = next;
   }
@@ -156,10 +156,9 @@ void ConditionWatch::follow(const EventLog& log) {
 }
 
 std::optional<wire::Observations> ConditionWatch::report(Instant now, const EventLog& log,
-                                                         const std::function<std::string(Serial)>& name_of,
-                                                         Second shift) {
+                                                         const std::function<std::string(Serial)>& name_of) {
   follow(log);
-  admit_late(log, shift);
+  admit_late(log);
   const Duration waited = now - std::exchange(reported_at_, now).value_or(now);
   allowance_ = std::min(kObservationBurst, allowance_ + kObservationsPerSecond * to_seconds(waited));
   const int room = static_cast<int>(std::min<double>(allowance_, kMostObservationsPerReport));
@@ -168,7 +167,7 @@ std::optional<wire::Observations> ConditionWatch::report(Instant now, const Even
   report.set_after(log.observed());
   for (const auto& [node, down] : down_) {
     if (down != log.is_open(condition_id(node)) && report.events_size() < room)
-      add_event(report, condition_id(node), nodes_seen_ - shift, !down);
+      add_event(report, condition_id(node), nodes_seen_, !down);
   }
   std::vector<std::pair<Second, ConditionId>> due;
   for (const auto& [id, sighting] : sightings_) {
@@ -179,7 +178,7 @@ std::optional<wire::Observations> ConditionWatch::report(Instant now, const Even
   std::ranges::partial_sort(due, taken);
   for (const auto& [due_at, id] : std::span(due.begin(), taken)) {
     const Sighting& sighting = sightings_.at(id);
-    wire::Event& event = add_event(report, id, (sighting.logged ? sighting.last + 1 : sighting.since) - shift,
+    wire::Event& event = add_event(report, id, sighting.logged ? sighting.last + 1 : sighting.since,
                                    sighting.logged);
     event.set_serial(serial_of(subject_of(id)));
     event.set_group(name_of(event.serial()));

@@ -36,8 +36,8 @@ class ConditionWatch {
   void see_caps(const Rates& rates, const std::set<NodeId>& running = {});
 
   // Perhaps no replica watched these seconds, so they are to be revisited. They show how long the conditions
-  // that `log` holds open have lasted. See report() for `shift`.
-  void note_unwatched(Span seconds, const EventLog& log, Second shift = 0);
+  // that `log` holds open have lasted.
+  void note_unwatched(Span seconds, const EventLog& log);
 
   // The oldest second that was not watched, or lacked a server which has answered since. Sweep it again, and
   // pass that on.
@@ -48,10 +48,9 @@ class ConditionWatch {
   void see_nodes(Second second, std::map<NodeId, bool> down);
 
   // The events that `log` lacks, if any: those about nodes first, and then the oldest. Submit one report at a
-  // time. Their times are seconds less `shift`, as in a Calendar.
+  // time.
   [[nodiscard]] std::optional<wire::Observations> report(Instant now, const EventLog& log,
-                                                         const std::function<std::string(Serial)>& name_of,
-                                                         Second shift = 0);
+                                                         const std::function<std::string(Serial)>& name_of);
 
  private:
   // A cap's condition that has been seen, or that the log holds open.
@@ -71,7 +70,7 @@ class ConditionWatch {
   [[nodiscard]] bool awaits_revisits(const Sighting& sighting) const {
     return sighting.first == 0 && unwatched_.length() > 0;
   }
-  void admit_late(const EventLog& log, Second shift);
+  void admit_late(const EventLog& log);
   void follow(const EventLog& log);
   [[nodiscard]] bool has_eased(const Sighting& sighting) const {
     if (awaits_revisits(sighting)) return false;

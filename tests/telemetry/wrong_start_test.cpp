@@ -10,9 +10,9 @@ using testing::IsEmpty;
 constexpr std::array kReplicas = {kA0, kA1, kA2};
 constexpr std::array kNodes = {kA0, kA1, kA2, server_id(0), kS1, server_id(2), server_id(3)};
 
-class CalendarTest : public UsageTest {
+class ColdStartTest : public UsageTest {
  protected:
-  CalendarTest() { region.run(400s + 500ms); }
+  ColdStartTest() { region.run(400s + 500ms); }
 
   void step_all(Duration step) {
     for (const NodeId node : kNodes) region.step_wall_clock(node, step);
@@ -30,53 +30,48 @@ class CalendarTest : public UsageTest {
     for (const NodeId node : kNodes) EXPECT_NEAR(region.clock_of(node), region.now(), 1) << to_string(node);
   }
 
-  // No byte is missing, an interval without a gap has its own, and the latest have no gap.
-  void expect_true_bills() {
-    run_into_next_interval(kInterval + 20);
-    expect_true_dates();
+  // Also the intervals that lie in the future.
+  UsageReport whole_bill(NodeId replica) {
+    return region.usage(replica.index, {.name = "acme"}, {FakeRegion::kStart, region.clock_of(replica)})
+        .value()
+        .report;
+  }
+
+  // No byte is missing, and each interval that has any of the time from the first stop to `until` is marked.
+  void expect_marks_until(Second until) {
     settle();
     for (const NodeId replica : kReplicas) {
-      const UsageReport usage =
-          region.usage(replica.index, {.name = "acme"}, {FakeRegion::kStart, region.now()}).value().report;
+      const UsageReport usage = whole_bill(replica);
       EXPECT_EQ(ingress(usage).total_bytes, region.forwarded(kAcme));
-      ASSERT_EQ(usage.intervals.size(), (region.now() - FakeRegion::kStart) / kInterval + 1);
-      for (std::size_t index = 1; index + 1 < usage.intervals.size(); ++index) {
-        EXPECT_TRUE(!usage.intervals[index].gaps.empty() || ingress(usage).bytes[index] == kFullInterval)
-            << index;
+      EXPECT_EQ(ingress(usage).bytes.at(0), kFullInterval);
+      for (const IntervalState& interval : usage.intervals) {
+        EXPECT_EQ(!interval.gaps.empty(), FakeRegion::kStart < interval.start && interval.start < until)
+            << interval.start - FakeRegion::kStart;
       }
-      EXPECT_THAT(usage.intervals[usage.intervals.size() - 2].gaps, IsEmpty());
-      EXPECT_THAT(usage.intervals.back().gaps, IsEmpty());
     }
   }
+
+  void expect_marks_to_the_present() { expect_marks_until(region.clock_of(kA0) + kInterval); }
 };
 
 // The parameter is the error in seconds.
-class WrongStartTest : public CalendarTest, public testing::WithParamInterface<Second> {
+class WrongStartTest : public ColdStartTest, public testing::WithParamInterface<Second> {
  protected:
   const Duration error = GetParam() * 1s;
   const Duration stop = GetParam() > 0 ? 20s : 1000s;
 };
 
-INSTANTIATE_TEST_SUITE_P(, WrongStartTest, testing::Values(86400, 86477, 431, -86477));
+INSTANTIATE_TEST_SUITE_P(, WrongStartTest, testing::Values(86400, 86477, 431, -990));
 
-TEST_P(WrongStartTest, TheDatesComeBackWhenTheWallClocksAreSetRight) {
+TEST_P(WrongStartTest, TheDatesAreMarkedOnceTheWallClocksAreSetRight) {
   start_cold(stop, error);
   region.run(700s);
   step_all(-error);
   region.run(20s);
-  expect_true_dates();
-  const Span span{region.now() - 5, region.now() - 2};
-  const Explanation explanation = region.explain(0, 1, span);
-  EXPECT_EQ(explanation.span.from, span.from);
-  EXPECT_EQ(explanation.directions[0].total.forwarded, 12'000);
-  EXPECT_NEAR(region.busiest(1).second, region.now(), 3);
-  const RatePage rates = region.rates(2, {});
-  EXPECT_NEAR(rates.second, region.now(), 3);
-  EXPECT_EQ(region.rates(1, {}, rates.second).digest, rates.digest);
-  expect_true_bills();
+  expect_marks_to_the_present();
 }
 
-TEST_P(WrongStartTest, SoTheyDoAfterACrash) {
+TEST_P(WrongStartTest, SoTheyAreAfterACrash) {
   for (const NodeId node : kNodes) region.kill(node);
   region.run(stop);
   step_all(error);
@@ -86,10 +81,10 @@ TEST_P(WrongStartTest, SoTheyDoAfterACrash) {
     region.step_wall_clock(node, -error);
     region.run(7s);
   }
-  expect_true_bills();
+  expect_marks_to_the_present();
 }
 
-TEST_P(WrongStartTest, TheyOutlastColdStartsAndEveryReplicasDisk) {
+TEST_P(WrongStartTest, TheMarksOutlastColdStartsAndEveryReplicasDisk) {
   start_cold(stop, error);
   region.kill(kA2);
   step_all(-error);
@@ -101,16 +96,17 @@ TEST_P(WrongStartTest, TheyOutlastColdStartsAndEveryReplicasDisk) {
     region.wipe(replica);
     region.start(replica);
   }
-  expect_true_bills();
+  region.run(60s);
+  expect_marks_to_the_present();
 }
 
-TEST_F(CalendarTest, TheDatesComeBackIfTheRegionIsStoppedToSetTheClocks) {
+TEST_F(ColdStartTest, TheDatesAreMarkedIfTheRegionIsStoppedToSetTheClocks) {
   start_cold(20s, 24h);
   start_cold(500s, -24h);
-  expect_true_bills();
+  expect_marks_to_the_present();
 }
 
-TEST_F(CalendarTest, ARegionThatIsCreatedAnewTakesThemFromItsServers) {
+TEST_F(ColdStartTest, ARegionThatIsCreatedAnewTakesTheMarksFromItsServers) {
   start_cold(20s, 24h);
   step_all(-24h);
   region.run(20s);
@@ -124,10 +120,32 @@ TEST_F(CalendarTest, ARegionThatIsCreatedAnewTakesThemFromItsServers) {
   start_the_rest();
   region.run(30s);
   region.adopt(lost);
-  expect_true_bills();
+  region.run(60s);
+  expect_marks_to_the_present();
 }
 
-TEST_F(CalendarTest, AStepThatTheStopCannotAccountForChangesNothing) {
+TEST_F(ColdStartTest, TheMarksEndWithAStopThatOutlastsTheError) {
+  start_cold(20s, 310s);
+  step_all(-310s);
+  region.run(20s);
+  start_cold(400s, 0s);
+  const Second mended = region.now() - 100;
+  region.run(700s);
+  expect_true_dates();
+  expect_marks_until(mended);
+}
+
+TEST_F(ColdStartTest, AClockThatStartedBehindTheRecordsLeapsWhenTheWallClocksAreSetRight) {
+  start_cold(1000s, -86477s);
+  region.run(700s);
+  step_all(86477s);
+  const Second mended = region.now();
+  region.run(700s);
+  expect_true_dates();
+  expect_marks_until(mended);
+}
+
+TEST_F(ColdStartTest, AStepThatTheStopCannotAccountForChangesNothing) {
   start_cold(1000s, 0s);
   for (const Duration step : {Duration(-1h), Duration(2h), Duration(-1h)}) {
     step_all(step);
@@ -138,10 +156,13 @@ TEST_F(CalendarTest, AStepThatTheStopCannotAccountForChangesNothing) {
   EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
-TEST_F(CalendarTest, OneThatItCanIsUndoneWithTheStep) {
+TEST_F(ColdStartTest, OneThatItCanMovesNoDateAndIsAGapWhileItLasts) {
   start_cold(2h, 0s);
   step_all(-1h);
-  region.run(100s);
+  region.run(20s);
+  expect_true_dates();
+  EXPECT_THAT(gaps(report()), testing::Contains(testing::Key(kUnknownServer)));
+  region.run(80s);
   step_all(1h);
   region.run(20s);
   expect_true_dates();
@@ -149,7 +170,7 @@ TEST_F(CalendarTest, OneThatItCanIsUndoneWithTheStep) {
   EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
-class ClosedBillsTest : public CalendarTest {
+class ClosedBillsTest : public ColdStartTest {
  protected:
   ClosedBillsTest() {
     start_cold(2h, 0s);
@@ -162,13 +183,17 @@ class ClosedBillsTest : public CalendarTest {
     return region.usage(replica, {.name = "acme"}, closed_).value().report;
   }
 
+  void expect_the_same_bytes() {
+    for (const NodeId replica : kReplicas) EXPECT_EQ(ingress(closed_bill(replica.index)).bytes, before_);
+  }
+
   void expect_them_as_they_were() {
     region.run(20s);
     expect_true_dates();
     settle();
+    expect_the_same_bytes();
     for (const NodeId replica : kReplicas) {
       EXPECT_EQ(ingress(report(replica.index)).total_bytes, region.forwarded(kAcme));
-      EXPECT_EQ(ingress(closed_bill(replica.index)).bytes, before_);
       EXPECT_THAT(gaps(closed_bill(replica.index)), IsEmpty());
     }
   }
@@ -178,27 +203,32 @@ class ClosedBillsTest : public CalendarTest {
   std::vector<std::uint64_t> before_;
 };
 
-TEST_F(ClosedBillsTest, ComeBackAfterAStepOfNoWholeIntervals) {
+TEST_F(ClosedBillsTest, OutlastAStepOfNoWholeIntervals) {
   step_all(-400s);
   region.run(30s);
+  expect_the_same_bytes();
   step_all(400s);
   expect_them_as_they_were();
 }
 
-TEST_F(ClosedBillsTest, ComeBackAfterALaterStartWithWallClocksBehind) {
+TEST_F(ClosedBillsTest, OutlastALaterStartWithWallClocksBehind) {
   start_cold(1000s, -1h);
+  expect_the_same_bytes();
   step_all(1h);
   expect_them_as_they_were();
 }
 
-TEST_F(CalendarTest, TheTimeAfterAStartBehindTheRecordsIsAGapIfTheClocksAreSetInAStop) {
+TEST_F(ColdStartTest, TheTimeAfterAStartBehindTheRecordsIsAGapIfTheClocksAreSetInAStop) {
   start_cold(30min, -1h);
   start_cold(20s, 1h);
-  expect_true_bills();
+  const Second mended = region.now() - 100;
+  region.run(700s);
+  expect_true_dates();
+  expect_marks_until(mended);
 }
 
 // Only the replicas start on wrong wall clocks, and for a while they hear no server.
-class UnheardServersTest : public CalendarTest {
+class UnheardServersTest : public ColdStartTest {
  protected:
   UnheardServersTest() {
     run_into_next_interval(270);
@@ -216,29 +246,25 @@ class UnheardServersTest : public CalendarTest {
   }
 };
 
-TEST_F(UnheardServersTest, PutNoBytesIntoAnUnmarkedInterval) { expect_true_bills(); }
-
-TEST_F(UnheardServersTest, KnownIssueNorIntoOneThatHadEnded) {
+TEST_F(UnheardServersTest, PutNoBytesIntoAnIntervalThatHadEnded) {
   const UsageReport usage = report();
-  ASSERT_LE(ingress(usage).bytes.at(1), 2 * kFullInterval);
-  ASSERT_THAT(usage.intervals.at(0).gaps, IsEmpty());
-  known_issue::fails("cold-start-moves-the-clock",
-                     [&] { EXPECT_EQ(ingress(usage).bytes.at(1), kFullInterval); });
+  EXPECT_THAT(usage.intervals.at(0).gaps, IsEmpty());
+  EXPECT_EQ(ingress(usage).bytes.at(1), kFullInterval);
 }
 
-// Every node sees the same as if the clocks had been an hour ahead at the start, and were now set right.
-TEST_F(CalendarTest, KnownIssueWallClocksThatGoWrongAfterALongStopMoveNoDate) {
-  start_cold(2h, 0s);
-  step_all(-1h);
-  region.run(20s);
-  expect_exact_everywhere();
-  EXPECT_THAT(gaps(report()), testing::Contains(testing::Key(kUnknownServer)));
-  EXPECT_GE(region.clock_of(kA0), region.now() - 3600);
-  known_issue::fails("cold-start-moves-the-clock", [&] { EXPECT_EQ(region.clock_of(kA0), region.now()); });
+TEST_F(UnheardServersTest, NorIntoAnUnmarkedOne) {
+  run_into_next_interval(kInterval + 20);
+  settle();
+  for (const NodeId replica : kReplicas) {
+    const UsageReport usage = whole_bill(replica);
+    EXPECT_EQ(ingress(usage).total_bytes, region.forwarded(kAcme));
+    for (std::size_t index = 0; index < usage.intervals.size(); ++index)
+      EXPECT_EQ(usage.intervals[index].gaps.empty(), index < 2) << index;
+  }
 }
 
 // The second stop then only looks shorter than it was.
-TEST_F(CalendarTest, KnownIssueTheDatesComeBackAfterASecondStopThatOutlastsTheError) {
+TEST_F(ColdStartTest, KnownIssueTheDatesAreRightAfterASecondStopThatOutlastsTheError) {
   start_cold(20s, 600s);
   start_cold(1h, -600s);
   expect_exact_everywhere();
@@ -247,23 +273,23 @@ TEST_F(CalendarTest, KnownIssueTheDatesComeBackAfterASecondStopThatOutlastsTheEr
   known_issue::fails("cold-start-moves-the-clock", [&] { EXPECT_EQ(ingress(report()).bytes.at(3), 0); });
 }
 
-TEST_F(CalendarTest, NothingIsRevisedBeforeLevelTwo) {
-  region.set_level(kFirstLevel);
-  start_cold(20s, 1h);
-  step_all(-1h);
-  region.run(20s);
-  EXPECT_NEAR(region.clock_of(kA0), region.now() + 3600, 1);
-  region.set_level(kSecondLevel);
-  region.run(20s);
-  expect_true_bills();
+constexpr Second kResumed = FakeRegion::kStart + 7200;
+
+TEST(StopLog, AStopIsFinalAfterTwoDays) {
+  StopLog log;
+  log.note_cold_start(FakeRegion::kStart, kResumed, 0);
+  EXPECT_FALSE(log.judge(kResumed + 2 * 86400 + 1, 3600));
+  EXPECT_THAT(log.doubted(), IsEmpty());
+  EXPECT_FALSE(log.judge(kResumed + 2 * 86400, 3600));
+  EXPECT_EQ(log.doubted().size(), 1);
 }
 
-TEST(Calendar, AStopIsFinalAfterTwoDays) {
-  constexpr Second kResumed = FakeRegion::kStart + 7200;
-  Calendar calendar;
-  calendar.note_cold_start(FakeRegion::kStart, kResumed);
-  EXPECT_FALSE(calendar.revise(kResumed + 2 * 86400 + 1, 1h));
-  EXPECT_EQ(calendar.revise(kResumed + 2 * 86400, 1h + 10s), 290s);
+TEST(StopLog, TheTimeInWhichTheClockCreptToTheWallClocksStaysInDoubt) {
+  StopLog log;
+  log.note_cold_start(FakeRegion::kStart, kResumed, 0);
+  for (Second crept = 0; crept <= 400; ++crept)
+    EXPECT_FALSE(log.judge(kResumed + crept * kCreepRatio, 400 - crept));
+  EXPECT_EQ(log.doubted().at(0).until, kResumed + Second{398} * kCreepRatio);
 }
 
 }  // namespace
