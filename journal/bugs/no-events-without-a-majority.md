@@ -16,12 +16,11 @@ An allocator that was only cut off must not call the others dead. So it drops it
 
 **Cost.** Each surviving allocator asks the servers for their drops once a second during an outage, and holds up to 20,000 events.
 
-**If no allocator ran throughout,** the held events were lost with its memory. The first allocator to lead after its start now sweeps the seconds since its book's last entry, for up to five minutes back, and reports the episodes that the log lacks (`Events.SoItIsIfNoReplicaRanThroughout`, `Conditions.SecondsThatNobody*`).
+**If no allocator ran throughout,** the held events were lost with its memory. The first allocator to lead after its start now sweeps the seconds since its book's last entry, and reports the episodes that the log lacks (`Events.SoItIsIfNoReplicaRanThroughout`, `Conditions.SecondsThatNobody*`).
 
 The tester of that fix (a model) showed that a condition which was open before swallowed all those seconds. It now lasts only as far as they bear it out (`Conditions.AndTellsLaterEpisodes*`).
 
 **Held episodes were dropped** once the new leader had reported a later one of the same cap, as the tester of clients (a model) found. Now only one that overlaps a logged episode is dropped, and the others wait until the open one has ended (`HeldConditions.GiveWay*`).
 
-For anything older, `explain` still has the drops.
-
-**Open.** If every allocator was paused, not restarted, the leader looks back only 18 s. The same tester found it, and no fix was tried. `Events.KnownIssue*` shows it.
+**If every allocator was paused,** the leader looked back only 18 s, as the same tester found. A replica now notes any absence of its own, by a pause or a stop, and looks back over it if it is the first to lead (`Events.SoItIsIfEveryReplicaWasPaused`).
+It goes back as far as servers keep their seconds, which is six hours. So that this ends in minutes, it asks up to 1,000 servers' seconds in each turn, and stops whenever a present second is due.

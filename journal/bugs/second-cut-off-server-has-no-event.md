@@ -16,4 +16,4 @@
 Revisits now collect whole episodes, and report each that the log lacks, once no other of that cap and kind is open (`Conditions.EachOfItsEpisodes*`). They no longer go at one a second.
 The tester's script still failed after that. The server's answers did come now and then, but no sweep waited for them, and the seconds that lacked it held the condition open. Calls now wait for a server that any allocator hears, which costs them 0.7 s if the link is wholly cut.
 
-**Open.** A condition that is open when the leader stops hearing a server is held open, as it may go on there. If the cap fills again elsewhere during that time, the two episodes are one in the log. The tester of these fixes (a model) found it, and no fix was tried. `Conditions.KnownIssue*` shows it.
+**Two episodes were one,** as the tester of these fixes (a model) found. A condition that is open when the leader stops hearing a server is held open, as it may go on there, and any later sighting extended it. One that comes after 10 quiet seconds now ends it, and begins its own (`Conditions.AnEpisodeFromBeforeACut*`).

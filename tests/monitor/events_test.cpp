@@ -4,7 +4,6 @@
 
 #include "http/raw_client.h"
 #include "monitor/watched_cluster.h"
-#include "support/known_issue.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -115,8 +114,9 @@ TEST_F(Events, ABlockedGroupOnOneNetworkIsShownAsThatAndNotAsFull) {
 TEST_F(Events, AWaitEndsWithAnEventAndAReplicaThatIsCutOffSaysSo) {
   const std::string newest = page_from(0)["next"];
   auto waiting = std::async([&] {
-    return wait_until(kPatience,
-                      [&] { return !page_from(1, {{"after", newest}, {"wait", "60s"}})["events"].empty(); });
+    return wait_until(kPatience, [&] {
+      return !page_from(1, {{"after", newest}, {"wait", "60s"}})["events"].empty();
+    });
   });
   ASSERT_TRUE(set_cap(Rate{20'000'000}));
   EXPECT_TRUE(waiting.get());
@@ -231,7 +231,7 @@ TEST_F(Events, SoItIsIfNoReplicaRanThroughout) {
   EXPECT_TRUE(comes({{"kind", "provider_drops"}, {"group", "acme"}}));
 }
 
-TEST_F(Events, KnownIssueSoItIsIfEveryReplicaWasPaused) {
+TEST_F(Events, SoItIsIfEveryReplicaWasPaused) {
   let_seconds_end();
   fault({"pause", "a0 a1 a2"});
   auto flood = flow(0, 20);
@@ -244,8 +244,7 @@ TEST_F(Events, KnownIssueSoItIsIfEveryReplicaWasPaused) {
   ASSERT_TRUE(set_cap(Rate{20'000'000}));
   let_seconds_end();
   const std::string events = page_from(0).dump();
-  known_issue::fails("no-events-without-a-majority",
-                     [&] { EXPECT_THAT(events, testing::HasSubstr("provider_drops")); });
+  EXPECT_THAT(events, testing::HasSubstr("provider_drops"));
 }
 
 TEST_F(Events, SoIsWhatHappensWhileTheLeaderCannotSave) {

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "support/known_issue.h"
 #include "telemetry/explain/ceilings.h"
 #include "telemetry/fake_region.h"
 
@@ -151,13 +150,52 @@ TEST_F(BurstTest, ACeilingsLabelStandsIfAServerMayHaveLeftItOut) {
   EXPECT_EQ(percent(play({{30, 30}}, /*ceiling=*/2), Cause::kOverCeiling), 30);
 }
 
-TEST_F(BurstTest, KnownIssueTheRegionsTotalsExcuseABurstToo) {
+TEST_F(BurstTest, TheRegionsTotalsExcuseABurstToo) {
   region.offer(server_id(0), labelled_over_cap({30, 15}));
   region.run(8s);
   ASSERT_EQ(percent({region.now() - 4, region.now() - 3}, Cause::kBurst), 15);
   const Busiest totals = region.busiest(0);
   ASSERT_EQ(totals.total.all_dropped(), 15 * kPercent);
-  known_issue::fails("explain-blames-wrongly", [&] { EXPECT_EQ(totals.dropped_below_cap, 15 * kPercent); });
+  EXPECT_EQ(totals.dropped_below_cap, 15 * kPercent);
+}
+
+TEST_F(BurstTest, SoDoRates) {
+  region.offer(server_id(0), labelled_over_cap({30, 15}));
+  region.run(8s);
+  const RatePage page = region.rates(0, {.limit = 1});
+  EXPECT_EQ(page.groups.at(0).directions[0].cause, Cause::kBurst);
+  region.run(5s);
+  EXPECT_EQ(region.rates(1, {}, page.second).digest, page.digest);
+}
+
+TEST_F(BurstTest, SoDoEventsButNotTheEdgesOfAFlood) {
+  for (const Serial ceiling : {0, 2}) {
+    EXPECT_EQ(region.losing_caps(play({{30, 30}}, ceiling).from).caps.at(0).dropped_below_cap, 30 * kPercent);
+    const Span flood = play({{30, 30}, {100, 100}, {30, 30}}, ceiling);
+    for (Second second = flood.from; second < flood.until; ++second)
+      EXPECT_EQ(region.losing_caps(second).caps.at(0).dropped_below_cap, 0);
+  }
+}
+
+TEST_F(BurstTest, AsAFloodBeginsNoListingExcusesItOrGoesBack) {
+  std::vector<Second> listed;
+  std::vector<Second> totalled;
+  for (const Percent second : {Percent{10, 0}, {10, 0}, {10, 0}, {30, 30}, {100, 90}, {100, 90}, {100, 90}}) {
+    region.offer(server_id(0), labelled_over_cap(second));
+    region.run(980ms);
+    const RatePage page = region.rates(0, {.limit = 1});
+    for (const GroupRate& group : page.groups) EXPECT_EQ(group.directions[0].dropped_below_cap, 0);
+    listed.push_back(page.second);
+    const Busiest totals = region.busiest(0);
+    EXPECT_EQ(totals.dropped_below_cap, 0);
+    totalled.push_back(totals.second);
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(listed) && std::ranges::is_sorted(totalled));
+  EXPECT_GE(std::min(listed.back(), totalled.back()), region.now() - 2);
+}
+
+TEST_F(BurstTest, BurstsOfNearlyTheWholeCapAreNotOverIt) {
+  EXPECT_EQ(percent(play(std::vector<Percent>(6, {49, 49, 0x0ff0'0000})), Cause::kBurst), 6 * 49);
 }
 
 }  // namespace

@@ -5,8 +5,6 @@
 
 #include "telemetry/rates/held_events.h"
 
-#include "support/known_issue.h"
-
 namespace tidegate::telemetry {
 namespace {
 
@@ -180,14 +178,14 @@ TEST_F(Conditions, AndTellsLaterEpisodesFromTheOneThatWasOpen) {
   EXPECT_THAT(logged(), ElementsAre("g1+1", "g2+1", "g1-4", "g1+20", "g1-21", "g1+44", "g1-48"));
 }
 
-TEST_F(Conditions, KnownIssueAnEpisodeFromBeforeACutIsNotMergedWithOneDuringIt) {
+TEST_F(Conditions, AnEpisodeFromBeforeACutIsNotMergedWithOneDuringIt) {
   pass(2, {full(1)});
   missing = running = {server_id(0)};
   pass(20);
   pass(2, {full(1)});
   pass(20);
   ASSERT_EQ(logged().back(), "g1-25");
-  known_issue::fails("second-cut-off-server-has-no-event", [&] { EXPECT_EQ(logged().size(), 4); });
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-3", "g1+23", "g1-25"));
 }
 
 TEST_F(Conditions, AReportThatIsLostIsMadeAgainAndOneThatIsLateIsIgnored) {

@@ -164,7 +164,8 @@ TEST(Rates, ReadersShareSweepsAndLargeOnesAreRarer) {
   RateCache cache([&](Instant, Second, Swept done) { sweeps.push_back(std::move(done)); });
   std::vector<Second> seen;
   const auto read = [&](Second second) {
-    cache.latest(Instant{second * 1s}, second, [&](const Rates& rates) { seen.push_back(rates.second); });
+    cache.latest(Instant{second * 1s}, second,
+                 [&](Instant, const Rates& rates) { seen.push_back(rates.second); });
   };
   read(10);
   read(11);

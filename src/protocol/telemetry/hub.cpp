@@ -39,7 +39,7 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
       members_(database),
       random_(seed),
       rates_([this](Instant now, Second second, Swept done) {
-        sweep(now, gatherer_, {second, servers_, silent_}, std::move(done));
+        sweep(now, gatherer_, sweep_of(now, second), std::move(done));
       }) {
   clock_.set_recorded_until(booked_at_start_);
   clock_.stop_log().load(database);
@@ -197,6 +197,10 @@ Inquiry Hub::to_servers(const wire::Question& question) const {
   return inquiry;
 }
 
+SweepOrder Hub::sweep_of(Instant now, Second second, bool only_losing) const {
+  return {second, servers_, silent_, only_losing, horizon_at(now)};
+}
+
 void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done) {
   explain_seconds(now, serial, span, std::move(done), /*with_other_ends=*/true);
 }
@@ -253,17 +257,20 @@ absl::Status Hub::decide_foreign_usage(Instant now, const wire::Question::Decisi
                                        std::optional<NodeId> server, ForeignUsage::Done done) {
   if (server && std::ranges::count(servers_, *server) == 0)
     return absl::NotFoundError(fmt::format("server: {} is not in the roster", to_string(*server)));
-  foreign_usage_.decide(now, server ? std::vector{*server} : servers_, decision,
-                        std::move(done));
+  foreign_usage_.decide(now, server ? std::vector{*server} : servers_, decision, std::move(done));
   return absl::OkStatus();
 }
 
 void Hub::busiest(Instant now, Done<Busiest> done) {
   const Second second = horizon_at(now) - 1;
-  if (busiest_.second == second) return done(busiest_);
+  if (busiest_asked_ == second && awaiting_busiest_.empty()) return done(busiest_);
   awaiting_busiest_.push_back(std::move(done));
   if (awaiting_busiest_.size() > 1) return;
+  busiest_asked_ = second;
+  ask_for_busiest(now, second);
+}
 
+void Hub::ask_for_busiest(Instant now, Second second) {
   const auto inquiry_about = [this, second](const std::vector<Key>& keys) {
     wire::Question question;
     question.mutable_busiest()->set_second(second);
@@ -276,9 +283,9 @@ void Hub::busiest(Instant now, Done<Busiest> done) {
     const std::vector<Suspect> suspects =
         choose_suspects(first_round, std::uniform_real_distribution<double>()(random_));
     const std::vector<Key> keys = likeliest_keys(first_round, suspects);
-    if (keys.empty()) return finish_busiest(second, first_round, suspects);
-    gatherer_.ask(at, inquiry_about(keys), [this, second, suspects](Instant, const Answers& answers) {
-      finish_busiest(second, answers, suspects);
+    if (keys.empty()) return finish_busiest(at, second, first_round, suspects);
+    gatherer_.ask(at, inquiry_about(keys), [this, second, suspects](Instant then, const Answers& answers) {
+      finish_busiest(then, second, answers, suspects);
     });
   });
 }
@@ -288,7 +295,7 @@ void Hub::rates(Instant now, std::optional<Second> second, const RateQuery& quer
     return done(absl::InvalidArgumentError("after: this cursor is of a second that has not been recorded"));
   if (rates_.sweeps_waiting() >= kMaxCallsInFlight)
     return done(absl::ResourceExhaustedError("too many listings of rates are under way; try again"));
-  const auto make_page = [this, query, done = std::move(done)](const Rates& all) {
+  const auto make_page = [this, query, done = std::move(done)](Instant, const Rates& all) {
     RatePage page = page_of(all, query);
     for (GroupRate& group : page.groups) group.name = name_of(group.serial);
     done(std::move(page));
@@ -298,7 +305,7 @@ void Hub::rates(Instant now, std::optional<Second> second, const RateQuery& quer
 }
 
 void Hub::losing_caps(Instant now, Second second, Swept done) {
-  sweep(now, gatherer_, {second, servers_, silent_, /*only_losing=*/true}, std::move(done));
+  sweep(now, gatherer_, sweep_of(now, second, /*only_losing=*/true), std::move(done));
 }
 
 std::string Hub::name_of(Serial serial) {
@@ -308,10 +315,20 @@ std::string Hub::name_of(Serial serial) {
   return name;
 }
 
-void Hub::finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects) {
-  busiest_ = rank_busiest(second, answers, suspects);
-  for (BusyCap& cap : busiest_.caps) cap.name = name_of(serial_of(cap.key));
-  for (const Done<Busiest>& done : std::exchange(awaiting_busiest_, {})) done(busiest_);
+// A second that cannot be judged yet gives way to the newest that can.
+void Hub::finish_busiest(Instant now, Second second, const Answers& answers,
+                         const std::vector<Suspect>& suspects) {
+  const auto conclude = [=, this](Instant at, const CapSums& excused, bool is_early, std::size_t) {
+    if (is_early && busiest_.second < second - kSecondsAround)
+      return ask_for_busiest(at, second - kSecondsAround);
+    if (!is_early) busiest_ = rank_busiest(second, answers, excused, suspects);
+    for (BusyCap& cap : busiest_.caps) cap.name = name_of(serial_of(cap.key));
+    for (const Done<Busiest>& done : std::exchange(awaiting_busiest_, {})) done(busiest_);
+  };
+  const auto has_counted = [](const auto& entry) { return entry.second.answer.busiest().recorded(); };
+  if (std::ranges::count_if(answers, has_counted) < std::ssize(servers_))
+    return conclude(now, sums_of(answers), /*is_early=*/false, 0);
+  excuse_bursts(now, gatherer_, sweep_of(now, second), sums_of(answers), conclude);
 }
 
 }  // namespace tidegate::telemetry

@@ -132,7 +132,10 @@ class Hub {
   [[nodiscard]] bool learn_tenures(const Answers& answers, UsageQuery& query);
   [[nodiscard]] bool lacks_names(const Answers& heard);
   void check_not_behind(Instant now, const Answers& heard, std::function<void(absl::Status)> then);
-  void finish_busiest(Second second, const Answers& answers, const std::vector<Suspect>& suspects);
+  [[nodiscard]] SweepOrder sweep_of(Instant now, Second second, bool only_losing = false) const;
+  void ask_for_busiest(Instant now, Second second);
+  void finish_busiest(Instant now, Second second, const Answers& answers,
+                      const std::vector<Suspect>& suspects);
 
   NodeId self_;
   Database& database_;
@@ -164,6 +167,7 @@ class Hub {
 
   // However many pages and scrapers want the busiest caps, the servers are asked once a second at most.
   Busiest busiest_;
+  Second busiest_asked_ = 0;  // The newest second at that time.
   std::vector<Done<Busiest>> awaiting_busiest_;
   RateCache rates_;
 };

@@ -22,7 +22,9 @@ constexpr Duration kMuteLeaderPatience = 3s;
 // A new leader also looks at the seconds before its election, though not at any whose conditions may have
 // ended already.
 constexpr Second kLookBack = telemetry::kEasesAfter - 2;
-constexpr Second kLongestLookBack = telemetry::kMostSecondsRevisited;
+
+// In each turn, so that a long look back takes a bounded part of the network.
+constexpr std::size_t kMostServersRevisited = 1000;
 
 // The servers that it hears would have leases if the other replicas had a majority that reached them.
 bool sees_outage(const FleetStatus& fleet) {
@@ -89,18 +91,21 @@ void Observer::watch(const Look& seen, telemetry::Hub& hub) {
   const bool is_on_duty = stands_in(seen, hub) || seen.leads;
   const bool saves = (seen.leads || is_in_step(seen)) && can_save(seen.fleet);
   if (saves) submit_held(seen, is_on_duty);
-  if (!is_on_duty && is_in_step(seen)) has_been_watched_ = true;
-  if (!is_on_duty && (seen.fleet.leader || (!term_ && !sees_outage(seen.fleet)))) return rest();
-  if (!term_) term_ = std::make_shared<Term>();
-  if (now > std::exchange(term_->called_at, now) + kSettlingTime / 2) term_->settled_at = now + kSettlingTime;
   if (!hub.clock().can_be_read()) return;
   // A second later than need be, for servers that are late.
   const Second horizon = hub.clock().second_at(now) - 1;
+  note_absence(horizon, hub);
+  // A leader that was away too may not stay one for long.
+  const bool is_made_up = is_on_duty ? term_ && term_->has_looked_back && !term_->watch.second_to_revisit()
+                                     : is_in_step(seen) && absence_ && horizon > absence_->until + kLookBack;
+  if (is_made_up) absence_.reset();
+  if (!is_on_duty && (seen.fleet.leader || (!term_ && !sees_outage(seen.fleet)))) return rest();
+  if (!term_) term_ = std::make_shared<Term>();
+  if (now > std::exchange(term_->called_at, now) + kSettlingTime / 2) term_->settled_at = now + kSettlingTime;
   if (is_on_duty && !std::exchange(term_->has_looked_back, true)) {
     // The last leader may have seen a condition for the last time, and left before it could end it.
     Second from = horizon - kLookBack - telemetry::kEasesAfter;
-    if (!std::exchange(has_been_watched_, true) && hub.booked_at_start() != 0)
-      from = std::clamp(hub.booked_at_start() - kLookBack, horizon - kLongestLookBack, from);
+    if (absence_) from -= std::clamp<Second>(horizon - absence_->from, 0, telemetry::kDetailRetention);
     term_->watch.note_unwatched({from, horizon - kLookBack}, *seen.events);
   }
   look_at_caps(now, horizon, seen.fleet, hub);
@@ -111,6 +116,14 @@ void Observer::watch(const Look& seen, telemetry::Hub& hub) {
     note_outage(seen);
   }
   if (saves) submit_held(seen, is_on_duty);
+}
+
+void Observer::note_absence(Second horizon, const telemetry::Hub& hub) {
+  const Second before = last_horizon_ != 0 ? last_horizon_ : hub.booked_at_start();
+  last_horizon_ = horizon;
+  if (before == 0 || horizon <= before + kLookBack) return;
+  absence_ = {absence_ ? absence_->from : before, horizon};
+  rest();
 }
 
 // A leader whose telemetry file is stuck, or cannot be opened, watches nothing. The first other replica does.
@@ -164,7 +177,8 @@ void Observer::submit_held(const Look& seen, bool is_on_duty) {
 
 void Observer::look_at_caps(Instant now, Second horizon, const FleetStatus& fleet, telemetry::Hub& hub) {
   if (now < term_->next_sweep) return;
-  if (term_->next_second >= horizon) return revisit_caps(now, hub);
+  if (term_->next_second >= horizon)
+    return revisit_caps(now, term_, hub, 1 + kMostServersRevisited / (fleet.servers.size() + 1));
   term_->next_sweep = kNever;
   hub.losing_caps(now, std::max(term_->next_second, horizon - kLookBack),
                   [term = term_, running = running_servers(fleet)](Instant at, const telemetry::Rates& rates,
@@ -176,13 +190,16 @@ void Observer::look_at_caps(Instant now, Second horizon, const FleetStatus& flee
                   });
 }
 
-void Observer::revisit_caps(Instant now, telemetry::Hub& hub) {
-  const std::optional<Second> second = term_->watch.second_to_revisit();
-  if (!second) return;
-  term_->next_sweep = kNever;
-  hub.losing_caps(now, *second, [term = term_](Instant at, const telemetry::Rates& rates, std::size_t lines) {
+void Observer::revisit_caps(Instant now, const std::shared_ptr<Term>& term, telemetry::Hub& hub,
+                            std::size_t most) {
+  const std::optional<Second> second = term->watch.second_to_revisit();
+  if (!second || most == 0) return;
+  const Instant rests_until = std::max(now, std::exchange(term->next_sweep, kNever));
+  hub.losing_caps(now, *second, [=, &hub](Instant at, const telemetry::Rates& rates, std::size_t lines) {
     term->watch.revisit(rates);
-    term->next_sweep = at + telemetry::rest_after(lines);
+    term->next_sweep = std::max(at, rests_until) + telemetry::rest_after(lines);
+    const bool is_present_due = hub.clock().second_at(term->next_sweep) - 1 > term->next_second;
+    if (!is_present_due) revisit_caps(at, term, hub, most - 1);
   });
 }
 

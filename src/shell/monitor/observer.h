@@ -35,7 +35,9 @@ class Observer {
 
   [[nodiscard]] bool stands_in(const Look& seen, const telemetry::Hub& hub);
   void look_at_caps(Instant now, telemetry::Second horizon, const FleetStatus& fleet, telemetry::Hub& hub);
-  void revisit_caps(Instant now, telemetry::Hub& hub);
+  void note_absence(telemetry::Second horizon, const telemetry::Hub& hub);
+  static void revisit_caps(Instant now, const std::shared_ptr<Term>& term, telemetry::Hub& hub,
+                           std::size_t most);
   void hold_news(const Look& seen, telemetry::Hub& hub);
   void note_outage(const Look& seen);
   void submit_held(const Look& seen, bool is_on_duty);
@@ -43,7 +45,8 @@ class Observer {
   std::shared_ptr<Instant> next_report_ = std::make_shared<Instant>(kLongAgo);  // kNever during one.
   std::optional<Held> held_;
   Instant leader_mute_since_ = kNever;
-  bool has_been_watched_ = false;  // Some replica has been on duty since this process began.
+  telemetry::Second last_horizon_ = 0;
+  std::optional<telemetry::Span> absence_;  // This replica was down or paused, and perhaps the others too.
   Submit submit_;
   std::shared_ptr<Term> term_;
 };

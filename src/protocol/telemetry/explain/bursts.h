@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "telemetry/lines.h"
 
@@ -25,10 +26,21 @@ struct Pooled {
   }
 };
 
-// With the second to be judged in the middle.
-using Surroundings = std::array<Pooled, 2 * kSecondsAround + 1>;
+// What all servers recorded of one cap in one second.
+struct CapSecond : Pooled {
+  std::uint64_t socket_bytes = 0;
+  std::map<Serial, Pooled> ceilings;
+  bool has_all_ceilings = true;
+};
 
-// Whether no sliding second that overlaps the middle one seems to have reached the cap.
-[[nodiscard]] bool stayed_under_cap(const Surroundings& seconds);
+template <typename Each>
+using Around = std::array<Each, 2 * kSecondsAround + 1>;  // With the second to be judged in the middle.
+
+// Relabels in `sum`, which is of that second, what servers blamed on a cap or ceiling that no sliding second
+// seems to have reached. Returns each ceiling's part.
+std::map<Serial, std::uint64_t> excuse_burst(const Around<const CapSecond*>& seconds, Line& sum);
+
+// Whether other seconds could make that relabel anything.
+[[nodiscard]] bool may_be_burst(const CapSecond& second);
 
 }  // namespace tidegate::telemetry

@@ -5,7 +5,6 @@
 
 #include "telemetry/explain/backlog.h"
 #include "telemetry/explain/thinning.h"
-#include "telemetry/rates/rates.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -14,8 +13,6 @@ namespace {
 constexpr std::ptrdiff_t kBusiestOffered = 48;
 
 constexpr std::size_t kMostSuspects = 128;
-
-using Sums = std::map<Key, CapSum>;  // Key 0 is the sum of all.
 
 // Takes out the line of the packets between two groups, and counts those once.
 Line take_total(std::vector<Line>& lines) {
@@ -73,19 +70,7 @@ void describe_socket(Second second, const std::vector<wire::Spell>& spells, wire
   answer.set_socket_loss(loss.value_or(0));
 }
 
-Sums sums_of(const Answers& answers) {
-  Sums sums;
-  for (const auto& [server, heard] : answers) {
-    for (const Line& line : unpack(heard.answer.busiest().lines()).value_or(std::vector<Line>{})) {
-      sums[line.key].add(line, heard.answer.busiest().socket_loss());
-    }
-    for (const Line& line : unpack(heard.answer.busiest().ceilings()).value_or(std::vector<Line>{}))
-      sums[line.key].ceilings.push_back(line);
-  }
-  return sums;
-}
-
-std::vector<Key> most_offered(const Sums& sums, std::size_t limit) {
+std::vector<Key> most_offered(const CapSums& sums, std::size_t limit) {
   std::vector<Key> keys;
   for (const auto& [key, sum] : sums) {
     if (key != 0) keys.push_back(key);
@@ -97,22 +82,27 @@ std::vector<Key> most_offered(const Sums& sums, std::size_t limit) {
   return keys;
 }
 
-// The part of the suspects' drops that their caps had room for.
-double part_below_cap(const Sums& sums, const std::vector<Suspect>& suspects) {
+double bytes_below_cap(const CapSum& sum) {
+  Line line = sum.with_ceilings_judged().enforced();
+  if (sum.line.shadow) line.cap = kUnlimited;  // A cap that is not enforced has room for everything.
+  return static_cast<double>(attribute(line, sum.socket_bytes, false).dropped_below_cap());
+}
+
+// The suspects stand for all caps like them. Any other cap's bursts count for itself alone.
+double estimate_below_cap(CapSums labelled, const CapSums& excused, const std::vector<Suspect>& suspects) {
+  const auto suspected = [&](Key key) {
+    return suspect_bytes(labelled[key].line.enforced(), labelled[key].socket_bytes);
+  };
   double examined = 0;
   double below = 0;
-  for (const Suspect& suspect : suspects) {
-    const auto sum = sums.find(suspect.key);
-    if (sum == sums.end()) continue;
-    const std::uint64_t labelled = suspect_bytes(sum->second.line.enforced(), sum->second.socket_bytes);
-    if (labelled == 0) continue;
-    Line line = sum->second.with_ceilings_judged().enforced();
-    if (sum->second.line.shadow)
-      line.cap = kUnlimited;  // A cap that is not enforced has room for everything.
-    examined += suspect.bytes;
-    below += suspect.bytes * attribute(line, sum->second.socket_bytes, false).dropped_below_cap() / labelled;
+  for (const auto& [key, bytes] : suspects) {
+    if (suspected(key) == 0) continue;
+    examined += bytes;
+    below += bytes * bytes_below_cap(excused.at(key)) / suspected(key);
   }
-  return examined > 0 ? below / examined : 1;
+  double total = (examined > 0 ? below / examined : 1) * suspected(0);
+  for (const auto& [key, sum] : excused) total += key != 0 && suspected(key) == 0 ? bytes_below_cap(sum) : 0;
+  return total;
 }
 
 }  // namespace
@@ -143,6 +133,18 @@ wire::Answer answer_busiest(const wire::Question::Busiest& question, std::vector
   return answer;
 }
 
+CapSums sums_of(const Answers& answers) {
+  CapSums sums;
+  for (const auto& [server, heard] : answers) {
+    for (const Line& line : unpack(heard.answer.busiest().lines()).value_or(std::vector<Line>{})) {
+      sums[line.key].add(line, heard.answer.busiest().socket_loss());
+    }
+    for (const Line& line : unpack(heard.answer.busiest().ceilings()).value_or(std::vector<Line>{}))
+      sums[line.key].ceilings.push_back(line);
+  }
+  return sums;
+}
+
 std::vector<Suspect> choose_suspects(const Answers& first_round, double phase) {
   std::map<Key, double> bytes;
   for (const auto& [server, heard] : first_round) {
@@ -164,11 +166,11 @@ std::vector<Key> likeliest_keys(const Answers& first_round, const std::vector<Su
   return keys;
 }
 
-Busiest rank_busiest(Second second, const Answers& second_round, const std::vector<Suspect>& suspects) {
-  Sums sums = sums_of(second_round);
+Busiest rank_busiest(Second second, const Answers& second_round, const CapSums& excused,
+                     const std::vector<Suspect>& suspects) {
+  CapSums sums = sums_of(second_round);
   Busiest busiest{.second = second, .total = sums[0].line, .socket_bytes = sums[0].socket_bytes};
-  busiest.dropped_below_cap =
-      std::llround(part_below_cap(sums, suspects) * suspect_bytes(busiest.total, busiest.socket_bytes));
+  busiest.dropped_below_cap = std::llround(estimate_below_cap(sums, excused, suspects));
   for (const auto& [server, heard] : second_round) {
     const wire::Answer::Busiest& answer = heard.answer.busiest();
     const std::vector<Line> lines = unpack(answer.lines()).value_or(std::vector<Line>{});
@@ -181,7 +183,7 @@ Busiest rank_busiest(Second second, const Answers& second_round, const std::vect
                                      .dropped = total.all_dropped() + socket_bytes};
   }
   for (const Key key : most_offered(sums, kBusiestShown)) {
-    const CapSum& sum = sums[key];
+    const CapSum& sum = excused.at(key);
     busiest.caps.push_back({.key = key,
                             .cap = sum.line.cap,
                             .shadow = sum.line.shadow,

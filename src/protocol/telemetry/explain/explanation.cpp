@@ -18,13 +18,10 @@ constexpr double kSamplingError = 0.03;
 constexpr std::size_t kOtherGroupsShown = 10;
 
 // What the servers and the owner said of one cap in one second.
-struct Evidence : Pooled {
-  std::uint64_t socket_bytes = 0;
+struct Evidence : CapSecond {
   std::vector<std::uint16_t> stranded_on;
-  std::map<Serial, Pooled> ceilings;
   std::map<Serial, std::uint64_t> stalled_at_ceilings;  // Drops of a backlog that were blamed on each.
   bool has_all_servers = true;
-  bool has_all_ceilings = true;
   std::map<Serial, std::uint64_t> refusals;  // By the other group.
 };
 using Timeline = std::vector<Evidence>;
@@ -196,33 +193,13 @@ std::uint64_t unused_under_overload(const Timeline& timeline, std::size_t index,
 // `around` reaches kSecondsAround further than `timeline` on either side.
 std::map<Serial, std::uint64_t> excuse_bursts(const Timeline& around, Timeline& timeline) {
   std::map<Serial, std::uint64_t> excused;
-  constexpr auto kOverCap = static_cast<std::size_t>(DropCause::kOverCap);
-  constexpr auto kBurst = static_cast<std::size_t>(DropCause::kBurst);
   for (std::size_t index = 0; index < timeline.size(); ++index) {
     Evidence& evidence = timeline[index];
-    const auto seconds = std::span(around).subspan(index, Surroundings{}.size());
+    Around<const CapSecond*> records{};
+    const auto seconds = std::span(around).subspan(index, records.size());
     if (!evidence.stranded_on.empty() || !std::ranges::all_of(seconds, &Evidence::has_all_servers)) continue;
-    Surroundings lines;
-    std::ranges::transform(seconds, lines.begin(), [](const Evidence& each) {
-      Pooled second{each.sum, each.profile};
-      second.sum.offered += each.socket_bytes;
-      second.profile.spread(each.socket_bytes, 0);
-      return second;
-    });
-    if (evidence.sum.blocked == 0 && stayed_under_cap(lines))
-      evidence.sum.dropped[kBurst] += std::exchange(evidence.sum.dropped[kOverCap], 0);
-
-    if (!std::ranges::all_of(seconds, &Evidence::has_all_ceilings)) continue;
-    for (const auto& [ceiling, pooled] : evidence.ceilings) {
-      std::ranges::transform(seconds, lines.begin(), [ceiling](const Evidence& each) {
-        return each.ceilings.contains(ceiling) ? each.ceilings.at(ceiling) : Pooled{};
-      });
-      if (!stayed_under_cap(lines)) continue;
-      const std::uint64_t bytes = std::min(pooled.sum.dropped[kOverCap], evidence.sum.over_ceiling);
-      evidence.sum.over_ceiling -= bytes;
-      evidence.sum.dropped[kBurst] += bytes;
-      excused[ceiling] += bytes;
-    }
+    std::ranges::transform(seconds, records.begin(), [](const Evidence& each) { return &each; });
+    for (const auto& [ceiling, bytes] : excuse_burst(records, evidence.sum)) excused[ceiling] += bytes;
   }
   return excused;
 }

@@ -38,7 +38,9 @@ void for_each_condition(const Rates& rates, const auto& visit) {
 }  // namespace
 
 void ConditionWatch::see_caps(const Rates& rates, const std::set<NodeId>& running) {
-  seen_ = rates.second;
+  seen_before_ = std::exchange(seen_, rates.second);
+  if (rates.is_early) early_.insert(seen_);
+  if (early_.size() > kMostSecondsRevisited) early_.erase(early_.begin());
   std::vector<NodeId> unheard;
   std::ranges::set_intersection(rates.missing, running, std::back_inserter(unheard));
   if (!unheard.empty()) last_incomplete_ = seen_;
@@ -50,6 +52,11 @@ void ConditionWatch::see_caps(const Rates& rates, const std::set<NodeId>& runnin
 }
 
 std::optional<Second> ConditionWatch::second_to_revisit() const {
+  const bool is_ripe = !early_.empty() && *early_.begin() + kSecondsAround <= seen_;
+  return is_ripe ? *early_.begin() : unseen_second();
+}
+
+std::optional<Second> ConditionWatch::unseen_second() const {
   if (unwatched_.from < unwatched_.until) return unwatched_.from;
   const auto newest = missing_.find(seen_);
   for (const auto& [second, servers] : missing_) {
@@ -64,6 +71,7 @@ void ConditionWatch::revisit(const Rates& rates) {
   if (const auto newest = missing_.find(seen_); newest != missing_.end())
     std::ranges::set_intersection(rates.missing, newest->second, std::back_inserter(awaited));
   missing_.erase(rates.second);
+  early_.erase(rates.second);
   if (!awaited.empty()) missing_[rates.second] = std::move(awaited);
   for_each_condition(rates, std::bind_front(&ConditionWatch::see_late, this));
   if (rates.second != unwatched_.from) return;
@@ -97,6 +105,10 @@ void ConditionWatch::settle_inherited() {
 
 void ConditionWatch::see(ConditionId id, Second second, const CapRate& cap) {
   Sighting& sighting = sightings_.try_emplace(id, Sighting{.first = second}).first->second;
+  // It was open only because it might go on unheard, and nothing has shown that it did.
+  const Second eased = std::max(sighting.last, sighting.found) + kEasesAfter;
+  if (sighting.logged && eased <= seen_before_ && sighting.last < last_incomplete_ && !unseen_second())
+    sighting.is_over = true;
   if (sighting.is_over || awaits_revisits(sighting)) return see_late(id, second, cap);
   // The end of a logged condition may already be on its way to the log, so keep this second as a new
   // beginning.
@@ -121,7 +133,7 @@ void ConditionWatch::see_late(ConditionId id, Second second, const CapRate& cap)
 
 // One episode of each condition becomes a sighting, unless the log has it from the other servers.
 void ConditionWatch::admit_late(const EventLog& log) {
-  if (second_to_revisit()) return;
+  if (unseen_second()) return;
   std::optional<std::map<ConditionId, std::vector<Episode>>> logged;
   for (auto& [id, queue] : late_) {
     if (queue.empty() || sightings_.contains(id)) continue;
@@ -178,8 +190,8 @@ std::optional<wire::Observations> ConditionWatch::report(Instant now, const Even
   std::ranges::partial_sort(due, taken);
   for (const auto& [due_at, id] : std::span(due.begin(), taken)) {
     const Sighting& sighting = sightings_.at(id);
-    wire::Event& event = add_event(report, id, sighting.logged ? sighting.last + 1 : sighting.since,
-                                   sighting.logged);
+    wire::Event& event =
+        add_event(report, id, sighting.logged ? sighting.last + 1 : sighting.since, sighting.logged);
     event.set_serial(serial_of(subject_of(id)));
     event.set_group(name_of(event.serial()));
     if (!sighting.logged) add_figures(sighting.rate, *event.mutable_condition());

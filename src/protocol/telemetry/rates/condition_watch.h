@@ -39,8 +39,8 @@ class ConditionWatch {
   // that `log` holds open have lasted.
   void note_unwatched(Span seconds, const EventLog& log);
 
-  // The oldest second that was not watched, or lacked a server which has answered since. Sweep it again, and
-  // pass that on.
+  // A second that was not watched, or lacked a server which has answered since, or was early. Sweep it again,
+  // and pass that on.
   [[nodiscard]] std::optional<Second> second_to_revisit() const;
   void revisit(const Rates& rates);
 
@@ -61,9 +61,10 @@ class ConditionWatch {
     CapRate rate;          // The cap's figures in the second `since`.
     bool logged = false;   // The log holds it open.
     Second first = 0;      // The first value of `since`.
-    bool is_over = false;  // A revisit has found all of it.
+    bool is_over = false;  // All of it has been found.
   };
 
+  [[nodiscard]] std::optional<Second> unseen_second() const;
   void see(ConditionId id, Second second, const CapRate& cap);
   void see_late(ConditionId id, Second second, const CapRate& cap);
   void settle_inherited();
@@ -82,11 +83,13 @@ class ConditionWatch {
 
   absl::flat_hash_map<ConditionId, Sighting> sightings_;
   Second seen_ = 0;
+  Second seen_before_ = 0;
   Second last_incomplete_ = 0;
   std::vector<NodeId> unheard_;                    // Running servers that the newest second lacks,
   Second unheard_since_ = 0;                       // and when the last of them went.
   std::map<Second, std::vector<NodeId>> missing_;  // By second, for those that may yet be revisited.
   Span unwatched_;
+  std::set<Second> early_;
   std::map<ConditionId, std::deque<Sighting>> late_;  // Found by revisits. Each waits until no other is open.
   EventPosition before_late_;                         // No episode that had ended by then is among those.
   std::map<NodeId, bool> down_;

@@ -15,16 +15,21 @@ constexpr std::size_t kMostCapsKept = 2'500'000;
 Duration rest_after(std::size_t lines) { return kRestPerLine * static_cast<std::int64_t>(lines); }
 
 void RateCache::latest(Instant now, Second second, Done done) {
-  if (now >= latest_lasts_until_ && std::ranges::count(waiting_, latest_, &Waiting::second) == 0)
-    latest_ = second;
-  exactly(now, latest_, std::move(done));
+  const auto is_for_it = [this](const Waiting& one) {
+    return one.second == latest_ || one.second == judged_;
+  };
+  if (now >= latest_lasts_until_ && std::ranges::none_of(waiting_, is_for_it)) latest_ = second;
+  exactly(now, latest_, [this, done = std::move(done)](Instant at, const Rates& rates) {
+    judged_ = std::clamp(judged_, rates.second - (rates.is_early ? kSecondsAround : 0), rates.second);
+    judged_ == rates.second ? done(at, rates) : exactly(at, judged_, done);
+  });
 }
 
 void RateCache::exactly(Instant now, Second second, Done done) {
   for (Kept& kept : kept_) {
-    if (kept.rates.second != second) continue;
+    if (kept.rates.second != second || (kept.rates.is_early && second != latest_)) continue;
     kept.used = now;
-    return done(kept.rates);
+    return done(now, kept.rates);
   }
   if (const auto same = std::ranges::find(waiting_, second, &Waiting::second); same != waiting_.end())
     return same->readers.push_back(std::move(done));
@@ -34,8 +39,9 @@ void RateCache::exactly(Instant now, Second second, Done done) {
 
 void RateCache::start_next(Instant now) {
   start_(now, waiting_.front().second, [this](Instant at, Rates rates, std::size_t lines) {
-    if (rates.second == latest_) latest_lasts_until_ = at + std::min(rest_after(lines), kKeptFor);
-    for (const Done& done : waiting_.front().readers) done(rates);
+    if (rates.second == latest_ || rates.second == judged_)
+      latest_lasts_until_ = std::min(std::max(latest_lasts_until_, at) + rest_after(lines), at + kKeptFor);
+    for (const Done& done : waiting_.front().readers) done(at, rates);
     waiting_.pop_front();
     std::ranges::sort(kept_, std::greater{}, &Kept::used);
     std::size_t caps = 0;

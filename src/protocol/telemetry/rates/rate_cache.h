@@ -14,11 +14,12 @@ namespace tidegate::telemetry {
 class RateCache {
  public:
   using Start = std::function<void(Instant now, Second second, Swept done)>;
-  using Done = std::function<void(const Rates&)>;
+  using Done = std::function<void(Instant now, const Rates& rates)>;
 
   explicit RateCache(Start start) : start_(std::move(start)) {}
 
-  // Gives the rates of `second`, or those of the last sweep if its rest_after() has not yet passed.
+  // Gives the rates of `second`, or those of the last sweep if its rest_after() has not yet passed. If
+  // they are early, it gives the newest that are not.
   void latest(Instant now, Second second, Done done);
   // Gives the rates of just that second, as the later pages of a listing need.
   void exactly(Instant now, Second second, Done done);
@@ -42,6 +43,7 @@ class RateCache {
   std::vector<Kept> kept_;
   std::deque<Waiting> waiting_;  // The first is under way.
   Second latest_ = 0;
+  Second judged_ = 0;  // The last second that latest() has given.
   Instant latest_lasts_until_ = kLongAgo;
 };
 

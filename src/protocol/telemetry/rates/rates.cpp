@@ -36,6 +36,7 @@ std::uint64_t socket_bytes_of(const Line& line, double socket_loss) {
 
 void CapSum::add(const Line& more, double socket_loss) {
   line.merge(more);
+  profile.spread(more.offered, more.profile);
   socket_bytes += socket_bytes_of(more, socket_loss);
   ++servers;
 }
@@ -44,6 +45,13 @@ Line CapSum::with_ceilings_judged() const {
   Line judged = line;
   for (const Line& ceiling : sorted_and_merged(ceilings)) blame_ceiling(ceiling, judged);
   return judged;
+}
+
+CapSecond CapSum::pooled() const {
+  CapSecond second{{line, profile}, socket_bytes};
+  for (const Line& ceiling : ceilings) second.ceilings[ceiling.ceiling].merge(ceiling);
+  second.has_all_ceilings = second.ceilings.size() < kMostCeilingLines;
+  return second;
 }
 
 CapRate rate_of(Key key, const CapSum& sum, const Traffic& traffic) {

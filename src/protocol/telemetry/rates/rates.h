@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
 #include "base/node_id.h"
+#include "telemetry/explain/bursts.h"
 #include "telemetry/explain/traffic.h"
 
 namespace tidegate::telemetry {
@@ -17,13 +19,17 @@ struct CapSum {
   std::uint64_t socket_bytes = 0;
   std::size_t servers = 0;
   std::vector<Line> ceilings;
+  Profile profile;
 
   // Adds one server's record. That server's socket lost `socket_loss` packets for each that was read.
   void add(const Line& more, double socket_loss);
   // The sum, with each ceiling's drops blamed on that ceiling as far as it was full over all servers.
   [[nodiscard]] Line with_ceilings_judged() const;
   [[nodiscard]] Traffic traffic() const { return attribute(with_ceilings_judged(), socket_bytes, false); }
+  [[nodiscard]] CapSecond pooled() const;
 };
+
+using CapSums = std::map<Key, CapSum>;
 
 // Whether packets waited, and the cap would be full if that many servers each forwarded as much.
 [[nodiscard]] bool may_be_held_at_cap(const Line& line, std::size_t servers);
@@ -56,6 +62,7 @@ struct Rates {
   std::vector<NodeId> missing;  // Servers whose traffic is left out, in whole or in part.
   std::vector<CapRate> caps;    // Sorted by key.
   std::uint64_t digest = 0;     // Of the caps. Two replicas that heard the same servers agree on it.
+  bool is_early = false;        // Some drops may be those of a burst, which only later seconds will show.
 };
 
 }  // namespace tidegate::telemetry

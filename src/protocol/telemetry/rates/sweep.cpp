@@ -24,6 +24,8 @@ std::vector<Line> lines_in(const std::string& packed) {
   return packed.empty() ? std::vector<Line>{} : unpack(packed).value_or(std::vector<Line>{});
 }
 
+bool is_doubtful(const CapSum& sum) { return sum.line.all_dropped() > 0 && may_be_burst(sum.pooled()); }
+
 class Sweep : public std::enable_shared_from_this<Sweep> {
  public:
   Sweep(Gatherer& gatherer, SweepOrder order, Swept done)
@@ -36,15 +38,19 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
     for (const NodeId server : order_.servers) next_keys_[server] = key_of(1, Direction::kIngress);
   }
 
+  // One that only adds up the caps with these sorted `keys`. It gives no sums if a server is missing.
+  using Summed = std::function<void(Instant now, std::optional<CapSums> sums, std::size_t lines)>;
+  Sweep(Gatherer& gatherer, SweepOrder order, std::vector<Key> keys, Summed done)
+      : Sweep(gatherer, std::move(order), Swept{}) {
+    summed_ = std::move(done);
+    wanted_ = std::move(keys);
+    turn_to_wanted();
+  }
+
   void go_on(Instant now) {
     if (seeks_keys_ && frontier() == kEnd) turn_to_wanted();
     close_sums_below(frontier());
-    if (frontier() == kEnd) {
-      std::ranges::sort(rates_.missing);
-      blame_other_ends();
-      take_digest();
-      return done_(now, std::move(rates_), lines_);
-    }
+    if (frontier() == kEnd) return finish(now);
     Inquiry inquiry{.optional = std::exchange(order_.silent, {})};
     for (const auto& [server, key] : next_keys_) {
       if (key != kEnd) *inquiry.questions[server].mutable_rates() = question_from(key);
@@ -56,6 +62,36 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
   }
 
  private:
+  void finish(Instant now) {
+    const bool is_whole = rates_.missing.empty();
+    if (summed_) return summed_(now, is_whole ? std::optional(std::move(kept_)) : std::nullopt, lines_);
+    std::ranges::sort(rates_.missing);
+    if (!is_whole) kept_.clear();
+    excuse_bursts(now, gatherer_, order_, std::move(kept_),
+                  std::bind_front(&Sweep::conclude, shared_from_this()));
+  }
+
+  // Whether a cap is full goes by its own second alone.
+  void conclude(Instant now, const CapSums& excused, bool is_early, std::size_t lines) {
+    for (const auto& [key, sum] : excused) {
+      CapRate& rate = *std::ranges::lower_bound(rates_.caps, key, {}, &CapRate::key);
+      const bool was_full = rate.full;
+      rate = close(key, sum);
+      rate.full = was_full;
+    }
+    rates_.is_early = is_early;
+    blame_other_ends();
+    take_digest();
+    done_(now, std::move(rates_), lines_ + lines);
+  }
+
+  CapRate close(Key key, const CapSum& sum) {
+    const Traffic traffic = sum.traffic();
+    if (traffic.dropped_below_cap() > 0) faulty_[key] = traffic;
+    if (sum.line.refused_elsewhere > 0 && !sum.line.shadow) refused_[key] = sum;
+    return rate_of(key, sum, traffic);
+  }
+
   // Every server has sent its lines below this key.
   [[nodiscard]] Key frontier() const {
     Key lowest = kEnd;
@@ -131,10 +167,8 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
     absl::erase_if(sums_, [&](const auto& entry) {
       const auto& [key, sum] = entry;
       if (key >= end) return false;
-      const Traffic traffic = sum.traffic();
-      rates_.caps.push_back(rate_of(key, sum, traffic));
-      if (traffic.dropped_below_cap() > 0) faulty_[key] = traffic;
-      if (sum.line.refused_elsewhere > 0 && !sum.line.shadow) refused_.emplace_back(key, sum);
+      rates_.caps.push_back(close(key, sum));
+      if (summed_ || is_doubtful(sum)) kept_[key] = sum;
       return true;
     });
     std::ranges::sort(std::span(rates_.caps).subspan(closed), {}, &CapRate::key);
@@ -162,18 +196,77 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
   Gatherer& gatherer_;
   SweepOrder order_;
   Swept done_;
+  Summed summed_;
   std::size_t limit_;
   bool seeks_keys_;                  // The first pass of `only_losing` is under way.
   std::vector<Key> wanted_;          // The caps that it has found.
   std::map<NodeId, Key> next_keys_;  // Of the servers that have answered every round.
   absl::flat_hash_map<Key, CapSum> sums_;
-  absl::flat_hash_map<Key, Traffic> faulty_;     // Closed sums with drops that are the provider's fault,
-  std::vector<std::pair<Key, CapSum>> refused_;  // and those with drops at the packets' other end.
+  absl::flat_hash_map<Key, Traffic> faulty_;  // Closed sums with drops that are the provider's fault,
+  CapSums refused_;                           // and those with drops at the packets' other end.
+  CapSums kept_;                              // For `summed_`, or else those that may be of a burst.
   Rates rates_;
   std::size_t lines_ = 0;
 };
 
+// Sweeps the seconds around one in turn, as each takes up to a whole round's records.
+struct BurstCheck : std::enable_shared_from_this<BurstCheck> {
+  BurstCheck(Gatherer& asker, SweepOrder middle, CapSums judged, std::vector<Key> doubtful, Excused then)
+      : gatherer(asker),
+        order(std::move(middle)),
+        sums(std::move(judged)),
+        keys(std::move(doubtful)),
+        done(std::move(then)) {}
+
+  void go_on(Instant now) {
+    if (around.size() == kSecondsAround) around.push_back(sums);
+    if (around.size() > 2 * kSecondsAround) return finish(now);
+    const SweepOrder next{order.second - kSecondsAround + std::ssize(around), order.servers};
+    std::make_shared<Sweep>(gatherer, next, keys, std::bind_front(&BurstCheck::take, shared_from_this()))
+        ->go_on(now);
+  }
+
+  void take(Instant now, std::optional<CapSums> second, std::size_t cost) {
+    lines += cost;
+    if (!second) return done(now, std::move(sums), /*is_early=*/false, lines);
+    around.push_back(*std::move(second));
+    go_on(now);
+  }
+
+  void finish(Instant now) {
+    for (const Key key : keys) {
+      Around<CapSecond> seconds;
+      Around<const CapSecond*> records{};
+      for (std::size_t index = 0; index < seconds.size(); ++index) {
+        seconds[index] = around[index][key].pooled();
+        records[index] = &seconds[index];
+      }
+      excuse_burst(records, sums.at(key).line);
+    }
+    done(now, std::move(sums), /*is_early=*/false, lines);
+  }
+
+  Gatherer& gatherer;
+  SweepOrder order;
+  CapSums sums;
+  std::vector<Key> keys;
+  Excused done;
+  std::vector<CapSums> around;
+  std::size_t lines = 0;
+};
+
 }  // namespace
+
+void excuse_bursts(Instant now, Gatherer& gatherer, const SweepOrder& order, CapSums sums, Excused done) {
+  std::vector<Key> keys;
+  for (const auto& [key, sum] : sums) {
+    if (serial_of(key) != 0 && is_doubtful(sum)) keys.push_back(key);
+  }
+  if (keys.empty() || order.second + kSecondsAround >= order.horizon)
+    return done(now, std::move(sums), /*is_early=*/!keys.empty(), 0);
+  std::make_shared<BurstCheck>(gatherer, order, std::move(sums), std::move(keys), std::move(done))
+      ->go_on(now);
+}
 
 void sweep(Instant now, Gatherer& gatherer, SweepOrder order, Swept done) {
   std::make_shared<Sweep>(gatherer, std::move(order), std::move(done))->go_on(now);

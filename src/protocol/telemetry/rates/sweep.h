@@ -18,6 +18,7 @@ struct SweepOrder {
   std::vector<NodeId> servers;
   std::set<NodeId> silent;   // Asked, but not waited for.
   bool only_losing = false;  // Only the caps that dropped or marked packets somewhere, or may be full.
+  Second horizon = 0;        // The servers have recorded the seconds before this one.
 };
 
 // Called when a sweep is done. `lines` counts the records that it asked for and received, as a measure of its
@@ -25,6 +26,11 @@ struct SweepOrder {
 using Swept = std::function<void(Instant now, Rates rates, std::size_t lines)>;
 
 void sweep(Instant now, Gatherer& gatherer, SweepOrder order, Swept done);
+
+// Relabels the bursts among sums of `order.second` that lack no server, by sweeps of the seconds around it.
+// It `is_early` if some of those are needed and yet to come.
+using Excused = std::function<void(Instant now, CapSums sums, bool is_early, std::size_t lines)>;
+void excuse_bursts(Instant now, Gatherer& gatherer, const SweepOrder& order, CapSums sums, Excused done);
 
 // A server's answer to one question of a sweep, in a roster of so many `servers`. Throws StorageError.
 [[nodiscard]] wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log,
