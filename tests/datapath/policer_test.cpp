@@ -222,6 +222,17 @@ TEST_F(PolicerStory, AShadowPeerLoosensNoCap) {
   EXPECT_NEAR(offer_evenly({1, 2, 1000}, 25e6, 3s), 9.95e6, 0.05e6);
 }
 
+TEST_F(PolicerStory, AShadowCapJudgesOnlyWhatItsPeerLetsOut) {
+  add_group(1, kBlocked, {.shadow = true});
+  add_group(2);
+  grant(in(2), 1);
+  offer_evenly({1, 2, 1000}, 25e6, 1s);
+  ASSERT_FALSE(held.empty());
+  for (const auto& [ticket, packet] : held) policer.evict(now, ticket);
+  pass(1s);
+  EXPECT_EQ(dropped_by(out(1)), bytes);
+}
+
 TEST_F(PolicerStory, AShadowGroupSetsNoDeadline) {
   add_group(1, kTenMegabits, {.shadow = true});
   grant(in(1), 1);

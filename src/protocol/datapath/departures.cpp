@@ -69,8 +69,14 @@ void Policer::release(Instant now, std::vector<Decision>& decisions) {
   timers_.run(
       now, [&](QueueKey key) { return queues_.find(key); },
       [&](QueueKey, Queue& queue) { serve(now, queue); });
-  decisions.insert(decisions.end(), released_.begin(), released_.end());
-  released_.clear();
+  while (!released_.empty()) {  // A shadow packet may crowd others out.
+    const auto first = decisions.insert(decisions.end(), released_.begin(), released_.end());
+    released_.clear();
+    for (auto next = first; next != decisions.end() && !unmeasured_.empty(); ++next) {
+      if (const auto held = unmeasured_.extract(next->ticket); held && passes(next->verdict))
+        measure(now, held.mapped().first, held.mapped().second);
+    }
+  }
   queues_.recycle();
 }
 

@@ -24,6 +24,8 @@ class KernelPath : public KernelCredit {
     std::uint64_t dropped = 0;
     std::uint64_t marked = 0;
     std::uint64_t unsent = 0;  // Like forwarded(), this is by the slot of each address, as in PacketOutcomes.
+    std::uint64_t refused_elsewhere = 0;  // These two are as in OtherEndDrops.
+    GroupId refuser = kNoGroup;
   };
 
   // As a worker's counters.

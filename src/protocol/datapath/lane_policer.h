@@ -63,6 +63,7 @@ class LanePolicer {
   [[nodiscard]] const LaneCounts& counts(CapId cap) const { return notes_[cap].counts; }
   [[nodiscard]] boost::lockfree::spsc_queue<Arrival>& arrivals() { return arrivals_; }
   [[nodiscard]] const OtherEndDrops& other_end_drops() const { return other_end_drops_; }
+  [[nodiscard]] OtherEndDrops& other_end_drops() { return other_end_drops_; }
   [[nodiscard]] const CapMarks& drop_marks() const { return drop_marks_; }  // Of enforced caps.
   void populate(CapId cap);
 

@@ -94,7 +94,10 @@ Decision Policer::admit(Instant now, const PacketHeader& header, const Charge& c
   const QueueKey key{
       .source = charge.source, .destination = charge.destination, .goes_first = header.goes_first};
   const Decision decision = offer(now, key, path_of(now, key), header);
-  if (decision.verdict != Verdict::kDrop) offer_to_shadow_caps(now, header, charge);
+  if (passes(decision.verdict)) offer_to_shadow_caps(now, header, charge);
+  if (decision.verdict == Verdict::kHold &&
+      (gates_.limits(charge.source).shadow || gates_.limits(charge.destination).shadow))
+    unmeasured_[decision.ticket] = {header, charge};
   return decision;
 }
 

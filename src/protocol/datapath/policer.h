@@ -133,6 +133,8 @@ class Policer {
   Flight shadow_flight_;  // Lands at once.
   Timers<QueueKey> timers_;
   std::vector<Decision> released_;
+  // Held packets that shadow caps are to judge, unless they are dropped first.
+  absl::flat_hash_map<Ticket, std::pair<PacketHeader, Charge>> unmeasured_;
   std::vector<Duration> answer_times_;  // By shard.
   Duration send_time_{};
   Duration waited_{};   // By the packets that are being admitted.

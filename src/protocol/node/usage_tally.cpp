@@ -103,10 +103,15 @@ UsageTally::Bytes& UsageTally::pending(CapId cap) {
 
 UsageTally::Losses UsageTally::total_losses(CapId cap) const {
   Losses total{};
-  if (kernel_ != nullptr) total.unsent = kernel_->totals(cap).unsent;
+  if (kernel_ != nullptr) {
+    const KernelPath::CapTotals kernel = kernel_->totals(cap);
+    total.unsent = kernel.unsent;
+    total.refused_elsewhere = kernel.refused_elsewhere;
+  }
   for (const PacketOutcomes* const worker : workers_) {
     const PacketOutcomes::Losses<std::uint64_t> lost = worker->losses(cap);
-    total = {total.too_big + lost.too_big, total.unsent + lost.unsent, total.unknown + lost.unknown};
+    total = {total.too_big + lost.too_big, total.unsent + lost.unsent, total.unknown + lost.unknown,
+             total.refused_elsewhere};
   }
   for (const OtherEndDrops* const counts : other_end_drops_) total.refused_elsewhere += counts->bytes(cap);
   return total;
@@ -176,7 +181,7 @@ void UsageTally::gather_losses(CapId cap) {
 
 // A group, as its ceilings have no names. Asks only the threads that have counted more since the last call.
 GroupId UsageTally::last_refuser(CapId cap) {
-  GroupId slot = kNoGroup;
+  GroupId slot = kernel_ != nullptr ? kernel_->totals(cap).refuser : kNoGroup;
   for (const OtherEndDrops* const counts : other_end_drops_) {
     const std::uint64_t bytes = counts->bytes(cap);
     if (bytes > 0 && std::exchange(refusals_[{counts, cap}], bytes) != bytes) slot = counts->blamed(cap);

@@ -454,6 +454,11 @@ void Worker::sent(Instant now) {
 
 void Worker::count_unsent(const PacketHeader& header) { outcomes_.withdraw(header, charge_of(header)); }
 
+void Worker::count_refused_for(CapId source, const PacketHeader& header) {
+  if (const GroupId refuser = charge_of(header).destination; refuser != kNoGroup)
+    policer_.other_end_drops().count(source, cap_id(refuser, Direction::kIngress), header.length);
+}
+
 void Worker::count_lost(Instant now, const PacketHeader& header, PacketOutcomes::Loss loss) {
   counters_.last_packet.set(now);
   outcomes_.lose(charge_of(header), loss);

@@ -90,6 +90,9 @@ class Worker {
 
   // These book packets that have passed in this batch, but will not leave. They are not billed.
   void count_unsent(const PacketHeader& header);
+
+  // For a dropped packet whose `source` cap was paid elsewhere.
+  void count_refused_for(CapId source, const PacketHeader& header);
   void count_all_unsent() { outcomes_.withdraw_all(); }
 
   // Leaves a packet of this batch unbilled while it waits in a queue behind the server. Pass the result to
@@ -109,6 +112,7 @@ class Worker {
   [[nodiscard]] BacklogBoard& backlog() { return backlog_; }
 
   // Says that such a queue may have dropped packets which cannot be identified. This second becomes a gap.
+  void note_left(Instant now) { counters_.last_packet.set(now); }  // A stall may have held the batch up.
   void doubt_bill() { counters_.billing_doubts.add(1); }
 
   // Books a packet that the caller drops in place of admit(), because it cannot reach the next hop.

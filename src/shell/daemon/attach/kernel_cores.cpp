@@ -168,11 +168,12 @@ KernelPath::CapTotals KernelCores::totals(CapId cap) const {
     totals.dropped += account.notes.counts.dropped_bytes.get();
     totals.marked += account.notes.counts.marked_bytes.get();
     totals.unsent += account.unsent.get();
+    totals.refused_elsewhere += account.refused_elsewhere.get();
   }
   return totals;
 }
 
-std::uint64_t KernelCores::sum(Published<std::uint64_t> CoreMemory::* counter) const {
+std::uint64_t KernelCores::sum(Published<std::uint64_t> CoreMemory::*counter) const {
   std::uint64_t total = 0;
   for (const CoreMemory& core : program_.cores) total += (core.*counter).get();
   return total;

@@ -443,11 +443,13 @@ struct alignas(65'536) CapPage {
     std::uint32_t left;
     std::uint32_t tag;           // Twice the cap's recalls when it was drawn, plus kSetAside.
     Published<bool> has_losses;  // Its Account has counted bytes. Otherwise the daemon need not read that.
+    Published<GroupId> refuser;  // This and `refused_elsewhere` are as in KernelPath::CapTotals.
   };
   struct Account {
     Drawing drawing;
     LaneNotes notes;
     Published<std::uint64_t> unsent;
+    Published<std::uint64_t> refused_elsewhere;
   };
 
   [[nodiscard]] Credit& credit(CapId cap) { return wrapped_at(credits, cap); }

@@ -244,6 +244,9 @@ void TapPort::finish(const TakenPacket& packet, bool has_left) {
 void TapPort::carry_out(TakenPacket packet, Decision decision) {
   if (decision.verdict != Verdict::kHold) taps_.settle_debts(packet, passes(decision.verdict));
   if (decision.verdict == Verdict::kDrop) {
+    const CapId source = packet.origin.tab.payers.source;
+    if (packet.origin.toll.direction == Direction::kIngress && group_of(source) != kNoGroup)
+      worker_.count_refused_for(source, packet.header);
     end_copies(packet, nullptr);
     return finish(packet, /*has_left=*/false);
   }

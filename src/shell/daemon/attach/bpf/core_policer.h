@@ -21,6 +21,16 @@ inline void count_unsent(CoreMemory& core, CapId cap, std::uint32_t length) {
   page->mark_loss(cap);
 }
 
+// As OtherEndDrops::count().
+inline void count_other_end(CoreMemory& core, CapId bystander, CapId blamed, std::uint32_t length) {
+  CapPage* const page = page_of(core, bystander);
+  if (page == nullptr || group_of(bystander) == kNoGroup || blamed == 0) return;
+  page->credit(bystander).has_losses.set(true);
+  page->credit(bystander).refuser.set(group_of(blamed));
+  page->account(bystander).refused_elsewhere.add(length);
+  page->mark_loss(bystander);
+}
+
 // The usual case: pays from credit in hand that is not set aside.
 [[nodiscard]] inline bool try_spend(CoreMemory& core, CapId cap, const CapState& state,
                                     std::uint32_t length) {

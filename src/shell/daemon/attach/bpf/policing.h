@@ -201,9 +201,16 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
                          std::bit_cast<unsigned long>(outcome), must_cut);
 }
 
+CapId other_end_of(const Frame& frame, Direction direction) {
+  if (direction == Direction::kIngress) return frame.tab.payers.source;
+  const GroupId peer = slot_of(frame.header.destination);
+  return is_member(peer) ? cap_id(peer, Direction::kIngress) : 0;
+}
+
 int carry_out(Packet& packet, CoreMemory& core, Frame& frame, Toll toll, Outcome outcome) {
   if (outcome.verdict == Verdict::kDrop) {
     if (toll.direction == Direction::kIngress && frame.tab.payers.source != 0) note_refusal(frame);
+    count_other_end(core, other_end_of(frame, toll.direction), outcome.cap, frame.header.length);
     core.dropped_packets.add(1);
     return kDrop;
   }
