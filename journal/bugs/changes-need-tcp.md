@@ -17,7 +17,7 @@ From level 2, `net/parcels` cuts a long one into parts, eight for each round tri
 
 **Review.** The tester of this fix (a model) let servers fall behind a narrow link, where they stayed for good. They asked so seldom that each request met a new connection, which had yet to stall.
 A young connection that times out is now remembered for 10 s: `TransportTest.AStreamThatHasStalled*`. The tester's servers were then back in 1.5 s, in six rounds of six.
-`status` does not name a narrow link, nor a server whose own connections fail, as only that server knows. Its usage waits, and bills show a gap: `test_known_issue_status_names_*`. No fix was tried.
+`status` did not name a server whose own connections fail, though its usage waits. An allocator now names one that it hears, and has asked twice or more for its usage in vain: after 4 s if that server has no connection to it, and otherwise after 30 s (`test_status_names_a_server_*`).
 
 **What is left.** A link that is too slow for a change in either way. The server then has no lease, and after a slow start no even share: `DoubtedTable.KnownIssue*` and `UndoneRaise.KnownIssue*`.
 It has been told that its table is old, and both ways of going by that table all the same passed a cap.

@@ -34,14 +34,15 @@ class ControlPaths(OperatedRegion):
         self.mend()
         self.await_health()
 
-    def test_known_issue_status_names_a_server_whose_own_tcp_is_dropped(self):
+    def test_status_names_a_server_whose_own_tcp_is_dropped(self):
         self.kill("s0")
         self.drop(f"ip daddr 127.0.1.0/24 tcp dport {CONTROL_PORT} tcp flags syn")
         self.start("s0")
         self.await_traffic(SOUND)
         time.sleep(5)
-        if "s0" not in " ".join(self.problems()):
-            print(f"Known issue shows in {self.id()}: `status` does not name s0")
+        self.assertIn("does not come by TCP: s0", " ".join(self.problems()))
+        self.mend()
+        self.await_health()
 
     def test_or_a_narrow_link_drops_its_long_segments(self):
         self.drop("ip daddr 127.0.2.0/24 meta length > 1280")

@@ -35,6 +35,8 @@ class StreamListener {
   // When a part of a frame last came, if the rest is still awaited.
   [[nodiscard]] Instant frame_arriving_at() const { return frame_arriving_at_; }
 
+  [[nodiscard]] bool is_connected(NodeId sender) const { return by_sender_.contains(sender); }
+
  private:
   using Serial = std::uint64_t;
 

@@ -29,6 +29,9 @@ constexpr std::size_t kMostSliceFrames = 16384;
 // A connection that failed lately was tried while a peer that has been heard this long was running.
 constexpr Duration kSurelyUpAfter = 4s;
 
+// A server that has a connection may only be waiting for its disk.
+constexpr Duration kSlowestAnswer = 30s;
+
 std::size_t ip_header_bytes(const Endpoint& to) { return to.family() == AF_INET ? 20 : 40; }
 
 std::size_t datagram_cost(const Endpoint& to, std::size_t frame_bytes) {
@@ -185,6 +188,17 @@ std::vector<std::string> Transport::problems(Instant now) const {
   }
   if (!names.empty())
     lines.push_back("heard by " + to_string(options_.self) + ", but its TCP does not reach them:" + names);
+  names.clear();
+  const std::vector<NodeId> unconnected = stream_sender_.unconnected(now);
+  for (const auto& [peer, asked] : unanswered_) {
+    const Duration patience = stream_listener_->is_connected(peer) ? kSlowestAnswer : kSurelyUpAfter;
+    const Instant first = std::max(asked.first, now - routes_.heard_for(now, peer));
+    if (asked.last_but_one > first && now - first >= patience && std::ranges::count(unconnected, peer) == 0)
+      names += " " + to_string(peer);
+  }
+  if (!names.empty())
+    lines.push_back("heard by " + to_string(options_.self) +
+                    ", but their usage does not come by TCP:" + names);
   return lines;
 }
 
@@ -234,6 +248,10 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
     return trunk_->loop_.post([trunk = trunk_, to, message] { trunk->transmit(to, message); });
   } else if (size <= kLongestStreamFrame && stream_sender_.queue(to, address, std::move(frame))) {
     counters_.bytes_sent += stream_cost(address, size);
+    if (to.role == Role::kServer && message.telemetry().question().has_statements()) {
+      Questions& asked = unanswered_.try_emplace(to, Questions{.first = local_now()}).first->second;
+      asked.last_but_one = std::exchange(asked.last, local_now());
+    }
   } else {
     ++counters_.messages_shed;
     return;
@@ -316,6 +334,8 @@ std::optional<NodeId> Transport::take_frame(std::string_view bytes, Instant now,
     ++counters_.messages_refused;
     return std::nullopt;
   }
+  if (way == Way::kStream && !frame->is_feed_message() && !frame->payload.empty())
+    unanswered_.erase(frame->sender);
   if (frame->is_feed_message()) {
     bypassing_.erase(frame->sender);
     if (way == Way::kDatagram) bypassing_.insert(frame->sender);

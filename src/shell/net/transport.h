@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -142,6 +143,13 @@ class Transport final : public Outbox {
     wire::Envelope stamp;
   };
 
+  // When a server has been asked for its usage, since it last sent any.
+  struct Questions {
+    Instant first;
+    Instant last_but_one = kLongAgo;
+    Instant last = kLongAgo;
+  };
+
   enum class Way : std::uint8_t { kDatagram, kStream };
 
   void brief_branches();
@@ -184,6 +192,7 @@ class Transport final : public Outbox {
   std::optional<StreamListener> stream_listener_;
   Parcels parcels_;
   std::set<NodeId> bypassing_;  // Those whose last message of the feed was a datagram.
+  std::map<NodeId, Questions> unanswered_;
 
   Transport* trunk_ = nullptr;  // Of a branch.
   bool has_branches_ = false;   // Of a trunk.
