@@ -16,4 +16,5 @@ Those answers are now passed over, a gateway's 401, 403 and 413 deny only their 
 **A 403 after the write.** A model that listed the known bugs pointed out that a filter of answers sends 403 after passing a write on. A stranger's 403 to a write now ends with 3, "may or may not be saved", and a first attempt that gets one is still not repeated (`ApiClient.DoesNotRepeatAWriteThatAGateway*`).
 
 **An exact copy of a refusal** was still believed. Every answer now gives the call's `Idempotency-Key` back. If a refusal of a write lacks it, the client asks `/healthz` on the same path, and takes the refusal for a stranger's if that answer has the key (`ApiClient.AGatewaysCopy*`).
-So refusals from 0.4.0, or through a gateway that drops the header, are believed as before, at the cost of one more request. A gateway that forges the header too cannot be told from a replica, as it holds the token and sees all.
+A gateway may drop that header, so the command asks for the key in the body too, with `Prefer: key-in-body` (`test_a_copied_refusal_*`). Other callers get the bodies of 0.4.0, whose schema allows no more fields.
+Refusals from 0.4.0 are believed as before, at the cost of one more request: they are the same bytes as their copies (`ApiClient.KnownIssue*`). A gateway that forges the header too cannot be told from a replica, as it holds the token and sees all.

@@ -23,6 +23,8 @@ class Relay(http.server.BaseHTTPRequestHandler):
     """Passes `passing` requests on to the allocator. Of later ones it loses the request or the answer."""
     protocol_version = "HTTP/1.1"
     allocator, passing, loses_request, methods, delay = None, 0, True, [], 0
+    last_answer, refusal = None, None  # To a write. The second takes the place of the true answer.
+    decisions = 0  # Writes that leave no trace in a new region, and that the allocator has carried out.
 
     def do_GET(self):
         body = self.rfile.read(int(self.headers.get("content-length", 0)))
@@ -37,11 +39,15 @@ class Relay(http.server.BaseHTTPRequestHandler):
         answer = onward.getresponse()
         content = answer.read()
         onward.close()
+        Relay.decisions += self.command == "POST" and self.path.startswith(("/v1/upgrade", "/v1/foreign"))
         if self.path == "/v1/import" and self.command == "GET":
             content = b'{"phase": "checking", "staged": 0}'
         if self.close_connection:
             return
-        self.send_response(answer.status)
+        is_replaced = Relay.refusal and self.command != "GET"
+        content = Relay.refusal if is_replaced else content
+        Relay.last_answer = content if self.command != "GET" else Relay.last_answer
+        self.send_response(404 if is_replaced else answer.status)
         self.send_header("content-length", len(content))
         self.send_header("retry-after", "1")
         self.end_headers()
@@ -59,14 +65,17 @@ class ExitCodes(unittest.TestCase):
         cls.folder = pathlib.Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         next_hop = cls.enterClassContext(socket.socket(type=socket.SOCK_DGRAM))
         next_hop.bind(("127.0.0.1", 0))
+        cls.nowhere = f"127.0.0.1:{next_hop.getsockname()[1]}"
         cls.addClassCleanup(cls.direct, "cluster down")
-        cls.direct(f"cluster up --servers 3 --allocators 1 --next-hop 127.0.0.1:{next_hop.getsockname()[1]}")
+        cls.direct(f"cluster up --servers 3 --allocators 1 --next-hop {cls.nowhere}")
         cluster = json.loads((cls.folder / "region/cluster.json").read_text())
         (cls.folder / "token").write_text(cluster["token"])
         Relay.allocator = urllib.parse.urlsplit(cluster["allocators"][0]["admin"]).netloc
         cls.relay = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay)
         threading.Thread(target=cls.relay.serve_forever, daemon=True).start()
         cls.direct("group set acme --cap 10Mbps --members 10.0.0.0/16")
+        subprocess.run([program, "token", "add", "tokens", "first", "read"], cwd=cls.folder, check=True,
+                       stdout=subprocess.DEVNULL)
         cls.numbers = itertools.count(11)
 
     @classmethod
@@ -77,13 +86,18 @@ class ExitCodes(unittest.TestCase):
     def state(self):
         status = json.loads(self.direct("status --json"))
         return (self.direct("export"), self.direct("outage-policy"),
-                (status["next_limits"] or status)["max_servers"],
-                [(server["state"], server.get("zone")) for server in status["servers"]])
+                (status["next_limits"] or status)["max_servers"], Relay.decisions,
+                [node["id"] for node in status["servers"] + status["allocators"]
+                 if not node["state"].startswith("drain")],
+                (self.folder / "tokens").read_text(),
+                [(server["state"], server.get("zone")) for server in status["servers"][:3]])
 
     def relayed(self, command, passing=1000, loses_request=True, full=()):
         Relay.passing, Relay.loses_request, Relay.methods = passing, loses_request, []
-        words = [program, *command.split(), "--endpoint", f"http://127.0.0.1:{self.relay.server_port}",
-                 "--token-file", "token", "--timeout", "0"]
+        words = [program, *command.split()]
+        if words[1] != "token":
+            words += ["--endpoint", f"http://127.0.0.1:{self.relay.server_port}", "--token-file", "token",
+                      "--timeout", "0"]
         with open("/dev/full", "w") as no_room:
             return subprocess.run(words, cwd=self.folder, text=True, check=False,
                                   **{name: no_room if name in full else subprocess.PIPE
@@ -171,6 +185,60 @@ class ExitCodes(unittest.TestCase):
         for make_command in (policy, cordon, lambda n: f"fleet zone z{n} s1",
                              lambda n: f"fleet limits --max-servers {n} --wait-timeout 0"):
             self.fail_each_step(make_command)
+
+    def set_presence(self, node, present):
+        """Of a node that never runs."""
+        status = json.loads(self.direct("status --json"))
+        state = {each["id"]: each["state"] for each in status["servers"] + status["allocators"]}.get(node)
+        if state and (not present or state.startswith("drain")):
+            # It may have gone by itself meanwhile.
+            subprocess.run([program, "fleet", "remove", node, "--powered-off", "--dir", "region"],
+                           cwd=self.folder, check=False, capture_output=True)
+            state = None
+        if present and not state:
+            subprocess.run([program, "fleet", "add", node, self.nowhere, "--wait-timeout", "0", "--dir",
+                            "region"], cwd=self.folder, check=False, capture_output=True)
+
+    def test_changes_of_the_fleet(self):
+        def with_presence(node, present, command):
+            self.addCleanup(self.set_presence, node, False)
+            return lambda _: self.set_presence(node, present) or f"fleet {command} --wait-timeout 0"
+
+        self.fail_each_step(with_presence("a1", False, f"replace a0 a1 {self.nowhere}"))
+        for node in "a1", "s3":
+            self.fail_each_step(with_presence(node, False, f"add {node} {self.nowhere}"))
+            self.fail_each_step(with_presence(node, True, f"remove {node}"))
+
+    def test_an_addition_that_is_called_off(self):
+        words = [program, "fleet", "add", "a1", self.nowhere, "--wait-timeout", "20", "--dir", "region"]
+        with subprocess.Popen(words, cwd=self.folder, stdout=subprocess.PIPE, text=True) as waiting:
+            self.assertIn("Saved", waiting.stdout.readline())
+            self.direct("fleet remove a1")
+            self.assertEqual(waiting.wait(), 1)
+
+    def test_a_copied_refusal_from_a_gateway_that_drops_headers(self):
+        self.assertEqual(self.relayed("group delete brief").returncode, 1)
+        self.direct("group set brief --cap 10Mbps")
+        Relay.refusal = Relay.last_answer
+        self.addCleanup(setattr, Relay, "refusal", None)
+        self.assertEqual(self.relayed("group delete brief").returncode, 3)
+
+    def test_decisions(self):
+        for command in "upgrade finish", "foreign-usage adopt 7", "foreign-usage discard 7":
+            self.fail_each_step(lambda _, command=command: command)
+
+    def test_tokens(self):
+        for full in [], ["stdout"], ["stderr"], ["stdout", "stderr"]:
+            added = self.judge(lambda _: "token add tokens second write", full=full)
+            self.assertEqual(added.returncode, 4 if "stdout" in full else 0)
+            self.assertEqual(self.judge(lambda _: "token remove tokens second", full=full).returncode, 0)
+
+    def test_a_token_with_too_few_descriptors(self):
+        for limit in range(4, 9):
+            file = self.folder / f"tokens{limit}"
+            done = subprocess.run(["prlimit", f"--nofile={limit}", program, "token", "add", file, "a", "read"],
+                                  check=False, capture_output=True)
+            self.assertEqual(done.returncode in (0, 4), file.exists(), done.stderr)
 
     def test_limits_that_are_called_off(self):
         limit = json.loads(self.direct("status --json"))["max_servers"]

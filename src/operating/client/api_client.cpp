@@ -186,22 +186,25 @@ absl::StatusOr<http::Response> ApiClient::send_while_alive(http::Request& reques
   return response.get();
 }
 
-// A replica gives a call's key back. But one of 0.4.0 does not, and a gateway may drop it, so a refusal
+// A replica gives a call's key back. But one of 0.4.0 does not, so a refusal
 // without the key is doubted only if another answer on this path has it.
 bool ApiClient::is_copied_refusal(const http::Request& write, const http::Response& response) {
   const std::string& key = write.headers.at("idempotency-key");
-  if (response.status / 100 != 4 || response.status == 413 ||
-      http::find(response.headers, "idempotency-key") == key)
+  if (response.status / 100 != 4 || response.status == 413 || http::gives_key_back(key, response))
     return false;
-  const auto other = connections_[current_]->send(
-      {.method = "GET", .path = "/healthz", .headers = {{"idempotency-key", key}}}, options_.attempt);
-  return other.ok() && http::find(other->headers, "idempotency-key") == key;
+  const auto other =
+      connections_[current_]->send({.method = "GET",
+                                    .path = "/healthz",
+                                    .headers = {{"idempotency-key", key}, {"prefer", http::kKeyInBody}}},
+                                   options_.attempt);
+  return other.ok() && http::gives_key_back(key, *other);
 }
 
 absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
                                                    std::optional<std::chrono::milliseconds> attempt) {
   request.headers["authorization"] = "Bearer " + options_.token;
-  if (request.method != "GET") request.headers.try_emplace("idempotency-key", random_key());
+  if (request.method != "GET")
+    request.headers.insert({{"idempotency-key", random_key()}, {"prefer", http::kKeyInBody}});
   if (!request.body.empty()) request.headers.try_emplace("content-type", "application/json");
 
   auto deadline = Clock::now() + options_.patience;

@@ -51,7 +51,8 @@ Json send_decision(const Target& target, std::uint32_t region, std::string_view 
 }
 
 void print_decision(const Json& answer, std::uint32_t region, std::string_view heading) {
-  if (answer.at("decided").empty()) say("Nothing of region {} has changed.\n", region);
+  // An earlier attempt, whose answer was lost, may have decided it.
+  if (answer.at("decided").empty()) say("No usage of region {} was found left to decide on.\n", region);
   print_entries(heading, answer.at("decided"));
   print_what_is_left(answer);
 }

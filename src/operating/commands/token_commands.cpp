@@ -34,8 +34,10 @@ void store(const std::string& file, const std::vector<Token>& tokens) {
   const std::string text = write_tokens(tokens);
   if (or_fail(parse_tokens(text)).size() != tokens.size())
     fail(absl::InvalidArgumentError("a name must not start with #"));
-  if (const absl::Status written = write_private_file(file, text, Others::kReadAsBefore); !written.ok())
-    fail(written);
+  const absl::Status written = write_private_file(file, text, Others::kReadAsBefore);
+  // It is in place even if only the sync of its folder has failed.
+  if (written.ok() || write_tokens(load_tokens(file).value_or(std::vector<Token>{})) == text) note_saved();
+  if (!written.ok()) fail(written);
 }
 
 void add_add(CLI::App& parent) {
@@ -57,7 +59,6 @@ void add_add(CLI::App& parent) {
     }
     tokens.push_back(token);
     store(path, tokens);
-    note_saved();
     print(token.secret + "\n");
   });
 }

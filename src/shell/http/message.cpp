@@ -109,6 +109,21 @@ bool is_own_error(const Response& response) {
          (response.status != 503 || response.headers.contains("retry-after"));
 }
 
+void give_key_back(const std::string& key, bool in_body, Response& response) {
+  if (key.empty() || !response.headers.try_emplace("idempotency-key", key).second) return;
+  if (!in_body || (response.status < 400 && !response.body.starts_with(R"({"ok")"))) return;
+  nlohmann::json body = nlohmann::json::parse(response.body, nullptr, false);
+  if (!body.is_object()) return;
+  body["idempotency_key"] = key;
+  response.body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+}
+
+bool gives_key_back(const std::string& key, const Response& response) {
+  if (find(response.headers, "idempotency-key") == key) return true;
+  const nlohmann::json body = nlohmann::json::parse(response.body, nullptr, false);
+  return body.contains("idempotency_key") && body["idempotency_key"] == key;
+}
+
 std::string percent_encode(std::string_view text) {
   std::string encoded;
   for (const char c : text) {

@@ -58,6 +58,12 @@ struct Response {
 // Whether error_response() made it, rather than a gateway on the way.
 [[nodiscard]] bool is_own_error(const Response& response);
 
+// By a call's Idempotency-Key, its caller can tell the answer from a gateway's copy of one. Gateways may drop
+// the header. So with this value of Prefer, errors and answers of health have the key in their bodies too.
+inline constexpr const char* kKeyInBody = "key-in-body";
+void give_key_back(const std::string& key, bool in_body, Response& response);
+[[nodiscard]] bool gives_key_back(const std::string& key, const Response& response);
+
 [[nodiscard]] std::string percent_encode(std::string_view text);
 
 // The request line's target: the path and the encoded query.

@@ -126,9 +126,9 @@ class Session {
       memory = shared_.gatekeeper.take_memory(response.body.size());
       if (!memory.ok()) response = error_response(memory.status());
     }
-    // By this a caller can tell the answer from a gateway's copy of one.
-    if (const auto key = parser.get()["idempotency-key"]; !error && !key.empty())
-      response.headers.try_emplace("idempotency-key", std::string(key));
+    if (!error)
+      give_key_back(std::string(parser.get()["idempotency-key"]), parser.get()["prefer"] == kKeyInBody,
+                    response);
     const bool keep_alive = !error && parser.is_done() && parser.keep_alive();
     co_await write(std::move(response), keep_alive, /*with_body=*/!is_head(parser));
     become(known_ ? Standing::kIdle : Standing::kStranger);
