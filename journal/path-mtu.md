@@ -60,3 +60,11 @@ The test swaps one firewall for another, and on a busy machine a probe could get
 Now such a link sends probes to the tunnel's port at once. A longer belief would also have done, but would slow every repair.
 
 Where probes are blocked on both ports, a server learns only from those ICMP errors about its traffic that reach it. Routers that ration their ICMP errors were not tried, as Linux does not ration these.
+
+## Marking those bills
+
+A server that learns of a narrower link now marks that second as a gap, if it has sent longer datagrams in the last 5 to 10 s. In an interval's first 10 s it marks the one before too.
+Where the link's errors are blocked, the next hop's answers still show it. After 3 s without one, the server also sends a probe as long as its traffic, and then a short one. Three answers in a row to short ones alone mark the second, and so does each further one.
+It does not refuse packets on that evidence, as a filter of long probes would then stop sound traffic. `test_what_a_link_drops_until_*` and `test_so_is_what_it_drops_*` show both.
+
+Where all ICMP is blocked, the server receives the same whether the link is narrow or not. A gap there would mark every bill of such a network.

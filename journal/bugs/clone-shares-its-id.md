@@ -18,4 +18,6 @@ Both the region's clock and the server's wall clock must show the overlap, as ei
 **Ruled out.** A command that draws a new id helps only an operator who knows of the trap.
 
 **What stays open, and why.** If the first allocator to ask started after the server left the other region, or under six minutes before, the server sees just what it would if its own allocators had gone back to images. There its records are the only copy, and are billed unasked.
-Nor does an allocator show anything if the other region never had its name. `CloneTest.KnownIssue*` keeps the first case.
+`CloneTest.KnownIssue*` keeps that case.
+
+**Allocators with other names** showed nothing at first. A server now also stores the names in its roster. One that was not among them, and yet was serving a region six minutes before the server was last asked, is a clone's (`CloneTest.NorIfItsAllocatorsHave*`).

@@ -43,3 +43,7 @@ From Linux 6.13 a sender can number each stamp, so the server now knows which da
 Such a link still counts as one without stamps for bills. By reading, a tunnel gives none for a datagram that it cuts into fragments, which would then go unbilled.
 A tester (a model) found that the first version took such a datagram for lost, with no gap, if the link had also had readable stamps. It is now billed: `test_bills_what_leaves_encrypted_*`.
 **Open** on older kernels, and where no driver stamps at all: `test_known_issue_a_link_without_stamps_hides_a_stalled_queue_*` shows 131 to 134%. Charging every cap for all that the socket holds would starve small ones behind any standing queue.
+
+**A queue's counter now marks the bill.** It cannot say whose bytes were lost, but it shows that some may have been. A thread reads the root queue of each route's device twice a second (`daemon/relay/drop_watch`), as that question waits for a lock in the kernel.
+A drop there starts full tracing, and is a gap if the server has just billed datagrams without a stamp, and had none refused (`test_drops_that_come_with_no_delay_*`). So other programs' drops on that device cost a second's gap, and the CPU of tracing while they last.
+**Open** for drops below that device, which its queue does not count.

@@ -295,6 +295,30 @@ class OverIpv4(unittest.TestCase):
         before = refused()
         eventually(lambda: burst(self.full) == 0 and refused() >= before + 64, 15)
 
+    def expect_a_gap_once_a_link_narrows(self):
+        def missing_seconds():
+            usage = json.loads(self.tidegate("usage sender --from 1h --json"))
+            return sum(gap["seconds"] for interval in usage["intervals"] for gap in interval["gaps"])
+
+        self.tidegate("group set sender --cap 1Gbps --members 100.64.0.254 --wait")
+        self.addCleanup(self.tidegate, "group delete sender")
+        time.sleep(2)  # Until an earlier test's last second is recorded.
+        before = missing_seconds()
+        for _ in range(4):
+            self.assertEqual(burst(self.full), 64)
+            time.sleep(0.5)
+        self.assertEqual(missing_seconds(), before)
+        set_mtu("customer", 1400)
+        eventually(lambda: burst(self.full) == 0 and missing_seconds() > before, 20)
+
+    def test_what_a_link_drops_until_a_server_learns_that_it_is_narrow_is_a_gap(self):
+        self.expect_a_gap_once_a_link_narrows()
+
+    def test_so_is_what_it_drops_without_a_word(self):
+        self.enterContext(self.firewall(None, "forward", "icmp type destination-unreachable icmp code "
+                                        "frag-needed drop; icmpv6 type packet-too-big drop"))
+        self.expect_a_gap_once_a_link_narrows()
+
     def test_known_issue_what_a_narrow_link_drops_is_billed_until_an_error_returns(self):
         def explained():
             return json.loads(self.tidegate("explain sender --json"))["egress"]

@@ -332,14 +332,16 @@ class Queues(unittest.TestCase):
         self.offer(800, 2).result()
         eventually(lambda: self.missing_seconds() >= before + 2, patience_s=10)
 
-    def test_known_issue_a_link_without_stamps_hides_drops_that_come_with_no_delay(self):
+    def test_drops_that_come_with_no_delay_on_a_link_without_stamps_are_a_gap(self):
         self.hide_stamps()
         self.start("1Gbps")
+        time.sleep(3)  # Until the gap of that restart has closed.
+        before = self.missing_seconds()
         self.shape("1gbit", "blackhole")
         self.offer(100, 0.2).result()
         self.assertEqual(self.arrivals(), [])
         self.check_bill(self.sent)
-        print("Known issue own-queue-drops-are-billed shows: dropped packets count as forwarded")
+        eventually(lambda: self.missing_seconds() > before, patience_s=10)
 
     def fullest_second_behind_a_hidden_class_that_others_overtake(self):
         self.shape("1gbit", "pfifo limit 1000", only="match u32 0x100 0xffffff00 at 32")  # Network 1.

@@ -78,6 +78,37 @@ TEST_F(LastSecondTest, ACrashBeforeTheyAreStatedIsAGapInThatInterval) {
   EXPECT_THAT(report().intervals.at(0).gaps, ElementsAre(Gap{1, 1}));
 }
 
+TEST_F(LastSecondTest, ALateSampleOfThemMarksBothIntervals) {
+  region.start(kS1);
+  region.run(500ms);
+  region.pause(kS1, true);
+  region.run(900ms);
+  region.note_packet(kS1, /*unpoliced=*/false);
+  region.pause(kS1, false);
+  region.run(4s);
+  const UsageReport usage = report();
+  for (const IntervalState& interval : usage.intervals) EXPECT_THAT(interval.gaps, ElementsAre(Gap{1, 1}));
+}
+
+TEST_F(UsageTest, SoDoPacketsThatLeaveInABriefStallAtAnIntervalsEnd) {
+  for (const bool stops : {false, true}) {
+    region.run(kInterval * 1s);
+    run_into_next_interval(-1);
+    region.run(900ms);
+    region.pause(kS1, true);
+    region.run(400ms);
+    region.note_packet(kS1, /*unpoliced=*/false);
+    region.pause(kS1, false);
+    if (stops) region.stop(kS1);
+    region.run(1700ms);
+    start_the_rest();
+    region.run(3s);
+    const UsageReport usage = report();
+    for (const IntervalState& interval : std::span(usage.intervals).last(2))
+      EXPECT_THAT(interval.gaps, ElementsAre(Gap{1, 1})) << stops;
+  }
+}
+
 // Each stop states a second in advance.
 TEST_F(UsageTest, QuickRestartsMoveNoBytesIntoTheNextInterval) {
   region.name({2, "late"});

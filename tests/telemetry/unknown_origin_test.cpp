@@ -113,6 +113,33 @@ TEST_F(CloneTest, DoesNotBillTheRecordsOfItsOriginalUntilTheyAreAdopted) {
   EXPECT_GE(billed("acme"), other.forwarded(kAcme) + 100'000);
 }
 
+void replace_every_replica(FakeRegion& region) {
+  for (std::uint16_t index = 0; index < 3; ++index) {
+    region.add_replica(allocator_id(index + 3));
+    region.run(30s);
+    region.remove_replica(allocator_id(index));
+  }
+  region.run(400s);
+}
+
+TEST_F(CloneTest, NorIfItsAllocatorsHaveOtherNames) {
+  replace_every_replica(other);
+  region.run(490s);
+  replace_its_namesake();
+  other.run(20s);
+  EXPECT_EQ(ingress(other.usage(3, {.name = "acme"}).value().report).total_bytes, 0);
+}
+
+TEST_F(UsageTest, AllocatorsThatAreReplacedWhileAServerIsOffMakeNoClone) {
+  region.run(400s);
+  region.stop(kS1);
+  replace_every_replica(region);
+  region.start(kS1);
+  region.run(20s);
+  EXPECT_THAT(region.hub(3).foreign_usage_holders(), SizeIs(0));
+  EXPECT_THAT(gaps(report(3)), SizeIs(0));
+}
+
 TEST_F(UsageTest, AColdStartThatSetsTheClocksBackMakesNoClone) {
   region.stop_traffic();
   region.run(290s);

@@ -24,6 +24,7 @@ void Sample::add_earlier(const Sample& earlier) {
   talkers.insert(talkers.begin(), earlier.talkers.begin(), earlier.talkers.end());
   incomplete = incomplete || earlier.incomplete;
   unconfirmed = unconfirmed || earlier.unconfirmed;
+  unconfirmed_before = std::max(unconfirmed_before, earlier.unconfirmed_before);
   last_packet = std::max(last_packet, earlier.last_packet);
   unpoliced = unpoliced || earlier.unpoliced;
   if (is_leased(condition.lease_state) && earlier.condition.lease_state != LeaseState::kLeased)
@@ -50,6 +51,8 @@ void PendingSamples::hold(Instant taken, Sample sample) {
     has_lost_some_ = true;
   }
 }
+
+Instant PendingSamples::until() const { return held_.empty() ? from_ : held_.back().taken + kStartingTime; }
 
 bool PendingSamples::end_an_idle_run() const {
   const auto is_billable = [](const Held& held) {

@@ -20,6 +20,7 @@ struct Sample {
   std::optional<Line> between_groups;
   Instant last_packet = kLongAgo;  // It has forwarded nothing since.
   bool unpoliced = false;          // It was open to all packets, which a router's kernel forwards by itself.
+  Second unconfirmed_before = 0;   // For so many earlier seconds, bytes may not have left either.
 
   [[nodiscard]] bool is_doubtful() const { return incomplete || unconfirmed; }  // Its bill needs a gap.
   void add_earlier(const Sample& earlier);
@@ -42,6 +43,7 @@ class PendingSamples {
 
   // The samples have all that was forwarded since then.
   [[nodiscard]] Instant from() const { return from_; }
+  [[nodiscard]] Instant until() const;  // Or a little later.
   [[nodiscard]] bool has_lost_some() const { return has_lost_some_; }
   [[nodiscard]] bool end_an_idle_run() const;  // The server has stopped, and had forwarded nothing.
   [[nodiscard]] std::deque<Held> take();

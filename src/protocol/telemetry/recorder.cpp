@@ -20,6 +20,11 @@ std::uint64_t take_one_of(std::uint64_t parts, std::uint64_t& count) {
   return part;
 }
 
+// Whether it may have bytes from well after the end of the interval that it is billed to.
+bool overruns(const Sample& sample, Instant end) {
+  return sample.last_packet >= end + 2 * kMostSkew && std::ranges::any_of(sample.lines, &Line::forwarded);
+}
+
 // The forwarded bytes are gone after `billed_parts`.
 Sample take_part(Sample& rest, std::uint64_t parts, std::uint64_t billed_parts) {
   const auto take = std::bind_front(take_one_of, parts);
@@ -105,7 +110,10 @@ void Recorder::set_region(const Region& region, consensus::RegionId of_table,
   statements_.set_leaving(own == region.servers.end() ? !region.servers.empty()
                                                       : own->state == ServerState::kLeaving);
   std::map<NodeId, Second> known;
-  for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
+  for (const ReplicaEntry& replica : region.replicas) {
+    known[replica.id] = booked_until_[replica.id];
+    twins_.note_listed(replica.id);
+  }
   booked_until_ = std::move(known);
   origin_.set_region(region, of_table, of_witness);
   follow_origin();
@@ -289,13 +297,19 @@ void Recorder::record(Instant taken, Sample sample) {
   if (std::exchange(owes_remainder_, false)) {
     // A book takes one remainder for each second, so each of several quick restarts names another.
     const Second second = interval_of(statements_.until()) - 1 - statements_.until() % kInterval;
-    statements_.add_remainder(second, sample.lines, sample.is_doubtful() || statements_.has_remainder());
+    const bool overran = overruns(sample, clock_.start_of(interval_of(statements_.until())));
+    if (overran) statements_.doubt_next();
+    statements_.add_remainder(second, sample.lines,
+                              overran || sample.is_doubtful() || statements_.has_remainder());
     if (!sample.stopping) return;
     sample = {.condition = sample.condition, .stopping = true};
   }
   bill_leftover();
   const Second now = clock_.second_at(taken);
   const Second interval = interval_of(statements_.until());
+  if (statements_.until() - sample.unconfirmed_before < interval && running_since_ < interval &&
+      !statements_.has_remainder())
+    statements_.add_remainder(interval - 1, {}, /*partial=*/true);
   const bool sighted = statements_.has_sightings();
   const bool stopping = sample.stopping;
   if (sample.between_groups) sample.lines.push_back(*sample.between_groups);
@@ -328,13 +342,14 @@ void Recorder::spread(Sample sample, Second now) {
   const Second from = statements_.until();
   const Second billed_until = interval_of(from) + kInterval;
   const bool is_too_long = now - from > kDetailRetention;
-  const Second until = is_too_long ? billed_until : std::max(now, from + 1);
+  const bool overran = overruns(sample, clock_.start_of(billed_until));
+  const Second least_until = overran && sample.stopping ? billed_until + 1 : from + 1;
+  const Second until = is_too_long ? billed_until : std::max(now, least_until);
   sample.condition.averaged = now - from > 1;
 
   // Some of that may have passed in a later interval, once the server woke. An open router may have forwarded
   // all the while, and then so much of it would be misplaced that it is left out.
   const bool has_bytes = std::ranges::any_of(sample.lines, &Line::forwarded);
-  const bool overran = has_bytes && sample.last_packet >= clock_.start_of(billed_until) + 500ms;
   const Second last_busy = overran ? std::min(clock_.second_at(sample.last_packet), until - 1) : 0;
   if (overran && sample.unpoliced) {
     sample.lines.clear();
@@ -355,6 +370,7 @@ void Recorder::spread(Sample sample, Second now) {
     record_second(
         take_part(sample, until - second, std::clamp<Second>(billed_until - second, 1, until - second)));
   }
+  if (overran && until == billed_until) statements_.doubt_next();
   if (!is_too_long) return;
   statements_.close(/*stopped=*/stopped_ == true);
   statements_.resume(now - 1);

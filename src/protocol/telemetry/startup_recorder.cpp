@@ -13,7 +13,9 @@ void StartupRecorder::receive(Instant now, NodeId from, const wire::TelemetryMes
   if (!message.has_answer()) return;
   const bool had_time = clock_.is_set();
   gatherer_.receive(now, from, message);
-  if (!had_time && clock_.is_set()) samples_.set_next_sample(clock_.start_of(clock_.second_at(now) + 1));
+  if (had_time || !clock_.is_set()) return;
+  // One that is overdue stays so, or it would span the end of a second, and perhaps of an interval.
+  samples_.set_next_sample(clock_.start_of(clock_.second_at(std::min(now, samples_.until())) + 1));
 }
 
 Instant StartupRecorder::tick(Instant now) {

@@ -25,6 +25,7 @@ Instant end_round(Process& process, ServerHost& host, HopWatch& hops, OwnLinks& 
   host.node().set_can_send(hops.can_send(now));
   links.follow(now);
   if (links.are_new()) host.leave();
+  if (hops.take_loss()) host.monitor().doubt_bill(PathProbe::kLossReach);
   host.drive();
   host.obey(process);
   if (port != nullptr) port->send_released(local_now());
@@ -64,7 +65,7 @@ void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, OwnLi
     const Instant alarm = watched || due <= now ? due : next_read;
     woke = host.loop().run_once(alarm);
     if (now < alarm && alarm <= woke) port.note_oversleep(woke - alarm);
-    host.monitor().before_packets(woke, host.node());
+    host.monitor().before_packets(local_now(), host.node());
     std::exchange(readable, false) || !watched ? port.serve() : port.note_empty(now);
     due = end_round(process, host, hops, links, &port);
   }

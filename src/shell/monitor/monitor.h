@@ -83,6 +83,9 @@ class Monitor {
   // A server has just found that its clock may have stood still.
   virtual void note_pause() {}
 
+  // A server has just found that packets which it billed, up to so long ago, may have been lost.
+  virtual void doubt_bill(Duration /*reach*/) {}
+
   // On a server's node thread, before it reads packets. After a pause, that lets the interval which has ended
   // meanwhile be closed first.
   virtual void before_packets(Instant /*now*/, ServerNode& /*node*/) {}

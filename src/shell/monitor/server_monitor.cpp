@@ -125,6 +125,8 @@ class ServerMonitor final : public Monitor {
   [[nodiscard]] bool can_store(Instant now) const override { return now < can_store_until_.load(); }
   [[nodiscard]] bool has_marked_run() const override { return has_marked_run_; }
 
+  void doubt_bill(Duration reach) override { doubted_seconds_ = reach / 1s; }
+
   void note_pause() override {
     thread_.visit_node(
         [this](Instant now, ServerNode& node) { return look_at(now, node, collected_at_ != kNever); },
@@ -144,8 +146,9 @@ class ServerMonitor final : public Monitor {
   }
 
   void bill_predecessor(Instant since, bool is_whole_run, const std::vector<Usage>& usage) override {
-    thread_.post(
-        [=, this](Instant) { leftover_ = {since, sample_of({.usage = usage}).lines, is_whole_run}; });
+    thread_.post([=, this](Instant) {
+      leftover_ = {since, sample_of({.usage = usage}).lines, is_whole_run};
+    });
   }
 
   // The last sample does not wait for the monitor's thread, which may be on a stuck disk.
@@ -330,6 +333,8 @@ class ServerMonitor final : public Monitor {
     sample.unconfirmed |= seen.status.counters.billing_doubts > last_sampled_.status.counters.billing_doubts;
     // The kernel may send its backlog after the process has ended, and nobody bills it then.
     sample.unconfirmed |= exiting && seen.status.counters.postponed_bytes > 0;
+    sample.unconfirmed_before = doubted_seconds_.exchange(0);
+    sample.unconfirmed |= sample.unconfirmed_before > 0;
     sample.last_packet = seen.status.last_packet;
     sample.unpoliced =
         seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
@@ -376,6 +381,7 @@ class ServerMonitor final : public Monitor {
   Instant exit_by_ = kNever;
 
   std::atomic<Instant> can_store_until_ = local_now() + kStuckAfter;
+  std::atomic<telemetry::Second> doubted_seconds_ = 0;
   std::atomic<bool> has_marked_run_ = false;
   std::atomic<Instant> next_sample_ = kNever;
   std::atomic<Instant> interval_end_ = kNever;

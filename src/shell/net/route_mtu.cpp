@@ -85,12 +85,15 @@ std::optional<std::size_t> route_mtu(const Fd& socket, const Endpoint& to) {
   return to.is_loopback() ? mtu : overridden_mtu(socket, to).value_or(mtu);
 }
 
-bool lacks_carrier(const Fd& socket, const Endpoint& to) {
+int route_device(const Fd& socket, const Endpoint& to) {
   const std::string route =
       get_route(Endpoint::of_socket(socket.get()).host(), to.host(), to.scope(), 0).attributes;
+  return value_of<int>(find_attribute(route, RTA_OIF));
+}
+
+bool lacks_carrier(const Fd& socket, int index) {
   ifreq device{};
-  return if_indextoname(value_of<std::uint32_t>(find_attribute(route, RTA_OIF)), device.ifr_name) !=
-             nullptr &&
+  return if_indextoname(index, device.ifr_name) != nullptr &&
          ioctl(socket.get(), SIOCGIFFLAGS, &device) == 0 && (device.ifr_flags & IFF_RUNNING) == 0;
 }
 

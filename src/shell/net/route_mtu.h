@@ -19,8 +19,11 @@ namespace tidegate {
 // out what ICMP errors have taught the kernel, which believes those for ten minutes after a link is mended.
 [[nodiscard]] std::optional<std::size_t> route_mtu(const Fd& socket, const Endpoint& to);
 
-// Whether the device of that route is known to be out of service.
-[[nodiscard]] bool lacks_carrier(const Fd& socket, const Endpoint& to);
+// The index of that route's device, or 0.
+[[nodiscard]] int route_device(const Fd& socket, const Endpoint& to);
+
+// Whether a device is known to be out of service. Any socket will do.
+[[nodiscard]] bool lacks_carrier(const Fd& socket, int index);
 
 // Whether an error says that there is no route, or one of the types unreachable, prohibit and blackhole.
 [[nodiscard]] inline bool means_no_route(int error) {

@@ -201,6 +201,7 @@ Instant DataPort::send(Instant now) {
       taken += send_in_one_call(std::span(outgoing_.datagrams).subspan(first, count));
     }
     now = local_now();
+    worker_.note_left(now);
   }
   node_ != nullptr ? node_->sent(now) : worker_.sent(now);
   counters_.forwarded.add(taken);

@@ -18,7 +18,11 @@ void set_flag(std::atomic<bool>& flag) {
   if (!flag.load(std::memory_order_relaxed)) flag.store(true, std::memory_order_relaxed);
 }
 
-void note_taken(NextHop::Signs& signs, const Datagram& datagram) {
+void note_taken(NextHop::Signs& signs, std::span<const Datagram> run) {
+  for (const Datagram& each : run) {
+    if (each.bytes.size() > signs.longest.load(std::memory_order_relaxed)) signs.longest = each.bytes.size();
+  }
+  const Datagram& datagram = run.front();
   if (signs.taken.load(std::memory_order_relaxed)) return;
   signs.looks = {datagram.onward.outlet, datagram.onward.traffic_class, network_of(datagram.bytes)};
   set_flag(signs.taken);
@@ -172,7 +176,7 @@ std::size_t DataWriter::hand_over(std::span<const Datagram> run, std::uint32_t s
   TimelySender::Path path{hop.outlet(onward.outlet).socket(), to, onward.traffic_class, stamps};
   if (stamps != 0 && hop.numbers_stamps()) path.first_number = traces_.front()->number;
   const std::size_t taken = sender_.send(path, run_, deadline, revoked);
-  if (taken > 0) note_taken(hop.signs(), run.front());
+  if (taken > 0) note_taken(hop.signs(), run);
   if (!sender_.refused().empty()) {
     set_flag(hop.signs().refused);
     watches_[onward.hop].note_refusal();

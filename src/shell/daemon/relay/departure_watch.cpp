@@ -41,7 +41,10 @@ std::size_t DepartureWatch::choose_traced(std::size_t count) {
   samples_spent_until_ = std::max(samples_spent_until_, now_ - kSampleBurst * kSampleGap);
   const auto samples = std::min((now_ - samples_spent_until_) / kSampleGap, static_cast<std::int64_t>(count));
   samples_spent_until_ += samples * kSampleGap;
-  if (std::cmp_less(samples, count)) last_untraced_ = now_;
+  if (std::cmp_less(samples, count)) {
+    last_untraced_ = now_;
+    note_unproved();
+  }
   return samples;
 }
 
@@ -68,11 +71,16 @@ DepartureWatch::Payer* DepartureWatch::follow(std::size_t outlet, std::shared_pt
   return &added.payer;
 }
 
+void DepartureWatch::note_unproved() const {
+  if (!hop_.signs().unproved.load(std::memory_order_relaxed)) hop_.signs().unproved = true;
+}
+
 void DepartureWatch::note_refusal() { traces_all_until_ = now_ + kTracesAllFor; }
 
 void DepartureWatch::poll(Instant now, std::vector<Outcome>& outcomes) {
   now_ = now;
   dead_ends_ = hop_.signs().dead_ends.load(std::memory_order_relaxed);
+  traces_all_until_ = std::max(traces_all_until_, hop_.signs().dropped_at.load() + kTracesAllFor);
   std::atomic<bool>& misjudged = hop_.signs().misjudged;
   if (misjudged.load(std::memory_order_relaxed) && misjudged.exchange(false) && has_had_stamps())
     outcomes.push_back({.has_left = true, .is_in_doubt = true});
@@ -125,6 +133,7 @@ DepartureWatch::Outcome DepartureWatch::judge(Instant now, OutletState& outlet, 
     return judge_unstamped(now, trace);
   if (!is_stamped && hop_.signs().no_carrier) return {.is_in_doubt = true};
   note_departure(now, outlet, trace);
+  if (trace.fate == Trace::Fate::kVanished) note_unproved();
   return {.has_left = true, .is_in_doubt = !is_stamped && now < traces_all_until_};
 }
 

@@ -77,6 +77,7 @@ class DepartureWatch {
     [[nodiscard]] Instant oldest_held() const;
   };
 
+  void note_unproved() const;
   void take_outcomes(Instant now, OutletState& outlet, std::vector<Outcome>& outcomes);
   void note_departure(Instant now, OutletState& outlet, const Trace& trace);
   [[nodiscard]] Outcome judge(Instant now, OutletState& outlet, const Trace& trace);

@@ -22,12 +22,15 @@ constexpr Duration kForbiddenFor = 30s;
 
 }  // namespace
 
-HopWatch::HopWatch(const std::vector<NextHop>& hops) {
+HopWatch::HopWatch(const std::vector<NextHop>& hops) : drop_watch_(hops) {
   for (const NextHop& hop : hops) hops_.push_back({hop});
 }
 
 bool HopWatch::can_send(Instant now) {
-  for (Watched& watched : hops_) watched.probe.drive(now);
+  for (Watched& watched : hops_) {
+    watched.probe.drive(now);
+    has_lost_ |= watched.probe.take_loss();
+  }
   if (now < next_check_) return problem_.empty();
   next_check_ = now + NextHop::kRouteCheckGap;
   std::string problem;
@@ -37,6 +40,7 @@ bool HopWatch::can_send(Instant now) {
     hop.follow_route();
     hop.follow_carrier();
     watched.dead_ends.follow(now);
+    judge_drops(now, watched);
     hop.signs().unanswered = !hop.address().is_loopback() && is_stuck(now, watched);
     if (!hop.longest_datagram()) {
       problem =
@@ -52,6 +56,17 @@ bool HopWatch::can_send(Instant now) {
   if (std::exchange(problem_, problem) != problem)
     problem.empty() ? spdlog::info("there is a route to the next hop again") : spdlog::error("{}", problem);
   return problem_.empty();
+}
+
+// A queue also counts the datagrams that it refuses, and those are not billed.
+void HopWatch::judge_drops(Instant now, Watched& watched) {
+  NextHop::Signs& signs = watched.hop.signs();
+  if (signs.unproved.exchange(false)) watched.unproved_at = now;
+  if (signs.refused) watched.refused_at = now;
+  const Instant dropped_at = signs.dropped_at;
+  if (std::exchange(watched.dropped_at, dropped_at) == dropped_at) return;
+  const Instant since = dropped_at - 2 * DropWatch::kGap;
+  has_lost_ |= watched.unproved_at > since && watched.refused_at <= since;
 }
 
 bool HopWatch::is_forbidden(Instant now, Watched& watched) {

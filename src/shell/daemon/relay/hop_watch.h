@@ -1,9 +1,11 @@
 #pragma once
 
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "daemon/relay/dead_ends.h"
+#include "daemon/relay/drop_watch.h"
 #include "daemon/relay/next_hop.h"
 #include "daemon/relay/path_probe.h"
 
@@ -18,6 +20,9 @@ class HopWatch {
   // Call it in every round.
   [[nodiscard]] bool can_send(Instant now);
 
+  // Whether it has found, since the last call, that datagrams which were billed may have been lost.
+  [[nodiscard]] bool take_loss() { return std::exchange(has_lost_, false); }
+
  private:
   struct Watched {
     const NextHop& hop;
@@ -29,8 +34,13 @@ class HopWatch {
     Instant stuck_since = kNever;  // The outlets are traced meanwhile.
     bool knocking = false;
     Instant trusted_until = kLongAgo;
+
+    Instant unproved_at = kLongAgo;  // These three follow the signs.
+    Instant refused_at = kLongAgo;
+    Instant dropped_at = kLongAgo;
   };
 
+  void judge_drops(Instant now, Watched& watched);
   [[nodiscard]] bool is_forbidden(Instant now, Watched& watched);
   [[nodiscard]] static bool is_stuck(Instant now, Watched& watched);
 
@@ -38,6 +48,8 @@ class HopWatch {
   Instant taken_at_ = kLongAgo;  // For any next hop, which may fill a link that it shares with another.
   Instant next_check_ = kLongAgo;
   std::string problem_;
+  bool has_lost_ = false;
+  DropWatch drop_watch_;
 };
 
 }  // namespace tidegate

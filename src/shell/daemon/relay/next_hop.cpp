@@ -79,11 +79,14 @@ void NextHop::follow_interface() const {
   if (const unsigned index = if_nametoindex(interface_.c_str()); index != 0) signs_->scope = index;
 }
 
-void NextHop::follow_carrier() const {
-  if (signs_->stamped || address_.is_loopback()) return;
+int NextHop::device() const {
   const Endpoint to = address();
   const Fd probe = open_udp_sender(source_);
-  signs_->no_carrier = connect(probe.get(), to.data(), to.size()) == 0 && lacks_carrier(probe, to);
+  return connect(probe.get(), to.data(), to.size()) == 0 ? route_device(probe, to) : 0;
+}
+
+void NextHop::follow_carrier() const {
+  if (!signs_->stamped && !address_.is_loopback()) signs_->no_carrier = lacks_carrier(unbound_, device());
 }
 
 bool NextHop::knock_from(const Fd& socket, std::span<std::byte> payload, std::uint8_t traffic_class,

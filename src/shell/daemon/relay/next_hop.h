@@ -51,6 +51,11 @@ class NextHop {
     std::atomic<std::size_t> route_mtu = kNoMtu;     // As follow_route() last found it, or 0 for no route.
     std::atomic<std::size_t> path_mtu = kNoMtu;      // Of the narrowest link that the PathProbe knows of.
     std::atomic<std::size_t> reported_mtu = kNoMtu;  // From an ICMP error about traffic, for the PathProbe.
+    std::atomic<std::size_t> longest = 0;  // Of the datagrams taken since the PathProbe last looked.
+
+    std::atomic<Instant> dropped_at = kLongAgo;  // See DropWatch.
+    std::atomic<bool> unproved =
+        false;  // A datagram was billed without a stamp, since the watch last looked.
   };
 
   // Each has a source port of its own, by which the next hop spreads flows over its links and cores.
@@ -68,6 +73,8 @@ class NextHop {
 
   // A link-local address holds its interface's index, which changes if that is created again.
   void follow_interface() const;
+
+  [[nodiscard]] int device() const;  // The index of its route's, or 0.
 
   // Updates the sign `no_carrier`.
   void follow_carrier() const;

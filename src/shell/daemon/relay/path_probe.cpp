@@ -20,11 +20,12 @@ constexpr std::uint16_t kProbePort = 33'434;
 constexpr Duration kBusyProbeGap = 200ms;
 constexpr Duration kIdleProbeGap = 1s;
 constexpr Duration kReadGap = 10ms;
-constexpr std::size_t kMostScouts = 10;  // So each waits at least a second for its answer.
+constexpr std::size_t kMostScouts = 20;  // So each waits at least a second for its answer.
 constexpr std::size_t kMostLinks = 8;
 
 // Linux answers one probe a second, and an answer may be lost.
 constexpr Duration kBlockedAfter = 3s;
+constexpr int kSureAfter = 3;  // Answers to short probes alone.
 
 // Routers limit their ICMP errors. So the more rarely a link has answered, the longer it is believed.
 constexpr int kGapsBelieved = 8;
@@ -40,6 +41,7 @@ void PathProbe::drive(Instant now) {
   read_at_ = now;
   if (now >= probed_at_ + (is_busy() ? kBusyProbeGap : kIdleProbeGap)) {
     probed_at_ = now;
+    follow_traffic(now);
     read_all_answers(now);
     send_probes(now);
     has_traffic_ = false;
@@ -48,15 +50,29 @@ void PathProbe::drive(Instant now) {
   publish(now);
 }
 
+void PathProbe::follow_traffic(Instant now) {
+  const std::size_t datagram = hop_.signs().longest.exchange(0);
+  if (now >= half_ends_) {
+    half_ends_ = now + kLossReach / 2;
+    recent_bytes_ = {0, recent_bytes_[0]};
+  }
+  if (datagram > 0) recent_bytes_[0] = std::max(recent_bytes_[0], datagram + udp_overhead(hop_.address()));
+}
+
 void PathProbe::read_answers(Instant now, const Socket& socket) {
   for (std::size_t i = 0; i < kMostLinks; ++i) {
     const std::optional<QueuedError> error = take_queued_error(socket->socket);
     if (!error) return;
     if (!error->is_about_datagram_to(hop_.address().with_port(socket->port))) continue;
-    if (error->ee_errno != EMSGSIZE && error->sender.host() == hop_.address().host())
-      unanswered_since_ = kNever;
+    if (error->ee_errno != EMSGSIZE && error->sender.host() == hop_.address().host()) note_arrival(*socket);
     if (const std::optional<std::size_t> mtu = reported_mtu(*error)) note_link(now, *mtu, socket);
   }
+}
+
+void PathProbe::note_arrival(const Flow& probe) {
+  if (probe.length == Length::kFull) unanswered_since_ = kNever;
+  only_short_answered_ = probe.length == Length::kShort ? std::min(only_short_answered_ + 1, kSureAfter) : 0;
+  has_lost_ |= only_short_answered_ == kSureAfter;
 }
 
 void PathProbe::note_link(Instant now, std::size_t mtu, const Socket& socket) {
@@ -100,18 +116,23 @@ void PathProbe::send_probes(Instant now) {
   }
   const std::optional<Endpoint> source = sources_.next(now, hop_.address());
   if (!source) return;
-  send_scout(*source, kProbePort, size);
+  send_scout(*source, kProbePort, size, Length::kFull);
   unanswered_since_ = std::min(unanswered_since_, now);
   // A link that only traffic has found would be forgotten before the next hop's silence shows a firewall.
   if (has_missed_link || (is_busy() && now - unanswered_since_ > kBlockedAfter))
-    send_scout(*source, hop_.address().port(), size);
+    send_scout(*source, hop_.address().port(), size, Length::kFull);
+  const std::size_t traffic = std::min(size, std::ranges::max(recent_bytes_));
+  if (traffic == 0 || now - unanswered_since_ <= kBlockedAfter) return;
+  // In this order, as the next hop may answer only the first that arrives.
+  if (traffic < size) send_scout(*source, kProbePort, traffic, Length::kOfTraffic);
+  send_scout(*source, kProbePort, 0, Length::kShort);
 }
 
-void PathProbe::send_scout(const Endpoint& source, std::uint16_t port, std::size_t ip_bytes) {
+void PathProbe::send_scout(const Endpoint& source, std::uint16_t port, std::size_t ip_bytes, Length length) {
   Fd socket = open_udp_sender(source);
   if (!socket || !forbid_fragments(socket, source.family()) || !report_send_errors(socket, source.family()))
     return;
-  scouts_.push_back(std::make_shared<const Flow>(Flow{std::move(socket), port}));
+  scouts_.push_back(std::make_shared<const Flow>(Flow{std::move(socket), port, length}));
   send_probe(*scouts_.back(), ip_bytes);
   if (scouts_.size() > kMostScouts) scouts_.pop_front();
 }
@@ -123,12 +144,13 @@ void PathProbe::send_probe(const Flow& flow, std::size_t ip_bytes) const {
   std::ignore = sendto(flow.socket.get(), zeros.data(), zeros.size(), 0, to.data(), to.size());
 }
 
-void PathProbe::publish(Instant now) const {
+void PathProbe::publish(Instant now) {
   const auto narrowest =
       std::ranges::find_if(links_, [&](const auto& entry) { return now < entry.second.believed_until; });
   const std::size_t mtu = narrowest == links_.end() ? NextHop::kNoMtu : narrowest->first;
   if (hop_.signs().path_mtu == mtu) return;
-  hop_.signs().path_mtu = mtu;
+  follow_traffic(now);
+  has_lost_ |= mtu < std::min(hop_.signs().path_mtu.exchange(mtu), std::ranges::max(recent_bytes_));
   if (mtu == NextHop::kNoMtu) {
     spdlog::info("the path to the next hop {} has the MTU of its route again", hop_.address().to_string());
   } else {

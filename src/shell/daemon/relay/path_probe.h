@@ -1,9 +1,11 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <deque>
 #include <map>
 #include <memory>
+#include <utility>
 
 #include "daemon/relay/next_hop.h"
 #include "daemon/relay/probe_sources.h"
@@ -19,7 +21,8 @@ namespace tidegate {
 //
 // Probes go to a port where nothing listens, so no tunnel sees them, and the next hop answers those that
 // arrive. If it does not, or if traffic finds a link that they have not, a firewall may be in their way. They
-// then go to the tunnel's own port too.
+// then go to the tunnel's own port too. If it answers only probes that are shorter than the traffic, a narrow
+// link drops that and does not say so.
 class PathProbe {
  public:
   explicit PathProbe(const NextHop& hop) : hop_(hop) {}
@@ -27,11 +30,18 @@ class PathProbe {
   // Call it in every round.
   void drive(Instant now);
 
+  // Whether it has found, since the last call, that the path may have dropped datagrams as too long.
+  [[nodiscard]] bool take_loss() { return std::exchange(has_lost_, false); }
+  static constexpr Duration kLossReach = 10s;  // How long ago those may have been sent.
+
  private:
+  enum class Length : std::uint8_t { kFull, kOfTraffic, kShort };
+
   // Each has a source port of its own, and so keeps to one of the paths that ECMP offers.
   struct Flow {
     Fd socket;
     std::uint16_t port = 0;  // Of the next hop.
+    Length length = Length::kFull;
   };
   using Socket = std::shared_ptr<const Flow>;
 
@@ -43,12 +53,14 @@ class PathProbe {
 
   [[nodiscard]] bool is_busy() const { return has_traffic_ || hop_.signs().path_mtu != NextHop::kNoMtu; }
   void read_answers(Instant now, const Socket& socket);
+  void note_arrival(const Flow& probe);
   void note_link(Instant now, std::size_t mtu, const Socket& socket);
   void read_all_answers(Instant now);
   void send_probes(Instant now);
-  void send_scout(const Endpoint& source, std::uint16_t port, std::size_t ip_bytes);
+  void send_scout(const Endpoint& source, std::uint16_t port, std::size_t ip_bytes, Length length);
   void send_probe(const Flow& flow, std::size_t ip_bytes) const;
-  void publish(Instant now) const;
+  void publish(Instant now);
+  void follow_traffic(Instant now);
 
   const NextHop& hop_;
   ProbeSources sources_;
@@ -58,6 +70,12 @@ class PathProbe {
   Instant probed_at_ = kLongAgo;
   Instant unanswered_since_ = kNever;  // The first probe since the next hop itself last answered one.
   bool has_traffic_ = false;           // Since the last probe.
+
+  // The longest packet of traffic in the newer and the older half of kLossReach.
+  std::array<std::size_t, 2> recent_bytes_{};
+  Instant half_ends_ = kLongAgo;
+  int only_short_answered_ = 0;  // Times in a row.
+  bool has_lost_ = false;
 };
 
 }  // namespace tidegate

@@ -11,8 +11,8 @@ RegionIds::RegionIds(Database& database, std::uint64_t seed)
 }
 
 void RegionIds::add_to(Instant now, wire::Question::Statements& question) {
-  started_ = std::min(started_, now);
-  if (level_ >= kSecondLevel) {
+  if (level_ >= kSecondLevel && region_ != consensus::kUnknownRegion) {
+    started_ = std::min(started_, now);
     question.set_process(process_);
     question.set_process_age((now - started_) / 1s);
   }

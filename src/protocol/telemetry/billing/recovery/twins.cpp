@@ -20,7 +20,13 @@ TwinCheck::TwinCheck(Database& database) : database_(database) {
 
 bool TwinCheck::shows_twin(NodeId replica, const wire::Question::Statements& question, Times now) {
   if (question.process() == 0) return false;
-  const Asker last = std::exchange(askers_[replica], {.process = question.process(), .asked = now});
+  const bool is_listed = askers_.contains(replica);
+  Asker last = std::exchange(askers_[replica], {.process = question.process(), .asked = now});
+  if (is_listed && last.process == 0 && !last.is_inherited) {
+    for (const auto& [other, asker] : askers_) {
+      if (asker.is_inherited && asker.asked > last.asked) last = asker;
+    }
+  }
   is_saved_ = false;
   // A cold start on wall clocks that are behind can set both clocks back to the books' last statement.
   constexpr Second kMostSetBack = kInterval + 60;
@@ -31,6 +37,8 @@ bool TwinCheck::shows_twin(NodeId replica, const wire::Question::Statements& que
   return last.is_inherited && last.process != question.process() &&
          std::ranges::equal(last.asked, now, was_running);
 }
+
+void TwinCheck::note_listed(NodeId replica) { is_saved_ &= !askers_.try_emplace(replica).second; }
 
 void TwinCheck::forget() {
   askers_.clear();

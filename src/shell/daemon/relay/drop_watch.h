@@ -1,0 +1,22 @@
+#pragma once
+
+#include <thread>
+#include <vector>
+
+#include "daemon/relay/next_hop.h"
+
+namespace tidegate {
+
+// Sets a next hop's sign `dropped_at` when the queue of its route's device has counted a drop, whoever's that
+// was. It has a thread of its own, as the kernel may make such a question wait for other programs.
+class DropWatch {
+ public:
+  static constexpr Duration kGap = 500ms;  // Between its looks.
+
+  explicit DropWatch(const std::vector<NextHop>& hops);
+
+ private:
+  std::jthread thread_;
+};
+
+}  // namespace tidegate
