@@ -34,7 +34,7 @@ A server that did not know the time held those beyond its limit on memory. `Thin
 | Rates, events and the page's totals called bursts `over_cap` | They judged one second alone | A sweep that finds such drops under a cap with room also sweeps the four seconds around, for those caps, and judges as `explain` does. If those are yet to come, a listing gives the newest second that can be judged, and the leader revisits it. That costs up to 2 s of age, and four partial sweeps. `BurstTest.TheRegionsTotals*`, `.SoDo*` and `.AsAFloodBegins*` |
 | `explain` did so from 94% of the cap | Its windows were fifteen sixteenths of a second, and so was their limit | The missing part counts as the quietest, and the limit is the cap. `BurstTest.BurstsOfNearly*` |
 | A shadow cap "would have dropped" packets that the other end's cap really dropped | It judged them while they were held | It judges them as they leave. `PolicerStory.AShadowCapJudgesOnly*` |
-| A router told neither end of drops at the other's cap | Its program, and its daemon for a packet that has paid its source, saw one end | Both count for the other end. That costs 8 bytes for each cap and core, and a look-up for each drop at a source's cap. `test_tells_each_end_*` |
+| A router told neither end of drops at the other's cap | Its program, and its daemon for a packet that has paid its source, saw one end | Both count for the other end. That costs 8 bytes for each cap and core, and a look-up for each drop at a source's cap. `test_a_flood_between_members_*` and `test_it_fills_its_destinations_*` |
 
 Judging a burst by its own second's profile would need no wait. But one that reaches the second's end looks just like the start of a flood, and each flood would then have had a false event.
 

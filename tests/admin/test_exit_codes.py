@@ -126,7 +126,8 @@ class ExitCodes(unittest.TestCase):
         mute = self.judge(make_command, passing=write, loses_request=False, full=["stderr"])
         self.assertEqual(mute.returncode, 3)
         for full in ["stdout"], ["stdout", "stderr"]:
-            self.assertEqual(self.judge(make_command, full=full).returncode, 4)
+            unprinted = self.judge(make_command, full=full)
+            self.assertEqual(unprinted.returncode, 4, Relay.last_answer)
 
     def test_changes_of_groups(self):
         def deletion(number):
@@ -188,16 +189,20 @@ class ExitCodes(unittest.TestCase):
 
     def set_presence(self, node, present):
         """Of a node that never runs."""
-        status = json.loads(self.direct("status --json"))
-        state = {each["id"]: each["state"] for each in status["servers"] + status["allocators"]}.get(node)
-        if state and (not present or state.startswith("drain")):
-            # It may have gone by itself meanwhile.
-            subprocess.run([program, "fleet", "remove", node, "--powered-off", "--dir", "region"],
+        def is_so():
+            status = json.loads(self.direct("status --json"))
+            state = {each["id"]: each["state"] for each in status["servers"] + status["allocators"]}.get(node)
+            if state in (("joining", "active") if present else (None,)):
+                return True
+            step = ["remove", node, "--powered-off"] if state else ["add", node, self.nowhere]
+            subprocess.run([program, "fleet", *step, "--wait-timeout", "0", "--dir", "region"],
                            cwd=self.folder, check=False, capture_output=True)
-            state = None
-        if present and not state:
-            subprocess.run([program, "fleet", "add", node, self.nowhere, "--wait-timeout", "0", "--dir",
-                            "region"], cwd=self.folder, check=False, capture_output=True)
+            return False
+
+        deadline = time.monotonic() + 60
+        while not is_so():
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.1)
 
     def test_changes_of_the_fleet(self):
         def with_presence(node, present, command):

@@ -2,11 +2,8 @@
 
 Usage: test_attach_kinds.py TIDEGATE_PROGRAM [TEST]
 """
-import functools
-import itertools
 import json
 import sys
-import time
 import unittest
 
 from attached_router import MEMBERS, OUTSIDE, skip_without_bpf
@@ -48,24 +45,6 @@ class Kinds(RouterTest):
         self.router.tidegate("group set acme --egress-cap blocked")
         self.router.tidegate(exempt)
         self.expect_block()
-
-    def test_tells_each_end_of_drops_at_the_others_cap(self):
-        def lost(group, direction):
-            return json.loads(self.router.tidegate(f"explain {group} --window 2s --json"))[direction]
-
-        def is_told(bystander, refuser):
-            told = lost(*bystander)["dropped_bytes_by_cause"]["other_cap"]
-            return abs(told - lost(*refuser)["dropped"]["bytes"]) < 0.05 * told
-
-        self.lay()
-        ends = ("acme", "egress"), ("shop", "ingress")
-        self.router.tidegate(f"group set shop --cap unlimited --members {OUTSIDE[0]} --wait")
-        with Flow(MEMBERS[0], 2 * CAP):
-            for (bystander, refuser), cap in itertools.product((ends, ends[::-1]), ("blocked", "10Mbps")):
-                self.router.tidegate(f"group set {bystander[0]} --cap 10Gbps")
-                self.router.tidegate(f"group set {refuser[0]} --cap {cap} --wait")
-                time.sleep(3)
-                eventually(functools.partial(is_told, bystander, refuser), 20)
 
     def test_keeps_a_block_while_it_forwards_all_else(self):
         self.lay()

@@ -454,9 +454,14 @@ void Worker::sent(Instant now) {
 
 void Worker::count_unsent(const PacketHeader& header) { outcomes_.withdraw(header, charge_of(header)); }
 
-void Worker::count_refused_for(CapId source, const PacketHeader& header) {
-  if (const GroupId refuser = charge_of(header).destination; refuser != kNoGroup)
-    policer_.other_end_drops().count(source, cap_id(refuser, Direction::kIngress), header.length);
+void Worker::count_refused_for(const Address& peer, PacketHeader header, Direction refusing) {
+  (refusing == Direction::kEgress ? header.destination : header.source) = peer;
+  const Charge charge = charge_of(header);
+  if (charge.source == kNoGroup || charge.destination == kNoGroup) return;
+  CapId bystander = cap_id(charge.source, Direction::kEgress);
+  CapId blamed = cap_id(charge.destination, Direction::kIngress);
+  if (refusing == Direction::kEgress) std::swap(bystander, blamed);
+  policer_.other_end_drops().count(bystander, blamed, header.length);
 }
 
 void Worker::count_lost(Instant now, const PacketHeader& header, PacketOutcomes::Loss loss) {

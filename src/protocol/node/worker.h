@@ -91,8 +91,8 @@ class Worker {
   // These book packets that have passed in this batch, but will not leave. They are not billed.
   void count_unsent(const PacketHeader& header);
 
-  // For a dropped packet whose `source` cap was paid elsewhere.
-  void count_refused_for(CapId source, const PacketHeader& header);
+  // Tells the `peer` of a packet that was put to one end's caps alone, and dropped.
+  void count_refused_for(const Address& peer, PacketHeader header, Direction refusing);
   void count_all_unsent() { outcomes_.withdraw_all(); }
 
   // Leaves a packet of this batch unbilled while it waits in a queue behind the server. Pass the result to

@@ -244,9 +244,10 @@ void TapPort::finish(const TakenPacket& packet, bool has_left) {
 void TapPort::carry_out(TakenPacket packet, Decision decision) {
   if (decision.verdict != Verdict::kHold) taps_.settle_debts(packet, passes(decision.verdict));
   if (decision.verdict == Verdict::kDrop) {
-    const CapId source = packet.origin.tab.payers.source;
-    if (packet.origin.toll.direction == Direction::kIngress && group_of(source) != kNoGroup)
-      worker_.count_refused_for(source, packet.header);
+    const Toll toll = packet.origin.toll;
+    // A source that has not paid here has been billed by another router.
+    if (toll.direction == Direction::kEgress ? !toll.pays_both : packet.origin.tab.payers.source != 0)
+      worker_.count_refused_for(packet.peer, packet.header, toll.direction);
     end_copies(packet, nullptr);
     return finish(packet, /*has_left=*/false);
   }
