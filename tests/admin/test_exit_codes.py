@@ -241,8 +241,8 @@ class ExitCodes(unittest.TestCase):
     def test_a_token_with_too_few_descriptors(self):
         for limit in range(4, 9):
             file = self.folder / f"tokens{limit}"
-            done = subprocess.run(["prlimit", f"--nofile={limit}", program, "token", "add", file, "a", "read"],
-                                  check=False, capture_output=True)
+            words = ["prlimit", f"--nofile={limit}", program, "token", "add", file, "a", "read"]
+            done = subprocess.run(words, check=False, capture_output=True)
             self.assertEqual(done.returncode in (0, 4), file.exists(), done.stderr)
 
     def test_limits_that_are_called_off(self):

@@ -114,9 +114,8 @@ TEST_F(Events, ABlockedGroupOnOneNetworkIsShownAsThatAndNotAsFull) {
 TEST_F(Events, AWaitEndsWithAnEventAndAReplicaThatIsCutOffSaysSo) {
   const std::string newest = page_from(0)["next"];
   auto waiting = std::async([&] {
-    return wait_until(kPatience, [&] {
-      return !page_from(1, {{"after", newest}, {"wait", "60s"}})["events"].empty();
-    });
+    return wait_until(kPatience,
+                      [&] { return !page_from(1, {{"after", newest}, {"wait", "60s"}})["events"].empty(); });
   });
   ASSERT_TRUE(set_cap(Rate{20'000'000}));
   EXPECT_TRUE(waiting.get());

@@ -146,9 +146,8 @@ class ServerMonitor final : public Monitor {
   }
 
   void bill_predecessor(Instant since, bool is_whole_run, const std::vector<Usage>& usage) override {
-    thread_.post([=, this](Instant) {
-      leftover_ = {since, sample_of({.usage = usage}).lines, is_whole_run};
-    });
+    thread_.post(
+        [=, this](Instant) { leftover_ = {since, sample_of({.usage = usage}).lines, is_whole_run}; });
   }
 
   // The last sample does not wait for the monitor's thread, which may be on a stuck disk.

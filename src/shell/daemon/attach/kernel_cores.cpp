@@ -173,7 +173,7 @@ KernelPath::CapTotals KernelCores::totals(CapId cap) const {
   return totals;
 }
 
-std::uint64_t KernelCores::sum(Published<std::uint64_t> CoreMemory::*counter) const {
+std::uint64_t KernelCores::sum(Published<std::uint64_t> CoreMemory::* counter) const {
   std::uint64_t total = 0;
   for (const CoreMemory& core : program_.cores) total += (core.*counter).get();
   return total;
