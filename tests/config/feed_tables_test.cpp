@@ -87,6 +87,22 @@ TEST_F(Feed, PeersGiveATableThoughChangesKeepOvertakingIt) {
   EXPECT_TRUE(servers[0].client.loaded());
 }
 
+// Deltas follow at once, so only the first version that the server goes by shows what the copy brought.
+TEST_F(Feed, AChangeDuringACopyIsInTheBorrowersFirstTable) {
+  import_mixed_members();
+  run(300ms);
+  for (const Replica& replica : replicas) muted.emplace(replica.port.self, server_id(0));
+  restart(servers[0]);
+  ConfigVersion first = 0;
+  servers[0].before_update = [&] { first = first == 0 ? servers[0].client.version() : first; };
+  latency = 20ms;
+  chunks_from.clear();
+  for (int i = 0; i < 3000 && chunks_from[server_id(1)] + chunks_from[server_id(2)] < 2; ++i) run(1ms);
+  commit(batch({put("busy", "100.99.0.1", 10 * kMbps)}));
+  run(2s);
+  EXPECT_EQ(first, replicas[0].machine->version());
+}
+
 TEST_F(Feed, AnOvertakenCopyIsTrueAndAsNewAsItsLendersTables) {
   import_mixed_members();
   run(300ms);

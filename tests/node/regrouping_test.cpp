@@ -63,6 +63,22 @@ TEST(Regrouping, NoHeldPacketFollowsThoseThatWentByTheNewGroup) {
   }
 }
 
+// A look-up as they leave finds them in the group that held them.
+TEST(Regrouping, NorIfTheAddressHasMovedBackSince) {
+  WorkerRig rig(1, false, kCap);
+  rig.set_limits(2, {.caps = {kUnlimited, kUnlimited}, .serial = 2});
+  rig.offer(20ms, 1ms, 20, kLength);
+  rig.batch(0, {});
+  ASSERT_GT(rig.coordinator.worker(0).held(), 0);
+  rig.table.insert(kMember, 2);
+  rig.coordinator.follow_table(rig.now);
+  EXPECT_EQ(rig.batch(0, {kPacket}), kLength);
+  rig.table.insert(kMember, 1);
+  rig.coordinator.follow_table(rig.now);
+  rig.offer(1s, 1ms, 0, kLength);
+  EXPECT_EQ(rig.overtaken, 0);
+}
+
 TEST(Regrouping, AnUnsentPacketComesOffNoOtherCustomersBill) {
   for (const GroupId new_group : {2, 3}) {
     WorkerRig rig(1, false, kUnlimited);
@@ -170,6 +186,20 @@ TEST(Regrouping, APacketThatWasLookedUpJustBeforeItsCeilingWentIsPolicedAsItWoul
     EXPECT_TRUE(passes(decisions.front().verdict));
     EXPECT_EQ(passes(decisions.back().verdict), shadow);
   }
+}
+
+TEST(Regrouping, AClosedCeilingPaysItsGroupBeforeTheTablesVersionShowsTheChange) {
+  WorkerRig rig(1, true, kCap);
+  Worker& worker = rig.coordinator.worker(0);
+  rig.set_limits(3, {.caps = {kUnlimited, kUnlimited}, .serial = 3, .parent = 1});
+  rig.idle(100ms);
+  rig.batch(0, {kPacket});  // The worker notes the version, and so does not look the next batch up again.
+  rig.set_limits(3, {});
+  const std::vector charges(kBurst, Charge{kNoGroup, 3, kLength});
+  std::vector<Decision> decisions(kBurst);
+  worker.admit(rig.now, std::vector(kBurst, kPacket), charges, decisions);
+  EXPECT_TRUE(passes(decisions.front().verdict));
+  EXPECT_FALSE(passes(decisions.back().verdict));
 }
 
 using HeavyRegrouping = test::SmallRegion;

@@ -119,6 +119,17 @@ TEST_F(EarlyOpening, AGreetingFromBeforeTheLapseBringsNoLargeSliceBack) {
   let_lapse(0);
   pass(kTokenDebt + 100ms);
   ASSERT_GT(slice(1), 0.5);
+  // The owner's next plan cuts the slice too, but that comes in a later batch, which may be lost.
+  on_message = [&](wire::SliceMessage& message) {
+    if (passing.server() != 0) return;
+    if (!servers[0].connected) message.clear_body();
+    if (message.frame().batch().has_welcome()) servers[0].connected = false;
+  };
+  servers[0].connected = servers[0].renews_short = true;
+  pass(50ms);
+  ASSERT_FALSE(servers[0].connected);
+  EXPECT_LE(servers[0].policer.gates().open(now, kCap).allowance.slice(), even_share(region));
+  on_message = nullptr;
   let_server_0_greet();
 }
 

@@ -37,7 +37,11 @@ TEST_F(ShardedSession, AServerIsReadyOnceEveryOwnerHasWelcomedIt) {
 
 TEST_F(ShardedSession, AnOwnerWithAnotherNumberOfShardsGetsNoSession) {
   service.set_shards({.count = 3});
+  std::ignore = service.set_region(now, region);
+  bool was_invited = false;
+  on_message = [&](const wire::SliceMessage& message) { was_invited |= message.has_invite(); };
   pass(100ms);
+  ASSERT_TRUE(was_invited);
   EXPECT_FALSE(servers[0].agent.greeted());
   EXPECT_EQ(slice(0), 0);
 }

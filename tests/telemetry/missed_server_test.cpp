@@ -104,6 +104,20 @@ TEST_F(MissedServerTest, IfTheOnlyBookThatHeardItIsAwayItIsAGapForAllTheTimeMiss
     EXPECT_THAT(gaps(report(replica)), ElementsAre(Pair(4, Ge(110))));
 }
 
+// The other servers are off, so no statement tells of the roster.
+TEST_F(UsageTest, AServerThatJoinedWhileEveryBookWasAwayIsAGapForAllThatTime) {
+  region.run(10s);
+  stop_everything();
+  region.add_server(kS4);
+  region.offer(kS4, passing(kAcme, 1000));
+  region.run(100s);
+  region.kill(kS4);
+  start_the_rest();
+  region.kill(kA2);
+  region.run(15s);
+  EXPECT_THAT(gaps(report()), Contains(Pair(4, Ge(110))));
+}
+
 TEST_F(MissedServerTest, AnOldRosterEndsNobodysGap) {
   region.start(kA0);
   region.run(1000s);

@@ -70,6 +70,21 @@ TEST_F(ReturningReplicaTest, NorIfNoReplicaSawItsAdditionEither) {
   expect_the_gap_to_stay();
 }
 
+TEST_F(ReturningReplicaTest, NorIfNoOtherServerRunsToStateTheRoster) {
+  for (const std::uint16_t server : {0, 2, 3}) region.stop(server_id(server));
+  drain_and_add_again(/*is_watched=*/false);
+  region.cut_off(kS1, true);
+  run_into_next_interval(10);
+  region.kill(kS1);
+  region.remove_server(kS1);
+  region.run(10s);
+  region.freeze_region(kA2, false);
+  for (const NodeId node : {kA2, server_id(0), server_id(2), server_id(3)}) region.start(node);
+  region.run(70s);
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(report(replica).intervals.at(1).gaps, testing::Contains(testing::Field(&Gap::server, 1)));
+}
+
 TEST_F(ReturningReplicaTest, NorDoesTheBookOfAnEarlierRelease) {
   region.run(20s);
   region.kill(kA2);

@@ -22,6 +22,7 @@ TEST_P(WrongClockTest, OneOfABareMajorityDoesNotSetTheRegionsAtAColdStart) {
   region.start(kA0);
   region.start(kA1);
   region.run(10s);
+  for (const std::uint16_t replica : {0, 1}) EXPECT_FALSE(region.hub(replica).clock().is_set());
   EXPECT_EQ(ingress(report(1)).total_bytes, region.forwarded(kAcme));
   start_the_rest();
   region.run(40s + 500ms);
