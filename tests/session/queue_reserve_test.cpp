@@ -1,4 +1,5 @@
 // The owner makes room for packets that wait in a server's kernel.
+#include "session/peer_reserves.h"
 #include "session/session_story.h"
 #include "support/known_issue.h"
 
@@ -55,8 +56,17 @@ class Reserves : public SessionStory {
     notices_.push_back(message.lease().reserve_notice());
   }
 
- private:
+  void lose_lease() {
+    cut_off(0);
+    move_traffic();
+    watch(kLeaseLength + 10ms);
+    prove_silent(0);
+    watch(2s);
+  }
+
   std::vector<wire::ReserveNotice> notices_;
+
+ private:
   KernelQueue queue_;
 };
 
@@ -132,6 +142,61 @@ TEST_F(Reserves, NoneIsHandedOnOnceTheQueueHasEmptied) {
   watch(2s);
   lose_server_and_allocator();
   EXPECT_GT(watch(1s), 0.98);
+}
+
+TEST_F(Reserves, OutlastTheServersProcessButNotForEver) {
+  lose_lease();
+  Server& server = servers[0];
+  std::destroy_at(&server);
+  std::construct_at(&server, 0, ShardMap{.count = 1}, *this);
+  server.policer.gates().set_limits(now, 1, kLimits);
+  server.agent.set_region(now, region);
+  empty_queue();  // As far as the new process can see.
+  EXPECT_LE(watch(7s), 0.9);
+  EXPECT_TRUE(server.agent.ready(now));
+  watch(6s);
+  EXPECT_GT(slice(1), 0.98);
+}
+
+TEST_F(Reserves, AndItsPlaceInTheRoster) {
+  lose_lease();
+  region.servers.erase(region.servers.begin());
+  ++region.roster_version;
+  ASSERT_TRUE(service.set_region(now, region));
+  for (Server& server : servers) server.agent.set_region(now, region);
+  EXPECT_LE(watch(3s), 0.9);
+  new_owner();
+  EXPECT_LE(watch(4s), 0.9);
+  watch(4s);
+  EXPECT_GT(slice(1), 0.98);
+}
+
+TEST_F(Reserves, EndWithTheQueueOfAServerThatOnlyLostItsLease) {
+  lose_lease();
+  servers[0].renews = servers[0].connected = true;
+  empty_queue();
+  watch(2s);
+  EXPECT_GT(slice(1), 0.98);
+}
+
+TEST_F(Reserves, AreKeptByThePeersOfAServerWhileNoneHasALease) {
+  PeerReserves stalled(server_id(0), servers[0].policer.gates(), *this);
+  PeerReserves peer(server_id(1), servers[1].policer.gates(), *this);
+  const auto part_shared = [&](bool is_leased) {
+    notices_.clear();
+    stalled.follow(now, region, is_leased);
+    for (const wire::ReserveNotice& notice : notices_) peer.receive(now, notice);
+    peer.follow(now, region, is_leased);
+    return static_cast<double>(servers[1].policer.gates().find(kCap)->allowance.cap().bits_per_second) / 80e6;
+  };
+  move_traffic();
+  watch(1s);
+  EXPECT_NEAR(part_shared(false), 0.85, 0.02);
+  EXPECT_EQ(part_shared(true), 1);
+  EXPECT_NEAR(part_shared(false), 0.85, 0.02);
+  empty_queue();
+  watch(1500ms);
+  EXPECT_EQ(part_shared(false), 1);
 }
 
 TEST_F(Reserves, KnownIssueLastAsLongAsTheQueueOfASilentServer) {

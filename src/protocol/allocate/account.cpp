@@ -42,6 +42,7 @@ void Account::confirm(Instant now, ServerIndex server, Instant free_from) {
 
 void Account::forget(Instant now, ServerIndex server, Share default_slice) {
   if (ledger_.is_listed(server)) ledger_.adopt(now, server, default_slice);
+  reserves_.orphan(now, server, fleet_.servers[server]);
   report(now, server, {.fairness = kStaleFairness});
   claims_.claimant(claim(server)).slice_is_all = false;
 }
@@ -53,6 +54,8 @@ void Account::adopt(Instant now, ServerIndex server, const Holding& holding) {
     ledger_.adopt_pool_debt(holding.tokens_paid_by);
   if (holding.has_own_slice) ledger_.adopt(now, server, holding.slice);
   if (holding.has_own_slice && holding.slice < fleet_.terms.default_slice) defaults_.recall(now);
+  // Only a process that has run before greets with a backlog.
+  if (holding.report.reserve != QueueReserve{}) reserves_.claim_orphan(server);
   report(now, server, holding.report);
 }
 
@@ -94,7 +97,7 @@ void Account::admit(ServerIndex server) {
 
 void Account::dismiss(Instant now, ServerIndex server) {
   ledger_.dismiss(now, server);
-  reserves_.set(server, {});
+  reserves_.orphan(now, server, fleet_.servers[server]);
   erase_claim(server);
   touch();
 }

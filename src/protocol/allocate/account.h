@@ -65,6 +65,10 @@ class Account {
   // ---- Planning (account_plans.cpp)
 
   void replan(Instant now, std::vector<Stranded>& stranded);
+  void adopt_orphan(const KeptReserve& reserve) {
+    reserves_.adopt(reserve);
+    touch();
+  }
   void list_reserves(Instant now, std::vector<KeptReserve>& kept) {
     reserves_.list(now, cap_.id, fleet_, kept);
   }

@@ -52,7 +52,7 @@ void GateTable::set_limits(Instant now, GroupId group, const GroupLimits& limits
     if (limits.serial != limits_[group].serial || limits.shadow != limits_[group].shadow ||
         (limits.cap(direction) == kBlocked) != gate->is_blocked())
       take_usage(*gate, parked_);
-    gate->allowance.set_cap(now, ladder_, limits.cap(direction));
+    gate->allowance.set_cap(now, ladder_, shared_rate(gate->cap, limits));
     retune(now, *gate);
   }
   const GroupLimits before = std::exchange(limits_[group], limits);
@@ -62,6 +62,30 @@ void GateTable::set_limits(Instant now, GroupId group, const GroupLimits& limits
   };
   paths_changed_ |= shape(before) != shape(limits);
   if (lanes_ != nullptr) lanes_->set_limits(now, group, before);
+}
+
+Rate GateTable::shared_rate(CapId cap, const GroupLimits& limits) const {
+  constexpr double kLeastLeft = 0.05;  // Or the cap would count as blocked.
+  const Rate rate = limits.cap(direction_of(cap));
+  const auto kept = kept_back_.find(cap);
+  if (kept == kept_back_.end() || rate == kUnlimited || rate <= kBlocked || limits.mode == Mode::kLoose)
+    return rate;
+  return Rate{static_cast<std::uint64_t>(std::max(kLeastLeft, 1 - kept->second) *
+                                         static_cast<double>(rate.bits_per_second))};
+}
+
+void GateTable::keep_back(Instant now, KeptBack parts) {
+  if (parts == kept_back_) return;
+  keep_up(now);
+  KeptBack changed = std::exchange(kept_back_, parts);
+  changed.merge(parts);
+  for (const auto& [cap, part] : changed) {
+    Gate* const gate = find(cap);
+    if (gate == nullptr) continue;
+    if (lanes_ != nullptr) lanes_->gather(*gate);
+    gate->allowance.set_cap(now, ladder_, shared_rate(cap, limits(group_of(cap))));
+    retune(now, *gate);
+  }
 }
 
 void GateTable::set_ladder(Instant now, const Ladder& ladder) {
@@ -265,7 +289,7 @@ Gate& GateTable::create(Instant now, CapId cap) {
   cover_slot(by_cap_, group_of(cap), 2);
   const ShardId shard = shard_map_.shard_of(cap);
   ShardState& state = shards_[shard];
-  Allowance idle(now, ladder_, rate_of(cap), state.default_slice,
+  Allowance idle(now, ladder_, shared_rate(cap, limits(group_of(cap))), state.default_slice,
                  std::max({state.default_since, state_since_, shed_at_}));
   idle.inherit_debt(0, shed_at_);
   ++gate_count_;

@@ -98,6 +98,11 @@ class GateTable {
 
   // Call it every few milliseconds, with whether packets that have paid are held up in the kernel.
   void follow_kernel_queue(Instant now, bool is_held_up, absl::FunctionRef<KernelQueue(CapId)> queue_of);
+  [[nodiscard]] const QueuedCaps& queued() const { return queued_; }
+
+  // From now on its shares of these strict caps are shares of what is left beside such a part.
+  using KeptBack = absl::btree_map<CapId, double>;
+  void keep_back(Instant now, KeptBack parts);
 
   // Looks for silence, and closes gates that are at rest.
   void tick(Instant now);
@@ -146,6 +151,8 @@ class GateTable {
   void collect_usage(Instant now, std::vector<Usage>& usage);
 
  private:
+  [[nodiscard]] Rate shared_rate(CapId cap, const GroupLimits& limits) const;
+
   // The gates of one shard, and the terms that its owner sets for all of them.
   struct ShardState {
     std::vector<std::unique_ptr<Gate>> gates;
@@ -208,6 +215,7 @@ class GateTable {
 
   Lanes* lanes_ = nullptr;
   QueuedCaps queued_;
+  KeptBack kept_back_;
   Timers<CapId> silences_;
   Timers<CapId> listings_;
 };

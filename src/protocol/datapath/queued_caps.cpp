@@ -102,6 +102,14 @@ bool QueuedCaps::has_news(CapId cap) const {
   return found != entries_.end() && found->second.has_news;
 }
 
+void QueuedCaps::for_each_reserve(Instant now, const GateTable& gates,
+                                  absl::FunctionRef<void(CapId, Share)> visit) const {
+  for (const auto& [cap, entry] : entries_) {
+    const double rate = std::min(passing_rate(now, gates.find(cap), 0), gates.usable_fraction(now, cap));
+    visit(cap, entry.reserve(entry.feed * rate, kMargin, negligible_).now);
+  }
+}
+
 QueueReserve QueuedCaps::tell(Instant now, const Gate& gate) {
   const auto found = entries_.find(gate.cap);
   if (found == entries_.end()) return {};

@@ -29,6 +29,10 @@ class QueuedCaps {
   [[nodiscard]] bool has(CapId cap) const { return entries_.contains(cap); }
   [[nodiscard]] bool has_news(CapId cap) const;
 
+  // What the packet path cannot repay.
+  void for_each_reserve(Instant now, const GateTable& gates,
+                        absl::FunctionRef<void(CapId, Share)> visit) const;
+
   // For a report that is being made.
   [[nodiscard]] QueueReserve tell(Instant now, const Gate& gate);
 

@@ -11,6 +11,7 @@
 #include "node/withheld_raises.h"
 #include "node/worker_coordinator.h"
 #include "session/agent.h"
+#include "session/peer_reserves.h"
 #include "wire/schema.h"
 
 namespace tidegate {
@@ -267,6 +268,7 @@ class ServerNode::Parts {
   WithheldRaises raises{policer.gates()};
   WorkerCoordinator coordinator;
   Agent slices;
+  PeerReserves reserves{id, policer.gates(), outbox};
   Inheritance inheritance;
   bool threaded;
   Instant started;
@@ -334,6 +336,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
         parts.feed.heard_of(now, from, version);
       if (is_stranger(from, message.lease().reminder()) && now >= parts.current_until())
         parts.feed.try_stranger(now, from);
+      if (message.lease().has_reserve_notice()) parts.reserves.receive(now, message.lease().reserve_notice());
       if (message.lease().has_answer()) parts.brief_feed(now);
       parts.release_raises(now);
       break;
@@ -371,6 +374,7 @@ void ServerNode::tick(Instant now) {
                        : 0s);
     parts.lease.tick(now, ready(now));
     parts.share_lease_terms(now);
+    parts.reserves.follow(now, region(), now < terms().lease_until);
     parts.slices.review_routes(now, [&](NodeId owner) { return parts.lease.ways_to(now, owner); });
   }
   if (now >= parts.feed.next_deadline()) {

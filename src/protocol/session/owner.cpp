@@ -35,8 +35,8 @@ Owner::Owner(Instant now, const OwnerLease& owner_lease, Shard shard, const Regi
 
 void Owner::inherit(Instant now, std::span<const KeptReserve> reserves) {
   for (const KeptReserve& kept : reserves) {
-    if (!knows(kept.server)) continue;
     accounts_.visit(now, kept.cap, [&](Account& account) {
+      if (!knows(kept.server)) return account.adopt_orphan(kept);
       account.report(now, kept.server, {.reserve = {.now = kept.share, .if_silent = kept.share}});
     });
   }

@@ -16,9 +16,12 @@ void ReserveNotes::share(Instant now, const Region& region, std::span<const Kept
   }
   wire::Envelope message;
   const auto send = [&] {
-    for (const ReplicaEntry& replica : region.replicas) {
-      if (replica.id != self_ && region.level >= kSecondLevel) outbox_.send(replica.id, message);
-    }
+    const auto to_all = [&](const auto& nodes) {
+      for (const auto& node : nodes) {
+        if (node.id != self_ && region.level >= kSecondLevel) outbox_.send(node.id, message);
+      }
+    };
+    self_.role == Role::kServer ? to_all(region.servers) : to_all(region.replicas);
     message.Clear();
   };
   for (const KeptReserve& reserve : own) {

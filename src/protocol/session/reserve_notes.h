@@ -12,8 +12,8 @@
 
 namespace tidegate {
 
-// The reserves of every replica's shards. A server that is cut off behind its queue cannot tell a new owner
-// of that, so the owners tell the other replicas beforehand.
+// The reserves that nodes of one role tell each other of. Owners do, as a server that is cut off behind its
+// queue cannot tell their successors. For servers, see PeerReserves.
 class ReserveNotes {
  public:
   ReserveNotes(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {}
