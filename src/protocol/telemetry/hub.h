@@ -70,6 +70,10 @@ class Hub {
   // Returns whether the names are stored.
   bool name_groups(std::span<const NamedGroup> groups);
 
+  // If the book has any name that `is_wrong` for its serial, the time since then becomes a gap. Returns
+  // whether that is done, which needs the clock.
+  bool doubt_serials(Instant now, Second since, const std::function<bool(const NamedGroup&)>& is_wrong);
+
   // Gives the names that have yet to be stored, for all answers but bills.
   using PendingName = std::function<std::optional<std::string>(Serial)>;
   void set_pending_names(PendingName pending) { pending_name_ = std::move(pending); }

@@ -94,6 +94,20 @@ Span Hub::earlier_region(Serial first_given) {
   return {static_cast<Second>(oldest / consensus::kSerialStretch), founded + kFoundingTime};
 }
 
+bool Hub::doubt_serials(Instant now, Second since, const std::function<bool(const NamedGroup&)>& is_wrong) {
+  constexpr Second kMargin = 60;  // For the wall clock then, and for the servers to load their groups now.
+  const auto conflicts = [&](const NamedGroup& group) {
+    return group.name != stand_in_for(group.serial) && is_wrong(group);
+  };
+  return clock_.is_set() && survive(complain_, [&] {
+           for (auto page = book_.groups_after(0, kMostGroupsPerPage); !page.empty();
+                page = book_.groups_after(page.back().serial, kMostGroupsPerPage)) {
+             if (std::ranges::any_of(page, conflicts))
+               return book_.note_lost({since - kMargin, clock_.second_at(now) + kMargin});
+           }
+         });
+}
+
 Span Hub::unfollowed(Instant now, Second horizon) {
   const KnownRoster& known = book_.known_roster();
   if (now < in_step_at_ + kLongestBlink && known.covers(roster_.version())) return {};

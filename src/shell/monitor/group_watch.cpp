@@ -89,11 +89,37 @@ bool name_some(absl::btree_map<telemetry::Serial, std::string>& names, telemetry
   return true;
 }
 
+// See ImportDoubts. A replica that refused the import gave new serials to its rows when they were put again,
+// and so other ones to all later groups. The book has those, and the bytes that servers counted under them.
+bool check_serials(Instant now, const ConfigView& view, telemetry::Hub& hub) {
+  absl::btree_map<telemetry::Serial, std::string_view> names;
+  absl::btree_map<std::string_view, telemetry::Serial> live;
+  for (std::size_t i = view.departures.oldest(); i < view.departures.count; ++i)
+    names[view.departures[i]->serial] = view.departures[i]->name;
+  for (std::size_t slot = 0; slot < view.groups.extent(); ++slot) {
+    const GroupPtr& group = view.groups[slot];
+    if (!group) continue;
+    names[group->limits.serial] = group->name;
+    live[group->name] = group->limits.serial;
+  }
+  return hub.doubt_serials(now, view.doubted_since_unix_ms / 1000, [&](const telemetry::NamedGroup& booked) {
+    if (const auto known = names.find(booked.serial); known != names.end())
+      return known->second != booked.name;
+    const auto namesake = live.find(booked.name);
+    return namesake != live.end() && namesake->second < booked.serial;
+  });
+}
+
 }  // namespace
 
 void GroupWatch::observe(Instant now, std::optional<ConfigView> view, bool serving, telemetry::Hub& hub,
                          const std::optional<EventLog>& events) {
   name_some(unnamed_, hub);
+  if (view && view->doubted_since_unix_ms != 0 && view->region.level < kSecondLevel &&
+      !has_checked_serials_) {
+    has_checked_serials_ = serving && check_serials(now, *view, hub);
+    if (!has_checked_serials_) return;  // New names would hide the old.
+  }
   if (view) {
     if (!tell_changes(now, *view, hub)) return;
     index(view->groups);

@@ -53,6 +53,7 @@ class GroupWatch {
   telemetry::Serial first_serial_ = 0;
   bool following_ = false;  // The hub has every change of membership since it was told that the log begins.
   bool is_late_ = false;
+  bool has_checked_serials_ = false;
   Instant next_sweep_ = kLongAgo;
 };
 

@@ -451,7 +451,8 @@ ConfigView ConfigMachine::view() const {
           state_->customers.share_staged(),
           state_->customers.departures().share(),
           state_->customers.last_serial(),
-          state_->customers.first_serial()};
+          state_->customers.first_serial(),
+          import_doubts_.since_unix_ms()};
 }
 
 TablePlans ConfigMachine::table_plans() const {

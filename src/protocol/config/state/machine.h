@@ -36,6 +36,7 @@ struct ConfigView {
   Departures departures;
   std::uint64_t last_serial = 0;
   std::uint64_t first_serial = 0;
+  std::int64_t doubted_since_unix_ms = 0;  // See ImportDoubts.
 };
 
 struct TablePlans {

@@ -41,6 +41,7 @@ class UsageBook {
 
   // Keeps the earliest that it is told of.
   void note_founding(Second second);
+  void note_lost(Span period);
 
   // Every book may be old, so what has happened since this one last followed the roster may be forgotten.
   void note_old_disk(Second now) { note_lost({known_roster_.followed_until(), now}); }
@@ -145,7 +146,6 @@ class UsageBook {
  private:
   void open_accounts();
   void open_lost_history();
-  void note_lost(Span period);
   void excuse(std::uint16_t server, Span span);
   [[nodiscard]] Second first_booked(std::uint16_t server);
   bool book(std::uint16_t server, const wire::Statement& statement,
