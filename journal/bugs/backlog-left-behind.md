@@ -35,6 +35,7 @@ By reading, a thread under half of its even share, which repaid nothing, could a
 
 **A change of owner.** A new owner never heard of a silent server's reserve. Owners now tell the other allocators of each, from level 2, and a shard's next owner begins with those (`session/reserve_notes`). A server's greeting takes their place.
 The tests are `Reserves.ANewOwner*`, which was an expected failure, and `Reserves.SoDoesOneOnAnother*`. It costs no message while no queue is long. A new owner counts its 10 s anew.
+At first a notice was repeated only with its cap's next plan. On real processes, killing and starting each allocator in turn then lost it: 107.5%. It is now repeated four times a second, and those steps hold.
 Heartbeats would have reached every allocator without a new message, but have no room for thousands of caps.
 
 **What is left.** A silent server may be dead, and a reserve for ever would break the floor for ever. So it ends 10 s after the lease. A longer stall, such as only a shaper is likely to make, still passes the cap once: `Reserves.KnownIssue*`.

@@ -10,7 +10,7 @@
 
 **Test.** `Reserves.AreKeptByThePeers*`.
 
-**Cost.** A datagram to each peer every 400 ms, or with each heartbeat while the backlog changes. Backlogs of under 0.25% of a second's cap are not told.
+**Cost.** A datagram to each peer every 250 ms, or with each heartbeat while the backlog changes. Backlogs of under 0.25% of a second's cap are not told.
 
 **Not built.** Pledges could carry it, but a proof may lack that server's pledge, and the outage policy needs none.
 

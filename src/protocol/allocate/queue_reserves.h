@@ -74,10 +74,11 @@ class QueueReserves {
   // counts.
   void list(Instant now, CapId cap, const FleetView& fleet, std::vector<KeptReserve>& kept) {
     for (const ServerIndex server : std::exchange(ended_, {})) kept.push_back({cap, server, 0, now});
-    for (const auto& [server, reserve] : by_server_)
-      kept.push_back({cap, server, reserve.if_silent, end_of(now, fleet.servers[server])});
-    for (const auto& [server, orphan] : orphans_)
-      kept.push_back({cap, server, std::min(kWholeCap, orphan.share + of(server).if_silent), orphan.until});
+    for (const auto& [server, orphan] : orphans_) kept.push_back({cap, server, orphan.share, orphan.until});
+    for (const auto& [server, reserve] : by_server_) {
+      const Share both = reserve.if_silent + (orphans_.contains(server) ? orphans_[server].share : 0);
+      kept.push_back({cap, server, std::min(kWholeCap, both), end_of(now, fleet.servers[server])});
+    }
   }
 
  private:

@@ -7,13 +7,29 @@ namespace {
 
 constexpr int kMostInADatagram = 48;
 
+// For a node that has lost one, or restarted. A replica takes no shard so soon after its start.
+constexpr Duration kRepeatGap = 250ms;
+
 }  // namespace
 
 void ReserveNotes::share(Instant now, const Region& region, std::span<const KeptReserve> own) {
-  if (now >= next_sweep_) {
-    next_sweep_ = now + kWindow;
-    std::erase_if(notes_, [&](const auto& note) { return now >= note.second.reserve.until; });
+  std::vector<KeptReserve> news;
+  for (const KeptReserve& reserve : own) {
+    const Note last = std::exchange(notes_[{reserve.cap, reserve.server}], {reserve, true});
+    if (last.reserve.share != reserve.share) news.push_back(reserve);
   }
+  if (now >= next_repeat_) {
+    next_repeat_ = now + kRepeatGap;
+    std::erase_if(notes_, [&](const auto& note) { return now >= note.second.reserve.until; });
+    for (const auto& [key, note] : notes_) {
+      if (note.is_own) news.push_back(note.reserve);
+    }
+    std::erase_if(notes_, [&](const auto& note) { return note.second.reserve.share == 0; });
+  }
+  if (!news.empty()) tell(now, region, news);
+}
+
+void ReserveNotes::tell(Instant now, const Region& region, std::span<const KeptReserve> news) {
   wire::Envelope message;
   const auto send = [&] {
     const auto to_all = [&](const auto& nodes) {
@@ -24,12 +40,7 @@ void ReserveNotes::share(Instant now, const Region& region, std::span<const Kept
     self_.role == Role::kServer ? to_all(region.servers) : to_all(region.replicas);
     message.Clear();
   };
-  for (const KeptReserve& reserve : own) {
-    Note& note = notes_[{reserve.cap, reserve.server}];
-    // Each plan repeats it, which mends a loss.
-    if (std::exchange(note.reserve, reserve).share == reserve.share && now < note.told_at + kLeaseLength)
-      continue;
-    note.told_at = now;
+  for (const KeptReserve& reserve : news) {
     wire::ReserveNotice& notice = *message.mutable_lease()->mutable_reserve_notice();
     wire::ReserveNotice::Entry& entry = *notice.add_entries();
     entry.set_cap(reserve.cap);
@@ -47,7 +58,7 @@ void ReserveNotes::receive(Instant now, const wire::ReserveNotice& notice) {
                               .server = static_cast<ServerIndex>(entry.server()),
                               .share = static_cast<Share>(std::min<std::uint32_t>(entry.share(), kWholeCap)),
                               .until = now + std::min<Duration>(entry.left_ms() * 1ms, kLongestKernelStall)};
-    notes_[{reserve.cap, reserve.server}].reserve = reserve;
+    notes_[{reserve.cap, reserve.server}] = {reserve};
   }
 }
 

@@ -26,13 +26,15 @@ class ReserveNotes {
  private:
   struct Note {
     KeptReserve reserve;
-    Instant told_at = kLongAgo;
+    bool is_own = false;
   };
+
+  void tell(Instant now, const Region& region, std::span<const KeptReserve> news);
 
   NodeId self_;
   Outbox& outbox_;
   std::map<std::pair<CapId, ServerIndex>, Note> notes_;
-  Instant next_sweep_ = kLongAgo;
+  Instant next_repeat_ = kLongAgo;
 };
 
 }  // namespace tidegate
