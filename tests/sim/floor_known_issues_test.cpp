@@ -64,7 +64,7 @@ TEST(FloorKnownIssue, RareSchedulesThatAreNotTraced) {
 
 TEST(RareSchedules, ThatOnceMissedKeepTheirFloors) {
   std::vector<Plan> plans{random_plan(15'103'964, Family::kLoads)};
-  for (const std::uint64_t seed : {15'300'743, 15'301'859, 15'303'193, 15'304'830})
+  for (const std::uint64_t seed : {5'000'079, 15'300'743, 15'301'859, 15'303'193, 15'304'830})
     plans.push_back(random_plan(seed, Family::kShapes));
   for (const Plan& plan : plans) {
     for (const Violation& violation : simulate(plan, {}).violations) ADD_FAILURE() << violation.detail;
