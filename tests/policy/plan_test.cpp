@@ -225,6 +225,21 @@ TEST_F(PlanStory, OnlyHugeTrainsMayWaitLongerThanThePromise) {
   }
 }
 
+TEST_F(PlanStory, OnALongPathNoiseInItsLumpsCostsNoFlowItsSlice) {
+  situation.cap = Rate{30'000'000};
+  situation.churn = 1;
+  offer(0.7).round_trip = 44ms;
+  offer(0.7).round_trip = 44ms;
+  const auto slice_with_lumps_of = [&](double bytes) {
+    claims[0].demand.lump = bytes;
+    settle();
+    return slice(0);
+  };
+  EXPECT_GT(slice_with_lumps_of(10'700), 0.4);
+  EXPECT_GT(slice_with_lumps_of(13'000), 0.4);
+  EXPECT_EQ(slice_with_lumps_of(30'000), 0);
+}
+
 TEST_F(PlanStory, ASilentServerKeepsItsSliceAndTheOthersShareTheRest) {
   offer(1, Reach::kSilent).slice = to_share(0.4);
   offer(2);

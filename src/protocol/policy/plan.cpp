@@ -58,15 +58,18 @@ constexpr double kLongestLonePacket = 2 * kSmallestBuffer;
   if (claim.may_hop && claim.demand.rate < tuning::kCheapPackets * tuning::kFullPacket) return false;
   // Trains need the pool's long queue, however dear its tokens are. A token costs the cap its round trip, out
   // of each second, and a slice with lulls costs about kSpreadLoss.
-  const bool prefers_pool = claim.demand.lump >= tuning::kLumpy * cap ||
-                            (claim.has_lulls && to_seconds(claim.round_trip) < tuning::kSpreadLoss);
+  // Where tokens cost more, so does giving up a slice, which the noise in a lump's measure must not cause.
+  const bool is_long_path = to_seconds(claim.round_trip) >= tuning::kSpreadLoss;
+  const double leniency = has_large_slice(claim) || claim.awaits_slice ? tuning::kStillDense : 1;
+  const bool prefers_pool = claim.demand.lump * (is_long_path ? leniency : 1) >= tuning::kLumpy * cap ||
+                            (claim.has_lulls && !is_long_path);
   const double cheapness = std::max(cheapness_of_tokens(claim), prefers_pool ? 1.0 : 0.0);
   // What passes of a flood may be thin too, but not if it would be dense even in the longest packets. Packets
   // that come so fast count as few arrivals.
   const bool passes_fast = claim.passing * claim.demand.rate > tuning::kDenseArrivals * kLongestLonePacket;
   const double bar = std::max(tuning::kFewestDenseArrivals / (passes_fast ? 1 : claim.passing),
                               tuning::kDenseArrivals * cheapness) *
-                     (has_large_slice(claim) || claim.awaits_slice ? tuning::kStillDense : 1);
+                     leniency;
   return claim.reach == Reach::kNear && claim.demand.arrivals() >= bar;
 }
 
