@@ -125,6 +125,28 @@ TEST_F(StandingPolicy, EvenSharesFollowTheLeaseWithoutAGapAndEndWithTheNext) {
   EXPECT_EQ(status().counters.outage_policy_time, used);
 }
 
+// Such flows have no slices, so nothing of theirs passes from the last token until the policy begins.
+TEST_F(StandingPolicy, KnownIssueEvenSharesFollowTheTokensOfThinFlowsWithoutAGap) {
+  found_with(kEvenShares);
+  const PacketHeader packet{Address::ipv4(0xc0000201), Address::ipv4(kMember), 9000};
+  const Instant start = now;
+  Instant passed_at = now;
+  Duration longest_gap{};
+  for (; now < start + 4s; run(kStep)) {
+    if (now == start + 2s) cut_everything();
+    for (std::uint16_t i = 0; i < 3; ++i) {
+      std::vector<Decision> decisions((now - start) % 10ms == 0ms ? 1 : 0);
+      s(i).server->admit(now, {&packet, decisions.size()}, decisions);
+      s(i).server->release(now, decisions);
+      s(i).server->sent(now);
+      if (std::ranges::any_of(decisions, passes, &Decision::verdict)) passed_at = now;
+    }
+    longest_gap = std::max(longest_gap, now - passed_at);
+  }
+  EXPECT_LE(longest_gap / 1ms, 800);
+  known_issue::fails("pooled-flows-stop", [&] { EXPECT_LE(longest_gap / 1ms, 100); });
+}
+
 TEST_F(StandingPolicy, ABlockedCapStaysBlocked) {
   found_with(kEvenShares);
   wire::Command block = batch({put("acme", "10.0.0.1", kBlocked.bits_per_second)});
