@@ -89,21 +89,47 @@ TEST(AnOwnerThatTheLeaderCannotHear, GetsChangesFromAnotherReplicaAndKeepsTheFlo
   }
 }
 
-// The owner's paths grow to about 30 ms, and it makes way for a nearer replica 1.5 s later.
-TEST(FloorKnownIssue, AChallengeOnALongPath) {
+// All paths grow longer, and the owner's by more.
+double floor_as_the_owner_recedes(const std::string& owners_delay, const std::string& common_delay) {
   double least = 1;
   for (std::uint64_t seed = 1; seed <= 20 && least >= 0.9; ++seed) {
     Sharers region(18, 7s, seed);
     const std::uint32_t group = region.script.add_group("acme", mbps(10));
     region.offer_trains(group, mbps(5), 4000, 2, server_range(0, 18));
     region.offer_trains(group, mbps(12), 4000, 2, {2, 10});
-    region.script.fault(3s, "degrade", "owner", "delay_ms=8 jitter_ms=1.4");
-    region.script.fault(3s, "degrade", "a0-2", "delay_ms=6 jitter_ms=3 loss=0.01");
+    region.script.fault(3s, "degrade", "owner", owners_delay + " jitter_ms=1.4");
+    region.script.fault(3s, "degrade", "a0-2", common_delay + " jitter_ms=3 loss=0.01");
     const Outcome outcome = simulate(region.plan, {});
     for (const Violation& violation : outcome.violations) EXPECT_EQ(violation.check, "floor");
     least = outcome.report.floor.value().value;
   }
-  expect_known_miss("owner-change-floor", least, 0.8);
+  return least;
+}
+
+TEST(AChallengeOnALongPath, IsNotMadeWhileTheOwnerIsQuick) {
+  EXPECT_GE(floor_as_the_owner_recedes("delay_ms=8", "delay_ms=6"), 0.9);
+}
+
+TEST(FloorKnownIssue, AChallengeByAReplicaThatIsOnlyJustClose) {
+  expect_known_miss("owner-change-floor", floor_as_the_owner_recedes("delay_ms=9", "delay_ms=3"), 0.8);
+}
+
+// The debts of these pools never get short, so the shards return at the end of their notice, 9 s later.
+TEST(FloorKnownIssue, ShardsThatReturnUnderFlowsBetweenFullCaps) {
+  double least = kFloor;
+  for (std::uint64_t seed = 1; seed <= 10 && least >= kFloor; ++seed) {
+    Sharers region(8, 12s, seed);
+    region.plan.conditions.delay = 4ms;
+    for (int i = 0; i < 16; ++i) region.script.add_group("group" + std::to_string(i), mbps(10));
+    for (std::uint32_t i = 0; i < 8; ++i) {
+      region.offer(i, mbps(16), 4000, server_range(0, 8));
+      region.send_last_row_from(i + 8);
+    }
+    region.script.fault(1s, "pause", "a1");
+    region.script.fault(1500ms, "resume", "a1");
+    least = deepest_miss(region.plan, {"floor"});
+  }
+  expect_known_miss("owner-change-floor", least, 0.75);
 }
 
 }  // namespace

@@ -33,9 +33,11 @@ class PathGrade {
   [[nodiscard]] Duration round_trip() const { return missed_.all() ? 1s : std::ranges::min(round_trips_); }
 
   // Up to kJudgedBeats: the quick answers, discounted where another replica is as near as `nearest`. Each
-  // token takes a round trip, and each lost one several.
+  // token takes a round trip, and each lost one several. Only a close replica is worth the stop of a
+  // takeover.
   [[nodiscard]] std::uint32_t grade(Duration nearest) const {
     constexpr Duration kHalvedBy = 20ms;
+    if (nearest > kCloseRoundTrip && round_trip() <= kQuickRoundTrip) nearest = round_trip();
     const double weight = to_seconds(kHalvedBy + nearest) / to_seconds(kHalvedBy + round_trip());
     return std::lround(weight * static_cast<double>(kJudgedBeats - missed_.count()));
   }
