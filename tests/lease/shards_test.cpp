@@ -303,6 +303,28 @@ class ShardsOfFive : public Shards {
   ShardsOfFive() : Shards(5) {}
 };
 
+TEST_F(ShardsOfFive, WhosePoolsAreInUseAreNotHandedOnWithinASecond) {
+  fleet.kill(kA0);
+  fleet.kill(kA1);
+  fleet.run(2s);
+  fleet.start(kA1);
+  fleet.run(600ms);
+  fleet.start(kA0);
+  std::array<std::uint16_t, kMaxShards> owners{};
+  std::array<Duration, kMaxShards> moved_at{};
+  for (Duration time{}; time < 12s; time += 20ms) {
+    for (std::uint16_t replica = 0; replica < 5; ++replica) {
+      fleet.need_token_debt(allocator_id(replica), 1ms);
+      for_each_shard(fleet.owned_shards(replica), [&](ShardId shard) {
+        if (std::exchange(owners[shard], replica) == replica || time == 0s) return;
+        EXPECT_GT((time - std::exchange(moved_at[shard], time)) / 1ms, 1000) << int{shard};
+      });
+    }
+    fleet.run(20ms);
+  }
+  EXPECT_GE(fleet.owned_shards(0).count(), 4);
+}
+
 TEST_F(ShardsOfFive, AllHaveOwnersSoonAfterTwoReplicasDieAtOnce) {
   EXPECT_THAT(counts(), ElementsAre(5, 5, 5, 5, 4));
   fleet.kill(kA0);

@@ -155,6 +155,7 @@ std::optional<Election::Win> Election::take_win(Instant now) {
     if (shards.none()) continue;
     if (win.shards.none()) win.reason = explain(now, *office, wish.cause);
     win.shards |= shards;
+    win.is_offered |= wish.cause == Cause::kOffer;
     if (wish.cause != Cause::kPlacement) continue;
     win.is_challenge = true;
     challenged_ = office->owner();

@@ -56,6 +56,7 @@ class Election {
     Ballot highest = 0;
     std::string reason;
     bool is_challenge = false;  // An owner is unseated that would have gone on.
+    bool is_offered = false;
   };
   [[nodiscard]] std::optional<Win> take_win(Instant now);
 

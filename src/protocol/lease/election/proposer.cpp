@@ -52,6 +52,8 @@ void Proposer::plan_offer(Instant now, const Offer& offer, bool is_due) {
 }
 
 bool Proposer::may_move(Instant now, ShardSet shards) const {
+  // Each move stops the pools, and no second can make up for two stops.
+  if ((shards & lending_).any() && now < inherited_at_ + kLongestTokenDebt + 1s) return false;
   Instant long_debt_at = kLongAgo;
   for_each_shard(shards, [&](ShardId shard) { long_debt_at = std::max(long_debt_at, long_debt_at_[shard]); });
   return now - long_debt_at >= kDebtsShortFor || now - kLongestNotice >= offer_planned_at_;
@@ -81,6 +83,7 @@ std::optional<OwnerLease> Proposer::take_change() {
 }
 
 void Proposer::need_token_debt(Instant now, Duration debt, ShardSet in_shards) {
+  if (debt > 0s) lending_ |= in_shards;
   if (debt > kShortestTokenDebt)
     for_each_shard(in_shards, [&](ShardId shard) { long_debt_at_[shard] = now; });
   // A pool stands still until its raise is agreed. Where that is slow, one raise must do.

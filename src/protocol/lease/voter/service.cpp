@@ -195,6 +195,7 @@ void LeaseService::settle(Instant now) {
   if (std::optional<lease::Election::Win> win = election_.take_win(now)) {
     const Ballot highest = std::max(win->highest, grantor_.promises().promised().highest());
     offices_.stand(now, win->shards, highest, std::move(win->reason));
+    if (win->is_offered) offices_.proposers().back().note_inherited(now);
     if (win->is_challenge) stalls_.note_challenge(now);
   }
   for (lease::Proposer& proposer : offices_.proposers()) proposer.tick(now);
