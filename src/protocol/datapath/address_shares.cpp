@@ -247,9 +247,7 @@ double AddressShares::room_for(const Entry& entry) const {
 }
 
 Odds AddressShares::odds_of(const Entry& entry) const {
-  // Only a shared cap's lists are answered. A server without a slice gets that advice only once it asks.
-  const bool is_spared = entry.is_answered && room_for(entry) >= 1;
-  if (!(is_divided() || is_spared) || fairness_.fair_rate == 0) return Odds::alike(fairness_);
+  if (!is_divided() || fairness_.fair_rate == 0) return Odds::alike(fairness_);
   if (must_yield(entry)) return {Odds::alike(fairness_).passing, newcomers_chance()};
   const double room = room_for(entry);
   const bool keeps_near = is_near(room) || entry.minimum > 0;  // Or is owed its rate whatever the others get.
