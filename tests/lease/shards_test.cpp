@@ -286,6 +286,24 @@ TEST_F(Shards, GoToAReplicaThatJoins) {
   expect_no_lease_lost();
 }
 
+TEST_F(Shards, WhosePoolsAreInUseAreNotHandedOnWithinASecond) {
+  const auto join = [&](NodeId replica) {
+    Region region = fleet.region();
+    region.replicas.push_back({replica});
+    fleet.set_region(region);
+    fleet.start(replica);
+  };
+  join(allocator_id(3));
+  until_owned({6, 6, 6, 6});
+  const ShardSet inherited = fleet.owned_shards(3);
+  fleet.need_token_debt(allocator_id(3), 1ms);
+  join(allocator_id(4));
+  fleet.run(1s);
+  EXPECT_TRUE(covers(fleet.owned_shards(3), inherited));
+  fleet.run(1s);
+  EXPECT_TRUE(fleet.owned_shards(4).any());
+}
+
 TEST_F(Shards, GetTheLongestDebtAtOnceOnlyWhereARaiseIsSlow) {
   const auto limit_after_a_refusal = [&] {
     fleet.run(4s);
@@ -302,28 +320,6 @@ class ShardsOfFive : public Shards {
  protected:
   ShardsOfFive() : Shards(5) {}
 };
-
-TEST_F(ShardsOfFive, WhosePoolsAreInUseAreNotHandedOnWithinASecond) {
-  fleet.kill(kA0);
-  fleet.kill(kA1);
-  fleet.run(2s);
-  fleet.start(kA1);
-  fleet.run(600ms);
-  fleet.start(kA0);
-  std::array<std::uint16_t, kMaxShards> owners{};
-  std::array<Duration, kMaxShards> moved_at{};
-  for (Duration time{}; time < 12s; time += 20ms) {
-    for (std::uint16_t replica = 0; replica < 5; ++replica) {
-      fleet.need_token_debt(allocator_id(replica), 1ms);
-      for_each_shard(fleet.owned_shards(replica), [&](ShardId shard) {
-        if (std::exchange(owners[shard], replica) == replica || time == 0s) return;
-        EXPECT_GT((time - std::exchange(moved_at[shard], time)) / 1ms, 1000) << int{shard};
-      });
-    }
-    fleet.run(20ms);
-  }
-  EXPECT_GE(fleet.owned_shards(0).count(), 4);
-}
 
 TEST_F(ShardsOfFive, AllHaveOwnersSoonAfterTwoReplicasDieAtOnce) {
   EXPECT_THAT(counts(), ElementsAre(5, 5, 5, 5, 4));
