@@ -29,7 +29,7 @@ TEST(TrainsThatEnd, LeaveTheCapInItsPoolUntilTheirHoleHasShrunk) {
   for (const std::uint64_t seed : {5, 10, 18, 21, 40}) EXPECT_GE(emptiest_second(seed), 0.9) << seed;
 }
 
-TEST(FloorKnownIssue, TrainsThatComeAndGoOnALongPath) {
+TEST(TrainsThatComeAndGo, KeepTheFloorOnALongPath) {
   double least = 1;
   for (std::uint64_t seed = 1; seed <= 60 && least >= 0.9; ++seed) least = emptiest_second(seed);
   EXPECT_GT(least, 0.8);
