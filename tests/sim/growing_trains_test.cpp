@@ -1,6 +1,5 @@
 // On a long path, a cap lies partly idle while flows move between their slices and the pool.
 #include "sim/sharing_story.h"
-#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -32,8 +31,7 @@ TEST(TrainsThatEnd, LeaveTheCapInItsPoolUntilTheirHoleHasShrunk) {
 TEST(TrainsThatComeAndGo, KeepTheFloorOnALongPath) {
   double least = 1;
   for (std::uint64_t seed = 1; seed <= 60 && least >= 0.9; ++seed) least = emptiest_second(seed);
-  EXPECT_GT(least, 0.8);
-  known_issue::fails("longer-bursts-drop-whole-slices", [&] { EXPECT_GE(least, 0.9); });
+  EXPECT_GE(least, 0.9);
 }
 
 }  // namespace
