@@ -33,7 +33,7 @@ class CrowdedWorker : public testing::Test {
     const AskId before = asks_;
     while (tokens.has_asks(0)) std::ignore = tokens.ask(rig.now, 0, 1s, 1000, [&](const Ask&) { ++asks_; });
     for (AskId ask = before + 1; ask <= asks_; ++ask)
-      rig.policer.take(rig.now, 0, {.ask = ask, .fit = Fit::kRoom, .until = rig.now + life_of(ask)});
+      rig.policer.take(rig.now, 0, {.ask = ask, .fit = Fit::kRoom, .until = rig.now + life_of(ask)}, kNever);
   }
 
   void batch(const std::vector<PacketHeader>& packets) {
