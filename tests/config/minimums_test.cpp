@@ -96,7 +96,7 @@ TEST_F(ServersMinimums, ComeWithATableFromAReplicaOrAPeer) {
   expect_minimums(5);
 }
 
-TEST_F(ServersMinimums, AreNotSentAtTheFirstLevel) {
+TEST_F(ServersMinimums, ComeOnlyWithTheSecondLevel) {
   for (Replica& replica : replicas) {
     replica.machine = created_machine(kFirstLevel);
     restart(replica);
@@ -105,6 +105,10 @@ TEST_F(ServersMinimums, AreNotSentAtTheFirstLevel) {
   put_minimums(5);
   restart(servers[0]);
   expect_minimums(0);
+  wire::Command finish;
+  finish.set_raise_level(kSecondLevel);
+  save(finish);
+  expect_minimums(5);
 }
 
 }  // namespace
