@@ -19,4 +19,9 @@ Of 400 random cases, half of each kind, 5 have a second under 90%. All five are 
 - Packets within minimums that fill a slice wait only as long as light ones, as the pool has the rest. Without a pool they now keep their rank.
 - With the margin, a far slice had room, and so got a lane that samples no addresses. The owner then saw no traffic within the minimum, and cut the slice to 3%, about once a second. Such a slice now gets no lane of that kind.
 
-**Limit.** A table that a server loaded before `upgrade finish` has no minimums. Until that server restarts, or the group's minimums change, it learns them only from an owner, and none begins in an outage.
+**Two gaps that the fix's tester (a model) found on real processes.**
+
+- An upgraded region had no minimums in its tables, as all servers load theirs before `upgrade finish`. The change that raises the level now carries them: `ServersMinimums.ComeOnlyWithTheSecondLevel`. It walks all groups once, which was not timed. Groups of an import that is under way at that moment lack theirs until the minimums next change, or the server restarts.
+- A minimum of under 20 packets a second got as little as nothing on a far server. So thin a flow was never reported, as it usually has the pool. Without a pool, a packet with a minimum now causes a report, however rough: `AMinimum.OfAFewPacketsASecond*`, which had 3 to 51% before.
+
+**Still open.** Ten or twenty jumbo packets a second, at random times, get 86% on a far server: `FairnessKnownIssue.AMinimumOfAFewJumbo*`. It was not traced.

@@ -45,6 +45,36 @@ TEST(AMinimum, IsKeptOnAServerThatIsTooFarForTokens) {
   EXPECT_GT(delivered(region, 7s)[0], 0.9);
 }
 
+// The address uses 80% of its minimum.
+double delivered_on_far_server(Rate minimum, std::uint16_t bytes, Pacing pacing) {
+  Sharers region(3, 20s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(10));
+  region.offer(group, Rate{minimum.bits_per_second * 4 / 5}, bytes, {0});
+  region.send_last_row_to_new_member(group);
+  region.last_row().pacing = pacing;
+  region.last_row().start = 2s;
+  region.plan.scenario.groups[group].minimums.push_back(
+      {Prefix::single(region.last_row().destination), {minimum, Rate{}}});
+  region.offer(group, mbps(15), 1400, {1});
+  region.script.fault(0s, "degrade", "s0", "delay_ms=60");
+  return delivered(region, 4s)[0];
+}
+
+TEST(AMinimum, OfAFewPacketsASecondIsKeptOnAFarServerToo) {
+  for (const std::uint64_t times : {1, 2}) {
+    EXPECT_GT(delivered_on_far_server(Rate{times * 100'000}, 1400, Pacing::kEven), 0.9);
+    EXPECT_GT(delivered_on_far_server(Rate{times * 100'000}, 1400, Pacing::kPoisson), 0.9);
+    EXPECT_GT(delivered_on_far_server(mbps(times), 9000, Pacing::kEven), 0.9);
+  }
+}
+
+TEST(FairnessKnownIssue, AMinimumOfAFewJumboPacketsAtRandomOnAFarServer) {
+  const double part = std::min(delivered_on_far_server(mbps(1), 9000, Pacing::kPoisson),
+                               delivered_on_far_server(mbps(2), 9000, Pacing::kPoisson));
+  EXPECT_GT(part, 0.8);
+  known_issue::fails("minimums-need-an-owner", [&] { EXPECT_GT(part, 0.9); });
+}
+
 TEST(FairnessKnownIssue, ServersWithBurstyAndSmoothTrafficLoseAlike) {
   Sharers region(4, 10s);
   const std::uint32_t group = region.script.add_group("acme", mbps(100));

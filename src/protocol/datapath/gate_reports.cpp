@@ -58,6 +58,17 @@ void filter_pulse(Instant now, Gate& gate) {
   return lumps > 2 || lumps < 0.5;
 }
 
+// A flow that is too thin to measure well relies on the pool. Without one, a minimum needs a rough report.
+[[nodiscard]] bool needs_slice(const GateTable& gates, const Gate& gate, const AddressRoom& room) {
+  return !gates.has_pool(gate) && gate.demand.rate() > 0 && room.minimums != nullptr &&
+         room.minimums->rate_of(gate.cap, gate.last_key) > 0;
+}
+
+[[nodiscard]] bool has_news(Instant now, const GateTable& gates, const Gate& gate, const AddressRoom& room) {
+  const bool lacks_slice = gate.has_own_slice && gate.told.rate == 0 && needs_slice(gates, gate, room);
+  return lacks_slice || has_news(now, gate);
+}
+
 }  // namespace
 
 std::vector<Holding> GateTable::holdings(Instant now, ShardId shard) {
@@ -108,7 +119,7 @@ GateTable::News GateTable::next_report(Instant now, ShardId shard) {
     news.addresses = gate->addresses->list(now);
   gate->demand.update(now);
   filter_pulse(now, *gate);
-  if (has_news(now, *gate) || queued_.has_news(gate->cap)) {
+  if (has_news(now, *this, *gate, address_room_) || queued_.has_news(gate->cap)) {
     news.report = report(now, gate->cap);
   } else if (gate->told.rate > 0) {
     silences_.wake(gate->cap, *gate, gate->demand.silent_at());
@@ -120,7 +131,8 @@ Report GateTable::report(Instant now, CapId cap) {
   Gate& gate = open(now, cap);
   if (gate.pulse.is_holding(now)) return {cap, gate.told, gate.fairness_version, queued_.tell(now, gate)};
   // A few packets say too little to plan by.
-  return tell(now, gate, tuning::kErrors * gate.demand.error() < 1);
+  return tell(now, gate,
+              tuning::kErrors * gate.demand.error() < 1 || needs_slice(*this, gate, address_room_));
 }
 
 Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
@@ -146,7 +158,7 @@ void GateTable::count_demand(Instant now, Gate& gate, double bytes, Instant arri
   queued_.note_traffic(gate);
   filter_pulse(now, gate);
   retune(now, gate);
-  if (!gate.report_due && has_news(now, gate)) queue_report(gate);
+  if (!gate.report_due && has_news(now, *this, gate, address_room_)) queue_report(gate);
 }
 
 void GateTable::follow_kernel_queue(Instant now, bool is_held_up,
