@@ -36,7 +36,7 @@ An allocator that falls again within ten minutes still waits 8 s, and then 32.
 | 1404, 86.6% | A notice of 4 s ended while a pool still owed 95 ms for huge trains that had stopped 2 s before | 6 s, in which a hole of 240 ms is worked off |
 | `zones` 256, 88.4% | The roster had just changed, and two servers refused the heir's invitations for the 100 ms until they had it | The heir takes no offer while a server lacks its roster |
 
-Neither 944 nor 1404 is ruled out. Two owners can still hand over within one second, and huge trains can stop just before any notice ends. Only handing the pool's log to the heir would close the gap.
+Neither 944 nor 1404 is ruled out. No shard [moves twice in a second](bugs/owner-change-floor.md#shards-that-move-with-no-fault) any more, but two owners can still hand over within one, and huge trains can stop just before any notice ends. Only handing the pool's log to the heir would close the gap.
 
 ## A server on a lossy path
 

@@ -34,4 +34,4 @@ But on a long path the pool queues through holes from 24 ms, while moves stopped
 | Pacing a full pool at its share less the round trip | 17; 85.2 |
 | The fix, and slowing the pool while it queues through a hole | 2; 88.8 |
 
-**Test.** `FloorKnownIssue.TrainsThatComeAndGoOnALongPath`, which also requires 80%. It misses on one of its 60 seeds. `TrainsThatEnd.*` plays the five that missed before.
+**Test.** `TrainsThatComeAndGo.KeepTheFloorOnALongPath` was the expected failure. The last miss in its 60 seeds went once a flow [kept its slice up to a lump of 0.5%](stalls-cost-the-floor.md#lossy-paths-on-real-processes-only). `TrainsThatEnd.*` plays the five that missed at first.

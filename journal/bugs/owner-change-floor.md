@@ -31,7 +31,7 @@ The 800 ms cover an earlier owner's tokens: 300 ms of its mandate, and 400 ms of
 A second review read the charge against each way that a cap's account is opened, and found no gap. In 600 more stories the owner died, paused or stopped as the paths of up to a third of 3 to 12 servers failed, with trains on those servers, and half with the random planner.
 No second held over 100.2%, and the ledger's check never failed.
 
-## A challenge on a long path (open)
+## A challenge on a long path
 
 **Found by** the simulator: `storms` 14000274 on `e1862f2`.
 
@@ -41,7 +41,32 @@ No second held over 100.2%, and the ledger's check never failed.
 
 **How often.** In 60 stories of that traffic and those faults, 44 missed the floor, down to 84%, and all in that second. Without the loss, 23 did, down to 89%. With only the owner's 8 ms, none had under 95%.
 
-**Test.** `FloorKnownIssue.AChallengeOnALongPath`. No fix was tried. An earlier challenge would follow noisy grades, and a later one would leave its pause in a later second.
+**Fix.** A server's grade counts the distance of a quick owner only if some replica is within 10 ms, which is the bar for moving shards to even out the load too. These are the emptiest seconds of 24 such stories, in %:
+
+| round trips of the owner and the others, ms | with the takeover | without |
+| --- | --- | --- |
+| 28 and 12 | 85.8 to 90.2 | 94.4 to 95.7 |
+| 40 and 12 | 80.3 to 88.3, and once 96.3 | 91.2 to 94.1 |
+| 44 and 20 | 73.6 to 85.4 | 91.2 to 93.4 |
+
+**Test.** `AChallengeOnALongPath.IsNotMadeWhileTheOwnerIsQuick`, which was the expected failure.
+
+**Cost.** Tokens go on taking up to 50 ms where another replica could serve them in 11.
+
+**Still open.** A replica that is 6 to 10 ms away does take over, and 8 of 24 stories then have a second of 86 to 90%: `FloorKnownIssue.AChallengeByAReplicaThatIsOnlyJustClose`.
+
+## Shards that move with no fault
+
+**Two moves in a second.** When replicas join or return one after another, a shard could go to the first and on to the next at once. An heir now keeps a shard whose pools are in use for a second and the longest debt. `Shards.WhosePoolsAreInUseAreNotHandedOnWithinASecond` fails without that. Shards even out that much later.
+
+**Still open.** A move stops a pool for as long as it is in debt. After a replica's pause of 0.5 s, with paths of 2 to 8 ms, single full caps kept 96% or more as the shards returned, in 40 stories. With each flow between two full caps, 15 of 40 missed, down to 78%.
+Those pools owe 30 to 70 ms throughout their notice, and the other cap still repeats the hole of the pause each second. One draw of `storms` 5000113 had such a hole beside the move from a replica that is being removed (86%). The test is `FloorKnownIssue.ShardsThatReturnUnderFlowsBetweenFullCaps`.
+
+| tried, for pools under notice | misses of 40; the worst, % |
+| --- | --- |
+| No catching up after a hole | 15; 78 |
+| That, and no ask goes first | 14; 82 |
+| No token while the debt is over 26 ms | 12; 69 |
 
 ## An owner that the leader cannot hear
 

@@ -11,3 +11,6 @@ A server cannot tell that its owner is dead and not merely cut off from it, so s
 But a cap that then turned full of trains had a lower floor: 96.5% in the mean of 400 seeds, against 97.2%, and `storms` 146 fell under 90%. The floor is promised and this is not, so it was undone.
 [Paying in advance](../pay-in-advance.md) has since mended that case, and others up to about 85% of a cap.
 Slices for the thin flows of a full cap [miss the floor with no fault at all](owner-after-owner.md).
+
+**Under the policy `even-shares`.** The second of 37% that the second checker saw as that policy took over fits this cause. The policy begins 700 ms after a server is cut off, and thin flows have no slice to use until then: `StandingPolicy.KnownIssueEvenSharesFollowTheTokens*`.
+To begin sooner would pass caps in brief partitions, which the policy does not do now. It was not tried.

@@ -46,4 +46,31 @@ Nothing was tried: `FloorKnownIssue.OneLongStallBesideAFarServer`.
 ## Workers that stall
 
 Two servers could each fill a cap, and the workers of one or the other were stopped for about 60% of the time, for up to 450 ms at once. The trace shows half of the cap during most stalls, and less during some.
-The control thread runs on, so the server keeps its lease, and the owner sees no silence. When whole servers were paused in the same way, the plan held. With only their control threads stopped, the first run missed for 3.1 s, and the replay did not. Nothing was tried: `FloorKnownIssue.WorkersThatKeepStalling`.
+The control thread runs on, so the server keeps its lease, and the owner sees no silence. When whole servers were paused in the same way, the plan held. With only their control threads stopped, the first run missed for 3.1 s, and the replay did not. The test is `FloorKnownIssue.WorkersThatKeepStalling`.
+
+In that story the server does report that its demand has ended, and in one trace its share moved within 6 ms. But a worker that stalls with packets in hand may still send them, so the cut waits until their deadline.
+**Tried:** giving such packets only the 30 ms of a token. In 16 seeds the mean rose from 90 to 91%, and 15 still missed the floor. It drops other customers' packets in each stall, and was not kept.
+
+## Lossy paths, on real processes only
+
+The second checker kept seeing seconds of 86 to 90% on its cap of mixed sizes, at 40 to 48 ms with 4.5% loss. The simulator's lossy paths passed, as their servers read each packet at once. With reads 2 ms apart, as a busy relay has them, they miss too.
+
+**Cause.** Batches make those flows' lumps about as large as the bar that sends a flow to the pool. A flow took seconds to get its slice, in small steps. Noise then crossed the bar, and all of the slice lay idle for two round trips.
+
+**Fix.** On paths of 30 ms or more, that bar is as lenient to a flow that has a slice as the other bars are. The test is `PlanStory.OnALongPathNoiseInItsLumpsCostsNoFlowItsSlice`.
+
+| stories under 90%, of 60, at 44 ms with 4.5% loss | before | after |
+| --- | --- | --- |
+| Reads 2 ms apart | 3 | 1 |
+| That, two workers, timers up to 2 ms late and stalls of up to 15 ms | 8 | 1 |
+
+The fix was chosen on these stories, and not tried on real processes. At 20 ms with 2% loss, none of 120 missed before or after, so the real misses on such paths are still not traced.
+
+**Cost.** Trains of 0.3 to 0.5% of a cap stay on a slice that they already have.
+
+## The long run
+
+80 minutes on `3d890609`, seed 930101, on two cores of a busy machine: of 38 pieces, 28 held, 6 were invalid as the host was starved, and 4 broke.
+Three had seconds of 86 to 90%, each while a server waited 199 ms or more for a core. One held a packet for 309 ms, while free packets took 33: see [long-holds](long-holds.md).
+
+Servers had 37 to 42 MB after two minutes, 42 to 46 after four, and 46 to 48 at the end. In the last quarter they gained 0.3 MB at most. The slow part lay in one thread's heap, which stopped after 0.75 MB, as SQLite's cache of 1 MB would, and in large mappings that take memory as they are first touched. No leak was found.
