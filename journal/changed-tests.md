@@ -414,7 +414,6 @@ Each plays its old scene, and fails on 3d890609.
 | --- | --- |
 | `Guests.test_nor_does_one_of_bridged_frames` | An exact bill |
 | `Packets.test_a_copy_that_the_firewall_makes_is_not_billed` | An exact bill. An IPv6 flow beside it shows when that has come |
-| `Guests.test_they_outlast_it_*` | No loss. The one in the same full queue failed only on starved cores |
 | `Barrier.test_a_tunnel_over_a_device_that_is_made_anew_*` | Nothing passes either way, where a ping needed both, and the router's own ping does |
 | `Tunnels.test_packets_wait_before_a_tunnel_*` | The floor, and order |
 | `MixedRegion.test_a_new_link_between_two_routers_*` | A gap or an exact bill, as its link is laid just before the first packet. `test_a_packet_pays_once_*` lays it earlier, and requires the exact bill and the floor |

@@ -12,6 +12,8 @@
 
 **Cost.** Two threads read all rules at the start, and after a change that names `dup` or `TEE`, or is too large to follow. A router without such rules gets no chain.
 
+**What failed.** At a device that got copies, a routed packet was taken for one if the firewall had restored its hop limit. The tester of the fixes for routers (a model) found that. Its link address now tells: `test_what_is_routed_to_a_copys_target_*`.
+
 **Left,** by reading: rules of `iptables-legacy`, a `dup` whose target comes from a map, a copy that is made after source NAT, and the copies until the daemon has read a new rule.
 
 **What was rejected.** Marking all output that has no socket and another host's source needs no rules, but would free what IPVS forwards.

@@ -86,6 +86,15 @@ class Translated(RouterTest):
         self.assertGreater(by_port, flow.sent + len(flow.times) / 2)
         self.assertLess(int(run("cat /sys/class/net/mon0/statistics/tx_packets", "router")), flow.sent + 100)
 
+    def test_none_waits_whose_port_is_not_known(self):
+        """As in a reload, until the ports have the new programs."""
+        self.start()
+        attach_program("lan0", "ingress",  # bpf_skb_set_tstamp(1, BPF_SKB_TSTAMP_DELIVERY_MONO)
+                       "b702000001000000 b703000001000000 85000000c0000000 b7000000ffffffff 9500000000000000")
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            eventually(lambda: flow.sent > 2000)
+        self.assertLess(self.router.handed_over(), 100)  # The router sends a few to each device.
+
 
 if __name__ == "__main__":
     enter_own_namespaces()

@@ -328,6 +328,16 @@ class Packets(RouterTest):
                   f"ip version 4 dup to {spare_port('mon0')} drop; }}; }}")
         self.expect_no_bill_for_ipv4_that_is_copied_and_dropped()
 
+    def test_what_is_routed_to_a_copys_target_is_billed_though_the_firewall_restores_its_hop_limit(self):
+        self.lay(cap=None)
+        on_router("nft table netdev tap { chain in { type filter hook ingress device lan0 priority 0; "
+                  "udp dport 5353 dup to wan0; }; }",
+                  "nft table ip same { chain out { type filter hook forward priority 0; ip ttl set 64; }; }")
+        self.start("10Gbps")
+        with Flow(MEMBERS[0], CAP / 10) as flow:
+            eventually(lambda: len(flow.times) > 50)
+        self.expect_bill("egress", flow)
+
     def lay_siblings(self):
         self.lay(cap=None)
         run("ip address flush dev eth0", "customer")

@@ -19,7 +19,7 @@ import unittest
 from contextlib import ExitStack
 
 from attached_router import GATEWAYS, HOSTS, MEMBERS, OUTSIDE, AttachedRouter, skip_without_bpf
-from flows import CAP, LENGTH, STRICT, Flow, fullest_second
+from flows import CAP, LENGTH, STRICT, Flow, fullest_second, socket_on
 from network import enter_own_namespaces, eventually, run, words_for
 from router_test import RouterTest
 
@@ -67,7 +67,7 @@ def lay_second_router():
 
 
 class Region:
-    def __init__(self, program, folder, first_attached):
+    def __init__(self, program, folder, first_attached=("lan0",)):
         self.program, self.folder, self.nodes = program, folder, {}
         AttachedRouter.lay_links()
         lay_second_router()
@@ -160,15 +160,64 @@ class MixedRegion(RouterTest):
         eventually(lambda: self.billed("egress") == arrived or self.gap_seconds() > gaps, 10)
 
     def test_a_packet_pays_once_though_the_link_between_two_routers_is_attached(self):
+        self.start_fellows()
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            eventually(lambda: fullest_second(flow) > 0.9 * CAP, 20)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+        self.expect_bill("egress", flow)
+
+    def start_fellows(self):
         self.start_region(self.route_by_the_second_router, ["lan0", "second"])
-        for router in "router", "router2":
-            eventually(lambda: knows_its_fellow(router))
+        eventually(lambda: knows_its_fellow("router") and knows_its_fellow("router2"))
+
+    def expect_cap(self, flow):
+        with flow:
+            eventually(lambda: len(flow.times) > 4000, 20)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
+    def test_the_first_router_caps_it_again_once_the_second_has_crashed_and_is_detached(self):
+        self.start_fellows()
+        self.router.kill("s1")
+        run(self.router.command("detach", "s1"))
+        time.sleep(2)  # Its word has lapsed.
+        self.expect_cap(Flow(MEMBERS[0], 2 * CAP))
+
+    def test_it_caps_a_destination_that_the_second_does_not(self):
+        self.start_fellows()
+        self.router.tidegate(f"group set acme --members {OUTSIDE[0]} --wait")
+        self.expect_cap(flow := Flow(MEMBERS[0], 2 * CAP))
+        self.expect_bill("ingress", flow)
+
+    def test_it_caps_what_its_own_proxy_takes_beside_such_packets(self):
+        self.start_fellows()
+        for step in "route add local 192.0.2.9 dev lo table 7", "rule add iif lan0 table 7":
+            run(f"ip {step}", "router")
+        ends = [socket_on(*end, socket.SOCK_DGRAM)
+                for end in (("customer", MEMBERS[0]), ("router", "192.0.2.9"))]
+        with Flow(MEMBERS[0], CAP / 1000) as handed_on:
+            eventually(lambda: handed_on.times)
+            self.expect_cap(Flow(MEMBERS[0], 2 * CAP, sockets=ends))
+
+    def test_known_issue_it_pays_once_though_the_two_have_never_heard_each_other(self):
+        def rewire():
+            self.route_by_the_second_router()
+            run("ip route delete 10.0.1.0/24", "router")
+            run("ip route add blackhole 10.0.0.2", "router2")
+        self.start_region(rewire)
+        with Flow(MEMBERS[0], CAP / 4) as flow:
+            eventually(lambda: len(flow.times) > 200)
+        eventually(lambda: self.billed("egress") > LENGTH * len(flow.times), 20)  # If not, it has gone.
+        self.assertLessEqual(self.billed("egress"), 2 * LENGTH * flow.sent)
+
+    def test_known_issue_a_download_across_that_link_pays_once_too(self):
+        self.start_fellows()
         run("ip route replace default via 10.0.3.2", "internet")
-        for direction in "egress", "ingress":
-            with Flow(MEMBERS[0], 2 * CAP, inwards=direction == "ingress") as flow:
-                eventually(lambda: fullest_second(flow) > 0.9 * CAP, 20)
-            self.assertLessEqual(fullest_second(flow), STRICT * CAP)
-            self.expect_bill(direction, flow)
+        time.sleep(3)  # Until the gap of the start has closed.
+        gaps = self.gap_seconds()
+        with Flow(MEMBERS[0], CAP / 4, inwards=True) as flow:
+            eventually(lambda: self.gap_seconds() > gaps, 20)
+        eventually(lambda: self.billed("ingress") > LENGTH * len(flow.times), 20)  # If not, it has gone.
+        self.assertLessEqual(self.billed("ingress"), 2 * LENGTH * flow.sent)
 
     def test_known_issue_so_does_a_download_if_only_the_senders_end_of_that_link_is(self):
         self.start_region(self.route_by_the_second_router)
@@ -179,8 +228,7 @@ class MixedRegion(RouterTest):
         self.assertLessEqual(self.billed("ingress"), 2 * LENGTH * flow.sent)
 
     def test_a_neighbour_that_claims_the_other_routers_link_address_still_pays(self):
-        self.start_region(self.route_by_the_second_router, ["lan0", "second"])
-        eventually(lambda: knows_its_fellow("router"))
+        self.start_fellows()
         address = run("cat /sys/class/net/lan0/address", "router2").strip()
         run(f"ip neighbour add 10.0.2.9 lladdr {address} dev second", "router")
         flow = Flow(MEMBERS[0], CAP / 4)

@@ -2,6 +2,7 @@
 
 Usage: test_attach_tunnels.py TIDEGATE_PROGRAM [TEST]
 """
+import itertools
 import socket
 import struct
 import sys
@@ -65,9 +66,10 @@ class Tunnels(RouterTest):
                   "tc filter add dev lan0 ingress u32 match u32 0 0 classid :1")
         first = struct.pack("!HHHHII", 9, 4789, 30 + LENGTH, 0, 8 << 24, 1 << 8)
         ethernet = bytes.fromhex("020000000001 020000000002 0800")
+        numbers = itertools.cycle(range(1, 0xffff))
 
         def wrap(inner):
-            whole, number = first + ethernet + inner, flow.sent % 0xffff + 1 << 16
+            whole, number = first + ethernet + inner, next(numbers) << 16
             return [ip_header(MEMBERS[0], GATEWAYS[0], socket.IPPROTO_UDP, len(part), number + place) + part
                     for part, place in ((whole[:40], 0x2000), (whole[40:], 5))]
         with self.flow_in(wrap) as flow:

@@ -113,11 +113,12 @@ std::string copy_chain(const Barrier& barrier) {
 // Only the route shows it, as a neighbour may claim a fellow's link address for its own IP address.
 std::string fellow_rules(const Barrier& barrier) {
   std::map<std::string_view, std::vector<std::string>> by_family;
-  for (const Address& gateway : barrier.gateways)
-    by_family[gateway.family == Family::kIpv4 ? "ip" : "ip6"].push_back(to_string(gateway));
+  for (const auto& [device, gateway] : barrier.gateways)
+    by_family[gateway.family == Family::kIpv4 ? "ip" : "ip6"].push_back(number_of(device) + " . " +
+                                                                        to_string(gateway));
   std::string rules;
   for (const auto& [family, gateways] : by_family) {
-    rules += fmt::format(R"(rt {} nexthop {{ {} }} meta priority set "{:x}:0"; )", family,
+    rules += fmt::format(R"(oif . rt {} nexthop {{ {} }} meta priority set "{:x}:0"; )", family,
                          fmt::join(gateways, ","), kFellowsPriority >> 16U);
   }
   return rules;
@@ -224,7 +225,8 @@ absl::Status BarrierKeeper::keep(const Barrier& wanted, bool has_firewall_change
   const std::string stamp = fmt::format("stamp {:016x}", random_seed());
   if (absl::Status status = write(kRemoval, wanted, stamp); !status.ok()) {
     Barrier plain = wanted;
-    plain.collectors = plain.gateways = {};
+    plain.collectors.clear();
+    plain.gateways.clear();
     if (plain == wanted) return status;
     TIDEGATE_TRY(write(kRemoval, plain, stamp));
     spdlog::warn("the firewall's copies, and what other routers bill, may be billed here: {}",

@@ -231,13 +231,15 @@ void Attachment::find_roles(const std::vector<Device>& devices) {
   if (has_handed_on && found_gateway_at_ != kLongAgo) ++program_.shared->billing_doubts;
   if (has_handed_on || now >= found_gateway_at_ + kExitCheckGap) found_gateway_at_ = kLongAgo;
 
-  const std::set<Gateway> before =
-      std::exchange(gateways_, fellows_.exchange(now, devices, names_, device_addresses_));
-  if (!std::ranges::includes(before, gateways_)) found_gateway_at_ = now;
-  wanted_.gateways.clear();
-  for (const Gateway& gateway : gateways_) wanted_.gateways.insert(gateway.address);
+  const std::set<std::uint64_t> known_links = std::exchange(fellows_links_, {});
   roles_.find(devices, names_);
-  for (const Gateway& gateway : gateways_) roles_.add_fellow(gateway.link_address);
+  wanted_.gateways.clear();
+  for (const auto& [gateway, is_sure] : fellows_.exchange(devices, names_, device_addresses_)) {
+    fellows_links_.insert(gateway.link_address);
+    if (!known_links.contains(gateway.link_address)) found_gateway_at_ = now;
+    wanted_.gateways.emplace(gateway.device, gateway.address);
+    roles_.add_fellow(gateway.device, gateway.link_address, is_sure);
+  }
 }
 
 // It tries all devices, and returns the first failure.

@@ -33,11 +33,12 @@ struct Tab {
   FlowHash entry_flow = 0;              // Its flow before NAT. 0 is unknown.
   std::uint8_t inner_flow = 0;          // The TcpFlow of what that tunnel has wrapped, without its ports.
   bool is_past_wait : 1 = false;        // It has passed the exit at which the rest of its flow may wait.
-  bool is_segment : 1 = false;     // Those two lengths are its own, though others have its root and its path.
-  bool pays_apart : 1 = false;     // Its two ends never wait together: see bpf/copies.h.
-  bool owes_headers : 1 = false;   // Its destination has waited for no more than source_length().
-  bool is_guarded : 1 = false;     // Nothing can have taken it from its entry past the exits.
-  bool is_translated : 1 = false;  // By NAT, before its entry: see bpf/ports.h.
+  bool is_segment : 1 = false;    // Those two lengths are its own, though others have its root and its path.
+  bool pays_apart : 1 = false;    // Its two ends never wait together: see bpf/copies.h.
+  bool owes_headers : 1 = false;  // Its destination has waited for no more than source_length().
+  bool is_guarded : 1 = false;    // Nothing can have taken it from its entry past the exits.
+  bool is_from_fellow : 1 = false;  // Whose attached device has had its destination pay.
+  bool is_translated : 1 = false;   // By NAT, before its entry: see bpf/ports.h.
 
   // What its source pays of a packet that has this length now: none of a tunnel's headers.
   [[nodiscard]] std::uint32_t source_length(std::uint32_t length) const {

@@ -7,6 +7,7 @@
 
 #include "daemon/attach/fragmenting.h"
 #include "daemon/attach/passage.h"
+#include "daemon/attach/sightings.h"
 #include "daemon/attach/traits.h"
 #include "datapath/bulletin.h"
 #include "datapath/lane_rules.h"
@@ -185,59 +186,6 @@ struct Surcharged {
   std::atomic<std::uint32_t> headers;  // Bytes that it has yet to pay for Tab::owes_headers.
 };
 
-// The attached devices by which a source's packets have come in, and gone on to an exit.
-struct alignas(8) Entrance {
-  static constexpr unsigned kHandedOn = 31;  // This bit says that some have gone on to a fellow.
-
-  std::uint32_t source = 0;   // Another hash of it.
-  std::uint32_t devices = 0;  // A bit for each, by its index.
-
-  bool operator==(const Entrance&) const = default;
-};
-
-// See bpf/inner_prints.h.
-struct alignas(8) InnerPrint {
-  std::uint32_t print = 0;
-  std::uint16_t short_note = 0;
-  std::uint16_t tick = 0;
-
-  bool operator==(const InnerPrint&) const = default;
-};
-
-// What one flow has sent on unpaid, and no exit has seen. See bpf/unseen.h.
-struct Unseen {
-  std::atomic<std::int32_t> bytes;
-  Published<std::uint32_t> late_at;     // The last tick in which a packet of the flow came out of a queue.
-  Published<Instant> few_at;            // When they were last few.
-  Published<std::uint32_t> source;      // A hash of that of the last packet which an exit has seen.
-  Published<std::uint32_t> refused_at;  // The last tick in which its destination may have dropped one.
-};
-
-// The same for a group, of its packets that are not guarded.
-struct GroupUnseen {
-  std::atomic<std::int32_t> bytes;
-  Published<std::uint32_t> seen_at;  // The last tick in which such a packet came to an exit.
-};
-
-// The port in a datagram's first fragment. See bpf/ports.h.
-struct alignas(8) FirstFragment {
-  std::uint32_t datagram = 0;  // A hash of its source and its number.
-  std::uint32_t port = 0;
-};
-
-// See take_way_down().
-struct WayDown {
-  Published<std::uint32_t> hash;
-  Published<std::uint32_t> unseen;  // Packets.
-};
-
-// Where a flow's packets were last made into copies that owe different caps. See bpf/copies.h.
-struct Fork {
-  Published<std::uint32_t> device;
-  Published<std::uint32_t> passed_at;     // The last tick in which one came from there.
-  Published<std::uint32_t> packets_left;  // It ends after so many without such copies.
-};
-
 // A packet that has gone into a device's queue, and has not been seen to leave it. See ClassProbes.
 struct Probe {
   std::atomic<std::uint32_t> device;  // 0 if there is no such packet.
@@ -294,7 +242,7 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to this file, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0023;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0024;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -375,6 +323,7 @@ struct SharedMemory {
   std::atomic<std::uint32_t> paged_caps;       // Each cap below this has its pages.
   Published<bool> has_closed_bills;       // At an orderly stop. What comes out of a queue later is dropped.
   Published<bool> has_tunnels_elsewhere;  // See Role::brings_unwrapped.
+  Published<bool> has_fellows;            // Ever.
   std::uint32_t tap_threads;
   OwnFilter own_filter;
   std::array<Published<bool>, 4096> fellow_filter;

@@ -36,7 +36,11 @@ struct alignas(8) DeviceTraits {
 struct Role {
   // A Role is kept under its device's index, and again under this plus its link address.
   static constexpr std::uint64_t kByAddress = std::uint64_t{1} << 48U;
-  static constexpr std::uint64_t kOfFellow = 2 * kByAddress;  // An empty one is under this plus a Gateway's.
+  // A Gateway has one too, which `is_attached` if that is sure.
+  [[nodiscard]] static constexpr std::uint64_t key_of_fellow(std::uint64_t stack,
+                                                             std::uint64_t link_address) {
+    return (4 * stack + 2) * kByAddress + link_address;
+  }
 
   std::uint64_t link_address = 0;     // Its six bytes, and two of zero.
   std::uint32_t attached_bridge = 0;  // Which it is, or is a port of. That or a macvlan on it is attached.

@@ -128,20 +128,30 @@ extern "C" {
 [[gnu::noinline]] int take_notes(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return static_cast<int>(Standing::kLost);
   auto& frame = reinterpret_cast<Frame&>(*words);
-  if (packet->priority == kFellowsPriority) frame.leaving_source = hash_of(frame.header.source);
+  if (shared().has_fellows.get()) frame.leaving_source = hash_of(frame.header.source);
   return static_cast<int>(read_notes(*packet, frame));
 }
 
-// After that, for a packet with kFellowsPriority: whether the next router will have it pay instead. That
-// cannot see a member behind NAT.
+// After that, for a packet whose source is yet to be billed: whether the next router will do that instead. It
+// cannot see a member behind NAT. Unless the route and the fellow's latest word both say so, both routers
+// may.
 [[gnu::noinline]] int hands_on(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
-  const auto& frame = reinterpret_cast<Frame&>(*words);
-  packet->priority = 0;
-  if (frame.link_bytes == 0 || !is_fellows(link_address(*packet, LinkEnd::kReceiver)) || has_daemon_gone() ||
-      (frame.leaving_source != hash_of(frame.header.source) && slot_of(frame.header.source) != kNoGroup))
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  const Role* const fellow = frame.link_bytes == 0
+                                 ? nullptr
+                                 : find_fellow(packet->ifindex, link_address(*packet, LinkEnd::kReceiver));
+  if (fellow == nullptr || frame.leaving_source != hash_of(frame.header.source) ||
+      slot_of(frame.header.source) == kNoGroup)
     return 0;
-  note_handing_on(frame.header.source);
+  if (packet->priority != kFellowsPriority || !fellow->is_attached || has_daemon_gone()) {
+    if (is_own(*packet, LinkEnd::kSender)) ++shared().billing_doubts;
+    return 0;
+  }
+  shared().handed_on_at.update(tick());
+  unseen_of_flow(frame).handed_on_at.update(tick());
+  ShortNote::remove_from(*packet);
+  frame.tab.payers.source = 0;
   return 1;
 }
 

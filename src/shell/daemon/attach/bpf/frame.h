@@ -34,6 +34,7 @@ struct Frame {
   bool is_at_entry = false;
   bool is_only_watched = false;  // It would be guarded, but for filters that at most mirror it.
   bool is_put_together = false;  // From IPv6 fragments, before the entry: see ports.h.
+  bool is_handed_on = false;     // As its flow's last packets were.
   bool goes_by_group = false;    // See has_room_in_group().
   bool has_waited = false;       // Inside the machine, since its last program...
   bool is_late = false;          // ...and no surcharge has paid for that.

@@ -45,10 +45,12 @@ extern "C" [[gnu::noinline]] int is_firewalls_copy(__sk_buff* packet, FrameWords
 }
 
 // For any other frame with a note. A filter mirrors it before the router lowers its hop limit.
-[[nodiscard]] inline bool is_mirrored(const Packet& packet, const Frame& frame, const Passage& passage) {
-  return has_trait(packet.ifindex, kMonitor) &&
-         (passage.tab.path == 0 ? frame.hop_limit == passage.hop_limit
-                                : packet.ingress_ifindex == passage.device);
+[[nodiscard]] inline bool is_mirrored(Packet& packet, const Frame& frame, const Passage& passage) {
+  if (!has_trait(packet.ifindex, kMonitor)) return false;
+  if (passage.tab.path != 0) return packet.ingress_ifindex == passage.device;
+  return frame.hop_limit == passage.hop_limit &&
+         (frame.link_bytes == 0 ||
+          link_address(packet, LinkEnd::kSender) != role_of(packet.ifindex).link_address);
 }
 
 }  // namespace tidegate::attach

@@ -5,6 +5,7 @@
 #include "daemon/attach/bpf/entrances.h"
 #include "daemon/attach/bpf/look_up.h"
 #include "daemon/attach/bpf/pause.h"
+#include "daemon/attach/bpf/ports.h"
 #include "daemon/attach/bpf/starving.h"
 #include "daemon/attach/bpf/unseen.h"
 #include "datapath/exemptions.h"
@@ -172,6 +173,7 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
     outcome.cap = source;
     toll = {.direction = Direction::kEgress, .leads_paid = true, .pays_both = true};
   }
+  if (toll.is_incoming && delivery_time(packet) == kPortsMark) return kDrop;  // It would lose its port.
   const GroupId peer = toll.is_incoming || toll.pays_both ? slot_of(frame.header.destination) : kNoGroup;
   if (toll.is_incoming && frame.tab.is_translated) {
     if (frame.tab.is_guarded || frame.is_only_watched ||
@@ -183,7 +185,7 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
     if (outcome.is_starved && may_wait_at_exit(words_of(frame), is_guarded, kQueueUnseen) != 0)
       return away.any_at_entry() ? kDrop : kWaitsAtExit;
     toll.leads_paid = (away.any_leads_paid() || is_being_refused(frame) || frame.is_put_together ||
-                       (is_member(peer) && !away.any_at_entry())) &&
+                       frame.is_handed_on || (is_member(peer) && !away.any_at_entry())) &&
                       may_wait_at_exit(words_of(frame), is_guarded, kFewUnseen) != 0;
     if (toll.leads_paid && !away.any_at_entry()) return kWaitsAtExit;
   }

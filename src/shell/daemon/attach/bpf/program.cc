@@ -52,8 +52,22 @@ extern "C" [[gnu::noinline]] int take_outer_source(__sk_buff* packet, FrameWords
   return 1;
 }
 
-// A fragment that is not guarded pays at the entry as well if too many are unseen.
-extern "C" [[gnu::noinline]] int may_trust_fragment(__sk_buff* packet, FrameWords* words) {
+// A flow that is left to a fellow comes in unpaid. It is not guarded, as a proxy may take a part of it. The
+// verifier wants a result.
+extern "C" [[gnu::noinline]] int look_for_fellows(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr) return 0;
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  frame.tab.is_from_fellow =
+      find_fellow(packet->ifindex, link_address(*packet, LinkEnd::kSender)) != nullptr &&
+      is_member(slot_of(frame.header.destination));
+  frame.is_handed_on = is_being_handed_on(frame) &&
+                       is_cap_blocked(cap_id(slot_of(frame.header.source), Direction::kEgress)) == 0;
+  if (frame.is_handed_on) frame.tab.is_guarded = false;
+  return 0;
+}
+
+// Such a packet, or a fragment that is not guarded, pays at the entry as well if too many are unseen.
+extern "C" [[gnu::noinline]] int may_trust(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
   auto& frame = reinterpret_cast<Frame&>(*words);
   frame.goes_by_group = is_own(*packet, LinkEnd::kReceiver);
@@ -133,6 +147,7 @@ int police_incoming(Packet& packet) {
 
   wrapped_at(shared().exits, packet.ifindex).entered_at.update(tick());
   find_guard(&packet, words_of(frame));
+  if (shared().has_fellows.get()) look_for_fellows(&packet, words_of(frame));
   const int at_port = Note::on(packet).exists() ? take_ports_note(&packet, words_of(frame)) : 0;
 
   // A later tcx program that accepts the packet puts the second of these in the first.
@@ -154,14 +169,14 @@ int police_incoming(Packet& packet) {
     return pass_to_machine(packet, frame);
   } else {
     if (pays_at_exit(packet, frame)) return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
-    if (may_be_fragment(frame) && may_trust_fragment(&packet, words_of(frame)) != 0)
+    if ((may_be_fragment(frame) || frame.is_handed_on) && may_trust(&packet, words_of(frame)) != 0)
       return pass_with_note(&packet, words_of(frame), Passage::kWaiting);
     charge_fragments_ahead(packet, *core, frame);
     frame.is_at_entry = true;
     payment = police(packet, *core, frame, {Direction::kEgress, /*is_incoming=*/true});
     if (payment.action == kWaitsAtExit) return pass_with_note(&packet, words_of(frame), Passage::kWaiting);
   }
-  if (payment.action != kGoOn || payment.cap == 0) return payment.action;
+  if (payment.action != kGoOn || (payment.cap == 0 && !frame.tab.is_from_fellow)) return payment.action;
   frame.tab.payers.source = payment.cap;
   return pass_with_note(&packet, words_of(frame),
                         may_be_fragment(frame) ? Passage::kWaiting : Passage::kPaid);
@@ -411,9 +426,10 @@ template <bool kFacesMembers>
       return kDrop;
     }
     if (standing == Standing::kAstray) return send_by_bridge(packet, *core, frame);
-    if (packet.priority == kFellowsPriority && hands_on(&packet, words_of(frame)) != 0)
-      standing = Standing::kOwn;
-    if (content != Content::kIp || standing == Standing::kOwn) frame.tab = {};
+    if (content != Content::kIp) frame.tab = {};
+    if (shared().has_fellows.get() && (is_unpaid(standing) || frame.tab.payers.source != 0) &&
+        hands_on(&packet, words_of(frame)) != 0)
+      standing = Standing::kPaid;
   }
   frame.may_be_copy = (traits & kPort) != 0 || is_multicast(frame.header.destination);
   if ((frame.may_be_copy || (traits & kWraps) != 0 || frame.tab.tunnel != 0) &&
@@ -428,6 +444,8 @@ template <bool kFacesMembers>
       dues = std::bit_cast<Dues>(
           dues_of(&packet, words_of(frame), static_cast<unsigned>(standing), kFacesMembers));
     if (const int action = pay<kFacesMembers>(packet, *core, frame, dues); action != kGoOn) return action;
+    if (kFacesMembers && frame.tab.is_from_fellow && frame.tab.payers.destination != 0)
+      ++shared().billing_doubts;
     frame.has_waited = frame.is_late = false;
     frame.tab.is_past_wait = true;
     frame.tab.owes_headers = false;
