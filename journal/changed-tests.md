@@ -416,7 +416,6 @@ Each plays its old scene, and fails on 3d890609.
 | `Packets.test_a_copy_that_the_firewall_makes_is_not_billed` | An exact bill. An IPv6 flow beside it shows when that has come |
 | `Barrier.test_a_tunnel_over_a_device_that_is_made_anew_*` | Nothing passes either way, where a ping needed both, and the router's own ping does |
 | `Tunnels.test_packets_wait_before_a_tunnel_*` | The floor, and order |
-| `MixedRegion.test_a_new_link_between_two_routers_*` | A gap or an exact bill, as its link is laid just before the first packet. `test_a_packet_pays_once_*` lays it earlier, and requires the exact bill and the floor |
 
 ## Tokens beside a slow pool
 

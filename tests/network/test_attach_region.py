@@ -19,7 +19,7 @@ import unittest
 from contextlib import ExitStack
 
 from attached_router import GATEWAYS, HOSTS, MEMBERS, OUTSIDE, AttachedRouter, skip_without_bpf
-from flows import CAP, LENGTH, STRICT, Flow, fullest_second, socket_on
+from flows import CAP, LENGTH, STRICT, Flow, fullest_second
 from network import enter_own_namespaces, eventually, run, words_for
 from router_test import RouterTest
 
@@ -116,10 +116,6 @@ def packets_out_of(router):
     return json.loads(run("ip -json -stats link show wan0", router))[0]["stats64"]["tx"]["packets"]
 
 
-def knows_its_fellow(router):
-    return "nexthop" in run("nft list ruleset", router)
-
-
 class MixedRegion(RouterTest):
     def wait_for_full_cap(self, flows):
         since = time.time()
@@ -147,58 +143,35 @@ class MixedRegion(RouterTest):
                      f"route add {OUTSIDE[0]} via 10.0.2.2"):
             run(f"ip {step}", "router")
 
-    def test_a_new_link_between_two_routers_leaves_a_gap_or_an_exact_bill(self):
-        self.start_region()
+    def expect_a_double_bill_with_a_gap(self, direction):
+        time.sleep(3)  # Until the gap of the start has closed.
         gaps = self.gap_seconds()
+        with Flow(MEMBERS[0], CAP / 4, inwards=direction == "ingress") as flow:
+            eventually(lambda: self.gap_seconds() > gaps, 20)
+        eventually(lambda: self.billed(direction) > LENGTH * len(flow.times), 20)  # If not, it has gone.
+        self.assertLessEqual(self.billed(direction), 2 * LENGTH * flow.sent)
+
+    def test_known_issue_a_packet_pays_once_though_the_link_between_two_routers_is_attached(self):
+        self.start_region()
         self.route_by_the_second_router()
-        with Flow(MEMBERS[0], CAP / 4) as flow:
-            eventually(lambda: knows_its_fellow("router"))
-            later = len(flow.times) + 200
-            eventually(lambda: len(flow.times) > later)
-        arrived = LENGTH * len(flow.times)
-        time.sleep(3)  # For both routers' usage.
-        eventually(lambda: self.billed("egress") == arrived or self.gap_seconds() > gaps, 10)
+        self.expect_a_double_bill_with_a_gap("egress")
 
-    def test_a_packet_pays_once_though_the_link_between_two_routers_is_attached(self):
-        self.start_fellows()
-        with Flow(MEMBERS[0], 2 * CAP) as flow:
-            eventually(lambda: fullest_second(flow) > 0.9 * CAP, 20)
-        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
-        self.expect_bill("egress", flow)
-
-    def start_fellows(self):
+    def test_known_issue_a_packet_pays_once_though_it_comes_down_across_that_link(self):
         self.start_region(self.route_by_the_second_router, ["lan0", "second"])
-        eventually(lambda: knows_its_fellow("router") and knows_its_fellow("router2"))
+        run("ip route replace default via 10.0.3.2", "internet")
+        self.expect_a_double_bill_with_a_gap("ingress")
 
-    def expect_cap(self, flow):
-        with flow:
+    def test_the_first_router_caps_a_destination_that_the_second_does_not_and_marks_no_gap(self):
+        self.start_region(self.route_by_the_second_router, ["lan0", "second"])
+        self.router.tidegate(f"group set acme --members {OUTSIDE[0]} --wait")
+        gaps = self.gap_seconds()
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
             eventually(lambda: len(flow.times) > 4000, 20)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
-
-    def test_the_first_router_caps_it_again_once_the_second_has_crashed_and_is_detached(self):
-        self.start_fellows()
-        self.router.kill("s1")
-        run(self.router.command("detach", "s1"))
-        time.sleep(2)  # Its word has lapsed.
-        self.expect_cap(Flow(MEMBERS[0], 2 * CAP))
-
-    def test_it_caps_a_destination_that_the_second_does_not(self):
-        self.start_fellows()
-        self.router.tidegate(f"group set acme --members {OUTSIDE[0]} --wait")
-        self.expect_cap(flow := Flow(MEMBERS[0], 2 * CAP))
         self.expect_bill("ingress", flow)
+        eventually(lambda: self.gap_seconds() <= gaps, 20)
 
-    def test_it_caps_what_its_own_proxy_takes_beside_such_packets(self):
-        self.start_fellows()
-        for step in "route add local 192.0.2.9 dev lo table 7", "rule add iif lan0 table 7":
-            run(f"ip {step}", "router")
-        ends = [socket_on(*end, socket.SOCK_DGRAM)
-                for end in (("customer", MEMBERS[0]), ("router", "192.0.2.9"))]
-        with Flow(MEMBERS[0], CAP / 1000) as handed_on:
-            eventually(lambda: handed_on.times)
-            self.expect_cap(Flow(MEMBERS[0], 2 * CAP, sockets=ends))
-
-    def test_known_issue_it_pays_once_though_the_two_have_never_heard_each_other(self):
+    def test_known_issue_a_packet_pays_once_though_the_two_have_never_heard_each_other(self):
         def rewire():
             self.route_by_the_second_router()
             run("ip route delete 10.0.1.0/24", "router")
@@ -209,33 +182,13 @@ class MixedRegion(RouterTest):
         eventually(lambda: self.billed("egress") > LENGTH * len(flow.times), 20)  # If not, it has gone.
         self.assertLessEqual(self.billed("egress"), 2 * LENGTH * flow.sent)
 
-    def test_known_issue_a_download_across_that_link_pays_once_too(self):
-        self.start_fellows()
-        run("ip route replace default via 10.0.3.2", "internet")
-        time.sleep(3)  # Until the gap of the start has closed.
-        gaps = self.gap_seconds()
-        with Flow(MEMBERS[0], CAP / 4, inwards=True) as flow:
-            eventually(lambda: self.gap_seconds() > gaps, 20)
-        eventually(lambda: self.billed("ingress") > LENGTH * len(flow.times), 20)  # If not, it has gone.
-        self.assertLessEqual(self.billed("ingress"), 2 * LENGTH * flow.sent)
-
-    def test_known_issue_so_does_a_download_if_only_the_senders_end_of_that_link_is(self):
+    def test_known_issue_a_packet_pays_once_though_only_the_senders_end_of_that_link_is_attached(self):
         self.start_region(self.route_by_the_second_router)
         run("ip route replace default via 10.0.3.2", "internet")
         with Flow(MEMBERS[0], CAP / 4, inwards=True) as flow:
             eventually(lambda: len(flow.times) > 200)
         eventually(lambda: self.billed("ingress") > LENGTH * len(flow.times), 20)  # If not, it has gone.
         self.assertLessEqual(self.billed("ingress"), 2 * LENGTH * flow.sent)
-
-    def test_a_neighbour_that_claims_the_other_routers_link_address_still_pays(self):
-        self.start_fellows()
-        address = run("cat /sys/class/net/lan0/address", "router2").strip()
-        run(f"ip neighbour add 10.0.2.9 lladdr {address} dev second", "router")
-        flow = Flow(MEMBERS[0], CAP / 4)
-        flow.target = ("10.0.2.9", 9)
-        run("ip route add blackhole 10.0.2.9", "router2")
-        with flow:
-            eventually(lambda: self.billed("egress") > 0, 20)
 
     def test_keeps_one_cap_and_an_exact_bill_while_allocators_are_killed(self):
         region = self.start_region()

@@ -150,7 +150,6 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
     const auto each_turn = [&] {
       is_attached = true;
       attachment.fellows().announce(local_now(), entry.id, host.node().region(), host.outbox());
-      if (host.node().has_left(local_now()) && !successor) attachment.fellows().withdraw(host.outbox());
       host.node().set_unproved_exit(queues.has_unproved_exit());
       if (attachment.has_begun()) caller.tell_of_success();
       service.turn(host, process, successor);

@@ -110,20 +110,6 @@ std::string copy_chain(const Barrier& barrier) {
   return chain("copies", "output", rules);
 }
 
-// Only the route shows it, as a neighbour may claim a fellow's link address for its own IP address.
-std::string fellow_rules(const Barrier& barrier) {
-  std::map<std::string_view, std::vector<std::string>> by_family;
-  for (const auto& [device, gateway] : barrier.gateways)
-    by_family[gateway.family == Family::kIpv4 ? "ip" : "ip6"].push_back(number_of(device) + " . " +
-                                                                        to_string(gateway));
-  std::string rules;
-  for (const auto& [family, gateways] : by_family) {
-    rules += fmt::format(R"(oif . rt {} nexthop {{ {} }} meta priority set "{:x}:0"; )", family,
-                         fmt::join(gateways, ","), kFellowsPriority >> 16U);
-  }
-  return rules;
-}
-
 std::string contents_of(const Fd& file) {
   std::string text(std::max<off_t>(0, lseek(file.get(), 0, SEEK_END)), '\0');
   return pread(file.get(), text.data(), text.size(), 0) == std::ssize(text) ? text : std::string();
@@ -170,7 +156,7 @@ absl::Status write(std::string_view first, const Barrier& barrier, std::string_v
   const std::string shut =
       barrier.shut.empty() ? "" : fmt::format("iif {0} drop; oif {0} drop; ", list_of(barrier.shut));
   return run_nft(fmt::format("{}table inet tidegate {{ {} }}\ntable bridge tidegate {{ {}{} }}\n", first,
-                             chain("barrier", "forward", shut + fellow_rules(barrier) + rules) +
+                             chain("barrier", "forward", shut + rules) +
                                  chain("from_tunnels", "input", tunnel_rules(barrier, "iif")) +
                                  chain("to_tunnels", "output", tunnel_rules(barrier, "oif")) +
                                  copy_chain(barrier),
@@ -226,11 +212,9 @@ absl::Status BarrierKeeper::keep(const Barrier& wanted, bool has_firewall_change
   if (absl::Status status = write(kRemoval, wanted, stamp); !status.ok()) {
     Barrier plain = wanted;
     plain.collectors.clear();
-    plain.gateways.clear();
     if (plain == wanted) return status;
     TIDEGATE_TRY(write(kRemoval, plain, stamp));
-    spdlog::warn("the firewall's copies, and what other routers bill, may be billed here: {}",
-                 message_of(status));
+    spdlog::warn("the firewall's copies may be billed here: {}", message_of(status));
   }
   listing_ = list_tables_with(stamp);
   if (!listing_.empty()) in_force_ = wanted;

@@ -24,8 +24,7 @@ struct Barrier {
   // packets from routed ones. Empty on a machine without bridges.
   std::set<Prefix> own_addresses;
 
-  std::set<Address> collectors;                // See collectors.h.
-  std::set<std::pair<int, Address>> gateways;  // Each with its device. See fellows.h.
+  std::set<Address> collectors;  // See collectors.h.
 
   bool operator==(const Barrier&) const = default;
 };

@@ -223,23 +223,10 @@ absl::Status Attachment::keep_closed(const Device& device) {
   return keep_first({device.index, Hook::Side::kOutgoing}, program_.outgoing_stand_in, device.name);
 }
 
-// If packets go to a gateway as soon as that is known, both routers have probably billed the ones before.
 void Attachment::find_roles(const std::vector<Device>& devices) {
-  const Instant now = local_now();
-  const std::uint32_t handed_on_at = program_.shared->handed_on_at.get();
-  const bool has_handed_on = std::exchange(handed_on_at_, handed_on_at) != handed_on_at;
-  if (has_handed_on && found_gateway_at_ != kLongAgo) ++program_.shared->billing_doubts;
-  if (has_handed_on || now >= found_gateway_at_ + kExitCheckGap) found_gateway_at_ = kLongAgo;
-
-  const std::set<std::uint64_t> known_links = std::exchange(fellows_links_, {});
   roles_.find(devices, names_);
-  wanted_.gateways.clear();
-  for (const auto& [gateway, is_sure] : fellows_.exchange(devices, names_, device_addresses_)) {
-    fellows_links_.insert(gateway.link_address);
-    if (!known_links.contains(gateway.link_address)) found_gateway_at_ = now;
-    wanted_.gateways.emplace(gateway.device, gateway.address);
-    roles_.add_fellow(gateway.device, gateway.link_address, is_sure);
-  }
+  for (const auto& [device, link_address] : fellows_.exchange(devices, names_, device_addresses_))
+    roles_.add_fellow(device, link_address);
 }
 
 // It tries all devices, and returns the first failure.

@@ -91,9 +91,6 @@ class Attachment {
   Barrier wanted_;
   BarrierKeeper barrier_;
   Fellows fellows_;
-  std::set<std::uint64_t> fellows_links_;  // The link addresses of their gateways.
-  Instant found_gateway_at_ = kLongAgo;
-  std::uint32_t handed_on_at_ = 0;  // As in the shared memory, when it last looked.
   std::vector<DeviceAddress> device_addresses_;
   std::set<Prefix> own_addresses_;
   int checked_exit_ = 0;

@@ -121,8 +121,8 @@ void Roles::find(const std::vector<Device>& devices, const std::vector<std::stri
   }
 }
 
-void Roles::add_fellow(int device, std::uint64_t link_address, bool is_sure) {
-  found_[Role::key_of_fellow(found_[device].stack, link_address)].is_attached |= is_sure;
+void Roles::add_fellow(int device, std::uint64_t link_address) {
+  found_[Role::key_of_fellow(found_[device].stack, link_address)] = {};
   program_.shared->has_fellows.update(true);
   program_.shared->may_be_fellow(link_address).update(true);
 }

@@ -16,7 +16,7 @@ class Roles {
   explicit Roles(const Program& program) : program_(program) {}
 
   void find(const std::vector<Device>& devices, const std::vector<std::string>& attached);
-  void add_fellow(int device, std::uint64_t link_address, bool is_sure);
+  void add_fellow(int device, std::uint64_t link_address);
 
   // Whether the device's Role takes a program on its incoming side. Without one, call give_up().
   [[nodiscard]] bool needs_incoming_program(int device);

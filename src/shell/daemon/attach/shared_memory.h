@@ -327,7 +327,6 @@ struct SharedMemory {
   std::uint32_t tap_threads;
   OwnFilter own_filter;
   std::array<Published<bool>, 4096> fellow_filter;
-  alignas(64) Published<std::uint32_t> handed_on_at;  // The last tick in which a fellow was left a packet.
 
   // For `explain`'s top talkers, the cores sample one packet in two to this power. It is by cap, and many
   // caps share one entry.

@@ -29,11 +29,10 @@ struct alignas(8) InnerPrint {
 // What one flow has sent on unpaid, and no exit has seen. See bpf/unseen.h.
 struct Unseen {
   std::atomic<std::int32_t> bytes;
-  Published<std::uint32_t> late_at;       // The last tick in which a packet of the flow came out of a queue.
-  Published<Instant> few_at;              // When they were last few.
-  Published<std::uint32_t> source;        // A hash of that of the last packet which an exit has seen.
-  Published<std::uint32_t> refused_at;    // The last tick in which its destination may have dropped one.
-  Published<std::uint32_t> handed_on_at;  // The last tick in which one was left to a fellow.
+  Published<std::uint32_t> late_at;     // The last tick in which a packet of the flow came out of a queue.
+  Published<Instant> few_at;            // When they were last few.
+  Published<std::uint32_t> source;      // A hash of that of the last packet which an exit has seen.
+  Published<std::uint32_t> refused_at;  // The last tick in which its destination may have dropped one.
 };
 
 // The same for a group, of its packets that are not guarded.

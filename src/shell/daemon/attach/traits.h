@@ -36,7 +36,7 @@ struct alignas(8) DeviceTraits {
 struct Role {
   // A Role is kept under its device's index, and again under this plus its link address.
   static constexpr std::uint64_t kByAddress = std::uint64_t{1} << 48U;
-  // A Gateway has one too, which `is_attached` if that is sure.
+  // A fellow's link address has an empty one. See fellows.h.
   [[nodiscard]] static constexpr std::uint64_t key_of_fellow(std::uint64_t stack,
                                                              std::uint64_t link_address) {
     return (4 * stack + 2) * kByAddress + link_address;
@@ -55,9 +55,6 @@ struct Role {
 
 // The barrier gives this to the copies that the firewall makes. See collectors.h.
 inline constexpr std::uint32_t kCopysPriority = 0x7500'0000;
-
-// And this to packets that are routed to a fellow. See fellows.h.
-inline constexpr std::uint32_t kFellowsPriority = 0x7600'0000;
 
 // A tunnel may lie on an attached device that has no programs. The barrier gives this to what comes in there,
 // and drops what would go out with it. The tunnel's programs do the opposite, to packets that are forwarded.

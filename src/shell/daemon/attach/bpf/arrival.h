@@ -132,27 +132,14 @@ extern "C" {
   return static_cast<int>(read_notes(*packet, frame));
 }
 
-// After that, for a packet whose source is yet to be billed: whether the next router will do that instead. It
-// cannot see a member behind NAT. Unless the route and the fellow's latest word both say so, both routers
-// may.
-[[gnu::noinline]] int hands_on(__sk_buff* packet, FrameWords* words) {
+// After that, for a packet whose source is yet to be billed: whether the next router will bill that too. It
+// cannot see a member behind NAT.
+[[gnu::noinline]] int goes_to_fellow(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
-  auto& frame = reinterpret_cast<Frame&>(*words);
-  const Role* const fellow = frame.link_bytes == 0
-                                 ? nullptr
-                                 : find_fellow(packet->ifindex, link_address(*packet, LinkEnd::kReceiver));
-  if (fellow == nullptr || frame.leaving_source != hash_of(frame.header.source) ||
-      slot_of(frame.header.source) == kNoGroup)
-    return 0;
-  if (packet->priority != kFellowsPriority || !fellow->is_attached || has_daemon_gone()) {
-    if (is_own(*packet, LinkEnd::kSender)) ++shared().billing_doubts;
-    return 0;
-  }
-  shared().handed_on_at.update(tick());
-  unseen_of_flow(frame).handed_on_at.update(tick());
-  ShortNote::remove_from(*packet);
-  frame.tab.payers.source = 0;
-  return 1;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  return frame.link_bytes != 0 && is_fellows(packet->ifindex, link_address(*packet, LinkEnd::kReceiver)) &&
+         is_own(*packet, LinkEnd::kSender) && frame.leaving_source == hash_of(frame.header.source) &&
+         slot_of(frame.header.source) != kNoGroup;
 }
 
 // Whether the packet has passed this hook before, and a filter has sent it through an IFB device since. If

@@ -22,7 +22,7 @@ struct Frame {
   std::uint32_t protocol = 0;  // That follows the IP header. kFragment for a fragment of IPv4 too.
   Tab tab;
   std::uint64_t note = 0;            // That it has come with.
-  std::uint64_t leaving_source = 0;  // A hash of that after NAT, for hands_on().
+  std::uint64_t leaving_source = 0;  // A hash of that after NAT, for goes_to_fellow().
   std::uint32_t port = 0;           // By which it has come to a bridge, and passed the firewall: see ports.h.
   std::uint16_t port_vlan = 0;      // As in an Origin.
   std::uint16_t segment_bytes = 0;  // As in a Passage.
@@ -34,7 +34,6 @@ struct Frame {
   bool is_at_entry = false;
   bool is_only_watched = false;  // It would be guarded, but for filters that at most mirror it.
   bool is_put_together = false;  // From IPv6 fragments, before the entry: see ports.h.
-  bool is_handed_on = false;     // As its flow's last packets were.
   bool goes_by_group = false;    // See has_room_in_group().
   bool has_waited = false;       // Inside the machine, since its last program...
   bool is_late = false;          // ...and no surcharge has paid for that.

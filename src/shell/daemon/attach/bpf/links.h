@@ -29,10 +29,9 @@ enum class LinkEnd : std::uint8_t { kReceiver = 0, kSender = ETH_ALEN };
   return find_role(Role::kByAddress + link_address(packet, end)) != nullptr;
 }
 
-[[nodiscard]] inline const Role* find_fellow(std::uint32_t device, std::uint64_t address) {
-  return shared().may_be_fellow(address).get()
-             ? find_role(Role::key_of_fellow(role_of(device).stack, address))
-             : nullptr;
+[[nodiscard]] inline bool is_fellows(std::uint32_t device, std::uint64_t address) {
+  return shared().may_be_fellow(address).get() &&
+         find_role(Role::key_of_fellow(role_of(device).stack, address)) != nullptr;
 }
 
 }  // namespace tidegate::attach

@@ -185,7 +185,7 @@ int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
     if (outcome.is_starved && may_wait_at_exit(words_of(frame), is_guarded, kQueueUnseen) != 0)
       return away.any_at_entry() ? kDrop : kWaitsAtExit;
     toll.leads_paid = (away.any_leads_paid() || is_being_refused(frame) || frame.is_put_together ||
-                       frame.is_handed_on || (is_member(peer) && !away.any_at_entry())) &&
+                       (is_member(peer) && !away.any_at_entry())) &&
                       may_wait_at_exit(words_of(frame), is_guarded, kFewUnseen) != 0;
     if (toll.leads_paid && !away.any_at_entry()) return kWaitsAtExit;
   }

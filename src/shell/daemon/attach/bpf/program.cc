@@ -52,22 +52,13 @@ extern "C" [[gnu::noinline]] int take_outer_source(__sk_buff* packet, FrameWords
   return 1;
 }
 
-// A flow that is left to a fellow comes in unpaid. It is not guarded, as a proxy may take a part of it. The
-// verifier wants a result.
-extern "C" [[gnu::noinline]] int look_for_fellows(__sk_buff* packet, FrameWords* words) {
-  if (words == nullptr) return 0;
-  auto& frame = reinterpret_cast<Frame&>(*words);
-  frame.tab.is_from_fellow =
-      find_fellow(packet->ifindex, link_address(*packet, LinkEnd::kSender)) != nullptr &&
-      is_member(slot_of(frame.header.destination));
-  frame.is_handed_on = is_being_handed_on(frame) &&
-                       is_cap_blocked(cap_id(slot_of(frame.header.source), Direction::kEgress)) == 0;
-  if (frame.is_handed_on) frame.tab.is_guarded = false;
-  return 0;
+extern "C" [[gnu::noinline]] int has_paid_at_fellow(__sk_buff* packet, FrameWords* words) {
+  return words != nullptr && is_fellows(packet->ifindex, link_address(*packet, LinkEnd::kSender)) &&
+         is_member(slot_of(reinterpret_cast<Frame&>(*words).header.destination));
 }
 
-// Such a packet, or a fragment that is not guarded, pays at the entry as well if too many are unseen.
-extern "C" [[gnu::noinline]] int may_trust(__sk_buff* packet, FrameWords* words) {
+// A fragment that is not guarded pays at the entry as well if too many are unseen.
+extern "C" [[gnu::noinline]] int may_trust_fragment(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
   auto& frame = reinterpret_cast<Frame&>(*words);
   frame.goes_by_group = is_own(*packet, LinkEnd::kReceiver);
@@ -147,7 +138,7 @@ int police_incoming(Packet& packet) {
 
   wrapped_at(shared().exits, packet.ifindex).entered_at.update(tick());
   find_guard(&packet, words_of(frame));
-  if (shared().has_fellows.get()) look_for_fellows(&packet, words_of(frame));
+  frame.tab.is_from_fellow = shared().has_fellows.get() && has_paid_at_fellow(&packet, words_of(frame)) != 0;
   const int at_port = Note::on(packet).exists() ? take_ports_note(&packet, words_of(frame)) : 0;
 
   // A later tcx program that accepts the packet puts the second of these in the first.
@@ -169,7 +160,7 @@ int police_incoming(Packet& packet) {
     return pass_to_machine(packet, frame);
   } else {
     if (pays_at_exit(packet, frame)) return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
-    if ((may_be_fragment(frame) || frame.is_handed_on) && may_trust(&packet, words_of(frame)) != 0)
+    if (may_be_fragment(frame) && may_trust_fragment(&packet, words_of(frame)) != 0)
       return pass_with_note(&packet, words_of(frame), Passage::kWaiting);
     charge_fragments_ahead(packet, *core, frame);
     frame.is_at_entry = true;
@@ -428,8 +419,8 @@ template <bool kFacesMembers>
     if (standing == Standing::kAstray) return send_by_bridge(packet, *core, frame);
     if (content != Content::kIp) frame.tab = {};
     if (shared().has_fellows.get() && (is_unpaid(standing) || frame.tab.payers.source != 0) &&
-        hands_on(&packet, words_of(frame)) != 0)
-      standing = Standing::kPaid;
+        goes_to_fellow(&packet, words_of(frame)) != 0)
+      ++shared().billing_doubts;
   }
   frame.may_be_copy = (traits & kPort) != 0 || is_multicast(frame.header.destination);
   if ((frame.may_be_copy || (traits & kWraps) != 0 || frame.tab.tunnel != 0) &&

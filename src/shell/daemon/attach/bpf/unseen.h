@@ -46,12 +46,6 @@ extern "C" [[gnu::noinline]] unsigned sources_group_cap(FrameWords* words) {
   return at != 0 && static_cast<std::uint32_t>(tick()) - at < static_cast<unsigned>(Need::kSoon);
 }
 
-// Its source pays at the next router: see fellows.h.
-[[nodiscard]] inline bool is_being_handed_on(const Frame& frame) {
-  const std::uint32_t at = unseen_of_flow(frame).handed_on_at.get();
-  return static_cast<std::uint32_t>(tick()) - at < static_cast<unsigned>(Need::kSoon) && has_been_seen(frame);
-}
-
 inline void note_refusal(const Frame& frame) { unseen_of_flow(frame).refused_at.update(tick()); }
 
 // The group may have `most` packets, but a flow that no exit has seen yet gets only what fits in a strict

@@ -67,8 +67,7 @@ bool read_usual(const xdp_md& context, const XdpPort& port, Frame& frame) {
 XdpRoute next_hop(const Frame& frame) {
   const TrieKey key(Prefix{frame.header.destination, is_ipv4(frame) ? std::uint8_t{32} : std::uint8_t{128}});
   XdpRoute* const route = call<BPF_FUNC_map_lookup_elem, XdpRoute*>(&routes, &key);
-  return route == nullptr || find_fellow(route->device, number_of(route->address)) != nullptr ? XdpRoute{}
-                                                                                              : *route;
+  return route == nullptr || is_fellows(route->device, number_of(route->address)) ? XdpRoute{} : *route;
 }
 
 int send(const xdp_md& context, const Frame& frame, const XdpRoute& hop, bool marks_congestion) {
