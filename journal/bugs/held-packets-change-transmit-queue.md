@@ -9,3 +9,5 @@
 **Fix.** The program saves it, and puts it back.
 
 **Test.** `Packets.test_so_it_does_the_ring_*`.
+
+**Open.** With `xps_cpus`, which many drivers set, Linux goes by the sending processor instead, and that is the daemon's. The tester of the fixes for routers (a model) had 71 of 13,592 overtaken. A program cannot set that field, and no other fix was tried. `test_known_issue_packets_that_have_waited_keep_a_transmit_queue_*` shows the change of queue.

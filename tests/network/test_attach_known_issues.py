@@ -2,6 +2,8 @@
 
 Usage: test_attach_known_issues.py TIDEGATE_PROGRAM [TEST]
 """
+import os
+import re
 import socket
 import struct
 import sys
@@ -10,6 +12,7 @@ import unittest
 
 from attached_router import MEMBERS, OUTSIDE, skip_without_bpf
 from flows import CAP, STRICT, Flow, fullest_second
+from layouts import on_router
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from test_attach_handover import longest_gap
@@ -43,6 +46,30 @@ class KnownIssues(RouterTest):
         self.expect_full_cap(flow)
         self.assertGreater(longest_gap(flow), 0.3, GONE)
         print(f"Known issue of a crash shows: nothing passed for {longest_gap(flow):.1f} s")
+
+    @unittest.skipIf(len(os.sched_getaffinity(0)) < 2, "it takes two processors")
+    def test_known_issue_packets_that_have_waited_keep_a_transmit_queue_that_goes_by_the_processor(self):
+        cores = os.sched_getaffinity(0)
+        self.addCleanup(os.sched_setaffinity, 0, cores)
+        self.lay(cap=None)
+        on_router("ip link delete wan0",
+                  "ip link add wan0 up numtxqueues 2 type veth peer name eth0 numrxqueues 2 netns internet",
+                  "ip address add 198.51.100.1/24 dev wan0", "tc qdisc add dev wan0 root mq")
+        for step in "link set eth0 up", f"address add {OUTSIDE[0]}/24 dev eth0", "route add default dev eth0":
+            run(f"ip {step}", "internet")
+        daemons, senders = cores - {max(cores)}, {max(cores)}
+        for queue, its_cores in enumerate((daemons, senders)):
+            mask = sum(1 << core for core in its_cores).to_bytes(max(cores) // 32 * 4 + 4, "big").hex(",", 4)
+            run(["sh", "-c", f"echo {mask} > /sys/class/net/wan0/queues/tx-{queue}/xps_cpus"], "router")
+        os.sched_setaffinity(0, daemons)
+        self.start()
+        os.sched_setaffinity(0, senders)
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            eventually(lambda: len(flow.times) > 2000, 20)
+        by_queue = re.findall(r"(\d+) pkt", run("tc -stats class show dev wan0", "router"))
+        self.assertGreater(int(by_queue[0]), 100, GONE)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+        self.expect_bill("egress", flow)
 
     def test_known_issue_a_flow_stays_in_order_through_handovers(self):
         self.lay()
