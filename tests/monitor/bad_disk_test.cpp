@@ -186,7 +186,7 @@ TEST_F(BadDisk, AServerWhoseDiskIsStuckForSomeSecondsKeepsThemApart) {
   ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
   waitpid(thread, nullptr, __WALL);
   send_for(500ms);
-  sleep_for(6s);
+  sleep_for(14s);
   ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
 
   ASSERT_GT(sunk_bytes, 0);

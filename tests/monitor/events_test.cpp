@@ -230,6 +230,37 @@ TEST_F(Events, SoItIsIfNoReplicaRanThroughout) {
   EXPECT_TRUE(comes({{"kind", "provider_drops"}, {"group", "acme"}}));
 }
 
+TEST_F(Events, SoItIsIfTheSurvivorIsRestartedBeforeItCanSave) {
+  fault({"kill", "a1 a2"});
+  auto flood = flow(0, 20);
+  std::this_thread::sleep_for(3s);
+  flood.reset();
+  {
+    const Flow trickle(server(1).data, Rate{100'000}, Address::ipv4(0x64400001));  // Its book goes on.
+    std::this_thread::sleep_for(25s);
+  }
+  fault({"stop", "a0"});
+  fault({"start", "a0 a1 a2"});
+  EXPECT_TRUE(comes({{"kind", "provider_drops"}, {"group", "acme"}}));
+}
+
+TEST_F(Events, ASurvivorThatThenLeadsTellsOfNoEpisodeTwice) {
+  ASSERT_TRUE(wait_until(kPatience, [&] { return get("/v1/status")["leader"].is_string(); }));
+  const std::string others = get("/v1/status")["leader"] == "a0" ? "a0 a1" : "a1 a2";
+  fault({"kill", others});
+  auto flood = flow(0, 20);
+  std::this_thread::sleep_for(3s);
+  flood.reset();
+  std::this_thread::sleep_for(12s);
+  fault({"start", others});
+  ASSERT_TRUE(comes({{"kind", "provider_drops_ended"}, {"group", "acme"}}));
+  let_seconds_end();
+  std::set<json> ends;
+  const json page = page_from(0);
+  for (const json& event : page["events"])
+    EXPECT_TRUE(event["kind"] != "provider_drops_ended" || ends.insert(event["time"]).second) << page;
+}
+
 TEST_F(Events, SoItIsIfEveryReplicaWasPaused) {
   let_seconds_end();
   fault({"pause", "a0 a1 a2"});

@@ -163,6 +163,28 @@ TEST_F(Conditions, ANewLeaderDatesAnEndByThoseSeconds) {
   EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-4"));
 }
 
+TEST_F(Conditions, ItReportsThatEndAtOnceAsItMayNotLeadForLong) {
+  pass(3, {full(1)});
+  watch = {};
+  second = 20;
+  watch.note_unwatched({1, 21}, log);
+  pass(1);
+  while (const std::optional<Second> past = watch.second_to_revisit())
+    watch.revisit({.second = *past, .caps = *past <= 3 ? std::vector{full(1)} : std::vector<CapRate>{}});
+  pass(2, {full(1)});
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-4", "g1+22"));
+}
+
+TEST_F(Conditions, ItDatesABeginningByThemToo) {
+  second = 20;
+  watch.note_unwatched({1, 21}, log);
+  pass(2, {full(1)});
+  while (const std::optional<Second> past = watch.second_to_revisit())
+    watch.revisit({.second = *past, .caps = *past >= 18 ? std::vector{full(1)} : std::vector<CapRate>{}});
+  pass(2 * kEasesAfter);
+  EXPECT_THAT(logged(), ElementsAre("g1+18", "g1-23"));
+}
+
 TEST_F(Conditions, AndTellsLaterEpisodesFromTheOneThatWasOpen) {
   pass(3, {full(1), full(2)});
   watch = {};

@@ -22,6 +22,7 @@ constexpr Duration kMuteLeaderPatience = 3s;
 // A new leader also looks at the seconds before its election, though not at any whose conditions may have
 // ended already.
 constexpr Second kLookBack = telemetry::kEasesAfter - 2;
+constexpr Second kUsualLookBack = telemetry::kMostSecondsRevisited;
 
 // In each turn, so that a long look back takes a bounded part of the network.
 constexpr std::size_t kMostServersRevisited = 1000;
@@ -82,7 +83,6 @@ struct Observer::Term {
   Instant settled_at = kNever;
   Second next_second = 0;
   Instant next_news = kLongAgo;
-  bool has_looked_back = false;
   Instant next_sweep = kLongAgo;  // kNever while one is under way.
 };
 
@@ -94,20 +94,13 @@ void Observer::watch(const Look& seen, telemetry::Hub& hub) {
   if (!hub.clock().can_be_read()) return;
   // A second later than need be, for servers that are late.
   const Second horizon = hub.clock().second_at(now) - 1;
-  note_absence(horizon, hub);
+  note_absence(horizon);
   // A leader that was away too may not stay one for long.
-  const bool is_made_up = is_on_duty ? term_ && term_->has_looked_back && !term_->watch.second_to_revisit()
-                                     : is_in_step(seen) && absence_ && horizon > absence_->until + kLookBack;
-  if (is_made_up) absence_.reset();
+  if (!is_on_duty && is_in_step(seen) && horizon > woke_ + kLookBack) absent_since_.reset();
+  if (saves && term_ && !term_->watch.second_to_revisit() && !held_) absent_since_.reset();
   if (!is_on_duty && (seen.fleet.leader || (!term_ && !sees_outage(seen.fleet)))) return rest();
-  if (!term_) term_ = std::make_shared<Term>();
+  if (!term_) begin_term(horizon, held_ ? held_->events.draft() : *seen.events);
   if (now > std::exchange(term_->called_at, now) + kSettlingTime / 2) term_->settled_at = now + kSettlingTime;
-  if (is_on_duty && !std::exchange(term_->has_looked_back, true)) {
-    // The last leader may have seen a condition for the last time, and left before it could end it.
-    Second from = horizon - kLookBack - telemetry::kEasesAfter;
-    if (absence_) from -= std::clamp<Second>(horizon - absence_->from, 0, telemetry::kDetailRetention);
-    term_->watch.note_unwatched({from, horizon - kLookBack}, *seen.events);
-  }
   look_at_caps(now, horizon, seen.fleet, hub);
   if (is_on_duty && (saves || is_in_step(seen))) {
     hold_news(seen, hub);
@@ -118,12 +111,20 @@ void Observer::watch(const Look& seen, telemetry::Hub& hub) {
   if (saves) submit_held(seen, is_on_duty);
 }
 
-void Observer::note_absence(Second horizon, const telemetry::Hub& hub) {
-  const Second before = last_horizon_ != 0 ? last_horizon_ : hub.booked_at_start();
-  last_horizon_ = horizon;
+void Observer::note_absence(Second horizon) {
+  const Second before = std::exchange(last_horizon_, horizon);
   if (before == 0 || horizon <= before + kLookBack) return;
-  absence_ = {absence_ ? absence_->from : before, horizon};
+  absent_since_ = absent_since_.value_or(before);
+  woke_ = horizon;
   rest();
+}
+
+// The last to watch may have left before it could end a condition, or save what it had seen.
+void Observer::begin_term(Second horizon, const EventLog& log) {
+  const Second from = absent_since_.value_or(horizon) - kUsualLookBack;
+  term_ = std::make_shared<Term>();
+  term_->watch.note_unwatched({std::max(from, horizon - telemetry::kDetailRetention), horizon - kLookBack},
+                              log);
 }
 
 // A leader whose telemetry file is stuck, or cannot be opened, watches nothing. The first other replica does.

@@ -35,7 +35,8 @@ class Observer {
 
   [[nodiscard]] bool stands_in(const Look& seen, const telemetry::Hub& hub);
   void look_at_caps(Instant now, telemetry::Second horizon, const FleetStatus& fleet, telemetry::Hub& hub);
-  void note_absence(telemetry::Second horizon, const telemetry::Hub& hub);
+  void note_absence(telemetry::Second horizon);
+  void begin_term(telemetry::Second horizon, const EventLog& log);
   static void revisit_caps(Instant now, const std::shared_ptr<Term>& term, telemetry::Hub& hub,
                            std::size_t most);
   void hold_news(const Look& seen, telemetry::Hub& hub);
@@ -46,7 +47,9 @@ class Observer {
   std::optional<Held> held_;
   Instant leader_mute_since_ = kNever;
   telemetry::Second last_horizon_ = 0;
-  std::optional<telemetry::Span> absence_;  // This replica was down or paused, and perhaps the others too.
+  telemetry::Second woke_ = 0;
+  // This replica was paused from then on, and perhaps the others too. A new process cannot tell since when.
+  std::optional<telemetry::Second> absent_since_ = 0;
   Submit submit_;
   std::shared_ptr<Term> term_;
 };

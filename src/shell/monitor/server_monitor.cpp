@@ -29,6 +29,8 @@ constexpr Duration kIntervalLength = telemetry::kInterval * 1s;
 // Its thread takes a turn every second.
 constexpr Duration kStuckAfter = 10s;
 
+constexpr std::size_t kMostWaitingLines = 200'000;
+
 // After a stall, a server may take this long to read and judge the packets that waited.
 constexpr Duration kCatchUpTime = 50ms;
 
@@ -41,6 +43,7 @@ struct Look {
   consensus::RegionId region_id = consensus::kUnknownRegion;
   std::uint64_t region_changes = 0;
   std::optional<CollectedTraffic> collected;
+  std::size_t waiting_lines = 0;  // A measure of its memory, if it has to wait for the monitor's thread.
 };
 
 consensus::RegionId region_id_of(const ServerNode& node) {
@@ -233,12 +236,12 @@ class ServerMonitor final : public Monitor {
 
   // On a thread of its own. While the monitor waits for its disk, the server forwards on. A sample of several
   // seconds gives no rates, and one that spanned two intervals could not be billed. The samples wait in
-  // memory, so after a while it takes only those at the intervals' ends.
+  // memory, so once they are many it takes only those at the intervals' ends.
   Instant sample_if_overdue(Instant now) {
     const Instant time = now - kAlarmDelay;
     const Instant first_due = next_sample_;
-    const Instant second =
-        last_by(std::min(time, first_due == kNever ? time : first_due + kStuckAfter), first_due, 1s);
+    const bool has_room = waiting_lines_ < kMostWaitingLines || time - kStuckAfter <= first_due;
+    const Instant second = has_room ? last_by(time, first_due, 1s) : kLongAgo;
     const Instant due = std::max(second, last_by(time, interval_end_, kIntervalLength));
     if (due > alarm_rang_) {
       alarm_rang_ = due;
@@ -258,10 +261,14 @@ class ServerMonitor final : public Monitor {
     if (collected_at_ >= due - kAlarmDelay) return std::nullopt;
     Look seen = look_at(now, node, /*collect=*/true);
     seen.region = node.region();
+    seen.waiting_lines = node.region().servers.size() +
+                         (seen.collected ? seen.collected->usage.size() + seen.collected->talks.size() : 0);
+    waiting_lines_ += seen.waiting_lines;
     return seen;
   }
 
   void record_late(Look& seen) {
+    waiting_lines_ -= seen.waiting_lines;
     follow_region(seen);
     record(seen);
   }
@@ -381,6 +388,7 @@ class ServerMonitor final : public Monitor {
 
   std::atomic<Instant> can_store_until_ = local_now() + kStuckAfter;
   std::atomic<telemetry::Second> doubted_seconds_ = 0;
+  std::atomic<std::size_t> waiting_lines_ = 0;
   std::atomic<bool> has_marked_run_ = false;
   std::atomic<Instant> next_sample_ = kNever;
   std::atomic<Instant> interval_end_ = kNever;

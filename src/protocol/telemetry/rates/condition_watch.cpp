@@ -80,6 +80,8 @@ void ConditionWatch::revisit(const Rates& rates) {
 }
 
 void ConditionWatch::note_unwatched(Span seconds, const EventLog& log) {
+  const Second watched = caps_last_watched(log) / 1000 - 2 * kEasesAfter;
+  seconds.from = std::max(seconds.from, std::min(watched, seconds.until - kEasesAfter));
   unwatched_ = seconds;
   if (log.open_conditions().empty()) return;
   auto logged = episodes_after(log.forgotten(), log);
@@ -93,17 +95,22 @@ void ConditionWatch::note_unwatched(Span seconds, const EventLog& log) {
 
 // What has been seen since either continues such a condition, or must wait for its end.
 void ConditionWatch::settle_inherited() {
-  for (auto& [id, queue] : late_) {
-    if (!sightings_.contains(id) || sightings_.at(id).first != 0) continue;
-    Sighting& inherited = sightings_.at(id);
+  for (auto& [id, inherited] : sightings_) {
+    if (inherited.first != 0) continue;
+    std::deque<Sighting>& queue = late_[id];
     std::ranges::sort(queue, {}, &Sighting::since);
     for (; !queue.empty() && queue.front().since <= inherited.last + kEasesAfter; queue.pop_front())
       inherited.last = std::max(inherited.last, queue.front().last);
-    inherited.is_over = !queue.empty();
+    inherited.found = 0;
+    inherited.is_over = !queue.empty() || has_eased(inherited);
   }
 }
 
 void ConditionWatch::see(ConditionId id, Second second, const CapRate& cap) {
+  // It may have begun in seconds that are yet to be revisited.
+  if (unwatched_.length() > 0 && !sightings_.contains(id) &&
+      (second <= unwatched_.until || late_.contains(id)))
+    return see_late(id, second, cap);
   Sighting& sighting = sightings_.try_emplace(id, Sighting{.first = second}).first->second;
   // It was open only because it might go on unheard, and nothing has shown that it did.
   const Second eased = std::max(sighting.last, sighting.found) + kEasesAfter;
@@ -138,6 +145,7 @@ void ConditionWatch::admit_late(const EventLog& log) {
   for (auto& [id, queue] : late_) {
     if (queue.empty() || sightings_.contains(id)) continue;
     if (!logged) logged = episodes_after(before_late_, log);
+    std::ranges::sort(queue, {}, &Sighting::since);
     Sighting next = queue.front();
     for (queue.pop_front();
          !queue.empty() && Span{next.since, next.last + kEasesAfter}.contains(queue.front().since);

@@ -1,5 +1,7 @@
 #include "telemetry/rates/episodes.h"
 
+#include <ranges>
+
 namespace tidegate::telemetry {
 
 ConditionId id_of(const wire::Event& event) {
@@ -19,6 +21,17 @@ std::map<ConditionId, std::vector<Episode>> episodes_after(EventPosition positio
     }
   }
   return all;
+}
+
+std::int64_t caps_last_watched(const EventLog& log) {
+  std::int64_t time = 0;
+  const auto entries = log.after(log.forgotten(), EventLog::kMostEvents);
+  for (const EventLog::Entry* entry : std::views::reverse(entries)) {
+    const wire::Event event = entry->event();
+    if (event.unix_ms() != 0) time = event.unix_ms();
+    if (event.has_condition() && !node_of(id_of(event))) break;
+  }
+  return time;
 }
 
 }  // namespace tidegate::telemetry

@@ -27,4 +27,7 @@ struct Episode {
 [[nodiscard]] std::map<ConditionId, std::vector<Episode>> episodes_after(EventPosition position,
                                                                          const EventLog& log);
 
+// The time of the last event about a cap, or else of the oldest event, in Unix milliseconds. 0 if unknown.
+[[nodiscard]] std::int64_t caps_last_watched(const EventLog& log);
+
 }  // namespace tidegate::telemetry

@@ -1,0 +1,17 @@
+# Changes of leader and stuck disks repeated, merged or lost episodes
+
+**Found by** the tester who checked a record against the promises (a model), with 24 caps that were full in turn.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A survivor of an outage that then led logged 8 episodes twice | It looked back over seconds that it had watched | A replica looks back once, as it begins to watch |
+| Allocators that restarted in turn dated ends up to 5 s late, and merged episodes | A leader looked back 18 s, and then waited 10 s more, by when it had left too | It looks back to 20 s before the last logged event of a cap, up to five minutes, and ends at once what was over. The longer look alone still merged three episodes of 44 |
+| A survivor that was restarted lost the outage's episodes | It looked back only to its book's last entry, and the book had gone on | A new process that has followed no leader looks back in the same way, up to six hours |
+| With all allocators' disks stuck for 35 s, 23 of 57 episodes had no event | The seconds in which it stood still were skipped | That counts as [a pause](no-events-without-a-majority.md) |
+| A server's disk that was stuck for 30 s hid episodes | After 10 s it took no more samples | It goes on until 200,000 lines wait |
+
+**Tests.** `Conditions.ItReportsThatEndAtOnce*`, `Events.ASurvivorThatThenLeads*`, `Events.SoItIsIfTheSurvivorIsRestarted*` and `BadDisk.AServerWhoseDiskIsStuckForSomeSeconds*`.
+
+**Cost.** Up to 300 sweeps after an election, and 21,600 after a start of all allocators, if no cap has had an event for that long. Ends of earlier conditions wait for those.
+
+**Open.** An episode that was under way as a server's disk came back was once dated 2 s late, as a beginning that is logged cannot be moved. Events about nodes are still lost with a survivor's memory, as no server knows when an allocator died.
