@@ -62,6 +62,23 @@ TEST_F(LostServersTest, TheIntervalThatHasPartlyExpiredIsAGap) {
   expect_gaps(testing::AllOf(testing::SizeIs(5), testing::Each(Pair(testing::_, Ge(40)))));
 }
 
+TEST_F(LostServersTest, SoIsALostDisksTimeThatLiesAheadOfTheWallClocksAtTheRecovery) {
+  region.run(700s);
+  stop_everything();
+  region.wipe(kS1);
+  lose_the_books();
+  for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1, server_id(2), server_id(3)})
+    region.step_wall_clock(node, -1200s);
+  start(kReplicas);
+  start(kOthers);
+  start({kS1});
+  for (std::uint16_t replica = 0; replica < 3; ++replica) {
+    const Span second{FakeRegion::kStart + kInterval, FakeRegion::kStart + 2 * kInterval};
+    EXPECT_THAT(gaps(region.usage(replica, {.name = "acme"}, second).value().report),
+                ElementsAre(Pair(1, kInterval)));
+  }
+}
+
 TEST_F(LostServersTest, SoIsADiskThatWasLostEarlierWhicheverServerComesFirst) {
   region.run(100s);
   region.wipe(kS1);

@@ -41,7 +41,7 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
       rates_([this](Instant now, Second second, Swept done) {
         sweep(now, gatherer_, sweep_of(now, second), std::move(done));
       }) {
-  clock_.set_recorded_until(booked_at_start_);
+  clock_.set_recorded_until(book_.booked_until());
   clock_.stop_log().load(database);
 }
 
@@ -152,6 +152,7 @@ void Hub::tick(Instant now) {
         has_old_disk_ = false;
       });
     }
+    if (const Span leap = clock_.take_recorded_leap(); leap.length() > 0) book_.note_recorded_leap(leap);
     if (clock_.is_set()) reconciler_.tick(now, clock_.second_at(now));
     // An empty book copies from its peers first, which is far less to send than every server's statements.
     if (clock_.is_set() && book_.is_whole()) bookkeeper_.tick(now, clock_.second_at(now));

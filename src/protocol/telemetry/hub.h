@@ -64,9 +64,6 @@ class Hub {
   // Whether the region is past its first minutes, as far as this book knows.
   [[nodiscard]] bool has_history(Instant now) const;
 
-  // How far the book had come when this process opened it. 0 if it was empty.
-  [[nodiscard]] Second booked_at_start() const { return booked_at_start_; }
-
   // Returns whether the names are stored.
   bool name_groups(std::span<const NamedGroup> groups);
 
@@ -149,7 +146,6 @@ class Hub {
   Gatherer gatherer_;
   RegionClock clock_;
   UsageBook book_;
-  Second booked_at_start_ = book_.booked_until();
   RegionIds region_ids_;
   ForeignUsage foreign_usage_;
   Bookkeeper bookkeeper_;

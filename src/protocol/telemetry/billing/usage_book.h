@@ -45,6 +45,9 @@ class UsageBook {
 
   // Every book may be old, so what has happened since this one last followed the roster may be forgotten.
   void note_old_disk(Second now) { note_lost({known_roster_.followed_until(), now}); }
+
+  // Servers' records have moved the clock, so a recent recovery took the lost time to end too early.
+  void note_recorded_leap(Span leap);
   [[nodiscard]] const LostHistory& lost_history() const { return lost_; }
 
   [[nodiscard]] const ServerAccounts& accounts() const { return accounts_; }

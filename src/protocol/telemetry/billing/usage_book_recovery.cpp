@@ -26,6 +26,13 @@ void UsageBook::note_lost(Span period) {
   lost_ = std::move(lost);
 }
 
+void UsageBook::note_recorded_leap(Span leap) {
+  constexpr Second kLongestRecovery = 3600;
+  const Second end =
+      std::max(lost_.founded, lost_.start_by_end.empty() ? 0 : lost_.start_by_end.rbegin()->first);
+  if (leap.from < end + kLongestRecovery) note_lost({end, leap.until + kFoundingTime});
+}
+
 void UsageBook::store(const LostHistory& lost) {
   if (lost == lost_) return;
   for (const auto& [end, start] : lost.start_by_end)

@@ -251,6 +251,7 @@ void RegionClock::steer_replica(Instant now, const Round& round) {
   Reading agreed = majority ? median(round.region) : Reading{*offset_, {}};
   const Reading latest = latest_vouched(round.all_readings(), median(round.wall));
   if (latest.offset > agreed.offset && differs(agreed.offset, latest, kMostDisagreement)) agreed = latest;
+  const Duration unmoved = agreed.offset;
   // A record counts as it would have at a cold start, or as far as the wall clock bears it out. Any other may
   // be of a region with a wrong clock.
   for (const auto& [server, recorded] : round.recorded) {
@@ -263,7 +264,9 @@ void RegionClock::steer_replica(Instant now, const Round& round) {
     }
   }
   if (differs(*offset_, agreed, kMostDisagreement)) {
+    const Second before = second_at(now);
     offset_ = agreed.offset;
+    if (agreed.offset != unmoved) recorded_leap_ = {before, second_at(now)};
   } else if (majority) {
     const Reading wall = median_nearest(*offset_, round.wall);
     const Duration lead = differs(*offset_, wall) ? *offset_ - wall.offset : Duration{};

@@ -44,6 +44,9 @@ class RegionClock {
   [[nodiscard]] Second take_leap() { return std::exchange(behind_for_, 0); }
   [[nodiscard]] bool has_leapt() const { return behind_for_ != 0; }
 
+  // The seconds that a replica has leapt since the last call, because a server had recorded them.
+  [[nodiscard]] Span take_recorded_leap() { return std::exchange(recorded_leap_, {}); }
+
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return next_round_; }
   [[nodiscard]] wire::Answer answer(Instant now) const;
@@ -88,6 +91,7 @@ class RegionClock {
   std::size_t rounds_ = 0;
   std::size_t turn_ = 0;  // Says which servers to ask.
   Second behind_for_ = 0;
+  Span recorded_leap_;
   Instant checked_at_;  // A server's last round that others with the time answered.
   bool asks_peers_ = false;
   int rounds_ahead_ = 0;  // In a row, of a server that the replicas are far behind.

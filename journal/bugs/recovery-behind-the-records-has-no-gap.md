@@ -1,0 +1,13 @@
+# A recovery on wall clocks that were behind left a low bill with no gap
+
+**Found by** the tester of the operator's tools (a model).
+
+**How it showed.** Every allocator and one server lost their disks, and the wall clocks were 20 minutes behind the region's clock. After either remedy, an interval of 601 kB was billed 401 kB, with no gap.
+
+**Cause.** The allocators start first, and end the lost time by their clock. The servers then move that clock past their records, which so lay after the lost time, and needed no proof.
+
+**Fix.** If a server's records move the clock within an hour of a founding or a lost period, the lost time reaches to the new present.
+
+**Test.** `LostServersTest.SoIsALostDisksTimeThatLiesAhead*`.
+
+**Cost.** Those of the leapt seconds in which no server had a lease are a gap.
