@@ -11,6 +11,7 @@ But an advance harms the full cap only if the flow queues at that cap's *pool*, 
 **Fix.** A server tells a cap with room of the other cap's limit only while it has no slice of that one, and reports both changes.
 
 **Test.** `CapWithRoom.KeepsItsTrainsBesideAFullCapThatSendsToIt`. Simulated runs lost 143 of 106,000 packets on average, and twelve now lose none.
+On real processes, the finder's case lost 138 and 191 packets in two runs, as 0.4.0 did.
 
 **What failed.**
 

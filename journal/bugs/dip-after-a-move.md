@@ -110,4 +110,17 @@ So a lone flow on a short path may have lost 1.5 points. Another address of the 
 After its four servers had died, recovery took 0 to 192 ms on 0.4.0 and 0 to 332 ms since, in six moves each. The 992 ms of an earlier run did not repeat.
 
 With batched reads but no stalls, the simulator recovered at once from every such move, on three seeds of each. With stalls of up to 15 ms it misses both targets: see `RecoveryKnownIssue.*`.
-So the dips probably come from nodes that wait for a core, and not from a share that returns late. That was not traced on real processes, and no further fix was tried.
+So the dips probably come from nodes that wait for a core, and not from a share that returns late. That was not traced on real processes.
+
+**In the simulator, the cap never leaves its pool.** Each of the four servers reads 7,500 packets a second in about 430 batches, which count as a thin flow's arrivals. A cap that does not move has such dips too, in 4 of 12 seeds.
+Any stall of the owner of over 10 ms takes a tenth from a window of 100 ms. Dead servers hold no slice there, so nothing returns late.
+
+**Tried: counting such a flow by its packets,** so that it gets a slice. These are 24 seeds of the tests' scene.
+
+| move | recovery, ms: in the pool, as now | with slices | shortfall, %: now; with slices |
+| --- | --- | --- | --- |
+| 90 servers to 4 | 0 to 24 in half of the seeds, and up to 2,865 | 50 to 111 | 0.93; 1.17 |
+| 4 to 90 | 0 in 18 seeds, and up to 1,170 | 24 to 28 in 18 seeds, and up to 1,081 | 0.39; 1.22 |
+| 4 dead ones to 90 | 0 in 18 seeds, and up to 2,145 | 98 to 163 in 18 seeds, and up to 1,549 | 0.54; 3.61 |
+
+Slices end the late dips of the first move, but miss its target of 25 ms in every seed, and each move loses more bytes. It was not kept.

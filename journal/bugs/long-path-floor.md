@@ -46,5 +46,16 @@ A full cap that went from its pool to its sole carrier, 3 s after the other serv
 Of 288 simulated caps whose traffic moved once, 39 missed the floor with 10 ms each way and 2% loss, and 52 with 24 ms. Before sole carriers, 1 and 4 did.
 Now a full cap makes that move only on a short path, and 1 and 4 miss again: `SoleCarrier.KeepsItsFloorOnALongPath*`.
 
+**Two full caps, traced.** A shared jumbo packet mostly waits in vain. One pool refuses up to nine in ten, and meanwhile each holds a place at the other cap's slice, or a token of its pool.
+These changes were played on paths of 20 to 38 ms. None was kept.
+
+| tried | misses of 120 with shared jumbo packets | elsewhere |
+| --- | --- | --- |
+| Nothing | 37 | 7 of 120 with any packets; 8 of 20 with pulses |
+| A slice with other traffic charges such a packet only when its token has come | 30 | 12; 18 |
+| That, and no ask by a server that has a slice of the cap | 25 | 8; 18 |
+| Judging the weight on long paths too | 36 | |
+| No weight, and asking the pool that mostly refuses before the other | 31 | |
+
 **Also open.** The second cap need not be full. Of 720 simulated caps of 10 or 20 Mbps whose packets came from a group with room, on those two paths, 20 missed the floor at `24293fc6`. With slices paid in advance 36 did, down to 72%, and 39 in one shard.
 A distant flow that pays another cap now gets no such slice, and 20 miss again, down to 76%. Most were [tokens that ran out early](token-ends-with-an-old-short-lease.md). About one case in 100 still has 88 to 90%, and more miss if the other cap has little room: `FloorKnownIssue.AFullCapWhosePacketsPay*`.

@@ -56,4 +56,5 @@ That seed now gets 92.6%. [The figures](../floor-costs.md#the-third-round) have 
 **Tried.** Giving up the time after one round trip cost two full caps on long paths 0.15 points. Bounding what the guard keeps for a queue by the slice's buffer gained them only 0.1. Neither was kept.
 At first a packet that had its token, and waited for the slice itself, gave up its time too. The slice then took in everything, and its excess never asked the pool: `storms` 2979 got 83% (`Floor.HoldsThoughPacketsWithTokensWaitAtASlice`).
 
-**Still open.** An independent check found 1 of 490 new patterns at 88.6%, with pulses of 3 ms in every 32 on seven servers: `FloorKnownIssue.RarePatternsOfPulses`. It was not traced.
+**Still open.** An independent check found 1 of 490 new patterns at 88.6%, with pulses of 3 ms in every 32 on seven servers: `FloorKnownIssue.RarePatternsOfPulses`.
+Some of those pulses still count as the pool's demand. Each cuts the steady flow's slice from 94% of the cap to about 67%, several times a second, and that share lies idle while it comes back. No fix was tried.

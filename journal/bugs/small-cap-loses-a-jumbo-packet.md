@@ -6,7 +6,7 @@
 
 **Cause.** Fourteen such packets fit into the cap, but not into the 99.4% of it that is shared out.
 
-**Why it stays.** Without the room, one frozen thread exceeds the cap, which is worse. Keeping nothing back for a cap whose packets are
-all jumbo was not tried.
+**Why it stays.** Without the room, one frozen thread exceeds the cap, which is worse. The room cannot go by the packets seen so far either:
+the frozen one may be the only packet of 1,500 bytes, on another server. With fourteen of 8,928 bytes, it makes 101.2%. So no fix was built.
 
 **Test.** `FloorKnownIssue.TheLowestCapInJumboPacketsThatOnlyJustFit`.

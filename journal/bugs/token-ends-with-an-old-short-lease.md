@@ -31,6 +31,6 @@ Servers prolong tokens only from level 2. Without the second rule, which an olde
 - Fetching a token again that runs out with the other in hand, in place of dropping the packet, gave an empty second.
 - More patience with a packet whose token is being fetched again changed nothing.
 
-Of 1,570 new schedules of all families, one missed a floor that it had kept: `zones` 5000042, with 88.2%. Played with eight other draws of its packets, it missed twice without prolonged tokens, and never with them.
+Before the third rule, 6 of 1,570 new schedules of all families failed, against 5 on `3d890609`. One was mended. `storms` 5000984 began to miss under huge trains, and `zones` 5000042 with 88.2%. Played with eight other draws of its packets, the last missed twice without prolonged tokens, and never with them.
 
 **What remains.** In the second row, the misses that were looked at mostly had a sender over 80% full, which counts as full now and then. Those are [two full caps](long-path-floor.md).
