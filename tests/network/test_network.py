@@ -296,6 +296,32 @@ class StockTunnels(unittest.TestCase):
         eventually(comes_back, patience_s=20)
         eventually(lambda: health("s1", "/readyz") is not None, patience_s=20)
 
+    def test_a_relay_that_follows_its_link_outlasts_a_failed_start_and_keeps_its_override(self):
+        def lay_link():
+            for step in ["link add near up type veth peer name far", "link set far up",
+                         "address add fe80::1/64 dev far nodad"]:
+                run(f"ip {step}", "s1")
+
+        def take_data_port():
+            taker = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
+            taker.setsockopt(socket.SOL_IP, 15, 1)  # IP_FREEBIND
+            taker.bind(("fe80::2", 4789, 0, socket.if_nametoindex("near")))
+            return taker
+
+        lay_link()
+        self.addCleanup(run, "ip link del near", "s1")
+        run("ip address add fe80::2/64 dev near nodad", "s1")
+        self.restart_s1_with(data="[fe80::2%near]:4789", next_hop="[fe80::1%near]:4790",
+                             ingress_next_hop="[fe80::1%near]:4791")
+        run([network.program, "override", "even-shares", "s1", "--config", network.folder / "region.json"])
+        run("ip link del near", "s1")
+        lay_link()
+        with made_on("s1", take_data_port):
+            run("ip address add fe80::2/64 dev near nodad", "s1")
+            time.sleep(2)
+        eventually(lambda: health("s1", "/readyz") is not None, patience_s=20)
+        self.assertIn("even-shares", health("s1", "/v1/override"))
+
     def test_a_server_whose_gateway_is_dead_is_not_ready_and_bills_no_more(self):
         route = f"{outer('border')} via 10.0.11.77"
         self.addCleanup(run, "ip address del 10.0.11.77/24 dev s1")

@@ -1,3 +1,4 @@
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <optional>
@@ -14,6 +15,7 @@
 #include "daemon/relay/own_links.h"
 #include "daemon/server_host.h"
 #include "net/clock.h"
+#include "net/signals.h"
 #include "session/shard_agent.h"
 
 namespace tidegate {
@@ -94,8 +96,14 @@ RegionFile::Server& entry_of(RegionFile& file, NodeId self) {
   return *std::ranges::find(file.servers, self, &RegionFile::Server::id);
 }
 
-// It sets `starts_again` if it has stopped only to bind its sockets anew.
-absl::Status run_relay(RegionFile resolved, NodeId self, Supervisor* supervisor, bool& starts_again) {
+// Left by a relay that has stopped only to bind its sockets anew, until it forwards again.
+struct Restart {
+  Override override;
+  Instant since;
+};
+
+absl::Status run_relay(RegionFile resolved, NodeId self, Supervisor* supervisor,
+                       std::optional<Restart>& restart) {
   RegionFile::Server& entry = entry_of(resolved, self);
   OwnLinks links({entry.control, entry.health, entry.data});
   // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
@@ -108,6 +116,11 @@ absl::Status run_relay(RegionFile resolved, NodeId self, Supervisor* supervisor,
   TIDEGATE_ASSIGN(const std::vector<DataSocket> sockets,
                   open_data_sockets(entry, port_use(process.faults())));
 
+  if (const std::optional<Restart> last = std::exchange(restart, std::nullopt)) {
+    const Instant now = local_now();
+    const Duration left = last->since + last->override.left - now;
+    if (left > 0s) host.node().set_override(now, {last->override.mode, left});
+  }
   host.count_unread_with(std::bind_front(&OverflowWatch::hand_in, OverflowWatch(sockets)));
   HopWatch hops(*sockets[0].next_hops);
   if (host.has_workers()) {
@@ -119,9 +132,17 @@ absl::Status run_relay(RegionFile resolved, NodeId self, Supervisor* supervisor,
     run_on_one_thread(process, host, hops, links, port, sockets[0].inlet);
   }
   TIDEGATE_TRY(host.node().failure());
-  starts_again = links.are_new() && !process.stop_requested();
-  spdlog::info(starts_again ? "starting again: the interface of a link-local address is new" : "stopped");
+  if (const Instant now = local_now(); links.are_new() && !process.stop_requested())
+    restart = {host.node().status(now).override, now};
+  spdlog::info(restart ? "starting again: the interface of a link-local address is new" : "stopped");
   return absl::OkStatus();
+}
+
+// A Process has left these signals blocked.
+bool is_stopped_within_a_second() {
+  const Fd signals = open_signals({SIGTERM, SIGINT});
+  pollfd state{.fd = signals.get(), .events = POLLIN};
+  return poll(&state, 1, 1000) > 0;
 }
 
 }  // namespace
@@ -130,9 +151,14 @@ absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervi
   TIDEGATE_TRY(file.server(self).status());
   if (RegionFile resolved = file; !entry_of(resolved, self).attach.empty())
     return attach::run(resolved, entry_of(resolved, self), supervisor);
-  for (bool starts = true; std::exchange(starts, false);)
-    TIDEGATE_TRY(run_relay(file, self, supervisor, starts));
-  return absl::OkStatus();
+  for (std::optional<Restart> restart;;) {
+    absl::Status status = run_relay(file, self, supervisor, restart);
+    if (!restart) return status;
+    if (status.ok()) continue;
+    // Its other links may have yet to come back.
+    spdlog::warn("cannot start again yet: {}", message_of(status));
+    if (is_stopped_within_a_second()) return absl::OkStatus();
+  }
 }
 
 }  // namespace tidegate

@@ -16,8 +16,8 @@ class OwnLinks {
   explicit OwnLinks(const std::vector<std::string>& addresses) {
     for (const std::string& text : addresses) {
       if (text.find('%') == std::string::npos) continue;
-      if (const auto address = Endpoint::resolve(text); address.ok())
-        scopes_.emplace_back(text, address->scope());
+      const auto address = Endpoint::resolve(text);
+      scopes_.emplace_back(text, address.ok() ? address->scope() : 0);
     }
   }
 
