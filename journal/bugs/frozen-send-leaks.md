@@ -17,4 +17,7 @@ A cap under 2 Mbps now keeps back what its slack lacks of such a packet, in `sha
 **What remains.** Several threads that freeze inside their calls and wake within one second, or a longer packet: it takes six of 1,500 bytes at 10 Mbps, two at 2 Mbps, or one of 9,000 bytes under 12 Mbps. `OneCall.KnownIssue*` bounds it.
 No room can be kept for those. Fourteen packets of 8,500 bytes are 95% of 1 Mbps, and a late one makes 102%, but thirteen are under the floor. A packet for each thread of every silent server breaks the floor after a zone is lost.
 
+**Review.** Another model looked for a way to call such a packet back. A thread that freezes before the kernel is entered already sends nothing, as `net/timely_sender` spoils its call. Inside the kernel, only a program on the device could drop it, which takes privileges that a relay lacks.
+And no reserve will do: each thread must be able to send one packet, a frozen one looks dead, and the dead leave only 11% to spare. Ten packets of 1,500 bytes are more than that of 1 Mbps.
+
 **Review.** The bound was read again, and the first reproduction passes. Nothing new was found.

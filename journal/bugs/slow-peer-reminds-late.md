@@ -8,8 +8,19 @@
 
 **Fix.** In part. That limit is waived the first time in 5 s that the answers stop altogether.
 
-**Tests.** `ScriptedWake.AServerThatIsCutOffWithAPeerWhoseAnswersWereSlowLeaksNothing`. What is left: `ScriptedWakeKnownIssue.NorOneThatIsCutOffWithAPeerWhoseSlowPathKeepsFailing`.
+**Tests.** `ScriptedWake.AServerThatIsCutOffWithAPeerWhoseAnswersWereSlowLeaksNothing`.
 
 **Cost.** A link that fills gets one more burst of reminders.
 
-**What is left.** If the answers keep stopping, the limit holds, and the sleeper can use its slice for a short lease too long. For its first 300 ms, a cut looks like a queue that has grown. To remind the whole roster each time would keep a full link full, which once kept 84 servers without a lease for minutes.
+**If the answers keep stopping,** the limit holds. But one reminder in a sleeper's socket is enough, so in such a silence as many again now go to the further peers in turn, and ask for no reply.
+`ScriptedWakeBesideAFailingPath.*` was an expected failure. With the sleeper last in turn, in one simulated run each, the fullest second held:
+
+| servers | stop of 150 ms | 250 ms | 400 ms | 700 ms |
+| --- | --- | --- | --- | --- |
+| 64 | 100.7% | 100.1% | 100.1% | 100.1% |
+| 96 | 103.6% | 104.6% | 100.1% | 100.1% |
+| 200 | 103.0% | 104.1% | 105.5% | 105.4% |
+
+To take those turns out of the old limit was tried first. Among 64 it left 103% after short stops.
+
+**What is left.** Among more servers, one that wakes before its turn can use its slice for a short lease too long: `ScriptedWakeKnownIssue.NorOneThatWakes*`. For its first 300 ms, a cut looks like a queue that has grown. To remind the whole roster each time would keep a full link full, which once kept 84 servers without a lease for minutes.

@@ -201,9 +201,9 @@ TEST(ScriptedWakeKnownIssue, AServerThatNobodyCanReachLeaksNothing) {
 }
 
 // To the peer, this is a full link once more, which reminders to the whole roster would keep full.
-TEST(ScriptedWakeKnownIssue, NorOneThatIsCutOffWithAPeerWhoseSlowPathKeepsFailing) {
+double worst_beside_a_failing_path(int servers, Duration stop) {
   Story story(6s);
-  story.plan.scenario.servers = 64;
+  story.plan.scenario.servers = servers;
   story.plan.conditions.delay = 10ms;
   story.plan.conditions.clocks_stop_out_of_reach = true;
   story.flood({0, 2});
@@ -212,8 +212,16 @@ TEST(ScriptedWakeKnownIssue, NorOneThatIsCutOffWithAPeerWhoseSlowPathKeepsFailin
     story.script.fault(from + 1s, "heal");
   }
   story.script.fault(4s, "partition", "s0-1");
-  story.mishap(4s, kStoppedClock, "s0", 500ms);
-  const double worst = simulate(story.plan, {}).report.worst_strict_window.value;
+  story.mishap(4s, kStoppedClock, "s0", stop);
+  return simulate(story.plan, {}).report.worst_strict_window.value;
+}
+
+TEST(ScriptedWakeBesideAFailingPath, LeaksNothing) {
+  EXPECT_LE(worst_beside_a_failing_path(64, 500ms), 1.01);
+}
+
+TEST(ScriptedWakeKnownIssue, NorOneThatWakesBesideAFailingPathBeforeItsTurn) {
+  const double worst = worst_beside_a_failing_path(128, 400ms);
   EXPECT_LE(worst, 1.01 + 0.17 / 2) << "more than its slice for a short lease";
   known_issue::fails("slow-peer-reminds-late", [&] { EXPECT_LE(worst, 1.01); });
 }

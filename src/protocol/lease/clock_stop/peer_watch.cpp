@@ -18,7 +18,8 @@ constexpr std::int64_t kMostWidenings = 8;
 
 // Where answers have lately been slow, the link may be full, and reminders to the whole roster would keep it
 // so. While a reply may yet come, all servers together then send at most so many in a round. But a sleeper
-// cannot wait once the answers have stopped altogether, so that holds only if they keep stopping.
+// cannot wait once the answers have stopped altogether, so that holds only if they keep stopping. In
+// those silences as many again go to the further peers in turn, and ask for no reply.
 constexpr std::size_t kRemindersOnSlowPaths = 600;
 
 // A second of any cap has room for a stop of this length.
@@ -92,12 +93,13 @@ void PeerWatch::remind_seeds(Instant now) {
   for (const NodeId peer : seeds_) remind(now, peer, {.at = started_});
 }
 
-std::size_t PeerWatch::peers_to_try(Instant now, const Majority& majority, Duration gap) const {
+PeerWatch::Reach PeerWatch::peers_to_try(Instant now, const Majority& majority, Duration gap) const {
   const std::int64_t widenings = unheard_ - std::min(majority.round_trip, kQuickRoundTrip) / gap;
   const std::size_t count = kFirstReach << (3 * std::clamp<std::int64_t>(widenings, 0, kMostWidenings));
   const Duration slowest = round_trip_.at(now);
-  if (slowest <= kQuickRoundTrip || ignores_budget_ || unheard_ * gap > 2 * slowest) return count;
-  return std::clamp(kRemindersOnSlowPaths / context_.roster.servers().size(), kFirstReach, count);
+  if (slowest <= kQuickRoundTrip || ignores_budget_ || unheard_ * gap > 2 * slowest) return {count};
+  const std::size_t budget = kRemindersOnSlowPaths / context_.roster.servers().size();
+  return {std::clamp(budget, kFirstReach, count), now >= majority.newest.at + kRemindAfter ? budget : 0};
 }
 
 void PeerWatch::judge_silence(Instant now, const Majority& majority) {
@@ -128,7 +130,8 @@ void PeerWatch::tick(Instant now, const Majority& majority) {
   if (own == servers.size()) return;
   peers_.resize(context_.roster.index_limit());
 
-  const std::size_t reach = found_at_ + peers_to_try(now, majority, gap);
+  const auto [next, in_turn] = peers_to_try(now, majority, gap);
+  const std::size_t reach = found_at_ + next;
   ++unheard_;
   for (std::size_t step = 1; step < servers.size() && step <= reach; ++step) {
     const NodeId peer = servers[(own + step) % servers.size()];
@@ -146,13 +149,20 @@ void PeerWatch::tick(Instant now, const Majority& majority) {
       return;
     }
   }
+  // One reminder waits in a sleeper's socket, and shows its stop as well as many.
+  const std::size_t beyond = servers.size() - std::min(servers.size(), reach + 1);
+  for (std::size_t each = 0; each < std::min(in_turn, beyond); ++each) {
+    const NodeId peer = servers[(own + reach + 1 + turn_++ % beyond) % servers.size()];
+    remind(now, peer, std::ranges::max(majority.newest, passed_on_, {}, &Sighting::at),
+           /*wants_reply=*/false);
+  }
 }
 
-void PeerWatch::remind(Instant now, NodeId peer, const Sighting& newest) {
+void PeerWatch::remind(Instant now, NodeId peer, const Sighting& newest, bool wants_reply) {
   wire::Reminder& reminder = *reminders_.message().mutable_reminder();
   reminder.set_stamp(context_.stamper.stamp(now));
   reminder.set_spell(spell_);
-  reminder.set_wants_reply(true);
+  reminder.set_wants_reply(wants_reply);
   reminder.set_echo(newest.stamp);
   reminder.set_held_us(newest.at == kLongAgo ? 0 : to_wire(now - newest.at));
   reminders_.send(peer);

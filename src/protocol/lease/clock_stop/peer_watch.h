@@ -48,10 +48,16 @@ class PeerWatch {
  private:
   static constexpr Duration kSlowPathsRemembered = 5s;
 
+  // How many peers a round reminds: of the next in the roster, and of the others, who take turns.
+  struct Reach {
+    std::size_t next = 0;
+    std::size_t in_turn = 0;
+  };
+
   void judge_silence(Instant now, const Majority& majority);
-  [[nodiscard]] std::size_t peers_to_try(Instant now, const Majority& majority, Duration gap) const;
+  [[nodiscard]] Reach peers_to_try(Instant now, const Majority& majority, Duration gap) const;
   void remind_seeds(Instant now);
-  void remind(Instant now, NodeId peer, const Sighting& newest);
+  void remind(Instant now, NodeId peer, const Sighting& newest, bool wants_reply = true);
 
   ServerContext& context_;
   Sender reminders_;
@@ -73,6 +79,7 @@ class PeerWatch {
   std::uint64_t spell_ = 0;   // See wire::Reminder.
   Instant began_ = kNever;    // That spell.
   std::int64_t unheard_ = 0;  // Its last rounds that came to no peer who answers.
+  std::size_t turn_ = 0;
   std::size_t found_at_ = 0;  // How far along the roster the round before those did.
 };
 
