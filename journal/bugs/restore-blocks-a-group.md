@@ -10,4 +10,5 @@
 
 **Tests.** `ReusedSlot.AGroupThatGetsItsOldSerialBack*`, `LimitsBetween.*`. In the tester's steps the group lost no packet in three restores, and `explain` named no block.
 
-**Cost.** A batch that is in hand at the switch is billed to the same customer's other serial. A server that misses the commit and loads a snapshot still cannot tell, and blocks the slot across that switch.
+**Cost.** A batch that is in hand at the switch is billed to the same customer's other serial. A server that misses the commit and loads a snapshot still cannot tell, and blocks the slot across that switch: `ReusedSlot.KnownIssue*`.
+Its snapshot has no names. To go by equal members would bill a packet in hand to a new customer who has got the old one's addresses.

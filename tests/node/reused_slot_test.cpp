@@ -5,6 +5,7 @@
 #include "lease/timing.h"
 #include "node/small_region.h"
 #include "node/worker.h"
+#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -157,6 +158,34 @@ TEST_F(ReusedSlot, AGroupThatGetsItsOldSerialBackInARestoreIsNeverBlocked) {
   std::vector<Usage> usage;
   s(0).server->collect_usage(now, usage);
   for (const Usage& entry : usage) EXPECT_NE(entry.limits.caps[0], kBlocked);
+}
+
+TEST_F(ReusedSlot, KnownIssueNorOnAServerThatMissesTheRestoreAndLoadsASnapshot) {
+  const ConfigView backup = a(0).allocator->config().view();
+  ASSERT_EQ(save(erase("old")), absl::OkStatus());
+  ASSERT_EQ(save(unlimited("old", "10.0.0.1")), absl::OkStatus());
+  run(100ms);
+  ASSERT_TRUE(admits(0, kOld));  // It stays in hand.
+
+  filter = [this](NodeId, NodeId to, const wire::Envelope& message) {
+    return to != servers[0] || !message.has_feed();
+  };
+  Import restore(rows_of(backup.groups), ImportMode::kReplace, {}, {},
+                 a(0).allocator->config().view().last_serial);
+  restore.as_restore();
+  for (; !restore.done(); run(30ms)) {
+    a(0).allocator->submit(now, restore.next_command(),
+                           [&](Instant, const auto& result) { restore.on_result(*result); });
+  }
+  a(0).allocator->submit(now, fork_command(), [](Instant, const auto&) {});  // No delta leads past it.
+  run(30ms);
+  filter = nullptr;
+  Duration blocked{};
+  for (const Instant end = now + 1s; now < end; run(kStep)) blocked += forwards(kOld) ? 0s : kStep;
+  worker(0).sent(now);
+  run(100ms);
+  EXPECT_TRUE(forwards(kOld)) << "it lasts only while a batch is in hand";
+  known_issue::fails("restore-blocks-a-group", [&] { EXPECT_EQ(blocked / 1ms, 0); });
 }
 
 }  // namespace
