@@ -56,6 +56,8 @@ If it gets no stamp of any kind for 1.1 s, its flows take the other outlets unti
 
 **Cost.** Behind a queue that is very long or drops, each source port sends an empty datagram every 2 s. A flow may be reordered as it changes ports.
 
+**Review.** The tester of the fixes to relays (a model) saw losses for 4.5 to 7 s. Outlets without traffic were never tried, so half of the moved flows met the dead gateway again. All are now tried once one gets no stamp.
+
 **Not built.** To move a flow whenever its outlet is stalled: behind a slow class, each outlet in turn would add to the backlog.
 
 **Still open.** A firewall that forbids the empty datagram, or a device that refuses all for one of two next hops.

@@ -99,7 +99,8 @@ PeerWatch::Reach PeerWatch::peers_to_try(Instant now, const Majority& majority, 
   const Duration slowest = round_trip_.at(now);
   if (slowest <= kQuickRoundTrip || ignores_budget_ || unheard_ * gap > 2 * slowest) return {count};
   const std::size_t budget = kRemindersOnSlowPaths / context_.roster.servers().size();
-  return {std::clamp(budget, kFirstReach, count), now >= majority.newest.at + kRemindAfter ? budget : 0};
+  const bool is_short = budget < context_.roster.servers().size() && now >= majority.newest.at + kRemindAfter;
+  return {std::clamp(budget, kFirstReach, count), is_short ? budget : 0};
 }
 
 void PeerWatch::judge_silence(Instant now, const Majority& majority) {

@@ -17,7 +17,9 @@ constexpr Duration kTrustedFor = 2s;
 }  // namespace
 
 void DeadEnds::follow(Instant now) {
-  const std::bitset<NextHop::kOutlets> suspects = hop_.signs().suspects.exchange(0);
+  std::bitset<NextHop::kOutlets> suspects = hop_.signs().suspects.exchange(0);
+  // Any may have to stand in, though it has had no traffic.
+  if (std::ranges::min(trials_, {}, &Trial::began).began != kNever) suspects.set();
   std::bitset<NextHop::kOutlets> dead;
   for (std::size_t index = 0; index < trials_.size(); ++index) {
     Trial& trial = trials_[index];

@@ -50,10 +50,7 @@ std::size_t DepartureWatch::choose_traced(std::size_t count) {
 
 std::uint8_t DepartureWatch::in_place_of(std::uint8_t outlet) const {
   static_assert(NextHop::kOutlets == 64);
-  std::uint64_t sound = ~dead_ends_;
-  if (sound == 0 || (sound >> outlet & 1U) != 0) return outlet;
-  for (int skipped = outlet % std::popcount(sound); skipped > 0; --skipped) sound &= sound - 1;
-  return std::countr_zero(sound);
+  return (outlet + std::countr_one(std::rotr(dead_ends_, outlet))) % NextHop::kOutlets;
 }
 
 std::size_t DepartureWatch::room(std::size_t outlet) const {
