@@ -48,7 +48,7 @@ In each of the four, a control thread had waited for a core for 90 to 96% of a s
 The test was first cut from 4 to 1 Gbps, and the thread given a raised priority. Both are undone. A profile put half of the CPU time into waking: each control thread and each holding worker looked every 100 µs.
 With fewer looks the six servers need 0.7 to 1.0 cores, not 1.3 to 1.7. Every later miss was of one flow of 26,000 packets a second in a lane 2.8 ms deep, which loses any longer stall of its worker. One stall now sends such a flow back to its queue.
 
-On two cores of idle machines it passed 68 of 69 runs. The other got 64.5% of that flow's cap, with no thread starved and no packet 14 ms late. So a fault remains, perhaps where the lane closes; it was not found.
+On two cores of idle machines it passed 68 of 69 runs. The other got 64.5% of that flow's cap, with no thread starved and no packet 14 ms late. So a fault remains, perhaps where the lane closes; it was not found. In 168 simulated stories of such a flow, with stalls of up to 14 ms, no second had under 93%.
 
 ## Where the shortfall was
 

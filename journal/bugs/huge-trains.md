@@ -20,3 +20,6 @@ That would fit the floor's 2 s, but a lost holder's share would be out of use fo
 | 50 ms, as now | 34, nearly all with the two larger sizes at 1.5 times the cap or less | 90.0% |
 | By the trains' size, as before | 32 | 90.5% |
 | 380 ms, not spread | 151 | 79.4% |
+
+**On a far server.** The tester of the relays' fixes (a model) put a group on one server 120 ms from the allocators. It offered 174% of its cap, mostly in trains of 22% of a second's cap, and got a mean of 16%, on 0.4.0 too. Trains of half that size got 99%.
+The simulator gives 17%: `FloorKnownIssue.HugeTrainsOnAFarServer`. It is not traced, and no fix was tried.

@@ -34,7 +34,8 @@ class DataPlane {
       tidegate_run(server.get(), buffers.data(), buffers.size(), &callbacks_);
     } else {
       tidegate_serve(server.get());
-      tidegate_worker_run(server.worker(), buffers.data(), buffers.size(), &callbacks_);
+      // Only a worker that never sleeps for long can tell a stall from a pause in its traffic.
+      EXPECT_LE(tidegate_worker_run(server.worker(), buffers.data(), buffers.size(), &callbacks_), 4'000'000);
     }
   }
 

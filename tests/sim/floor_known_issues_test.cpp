@@ -141,6 +141,19 @@ TEST(FloorKnownIssue, HugeTrains) {
   expect_known_miss("huge-trains", deepest_miss(region.plan, {kHugeTrainsCheck}), 0.1);
 }
 
+// Each train is 22% of a second's cap, and the server is too far for tokens.
+TEST(FloorKnownIssue, HugeTrainsOnAFarServer) {
+  Sharers region(3, 15s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(10));
+  region.offer_trains(group, mbps(15), 1400, 200, {1});
+  region.offer(group, Rate{2'400'000}, 1400, {1});
+  region.last_row().pacing = Pacing::kEven;
+  region.send_last_row_to_new_member(group);
+  region.script.fault(0s, "degrade", "s1", "delay_ms=60");
+  const double mean = simulate(region.plan, {}).report.watched.at(0).mean_rate;
+  expect_known_miss("huge-trains", mean, 0.1);
+}
+
 // Smooth traffic fills a ceiling, and its group has room but for moments.
 TEST(FloorKnownIssue, ACeilingBesideHugeTrains) {
   double least = 1;
