@@ -15,7 +15,7 @@
 Asking for three quarters would need a quarter to bear out each word, which an orderly restart with fewer survivors would then lack. Not parting in a shutdown is no way out: a replica cannot tell one from a restart while a zone is down for maintenance.
 
 **Review.** That argument holds for a witness that ran when the replica parted. One that had already stopped could be left out, if the replica saved with its word which servers it heard, and only those could bear the word out.
-That changes what is stored, narrows the case without closing it, and was not built.
+That changes what is stored, narrows the case without closing it, and was not built. The server that the test lacks did run then.
 
 **Review.** The replica could save a number with its word instead: that so many witnesses may be missing from a revocation, as one more must bear the word out. A third of those that it heard would mend the test's case.
 But an orderly restart beside fewer survivors would then stop traffic until the zone is back, where this wait ends after five minutes. So that was not built either.

@@ -60,4 +60,5 @@ If it gets no stamp of any kind for 1.1 s, its flows take the other outlets unti
 
 **Not built.** To move a flow whenever its outlet is stalled: behind a slow class, each outlet in turn would add to the backlog.
 
-**Still open.** A firewall that forbids the empty datagram, or a device that refuses all for one of two next hops.
+**Still open.** A firewall that forbids the empty datagram, or a device that refuses all for one of two next hops: `test_known_issue_they_go_round_it_*`, for the first.
+And the fix brings a fault of its own. If the gateway returns within 3 s, the packets that waited for it leave behind later ones: `test_known_issue_they_stay_in_order_*`. To move flows only once Linux has dropped those would lose 3 s more of them.

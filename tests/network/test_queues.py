@@ -393,7 +393,7 @@ class Queues(unittest.TestCase):
         shows = f"shows: {fullest / 10}% of the cap" if fullest > 1010 else "does not show."
         print("Known issue own-queue-drops-are-billed", shows)
 
-    def test_flows_go_round_one_dead_gateway_of_two_and_come_back(self):
+    def start_behind_one_dead_gateway_of_two(self):
         self.addCleanup(run, "ip address del 10.0.21.1/32 dev far")
         run("ip address add 10.0.21.1/32 dev far")
         self.addCleanup(run, "sysctl -qw net.ipv4.fib_multipath_hash_policy=0", "s1")
@@ -401,6 +401,14 @@ class Queues(unittest.TestCase):
         self.addCleanup(run, "ip route del 10.0.21.1", "s1")
         run("ip route add 10.0.21.1 nexthop via 10.0.20.1 nexthop via 10.0.20.77", "s1")
         self.start("1Gbps", next_hop="10.0.21.1")
+
+    def revive_gateway(self):
+        self.addCleanup(run, "ip neighbour flush 10.0.20.77", "s1")
+        self.addCleanup(run, "ip address del 10.0.20.77/24 dev far")
+        run("ip address add 10.0.20.77/24 dev far")
+
+    def test_flows_go_round_one_dead_gateway_of_two_and_come_back(self):
+        self.start_behind_one_dead_gateway_of_two()
         self.offer(200, 5).result()
         arrived = len(self.arrivals())
         self.assertLessEqual(self.egress()["forwarded"]["bytes"], arrived * SIZE, "it bills no loss")
@@ -420,10 +428,43 @@ class Queues(unittest.TestCase):
             return ports
 
         without_it = source_ports()
-        self.addCleanup(run, "ip address del 10.0.20.77/24 dev far")
-        run("ip address add 10.0.20.77/24 dev far")
-        self.addCleanup(run, "ip neighbour flush 10.0.20.77", "s1")
+        self.revive_gateway()
         eventually(lambda: source_ports() - without_it, patience_s=20)
+
+    def test_known_issue_they_go_round_it_though_a_firewall_forbids_empty_datagrams(self):
+        self.addCleanup(run, "nft delete table inet empties", "s1")
+        run(["nft", "table inet empties { chain out { type filter hook output priority 0; "
+             "udp length 8 drop; }; }"], "s1")
+        self.start_behind_one_dead_gateway_of_two()
+        self.offer(200, 4).result()
+        arrived = len(self.arrivals())
+        self.assertLessEqual(self.egress()["forwarded"]["bytes"], arrived * SIZE, "it bills no loss")
+        self.sent = 0
+        self.offer(200, 1).result()
+        lost = self.sent - len(self.arrivals())
+        print("Known issue no-route-stays-ready", f"shows: {lost} packets lost" if lost else "does not show.")
+
+    def test_known_issue_they_stay_in_order_if_it_returns_while_their_packets_wait(self):
+        self.start_behind_one_dead_gateway_of_two()
+        head = bytes.fromhex("0800000000000100 ffffffffffff 020000000001 0800 45000016 00000000"
+                             f"40fd0000 644009{self.groups:02x} 644000fe")
+        run("ip neighbour flush 10.0.20.77", "s1")  # So that Linux asks for 3 s from now.
+        for number in range(35):
+            if number == 18:
+                self.revive_gateway()
+            for flow, tunnel in enumerate(self.tunnels[:16]):
+                tunnel.sendto(head + bytes([flow, number]), (ANYCAST, 4789))
+            time.sleep(0.1)
+        newest, overtaken = {}, 0
+        with contextlib.suppress(TimeoutError):
+            while True:
+                if (datagram := self.sink.recv(100)).startswith(head):
+                    flow, number = datagram[-2:]
+                    overtaken += number < newest.get(flow, 0)
+                    newest[flow] = max(number, newest.get(flow, 0))
+        self.assertEqual(list(newest.values()), [34] * 16, "every flow goes on")
+        shows = f"shows: {overtaken} packets were overtaken" if overtaken else "does not show."
+        print("Known issue no-route-stays-ready", shows)
 
     def test_writes_that_fill_the_control_link_spare_a_bystander(self):
         self.start("10Mbps")
