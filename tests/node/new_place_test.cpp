@@ -87,7 +87,7 @@ TEST_F(NewPlace, ARestoredRegionBillsTheLostOnesUsageOnceItIsAdopted) {
   EXPECT_EQ(billed(), 0);
   EXPECT_THAT(ask({"foreign-usage", "list"}), testing::ContainsRegex(lost + " +s0 .* acme ingress"));
   EXPECT_THAT(ask({"foreign-usage", "adopt", lost, "--server", "s0"}), testing::StartsWith("Adopted:"));
-  EXPECT_THAT(ask({"foreign-usage", "adopt", lost}), testing::StartsWith("Nothing of region"));
+  EXPECT_THAT(ask({"foreign-usage", "adopt", lost}), testing::StartsWith("No usage of region"));
   EXPECT_TRUE(wait_until(kPatience, [&] { return billed() == bytes; }));
   EXPECT_TRUE(wait_until(kPatience, [&] { return ask({"status"}).starts_with("Healthy"); }));
 }
