@@ -421,7 +421,6 @@ Each plays its old scene, and fails on 3d890609.
 
 | test | change | why |
 | --- | --- | --- |
-| `AccountStory.APartialAsksTokenIsReservedForItsExtensionToo` | It expects an extension of 200 ms, not 150 | Such a token now [lasts for a whole hold](bugs/token-ends-with-an-old-short-lease.md). The checks of its reservation are the same |
 | The safety rules `*token-ends-with-the-short-lease` | They edit `TokenClient` | That line has moved there |
 | `FloorKnownIssue.AFullCapWhosePacketsPayOneWithRoom*` | It is `TokenBesideASlowPool.CostsNoFloorUnderShortTrains`, on 40 seeds | It stopped at its first miss. All its 200 seeds passed once, which took 37 s |
 

@@ -28,6 +28,7 @@ Servers prolong tokens only from level 2. Without the second rule, which an olde
 **What failed.**
 
 - Without the third rule, `SlowSliceWithRoom.IsNotOverbookedWhile*` fell from 95.4 to 92.8%, and failed: its queue was as long as a token's life. It now has 97.0%.
+- The third rule at first went by a server's *slow* round trip, and so acted on short paths with jitter. A token that lives for 280 ms leaves its pool 120 ms for debts, not 270. `storms` 225 got 81%, and 1358 got 58% under its cap. It now goes by the usual round trip. On long paths, that cost stays.
 - Fetching a token again that runs out with the other in hand, in place of dropping the packet, gave an empty second.
 - More patience with a packet whose token is being fetched again changed nothing.
 

@@ -343,7 +343,7 @@ TEST_F(AccountStory, APartialAsksTokenIsReservedForItsExtensionToo) {
   servers[0].round_trip = 50ms;
   tokens.ask(now, 0, 1, {.parts = {{kFirst, kPacket}}, .bytes = kPacket, .is_partial = true});
   const Answer answer = answers.at(1);
-  EXPECT_EQ(answer.extension, 200ms);  // To the end of the longest hold, as the cap has room.
+  EXPECT_EQ(answer.extension, 150ms);  // The round trip, and 100 ms as the cap has room.
   pass(answer.until + answer.extension + servers[0].round_trip + kRemindedWithin - now);
   EXPECT_GT(ledger().pool().reserved_time(), 0s);
   pass(10ms);

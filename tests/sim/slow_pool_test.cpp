@@ -1,4 +1,5 @@
 // A flow queues at a full cap's pool, while it holds a token of a cap with room in another shard.
+#include "sim/random_plan.h"
 #include "sim/sharing_story.h"
 
 namespace tidegate::sim {
@@ -30,6 +31,14 @@ TEST(TokenBesideASlowPool, CostsNoFloorUnderShortTrains) {
     region.offer_trains(region.script.add_group("receiver", mbps(20)), mbps(29), 9000, 3, {0, 1});
     region.send_last_row_from(region.script.add_group("sender", mbps(60)));
     std::ignore = region.play();
+  }
+}
+
+// In both, a pool with room runs deep into debt while a near server's answers are slow.
+TEST(TokenBesideASlowPool, LeavesANearPoolTimeForItsDebts) {
+  for (const std::uint64_t seed : {225, 1358}) {
+    for (const Violation& violation : simulate(random_plan(seed, Family::kStorms), {}).violations)
+      ADD_FAILURE() << seed << ": " << violation.detail;
   }
 }
 

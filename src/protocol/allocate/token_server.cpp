@@ -14,8 +14,9 @@ constexpr CapId kHoldsSlice = ~CapId{0};
 // A pool with room lets its token wait this much longer for another shard's. Fetching it again would keep the
 // other token waiting, which a full cap cannot afford. So unless that is quick, it outlasts its packet's
 // hold.
-[[nodiscard]] Duration patience_with_room(Duration round_trip) {
-  if (round_trip <= tuning::kCheapRoundTrip) return 100ms;
+// That leaves the pool less time for its debts, so a short path must not get it for a few slow round trips.
+[[nodiscard]] Duration patience_with_room(const ServerView& server, Duration round_trip) {
+  if (server.usual_round_trip <= tuning::kCheapRoundTrip) return 100ms;
   return std::max<Duration>(0s, tuning::kLongestHold - 2 * round_trip - tuning::kTokenLife);
 }
 
@@ -222,8 +223,9 @@ Instant TokenServer::try_lend(Instant now, Pools pools, const Waiter& waiter, Du
   // Another shard's token may have run out while this one was queued, and must then be fetched again.
   auto extension = 0ms;
   if (waiter.is_partial) {
-    const Duration patience =
-        std::ranges::none_of(pools, &Account::is_full) ? patience_with_room(round_trip) : 0s;
+    const Duration patience = std::ranges::none_of(pools, &Account::is_full)
+                                  ? patience_with_room(fleet_.servers[waiter.server], round_trip)
+                                  : 0s;
     extension = std::chrono::floor<std::chrono::milliseconds>(round_trip + fleet_.spacing + patience);
   }
   const Instant until = waiter.is_partial ? usual_end + at_least(extension) : usual_end;
