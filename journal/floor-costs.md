@@ -261,3 +261,33 @@ The simulator showed no such rise on the first seed (0.080% before, 0.074% after
 | The receiving thread, which was kept | 0.142, 0.297, 0.165, 0.144 |
 
 The host was busy during the second seed, and most in its last row.
+
+## The round's fixes together
+
+Release 0.4.0 and the new code ran in turn on 32 cores that ran nothing else. Each cell has the runs of three seeds.
+
+The peak is `lab generate --case move --seconds 16` on seeds 931101 to 931103, with `3d890609`, in two series. The host was busy during the first seed of the first.
+
+| figure | 0.4.0 | new | 0.4.0 again | new again |
+| --- | --- | --- | --- | --- |
+| Shortfall, % | 0.22, 0.12, 0.18 | 0.48, 0.20, 0.22 | 0.16, 0.13, 0.15 | 0.14, 0.15, 0.23 |
+| The emptiest second, % | 95.2, 95.8, 95.0 | **87.9**, 95.6, 93.6 | 96.6, 95.3, 95.7 | 96.8, 96.1, 95.0 |
+| The worst move from 4 servers to 90, ms | 0, 0, 0 | 2,813, 822, 1,128 | 663, 44, 0 | 121, 0, 813 |
+| The move back, ms | 2,722, 2,572, 2,685 | 2,836, 0, 2,126 | 2,691, 2,620, 2,627 | 16, 2,880, 21 |
+
+We took the first series for a regression of the plans. But undoing the rules of `82cff83a`, of `5e29f759`, or the test for a mild flood of `a19074c8` left 0.14 to 0.26%.
+Raising all slice threads again gave 0.14, 0.14 and 0.19%, and every move out took 0 ms. So what there is of a cost seems to be that of [their priority](bugs/late-servers-swamp-their-owners.md), on shared cores.
+
+The rest is of `c8b80a68`, on seeds 931201 to 931203. `scripts/bench-tcp --servers 4` and `scripts/bench-attached --cases mixed` ran side by side, on 16 cores each. No difference exceeds the runs' spread.
+
+| figure | 0.4.0 | new | one shaper |
+| --- | --- | --- | --- |
+| One CUBIC flow under 100 Mbps | 95.9, 96.3, 95.9 | 95.9, 96.2, 96.3 | 96.5 |
+| The same with a round trip of 100 ms | 76.0, 92.7, 84.1 | 90.1, 94.3, 83.2 | 92 to 96.5 |
+| Beside a flood on the same server | 38.7, 42.0, 39.7 | 35.7, 49.1, 39.3 | 48.3 |
+| On another server | 48.0, 46.2, 48.8 | 49.3, 49.8, 49.3 | 48.3 |
+| On all servers | 47.9, 48.4, 49.9 | 47.5, 48.1, 48.2 | 48.3 |
+| A router's CPU for a packet ÷ plain forwarding's, on one core | 3.1, 2.4, 3.1 | 2.5, 3.5, 2.0 | |
+| On four cores | 2.4, 1.8, 1.8 | 2.0, 2.0, 2.0 | |
+
+The router's figure follows the part of the packets that went to the daemon, which was 6 to 25% for both.

@@ -219,8 +219,9 @@ class Session {
       if (has_hung_up()) abandon.request_stop();
     }
     abandon.request_stop();
-    co_return error_response(absl::DeadlineExceededError(fmt::format(
-        "no result within {} ms; a change may or may not have been saved", route.timeout.count())));
+    co_return error_response(absl::DeadlineExceededError(
+        fmt::format("no result within {} ms{}", route.timeout.count(),
+                    route.method == "GET" ? "" : "; a change may or may not have been saved")));
   }
 
   bool has_hung_up() {
