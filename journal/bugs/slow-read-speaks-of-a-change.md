@@ -8,6 +8,6 @@
 
 **Fix.** Reads leave that out.
 
-**Test.** None.
+**Test.** `HttpServer.AnswersForAHandlerThatIsLateOrThrows`.
 
 **Cost.** None.

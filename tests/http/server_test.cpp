@@ -130,7 +130,9 @@ TEST_F(HttpServer, AnswersForAHandlerThatIsLateOrThrows) {
               .handler = [](const Request&, const Reply&) { throw std::runtime_error("slip"); },
               .slow = true});
   start();
-  EXPECT_EQ(send({.method = "GET", .path = "/late"})->status, 503);
+  const auto late = send({.method = "GET", .path = "/late"});
+  EXPECT_EQ(late->status, 503);
+  EXPECT_EQ(late->body.find("saved"), std::string::npos);
   EXPECT_EQ(send({.method = "GET", .path = "/throws"})->status, 500);
   server.reset();
   kept.get_future().get()({});  // Harmless, even now.
