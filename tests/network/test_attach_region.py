@@ -19,7 +19,7 @@ import unittest
 from contextlib import ExitStack
 
 from attached_router import GATEWAYS, HOSTS, MEMBERS, OUTSIDE, AttachedRouter, skip_without_bpf
-from flows import CAP, LENGTH, STRICT, Flow, fullest_second
+from flows import CAP, LENGTH, STRICT, Flow, fullest_second, socket_on
 from network import enter_own_namespaces, eventually, run, words_for
 from router_test import RouterTest
 
@@ -160,6 +160,16 @@ class MixedRegion(RouterTest):
         self.start_region(self.route_by_the_second_router, ["lan0", "second"])
         run("ip route replace default via 10.0.3.2", "internet")
         self.expect_a_double_bill_with_a_gap("ingress")
+
+    def test_what_is_for_the_second_router_itself_is_billed_once_and_marks_no_gap(self):
+        self.start_region(self.route_by_the_second_router)
+        gaps = self.gap_seconds()
+        ends = [socket_on(*end, socket.SOCK_DGRAM)
+                for end in (("customer", MEMBERS[0]), ("router2", "10.0.2.2"))]
+        with Flow(MEMBERS[0], CAP / 4, sockets=ends) as flow:
+            eventually(lambda: len(flow.times) > 1500)
+        self.expect_bill("egress", flow)
+        eventually(lambda: self.gap_seconds() <= gaps, 10)
 
     def test_the_first_router_caps_a_destination_that_the_second_does_not_and_marks_no_gap(self):
         self.start_region(self.route_by_the_second_router, ["lan0", "second"])

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "daemon/attach/traits.h"
 #include "wire/envelope.pb.h"
 
 namespace tidegate::attach {
@@ -110,8 +111,10 @@ std::set<std::pair<int, std::uint64_t>> Fellows::exchange(const std::vector<Devi
   std::set<std::pair<int, std::uint64_t>> links;
   for (const DeviceAddress& mine : addresses) {
     for (auto next = heard.lower_bound({mine.subnet.base});
-         next != heard.end() && mine.subnet.contains(next->first.address); ++next)
+         next != heard.end() && mine.subnet.contains(next->first.address); ++next) {
       links.emplace(mine.device, next->first.link_address);
+      links.emplace(mine.device, next->first.address.low % Role::kByAddress);
+    }
   }
   return links;
 }

@@ -31,7 +31,8 @@ class Fellows {
   void announce(Instant now, NodeId self, const Region& region, Outbox& outbox);
 
   // These two are for one other thread. The second takes the machine's own addresses, and returns the link
-  // addresses of the gateways in its subnets, each after its device.
+  // addresses of the gateways in its subnets, and the last six bytes of their IP addresses, each after its
+  // device.
   [[nodiscard]] bool has_news() const { return has_news_; }
   [[nodiscard]] std::set<std::pair<int, std::uint64_t>> exchange(const std::vector<Device>& devices,
                                                                  const std::vector<std::string>& attached,

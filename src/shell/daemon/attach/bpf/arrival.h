@@ -137,6 +137,8 @@ extern "C" {
 [[gnu::noinline]] int goes_to_fellow(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
+  if (is_fellows(packet->ifindex, frame.header.destination.low % Role::kByAddress))
+    return 0;  // It is for that router.
   return frame.link_bytes != 0 && is_fellows(packet->ifindex, link_address(*packet, LinkEnd::kReceiver)) &&
          is_own(*packet, LinkEnd::kSender) && frame.leaving_source == hash_of(frame.header.source) &&
          slot_of(frame.header.source) != kNoGroup;
