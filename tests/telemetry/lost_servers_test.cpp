@@ -70,12 +70,12 @@ TEST_F(LostServersTest, SoIsALostDisksTimeThatLiesAheadOfTheWallClocksAtTheRecov
   for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1, server_id(2), server_id(3)})
     region.step_wall_clock(node, -1200s);
   start(kReplicas);
-  start(kOthers);
   start({kS1});
+  start(kOthers);
   for (std::uint16_t replica = 0; replica < 3; ++replica) {
     const Span second{FakeRegion::kStart + kInterval, FakeRegion::kStart + 2 * kInterval};
     EXPECT_THAT(gaps(region.usage(replica, {.name = "acme"}, second).value().report),
-                ElementsAre(Pair(1, kInterval)));
+                ElementsAre(Pair(kUnknownServer, kInterval)));
   }
 }
 

@@ -152,7 +152,13 @@ void Hub::tick(Instant now) {
         has_old_disk_ = false;
       });
     }
-    if (const Span leap = clock_.take_recorded_leap(); leap.length() > 0) book_.note_recorded_leap(leap);
+    if (const Span leap = clock_.take_recorded_leap(); leap.length() > 0) {
+      book_.note_recorded_leap(leap);
+      // A server that has lost its disk, and leaps too, states those seconds as empty.
+      if (clock_.has_heard_empty_disk() &&
+          book_.lost_history().start_by_end.contains(leap.until + kFoundingTime))
+        clock_.stop_log().doubt(leap);
+    }
     if (clock_.is_set()) reconciler_.tick(now, clock_.second_at(now));
     // An empty book copies from its peers first, which is far less to send than every server's statements.
     if (clock_.is_set() && book_.is_whole()) bookkeeper_.tick(now, clock_.second_at(now));

@@ -67,6 +67,7 @@ struct RegionClock::Round {
   std::set<NodeId> latecomers;  // That the others wait for.
   Instant latecomers_until = kLongAgo;
   Second recorded_until = 0;
+  bool has_empty_disk = false;  // Some server started on one.
 
   [[nodiscard]] std::vector<Reading> all_readings() const {
     std::vector<Reading> all = servers;
@@ -120,6 +121,7 @@ void RegionClock::tick(Instant now) {
   gatherer_.ask(now, std::move(inquiry), [this, asked = now](Instant done, const Answers& answers) {
     self_.role == Role::kServer ? copy_stops(done, answers) : learn_stops(answers);
     const Round round = tally(asked, answers);
+    has_heard_empty_disk_ |= round.has_empty_disk;
     if (self_.role == Role::kServer) {
       follow_replicas(done, round);
     } else if (is_set()) {
@@ -171,6 +173,8 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
     const wire::Answer::Time& time = heard.answer.time();
     const Duration error = (heard.at - asked) / 2;
     const Duration midway = (asked + error).time_since_epoch();
+    round.has_empty_disk |=
+        node.role == Role::kServer && (time.recorded_until() == 0 || time.first_timed() != 0);
     const bool apart = is_set() && node.role == Role::kServer;
     if (time.region_micros() != 0)
       (apart ? round.servers : round.region).push_back({micros(time.region_micros()) - midway, error});

@@ -46,6 +46,7 @@ class RegionClock {
 
   // The seconds that a replica has leapt since the last call, because a server had recorded them.
   [[nodiscard]] Span take_recorded_leap() { return std::exchange(recorded_leap_, {}); }
+  [[nodiscard]] bool has_heard_empty_disk() const { return has_heard_empty_disk_; }  // A server's.
 
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const { return next_round_; }
@@ -92,6 +93,7 @@ class RegionClock {
   std::size_t turn_ = 0;  // Says which servers to ask.
   Second behind_for_ = 0;
   Span recorded_leap_;
+  bool has_heard_empty_disk_ = false;
   Instant checked_at_;  // A server's last round that others with the time answered.
   bool asks_peers_ = false;
   int rounds_ahead_ = 0;  // In a row, of a server that the replicas are far behind.

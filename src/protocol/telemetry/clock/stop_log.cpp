@@ -110,6 +110,15 @@ bool StopLog::judge(Second now, Second lead) {
   return false;
 }
 
+void StopLog::doubt(Span span) {
+  wire::Stop stop;
+  stop.set_from(span.from);
+  stop.set_until(span.from);
+  stop.set_wrong_until(span.until);
+  stop.set_revised(span.until);
+  learn(stop);
+}
+
 std::vector<Span> StopLog::doubted() const {
   std::vector<Span> spans;
   for (const wire::Stop& stop : stops_) {

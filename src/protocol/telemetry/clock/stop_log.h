@@ -30,6 +30,7 @@ class StopLog {
   // measure a stop that they could not before.
   [[nodiscard]] bool judge(Second now, Second lead);
 
+  void doubt(Span span);                            // For good.
   [[nodiscard]] std::vector<Span> doubted() const;  // The time whose dates may be wrong.
 
   // Nodes exchange their stops with the time. The later revision of each wins.
