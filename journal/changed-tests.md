@@ -427,3 +427,12 @@ Each plays its old scene, and fails on 3d890609.
 ## Tests that missed the removal of a safety rule
 
 Three tests gained checks and lost none. [The bug's file](bugs/tests-missed-eleven-safety-rules.md) says what changed in `EarlyOpening.AGreetingFromBeforeTheLapse*`, `ShardedSession.AnOwnerWithAnotherNumberOfShards*` and `WrongClockTest.*AtAColdStart`.
+
+## Dates, bursts and events
+
+| test | change | why |
+| --- | --- | --- |
+| `CalendarTest.*`, now `ColdStartTest.*`, and `WrongStartTest.*` | They ask for a gap in exactly the doubtful intervals, and no longer for the true dates. The one for level 1 is gone | [Dates no longer move](bugs/cold-start-moves-the-clock.md), and marking needs no level |
+| `ClosedBillsTest.*` | They also compare the bytes while the wall clocks are wrong | Stricter |
+| `BadDisk.AServerWhoseDiskIsStuckForSomeSeconds*` | The disk is stuck for 14 s, not 6 | Stricter |
+| `test_drops_that_come_with_no_delay_*`, which was an expected failure | It waits 3 s before its scene | It now counts gaps, and the restart's must have closed |

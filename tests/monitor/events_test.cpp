@@ -231,13 +231,14 @@ TEST_F(Events, SoItIsIfNoReplicaRanThroughout) {
 }
 
 TEST_F(Events, SoItIsIfTheSurvivorIsRestartedBeforeItCanSave) {
+  run({"group", "set", "globex", "--cap", "1Gbps", "--members", "100.64.1.2", "--wait"});
   fault({"kill", "a1 a2"});
   auto flood = flow(0, 20);
   std::this_thread::sleep_for(3s);
   flood.reset();
   {
-    const Flow trickle(server(1).data, Rate{100'000}, Address::ipv4(0x64400001));  // Its book goes on.
-    std::this_thread::sleep_for(25s);
+    const Flow trickle(server(1).data, Rate{100'000}, Address::ipv4(0x64400102));  // Its book goes on.
+    std::this_thread::sleep_for(30s);
   }
   fault({"stop", "a0"});
   fault({"start", "a0 a1 a2"});
@@ -245,20 +246,23 @@ TEST_F(Events, SoItIsIfTheSurvivorIsRestartedBeforeItCanSave) {
 }
 
 TEST_F(Events, ASurvivorThatThenLeadsTellsOfNoEpisodeTwice) {
-  ASSERT_TRUE(wait_until(kPatience, [&] { return get("/v1/status")["leader"].is_string(); }));
-  const std::string others = get("/v1/status")["leader"] == "a0" ? "a0 a1" : "a1 a2";
-  fault({"kill", others});
+  json status;
+  ASSERT_TRUE(wait_until(kPatience, [&] { return (status = get("/v1/status"))["leader"].is_string(); }));
+  const std::string leader = status["leader"];
+  const std::string follower = leader == "a2" ? "a1" : "a2";
+  fault({"kill", leader + " " + follower});
   auto flood = flow(0, 20);
   std::this_thread::sleep_for(3s);
   flood.reset();
-  std::this_thread::sleep_for(12s);
-  fault({"start", others});
+  std::this_thread::sleep_for(15s);
+  fault({"start", follower});
+  std::this_thread::sleep_for(4s);
+  fault({"start", leader});
   ASSERT_TRUE(comes({{"kind", "provider_drops_ended"}, {"group", "acme"}}));
   let_seconds_end();
-  std::set<json> ends;
   const json page = page_from(0);
-  for (const json& event : page["events"])
-    EXPECT_TRUE(event["kind"] != "provider_drops_ended" || ends.insert(event["time"]).second) << page;
+  const auto is_its_end = [](const json& event) { return event["kind"] == "provider_drops_ended"; };
+  EXPECT_EQ(std::ranges::count_if(page["events"], is_its_end), 1) << page;
 }
 
 TEST_F(Events, SoItIsIfEveryReplicaWasPaused) {
