@@ -6,7 +6,7 @@
 
 **Cause.** The allocators start first, and end the lost time by their clock. The servers then move that clock past their records, which so lay after the lost time, and needed no proof.
 
-**Fix.** If a server's records move the clock within an hour of a founding or a lost period, the lost time reaches to the new present.
+**Fix.** If a server's records move the clock by over 10 s, which quick restarts do not, within an hour of a founding or a lost period, the lost time reaches to the new present.
 That alone passed the tester's script, whose region had mostly been off. But a server on an empty disk that leaps too states those seconds as empty. So if one has been heard, all of the leap is a gap.
 
 **Test.** `LostServersTest.SoIsALostDisksTimeThatLiesAhead*`.

@@ -223,15 +223,27 @@ class Queues(unittest.TestCase):
         self.shape("4mbit", "pfifo_head_drop limit 5")
         self.check_that_losses_are_not_billed()
 
-    def test_what_a_bridges_port_drops_is_not_billed(self):
+    def start_behind_a_bridge(self):
         self.addCleanup(run, "ip link del br0", "s1")
         for step in ["link add br0 up type bridge", "link set out master br0",
                      "address add 10.0.21.2/24 dev br0"]:
             run(f"ip {step}", "s1")
-        run("ip address add 10.0.21.1/24 dev far")
+        run("ip address replace 10.0.21.1/24 dev far")
         self.start("unlimited", next_hop="10.0.21.1")
+
+    def test_what_a_bridges_port_drops_is_not_billed(self):
+        self.start_behind_a_bridge()
         self.shape("4mbit", "pfifo limit 20")
         self.check_that_losses_are_not_billed()
+
+    def test_known_issue_a_link_without_stamps_hides_prompt_drops_in_a_bridges_port(self):
+        self.hide_stamps()
+        self.start_behind_a_bridge()
+        self.shape("1gbit", "blackhole")
+        self.offer(100, 0.2).result()
+        self.assertEqual(self.arrivals(), [])
+        self.check_bill(self.sent)
+        print("Known issue own-queue-drops-are-billed shows: dropped packets count as forwarded")
 
     def test_what_goes_to_a_link_that_has_lost_its_carrier_is_not_billed(self):
         self.start("1Gbps")

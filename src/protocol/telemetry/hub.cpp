@@ -152,7 +152,8 @@ void Hub::tick(Instant now) {
         has_old_disk_ = false;
       });
     }
-    if (const Span leap = clock_.take_recorded_leap(); leap.length() > 0) {
+    // Quick restarts of a server can make a short one.
+    if (const Span leap = clock_.take_recorded_leap(); leap.length() > 2 * kMostRecordedAhead) {
       book_.note_recorded_leap(leap);
       // A server that has lost its disk, and leaps too, states those seconds as empty.
       if (clock_.has_heard_empty_disk() &&
