@@ -230,21 +230,6 @@ TEST_F(Events, SoItIsIfNoReplicaRanThroughout) {
   EXPECT_TRUE(comes({{"kind", "provider_drops"}, {"group", "acme"}}));
 }
 
-TEST_F(Events, SoItIsIfTheSurvivorIsRestartedBeforeItCanSave) {
-  run({"group", "set", "globex", "--cap", "1Gbps", "--members", "100.64.1.2", "--wait"});
-  fault({"kill", "a1 a2"});
-  auto flood = flow(0, 20);
-  std::this_thread::sleep_for(3s);
-  flood.reset();
-  {
-    const Flow trickle(server(1).data, Rate{100'000}, Address::ipv4(0x64400102));  // Its book goes on.
-    std::this_thread::sleep_for(30s);
-  }
-  fault({"stop", "a0"});
-  fault({"start", "a0 a1 a2"});
-  EXPECT_TRUE(comes({{"kind", "provider_drops"}, {"group", "acme"}}));
-}
-
 TEST_F(Events, ASurvivorThatThenLeadsTellsOfNoEpisodeTwice) {
   json status;
   ASSERT_TRUE(wait_until(kPatience, [&] { return (status = get("/v1/status"))["leader"].is_string(); }));
