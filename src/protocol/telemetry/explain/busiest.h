@@ -55,7 +55,7 @@ struct Suspect {
 [[nodiscard]] std::vector<Suspect> choose_suspects(const Answers& first_round, double phase);
 [[nodiscard]] std::vector<Key> likeliest_keys(const Answers& first_round,
                                               const std::vector<Suspect>& suspects);
-[[nodiscard]] CapSums sums_of(const Answers& round);  // Key 0 is the sum of all.
+[[nodiscard]] CapSums sums_of(const Answers& answers);  // Key 0 is the sum of all.
 
 // `excused` are the second round's sums, with their bursts relabelled.
 [[nodiscard]] Busiest rank_busiest(Second second, const Answers& second_round, const CapSums& excused,
