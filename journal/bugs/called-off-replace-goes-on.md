@@ -13,3 +13,5 @@
 **Cost.** None.
 
 `fleet replace` with a newcomer that already votes still removes the old allocator: that is how an interrupted replacement is repeated.
+
+**What failed.** The tester of these fixes (a model) cordoned a server while it joined, and `fleet add` then exited with 1, though the server was added. It now exits with 0: `test_a_cordon_calls_no_addition_off`.

@@ -121,6 +121,10 @@ class ControlPaths(OperatedRegion):
         self.assertEqual(replacing.result().returncode, 1, replacing.result().stdout)
         self.assertTrue(replacing.result().stdout.endswith("has taken the place of this one\n"))
 
+    def test_a_cordon_calls_no_addition_off(self):
+        self.tidegate("fleet cordon s1")
+        self.assertIn("s1 is cordoned", self.tidegate(f"fleet add s1 {host_of('s1')}:{CONTROL_PORT}"))
+
     def test_a_new_allocator_learns_from_the_others_where_a_server_has_moved(self):
         self.write_file(moved={"s0": "127.0.3.10"})
         self.stop(*self.nodes)

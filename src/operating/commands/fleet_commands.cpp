@@ -83,8 +83,8 @@ class FleetChange {
       : arguments_(arguments), client_(connect(*arguments.target)) {}
 
   void add(NodeId id) {
-    step(id, adding(id), kActive);
-    if (id.role == Role::kServer) await_ready(id);
+    is_adding_ = true;
+    if (step(id, adding(id), kActive) == kActive && id.role == Role::kServer) await_ready(id);
   }
 
   void remove(NodeId id) { step(id, removing(id), kRemoved); }
@@ -164,18 +164,19 @@ class FleetChange {
     return client_.call(request, kStepAttempt);
   }
 
-  void step(NodeId id, const http::Request& request, std::string_view goal) {
-    see_through(id, saved_step_.empty() ? or_fail(send(request)) : insist(request), goal);
+  // These return the state that the node has come to.
+  std::string step(NodeId id, const http::Request& request, std::string_view goal) {
+    return see_through(id, saved_step_.empty() ? or_fail(send(request)) : insist(request), goal);
   }
 
-  void see_through(NodeId id, const http::Response& saved, std::string_view goal) {
+  std::string see_through(NodeId id, const http::Response& saved, std::string_view goal) {
     const std::uint64_t version = Json::parse(saved.body).at("version");
     saved_version_ = version;
     const bool json = arguments_.target->json;
     if (!json) print(fmt::format("Saved at version {}.\n", version));
     const std::string state = follow(id, version, goal);
     if (json) print(to_text({{"id", to_string(id)}, {"version", version}, {"state", state}}));
-    if (state == goal) return;
+    if (state == goal || (is_adding_ && state == kCordoned)) return state;
     if (!is_on_the_way(state, goal)) {
       remark(fmt::format("tidegate: {} is {}, as another change has taken the place of this one\n",
                          to_string(id), state));
@@ -294,6 +295,7 @@ class FleetChange {
 
   const Arguments& arguments_;
   ApiClient client_;
+  bool is_adding_ = false;           // A cordon does not undo that.
   std::uint64_t saved_version_ = 0;  // Of the last step.
 
   // Of a replacement: the command that makes its second half, and its first half once that is complete.
