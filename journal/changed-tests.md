@@ -143,7 +143,7 @@ An independent tester judged those as strict as before, but for the held click, 
 
 `DoubtedTable.IsPledgedForIf*` asked for a pledge that [passed a cap](bugs/catch-up-replays-lifted-cap.md). Its successor forbids that pledge, and asks for the peer's even share a second later. The wait that is left is an expected failure.
 An independent tester judged the old test wrong and its successor as strict, and the same of the reshaped `LostRunTest.OneThatStartsAsTheSecond*`, both by reading.
-The tester noted that the successor, like `DoubtedTable.GivesAnEvenShareOnce*`, still asked for the end of a doubt that passed a cap. It now forbids a pledge for 10 s, until the replica is gone, and the other is an expected failure with its assertion unchanged. Nobody else checked this last change.
+The tester noted that the successor, like `DoubtedTable.GivesAnEvenShareOnce*`, still asked for the end of a doubt that passed a cap. It now forbids a pledge for 10 s, until the replica is gone, and the other is an expected failure with its assertion unchanged. The third review after 0.4.0 read both, and found them so.
 
 Two expected failures stopped showing once the shards were spread. `AnOwnerThatStallsOnceASecond` now runs with one shard, as the allocator with the most shards need not own its cap.
 In `RareSchedulesThatAreNotTraced`, five seeds are still played, but need not miss.
@@ -366,7 +366,7 @@ A model that wrote none of them read each changed line of an existing test, judg
 
 | test | change |
 | --- | --- |
-| `StandingPolicy.IsFollowedOnAnEmptyDiskIfAPeer*` | It asserted [a case of a bug](bugs/withdrawn-policy-comes-back.md). One new test says that such a server stops, and another keeps the scene and checks for a machine that has not rebooted |
+| `StandingPolicy.IsFollowedOnAnEmptyDiskIfAPeer*` | It asserted [a case of a bug](bugs/withdrawn-policy-comes-back.md). `NorOnAnEmptyDiskBesideAPeer*` says that such a server stops, and `IsFollowedOnAnEmptyOrBrokenDisk*` keeps the scene and checks for a machine that has not rebooted |
 | `LimitsBetween.*`, `RemovedWhileCutOff.OrOnlyPeersThatHaveRestarted`, `PowerCutAfterALargeChange.EndsNoPolicy` | They were expected failures. The first now goes through `TableSwitch`, and the second's network knows the addresses that a server is told |
 | `StandingPolicy.TakesNoChangeFromTheRecordOfAnotherRegion`, `UndoneRaise.AServerThatIsStillFetchingABlock*` | Stricter. Both passed without their safety rules. The first now cuts the zone off earlier, and the second offers packets that fit the alone rate |
 
@@ -375,10 +375,12 @@ A model that wrote none of them read each changed line of an existing test, judg
 | test | change |
 | --- | --- |
 | The expected failures of tunnels and floods between members, of an erased tunnel's note, an unnumbered veth, and frames for others beside a mirror | They are plain tests |
-| That of a flooded shaper | The same. Its flood has a class of its own, so that it can be the flow's own too |
+| That of a flooded shaper | It is plain for a brief flood in a class of its own. A long flood, and one in the same queue, are `test_known_issue_they_outlast_it_*` |
 | That of the incoming device | The same. It waits 2 s for the daemon to see the filter |
-| That of first packets past the exits | The same, over IPv4. `redirect_past_the_exit` waits 1 s for the daemon to see the program |
+| That of first packets past the exits | It is plain once the daemon has had 1 s to see the program. Before that, it is `test_known_issue_caps_such_bursts_*` |
 | That of a program in front, and `expect_leak_until_the_server_starts` | They show their leak by a download, as uploads are now dropped |
+
+[The second review](#the-second-review-after-040) checked these, and had the old scenes played again beside the new.
 
 ## An owner that cannot open
 
@@ -422,7 +424,7 @@ Each plays its old scene, and fails on 3d890609.
 | test | change | why |
 | --- | --- | --- |
 | The safety rules `*token-ends-with-the-short-lease` | They edit `TokenClient` | That line has moved there |
-| `FloorKnownIssue.AFullCapWhosePacketsPayOneWithRoom*` | It is `TokenBesideASlowPool.CostsNoFloorUnderShortTrains`, on 40 seeds | It stopped at its first miss. All its 200 seeds passed once, which took 37 s |
+| `FloorKnownIssue.AFullCapWhosePacketsPayOneWithRoom*` | It is `ShortTrainsBesideASlowPool.KeepTheFloor` | All its 200 seeds pass |
 
 ## Tests that missed the removal of a safety rule
 
@@ -432,7 +434,27 @@ Three tests gained checks and lost none. [The bug's file](bugs/tests-missed-elev
 
 | test | change | why |
 | --- | --- | --- |
-| `CalendarTest.*`, now `ColdStartTest.*`, and `WrongStartTest.*` | They ask for a gap in exactly the doubtful intervals, and no longer for the true dates. The one for level 1 is gone | [Dates no longer move](bugs/cold-start-moves-the-clock.md), and marking needs no level |
+| `CalendarTest.*`, now `ColdStartTest.*`, and `WrongStartTest.*` | They ask for a gap in exactly the doubtful intervals, and no longer for the true dates | [Dates no longer move](bugs/cold-start-moves-the-clock.md) |
 | `ClosedBillsTest.*` | They also compare the bytes while the wall clocks are wrong | Stricter |
-| `BadDisk.AServerWhoseDiskIsStuckForSomeSeconds*` | The disk is stuck for 14 s, not 6 | Stricter |
+| `BadDisk.AServerWhoseDiskIsStuckForSomeSeconds*`, now `BrieflyStuckDisk.*` | The disk is stuck for 14 s too, besides 6 | Stricter |
 | `test_drops_that_come_with_no_delay_*`, which was an expected failure | It waits 3 s before its scene | It now counts gaps, and the restart's must have closed |
+
+## The third review after 0.4.0
+
+A reviewer (a model) who wrote none of them read every change since `3d890609`, and ran what it mended. No judge, and no limit on a cap, was loosened.
+
+| what it found | what was done |
+| --- | --- |
+| The expected failure of trains that come and go was dropped, but 3 of 345 further seeds still miss | It is back, beside the plain test |
+| A plain test played 40 of its expected failure's 200 seeds | It plays all |
+| Tests that true dates come back now ask only for gaps, and nothing showed what was lost | `WrongStartTest.KnownIssue*` does |
+| They had also lost two scenes of a start a day behind, the one at level 1, and the checks of `explain` and rates | All are back, and pass |
+| The rule `only-a-stop-moves-dates` had no successor, and its test looked for gaps only once the clocks were back | `only-a-stop-casts-doubt-on-dates`. The test also looks during the step |
+| Six tests of `Reserves` had moved from level 1 to 2 | They play both, as `ReservesAtAnyLevel.*` |
+| A disk that is stuck for 6 s was no longer played | It is |
+| The new expected failures of a silent server's queue, and of a firewall before a dead gateway, did not bound the harm | They do |
+
+It found the rest as strict, and these unlisted changes sound: `SliceThreadFaults::flood` also turns idle servers, `ExitCodes` compares more state, and some safety rules name other tests. It did not play those rules' removals.
+Two former expected failures ask for less than their names: flows go round a dead gateway without loss only after the first 5 s, and a tunnel with a queue may take 17 s to show one full second.
+
+`ClusterLifetime.AnInterruptedUpLeavesNothing` raced with `up`, which does not wait for a paused node. It and `ANodeThatDies*` now keep one more server from starting until they have acted. Their checks are the same.

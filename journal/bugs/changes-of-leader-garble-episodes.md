@@ -10,7 +10,7 @@
 | With all allocators' disks stuck for 35 s, 23 of 57 episodes had no event | The seconds in which it stood still were skipped | That counts as [a pause](no-events-without-a-majority.md) |
 | A server's disk that was stuck for 30 s hid episodes | After 10 s it took no more samples | It goes on until 200,000 lines wait |
 
-**Tests.** `Conditions.ItReportsThatEndAtOnce*`, `Events.ASurvivorThatThenLeads*` and `BadDisk.AServerWhoseDiskIsStuckForSomeSeconds*`. The restarted survivor has only the tester's script: two attempts at a test passed without the fix.
+**Tests.** `Conditions.ItReportsThatEndAtOnce*`, `Events.ASurvivorThatThenLeads*` and `*BrieflyStuckDisk*`. The restarted survivor has only the tester's script: two attempts at a test passed without the fix.
 
 **Cost.** Up to 300 sweeps after an election, and 21,600 after a start of all allocators, if no cap has had an event for that long. Ends of earlier conditions wait for those.
 

@@ -12,7 +12,7 @@ The gap is withdrawn if the wall clocks come back. It ends, and stays, when the 
 Wall clocks that start behind the records are known to be wrong, so the region's clock leaps to them once they are set right. That touches no closed interval.
 Nodes exchange their stops with the time, and servers store them too, so a region that is created anew gets them with its records.
 
-**Tests.** `WrongStartTest.*`, `ColdStartTest.*`, `ClosedBillsTest.*` and `UnheardServersTest.*`.
+**Tests.** `WrongStartTest.*`, `ColdStartTest.*`, `StartBehindTheRecordsTest.*`, `ClosedBillsTest.*` and `UnheardServersTest.*`.
 
 **Cost.** About 15 bytes in each answer about the time, for each such stop. A clock that started ahead stays so, with gaps, for 500 times its error, unless the region is stopped for as long as the error. For two days after a cold start, a wrong step of most allocators' clocks marks sound bills while it lasts.
 
@@ -22,4 +22,4 @@ Moving only the dates to come fails too: they fall on intervals that have been a
 
 **Ruled out.** The machine's boot id and monotonic clock measure a stop only if the machine was not rebooted, and wrong clocks mostly come with a reboot.
 
-**What stays open.** Wrong dates have no gap if the error is under five minutes, or if the wall clocks are set right after two days: otherwise any later step would mark months of bills. Nor have they if the wall clocks are set right during a further stop, which then only seems to have another length (`ColdStartTest.KnownIssue*`).
+**What stays open.** Wrong dates have no gap if the error is under five minutes, or if the wall clocks are set right after two days: otherwise any later step would mark months of bills. Nor have they if the wall clocks are set right during a further stop, which then only seems to have another length (`ColdStartTest.KnownIssue*`). Dates that are marked stay wrong (`WrongStartTest.KnownIssue*`).

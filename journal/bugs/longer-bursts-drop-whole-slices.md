@@ -35,3 +35,4 @@ But on a long path the pool queues through holes from 24 ms, while moves stopped
 | The fix, and slowing the pool while it queues through a hole | 2; 88.8 |
 
 **Test.** `TrainsThatComeAndGo.KeepTheFloorOnALongPath` was the expected failure. The last miss in its 60 seeds went once a flow [kept its slice up to a lump of 0.5%](stalls-cost-the-floor.md#lossy-paths-on-real-processes-only). `TrainsThatEnd.*` plays the five that missed at first.
+Of the next 345 seeds, 3 still miss, down to 89.0%: `FloorKnownIssue.TrainsThatComeAndGoOnALongPath`.

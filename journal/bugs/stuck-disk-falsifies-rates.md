@@ -8,6 +8,6 @@
 
 **Fix.** The thread that already took the sample at an interval's end now takes any that is 20 ms overdue, for the first 10 s. Those carry the roster too, as their seconds now count as proof of it. Seconds that still share a sample, and the one after them, are named as missing.
 
-**Tests.** `BadDisk.AServerWhoseDiskIsStuckForSomeSeconds*` and `Rates.SoDoSecondsThatShareOneLateSample`.
+**Tests.** `*BrieflyStuckDisk*` and `Rates.SoDoSecondsThatShareOneLateSample`.
 
 **Cost.** Up to ten samples wait in memory while a disk is stuck.

@@ -21,7 +21,7 @@ Servers prolong tokens only from level 2. Without the second rule, which an olde
 | The sender's cap is 3 or 10 times as large, on paths of 2 to 48 ms | 22; 77% | 23; 79% | 4; 88.6% | 2; 88.6% |
 | It is 1.3 to 5 times as large, and may have other traffic | 23; 49% | 19; 76% | 25; 76% | 19; 68% |
 
-**Tests.** `TokenBesideASlowPool.*`, `ProlongedToken.*`.
+**Tests.** `TokenBesideASlowPool.*`, `*ShortTrainsBesideASlowPool*`, `ProlongedToken.*`.
 
 **Cost.** Each renewal walks the open asks. In the second row, the cap with room lost 0.09% of its other traffic, against 0.08%, and that waited 8.9 ms on average, against 7.3.
 

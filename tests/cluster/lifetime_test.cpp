@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "cluster/memory.h"
@@ -20,6 +22,19 @@ class ClusterLifetime : public testing::Test {
   [[nodiscard]] std::vector<std::string> up_command(const std::string& servers = "3") const {
     return {"cluster", "up",           "--dir", layout.dir,   "--servers",
             servers,   "--allocators", "3",     "--next-hop", sink.address()};
+  }
+
+  // Its last server never gets going, as its log is a pipe that nobody reads. So `up` keeps waiting.
+  [[nodiscard]] std::unique_ptr<Program> unfinished_up() const {
+    fs::create_directories(layout.dir);
+    fs::permissions(layout.dir, fs::perms::owner_all);
+    std::ofstream(layout.lock_file()).flush();
+    fs::remove(layout.manifest());
+    const Fd holds_the_start = lock_nodes(layout, {server_id(3)}).value();
+    auto up = std::make_unique<Program>(up_command("4"));
+    EXPECT_TRUE(wait_until(kPatience, [&] { return exists(layout.manifest()); }));
+    EXPECT_EQ(mkfifo(layout.log(server_id(3)).c_str(), 0600), 0);
+    return up;
   }
 
   Program::Outcome down() { return run_tidegate({"cluster", "down", "--dir", layout.dir}); }
@@ -81,21 +96,23 @@ TEST_F(ClusterLifetime, AUsedDirectoryGivesAFreshRegion) {
 
 TEST_F(ClusterLifetime, AnInterruptedUpLeavesNothing) {
   for (const int signal : {SIGINT, SIGKILL}) {
-    Program up(up_command());
+    const auto up = unfinished_up();
     ASSERT_TRUE(wait_until(kPatience, [&] { return nodes_alive() > 0; }));
-    // A node that never gets going keeps `up` waiting for the signal.
     attach_memory(layout).value()->process(allocator_id(0)).signal(SIGSTOP);
-    up.signal(signal);
-    EXPECT_EQ(up.finish().exit_code, 128 + signal);
+    up->signal(signal);
+    EXPECT_EQ(up->finish().exit_code, 128 + signal);
     EXPECT_TRUE(all_end());
   }
 }
 
 TEST_F(ClusterLifetime, ANodeThatDiesFailsTheUpAndLeavesNothing) {
-  Program up(up_command());
+  const auto up = unfinished_up();
   ASSERT_TRUE(wait_until(kPatience, [&] { return nodes_alive() > 1; }));
-  attach_memory(layout).value()->process(allocator_id(0)).signal(SIGKILL);
-  const Program::Outcome outcome = up.finish();
+  const auto memory = attach_memory(layout).value();
+  memory->process(allocator_id(0)).signal(SIGKILL);
+  ASSERT_TRUE(wait_until(kPatience, [&] { return memory->process(allocator_id(0)).pid == 0; }));
+  const Fd lets_it_go(open(layout.log(server_id(3)).c_str(), O_RDWR | O_CLOEXEC));
+  const Program::Outcome outcome = up->finish();
   EXPECT_EQ(outcome.exit_code, 1);
   EXPECT_THAT(outcome.output, HasSubstr("a0.log"));
   EXPECT_EQ(nodes_alive(), 0);

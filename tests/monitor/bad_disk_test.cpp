@@ -178,7 +178,10 @@ TEST_F(BadDisk, AServerWhoseDiskIsStuckBillsEachIntervalItsOwnBytes) {
   EXPECT_EQ(intervals.back()["ingress_bytes"], sunk_bytes - early) << intervals;
 }
 
-TEST_F(BadDisk, AServerWhoseDiskIsStuckForSomeSecondsKeepsThemApart) {
+class BrieflyStuckDisk : public BadDisk, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seconds, BrieflyStuckDisk, testing::Values(6, 14));
+
+TEST_P(BrieflyStuckDisk, ItsServerKeepsTheSecondsApart) {
   let_seconds_end();
   let_seconds_end();
   const pid_t thread = monitor_of(server_id(0));
@@ -186,7 +189,7 @@ TEST_F(BadDisk, AServerWhoseDiskIsStuckForSomeSecondsKeepsThemApart) {
   ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
   waitpid(thread, nullptr, __WALL);
   send_for(500ms);
-  sleep_for(14s);
+  sleep_for(GetParam() * 1s);
   ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
 
   ASSERT_GT(sunk_bytes, 0);

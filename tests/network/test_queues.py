@@ -454,6 +454,7 @@ class Queues(unittest.TestCase):
         self.sent = 0
         self.offer(200, 1).result()
         lost = self.sent - len(self.arrivals())
+        self.assertLess(lost, self.sent, "the other gateway's flows go on")
         print("Known issue no-route-stays-ready", f"shows: {lost} packets lost" if lost else "does not show.")
 
     def test_known_issue_they_stay_in_order_if_it_returns_while_their_packets_wait(self):

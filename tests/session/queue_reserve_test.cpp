@@ -9,8 +9,9 @@ namespace {
 // Server 0 has all of a full cap, and a tenth of a second of it is stuck in its kernel.
 class Reserves : public SessionStory {
  protected:
+  Reserves() { region.level = kSecondLevel; }
+
   void SetUp() override {
-    region.level = kSecondLevel;
     region.replicas = {{allocator_id(0)}, {allocator_id(1)}};
     std::ignore = service.set_region(now, region);
     servers[0].packet = 10'000;
@@ -70,12 +71,19 @@ class Reserves : public SessionStory {
   KernelQueue queue_;
 };
 
-TEST_F(Reserves, CostNothingWhileTheTrafficStays) {
+class ReservesAtAnyLevel : public Reserves, public testing::WithParamInterface<Level> {
+ protected:
+  ReservesAtAnyLevel() { region.level = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(, ReservesAtAnyLevel, testing::Values(kFirstLevel, kSecondLevel));
+
+TEST_P(ReservesAtAnyLevel, CostNothingWhileTheTrafficStays) {
   watch(3s);
   EXPECT_GT(slice(0), 0.98);
 }
 
-TEST_F(Reserves, LastFromAMoveUntilASecondAfterTheQueueHasEmptied) {
+TEST_P(ReservesAtAnyLevel, LastFromAMoveUntilASecondAfterTheQueueHasEmptied) {
   move_traffic();
   EXPECT_LE(watch(15s), 0.9);
   EXPECT_GT(slice(1), 0.85);
@@ -85,14 +93,14 @@ TEST_F(Reserves, LastFromAMoveUntilASecondAfterTheQueueHasEmptied) {
   EXPECT_GT(slice(1), 0.98);
 }
 
-TEST_F(Reserves, CoverAMoveJustAfterTheQueueHasEmptied) {
+TEST_P(ReservesAtAnyLevel, CoverAMoveJustAfterTheQueueHasEmptied) {
   empty_queue();
   watch(100ms);
   move_traffic();
   EXPECT_LE(watch(900ms), 0.9);
 }
 
-TEST_F(Reserves, AreKeptThoughTheTrafficStaysIfThePacketPathRepaysNothing) {
+TEST_P(ReservesAtAnyLevel, AreKeptThoughTheTrafficStaysIfThePacketPathRepaysNothing) {
   stop_repaying();
   watch(100ms);
   EXPECT_LE(slice(0), 0.9);
@@ -100,7 +108,7 @@ TEST_F(Reserves, AreKeptThoughTheTrafficStaysIfThePacketPathRepaysNothing) {
   EXPECT_GT(slice(0), 0.85);
 }
 
-TEST_F(Reserves, OutlastTheOwner) {
+TEST_P(ReservesAtAnyLevel, OutlastTheOwner) {
   move_traffic();
   watch(3s);
   new_owner();
@@ -108,7 +116,7 @@ TEST_F(Reserves, OutlastTheOwner) {
   EXPECT_GT(slice(1), 0.85);
 }
 
-TEST_F(Reserves, OutlastTheServersLeaseButNotForEver) {
+TEST_P(ReservesAtAnyLevel, OutlastTheServersLeaseButNotForEver) {
   cut_off(0);
   move_traffic();
   watch(kLeaseLength + 10ms);
@@ -204,7 +212,8 @@ TEST_F(Reserves, KnownIssueLastAsLongAsTheQueueOfASilentServer) {
   move_traffic();
   watch(kLeaseLength + 10ms);
   prove_silent(0);
-  known_issue::fails("backlog-left-behind", [&] { EXPECT_LE(watch(kLongestKernelStall + 3s), 0.9); });
+  EXPECT_LE(watch(kLongestKernelStall - 1s), 0.9);
+  known_issue::fails("backlog-left-behind", [&] { EXPECT_LE(watch(4s), 0.9); });
 }
 
 }  // namespace

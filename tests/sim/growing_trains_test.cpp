@@ -1,4 +1,5 @@
 // On a long path, a cap lies partly idle while flows move between their slices and the pool.
+#include "sim/known_miss.h"
 #include "sim/sharing_story.h"
 
 namespace tidegate::sim {
@@ -32,6 +33,13 @@ TEST(TrainsThatComeAndGo, KeepTheFloorOnALongPath) {
   double least = 1;
   for (std::uint64_t seed = 1; seed <= 60 && least >= 0.9; ++seed) least = emptiest_second(seed);
   EXPECT_GE(least, 0.9);
+}
+
+// About one seed in a hundred misses.
+TEST(FloorKnownIssue, TrainsThatComeAndGoOnALongPath) {
+  double least = 1;
+  for (std::uint64_t seed = 80; seed <= 400 && least >= kFloor; ++seed) least = emptiest_second(seed);
+  expect_known_miss("longer-bursts-drop-whole-slices", least, 0.8);
 }
 
 }  // namespace

@@ -22,15 +22,20 @@ TEST(TokenBesideASlowPool, OutlastsTheShortLeaseThatItCameUnder) { expect_floor(
 // With so little overload, the pool's queue is at its longest.
 TEST(TokenBesideASlowPool, CanBeFetchedAgainInTime) { expect_floor(mbps(12), 24ms); }
 
+constexpr std::uint64_t kSeedsEach = 20;
+using ShortTrainsBesideASlowPool = testing::TestWithParam<std::uint64_t>;
+INSTANTIATE_TEST_SUITE_P(Seeds, ShortTrainsBesideASlowPool,
+                         testing::Range<std::uint64_t>(1, 201, kSeedsEach));
+
 // The sender's cap is never half full.
-TEST(TokenBesideASlowPool, CostsNoFloorUnderShortTrains) {
-  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+TEST_P(ShortTrainsBesideASlowPool, KeepTheFloor) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsEach; ++seed) {
     SCOPED_TRACE(seed);
     Sharers region(8, 9s, seed);
     region.plan.conditions.delay = 24ms;
     region.offer_trains(region.script.add_group("receiver", mbps(20)), mbps(29), 9000, 3, {0, 1});
     region.send_last_row_from(region.script.add_group("sender", mbps(60)));
-    std::ignore = region.play();
+    EXPECT_GE(region.play().floor.value().value, 0.9);
   }
 }
 

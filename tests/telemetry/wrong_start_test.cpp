@@ -33,6 +33,43 @@ class ColdStartTest : public UsageTest {
     for (const NodeId node : kNodes) EXPECT_NEAR(region.clock_of(node), region.now(), 1) << to_string(node);
   }
 
+  void crash_and_mend_clocks_in_turn(Duration stop, Duration error) {
+    for (const NodeId node : kNodes) region.kill(node);
+    region.run(stop);
+    step_all(error);
+    start_the_rest();
+    region.run(30s);
+    for (const NodeId node : kNodes) {
+      region.step_wall_clock(node, -error);
+      region.run(7s);
+    }
+  }
+
+  void mend_clocks_and_lose_disks(Duration stop, Duration error) {
+    start_cold(stop, error);
+    region.kill(kA2);
+    step_all(-error);
+    region.run(20s);
+    for (const NodeId node : kNodes) region.kill(node);
+    start_the_rest();
+    for (const NodeId replica : kReplicas) {
+      region.run(20s);
+      region.wipe(replica);
+      region.start(replica);
+    }
+  }
+
+  void expect_live_answers() {
+    const Second now = region.clock_of(kA0);
+    const Explanation explanation = region.explain(0, 1, {now - 5, now - 2});
+    EXPECT_EQ(explanation.span.from, now - 5);
+    EXPECT_EQ(explanation.directions[0].total.forwarded, 12'000);
+    EXPECT_NEAR(region.busiest(1).second, region.clock_of(kA0), 3);
+    const RatePage rates = region.rates(2, {});
+    EXPECT_NEAR(rates.second, region.clock_of(kA0), 3);
+    EXPECT_EQ(region.rates(1, {}, rates.second).digest, rates.digest);
+  }
+
   // Also the intervals that lie in the future.
   UsageReport whole_bill(NodeId replica) {
     return region.usage(replica.index, {.name = "acme"}, {FakeRegion::kStart, region.clock_of(replica)})
@@ -74,34 +111,26 @@ TEST_P(WrongStartTest, TheDatesAreMarkedOnceTheWallClocksAreSetRight) {
   region.run(700s);
   step_all(-error);
   region.run(20s);
+  expect_live_answers();
   expect_marks_to_the_present();
 }
 
-TEST_P(WrongStartTest, SoTheyAreAfterACrash) {
-  for (const NodeId node : kNodes) region.kill(node);
-  region.run(stop);
-  step_all(error);
-  start_the_rest();
-  region.run(30s);
-  for (const NodeId node : kNodes) {
-    region.step_wall_clock(node, -error);
-    region.run(7s);
-  }
+TEST_P(WrongStartTest, KnownIssueTheyComeBackThen) {
+  start_cold(stop, error);
+  region.run(700s);
+  step_all(-error);
+  region.run(20s);
+  EXPECT_NEAR(region.clock_of(kA0), region.now(), std::abs(GetParam()) + 1);
+  known_issue::fails("cold-start-moves-the-clock", [&] { expect_true_dates(); });
+}
+
+TEST_P(WrongStartTest, TheyAreMarkedAfterACrashToo) {
+  crash_and_mend_clocks_in_turn(stop, error);
   expect_marks_to_the_present();
 }
 
 TEST_P(WrongStartTest, TheMarksOutlastColdStartsAndEveryReplicasDisk) {
-  start_cold(stop, error);
-  region.kill(kA2);
-  step_all(-error);
-  region.run(20s);
-  for (const NodeId node : kNodes) region.kill(node);
-  start_the_rest();
-  for (const NodeId replica : kReplicas) {
-    region.run(20s);
-    region.wipe(replica);
-    region.start(replica);
-  }
+  mend_clocks_and_lose_disks(stop, error);
   region.run(60s);
   expect_marks_to_the_present();
 }
@@ -141,19 +170,69 @@ TEST_F(ColdStartTest, TheMarksEndWithAStopThatOutlastsTheError) {
   expect_marks_until(mended);
 }
 
-TEST_F(ColdStartTest, AClockThatStartedBehindTheRecordsLeapsWhenTheWallClocksAreSetRight) {
-  start_cold(1000s, -86477s);
+class StartBehindTheRecordsTest : public ColdStartTest {
+ protected:
+  static constexpr Duration kError = -86477s;
+
+  // No byte is missing, an interval without a gap has its own, and the latest have no gap.
+  void expect_true_bills() {
+    run_into_next_interval(kInterval + 20);
+    expect_true_dates();
+    settle();
+    for (const NodeId replica : kReplicas) {
+      const UsageReport usage = whole_bill(replica);
+      EXPECT_EQ(ingress(usage).total_bytes, region.forwarded(kAcme));
+      ASSERT_EQ(usage.intervals.size(), (region.now() - FakeRegion::kStart) / kInterval + 1);
+      for (std::size_t index = 1; index + 1 < usage.intervals.size(); ++index) {
+        EXPECT_TRUE(!usage.intervals[index].gaps.empty() || ingress(usage).bytes[index] == kFullInterval)
+            << index;
+      }
+      EXPECT_THAT(usage.intervals[usage.intervals.size() - 2].gaps, IsEmpty());
+      EXPECT_THAT(usage.intervals.back().gaps, IsEmpty());
+    }
+  }
+};
+
+TEST_F(StartBehindTheRecordsTest, TheClockLeapsWhenTheWallClocksAreSetRight) {
+  start_cold(1000s, kError);
   region.run(700s);
-  step_all(86477s);
+  step_all(-kError);
   const Second mended = region.now();
-  region.run(700s);
+  region.run(20s);
   expect_true_dates();
+  expect_live_answers();
+  expect_true_bills();
   expect_marks_until(mended);
+}
+
+TEST_F(StartBehindTheRecordsTest, SoItDoesAfterACrash) {
+  crash_and_mend_clocks_in_turn(1000s, kError);
+  expect_true_bills();
+}
+
+TEST_F(StartBehindTheRecordsTest, TheDatesOutlastColdStartsAndEveryReplicasDisk) {
+  mend_clocks_and_lose_disks(1000s, kError);
+  expect_true_bills();
+}
+
+TEST_F(ColdStartTest, NoDateMovesBeforeLevelTwoAndItsErrorIsMarkedAfterwards) {
+  region.set_level(kFirstLevel);
+  start_cold(20s, 1h);
+  step_all(-1h);
+  region.run(20s);
+  EXPECT_NEAR(region.clock_of(kA0), region.now() + 3600, 1);
+  region.set_level(kSecondLevel);
+  region.run(20s);
+  expect_marks_to_the_present();
 }
 
 TEST_F(ColdStartTest, AStepThatTheStopCannotAccountForChangesNothing) {
   start_cold(1000s, 0s);
-  for (const Duration step : {Duration(-1h), Duration(2h), Duration(-1h)}) {
+  step_all(-1h);
+  region.run(20s);
+  expect_true_dates();
+  EXPECT_THAT(gaps(report()), IsEmpty());
+  for (const Duration step : {Duration(2h), Duration(-1h)}) {
     step_all(step);
     region.run(20s);
     expect_true_dates();
