@@ -275,9 +275,12 @@ class Packets(RouterTest):
         self.expect_full_cap(flow)
         eventually(lambda: self.billed("ingress", "shop") >= LENGTH * len(flow.times), 20)
         self.assertEqual(self.billed("ingress", "shop"), LENGTH * len(flow.times))
-        sender, receiver = (
-            json.loads(self.router.tidegate(f"explain {group} --json"))[way]["dropped"]["bytes"]
-            for group, way in (("acme", "egress"), ("shop", "ingress")))
+        while True:  # Until no further second has come in between the reads.
+            sender, receiver, again = (
+                json.loads(self.router.tidegate(f"explain {group} --json"))[way]["dropped"]["bytes"]
+                for group, way in (("acme", "egress"), ("shop", "ingress"), ("acme", "egress")))
+            if sender == again:
+                break
         self.assertAlmostEqual(sender, receiver, delta=0.05 * sender, msg="each end is told of the drops")
         return flow
 
