@@ -20,6 +20,10 @@ Nodes exchange their stops with the time, and servers store them too, so a regio
 No rule that moves dates can avoid that. Take a stop of an hour with the wall clocks an hour ahead, which are then set right. And take a stop of two hours with right wall clocks, which are then stepped an hour back. Every node sees the same in both.
 Moving only the dates to come fails too: they fall on intervals that have been answered as whole.
 
+**A restart on right clocks kept a false gap,** as the tester of these fixes (a model) found. Wall clocks stepped ahead after a brief stop, and were set right during a second one. Every cold start made the mark last, as it might hide the error.
+But a brief stop can only be contradicted by wall clocks that are ahead, and a second brief stop shows that they no longer are. The mark now goes then (`ColdStartTest.AStepAheadLeavesNoGap*`).
+It still lasts if either stop took about five minutes or more (`ColdStartTest.KnownIssueNorDoesItAfterALongStop`). For a long first stop, the record would need the step's direction, which was not tried.
+
 **Ruled out.** The machine's boot id and monotonic clock measure a stop only if the machine was not rebooted, and wrong clocks mostly come with a reboot.
 
 **What stays open.** Wrong dates have no gap if the error is under five minutes, or if the wall clocks are set right after two days: otherwise any later step would mark months of bills. Nor have they if the wall clocks are set right during a further stop, which then only seems to have another length (`ColdStartTest.KnownIssue*`). Dates that are marked stay wrong (`WrongStartTest.KnownIssue*`).

@@ -255,6 +255,24 @@ TEST_F(ColdStartTest, OneThatItCanMovesNoDateAndIsAGapWhileItLasts) {
   EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
+TEST_F(ColdStartTest, AStepAheadLeavesNoGapIfItIsTakenBackInABriefStop) {
+  start_cold(20s, 0s);
+  step_all(1h);
+  region.run(20s);
+  start_cold(20s, -1h);
+  expect_true_dates();
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+TEST_F(ColdStartTest, KnownIssueNorDoesItAfterALongStop) {
+  start_cold(400s, 0s);
+  step_all(1h);
+  region.run(20s);
+  start_cold(20s, -1h);
+  expect_true_dates();
+  known_issue::fails("cold-start-moves-the-clock", [&] { EXPECT_THAT(gaps(report()), IsEmpty()); });
+}
+
 class ClosedBillsTest : public ColdStartTest {
  protected:
   ClosedBillsTest() {

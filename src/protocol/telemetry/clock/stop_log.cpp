@@ -29,6 +29,13 @@ bool accounts_for(const wire::Stop& stop, Second lead) {
   return std::abs(lead) >= kLeastError && lead <= stop.until() - stop.from() + kSlack;
 }
 
+// Only wall clocks that are ahead can contradict a brief stop. If they still are, the next stop seems long.
+bool may_hide_error(Span next, const wire::Stop& stop) {
+  const Second crept = (next.from - stop.contradicted_since()) / kCreepRatio;
+  return stop.unmeasured() || accounts_for(stop, kLeastError) ||
+         next.length() + crept + kSlack >= kLeastError;
+}
+
 // Replicas that start together each note the stop, with slightly different ends.
 bool is_same(const wire::Stop& one, const wire::Stop& other) {
   return one.from() <= other.until() && other.from() <= one.until();
@@ -77,7 +84,7 @@ void StopLog::note_cold_start(Second reached, Second resumed, Second lead) {
   // The wall clocks may agree from now on only because this stop hides the error.
   for (wire::Stop& earlier : stops_) {
     if (earlier.contradicted_since() == 0 || lead >= kLeastError) continue;
-    earlier.set_wrong_until(resumed);
+    if (may_hide_error({reached, resumed}, earlier)) earlier.set_wrong_until(resumed);
     revise(earlier, resumed, 0);
   }
   wire::Stop stop;
