@@ -54,6 +54,18 @@ TEST_F(Conditions, ACapThatFlapsFastFillsOnce) {
   EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-22", "g1+32"));
 }
 
+TEST_F(Conditions, ASecondThatIsYetToBeJudgedIsNotQuiet) {
+  const CapRate burst{.key = key_of(1, Direction::kIngress), .offered = 10, .dropped_below_cap = 5};
+  pass(1, {burst});
+  pass(kEasesAfter - 2);
+  watch.see_caps({.second = ++second, .is_early = true});
+  pass(2);
+  ASSERT_EQ(watch.second_to_revisit(), 10);
+  watch.revisit({.second = 10, .caps = {burst}});
+  pass(2 * kEasesAfter);
+  EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-11"));
+}
+
 TEST_F(Conditions, OnlyNotableDropsAreTheProviders) {
   pass(1, {{.key = 2, .offered = 1000, .dropped = 500, .dropped_below_cap = 9},
            {.key = 4, .offered = 1000, .dropped = 11, .dropped_below_cap = 11}});

@@ -76,8 +76,9 @@ class ConditionWatch {
   [[nodiscard]] bool has_eased(const Sighting& sighting) const {
     if (awaits_revisits(sighting)) return false;
     const bool may_be_hidden = sighting.since == 0 || sighting.last < unheard_since_;
+    const Second judged = early_.empty() ? seen_ : *early_.begin() - 1;
     return sighting.is_over ||
-           seen_ - std::max({sighting.last, sighting.found, may_be_hidden ? last_incomplete_ : 0}) >=
+           judged - std::max({sighting.last, sighting.found, may_be_hidden ? last_incomplete_ : 0}) >=
                kEasesAfter;
   }
 
