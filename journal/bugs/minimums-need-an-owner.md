@@ -21,7 +21,7 @@ Of 400 random cases, half of each kind, 5 have a second under 90%. All five are 
 
 **Two gaps that the fix's tester (a model) found on real processes.**
 
-- An upgraded region had no minimums in its tables, as all servers load theirs before `upgrade finish`. The change that raises the level now carries them: `ServersMinimums.ComeOnlyWithTheSecondLevel`. It walks all groups once, which was not timed. Groups of an import that is under way at that moment lack theirs until the minimums next change, or the server restarts.
+- An upgraded region had no minimums in its tables, as all servers load theirs before `upgrade finish`. The change that raises the level now carries them: `ServersMinimums.ComeOnlyWithTheSecondLevel`. Its first version [stalled the allocators, and left out an import that was under way](finish-stalls-allocators.md).
 - A minimum of under 20 packets a second got as little as nothing on a far server. So thin a flow was never reported, as it usually has the pool. Without a pool, a packet with a minimum now causes a report, however rough: `AMinimum.OfAFewPacketsASecond*`, which had 3 to 51% before. At 100 and 200 kbps this was a regression, as 0.4.0 passes 90 to 98%. How the first fix caused it was not traced. The tester's script now gives 98% or more, in five runs of five.
 
 **Still open.** Ten or twenty jumbo packets a second, at random times, get 86% on a far server: `FairnessKnownIssue.AMinimumOfAFewJumbo*`. It was not traced.

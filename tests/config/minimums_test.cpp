@@ -7,11 +7,11 @@
 namespace tidegate::test {
 namespace {
 
-wire::GroupSpec with_minimums(std::uint32_t count) {
-  wire::GroupSpec group = spec("10.0.0.0/16", 10'000 * kMbps);
+wire::GroupSpec with_minimums(std::uint32_t count, std::uint32_t block = 0) {
+  wire::GroupSpec group = spec("10." + std::to_string(block) + ".0.0/16", 10'000 * kMbps);
+  const std::uint32_t first = 0x0a000000 + (block << 16U);
   for (std::uint32_t i = 0; i < count; ++i)
-    *group.add_minimums() =
-        to_spec(Minimum{Prefix::single(Address::ipv4(0x0a000000 + i)), {Rate{kMbps}, Rate{}}});
+    *group.add_minimums() = to_spec(Minimum{Prefix::single(Address::ipv4(first + i)), {Rate{kMbps}, Rate{}}});
   return group;
 }
 
@@ -38,8 +38,28 @@ TEST(Minimums, ReachEnforcementByAPutAnImportAndASnapshot) {
   EXPECT_TRUE(is_told(*machine));
 }
 
+wire::Command put_with_minimums(std::uint32_t count) {
+  wire::GroupChange change = named("acme");
+  *change.mutable_put() = with_minimums(count);
+  return batch({change});
+}
+
+wire::Command finish_upgrade() {
+  wire::Command command;
+  command.set_raise_level(kSecondLevel);
+  return command;
+}
+
 class ServersMinimums : public Feed {
  protected:
+  void begin_at_first_level() {
+    for (Replica& replica : replicas) {
+      replica.machine = created_machine(kFirstLevel);
+      restart(replica);
+    }
+    run(60ms);
+  }
+
   wire::CommandResult save(wire::Command command) {
     command.set_rules(newest_rules_at(replicas[0].machine->region().level));
     return commit(command);
@@ -50,9 +70,7 @@ class ServersMinimums : public Feed {
   }
 
   void put_minimums(std::uint32_t count) {
-    wire::GroupChange change = named("acme");
-    *change.mutable_put() = with_minimums(count);
-    save(batch({change}));
+    save(put_with_minimums(count));
     id = replicas[0].machine->find("acme")->id;
   }
 
@@ -97,18 +115,46 @@ TEST_F(ServersMinimums, ComeWithATableFromAReplicaOrAPeer) {
 }
 
 TEST_F(ServersMinimums, ComeOnlyWithTheSecondLevel) {
-  for (Replica& replica : replicas) {
-    replica.machine = created_machine(kFirstLevel);
-    restart(replica);
-  }
-  run(60ms);
+  begin_at_first_level();
   put_minimums(5);
   restart(servers[0]);
   expect_minimums(0);
-  wire::Command finish;
-  finish.set_raise_level(kSecondLevel);
-  save(finish);
+  save(finish_upgrade());
   expect_minimums(5);
+}
+
+TEST_F(ServersMinimums, ComeWithAnImportThatIsStagedWhenTheLevelRises) {
+  begin_at_first_level();
+  std::vector<ImportRow> rows = many_rows(70, 1000, 0x64400100);
+  rows.push_back({"acme", with_minimums(5)});
+  Import import(rows, ImportMode::kReplace, {});
+  while (!import.done()) {
+    const wire::Command step = import.next_command();
+    if (step.stage().commit()) save(finish_upgrade());
+    import.on_result(save(step));
+  }
+  id = replicas[0].machine->find("acme")->id;
+  expect_minimums(5);
+}
+
+TEST_F(ServersMinimums, ComeWithAWriteThatTheRiseOfTheLevelOvertook) {
+  begin_at_first_level();
+  save(finish_upgrade());
+  wire::Command late = put_with_minimums(5);
+  late.set_rules(newest_rules_at(kFirstLevel));
+  commit(late);
+  id = replicas[0].machine->find("acme")->id;
+  expect_minimums(5);
+}
+
+TEST(Minimums, ThatAreManyAreWrittenOffTheMainThreadWhenTheLevelRises) {
+  const auto machine = created_machine(kFirstLevel);
+  for (std::uint32_t block = 0; block <= kLightWeight / kMaxGroupMinimums; ++block) {
+    wire::GroupChange change = named("g" + std::to_string(block));
+    *change.mutable_put() = with_minimums(kMaxGroupMinimums, block);
+    ASSERT_EQ(machine->execute(batch({change})).message(), "");
+  }
+  EXPECT_TRUE(machine->begin(finish_upgrade().SerializeAsString()).prepare);
 }
 
 }  // namespace

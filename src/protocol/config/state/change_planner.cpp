@@ -50,6 +50,28 @@ std::size_t weigh_list(std::string_view packed, std::size_t extra_each = 0) {
 
 bool is_protected(const GroupPtr& group) { return group && group->is_protected; }
 
+std::size_t count_minimums(const Catalog& catalog) {
+  return catalog.size_after({}).members - catalog.member_count();
+}
+
+// An edit that gives a table all of the catalog's minimums, and changes nothing else.
+ChangePlan::Amendment all_minimums(const Catalog& catalog, bool live) {
+  if (count_minimums(catalog) == 0) return {};
+  wire::Delta delta;
+  wire::TableEdit& edit = live ? *delta.mutable_live() : *delta.mutable_staged();
+  for (GroupId id = catalog.first_group(1); id < kMaxGroups; id = catalog.first_group(id + 1)) {
+    const Group& group = *catalog.find(id);
+    if (!group.minimums.empty()) write_minimums(group.minimums, append_limits(id, group.limits, edit));
+  }
+  edit.set_weight(kSlotWeight * edit.groups_size() + count_minimums(catalog));
+  return {.edit = cut_delta(delta), .weight = edit.weight()};
+}
+
+std::size_t weigh_all_minimums(const Catalog& catalog) {
+  const std::size_t minimums = count_minimums(catalog);
+  return minimums == 0 ? 0 : kSlotWeight * catalog.group_count() + minimums;
+}
+
 // What an import does to the live groups.
 struct Differences {
   std::size_t created = 0;
@@ -117,7 +139,14 @@ bool ChangePlanner::is_staging(const wire::Command& command) const {
   return stage_ != nullptr && command.has_stage() && command.stage().stage() == stage_->id;
 }
 
+// Below the second level, servers' tables have no minimums. So the change that raises it brings them.
+bool ChangePlanner::brings_minimums(const wire::Command& command) const {
+  return level_ < kSecondLevel && command.raise_level() >= kSecondLevel;
+}
+
 std::size_t ChangePlanner::weigh(const wire::Command& command) const {
+  if (brings_minimums(command))
+    return weigh_all_minimums(live_) + (stage_ != nullptr ? weigh_all_minimums(stage_->catalog) : 0);
   if (command.stage().has_begin())
     return std::size_t{kDenseMembers} * command.stage().begin().shape().dense_ranges_size();
   if (!is_staging(command)) return weigh(command.groups());
@@ -170,6 +199,10 @@ ChangePlan ChangePlanner::plan(const wire::Command& command) && {
   if (command.stage().has_begin())
     plan_.empty_stage = std::make_unique<Catalog>(to_plan(command.stage().begin().shape()));
   if (is_staging(command)) plan_.refusal = advance(command.stage());
+  if (brings_minimums(command)) {
+    plan_.live = all_minimums(live_, /*live=*/true);
+    if (stage_ != nullptr) plan_.staged = all_minimums(stage_->catalog, /*live=*/false);
+  }
   return std::move(plan_);
 }
 
@@ -181,7 +214,7 @@ std::optional<Refusal> ChangePlanner::amend(const Catalog& catalog, std::vector<
   const bool live = &catalog == &live_;
   wire::Delta delta;
   wire::TableEdit& edit = live ? *delta.mutable_live() : *delta.mutable_staged();
-  for (const Revision& revision : revisions) append_edit(revision, edit, rules_ >= wire::FIFTH_RULES);
+  for (const Revision& revision : revisions) append_edit(revision, edit, level_ >= kSecondLevel);
   ChangePlan::Amendment& amendment = live ? plan_.live : plan_.staged;
   amendment = {std::move(revisions), cut_delta(delta), edit.weight(),
                std::ranges::max_element(edit.groups(), {}, &wire::GroupEdit::id)->id()};

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/region.h"
 #include "config/import/stage.h"
 #include "config/state/departures.h"
 #include "config/state/effects.h"
@@ -61,9 +62,14 @@ struct ChangePlan {
 class ChangePlanner {
  public:
   // `stage` may be null. `version` is the one that the command will get.
-  ChangePlanner(const Catalog& live, const Stage* stage, Numbering numbering, Rate min_cap,
+  ChangePlanner(const Catalog& live, const Stage* stage, Numbering numbering, const Region& region,
                 ConfigVersion version)
-      : live_(live), stage_(stage), min_cap_(min_cap), version_(version), plan_{.numbering = numbering} {}
+      : live_(live),
+        stage_(stage),
+        min_cap_(region.lowest_allowed_cap()),
+        level_(region.level),
+        version_(version),
+        plan_{.numbering = numbering} {}
 
   // A quick estimate of the plan's work and of the servers', to compare with kLightWeight. Unlike plan(), it
   // may be asked before the last command has settled, and then errs low.
@@ -73,6 +79,7 @@ class ChangePlanner {
 
  private:
   [[nodiscard]] bool is_staging(const wire::Command& command) const;
+  [[nodiscard]] bool brings_minimums(const wire::Command& command) const;
   [[nodiscard]] std::size_t weigh(const wire::GroupChanges& changes) const;
   [[nodiscard]] std::size_t weigh_holders(std::string_view moved) const;
   [[nodiscard]] std::size_t weight_of_group(std::string_view name) const;
@@ -106,6 +113,7 @@ class ChangePlanner {
   const Catalog& live_;
   const Stage* stage_;
   Rate min_cap_;
+  Level level_;
   ConfigVersion version_;
   ChangePlan plan_;
   wire::Rules rules_ = wire::FIRST_RULES;

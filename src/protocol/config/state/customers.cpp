@@ -36,8 +36,8 @@ StageProgress Customers::stage_progress() const {
   return stage_ ? StageProgress{stage_->id, stage_->last_step} : StageProgress{};
 }
 
-ChangePlanner Customers::planner(Rate min_cap, ConfigVersion version) const {
-  return {live_, stage_ ? &*stage_ : nullptr, numbering_, min_cap, version};
+ChangePlanner Customers::planner(const Region& region, ConfigVersion version) const {
+  return {live_, stage_ ? &*stage_ : nullptr, numbering_, region, version};
 }
 
 std::size_t Customers::settle(std::size_t most_members) {

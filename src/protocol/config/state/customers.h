@@ -33,7 +33,7 @@ class Customers {
   }
 
   // For the next command, once the last one has settled. Its plan goes to change() or step().
-  [[nodiscard]] ChangePlanner planner(Rate min_cap, ConfigVersion version) const;
+  [[nodiscard]] ChangePlanner planner(const Region& region, ConfigVersion version) const;
   [[nodiscard]] std::optional<Refusal> change(ChangePlan plan, Effects& effects);
   [[nodiscard]] std::optional<Refusal> step(const wire::StageStep& step, ChangePlan plan, Effects& effects);
 

@@ -77,7 +77,7 @@ std::uint64_t digest_of(const ConfigState& state) {
 }
 
 ChangePlanner planner_for(const ConfigState& state) {
-  return state.customers.planner(state.fleet.region.lowest_allowed_cap(), state.version + 1);
+  return state.customers.planner(state.fleet.region, state.version + 1);
 }
 
 // All the work that grows with the command, freeing it included.
@@ -113,21 +113,6 @@ void fork(ConfigState& state, Effects& effects) {
       {"", "resumed from a disk that may lack the last changes; servers load the groups anew"});
 }
 
-// Below the second level, servers' tables have no minimums. So the change that raises it brings them.
-std::optional<Refusal> raise_level(Level level, ConfigState& state, Effects& effects) {
-  const Level before = state.fleet.region.level;
-  if (auto refusal = state.fleet.raise_level(level, effects)) return refusal;
-  const Catalog& live = state.customers.live();
-  const bool has_minimums = live.size_after({}).members > live.member_count();
-  if (before >= kSecondLevel || level < kSecondLevel || !has_minimums) return std::nullopt;
-  for (GroupId id = live.first_group(1); id < kMaxGroups; id = live.first_group(id + 1)) {
-    const Group& group = *live.find(id);
-    if (!group.minimums.empty())
-      write_minimums(group.minimums, append_limits(id, group.limits, *effects.delta.mutable_live()));
-  }
-  return std::nullopt;
-}
-
 std::optional<Refusal> dispatch(const wire::Command& command, ChangePlan plan, ConfigState& state,
                                 Effects& effects) {
   switch (command.body_case()) {
@@ -141,7 +126,11 @@ std::optional<Refusal> dispatch(const wire::Command& command, ChangePlan plan, C
     case wire::Command::kZone:
       return state.fleet.change(command.zone(), effects);
     case wire::Command::kRaiseLevel:
-      return raise_level(command.raise_level(), state, effects);
+      if (auto refusal = state.fleet.raise_level(command.raise_level(), effects)) return refusal;
+      append_pieces(std::move(plan.live.edit), effects.edits);
+      append_pieces(std::move(plan.staged.edit), effects.edits);
+      effects.live_weight = plan.live.weight;
+      return std::nullopt;
     case wire::Command::kOutagePolicy:
       return state.fleet.set_outage_policy(outage_policy_from_wire(command.outage_policy()), effects);
     case wire::Command::kLimits:

@@ -145,8 +145,12 @@ void GroupTable::close_slots(const wire::TableEdit& edit, ConfigUpdate* update) 
   for (const wire::GroupEdit& group : edit.groups()) {
     if (!has_valid_slots(group)) continue;
     set_limits(group.id(), limits_in(group), update);
-    if (group.has_minimums()) minimums_.set(group.id(), minimums_in(group));
+    set_minimums(group);
   }
+}
+
+void GroupTable::set_minimums(const wire::GroupEdit& group) {
+  if (group.has_minimums() && has_valid_slots(group)) minimums_.set(group.id(), minimums_in(group));
 }
 
 void GroupTable::open_slots(const GroupTable& next, ConfigUpdate& update) {

@@ -46,6 +46,7 @@ class GroupTable {
   }
 
   void set_limits(GroupId id, const GroupLimits& limits, ConfigUpdate* update);
+  void set_minimums(const wire::GroupEdit& group);  // If it has a list of them.
 
  private:
   void regroup(const wire::TableEdit& edit);

@@ -73,6 +73,17 @@ void ServerTables::grow_some() {
   start_job([table = live_, room = growth_->room](bool& more) { return table->grow_from_afar(room, more); });
 }
 
+// Only this thread may write minimums, and a heavy edit can have millions. True once it has none left.
+bool ServerTables::take_some_minimums() {
+  for (std::size_t taken = 0; minimums_taken_ < heavy_->groups_size() && taken < kLightWeight;) {
+    wire::GroupEdit& group = *heavy_->mutable_groups(minimums_taken_++);
+    taken += group.minimums().all_size();
+    live_->set_minimums(group);
+    group.clear_minimums();
+  }
+  return minimums_taken_ == heavy_->groups_size();
+}
+
 bool ServerTables::prepare(wire::Delta& delta, ConfigUpdate& update) {
   if (switch_.closing()) return false;
   if (!heavy_ && delta.live().weight() > kLightWeight) {
@@ -84,6 +95,7 @@ bool ServerTables::prepare(wire::Delta& delta, ConfigUpdate& update) {
   if (heavy_ && end_job() && !std::exchange(heavy_begun_, true))
     start_job([table = live_, edit = heavy_](bool&) { return table->write_from_afar(*edit); });
   if (!end_job() || (heavy_ && !heavy_begun_)) return false;
+  if (heavy_ && !take_some_minimums()) return false;
   return delta.stage_end() != wire::Delta::COMMIT ||
          (!backlog() && switch_.approach(*live_, staged(), update));
 }
@@ -93,6 +105,7 @@ void ServerTables::apply(wire::Delta delta, ConfigUpdate& update) {
   if (heavy_) {
     live_->close_slots(*std::exchange(heavy_, nullptr), &update);
     heavy_begun_ = false;
+    minimums_taken_ = 0;
   } else if (delta.has_live()) {
     live_->edit(delta.live(), &update);
   }

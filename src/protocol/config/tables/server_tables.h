@@ -101,6 +101,7 @@ class ServerTables {
 
   void start_job(std::function<Garbage(bool& more)> work);
   [[nodiscard]] bool end_job();
+  [[nodiscard]] bool take_some_minimums();
   void set_region(Region next, ConfigUpdate& update);
 
   Offload offload_;
@@ -110,7 +111,8 @@ class ServerTables {
   std::optional<Growth> growth_;
   std::shared_ptr<Job> job_;  // It alone may update the addresses of `live_`.
   bool heavy_begun_ = false;
-  std::shared_ptr<const wire::TableEdit> heavy_;  // Of the next delta.
+  std::shared_ptr<wire::TableEdit> heavy_;  // Of the next delta.
+  int minimums_taken_ = 0;                  // From this many of its groups.
   std::unique_ptr<TableBuilder> staged_;
   TableSwitch switch_;
 };
