@@ -10,8 +10,11 @@
 | With all allocators' disks stuck for 35 s, 23 of 57 episodes had no event | The seconds in which it stood still were skipped | That counts as [a pause](no-events-without-a-majority.md) |
 | A server's disk that was stuck for 30 s hid episodes | After 10 s it took no more samples | It goes on until 200,000 lines wait |
 
+The tester of the fixes to bills and events (a model) found the same repeats and merges after a pause of all allocators. Its script shows neither with these fixes.
+
 **Tests.** `Conditions.ItReportsThatEndAtOnce*`, `Events.ASurvivorThatThenLeads*` and `*BrieflyStuckDisk*`. The restarted survivor has only the tester's script: two attempts at a test passed without the fix.
 
 **Cost.** Up to 300 sweeps after an election, and 21,600 after a start of all allocators, if no cap has had an event for that long. Ends of earlier conditions wait for those.
 
 **Open.** An episode that was under way as a server's disk came back was once dated 2 s late, as a beginning that is logged cannot be moved. Events about nodes are still lost with a survivor's memory, as no server knows when an allocator died.
+After a pause of all allocators for 12 s, one beginning of 34 was 2 s late too, which was not traced. `Conditions.KnownIssueABeginningThatWasUnheard*` shows the likely cause.

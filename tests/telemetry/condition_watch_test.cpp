@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
 #include "telemetry/rates/held_events.h"
 
 namespace tidegate::telemetry {
@@ -117,6 +118,18 @@ TEST_F(Conditions, WhatAServerDroppedUnheardGetsItsEventsOnceItIsBack) {
   }
   pass(kEasesAfter);
   EXPECT_THAT(logged(), ElementsAre("g1+1", "g1-6", "g2+3", "g2-21"));
+}
+
+TEST_F(Conditions, KnownIssueABeginningThatWasUnheardKeepsItsTime) {
+  missing = running = {server_id(0)};
+  pass(2);
+  missing.clear();
+  pass(1, {full(1)});
+  while (const std::optional<Second> past = watch.second_to_revisit())
+    watch.revisit({.second = *past, .caps = {full(1)}});
+  pass(2 * kEasesAfter);
+  ASSERT_THAT(logged(), ElementsAre(testing::AnyOf("g1+1", "g1+3"), "g1-4"));
+  known_issue::fails("changes-of-leader-garble-episodes", [&] { EXPECT_EQ(logged().front(), "g1+1"); });
 }
 
 TEST_F(Conditions, SoDoesWhatASecondOneDroppedThatIsBackLater) {
