@@ -459,3 +459,5 @@ Two former expected failures ask for less than their names: flows go round a dea
 
 `ClusterLifetime.AnInterruptedUpLeavesNothing` raced with `up`, which does not wait for a paused node. It and `ANodeThatDies*` now keep one more server from starting until they have acted. Their checks are the same.
 `test_a_flood_between_members_*` failed once on busy cores, with 7.6% more drops for the receiver. It reads the two ends in turn, and in four of five further runs the flood's last second came in after the first read. It now reads again if the sender's count has moved, and compares once, by the same limit.
+
+The fixture of `Reserves.*` now tells the servers of level 2, as it did the owner, since they name their process only from that level. No assertion changed.

@@ -6,8 +6,8 @@
 
 **Cause.** The new process's first report took the place of [the old one's reserve](backlog-left-behind.md), and a removal cleared it. The datagrams outlive both.
 
-**Fix.** A reserve whose session ends becomes an orphan, which lasts as a dead server's does. Only a greeting that itself tells of that cap's backlog takes it back.
+**Fix.** A reserve whose session ends becomes an orphan, which lasts as a dead server's does. Only [the same process](ghost-reserve.md) takes it back.
 
 **Tests.** `Reserves.OutlastTheServersProcess*`, `Reserves.AndItsPlaceInTheRoster`, `Reserves.EndWithTheQueueOfAServer*`.
 
-**Cost.** A full cap stays short by that reserve for 10 s after the restart or reload of a server with a long queue. So it does if a server returns only after its queue has been empty for a second.
+**Cost.** A full cap stays short by that reserve for 10 s after the restart or reload of a server with a long queue.

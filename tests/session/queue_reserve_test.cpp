@@ -14,6 +14,7 @@ class Reserves : public SessionStory {
   void SetUp() override {
     region.replicas = {{allocator_id(0)}, {allocator_id(1)}};
     std::ignore = service.set_region(now, region);
+    for (Server& server : servers) server.agent.set_region(now, region);
     servers[0].packet = 10'000;
     pass(2s);
     queue_ = {.oldest = now, .seconds = 0.3, .bytes = 1e6};
@@ -34,6 +35,7 @@ class Reserves : public SessionStory {
 
   void move_traffic() { servers[1].packet = std::exchange(servers[0].packet, 0); }
   void stop_repaying() { queue_.repaid = 0; }
+  void queue_a_little() { queue_ = {.oldest = now, .seconds = 0.01, .bytes = 1e4}; }
   void empty_queue() { queue_ = {}; }
 
   // Its successor has only what was sent to another replica.
@@ -63,6 +65,15 @@ class Reserves : public SessionStory {
     watch(kLeaseLength + 10ms);
     prove_silent(0);
     watch(2s);
+  }
+
+  void restart_server() {
+    Server& server = servers[0];
+    std::destroy_at(&server);
+    std::construct_at(&server, 0, ShardMap{.count = 1}, *this);
+    server.policer.gates().set_limits(now, 1, kLimits);
+    server.agent.set_region(now, region);
+    empty_queue();  // As far as the new process can see.
   }
 
   std::vector<wire::ReserveNotice> notices_;
@@ -154,14 +165,9 @@ TEST_F(Reserves, NoneIsHandedOnOnceTheQueueHasEmptied) {
 
 TEST_F(Reserves, OutlastTheServersProcessButNotForEver) {
   lose_lease();
-  Server& server = servers[0];
-  std::destroy_at(&server);
-  std::construct_at(&server, 0, ShardMap{.count = 1}, *this);
-  server.policer.gates().set_limits(now, 1, kLimits);
-  server.agent.set_region(now, region);
-  empty_queue();  // As far as the new process can see.
+  restart_server();
   EXPECT_LE(watch(7s), 0.9);
-  EXPECT_TRUE(server.agent.ready(now));
+  EXPECT_TRUE(servers[0].agent.ready(now));
   watch(6s);
   EXPECT_GT(slice(1), 0.98);
 }
@@ -187,6 +193,40 @@ TEST_F(Reserves, EndWithTheQueueOfAServerThatOnlyLostItsLease) {
   EXPECT_GT(slice(1), 0.98);
 }
 
+TEST_F(Reserves, EndWhenAProcessReturnsWhoseQueueHasEmptiedMeanwhile) {
+  lose_lease();
+  empty_queue();
+  watch(2s);
+  servers[0].renews = servers[0].connected = true;
+  watch(2s);
+  EXPECT_GT(slice(1), 0.98);
+  new_owner();
+  watch(2s);
+  EXPECT_GT(slice(1), 0.98);
+}
+
+TEST_F(Reserves, AreNotProlongedByChangesOfOwner) {
+  lose_lease();
+  restart_server();
+  for (int i = 0; i < 3; ++i) {
+    watch(3s);
+    new_owner();
+  }
+  watch(3s);
+  EXPECT_GT(slice(1), 0.98);
+}
+
+TEST_F(Reserves, AreNotEndedByTheNextProcessWithABacklogOfItsOwn) {
+  lose_lease();
+  restart_server();
+  servers[0].packet = 1000;
+  queue_a_little();
+  watch(1s);
+  servers[0].packet = 0;
+  new_owner();
+  EXPECT_LE(watch(4s), 0.9);
+}
+
 TEST_F(Reserves, AreKeptByThePeersOfAServerWhileNoneHasALease) {
   PeerReserves stalled(server_id(0), servers[0].policer.gates(), *this);
   PeerReserves peer(server_id(1), servers[1].policer.gates(), *this);
@@ -205,6 +245,23 @@ TEST_F(Reserves, AreKeptByThePeersOfAServerWhileNoneHasALease) {
   empty_queue();
   watch(1500ms);
   EXPECT_EQ(part_shared(false), 1);
+}
+
+TEST_F(Reserves, KnownIssueOutlastAnOutageInWhichTheServerIsLost) {
+  PeerReserves stalled(server_id(0), servers[0].policer.gates(), *this);
+  PeerReserves peer(server_id(1), servers[1].policer.gates(), *this);
+  move_traffic();
+  watch(1s);
+  notices_.clear();
+  stalled.follow(now, region, false);
+  for (const wire::ReserveNotice& notice : std::exchange(notices_, {})) peer.receive(now, notice);
+  peer.follow(now, region, false);
+  peer.follow(now, region, true);
+  servers[0].packet = servers[1].packet;  // For the next step to move.
+  lose_server_and_allocator();
+  const double most = watch(3s);
+  EXPECT_LE(most, 1.01);  // So the cap is passed by no more than the backlog.
+  known_issue::fails("outage-end-forgets-a-backlog", [&] { EXPECT_LE(most, 0.9); });
 }
 
 TEST_F(Reserves, KnownIssueLastAsLongAsTheQueueOfASilentServer) {

@@ -54,8 +54,6 @@ void Account::adopt(Instant now, ServerIndex server, const Holding& holding) {
     ledger_.adopt_pool_debt(holding.tokens_paid_by);
   if (holding.has_own_slice) ledger_.adopt(now, server, holding.slice);
   if (holding.has_own_slice && holding.slice < fleet_.terms.default_slice) defaults_.recall(now);
-  // Only a process that has run before greets with a backlog.
-  if (holding.report.reserve != QueueReserve{}) reserves_.claim_orphan(server);
   report(now, server, holding.report);
 }
 

@@ -65,6 +65,7 @@ class Account {
   // ---- Planning (account_plans.cpp)
 
   void replan(Instant now, std::vector<Stranded>& stranded);
+  void inherit(Instant now, const KeptReserve& kept);
   void adopt_orphan(const KeptReserve& reserve) {
     reserves_.adopt(reserve);
     touch();

@@ -33,6 +33,11 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   defaults_.stand() ? retire_idle(now) : defaults_.set_empty_claims_aside(now, claims_, ledger_, fleet_);
 }
 
+void Account::inherit(Instant now, const KeptReserve& kept) {
+  reserves_.orphan(now, kept.server, fleet_.servers[kept.server]);  // That of another of its processes.
+  report(now, kept.server, {.reserve = {kept.share, kept.share, kept.process}});
+}
+
 Instant Account::next_plan(Instant now) const {
   const std::ptrdiff_t servers =
       defaults_.has_claims_aside() ? std::ssize(fleet_.roster) : std::ssize(claims_);

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -16,38 +17,40 @@ inline constexpr Duration kLongestKernelStall = 10s;
 
 // What an owner is to keep unused of a cap if it does not hear from that server.
 struct KeptReserve {
+  using Key = std::tuple<CapId, ServerIndex, ProcessMark>;
+
   CapId cap = 0;
   ServerIndex server = 0;
   Share share = 0;
   Instant until = kLongAgo;
+  ProcessMark process = 0;
+  bool is_orphan = false;  // Its process is out of touch, so `until` no longer moves.
+
+  [[nodiscard]] Key key() const { return {cap, server, process}; }
 };
 
 // What the servers have asked the owner to keep unused of one cap.
 class QueueReserves {
  public:
   void set(ServerIndex server, QueueReserve reserve) {
-    if (reserve == QueueReserve{}) {
-      if (by_server_.erase(server) > 0) ended_.push_back(server);
-    } else {
+    if (reserve != QueueReserve{}) {
       by_server_[server] = reserve;
+      orphans_.erase({server, reserve.process});
+    } else if (const auto last = by_server_.extract(server)) {
+      ended_.emplace_back(server, last.mapped().process);
     }
   }
 
-  // The server's process may have ended, and its packets outlive it. Its next one knows nothing of them.
+  // The server's process may have ended, and its packets outlive it. Its next one knows nothing of them, so
+  // only word from the same process ends an orphan early.
   void orphan(Instant now, ServerIndex server, const ServerView& view) {
-    const auto found = by_server_.find(server);
-    if (found == by_server_.end()) return;
-    adopt({.server = server, .share = found->second.if_silent, .until = end_of(now, view)});
-    by_server_.erase(found);
+    const auto last = by_server_.extract(server);
+    if (!last) return;
+    const QueueReserve& its = last.mapped();
+    adopt({.server = server, .share = its.if_silent, .until = end_of(now, view), .process = its.process});
   }
 
-  void adopt(const KeptReserve& orphan) {
-    KeptReserve& known = orphans_[orphan.server];
-    known.share = std::max(known.share, orphan.share);
-    known.until = std::max(known.until, orphan.until);
-  }
-
-  void claim_orphan(ServerIndex server) { orphans_.erase(server); }
+  void adopt(const KeptReserve& orphan) { orphans_.try_emplace({orphan.server, orphan.process}, orphan); }
 
   [[nodiscard]] QueueReserve of(ServerIndex server) const {
     const auto found = by_server_.find(server);
@@ -59,8 +62,14 @@ class QueueReserves {
   // Forgets the servers that have long been gone, and returns the sum for the others.
   [[nodiscard]] Share update(Instant now, const FleetView& fleet) {
     std::int64_t sum = 0;
-    absl::erase_if(orphans_, [&](const auto& entry) { return now > entry.second.until; });
-    for (const auto& [server, orphan] : orphans_) sum += orphan.share;
+    absl::erase_if(orphans_, [&](const auto& entry) {
+      const KeptReserve& orphan = entry.second;
+      const bool is_back =
+          fleet.servers.size() > orphan.server && fleet.servers[orphan.server].process == orphan.process;
+      if (is_back) ended_.push_back(entry.first);
+      return is_back || now > orphan.until;
+    });
+    for (const auto& [whose, orphan] : orphans_) sum += orphan.share;
     absl::erase_if(by_server_, [&](const auto& entry) {
       const ServerView& server = fleet.servers[entry.first];
       if (now > end_of(now, server)) return true;
@@ -70,25 +79,29 @@ class QueueReserves {
     return static_cast<Share>(std::min<std::int64_t>(sum, kLedgerLimit));
   }
 
-  // Appends them all, and an empty one for each that has ended since the last call. A server's last one
+  // Appends them all, and an empty one for each that has ended since the last call. A process's last one
   // counts.
   void list(Instant now, CapId cap, const FleetView& fleet, std::vector<KeptReserve>& kept) {
-    for (const ServerIndex server : std::exchange(ended_, {})) kept.push_back({cap, server, 0, now});
-    for (const auto& [server, orphan] : orphans_) kept.push_back({cap, server, orphan.share, orphan.until});
+    for (const auto& [server, process] : std::exchange(ended_, {}))
+      kept.push_back({cap, server, 0, now, process});
+    for (const auto& [whose, orphan] : orphans_)
+      kept.push_back({cap, orphan.server, orphan.share, orphan.until, orphan.process, true});
     for (const auto& [server, reserve] : by_server_) {
-      const Share both = reserve.if_silent + (orphans_.contains(server) ? orphans_[server].share : 0);
-      kept.push_back({cap, server, std::min(kWholeCap, both), end_of(now, fleet.servers[server])});
+      const ServerView& view = fleet.servers[server];
+      kept.push_back({cap, server, reserve.if_silent, end_of(now, view), reserve.process, view.gone});
     }
   }
 
  private:
+  using Whose = std::pair<ServerIndex, ProcessMark>;
+
   [[nodiscard]] static Instant end_of(Instant now, const ServerView& server) {
     return (server.gone ? server.lease_ended_by : now) + kLongestKernelStall;
   }
 
-  absl::btree_map<ServerIndex, KeptReserve> orphans_;
+  absl::btree_map<Whose, KeptReserve> orphans_;
   absl::btree_map<ServerIndex, QueueReserve> by_server_;
-  std::vector<ServerIndex> ended_;
+  std::vector<Whose> ended_;
 };
 
 }  // namespace tidegate

@@ -88,6 +88,8 @@ void QueuedCaps::follow(Instant now, const GateTable& gates, bool is_held_up,
     entry.follow(now, rate, queue, cap_bytes);
 
     const QueueReserve needed = entry.reserve(rate, 1, negligible_);
+    if (process_ == 0 && needed != QueueReserve{})
+      process_ = static_cast<ProcessMark>(now.time_since_epoch().count()) | 1U;
     const auto is_off = [&](Share told, Share need) {
       return need > told + negligible_ || (step_is_over && kMargin * kMargin * need < told);
     };
@@ -116,6 +118,7 @@ QueueReserve QueuedCaps::tell(Instant now, const Gate& gate) {
   Entry& entry = found->second;
   entry.has_news = false;
   entry.told = entry.reserve(entry.feed * passing_rate(now, &gate, entry.told.now), kMargin, negligible_);
+  if (entry.told != QueueReserve{}) entry.told.process = process_;
   return entry.told;
 }
 

@@ -28,6 +28,7 @@ class QueuedCaps {
 
   [[nodiscard]] bool has(CapId cap) const { return entries_.contains(cap); }
   [[nodiscard]] bool has_news(CapId cap) const;
+  [[nodiscard]] ProcessMark process() const { return process_; }
 
   // What the packet path cannot repay.
   void for_each_reserve(Instant now, const GateTable& gates,
@@ -61,6 +62,7 @@ class QueuedCaps {
   };
 
   absl::btree_map<CapId, Entry> entries_;
+  ProcessMark process_ = 0;  // From the clock, at its first backlog.
   bool is_held_up_ = false;
   Share negligible_ = 0;
   Instant looked_at_ = kLongAgo;

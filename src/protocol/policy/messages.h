@@ -16,10 +16,14 @@ namespace tidegate {
 // A source and a destination, each with a ceiling and a group.
 inline constexpr std::size_t kMostCaps = 4;
 
+// Tells a server's processes apart. Zero for one that has never had a backlog, and for those of 0.4.0.
+using ProcessMark = std::uint32_t;
+
 // What the owner is to keep unused of a cap, because its packets wait in a server's kernel. See QueuedCaps.
 struct QueueReserve {
   Share now = 0;
   Share if_silent = 0;
+  ProcessMark process = 0;  // Zero if the shares are.
 
   bool operator==(const QueueReserve&) const = default;
 };

@@ -95,6 +95,7 @@ void write(const Report& report, wire::SliceReport& out) {
   out.set_fairness(report.fairness);
   out.set_reserve(report.reserve.now);
   out.set_reserve_if_silent(report.reserve.if_silent);
+  out.set_process(report.reserve.process);
   if (report.demand.rate <= 0) return;
   out.set_rate(static_cast<float>(report.demand.rate));
   out.set_lump(static_cast<std::uint32_t>(report.demand.lump));
@@ -161,7 +162,7 @@ Report read(const wire::SliceReport& in) {
            within(in.limit(), 0, kHighestRate),
            in.pays_other_caps()},
           static_cast<FairnessVersion>(in.fairness()),
-          {held_share(in.reserve()), held_share(in.reserve_if_silent())}};
+          {held_share(in.reserve()), held_share(in.reserve_if_silent()), in.process()}};
 }
 
 Holding read(Instant now, const wire::SliceHolding& in) {

@@ -36,8 +36,7 @@ Owner::Owner(Instant now, const OwnerLease& owner_lease, Shard shard, const Regi
 void Owner::inherit(Instant now, std::span<const KeptReserve> reserves) {
   for (const KeptReserve& kept : reserves) {
     accounts_.visit(now, kept.cap, [&](Account& account) {
-      if (!knows(kept.server)) return account.adopt_orphan(kept);
-      account.report(now, kept.server, {.reserve = {.now = kept.share, .if_silent = kept.share}});
+      kept.is_orphan || !knows(kept.server) ? account.adopt_orphan(kept) : account.inherit(now, kept);
     });
   }
 }
@@ -173,6 +172,7 @@ void Owner::take_greeting(Instant now, ServerIndex server, const wire::Greeting&
   peer.live = true;
   peer.takes_no_tokens = greeting.takes_no_tokens();
   peer.default_slice = held_share(greeting.default_slice());
+  servers[server].process = greeting.process();
   adopt_holdings(now, server);
   if (greeting.farewell()) {
     // It holds nothing, so it needs no grace. Its stream stays, to acknowledge this.
@@ -203,6 +203,7 @@ void Owner::set_gone(Instant now, ServerIndex server, Instant lease_ended_by) {
   view.reach = Reach::kSilent;
   view.gone = true;
   view.session = 0;
+  view.process.reset();
   view.lease_ended_by = lease_ended_by;
   accounts_.for_each_claimed_by(now, server, [&](Account& account) { account.reclaim(now, server); });
 }

@@ -32,7 +32,8 @@ void PeerReserves::tell(Instant now, const Region& region, bool is_leased) {
   }
   std::vector<KeptReserve> own;
   own.reserve(told_.size());
-  for (const auto& [cap, share] : told_) own.push_back({cap, self_.index, share, now + kLongestKernelStall});
+  for (const auto& [cap, share] : told_)
+    own.push_back({cap, self_.index, share, now + kLongestKernelStall, gates_.queued().process()});
   notes_.share(now, region, own);
   std::erase_if(told_, [](const auto& entry) { return entry.second == 0; });
 }

@@ -5,7 +5,7 @@
 namespace tidegate {
 namespace {
 
-constexpr int kMostInADatagram = 48;
+constexpr int kMostInADatagram = 34;
 
 // For a node that has lost one, or restarted. A replica takes no shard so soon after its start.
 constexpr Duration kRepeatGap = 250ms;
@@ -15,8 +15,9 @@ constexpr Duration kRepeatGap = 250ms;
 void ReserveNotes::share(Instant now, const Region& region, std::span<const KeptReserve> own) {
   std::vector<KeptReserve> news;
   for (const KeptReserve& reserve : own) {
-    const Note last = std::exchange(notes_[{reserve.cap, reserve.server}], {reserve, true});
-    if (last.reserve.share != reserve.share) news.push_back(reserve);
+    const Note last = std::exchange(notes_[reserve.key()], {reserve, true});
+    if (last.reserve.share != reserve.share || last.reserve.is_orphan != reserve.is_orphan)
+      news.push_back(reserve);
   }
   if (now >= next_repeat_) {
     next_repeat_ = now + kRepeatGap;
@@ -47,6 +48,8 @@ void ReserveNotes::tell(Instant now, const Region& region, std::span<const KeptR
     entry.set_server(reserve.server);
     entry.set_share(reserve.share);
     entry.set_left_ms(std::max<Duration>(0s, reserve.until - now) / 1ms);
+    entry.set_process(reserve.process);
+    entry.set_is_orphan(reserve.is_orphan);
     if (notice.entries_size() == kMostInADatagram) send();
   }
   if (message.has_lease()) send();
@@ -57,15 +60,17 @@ void ReserveNotes::receive(Instant now, const wire::ReserveNotice& notice) {
     const KeptReserve reserve{.cap = entry.cap(),
                               .server = static_cast<ServerIndex>(entry.server()),
                               .share = static_cast<Share>(std::min<std::uint32_t>(entry.share(), kWholeCap)),
-                              .until = now + std::min<Duration>(entry.left_ms() * 1ms, kLongestKernelStall)};
-    notes_[{reserve.cap, reserve.server}] = {reserve};
+                              .until = now + std::min<Duration>(entry.left_ms() * 1ms, kLongestKernelStall),
+                              .process = entry.process(),
+                              .is_orphan = entry.is_orphan()};
+    notes_[reserve.key()] = {reserve};
   }
 }
 
 std::vector<KeptReserve> ReserveNotes::of(Instant now, Shard shard) const {
   std::vector<KeptReserve> found;
   for (const auto& [key, note] : notes_) {
-    if (shard.has(key.first) && note.reserve.share > 0 && now < note.reserve.until)
+    if (shard.has(note.reserve.cap) && note.reserve.share > 0 && now < note.reserve.until)
       found.push_back(note.reserve);
   }
   return found;

@@ -33,7 +33,7 @@ class ReserveNotes {
 
   NodeId self_;
   Outbox& outbox_;
-  std::map<std::pair<CapId, ServerIndex>, Note> notes_;
+  std::map<KeptReserve::Key, Note> notes_;
   Instant next_repeat_ = kLongAgo;
 };
 

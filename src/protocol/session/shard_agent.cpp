@@ -32,6 +32,7 @@ void ShardAgent::set_region(const Region& region) {
   default_slice_ = default_slice(region);
   frame_gap_ = frame_gap_of(region);
   servers_ = std::max<std::size_t>(1, region.servers.size());
+  names_process_ = region.level >= kSecondLevel;
 }
 
 void ShardAgent::follow_owners_roster(Instant now) {
@@ -139,7 +140,8 @@ void ShardAgent::follow_route() {
 }
 
 void ShardAgent::greet(Instant now) {
-  for (const Holding& holding : policer_.gates().holdings(now, shard_.id)) {
+  for (Holding& holding : policer_.gates().holdings(now, shard_.id)) {
+    if (!names_process_) holding.report.reserve.process = 0;
     write(now, holding, *session_->stream.batch(kEntryBytes).add_holdings());
     ++stats_.demand_entries;
   }
@@ -149,6 +151,7 @@ void ShardAgent::greet(Instant now) {
   greeting.set_default_slice(policer_.gates().default_slice(shard_.id));
   greeting.set_farewell(ladder_.is_leaving());
   greeting.set_takes_no_tokens(never_holds_);
+  if (names_process_) greeting.set_process(policer_.gates().queued().process());
   session_->greeting = session_->stream.last_sequence();
 }
 
@@ -275,12 +278,14 @@ void ShardAgent::add_news(Instant now) {
 wire::SliceReport& ShardAgent::add(const Report& report) {
   wire::SliceReport& entry = *session_->stream.batch(kEntryBytes).add_reports();
   write(report, entry);
+  if (!names_process_) entry.clear_process();
   ++stats_.demand_entries;
   return entry;
 }
 
 void ShardAgent::add(const AddressList& list) {
-  write(list, [&](std::size_t bytes) -> auto& { return session_->stream.batch(bytes); });
+  write(
+      list, [&](std::size_t bytes) -> auto& { return session_->stream.batch(bytes); });
   ++stats_.demand_entries;
 }
 

@@ -115,7 +115,7 @@ void ShardKeeper::publish() {
   const std::vector<KeptReserve> reserves = owner_->accounts().take_reserves();
   if (shares.empty() && reserves.empty()) return;
   const std::scoped_lock lock(lists_mutex_);
-  for (const KeptReserve& reserve : reserves) reserves_[{reserve.cap, reserve.server}] = reserve;
+  for (const KeptReserve& reserve : reserves) reserves_[reserve.key()] = reserve;
   for (const Stranded& share : shares) {
     if (stranded_.size() >= kMostStranded / shard_.map.count) break;
     double& fraction = stranded_[{share.cap, share.server}];

@@ -84,7 +84,7 @@ class ShardKeeper {
   std::atomic<Duration> needed_token_debt_{};
   std::mutex lists_mutex_;  // For these two.
   std::map<std::pair<CapId, ServerIndex>, double> stranded_;
-  std::map<std::pair<CapId, ServerIndex>, KeptReserve> reserves_;
+  std::map<KeptReserve::Key, KeptReserve> reserves_;
 };
 
 }  // namespace tidegate
