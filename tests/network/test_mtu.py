@@ -295,7 +295,7 @@ class OverIpv4(unittest.TestCase):
         before = refused()
         eventually(lambda: burst(self.full) == 0 and refused() >= before + 64, 15)
 
-    def expect_a_gap_once_a_link_narrows(self):
+    def expect_a_gap_once_a_link_narrows(self, sound_s=2):
         def missing_seconds():
             usage = json.loads(self.tidegate("usage sender --from 1h --json"))
             return sum(gap["seconds"] for interval in usage["intervals"] for gap in interval["gaps"])
@@ -304,7 +304,7 @@ class OverIpv4(unittest.TestCase):
         self.addCleanup(self.tidegate, "group delete sender")
         time.sleep(2)  # Until an earlier test's last second is recorded.
         before = missing_seconds()
-        for _ in range(4):
+        for _ in range(2 * sound_s):
             self.assertEqual(burst(self.full), 64)
             time.sleep(0.5)
         self.assertEqual(missing_seconds(), before)

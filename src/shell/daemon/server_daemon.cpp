@@ -27,7 +27,7 @@ Instant end_round(Process& process, ServerHost& host, HopWatch& hops, OwnLinks& 
   host.node().set_can_send(hops.can_send(now));
   links.follow(now);
   if (links.are_new()) host.leave();
-  if (hops.take_loss()) host.monitor().doubt_bill(PathProbe::kLossReach);
+  if (const Duration reach = hops.take_loss(); reach > 0s) host.monitor().doubt_bill(reach);
   host.drive();
   host.obey(process);
   if (port != nullptr) port->send_released(local_now());

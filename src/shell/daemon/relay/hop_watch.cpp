@@ -29,7 +29,7 @@ HopWatch::HopWatch(const std::vector<NextHop>& hops) : drop_watch_(hops) {
 bool HopWatch::can_send(Instant now) {
   for (Watched& watched : hops_) {
     watched.probe.drive(now);
-    has_lost_ |= watched.probe.take_loss();
+    if (watched.probe.take_loss()) loss_reach_ = PathProbe::kLossReach;
   }
   if (now < next_check_) return problem_.empty();
   next_check_ = now + NextHop::kRouteCheckGap;
@@ -66,7 +66,8 @@ void HopWatch::judge_drops(Instant now, Watched& watched) {
   const Instant dropped_at = signs.dropped_at;
   if (std::exchange(watched.dropped_at, dropped_at) == dropped_at) return;
   const Instant since = dropped_at - 2 * DropWatch::kGap;
-  has_lost_ |= watched.unproved_at > since && watched.refused_at <= since;
+  if (watched.unproved_at > since && watched.refused_at <= since)
+    loss_reach_ = std::max(loss_reach_, now - since);
 }
 
 bool HopWatch::is_forbidden(Instant now, Watched& watched) {

@@ -20,8 +20,8 @@ class HopWatch {
   // Call it in every round.
   [[nodiscard]] bool can_send(Instant now);
 
-  // Whether it has found, since the last call, that datagrams which were billed may have been lost.
-  [[nodiscard]] bool take_loss() { return std::exchange(has_lost_, false); }
+  // If it has found since the last call that billed datagrams may have been lost, how far back. Otherwise 0.
+  [[nodiscard]] Duration take_loss() { return std::exchange(loss_reach_, 0s); }
 
  private:
   struct Watched {
@@ -48,7 +48,7 @@ class HopWatch {
   Instant taken_at_ = kLongAgo;  // For any next hop, which may fill a link that it shares with another.
   Instant next_check_ = kLongAgo;
   std::string problem_;
-  bool has_lost_ = false;
+  Duration loss_reach_{};
   DropWatch drop_watch_;
 };
 

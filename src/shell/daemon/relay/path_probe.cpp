@@ -72,7 +72,8 @@ void PathProbe::read_answers(Instant now, const Socket& socket) {
 void PathProbe::note_arrival(const Flow& probe) {
   if (probe.length == Length::kFull) unanswered_since_ = kNever;
   only_short_answered_ = probe.length == Length::kShort ? std::min(only_short_answered_ + 1, kSureAfter) : 0;
-  has_lost_ |= only_short_answered_ == kSureAfter;
+  has_answered_full_ |= probe.length == Length::kFull;
+  has_lost_ |= has_answered_full_ && only_short_answered_ == kSureAfter;
 }
 
 void PathProbe::note_link(Instant now, std::size_t mtu, const Socket& socket) {

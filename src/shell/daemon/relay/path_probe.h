@@ -74,7 +74,8 @@ class PathProbe {
   // The longest packet of traffic in the newer and the older half of kLossReach.
   std::array<std::size_t, 2> recent_bytes_{};
   Instant half_ends_ = kLongAgo;
-  int only_short_answered_ = 0;  // Times in a row.
+  int only_short_answered_ = 0;     // Times in a row.
+  bool has_answered_full_ = false;  // If it never has, a filter or a shaper may just favour short probes.
   bool has_lost_ = false;
 };
 
