@@ -461,3 +461,4 @@ Two former expected failures ask for less than their names: flows go round a dea
 `test_a_flood_between_members_*` failed once on busy cores, with 7.6% more drops for the receiver. It reads the two ends in turn, and in four of five further runs the flood's last second came in after the first read. It now reads again if the sender's count has moved, and compares once, by the same limit.
 
 The fixture of `Reserves.*` now tells the servers of level 2, as it did the owner, since they name their process only from that level. No assertion changed.
+`test_so_is_what_it_drops_without_a_word` went with [the mechanism that it tested](bugs/short-probes-mark-sound-bills.md). `test_known_issue_what_a_narrow_*` shows that bug. Nobody else has checked this.

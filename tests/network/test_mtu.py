@@ -314,10 +314,9 @@ class OverIpv4(unittest.TestCase):
     def test_what_a_link_drops_until_a_server_learns_that_it_is_narrow_is_a_gap(self):
         self.expect_a_gap_once_a_link_narrows()
 
-    def test_so_is_what_it_drops_without_a_word(self):
-        self.enterContext(self.firewall(None, "forward", "icmp type destination-unreachable icmp code "
-                                        "frag-needed drop; icmpv6 type packet-too-big drop"))
-        self.expect_a_gap_once_a_link_narrows()
+    def test_a_firewall_that_passes_only_short_probes_marks_no_sound_bill(self):
+        with self.firewall(None, "forward", "udp dport 33434 meta length > 128 drop"):
+            self.expect_a_gap_once_a_link_narrows(sound_s=10)
 
     def test_known_issue_what_a_narrow_link_drops_is_billed_until_an_error_returns(self):
         def explained():

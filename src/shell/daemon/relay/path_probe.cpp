@@ -25,7 +25,6 @@ constexpr std::size_t kMostLinks = 8;
 
 // Linux answers one probe a second, and an answer may be lost.
 constexpr Duration kBlockedAfter = 3s;
-constexpr int kSureAfter = 3;  // Answers to short probes alone.
 
 // Routers limit their ICMP errors. So the more rarely a link has answered, the longer it is believed.
 constexpr int kGapsBelieved = 8;
@@ -64,16 +63,10 @@ void PathProbe::read_answers(Instant now, const Socket& socket) {
     const std::optional<QueuedError> error = take_queued_error(socket->socket);
     if (!error) return;
     if (!error->is_about_datagram_to(hop_.address().with_port(socket->port))) continue;
-    if (error->ee_errno != EMSGSIZE && error->sender.host() == hop_.address().host()) note_arrival(*socket);
+    if (error->ee_errno != EMSGSIZE && error->sender.host() == hop_.address().host())
+      unanswered_since_ = kNever;
     if (const std::optional<std::size_t> mtu = reported_mtu(*error)) note_link(now, *mtu, socket);
   }
-}
-
-void PathProbe::note_arrival(const Flow& probe) {
-  if (probe.length == Length::kFull) unanswered_since_ = kNever;
-  only_short_answered_ = probe.length == Length::kShort ? std::min(only_short_answered_ + 1, kSureAfter) : 0;
-  has_answered_full_ |= probe.length == Length::kFull;
-  has_lost_ |= has_answered_full_ && only_short_answered_ == kSureAfter;
 }
 
 void PathProbe::note_link(Instant now, std::size_t mtu, const Socket& socket) {
@@ -117,23 +110,18 @@ void PathProbe::send_probes(Instant now) {
   }
   const std::optional<Endpoint> source = sources_.next(now, hop_.address());
   if (!source) return;
-  send_scout(*source, kProbePort, size, Length::kFull);
+  send_scout(*source, kProbePort, size);
   unanswered_since_ = std::min(unanswered_since_, now);
   // A link that only traffic has found would be forgotten before the next hop's silence shows a firewall.
   if (has_missed_link || (is_busy() && now - unanswered_since_ > kBlockedAfter))
-    send_scout(*source, hop_.address().port(), size, Length::kFull);
-  const std::size_t traffic = std::min(size, std::ranges::max(recent_bytes_));
-  if (traffic == 0 || now - unanswered_since_ <= kBlockedAfter) return;
-  // In this order, as the next hop may answer only the first that arrives.
-  if (traffic < size) send_scout(*source, kProbePort, traffic, Length::kOfTraffic);
-  send_scout(*source, kProbePort, 0, Length::kShort);
+    send_scout(*source, hop_.address().port(), size);
 }
 
-void PathProbe::send_scout(const Endpoint& source, std::uint16_t port, std::size_t ip_bytes, Length length) {
+void PathProbe::send_scout(const Endpoint& source, std::uint16_t port, std::size_t ip_bytes) {
   Fd socket = open_udp_sender(source);
   if (!socket || !forbid_fragments(socket, source.family()) || !report_send_errors(socket, source.family()))
     return;
-  scouts_.push_back(std::make_shared<const Flow>(Flow{std::move(socket), port, length}));
+  scouts_.push_back(std::make_shared<const Flow>(Flow{std::move(socket), port}));
   send_probe(*scouts_.back(), ip_bytes);
   if (scouts_.size() > kMostScouts) scouts_.pop_front();
 }

@@ -21,8 +21,7 @@ namespace tidegate {
 //
 // Probes go to a port where nothing listens, so no tunnel sees them, and the next hop answers those that
 // arrive. If it does not, or if traffic finds a link that they have not, a firewall may be in their way. They
-// then go to the tunnel's own port too. If it answers only probes that are shorter than the traffic, a narrow
-// link drops that and does not say so.
+// then go to the tunnel's own port too.
 class PathProbe {
  public:
   explicit PathProbe(const NextHop& hop) : hop_(hop) {}
@@ -35,13 +34,10 @@ class PathProbe {
   static constexpr Duration kLossReach = 10s;  // How long ago those may have been sent.
 
  private:
-  enum class Length : std::uint8_t { kFull, kOfTraffic, kShort };
-
   // Each has a source port of its own, and so keeps to one of the paths that ECMP offers.
   struct Flow {
     Fd socket;
     std::uint16_t port = 0;  // Of the next hop.
-    Length length = Length::kFull;
   };
   using Socket = std::shared_ptr<const Flow>;
 
@@ -53,11 +49,10 @@ class PathProbe {
 
   [[nodiscard]] bool is_busy() const { return has_traffic_ || hop_.signs().path_mtu != NextHop::kNoMtu; }
   void read_answers(Instant now, const Socket& socket);
-  void note_arrival(const Flow& probe);
   void note_link(Instant now, std::size_t mtu, const Socket& socket);
   void read_all_answers(Instant now);
   void send_probes(Instant now);
-  void send_scout(const Endpoint& source, std::uint16_t port, std::size_t ip_bytes, Length length);
+  void send_scout(const Endpoint& source, std::uint16_t port, std::size_t ip_bytes);
   void send_probe(const Flow& flow, std::size_t ip_bytes) const;
   void publish(Instant now);
   void follow_traffic(Instant now);
@@ -74,8 +69,6 @@ class PathProbe {
   // The longest packet of traffic in the newer and the older half of kLossReach.
   std::array<std::size_t, 2> recent_bytes_{};
   Instant half_ends_ = kLongAgo;
-  int only_short_answered_ = 0;     // Times in a row.
-  bool has_answered_full_ = false;  // If it never has, a filter or a shaper may just favour short probes.
   bool has_lost_ = false;
 };
 
