@@ -462,3 +462,5 @@ Two former expected failures ask for less than their names: flows go round a dea
 
 The fixture of `Reserves.*` now tells the servers of level 2, as it did the owner, since they name their process only from that level. No assertion changed.
 `test_so_is_what_it_drops_without_a_word` went with [the mechanism that it tested](bugs/short-probes-mark-sound-bills.md). `test_known_issue_what_a_narrow_*` shows that bug. Nobody else has checked this.
+
+`ServersMinimums.ComeOnlyWithTheSecondLevel` has the same scene, with its set-up in helpers. The safety rule `no-cap-is-below-either-minimum` makes the same edit, in another file.
