@@ -4,10 +4,12 @@ Usage: test_control_paths.py TIDEGATE_PROGRAM [TEST]
 """
 import concurrent.futures
 import ctypes
+import fcntl
 import json
 import os
 import random
 import signal
+import subprocess
 import time
 
 from network import eventually, run
@@ -122,8 +124,16 @@ class ControlPaths(OperatedRegion):
         self.assertTrue(replacing.result().stdout.endswith("has taken the place of this one\n"))
 
     def test_a_cordon_calls_no_addition_off(self):
-        self.tidegate("fleet cordon s1")
-        self.assertIn("s1 is cordoned", self.tidegate(f"fleet add s1 {host_of('s1')}:{CONTROL_PORT}"))
+        """The command's output is full, so it stands still once it has saved the addition."""
+        reader, writer = os.pipe()
+        os.write(writer, b" " * fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ))
+        words = self.words(f"fleet add s3 {host_of('s3')}:{CONTROL_PORT} --endpoint {self.endpoints} "
+                           "--token-file tokens --wait-timeout 20")
+        with subprocess.Popen(words, cwd=self.folder, stdout=writer) as adding, open(reader) as output:
+            os.close(writer)
+            eventually(lambda: self.attempt("fleet cordon s3").returncode == 0)
+            self.assertIn("s3 is cordoned", output.read().strip())
+        self.assertEqual(adding.returncode, 0)
 
     def test_a_new_allocator_learns_from_the_others_where_a_server_has_moved(self):
         self.write_file(moved={"s0": "127.0.3.10"})
