@@ -44,7 +44,7 @@ The threshold now adds twice the recent delay. Packets a second that arrived beh
 | 1,000; 500, all on one of three servers | 256 | 478 |
 | 10,000; 500 | 408 | all |
 
-The second row still loses 4%, though its cap has room. A server does not know what the others send, so it repays its backlog whenever it is over half of its even share.
+The second row lost 4%, though its cap had room. That was [mended later](bugs/standing-queue-costs-a-cap-with-room.md).
 
 ## Cost
 

@@ -16,8 +16,9 @@ constexpr std::uint32_t kLength = 1000;
 
 // A cap of 1,000 packets a second is offered one each `gap_ms`, for five seconds. `leaves_at` gives the
 // millisecond in which the queue lets a packet go. Returns those of the packets that were admitted.
-std::vector<int> departures(int gap_ms, const std::function<int(int)>& leaves_at, bool is_busy = false) {
-  const BacklogDebt::Caps caps = {{.id = 2, .even_share = std::int64_t{1000} * kLength, .is_busy = is_busy}};
+std::vector<int> departures(int gap_ms, const std::function<int(int)>& leaves_at, BacklogDebt::Cap cap = {}) {
+  cap.even_share = std::int64_t{1000} * kLength;
+  const BacklogDebt::Caps caps = {cap};
   BacklogDebt debt;
   std::deque<int> queue;
   std::vector<int> left;
@@ -63,15 +64,19 @@ TEST(BacklogDebt, AGroupFarBelowItsCapLosesNothing) {
   EXPECT_EQ(departures(4, [](int ms) { return std::min(ms + 50, 4999); }).size(), 1250);
 }
 
-TEST(BacklogDebt, KnownIssueNorDoesOneAtHalfOfIt) {
+TEST(BacklogDebt, NorDoesOneThatHasRoomForItsBacklog) {
+  EXPECT_EQ(departures(2, [](int ms) { return std::min(ms + 20, 4999); }, {.has_room = true}).size(), 2500);
+}
+
+TEST(BacklogDebt, KnownIssueNorDoesOneAtHalfOfItWhoseServerIsNotSureOfThat) {
   const std::size_t left = departures(2, [](int ms) { return std::min(ms + 20, 4999); }).size();
   EXPECT_GE(left, 2400);
-  known_issue::fails("kernel-queues", [&] { EXPECT_EQ(left, 2500); });
+  known_issue::fails("standing-queue-costs-a-cap-with-room", [&] { EXPECT_EQ(left, 2500); });
 }
 
 TEST(BacklogDebt, AThreadWithLittleOfABusyCapKeepsToItsPart) {
   const auto leaves_at = [](int ms) { return std::min(ms + 90, std::max(ms, 3300)); };
-  EXPECT_LE(fullest_second(departures(4, leaves_at, /*is_busy=*/true)), 253);
+  EXPECT_LE(fullest_second(departures(4, leaves_at, {.is_busy = true})), 253);
 }
 
 }  // namespace

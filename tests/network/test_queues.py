@@ -202,14 +202,36 @@ class Queues(unittest.TestCase):
         run("tc qdisc add dev eth0 root handle 1: htb default 1", "s1")
         self.check_cap_through_a_backlog_left_behind(set_rate)
 
-    def test_a_queue_that_other_traffic_keeps_long_is_no_stall(self):
-        self.start("100Mbps")
+    def check_half_of_10_mbps_behind_a_standing_queue(self):
         self.shape("50mbit", "pfifo limit 1000")
         sending = self.offer(500, 3)
         with made_on("s1", lambda: socket.socket(type=socket.SOCK_DGRAM)) as bulk:
             while not sending.done():
                 bulk.sendto(bytes(1200), ("10.0.20.1", SINK_PORT))
         self.assertGreater(len(self.arrivals()), self.sent * 0.97)
+
+    def test_a_queue_that_other_traffic_keeps_long_is_no_stall(self):
+        self.start("100Mbps")
+        self.check_half_of_10_mbps_behind_a_standing_queue()
+
+    def test_nor_does_it_cost_a_cap_with_room_that_one_server_carries(self):
+        self.start("10Mbps", threads=3)
+        self.check_half_of_10_mbps_behind_a_standing_queue()
+
+    def test_a_cap_that_fills_just_as_its_queue_empties_is_not_passed(self):
+        point_at_sink(0, "10.0.10.1")
+        self.start("10Mbps")
+        self.shape("1gbit", "pfifo limit 1000")
+        elsewhere = self.enterContext(made_on("s0", lambda: socket.socket(type=socket.SOCK_DGRAM)))
+        sending = self.offer(600, 2.5)
+        time.sleep(1)
+        self.set_rate("5mbit")
+        sending.result()
+        self.tunnels = [elsewhere]
+        sending = self.offer(2000, 2)
+        self.set_rate("1gbit")
+        sending.result()
+        self.assertLessEqual(fullest_second(self.arrivals()), 1010)
 
     def check_that_losses_are_not_billed(self):
         self.offer(800, 2).result()

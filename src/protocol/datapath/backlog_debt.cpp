@@ -5,12 +5,13 @@
 namespace tidegate {
 
 // The backlogs of all threads together may be 0.25% of a second's cap, which fits in the promised 1%.
-std::int64_t BacklogDebt::Account::free_backlog() const { return even_share / 400; }
+std::int64_t BacklogDebt::Account::free_backlog() const { return cap.even_share / 400; }
 
 // A thread that stays under half of its even share, debt included, is spared, unless other threads make the
 // cap busy.
 bool BacklogDebt::Account::must_repay(std::uint32_t length) const {
-  return owed > 0 && (is_busy || sent + owed + length > even_share / (1s / kPeriod) / 2);
+  return owed > 0 && !cap.has_room &&
+         (cap.is_busy || sent + owed + length > cap.even_share / (1s / kPeriod) / 2);
 }
 
 void BacklogDebt::advance(Instant now, bool is_delayed) {
@@ -38,8 +39,7 @@ void BacklogDebt::start_period() {
 void BacklogDebt::add(const Caps& caps, std::uint32_t length) {
   for (const Cap& cap : caps) {
     Account& account = accounts_[cap.id];
-    account.even_share = cap.even_share;
-    account.is_busy = cap.is_busy;
+    account.cap = cap;
     account.backlog += length;
     account.peak_backlog = std::max(account.peak_backlog, account.backlog);
   }
@@ -52,8 +52,10 @@ void BacklogDebt::remove(const Caps& caps, std::uint32_t length) {
 bool BacklogDebt::admit(const Caps& caps, std::uint32_t length, bool is_stalled) {
   absl::InlinedVector<Account*, 4> accounts;
   for (const Cap& cap : caps) {
-    if (const auto found = accounts_.find(cap.id); found != accounts_.end())
-      accounts.push_back(&found->second);
+    const auto found = accounts_.find(cap.id);
+    if (found == accounts_.end()) continue;
+    found->second.cap.has_room = cap.has_room;
+    accounts.push_back(&found->second);
   }
   const bool admitted = std::ranges::none_of(accounts, [&](const Account* account) {
     return account->must_repay(length) || (is_stalled && account->backlog > account->free_backlog());

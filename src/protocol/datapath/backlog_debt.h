@@ -27,6 +27,7 @@ class BacklogDebt {
     CapId id = 0;
     std::int64_t even_share = 0;  // Bytes a second: the cap, divided among all threads of all servers.
     bool is_busy = false;
+    bool has_room = false;  // For this server's backlog, which then need not be repaid. See QueuedCaps.
   };
   using Caps = absl::InlinedVector<Cap, 4>;  // Those that are enforced on one packet.
 
@@ -47,8 +48,7 @@ class BacklogDebt {
 
  private:
   struct Account {
-    std::int64_t even_share = 0;
-    bool is_busy = false;
+    Cap cap;
     std::int64_t backlog = 0;
     std::int64_t peak_backlog = 0;  // This and the rest are of the present period.
     std::int64_t owed = 0;

@@ -13,6 +13,7 @@ struct KernelQueue {
   double seconds = 0;       // A cap has to make up for at most so much of its traffic...
   double bytes = 0;         // ...and for at most so many bytes a second.
   double repaid = 1;        // The packet path makes up for this part, while the cap's traffic stays.
+  bool drops = false;       // It does so by dropping packets, unless the cap has room.
 
   // Of the cap's bytes, ever, if not all of them go there. Only their rise matters.
   struct Counts {

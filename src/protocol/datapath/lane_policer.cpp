@@ -139,7 +139,7 @@ BacklogDebt::Caps LanePolicer::enforced_caps(const Charge& charge) const {
   for (const Stop& stop : route_of(charge)) {
     if (stop.is(LaneTerms::kShadow | LaneTerms::kUncapped)) continue;
     caps.push_back({stop.cap, static_cast<std::int64_t>(lanes_.even_part() * lanes_.cap_bytes(stop.cap)),
-                    stop.is(LaneTerms::kBusy)});
+                    stop.is(LaneTerms::kBusy), !stop.terms->repays_backlog.get()});
   }
   return caps;
 }

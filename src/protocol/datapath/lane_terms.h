@@ -23,6 +23,7 @@ struct alignas(32) LaneTerms {
   static constexpr std::uint8_t kFromLimits = kUncapped | kShadow | kExempt | kBlocked;
 
   Published<std::uint8_t> flags;
+  Published<bool> repays_backlog;             // See QueuedCaps::has_room().
   Published<std::uint16_t> newcomers_chance;  // For an address that AddressChances does not know.
   Published<GroupId> parent;
   Published<std::uint32_t> draw_bytes;    // How much credit to take at once.

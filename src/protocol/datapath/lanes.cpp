@@ -411,6 +411,7 @@ void Lanes::publish(const Gate& gate) {
   LaneTerms& terms = terms_[gate.cap];
   std::uint8_t flags = terms.flags.get() & LaneTerms::kFromLimits;
   flags |= gate.fairness != Fairness{} ? LaneTerms::kBusy : 0;
+  terms.repays_backlog.update(!gates_.queued().has_room(gates_, gate));
   if (!gate.allowance.is_lent()) return terms.flags.update(flags);
 
   const double rate = rate_of(gate);

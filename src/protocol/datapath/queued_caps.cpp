@@ -28,6 +28,17 @@ constexpr double kUnreportedSeconds = 0.05;
   return std::min({gate->demand.rate() / cap, gate->slice_is_all ? slice : 1, 1.0});
 }
 
+[[nodiscard]] bool owner_sees_room(const GateTable& gates, const Gate& gate) {
+  return gates.has_pool(gate) && gate.fairness == Fairness{};
+}
+
+// The part of the cap that this server holds beyond its demand.
+[[nodiscard]] double spare_rate(const GateTable& gates, const Gate* gate) {
+  if (gate == nullptr || !owner_sees_room(gates, *gate)) return 0;
+  const double cap = std::max(1.0, bytes_per_second(kWholeCap, gate->allowance.cap()));
+  return to_fraction(gate->allowance.meter().share()) - gate->demand.rate() / cap;
+}
+
 }  // namespace
 
 void QueuedCaps::Entry::follow_feed(const KernelQueue& queue, double cap_bytes) {
@@ -46,12 +57,21 @@ void QueuedCaps::Entry::follow(Instant now, double rate, const KernelQueue& queu
     rates = {0, rates[0]};
     rates_from = now;
   }
+  drops |= queue.drops;
   rates[0] = std::max(rates[0], rate);
   const double highest = std::ranges::max(rates);
   const double backlog = std::min(queue.bytes / cap_bytes, queue.seconds * highest);
   peaks[0] = {.rate = std::max(peaks[0].rate, highest),
               .backlog = std::max(peaks[0].backlog, backlog),
               .never_repaid = std::max(peaks[0].never_repaid, backlog * (1 - queue.repaid))};
+}
+
+// The slice must have the backlog to spare, even once the owner has cut the reserve out of it.
+void QueuedCaps::Entry::use_room(double spare) {
+  const double backlog = std::ranges::max(peaks, {}, &Peak::backlog).backlog;
+  has_room = drops && spare - std::max(0.0, kMargin * backlog - to_fraction(told.now)) > backlog;
+  if (!has_room) return;
+  for (Peak& peak : peaks) peak.never_repaid = peak.backlog;
 }
 
 // The packet path makes up for less, the less traffic it has left. The owner cannot count on it at all once
@@ -86,6 +106,7 @@ void QueuedCaps::follow(Instant now, const GateTable& gates, bool is_held_up,
       entry.peaks[0] = {};
     }
     entry.follow(now, rate, queue, cap_bytes);
+    entry.use_room(spare_rate(gates, gates.find(cap)));
 
     const QueueReserve needed = entry.reserve(rate, 1, negligible_);
     if (process_ == 0 && needed != QueueReserve{})
@@ -102,6 +123,12 @@ void QueuedCaps::follow(Instant now, const GateTable& gates, bool is_held_up,
 bool QueuedCaps::has_news(CapId cap) const {
   const auto found = entries_.find(cap);
   return found != entries_.end() && found->second.has_news;
+}
+
+bool QueuedCaps::has_room(const GateTable& gates, const Gate& gate) const {
+  if (!owner_sees_room(gates, gate)) return false;
+  const auto found = entries_.find(gate.cap);
+  return found == entries_.end() ? is_quiet(gate) : found->second.has_room;
 }
 
 void QueuedCaps::for_each_reserve(Instant now, const GateTable& gates,

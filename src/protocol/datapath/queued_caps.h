@@ -17,9 +17,8 @@ class GateTable;
 // owner must keep unused instead.
 class QueuedCaps {
  public:
-  // A cap that is far within its default slice has too little waiting to matter.
   void note_traffic(const Gate& gate) {
-    if (is_held_up_ && (gate.has_own_slice || gate.told.rate > 0)) entries_.try_emplace(gate.cap);
+    if (is_held_up_ && !is_quiet(gate)) entries_.try_emplace(gate.cap);
   }
 
   // Call it every few milliseconds. It calls `has_news` for each cap whose report is out of date.
@@ -29,6 +28,9 @@ class QueuedCaps {
   [[nodiscard]] bool has(CapId cap) const { return entries_.contains(cap); }
   [[nodiscard]] bool has_news(CapId cap) const;
   [[nodiscard]] ProcessMark process() const { return process_; }
+
+  // Whether the cap's backlog fits beside its traffic, so that the packet path need not make up for it.
+  [[nodiscard]] bool has_room(const GateTable& gates, const Gate& gate) const;
 
   // What the packet path cannot repay.
   void for_each_reserve(Instant now, const GateTable& gates,
@@ -55,11 +57,17 @@ class QueuedCaps {
     std::optional<KernelQueue::Counts> counts;
     QueueReserve told;
     bool has_news = false;
+    bool drops = false;     // See KernelQueue. The debt outlasts the queue.
+    bool has_room = false;  // The owner is to keep all of the backlog unused, which the slice can spare.
 
     void follow_feed(const KernelQueue& queue, double cap_bytes);
     void follow(Instant now, double rate, const KernelQueue& queue, double cap_bytes);
+    void use_room(double spare);
     [[nodiscard]] QueueReserve reserve(double rate, double margin, Share negligible) const;
   };
+
+  // A cap that is far within its default slice has too little waiting to matter.
+  [[nodiscard]] static bool is_quiet(const Gate& gate) { return !gate.has_own_slice && gate.told.rate == 0; }
 
   absl::btree_map<CapId, Entry> entries_;
   ProcessMark process_ = 0;  // From the clock, at its first backlog.

@@ -79,7 +79,8 @@ void WorkerCoordinator::follow_kernel_queue(Instant now) {
                                                 [&](CapId cap) { return kernel_->queue_of(cap); });
   }
   constexpr double kPace = 1s / BacklogDebt::kPeriod;
-  KernelQueue all{.seconds = kPace * to_seconds(BacklogDebt::kLongestQueue + tuning::kLongestBurst)};
+  KernelQueue all{.seconds = kPace * to_seconds(BacklogDebt::kLongestQueue + tuning::kLongestBurst),
+                  .drops = true};
   for (const auto& worker : workers_) all.oldest = std::min(all.oldest, worker->backlog_.oldest());
   policer_.gates().follow_kernel_queue(now, all.oldest != kNever, [&](CapId cap) {
     KernelQueue queue = all;
