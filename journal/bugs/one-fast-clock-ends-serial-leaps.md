@@ -10,4 +10,4 @@
 
 **Test.** `Numbers.OneWrongWallClock*`, and the tester's two scenes on real processes.
 
-**Cost.** None. A write in the first moments of an allocator's run still goes by its own wall clock.
+**Cost.** None. [A later fix](first-write-takes-a-wrong-clock.md) covers the first moments of an allocator's run.

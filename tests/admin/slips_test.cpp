@@ -36,6 +36,22 @@ TEST_F(Slips, AListingsSummaryThatIsPutBackLosesNoMember) {
   EXPECT_EQ(call("GET", "/v1/groups/listed").json["member_count"], 1);
 }
 
+TEST_F(Slips, AnEmptyFlagInACallIsNoConsent) {
+  exit_with(0, "tidegate group set acme --cap 100Mbps");
+  const std::string other = "name,mode,ingress_cap,egress_cap,members\nother,strict,10Mbps,10Mbps,\n";
+  EXPECT_EQ(call("POST", "/v1/import?replace=&allow_mass_delete=", other).status, 400);
+  EXPECT_EQ(call("GET", "/v1/groups/acme").status, 200);
+}
+
+TEST_F(Slips, AFileOfMembersMayHaveAByteOrderMark) {
+  for (const char* encoding : {"UTF-8", "UTF-16LE", "UTF-16BE"}) {
+    exit_with(0, fmt::format(R"(printf '\357\273\27710.0.0.1\r\n10.0.0.9\r\n' | iconv -f UTF-8 -t {} > list)",
+                             encoding));
+    exit_with(0, "tidegate group set acme --cap 100Mbps --members-file list");
+    EXPECT_EQ(call("GET", "/v1/groups/acme").json["member_count"], 2) << encoding;
+  }
+}
+
 TEST_F(Slips, AnEmptyValueChangesNothing) {
   exit_with(0, "tidegate group set acme --cap 100Mbps --members 100.64.0.1 && : > empty");
   const std::string before = call("GET", "/v1/groups/acme").body;

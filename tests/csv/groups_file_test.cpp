@@ -256,6 +256,15 @@ TEST(GroupsFile, IgnoresNoColumnThatIsNearlyOneOfItsOwn) {
       IsEmpty());
 }
 
+TEST(GroupsFile, TellsAnotherColumnFromAMisspeltFlagByItsCells) {
+  const auto with = [](const std::string& columns, const std::string& cells) {
+    return problems_in(columns + "," + kHeader + cells + ",a,strict,10Mbps,10Mbps,10.1.0.0\n");
+  };
+  EXPECT_THAT(with("Project,shard", "Apollo,7"), IsEmpty());
+  EXPECT_THAT(with("Project,protcted", "Apollo,yes"), ElementsAre(HasSubstr("'protcted' would be ignored")));
+  EXPECT_THAT(with("Protected?", "x"), ElementsAre(HasSubstr("would be ignored")));
+}
+
 TEST(GroupsFile, SaysWhatIsWrongWithTheHeader) {
   EXPECT_THAT(problems_in(""), ElementsAre(HasSubstr("no header")));
   EXPECT_THAT(problems_in("\nname,mode,cap,egress_cap,members\n"),

@@ -46,6 +46,24 @@ TEST_F(Numbers, OneWrongWallClockPutsNoSerialAhead) {
   EXPECT_LT(serial, consensus::stretch_at(unix_ms() + 1000, consensus::kSerialStretch));
 }
 
+TEST_F(Numbers, AFirstGroupWaitsBrieflyForTheRegionsTime) {
+  found();
+  wall_clocks_ahead = 30 * 24h;
+  region_time_wait = 1s;
+  start({allocators[0]});
+  a(0).allocator->submit(now, batch({put("acme", "")}),
+                         [](Instant, const auto& result) { EXPECT_TRUE(result.ok()); });
+  run(900ms);
+  a(0).allocator->note_region_time(now, unix_ms() / 1000 * 1s);
+  run(2s);
+  ASSERT_TRUE(a(0).allocator->config().find("acme"));
+  EXPECT_LT(a(0).allocator->config().find("acme")->limits.serial,
+            consensus::stretch_at(unix_ms() + 1000, consensus::kSerialStretch));
+
+  start({allocators[0]});
+  EXPECT_EQ(save(put("untimed", "")), absl::OkStatus());
+}
+
 TEST_F(Numbers, AReplicaWhoseGroupsDifferIsNamedUntilItIsStartedOnAnEmptyDisk) {
   snapshot_after_bytes = 500;
   found();

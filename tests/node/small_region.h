@@ -100,6 +100,7 @@ class SmallRegion : public testing::Test {
       options.seed = random();
       options.peers = allocators;
       options.unix_ms = unix_ms() + wall_clocks_ahead / 1ms;
+      options.region_time_wait = region_time_wait;
       options.snapshot_after_bytes = snapshot_after_bytes;
       if (id.role == Role::kAllocator) {
         host.allocator.emplace(now, options, host.log, host, host);
@@ -167,6 +168,7 @@ class SmallRegion : public testing::Test {
   }
 
   Duration wall_clocks_ahead{};  // Of the nodes that start.
+  Duration region_time_wait{};
   [[nodiscard]] std::int64_t unix_ms() const { return 1'800'000'000'000 + (now - Instant{}) / 1ms; }
 
   const std::vector<NodeId> allocators{allocator_id(0), allocator_id(1), allocator_id(2)};

@@ -61,9 +61,10 @@ struct MemberList {
   [[nodiscard]] bool given() const { return !words.empty() || !file.empty(); }
 
   [[nodiscard]] std::vector<Prefix> read() const {
-    const std::string text =
-        fmt::format("{} {}", file.empty() ? "" : read_input(file), fmt::join(words, " "));
-    return valid("members", csv::parse_members(text));
+    const std::string bytes = file.empty() ? "" : read_input(file);
+    std::string room;
+    const std::string_view listed = valid("members", csv::text_of(bytes, room));
+    return valid("members", csv::parse_members(fmt::format("{} {}", listed, fmt::join(words, " "))));
   }
 
   [[nodiscard]] std::vector<Prefix> read_some(

@@ -41,14 +41,22 @@ bool lists_rates(const std::string& cell) {
   return equals != std::string::npos && lists_members(cell.substr(0, equals));
 }
 
+absl::StatusOr<bool> parse_flag(const std::string& cell) {
+  bool flag = false;
+  if (cell.empty() || absl::SimpleAtob(cell, &flag)) return flag;
+  return absl::InvalidArgumentError(fmt::format("{} is neither true nor false", excerpt(cell)));
+}
+
+bool is_flag(const std::string& cell) { return parse_flag(cell).ok(); }
+
 constexpr std::array<Column, 9> kColumns{{{"name"},
                                           {"mode"},
                                           {"ingress_cap"},
                                           {"egress_cap"},
                                           {.name = "members", .in_every_row = true, .is_list = lists_members},
-                                          {"shadow", false},
+                                          {.name = "shadow", .required = false, .is_flag = is_flag},
                                           {.name = "ceilings", .required = false, .is_list = lists_rates},
-                                          {"protected", false},
+                                          {.name = "protected", .required = false, .is_flag = is_flag},
                                           {.name = "minimums", .required = false, .is_list = lists_rates}}};
 
 // Respells the numbers that spreadsheets write, where they can mean only one thing. `1,500` stays an error.
@@ -60,12 +68,6 @@ std::string plain_number(const std::string& cell) {
   if (std::smatch parts; std::regex_match(cell, parts, grouped)) std::erase(text, parts.str(1).front());
   if (std::regex_match(cell, decimal_comma)) std::ranges::replace(text, ',', '.');
   return std::regex_match(text, exponent) ? fmt::format("{:.3f}", std::stod(text)) : text;
-}
-
-absl::StatusOr<bool> parse_flag(const std::string& cell) {
-  bool flag = false;
-  if (cell.empty() || absl::SimpleAtob(cell, &flag)) return flag;
-  return absl::InvalidArgumentError(fmt::format("{} is neither true nor false", excerpt(cell)));
 }
 
 absl::StatusOr<Rate> parse_cap_cell(const std::string& cell, char separator) {

@@ -164,16 +164,35 @@ std::optional<Problem> check_header(const Header& header, std::span<const Column
     if (std::ranges::count(header.names, fold(column.name)) > 1) {
       return Problem{header.line, fmt::format("the header has two columns {}", column.name)};
     }
-    const std::string name = fold(column.name);
-    const auto similar = std::ranges::find_if(
-        header.names, [&](const std::string& other) { return are_alike(stem_of(other), stem_of(name)); });
-    if (similar != header.names.end() && std::ranges::count(header.names, name) == 0) {
-      return Problem{header.line,
-                     fmt::format("the column {} would be ignored; call it {}, or something unlike that",
-                                 excerpt(*similar), column.name)};
-    }
   }
   return std::nullopt;
+}
+
+// An unknown column whose name is nearly that of an absent one.
+struct Lookalike {
+  std::size_t position;
+  const Column* of;
+  bool has_its_stem;
+
+  // `project` is no slip for `protected` if it holds names.
+  [[nodiscard]] bool is_cleared_by(const std::vector<std::string>& cells) const {
+    return !has_its_stem && of->is_flag != nullptr && position < cells.size() &&
+           !of->is_flag(cells[position]);
+  }
+};
+
+std::vector<Lookalike> lookalikes_in(const Header& header, std::span<const Column> columns) {
+  std::vector<Lookalike> found;
+  for (const Column& column : columns) {
+    const std::string name = fold(column.name);
+    if (std::ranges::count(header.names, name) > 0) continue;
+    for (std::size_t position = 0; position < header.names.size(); ++position) {
+      const std::string_view stem = stem_of(header.names[position]);
+      if (found.size() < kMaxProblems && are_alike(stem, stem_of(name)))
+        found.push_back({position, &column, stem == stem_of(name)});
+    }
+  }
+  return found;
 }
 
 // Puts a row's cells in the order of the columns asked for.
@@ -310,6 +329,7 @@ std::vector<Problem> read_text(std::string_view text, std::span<const Column> co
   const Header header = find_header(lines, columns);
   if (auto problem = check_header(header, columns)) return {*std::move(problem)};
 
+  std::vector<Lookalike> lookalikes = lookalikes_in(header, columns);
   RowArranger arranger(header, columns, is_row);
   Splitter splitter(header.separator, CSV_STRICT | CSV_REPALL_NL);
   std::vector<Problem> problems = rows_above(header, {text}, arranger);
@@ -324,6 +344,7 @@ std::vector<Problem> read_text(std::string_view text, std::span<const Column> co
     if (!splitter.feed_line(line)) break;
     auto cells = splitter.take_row();
     if (!cells) continue;
+    std::erase_if(lookalikes, [&](const Lookalike& one) { return one.is_cleared_by(*cells); });
     const bool has_line_end = line.end() != text.end();
     const absl::Status status =
         arranger.read(row_line, *std::move(cells), {row_start, line.end()}, has_line_end, read_row);
@@ -332,7 +353,9 @@ std::vector<Problem> read_text(std::string_view text, std::span<const Column> co
     row_start = lines.rest.data();
   }
   if (row_line <= lines.number) problems.push_back({row_line, "a quote is out of place, or never closed"});
-  return problems;
+  if (lookalikes.empty()) return problems;
+  return {{header.line, fmt::format("the column {} would be ignored; call it {}, or something unlike that",
+                                    excerpt(header.names[lookalikes[0].position]), lookalikes[0].of->name)}};
 }
 
 }  // namespace
@@ -341,17 +364,24 @@ std::string to_string(const Problem& problem) {
   return problem.line == 0 ? problem.cause : fmt::format("line {}: {}", problem.line, problem.cause);
 }
 
-std::vector<Problem> read_table(std::string_view bytes, std::span<const Column> columns,
-                                const RowReader& read_row, const RowTest& is_row) {
+absl::StatusOr<std::string_view> text_of(std::string_view bytes, std::string& room) {
   if (bytes.starts_with("PK\x03\x04"))
-    return {{0, "this is a workbook or a zip file; save the sheet as CSV"}};
+    return absl::InvalidArgumentError("this is a workbook or a zip file; save the sheet as CSV");
   if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) {
-    const auto text = from_utf16(bytes);
-    if (!text) return {{0, "the file starts as UTF-16 but is cut short or damaged"}};
-    return read_text(*text, columns, read_row, is_row);
+    auto text = from_utf16(bytes);
+    if (!text) return absl::InvalidArgumentError("the file starts as UTF-16 but is cut short or damaged");
+    return room = *std::move(text);
   }
   if (bytes.starts_with("\xEF\xBB\xBF")) bytes.remove_prefix(3);
-  return read_text(bytes, columns, read_row, is_row);
+  return bytes;
+}
+
+std::vector<Problem> read_table(std::string_view bytes, std::span<const Column> columns,
+                                const RowReader& read_row, const RowTest& is_row) {
+  std::string room;
+  const auto text = text_of(bytes, room);
+  if (!text.ok()) return {{0, std::string(text.status().message())}};
+  return read_text(*text, columns, read_row, is_row);
 }
 
 void append_row(std::string& text, std::span<const std::string_view> cells) {

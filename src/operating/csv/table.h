@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/status/status.h"
+#include "absl/status/statusor.h"
 
 // Tables of text, as spreadsheets save them.
 namespace tidegate::csv {
@@ -27,6 +28,7 @@ struct Column {
   bool required = true;
   bool in_every_row = false;  // A row may leave its cell empty, but not end before it.
   bool (*is_list)(const std::string& cell) = nullptr;  // For a column of lists: whether a cell reads as one.
+  bool (*is_flag)(const std::string& cell) = nullptr;  // Likewise for a column of flags.
 };
 
 struct Row {
@@ -43,7 +45,10 @@ using RowTest = std::function<bool(const Row&)>;
 
 inline constexpr std::size_t kMaxProblems = 100;
 
-// Reads UTF-8, or UTF-16 with a byte-order mark, separated by commas, semicolons or tabs. Skips blank rows
+// The text of a file in UTF-8, or in UTF-16 with a byte-order mark. It lies in `bytes` or in `room`.
+[[nodiscard]] absl::StatusOr<std::string_view> text_of(std::string_view bytes, std::string& room);
+
+// Reads such a file, with cells separated by commas, semicolons or tabs. Skips blank rows
 // and titles above the header. Stops after kMaxProblems.
 [[nodiscard]] std::vector<Problem> read_table(std::string_view bytes, std::span<const Column> columns,
                                               const RowReader& read_row, const RowTest& is_row = nullptr);

@@ -40,8 +40,9 @@ struct ReplicaOptions {
   // It gains a region that would otherwise wait for ever, so turn it on only once the missing disks are lost
   // for good. The gain was not measured. See journal/old-disks.md.
   bool trust_disk = false;
-  Duration latecomers_wait{};  // With that: from when a majority runs, for the others and their logs.
-  std::int64_t unix_ms = 0;    // The wall clock at the start, for leap().
+  Duration latecomers_wait{};   // With that: from when a majority runs, for the others and their logs.
+  std::int64_t unix_ms = 0;     // The wall clock at the start, for leap().
+  Duration region_time_wait{};  // How long new groups may wait for a better time than that.
 
   // What an earlier process had applied, by the machine's memory. It can only show that the disk is old.
   Index last_applied = 0;

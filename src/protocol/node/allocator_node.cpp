@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -207,6 +208,8 @@ class AllocatorNode::Parts {
   std::vector<ReplicaEntry> replicas;
   Instant replicas_settle = kLongAgo;
   std::vector<std::pair<wire::Command, Submitted>> held_changes;
+
+  std::vector<std::tuple<wire::Command, Submitted, std::stop_token>> untimed_changes;  // Until time_due().
 };
 
 consensus::Bootstrap bootstrap_of(const Region& region, std::int64_t unix_ms) {
@@ -290,6 +293,8 @@ void AllocatorNode::tick(Instant now) {
     for (auto& [command, done] : std::exchange(parts.held_changes, {}))
       parts.submit(now, command, std::move(done));
   }
+  for (auto& [command, done, called_off] : std::exchange(parts.untimed_changes, {}))
+    submit_at_level(now, std::move(command), std::move(done), std::move(called_off));
   if (now >= parts.gate.next_deadline())
     parts.gate.tick(now, [&] { return parts.heavy_calls.may_start_next(now); });
   parts.heavy_calls.tick(now);
@@ -318,15 +323,17 @@ Instant AllocatorNode::next_deadline() const {
                    parts.slices.next_deadline(), parts.housekeeper.next_deadline(),
                    parts.gate.next_deadline(), parts.heavy_calls.next_deadline(),
                    parts.restart_bound.next_deadline(),
-                   parts.held_changes.empty() ? kNever : parts.replicas_settle});
+                   parts.held_changes.empty() ? kNever : parts.replicas_settle,
+                   parts.untimed_changes.empty() ? kNever : parts.housekeeper.time_due()});
 }
 
 void AllocatorNode::submit(Instant now, wire::Command command, Submitted done, std::stop_token called_off) {
   parts_->follow_consensus(now);
   if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) return done(now, loss);
-  if (parts_->current || region().level == newest_level() || !(command.has_groups() || command.has_stage()))
+  const bool knows_enough = region().level == newest_level() && !parts_->housekeeper.awaits_time();
+  if (parts_->current || knows_enough || !(command.has_groups() || command.has_stage()))
     return submit_at_level(now, std::move(command), std::move(done), std::move(called_off));
-  // A replica that has just started may have yet to find the region's level in its log.
+  // A replica that has just started may have yet to find the region's level in its log, or its time.
   read(now, [this, command = std::move(command), done, called_off](Instant then,
                                                                    const absl::Status& status) mutable {
     status.ok() ? submit_at_level(then, std::move(command), done, called_off) : done(then, status);
@@ -340,9 +347,14 @@ void AllocatorNode::note_region_time(Instant now, std::chrono::seconds since_epo
 void AllocatorNode::submit_at_level(Instant now, wire::Command command, Submitted done,
                                     std::stop_token called_off) {
   parts_->follow_consensus(now);
-  fit_to_level(region().level, command);
-  if (region().level >= kSecondLevel && (command.has_groups() || command.stage().has_add()))
+  if (region().level >= kSecondLevel && (command.has_groups() || command.stage().has_add())) {
+    if (now < parts_->housekeeper.time_due()) {
+      parts_->untimed_changes.emplace_back(std::move(command), std::move(done), std::move(called_off));
+      return;
+    }
     command.set_least_serial(parts_->housekeeper.least_serial());
+  }
+  fit_to_level(region().level, command);
   // A change that came first would be numbered as one that was given up.
   if (parts_->housekeeper.must_fork()) parts_->housekeeper.fork(now);
   // A replica that has not seen the last change of the list cannot tell how long ago that was.

@@ -32,6 +32,7 @@ class Housekeeper {
         started_unix_ms_(options.unix_ms),
         started_(now),
         elected_(now),
+        time_wait_(options.region_time_wait),
         must_fork_(options.trust_disk),
         next_fork_(now) {}
   Housekeeper(const Housekeeper&) = delete;
@@ -57,7 +58,12 @@ class Housekeeper {
   void note_region_time(Instant now, std::chrono::seconds since_epoch) {
     const std::int64_t started_ms = (since_epoch - (now - started_)) / 1ms;
     if (std::abs(started_ms - started_unix_ms_) * 1ms > 2s) started_unix_ms_ = started_ms;
+    time_wait_ = {};
   }
+
+  // That comes soon after a majority is found, unless this replica cannot keep usage.
+  [[nodiscard]] bool awaits_time() const { return time_wait_ > 0s; }
+  [[nodiscard]] Instant time_due() const { return awaits_time() ? elected_ + time_wait_ : kLongAgo; }
 
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
@@ -89,6 +95,7 @@ class Housekeeper {
   std::int64_t started_unix_ms_;
   Instant started_;
   Instant elected_;  // When this replica last saw the leader change.
+  Duration time_wait_;
   bool is_current_ = false;
   bool leads_ = false;
   bool must_fork_;

@@ -134,6 +134,7 @@ absl::Status AllocatorDaemon::open_node(const RegionFile& file, bool trust_disk)
                                     .trust_disk = trust_disk,
                                     .latecomers_wait = 5s,  // An operator starts them one by one.
                                     .unix_ms = unix_ms,
+                                    .region_time_wait = 1s,
                                     .snapshot_check_gap = 10s};
   memory_.emplace(self_, file.allocator(self_)->control);
   options.last_applied = memory_->get();

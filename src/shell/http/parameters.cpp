@@ -15,8 +15,8 @@ absl::StatusOr<std::uint64_t> parse_number(std::string_view field, const std::st
 
 absl::StatusOr<bool> query_flag(const http::Request& request, std::string_view name) {
   const std::string text = http::find(request.query, name).value_or("false");
-  bool flag = true;
-  if (text.empty() || absl::SimpleAtob(text, &flag)) return flag;
+  bool flag = false;
+  if (absl::SimpleAtob(text, &flag)) return flag;
   return absl::InvalidArgumentError(fmt::format("{}: {} is neither true nor false", name, excerpt(text)));
 }
 

@@ -10,10 +10,12 @@ std::optional<absl::Status> WatchedFile::follow(absl::FunctionRef<absl::Status()
   if (!errands_ && !status_.ok()) return follow_patiently(load);
   if (!errands_) errands_ = std::make_unique<DiskErrands>();
   const bool hangs = errands_->leave_hung_job();
-  const auto stamps = std::make_shared<Stamps>(stamps_);
-  if (errands_->run([stamps, path = path_, companion = companion_] { *stamps = stamps_of(path, companion); },
-                    1s))
-    return follow(*stamps, load);
+  errands_->run(
+      [seen = seen_, path = path_, companion = companion_] {
+        seen->store(std::make_shared<Stamps>(stamps_of(path, companion)));
+      },
+      1s);
+  if (const auto stamps = seen_->exchange(nullptr)) return follow(*stamps, load);
   if (!hangs || status_ == hang()) return std::nullopt;
   return status_ = hang();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -40,6 +41,7 @@ class WatchedFile {
 
  private:
   using Stamps = std::array<std::array<std::int64_t, 4>, 2>;
+  using Seen = std::atomic<std::shared_ptr<Stamps>>;
 
   [[nodiscard]] static Stamps stamps_of(const std::filesystem::path& path,
                                         const std::filesystem::path& companion);
@@ -48,6 +50,7 @@ class WatchedFile {
   std::filesystem::path path_;
   std::filesystem::path companion_;
   Stamps stamps_{};
+  std::shared_ptr<Seen> seen_ = std::make_shared<Seen>();  // By the last look that ended, even if late.
   std::unique_ptr<DiskErrands> errands_;
   absl::Status status_ = absl::UnknownError("it has not been read");
 };
