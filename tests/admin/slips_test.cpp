@@ -52,6 +52,19 @@ TEST_F(Slips, AFileOfMembersMayHaveAByteOrderMark) {
   }
 }
 
+TEST_F(Slips, ABackupToStandardOutputByItsNameIsWhole) {
+  exit_with(0, "tidegate group set acme --cap 100Mbps && tidegate backup /dev/stdout | cat > piped");
+  exit_with(0, "tidegate restore piped --dry-run");
+}
+
+TEST_F(Slips, CommandsKeepTheCommentsOfATokenFile) {
+  exit_with(
+      0,
+      "tidegate token add few a write && echo '# for graphs' >> few && tidegate token add few b read && "
+      "tidegate token add few c read && tidegate token remove few a");
+  EXPECT_EQ(exit_with(0, "cut -c-6 few"), "# for \nb read\nc read\n");
+}
+
 TEST_F(Slips, AnEmptyValueChangesNothing) {
   exit_with(0, "tidegate group set acme --cap 100Mbps --members 100.64.0.1 && : > empty");
   const std::string before = call("GET", "/v1/groups/acme").body;

@@ -235,6 +235,9 @@ TEST(GroupsFile, TakesNoNetmaskForAMember) {
   EXPECT_THAT(
       problems_in(kHeader + "a,strict,10Mbps,10Mbps,10.1.0.0 255.255.255.0\n"),
       ElementsAre("line 2: members: 255.255.255.0 is a netmask; write /24 after the address instead"));
+  EXPECT_THAT(problems_in(kHeader + "a,strict,10Mbps,10Mbps,10.1.0.0 0.0.3.255\n"),
+              ElementsAre("line 2: members: 0.0.3.255 is a netmask; write /22 after the address instead"));
+  EXPECT_TRUE(parse_members("0.0.0.1 0.0.0.2 0.0.0.3").ok());
   EXPECT_TRUE(parse_members("10.1.0.0 255.255.255.0/32 255.1.0.0 255.255.255.255").ok());
 }
 

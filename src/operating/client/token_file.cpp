@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
@@ -20,6 +21,13 @@ constexpr std::size_t kLongestName = 64;
 bool is_bare_secret(const std::string& word, const std::string& file) {
   if (word.size() == kSecretCharacters && std::ranges::all_of(word, absl::ascii_isxdigit)) return true;
   return absl::StripAsciiWhitespace(file) == word && !is_decoration(word);
+}
+
+// None in a comment.
+std::vector<std::string> words_of(absl::string_view line) {
+  std::vector<std::string> words = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+  if (!words.empty() && words.front().starts_with('#')) words.clear();
+  return words;
 }
 
 absl::StatusOr<Token> parse_token(const std::vector<std::string>& words) {
@@ -43,8 +51,8 @@ absl::StatusOr<std::vector<Token>> parse_tokens(const std::string& text) {
   std::size_t number = 0;
   for (const auto line : absl::StrSplit(text, '\n')) {
     ++number;
-    std::vector<std::string> words = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
-    if (words.empty() || words.front().starts_with('#')) continue;
+    std::vector<std::string> words = words_of(line);
+    if (words.empty()) continue;
     if (tokens.empty() && words.size() == 1 && is_bare_secret(words[0], text))
       words.insert(words.begin(), {"admin", "write"});
     auto token = parse_token(words);
@@ -65,10 +73,22 @@ absl::StatusOr<std::vector<Token>> load_tokens(const std::string& path) {
   return tokens;
 }
 
-std::string write_tokens(std::span<const Token> tokens) {
+std::string write_tokens(std::span<const Token> tokens, const std::string& earlier) {
   std::string text;
-  for (const Token& token : tokens)
-    text += fmt::format("{} {} {}\n", token.name, access_name(token.access), token.secret);
+  const auto write_next = [&] {
+    text += fmt::format("{} {} {}\n", tokens[0].name, access_name(tokens[0].access), tokens[0].secret);
+    tokens = tokens.subspan(1);
+  };
+  std::istringstream lines(earlier);
+  for (std::string line; std::getline(lines, line);) {
+    const std::vector<std::string> words = words_of(line);
+    if (words.empty()) {
+      text += line + "\n";
+    } else if (!tokens.empty() && words.back() == tokens[0].secret) {
+      write_next();
+    }
+  }
+  while (!tokens.empty()) write_next();
   return text;
 }
 

@@ -24,7 +24,8 @@ struct Token {
 // Has at least one token.
 [[nodiscard]] absl::StatusOr<std::vector<Token>> load_tokens(const std::string& path);
 
-[[nodiscard]] std::string write_tokens(std::span<const Token> tokens);
+// The comments and blank lines of the file's `earlier` text keep their places.
+[[nodiscard]] std::string write_tokens(std::span<const Token> tokens, const std::string& earlier = "");
 
 [[nodiscard]] std::string_view access_name(http::Access access);
 

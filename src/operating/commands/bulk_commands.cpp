@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -164,6 +165,13 @@ absl::Status check_export(std::string_view bytes) {
 
 absl::Status check_backup(std::string_view bytes) { return consensus::open_backup(bytes).status(); }
 
+bool is_standard_output(const std::string& file) {
+  struct stat named{};
+  struct stat output{};
+  return file == "-" || (::stat(file.c_str(), &named) == 0 && ::fstat(STDOUT_FILENO, &output) == 0 &&
+                         named.st_dev == output.st_dev && named.st_ino == output.st_ino);
+}
+
 // A file is replaced only by a whole answer, and not by a page that a gateway shows instead.
 void download(const Target& target, const std::string& path, absl::Status (*check)(std::string_view),
               const std::string& file) {
@@ -171,7 +179,7 @@ void download(const Target& target, const std::string& path, absl::Status (*chec
   const std::string bytes = or_fail(client.call({.method = "GET", .path = path}, kBulkAttempt)).body;
   if (const absl::Status sound = check(bytes); !sound.ok())
     fail(absl::UnavailableError(fmt::format("the answer was not saved: {}", std::string(sound.message()))));
-  if (file == "-") {
+  if (is_standard_output(file)) {
     print(bytes);
     return;
   }

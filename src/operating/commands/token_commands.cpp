@@ -31,12 +31,12 @@ Fd lock_folder_of(const std::string& file) {
 // read the new one, or it would keep the old tokens.
 void store(const std::string& file, const std::vector<Token>& tokens) {
   if (tokens.empty()) fail(absl::InvalidArgumentError("that is the file's last token; add another first"));
-  const std::string text = write_tokens(tokens);
+  const std::string text = write_tokens(tokens, read_small_file(file).value_or(""));
   if (or_fail(parse_tokens(text)).size() != tokens.size())
     fail(absl::InvalidArgumentError("a name must not start with #"));
   const absl::Status written = write_private_file(file, text, Others::kReadAsBefore);
   // It is in place even if only the sync of its folder has failed.
-  if (written.ok() || write_tokens(load_tokens(file).value_or(std::vector<Token>{})) == text) note_saved();
+  if (written.ok() || read_small_file(file).value_or("") == text) note_saved();
   if (!written.ok()) fail(written);
 }
 

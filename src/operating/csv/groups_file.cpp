@@ -121,11 +121,13 @@ std::string write_rated(const auto& items) {
   return text;
 }
 
-// From 255.0.0.0 to 255.255.255.254.
-bool is_netmask(const Prefix& word) {
-  const auto bits = static_cast<std::uint32_t>(word.base.low);
-  return word.base == Address::ipv4(bits) && word.host_bits() == 0 && !word.spelled_length &&
-         std::countl_one(bits) >= 8 && bits % 2 == 0 && std::countl_one(bits) == std::popcount(bits);
+// If it is a netmask from 255.0.0.0 to 255.255.255.254, or the inverse of one as in a router's access list.
+std::optional<int> length_of_mask(const Prefix& word) {
+  auto bits = static_cast<std::uint32_t>(word.base.low);
+  if (word.base != Address::ipv4(bits) || word.host_bits() != 0 || word.spelled_length) return std::nullopt;
+  if (bits % 2 == 1) bits = ~bits;
+  const int length = std::countl_one(bits);
+  return length >= 8 && length == std::popcount(bits) ? std::optional(length) : std::nullopt;
 }
 
 // Even with a mistake in it. Totals have neither a mode nor members.
@@ -230,9 +232,13 @@ absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text) {
     }
     const auto member = parse_member({word.data(), word.size()});
     if (!member.ok()) return member.status();
-    if (!members.empty() && members.back().host_bits() == 0 && is_netmask(*member)) {
-      return absl::InvalidArgumentError(fmt::format("{} is a netmask; write /{} after the address instead",
-                                                    to_string(*member), std::popcount(member->base.low)));
+    // In a sorted list, as exports are, no address comes before a lower one.
+    const bool is_sorted_host =
+        !members.empty() && member->base.low % 2 == 1 && members.back().base <= member->base;
+    if (const auto length = length_of_mask(*member);
+        length && !members.empty() && members.back().host_bits() == 0 && !is_sorted_host) {
+      return absl::InvalidArgumentError(
+          fmt::format("{} is a netmask; write /{} after the address instead", to_string(*member), *length));
     }
     members.push_back(*member);
   }
@@ -290,7 +296,7 @@ void append_group(std::string& text, const GroupDefinition& group, ExtraColumns 
   for (const Prefix& member : group.members)
     members.append(members.empty() ? "" : " ")
         .append(to_string(member))
-        .append(is_netmask(member) ? "/32" : "");
+        .append(length_of_mask(member) ? "/32" : "");
   const std::array caps = {to_string(group.limits.caps[0]), to_string(group.limits.caps[1])};
   const std::string ceilings = write_rated(group.ceilings);
   const std::string minimums = write_rated(group.minimums);
