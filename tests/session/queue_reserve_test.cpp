@@ -247,7 +247,7 @@ TEST_F(Reserves, AreKeptByThePeersOfAServerWhileNoneHasALease) {
   EXPECT_EQ(part_shared(false), 1);
 }
 
-TEST_F(Reserves, KnownIssueOutlastAnOutageInWhichTheServerIsLost) {
+TEST_F(Reserves, OutlastAnOutageInWhichTheServerIsLost) {
   PeerReserves stalled(server_id(0), servers[0].policer.gates(), *this);
   PeerReserves peer(server_id(1), servers[1].policer.gates(), *this);
   move_traffic();
@@ -259,9 +259,49 @@ TEST_F(Reserves, KnownIssueOutlastAnOutageInWhichTheServerIsLost) {
   peer.follow(now, region, true);
   servers[0].packet = servers[1].packet;  // For the next step to move.
   lose_server_and_allocator();
-  const double most = watch(3s);
-  EXPECT_LE(most, 1.01);  // So the cap is passed by no more than the backlog.
-  known_issue::fails("outage-end-forgets-a-backlog", [&] { EXPECT_LE(most, 0.9); });
+  EXPECT_LE(watch(8s), 0.9);
+  watch(4s);
+  EXPECT_GT(slice(1), 0.98);
+}
+
+TEST_F(Reserves, ReachARestartedAllocatorFromOneThatWasNotTheOwner) {
+  ReserveNotes survivor(allocator_id(1), *this);
+  for (const wire::ReserveNotice& notice : std::exchange(notices_, {})) survivor.receive(now, notice);
+  survivor.share(now, region, {});
+  lose_server_and_allocator();
+  EXPECT_LE(watch(8s), 0.9);
+  watch(4s);
+  EXPECT_GT(slice(1), 0.98);
+}
+
+TEST_F(Reserves, HearsayOfAQueueThatHasEmptiedCostsNothingOnceItsServerHasGreeted) {
+  ReserveNotes deaf(allocator_id(1), *this);
+  for (const wire::ReserveNotice& notice : notices_) deaf.receive(now, notice);
+  empty_queue();
+  watch(2s);
+  notices_.clear();
+  deaf.share(now, region, {});
+  ASSERT_EQ(notices_.size(), 1);
+  service.receive(now, notices_[0]);
+  new_owner();
+  watch(2s);
+  EXPECT_GT(slice(0), 0.98);
+}
+
+TEST_F(Reserves, AreNotKeptAliveByEchoesOnASlowPath) {
+  std::array<ReserveNotes, 2> replicas{{{allocator_id(0), *this}, {allocator_id(1), *this}}};
+  const std::vector<wire::ReserveNotice> told = std::exchange(notices_, {});
+  for (ReserveNotes& replica : replicas) {
+    for (const wire::ReserveNotice& notice : told) replica.receive(now, notice);
+  }
+  for (const Instant end = now + kLongestKernelStall + 1s; now < end;) {
+    for (ReserveNotes& replica : replicas) {
+      now += 400ms;
+      for (const wire::ReserveNotice& notice : std::exchange(notices_, {})) replica.receive(now, notice);
+      replica.share(now, region, {});
+    }
+  }
+  for (const ReserveNotes& replica : replicas) EXPECT_TRUE(replica.of(now, Shard{{.count = 1}}).empty());
 }
 
 TEST_F(Reserves, KnownIssueLastAsLongAsTheQueueOfASilentServer) {

@@ -272,8 +272,7 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
   if (message.lease().presence().has_slice_load())
     parts.slice_loads.note(now, from, message.lease().presence().slice_load());
   if (message.lease().has_presence()) parts.split_watch.note(now, from, message.lease().presence());
-  if (message.lease().has_reserve_notice() && from.role == Role::kAllocator)
-    parts.slices.receive(now, message.lease().reserve_notice());
+  if (message.lease().has_reserve_notice()) parts.slices.receive(now, message.lease().reserve_notice());
   if (message.lease().has_attestation_request())
     parts.attester.answer(now, from, message.lease().attestation_request());
   if (message.lease().has_attestation() && from.role == Role::kAllocator) {

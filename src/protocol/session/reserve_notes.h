@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <span>
 #include <utility>
@@ -14,6 +15,9 @@ namespace tidegate {
 
 // The reserves that nodes of one role tell each other of. Owners do, as a server that is cut off behind its
 // queue cannot tell their successors. For servers, see PeerReserves.
+//
+// The teller may die before a replica starts, so its hearers repeat its word to the replicas. Such hearsay
+// replaces no note, is not passed on, and lapses within a second. So no echo can keep a reserve alive.
 class ReserveNotes {
  public:
   ReserveNotes(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox) {}
@@ -29,11 +33,18 @@ class ReserveNotes {
     bool is_own = false;
   };
 
-  void tell(Instant now, const Region& region, std::span<const KeptReserve> news);
+  struct Hearsay {
+    KeptReserve reserve;
+    Instant lapses_at;
+  };
+
+  [[nodiscard]] std::vector<KeptReserve> to_pass_on(const Region& region) const;
+  void tell(Instant now, const Region& region, std::span<const KeptReserve> news, bool is_hearsay);
 
   NodeId self_;
   Outbox& outbox_;
   std::map<KeptReserve::Key, Note> notes_;
+  std::deque<Hearsay> hearsay_;
   Instant next_repeat_ = kLongAgo;
 };
 
