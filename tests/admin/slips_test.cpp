@@ -165,6 +165,30 @@ TEST_F(Slips, ANewcomerWaitsForItsVoteWhileItMissesAServerThatWouldNeedIt) {
   EXPECT_TRUE(eventually(is_leased));
 }
 
+TEST_F(Slips, ANewcomerGoesOnWaitingThoughThatServerIsDownAndTheLeaderRestarts) {
+  exit_with(0, "tidegate fleet remove a2");
+  exit_with(0, "tidegate fleet remove a1");
+  fault("wipe", "a1");
+  fault("partition", "s1", "a1");
+  const auto status = [&] { return call("GET", "/v1/status"); };
+  const auto is_leased = [&] { return status().json["servers"][1]["lease"] == "leased"; };
+  const auto is_awaited = [&] { return testing::Value(status().body, HasSubstr("or they are removed: s1")); };
+  ASSERT_TRUE(eventually(is_leased));
+  exit_with(4, "tidegate fleet add a1 --wait-timeout 3 " + cluster->manifest().allocators[1].control);
+  ASSERT_TRUE(eventually(is_awaited));
+  std::this_thread::sleep_for(1s);  // The newcomer judges by itself.
+  fault("kill", "s1");
+  fault("kill", "a0");
+  fault("start", "a0");
+  std::this_thread::sleep_for(8s);  // Longer than a new leader's doubt.
+  ASSERT_TRUE(eventually(is_awaited));
+  fault("start", "s1");
+  EXPECT_TRUE(eventually(is_leased));
+  EXPECT_EQ(status().json["allocators"][1]["state"], "joining");
+  fault("heal");
+  EXPECT_TRUE(eventually([&] { return status().json["allocators"][1]["state"] == "active"; }));
+}
+
 TEST_F(Slips, ARegionWhoseServersAreAllCordonedIsNotHealthy) {
   exit_with(0, "tidegate fleet cordon s0 && tidegate fleet cordon s1");
   EXPECT_TRUE(eventually([&] { return call("GET", "/v1/status").json["healthy"] == true; }));

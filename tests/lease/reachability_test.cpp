@@ -77,7 +77,26 @@ TEST_F(Joining, AServerThatItWasSeenToMissIsWaitedForWhileItIsDown) {
   EXPECT_TRUE(may_vote());
 }
 
-TEST_F(Joining, KnownIssueALeaderThatRestartsForgetsAMissedServerThatIsDown) {
+TEST_F(Joining, TheNewcomerTellsARestartedLeaderOfAMissedServerThatIsDown) {
+  begin(1);
+  region.level = kSecondLevel;
+  for (int step = 0; step < 4; ++step, now += 500ms) {
+    says(0, {});
+    says(1, {server_id(1)});
+    ASSERT_FALSE(reach.allows_newcomer(now, allocator_id(1), region));
+  }
+  const std::string told = std::exchange(reach, {}).awaited_to_tell();
+  reach.note_awaited(told, {server_id(0), server_id(1)});
+  for (int step = 0; step < 18; ++step, now += 500ms) {
+    for (const std::uint16_t replica : {0, 1}) says(replica, {server_id(1)});
+    ASSERT_FALSE(may_vote());
+  }
+  EXPECT_EQ(reach.awaited_to_tell(), "") << "an echo could keep the wait alive";
+  for (const std::uint16_t replica : {0, 1}) says(replica, {});
+  EXPECT_TRUE(may_vote());
+}
+
+TEST_F(Joining, KnownIssueAMissedServerThatIsDownIsForgottenIfBothRestart) {
   begin(1);
   says(0, {});
   says(1, {server_id(1)});

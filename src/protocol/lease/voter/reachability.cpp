@@ -88,6 +88,8 @@ bool Reachability::allows_newcomer(Instant now, NodeId self, const Region& regio
     awaited_.clear();
     return true;
   }
+  tells_awaited_ =
+      region.level >= kSecondLevel && std::ranges::count(region.replicas, self, &ReplicaEntry::id) == 0;
   if (recent(now, self) == nullptr || cut_off_by(now, region, next)) doubted_until_ = now + kDoubtLasts;
   const auto has_majority = [&](const std::vector<ReplicaEntry>& replicas, NodeId server) {
     return 2 * count_reaching(now, replicas, server) > std::ssize(replicas);
@@ -98,11 +100,21 @@ bool Reachability::allows_newcomer(Instant now, NodeId self, const Region& regio
       if (has_majority(region.replicas, server)) awaited_.insert(server);
     }
   }
+  absl::erase_if(awaited_, [&](NodeId server) { return has_majority(next, server); });
   return std::ranges::all_of(region.servers, [&](const RosterEntry& server) {
-    const bool is_sound = has_majority(next, server.id);
-    if (is_sound) awaited_.erase(server.id);
-    return is_sound || (now >= doubted_until_ && !awaited_.contains(server.id));
+    return has_majority(next, server.id) || (now >= doubted_until_ && !awaited_.contains(server.id));
   });
+}
+
+std::string Reachability::awaited_to_tell() const {
+  return tells_awaited_ ? to_bits({awaited_.begin(), awaited_.end()}) : "";
+}
+
+void Reachability::note_awaited(const std::string& awaited, const std::vector<NodeId>& servers) {
+  if (awaited.empty()) return;
+  for (const NodeId server : servers) {
+    if (has(awaited, server)) awaited_.insert(server);
+  }
 }
 
 std::vector<NodeId> Reachability::missed_by(Instant now, NodeId replica) const {

@@ -36,6 +36,10 @@ class Reachability {
 
   [[nodiscard]] const absl::btree_set<NodeId>& awaited() const { return awaited_; }
 
+  // The newcomer lists them in its Presence, for a leader that has restarted since they fell silent.
+  [[nodiscard]] std::string awaited_to_tell() const;
+  void note_awaited(const std::string& awaited, const std::vector<NodeId>& servers);
+
   [[nodiscard]] std::ptrdiff_t count_reaching(Instant now, const std::vector<ReplicaEntry>& replicas,
                                               NodeId server) const;
 
@@ -61,6 +65,7 @@ class Reachability {
   absl::btree_map<NodeId, Report> reports_;
   Instant doubted_until_ = kLongAgo;
   absl::btree_set<NodeId> awaited_;
+  bool tells_awaited_ = false;
 };
 
 }  // namespace tidegate::lease

@@ -141,6 +141,7 @@ void LeaseService::dispatch(Instant now, NodeId from, const wire::LeaseMessage& 
                   presence.takes_offers(), level_from_wire(presence.newest_level())});
     lag_.shown(now, presence.version(), version_);
     if (presence.serving()) reach_.note(now, from, presence.unreached(), roster_.servers());
+    reach_.note_awaited(presence.awaited(), roster_.servers());
     for (const std::uint32_t server : presence.overdue()) grantor_.refuse(now, server);
     watch_.on_presence(now, presence);
     watch_.note_placement(now, from, presence.placement());
@@ -308,6 +309,7 @@ void LeaseService::announce(Instant now) {
     std::vector<NodeId> unreached = roster_.servers();
     std::erase_if(unreached, [&](NodeId server) { return now < record(server).heard + kUnreachedAfter; });
     presence.set_unreached(lease::Reachability::to_bits(unreached));
+    presence.set_awaited(reach_.awaited_to_tell());
     reach_.note(now, self_, presence.unreached(), roster_.servers());
   }
   for (const NodeId replica : quorum_.members()) {
