@@ -207,6 +207,29 @@ class PeerThatKnowsNoBetter : public UndoneRaise {
     }
   }
 
+  // What it returns makes the server's machine forget all that has happened since.
+  std::function<void()> as_if_off(int server) {
+    for (const NodeId id : servers) hosts.at(id).has_memory = true;
+    cut_servers_off();
+    Host& host = s(server);
+    return [&host, records = host.records, copy = host.copy, recalled = host.recalled] {
+      host.records = records;
+      host.copy = copy;
+      host.recalled = recalled;
+    };
+  }
+
+  void restart_and_borrow(int server, int lender) {
+    filter = [=, this](NodeId from, NodeId to, const wire::Envelope& message) {
+      return from.role == to.role &&
+             (to != servers[server] || !message.has_feed() || from == servers[lender]);
+    };
+    start({servers[server]});
+    run(4s);
+    ASSERT_EQ(version_of(server), version_of(lender));
+    ASSERT_EQ(s(server).server->status(now).lease_state, LeaseState::kHeadless);
+  }
+
   // The bits that pass in a second of twice kCap to one server.
   std::uint64_t flood(int server) {
     constexpr std::uint32_t kBits = 2 * kCap / (1s / kStep);
@@ -272,6 +295,46 @@ TEST_F(PeerThatKnowsNoBetter, PassesNoRaiseOnToAServerThatThenRestarts) {
   start({servers[0]});
   run(3s);
   EXPECT_GT(flood(0), kCap) << "the raise has been in force since";
+}
+
+TEST_F(PeerThatKnowsNoBetter, PassesNoRaiseOnThroughALenderThatWithholdsIt) {
+  const auto switch_on = as_if_off(0);
+  play([&] { set_cap(kRaised); }, [&] { set_cap(kCap); });
+  start({servers[2]});
+  run(3s);
+  switch_on();
+  restart_and_borrow(0, /*lender=*/2);
+  expect_even_share_of(kCap, 0);
+  restart_and_borrow(0, /*lender=*/1);
+  expect_even_share_of(kCap, 0);
+}
+
+TEST_F(PeerThatKnowsNoBetter, ALenderTakesNoRaiseFromAServerThatHasHadIt) {
+  s(1).has_memory = true;
+  play([&] { set_cap(kRaised); }, [] {});
+  restart_and_borrow(1, /*lender=*/2);
+  EXPECT_GT(flood(1), kCap);
+}
+
+TEST_F(PeerThatKnowsNoBetter, WhatALenderWithheldComesIntoForceWithALease) {
+  const auto switch_on = as_if_off(0);
+  play([&] { set_cap(kRaised); }, [] {});
+  switch_on();
+  restart_and_borrow(0, /*lender=*/2);
+  filter = nullptr;
+  run(2s);
+  EXPECT_EQ(cap_in_force(), Rate{kRaised});
+}
+
+TEST_F(PeerThatKnowsNoBetter, KnownIssueLendsARaiseThatItHasInForce) {
+  const auto switch_on = as_if_off(0);
+  play([&] { set_cap(kRaised); }, [&] { set_cap(kCap); });
+  switch_on();
+  restart_and_borrow(0, /*lender=*/1);
+  known_issue::fails("catch-up-replays-lifted-cap", [&] { EXPECT_EQ(cap_in_force(), Rate{kCap}); });
+  filter = nullptr;
+  run(2s);
+  EXPECT_EQ(cap_in_force(), Rate{kCap});
 }
 
 TEST_F(PeerThatKnowsNoBetter, PassesACutOn) {

@@ -29,6 +29,9 @@ constexpr Duration kLongestWithdrawal = 5s;
 // With these, a record still fits in the one block that it has on a full disk.
 constexpr std::size_t kRecordedDeltaBytes = 3800;
 
+// With these and a server's last deltas, a chunk still fits in a message.
+constexpr std::size_t kLentWithheldBytes = std::size_t{1} << 20U;
+
 // Whether it comes from a replica that has run for a while, and has never had a heartbeat of this server's.
 bool is_stranger(NodeId from, const wire::Reminder& reminder) {
   return from.role == Role::kAllocator && reminder.echo() == 0 &&
@@ -59,21 +62,46 @@ class ServerNode::Parts {
         threaded(options.workers > 0),
         started(now) {
     policer.gates().use(feed.minimums());
+    feed.add_to_copies(std::bind_front(&Parts::lend_withheld, this));
     start_lease(now);
   }
 
   void start_lease(Instant now) {
     lease.set_seeds(now, options.seeds, witness.region() != consensus::kUnknownRegion);
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
+    version_at_start = lease.recorded_version();
     lease.record_changes(std::bind_front(&Parts::write_notes, this));
     post_bulletin(now);
   }
 
-  [[nodiscard]] std::string write_notes(std::uint64_t version) const {
+  [[nodiscard]] wire::RestartNotes note_withheld() const {
     wire::RestartNotes notes;
+    *notes.mutable_withheld() = raises.save();
+    if (raises.any() && feed.region().level >= kSecondLevel) notes.set_withheld_after(withheld_after);
+    return notes;
+  }
+
+  void lend_withheld(wire::TableChunk& chunk) const {
+    wire::RestartNotes notes = note_withheld();
+    if (notes.withheld_after() != 0 && notes.ByteSizeLong() <= kLentWithheldBytes)
+      *chunk.mutable_withheld() = std::move(notes);
+  }
+
+  // A first table has no older caps to keep, but the lender or the last process may have kept some. The
+  // lender's count only if this server has had none of those raises, which would else be rolled back.
+  void resume_withheld(Instant now) {
+    const auto resume = [&](const wire::RestartNotes& notes) {
+      raises.resume(now, *this, notes.withheld());
+      withheld_after = std::max(withheld_after, notes.withheld_after());
+    };
+    if (version_at_start <= feed.withheld_by_lender().withheld_after()) resume(feed.withheld_by_lender());
+    resume(read_notes());
+  }
+
+  [[nodiscard]] std::string write_notes(std::uint64_t version) const {
+    wire::RestartNotes notes = note_withheld();
     notes.set_region(filter.region());
     *notes.mutable_deltas() = feed.last_deltas(version, kRecordedDeltaBytes, version_before);
-    *notes.mutable_withheld() = raises.save();
     return notes.SerializeAsString();
   }
 
@@ -127,6 +155,7 @@ class ServerNode::Parts {
   void release_raises(Instant now) {
     if (now < current_until() && raises.any()) lease.record_changes_anew();
     if (now < current_until()) raises.review(now, *this, WithheldRaises::Table::kCurrent);
+    if (!raises.any()) withheld_after = applied_version;
   }
 
   // The version goes last, because the lease client tells others that it is in force.
@@ -134,7 +163,7 @@ class ServerNode::Parts {
     apply_limits(now);
     if (feed.version() == applied_version || feed.is_provisional()) return;
     raises.review(now, *this, table_at(now));
-    if (lease.awaits_first_table()) raises.resume(now, *this, read_notes().withheld());
+    if (lease.awaits_first_table()) resume_withheld(now);
     coordinator.follow_table(now);
     if (std::exchange(region_changed, false) || applied_version == 0) {
       ++region_changes;
@@ -275,6 +304,8 @@ class ServerNode::Parts {
 
   std::uint64_t applied_version = 0;
   std::uint64_t version_before = 0;
+  std::uint64_t version_at_start = 0;  // The newest that an earlier process has recorded.
+  std::uint64_t withheld_after = 0;    // The last version of which nothing was withheld.
   Instant behind_since = kNever;
   std::uint64_t region_changes = 0;
   bool region_changed = false;  // Since `applied_version`.

@@ -51,6 +51,10 @@ class FeedClient {
   }
   void redo(Instant now, NodeId self, wire::DeltaBatch batch);
 
+  // A lender adds to its copy the limits that it withholds. The second gives those that came with the table.
+  void add_to_copies(TableLender::Postscript postscript) { lender_.set_postscript(std::move(postscript)); }
+  [[nodiscard]] const wire::RestartNotes& withheld_by_lender() const { return withheld_by_lender_; }
+
   // A part of what may be its answer came at that time. To ask again would only put a copy behind it.
   void note_answer_arriving(Instant at);
 
@@ -158,6 +162,7 @@ class FeedClient {
   ServerTables tables_;
   DeltaLog log_;
   TableLender lender_;
+  wire::RestartNotes withheld_by_lender_;
   ConfigUpdate update_;
 
   DeltaQueue unapplied_;

@@ -132,6 +132,7 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
   download_->next_index = std::max(chunk.next(), chunk.index() + 1);
   patience_.note_chunk_time(now - std::exchange(chunk_asked_at_, kNever));
   download_->has_last = chunk.next() == 0;
+  if (download_->has_last) withheld_by_lender_ = chunk.withheld();
   source_ = resume_from_ = from;
   resume_if_built(now);
 }

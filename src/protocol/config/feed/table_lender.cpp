@@ -139,6 +139,7 @@ void TableLender::tick(Instant now, ConfigVersion version) {
   wanted_until_ = now + kCopyWantedFor;
   being_copied_ = chunk->next() == 0 ? 0 : copied;
   if (chunk->next() == 0) free_at_ = now;
+  if (chunk->next() == 0 && postscript_) postscript_(*chunk);
   wire::Envelope envelope;
   *envelope.mutable_feed()->mutable_chunk() = *std::move(chunk);
   outbox_.send(borrower_, envelope);

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "base/node_id.h"
 #include "base/time.h"
@@ -23,6 +25,10 @@ class TableLender {
   // `log` leads up to `tables`. `seed` must differ at each start.
   TableLender(const ServerTables& tables, const DeltaLog& log, std::uint64_t seed, Outbox& outbox)
       : tables_(tables), log_(log), edition_(seed | 1U), outbox_(outbox) {}
+
+  // It may add to each last chunk.
+  using Postscript = std::function<void(wire::TableChunk&)>;
+  void set_postscript(Postscript postscript) { postscript_ = std::move(postscript); }
 
   [[nodiscard]] bool is_free_for(Instant now, NodeId peer) const {
     return peer == borrower_ || now >= free_at_;
@@ -57,6 +63,7 @@ class TableLender {
   const DeltaLog& log_;
   std::uint64_t edition_;
   Outbox& outbox_;
+  Postscript postscript_;
 
   NodeId borrower_;
   std::optional<wire::ChunkRequest> request_;

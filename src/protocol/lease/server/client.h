@@ -46,6 +46,7 @@ class LeaseClient {
   void record_changes(lease::VersionRecord::ChangesUpTo from) { record_.take_changes_from(std::move(from)); }
   void record_changes_anew() { record_.take_changes_anew(); }
   [[nodiscard]] const std::string& recorded_changes() const { return record_.last_changes(); }
+  [[nodiscard]] std::uint64_t recorded_version() const { return record_.least_version(); }
   [[nodiscard]] bool must_redo_changes(Instant now) const;
 
   // Whether it has yet to forward by a table that is as new as its last process's.
