@@ -1,5 +1,4 @@
 #include "config/feed.h"
-#include "support/known_issue.h"
 
 // How a server loads whole tables, from a replica or from a peer.
 namespace tidegate::test {
@@ -138,7 +137,7 @@ TEST_F(Feed, ALenderThatIsNearlyOutOfDateHoldsNoChangeBack) {
   expect_current(servers[1]);
 }
 
-TEST_F(Feed, KnownIssuePeersGiveNoTableWhileAMegabyteOfChangesComesInEachCopy) {
+TEST_F(Feed, PeersGiveATableThoughMoreChangesComeInEachCopyThanTheirLogsHold) {
   import(many_rows(100, 1000, 0x64400000));
   run(300ms);
   for (const Replica& replica : replicas) muted.emplace(replica.port.self, server_id(0));
@@ -148,9 +147,10 @@ TEST_F(Feed, KnownIssuePeersGiveNoTableWhileAMegabyteOfChangesComesInEachCopy) {
     commit(batch({put("busy", "10.0.0.1", (10 + i) * kMbps)}));
     if (i % 20 == 0) run(1ms);
   }
-  known_issue::fails("added-server-never-loads", [&] { EXPECT_TRUE(servers[0].client.loaded()); });
-  run(5s);
   EXPECT_TRUE(servers[0].client.loaded());
+  muted.clear();
+  run(5s);
+  expect_all_current();
 }
 
 TEST_F(Feed, ADownloadResumesAtAnotherReplica) {

@@ -180,6 +180,7 @@ void FeedClient::apply_some(Instant now) {
     put_in_force_(now);
     tables_.apply(std::move(delta), update_);
     log_.append(std::move(incoming->pieces));
+    lender_.keep_changes();
   }
 }
 

@@ -109,6 +109,7 @@ class FeedClient {
     std::uint64_t edition = 0;
     std::optional<NodeId> lender;  // The one peer that may send chunks.
     std::uint32_t next_index = 0;
+    std::size_t later = 0;  // The changes since `version` that its chunks have brought so far.
     Instant first_came = kNever;
     bool waits_for_place = false;  // See DownloadQueue.
     bool has_last = false;

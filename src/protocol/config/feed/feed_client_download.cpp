@@ -102,11 +102,6 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
   if (chunk.delta().empty()) return on_queued(now, from);
   const ConfigVersion chunk_version = delta.version();
   if (chunk_version <= version()) return;
-  std::vector<wire::Delta> later;
-  for (const std::string& bytes : chunk.later()) {
-    wire::Delta& change = later.emplace_back();
-    if (!change.ParseFromString(bytes) || change.version() != chunk_version + later.size()) return;
-  }
   // Within one edition it does not matter who sent which chunk.
   const auto belongs = [&] {
     return chunk_version == download_->version && chunk.edition() == download_->edition;
@@ -124,15 +119,24 @@ void FeedClient::on_chunk(Instant now, NodeId from, const wire::TableChunk& chun
                            chunk_version > download_->version;
   if (chunk.index() == 0 && !belongs() && starts_over) start_download(chunk_version, chunk.edition());
   if (!belongs() || download_->has_last || chunk.index() != download_->next_index) return;
+  std::vector<wire::Delta> later;
+  for (const std::string& bytes : chunk.later()) {
+    wire::Delta& change = later.emplace_back();
+    if (!change.ParseFromString(bytes) || change.version() != chunk_version + download_->later + later.size())
+      return;
+  }
 
   download_->first_came = std::min(download_->first_came, now);
   download_->tables.add(std::move(delta), update_);
   for (wire::Delta& change : later) download_->tables.add(std::move(change), update_);
-  download_->version += later.size();
+  download_->later += later.size();
   download_->next_index = std::max(chunk.next(), chunk.index() + 1);
   patience_.note_chunk_time(now - std::exchange(chunk_asked_at_, kNever));
   download_->has_last = chunk.next() == 0;
-  if (download_->has_last) withheld_by_lender_ = chunk.withheld();
+  if (download_->has_last) {
+    download_->version += download_->later;
+    withheld_by_lender_ = chunk.withheld();
+  }
   source_ = resume_from_ = from;
   resume_if_built(now);
 }

@@ -18,6 +18,11 @@ constexpr GroupId kGroupsPerChunk = 2048;
 constexpr std::size_t kPiecesPerChunk = 8192;
 constexpr int kChunksKeptAtOnce = 2;
 
+// Of the changes since a kept copy: as much in one message as a server's log holds, and in all as a
+// replica's.
+constexpr std::size_t kLaterBytesPerChunk = std::size_t{1} << 20U;
+constexpr std::size_t kMostLaterBytes = std::size_t{16} << 20U;
+
 constexpr Duration kChunkGap = 2ms;
 constexpr Duration kBorrowerPatience = 300ms;
 constexpr Duration kCopyWantedFor = 5s;  // After each chunk.
@@ -93,20 +98,37 @@ std::optional<wire::TableChunk> TableLender::read_chunk(std::uint32_t index) con
   return chunk;
 }
 
-std::optional<wire::TableChunk> TableLender::kept_chunk(const Kept& kept, std::uint32_t index) const {
-  const auto found = kept.chunks.find(index);
-  if (found == kept.chunks.end()) return std::nullopt;
-  wire::TableChunk chunk = found->second;
-  for (ConfigVersion after = kept.version; chunk.next() == 0 && after < log_.newest(); ++after)
-    chunk.add_later(absl::StrJoin(log_.delta_after(after), ""));
-  return chunk;
+std::optional<wire::TableChunk> TableLender::Kept::find(std::uint32_t index) const {
+  const auto found = chunks.find(index);
+  return found == chunks.end() ? std::nullopt : std::optional(found->second);
 }
 
-void TableLender::forget_if_useless(Instant now) {
-  if (!kept_) return;
-  const bool leads_on =
-      kept_->is_whole() ? log_.has_deltas_after(kept_->version) : kept_->version == log_.newest();
-  if (!leads_on || now >= wanted_until_) kept_.reset();
+// A peer may get the last chunk as it was or as it becomes. Either leads it to a whole version.
+void TableLender::Kept::add_change(std::string delta) {
+  const std::size_t cost = delta.size() + sizeof(DeltaPieces) + sizeof(std::string);
+  if (last_bytes + cost > kLaterBytesPerChunk) {
+    wire::TableChunk& full = chunks.rbegin()->second;
+    full.set_next(full.index() + 1);
+    wire::Delta nothing;
+    nothing.set_version(version);
+    wire::TableChunk& fresh = chunks[full.next()];
+    fresh.set_index(full.next());
+    fresh.set_edition(full.edition());
+    fresh.set_delta(nothing.SerializeAsString());
+    last_bytes = 0;
+  }
+  ++leads_to;
+  later_bytes += cost;
+  last_bytes += cost;
+  chunks.rbegin()->second.add_later(std::move(delta));
+}
+
+void TableLender::keep_changes() {
+  while (kept_ && kept_->leads_to < log_.newest()) {
+    if (!kept_->is_whole() || !log_.has_deltas_after(kept_->leads_to) || kept_->later_bytes > kMostLaterBytes)
+      return kept_.reset();
+    kept_->add_change(absl::StrJoin(log_.delta_after(kept_->leads_to), ""));
+  }
 }
 
 bool TableLender::keep_some(Instant now) {
@@ -124,7 +146,8 @@ bool TableLender::keep_some(Instant now) {
 }
 
 void TableLender::tick(Instant now, ConfigVersion version) {
-  forget_if_useless(now);
+  if (now >= wanted_until_) kept_.reset();
+  keep_changes();
   if (!request_ || now < send_at_) return;
   const wire::ChunkRequest request = *std::exchange(request_, std::nullopt);
   if (version == 0 || version < request.at_least()) return;
@@ -133,7 +156,7 @@ void TableLender::tick(Instant now, ConfigVersion version) {
   const ConfigVersion copied = is_kept ? kept_->version : version;
   const std::uint32_t index =
       request.version() == copied && request.edition() == edition_ ? request.index() : 0;
-  std::optional<wire::TableChunk> chunk = is_kept ? kept_chunk(*kept_, index) : read_chunk(index);
+  std::optional<wire::TableChunk> chunk = is_kept ? kept_->find(index) : read_chunk(index);
   if (!chunk) return;
   send_at_ = now + kChunkGap;
   wanted_until_ = now + kCopyWantedFor;

@@ -16,7 +16,7 @@ namespace tidegate {
 
 // Copies a server's tables to a peer that no replica feeds. The chunks are read straight from the tables in
 // force, so they cost no memory. If a change comes meanwhile, it waits until they have all been read and
-// *kept*. The last chunk then brings the changes since, so a peer still gets the version that is in force.
+// *kept*. The last chunks then bring the changes since, so a peer still gets the version that is in force.
 //
 // It serves one peer at a time and pauses between chunks, because its own packets come first. Each peer that
 // is done serves the next.
@@ -40,6 +40,9 @@ class TableLender {
   // without spoiling that.
   [[nodiscard]] bool keep_some(Instant now);
 
+  // Call it when the log has grown, as that soon forgets.
+  void keep_changes();
+
   // `version` is that of the tables.
   void tick(Instant now, ConfigVersion version);
   [[nodiscard]] Instant next_deadline() const { return request_ ? send_at_ : kept_ ? wanted_until_ : kNever; }
@@ -50,14 +53,17 @@ class TableLender {
   struct Kept {
     ConfigVersion version = 0;
     std::map<std::uint32_t, wire::TableChunk> chunks;  // By index.
+    ConfigVersion leads_to = version;                  // With the changes in them,
+    std::size_t later_bytes = 0;                       // which take so much,
+    std::size_t last_bytes = 0;                        // and so much in the last chunk.
 
     [[nodiscard]] std::uint32_t next() const { return chunks.empty() ? 0 : chunks.rbegin()->second.next(); }
     [[nodiscard]] bool is_whole() const { return !chunks.empty() && next() == 0; }
+    [[nodiscard]] std::optional<wire::TableChunk> find(std::uint32_t index) const;
+    void add_change(std::string delta);
   };
 
   [[nodiscard]] std::optional<wire::TableChunk> read_chunk(std::uint32_t index) const;
-  [[nodiscard]] std::optional<wire::TableChunk> kept_chunk(const Kept& kept, std::uint32_t index) const;
-  void forget_if_useless(Instant now);
 
   const ServerTables& tables_;
   const DeltaLog& log_;
