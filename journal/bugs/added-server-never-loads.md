@@ -23,7 +23,10 @@ A lender that would be out of date within 500 ms holds nothing back.
 
 **Not built.** Replaying the changes over a copy of a moving table: a scan can miss entries when the table is resized.
 
-**What is left.** A server keeps 1 MiB of changes, so a copy still fails if more come during each: `Feed.KnownIssuePeersGiveNoTable*`.
+**More changes than its log holds.** The lender took them from its log of 1 MiB, so a copy failed if more came during each. A larger log is no way out, as a message holds 4 MiB. It now adds each change to the kept chunks as it applies it, and begins a further chunk at each MiB.
+`Feed.PeersGiveATableThoughMoreChanges*` was an expected failure.
+
+**What is left.** A lender keeps 16 MiB of changes for a copy, as a replica does, so one still fails if more come during each: `Feed.KnownIssuePeersGiveNoTable*`.
 A link that other traffic keeps full now has [a second way](changes-need-tcp.md), which resumes where TCP starts over.
 It helps little. A table of 50,000 members took this long over 10 Mbps, in one run each:
 

@@ -109,7 +109,7 @@ Two things still spread from such a source, be it a peer or a lagging replica:
 | what | why it is not withheld |
 | --- | --- |
 | A removal or a move of members, or a deleted group or ceiling | A server has one table of addresses, and a move loosens one cap as it tightens another. |
-| A raise, to a server that was off when it came | It has no older cap to keep |
+| A raise, to a server that was off when it came, and takes its table from that source | Neither has an older cap to keep |
 
 The server could refuse such a version whole. Behind more than K peers it would then have no even share for any group, after as little as one missed removal of an address. Behind a lone replica it would forgo the cuts that came with it.
 Neither keeps the cap where one server had the change in force, since all of an address's traffic may come to that one.
@@ -120,6 +120,8 @@ Neither keeps the cap where one server had the change in force, since all of an 
 | --- | --- | --- |
 | A switch to shadow | It is withheld as a raise is, with the caps from before it. A ceiling goes by its group, and a new one is unlimited meanwhile | `PassesNoSwitchToShadowOn` |
 | A restart of a server that withholds something | Its record holds those limits | `PassesNoRaiseOnToAServerThatThenRestarts` |
-| Removals and deletions | Open. The server would have to drop all traffic in no group for the rest of the outage, or keep a second table of addresses | `KnownIssuePassesOnARemoval*` |
+| A server that was off, and borrows its table from one that withholds something | From level 2, the last chunk brings those limits, up to 1 MiB of them. It takes them only if its record is from before the lender began to withhold, so no raise that it has had is rolled back | `PassesNoRaiseOnThroughALender*`, `ALenderTakesNoRaise*` |
+| The same, from the source itself | Open. A table has no earlier caps | `KnownIssueLendsARaise*` |
+| Removals and deletions | Open. The server would have to drop all traffic in no group for the rest of the outage, or keep a second table of addresses. If the removal stands, that table would charge a customer's cap for an address that is no longer theirs, on a server that shows the version without it | `KnownIssuePassesOnARemoval*` |
 
 The cost is that a switch to shadow which stands is withheld too, so that group is still capped on such a server.

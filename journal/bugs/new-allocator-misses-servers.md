@@ -32,5 +32,8 @@ and the asker uses that address once the node answers there. So some file must s
 **Review.** At first that word took the place of the address in the asker's own file. The tester of these fixes (a model) moved the servers a second time, and they were lost for good.
 It is now kept beside that address, and the first test goes on to such a move.
 
-**What is left.** If a firewall parts the newcomer from a server that is down all through the join, or while the leader restarts in it, that server may come back without a majority (`Joining.KnownIssue*`).
+**A leader that restarts.** It forgot an awaited server that was down. The newcomer reaches the same verdict from the same presences, so from level 2 it lists those servers in its own, and every replica waits for them.
+Only the newcomer tells, so no echo can keep a wait alive. That needs no change to the log, and costs no byte outside such a join. `Slips.ANewcomerGoesOnWaiting*` failed before, and `Joining.TheNewcomerTells*` has the rule.
+
+**What is left.** If a firewall parts the newcomer from a server that is down all through the join, or while both the leader and the newcomer restart in it, that server may come back without a majority (`Joining.KnownIssue*`).
 Such a server looks like a dead one, and to wait for those would keep a region with a dead server from gaining an allocator.

@@ -1,13 +1,21 @@
-# The end of an outage ends the reserve for a lost server's queue
+# The end of an outage ended the reserve for a lost server's queue
 
-**Open.** 0.4.0 has it too.
-
-**Found by** the tester of the fixes to caps (a model).
+**Found by** the tester of the fixes to caps (a model). 0.4.0 has it too.
 
 **How it showed.** A relay's queue stalled, two allocators died, the relay died or restarted, and the allocators returned. When the queue emptied, 7 s after the stall, a second held 110 to 111% of a strict cap.
 
-**Cause.** [Peers keep the room](outage-forgets-a-backlog.md) only while they have no lease, and tell no owner. The replica that survived repeats only the notes of its own shards, so those that return hear of nothing.
+**Cause.** [Peers kept the room](outage-forgets-a-backlog.md) only while they had no lease, and told no owner. The replica that survived repeated only the notes of its own shards, so those that returned heard of nothing.
 
-**Not tried, for lack of time.** Every replica could repeat all its notes, and servers could send theirs to the replicas. Notes need an order first: the last to arrive wins, so an echo would bring back a reserve that has ended, and [hold a sound cap low](ghost-reserve.md).
+**Fix.** `session/reserve_notes`. From level 2, whoever was told of a reserve repeats it to the replicas as *hearsay*: every replica, and the few servers that follow the stalled one in the roster. A new owner takes the largest word of the last second, as an orphan with a fixed end.
 
-**Test.** `Reserves.KnownIssueOutlastAnOutage*`, an expected failure.
+I had thought that notes need an order first, lest an echo [bring back a reserve that has ended](ghost-reserve.md). They need none if hearsay is kept apart, is never passed on, and lapses unless repeated. The greeting of the process that had the queue ends it, as it does any orphan.
+
+**Tests.** `Reserves.OutlastAnOutage*`, which was an expected failure, `Reserves.ReachARestarted*`, `Reserves.HearsayOf*` and `Reserves.AreNotKeptAlive*`. On real processes those steps gave 108.5% before and 99.9% after.
+
+**Cost.** While a queue is long, four more datagrams a second from each such node to each replica, for every 34 caps. If a server dies within 1.25 s after its reserve has ended, and the owner changes in that time too, the cap is short by that reserve for up to 10 s.
+
+| weighed, and not built | why not |
+| --- | --- |
+| Every server repeats every note | A replica would hear each N times, just as it starts |
+| The stalled server tells the replicas itself | None may be running until it is dead |
+| Owners tell all servers of each orphan, for an outage that follows a server's death | Full links cost many servers their leases at once, and each would then be sent the notes of all. [That case](outage-forgets-a-backlog.md) stays open |

@@ -30,3 +30,9 @@ An allocator forgets the names if it restarts after a later snapshot. They stay 
 - The loss needs no new code. In the tester's steps with 0.4.0 restarted in place of the upgrade, the write was gone from all three allocators too, and nothing named it. So any crash before an allocator's turn in the upgrade loses it there.
 - No state holds both changes. The import gave an address to one group, the write gave it to another, both were acknowledged, and an address has one group. To keep the write is to roll back a part of the import.
 - The log does not say what the caller was told. An entry names the process that waited for it, but only by a random number. The allocators that still run could say whether they refused the import, yet the first to be upgraded may be the one that answered.
+
+**A third model checked that** against `Customers::step()`, by reading. The conclusion holds, and rests on the two histories alone:
+
+- "No state holds both" is true only of a clash over an address. A write that named the group's version from before the import is refused too, and some state would hold both. But in the other history its caller was told that the condition failed, so to make it would be as wrong.
+- The log sometimes does tell. If the process that waited for the write also waited for an entry from before the highest slot was freed, it had not restarted since. But it may have been sent a snapshot, and replicas keep logs of different lengths, so they would decide differently and split anew.
+- To ask the old allocators before replaying helps only while one that refused still runs, and makes a command's outcome depend on something outside the log. Step 1 of [the manual](../../docs/recovery.md#allocators-that-differ) has the operator ask instead.

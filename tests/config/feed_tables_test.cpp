@@ -1,4 +1,5 @@
 #include "config/feed.h"
+#include "support/known_issue.h"
 
 // How a server loads whole tables, from a replica or from a peer.
 namespace tidegate::test {
@@ -151,6 +152,18 @@ TEST_F(Feed, PeersGiveATableThoughMoreChangesComeInEachCopyThanTheirLogsHold) {
   muted.clear();
   run(5s);
   expect_all_current();
+}
+
+TEST_F(Feed, KnownIssuePeersGiveNoTableWhileMoreChangesComeInEachCopyThanAReplicaKeeps) {
+  import(many_rows(100, 1000, 0x64400000));
+  run(300ms);
+  for (const Replica& replica : replicas) muted.emplace(replica.port.self, server_id(0));
+  restart(servers[0]);
+  latency = 100ms;
+  for (int i = 0; i < 1000; ++i, run(5ms)) commit(batch({put_scattered("busy", 1500, i + 1)}));
+  known_issue::fails("added-server-never-loads", [&] { EXPECT_TRUE(servers[0].client.loaded()); });
+  run(10s);
+  EXPECT_TRUE(servers[0].client.loaded());
 }
 
 TEST_F(Feed, ADownloadResumesAtAnotherReplica) {
