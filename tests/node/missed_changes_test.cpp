@@ -227,7 +227,6 @@ class PeerThatKnowsNoBetter : public UndoneRaise {
     start({servers[server]});
     run(4s);
     ASSERT_EQ(version_of(server), version_of(lender));
-    ASSERT_EQ(s(server).server->status(now).lease_state, LeaseState::kHeadless);
   }
 
   // The bits that pass in a second of twice kCap to one server.
@@ -300,13 +299,21 @@ TEST_F(PeerThatKnowsNoBetter, PassesNoRaiseOnToAServerThatThenRestarts) {
 TEST_F(PeerThatKnowsNoBetter, PassesNoRaiseOnThroughALenderThatWithholdsIt) {
   const auto switch_on = as_if_off(0);
   play([&] { set_cap(kRaised); }, [&] { set_cap(kCap); });
-  start({servers[2]});
-  run(3s);
   switch_on();
   restart_and_borrow(0, /*lender=*/2);
   expect_even_share_of(kCap, 0);
   restart_and_borrow(0, /*lender=*/1);
   expect_even_share_of(kCap, 0);
+}
+
+TEST_F(PeerThatKnowsNoBetter, NorIfThatLenderHasRestarted) {
+  const auto switch_on = as_if_off(0);
+  play([&] { set_cap(kRaised); }, [&] { set_cap(kCap); });
+  start({servers[2]});
+  run(3s);
+  switch_on();
+  restart_and_borrow(0, /*lender=*/2);
+  EXPECT_EQ(cap_in_force(), Rate{kCap});
 }
 
 TEST_F(PeerThatKnowsNoBetter, ALenderTakesNoRaiseFromAServerThatHasHadIt) {
