@@ -70,6 +70,9 @@ Of 400 simulated wakes on 12 to 96 servers, with up to 20 ms of delay, 61 passed
 
 If that one reminder is lost, or the link comes up only later, or the peer hears no owner either, the server must still find the peer by itself: `StoppedClockAmongMany.*`.
 
+**Tried: each list twice.** With 96 servers, and a fifth of the one peer's messages lost, 5 of 200 simulated wakes passed 101%, with up to 103.8%. With the lists doubled, 2 did, with up to 103.7%.
+No number of copies closes the case, and each adds as much again to what a fleet that is short of CPU pays for its lapses. So it was left out.
+
 ### Injected delay
 
 A tester's wakes beside a peer with `degrade` held up to 102.1%. The injected delay began when the woken server read a reminder, where a real path's would have passed during the stop. It now comes before the reminder is sent:

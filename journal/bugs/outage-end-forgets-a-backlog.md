@@ -10,7 +10,7 @@
 
 I had thought that notes need an order first, lest an echo [bring back a reserve that has ended](ghost-reserve.md). They need none if hearsay is kept apart, is never passed on, and lapses unless repeated. The greeting of the process that had the queue ends it, as it does any orphan.
 
-**Tests.** `Reserves.OutlastAnOutage*`, which was an expected failure, `Reserves.ReachARestarted*`, `Reserves.HearsayOf*` and `Reserves.AreNotKeptAlive*`. On real processes those steps gave 108.5% before and 99.9% after.
+**Tests.** `Reserves.OutlastAnOutage*`, which was an expected failure, `Reserves.ReachARestarted*`, `Reserves.HearsayOf*` and `Reserves.AreNotKeptAlive*`. On real processes those steps gave 108.5% before and 99.9% after. With all three allocators dead and the relay restarted, it was 103.4% and 99.9%. That is one run each.
 
 **Cost.** While a queue is long, four more datagrams a second from each such node to each replica, for every 34 caps. If a server dies within 1.25 s after its reserve has ended, and the owner changes in that time too, the cap is short by that reserve for up to 10 s.
 
