@@ -291,3 +291,21 @@ The rest is of `c8b80a68`, on seeds 931201 to 931203. `scripts/bench-tcp --serve
 | On four cores | 2.4, 1.8, 1.8 | 2.0, 2.0, 2.0 | |
 
 The router's figure follows the part of the packets that went to the daemon, which was 6 to 25% for both.
+
+### TCP and restarts
+
+0.4.0 and `2499d60b` ran in turn, on seeds 941101 to 941103, with five runs of `scripts/bench-tcp` side by side on 32 cores. [The manual](../docs/performance.md#tcp) has every row of the new code. These are the rows that differ, or that had missed before.
+
+| figure | 0.4.0 | new |
+| --- | --- | --- |
+| One CUBIC flow under 10 Mbps | 9.6, 9.6, 9.5 | 9.2, 9.0, 9.4 |
+| The same with a round trip of 40 ms | 9.4, 9.4, 9.6 | 9.2, 9.2, 9.3 |
+| Ping beside one flow under 2 Mbps, p99, ms | 23, 26, 27 | 6, 123, 110 |
+| Beside an upload on all servers | 95.1, 95.5, 95.3 | 91.9, 90.9, 93.4 |
+| Under 100 Mbps with a round trip of 100 ms | 93.2, 76.3, 93.4 | 72.8, 83.9, 94.1 |
+| Beside a flood on the same server | 48.8, 47.9, 41.8 | 45.4, 50.8, 48.2 |
+| On another server | 48.9, 48.0, 33.8 | 49.3, 49.0, 49.3 |
+| A router's time without packets, from a crash to its next start's first, s | 2.2, 2.3, 2.1 | 2.9, 3.8, 3.0 |
+
+So TCP under small caps loses 2 to 4% of its goodput. We suspect [the longer queue for TCP in bursts](bugs/tcp-bursts-miss-the-floor.md), but did not undo that to see. Three more pairs on two busy cores gave 9.5 to 9.6 for both in the first row.
+A router's added time comes before its first line of log. The larger BPF programs, which Linux verifies at each start, are the likely cause.

@@ -16,3 +16,5 @@
 **Tried.** With the first cause mended, letting the heavy address take up the idle pool by asking gave 99% at 200 Mbps, and hid the second cause. At 1 Gbps the heavy flow is in a lane and cannot ask, and the group got 93%.
 
 **Review.** Reverting the first cause fails only the `Fairness` test, and reverting the second fails `FloorOfSeveralAddresses`. The first reproduction passes, at 10 Gbps too. The `shapes` family draws mixes of 3 to 11 addresses.
+
+**At 10 Gbps, later.** The first reproduction allows a shortfall of 3%, and on `2499d60b` its seed has 3.1%. On seeds 1 to 16 that case has 0.8 to 3.1%, with a mean of 2.0, where 0.4.0 has 0.8 to 2.5%, with 1.6. The emptiest second is 96.9% or more, so no promise breaks. The difference was not traced.
