@@ -41,6 +41,13 @@ constexpr double kUnreportedSeconds = 0.05;
 
 }  // namespace
 
+void QueuedCaps::Entry::follow_cap(Rate cap) {
+  const double ratio = rates_cap.change_to(cap);
+  for (double& rate : rates) rate *= ratio;
+  // The owner has raised it, and must hear what is right.
+  if (ratio > 1) told.if_silent = to_share(std::min(1.0, ratio * to_fraction(told.if_silent)));
+}
+
 void QueuedCaps::Entry::follow_feed(const KernelQueue& queue, double cap_bytes) {
   const std::optional<KernelQueue::Counts> before = std::exchange(counts, queue.counts);
   if (!counts || !before) {
@@ -59,7 +66,9 @@ void QueuedCaps::Entry::follow(Instant now, double rate, const KernelQueue& queu
   }
   drops |= queue.drops;
   rates[0] = std::max(rates[0], rate);
-  const double highest = std::ranges::max(rates);
+  // Packets from before a cut may come faster than the cap. It need not bind those that leave soon.
+  const double fastest = std::ranges::max(rates);
+  const double highest = queue.oldest < now - kWindow / 2 ? fastest : std::min(fastest, 1.0);
   const double backlog = std::min(queue.bytes / cap_bytes, queue.seconds * highest);
   peaks[0] = {.rate = std::max(peaks[0].rate, highest),
               .backlog = std::max(peaks[0].backlog, backlog),
@@ -99,6 +108,7 @@ void QueuedCaps::follow(Instant now, const GateTable& gates, bool is_held_up,
     auto& [cap, entry] = item;
     const KernelQueue queue = is_held_up ? queue_of(cap) : KernelQueue{};
     const double cap_bytes = std::max(1.0, bytes_per_second(kWholeCap, gates.rate_of(cap)));
+    entry.follow_cap(gates.rate_of(cap));
     entry.follow_feed(queue, cap_bytes);
     const double rate = entry.feed * passing_rate(now, gates.find(cap), entry.told.now);
     if (step_is_over) {

@@ -7,6 +7,7 @@
 
 #include "datapath/gate.h"
 #include "datapath/kernel_queue.h"
+#include "policy/last_cap.h"
 
 namespace tidegate {
 
@@ -52,6 +53,7 @@ class QueuedCaps {
     // The highest since `rates_from`, and in the span before. Together they reach back to the oldest packet.
     std::array<double, 2> rates{};
     Instant rates_from = kLongAgo;
+    LastCap rates_cap;
     std::array<Peak, kSteps + 1> peaks{};  // Of this step, and of the last second's.
     double feed = 1;                       // The part of the cap's traffic that goes into the queue.
     std::optional<KernelQueue::Counts> counts;
@@ -60,6 +62,7 @@ class QueuedCaps {
     bool drops = false;     // See KernelQueue. The debt outlasts the queue.
     bool has_room = false;  // The owner is to keep all of the backlog unused, which the slice can spare.
 
+    void follow_cap(Rate cap);
     void follow_feed(const KernelQueue& queue, double cap_bytes);
     void follow(Instant now, double rate, const KernelQueue& queue, double cap_bytes);
     void use_room(double spare);

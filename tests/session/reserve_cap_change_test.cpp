@@ -1,0 +1,103 @@
+// A reserve stands for bytes in a kernel's queue, whatever becomes of their cap.
+#include "session/session_story.h"
+
+namespace tidegate {
+namespace {
+
+// Server 0 has had all of a full cap, and a tenth of a second of it is in its kernel.
+class ReservesAndNewCaps : public SessionStory {
+ protected:
+  void SetUp() override {
+    servers[0].packet = 10'000;
+    pass(2s);
+    queue_ = {.oldest = now, .seconds = 0.1, .bytes = 1e6};
+    watch(200ms);
+  }
+
+  void watch(Duration span) {
+    for (const Instant end = now + span; now < end; pass(kStep)) {
+      if (queue_moves_) queue_.oldest = now - 100ms;
+      servers[0].policer.gates().follow_kernel_queue(now, queue_.oldest != kNever,
+                                                     [&](CapId) { return queue_; });
+    }
+  }
+
+  void move_traffic() {
+    servers[1].packet = std::exchange(servers[0].packet, 0);
+    watch(1s);
+  }
+
+  void lose_server() {
+    cut_off(0);
+    move_traffic();
+    prove_silent(0);
+    watch(1s);
+  }
+
+  void set_cap(Rate cap) {
+    GroupLimits limits = kLimits;
+    limits.caps.fill(cap);
+    service.set_limits(now, 1, limits);
+    for (Server& server : servers) {
+      if (server.connected) server.policer.gates().set_limits(now, 1, limits);
+    }
+    watch(300ms);
+  }
+
+  void expect_reserve_to_follow_the_cap() {
+    set_cap(Rate{20'000'000});
+    EXPECT_LE(slice(1), 0.6);
+    EXPECT_GT(slice(1), 0.25);
+    servers[1].packet = 40'000;
+    set_cap(Rate{320'000'000});
+    watch(1500ms);
+    EXPECT_LE(slice(1), 0.98);
+    EXPECT_GT(slice(1), 0.94);
+  }
+
+  KernelQueue queue_;
+  bool queue_moves_ = false;
+};
+
+TEST_F(ReservesAndNewCaps, OfAServerThatIsInTouch) {
+  move_traffic();
+  expect_reserve_to_follow_the_cap();
+}
+
+TEST_F(ReservesAndNewCaps, OfOneThatIsLost) {
+  lose_server();
+  expect_reserve_to_follow_the_cap();
+}
+
+TEST_F(ReservesAndNewCaps, OfOneThatHasLeftTheRoster) {
+  lose_server();
+  region.servers.erase(region.servers.begin());
+  ++region.roster_version;
+  ASSERT_TRUE(service.set_region(now, region));
+  for (Server& server : servers) server.agent.set_region(now, region);
+  expect_reserve_to_follow_the_cap();
+}
+
+TEST_F(ReservesAndNewCaps, OfOneThatIsLostAsTheCapIsCut) {
+  cut_off(0);
+  set_cap(Rate{20'000'000});
+  lose_server();
+  expect_reserve_to_follow_the_cap();
+}
+
+TEST_F(ReservesAndNewCaps, AfterABlock) {
+  move_traffic();
+  set_cap(kBlocked);
+  watch(2s);
+  expect_reserve_to_follow_the_cap();
+}
+
+TEST_F(ReservesAndNewCaps, ACutBehindAQueueThatMovesStopsNoTraffic) {
+  queue_moves_ = true;
+  servers[0].packet = 1500;
+  set_cap(Rate{8'000'000});
+  EXPECT_GT(slice(0), 0.9);
+}
+
+}  // namespace
+}  // namespace tidegate
