@@ -142,7 +142,7 @@ TEST(FloorKnownIssue, HugeTrains) {
 }
 
 // Each train is 22% of a second's cap, and the server is too far for tokens.
-TEST(FloorKnownIssue, HugeTrainsOnAFarServer) {
+TEST(HugeTrainsOnAFarServer, FillTheirCap) {
   Sharers region(3, 15s);
   const std::uint32_t group = region.script.add_group("acme", mbps(10));
   region.offer_trains(group, mbps(15), 1400, 200, {1});
@@ -150,8 +150,16 @@ TEST(FloorKnownIssue, HugeTrainsOnAFarServer) {
   region.last_row().pacing = Pacing::kEven;
   region.send_last_row_to_new_member(group);
   region.script.fault(0s, "degrade", "s1", "delay_ms=60");
-  const double mean = simulate(region.plan, {}).report.watched.at(0).mean_rate;
-  expect_known_miss("huge-trains", mean, 0.1);
+  EXPECT_GT(simulate(region.plan, {}).report.watched.at(0).mean_rate, 0.9);
+}
+
+TEST(FloorKnownIssue, HugeTrainsSpreadOverFarServers) {
+  Sharers region(8, 15s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(10));
+  for (const std::uint16_t server : server_range(0, 4))
+    region.offer_trains(group, mbps(3), 1400, 100, {server});
+  region.script.fault(0s, "degrade", "s0-3", "delay_ms=60");
+  expect_known_miss("huge-trains", 8.0 * simulate(region.plan, {}).report.totals.received_bytes / 150e6, 0.1);
 }
 
 // Smooth traffic fills a ceiling, and its group has room but for moments.

@@ -31,14 +31,25 @@ void filter_pulse(Instant now, Gate& gate) {
          std::max(gate.joint.tolerance() * told, (told - slice) / 2);
 }
 
+// The part by which the rate may be wrong. From 1 on it goes unreported, and the flow relies on the pool.
+// Huge trains stay that rough however much they offer, and a far server has no pool. So it reports those that
+// could fill the cap, unless others already do, or it has no queue in which to spread them.
+[[nodiscard]] double doubt_of(const GateTable& gates, const Gate& gate) {
+  const double doubt = tuning::kErrors * gate.demand.error();
+  if (gates.has_pool(gate) || !allows_tokens(gates.state())) return doubt;
+  if (gate.allowance.slice() == 0 || gate.allowance.is_lent()) return doubt;
+  const double cap = bytes_per_second(kWholeCap, gate.allowance.cap());
+  const bool fills_cap = gate.demand.rate() >= cap * (gate.told.rate > 0 ? tuning::kStillDense : 1);
+  return fills_cap && gate.demand.lump() > tuning::kHugeLump * cap ? std::min(doubt, 0.5) : doubt;
+}
+
 // Whether the owner would plan differently if it knew.
-[[nodiscard]] bool has_news(Instant now, const Gate& gate) {
+[[nodiscard]] bool has_news(Instant now, const Gate& gate, double doubt) {
   if (gate.pulse.is_holding(now)) return false;
   const double rate = gate.demand.rate() * gate.tcp.pressure();
   const double told = gate.told.rate;
   const double slice = bytes_per_second(gate.allowance.slice(), gate.allowance.cap());
   if (!gate.has_own_slice && told == 0 && rate < tuning::kDefaultSliceUse * slice) return false;
-  const double doubt = tuning::kErrors * gate.demand.error();
   // The further the slice is from the demand, the less a change matters.
   // But a flow that pays two full caps passes only the lesser of its slices, so both must follow it.
   // And a first report that was too high can make a cap look full.
@@ -66,7 +77,7 @@ void filter_pulse(Instant now, Gate& gate) {
 
 [[nodiscard]] bool has_news(Instant now, const GateTable& gates, const Gate& gate, const AddressRoom& room) {
   const bool lacks_slice = gate.has_own_slice && gate.told.rate == 0 && needs_slice(gates, gate, room);
-  return lacks_slice || has_news(now, gate);
+  return lacks_slice || has_news(now, gate, doubt_of(gates, gate));
 }
 
 }  // namespace
@@ -131,8 +142,7 @@ Report GateTable::report(Instant now, CapId cap) {
   Gate& gate = open(now, cap);
   if (gate.pulse.is_holding(now)) return {cap, gate.told, gate.fairness_version, queued_.tell(now, gate)};
   // A few packets say too little to plan by.
-  return tell(now, gate,
-              tuning::kErrors * gate.demand.error() < 1 || needs_slice(*this, gate, address_room_));
+  return tell(now, gate, doubt_of(*this, gate) < 1 || needs_slice(*this, gate, address_room_));
 }
 
 Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
