@@ -23,7 +23,8 @@ That would fit the floor's 2 s, but a lost holder's share would be out of use fo
 
 **On a far server.** The tester of the relays' fixes (a model) put a group on one server 120 ms from the allocators. It offered 174% of its cap, mostly in trains of 22% of a second's cap, and got a mean of 16%, on 0.4.0 too. Trains of half that size got 99%.
 A server reports no rate that could be wrong by all of itself, and with under 5 to 20 trains a second the estimate never gets better. A near server then asks for tokens, but a far one kept its default slice: 2% of the cap among 24 servers.
-A far server now reports such trains if they could fill the cap, unless others already do: `HugeTrainsOnAFarServer.FillTheirCap`. Trains of 11 to 39% of a second that got 2% now get 69 to 100%.
+A far server now reports such trains if they could fill the cap, unless others already do: `HugeTrainsOnAFarServer.FillTheirCap`. Trains of 11 to 39% of a second that got 2% now get 69 to 100% in the simulator.
+Eight runs of real processes on three servers had means of 48 to 100% before, and 88 to 100% after.
 
 The cost is that random trains leave their slice idle now and then. Beside smooth traffic at 80% of the cap on another far server, the emptiest second fell from about 80% to 50 to 71% in four cases of 30, and rose in three.
 Reporting all trains, however little they offer, also mended those under the cap. It was not kept: beside a smooth flood, it turned seconds of 99% into 50%.

@@ -1,4 +1,4 @@
-# The room for a kernel's backlog did not follow a change of its cap
+# The room for a kernel's backlog did not follow a change of its cap (open if its owner is lost too)
 
 **Found by** the tester of the latest fixes (a model).
 
@@ -14,4 +14,4 @@ After a restart and a raise to 40 Mbps, the cap got only 80%.
 **Cost.** A relay reserves over twice its backlog, which can be all of a cap that was cut. In the finder's case, the cap got 16% while the queue stood, and nothing for the 10 s after the relay's restart.
 So that a cut behind a queue that moves stops nothing, the old rates count in full only once a packet has waited for half a second. A cut need not bind sooner.
 
-**Not covered.** A notice between allocators does not name its cap. So the old part stays if the cap changes while its shard has no owner, as for other reserves whose owner dies at the wrong moment.
+**Not covered.** A notice between allocators does not name its cap. So the old part stays if the cap changes while its shard has no owner, and the server is lost too: `Reserves.KnownIssueFollowACut*`.

@@ -39,14 +39,14 @@ class Reserves : public SessionStory {
   void empty_queue() { queue_ = {}; }
 
   // Its successor has only what was sent to another replica.
-  void lose_server_and_allocator() {
+  void lose_server_and_allocator(const GroupLimits& limits = kLimits) {
     cut_off(0);
     move_traffic();
     std::destroy_at(&service);
     std::construct_at(&service, allocator_id(0), *this);
     service.set_shards({.count = 1});
     std::ignore = service.set_region(now, region);
-    service.set_limits(now, 1, kLimits);
+    service.set_limits(now, 1, limits);
     for (const wire::ReserveNotice& notice : notices_) service.receive(now, notice);
     new_owner();
     watch(kLeaseLength + 10ms);
@@ -302,6 +302,16 @@ TEST_F(Reserves, AreNotKeptAliveByEchoesOnASlowPath) {
     }
   }
   for (const ReserveNotes& replica : replicas) EXPECT_TRUE(replica.of(now, Shard{{.count = 1}}).empty());
+}
+
+TEST_F(Reserves, KnownIssueFollowACutThatTheirLastOwnerNeverSaw) {
+  GroupLimits halved = kLimits;
+  halved.caps.fill(Rate{40'000'000});
+  servers[1].policer.gates().set_limits(now, 1, halved);
+  lose_server_and_allocator(halved);
+  const double most = watch(3s);
+  EXPECT_LE(most, 0.9);
+  known_issue::fails("reserve-ignores-a-new-cap", [&] { EXPECT_LE(most, 0.8); });
 }
 
 TEST_F(Reserves, KnownIssueLastAsLongAsTheQueueOfASilentServer) {
