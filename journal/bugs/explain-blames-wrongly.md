@@ -31,6 +31,7 @@ A server that did not know the time held those beyond its limit on memory. `Thin
 | An independent tester switched shadow mode under a flood: "the cap had room for 1.25 MB" | That second's two lines were added, and the real drops then read as forwarded | Such a second keeps only its real drops. `ExplainTest.RealDropsInTheSecond*` |
 | A drop that was the provider's fault at one end read `other_cap` at the other, as that review (by a model) noted | Only the sum of the refusing cap's lines shows whose fault it was | `explain` also explains the named groups, and shares out their causes second by second (`telemetry/explain/other_ends`). That costs a second round of questions, for up to 20 groups. `OtherEnds.*`, `Blame.WithoutAMajorityASender*` |
 | Rates and events still said `other_cap` there | A sweep closed each cap's sum before it had the other's | It keeps the sums with such drops to its end, and shares out the causes as `explain` does, by the one other group that refused most. `OtherEnds.RatesAndEventsSaySoToo` |
+| A shadow group's drops there still read `other_cap`, and made no event | Its real drops were told from those that it was spared by their cause alone | Each second also says how much of each cause came from the other end. `OtherEnds.AShadowGroup*` |
 | Rates, events and the page's totals called bursts `over_cap` | They judged one second alone | A sweep that finds such drops under a cap with room also sweeps the four seconds around, for those caps, and judges as `explain` does. If those are yet to come, a listing gives the newest second that can be judged, and the leader revisits it. That costs up to 2 s of age, and four partial sweeps. `BurstTest.TheRegionsTotals*`, `.SoDo*` and `.AsAFloodBegins*` |
 | `explain` did so from 94% of the cap | Its windows were fifteen sixteenths of a second, and so was their limit | The missing part counts as the quietest, and the limit is the cap. `BurstTest.BurstsOfNearly*` |
 | A shadow cap "would have dropped" packets that the other end's cap really dropped | It judged them while they were held | It judges them as they leave. `PolicerStory.AShadowCapJudgesOnly*` |
@@ -42,6 +43,5 @@ Judging a burst by its own second's profile would need no wait. But one that rea
 
 | what is wrong | why | test |
 | --- | --- | --- |
-| A shadow group's drops at the other end always read `other_cap` | Its real drops are told from the others by their cause. The group that is named has the true one | none |
-| A server's own metrics call a burst `over_cap` | Its counts are the same whether or not another server carried the rest of a flood, and a counter cannot be taken back | none |
+| A server's own metrics call a burst `over_cap` | Its counts are the same whether or not another server carried the rest of a flood, and a counter cannot be taken back. Its slice does not tell either, as it is recorded only at the second's end. The leader could send its verdict, but nearly all drops of a flood over several servers would have to wait for that, and no verdict comes in an outage | `MetricsTest.KnownIssue*`, which shows both cases |
 | A group's offered bytes include its part of a full socket's loss, even if none of those packets was its own. The answer is marked as an estimate | The kernel gives only a count, which is the same whoever's packets they were. Leaving the estimate out would hide all of a group's own loss. A filter on the socket could count arrivals, but needs a privilege that a relay does not have | `ExplainTest.KnownIssue*` |

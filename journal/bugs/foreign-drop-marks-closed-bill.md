@@ -8,6 +8,6 @@
 
 **Fix.** It marks the time in which it looks for datagrams without a timestamp.
 
-**Test.** Only the tester's scene, on real processes.
+**Test.** `HopWatch.ADropInTheDevicesQueue*`, and the tester's scene on real processes.
 
 **Cost.** None.

@@ -250,6 +250,19 @@ TEST_F(Events, ASurvivorThatThenLeadsTellsOfNoEpisodeTwice) {
   EXPECT_EQ(std::ranges::count_if(page["events"], is_its_end), 1) << page;
 }
 
+TEST_F(Events, ASurvivorThatIsKilledStillTellsOfNodes) {
+  let_seconds_end();
+  cursor = page_from(0, {{"last", "0"}})["next"];
+  fault({"kill", "a1 a2 s2"});
+  std::this_thread::sleep_for(8s);
+  fault({"start", "s2"});
+  std::this_thread::sleep_for(3s);
+  fault({"kill", "a0"});
+  fault({"start", "a0 a1"});
+  EXPECT_TRUE(comes({{"kind", "server_down"}, {"node", "s2"}}));
+  EXPECT_TRUE(comes({{"kind", "server_up"}, {"node", "s2"}}));
+}
+
 TEST_F(Events, SoItIsIfEveryReplicaWasPaused) {
   let_seconds_end();
   fault({"pause", "a0 a1 a2"});

@@ -3,8 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "monitor/collected_traffic.h"
 #include "monitor/rollout_watch.h"
+#include "support/known_issue.h"
+#include "telemetry/fake_region.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -35,6 +39,32 @@ TEST(MetricsTest, WhatIsTooBigForTheNextHopIsDroppedBelowItsCap) {
       sample_of({.usage = {{.cap = cap_id(1, Direction::kEgress), .too_big_bytes = 7}}}).lines);
   EXPECT_THAT(render_metrics(metrics).body,
               HasSubstr("tidegate_server_dropped_bytes_total{direction=\"egress\",cause=\"too_big\"} 7\n"));
+}
+
+// s0 counts the same whether or not s1 carries as much, so only the sum tells a burst from a flood.
+TEST(MetricsTest, KnownIssueAServerCallsABurstWhatExplainDoes) {
+  const telemetry::Line line{.key = telemetry::key_of(1, Direction::kIngress),
+                             .offered = 600,
+                             .forwarded = 300,
+                             .dropped = {300},
+                             .cap = Rate{8000}};
+  for (const std::uint16_t carriers : {1, 2}) {
+    telemetry::FakeRegion region(2, 3);
+    region.run(3500ms);
+    const telemetry::Second second = region.now();
+    for (std::uint16_t index = 0; index < carriers; ++index) region.offer(server_id(index), line);
+    region.run(1s);
+    region.stop_traffic();
+    region.run(3s);
+    ASSERT_EQ(region.explain(0, 1, {second, second + 1}).directions[0].total.main_cause(),
+              carriers == 1 ? telemetry::Cause::kBurst : telemetry::Cause::kOverCap);
+  }
+  ServerMetrics metrics;
+  metrics.bytes.add_second({&line, 1});
+  const auto& dropped = metrics.bytes.dropped[0];
+  ASSERT_EQ(std::reduce(dropped.begin(), dropped.end()), 300);
+  known_issue::fails("explain-blames-wrongly",
+                     [&] { EXPECT_EQ(dropped[static_cast<std::size_t>(DropCause::kBurst)], 300); });
 }
 
 TEST(MetricsTest, TheLongestWaitOutlastsAScrapeInterval) {

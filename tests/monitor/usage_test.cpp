@@ -1,7 +1,9 @@
 #include <fstream>
 
 #include "monitor/watched_cluster.h"
+#include "monitor/words.h"
 #include "telemetry/billing/usage_book.h"
+#include "telemetry/clock/stop_log.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -37,6 +39,28 @@ class Billing : public WatchedCluster {
     return wait_until(kPatience, [&] { return sunk_bytes > before + 200'000; });
   }
 };
+
+TEST_F(Billing, StatusSaysThatTheClockMadeAGapAndStaysHealthy) {
+  fault({"stop", "a0 a1 a2"});
+  const telemetry::Second from = std::chrono::system_clock::now().time_since_epoch() / 1s - 3600;
+  for (const std::uint16_t index : {0, 1, 2}) {
+    telemetry::Database file(layout.disk(allocator_id(index)) / "telemetry.db");
+    telemetry::StopLog stops;
+    stops.load(file);
+    stops.doubt({from, from + 600});
+    stops.save(file);
+  }
+  fault({"start", "all"});
+  json status;
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    status = get("/v1/status");
+    return status["healthy"] == true && status["notes"].size() == 1;
+  })) << status;
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    return testing::Value(run({"status"}),
+                          HasSubstr("a gap from " + format_time(from) + " to " + format_time(from + 600)));
+  }));
+}
 
 TEST_F(Billing, MatchesTheSinkThroughRestartsANewLeaderAndLostReplicaDisks) {
   {

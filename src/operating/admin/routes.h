@@ -14,7 +14,8 @@ void add_bulk_routes(http::Router& router, const NodeLink& link);   // Import, e
 void add_fleet_routes(http::Router& router, const NodeLink& link, RemovalCheck check_removal);
 
 // These work without a majority.
-void add_status_routes(http::Router& router, const NodeLink& link, HostProblems host_problems);
+void add_status_routes(http::Router& router, const NodeLink& link, HostProblems host_problems,
+                       HostProblems host_notes);
 
 // Between a group as operators state it and as the configuration keeps it.
 [[nodiscard]] wire::GroupSpec spec_of(const GroupDefinition& group);

@@ -35,14 +35,14 @@ class RunningService final : public AdminService {
   ~RunningService() override { link_.close(); }
 
   absl::Status listen(http::ServerOptions options, http::Router router, HostProblems host_problems,
-                      RemovalCheck check_removal) {
+                      HostProblems host_notes, RemovalCheck check_removal) {
     TIDEGATE_TRY(tokens_.status());
     add_routes(router);
     admin::add_fleet_routes(router, link_, std::move(check_removal));
     admin::add_limits_routes(router, link_);
     admin::add_upgrade_routes(router, link_);
     admin::add_outage_policy_routes(router, link_);
-    admin::add_status_routes(router, link_, std::move(host_problems));
+    admin::add_status_routes(router, link_, std::move(host_problems), std::move(host_notes));
     options.threads = std::max(options.threads, kHttpThreads);
     options.authenticate = [this](std::string_view secret) { return tokens_.authenticate(secret); };
     TIDEGATE_ASSIGN(server_, http::Server::start(std::move(options), std::move(router)));
@@ -79,7 +79,7 @@ absl::StatusOr<std::unique_ptr<AdminService>> AdminService::start(AdminOptions o
   start_sodium();
   auto service = std::make_unique<RunningService>(std::move(options.token_file), std::move(post));
   TIDEGATE_TRY(service->listen(std::move(options.http), std::move(router), std::move(options.host_problems),
-                               std::move(options.check_removal)));
+                               std::move(options.host_notes), std::move(options.check_removal)));
   return service;
 }
 

@@ -36,6 +36,7 @@ struct AdminOptions {
   std::string token_file;
 
   HostProblems host_problems = [](Instant) { return std::vector<std::string>(); };
+  HostProblems host_notes = host_problems;  // These leave the region healthy.
   RemovalCheck check_removal = [](NodeId, const std::vector<NodeId>&, bool) { return absl::OkStatus(); };
 };
 

@@ -262,11 +262,14 @@ Json describe(const Overview& overview) {
   return status;
 }
 
-absl::Status get_status(const HostProblems& host_problems, const NodeLink& link, const Request& /*request*/,
-                        const Reply& reply) {
-  link.peek([reply, host_problems](Instant now, AllocatorNode& node) {
-    reply(deferred_json(
-        [overview = overview_of(now, node, host_problems(now))] { return describe(overview); }));
+absl::Status get_status(const HostProblems& host_problems, const HostProblems& host_notes,
+                        const NodeLink& link, const Request& /*request*/, const Reply& reply) {
+  link.peek([reply, host_problems, host_notes](Instant now, AllocatorNode& node) {
+    reply(deferred_json([overview = overview_of(now, node, host_problems(now)), notes = host_notes(now)] {
+      Json status = describe(overview);
+      status["notes"] = notes;
+      return status;
+    }));
   });
   return absl::OkStatus();
 }
@@ -334,10 +337,11 @@ absl::Status get_readiness(const NodeLink& link, const Request& /*request*/, con
 
 }  // namespace
 
-void add_status_routes(http::Router& router, const NodeLink& link, HostProblems host_problems) {
+void add_status_routes(http::Router& router, const NodeLink& link, HostProblems host_problems,
+                       HostProblems host_notes) {
   using enum http::Access;
-  router.add(
-      {"GET", "/v1/status", kRead, handler(link, std::bind_front(get_status, std::move(host_problems)))});
+  router.add({"GET", "/v1/status", kRead,
+              handler(link, std::bind_front(get_status, std::move(host_problems), std::move(host_notes)))});
   router.add({"GET", "/v1/rollout/{version}", kRead, handler(link, get_rollout)});
   router.add({"GET", "/healthz", kPublic, handler(link, get_health), /*max_body=*/0, /*timeout=*/1s});
   router.add({"GET", "/readyz", kPublic, handler(link, get_readiness), /*max_body=*/0, /*timeout=*/1s});

@@ -141,6 +141,7 @@ void print_status(const Json& status, bool all) {
                     counted(status.at("members"), "member"), cell(status.at("version")),
                     cell(status.value("level", Json()))));
   for (const Json& problem : status.at("problems")) print(fmt::format("  {}\n", printable(cell(problem))));
+  for (const Json& note : status.value("notes", Json::array())) print(printable(cell(note)) + "\n");
   if (status.value("upgrade", "finished") != "finished") {
     print(fmt::format("An upgrade is {}: see `tidegate upgrade status`.\n",
 

@@ -37,6 +37,7 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
       holdings_(self, reconciler_, gatherer_),
       strandings_(database),
       members_(database),
+      held_events_(database),
       random_(seed),
       rates_([this](Instant now, Second second, Swept done) {
         sweep(now, gatherer_, sweep_of(now, second), std::move(done));
@@ -99,6 +100,10 @@ void Hub::note_strandings(Instant now, std::span<const Stranding> strandings) {
        ++second) {
     survive(complain_, [&] { strandings_.append(second, strandings); });
   }
+}
+
+void Hub::store_held_events(const wire::EventLogImage& events) {
+  if (level_ >= kSecondLevel) survive(complain_, [&] { held_events_.store(events); });
 }
 
 void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {

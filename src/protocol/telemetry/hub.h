@@ -17,6 +17,7 @@
 #include "telemetry/explain/explanation.h"
 #include "telemetry/explain/membership_log.h"
 #include "telemetry/explain/stranding_log.h"
+#include "telemetry/rates/held_events.h"
 #include "telemetry/rates/ranking.h"
 #include "telemetry/rates/rate_cache.h"
 
@@ -90,6 +91,10 @@ class Hub {
   // Takes what the owner of the slices has just seen.
   void note_strandings(Instant now, std::span<const Stranding> strandings);
 
+  // Events about nodes that wait for a majority, for this replica's next process. Nothing before level 2.
+  void store_held_events(const wire::EventLogImage& events);
+  [[nodiscard]] const wire::EventLogImage& stored_events() const { return held_events_.stored(); }
+
   void receive(Instant now, NodeId from, const wire::TelemetryMessage& message);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
@@ -153,6 +158,7 @@ class Hub {
   BookExtentWatch holdings_;
   StrandingLog strandings_;
   MembershipLog members_;
+  HeldEventStore held_events_;
   std::minstd_rand random_;
 
   std::vector<NodeId> servers_;

@@ -6,7 +6,8 @@ tidegate_component(monitor
   TEST_LINK tidegate_cluster TEST_SHARDS 6)
 tidegate_test_needs_program(monitor)
 if(TARGET monitor_test)
-  target_sources(monitor_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/admin/description.cpp)
+  target_sources(monitor_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/admin/description.cpp
+                                      ${PROJECT_SOURCE_DIR}/tests/telemetry/fake_region.cpp)
 endif()
 
 # The status page is part of the program.

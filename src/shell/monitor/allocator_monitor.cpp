@@ -56,6 +56,19 @@ telemetry::Hub::Done<Result> reply_with(http::Reply reply, std::function<std::st
   };
 }
 
+std::vector<std::string> clock_gaps_in_words(Instant now, const telemetry::RegionClock& clock) {
+  std::vector<std::string> lines;
+  if (!clock.is_set()) return lines;
+  const Second present = clock.second_at(now);
+  for (const telemetry::Span gap : clock.stop_log().doubted()) {
+    if (gap.until < present - telemetry::kBookRetention) continue;
+    lines.push_back(
+        fmt::format("Bills have a gap from {} {}, as clocks disagree on how long all nodes were stopped.",
+                    format_time(gap.from), gap.until > present ? "on" : "to " + format_time(gap.until)));
+  }
+  return lines;
+}
+
 class AllocatorMonitor final : public Monitor {
  public:
   explicit AllocatorMonitor(MonitorHost<AllocatorNode> host)
@@ -95,6 +108,11 @@ class AllocatorMonitor final : public Monitor {
     if (!failing.empty())
       problems.push_back(fmt::format("cannot keep usage, see the log: {}", fmt::join(failing, " ")));
     return problems;
+  }
+
+  [[nodiscard]] std::vector<std::string> notes() const override {
+    const std::scoped_lock lock(holdings_mutex_);
+    return clock_notes_;
   }
 
   [[nodiscard]] absl::Status check_removal(NodeId leaver, const std::vector<NodeId>& remaining,
@@ -379,6 +397,7 @@ class AllocatorMonitor final : public Monitor {
       if (holdings_.contains(replica.id)) holdings_[replica.id].runs = is_heard(replica.last_heard);
     }
     note_failing_books(now, fleet.self);
+    if (keeper_.core() != nullptr) clock_notes_ = clock_gaps_in_words(now, keeper_.core()->clock());
     std::map<NodeId, Instant> copying;
     for (const auto& [replica, holding] : holdings_) {
       if (holding.whole || holding.silent) continue;
@@ -429,12 +448,13 @@ class AllocatorMonitor final : public Monitor {
   std::map<NodeId, Instant> copying_since_;
   std::map<NodeId, Instant> failing_since_;
 
-  mutable std::mutex holdings_mutex_;  // For these five.
+  mutable std::mutex holdings_mutex_;  // For the rest.
   telemetry::Holdings holdings_;
   std::vector<std::string> reported_copying_;
   std::vector<std::string> reported_failing_;
   bool has_long_copying_ = false;
   std::vector<std::string> foreign_usage_problems_;
+  std::vector<std::string> clock_notes_;
 };
 
 }  // namespace

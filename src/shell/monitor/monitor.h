@@ -68,6 +68,7 @@ class Monitor {
   // On an allocator, from any thread: what `status` is to show, and whether a replica's usage records are
   // safe without it.
   [[nodiscard]] virtual std::vector<std::string> problems() const { return {}; }
+  [[nodiscard]] virtual std::vector<std::string> notes() const { return {}; }
   [[nodiscard]] virtual absl::Status check_removal(NodeId /*leaver*/,
                                                    const std::vector<NodeId>& /*remaining*/,
                                                    bool /*for_good*/) const {

@@ -6,6 +6,7 @@
 #include "monitor/rollout_watch.h"
 #include "node/fleet_health.h"
 #include "telemetry/rates/condition_watch.h"
+#include "telemetry/rates/episodes.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -90,7 +91,10 @@ void Observer::watch(const Look& seen, telemetry::Hub& hub) {
   const Instant now = seen.at;
   const bool is_on_duty = stands_in(seen, hub) || seen.leads;
   const bool saves = (seen.leads || is_in_step(seen)) && can_save(seen.fleet);
+  if (std::exchange(is_new_, false) && !hub.stored_events().entries().empty())
+    held_.emplace(Held{{hub.stored_events(), *seen.events, seen.region}, now, /*is_the_regions=*/true});
   if (saves) submit_held(seen, is_on_duty);
+  store_held(saves, hub);
   if (!hub.clock().can_be_read()) return;
   // A second later than need be, for servers that are late.
   const Second horizon = hub.clock().second_at(now) - 1;
@@ -157,6 +161,12 @@ void Observer::note_outage(const Look& seen) {
       2 * heard > std::ssize(seen.fleet.servers) || seen.at - held_->outage_began > kLookBack * 1s;
 }
 
+void Observer::store_held(bool saves, telemetry::Hub& hub) const {
+  if (!held_) return hub.store_held_events({});
+  if (held_->outage_began != kNever ? held_->is_the_regions : !saves)
+    hub.store_held_events(held_->events.about_nodes());
+}
+
 void Observer::submit_held(const Look& seen, bool is_on_duty) {
   if (!held_ || seen.at < *next_report_) return;
   const bool was_misled =
@@ -173,7 +183,20 @@ void Observer::submit_held(const Look& seen, bool is_on_duty) {
   *next_report_ = kNever;
   wire::Command command;
   command.set_observations(report->SerializeAsString());
-  submit_(std::move(command), [next = next_report_, now = seen.at] { *next = now + kReportGap; });
+  submit_(command, [next = next_report_, now = seen.at] { *next = now + kReportGap; });
+
+  // Or the leader would find those nodes well, and date their return by that.
+  EventLog log = seen.events->share();
+  log.add_observations(*report, log.newest().version, seen.region);
+  wire::Observations returns = held_->events.next_report(log, seen.region).value_or(wire::Observations{});
+  const auto is_other = [](const wire::Event& event) {
+    return !event.condition().ended() || !node_of(telemetry::id_of(event));
+  };
+  auto& events = *returns.mutable_events();
+  events.erase(std::ranges::remove_if(events, is_other).begin(), events.end());
+  if (events.empty()) return;
+  command.set_observations(returns.SerializeAsString());
+  submit_(command, [] {});
 }
 
 void Observer::look_at_caps(Instant now, Second horizon, const FleetStatus& fleet, telemetry::Hub& hub) {

@@ -41,10 +41,12 @@ class Observer {
                            std::size_t most);
   void hold_news(const Look& seen, telemetry::Hub& hub);
   void note_outage(const Look& seen);
+  void store_held(bool saves, telemetry::Hub& hub) const;
   void submit_held(const Look& seen, bool is_on_duty);
 
   std::shared_ptr<Instant> next_report_ = std::make_shared<Instant>(kLongAgo);  // kNever during one.
   std::optional<Held> held_;
+  bool is_new_ = true;  // It has yet to take over what the last process held.
   Instant leader_mute_since_ = kNever;
   telemetry::Second last_horizon_ = 0;
   telemetry::Second woke_ = 0;

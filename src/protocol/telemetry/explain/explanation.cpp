@@ -394,7 +394,8 @@ std::string_view to_string(Blank::Kind kind) {
 Traffic ExplainedSecond::real_drops() const {
   Traffic real = traffic;
   for (const Cause cause : kCauses) {
-    if (shadow && !hits_shadow(cause)) real.dropped_by(cause) = 0;
+    if (shadow && !hits_shadow(cause))
+      real.dropped_by(cause) = traffic.at_other_end[static_cast<std::size_t>(cause)];
   }
   return real;
 }

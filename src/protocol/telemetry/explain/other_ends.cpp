@@ -15,10 +15,10 @@ void blame_other_end(Serial other, const ExplainedDirection& theirs, ExplainedDi
   const std::uint64_t stranded = ours.total.dropped_by(Cause::kStrandedShare);
   for (std::size_t index = 0; index < ours.seconds.size(); ++index) {
     ExplainedSecond& second = ours.seconds[index];
-    // In shadow mode those causes would say that the packets were forwarded all the same.
-    if (second.shadow || !second.refusals.contains(other)) continue;
+    if (!second.refusals.contains(other)) continue;
     const Traffic before = second.traffic;
-    share_causes(second.refusals.at(other), theirs.seconds[index].traffic, second.cap, second.traffic);
+    share_causes(second.refusals.at(other), theirs.seconds[index].traffic,
+                 second.shadow ? kUnlimited : second.cap, second.traffic);
     for (const Cause cause : kCauses) ours.total.dropped_by(cause) += second.traffic.dropped_by(cause);
     ours.total = ours.total.without_drops_of(before);
   }
@@ -39,6 +39,7 @@ void share_causes(std::uint64_t refused, const Traffic& theirs, Rate cap, Traffi
     const std::uint64_t bytes = std::min({part, room, ours.dropped_by(Cause::kOtherCap)});
     ours.dropped_by(Cause::kOtherCap) -= bytes;
     ours.dropped_by(cause) += bytes;
+    ours.at_other_end[static_cast<std::size_t>(cause)] += bytes;
   }
 }
 

@@ -62,6 +62,9 @@ struct Traffic {
   // Of the bytes that were too big, those that the cap had no room for either.
   std::uint64_t too_big_over_cap = 0;
 
+  // Of one second's `dropped`, the provider's faults at the packets' other end. Shadow mode spares none.
+  std::array<std::uint64_t, kCauses.size()> at_other_end{};
+
   [[nodiscard]] std::uint64_t& dropped_by(Cause cause) { return dropped[static_cast<std::size_t>(cause)]; }
   [[nodiscard]] std::uint64_t dropped_by(Cause cause) const {
     return dropped[static_cast<std::size_t>(cause)];

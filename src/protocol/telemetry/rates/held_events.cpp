@@ -5,8 +5,29 @@
 
 #include "telemetry/rates/condition_watch.h"
 #include "telemetry/rates/episodes.h"
+#include "telemetry/storage/seal.h"
 
 namespace tidegate::telemetry {
+
+wire::EventLogImage HeldEvents::about_nodes() const {
+  wire::EventLogImage image;
+  for (const auto& [id, turns] : held_) {
+    if (!node_of(id)) continue;
+    for (const wire::Event& event : turns) image.add_entries()->set_event(event.SerializeAsString());
+    image.mutable_forgotten()->set_version(base_.version);
+    image.mutable_forgotten()->set_step(base_.step);
+  }
+  return image;
+}
+
+HeldEvents::HeldEvents(const wire::EventLogImage& about_nodes, const EventLog& log, const Region& region)
+    : base_{about_nodes.forgotten().version(), about_nodes.forgotten().step()}, draft_(log.share()) {
+  for (const wire::EventLogImage::Entry& entry : about_nodes.entries()) {
+    wire::Observations report;
+    report.set_after(draft_.observed());
+    if (report.add_events()->ParseFromString(entry.event())) hold(report, region);
+  }
+}
 
 bool HeldEvents::has_room() const { return static_cast<double>(count_) < kObservationBurst; }
 
@@ -62,6 +83,19 @@ std::optional<wire::Observations> HeldEvents::next_report(const EventLog& log, c
   for (const wire::Event* event : std::span(due).first(std::min(due.size(), kMostObservationsPerReport)))
     *report.add_events() = *event;
   return report;
+}
+
+HeldEventStore::HeldEventStore(Database& database) : database_(database) {
+  database_.define("CREATE TABLE IF NOT EXISTS held_events (id INTEGER PRIMARY KEY, events BLOB)");
+  if (Rows rows = database_.query("SELECT events FROM held_events"); rows.next())
+    stored_ = unseal<wire::EventLogImage>(rows.bytes(0)).value_or(stored_);
+}
+
+void HeldEventStore::store(const wire::EventLogImage& events) {
+  const std::string bytes = events.SerializeAsString();
+  if (bytes == stored_.SerializeAsString()) return;
+  stored_ = events;
+  database_.run("INSERT OR REPLACE INTO held_events VALUES (0, ?)", Blob{seal(bytes)});
 }
 
 }  // namespace tidegate::telemetry

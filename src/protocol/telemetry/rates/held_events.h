@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "config/events/event_log.h"
+#include "telemetry/storage/database.h"
 
 namespace tidegate::telemetry {
 
@@ -12,6 +13,10 @@ namespace tidegate::telemetry {
 class HeldEvents {
  public:
   explicit HeldEvents(const EventLog& log) : base_(log.newest()), draft_(log.share()) {}
+
+  // What must outlast a restart. Events about caps are found again in the servers' records.
+  [[nodiscard]] wire::EventLogImage about_nodes() const;
+  HeldEvents(const wire::EventLogImage& about_nodes, const EventLog& log, const Region& region);
 
   // The log as it would be with these events. Write the next report against it.
   [[nodiscard]] const EventLog& draft() const { return draft_; }
@@ -42,6 +47,21 @@ class HeldEvents {
   EventLog draft_;
   Turns held_;
   std::size_t count_ = 0;
+};
+
+// Keeps HeldEvents::about_nodes() in the replica's file. Throws StorageError.
+class HeldEventStore {
+ public:
+  explicit HeldEventStore(Database& database);
+
+  [[nodiscard]] const wire::EventLogImage& stored() const { return stored_; }
+
+  // Does nothing unless they differ from the last ones.
+  void store(const wire::EventLogImage& events);
+
+ private:
+  Database& database_;
+  wire::EventLogImage stored_;
 };
 
 }  // namespace tidegate::telemetry

@@ -88,7 +88,7 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
   CapRate close(Key key, const CapSum& sum) {
     const Traffic traffic = sum.traffic();
     if (traffic.dropped_below_cap() > 0) faulty_[key] = traffic;
-    if (sum.line.refused_elsewhere > 0 && !sum.line.shadow) refused_[key] = sum;
+    if (sum.line.refused_elsewhere > 0) refused_[key] = sum;
     return rate_of(key, sum, traffic);
   }
 
@@ -179,7 +179,8 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
       const auto theirs = faulty_.find(key_of(sum.line.other_group, direction_in(key ^ 1U)));
       if (theirs == faulty_.end()) continue;
       Traffic traffic = sum.traffic();
-      share_causes(sum.line.refused_elsewhere, theirs->second, sum.line.cap, traffic);
+      share_causes(sum.line.refused_elsewhere, theirs->second, sum.line.shadow ? kUnlimited : sum.line.cap,
+                   traffic);
       *std::ranges::lower_bound(rates_.caps, key, {}, &CapRate::key) = rate_of(key, sum, traffic);
     }
   }

@@ -1,0 +1,17 @@
+# A survivor that restarted lost its events about nodes
+
+**Found by** the tester who checked a record against the promises (a model), with [changes-of-leader-garble-episodes](changes-of-leader-garble-episodes.md).
+
+**How it showed.** Two allocators were down, and a server died and came back. The third allocator then restarted. The log never told of that server.
+
+**Cause.** Without a majority, events waited in memory. Those about caps can be found again in the servers' records, but no record says when a node was heard.
+
+**Fix.** From level 2 the watcher also writes them to its telemetry file, and its next process takes them over (`telemetry/rates/held_events`).
+
+**A second fault** showed in the test. If another allocator led after the outage, it read the survivor's `server_down`, found the server well, and logged `server_up` with the present time before the survivor's own came. The survivor now submits both at once.
+
+**Tests.** `Survivor.ThatRestartsTwice*` and `.DatesAReturn*`, and `Events.ASurvivorThatIsKilled*` on real processes.
+
+**Cost.** A small write for each report that cannot be saved at once. It is synced with the usage, so a power cut can lose the last 2 s.
+
+**What stays open.** If a leader has logged the survivor as down, the survivor drops all that it held, as it may have been the one that was cut off (`Survivor.KnownIssue*`). The dates could tell those cases apart. But readers would then be told, perhaps days later, that a healthy node is down, with an end that can only be guessed.

@@ -1,0 +1,159 @@
+// What a0 tells of an outage that it alone lives through, in simulated time.
+#include "monitor/observer.h"
+
+#include <gmock/gmock.h>
+
+#include "support/known_issue.h"
+#include "telemetry/fake_region.h"
+#include "telemetry/rates/episodes.h"
+
+namespace tidegate::monitor {
+namespace {
+
+using telemetry::Episode;
+using testing::ElementsAre;
+
+constexpr NodeId kSurvivor = allocator_id(0);
+
+class Survivor : public testing::Test {
+ protected:
+  Survivor() {
+    for (std::uint16_t index = 0; index < 3; ++index) {
+      roster_.servers.push_back({.id = server_id(index)});
+      roster_.replicas.push_back({.id = allocator_id(index)});
+      start_observer(allocator_id(index));
+    }
+    run(30s + 200ms);
+    leader.reset();
+    kill(allocator_id(1));
+    kill(allocator_id(2));
+    run(10s);
+  }
+
+  void kill(NodeId node) {
+    region.kill(node);
+    observers_.erase(node);
+  }
+
+  void start(NodeId node) {
+    region.start(node);
+    if (node.role == Role::kAllocator) start_observer(node);
+  }
+
+  void run(Duration span) {
+    for (; span > 0s; span -= 100ms) {
+      region.run(100ms);
+      for (auto& [replica, observer] : observers_)
+        observer.watch(look_of(replica), region.hub(replica.index));
+    }
+  }
+
+  Episode lose_a_server_for_a_while() {
+    const telemetry::Second from = region.now();
+    kill(server_id(2));
+    run(10s);
+    start(server_id(2));
+    run(10s);
+    return {from * 1000, (from + 10) * 1000};
+  }
+
+  void end_outage(NodeId next_leader) {
+    start(allocator_id(1));
+    start(allocator_id(2));
+    leader = next_leader;
+    run(60s);
+  }
+
+  std::vector<Episode> logged(ConditionId id) { return telemetry::episodes_after({}, log_)[id]; }
+
+  telemetry::FakeRegion region{3, 3};
+  std::optional<NodeId> leader = allocator_id(1);
+
+ private:
+  void start_observer(NodeId replica) {
+    observers_.try_emplace(replica, [this](const wire::Command& command, const std::function<void()>& done) {
+      wire::Observations report;
+      ASSERT_TRUE(report.ParseFromString(command.observations()));
+      log_.add_observations(report, 1, roster_);
+      done();
+    });
+  }
+
+  Look look_of(NodeId replica) {
+    const auto heard = [&](NodeId node) { return Duration(region.is_up(node) ? 0s : 60s); };
+    Look seen{.at = region.time_at(replica),
+              .serving = true,
+              .region = roster_,
+              .events = log_.share(),
+              .leads = leader == replica};
+    seen.fleet.self = replica;
+    seen.fleet.leader = leader;
+    for (const RosterEntry& server : roster_.servers) {
+      FleetServer& entry =
+          seen.fleet.servers.emplace_back(FleetServer{.id = server.id, .state = ServerState::kActive});
+      entry.last_heard = heard(server.id);
+      entry.leased = leader && region.is_up(server.id);
+    }
+    for (const ReplicaEntry& other : roster_.replicas)
+      seen.fleet.replicas.push_back({.id = other.id, .last_heard = heard(other.id)});
+    return seen;
+  }
+
+  Region roster_;
+  EventLog log_;
+  std::map<NodeId, Observer> observers_;
+};
+
+// By then a new leader's usual look back does not reach it.
+TEST_F(Survivor, ThatRestartsTellsOfACapThatWasFullLongBefore) {
+  constexpr telemetry::Key kKey = telemetry::key_of(1, Direction::kIngress);
+  const telemetry::Second from = region.now();
+  region.offer(
+      server_id(0),
+      telemetry::Line{.key = kKey, .offered = 2000, .forwarded = 1000, .dropped = {1000}, .cap = Rate{8000}});
+  run(5s);
+  region.stop_traffic();
+  run(400s);
+  kill(kSurvivor);
+  start(kSurvivor);
+  end_outage(kSurvivor);
+  EXPECT_THAT(logged(condition_id(wire::Condition::CAP_FULL, kKey)),
+              ElementsAre(Episode{from * 1000, (from + 5) * 1000}));
+}
+
+TEST_F(Survivor, ThatRestartsTwiceTellsOfNodes) {
+  std::vector<Episode> episodes;
+  for (int restart = 0; restart < 2; ++restart) {
+    episodes.push_back(lose_a_server_for_a_while());
+    kill(kSurvivor);
+    start(kSurvivor);
+    run(5s);
+  }
+  end_outage(kSurvivor);
+  kill(kSurvivor);
+  start(kSurvivor);
+  run(10s);
+  EXPECT_EQ(logged(condition_id(server_id(2))), episodes);
+  EXPECT_THAT(logged(condition_id(allocator_id(2))),
+              ElementsAre(testing::Field(&Episode::until, testing::Lt(Episode::kOpen))));
+}
+
+TEST_F(Survivor, DatesAReturnThoughAnotherReplicaLeads) {
+  const Episode episode = lose_a_server_for_a_while();
+  end_outage(allocator_id(1));
+  EXPECT_THAT(logged(condition_id(server_id(2))), ElementsAre(episode));
+}
+
+TEST_F(Survivor, KnownIssueTellsOfNodesThoughTheOthersAreBackFirst) {
+  const Episode episode = lose_a_server_for_a_while();
+  kill(kSurvivor);
+  end_outage(allocator_id(1));
+  start(kSurvivor);
+  run(30s);
+  const std::vector<Episode> told = logged(condition_id(server_id(2)));
+  ASSERT_THAT(told, testing::IsSubsetOf({episode})) << "it invents nothing";
+  known_issue::fails("restarted-survivor-loses-events", [&] { EXPECT_THAT(told, ElementsAre(episode)); });
+}
+
+}  // namespace
+}  // namespace tidegate::monitor
