@@ -14,7 +14,7 @@ The tester of the fixes to bills and events (a model) found the same repeats and
 
 **Tests.** `Conditions.ItReportsThatEndAtOnce*`, `Events.ASurvivorThatThenLeads*` and `*BrieflyStuckDisk*`. `Survivor.ThatRestartsTellsOfACap*` runs in simulated time: two tests on real processes passed without the fix, as their outage was shorter than any leader's look back.
 
-**Cost.** Up to 300 sweeps after an election, and 21,600 after a start of all allocators, if no cap has had an event for that long. Ends of earlier conditions wait for those.
+**Cost.** Up to 300 sweeps after an election, and after a start of all allocators [one more for each second of their absence](events-wait-for-sweeps.md), up to 21,600. Ends of earlier conditions wait for those.
 
 **Open.** An episode that was under way as a server's disk came back was once dated 2 s late, as a beginning that is logged cannot be moved. Events about nodes have [a page of their own](restarted-survivor-loses-events.md).
 After a pause of all allocators for 12 s, one beginning of 34 was 2 s late too, which was not traced. `Conditions.KnownIssueABeginningThatWasUnheard*` shows the likely cause.

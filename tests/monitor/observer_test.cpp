@@ -1,4 +1,4 @@
-// What a0 tells of an outage that it alone lives through, in simulated time.
+// The replicas' observers through outages and changes of leader, in simulated time.
 #include "monitor/observer.h"
 
 #include <gmock/gmock.h>
@@ -14,20 +14,22 @@ using telemetry::Episode;
 using testing::ElementsAre;
 
 constexpr NodeId kSurvivor = allocator_id(0);
+constexpr telemetry::Line kFlood{.key = telemetry::key_of(1, Direction::kIngress),
+                                 .offered = 2000,
+                                 .forwarded = 1000,
+                                 .dropped = {1000},
+                                 .cap = Rate{8000}};
+constexpr ConditionId kFull = condition_id(wire::Condition::CAP_FULL, kFlood.key);
 
-class Survivor : public testing::Test {
+class Observers : public testing::Test {
  protected:
-  Survivor() {
+  Observers() {
     for (std::uint16_t index = 0; index < 3; ++index) {
       roster_.servers.push_back({.id = server_id(index)});
       roster_.replicas.push_back({.id = allocator_id(index)});
       start_observer(allocator_id(index));
     }
     run(30s + 200ms);
-    leader.reset();
-    kill(allocator_id(1));
-    kill(allocator_id(2));
-    run(10s);
   }
 
   void kill(NodeId node) {
@@ -43,25 +45,12 @@ class Survivor : public testing::Test {
   void run(Duration span) {
     for (; span > 0s; span -= 100ms) {
       region.run(100ms);
-      for (auto& [replica, observer] : observers_)
-        observer.watch(look_of(replica), region.hub(replica.index));
+      for (auto& [replica, observer] : observers_) {
+        const Look seen = look_of(replica);
+        region.hub(replica.index).set_silent(silent_nodes(seen.fleet));
+        observer.watch(seen, region.hub(replica.index));
+      }
     }
-  }
-
-  Episode lose_a_server_for_a_while() {
-    const telemetry::Second from = region.now();
-    kill(server_id(2));
-    run(10s);
-    start(server_id(2));
-    run(10s);
-    return {from * 1000, (from + 10) * 1000};
-  }
-
-  void end_outage(NodeId next_leader) {
-    start(allocator_id(1));
-    start(allocator_id(2));
-    leader = next_leader;
-    run(60s);
   }
 
   std::vector<Episode> logged(ConditionId id) { return telemetry::episodes_after({}, log_)[id]; }
@@ -87,7 +76,7 @@ class Survivor : public testing::Test {
               .events = log_.share(),
               .leads = leader == replica};
     seen.fleet.self = replica;
-    seen.fleet.leader = leader;
+    seen.fleet.leader = seen.fleet.owner = leader;
     for (const RosterEntry& server : roster_.servers) {
       FleetServer& entry =
           seen.fleet.servers.emplace_back(FleetServer{.id = server.id, .state = ServerState::kActive});
@@ -104,21 +93,112 @@ class Survivor : public testing::Test {
   std::map<NodeId, Observer> observers_;
 };
 
+// A cap has been full for a minute: on s1, and then on s0.
+class NewLeader : public Observers {
+ protected:
+  NewLeader() {
+    for (const std::uint16_t index : {1, 0}) {
+      region.stop_traffic();
+      region.offer(server_id(index), kFlood);
+      run(30s);
+    }
+  }
+
+  void elect() {
+    kill(allocator_id(1));
+    leader = allocator_id(2);
+  }
+
+  void expect_that_it_stays_full_on(NodeId server) {
+    region.offer(server, kFlood);
+    run(30s);
+    EXPECT_THAT(logged(kFull), ElementsAre(Episode{began * 1000}));
+  }
+
+  const telemetry::Second began = region.now();
+};
+
+TEST_F(NewLeader, EndsNothingThatADeadServerMayHaveCarried) {
+  kill(server_id(0));
+  elect();
+  run(4s);
+  expect_that_it_stays_full_on(server_id(2));
+}
+
+TEST_F(NewLeader, NorOneThatHasLostItsDisk) {
+  region.wipe(server_id(0));
+  start(server_id(0));
+  run(5s);
+  elect();
+  expect_that_it_stays_full_on(server_id(0));
+}
+
+TEST_F(NewLeader, NorOneThatHasLeft) {
+  region.drain(server_id(0));
+  run(3s);
+  region.remove_server(server_id(0));
+  elect();
+  expect_that_it_stays_full_on(server_id(2));
+}
+
+TEST_F(NewLeader, StillDatesAnEndThatTheOthersShow) {
+  region.stop_traffic();
+  run(6s);
+  kill(server_id(2));
+  elect();
+  run(30s);
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{began * 1000, (began + 60) * 1000}));
+}
+
+TEST_F(Observers, ThatAllRestartLookBackNoFurtherThanTheyMust) {
+  run(1800s);
+  for (const std::uint16_t index : {0, 1, 2}) kill(allocator_id(index));
+  const telemetry::Second from = region.now();
+  region.offer(server_id(0), kFlood);
+  run(12s);
+  for (const std::uint16_t index : {0, 1, 2}) start(allocator_id(index));
+  run(3s);
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{from * 1000}));
+}
+
+// Only a0 runs.
+class Survivor : public Observers {
+ protected:
+  Survivor() {
+    leader.reset();
+    kill(allocator_id(1));
+    kill(allocator_id(2));
+    run(10s);
+  }
+
+  Episode lose_a_server_for_a_while() {
+    const telemetry::Second from = region.now();
+    kill(server_id(2));
+    run(10s);
+    start(server_id(2));
+    run(10s);
+    return {from * 1000, (from + 10) * 1000};
+  }
+
+  void end_outage(NodeId next_leader) {
+    start(allocator_id(1));
+    start(allocator_id(2));
+    leader = next_leader;
+    run(60s);
+  }
+};
+
 // By then a new leader's usual look back does not reach it.
 TEST_F(Survivor, ThatRestartsTellsOfACapThatWasFullLongBefore) {
-  constexpr telemetry::Key kKey = telemetry::key_of(1, Direction::kIngress);
   const telemetry::Second from = region.now();
-  region.offer(
-      server_id(0),
-      telemetry::Line{.key = kKey, .offered = 2000, .forwarded = 1000, .dropped = {1000}, .cap = Rate{8000}});
+  region.offer(server_id(0), kFlood);
   run(5s);
   region.stop_traffic();
   run(400s);
   kill(kSurvivor);
   start(kSurvivor);
   end_outage(kSurvivor);
-  EXPECT_THAT(logged(condition_id(wire::Condition::CAP_FULL, kKey)),
-              ElementsAre(Episode{from * 1000, (from + 5) * 1000}));
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{from * 1000, (from + 5) * 1000}));
 }
 
 TEST_F(Survivor, ThatRestartsTwiceTellsOfNodes) {
@@ -139,9 +219,10 @@ TEST_F(Survivor, ThatRestartsTwiceTellsOfNodes) {
 }
 
 TEST_F(Survivor, DatesAReturnThoughAnotherReplicaLeads) {
-  const Episode episode = lose_a_server_for_a_while();
+  std::vector<Episode> episodes(6);
+  for (Episode& episode : episodes) episode = lose_a_server_for_a_while();
   end_outage(allocator_id(1));
-  EXPECT_THAT(logged(condition_id(server_id(2))), ElementsAre(episode));
+  EXPECT_EQ(logged(condition_id(server_id(2))), episodes);
 }
 
 TEST_F(Survivor, KnownIssueTellsOfNodesThoughTheOthersAreBackFirst) {

@@ -102,6 +102,10 @@ void Hub::note_strandings(Instant now, std::span<const Stranding> strandings) {
   }
 }
 
+void Hub::note_watched(Second second) {
+  if (clock_.is_set()) survive(complain_, [&] { held_events_.note_watched(second); });
+}
+
 void Hub::store_held_events(const wire::EventLogImage& events) {
   if (level_ >= kSecondLevel) survive(complain_, [&] { held_events_.store(events); });
 }
@@ -318,7 +322,27 @@ void Hub::rates(Instant now, std::optional<Second> second, const RateQuery& quer
 }
 
 void Hub::losing_caps(Instant now, Second second, Swept done) {
-  sweep(now, gatherer_, sweep_of(now, second, /*only_losing=*/true), std::move(done));
+  sweep(now, gatherer_, sweep_of(now, second, /*only_losing=*/true),
+        [this, done = std::move(done)](Instant at, Rates rates, std::size_t lines) {
+          rates.hides_traffic = hides_traffic(rates);
+          done(at, std::move(rates), lines);
+        });
+}
+
+// A server that runs makes a statement in every interval.
+bool Hub::hides_traffic(const Rates& rates) const {
+  const ServerAccounts& accounts = book_.accounts();
+  const auto may_have_run = [&](NodeId server) {
+    if (!accounts.contains(server.index)) return true;
+    const ServerAccount& account = accounts.at(server.index);
+    const Second until = std::max(account.began, account.until) + (account.stopped ? 0 : kInterval);
+    return Span{account.began, until}.contains(rates.second);
+  };
+  const auto has_left_since = [&](const auto& entry) {
+    return Span{entry.second.began, entry.second.served_until()}.contains(rates.second) &&
+           std::ranges::count(servers_, server_id(entry.first)) == 0;
+  };
+  return std::ranges::any_of(rates.missing, may_have_run) || std::ranges::any_of(accounts, has_left_since);
 }
 
 std::string Hub::name_of(Serial serial) {

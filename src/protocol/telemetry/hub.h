@@ -91,7 +91,9 @@ class Hub {
   // Takes what the owner of the slices has just seen.
   void note_strandings(Instant now, std::span<const Stranding> strandings);
 
-  // Events about nodes that wait for a majority, for this replica's next process. Nothing before level 2.
+  // See HeldEventStore. It stores no events before level 2.
+  void note_watched(Second second);
+  [[nodiscard]] Second watched_until() const { return held_events_.watched_until(); }
   void store_held_events(const wire::EventLogImage& events);
   [[nodiscard]] const wire::EventLogImage& stored_events() const { return held_events_.stored(); }
 
@@ -139,6 +141,7 @@ class Hub {
   [[nodiscard]] bool lacks_names(const Answers& heard);
   void check_not_behind(Instant now, const Answers& heard, std::function<void(absl::Status)> then);
   [[nodiscard]] SweepOrder sweep_of(Instant now, Second second, bool only_losing = false) const;
+  [[nodiscard]] bool hides_traffic(const Rates& rates) const;
   void ask_for_busiest(Instant now, Second second);
   void finish_busiest(Instant now, Second second, const Answers& answers,
                       const std::vector<Suspect>& suspects);

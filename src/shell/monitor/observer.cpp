@@ -91,8 +91,7 @@ void Observer::watch(const Look& seen, telemetry::Hub& hub) {
   const Instant now = seen.at;
   const bool is_on_duty = stands_in(seen, hub) || seen.leads;
   const bool saves = (seen.leads || is_in_step(seen)) && can_save(seen.fleet);
-  if (std::exchange(is_new_, false) && !hub.stored_events().entries().empty())
-    held_.emplace(Held{{hub.stored_events(), *seen.events, seen.region}, now, /*is_the_regions=*/true});
+  if (std::exchange(is_new_, false)) take_over(seen, hub);
   if (saves) submit_held(seen, is_on_duty);
   store_held(saves, hub);
   if (!hub.clock().can_be_read()) return;
@@ -101,7 +100,10 @@ void Observer::watch(const Look& seen, telemetry::Hub& hub) {
   note_absence(horizon);
   // A leader that was away too may not stay one for long.
   if (!is_on_duty && is_in_step(seen) && horizon > woke_ + kLookBack) absent_since_.reset();
-  if (saves && term_ && !term_->watch.second_to_revisit() && !held_) absent_since_.reset();
+  if (saves && !held_ && !(term_ && term_->watch.second_to_revisit())) {
+    if (term_) absent_since_.reset();
+    if (!absent_since_) hub.note_watched(horizon);
+  }
   if (!is_on_duty && (seen.fleet.leader || (!term_ && !sees_outage(seen.fleet)))) return rest();
   if (!term_) begin_term(horizon, held_ ? held_->events.draft() : *seen.events);
   if (now > std::exchange(term_->called_at, now) + kSettlingTime / 2) term_->settled_at = now + kSettlingTime;
@@ -115,6 +117,12 @@ void Observer::watch(const Look& seen, telemetry::Hub& hub) {
   if (saves) submit_held(seen, is_on_duty);
 }
 
+void Observer::take_over(const Look& seen, const telemetry::Hub& hub) {
+  absent_since_ = hub.watched_until();
+  if (!hub.stored_events().entries().empty())
+    held_.emplace(Held{{hub.stored_events(), *seen.events, seen.region}, seen.at, /*is_the_regions=*/true});
+}
+
 void Observer::note_absence(Second horizon) {
   const Second before = std::exchange(last_horizon_, horizon);
   if (before == 0 || horizon <= before + kLookBack) return;
@@ -125,10 +133,11 @@ void Observer::note_absence(Second horizon) {
 
 // The last to watch may have left before it could end a condition, or save what it had seen.
 void Observer::begin_term(Second horizon, const EventLog& log) {
-  const Second from = absent_since_.value_or(horizon) - kUsualLookBack;
+  const Second led_until = std::min(absent_since_.value_or(horizon), horizon);
+  const Second from = led_until - kUsualLookBack;
   term_ = std::make_shared<Term>();
   term_->watch.note_unwatched({std::max(from, horizon - telemetry::kDetailRetention), horizon - kLookBack},
-                              log);
+                              log, led_until);
 }
 
 // A leader whose telemetry file is stuck, or cannot be opened, watches nothing. The first other replica does.

@@ -39,6 +39,7 @@ void for_each_condition(const Rates& rates, const auto& visit) {
 
 void ConditionWatch::see_caps(const Rates& rates, const std::set<NodeId>& running) {
   seen_before_ = std::exchange(seen_, rates.second);
+  note_if_hidden(rates);
   if (rates.is_early) early_.insert(seen_);
   if (early_.size() > kMostSecondsRevisited) early_.erase(early_.begin());
   std::vector<NodeId> unheard;
@@ -70,6 +71,7 @@ void ConditionWatch::revisit(const Rates& rates) {
   std::vector<NodeId> awaited;
   if (const auto newest = missing_.find(seen_); newest != missing_.end())
     std::ranges::set_intersection(rates.missing, newest->second, std::back_inserter(awaited));
+  note_if_hidden(rates);
   missing_.erase(rates.second);
   early_.erase(rates.second);
   if (!awaited.empty()) missing_[rates.second] = std::move(awaited);
@@ -79,7 +81,8 @@ void ConditionWatch::revisit(const Rates& rates) {
   if (unwatched_.from == unwatched_.until) settle_inherited();
 }
 
-void ConditionWatch::note_unwatched(Span seconds, const EventLog& log) {
+void ConditionWatch::note_unwatched(Span seconds, const EventLog& log, Second led_until) {
+  led_until_ = led_until;
   const Second watched = caps_last_watched(log) / 1000 - 2 * kEasesAfter;
   seconds.from = std::max(seconds.from, std::min(watched, seconds.until - kEasesAfter));
   unwatched_ = seconds;
@@ -93,14 +96,32 @@ void ConditionWatch::note_unwatched(Span seconds, const EventLog& log) {
   }
 }
 
+void ConditionWatch::note_if_hidden(const Rates& rates) {
+  hidden_.erase(rates.second);
+  if (rates.hides_traffic && rates.second < unwatched_.until + kEasesAfter) hidden_.insert(rates.second);
+}
+
+// Hidden seconds end nothing, unless the condition showed without them until too late for a leader to end it.
+void ConditionWatch::prolong(Sighting& inherited, std::deque<Sighting>& later) const {
+  std::ranges::sort(later, {}, &Sighting::since);
+  while (true) {
+    for (; !later.empty() && later.front().since <= inherited.last + kEasesAfter; later.pop_front()) {
+      inherited.shown = std::max(inherited.shown, later.front().last);
+      inherited.last = std::max(inherited.last, inherited.shown);
+    }
+    if (inherited.shown == inherited.last && inherited.last >= led_until_ - 2 * kEasesAfter) return;
+    const auto hidden = hidden_.upper_bound(inherited.last);
+    if (hidden == hidden_.end() || *hidden > inherited.last + kEasesAfter) return;
+    inherited.last = *hidden;
+  }
+}
+
 // What has been seen since either continues such a condition, or must wait for its end.
 void ConditionWatch::settle_inherited() {
   for (auto& [id, inherited] : sightings_) {
     if (inherited.first != 0) continue;
     std::deque<Sighting>& queue = late_[id];
-    std::ranges::sort(queue, {}, &Sighting::since);
-    for (; !queue.empty() && queue.front().since <= inherited.last + kEasesAfter; queue.pop_front())
-      inherited.last = std::max(inherited.last, queue.front().last);
+    prolong(inherited, queue);
     inherited.found = 0;
     inherited.is_over = !queue.empty() || has_eased(inherited);
   }
@@ -131,6 +152,7 @@ void ConditionWatch::see_late(ConditionId id, Second second, const CapRate& cap)
     if (second < sighting.first || second > sighting.last + kEasesAfter) return false;
     if (second > sighting.last) sighting.found = seen_;
     sighting.last = std::max(sighting.last, second);
+    sighting.shown = std::max(sighting.shown, second);
     return true;
   };
   if (sightings_.contains(id) && takes_it_in(sightings_.at(id))) return;

@@ -36,8 +36,8 @@ class ConditionWatch {
   void see_caps(const Rates& rates, const std::set<NodeId>& running = {});
 
   // Perhaps no replica watched these seconds, so they are to be revisited. They show how long the conditions
-  // that `log` holds open have lasted.
-  void note_unwatched(Span seconds, const EventLog& log);
+  // that `log` holds open have lasted. A leader is known to have run up to `led_until`.
+  void note_unwatched(Span seconds, const EventLog& log, Second led_until = 0);
 
   // A second that was not watched, or lacked a server which has answered since, or was early. Sweep it again,
   // and pass that on.
@@ -62,12 +62,15 @@ class ConditionWatch {
     bool logged = false;   // The log holds it open.
     Second first = 0;      // The first value of `since`.
     bool is_over = false;  // All of it has been found.
+    Second shown = 0;      // The last second in which a revisit showed it.
   };
 
   [[nodiscard]] std::optional<Second> unseen_second() const;
   void see(ConditionId id, Second second, const CapRate& cap);
   void see_late(ConditionId id, Second second, const CapRate& cap);
+  void note_if_hidden(const Rates& rates);
   void settle_inherited();
+  void prolong(Sighting& inherited, std::deque<Sighting>& later) const;
   [[nodiscard]] bool awaits_revisits(const Sighting& sighting) const {
     return sighting.first == 0 && unwatched_.length() > 0;
   }
@@ -90,6 +93,8 @@ class ConditionWatch {
   Second unheard_since_ = 0;                       // and when the last of them went.
   std::map<Second, std::vector<NodeId>> missing_;  // By second, for those that may yet be revisited.
   Span unwatched_;
+  Second led_until_ = 0;
+  std::set<Second> hidden_;  // Seconds before this watch, of which some traffic cannot be seen.
   std::set<Second> early_;
   std::map<ConditionId, std::deque<Sighting>> late_;  // Found by revisits. Each waits until no other is open.
   EventPosition before_late_;                         // No episode that had ended by then is among those.

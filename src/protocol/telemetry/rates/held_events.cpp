@@ -89,6 +89,14 @@ HeldEventStore::HeldEventStore(Database& database) : database_(database) {
   database_.define("CREATE TABLE IF NOT EXISTS held_events (id INTEGER PRIMARY KEY, events BLOB)");
   if (Rows rows = database_.query("SELECT events FROM held_events"); rows.next())
     stored_ = unseal<wire::EventLogImage>(rows.bytes(0)).value_or(stored_);
+  database_.define("CREATE TABLE IF NOT EXISTS watched (id INTEGER PRIMARY KEY, until INTEGER)");
+  watched_until_ = database_.integer("SELECT until FROM watched");
+}
+
+void HeldEventStore::note_watched(Second second) {
+  if (second / 60 == watched_until_ / 60) return;
+  watched_until_ = second;
+  database_.run("INSERT OR REPLACE INTO watched VALUES (0, ?)", second);
 }
 
 void HeldEventStore::store(const wire::EventLogImage& events) {

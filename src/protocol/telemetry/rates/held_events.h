@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "config/events/event_log.h"
+#include "telemetry/lines.h"
 #include "telemetry/storage/database.h"
 
 namespace tidegate::telemetry {
@@ -49,19 +50,24 @@ class HeldEvents {
   std::size_t count_ = 0;
 };
 
-// Keeps HeldEvents::about_nodes() in the replica's file. Throws StorageError.
+// Tells a replica's next process what the log of events may lack. Throws StorageError.
 class HeldEventStore {
  public:
   explicit HeldEventStore(Database& database);
 
   [[nodiscard]] const wire::EventLogImage& stored() const { return stored_; }
 
-  // Does nothing unless they differ from the last ones.
+  // Takes HeldEvents::about_nodes(), and does nothing unless they differ from the last ones.
   void store(const wire::EventLogImage& events);
+
+  // Up to that second a leader watched, and could save what it saw. 0 if that is not known.
+  [[nodiscard]] Second watched_until() const { return watched_until_; }
+  void note_watched(Second second);  // It writes once a minute.
 
  private:
   Database& database_;
   wire::EventLogImage stored_;
+  Second watched_until_ = 0;
 };
 
 }  // namespace tidegate::telemetry
