@@ -10,6 +10,7 @@ import sys
 import time
 import unittest
 import unittest.mock
+from concurrent.futures import ThreadPoolExecutor
 
 from attached_router import (MEMBERS, OUTSIDE, AttachedRouter, attach_program, lay_link, masquerade,
                              skip_without_bpf, slow_down, speed_up)
@@ -106,6 +107,36 @@ class Queues(RouterTest):
         self.lay("2Mbps")
         flow = self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20))
         self.assertGreater(len(flow.times), 0.96 * flow.sent)
+
+    @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
+    def test_nor_does_it_cost_more_if_the_daemon_waits_long_for_the_queues_counters(self):
+        def wait_for_lock():
+            eventually(lambda: flow.sent > 10)
+            with self.thread_paused("queues"):
+                time.sleep(1.5)
+        self.lay("2Mbps")
+        flow = Flow(MEMBERS[0], CAP / 20)
+        with ThreadPoolExecutor(1) as thread:
+            waiting = thread.submit(wait_for_lock)
+            self.keep_a_queue_beside(flow)
+            waiting.result()
+        self.assertGreater(len(flow.times), 0.96 * flow.sent)
+
+    def test_keeps_the_cap_behind_a_stall_that_begins_and_ends_during_that_wait(self):
+        self.lay()
+        slow_down("wan0", "1gbit")
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            time.sleep(0.5)
+            with self.thread_paused("queues"):
+                time.sleep(1)
+                run("tc class change dev wan0 parent 1: classid 1:1 htb rate 1mbit", "router")
+                eventually(lambda: backlog_of("wan0") > 300)
+                speed_up("wan0")
+                eventually(lambda: backlog_of("wan0") == 0)
+            seen = time.time()
+            time.sleep(1.5)
+        # The next second leaves room for at least that much of the backlog.
+        self.assertLessEqual(8 * LENGTH * (300 + sum(seen < at < seen + 1 for at in flow.times)), STRICT * CAP)
 
     @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
     def test_nor_does_it_cost_two_such_caps_more(self):

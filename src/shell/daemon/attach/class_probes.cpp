@@ -1,13 +1,10 @@
 #include "daemon/attach/class_probes.h"
 
-#include <linux/if_ether.h>
-#include <netpacket/packet.h>
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include "base/status.h"
 #include "daemon/attach/hook.h"
-#include "net/socket.h"
+#include "daemon/attach/wait_gauge.h"
 #include "policy/tuning.h"
 
 namespace tidegate::attach {
@@ -19,11 +16,7 @@ constexpr Duration kFilterCheckGap = 1s;
 }  // namespace
 
 Fd ClassProbes::open_socket(int device) {
-  Fd listener(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
-  const sockaddr_ll all{.sll_family = AF_PACKET, .sll_protocol = htobe16(ETH_P_ALL), .sll_ifindex = device};
-  if (listener && set_option(listener, SOL_SOCKET, SO_ATTACH_BPF, program_.probe_filter.get()) &&
-      bind(listener.get(), reinterpret_cast<const sockaddr*>(&all), sizeof all) == 0)
-    return listener;
+  if (Fd listener = listen_behind_queue(device, program_.probe_filter)) return listener;
   if (!std::exchange(has_warned_, true))
     spdlog::warn("{}", message_of(errno_status("cannot watch a shaper's classes, which takes CAP_NET_RAW")));
   return {};

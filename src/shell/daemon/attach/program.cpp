@@ -132,6 +132,7 @@ absl::Status load_code(Program& program) {
   program.reminder_filter = take("tidegate_remind");
   program.notice_filter = take("tidegate_notice");
   program.probe_filter = take("tidegate_wire");
+  program.wait_filter = take("tidegate_waits");
   program.early = take("tidegate_xdp");
   program.returning = take("tidegate_back");
   return absl::OkStatus();

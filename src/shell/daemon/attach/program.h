@@ -48,6 +48,7 @@ struct Program {
   Fd reminder_filter;  // For the socket that takes the reminders.
   Fd notice_filter;    // For the sockets that tell of changes which bear on XDP.
   Fd probe_filter;     // For a packet socket, which sees what leaves a device's queue.
+  Fd wait_filter;      // The same.
 
   Fd shared_map;
   Fd core_map;

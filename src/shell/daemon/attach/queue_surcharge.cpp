@@ -26,7 +26,7 @@ void QueueSurcharge::SecondsPeak::add(Instant now, double value) {
   if (value > 0) peaks_.emplace_back(now, value);
 }
 
-void QueueSurcharge::follow(Instant now, Counts counts) {
+void QueueSurcharge::follow(Instant now, Counts counts, Duration longest_wait) {
   if (marks_.empty()) {
     marks_.emplace_back();
     counts_ = {.sent = counts.sent, .stops = counts.stops};
@@ -49,7 +49,9 @@ void QueueSurcharge::follow(Instant now, Counts counts) {
   if (scope_ == Scope::kClass) {
     due = {rush_.bytes + entered.bytes, rush_.worth};
   } else if (last.worth > kFreeSeconds || (counts.stops != before.stops && gap > kLateLook)) {
-    due = {last.bytes + entered.bytes, last.worth + entered.worth};  // The most between the two looks.
+    // The most between the two looks.
+    due = {last.bytes + entered.bytes,
+           std::max(backlog_.worth, last.worth + std::min(entered.worth, to_seconds(longest_wait)))};
   }
   // A share that has lain idle runs ahead of its rate by a burst. After that, a device's surcharge has slowed
   // it: the more it had in the queue, the less it added.

@@ -29,8 +29,8 @@ class QueueSurcharge {
   // The backlog that the first look finds is taken to have come from `since` on.
   QueueSurcharge(Scope scope, Instant since) : scope_(scope), followed_at_(since) {}
 
-  // Call it every few milliseconds.
-  void follow(Instant now, Counts counts);
+  // Call it every few milliseconds. No packet that has left since the last call waited over `longest_wait`.
+  void follow(Instant now, Counts counts, Duration longest_wait = Duration::max());
 
   [[nodiscard]] double part() const { return parts_.get(); }  // From 0 to just under 1.
   [[nodiscard]] double bytes() const { return bytes_.get(); }

@@ -71,6 +71,7 @@ QueueWatch::QueueWatch(const Program& program, QueueBoard& board, std::vector<st
       notice_filter_(program.notice_filter),
       board_(board),
       probes_(program),
+      waits_(program),
       siblings_(program),
       layout_{.attached = std::move(attached)},
       thread_(std::bind_front(&QueueWatch::run, this)) {}
@@ -247,6 +248,7 @@ std::size_t QueueWatch::read_queues() {
                 .drops = qdisc.drops,
                 .new_drops = qdisc.drops - std::min(qdisc.drops, before.drops),
                 .empty_at = before.counts.backlog == 0 ? looked_at_ : before.empty_at,
+                .longest_wait = waits_.take_longest_wait(header.tcm_ifindex, looked_at_),
                 .is_per_ring = qdisc.kind == "mq"};
     }
     const Scope scope = is_root || (queues.is_per_ring && TC_H_MAJ(header.tcm_parent) == root)
@@ -256,7 +258,7 @@ std::size_t QueueWatch::read_queues() {
     // The time is read only now, as the list may have waited long for the kernel's lock.
     QueueSurcharge& surcharge =
         queues.by_parent.try_emplace(header.tcm_parent, scope, looked_at_).first->second;
-    surcharge.follow(local_now(), qdisc.counts);
+    surcharge.follow(local_now(), qdisc.counts, queues.longest_wait);
     const KernelQueue held = surcharge.held();
     KernelQueue& all = queues.in_order;
     if (scope == Scope::kDevice)

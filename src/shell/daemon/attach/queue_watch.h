@@ -11,6 +11,7 @@
 #include "daemon/attach/queue_board.h"
 #include "daemon/attach/queue_surcharge.h"
 #include "daemon/attach/sibling_watch.h"
+#include "daemon/attach/wait_gauge.h"
 #include "net/clock.h"
 
 namespace tidegate::attach {
@@ -36,6 +37,7 @@ class QueueWatch {
     std::uint32_t drops = 0;      // Ever.
     std::uint32_t new_drops = 0;  // Since the last look.
     Instant empty_at = kLongAgo;
+    Duration longest_wait = Duration::max();  // Since the last look.
     bool is_per_ring = false;             // The root has a child for each of the driver's transmit queues.
     bool may_drop_later = false;          // Some qdisc may drop a packet that it has taken.
     bool is_timed = false;                // As in Layout.
@@ -86,6 +88,7 @@ class QueueWatch {
   const Fd& notice_filter_;
   QueueBoard& board_;
   ClassProbes probes_;
+  WaitGauge waits_;
   SiblingWatch siblings_;
   CollectorWatch collectors_;
   Layout layout_;

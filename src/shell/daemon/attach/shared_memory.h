@@ -150,6 +150,7 @@ struct Release {
 // What the daemon and the programs tell each other of the queues behind one device's outgoing hook.
 struct ExitState {
   static constexpr std::uint32_t kWhole = 65'536;
+  static constexpr Duration kWaitStep{1 << 24};
 
   Published<std::uint16_t> surcharge;        // In parts of kWhole: see QueueSurcharge.
   Published<bool> is_traced;                 // The programs find out for every packet whether it was taken.
@@ -165,8 +166,9 @@ struct ExitState {
   std::array<Published<DeviceTraits>, 8> traits;  // Of the devices that share it.
   Published<std::uint32_t> leads_to_member;  // This tunnel's packets have met their far end's cap below...
   Published<std::uint32_t> leads_elsewhere;  // ...or have not. 0 is none.
-  Published<std::uint32_t> returned_to;    // An IFB device has handed a packet back to this outgoing hook...
-  Published<std::uint32_t> returned_from;  // ...and this is such an IFB device. 0 is none.
+  Published<std::uint32_t> returned_to;     // An IFB device has handed a packet back to this outgoing hook...
+  Published<std::uint32_t> returned_from;   // ...and this is such an IFB device. 0 is none.
+  std::atomic<std::uint32_t> longest_wait;  // For the WaitGauge, in kWaitSteps, rounded up.
 };
 
 // What a picked packet has left for the next of its cap that the daemon decides.
@@ -242,7 +244,7 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to this file, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0024;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0025;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -323,6 +325,7 @@ struct SharedMemory {
   std::atomic<std::uint32_t> paged_caps;       // Each cap below this has its pages.
   Published<bool> has_closed_bills;       // At an orderly stop. What comes out of a queue later is dropped.
   Published<bool> has_tunnels_elsewhere;  // See Role::brings_unwrapped.
+  Published<bool> times_waits;            // See WaitGauge.
   Published<bool> has_fellows;            // Ever.
   std::uint32_t tap_threads;
   OwnFilter own_filter;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/attach/bpf/arrival.h"
+#include "daemon/attach/bpf/entry_time.h"
 #include "daemon/attach/bpf/probes.h"
 
 // The last step of a packet that has paid: it goes into its device's queue, and is billed if that takes it.
@@ -250,6 +251,7 @@ extern "C" {
   const bool is_traced = biller == kEither || exit.is_traced.get() || is_watch_behind() ||
                          core->departures.get() % kTraceGap == 0;
   if (is_traced && exit.probed_device.get() == packet->ifindex) try_probe(*packet, tab.payers);
+  if (shared().times_waits.get()) EntryTime::put_on(*packet);
   const bool is_refused = is_traced && !is_copy_accepted(*packet, *core);
   if (biller == kEither && core->notes_read.get() != notes_read) return discard_original();
   if (is_refused) {

@@ -487,6 +487,7 @@ extern "C" {
 [[gnu::section("socket")]] int tidegate_remind(Packet* packet) { return count_reminder(*packet); }
 [[gnu::section("socket")]] int tidegate_notice(Packet* packet) { return count_notice(*packet); }
 [[gnu::section("socket")]] int tidegate_wire(Packet* packet) { return end_probe(*packet); }
+[[gnu::section("socket")]] int tidegate_waits(Packet* packet) { return EntryTime::note_wait(*packet); }
 }
 
 }  // namespace tidegate::attach

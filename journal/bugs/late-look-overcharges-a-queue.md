@@ -1,0 +1,17 @@
+# A late look at the queues cost a cap with room its packets
+
+**Found by** a run of 32 network suites at once, in which `test_a_slow_queue_costs_a_small_cap_with_room_next_to_nothing` passed 165 of 271 packets. 144 more runs passed.
+
+**How it showed.** Stopping only the thread that reads the queues, for 0.3, 0.6, 0.8 and 1.8 s, left that flow 270, 267, 216 and 199 of 270 packets. The failed run left no record of such a wait, so that it had one or two is an inference.
+
+**Cause.** The qdiscs' counters are behind the kernel's RTNL lock, which the whole machine shares. After a late look, a queue that had held up any packet was charged as if it had stood still all that time. From 0.65 s on that is over half of a cap, and a small cap cannot owe so much.
+
+**Fix.** While the watch is late, a second thread opens a packet socket, which takes no such lock. The exit program puts the time in each member's packet, and the socket's filter keeps each device's longest wait. The next look charges for that, the time before the socket was open, and the last backlog.
+
+**Tests.** `Queues.test_nor_does_it_cost_more_if_the_daemon_waits_long_*`, which passed 203 of 270 before. All four waits above now lose nothing. `test_keeps_the_cap_behind_a_stall_that_begins_and_ends_*` shows that a true stall is still charged.
+
+**Cost.** A thread wakes 100 times a second. During a wait, and for 0.1 s after it, the socket's filter runs for every packet of the namespace. That time was not measured.
+
+**What is left.** The whole wait is still charged if the daemon is paused, lacks `CAP_NET_RAW`, or sees no timed packet because a filter erases `tc_index`.
+
+**What was not built.** A bound on the charge would pass the cap when a driver's reset holds both the lock and the queue. The probes of a shaper's classes end at an upper device, and one that is dropped seems to wait for ever.

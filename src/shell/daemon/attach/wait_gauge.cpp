@@ -1,0 +1,54 @@
+#include "daemon/attach/wait_gauge.h"
+
+#include <linux/if_ether.h>
+#include <netpacket/packet.h>
+#include <sys/socket.h>
+
+#include "net/clock.h"
+#include "net/socket.h"
+
+namespace tidegate::attach {
+namespace {
+
+constexpr Duration kCheckGap = 10ms;
+constexpr Duration kListensOnFor = 100ms;  // The watch may have waited between two looks, not in one.
+
+}  // namespace
+
+Fd listen_behind_queue(int device, const Fd& filter) {
+  Fd listener(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+  const sockaddr_ll all{.sll_family = AF_PACKET, .sll_protocol = htobe16(ETH_P_ALL), .sll_ifindex = device};
+  if (listener && set_option(listener, SOL_SOCKET, SO_ATTACH_BPF, filter.get()) &&
+      bind(listener.get(), reinterpret_cast<const sockaddr*>(&all), sizeof all) == 0)
+    return listener;
+  return {};
+}
+
+// If no timed packet has left, another filter may have erased their times.
+Duration WaitGauge::take_longest_wait(int device, Instant since) {
+  const Instant from = listens_from_;
+  const std::uint32_t steps = wrapped_at(program_.shared->exits, device).longest_wait.exchange(0);
+  if (steps == 0 || from == kNever || from != listens_from_.load()) return Duration::max();
+  return steps * ExitState::kWaitStep + (std::max(from, since) - since);
+}
+
+void WaitGauge::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "waits");
+  SharedMemory& shared = *program_.shared;
+  Fd listener;
+  for (Instant late_at = kLongAgo; !stop.stop_requested(); std::this_thread::sleep_for(kCheckGap)) {
+    const Instant now = local_now();
+    if (const Instant due = shared.watched_until; due != Instant{} && now > due) late_at = now;
+    const bool is_wanted = now < late_at + kListensOnFor;
+    shared.times_waits.update(is_wanted);
+    if (!is_wanted) {
+      listens_from_ = kNever;
+      listener = Fd();
+    } else if (!listener) {
+      listener = listen_behind_queue(0, program_.wait_filter);
+      if (listener) listens_from_ = local_now();
+    }
+  }
+}
+
+}  // namespace tidegate::attach
