@@ -8,7 +8,7 @@
 
 **Fix.** At a device with other filters, the entry also keeps the source under a hash of the inner packet's headers. The tunnel's device looks that up if both notes are gone.
 
-**Test.** `Leaks.test_caps_what_comes_out_of_a_tunnel_after_its_priority_was_set_too`.
+**Test.** `Wrapped.test_caps_what_comes_out_of_a_tunnel_after_its_priority_was_set_too`.
 
 **Cost.** There, each UDP or tunnel packet for the machine takes 49 more reads. The time was not measured.
 

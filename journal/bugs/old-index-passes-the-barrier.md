@@ -10,7 +10,7 @@
 
 **Still open** after a crash, and for a bridge or its port. It ends when the server runs, which the unit sees to a second after a crash.
 
-**Tests.** `test_a_device_with_the_index_of_the_old_*` and `test_known_issue_nor_does_one_with_the_index_of_the_old_*` in `test_attach_leaks.py`.
+**Tests.** `test_a_device_with_the_index_of_the_old_*` and `test_known_issue_nor_does_one_with_the_index_of_the_old_*` in `test_attach_barrier.py`.
 
 **Cost.** A stop runs `nft` three more times.
 

@@ -1,5 +1,6 @@
 """Traffic through an attached router, and measures of what arrives."""
 import bisect
+import ipaddress
 import json
 import multiprocessing
 import socket
@@ -114,6 +115,25 @@ class TaggedFlow(Flow):
 
     def send(self, payload):
         self.sender.send(self.headers + payload)
+
+
+class WrappedFlow(Flow):
+    """Frames from the customer that have other headers before IP. They are not numbered."""
+
+    def __init__(self, member, ether_type, headers):
+        super().__init__(member, CAP, sockets=[
+            made_on(host, lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
+            for host in ("customer", "internet")])
+        self.sender.bind(("eth0", 0))
+        self.receiver.bind(("eth0", ether_type))
+        addresses = b"".join(ipaddress.ip_address(one).packed for one in (member, OUTSIDE[":" in member]))
+        start = (struct.pack("!IHBB", 6 << 28, LENGTH - 40, socket.IPPROTO_UDP, 64) if ":" in member else
+                 struct.pack("!HHIBBH", 0x4500, LENGTH, 0, 64, socket.IPPROTO_UDP, 0))
+        link = bytes.fromhex(f"020000000002 020000000001 {ether_type:04x} {headers}")
+        self.frame = link + (start + addresses).ljust(LENGTH, b"\0")
+
+    def send(self, _):
+        self.sender.send(self.frame)
 
 
 class OffloadedFlow(Flow):

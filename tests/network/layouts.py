@@ -1,9 +1,14 @@
 """Ways in which providers wire a router. Each function changes the plain one, before its server starts."""
 import dataclasses
+import fcntl
 import json
+import struct
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, lay_link, masquerade
-from network import run
+from network import made_on, run
+
+TUNSETIFF = 0x400454ca
+IFF_TUN_NO_PI = 0x1001
 
 SECOND = "100.64.1.2"  # A member of another group, on the same router.
 
@@ -38,6 +43,25 @@ def on_router(*commands):
 def filter_all(device, side, action):
     run(f"tc qdisc replace dev {device} clsact", "router")
     run(f"tc filter add dev {device} {side} prio 5 protocol ip u32 match u32 0 0 action {action}", "router")
+
+
+def open_tun(host):
+    tun = made_on(host, lambda: open("/dev/net/tun", "r+b", buffering=0))
+    fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH22x", b"tun0", IFF_TUN_NO_PI))
+    run("ip link set tun0 up txqueuelen 10000", host)
+    return tun
+
+
+def lay_bridge():
+    run("ip link add bridge0 up type bridge", "router")
+    for device in ("lan0", "wan0"):
+        run(f"ip link set {device} master bridge0", "router")
+
+
+def move_gateways_to(device):
+    run("ip address flush dev lan0", "router")
+    for gateway, rest in zip(GATEWAYS, ("24", "64 nodad")):
+        run(f"ip address add dev {device} {gateway}/{rest}", "router")
 
 
 def spare_port(name):

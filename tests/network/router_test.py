@@ -10,8 +10,8 @@ import tempfile
 import time
 import unittest
 
-from attached_router import AttachedRouter
-from flows import CAP, LENGTH, STRICT, fullest_second
+from attached_router import GATEWAYS, MEMBERS, AttachedRouter
+from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second
 from network import eventually
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
@@ -92,6 +92,13 @@ class RouterTest(unittest.TestCase):
         overtaken = ((one, arrivals[place]) for place in behind for one in arrivals[:place]
                      if one[0] > arrivals[place][0] and one[1] <= arrivals[place][1])
         self.assertEqual(list(itertools.islice(overtaken, 10)), [], "packets have been overtaken")
+
+    def expect_only_the_routers_own_traffic(self):
+        for member, gateway in zip(MEMBERS, GATEWAYS):
+            eventually(lambda: answers("customer", gateway))
+            with Flow(member, CAP) as out, Flow(member, CAP, inwards=True) as back:
+                time.sleep(0.1)
+            self.assertEqual(len(out.times + back.times), 0)
 
     def expect_known_excess(self, fullest, most):
         """For a known issue that passes the cap. It must stay within `most` times the cap."""

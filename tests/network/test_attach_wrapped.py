@@ -1,0 +1,112 @@
+"""Packets that come to an attached server inside MPLS, PPPoE or a tunnel.
+
+Usage: test_attach_wrapped.py TIDEGATE_PROGRAM [TEST]
+"""
+import socket
+import sys
+import threading
+import time
+import unittest
+
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, skip_without_bpf
+from flows import CAP, Flow, WrappedFlow, socket_on
+from layouts import lay_bridge
+from network import enter_own_namespaces, eventually, made_on, run
+from router_test import RouterTest
+
+
+class Wrapped(RouterTest):
+    def test_polices_ip_inside_mpls_and_pppoe(self):
+        self.lay()
+        lay_bridge()  # Not every kernel can route these.
+        flows = []
+        for member, labels, session in ((MEMBERS[0], "00010140", "1100 0001 057a 0021"),
+                                        (MEMBERS[1], "00010040 00011040 00012140", "1100 0001 0579 57")):
+            with WrappedFlow(member, 0x8847, labels) as mpls, WrappedFlow(member, 0x8864, session) as pppoe:
+                time.sleep(2)
+            self.expect_full_cap(mpls, pppoe)
+            flows += [mpls, pppoe]
+        self.expect_bill("egress", *flows)
+
+    def test_bills_only_the_mpls_and_pppoe_frames_that_leave_and_leaves_them_unchanged(self):
+        self.lay("10Gbps")
+        lay_bridge()
+        kinds = (0x8847, "00010140"), (0x8864, "1100 0001 057a 0021")
+        run(["nft", "table bridge own { chain through { type filter hook forward priority 0; drop; }; }"],
+            "router")
+        for kind in kinds:
+            with WrappedFlow(MEMBERS[0], *kind) as lost:
+                eventually(lambda: lost.sent > 100)
+        run("nft delete table bridge own", "router")
+        flows = [WrappedFlow(MEMBERS[0], *kind) for kind in kinds]
+        for flow, (ether_type, _) in zip(flows, kinds):
+            capture = made_on("internet", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
+            with capture, flow:
+                capture.bind(("eth0", ether_type))
+                capture.settimeout(30)
+                self.assertEqual(capture.recv(2000), flow.frame)
+        self.expect_bill("egress", *flows)
+
+    def test_charges_an_offloaded_tunnel_as_its_segments(self):
+        self.lay("10Gbps")
+        ends = (("customer", OUTSIDE[0], "192.0.2.1"), ("internet", MEMBERS[0], "192.0.2.2"))
+        for host, remote, inner in ends:
+            run(f"ip link add tunnel0 up mtu 1450 type vxlan id 7 dstport 4789 remote {remote}", host)
+            run(f"ip address add {inner}/24 dev tunnel0", host)
+        size = 10_000_000
+        sender, listener = (socket_on(host, inner, socket.SOCK_STREAM) for host, _, inner in ends)
+        with sender, listener:
+            listener.listen()
+            sender.settimeout(30)
+            sender.connect(listener.getsockname())
+            threading.Thread(target=sender.sendall, args=(bytes(size),)).start()
+            with listener.accept()[0] as receiver, receiver.makefile("rb") as reader:
+                receiver.settimeout(30)
+                reader.read(size)
+        self.router.nodes["s0"].terminate()  # It books its last usage.
+        self.router.nodes["s0"].wait(30)
+        self.assertGreaterEqual(self.billed("egress"), size * 1500 // 1398)
+
+    @staticmethod
+    def lay_tunnel():
+        ends = (("customer", GATEWAYS[0], "192.0.2.2"), ("router", MEMBERS[0], "192.0.2.1"))
+        for host, remote, inner in ends:
+            run(f"ip link add tunnel0 up type vxlan id 7 dstport 4789 remote {remote}", host)
+            run(f"ip address add {inner}/24 dev tunnel0", host)
+        run(f"ip route add {OUTSIDE[0]} via 192.0.2.1", "customer")
+
+    def expect_cap_on_a_tunnel_that_ends_on_the_router(self, *earlier_flows):
+        self.lay_tunnel()
+        with Flow("192.0.2.2", 2 * CAP) as flow:
+            eventually(lambda: flow.times)  # The daemon must first see the device.
+            time.sleep(1.5)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow, *earlier_flows)
+
+    def test_caps_what_comes_out_of_a_tunnel(self):
+        self.lay()
+        self.expect_cap_on_a_tunnel_that_ends_on_the_router()
+
+    def test_caps_what_comes_out_of_a_tunnel_after_a_tc_filter_has_accepted_it(self):
+        self.lay()
+        run("tc qdisc add dev lan0 clsact", "router")
+        run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
+        self.expect_cap_on_a_tunnel_that_ends_on_the_router()
+
+    def test_caps_what_comes_out_of_a_tunnel_after_its_priority_was_set_too(self):
+        self.lay()
+        attach_program("lan0", "ingress",  # priority = 1
+                       "b702000001000000 6321200000000000 b7000000ffffffff 9500000000000000")
+        run("tc qdisc add dev lan0 clsact", "router")
+        run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
+        with Flow(MEMBERS[0], 2 * CAP) as plain:
+            time.sleep(2)
+        self.expect_full_cap(plain)
+        self.expect_cap_on_a_tunnel_that_ends_on_the_router(plain)
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program = sys.argv.pop(1)
+    unittest.main()
