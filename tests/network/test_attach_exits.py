@@ -3,6 +3,8 @@
 Usage: test_attach_exits.py TIDEGATE_PROGRAM [TEST]
 """
 import fcntl
+import ipaddress
+import itertools
 import json
 import random
 import select
@@ -14,13 +16,13 @@ import unittest
 
 from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program, lay_link,
                              skip_without_bpf, slow_down, speed_up)
-from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, Flow, TaggedFlow, answers, fullest_second, ip_header,
-                   socket_on, socket_pair)
-from layouts import bridge_over, filter_all, on_router
+from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, UDP_SEGMENT, Flow, TaggedFlow, answers,
+                   fullest_second, ip_header, socket_on, socket_pair)
+from layouts import TUNSETIFF, bridge_over, filter_all, on_router, open_tun
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
-TUNSETIFF, TAP_WITH_VIRTIO_HEADERS, VIRTIO_NET_HDR_GSO_UDP = 0x400454ca, 0x5002, 3
+TAP_WITH_VIRTIO_HEADERS, VIRTIO_NET_HDR_GSO_UDP, VIRTIO_NET_HDR_GSO_UDP_L4 = 0x5002, 3, 5
 
 # return protocol == htons(ETH_P_IPV6) ? TCX_DROP : TCX_NEXT
 DROP_IPV6 = "6112100000000000 b7000000ffffffff 5502010086dd0000 b700000002000000 9500000000000000"
@@ -167,15 +169,46 @@ class Bills(RouterTest):
         self.start("10Gbps")
         return tap
 
-    def test_known_issue_bills_a_datagram_that_a_guest_leaves_to_be_fragmented_for_one_udp_header(self):
-        tap, size = self.lay_guest_on_a_tap(), 8 + 4000
+    def test_bills_a_datagram_that_a_guest_leaves_to_be_fragmented_as_it_arrives(self):
+        tap = self.lay_guest_on_a_tap()
+        run("ethtool -K wan0 tx off", "router")
+        self.assertTrue(all(answers("router", address) for address in OUTSIDE))
         router = run("cat /sys/class/net/guest/address", "router").replace(":", "")
-        tap.write(struct.pack("BBHHHH", 1, VIRTIO_NET_HDR_GSO_UDP, 42, 1480, 34, 6)
-                  + bytes.fromhex(router + "020000000005 0800")
-                  + ip_header(NEIGHBOUR, OUTSIDE[0], socket.IPPROTO_UDP, size)
-                  + struct.pack("!4H", 9, 9, size, 0).ljust(size, b"\0"))
-        eventually(lambda: self.billed("egress"), 20)
-        self.assertEqual(self.billed("egress") - (size + 3 * 20), 2 * 8, "if it is 0, the issue has gone")
+        link = bytes.fromhex(router + "020000000005")
+        wire = made_on("internet", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM))
+        self.enterContext(wire).settimeout(20)
+
+        def bytes_that_arrive(is_ipv4, kind, size):
+            ends = b"".join(ipaddress.ip_address(one).packed
+                            for one in ((NEIGHBOUR, OUTSIDE[0]) if is_ipv4 else (MEMBERS[1], OUTSIDE[1])))
+            ip = (ip_header(NEIGHBOUR, OUTSIDE[0], socket.IPPROTO_UDP, 8 + size) if is_ipv4 else
+                  struct.pack("!IHBB", 6 << 28, 8 + size, socket.IPPROTO_UDP, 64) + ends)
+            ether_type = 0x0800 if is_ipv4 else 0x86dd
+            wire.bind(("eth0", ether_type))
+            tap.write(struct.pack("BBHHHH", 1, kind, 22 + len(ip), 1200, 14 + len(ip), 6) + link
+                      + struct.pack("!H", ether_type) + ip + struct.pack("!4H", 9, 9, 8 + size, 0)
+                      + b"last".rjust(size))
+            pieces = [b""]
+            while not pieces[-1].endswith(b"last"):
+                pieces.append(wire.recv(2000))
+            return sum(len(piece) for piece in pieces if ends in piece)
+        arrived = sum(itertools.starmap(bytes_that_arrive, itertools.product(
+            (True, False), (VIRTIO_NET_HDR_GSO_UDP, VIRTIO_NET_HDR_GSO_UDP_L4), (2400, 4000, 20_000))))
+        self.stop()  # It books its last usage.
+        self.assertEqual(self.billed("egress"), arrived)
+
+    def test_takes_no_six_datagrams_for_seven_fragments_that_would_be_as_long(self):
+        self.lay(cap=None)
+        tun = self.enterContext(open_tun("router"))
+        on_router(f"ip route add {OUTSIDE[1]} dev tun0")
+        self.start("unlimited")
+        self.assertTrue(answers("customer", GATEWAYS[1]))
+        with socket_on("customer", MEMBERS[1], socket.SOCK_DGRAM) as sender:
+            sender.setsockopt(socket.SOL_UDP, UDP_SEGMENT, 1000)
+            sender.sendto(b"last".rjust(6000), (OUTSIDE[1], 9))
+        eventually(lambda: select.select([tun], [], [], 0)[0] and tun.read(2000).endswith(b"last"), 20)
+        self.stop()
+        self.assertEqual(self.billed("egress"), 6 * 1048)
 
     def test_a_guest_that_does_not_read_its_tap_soon_costs_no_bytes_and_no_gaps(self):
         tap = self.lay_guest_on_a_tap()

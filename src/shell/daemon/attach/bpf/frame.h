@@ -150,6 +150,25 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
 
 // ---- Any frame
 
+// Whether the kernel counts the packet as so many pieces, each of which begins with so many of its bytes.
+[[nodiscard]] inline bool is_counted_as(const Packet& packet, std::uint32_t pieces, std::uint32_t repeated) {
+  return packet.wire_len == packet.len + (pieces - 1) * repeated;
+}
+
+// A guest may leave one UDP datagram to be cut into IP fragments. Only the kernel's own count at an outgoing
+// hook shows that kind of offload, as it then repeats no UDP header.
+[[nodiscard]] inline bool try_charge_fragments(const Packet& packet, Frame& frame, std::uint32_t udp_offset) {
+  constexpr std::uint32_t kFragmentHeaderBytes = 8;
+  const std::uint32_t fragments = segments_from(packet, udp_offset);
+  if (fragments == 1 || !is_counted_as(packet, fragments, udp_offset)) return false;
+  const std::uint32_t added = frame.header.source.family == Family::kIpv6 ? kFragmentHeaderBytes : 0;
+  const std::uint32_t repeated = udp_offset - frame.ip_offset + added;
+  frame.segments = fragments;
+  frame.header.length += added + (fragments - 1) * repeated;
+  frame.segment_bytes = repeated + packet.gso_size;
+  return true;
+}
+
 // The kernel's own count is taken where it is higher, as for a tunnel with long options. Returns false if the
 // headers are too many to follow.
 [[nodiscard]] inline bool charge_segments(Packet& packet, Frame& frame) {
@@ -158,6 +177,9 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
   if (is_ipv6_option(next.protocol)) return false;
   const std::uint32_t payload = find_payload(packet, frame.ip_offset, next);
   frame.segments = packet.gso_segs != 0 ? packet.gso_segs : segments_from(packet, payload);
+  if (payload == next.offset + octets::kUdpHeaderBytes && !is_counted_as(packet, frame.segments, payload) &&
+      try_charge_fragments(packet, frame, next.offset))
+    return true;
   frame.header.length += (frame.segments - 1) * (payload - frame.ip_offset);
   const std::uint32_t link_bytes = frame.segments * frame.ip_offset;
   if (packet.wire_len > frame.header.length + link_bytes) frame.header.length = packet.wire_len - link_bytes;
