@@ -6,8 +6,12 @@
 
 **Cause.** The parser takes such frames for traffic other than IP, which is free. The last two kinds never come to a hook.
 
-**Still open.** Attach the server where those packets are plain IP.
+**Fix.** If no IP header follows the labels, the parser looks for an Ethernet frame, with or without a control word. Its EtherType and the IP version must agree. Anything else passes free, as before.
 
-**Test.** `test_known_issue_polices_ethernet_inside_mpls_*` in `tests/network/test_attach_known_issues.py`. It requires that plain IP in MPLS stays blocked.
+**Tests.** `Wrapped.test_polices_ip_inside_an_ethernet_pseudowire`, which had 201% of the cap. `test_known_issue_polices_a_pseudowire_that_begins_like_ip_*` shows what is left.
 
-**What was tried.** Only reasoning. A label does not name what it carries, and a pseudowire's inner addresses are its own, so a guess could bill a stranger. Dropping all such frames would stop sound traffic.
+**Cost.** A pseudowire's addresses may be its own, so a stranger there who has a member's address counts as that member. That already held for a VLAN, and for IP under a label.
+
+**Still open.** Without a control word, a frame for a link address that begins with 4 or 6 is read as IP, as other MPLS routers read it. A frame with three tags inside is free. The other kinds remain too. Attach the server where those packets are plain IP.
+
+**What was not built.** If the Ethernet reading came first, a sender could hide plain IP behind a false header. Multilink's later pieces have no addresses. Dropping all such frames would stop sound traffic.

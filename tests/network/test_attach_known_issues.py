@@ -11,12 +11,11 @@ import time
 import unittest
 
 from attached_router import MEMBERS, OUTSIDE, skip_without_bpf
-from flows import CAP, STRICT, Flow, fullest_second
-from layouts import on_router
+from flows import CAP, STRICT, Flow, WrappedFlow, fullest_second
+from layouts import lay_bridge, on_router
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from test_attach_handover import longest_gap
-from test_attach_leaks import WrappedFlow, lay_bridge
 from test_attach_xdp import XdpTest
 
 GONE = "the known issue has gone"
@@ -24,10 +23,10 @@ NO_OPERATIONS = bytes([1, 1, 1, 0])  # IPv4 options.
 
 
 class KnownIssues(RouterTest):
-    def test_known_issue_polices_ethernet_inside_mpls_and_what_ppp_splits(self):
+    def test_known_issue_polices_a_pseudowire_that_begins_like_ip_and_what_ppp_splits(self):
         self.lay("blocked")
         lay_bridge()
-        with (WrappedFlow(MEMBERS[0], 0x8847, "00010140 00000000 020000000004 020000000003 0800") as mpls,
+        with (WrappedFlow(MEMBERS[0], 0x8847, "00010140 420000000004 020000000003 0800") as mpls,
               WrappedFlow(MEMBERS[0], 0x8864, "1100 0001 0580 003d c0000001 0021") as multilink,
               WrappedFlow(MEMBERS[0], 0x8848, "00010140") as plain):
             eventually(lambda: min(mpls.sent, multilink.sent, plain.sent) > 100)

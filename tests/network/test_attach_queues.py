@@ -136,7 +136,8 @@ class Queues(RouterTest):
             seen = time.time()
             time.sleep(1.5)
         # The next second leaves room for at least that much of the backlog.
-        self.assertLessEqual(8 * LENGTH * (300 + sum(seen < at < seen + 1 for at in flow.times)), STRICT * CAP)
+        later = sum(seen < at < seen + 1 for at in flow.times)
+        self.assertLessEqual(8 * LENGTH * (300 + later), STRICT * CAP)
 
     @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
     def test_nor_does_it_cost_two_such_caps_more(self):

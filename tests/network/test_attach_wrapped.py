@@ -9,7 +9,7 @@ import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, skip_without_bpf
-from flows import CAP, Flow, WrappedFlow, socket_on
+from flows import CAP, Flow, WrappedFlow, answers, socket_on
 from layouts import lay_bridge
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
@@ -26,6 +26,21 @@ class Wrapped(RouterTest):
                 time.sleep(2)
             self.expect_full_cap(mpls, pppoe)
             flows += [mpls, pppoe]
+        self.expect_bill("egress", *flows)
+
+    def test_polices_ip_inside_an_ethernet_pseudowire(self):
+        self.lay()
+        lay_bridge()
+        flows, ends = [], "020000000004 020000000003"
+        for member, types in (MEMBERS[0], "0800"), (MEMBERS[1], "88a80005 81000006 86dd"):
+            with (WrappedFlow(member, 0x8847, f"00010140 00000000 {ends} {types}") as with_control_word,
+                  WrappedFlow(member, 0x8848, f"00010040 00011140 {ends} {types}") as without):
+                time.sleep(2)
+            self.expect_full_cap(with_control_word, without)
+            flows += [with_control_word, without]
+        with WrappedFlow(MEMBERS[0], 0x8847, f"00010140 00000000 {ends} 0806") as not_ip:
+            eventually(lambda: not_ip.sent > 100)
+        self.assertEqual(len(not_ip.times), not_ip.sent)
         self.expect_bill("egress", *flows)
 
     def test_bills_only_the_mpls_and_pppoe_frames_that_leave_and_leaves_them_unchanged(self):
@@ -93,12 +108,16 @@ class Wrapped(RouterTest):
         run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
         self.expect_cap_on_a_tunnel_that_ends_on_the_router()
 
-    def test_caps_what_comes_out_of_a_tunnel_after_its_priority_was_set_too(self):
-        self.lay()
+    @staticmethod
+    def erase_both_notes():
         attach_program("lan0", "ingress",  # priority = 1
                        "b702000001000000 6321200000000000 b7000000ffffffff 9500000000000000")
         run("tc qdisc add dev lan0 clsact", "router")
         run("tc filter add dev lan0 ingress u32 match u32 0 0 classid :1", "router")
+
+    def test_caps_what_comes_out_of_a_tunnel_after_its_priority_was_set_too(self):
+        self.lay()
+        self.erase_both_notes()
         with Flow(MEMBERS[0], 2 * CAP) as plain:
             time.sleep(2)
         self.expect_full_cap(plain)

@@ -3,12 +3,36 @@
 #include <linux/if_ether.h>
 
 #include "daemon/attach/bpf/kernel.h"
+#include "packet/octets.h"
 
-// Finds the IP header behind VLAN tags, a PPPoE session's header and MPLS labels.
+// Finds the IP header behind VLAN tags, a PPPoE session's header, MPLS labels and a pseudowire's frame.
 namespace tidegate::attach {
 
 [[nodiscard]] inline bool load(Packet& packet, std::uint32_t offset, auto& into) {
   return call<BPF_FUNC_skb_load_bytes>(&packet, offset, &into, sizeof into) == 0;
+}
+
+[[nodiscard]] inline std::uint16_t type_by_version(std::uint8_t first_byte) {
+  return first_byte >> 4U == 4 ? ETH_P_IP : first_byte >> 4U == 6 ? ETH_P_IPV6 : 0;
+}
+
+inline constexpr unsigned kMostTags = 2;  // Beside one that the kernel has taken out.
+
+[[nodiscard]] inline bool is_tag(std::uint16_t type) { return type == ETH_P_8021Q || type == ETH_P_8021AD; }
+
+// If an Ethernet frame with IP seems to start at that offset, returns that of its IP header. Otherwise 0.
+extern "C" [[gnu::noinline]] unsigned ip_in_frame_at(__sk_buff* packet, unsigned offset) {
+  offset += ETH_HLEN;
+  for (unsigned tags = 0; tags <= kMostTags; ++tags, offset += 4) {
+    std::array<std::uint8_t, 3> bytes{};  // An EtherType, and the first byte after it.
+    if (!load(*packet, offset - 2, bytes)) break;
+    const std::uint16_t type = bytes[0] << 8U | bytes[1];
+    if (is_tag(type)) continue;
+    const std::uint32_t end =
+        offset + (type == ETH_P_IP ? octets::kIpv4HeaderBytes : octets::kIpv6HeaderBytes);
+    return type != 0 && type == type_by_version(bytes[2]) && end <= packet->len ? offset : 0;
+  }
+  return 0;
 }
 
 // Each skip_ function moves on past its kind of header, if that comes next. It returns false if the header is
@@ -18,18 +42,17 @@ class LinkHeaders {
   LinkHeaders(Packet& packet, std::uint32_t offset)
       : packet_(packet), offset_(offset), type_(be16toh(packet.protocol)) {}
 
-  [[nodiscard]] bool skip_all() { return skip_tags() && skip_pppoe() && skip_labels(); }
+  [[nodiscard]] bool skip_all() { return skip_tags() && skip_pppoe() && skip_labels() && skip_pseudowire(); }
 
   // Where the next header starts, and its EtherType, or 0 if it has none.
   [[nodiscard]] std::uint32_t offset() const { return offset_; }
   [[nodiscard]] std::uint16_t type() const { return type_; }
 
  private:
-  static constexpr unsigned kMostTags = 2;  // Beside one that the kernel has taken out.
   static constexpr unsigned kMostLabels = 16;
 
   [[nodiscard]] bool skip_tags() {
-    for (unsigned tags = 0; type_ == ETH_P_8021Q || type_ == ETH_P_8021AD; ++tags) {
+    for (unsigned tags = 0; is_tag(type_); ++tags) {
       std::uint16_t next = 0;
       if (tags == kMostTags || !load(packet_, offset_ + 2, next)) return false;
       offset_ += 4;
@@ -64,11 +87,24 @@ class LinkHeaders {
       if (!load(packet_, offset_, bytes)) return false;
       offset_ += 4;
       if (const bool is_last = (bytes[2] & 1U) != 0; !is_last) continue;
-      const unsigned version = bytes[4] >> 4U;
-      type_ = version == 4 ? ETH_P_IP : version == 6 ? ETH_P_IPV6 : 0;
+      type_ = type_by_version(bytes[4]);
+      if (type_ == 0) type_ = ETH_P_MPLS_UC;  // For skip_pseudowire().
       return true;
     }
     return false;
+  }
+
+  // Whatever else they carry may be an Ethernet frame, with or without a control word before it (RFC 4448).
+  [[nodiscard]] bool skip_pseudowire() {
+    constexpr unsigned kControlWordBytes = 4;
+    std::uint8_t first = 0;
+    if (type_ != ETH_P_MPLS_UC || !load(packet_, offset_, first)) return true;
+    std::uint32_t ip = first >> 4U == 0 ? ip_in_frame_at(&packet_, offset_ + kControlWordBytes) : 0;
+    if (ip == 0) ip = ip_in_frame_at(&packet_, offset_);
+    if (ip == 0 || !load(packet_, ip, first)) return true;
+    offset_ = ip;
+    type_ = type_by_version(first);
+    return true;
   }
 
   Packet& packet_;
