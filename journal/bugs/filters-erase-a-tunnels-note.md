@@ -12,6 +12,8 @@
 
 **Cost.** There, each UDP or tunnel packet for the machine takes 49 more reads. The time was not measured.
 
-**Open.** It cannot help a tunnel whose inner header is not in the first fragment's first 96 bytes: `test_known_issue_caps_a_tunnel_that_hides_its_inner_header_*`. By reading, the same holds for an encrypted one. The tester of the fixes for routers (a model) also got 149 to 1,964 datagrams past a block in three reloads, as the entry and the tunnel get their new programs at different moments. For IPsec, `bpf_skb_get_xfrm_state()` would tell the outer source. That was not built, as this kernel has no IPsec to try it on. Also by reading, a packet that soon returns by another tunnel with the same headers matches its own hash, and pays again.
+**In a reload.** The tester of the fixes for routers (a model) got 149 to 1,964 datagrams past a block in three reloads. The entry gets its new program first, and the tunnel's old one looked in the old table. A successor now tells the old programs of itself. A tunnel that has ever needed that table then forwards nothing that it cannot find there, until it has its new program. For that moment, it also stops what has come by other devices. `Wrapped.test_such_a_tunnel_stays_blocked_in_a_reload` let 13 and 32 packets through before.
+
+**Open.** It cannot help a tunnel whose inner header is not in the first fragment's first 96 bytes: `test_known_issue_caps_a_tunnel_that_hides_its_inner_header_*`. By reading, the same holds for an encrypted one. For IPsec, `bpf_skb_get_xfrm_state()` would tell the outer source. That was not built, as this kernel has no IPsec to try it on. Also by reading, a packet that soon returns by another tunnel with the same headers matches its own hash, and pays again.
 
 **What failed.** With one place for each hash, a packet in some thousands overtook the others in one run of two. By reading, a false inner header had taken its place, so there are now four. A tunnel's configured far end would be simpler, but VXLAN takes packets from any sender.

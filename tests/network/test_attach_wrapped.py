@@ -123,6 +123,17 @@ class Wrapped(RouterTest):
         self.expect_full_cap(plain)
         self.expect_cap_on_a_tunnel_that_ends_on_the_router(plain)
 
+    def test_such_a_tunnel_stays_blocked_in_a_reload(self):
+        self.lay(cap=None)
+        self.erase_both_notes()
+        self.lay_tunnel()
+        self.start("blocked")
+        self.assertTrue(answers("customer", "192.0.2.1") and answers("router", OUTSIDE[0]))
+        with Flow("192.0.2.2", 10 * CAP) as flow:
+            for _ in range(3):
+                self.router.replace_server()
+        self.assertEqual(len(flow.times), 0)
+
 
 if __name__ == "__main__":
     enter_own_namespaces()

@@ -138,7 +138,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   if (!earlier) earlier.emplace();
   TIDEGATE_TRY(host.start(file, process.faults()));
   if (handover) host.inherit(*handover);
-  earlier->hand_passages_to(program);
+  earlier->hand_over_to(program);
   const std::optional<LeftoverUsage> leftover = earlier->take_usage();
   earlier.reset();
   {

@@ -133,8 +133,10 @@ std::optional<LeftoverUsage> EarlierMemory::take_usage() const {
   return std::nullopt;
 }
 
-void EarlierMemory::hand_passages_to(const Program& program) const {
+void EarlierMemory::hand_over_to(const Program& program) const {
   for (const auto& [id, maps] : daemons_) {
+    const Mapping<SharedMemory> shared = map_array<SharedMemory>(maps.shared);
+    if (!shared.items.empty()) shared.items.front().has_successor.set(true);
     const Mapping<CoreMemory> cores = map_array<CoreMemory>(maps.cores);
     for (std::size_t i = 0; i < std::min(cores.items.size(), program.cores.size()); ++i) {
       const CoreMemory& old = cores.items[i];

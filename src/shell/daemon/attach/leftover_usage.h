@@ -33,8 +33,8 @@ class EarlierMemory {
   [[nodiscard]] std::optional<LeftoverUsage> take_usage() const;
 
   // Copies the Passages to the new programs. The packets in the queues before an exit would otherwise be
-  // dropped.
-  void hand_passages_to(const Program& program) const;
+  // dropped. It also tells the old programs that they are to be replaced.
+  void hand_over_to(const Program& program) const;
 
   // Call it once those programs are off the devices. One that has gone with its device into a container then
   // leaves all packets there alone.

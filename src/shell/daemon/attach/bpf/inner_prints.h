@@ -55,12 +55,18 @@ inline void keep_prints(Packet& packet, const Frame& frame) {
 }
 
 // For a packet that has just come out of a tunnel. Puts its ShortNote back, if the entry has kept one.
-inline void restore_short_note(Packet& packet) {
+// Returns false if that may be a successor's entry, which gets its program before the tunnel does.
+[[nodiscard]] inline bool restore_short_note(Packet& packet) {
   const std::uint64_t print = print_at(&packet, role_of(packet.ifindex).link_address != 0 ? ETH_HLEN : 0);
   const InnerPrint kept = wrapped_at(shared().inner_prints, place_of_print(print)).get();
+  Published<std::uint32_t>& needs_prints = wrapped_at(shared().exits, packet.ifindex).needs_prints;
   if (print != 0 && kept.print == static_cast<std::uint32_t>(print) &&
-      static_cast<std::uint16_t>(tick() - kept.tick) < static_cast<unsigned>(Need::kSoon))
+      static_cast<std::uint16_t>(tick() - kept.tick) < static_cast<unsigned>(Need::kSoon)) {
     packet.tc_index = kept.short_note;
+    needs_prints.update(packet.ifindex);
+    return true;
+  }
+  return !shared().has_successor.get() || needs_prints.get() != packet.ifindex;
 }
 
 }  // namespace tidegate::attach

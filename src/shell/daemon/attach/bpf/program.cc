@@ -180,7 +180,8 @@ void restore_note(Packet& packet) {
   const bool has_spare = ShortNote::has_spare(packet);
   if (!has_spare) {
     if (!has_trait(packet.ifindex, kWraps)) return;
-    if (!ShortNote::is_on(packet)) restore_short_note(packet);
+    if (!ShortNote::is_on(packet) && !restore_short_note(packet))
+      std::ignore = Note::of_nothing().try_put_on(packet);
     if (!ShortNote::is_on(packet)) return;
   }
   Frame& frame = new_frame(*core);
