@@ -70,6 +70,28 @@ class ReusedSlot : public SmallRegion {
     EXPECT_EQ(bills[new_serial], kLength);
   }
 
+  void keep_changes_from_the_server() {
+    filter = [this](NodeId, NodeId to, const wire::Envelope& message) {
+      return to != servers[0] || !message.has_feed();
+    };
+  }
+
+  void restore(const ConfigView& backup) {
+    Import import(rows_of(backup.groups), ImportMode::kReplace, {}, {},
+                  a(0).allocator->config().view().last_serial);
+    import.as_restore();
+    for (; !import.done(); run(30ms)) {
+      a(0).allocator->submit(now, import.next_command(),
+                             [&](Instant, const auto& result) { import.on_result(*result); });
+    }
+  }
+
+  void let_it_load_a_snapshot() {
+    a(0).allocator->submit(now, fork_command(), [](Instant, const auto&) {});  // No delta leads past it.
+    run(30ms);
+    filter = nullptr;
+  }
+
   GroupPtr old_group;
 };
 
@@ -160,6 +182,27 @@ TEST_F(ReusedSlot, AGroupThatGetsItsOldSerialBackInARestoreIsNeverBlocked) {
   for (const Usage& entry : usage) EXPECT_NE(entry.limits.caps[0], kBlocked);
 }
 
+// So a serial that falls is no sign that the slot keeps its customer.
+TEST_F(ReusedSlot, ASnapshotThatGivesTheSlotToARestoredGroupBillsItNoBatchOfAnother) {
+  const ConfigView backup = a(0).allocator->config().view();
+  const std::uint64_t serial = give_slot_away();
+  ASSERT_TRUE(admits(0, kNew));  // It stays in hand.
+
+  keep_changes_from_the_server();
+  ASSERT_EQ(save(erase("new")), absl::OkStatus());
+  for (restore(backup); a(0).allocator->config().find("old")->id != old_group->id; restore(backup))
+    ASSERT_EQ(save(erase("old")), absl::OkStatus());
+  let_it_load_a_snapshot();
+  run(1s);
+  ASSERT_EQ(s(0).server->limits(old_group->id), old_group->limits);
+  worker(0).sent(now);
+  run(5ms);
+  std::vector<Usage> usage;
+  s(0).server->collect_usage(now, usage);
+  ASSERT_EQ(usage.size(), 1);
+  EXPECT_EQ(usage[0].limits.serial, serial);
+}
+
 TEST_F(ReusedSlot, KnownIssueNorOnAServerThatMissesTheRestoreAndLoadsASnapshot) {
   const ConfigView backup = a(0).allocator->config().view();
   ASSERT_EQ(save(erase("old")), absl::OkStatus());
@@ -167,19 +210,9 @@ TEST_F(ReusedSlot, KnownIssueNorOnAServerThatMissesTheRestoreAndLoadsASnapshot) 
   run(100ms);
   ASSERT_TRUE(admits(0, kOld));  // It stays in hand.
 
-  filter = [this](NodeId, NodeId to, const wire::Envelope& message) {
-    return to != servers[0] || !message.has_feed();
-  };
-  Import restore(rows_of(backup.groups), ImportMode::kReplace, {}, {},
-                 a(0).allocator->config().view().last_serial);
-  restore.as_restore();
-  for (; !restore.done(); run(30ms)) {
-    a(0).allocator->submit(now, restore.next_command(),
-                           [&](Instant, const auto& result) { restore.on_result(*result); });
-  }
-  a(0).allocator->submit(now, fork_command(), [](Instant, const auto&) {});  // No delta leads past it.
-  run(30ms);
-  filter = nullptr;
+  keep_changes_from_the_server();
+  restore(backup);
+  let_it_load_a_snapshot();
   Duration blocked{};
   for (const Instant end = now + 1s; now < end; run(kStep)) blocked += forwards(kOld) ? 0s : kStep;
   worker(0).sent(now);
