@@ -305,6 +305,54 @@ class Barrier(RouterTest):
         self.router.start_server()
         self.assertFalse(answers("internet", inner))
 
+    def lay_with_a_vrf(self):
+        self.lay(cap=None)
+        try:
+            run("ip link add red up type vrf table 7", "router")
+        except AssertionError:
+            self.skipTest("it takes VRFs")
+        run("sysctl -w net.ipv6.conf.all.keep_addr_on_down=1 net.ipv4.udp_l3mdev_accept=1", "router")
+
+    def make_anew_in_the_vrf_after_a_crash(self):
+        self.router.nodes["s0"].kill()
+        self.router.nodes["s0"].wait()
+        run("ip link delete lan0", "router")
+        lay_lan()
+        run("ip link set lan0 master red", "router")
+        for gateway in GATEWAYS:
+            eventually(lambda: answers("customer", gateway))
+
+    def count_uploads(self, member):
+        with Flow(member, CAP / 100) as upload:
+            time.sleep(1.5)
+        return len(upload.times)
+
+    def test_a_device_that_is_made_anew_in_a_vrf_forwards_nothing(self):
+        self.lay_with_a_vrf()
+        for device in ("lan0", "wan0"):
+            run(f"ip link set {device} master red", "router")
+        self.start()
+        for outside in OUTSIDE:
+            eventually(lambda: answers("customer", outside))
+        self.make_anew_in_the_vrf_after_a_crash()
+        self.assertEqual([self.count_uploads(member) for member in MEMBERS], [0, 0])
+        self.router.start_server()
+        for outside in OUTSIDE:
+            eventually(lambda: answers("customer", outside))
+
+    def test_nor_does_a_tunnel_over_one_in_a_vrf(self):
+        self.lay_with_a_vrf()
+        inner = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9")
+        self.start()
+        eventually(lambda: answers("customer", "100.64.9.1"))
+        run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
+        device = run("ip -oneline route get 100.64.9.1", "customer").split()[2]
+        run(f"ip neighbour change 100.64.9.1 dev {device} nud permanent", "customer")
+        self.make_anew_in_the_vrf_after_a_crash()
+        self.assertEqual(self.count_uploads(inner), 0)
+        self.router.start_server()
+        eventually(lambda: self.count_uploads(inner) > 0)
+
     def test_no_name_of_a_device_is_taken_for_the_number_of_another(self):
         self.lay(cap=None)
         for device in ("lan0", "wan0"):

@@ -45,28 +45,40 @@ std::string names_in(const Barrier& barrier) {
   return fmt::format(R"({{ "{}" }})", fmt::join(std::views::keys(barrier.attached), R"(",")"));
 }
 
+std::set<int> attached_in(const Barrier& barrier) {
+  std::set<int> attached;
+  for (const auto& [name, index] : barrier.attached) attached.insert(index);
+  return attached;
+}
+
 // Members' packets meet only the first two rules.
 std::string forwarding_rules(const Barrier& barrier, std::string_view stamp) {
-  std::set<int> attached;
+  const std::set<int> attached = attached_in(barrier);
   std::set<int> exits = barrier.exits;
-  for (const auto& [name, index] : barrier.attached) {
-    attached.insert(index);
-    exits.insert(index);
-  }
+  exits.insert(attached.begin(), attached.end());
   return fmt::format(
       "iif {0} oif {1} accept; oif {0} iif {2} accept; iif {0} drop; "
       "iifname {3} drop; oifname {3} drop; iif != {2} drop; oif != {2} drop comment \"{4}\";",
       list_of(attached), list_of(exits), list_of(barrier.seen), names_in(barrier), stamp);
 }
 
-// For the machine's own packets: see kBarredPriority. `side` is "iif" or "oif".
+// To the firewall, a packet from a VRF's device comes in by the VRF. Only `sdif` is the device, and 0 for
+// others.
+std::string vrf_rules(const Barrier& barrier) {
+  if (!barrier.has_vrf) return {};
+  std::set<int> open = barrier.seen;
+  for (const int device : barrier.shut) open.erase(device);
+  open.insert(0);
+  return fmt::format("meta sdif != {} drop; meta sdif != {} meta sdifname {} drop; ", list_of(open),
+                     list_of(attached_in(barrier)), names_in(barrier));
+}
+
+// For the machine's own packets: see kBarredPriority. `side` is "iif", "meta sdif" or "oif".
 std::string tunnel_rules(const Barrier& barrier, std::string_view side) {
-  std::set<int> attached;
-  for (const auto& [name, index] : barrier.attached) attached.insert(index);
-  const bool is_incoming = side == "iif";
-  return fmt::format(R"({0} != {1} {0}name {2} meta priority {3} "{4:x}:0" {5}; )", side, list_of(attached),
-                     names_in(barrier), is_incoming ? "set" : "", kBarredPriority >> 16U,
-                     is_incoming ? "" : "drop");
+  const bool is_incoming = side != "oif";
+  return fmt::format(R"({0} != {1} {0}name {2} meta priority {3} "{4:x}:0" {5}; )", side,
+                     list_of(attached_in(barrier)), names_in(barrier), is_incoming ? "set" : "",
+                     kBarredPriority >> 16U, is_incoming ? "" : "drop");
 }
 
 // A new port passes only the machine's own IP to and from its bridge, which relies on the programs of its
@@ -155,9 +167,11 @@ absl::Status write(std::string_view first, const Barrier& barrier, std::string_v
   const std::string rules = forwarding_rules(barrier, stamp);
   const std::string shut =
       barrier.shut.empty() ? "" : fmt::format("iif {0} drop; oif {0} drop; ", list_of(barrier.shut));
+  const std::string from_tunnels =
+      tunnel_rules(barrier, "iif") + (barrier.has_vrf ? tunnel_rules(barrier, "meta sdif") : "");
   return run_nft(fmt::format("{}table inet tidegate {{ {} }}\ntable bridge tidegate {{ {}{} }}\n", first,
-                             chain("barrier", "forward", shut + rules) +
-                                 chain("from_tunnels", "input", tunnel_rules(barrier, "iif")) +
+                             chain("barrier", "forward", shut + vrf_rules(barrier) + rules) +
+                                 chain("from_tunnels", "input", from_tunnels) +
                                  chain("to_tunnels", "output", tunnel_rules(barrier, "oif")) +
                                  copy_chain(barrier),
                              chain("barrier", "forward", rules), port_chains(barrier)),

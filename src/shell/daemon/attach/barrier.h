@@ -19,6 +19,7 @@ struct Barrier {
   std::set<int> exits;                  // The other devices that have an exit program.
   std::set<int> seen;                   // All of those, and the devices that can have none.
   std::set<int> shut;                   // Attached devices through which nothing is routed all the same.
+  bool has_vrf = false;                 // Among those seen.
 
   // The machine's addresses. Rules that can see a bridge's ports have no other way to tell the machine's own
   // packets from routed ones. Empty on a machine without bridges.

@@ -87,7 +87,7 @@ absl::Status resolve_devices(DeviceNames& names) {
     name = device.main_name;
   }
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
-  return check_no_bond_ports(devices, names);
+  return check_attachable(devices, names);
 }
 
 bool is_any_up_without_programs(const DeviceNames& names) {
@@ -232,7 +232,7 @@ void Attachment::find_roles(const std::vector<Device>& devices) {
 // It tries all devices, and returns the first failure.
 absl::Status Attachment::attach_to_exits() {
   TIDEGATE_ASSIGN(std::vector<Device> devices, list_devices());
-  absl::Status result = check_no_bond_ports(devices, names_);
+  absl::Status result = check_attachable(devices, names_);
   find_roles(devices);
   std::erase_if(devices, [this](const Device& device) {
     return exit_program(program_, device) != nullptr && std::ranges::count(names_, device.name) == 0 &&
@@ -269,6 +269,7 @@ absl::Status Attachment::attach_to_exits() {
   wanted_.exits = std::move(exits);
   wanted_.seen.clear();
   for (const Device& device : devices) wanted_.seen.insert(device.index);
+  wanted_.has_vrf = std::ranges::count(devices, "vrf", &Device::kind) > 0;
   wanted_.own_addresses.clear();
   if (std::ranges::count(devices, "bridge", &Device::kind) == 0) return result;
   wanted_.own_addresses = own_addresses_;

@@ -69,12 +69,16 @@ bool is_tunnel(const Device& device) {
   return std::ranges::count(kKinds, device.kind) > 0;
 }
 
-absl::Status check_no_bond_ports(const std::vector<Device>& devices, const std::vector<std::string>& names) {
-  for (const Device& port : devices) {
-    if (port.master == 0 || std::ranges::count(names, port.name) == 0) continue;
-    const auto master = std::ranges::find(devices, port.master, &Device::index);
+absl::Status check_attachable(const std::vector<Device>& devices, const std::vector<std::string>& names) {
+  for (const Device& device : devices) {
+    if (std::ranges::count(names, device.name) == 0) continue;
+    if (device.kind == "macvtap" || device.kind == "ipvtap") {
+      return absl::FailedPreconditionError(device.name + " is of the kind " + device.kind +
+                                           ", whose guest would have no caps: give it a TAP, and name that");
+    }
+    const auto master = std::ranges::find(devices, device.master, &Device::index);
     if (master != devices.end() && (master->kind == "bond" || master->kind == "team"))
-      return absl::FailedPreconditionError(port.name + " is a port of " + master->name +
+      return absl::FailedPreconditionError(device.name + " is a port of " + master->name +
                                            ": name that instead");
   }
   return absl::OkStatus();

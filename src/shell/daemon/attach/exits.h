@@ -38,8 +38,9 @@ struct Device {
 [[nodiscard]] bool is_tunnel(const Device& device);
 
 // The barrier cannot see the ports of a bond, so one that was made anew would forward without caps.
-[[nodiscard]] absl::Status check_no_bond_ports(const std::vector<Device>& devices,
-                                               const std::vector<std::string>& names);
+// What the guest of a macvtap sends goes out of that device, so the programs would look up the wrong end.
+[[nodiscard]] absl::Status check_attachable(const std::vector<Device>& devices,
+                                            const std::vector<std::string>& names);
 
 // The program for what goes out of a device that is not attached. Null if packets cannot leave the machine by
 // it, or if the program cannot read its headers.
