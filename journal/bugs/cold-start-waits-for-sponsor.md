@@ -19,3 +19,7 @@ That changes what is stored, narrows the case without closing it, and was not bu
 
 **Review.** The replica could save a number with its word instead: that so many witnesses may be missing from a revocation, as one more must bear the word out. A third of those that it heard would mend the test's case.
 But an orderly restart beside fewer survivors would then stop traffic until the zone is back, where this wait ends after five minutes. So that was not built either.
+
+**Tried: only the servers that it heard.** A prototype kept that set outside the disk. In the test's region, a cold start that lacked one of the five unheard servers then took under 5 s, and one that lacked any of the other three still waited.
+It was left out. The set does not fit in the vote's column, so the log's file would change. By reading, the word would also have to name its set: an older copy of the disk holds another, and could have the word borne out by a server that the revocation left out.
+A slip there renews leases by a cap from before a cut, where this wait takes two faults and ends by itself.

@@ -32,3 +32,5 @@ The fault was that `status` had ceased to list the newcomer, so that `fleet remo
 
 **Review.** Two histories leave the first replica the same disk. In one the newcomer is merely off. In the other the two saved a cut, and the first was then put back on its disk from before.
 The servers cannot tell them apart, as a change that every replica holds needs no witness. So going on alone would take giving up old disks, and no fix was built.
+
+**Review.** To refuse the call-off once the newcomer votes would not help either. Its removal then passes through the same state, in which two voters have yet to save a list of one.

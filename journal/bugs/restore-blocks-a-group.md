@@ -12,3 +12,6 @@
 
 **Cost.** A batch that is in hand at the switch is billed to the same customer's other serial. A server that misses the commit and loads a snapshot still cannot tell, and blocks the slot across that switch: `ReusedSlot.KnownIssue*`.
 Its snapshot has no names. To go by equal members would bill a packet in hand to a new customer who has got the old one's addresses.
+
+**Tried.** Only a restore makes a slot's serial fall, so a snapshot's lower serial was taken for the same group. That ended the block. But a restore can also bring a deleted group back into a slot that another customer has had since,
+and that one's packet in hand was then billed to the restored group. `ReusedSlot.ASnapshotThatGivesTheSlot*` now guards against it. A sound fix needs a mark of each group's name in every table, to spare one batch.
