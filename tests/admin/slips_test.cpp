@@ -1,6 +1,8 @@
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <fstream>
 #include <mutex>
 
@@ -63,6 +65,23 @@ TEST_F(Slips, CommandsKeepTheCommentsOfATokenFile) {
       "tidegate token add few a write && echo '# for graphs' >> few && tidegate token add few b read && "
       "tidegate token add few c read && tidegate token remove few a");
   EXPECT_EQ(exit_with(0, "cut -c-6 few"), "# for \nb read\nc read\n");
+}
+
+TEST_F(Slips, ABillWaitsForTheLastSecondOfAPeriodThatHasJustEnded) {
+  std::atomic<int> calls = 0;
+  http::Router router;
+  router.add({"GET", "/v1/usage", http::Access::kPublic, [&](const http::Request&, const http::Reply& reply) {
+                reply({.body = json{{"from", nullptr},
+                                    {"until", fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)))},
+                                    {"open", ++calls < 3},
+                                    {"groups", json::array()},
+                                    {"next_after", nullptr}}
+                                   .dump()});
+              }});
+  const auto allocator = http::Server::start({}, std::move(router)).value();
+  EXPECT_EQ(
+      json::parse(exit_with(0, "tidegate usage --json --dir cluster --endpoint " + allocator->url()))["open"],
+      false);
 }
 
 TEST_F(Slips, AnEmptyValueChangesNothing) {

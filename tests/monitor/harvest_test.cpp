@@ -66,6 +66,8 @@ TEST(CollectedTrafficTest, WhatAShadowGroupLosesWithoutALeaseIsNotBlamedOnTheNex
   telemetry::ExplainedDirection direction{.total = attribute(line, 0, false), .carriers = {{.sum = line}}};
   EXPECT_THAT(summarise(direction, true, {}), testing::HasSubstr("s0 could not send them"));
   direction.carriers[0].seconds_without_lease = 1;
+  EXPECT_THAT(summarise(direction, true, {}), testing::HasSubstr("because s0 could not send them"));
+  direction.carriers[0].unsent_without_lease = 1000;
   EXPECT_THAT(summarise(direction, true, {}), testing::HasSubstr("s0 had no lease"));
   direction.carriers.push_back({.server = 1, .sum = line});
   EXPECT_THAT(summarise(direction, true, {}),

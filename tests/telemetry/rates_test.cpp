@@ -177,6 +177,16 @@ TEST(Rates, ReadersShareSweepsAndLargeOnesAreRarer) {
   EXPECT_EQ(sweeps.size(), 2);
 }
 
+TEST(Rates, ALaterPageComesFromNoSweepThatWasTooEarlyToJudgeBursts) {
+  std::vector<Swept> sweeps;
+  RateCache cache([&](Instant, Second, Swept done) { sweeps.push_back(std::move(done)); });
+  cache.latest(Instant{11s}, 10, [](Instant, const Rates&) {});
+  Swept(sweeps.at(0))(Instant{11s}, {.second = 10, .is_early = true}, 1);
+  Swept(sweeps.at(1))(Instant{11s}, {.second = 10 - kSecondsAround}, 1);
+  cache.exactly(Instant{14s}, 10, [](Instant, const Rates& rates) { EXPECT_FALSE(rates.is_early); });
+  EXPECT_EQ(sweeps.size(), 3);
+}
+
 TEST(Rates, ACapThatOnlyDelaysPacketsIsFullOnceItForwardsItsRate) {
   FakeRegion region(4, 1);
   for (std::uint16_t server = 0; server < 4; ++server) {

@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-tidegate_component(commands LINK tidegate_client tidegate_consensus CLI11::CLI11)
+tidegate_component(commands LINK tidegate_client tidegate_consensus absl::time CLI11::CLI11)
 if(BUILD_TESTING)
   add_test(NAME exit_codes COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/admin/test_exit_codes.py $<TARGET_FILE:tidegate>)
   set_tests_properties(exit_codes PROPERTIES PROCESSORS 2)

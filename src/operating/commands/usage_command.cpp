@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
+#include "absl/time/time.h"
 #include "commands/families.h"
 #include "commands/printing.h"
 #include "csv/table.h"
@@ -108,17 +110,33 @@ Json fetch_all_groups(ApiClient& client, http::Fields query) {
     Json page = get_json(client, "/v1/usage", query);
     for (Json& group : page.at("groups")) all.at("groups").push_back(std::move(group));
     all["intervals_with_gaps"] = std::max(all.at("intervals_with_gaps"), page.at("intervals_with_gaps"));
+    all["open"] = all.at("open") == true || page.at("open") == true;
     all["next_after"] = page.at("next_after");
   }
   all.erase("next_after");
   return all;
 }
 
+// The servers' last second takes a moment to reach the books.
+bool is_about_to_close(const Json& answer) {
+  absl::Time until;
+  if (answer.at("open") != true ||
+      !absl::ParseTime(absl::RFC3339_full, answer.at("until").get<std::string>(), &until, nullptr))
+    return false;
+  const absl::Duration ago = absl::FromChrono(std::chrono::system_clock::now()) - until;
+  return ago >= absl::ZeroDuration() && ago < absl::Seconds(5);
+}
+
 void run_usage(const UsageOptions& options, const http::Fields& query, const Target& target) {
   ApiClient client = connect(target);
   const bool one = !options.group.empty();
-  const Json answer = one ? get_json(client, "/v1/usage/" + http::percent_encode(options.group), query)
-                          : fetch_all_groups(client, query);
+  const auto fetch = [&] {
+    return one ? get_json(client, "/v1/usage/" + http::percent_encode(options.group), query)
+               : fetch_all_groups(client, query);
+  };
+  Json answer = fetch();
+  for (; is_about_to_close(answer); answer = fetch())
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
   if (target.json) return print(to_text(answer));
   if (options.csv) return one ? print_group_csv(answer) : print_list_csv(answer);
   if (one) return print_group(answer);

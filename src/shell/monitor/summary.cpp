@@ -51,8 +51,9 @@ std::string not_sent_reason(const telemetry::ExplainedDirection& direction) {
   std::vector<std::uint16_t> unleased;
   std::vector<std::uint16_t> others;
   for (const Carrier& carrier : direction.carriers) {
-    if (carrier.sum.unsent > 0)
-      (carrier.sum.shadow && carrier.seconds_without_lease > 0 ? unleased : others).push_back(carrier.server);
+    // A lease is sampled once a second, so the first and last of such losses may lie in a second with one.
+    if (carrier.unsent_without_lease > 0) unleased.push_back(carrier.server);
+    if (carrier.sum.unsent > 2 * carrier.unsent_without_lease) others.push_back(carrier.server);
   }
   std::string text;
   if (!unleased.empty())

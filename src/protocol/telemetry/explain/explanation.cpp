@@ -141,6 +141,7 @@ void add_server(const wire::Answer::Detail& detail, const ServerHistory& history
     carrier.socket_bytes += second.socket_bytes;
     const LeaseState state = lease_state_in(*spell_at(detail, at));
     carrier.seconds_without_lease += is_leased(state) ? 0 : 1;
+    if (line.shadow && !is_leased(state)) carrier.unsent_without_lease += line.unsent;
     carrier.seconds_on_even_share += state == LeaseState::kUnvouched ? 1 : 0;
   }
 }

@@ -34,6 +34,7 @@ struct Carrier {
   Line last;
   LeaseState lease_state = LeaseState::kLeased;  // In its last recorded second.
   Second seconds_without_lease = 0;              // Of those with traffic.
+  std::uint64_t unsent_without_lease = 0;        // In shadow mode.
   Second seconds_on_even_share = 0;  // Of the same: leased, but with K or fewer servers to vouch for it.
   std::uint64_t socket_dropped_packets = 0;  // Of all groups, in the seconds with this one's traffic.
   std::uint64_t socket_bytes = 0;            // The estimate of this cap's part in them. Not in `sum`.

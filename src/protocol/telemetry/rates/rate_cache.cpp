@@ -19,15 +19,15 @@ void RateCache::latest(Instant now, Second second, Done done) {
     return one.second == latest_ || one.second == judged_;
   };
   if (now >= latest_lasts_until_ && std::ranges::none_of(waiting_, is_for_it)) latest_ = second;
-  exactly(now, latest_, [this, done = std::move(done)](Instant at, const Rates& rates) {
+  fetch(now, latest_, /*may_be_early=*/true, [this, done = std::move(done)](Instant at, const Rates& rates) {
     judged_ = std::clamp(judged_, rates.second - (rates.is_early ? kSecondsAround : 0), rates.second);
     judged_ == rates.second ? done(at, rates) : exactly(at, judged_, done);
   });
 }
 
-void RateCache::exactly(Instant now, Second second, Done done) {
+void RateCache::fetch(Instant now, Second second, bool may_be_early, Done done) {
   for (Kept& kept : kept_) {
-    if (kept.rates.second != second || (kept.rates.is_early && second != latest_)) continue;
+    if (kept.rates.second != second || (kept.rates.is_early && !may_be_early)) continue;
     kept.used = now;
     return done(now, kept.rates);
   }

@@ -22,7 +22,9 @@ class RateCache {
   // they are early, it gives the newest that are not.
   void latest(Instant now, Second second, Done done);
   // Gives the rates of just that second, as the later pages of a listing need.
-  void exactly(Instant now, Second second, Done done);
+  void exactly(Instant now, Second second, Done done) {
+    fetch(now, second, /*may_be_early=*/false, std::move(done));
+  }
 
   [[nodiscard]] std::size_t sweeps_waiting() const { return waiting_.size(); }
   void forget_unused(Instant now);
@@ -37,6 +39,7 @@ class RateCache {
     std::vector<Done> readers;
   };
 
+  void fetch(Instant now, Second second, bool may_be_early, Done done);
   void start_next(Instant now);
 
   Start start_;
