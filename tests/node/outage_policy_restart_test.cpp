@@ -1,0 +1,254 @@
+// Which outage policy a server follows after a restart, and by which table.
+#include "node/standing_policy.h"
+#include "support/known_issue.h"
+
+namespace tidegate::test {
+namespace {
+
+TEST_F(StandingPolicy, SurvivesRestartsOfTheRegionAndOfAServerInTheOutage) {
+  snapshot_after_bytes = 1;
+  found_with(kEvenShares);
+  start(all);
+  run(3s);
+  kill({allocator_id(0), allocator_id(1), allocator_id(2), server_id(2)});
+  run(2s);
+  start({server_id(0)});
+  run(4s);
+  expect_even_share();
+  EXPECT_TRUE(status().ready);
+}
+
+TEST_F(StandingPolicy, ThatWasWithdrawnDoesNotComeBackWithAnOlderTable) {
+  leave_s0_with_a_replica_that_is_behind();
+  drop_s0s_last_changes();
+  start({server_id(0)});
+  run(4s);
+  ASSERT_EQ(s(0).server->region().outage_policy, kEvenShares);
+  EXPECT_EQ(offer(kMember), 0);
+  EXPECT_EQ(offer(kInNoGroup), 0);
+  EXPECT_FALSE(status().ready);
+}
+
+TEST_F(StandingPolicy, NorIfTheServersRecordIsWhole) {
+  leave_s0_with_a_replica_that_is_behind();
+  restart_s0_beside_a2();
+  EXPECT_EQ(offer(kMember), 0);
+  EXPECT_EQ(offer(kInNoGroup), 0);
+  EXPECT_FALSE(status().ready);
+}
+
+TEST_F(StandingPolicy, NorIfTheServerHasLostItsDisk) {
+  leave_s0_with_a_replica_that_is_behind();
+  s(0).records.clear();
+  for (int restart = 0; restart < 2; ++restart) {
+    start({server_id(0)});
+    run(4s);
+    EXPECT_EQ(offer(kMember), 0);
+  }
+}
+
+TEST_F(StandingPolicy, NorIfTheServerWasDownForAsLongAsItStood) {
+  found_with(kStop);
+  kill({server_id(0)});
+  set_policy(kEvenShares);
+  isolate({allocator_id(2)});
+  run(2s);
+  set_policy(kStop);
+  start({server_id(0)});
+  run(2s);
+  restart_s0_beside_a2();
+  ASSERT_EQ(s(0).server->region().outage_policy, kEvenShares);
+  EXPECT_EQ(offer(kMember), 0);
+}
+
+// Its disk and all that it reaches are as they would be if it had been off since the image was taken.
+TEST_F(StandingPolicy, KnownIssueNorIfItsDiskIsFromWhenThePolicyStood) {
+  found_with(kEvenShares);
+  const auto image = s(0).records;
+  isolate({allocator_id(2)});
+  run(2s);
+  set_policy(kStop);
+  s(0).records = image;
+  restart_s0_beside_a2();
+  const std::uint64_t bits = offer(kMember);
+  EXPECT_LE(bits, kCap / 3);
+  known_issue::fails("withdrawn-policy-comes-back", [&] { EXPECT_EQ(bits, 0); });
+}
+
+TEST_F(StandingPolicy, NorOnAnEmptyDiskBesideAPeerThatMissedTheWithdrawal) {
+  found_with(kEvenShares);
+  isolate({server_id(1)});
+  run(2s);
+  set_policy(kStop);
+  isolate({server_id(0), server_id(1)});
+  s(0).records.clear();
+  start({server_id(0)});
+  run(4s);
+  ASSERT_EQ(s(0).server->region().outage_policy, kEvenShares);
+  EXPECT_EQ(offer(kMember), 0);
+}
+
+TEST_F(StandingPolicy, NorOnAnOldDiskUnlessTheMachineHasRebooted) {
+  s(0).has_memory = true;
+  found_with(kEvenShares);
+  const auto image = s(0).records;
+  isolate({allocator_id(2)});
+  run(2s);
+  s(0).is_full = true;
+  set_policy(kStop);
+  s(0).is_full = false;
+  for (int restart = 0; restart < 2; ++restart) {
+    s(0).records = image;
+    restart_s0_beside_a2();
+    EXPECT_EQ(offer(kMember), 0);
+  }
+}
+
+TEST_F(StandingPolicy, IsFollowedOnAnEmptyOrBrokenDiskByTheMachinesMemory) {
+  s(0).has_memory = true;
+  found_with(kEvenShares);
+  kill({allocator_id(0), allocator_id(1), allocator_id(2), server_id(2)});
+  for (const bool is_broken : {false, true}) {
+    s(0).records.clear();
+    s(0).is_full = is_broken;
+    start({server_id(0)});
+    run(4s);
+    expect_even_share();
+  }
+}
+
+TEST_F(StandingPolicy, IsFollowedOnItsOwnDiskByAReplicasTableThatLacksNothing) {
+  found_with(kEvenShares);
+  kill(all);
+  start({allocator_id(2), server_id(0)});
+  run(4s);
+  expect_even_share();
+}
+
+TEST_F(StandingPolicy, UndoesNoChangeThatAServerHadAppliedBeforeItsRestart) {
+  found_with(kEvenShares);
+  isolate({allocator_id(2)});
+  run(2s);
+  ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
+  run(200ms);
+  drop_s0s_last_changes();
+  restart_s0_beside_a2();
+  ASSERT_LT(status().applied_version, a(0).allocator->applied_version());
+  EXPECT_EQ(offer(kInNoGroup), 0);
+  EXPECT_FALSE(status().ready);
+
+  s(0).server->set_override(now, {OverrideMode::kEvenShares, 1h});
+  run(1s);
+  expect_even_share();
+}
+
+// The replica's disk has the change, but does not say that it is stable.
+TEST_F(StandingPolicy, IsFollowedAfterALossOfPowerJustAfterAChange) {
+  found_with(kEvenShares);
+  ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
+  run(5ms);
+  kill(all);
+  for (int restart = 0; restart < 2; ++restart) {
+    start({allocator_id(2), server_id(0)});
+    run(4s);
+    ASSERT_EQ(a(2).allocator->config().find("new"), nullptr);
+    EXPECT_NEAR(offer(kInNoGroup), kCap / 3.0, kCap / 30.0);
+    EXPECT_TRUE(status().ready);
+  }
+}
+
+class PowerCutAfterALargeChange : public StandingPolicy {
+ protected:
+  void play(int groups) {
+    found_with(kEvenShares);
+    std::vector<wire::GroupChange> changes;
+    for (int i = 1; i < groups; ++i)
+      changes.push_back(put(fmt::format("new{}", i), fmt::format("10.1.{}.{}", i % 256, 1 + i / 256), kCap));
+    a(0).allocator->submit(now, batch(changes),
+                           [](Instant, const auto& result) { EXPECT_EQ(result->code(), 0); });
+    run(20ms);
+    kill(all);
+    start({allocator_id(2), server_id(0)});
+    run(4s);
+    EXPECT_EQ(a(2).allocator->config().find("new1"), nullptr);
+  }
+};
+
+TEST_F(PowerCutAfterALargeChange, EndsNoPolicy) {
+  play(250);
+  expect_even_share();
+  EXPECT_NEAR(offer(0x0a010101), kCap / 3.0, kCap / 30.0);
+}
+
+TEST_F(PowerCutAfterALargeChange, KnownIssueNorIfTheDiskHasRoomOnlyForTheVersion) {
+  s(0).room = 4000;
+  play(250);
+  EXPECT_LE(offer(0x0a010101), kCap / 3);
+  known_issue::fails("power-cut-under-writes-ends-the-policy", [&] { EXPECT_GT(offer(kMember), 0); });
+  start({allocator_id(0), allocator_id(1)});
+  run(3s);
+  EXPECT_EQ(status().lease_state, LeaseState::kLeased);
+}
+
+TEST_F(StandingPolicy, TakesNoChangeFromTheRecordOfAnotherRegion) {
+  found_with(kEvenShares);
+  ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
+  run(200ms);
+  const std::string record = s(0).records["policy"];
+  kill(all);
+  for (int server = 0; server < 3; ++server) s(server).records.clear();
+  found_with(kEvenShares);
+  isolate({server_id(0), allocator_id(2)});
+  run(2s);  // Or a2 could still call its table current.
+  s(0).records["policy"] = record;
+  restart_s0_beside_a2();
+  EXPECT_EQ(status().applied_version, a(2).allocator->applied_version());
+}
+
+// The next process finds a sound record from when the policy stood.
+TEST_F(StandingPolicy, KnownIssueStaysWithdrawnOnADiskThatFailedMeanwhile) {
+  found_with(kEvenShares);
+  isolate({allocator_id(2)});
+  run(2s);
+  s(0).is_full = true;
+  set_policy(kStop);
+  s(0).is_full = false;
+  restart_s0_beside_a2();
+  const std::uint64_t bits = offer(kMember);
+  EXPECT_LE(bits, kCap / 3);
+  known_issue::fails("mended-disk-follows-withdrawn-policy", [&] { EXPECT_EQ(bits, 0); });
+}
+
+// The peer that comes first in the roster is as far behind as the replica.
+TEST_F(StandingPolicy, IsFollowedByANewerTableThatOnlyOnePeerHas) {
+  found_with(kEvenShares);
+  isolate({allocator_id(2), server_id(1)});
+  run(2s);
+  ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
+  run(200ms);
+  drop_s0s_last_changes();
+  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+    const auto [one, other] = std::minmax(from.index, to.index);
+    if (from.role == to.role) return from.role == Role::kServer ? one == 0 : other < 2;
+    return (from.role == Role::kServer ? from : to) == server_id(2)
+               ? from != allocator_id(2) && to != allocator_id(2)
+               : from == allocator_id(2) || to == allocator_id(2);
+  };
+  start({server_id(0)});
+  run(4s);
+  EXPECT_EQ(status().applied_version, a(0).allocator->applied_version());
+  EXPECT_NEAR(offer(kInNoGroup), kCap / 3.0, kCap / 30.0);
+}
+
+TEST_F(StandingPolicy, OfARegionThatIsCreatedAnewHoldsThoughTheOldOneWithdrewItLater) {
+  found_with(kEvenShares);
+  set_policy(kStop);
+  kill(all);
+  found_with(kEvenShares);
+  cut_everything();
+  run(2s);
+  expect_even_share();
+}
+
+}  // namespace
+}  // namespace tidegate::test
