@@ -57,6 +57,7 @@ class Reserves : public SessionStory {
   void send(NodeId to, const wire::Envelope& message) override {
     if (message.has_slice()) return SessionStory::send(to, message);
     notices_.push_back(message.lease().reserve_notice());
+    if (to == server_id(1)) peers_notices_.push_back(notices_.back());
   }
 
   void lose_lease() {
@@ -77,6 +78,7 @@ class Reserves : public SessionStory {
   }
 
   std::vector<wire::ReserveNotice> notices_;
+  std::vector<wire::ReserveNotice> peers_notices_;  // Those of them for server 1.
 
  private:
   KernelQueue queue_;
@@ -312,6 +314,16 @@ TEST_F(Reserves, KnownIssueFollowACutThatTheirLastOwnerNeverSaw) {
   const double most = watch(3s);
   EXPECT_LE(most, 0.9);
   known_issue::fails("reserve-ignores-a-new-cap", [&] { EXPECT_LE(most, 0.8); });
+}
+
+TEST_F(Reserves, KnownIssueAreKeptInAnOutageThatFollowsTheLossOfTheirServer) {
+  lose_lease();
+  PeerReserves peer(server_id(1), servers[1].policer.gates(), *this);
+  for (const wire::ReserveNotice& notice : peers_notices_) peer.receive(now, notice);
+  peer.follow(now, region, false);
+  const auto shared = servers[1].policer.gates().find(kCap)->allowance.cap().bits_per_second;
+  EXPECT_LE(shared, 80'000'000);  // So the cap is passed by no more than the backlog.
+  known_issue::fails("outage-forgets-a-backlog", [&] { EXPECT_LE(shared, 72'000'000); });
 }
 
 TEST_F(Reserves, KnownIssueLastAsLongAsTheQueueOfASilentServer) {
