@@ -12,4 +12,6 @@
 
 **Cost.** A write just after a start can take up to a second longer.
 
+**What the fix broke.** The tester of upgrades (a model) cancelled an import during that wait. It was still made, and undid a later block. A command is now refused after any wait if its caller has hung up, and the same test covers that.
+
 **Not built.** With no least serial until then, a retrying client would get [an old serial](images-reuse-a-serial.md) after every return to images. With no limit to the wait, a damaged `telemetry.db` would stop writes.

@@ -8,7 +8,7 @@
 
 **Fix.** For up to 5 s after the period's end, by its own clock, the command asks again while any page says `open`. So a listing that crosses an interval's end is also fetched anew.
 
-**Test.** `Slips.ABillWaitsForTheLastSecond*`, and the tester's script.
+**Test.** `Slips.ABillWaitsForTheLastSecond*`, and the tester's script, once that shifts the command's clock together with the nodes'.
 
 **Cost.** Such a command takes a second or two longer.
 

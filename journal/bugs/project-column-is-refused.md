@@ -6,7 +6,7 @@
 
 **Cause.** The new check for misspelt columns went by letters alone.
 
-**Fix.** A column that only resembles a flag's is ignored if any of its cells is no flag.
+**Fix.** A column that only resembles a flag's is ignored if most of its filled cells are no flags. At first one such cell was enough, and the tester of upgrades (a model) showed that a single `n/a` then hid a misspelt `shadow`.
 
 **Test.** `GroupsFile.TellsAnotherColumnFromAMisspeltFlagByItsCells`.
 

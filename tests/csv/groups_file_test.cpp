@@ -266,6 +266,8 @@ TEST(GroupsFile, TellsAnotherColumnFromAMisspeltFlagByItsCells) {
   EXPECT_THAT(with("Project,shard", "Apollo,7"), IsEmpty());
   EXPECT_THAT(with("Project,protcted", "Apollo,yes"), ElementsAre(HasSubstr("'protcted' would be ignored")));
   EXPECT_THAT(with("Protected?", "x"), ElementsAre(HasSubstr("would be ignored")));
+  EXPECT_THAT(with("shaddow", "true,b,strict,10Mbps,10Mbps,\nn/a"),
+              ElementsAre(HasSubstr("would be ignored")));
 }
 
 TEST(GroupsFile, SaysWhatIsWrongWithTheHeader) {

@@ -53,9 +53,14 @@ TEST_F(Numbers, AFirstGroupWaitsBrieflyForTheRegionsTime) {
   start({allocators[0]});
   a(0).allocator->submit(now, batch({put("acme", "")}),
                          [](Instant, const auto& result) { EXPECT_TRUE(result.ok()); });
+  const std::stop_source caller;
+  a(0).allocator->submit(
+      now, batch({put("called-off", "")}), [](Instant, const auto&) {}, caller.get_token());
   run(900ms);
+  caller.request_stop();
   a(0).allocator->note_region_time(now, unix_ms() / 1000 * 1s);
   run(2s);
+  EXPECT_FALSE(a(0).allocator->config().find("called-off"));
   ASSERT_TRUE(a(0).allocator->config().find("acme"));
   EXPECT_LT(a(0).allocator->config().find("acme")->limits.serial,
             consensus::stretch_at(unix_ms() + 1000, consensus::kSerialStretch));

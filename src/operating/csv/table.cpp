@@ -173,12 +173,15 @@ struct Lookalike {
   std::size_t position;
   const Column* of;
   bool has_its_stem;
+  std::ptrdiff_t lead_of_flags = 0;  // Over its other cells.
+
+  void note(const std::vector<std::string>& cells) {
+    if (of->is_flag != nullptr && position < cells.size() && !cells[position].empty())
+      lead_of_flags += of->is_flag(cells[position]) ? 1 : -1;
+  }
 
   // `project` is no slip for `protected` if it holds names.
-  [[nodiscard]] bool is_cleared_by(const std::vector<std::string>& cells) const {
-    return !has_its_stem && of->is_flag != nullptr && position < cells.size() &&
-           !of->is_flag(cells[position]);
-  }
+  [[nodiscard]] bool is_cleared() const { return !has_its_stem && lead_of_flags < 0; }
 };
 
 std::vector<Lookalike> lookalikes_in(const Header& header, std::span<const Column> columns) {
@@ -344,7 +347,7 @@ std::vector<Problem> read_text(std::string_view text, std::span<const Column> co
     if (!splitter.feed_line(line)) break;
     auto cells = splitter.take_row();
     if (!cells) continue;
-    std::erase_if(lookalikes, [&](const Lookalike& one) { return one.is_cleared_by(*cells); });
+    for (Lookalike& one : lookalikes) one.note(*cells);
     const bool has_line_end = line.end() != text.end();
     const absl::Status status =
         arranger.read(row_line, *std::move(cells), {row_start, line.end()}, has_line_end, read_row);
@@ -353,6 +356,7 @@ std::vector<Problem> read_text(std::string_view text, std::span<const Column> co
     row_start = lines.rest.data();
   }
   if (row_line <= lines.number) problems.push_back({row_line, "a quote is out of place, or never closed"});
+  std::erase_if(lookalikes, std::mem_fn(&Lookalike::is_cleared));
   if (lookalikes.empty()) return problems;
   return {{header.line, fmt::format("the column {} would be ignored; call it {}, or something unlike that",
                                     excerpt(header.names[lookalikes[0].position]), lookalikes[0].of->name)}};

@@ -346,6 +346,7 @@ void AllocatorNode::note_region_time(Instant now, std::chrono::seconds since_epo
 void AllocatorNode::submit_at_level(Instant now, wire::Command command, Submitted done,
                                     std::stop_token called_off) {
   parts_->follow_consensus(now);
+  if (called_off.stop_requested()) return done(now, absl::AbortedError("the caller hung up"));
   if (region().level >= kSecondLevel && (command.has_groups() || command.stage().has_add())) {
     if (now < parts_->housekeeper.time_due()) {
       parts_->untimed_changes.emplace_back(std::move(command), std::move(done), std::move(called_off));
