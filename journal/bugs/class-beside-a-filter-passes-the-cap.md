@@ -14,3 +14,5 @@ Stuck probes count only once some probe of that device has been seen to leave, o
 **Tests.** `test_keeps_the_cap_behind_a_class_beside_another_filter`, and `test_known_issue_keeps_the_cap_behind_a_class_*` for a queue that drops old packets.
 
 **Cost.** Seven small reads of each packet while a class is slow, which were not timed. By reading, if a filter rewrites or diverts only some packets, their caps are taken to wait in that class, and lose as much.
+
+**What failed.** A build probed behind queues that drop old packets too, as long as only slow classes dropped any. The known issue's fullest second fell from 124% to 93%. But a probe that another host's flood pushes out seems to wait on. Its cap had nothing left in the class, and got 85% where it had 93% (one run each). CoDel, which drops in every busy class, was not tried, so that was left out.

@@ -14,5 +14,6 @@
 
 **Cost.** A stop runs `nft` three more times.
 
-**What was tried.** Only reasoning. nftables can read nothing that the program writes but a packet's mark and priority, and nothing else of a device but its group. All are the operator's.
+**What was tried.** With `conf.default.forwarding` at 0, which outlasts both a crash and a flush of the rules, a new device stopped IPv4 uploads. But all of 2,679 downloads passed, and all IPv6. A BPF program at netfilter's forward hook would outlast both too, but Linux refused one that reads the packet, as it is not under the GPL.
+The rest is reasoning. nftables can read nothing that the program writes but a packet's mark and priority, and nothing else of a device but its group. All are the operator's.
 Shutting a bridge would stop the machine's own packets that cross it to a veth. Entries that lapse unless the daemon renews them would stop sound traffic whenever `nft` is late, and would end `forward-all` at a crash.

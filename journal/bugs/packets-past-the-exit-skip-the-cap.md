@@ -18,4 +18,5 @@ More flows now begin to wait at the entry, and [moving their wait](wait-at-both-
 
 A group's count also begins only once the daemon has seen the other program. Bursts from 100 addresses right after it was attached passed the cap in 4 of 9 runs on busy cores, with 102 to 414% (`test_known_issue_caps_such_bursts_*`). A second later, they did in none of 6.
 
-**What was tried.** Only reasoning. A flow could leave a paid deposit in place of this allowance, but many flows could save theirs up. Paying both caps at the entry has no leak, but would charge the destination for what the firewall drops.
+**What was tried.** A build kept the group's count on every device, so that it need not wait for the daemon. The suites of members and exits passed with it. It was left out, because by reading a few fragments that the firewall drops would then make a group's others pay twice on any router.
+The rest is reasoning. A flow could leave a paid deposit in place of this allowance, but many flows could save theirs up. Paying both caps at the entry has no leak, but would charge the destination for what the firewall drops.

@@ -10,4 +10,5 @@
 
 **Test.** `Bills.test_a_few_packets_that_a_driver_drops_leave_a_gap` and `InTheDriver.test_gives_no_frame_to_a_driver_that_has_stopped_taking_them`. In `test_known_issue_does_not_bill_what_the_outgoing_driver_refuses`, 2.8 MB were billed before, and 0.45 MB now.
 
-**What was tried.** A tracepoint would be exact, but runs for the whole machine, so it was not tried.
+**What was tried.** A tracepoint would be exact, but runs for the whole machine, so it was not tried. One frame that a veth refused among 27,000 made its gap within 1.5 s, as that driver counts it. No driver at hand loses a few frames uncounted.
+The counters cannot tell such frames from those in the ring. A smaller allowance would mark sound bills behind a driver that counts late, and a pause for the ring to empty would hand the kernel more than it can forward.

@@ -12,7 +12,7 @@ There is still no gap if only the sender's end of the link is attached, or if th
 
 **Tests.** The four `test_known_issue_a_packet_pays_once_though_*` in `tests/network/test_attach_region.py` bound the bill by twice what was sent, and two require the gap.
 
-**Cost.** Each attached server sends every other server a datagram for each 16 addresses, every 10 s. By reading, a member's packet that is routed to an address of the other router's beyond that link marks a sound bill, and so does one for a neighbour that claims that router's link address.
+**Cost.** Each attached server sends every other server a datagram for each 16 addresses, every 10 s. By reading, a member's packet for a neighbour that claims the other router's link address marks a sound bill. That router's [own packets](fellow-own-packets-mark-all-bills.md) did too.
 
 **What failed.** The commit "Leave a packet to the next router if that has it pay too" made the finder's case exact, at 20.0 Mbps. The tester of the fixes for routers (a model) then got four times the cap past it, unbilled, in four ways:
 

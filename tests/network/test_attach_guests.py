@@ -54,6 +54,36 @@ class Guests(RouterTest):
         flow = self.expect_capped(flow_between(("guest", GUEST), ("customer", MEMBERS[0])))
         self.expect_bill("ingress", flow)
 
+    def test_known_issue_blocks_what_it_forwards_from_a_device_with_the_index_of_an_ifb_device_here(self):
+        self.lay_with_guest()
+        on_router("ip link add ifb7 index 70 up type ifb",
+                  "ip link add eth0 link lan0 netns guest type macvlan")
+        for step in ("link add far index 70 up type veth peer name far netns internet", "link set eth0 up",
+                     "address add 192.0.2.1/24 dev far", f"address add {GUEST}/24 dev eth0"):
+            run(f"ip {step}", "guest")
+        run("sysctl -w net.ipv4.ip_forward=1", "guest")
+        for step in ("link set far up", "address add 192.0.2.2/24 dev far",
+                     f"route add {MEMBERS[0]} via 192.0.2.1"):
+            run(f"ip {step}", "internet")
+        self.start("blocked")
+        ends = ("internet", "192.0.2.2"), ("customer", MEMBERS[0])
+        with flow_between(*ends) as flow:
+            eventually(lambda: flow.times, 10)  # If not, the known issue has gone.
+        on_router("ip link delete ifb7")
+        time.sleep(1.5)
+        self.expect_stopped(flow_between(*ends))
+
+    def test_a_full_cap_goes_on_when_a_guest_gives_the_bridge_another_link_address(self):
+        self.lay_with_guest()
+        on_router("sysctl -e -w net.bridge.bridge-nf-call-iptables=0 net.bridge.bridge-nf-call-ip6tables=0",
+                  "ip link set lan0 address 0a:00:00:00:00:05")
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip link add port up address 0a:00:00:00:00:01 master br0 type veth peer netns guest")
+        run(f"ip neighbour replace {GATEWAYS[0]} lladdr 0a:00:00:00:00:05 dev eth0", "customer")
+        self.router.write_region(["br0"])
+        self.start()
+        self.expect_bill("egress", self.expect_capped(Flow(MEMBERS[0], 2 * CAP)))
+
     def test_a_blocked_member_reaches_it_neither_in_fragments_nor_once_the_server_has_stopped(self):
         self.lay_macvlan_guest()
         self.router.tidegate("group set acme --cap blocked --wait")

@@ -10,7 +10,7 @@ import sys
 import time
 import unittest
 
-from attached_router import MEMBERS, OUTSIDE, skip_without_bpf
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
 from flows import CAP, STRICT, Flow, WrappedFlow, fullest_second
 from layouts import lay_bridge, on_router
 from network import enter_own_namespaces, eventually, run
@@ -32,6 +32,27 @@ class KnownIssues(RouterTest):
             eventually(lambda: min(mpls.sent, multilink.sent, plain.sent) > 100)
         self.assertTrue(mpls.times and multilink.times, GONE)
         self.assertEqual(plain.times, [])
+
+    def test_known_issue_blocks_what_an_encrypted_tunnels_device_carries_to_a_member(self):
+        self.lay(cap=None)
+        inner, ends = "192.0.2.2", (GATEWAYS[0], MEMBERS[0])
+        for host, (near, far) in ("router", ends), ("customer", ends[::-1]):
+            try:
+                run("ip link add secret up type xfrm dev lo if_id 5", host)
+            except AssertionError:
+                self.skipTest("it takes IPsec")
+            for way, outer in ("out", f"src {near} dst {far}"), ("in", f"src {far} dst {near}"):
+                tunnel = f"{outer} proto esp spi 256 mode tunnel"
+                run(f"ip xfrm state add {tunnel} if_id 5 enc cbc(aes) 0x{32 * '1'}", host)
+                run(f"ip xfrm policy add dst {inner} dir {way} if_id 5 tmpl {tunnel}", host)
+        run(f"ip address add {inner} dev lo", "customer")
+        on_router(f"ip route add {inner} dev secret")
+        self.start("blocked")
+        self.router.tidegate(f"group set acme --members {MEMBERS[0]} {inner} --wait")
+        gaps = self.gap_seconds()
+        with Flow(inner, CAP / 100, inwards=True) as flow:
+            eventually(lambda: self.gap_seconds() > gaps + 4, 30)
+        self.assertTrue(flow.times, GONE)
 
     def test_known_issue_forwards_while_its_server_restarts_after_a_crash(self):
         self.lay()

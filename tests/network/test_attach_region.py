@@ -171,6 +171,22 @@ class MixedRegion(RouterTest):
         self.expect_bill("egress", flow)
         eventually(lambda: self.gap_seconds() <= gaps, 10)
 
+    def test_nor_does_what_the_second_router_sends_or_gets_at_any_of_its_addresses(self):
+        def rewire():
+            self.route_by_the_second_router()
+            run("ip address add 192.0.2.53/32 dev lo", "router2")
+            run(f"ip route replace {MEMBERS[0]} via 10.0.2.1", "router2")
+            run("ip route add 192.0.2.53 via 10.0.2.2", "router")
+        self.start_region(rewire, ["lan0", "second"])
+        gaps = self.gap_seconds()
+        member, far, near = ("customer", MEMBERS[0]), ("router2", "192.0.2.53"), ("router2", "10.0.2.2")
+        for ends in (member, far), (far, member), (near, member):
+            sockets = [socket_on(*end, socket.SOCK_DGRAM) for end in ends]
+            with Flow(MEMBERS[0], CAP / 4, sockets=sockets) as flow:
+                eventually(lambda: len(flow.times) > 1500)
+        time.sleep(2)
+        eventually(lambda: self.gap_seconds() <= gaps, 10)
+
     def test_the_first_router_caps_a_destination_that_the_second_does_not_and_marks_no_gap(self):
         self.start_region(self.route_by_the_second_router, ["lan0", "second"])
         self.router.tidegate(f"group set acme --members {OUTSIDE[0]} --wait")

@@ -18,6 +18,7 @@ from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
 OVERHEAD = 50
+ETH_P_ALL = 3
 
 
 def ends(source, destination):
@@ -52,6 +53,42 @@ class Tunnels(RouterTest):
         self.start()
         eventually(lambda: answers("router", inner) and answers("router", OUTSIDE[0]))
         with Flow(inner, 2 * CAP) as flow:
+            eventually(lambda: len(flow.times) > 4000, 20)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+
+    def test_such_a_packet_of_an_inner_member_does_not_come_in_anew_after_a_wait(self):
+        """IPsec would then take it for clear text."""
+        self.lay(cap=None)
+        inner = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9")
+        run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
+        self.router.write_region(["lan0", "vx0"])
+        self.start()
+        self.router.tidegate(f"group set acme --members {inner} --wait")
+        eventually(lambda: answers("router", inner) and answers("router", OUTSIDE[0]))
+        capture = made_on("router", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM))
+        capture.bind(("vx0", ETH_P_ALL))
+        arrivals = Flow(inner, CAP, sockets=[capture, capture])
+        arrivals.threads = arrivals.threads[1:]  # It only receives.
+        with arrivals, Flow(inner, 2 * CAP) as flow:
+            eventually(lambda: len(flow.times) > 4000, 20)
+        self.assertLess(len(arrivals.times), flow.sent + 100)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
+
+    def test_bills_the_inner_length_of_what_is_wrapped_without_a_device(self):
+        """As by an IPsec policy. NAT and a program that adds 64 bytes stand in for that."""
+        self.lay()
+        self.assertTrue(answers("router", MEMBERS[1]) and answers("router", OUTSIDE[1]))
+        run(["nft", "table ip6 nat { chain out { type nat hook postrouting priority 100; masquerade; }; }"],
+            "router")
+        # if (len == 1414) { skb_change_tail(1478); skb_store_bytes(18, htons(1424)); }
+        attach_program("lan0", "ingress",
+                       "bf16000000000000 6112000000000000 55020b0086050000 b7020000c6050000 b703000000000000 "
+                       "8500000026000000 6a0af8ff05900000 bf61000000000000 b702000012000000 bfa3000000000000 "
+                       "07030000f8ffffff b704000002000000 b705000000000000 8500000009000000 b7000000ffffffff "
+                       "9500000000000000")
+        with Flow(MEMBERS[1], 2 * CAP) as flow:
             eventually(lambda: len(flow.times) > 4000, 20)
         self.expect_full_cap(flow)
         self.expect_bill("egress", flow)

@@ -24,8 +24,8 @@ std::set<Gateway> gateways_among(const std::vector<Device>& devices, const std::
     const Device* device = by_index[own.device];
     while (device != nullptr && std::ranges::count(attached, device->name) == 0)
       device = device->kind == "vlan" || device->kind == "macvlan" ? by_index[device->lower] : nullptr;
-    if (device != nullptr && !is_link_local(own.address))
-      gateways.insert({own.address, by_index[own.device]->link_address});
+    if (!is_link_local(own.address))
+      gateways.insert({own.address, device == nullptr ? 0 : by_index[own.device]->link_address});
   }
   return gateways;
 }
@@ -53,9 +53,11 @@ void Fellows::receive(Instant now, NodeId from, const wire::Envelope& message) {
   const std::scoped_lock lock(mutex_);
   for (const wire::Gateways::Gateway& gateway : message.gateways().gateways()) {
     const absl::StatusOr<Address> address = parse_address(gateway.address());
-    if (address.ok() && is_in(subnets_, *address) &&
-        heard_.insert_or_assign({*address, gateway.link_address()}, now).second)
-      has_news_ = true;
+    if (!address.ok() ||
+        !(gateway.link_address() == 0 ? neighbours_.contains(from) : is_in(subnets_, *address)))
+      continue;
+    neighbours_.insert(from);
+    if (heard_.insert_or_assign({*address, gateway.link_address()}, now).second) has_news_ = true;
   }
 }
 
@@ -78,7 +80,9 @@ void Fellows::send(NodeId to, bool wants_answer, Outbox& outbox) {
   wire::Envelope message;
   wire::Gateways& list = *message.mutable_gateways();
   const std::scoped_lock lock(mutex_);
-  for (const Gateway& own : own_) {
+  std::vector<Gateway> all(own_.begin(), own_.end());
+  std::ranges::sort(all, std::greater(), &Gateway::link_address);  // The first show it to be a neighbour.
+  for (const Gateway& own : all) {
     if (list.gateways_size() == kMostInOneDatagram) {
       outbox.send(to, message);
       list.Clear();
@@ -105,6 +109,8 @@ std::set<std::pair<int, std::uint64_t>> Fellows::exchange(const std::vector<Devi
     heard = heard_;
     has_news_ = false;
   }
+  std::set<std::pair<int, std::uint64_t>> their_addresses;
+  for (const auto& [gateway, at] : heard) their_addresses.emplace(0, Role::as_link_address(gateway.address));
   // Fellows may share an address.
   for (const DeviceAddress& mine : addresses)
     heard.erase(heard.lower_bound({mine.address}), heard.upper_bound({mine.address, UINT64_MAX}));
@@ -112,10 +118,10 @@ std::set<std::pair<int, std::uint64_t>> Fellows::exchange(const std::vector<Devi
   for (const DeviceAddress& mine : addresses) {
     for (auto next = heard.lower_bound({mine.subnet.base});
          next != heard.end() && mine.subnet.contains(next->first.address); ++next) {
-      links.emplace(mine.device, next->first.link_address);
-      links.emplace(mine.device, next->first.address.low % Role::kByAddress);
+      if (next->first.link_address != 0) links.emplace(mine.device, next->first.link_address);
     }
   }
+  if (!links.empty()) links.merge(their_addresses);
   return links;
 }
 

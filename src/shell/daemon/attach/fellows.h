@@ -14,10 +14,10 @@
 
 namespace tidegate::attach {
 
-// An address on an attached device, by which a neighbour may route.
+// One of a router's addresses.
 struct Gateway {
   Address address;
-  std::uint64_t link_address = 0;  // As in a Role.
+  std::uint64_t link_address = 0;  // As in a Role. 0 unless its device is attached.
 
   auto operator<=>(const Gateway&) const = default;
 };
@@ -31,8 +31,8 @@ class Fellows {
   void announce(Instant now, NodeId self, const Region& region, Outbox& outbox);
 
   // These two are for one other thread. The second takes the machine's own addresses, and returns the link
-  // addresses of the gateways in its subnets, and the last six bytes of their IP addresses, each after its
-  // device.
+  // addresses of the gateways in its subnets, each after its device. After 0 come all of those fellows'
+  // addresses, by Role::as_link_address().
   [[nodiscard]] bool has_news() const { return has_news_; }
   [[nodiscard]] std::set<std::pair<int, std::uint64_t>> exchange(const std::vector<Device>& devices,
                                                                  const std::vector<std::string>& attached,
@@ -41,7 +41,8 @@ class Fellows {
  private:
   void send(NodeId to, bool wants_answer, Outbox& outbox);
 
-  std::map<NodeId, bool> due_;  // Whether it wants an answer.
+  std::map<NodeId, bool> due_;   // Whether it wants an answer.
+  std::set<NodeId> neighbours_;  // They have had a gateway in the subnets.
   Instant next_round_ = kLongAgo;
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> has_new_own_ = false;
@@ -49,7 +50,7 @@ class Fellows {
   std::mutex mutex_;  // For the rest.
   std::set<Gateway> own_;
   std::set<Prefix> subnets_;
-  std::map<Gateway, Instant> heard_;  // Those in the subnets, and when.
+  std::map<Gateway, Instant> heard_;  // The neighbours', and when.
 };
 
 }  // namespace tidegate::attach

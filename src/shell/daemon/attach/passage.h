@@ -96,7 +96,7 @@ struct Passage {
   std::uint16_t lost_path;         // The same for a copy which was dropped.
   std::uint16_t far_end;           // In a root: where a tunnel has sent the copy of `destination_path`.
   std::uint16_t first_dues;        // A hash of what the first packet with this note owed. 0 is none yet.
-  std::uint16_t segment_bytes;     // Of each full segment of an offloaded packet, before a tunnel. 0 is none.
+  std::uint16_t segment_bytes;     // Of the packet or each of its full segments, before a tunnel. 0 is none.
   std::uint16_t wrapping_bytes;    // What that has added to the first segment. 0 is not known yet.
   std::uint8_t hop_limit;
   Kind kind;
@@ -130,7 +130,8 @@ struct Origin {
   std::uint16_t tunnel_version : 3;          // Of IP. 0 if its route has no such key.
   std::uint16_t needs_route : 1;             // Only that can give it the key back.
   std::uint16_t port_vlan : 12;              // Of a tag that a bridge has taken off. 0 is none.
-  std::uint16_t ring;                        // That it has come in by, which picks its way out.
+  std::uint16_t is_for_host : 1;             // Even if its link address is not that of `device`.
+  std::uint16_t ring : 15;                   // That it has come in by, which picks its way out.
 };
 
 }  // namespace tidegate::attach

@@ -15,6 +15,8 @@
 namespace tidegate::attach {
 namespace {
 
+constexpr std::array kEncryptedKinds = {"ovpn", "ovpn-dco", "vti", "vti6", "wireguard", "xfrm"};
+
 // The name after `indev` in a filter. Empty if it has none.
 std::string incoming_device_of(std::string_view filter) {
   using netlink::find_attribute, netlink::text_of;
@@ -113,7 +115,8 @@ void Roles::find(const std::vector<Device>& devices, const std::vector<std::stri
         .is_attached = std::ranges::count(attached, device.name) > 0,
         .brings_unwrapped = leads_to_own_tunnel(device, by_namespace),
         .is_asked_for =
-            device.type == ARPHRD_ETHER && device.kind != "ifb" && asked_for_.contains(device.index)};
+            device.type == ARPHRD_ETHER && device.kind != "ifb" && asked_for_.contains(device.index),
+        .encrypts = std::ranges::count(kEncryptedKinds, device.kind) > 0};
     if (device.link_address == 0) continue;
     Role& by_address = found_.try_emplace(Role::kByAddress + device.link_address, role).first->second;
     by_address.is_attached |= role.is_attached;

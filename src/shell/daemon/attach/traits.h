@@ -3,6 +3,8 @@
 #include <compare>
 #include <cstdint>
 
+#include "base/address.h"
+
 namespace tidegate::attach {
 
 // What the daemon tells the programs of a device's place in the machine. See layout.h.
@@ -42,6 +44,11 @@ struct Role {
     return (4 * stack + 2) * kByAddress + link_address;
   }
 
+  // So has each of its IP addresses, in this form, with the stack 0.
+  [[nodiscard]] static constexpr std::uint64_t as_link_address(const Address& address) {
+    return ((address.high * 0x9e37'79b9'7f4a'7c15U >> 16U) ^ address.low) % kByAddress;
+  }
+
   std::uint64_t link_address = 0;     // Its six bytes, and two of zero.
   std::uint32_t attached_bridge = 0;  // Which it is, or is a port of. That or a macvlan on it is attached.
   std::uint32_t stack =
@@ -49,6 +56,7 @@ struct Role {
   bool is_attached = false;
   bool brings_unwrapped = false;  // It leads to a namespace that has one of this one's tunnels.
   bool is_asked_for = false;      // Some outgoing filter matches the packets that have come in at it.
+  bool encrypts = false;          // A tunnel that takes no note in or out.
 
   bool operator==(const Role&) const = default;
 };

@@ -75,10 +75,20 @@ inline void follow_cut(Frame& frame, Passage& passage) {
   if (passage.wrapping_bytes != 0) frame.tab.make_segment(length, passage.wrapping_bytes);
 }
 
+// IPsec by policy has no device. It shows by a packet that has grown since its entry, and is from the
+// machine.
+[[nodiscard]] inline bool is_wrapped_by_policy(const Frame& frame, const Passage& passage) {
+  constexpr unsigned kEsp = 50;
+  return (frame.header.length > passage.segment_bytes || passage.wrapping_bytes != 0) &&
+         passage.segment_bytes != 0 && passage.tab.path == 0 && frame.segments == 1 &&
+         (frame.protocol == kEsp || frame.protocol == octets::kUdp) && is_own(frame.header.source);
+}
+
 [[nodiscard]] inline Standing read_passage(Frame& frame, Passage& passage) {
   if (passage.kind == Passage::kOwn) return Standing::kOwn;
   frame.tab = passage.tab;
   frame.note = passage.note;
+  if (is_wrapped_by_policy(frame, passage)) frame.tab.source_bytes = passage.segment_bytes;
   if (frame.tab.is_wrapped()) follow_cut(frame, passage);
   const bool is_unpaid = passage.kind == Passage::kUnpaid || passage.kind == Passage::kWaiting;
   frame.header.source = passage.source;
@@ -137,8 +147,7 @@ extern "C" {
 [[gnu::noinline]] int goes_to_fellow(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
-  if (is_fellows(packet->ifindex, frame.header.destination.low % Role::kByAddress))
-    return 0;  // It is for that router.
+  if (is_fellows(frame.header.destination)) return 0;  // It is for that router.
   return frame.link_bytes != 0 && is_fellows(packet->ifindex, link_address(*packet, LinkEnd::kReceiver)) &&
          is_own(*packet, LinkEnd::kSender) && frame.leaving_source == hash_of(frame.header.source) &&
          slot_of(frame.header.source) != kNoGroup;

@@ -119,6 +119,7 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   if (frame.port != 0 && !frame.tab.is_translated) held.origin.incoming_device = frame.port;
   held.origin.port_vlan = frame.port_vlan;
   held.origin.hash = hash;
+  held.origin.is_for_host = toll.is_incoming && packet.pkt_type == kForHost;
   held.origin.ring = packet.queue_mapping;
   held.origin.mark = packet.mark;
   held.origin.priority = packet.priority;
@@ -204,6 +205,8 @@ extern "C" [[gnu::noinline]] int take_back(__sk_buff* context, FrameWords* words
   packet.mark = release.origin.mark;
   packet.priority = release.origin.priority;
   packet.queue_mapping = release.origin.ring;
+  if (release.origin.is_for_host && packet.pkt_type == kForOtherHost)
+    call<BPF_FUNC_skb_change_type>(&packet, kForHost);
   if (release.marks_congestion) mark_congestion(packet, reinterpret_cast<Frame&>(*words));
   const std::uint64_t overtaken_at = shared().overtaken_at.get();
   const std::uint64_t now = tick();

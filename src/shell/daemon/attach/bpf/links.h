@@ -14,6 +14,7 @@ namespace tidegate::attach {
   return role == nullptr ? Role{} : *role;
 }
 
+inline constexpr unsigned kForHost = 0;       // PACKET_HOST
 inline constexpr unsigned kForOtherHost = 3;  // PACKET_OTHERHOST
 
 // By their offsets in an Ethernet header.
@@ -32,6 +33,10 @@ enum class LinkEnd : std::uint8_t { kReceiver = 0, kSender = ETH_ALEN };
 [[nodiscard]] inline bool is_fellows(std::uint32_t device, std::uint64_t address) {
   return shared().may_be_fellow(address).get() &&
          find_role(Role::key_of_fellow(role_of(device).stack, address)) != nullptr;
+}
+
+[[nodiscard]] inline bool is_fellows(const Address& address) {
+  return is_fellows(0, Role::as_link_address(address));
 }
 
 }  // namespace tidegate::attach

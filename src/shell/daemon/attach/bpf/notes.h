@@ -104,6 +104,7 @@ class Note {
     if (place >= kPassages && need == Need::kAfterQueue && passage.kind == kind &&
         can_share(packet, frame, passage)) {
       passage.tab.root = 0;
+      passage.segment_bytes = 0;
       passage.tick = tick();
       return Note(passage.note);
     }

@@ -52,13 +52,30 @@ extern "C" [[gnu::noinline]] int take_outer_source(__sk_buff* packet, FrameWords
   return 1;
 }
 
+// A fellow's own packets pay nothing there. Those that NAT has given its address have lost a hop.
 extern "C" [[gnu::noinline]] int has_paid_at_fellow(__sk_buff* packet, FrameWords* words) {
-  return words != nullptr && is_fellows(packet->ifindex, link_address(*packet, LinkEnd::kSender)) &&
-         is_member(slot_of(reinterpret_cast<Frame&>(*words).header.destination));
+  if (words == nullptr || !is_fellows(packet->ifindex, link_address(*packet, LinkEnd::kSender))) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  const bool is_fresh = frame.hop_limit % 64 == 0 || frame.hop_limit == UINT8_MAX || frame.hop_limit == 1;
+  return !(is_fresh && is_fellows(frame.header.source)) && is_member(slot_of(frame.header.destination));
 }
 
-// A fragment that is not guarded pays at the entry as well if too many are unseen.
-extern "C" [[gnu::noinline]] int may_trust_fragment(__sk_buff* packet, FrameWords* words) {
+// For a packet at a tunnel's device. If that encrypts, nothing tells whether the packet crosses
+// an attached device inside it, so the member on the far side may lack its bill. The verifier wants a result.
+extern "C" [[gnu::noinline]] int note_hidden_member(__sk_buff* packet, unsigned direction) {
+  const Role* const role = find_role(packet->ifindex);
+  CoreMemory* const core = this_core();
+  if (role == nullptr || !role->encrypts || core == nullptr || packet->ingress_ifindex == 0) return 0;
+  Frame& frame = new_frame(*core);
+  frame.ip_offset = frame.link_bytes = 0;
+  if (read(*packet, frame) == Content::kIp && !is_own(frame.header.destination) &&
+      is_member(paying_slot(frame, static_cast<Direction>(direction))))
+    wrapped_at(shared().exits, packet->ifindex).is_used.update(true);
+  return 0;
+}
+
+// A packet that should pay at its exit, but is not guarded, pays at the entry as well if too many are unseen.
+extern "C" [[gnu::noinline]] int may_trust_exit(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
   auto& frame = reinterpret_cast<Frame&>(*words);
   frame.goes_by_group = is_own(*packet, LinkEnd::kReceiver);
@@ -86,11 +103,17 @@ bool may_be_for_machine(Packet& packet, const CoreMemory& core, const Frame& fra
           may_be_own(&packet, static_cast<unsigned>(LinkEnd::kReceiver), frame.tab.is_guarded) != 0);
 }
 
-// Whether the packet's source is to pay only as it leaves the machine. Fragments do, as the firewall may keep
-// them for long. Neighbour discovery mostly does not leave at all, or for nothing.
+// The firewall may keep a fragment for long. A packet that has been unwrapped may have come out of IPsec, and
+// would count as clear text after a wait at the entry.
+bool should_pay_at_exit(const Packet& packet, const Frame& frame) {
+  return may_be_fragment(frame) || ShortNote::has_spare(packet);
+}
+
+// Whether the packet's source is to pay only as it leaves the machine. Neighbour discovery mostly does not
+// leave at all, or for nothing.
 bool pays_at_exit(Packet& packet, const Frame& frame) {
-  return (may_be_fragment(frame) && frame.tab.is_guarded) || is_neighbour_discovery(packet, frame) ||
-         is_likely_stray(packet, frame);
+  return (should_pay_at_exit(packet, frame) && frame.tab.is_guarded) ||
+         is_neighbour_discovery(packet, frame) || is_likely_stray(packet, frame);
 }
 
 // Fragments that come in have unpaid notes, so the machine has made any whose note is paid.
@@ -139,6 +162,7 @@ int police_incoming(Packet& packet) {
   wrapped_at(shared().exits, packet.ifindex).entered_at.update(tick());
   find_guard(&packet, words_of(frame));
   frame.tab.is_from_fellow = shared().has_fellows.get() && has_paid_at_fellow(&packet, words_of(frame)) != 0;
+  if (frame.segments == 1 && !may_be_fragment(frame)) frame.segment_bytes = frame.header.length;
   const int at_port = Note::on(packet).exists() ? take_ports_note(&packet, words_of(frame)) : 0;
 
   // A later tcx program that accepts the packet puts the second of these in the first.
@@ -160,7 +184,7 @@ int police_incoming(Packet& packet) {
     return pass_to_machine(packet, frame);
   } else {
     if (pays_at_exit(packet, frame)) return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
-    if (may_be_fragment(frame) && may_trust_fragment(&packet, words_of(frame)) != 0)
+    if (should_pay_at_exit(packet, frame) && may_trust_exit(&packet, words_of(frame)) != 0)
       return pass_with_note(&packet, words_of(frame), Passage::kWaiting);
     charge_fragments_ahead(packet, *core, frame);
     frame.is_at_entry = true;
@@ -179,7 +203,10 @@ void restore_note(Packet& packet) {
   if (core == nullptr || Note::on(packet).exists()) return;
   const bool has_spare = ShortNote::has_spare(packet);
   if (!has_spare) {
-    if (!has_trait(packet.ifindex, kWraps)) return;
+    if (!has_trait(packet.ifindex, kWraps)) {
+      note_hidden_member(&packet, static_cast<unsigned>(Direction::kEgress));
+      return;
+    }
     if (!ShortNote::is_on(packet) && !restore_short_note(packet))
       std::ignore = Note::of_nothing().try_put_on(packet);
     if (!ShortNote::is_on(packet)) return;
@@ -479,7 +506,10 @@ extern "C" {
 [[gnu::section("tc")]] int tidegate_exit(Packet* packet) {
   return count_for_driver(*packet, police_outgoing<false>(*packet, ETH_HLEN));
 }
-[[gnu::section("tc")]] int tidegate_ipexit(Packet* packet) { return police_outgoing<false>(*packet, 0); }
+[[gnu::section("tc")]] int tidegate_ipexit(Packet* packet) {
+  note_hidden_member(packet, static_cast<unsigned>(Direction::kIngress));
+  return police_outgoing<false>(*packet, 0);
+}
 [[gnu::section("tc")]] int tidegate_unwrap(Packet* packet) { return watch_incoming(*packet); }
 [[gnu::section("tc")]] int tidegate_no_in(Packet* packet) { return stop_incoming(*packet); }
 [[gnu::section("tc")]] int tidegate_no_out(Packet* packet) { return stop_outgoing(*packet); }

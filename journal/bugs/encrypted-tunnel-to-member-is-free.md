@@ -1,0 +1,15 @@
+# Open: an encrypted tunnel's device takes packets past the caps
+
+**Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator.
+
+**How it showed.** A member had a WireGuard tunnel to the router. All packets passed its cap and its block both ways, even with the server dead. The bill was 0, with no gap. An `xfrm` device did the same for downloads.
+
+**Cause.** By reading, such a device erases the fields that carry a note, and the packet's incoming device. What comes out has no outer source, and what goes in then looks like the router's own.
+
+**In part.** A forwarded packet whose inner address on the far side is a member now makes the second a gap, and `status` names the server. There is still no gap if only the outer address is a member. End such tunnels on another machine, or in another namespace behind an attached veth.
+
+**Test.** `test_known_issue_blocks_what_an_encrypted_tunnels_device_*` requires the gap. It is skipped on a kernel without IPsec.
+
+**Cost.** One more look-up for each packet of a device without Ethernet headers. A member beyond a tunnel on the uplink makes such gaps too.
+
+**What was not built.** The inner address could pay at the tunnel's device. But nothing there tells whether the outer packet crosses an attached device, so a member behind another router would pay twice.

@@ -1,0 +1,15 @@
+# Uploads that the router encrypted by a policy were billed their ESP headers
+
+**Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator.
+
+**How it showed.** 124,600 bytes were billed as 130,296, with no gap.
+
+**Cause.** Only a tunnel's device kept the inner length, and an IPsec policy has none.
+
+**Fix.** The entry keeps each packet's length. ESP or UDP that leaves longer, and from the router's own address, counts as wrapped. That scene's bill is now exact.
+
+**Test.** `Tunnels.test_bills_the_inner_length_of_what_is_wrapped_without_a_device`, in which NAT and a program stand in for IPsec.
+
+**Cost.** One more comparison at the exit.
+
+**What is left.** By reading, fragments, and packets whose encryption is offloaded together with their cutting, are still billed as they leave. The last segment of an offloaded packet can be off by ESP's padding.
