@@ -56,6 +56,7 @@ if(BUILD_TESTING)
   tidegate_network_test(attach_operations tidegate-next)
   tidegate_network_test(attach_reload no_tcx)
   tidegate_network_test(attach_setup no_tcx)
+  tidegate_network_test(attach_modules)
   tidegate_network_test(bird)
 
   find_package(PkgConfig REQUIRED)

@@ -78,6 +78,19 @@ bool may_yet_be_moved(const Device& device) {
   return device.master == 0 && !device.is_up && hook.is_tcx() && !hook.own_program();
 }
 
+// None forwards more without the program. At clsact that takes a qdisc, so only those get it that need it.
+void keep_ticketing(const Program& program, const Device& ifb) {
+  const Hook hook{ifb.index, Hook::Side::kOutgoing};
+  const auto is_timed = [&](const Published<DeviceTraits>& known) {
+    return std::cmp_equal(known.get().device, ifb.index) && (known.get().traits & kTimed) != 0;
+  };
+  const OwnProgram present = hook.own_program();
+  if (present ? id_of(present.code) != id_of(program.ticketing)
+              : hook.is_tcx() ||
+                    std::ranges::any_of(wrapped_at(program.shared->exits, ifb.index).traits, is_timed))
+    hook.attach(program.ticketing, Fd()).IgnoreError();
+}
+
 }  // namespace
 
 absl::Status resolve_devices(DeviceNames& names) {
@@ -248,6 +261,7 @@ absl::Status Attachment::attach_to_exits() {
       if (!is_tap(device)) result.Update(keep_closed(device));
       continue;
     }
+    if (device.kind == "ifb" && !may_yet_be_moved(device)) keep_ticketing(program_, device);
     if (code == nullptr || is_tap(device)) continue;  // A successor's TAP may have no program yet.
     tried.emplace_back(device, keep_first({device.index, Hook::Side::kOutgoing}, *code, device.name));
   }

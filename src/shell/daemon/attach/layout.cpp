@@ -160,7 +160,8 @@ class Sorter {
     });
     return (is_attached(device) ? kAttached : 0) | guard | (filters_first ? kFiltersFirst : 0) |
            (is_port ? kPort : 0) | (is_monitor ? kMonitor : 0) | (is_foreign ? kForeign : 0) |
-           (device.kind == "ifb" ? kReturns : 0) | (way_of(device) == Way::kTunnel ? kWraps : 0);
+           (layout_.timed.contains(device.index) ? kTimed : 0) | (device.kind == "ifb" ? kReturns : 0) |
+           (way_of(device) == Way::kTunnel ? kWraps : 0);
   }
 
   static void add(std::vector<int>& devices, int device) {

@@ -104,6 +104,12 @@ struct Passage {
   [[nodiscard]] bool is_back_at_port() const { return kind == kReleased || kind == kFollowing; }
 };
 
+// See bpf/tickets.h.
+struct Ticket {
+  std::uint64_t time;
+  std::uint64_t note;
+};
+
 // Which caps a packet has to pay, and on which side of its device.
 struct alignas(4) Toll {
   Direction direction;

@@ -127,6 +127,7 @@ absl::Status load_code(Program& program) {
   program.ethernet_exit = take("tidegate_exit");
   program.ip_exit = take("tidegate_ipexit");
   program.unwrapping = take(kUnwrappingName);
+  program.ticketing = take("tidegate_ifb");
   program.incoming_stand_in = take("tidegate_no_in");
   program.outgoing_stand_in = take("tidegate_no_out");
   program.reminder_filter = take("tidegate_remind");
@@ -180,7 +181,7 @@ absl::StatusOr<Program> Program::load() {
 }
 
 absl::Status Program::pin() const {
-  for (const Fd* const code : {&incoming, &outgoing, &ethernet_exit, &ip_exit, &unwrapping,
+  for (const Fd* const code : {&incoming, &outgoing, &ethernet_exit, &ip_exit, &unwrapping, &ticketing,
                                &incoming_stand_in, &outgoing_stand_in, &early, &returning})
     TIDEGATE_TRY(pin_program(*code));
   TIDEGATE_TRY(pin_map(shared_map));

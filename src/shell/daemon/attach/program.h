@@ -41,6 +41,7 @@ struct Program {
   Fd ethernet_exit;      // For what goes out of any other Ethernet device.
   Fd ip_exit;            // For what goes out of a device that carries bare IP, such as a tunnel.
   Fd unwrapping;         // For what comes out of a tunnel.
+  Fd ticketing;          // For what goes into an IFB device.
   Fd incoming_stand_in;  // These two pass only the machine's own packets.
   Fd outgoing_stand_in;
   Fd early;            // For a device's driver.

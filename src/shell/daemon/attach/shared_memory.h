@@ -301,6 +301,9 @@ struct SharedMemory {
   std::array<WayDown, 65'536> ways_down;
   std::array<Published<Entrance>, 65'536> entrances;  // By a hash of the source.
 
+  std::array<Ticket, 2 * kPassages> tickets;
+  std::atomic<std::uint64_t> tickets_given;
+
   // The last tick in which an override or a trial has let a packet pass some of those, which are then
   // dropped.
   alignas(64) Published<std::uint64_t> overtaken_at;

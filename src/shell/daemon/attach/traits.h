@@ -8,7 +8,7 @@
 namespace tidegate::attach {
 
 // What the daemon tells the programs of a device's place in the machine. See layout.h.
-enum Trait : std::uint16_t {
+enum Trait : std::int32_t {
   kSendsDown = 1U << 0U,    // Its packets go on to another device, which bills them.
   kWraps = 1U << 1U,        // It first puts them inside other IP packets.
   kReenters = 1U << 2U,     // They first come in again, at its other end.
@@ -25,6 +25,7 @@ enum Trait : std::uint16_t {
   kFirstHand = 1U << 13U,    // No packet that another device has billed goes on to it.
   kOnlyWatched = 1U << 14U,  // It would be guarded, but for filters that at most mirror its packets.
   kSharesLink = 1U << 15U,   // It takes frames for further link addresses, which may be containers'.
+  kTimed = 1U << 16U,        // Its queue sends by delivery time.
 };
 
 struct alignas(8) DeviceTraits {

@@ -33,6 +33,12 @@ namespace tidegate::attach {
          push_tag(packet) && pop_tag(packet);
 }
 
+// A VLAN device with `reorder_hdr off` puts its tag back into a frame that comes in, but leaves the type that
+// the kernel goes by. So that must read it anew, as above. It fails only for lack of memory.
+extern "C" [[gnu::noinline]] int remove_stray_tag(__sk_buff* packet) {
+  return push_tag(*packet) && push_tag(*packet) && pop_tag(*packet) && pop_tag(*packet) && pop_tag(*packet);
+}
+
 // For a frame with a second VLAN tag, PPPoE or MPLS, which is given the type of IPv4 for a moment.
 // It fails only for lack of memory, and the frame is then spoilt.
 extern "C" [[gnu::noinline]] int set_wrapped_delivery_time(__sk_buff* packet, unsigned long time) {

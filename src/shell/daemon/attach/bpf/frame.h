@@ -130,6 +130,14 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
   return has_bytes(context, ethernet, ETH_HLEN + octets::kIpv6HeaderBytes);
 }
 
+// See remove_stray_tag().
+[[nodiscard]] inline bool has_stray_tag(const Packet& packet) {
+  const std::byte* const ethernet = start_of(packet);
+  return has_bytes(packet, ethernet, ETH_HLEN) &&
+         is_tag(be16toh(reinterpret_cast<const ethhdr*>(ethernet)->h_proto)) &&
+         !is_tag(be16toh(packet.protocol)) && packet.vlan_present == 0;
+}
+
 // Requires has_plain_headers(). Returns false if it is not IP, or malformed.
 [[nodiscard]] inline bool parse_plain(const std::byte* ethernet, std::uint16_t type, std::uint32_t present,
                                       Frame& frame) {

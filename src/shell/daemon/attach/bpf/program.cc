@@ -8,6 +8,7 @@
 #include "daemon/attach/bpf/inner_prints.h"
 #include "daemon/attach/bpf/neighbours.h"
 #include "daemon/attach/bpf/ports.h"
+#include "daemon/attach/bpf/tickets.h"
 #include "daemon/attach/bpf/xdp.h"
 
 namespace tidegate::attach {
@@ -151,6 +152,8 @@ int pass_as_own(Packet& packet) {
 }
 
 int police_incoming(Packet& packet) {
+  if (has_stray_tag(packet) && remove_stray_tag(&packet) == 0) return kDrop;
+  redeem_any_ticket(packet);
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
   if (Note::on(packet).exists() && is_tunnels_own_error(&packet) != 0) return pass_as_own(packet);
   CoreMemory* const core = this_core();
@@ -234,6 +237,7 @@ int take_back_at_port(Packet& packet) {
 
 // The incoming program of a device that is not attached, but unwraps packets or has a Role.
 int watch_incoming(Packet& packet) {
+  redeem_any_ticket(packet);
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
   if (is_released(packet)) return take_back_at_port(packet);
   if (Note::on(packet).exists() && is_tunnels_own_error(&packet) != 0) return pass_as_own(packet);
@@ -416,6 +420,7 @@ template <bool kFacesMembers>
 // A device that faces the members has every forwarded packet pay its destination's cap.
 template <bool kFacesMembers>
 [[gnu::always_inline]] int police_outgoing(Packet& packet, std::uint8_t link_bytes) {
+  redeem_any_ticket(packet);
   if (has_trait(packet.ingress_ifindex, kReturns) && has_returned(&packet) != 0) return kGoOn;
   const std::uint32_t traits = traits_of(packet.ifindex);
   if ((traits & kPort) != 0 && delivery_time(packet) == kPortsMark && is_turned_back(&packet) != 0)
@@ -489,6 +494,7 @@ int stop_incoming(Packet& packet) {
 
 // It may stand in at a device without Ethernet headers, where the parser then finds no fragment.
 int stop_outgoing(Packet& packet) {
+  redeem_any_ticket(packet);
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
   Frame& frame = new_frame(*core);
@@ -514,6 +520,7 @@ extern "C" {
 [[gnu::section("tc")]] int tidegate_no_in(Packet* packet) { return stop_incoming(*packet); }
 [[gnu::section("tc")]] int tidegate_no_out(Packet* packet) { return stop_outgoing(*packet); }
 [[gnu::section("tc")]] int tidegate_back(Packet* packet) { return send_back(*packet); }
+[[gnu::section("tc")]] int tidegate_ifb(Packet* packet) { return give_ticket(*packet); }
 [[gnu::section("xdp.frags")]] int tidegate_xdp(xdp_md* context) { return police_early(*context); }
 [[gnu::section("socket")]] int tidegate_remind(Packet* packet) { return count_reminder(*packet); }
 [[gnu::section("socket")]] int tidegate_notice(Packet* packet) { return count_notice(*packet); }
