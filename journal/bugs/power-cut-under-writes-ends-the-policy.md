@@ -20,6 +20,7 @@ A server thus writes up to each byte of an import once more, to its disk and to 
 The tests are `OutageRestarts.AlsoIfAllCrashedJustAfterAWrite` and `OutageRestarts.ButNotIfTheServersHaveLostThatWrite`.
 
 **What is left.** A server stays stopped until it reaches a newer table, or is overridden, if the last change was over 1 MiB, or over 3,800 bytes on a full disk: `PowerCutAfterALargeChange.KnownIssue*`.
+So it does if [its last process wrote nothing to the disk that it now has](second-upgrade-redoes-abandoned-changes.md).
 A second allocator is needed if no server has the last write, which may have been acknowledged.
 
 | weighed, and not built | why not |

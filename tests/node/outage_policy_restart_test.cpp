@@ -205,6 +205,67 @@ TEST_F(StandingPolicy, TakesNoChangeFromTheRecordOfAnotherRegion) {
   EXPECT_EQ(status().applied_version, a(2).allocator->applied_version());
 }
 
+// An earlier release leaves the machine's memory alone.
+TEST_F(StandingPolicy, RedoesNoChangeThatAReturnToOldDisksHasAbandoned) {
+  found_with(kEvenShares);
+  kill(all);
+  std::map<NodeId, std::pair<consensus::DiskContents, std::map<std::string, std::string>>> disks;
+  for (const auto& [id, host] : hosts) disks[id] = {host.log, host.records};
+  s(0).has_memory = true;
+  start(all);
+  run(4s);
+  for (const char* name : {"one", "two", "three"}) ASSERT_TRUE(save(put(name, "", kCap)).ok());
+  run(1s);
+
+  kill(all);
+  for (auto& [id, host] : hosts) std::tie(host.log, host.records) = disks[id];
+  s(0).has_memory = false;
+  start(all);
+  run(4s);
+  ASSERT_TRUE(save(put("other", "", kCap)).ok());
+  run(1s);
+
+  kill(all);
+  s(0).has_memory = true;
+  for (int restart = 0; restart < 3; ++restart) {
+    if (restart == 2) s(0).copy.clear();  // A reboot.
+    start({allocator_id(2), server_id(0)});
+    run(4s);
+    EXPECT_EQ(status().applied_version, a(2).allocator->applied_version());
+  }
+  start({allocator_id(0), allocator_id(1), server_id(1), server_id(2)});
+  run(4s);
+  EXPECT_EQ(status().lease_state, LeaseState::kLeased);
+}
+
+TEST_F(StandingPolicy, KnownIssueIsFollowedAfterACrashJustAfterAChangeThatAlsoCostsTheDisk) {
+  s(0).has_memory = true;
+  found_with(kEvenShares);
+  ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
+  run(5ms);
+  kill(all);
+  s(0).records.clear();
+  start({allocator_id(2), server_id(0)});
+  run(4s);
+  known_issue::fails("power-cut-under-writes-ends-the-policy", [&] { EXPECT_TRUE(status().ready); });
+  start({allocator_id(0), allocator_id(1), server_id(1), server_id(2)});
+  run(4s);
+  EXPECT_TRUE(status().ready);
+}
+
+TEST_F(StandingPolicy, RedoesAChangeThatOnlyTheMemoryGotBeforeACrash) {
+  s(0).has_memory = true;
+  found_with(kEvenShares);
+  s(0).is_full = true;
+  ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
+  run(5ms);
+  kill(all);
+  start({allocator_id(2), server_id(0)});
+  run(4s);
+  ASSERT_EQ(a(2).allocator->config().find("new"), nullptr);
+  EXPECT_TRUE(status().ready);
+}
+
 // The next process finds a sound record from when the policy stood.
 TEST_F(StandingPolicy, KnownIssueStaysWithdrawnOnADiskThatFailedMeanwhile) {
   found_with(kEvenShares);

@@ -27,14 +27,21 @@ std::optional<std::uint64_t> version_in(const std::string& record) {
   return std::istringstream(record) >> policy >> version ? std::optional(version) : std::nullopt;
 }
 
+// Zero if it has none.
+std::uint64_t mark_in(const std::string& record) {
+  std::uint64_t number = 0;
+  return std::istringstream(record.substr(0, record.find('\n'))) >> number >> number >> number ? number : 0;
+}
+
 }  // namespace
 
-VersionRecord::VersionRecord(ServerDisk& disk) : disk_(disk) {
+VersionRecord::VersionRecord(ServerDisk& disk, std::uint64_t seed) : disk_(disk), mark_(seed << 1U | 1U) {
   const std::string stored = disk.read(kRecordName);
   const std::string copy = disk.recall_copy();
   is_borne_out_ = version_in(copy) && version_in(copy) >= version_in(stored);
   const std::string& record = is_borne_out_ ? copy : stored;
   was_found_ = version_in(record).has_value();
+  may_redo_ = mark_in(stored) != 0 && mark_in(record) == mark_in(stored);
   changes_up_to_ = version_ = version_in(record).value_or(0);
   if (const std::size_t end = record.find('\n'); end != std::string::npos) changes_ = record.substr(end + 1);
 }
@@ -50,6 +57,7 @@ void VersionRecord::keep(Instant now, std::uint64_t version) {
   version_ = std::max(version_, version);
   if (version == version_ && std::exchange(changes_up_to_, version) != version) {
     if (source_) changes_ = source_(version);
+    may_redo_ = true;
     ++edition_;
   }
   if (is_borne_out_ && std::exchange(copied_, edition_) != edition_)
@@ -57,7 +65,9 @@ void VersionRecord::keep(Instant now, std::uint64_t version) {
   if (written_ != edition_ && now >= write_from_) write(now, changes_);
 }
 
-std::string VersionRecord::heading() const { return absl::StrCat(kPolicyOfOlderTables, " ", version_, "\n"); }
+std::string VersionRecord::heading() const {
+  return absl::StrCat(kPolicyOfOlderTables, " ", version_, " ", may_redo_ ? mark_ : 0, "\n");
+}
 
 void VersionRecord::write(Instant now, const std::string& changes) {
   write_from_ = kNever;

@@ -17,16 +17,21 @@ namespace tidegate::lease {
 // The machine's memory has a copy, which changes at once, whatever becomes of the disk. Without that copy, a
 // record that is missing, or that takes no write, may have lost any change. It then speaks for a table only
 // once this process has written it, or has had proof that the table will do.
+//
+// The copy outlives a return to old disks, on which an earlier release may have given its versions to other
+// changes. So its changes are redone only if the disk has the mark of the process that wrote it.
 class VersionRecord {
  public:
   // Gives the last changes up to the version in force, in any form.
   using ChangesUpTo = std::function<std::string(std::uint64_t version)>;
 
-  explicit VersionRecord(ServerDisk& disk);
+  // `seed` must differ at each start.
+  VersionRecord(ServerDisk& disk, std::uint64_t seed);
 
   void take_changes_from(ChangesUpTo source) { source_ = std::move(source); }
   void take_changes_anew() { changes_up_to_ = 0; }
   [[nodiscard]] const std::string& last_changes() const { return changes_; }
+  [[nodiscard]] bool may_redo_changes() const { return may_redo_; }
 
   // Call it again and again with the version in force, once no earlier process can be writing.
   void keep(Instant now, std::uint64_t version);
@@ -50,10 +55,12 @@ class VersionRecord {
   void write(Instant now, const std::string& changes);
 
   ServerDisk& disk_;
+  std::uint64_t mark_;
   std::uint64_t version_ = 0;
   ChangesUpTo source_;
   std::string changes_;
   std::uint64_t changes_up_to_ = 0;
+  bool may_redo_ = false;  // Otherwise the record has no mark, so that the next process knows too.
   bool was_found_ = false;
   bool is_borne_out_ = false;
   std::uint64_t edition_ = 1;  // Of the record in this process,

@@ -15,7 +15,7 @@ LeaseClient::LeaseClient(Instant now, NodeId self, std::uint64_t seed, ServerDis
       seeker_(context_),
       attestations_(context_),
       pledge_gate_(now, context_, disk),
-      record_(disk),
+      record_(disk, seed),
       scout_(context_),
       pledges_(outbox_) {}
 
@@ -86,7 +86,8 @@ void LeaseClient::keep_record(Instant now) {
 }
 
 bool LeaseClient::must_redo_changes(Instant now) const {
-  return now >= pledge_gate_.seeks_from() && context_.version < context_.least_version;
+  return now >= pledge_gate_.seeks_from() && context_.version < context_.least_version &&
+         record_.may_redo_changes();
 }
 
 // Brings the rest of the LeaseTerms in line with whatever has just changed.

@@ -1,0 +1,22 @@
+# A second upgrade redid changes that had been abandoned
+
+**Found by** the tester of upgrades (a model). It came with [the redoing of recorded changes](power-cut-under-writes-ends-the-policy.md), so no release has it.
+
+**How it showed.** A region was upgraded, took six changes, and went back to copies of all its data directories. The earlier release took a cut. At the next upgrade, with no reboot between, two allocators started late.
+Every server applied the abandoned changes on top of the cut. A member left its group and passed 45 Mbps under a cap of 10, and the allocators took their own disks for old ones.
+
+**Cause.** The record's copy in `/dev/shm` outlived the way back. Only version numbers tied its changes to a table, and the earlier release had given those numbers to other changes.
+
+**Fix.** Each process puts a mark of its own in both the record and the copy. The copy's changes are redone only if the disk has the same mark. If it has not, the record is written with none until it has new changes, so a later process does not take them either.
+The mark follows the version, where 0.4.0 stops reading.
+
+**Tests.** `StandingPolicy.RedoesNoChangeThat*`, and `StandingPolicy.RedoesAChangeThatOnlyTheMemory*` for a disk that merely lags.
+
+**Cost.** A server that crashes with its zone just after a change, and whose disk is then empty or was never writable, waits for a table that has the change: `StandingPolicy.KnownIssueIsFollowedAfterACrash*`.
+The copy's version still counts. So after such a second upgrade, servers forward nothing until the allocators say that their table is current.
+
+| weighed, and not built | why not |
+| --- | --- |
+| Redo only what the disk has | It lags by up to a heartbeat, so a crash under steady writes would again stop a zone |
+| Tie each change to a digest of the table before it | A server has no digest, and the feed carries none |
+| Drop the whole copy if the marks differ | An old disk would again bring back a withdrawn policy |
