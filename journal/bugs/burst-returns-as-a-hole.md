@@ -25,3 +25,5 @@ A sender that backs off is owed no floor. [What the fixes cost](../floor-costs.m
 
 **Tried for it.** Letting the pool's queue shrink only at half of real time, in five downloads of 4 s at a round trip of 20 ms, beside five without, on a busy host. After the first second, the poorest got 53 Mbps with it and 61 without.
 Those seconds followed losses of hundreds of packets, after which CUBIC's window took seconds to grow back. It was not kept.
+
+**It has not shown again.** On `1506d335`, 24 downloads of 8 s on two cores of a busy machine had no second under 93.7 Mbps, where 96.5 is the most. So there is no test. Their round trip was under 1 ms.

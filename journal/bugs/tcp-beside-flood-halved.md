@@ -27,3 +27,20 @@ Its queue should have counted as demand, but the flood's overflow made the pool'
 **Cost.** In 400 simulated cases of TCP trains beside a flood, the emptiest second fell by 0.2 points on average, and no more cases missed the floor.
 
 **What failed.** On paths of 40 ms the same rule gave three new misses of the floor in those cases, as moving shares lie idle. So it acts only within a round trip of 5 ms, and a flow on a longer path may still take seconds to recover. That was not measured.
+
+## A flood on the flow's own server (open)
+
+Of 37 flows of 3 s on real processes, three got 37 to 39 Mbps and the rest 44 to 52. Each sent 1 to 7% of its segments again.
+
+**Cause.** A trace of twelve flows had 50 pauses of over 100 ms. In the four that were read, the flow had run at over 1.25 times its fair rate, and so ceased to be light. The slice then refused most of a window at once, and the sender waited out its timeout.
+TCP's longer queue would prevent that, but the flood makes the slice's traffic mostly UDP.
+
+| tried, on twelve flows each | pauses | mean Mbps | worst flow |
+| --- | --- | --- | --- |
+| Nothing | 50 | 47.2 | 38.4 |
+| Counting little of a flood that is dropped, so that the slice gets TCP's queue | 4 | 44.0 | 29.1 |
+| Ranking TCP's fair packets as light ones | 9 | 45.6 | 31.4 |
+
+Both end most timeouts, but gave the flow less. Why was not traced, and neither was kept.
+
+**Test.** `TcpBesideAFloodOnItsServer.KnownIssue*` shows the lost window.

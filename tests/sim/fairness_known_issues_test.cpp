@@ -45,6 +45,46 @@ TEST(AMinimum, IsKeptOnAServerThatIsTooFarForTokens) {
   EXPECT_GT(delivered(region, 7s)[0], 0.9);
 }
 
+// The address uses 80% of its minimum, through a server that stalls for 140 ms in every 1,440.
+double delivered_between_stalls(Rate minimum, std::vector<std::uint16_t> flooded_servers) {
+  constexpr Duration kStall = 140ms;
+  constexpr Duration kPeriod = 1440ms;
+  Sharers region(6, 14s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(20));
+  region.offer(group, Rate{minimum.bits_per_second * 4 / 5}, 1000, {3});
+  region.send_last_row_to_new_member(group);
+  region.plan.scenario.groups[group].minimums.push_back(
+      {Prefix::single(region.last_row().destination), {minimum, Rate{}}});
+  region.offer(group, mbps(60), 3000, std::move(flooded_servers));
+  for (Duration at = 2 * kPeriod; at < 14s; at += kPeriod) {
+    region.script.fault(at, "pause", "s3");
+    region.script.fault(at + kStall, "resume", "s3");
+  }
+  const Outcome outcome = simulate(region.plan, {});
+  for (const Violation& violation : outcome.violations) ADD_FAILURE() << violation.detail;
+  double sent = 0;
+  double arrived = 0;
+  for (const audit::PacketRecord& packet : outcome.packets) {
+    const Duration at = packet.sent_us * 1us;
+    if (packet.row != 0 || at < 2 * kPeriod || at % kPeriod < kStall) continue;
+    ++sent;
+    if (packet.received_us < audit::PacketRecord::kLostByHarness) ++arrived;
+  }
+  return arrived / sent;
+}
+
+TEST(FairnessKnownIssue, AMinimumOnAStallingServerBesideAFloodInThePool) {
+  const double part = delivered_between_stalls(mbps(1), server_range(0, 6));
+  EXPECT_GT(part, 0.3);
+  known_issue::fails("pause-starves-a-minimum", [&] { EXPECT_GT(part, 0.9); });
+}
+
+TEST(FairnessKnownIssue, AMinimumOnAStallingServerBesideAFloodWithASlice) {
+  const double part = delivered_between_stalls(mbps(14), {0});
+  EXPECT_GT(part, 0.1);
+  known_issue::fails("pause-starves-a-minimum", [&] { EXPECT_GT(part, 0.9); });
+}
+
 // The address uses 80% of its minimum.
 double delivered_on_far_server(Rate minimum, std::uint16_t bytes, Pacing pacing) {
   Sharers region(3, 20s);

@@ -68,6 +68,33 @@ TEST(TcpThatHasBackedOff, KnownIssueAndOnALongPath) {
   known_issue::fails("tcp-beside-flood-halved", [&] { EXPECT_GT(prompt, 0.95); });
 }
 
+// It offers 80% of the cap for 150 ms of each second. A shaper with a queue for each address would drop
+// some of those packets, but never ten in a row. A real sender that loses a window waits 200 ms.
+TEST(TcpBesideAFloodOnItsServer, KnownIssueLosesNoWholeWindowWhenItOvershoots) {
+  Sharers region(4, 10s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(100));
+  region.offer(group, mbps(300), 1400, {0});
+  for (Duration at = 3s; at < 10s; at += 1s) {
+    region.script.offer(group,
+                        {.start = at, .end = at + 150ms, .rate = mbps(80), .bytes = 1500, .servers = {0}}, 1);
+    region.last_row().tcp = true;
+    region.last_row().pacing = Pacing::kBurst;
+    region.last_row().burst = 20;
+  }
+  Outcome outcome = simulate(region.plan, {});
+  for (const Violation& violation : outcome.violations) ADD_FAILURE() << violation.detail;
+  std::ranges::stable_sort(outcome.packets, {}, &audit::PacketRecord::sent_us);
+  int in_a_row = 0;
+  int most = 0;
+  for (const audit::PacketRecord& packet : outcome.packets) {
+    if (packet.row == 0) continue;
+    in_a_row = packet.received_us < audit::PacketRecord::kLostByHarness ? 0 : in_a_row + 1;
+    most = std::max(most, in_a_row);
+  }
+  EXPECT_LT(most, 100);
+  known_issue::fails("tcp-beside-flood-halved", [&] { EXPECT_LT(most, 10); });
+}
+
 // The control thread sees each packet of the TCP, and only samples of the flood, which has a lane.
 TEST(TcpAtACeiling, CostsItsFloodedGroupNothing) {
   Sharers region(3, 6s);
