@@ -1,12 +1,23 @@
-# An address loses traffic within its minimum after its server has stalled (open)
+# An address loses traffic within its minimum after its server has stalled (open if it keeps stalling)
 
 **Found by** the tester who checked a record against every promise (a model).
 
 **How it shows.** An address was offered 0.8 Mbps, within its minimum of 1, beside floods. In the three half seconds after its server had paused, it got 55, 77 and 88%. If the server keeps stalling, the loss goes on. Release 0.4.0 does the same.
 
-**Causes.** For 1.5 s after a silence a server gets no slice, and a full pool gives it only what the others leave, as its tokens may be lost. That rule makes no exception for minimums.
+**Causes.** For 1.5 s after a silence a server gets no slice, and a full pool gives it only what the others leave, as its tokens may be lost. That rule made no exception for minimums.
 And if the server [keeps falling silent](flapping-server.md), other servers' slices are planned without its demand, minimums included.
 
-**Tests.** `FairnessKnownIssue.AMinimumOnAStallingServer*`, one for each cause. In 30 simulated cases, the address got as little as 10% between stalls.
+**Fix.** The pool takes asks within a minimum from such a server as from any other: `AMinimum.IsKeptOnAStallingServer*`.
 
-**Not tried.** Planning for such a minimum would leave its share idle in each stall, which is what once held a cap to 52%.
+These are 30 simulated cases, with minimums of 1 to 14 Mbps in a cap of 20. The figure is what the address got between stalls.
+
+| stalls | the flood | before | after |
+| --- | --- | --- | --- |
+| 500 ms in every 5 s | either | 71 to 100% | 98 to 100% |
+| 140 or 500 ms, 1.3 s apart | in the pool | 24 to 66% | 98 to 100% |
+| 45 or 82 ms, two or three times a second | in the pool | 10 to 28% | 69 to 96% |
+| Those four patterns | with a slice | 13 to 100% | 15 to 100% |
+
+**Cost.** No case's emptiest second fell by over a point.
+
+**What remains** is the second cause: `FairnessKnownIssue.AMinimumOnAStallingServer*`. No fix was tried. Planning for such a minimum would leave its share idle in each stall, which is what once held a cap to 52%.

@@ -73,10 +73,8 @@ double delivered_between_stalls(Rate minimum, std::vector<std::uint16_t> flooded
   return arrived / sent;
 }
 
-TEST(FairnessKnownIssue, AMinimumOnAStallingServerBesideAFloodInThePool) {
-  const double part = delivered_between_stalls(mbps(1), server_range(0, 6));
-  EXPECT_GT(part, 0.3);
-  known_issue::fails("pause-starves-a-minimum", [&] { EXPECT_GT(part, 0.9); });
+TEST(AMinimum, IsKeptOnAStallingServerBesideAFloodInThePool) {
+  EXPECT_GT(delivered_between_stalls(mbps(1), server_range(0, 6)), 0.9);
 }
 
 TEST(FairnessKnownIssue, AMinimumOnAStallingServerBesideAFloodWithASlice) {

@@ -98,10 +98,12 @@ Fit Pool::fit(Instant now, ServerIndex server, const Standing& standing, const A
 }
 
 Fit Pool::fit_full_cap(Instant now, Reach reach, const Standing& standing, const Ask& ask, Duration queue) {
-  // A shaky server's tokens may well be lost, so it gets only what the others leave.
+  // A shaky server's tokens may well be lost, so beyond minimums it gets only what the others leave.
   const bool shaky = reach == Reach::kShaky || standing.flaps;
-  if (standing.flaps && pooled_.rate() > shaper_.rate()) queue = std::min(queue, tuning::kPoolQueue);
-  if (shaky && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
+  const bool yields = shaky && ask.precedence.priority != Priority::kGuaranteed;
+  if (yields && standing.flaps && pooled_.rate() > shaper_.rate())
+    queue = std::min(queue, tuning::kPoolQueue);
+  if (yields && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
   const bool is_light = ask.precedence.is_favoured();
   // For such an address the cap has room, and the pool can count on getting it.
   const double owed = std::min<double>(cap_.fairness.fair_rate, cap_.bytes_a_second() / 2);
