@@ -1,4 +1,4 @@
-# Open: a container's device is taken for an IFB device with the same index
+# A container's device was taken for an IFB device with the same index
 
 **Found by** the tester of routers (a model).
 
@@ -6,8 +6,10 @@
 
 **Cause.** The packet keeps the index of the container's incoming device. An IFB device of the router's had that too, so the exit took the packet for one that had paid and come back from there.
 
-**Still open.** Delete IFB devices that you do not use, and give the others a high `index`.
+**Fix.** Only another outgoing filter can send a packet through an IFB device. On an attached device that has none, a frame with no note and another host's link address now pays.
 
-**Test.** `Guests.test_known_issue_blocks_what_it_forwards_from_a_device_*` requires the block to hold once that IFB device is gone.
+**Test.** `Guests.test_blocks_what_it_forwards_from_a_device_with_the_index_of_an_ifb_*`.
 
-**What was tried.** Only another outgoing filter can send a packet through an IFB device. One build had such a frame pay on an attached device with no other filter. That blocked all of the finder's packets, and the routers' suites passed. It was left out, as the path through IFB devices was being changed for another bug.
+**Cost.** A machine with an IFB device counts each attached device's filters after every change.
+
+**What is left.** By reading, those packets still pass if the device has any other outgoing filter. So they do after any change to a device or a filter, until a daemon has looked.

@@ -54,7 +54,7 @@ class Guests(RouterTest):
         flow = self.expect_capped(flow_between(("guest", GUEST), ("customer", MEMBERS[0])))
         self.expect_bill("ingress", flow)
 
-    def test_known_issue_blocks_what_it_forwards_from_a_device_with_the_index_of_an_ifb_device_here(self):
+    def test_blocks_what_it_forwards_from_a_device_with_the_index_of_an_ifb_device_here(self):
         self.lay_with_guest()
         on_router("ip link add ifb7 index 70 up type ifb",
                   "ip link add eth0 link lan0 netns guest type macvlan")
@@ -66,11 +66,10 @@ class Guests(RouterTest):
                      f"route add {MEMBERS[0]} via 192.0.2.1"):
             run(f"ip {step}", "internet")
         self.start("blocked")
+        time.sleep(1)  # For the daemon to see the devices at rest.
         ends = ("internet", "192.0.2.2"), ("customer", MEMBERS[0])
-        with flow_between(*ends) as flow:
-            eventually(lambda: flow.times, 10)  # If not, the known issue has gone.
-        on_router("ip link delete ifb7")
-        time.sleep(1.5)
+        self.expect_stopped(flow_between(*ends))
+        self.stop()
         self.expect_stopped(flow_between(*ends))
 
     def test_a_full_cap_goes_on_when_a_guest_gives_the_bridge_another_link_address(self):

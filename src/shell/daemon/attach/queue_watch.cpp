@@ -55,6 +55,8 @@ bool has_other_filters(const Exit& exit) {
          });
 }
 
+bool has_ifb(const Layout& layout) { return std::ranges::count(layout.devices, "ifb", &Device::kind) > 0; }
+
 int device_in(const Published<DeviceTraits>& known) { return static_cast<int>(known.get().device); }
 
 // A device may have taken its program into a container. Without traits, that leaves all packets there alone.
@@ -104,6 +106,7 @@ void QueueWatch::run(const std::stop_token& stop) {
     const bool has_new_copies = std::exchange(layout_.copied_to, copied_to) != copied_to;
     if (check_next_guard(now) || has_learnt || has_new_copies || has_changed) place_exits();
     if (has_changed) expect_returns();
+    if (has_changed || notices != shared_.notices_sorted) rule_out_detours(notices);
     check_next_filters(now, notices);
     looked_at_ = now;
     publish(local_now());
@@ -215,6 +218,16 @@ void QueueWatch::expect_returns() {
     if ((exit.traits & kSendsDown) != 0 && has_other_filters(exit))
       wrapped_at(shared_.exits, exit.device).returned_to.update(exit.device);
   }
+}
+
+void QueueWatch::rule_out_detours(std::uint64_t notices) {
+  if (!has_ifb(layout_)) return;
+  for (const Exit& exit : exits_) {
+    if ((exit.traits & kAttached) == 0) continue;
+    const bool is_alone = Hook{exit.device, Hook::Side::kOutgoing}.count_all().value_or(2) <= 1;
+    wrapped_at(shared_.exits, exit.device).has_no_detour.update(is_alone ? exit.device : 0);
+  }
+  shared_.notices_sorted = notices;
 }
 
 // They stay where they are, as a program may be looking for them. Returns false if there is no room.

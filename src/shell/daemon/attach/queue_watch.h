@@ -76,6 +76,7 @@ class QueueWatch {
   [[nodiscard]] bool check_next_guard(Instant now);
   void place_exits();
   void expect_returns();
+  void rule_out_detours(std::uint64_t notices);
   [[nodiscard]] bool publish_traits(const Exit& exit, ExitState& state) const;
   [[nodiscard]] std::size_t read_queues();
   void name_unproved(int index);

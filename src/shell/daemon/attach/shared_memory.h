@@ -168,6 +168,7 @@ struct ExitState {
   Published<std::uint32_t> leads_elsewhere;  // ...or have not. 0 is none.
   Published<std::uint32_t> returned_to;     // An IFB device has handed a packet back to this outgoing hook...
   Published<std::uint32_t> returned_from;   // ...and this is such an IFB device. 0 is none.
+  Published<std::uint32_t> has_no_detour;   // This attached device has no other outgoing filter. 0 is none.
   Published<std::uint32_t> needs_prints;    // Filters have erased the notes of this tunnel. 0 is none.
   std::atomic<std::uint32_t> longest_wait;  // For the WaitGauge, in kWaitSteps, rounded up.
 };
@@ -326,6 +327,7 @@ struct SharedMemory {
   std::atomic<std::uint64_t> notices_heeded;   // ...which forwards only while its routes are as new.
   std::atomic<std::uint64_t> notices_watched;  // Until the QueueWatch has caught up, all packets are traced.
   std::atomic<Instant> watched_until;          // So they are if its next look has not come by then.
+  std::atomic<std::uint64_t> notices_sorted;   // Those that ExitState::has_no_detour goes by.
   std::atomic<std::uint32_t> paged_caps;       // Each cap below this has its pages.
   Published<bool> has_closed_bills;       // At an orderly stop. What comes out of a queue later is dropped.
   Published<bool> has_successor;          // Which is about to replace the programs.

@@ -160,6 +160,10 @@ extern "C" {
   if (note.exists()) {
     const Passage* const passage = note.passage();
     if (passage == nullptr || passage->device != packet->ifindex) return 0;
+  } else if (has_trait(packet->ifindex, kAttached) && !is_own(*packet, LinkEnd::kSender) &&
+             wrapped_at(shared().exits, packet->ifindex).has_no_detour.get() == packet->ifindex &&
+             shared().notices_sorted.load() == shared().notices_come.load()) {
+    return 0;  // A container that forwards by its macvlan has its own numbers for devices.
   }
   wrapped_at(shared().exits, packet->ifindex).returned_to.update(packet->ifindex);
   wrapped_at(shared().exits, packet->ingress_ifindex).returned_from.update(packet->ingress_ifindex);
