@@ -10,6 +10,8 @@
 
 **Tests.** `Queues.test_nor_does_it_cost_more_if_the_daemon_waits_long_*`, which passed 203 of 270 before. All four waits above now lose nothing. `test_keeps_the_cap_behind_a_stall_that_begins_and_ends_*` shows that a true stall is still charged.
 
+That second test then failed in 4 of 28 runs beside other routers, as the stall was hardly charged. By reading, the thread had stopped between reading the counts and the clock, so the stall fell into the next look, which seemed to span 4 ms. That fault was older. A look that finds more bytes than a late one before it now takes on that one's wait: `QueueSurcharge.PaysForAStallBetweenReading*`. None of 18 such runs failed then.
+
 **Cost.** A thread wakes 100 times a second. During a wait, and for 0.1 s after it, the socket's filter runs for every packet of the namespace. That time was not measured.
 
 **What is left.** The whole wait is still charged if the daemon is paused, lacks `CAP_NET_RAW`, or sees no timed packet because a filter erases `tc_index`.

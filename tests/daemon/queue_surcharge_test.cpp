@@ -90,6 +90,14 @@ TEST(QueueSurcharge, LateLooksThatMissAStallOrItsEndPassNoCap) {
   }
 }
 
+TEST(QueueSurcharge, PaysForAStallBetweenReadingTheCountsAndTheClock) {
+  QueueSurcharge surcharge(Scope::kDevice, Instant{});
+  surcharge.follow(Instant{5ms}, {.sent = 50'000});
+  surcharge.follow(Instant{1s}, {.sent = 100'000}, 200ms);
+  surcharge.follow(Instant{1005ms}, {.sent = 10'050'000, .stops = 1});
+  EXPECT_NEAR(surcharge.part(), 0.23, 0.02);
+}
+
 TEST(QueueSurcharge, PaysForABurstThatWentIntoTheStall) {
   for (const int end : {506, 600}) {
     const auto link = [&](int now) { return now >= 500 && now < end ? 0 : 1e9; };

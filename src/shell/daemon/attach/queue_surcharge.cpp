@@ -45,13 +45,18 @@ void QueueSurcharge::follow(Instant now, Counts counts, Duration longest_wait) {
            rush_.worth + last.worth + entered.worth - backlog_.worth - to_seconds(gap)};
   if (backlog_.bytes >= last.bytes || rush_.worth <= 0) rush_ = {};
 
+  // A late look may have read its counts before its delay. The bytes of that time then show only now.
+  const Amount earlier =
+      std::exchange(unseen_, {entered.bytes, to_seconds(gap > kLateLook ? std::min(gap, longest_wait) : 0s)});
+  const double missed = entered.bytes > earlier.bytes ? earlier.worth : 0;
+
   Amount due = backlog_;
   if (scope_ == Scope::kClass) {
     due = {rush_.bytes + entered.bytes, rush_.worth};
-  } else if (last.worth > kFreeSeconds || (counts.stops != before.stops && gap > kLateLook)) {
+  } else if (last.worth > kFreeSeconds || (counts.stops != before.stops && (gap > kLateLook || missed > 0))) {
     // The most between the two looks.
     due = {last.bytes + entered.bytes,
-           std::max(backlog_.worth, last.worth + std::min(entered.worth, to_seconds(longest_wait)))};
+           std::max(backlog_.worth, last.worth + missed + std::min(entered.worth, to_seconds(longest_wait)))};
   }
   // A share that has lain idle runs ahead of its rate by a burst. After that, a device's surcharge has slowed
   // it: the more it had in the queue, the less it added.
