@@ -161,6 +161,24 @@ TEST_F(Observers, ThatAllRestartLookBackNoFurtherThanTheyMust) {
   EXPECT_THAT(logged(kFull), ElementsAre(Episode{from * 1000}));
 }
 
+TEST_F(Observers, NorThroughHoursInWhichNoServerRan) {
+  for (const std::uint16_t index : {0, 1, 2}) {
+    index == 0 ? region.kill(server_id(index)) : region.stop(server_id(index));
+    kill(allocator_id(index));
+  }
+  region.run(5h);
+  region.offer(server_id(0), kFlood);
+  leader.reset();
+  for (const std::uint16_t index : {0, 1, 2}) {
+    for (const NodeId node : {server_id(index), allocator_id(index)}) region.start(node);
+  }
+  run(12s);
+  for (const std::uint16_t index : {0, 1, 2}) start(allocator_id(index));
+  leader = allocator_id(0);
+  run(3s);
+  EXPECT_THAT(logged(kFull), testing::SizeIs(1));
+}
+
 // Only a0 runs.
 class Survivor : public Observers {
  protected:

@@ -42,6 +42,32 @@ TEST_F(LastSecondTest, ItsBytesAreBilledInThatInterval) {
   expect_its_bytes_in_that_interval();
 }
 
+TEST_F(LastSecondTest, ExplainHasThemToo) {
+  const Second last = region.now();
+  forward_until_the_interval_ends();
+  region.run(3s);
+  EXPECT_EQ(region.explain(0, 2, {last, last + 1}).directions[0].total.forwarded, 700);
+}
+
+// It forwards a byte in every millisecond.
+TEST_F(UsageTest, ARestartWithinAnySecondInventsNoPeak) {
+  region.run(5s + 200ms);
+  const Second from = region.now();
+  region.offer(kS1, passing(kAcme, 200));
+  region.stop(kS1);
+  region.start(kS1);
+  region.offer(kS1, passing(kAcme, 1800));
+  region.run(2s);
+  region.offer(kS1, passing(kAcme, 1000));
+  region.run(3s);
+  const ExplainedDirection explained = region.explain(0, 1, {from, from + 3}).directions[0];
+  for (const ExplainedSecond& second : explained.seconds) EXPECT_NEAR(second.traffic.forwarded, 4000, 50);
+  EXPECT_EQ(explained.total.forwarded, 12'000);
+  for (const Second second : {from, from + 1})
+    EXPECT_THAT(region.rates(0, {}, second).missing, ElementsAre(kS1));
+  expect_exact_everywhere();
+}
+
 TEST_F(LastSecondTest, AlsoFromAnEmptyDisk) {
   region.wipe(kS1);
   forward_until_the_interval_ends();

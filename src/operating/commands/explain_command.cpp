@@ -162,7 +162,7 @@ void print_missing(const Json& missing) {
       {"no_answer", "did not answer"},
       {"not_recorded", "recorded nothing for part of the time"},
       {"removed", "left the roster"},
-      {"averaged", "stalled, so some seconds are averages"},
+      {"averaged", "stalled or restarted, so some seconds are averages"},
       {"estimated", "had a full socket, so the offered and dropped bytes include an estimate"},
       {"changes_unknown",
        "knows of no record of the changes since, so the group and its settings may be today's"}};

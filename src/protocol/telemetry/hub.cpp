@@ -329,6 +329,20 @@ void Hub::losing_caps(Instant now, Second second, Swept done) {
         });
 }
 
+Second Hub::skip_downtime(Second second) {
+  const Second start = interval_of(second);
+  const auto is_booked = [&](NodeId server) {
+    const auto account = book_.accounts().find(server.index);
+    return account != book_.accounts().end() && account->second.until >= start + kInterval;
+  };
+  bool is_empty = std::ranges::any_of(servers_, is_booked) &&
+                  std::ranges::all_of(
+                      servers_, [&](NodeId server) { return is_booked(server) || silent_.contains(server); });
+  const auto has_run = [](const auto& part) { return part.second.recorded.any(); };
+  const auto look = [&] { is_empty = std::ranges::none_of(book_.coverage(start).parts(), has_run); };
+  return is_empty && survive(complain_, look) && is_empty ? start + kInterval : second;
+}
+
 // A server that runs makes a statement in every interval.
 bool Hub::hides_traffic(const Rates& rates) const {
   const ServerAccounts& accounts = book_.accounts();

@@ -115,6 +115,9 @@ class Hub {
   void rates(Instant now, std::optional<Second> second, const RateQuery& query, Done<RatePage> done);
   void losing_caps(Instant now, Second second, Swept done);
 
+  // The end of that second's interval if no server that is heard ran in it. Otherwise that second.
+  [[nodiscard]] Second skip_downtime(Second second);
+
   [[nodiscard]] std::string name_of(Serial serial);
 
   // Usage that the roster's servers keep aside: as they last said, as they say now, and after a decision that

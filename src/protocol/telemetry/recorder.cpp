@@ -13,9 +13,9 @@ namespace {
 constexpr Duration kMostSkew = 50ms;
 constexpr Duration kClockPatience = 20s;  // For the region's clock to move past a record that lies ahead.
 
-// Takes one of `parts` even parts out of `count`, rounded up, so that the last part leaves nothing.
-std::uint64_t take_one_of(std::uint64_t parts, std::uint64_t& count) {
-  const std::uint64_t part = (count + parts - 1) / parts;
+// Takes `some` of `parts` even parts out of `count`, rounded up, so that the last part leaves nothing.
+std::uint64_t take_some_of(std::uint64_t some, std::uint64_t parts, std::uint64_t& count) {
+  const std::uint64_t part = (some * count + parts - 1) / parts;
   count -= part;
   return part;
 }
@@ -26,9 +26,9 @@ bool overruns(const Sample& sample, Instant end) {
 }
 
 // The forwarded bytes are gone after `billed_parts`.
-Sample take_part(Sample& rest, std::uint64_t parts, std::uint64_t billed_parts) {
-  const auto take = std::bind_front(take_one_of, parts);
-  const auto take_billed = std::bind_front(take_one_of, billed_parts);
+Sample take_part(Sample& rest, std::uint64_t parts, std::uint64_t billed_parts, std::uint64_t some = 1) {
+  const auto take = std::bind_front(take_some_of, some, parts);
+  const auto take_billed = std::bind_front(take_some_of, some, billed_parts);
   Sample part{.condition = rest.condition, .incomplete = rest.incomplete, .unconfirmed = rest.unconfirmed};
   part.condition.received_packets = take(rest.condition.received_packets);
   part.condition.socket_dropped_packets = take(rest.condition.socket_dropped_packets);
@@ -228,6 +228,8 @@ void Recorder::resume(Instant now) {
   statements_.resume(std::max(from, statements_.until()));
   running_since_ = statements_.until();
   owes_remainder_ = from < interval_of(running_since_);
+  early_since_ = pending_samples_->from();
+  if (from < running_since_) survive(complain_, [&] { log_.amend(from, {}, {}); });
   follow_origin();
   save(/*durably=*/false);
   for (PendingSamples::Held& held : pending_samples_->take()) file(held.taken, std::move(held.sample));
@@ -301,6 +303,7 @@ void Recorder::record(Instant taken, Sample sample) {
     if (overran) statements_.doubt_next();
     statements_.add_remainder(second, sample.lines,
                               overran || sample.is_doubtful() || statements_.has_remainder());
+    log_early_part(sample, interval_of(statements_.until()));
     if (!sample.stopping) return;
     sample = {.condition = sample.condition, .stopping = true};
   }
@@ -385,6 +388,20 @@ bool Recorder::may_expire_statements(Second now) const {
   return !may_be_unbooked && origin_.may_expire_statements(now);
 }
 
+// The last process stated all of the second of its stop, so this one's first sample reaches back into that.
+// Bills may move those bytes to the next second, but rates would then show up to twice the cap.
+void Recorder::log_early_part(Sample& sample, Second until) {
+  if (early_since_ == kNever) return;
+  for (Second second = clock_.second_at(early_since_); second < std::min(until, running_since_); ++second) {
+    const Instant from = std::exchange(early_since_, clock_.start_of(second + 1));
+    const std::uint64_t all = (clock_.start_of(until) - from) / 1ms + 1;
+    const Sample part = take_part(sample, all, all, (early_since_ - from) / 1ms + 1);
+    survive(complain_, [&] { log_.amend(second, part.lines, part.ceilings); });
+    sample.condition.averaged = true;
+  }
+  if (until > running_since_) early_since_ = kNever;
+}
+
 void Recorder::record_second(Sample sample) {
   const Second second = statements_.until();
   const bool partial = statements_.next_is_partial();
@@ -392,6 +409,7 @@ void Recorder::record_second(Sample sample) {
     began_with_bytes_ = sample.is_doubtful() || std::ranges::any_of(sample.lines, &Line::forwarded);
   if (sample.unconfirmed) statements_.doubt_next();  // It is still logged, to explain its losses.
   statements_.add(sample.lines, sample.condition);
+  log_early_part(sample, second + 1);
   if (partial) return;  // The log lists only whole seconds.
   thin_ceilings(sample.ceilings, kMostCeilingLines, sample.lines);
   survive(complain_, [&] {

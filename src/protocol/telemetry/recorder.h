@@ -79,6 +79,7 @@ class Recorder {
   void save(bool durably);
   void note_idle_run();
   void spread(Sample sample, Second now);
+  void log_early_part(Sample& sample, Second until);
   void record_second(Sample sample);
   [[nodiscard]] bool may_expire_statements(Second now) const;
   [[nodiscard]] Second booked_by_majority() const;
@@ -113,6 +114,7 @@ class Recorder {
   // It started in an interval whose last second was stated already. Its first sample belongs to that
   // interval.
   bool owes_remainder_ = false;
+  Instant early_since_ = kNever;           // When its next sample began, until it has recorded a second.
   std::optional<Second> booked_at_start_;  // The furthest of the books that asked before it resumed.
   std::optional<bool> stopped_;            // As of the last sample.
   Instant timed_at_ = kNever;              // When it got the region's time.

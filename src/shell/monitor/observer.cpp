@@ -230,6 +230,7 @@ void Observer::revisit_caps(Instant now, const std::shared_ptr<Term>& term, tele
   const Instant rests_until = std::max(now, std::exchange(term->next_sweep, kNever));
   hub.losing_caps(now, *second, [=, &hub](Instant at, const telemetry::Rates& rates, std::size_t lines) {
     term->watch.revisit(rates);
+    if (!rates.missing.empty()) term->watch.skip({rates.second, hub.skip_downtime(rates.second)});
     term->next_sweep = std::max(at, rests_until) + telemetry::rest_after(lines);
     const bool is_present_due = hub.clock().second_at(term->next_sweep) - 1 > term->next_second;
     if (!is_present_due) revisit_caps(at, term, hub, most - 1);

@@ -83,6 +83,20 @@ void ServerLog::append(Second second, const Condition& condition, std::span<cons
   transaction.commit();
 }
 
+void ServerLog::amend(Second second, std::vector<Line> more_lines, std::vector<Line> more_ceilings) {
+  std::ranges::copy(lines(second), std::back_inserter(more_lines));
+  std::ranges::copy(ceilings(second), std::back_inserter(more_ceilings));
+  auto transaction = database_.begin();
+  database_.run("UPDATE seconds SET averaged = averaged | ? WHERE second = ?", kAveraged, second);
+  database_.run("DELETE FROM pages WHERE second = ?", second);
+  database_.run("DELETE FROM ceilings WHERE second = ?", second);
+  write_pages<Line>(database_, "INSERT INTO pages VALUES (?, ?, ?)", second,
+                    sorted_and_merged(std::move(more_lines)));
+  write_pages<Line>(database_, "INSERT INTO ceilings VALUES (?, ?, ?)", second,
+                    sorted_and_merged(std::move(more_ceilings)));
+  transaction.commit();
+}
+
 void ServerLog::append(const wire::Statement& statement) {
   database_.run("INSERT OR REPLACE INTO statements VALUES (?, ?)", statement.until(),
                 Blob{seal(statement.SerializeAsString())});

@@ -48,6 +48,9 @@ class ServerLog {
   // The lists must be sorted by key.
   void append(Second second, const Condition& condition, std::span<const Line> lines,
               std::span<const Talker> talkers = {}, std::span<const Line> ceilings = {});
+
+  // Adds an estimate of more traffic to a second that has been stated, and marks it as averaged.
+  void amend(Second second, std::vector<Line> more_lines, std::vector<Line> more_ceilings);
   void append(const wire::Statement& statement);
 
   // Set for as long as a process may forward bytes that are not recorded yet.

@@ -43,6 +43,9 @@ class ConditionWatch {
   // and pass that on.
   [[nodiscard]] std::optional<Second> second_to_revisit() const;
   void revisit(const Rates& rates);
+  void skip(Span empty) {
+    if (empty.contains(unwatched_.from) && empty.until < unwatched_.until) unwatched_.from = empty.until;
+  }
 
   // Whether each node is down. One that is left out stays as the log has it.
   void see_nodes(Second second, std::map<NodeId, bool> down);

@@ -6,7 +6,8 @@ import { formatMillis, formatRate, timeOfDay } from "./words.js";
 const DIRECTIONS = { ingress: "Ingress", egress: "Egress" };
 const CHANGES_SHOWN = 20;
 const REASONS = {
-  no_answer: "did not answer", not_recorded: "recorded nothing", removed: "left the roster", averaged: "stalled",
+  no_answer: "did not answer", not_recorded: "recorded nothing", removed: "left the roster",
+  averaged: "stalled or restarted",
   estimated: "full socket, so the loss is an estimate",
   changes_unknown: "no record of the changes since, so the group and its settings may be today's",
 };
