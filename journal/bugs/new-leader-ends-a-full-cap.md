@@ -7,8 +7,9 @@
 **Cause.** Since [an earlier fix](changes-of-leader-garble-episodes.md), a new leader dates the end of an open condition by the servers' records. It took a second that lacked a server for a quiet one.
 
 **Fix.** The book tells whether a server that is missing, or has left, may have run in that second. Such seconds continue an open condition.
-They do not if the other servers show it up to a time too late for the last leader to have ended it. Otherwise one dead server would delay every end around an election.
+They do not if the other servers show it up to a time too late for the last leader to have ended it, and not after them. Otherwise one dead server would delay every end around an election.
+At first that time was 20 s, and a later showing did not count. The tester of this fix (a model) then got a false end from traffic that had moved to the dead server 15 s before.
 
 **Tests.** `NewLeader.*`.
 
-**Cost.** If only the dead server could show an end, it is dated at the election, up to about 12 s late. After an outage of all allocators it can be five minutes late.
+**Cost.** If only the dead server could show an end, it is dated at the election, up to about 12 s late. After an outage of all allocators it can be five minutes late. Two episodes with only such seconds between them become one.

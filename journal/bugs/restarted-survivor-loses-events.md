@@ -15,3 +15,5 @@
 **Cost.** A small write for each report that cannot be saved at once. It is synced with the usage, so a power cut can lose the last 2 s.
 
 **What stays open.** If a leader has logged the survivor as down, the survivor drops all that it held, as it may have been the one that was cut off (`Survivor.KnownIssue*`). The dates could tell those cases apart. But readers would then be told, perhaps days later, that a healthy node is down, with an end that can only be guessed.
+
+Nor does a restarted allocator watch before it has met a leader, as it cannot know which conditions the log holds open. So nodes that come and go in the rest of the outage get no events, or late ones. The tester of this fix (a model) found that, and no fix was tried.

@@ -3,9 +3,20 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+#include <random>
+
 #include "support/known_issue.h"
 #include "telemetry/fake_region.h"
 #include "telemetry/rates/episodes.h"
+
+namespace tidegate::telemetry {
+
+void PrintTo(const Episode& episode, std::ostream* out) {  // NOLINT(readability-identifier-naming)
+  *out << episode.from / 1000 - FakeRegion::kStart << " to " << episode.until / 1000 - FakeRegion::kStart;
+}
+
+}  // namespace tidegate::telemetry
 
 namespace tidegate::monitor {
 namespace {
@@ -45,7 +56,12 @@ class Observers : public testing::Test {
   void run(Duration span) {
     for (; span > 0s; span -= 100ms) {
       region.run(100ms);
+      for (const bool is_slow = random() % 3 == 0; !is_slow && !unsaved_.empty(); unsaved_.pop_front()) {
+        log.add_observations(unsaved_.front().first, log.newest().version, roster_);
+        unsaved_.front().second();
+      }
       for (auto& [replica, observer] : observers_) {
+        if (is_survivor_late && replica == kSurvivor) continue;
         const Look seen = look_of(replica);
         region.hub(replica.index).set_silent(silent_nodes(seen.fleet));
         observer.watch(seen, region.hub(replica.index));
@@ -53,27 +69,32 @@ class Observers : public testing::Test {
     }
   }
 
-  std::vector<Episode> logged(ConditionId id) { return telemetry::episodes_after({}, log_)[id]; }
+  std::vector<Episode> logged(ConditionId id) { return telemetry::episodes_after({}, log)[id]; }
 
   telemetry::FakeRegion region{3, 3};
   std::optional<NodeId> leader = allocator_id(1);
+  std::set<NodeId> unheard;
+  bool is_survivor_late = false;
+  EventLog log;
+  std::minstd_rand random;
 
  private:
   void start_observer(NodeId replica) {
     observers_.try_emplace(replica, [this](const wire::Command& command, const std::function<void()>& done) {
       wire::Observations report;
       ASSERT_TRUE(report.ParseFromString(command.observations()));
-      log_.add_observations(report, 1, roster_);
-      done();
+      unsaved_.emplace_back(report, done);
     });
   }
 
   Look look_of(NodeId replica) {
-    const auto heard = [&](NodeId node) { return Duration(region.is_up(node) ? 0s : 60s); };
+    const auto heard = [&](NodeId node) {
+      return Duration(region.is_up(node) && (node == replica || !unheard.contains(node)) ? 0s : 60s);
+    };
     Look seen{.at = region.time_at(replica),
               .serving = true,
               .region = roster_,
-              .events = log_.share(),
+              .events = log.share(),
               .leads = leader == replica};
     seen.fleet.self = replica;
     seen.fleet.leader = seen.fleet.owner = leader;
@@ -89,7 +110,7 @@ class Observers : public testing::Test {
   }
 
   Region roster_;
-  EventLog log_;
+  std::deque<std::pair<wire::Observations, std::function<void()>>> unsaved_;
   std::map<NodeId, Observer> observers_;
 };
 
@@ -141,6 +162,44 @@ TEST_F(NewLeader, NorOneThatHasLeft) {
   expect_that_it_stays_full_on(server_id(2));
 }
 
+TEST_F(NewLeader, NorOneWhoseBeginningTheLogHasForgotten) {
+  wire::Event change;
+  change.set_unix_ms(1000 * (began + 1));
+  change.set_group(std::string(EventLog::kMostBytes / 2, 'x'));
+  for (const std::uint64_t version : {1, 2}) log.add_change(version, change);
+  elect();
+  run(30s);
+  EXPECT_THAT(logged(kFull), ElementsAre());
+}
+
+TEST_F(NewLeader, NorAfterAllReplicasWereCutOff) {
+  const auto cut = [&](NodeId node, bool is_cut) {
+    region.cut_off(node, is_cut);
+    is_cut ? unheard.insert(node).second : unheard.erase(node);
+  };
+  leader.reset();
+  for (const std::uint16_t index : {0, 1, 2}) cut(server_id(index), true);
+  run(25s);
+  for (const std::uint16_t index : {2, 1, 0}) {
+    cut(server_id(index), false);
+    run(300ms);
+  }
+  leader = allocator_id(1);
+  expect_that_it_stays_full_on(server_id(0));
+  EXPECT_THAT(logged(condition_id(server_id(0))), ElementsAre());
+}
+
+TEST_F(NewLeader, NorIfItWasOnTheDeadServerOnlyBriefly) {
+  for (const std::uint16_t index : {2, 0}) {
+    region.stop_traffic();
+    region.offer(server_id(index), kFlood);
+    run(15s);
+  }
+  kill(server_id(0));
+  elect();
+  expect_that_it_stays_full_on(server_id(2));
+}
+
 TEST_F(NewLeader, StillDatesAnEndThatTheOthersShow) {
   region.stop_traffic();
   run(6s);
@@ -177,6 +236,26 @@ TEST_F(Observers, NorThroughHoursInWhichNoServerRan) {
   leader = allocator_id(0);
   run(3s);
   EXPECT_THAT(logged(kFull), testing::SizeIs(1));
+}
+
+TEST_F(Observers, KnownIssueAnEpisodeThatWaitsForALaterOneOutlastsItsLeader) {
+  for (const std::uint16_t index : {0, 1, 2}) kill(allocator_id(index));
+  for (const Duration pause : {2s, 16s}) {
+    region.stop_traffic();
+    run(pause);
+    region.offer(server_id(0), kFlood);
+    run(5s);
+  }
+  for (const std::uint16_t index : {0, 1, 2}) start(allocator_id(index));
+  run(12s);
+  kill(allocator_id(1));
+  leader = allocator_id(2);
+  region.stop_traffic();
+  run(30s);
+  std::int64_t told_ms = 0;
+  for (const Episode& episode : logged(kFull)) told_ms += episode.until - episode.from;
+  ASSERT_GE(told_ms, 5000);
+  known_issue::fails("outage-garbles-events", [&] { EXPECT_EQ(told_ms, 10'000); });
 }
 
 // Only a0 runs.
@@ -241,6 +320,36 @@ TEST_F(Survivor, DatesAReturnThoughAnotherReplicaLeads) {
   for (Episode& episode : episodes) episode = lose_a_server_for_a_while();
   end_outage(allocator_id(1));
   EXPECT_EQ(logged(condition_id(server_id(2))), episodes);
+}
+
+class SurvivorAndNewLeader : public Survivor, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, SurvivorAndNewLeader, testing::Range(1, 41));
+
+TEST_P(SurvivorAndNewLeader, TellOfEachEpisodeOnce) {
+  random.seed(GetParam());
+  std::vector<Episode> episodes(1 + random() % 4);
+  for (Episode& episode : episodes) {
+    run(1s * (12 + random() % 5));
+    episode.from = 1000 * region.now();
+    region.offer(server_id(0), kFlood);
+    run(1s * (1 + random() % 12));
+    region.stop_traffic();
+    episode.until = 1000 * region.now();
+  }
+  run(100ms * (random() % 150));
+  for (const std::uint16_t index : {1, 2}) start(allocator_id(index));
+  leader = allocator_id(1);
+  is_survivor_late = true;
+  run(100ms * (random() % 15));
+  is_survivor_late = false;
+  run(30s);
+  std::vector<Episode> told = logged(kFull);
+  std::ranges::sort(told, {}, &Episode::from);
+  ASSERT_EQ(told.size(), episodes.size());
+  // See Conditions.KnownIssueABeginningThatWasUnheardKeepsItsTime.
+  if (told.back().from < told.back().until)
+    told.back().from = std::min(told.back().from, episodes.back().from);
+  EXPECT_EQ(told, episodes);
 }
 
 TEST_F(Survivor, KnownIssueTellsOfNodesThoughTheOthersAreBackFirst) {

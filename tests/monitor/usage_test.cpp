@@ -219,7 +219,7 @@ TEST_F(Billing, WhatIsForwardedJustAfterTheFirstTableIsNoGap) {
     ASSERT_TRUE(sink_gets_more_via(index));
   }
   let_seconds_end();
-  EXPECT_TRUE(wait_until(kPatience, [&] { return usage(0)["intervals_with_gaps"] == 0; }));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return usage(0)["intervals_with_gaps"] == 0; })) << usage(0);
 }
 
 // No other node has an address for it, so it gets no table.

@@ -97,7 +97,9 @@ void Observer::watch(const Look& seen, telemetry::Hub& hub) {
   if (!hub.clock().can_be_read()) return;
   // A second later than need be, for servers that are late.
   const Second horizon = hub.clock().second_at(now) - 1;
-  note_absence(horizon);
+  const bool hears_nobody =
+      !seen.fleet.leader && std::ranges::none_of(seen.fleet.servers, is_heard, &FleetServer::last_heard);
+  note_absence(horizon, hears_nobody);
   // A leader that was away too may not stay one for long.
   if (!is_on_duty && is_in_step(seen) && horizon > woke_ + kLookBack) absent_since_.reset();
   if (saves && !held_ && !(term_ && term_->watch.second_to_revisit())) {
@@ -123,9 +125,9 @@ void Observer::take_over(const Look& seen, const telemetry::Hub& hub) {
     held_.emplace(Held{{hub.stored_events(), *seen.events, seen.region}, seen.at, /*is_the_regions=*/true});
 }
 
-void Observer::note_absence(Second horizon) {
+void Observer::note_absence(Second horizon, bool is_cut_off) {
   const Second before = std::exchange(last_horizon_, horizon);
-  if (before == 0 || horizon <= before + kLookBack) return;
+  if (before == 0 || (horizon <= before + kLookBack && !is_cut_off)) return;
   absent_since_ = absent_since_.value_or(before);
   woke_ = horizon;
   rest();

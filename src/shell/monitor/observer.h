@@ -36,7 +36,7 @@ class Observer {
   [[nodiscard]] bool stands_in(const Look& seen, const telemetry::Hub& hub);
   void look_at_caps(Instant now, telemetry::Second horizon, const FleetStatus& fleet, telemetry::Hub& hub);
   void take_over(const Look& seen, const telemetry::Hub& hub);
-  void note_absence(telemetry::Second horizon);
+  void note_absence(telemetry::Second horizon, bool is_cut_off);
   void begin_term(telemetry::Second horizon, const EventLog& log);
   static void revisit_caps(Instant now, const std::shared_ptr<Term>& term, telemetry::Hub& hub,
                            std::size_t most);
@@ -51,7 +51,7 @@ class Observer {
   Instant leader_mute_since_ = kNever;
   telemetry::Second last_horizon_ = 0;
   telemetry::Second woke_ = 0;
-  // This replica was down or paused from then on, and perhaps the others too.
+  // This replica was down, paused or cut off from then on, and perhaps the others too.
   std::optional<telemetry::Second> absent_since_;
   Submit submit_;
   std::shared_ptr<Term> term_;

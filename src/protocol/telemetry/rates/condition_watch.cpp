@@ -83,13 +83,15 @@ void ConditionWatch::revisit(const Rates& rates) {
 
 void ConditionWatch::note_unwatched(Span seconds, const EventLog& log, Second led_until) {
   led_until_ = led_until;
-  const Second watched = caps_last_watched(log) / 1000 - 2 * kEasesAfter;
+  before_watch_ = log.newest();
+  const Second forgotten = forgotten_until(log) / 1000 - kEasesAfter;
+  const Second watched = std::max(caps_last_watched(log) / 1000 - 2 * kEasesAfter, forgotten);
   seconds.from = std::max(seconds.from, std::min(watched, seconds.until - kEasesAfter));
   unwatched_ = seconds;
   if (log.open_conditions().empty()) return;
   auto logged = episodes_after(log.forgotten(), log);
   for (const ConditionId id : log.open_conditions()) {
-    const Second began = logged[id].empty() ? 0 : logged[id].back().from / 1000;
+    const Second began = logged[id].empty() ? forgotten : logged[id].back().from / 1000;
     // A beginning can lie in the future, if it was dated by wrong wall clocks.
     const Second last = std::clamp(began, seconds.from, seconds.until + kEasesAfter);
     if (!node_of(id)) sightings_.try_emplace(id, Sighting{.last = last, .logged = true});
@@ -101,7 +103,8 @@ void ConditionWatch::note_if_hidden(const Rates& rates) {
   if (rates.hides_traffic && rates.second < unwatched_.until + kEasesAfter) hidden_.insert(rates.second);
 }
 
-// Hidden seconds end nothing, unless the condition showed without them until too late for a leader to end it.
+// Hidden seconds end nothing, unless the condition showed without them until too late for a leader to end it,
+// and does not show after them.
 void ConditionWatch::prolong(Sighting& inherited, std::deque<Sighting>& later) const {
   std::ranges::sort(later, {}, &Sighting::since);
   while (true) {
@@ -109,10 +112,15 @@ void ConditionWatch::prolong(Sighting& inherited, std::deque<Sighting>& later) c
       inherited.shown = std::max(inherited.shown, later.front().last);
       inherited.last = std::max(inherited.last, inherited.shown);
     }
-    if (inherited.shown == inherited.last && inherited.last >= led_until_ - 2 * kEasesAfter) return;
-    const auto hidden = hidden_.upper_bound(inherited.last);
-    if (hidden == hidden_.end() || *hidden > inherited.last + kEasesAfter) return;
-    inherited.last = *hidden;
+    Second reach = inherited.last;
+    for (auto next = hidden_.upper_bound(reach); next != hidden_.end() && *next <= reach + kEasesAfter;
+         ++next)
+      reach = *next;
+    const bool may_have_ended =
+        inherited.shown == inherited.last && inherited.last + 1 + kEasesAfter + kSecondsAround >= led_until_;
+    const bool goes_on = !later.empty() && later.front().since <= reach + kEasesAfter;
+    if (reach == inherited.last || (may_have_ended && !goes_on)) return;
+    inherited.last = reach;
   }
 }
 
@@ -187,13 +195,33 @@ void ConditionWatch::see_nodes(Second second, std::map<NodeId, bool> down) {
   down_ = std::move(down);
 }
 
+// The survivor of an outage may be telling of the same episodes, and be ahead with that.
 void ConditionWatch::follow(const EventLog& log) {
   if (seen_ == 0) return;
+  std::optional<std::map<ConditionId, std::vector<Episode>>> logged;
+  const auto episodes_of = [&](ConditionId id) -> const std::vector<Episode>& {
+    if (!logged) logged = episodes_after(before_watch_, log);
+    return (*logged)[id];
+  };
   absl::erase_if(sightings_, [&](auto& entry) {
-    return std::exchange(entry.second.logged, false) && has_eased(entry.second) && !log.is_open(entry.first);
+    auto& [id, sighting] = entry;
+    const bool is_open = log.is_open(id);
+    if (std::exchange(sighting.logged, false) && has_eased(sighting) && !is_open) return true;
+    if (sighting.last >= unwatched_.until + kEasesAfter || !has_eased(sighting)) return false;
+    const Episode last_second{sighting.last * 1000, (sighting.last + 1) * 1000};
+    return std::ranges::any_of(episodes_of(id), [&](const Episode& told) {
+      return told.until == Episode::kOpen ? told.from >= last_second.until : told.overlaps(last_second);
+    });
   });
   for (const ConditionId id : log.open_conditions()) {
-    if (!node_of(id)) sightings_.try_emplace(id, Sighting{.last = seen_}).first->second.logged = true;
+    if (node_of(id)) continue;
+    const auto [entry, is_new] = sightings_.try_emplace(id, Sighting{.last = seen_, .found = seen_});
+    Sighting& sighting = entry->second;
+    sighting.logged = true;
+    if (!is_new || unwatched_.until == 0 || episodes_of(id).empty()) continue;
+    sighting.last = std::min(episodes_of(id).back().from / 1000, seen_);
+    prolong(sighting, late_[id]);
+    sighting.is_over = !late_[id].empty() && !awaits_revisits(sighting);
   }
 }
 

@@ -78,6 +78,7 @@ class ConditionWatch {
     return sighting.first == 0 && unwatched_.length() > 0;
   }
   void admit_late(const EventLog& log);
+  void drop_told(const EventLog& log);
   void follow(const EventLog& log);
   [[nodiscard]] bool has_eased(const Sighting& sighting) const {
     if (awaits_revisits(sighting)) return false;
@@ -97,6 +98,7 @@ class ConditionWatch {
   std::map<Second, std::vector<NodeId>> missing_;  // By second, for those that may yet be revisited.
   Span unwatched_;
   Second led_until_ = 0;
+  EventPosition before_watch_;
   std::set<Second> hidden_;  // Seconds before this watch, of which some traffic cannot be seen.
   std::set<Second> early_;
   std::map<ConditionId, std::deque<Sighting>> late_;  // Found by revisits. Each waits until no other is open.

@@ -34,4 +34,9 @@ std::int64_t caps_last_watched(const EventLog& log) {
   return time;
 }
 
+std::int64_t forgotten_until(const EventLog& log) {
+  const auto oldest = log.after(log.forgotten(), 1);
+  return log.forgotten() == EventPosition{} || oldest.empty() ? 0 : oldest[0]->event().unix_ms();
+}
+
 }  // namespace tidegate::telemetry

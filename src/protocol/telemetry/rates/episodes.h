@@ -30,4 +30,7 @@ struct Episode {
 // The time of the last event about a cap, or else of the oldest event, in Unix milliseconds. 0 if unknown.
 [[nodiscard]] std::int64_t caps_last_watched(const EventLog& log);
 
+// If the log has forgotten events, the time of its oldest, in Unix milliseconds. Otherwise 0.
+[[nodiscard]] std::int64_t forgotten_until(const EventLog& log);
+
 }  // namespace tidegate::telemetry
