@@ -50,6 +50,8 @@ With fewer looks the six servers need 0.7 to 1.0 cores, not 1.3 to 1.7. Every la
 
 On two cores of idle machines it passed 68 of 69 runs. The other got 64.5% of that flow's cap, with no thread starved and no packet 14 ms late. So a fault remains, perhaps where the lane closes; it was not found. In 168 simulated stories of such a flow, with stalls of up to 14 ms, no second had under 93%.
 
+On `1506d335` it passed 68 of 70 runs, on two cores of a busy machine. In the other two the host stalled a process for 330 and 890 ms. One was invalid, and in the other a demand under its cap got 83%. No miss came without such a stall, so there is no test of that fault.
+
 ## Where the shortfall was
 
 The first full run held every promise, and lost 0.89%. A line for each busy cap and second, from 12 servers at 400 Gbps, showed why.

@@ -1,4 +1,4 @@
-# The room for a kernel's backlog did not follow a change of its cap (open if its owner is lost too)
+# The room for a kernel's backlog did not follow a change of its cap (open if its server is lost)
 
 **Found by** the tester of the latest fixes (a model).
 
@@ -7,11 +7,12 @@ After a restart and a raise to 40 Mbps, the cap got only 80%.
 
 **Cause.** [Reserves](backlog-left-behind.md) are parts of a cap, but stand for bytes. The server bounded its backlog by rates that were parts of the old cap, and the owner kept a lost server's part as it was.
 
-**Fix.** Both multiply those figures by the old cap over the new. A block in between changes nothing. The owner does so for a cut even while the server seems in touch, as it may be lost before it hears of the cut.
+**Fix.** The server multiplies those rates by the old cap over the new. A block in between changes nothing.
 
-**Test.** `ReservesAndNewCaps.*`. In the finder's three cases, the fullest second is now 99.7%, and the raised cap gets 93 to 96%.
+**Test.** `ReservesAndNewCaps.*`. In the finder's first case, the fullest second is now 99.7%.
 
-**Cost.** A relay reserves over twice its backlog, which can be all of a cap that was cut. In the finder's case, the cap got 16% while the queue stood, and nothing for the 10 s after the relay's restart.
+**Cost.** A relay reserves over twice its backlog, which can be all of a cap that was cut. In the finder's case, the cap got 16% while the queue stood.
 So that a cut behind a queue that moves stops nothing, the old rates count in full only once a packet has waited for half a second. A cut need not bind sooner.
 
-**Not covered.** A notice between allocators does not name its cap. So the old part stays if the cap changes while its shard has no owner, and the server is lost too: `Reserves.KnownIssueFollowACut*`.
+**Undone.** In `f4b12df6` the owner scaled lost servers' reserves too. That mended the other two cases, but [stopped sound traffic](cut-after-a-restart-starves.md).
+So they remain, for the 10 s after a server is lost: `ReservesAndNewCaps.KnownIssueOfOneThatIsLost` and `Reserves.KnownIssueFollowACut*`.

@@ -12,7 +12,6 @@ void Account::set_limits(const GroupLimits& limits) {
   if (cap_.rate == kUnlimited || cap_.rate == kBlocked) cap_.rate = {};
   cap_.price = Price(cap_.rate);
   mode_ = limits.mode;
-  reserves_.follow_cap(cap_.rate, fleet_);
   touch();
 }
 

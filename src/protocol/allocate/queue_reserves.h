@@ -3,13 +3,11 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
-#include <limits>
 #include <tuple>
 #include <utility>
 #include <vector>
 
 #include "allocate/fleet_view.h"
-#include "policy/last_cap.h"
 
 namespace tidegate {
 
@@ -54,19 +52,6 @@ class QueueReserves {
 
   void adopt(const KeptReserve& orphan) { orphans_.try_emplace({orphan.server, orphan.process}, orphan); }
 
-  // The same bytes are another part of a new cap. A server that is in touch reports anew, unless it is
-  // lost first.
-  void follow_cap(Rate cap, const FleetView& fleet) {
-    const double ratio = cap_.change_to(cap);
-    const auto rescale = [&](Share& share) {
-      share = static_cast<Share>(std::min<double>(share * ratio, std::numeric_limits<Share>::max()));
-    };
-    for (auto& [whose, orphan] : orphans_) rescale(orphan.share);
-    for (auto& [server, reserve] : by_server_) {
-      if (ratio > 1 || is_silent(fleet.servers[server])) rescale(reserve.if_silent);
-    }
-  }
-
   [[nodiscard]] QueueReserve of(ServerIndex server) const {
     const auto found = by_server_.find(server);
     return found == by_server_.end() ? QueueReserve{} : found->second;
@@ -88,7 +73,7 @@ class QueueReserves {
     absl::erase_if(by_server_, [&](const auto& entry) {
       const ServerView& server = fleet.servers[entry.first];
       if (now > end_of(now, server)) return true;
-      sum += is_silent(server) ? entry.second.if_silent : entry.second.now;
+      sum += server.reach == Reach::kSilent || server.lapsed ? entry.second.if_silent : entry.second.now;
       return false;
     });
     return static_cast<Share>(std::min<std::int64_t>(sum, kLedgerLimit));
@@ -110,10 +95,6 @@ class QueueReserves {
  private:
   using Whose = std::pair<ServerIndex, ProcessMark>;
 
-  [[nodiscard]] static bool is_silent(const ServerView& server) {
-    return server.reach == Reach::kSilent || server.lapsed;
-  }
-
   [[nodiscard]] static Instant end_of(Instant now, const ServerView& server) {
     return (server.gone ? server.lease_ended_by : now) + kLongestKernelStall;
   }
@@ -121,7 +102,6 @@ class QueueReserves {
   absl::btree_map<Whose, KeptReserve> orphans_;
   absl::btree_map<ServerIndex, QueueReserve> by_server_;
   std::vector<Whose> ended_;
-  LastCap cap_;
 };
 
 }  // namespace tidegate

@@ -44,8 +44,6 @@ constexpr double kUnreportedSeconds = 0.05;
 void QueuedCaps::Entry::follow_cap(Rate cap) {
   const double ratio = rates_cap.change_to(cap);
   for (double& rate : rates) rate *= ratio;
-  // The owner has raised it, and must hear what is right.
-  if (ratio > 1) told.if_silent = to_share(std::min(1.0, ratio * to_fraction(told.if_silent)));
 }
 
 void QueuedCaps::Entry::follow_feed(const KernelQueue& queue, double cap_bytes) {

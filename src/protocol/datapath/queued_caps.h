@@ -7,7 +7,7 @@
 
 #include "datapath/gate.h"
 #include "datapath/kernel_queue.h"
-#include "policy/last_cap.h"
+#include "datapath/last_cap.h"
 
 namespace tidegate {
 
