@@ -2,17 +2,20 @@
 
 Usage: test_attach_modules.py TIDEGATE_PROGRAM [TEST]
 """
+import os
 import socket
 import sys
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, attach_program, masquerade, skip_without_bpf
+from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf,
+                             tells_namespaces)
 from flows import CAP, Flow, socket_on
 from layouts import bridge_over, filter_all, on_router
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
+GONE = "the known issue has gone"
 # As `fq` does: return skb->tstamp_type != 0 && skb->tstamp >> 62 != 0 ? TCX_DROP : TCX_NEXT
 DROP_FAR_TIMES = ("b7000000ffffffff 7112b40000000000 1502040000000000 7912980000000000"
                   "770200003e000000 1502010000000000 b700000002000000 9500000000000000")
@@ -90,6 +93,116 @@ class Vlans(ModuleTest):
         self.router.write_region(["vlan7"])
         self.start()
         self.expect_caps_and_bills()
+
+
+class Flowtables(ModuleTest):
+    def setUp(self):
+        self.lay(cap=None)
+
+    def start_with_flowtable(self, attached):
+        run_or_skip(["nft", "table inet fast { "
+                     "flowtable f { hook ingress priority 0; devices = { lan0, wan0 }; }; "
+                     "chain c { type filter hook forward priority 0; flow add @f; }; "
+                     "chain slow { type filter hook forward priority 1; quota over 1 mbytes drop; }; }"])
+        masquerade()
+        self.router.write_region([attached])
+        self.start()
+
+    @staticmethod
+    def talk(direction, rate=2 * CAP, customer=MEMBERS[0]):
+        """One conversation through NAT, which an upload must begin."""
+        port = 9000 + socket.inet_aton(customer)[-1]
+        ends = [("customer", customer, port), ("internet", OUTSIDE[0], port)]
+        if direction == "egress":
+            return flow_between(*ends, rate)
+        flow = flow_between(*reversed(ends), rate)
+        flow.target = "198.51.100.1", port
+        return flow
+
+    def offload(self, customer=MEMBERS[0]):
+        flows = {"egress": [], "ingress": []}
+        for direction in 2 * list(flows):
+            with self.talk(direction, CAP / 100, customer) as flow:
+                eventually(lambda: len(flow.times) > 5, 10)
+            flows[direction].append(flow)
+        return flows
+
+    def passes(self, direction):
+        with self.talk(direction, CAP / 10) as flow:
+            eventually(lambda: flow.sent > 50)
+        return bool(flow.times)
+
+    def expect_policed(self, attached):
+        self.start_with_flowtable(attached)
+        self.offload(customer=self.stranger())
+        for direction, first in self.offload().items():
+            with self.talk(direction) as flow:
+                eventually(lambda: len(flow.times) > 4000, 20)
+            self.expect_full_cap(flow)
+            self.expect_bill(direction, flow, *first)
+        self.assertEqual(self.gap_seconds(), 0)
+        self.expect_own_packets_pass()
+        self.router.nodes["s0"].kill()
+        time.sleep(1.5)
+        self.assertFalse(self.passes("egress") or self.passes("ingress"))
+        self.expect_own_packets_pass()
+
+    @staticmethod
+    def stranger():
+        run("ip address add 100.64.0.77 dev lo", "customer")
+        return "100.64.0.77"
+
+    def test_polices_what_a_flowtable_takes_past_a_bridge(self):
+        bridge_over("lan0", GATEWAYS[0])
+        self.expect_policed("br0")
+
+    @unittest.skipUnless(os.path.exists("/proc/sys/net/bridge"), "it takes br_netfilter")
+    def test_or_one_that_calls_the_firewall(self):
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip link set br0 type bridge nf_call_iptables 1")
+        self.expect_policed("br0")
+
+    def test_or_a_vlan(self):
+        lay_vlan()
+        self.expect_policed("vlan7")
+
+    def test_or_a_bridge_over_a_vlan(self):
+        lay_vlan()
+        bridge_over("vlan7", GATEWAYS[0])
+        self.expect_policed("br0")
+
+    def test_but_not_another_vlan_of_the_same_card(self):
+        lay_vlan()
+        on_router("ip link add vlan8 link lan0 up type vlan id 8")
+        self.start_with_flowtable("vlan8")
+        self.router.tidegate("group set acme --cap blocked --wait")
+        self.offload()
+
+    def test_known_issue_or_a_vlan_whose_tag_a_bridge_adds(self):
+        on_router("ip address flush dev lan0")
+        run_or_skip("ip link add br0 up type bridge vlan_filtering 1")
+        on_router("ip link set lan0 master br0", "bridge vlan add dev lan0 vid 7 pvid untagged",
+                  "bridge vlan add dev br0 vid 7 self", "ip link add vlan7 link br0 up type vlan id 7",
+                  f"ip address add {GATEWAYS[0]}/24 dev vlan7")
+        self.start_with_flowtable("vlan7")
+        self.offload()
+        self.router.tidegate("group set acme --cap blocked --wait")
+        self.assertTrue(self.passes("egress"), GONE)
+        on_router("nft delete table inet fast")
+        self.assertFalse(self.passes("egress"))
+
+
+class Ipvlans(ModuleTest):
+    def test_known_issue_blocks_what_a_container_sends_by_an_ipvlan(self):
+        self.lay("blocked")
+        run_or_skip("ip link add guest link lan0 netns internet type ipvlan mode l2")
+        for step in "link set guest up", "address add 100.64.0.9/24 dev guest":
+            run(f"ip {step}", "internet")
+        ends = ("internet", "100.64.0.9"), ("customer", MEMBERS[0])
+        with flow_between(*ends) as download, flow_between(*reversed(ends)) as upload:
+            eventually(lambda: min(download.sent, upload.sent) > 300)
+        self.assertEqual(upload.times, [])
+        self.assertEqual(bool(download.times), not tells_namespaces(), "they pass only before Linux 6.13")
 
 
 if __name__ == "__main__":

@@ -34,9 +34,10 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
   device.far_namespace = value_of<int>(find_attribute(attributes, IFLA_LINK_NETNSID));
   int& near = device.kind == "veth" ? device.peer : device.lower;
   (device.leads_elsewhere ? device.far_device : near) = value_of<int>(find_attribute(attributes, IFLA_LINK));
+  const std::string_view settings = find_attribute(find_attribute(attributes, IFLA_LINKINFO), IFLA_INFO_DATA);
+  if (device.kind == "vlan") device.vlan = value_of<std::uint16_t>(find_attribute(settings, IFLA_VLAN_ID));
   if (device.kind == "bridge") {
-    const std::string_view settings =
-        find_attribute(find_attribute(attributes, IFLA_LINKINFO), IFLA_INFO_DATA);
+    device.filters_vlans = value_of<std::uint8_t>(find_attribute(settings, IFLA_BR_VLAN_FILTERING)) != 0;
     for (const std::uint16_t family : {IFLA_BR_NF_CALL_IPTABLES, IFLA_BR_NF_CALL_IP6TABLES})
       device.calls_firewall |= value_of<std::uint8_t>(find_attribute(settings, family)) != 0;
   }

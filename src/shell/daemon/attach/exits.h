@@ -15,12 +15,14 @@ struct Device {
   std::string kind;   // Of a virtual device, such as "vlan" or "bond".
   int lower = 0;      // The device of this namespace that it sends through, if there is just one.
   int master = 0;     // The bond or the bridge that it is a part of.
+  int vlan = 0;       // Of a VLAN device.
   int mtu = 0;
   std::uint32_t drops = 0;  // Of outgoing packets, by its driver, ever.
   std::uint32_t sent = 0;
   bool is_up = false;
   bool has_xdp = false;
   bool calls_firewall = false;     // As a bridge, by its own setting.
+  bool filters_vlans = false;      // As a bridge.
   int peer = 0;                    // The other end of a veth, if that is in this namespace.
   bool leads_elsewhere = false;    // What it sends goes on in another namespace.
   int far_namespace = 0;           // That one's number here...

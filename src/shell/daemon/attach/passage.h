@@ -76,14 +76,15 @@ struct Tab {
 // Describes a packet between two of the machine's devices. The packet carries its `note`: see bpf/notes.h.
 struct Passage {
   enum Kind : std::uint8_t {
-    kPaid,       // Its source has, or need not.
-    kQueued,     // The same, and it has paid for the queue that it is in.
-    kUnpaid,     // Its source pays at the exit.
-    kWaiting,    // The same, and later packets of its flow wait behind it there.
-    kOwn,        // The machine itself has sent it.
-    kAtPort,     // It is on its way from a port to an attached bridge.
-    kReleased,   // The same again, after it has paid at the daemon...
-    kFollowing,  // ...or has only followed others there.
+    kPaid,         // Its source has, or need not.
+    kQueued,       // The same, and it has paid for the queue that it is in.
+    kUnpaid,       // Its source pays at the exit.
+    kWaiting,      // The same, and later packets of its flow wait behind it there.
+    kOwn,          // The machine itself has sent it.
+    kAtPort,       // It is on its way from a port to an attached bridge.
+    kReleased,     // The same again, after it has paid at the daemon...
+    kFollowing,    // ...or has only followed others there.
+    kAtUnderside,  // It is on its way up to an attached device: see bpf/shortcuts.h.
   };
 
   std::uint64_t note;
@@ -102,6 +103,8 @@ struct Passage {
   Kind kind;
 
   [[nodiscard]] bool is_back_at_port() const { return kind == kReleased || kind == kFollowing; }
+  [[nodiscard]] bool is_before_entry() const { return kind >= kAtPort; }
+  [[nodiscard]] bool is_before_exits() const { return is_before_entry() || (tab.path == 0 && kind != kOwn); }
 };
 
 // See bpf/tickets.h.

@@ -10,6 +10,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "daemon/attach/shortcuts.h"
 #include "net/netlink.h"
 
 namespace tidegate::attach {
@@ -122,6 +123,21 @@ void Roles::find(const std::vector<Device>& devices, const std::vector<std::stri
     by_address.is_attached |= role.is_attached;
     if (by_address.stack != role.stack) by_address.stack = 0;
   }
+  add_shortcuts(devices, attached);
+}
+
+void Roles::add_shortcuts(const std::vector<Device>& devices, const std::vector<std::string>& attached) {
+  in_flowtables_ = list_flowtable_devices(devices).value_or(in_flowtables_);
+  const Shortcuts shortcuts = find_shortcuts(in_flowtables_, devices, attached);
+  for (const int device : shortcuts.starts) found_[device].starts_shortcuts = true;
+  for (const auto& [underside, upper] : shortcuts.uppers)
+    found_[Role::key_of_underside(underside.device, underside.vlan)].upper = upper;
+  for (const Device& bridge : devices) {
+    found_[bridge.index].hides_vlans =
+        bridge.filters_vlans && std::ranges::any_of(devices, [&](const Device& other) {
+          return other.kind == "vlan" && other.lower == bridge.index;
+        });
+  }
 }
 
 void Roles::add_fellow(int device, std::uint64_t link_address) {
@@ -131,7 +147,8 @@ void Roles::add_fellow(int device, std::uint64_t link_address) {
 }
 
 bool Roles::needs_incoming_program(int device) {
-  return found_[device].attached_bridge != 0 || found_[device].is_asked_for;
+  return found_[device].attached_bridge != 0 || found_[device].is_asked_for ||
+         found_[device].starts_shortcuts;
 }
 
 absl::Status Roles::publish() {
@@ -140,14 +157,17 @@ absl::Status Roles::publish() {
     return !found_.contains(entry.first) && bpf_map_delete_elem(map, &entry.first) == 0;
   });
   bool has_tunnels_elsewhere = false;
+  bool has_shortcuts = false;
   for (const auto& [key, role] : found_) {
     has_tunnels_elsewhere |= role.brings_unwrapped;
+    has_shortcuts |= role.starts_shortcuts;
     if (published_.contains(key) && published_[key] == role) continue;
     if (bpf_map_update_elem(map, &key, &role, BPF_ANY) != 0)
       return errno_status("cannot tell the kernel of this machine's devices");
     published_[key] = role;
   }
   program_.shared->has_tunnels_elsewhere.update(has_tunnels_elsewhere);
+  program_.shared->has_shortcuts.update(has_shortcuts);
   return absl::OkStatus();
 }
 

@@ -25,9 +25,12 @@ class Roles {
   [[nodiscard]] absl::Status publish();
 
  private:
+  void add_shortcuts(const std::vector<Device>& devices, const std::vector<std::string>& attached);
+
   const Program& program_;
   Fd filter_changes_;
   std::set<int> asked_for_;
+  std::set<int> in_flowtables_;
   std::map<std::uint64_t, Role> found_;
   std::map<std::uint64_t, Role> published_;
 };

@@ -334,6 +334,7 @@ struct SharedMemory {
   Published<bool> has_tunnels_elsewhere;  // See Role::brings_unwrapped.
   Published<bool> times_waits;            // See WaitGauge.
   Published<bool> has_fellows;            // Ever.
+  Published<bool> has_shortcuts;          // See shortcuts.h.
   std::uint32_t tap_threads;
   OwnFilter own_filter;
   std::array<Published<bool>, 4096> fellow_filter;

@@ -39,6 +39,10 @@ struct alignas(8) DeviceTraits {
 struct Role {
   // A Role is kept under its device's index, and again under this plus its link address.
   static constexpr std::uint64_t kByAddress = std::uint64_t{1} << 48U;
+  // That of an Underside has only `upper`. See shortcuts.h.
+  [[nodiscard]] static constexpr std::uint64_t key_of_underside(std::uint32_t device, std::uint64_t vlan) {
+    return 3 * kByAddress + (vlan << 32U) + device;
+  }
   // A fellow's link address has an empty one. See fellows.h.
   [[nodiscard]] static constexpr std::uint64_t key_of_fellow(std::uint64_t stack,
                                                              std::uint64_t link_address) {
@@ -54,7 +58,10 @@ struct Role {
   std::uint32_t attached_bridge = 0;  // Which it is, or is a port of. That or a macvlan on it is attached.
   std::uint32_t stack =
       0;  // The same for all devices that hand each other frames. 0 for an address of several.
+  std::uint32_t upper = 0;
   bool is_attached = false;
+  bool starts_shortcuts = false;
+  bool hides_vlans = false;  // As a bridge, it may take the tags off the frames of VLAN devices above it.
   bool brings_unwrapped = false;  // It leads to a namespace that has one of this one's tunnels.
   bool is_asked_for = false;      // Some outgoing filter matches the packets that have come in at it.
   bool encrypts = false;          // A tunnel that takes no note in or out.

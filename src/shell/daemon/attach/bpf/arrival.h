@@ -3,6 +3,7 @@
 #include "daemon/attach/bpf/guests.h"
 #include "daemon/attach/bpf/mirrors.h"
 #include "daemon/attach/bpf/policing.h"
+#include "daemon/attach/bpf/shortcuts.h"
 
 // The first step at a device's outgoing hook: what is known of the packet that has come there?
 namespace tidegate::attach {
@@ -64,6 +65,15 @@ enum class Standing : std::uint8_t {
   return passage.first_dues == port ? Standing::kAstray : Standing::kLost;
 }
 
+[[nodiscard]] inline Standing read_shortcuts_passage(Frame& frame, const Passage& passage) {
+  Note(passage.note).set_need(Need::kNone);
+  frame.header.source = passage.source;
+  frame.tab.entry_flow = passage.tab.entry_flow;
+  if (passage.kind != Passage::kReleased) return Standing::kUnpaid;
+  frame.tab.payers = passage.tab.payers;
+  return Standing::kPaid;
+}
+
 // A tunnel, or a queue near it, may have cut an offloaded packet. Each segment then has lengths of its own.
 inline void follow_cut(Frame& frame, Passage& passage) {
   if (may_be_fragment(frame)) passage.segment_bytes = 0;
@@ -114,6 +124,8 @@ inline void follow_cut(Frame& frame, Passage& passage) {
       wrapped_at(shared().flows_unseen, frame.flow(Direction::kEgress)).late_at.update(tick());
       return Standing::kLost;
     }
+    if (has_taken_shortcut(packet, frame, *passage)) return read_shortcuts_passage(frame, *passage);
+    if (passage->kind == Passage::kAtUnderside) return Standing::kPaid;  // A filter has taken it.
     if (passage->is_back_at_port()) return Standing::kLost;
     if (passage->kind == Passage::kAtPort) return read_port_passage(packet, frame, *passage);
     if (passage->kind != Passage::kOwn && is_mirrored(packet, frame, *passage)) return Standing::kPaid;

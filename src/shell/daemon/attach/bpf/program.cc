@@ -154,6 +154,7 @@ int pass_as_own(Packet& packet) {
 int police_incoming(Packet& packet) {
   if (has_stray_tag(packet) && remove_stray_tag(&packet) == 0) return kDrop;
   redeem_any_ticket(packet);
+  if (Note::on(packet).exists()) forget_underside(&packet);
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
   if (Note::on(packet).exists() && is_tunnels_own_error(&packet) != 0) return pass_as_own(packet);
   CoreMemory* const core = this_core();
@@ -238,6 +239,7 @@ int take_back_at_port(Packet& packet) {
 // The incoming program of a device that is not attached, but unwraps packets or has a Role.
 int watch_incoming(Packet& packet) {
   redeem_any_ticket(packet);
+  if (Note::on(packet).exists()) forget_underside(&packet);
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
   if (is_released(packet)) return take_back_at_port(packet);
   if (Note::on(packet).exists() && is_tunnels_own_error(&packet) != 0) return pass_as_own(packet);
@@ -261,6 +263,16 @@ int watch_incoming(Packet& packet) {
   }
   put_ports_note(packet, *core, frame);
   return kGoOn;
+}
+
+// Takes what an incoming program would return.
+int prepare_for_shortcut(Packet& packet, int action) {
+  if (action != kGoOn || !shared().has_shortcuts.get() || mark_for_shortcut(&packet) == 0) return action;
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return kDrop;
+  Frame& frame = new_frame(*core);
+  if (read(packet, frame) != Content::kIp) return kGoOn;
+  return pass_with_note(&packet, words_of(frame), Passage::kAtUnderside);
 }
 
 // What is left to do for a packet at an outgoing hook.
@@ -425,6 +437,9 @@ template <bool kFacesMembers>
   const std::uint32_t traits = traits_of(packet.ifindex);
   if ((traits & kPort) != 0 && delivery_time(packet) == kPortsMark && is_turned_back(&packet) != 0)
     return kDrop;
+  if (shared().has_shortcuts.get()) {
+    if (const int action = end_shortcut(&packet, link_bytes); action != kGoOn) return action;
+  }
   if (!kFacesMembers && (traits & kSendsDown) == 0 && !Note::on(packet).exists() &&
       !ShortNote::is_on(packet) && !may_have_skipped_entry(packet))
     return kGoOn;
@@ -505,7 +520,9 @@ int stop_outgoing(Packet& packet) {
 }  // namespace
 
 extern "C" {
-[[gnu::section("tc")]] int tidegate_in(Packet* packet) { return police_incoming(*packet); }
+[[gnu::section("tc")]] int tidegate_in(Packet* packet) {
+  return prepare_for_shortcut(*packet, police_incoming(*packet));
+}
 [[gnu::section("tc")]] int tidegate_out(Packet* packet) {
   return count_for_driver(*packet, police_outgoing<true>(*packet, ETH_HLEN));
 }
@@ -516,7 +533,9 @@ extern "C" {
   note_hidden_member(packet, static_cast<unsigned>(Direction::kIngress));
   return police_outgoing<false>(*packet, 0);
 }
-[[gnu::section("tc")]] int tidegate_unwrap(Packet* packet) { return watch_incoming(*packet); }
+[[gnu::section("tc")]] int tidegate_unwrap(Packet* packet) {
+  return prepare_for_shortcut(*packet, watch_incoming(*packet));
+}
 [[gnu::section("tc")]] int tidegate_no_in(Packet* packet) { return stop_incoming(*packet); }
 [[gnu::section("tc")]] int tidegate_no_out(Packet* packet) { return stop_outgoing(*packet); }
 [[gnu::section("tc")]] int tidegate_back(Packet* packet) { return send_back(*packet); }
