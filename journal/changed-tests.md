@@ -464,3 +464,13 @@ The fixture of `Reserves.*` now tells the servers of level 2, as it did the owne
 `test_so_is_what_it_drops_without_a_word` went with [the mechanism that it tested](bugs/short-probes-mark-sound-bills.md). `test_known_issue_what_a_narrow_*` shows that bug. Nobody else has checked this.
 
 `ServersMinimums.ComeOnlyWithTheSecondLevel` has the same scene, with its set-up in helpers. The safety rule `no-cap-is-below-either-minimum` makes the same edit, in another file.
+
+## From `2499d60b` to `f1db2c27`
+
+A reviewer (a model) read every change to the tests, and ran none. No limit, timing or seed was loosened, and three splits of files lost no test.
+
+| test | verdict |
+| --- | --- |
+| `Feed.PeersGiveATable*`, `Reserves.OutlastAnOutage*`, `HugeTrainsOnAFarServer.*`, a guest's fragmented datagram, and Ethernet inside MPLS | Expected failures that became plain tests, as strict or stricter |
+| `CollectedTrafficTest.WhatAShadowGroupLoses*` | Its input follows the fix, and it now checks both answers |
+| `Rates.ALaterPage*`, `test_a_cap_that_fills_just_as_*` | New, and weak: the first checks only the number of sweeps, and the second has no lower bound |

@@ -1022,3 +1022,9 @@ They ran on 32 cores that did nothing else.
 | --- | --- |
 | 69 minutes on `47080383`, seed 8100 | 18 of 33 pieces held. It filled 85% of its two cores, and the others missed floors or held packets long while starved; one second of 88.8% fell just outside the rule for that. Servers levelled off at 42 to 43 MB from minute 38, though one still rose by 2.4% between the last quarters. Allocators grew from 29 to 90 MB, as their record of changes was not full |
 | 24 minutes on `e26757b3`, seed 8400 | Void from its sixth piece, as the checker added a server without its zone. With that record filled first, allocators stayed at 175 MB |
+
+## A long run after 0.4.0
+
+`tests/promises --minutes 80 --servers 6 --seed 940100` ran on `2499d60b`, on two cores of a busy machine. It exited with 1: 37 of 38 pieces held, and so did the check of memory.
+Piece 940127 broke `room under the cap` once, with 88.7%. Two paused servers had left that cap a random demand of just its rate. The second before was offered 120%, and the scored one forwarded 99% of the cap as that backlog left.
+So the cap had no room, but the judge looks only at a second's own offer. We left the judge as it is.

@@ -22,3 +22,5 @@ There is still no gap if only the sender's end of the link is attached, or if th
 - A customer on another link took the gateway's link address, and so its link-local one.
 
 The commit "Leave only a source's charge to the next router..." closed the first three in the finder's scripts, but a destination paid twice again. Both were taken out, as a router that waives a charge on another's word can pass a cap, which is worse than this bug.
+
+**What the last mend gave up.** The tester of the routers' fixes (a model) had the second router take a member's upload at an address on `lo`, and pass it on by NAT. It was billed twice with no gap, where there had been one. We kept the mend, as before it one ping of such an address marked every customer's bill. That case has no test of its own.
