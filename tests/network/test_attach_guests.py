@@ -95,6 +95,14 @@ class Guests(RouterTest):
         self.expect_stopped(flow_between(*ends))
         self.assertTrue(answers("customer", GATEWAYS[0]))
 
+    def test_the_router_answers_the_first_packet_on_each_core_for_an_address_that_is_new_since_the_stop(self):
+        self.lay()
+        self.stop()
+        time.sleep(1.1)
+        on_router("ip address add 100.64.0.9/24 dev lan0")
+        for core in os.sched_getaffinity(0):
+            run(f"taskset -c {core} ping -c 1 -W 10 100.64.0.9", "customer")
+
     def test_the_router_answers_by_a_macvlan_that_it_gets_while_its_server_is_stopped(self):
         self.lay()
         self.expect_an_answer_by_a_new_macvlan()

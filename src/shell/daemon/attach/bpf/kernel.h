@@ -128,8 +128,6 @@ struct Clock {
 };
 
 // From then on, what the programs know of the machine may be out of date.
-[[nodiscard]] inline bool has_daemon_gone(Instant now = Clock::read().now) {
-  return now > shared().turned_at.load() + 1s;
-}
+[[nodiscard]] inline bool has_daemon_gone() { return Clock::read().since_turn > 1s; }
 
 }  // namespace tidegate::attach

@@ -98,9 +98,9 @@ int pass_to_machine(Packet& packet, Frame& frame) {
 }
 
 // While no daemon runs, there may be a new address.
-bool may_be_for_machine(Packet& packet, const CoreMemory& core, const Frame& frame) {
+bool may_be_for_machine(Packet& packet, const Frame& frame) {
   return is_own(frame.header.destination) || is_multicast(frame.header.destination) ||
-         (has_daemon_gone(core.last_packet.get()) &&
+         (has_daemon_gone() &&
           may_be_own(&packet, static_cast<unsigned>(LinkEnd::kReceiver), frame.tab.is_guarded) != 0);
 }
 
@@ -184,7 +184,7 @@ int police_incoming(Packet& packet) {
     if (is_translated && payment.action == kGoOn) return forfeit(*core, frame, payment.cap);
     if (is_unpaid && payment.action == kGoOn) return pass_follower(packet, *core, frame);
   } else if ((ShortNote::has_spare(packet) && take_outer_source(&packet, words_of(frame)) != 0) ||
-             may_be_for_machine(packet, *core, frame)) {
+             may_be_for_machine(packet, frame)) {
     return pass_to_machine(packet, frame);
   } else {
     if (pays_at_exit(packet, frame)) return pass_with_note(&packet, words_of(frame), Passage::kUnpaid);
