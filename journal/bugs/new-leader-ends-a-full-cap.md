@@ -12,4 +12,4 @@ At first that time was 20 s, and a later showing did not count. The tester of th
 
 **Tests.** `NewLeader.*`.
 
-**Cost.** If only the dead server could show an end, it is dated at the election, up to about 12 s late. After an outage of all allocators it can be five minutes late. Two episodes with only such seconds between them become one.
+**Cost.** If only the dead server could show an end, it is dated at the election, up to about 12 s late. After an outage of all allocators it can be five minutes late. Two episodes with only such seconds between them become one. `NewLeader.KnownIssue*` shows both.

@@ -27,6 +27,13 @@ class Slips : public LiveRegion {
     EXPECT_EQ(outcome.exit_code, code) << command << ": " << outcome.output;
     return outcome.output;
   }
+
+  // A removal is rightly refused while a node that stays is stalled.
+  void remove_once_allowed(const std::string& node) {
+    Outcome outcome;
+    eventually([&] { return (outcome = run("tidegate fleet remove " + node)).exit_code != 1; });
+    ASSERT_EQ(outcome.exit_code, 0) << outcome.output;
+  }
 };
 
 TEST_F(Slips, AListingsSummaryThatIsPutBackLosesNoMember) {
@@ -82,6 +89,26 @@ TEST_F(Slips, ABillWaitsForTheLastSecondOfAPeriodThatHasJustEnded) {
   EXPECT_EQ(
       json::parse(exit_with(0, "tidegate usage --json --dir cluster --endpoint " + allocator->url()))["open"],
       false);
+}
+
+// Its clock is a day ahead of the region's, so it does not wait.
+TEST_F(Slips, ABillInCsvSaysWhetherItIsOpen) {
+  std::atomic<bool> is_open = false;
+  http::Router router;
+  router.add({"GET", "/v1/usage", http::Access::kPublic, [&](const http::Request&, const http::Reply& reply) {
+                json page = R"({"from": null, "intervals_with_gaps": 0, "next_after": null, "groups": [
+                    {"group": "acme", "serial": 1, "ingress": {"bytes": 1, "p95_bps": null},
+                     "egress": {"bytes": 1, "p95_bps": null}}]})"_json;
+                page["until"] = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr) - 86400));
+                page["open"] = is_open.load();
+                reply({.body = page.dump()});
+              }});
+  const auto allocator = http::Server::start({}, std::move(router)).value();
+  for (const bool open : {true, false}) {
+    is_open = open;
+    EXPECT_THAT(exit_with(0, "tidegate usage --csv --dir cluster --endpoint " + allocator->url()),
+                AllOf(HasSubstr(",intervals_with_gaps,open"), HasSubstr(fmt::format(",0,{}", open))));
+  }
 }
 
 TEST_F(Slips, AnEmptyValueChangesNothing) {
@@ -163,8 +190,8 @@ TEST_F(Slips, TheOnlyAllocatorThatAServerReachesStays) {
 
 // The first step of replacing the only allocator. The newcomer will be needed for every lease.
 TEST_F(Slips, ANewcomerWaitsForItsVoteWhileItMissesAServerThatWouldNeedIt) {
-  exit_with(0, "tidegate fleet remove a2");
-  exit_with(0, "tidegate fleet remove a1");
+  remove_once_allowed("a2");
+  remove_once_allowed("a1");
   fault("wipe", "a1");
   fault("partition", "s1", "a1");
   const auto status = [&] { return call("GET", "/v1/status"); };
@@ -185,22 +212,27 @@ TEST_F(Slips, ANewcomerWaitsForItsVoteWhileItMissesAServerThatWouldNeedIt) {
 }
 
 TEST_F(Slips, ANewcomerGoesOnWaitingThoughThatServerIsDownAndTheLeaderRestarts) {
-  exit_with(0, "tidegate fleet remove a2");
-  exit_with(0, "tidegate fleet remove a1");
+  remove_once_allowed("a2");
+  remove_once_allowed("a1");
   fault("wipe", "a1");
   fault("partition", "s1", "a1");
   const auto status = [&] { return call("GET", "/v1/status"); };
   const auto is_leased = [&] { return status().json["servers"][1]["lease"] == "leased"; };
-  const auto is_awaited = [&] { return testing::Value(status().body, HasSubstr("or they are removed: s1")); };
+  const auto is_awaited_by = [&](std::size_t replica) {
+    return eventually([&] {
+      return testing::Value(call("GET", "/v1/status", "", {}, replica).body,
+                            HasSubstr("or they are removed: s1"));
+    });
+  };
   ASSERT_TRUE(eventually(is_leased));
   exit_with(4, "tidegate fleet add a1 --wait-timeout 3 " + cluster->manifest().allocators[1].control);
-  ASSERT_TRUE(eventually(is_awaited));
-  std::this_thread::sleep_for(1s);  // The newcomer judges by itself.
+  ASSERT_TRUE(is_awaited_by(0));
+  ASSERT_TRUE(is_awaited_by(1));  // The newcomer judges by itself.
   fault("kill", "s1");
   fault("kill", "a0");
   fault("start", "a0");
   std::this_thread::sleep_for(8s);  // Longer than a new leader's doubt.
-  ASSERT_TRUE(eventually(is_awaited));
+  ASSERT_TRUE(is_awaited_by(0));
   fault("start", "s1");
   EXPECT_TRUE(eventually(is_leased));
   EXPECT_EQ(status().json["allocators"][1]["state"], "joining");

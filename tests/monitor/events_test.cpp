@@ -4,6 +4,8 @@
 
 #include "http/raw_client.h"
 #include "monitor/watched_cluster.h"
+#include "monitor/words.h"
+#include "support/known_issue.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -252,7 +254,15 @@ TEST_F(Events, ASurvivorThatThenLeadsTellsOfNoEpisodeTwice) {
 
 TEST_F(Events, ASurvivorThatIsKilledStillTellsOfNodes) {
   let_seconds_end();
-  cursor = page_from(0, {{"last", "0"}})["next"];
+  // After a stall the log can have a0 as down, and then it would take itself for the one that is cut off.
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    const json page = page_from(0);
+    cursor = page["next"];
+    const auto count = [&](const char* kind) {
+      return std::ranges::count_if(page["events"], [&](const json& event) { return event["kind"] == kind; });
+    };
+    return count("allocator_down") + count("server_down") == count("allocator_up") + count("server_up");
+  }));
   fault({"kill", "a1 a2 s2"});
   std::this_thread::sleep_for(8s);
   fault({"start", "s2"});
@@ -261,6 +271,24 @@ TEST_F(Events, ASurvivorThatIsKilledStillTellsOfNodes) {
   fault({"start", "a0 a1"});
   EXPECT_TRUE(comes({{"kind", "server_down"}, {"node", "s2"}}));
   EXPECT_TRUE(comes({{"kind", "server_up"}, {"node", "s2"}}));
+}
+
+// Only events that are dated in the outage count, as a stall can make others.
+TEST_F(Events, KnownIssueASurvivorThatHasRestartedTellsOfNodes) {
+  const auto present = [] { return std::chrono::system_clock::now().time_since_epoch() / 1s; };
+  fault({"kill", "a0 a1 a2"});
+  std::this_thread::sleep_for(2s);
+  fault({"start", "a0"});
+  const std::string from = format_time(present());
+  fault({"kill", "s2"});
+  std::this_thread::sleep_for(8s);
+  const std::string until = format_time(present() - 2);
+  fault({"start", "a1"});
+  ASSERT_TRUE(comes({{"kind", "server_down"}, {"node", "s2"}}))
+      << "a node that stays down is told of, if late";
+  const std::string time = read.back()["time"];
+  known_issue::fails("restarted-survivor-loses-events",
+                     [&] { EXPECT_THAT(time, testing::AllOf(testing::Ge(from), testing::Lt(until))); });
 }
 
 TEST_F(Events, SoItIsIfEveryReplicaWasPaused) {

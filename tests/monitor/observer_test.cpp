@@ -209,6 +209,38 @@ TEST_F(NewLeader, StillDatesAnEndThatTheOthersShow) {
   EXPECT_THAT(logged(kFull), ElementsAre(Episode{began * 1000, (began + 60) * 1000}));
 }
 
+TEST_F(NewLeader, KnownIssueDatesAnEndThatOnlyADeadServerShowed) {
+  region.stop_traffic();
+  run(6s);
+  kill(server_id(0));
+  elect();
+  run(30s);
+  const std::vector<Episode> told = logged(kFull);
+  const Episode whole{began * 1000, (began + 60) * 1000};
+  ASSERT_THAT(told, testing::SizeIs(1));
+  ASSERT_EQ(told[0].from, whole.from);
+  ASSERT_THAT(told[0].until - whole.until, testing::AllOf(testing::Ge(0), testing::Le(12'000)));
+  known_issue::fails("new-leader-ends-a-full-cap", [&] { EXPECT_EQ(told[0], whole); });
+}
+
+TEST_F(NewLeader, KnownIssueKeepsApartEpisodesBetweenWhichADeadServerRan) {
+  region.stop_traffic();
+  run(6s);
+  kill(server_id(0));
+  elect();
+  run(6s);
+  region.offer(server_id(2), kFlood);
+  run(5s);
+  region.stop_traffic();
+  run(30s);
+  const std::vector<Episode> told = logged(kFull);
+  const Episode first{began * 1000, (began + 60) * 1000};
+  const Episode second{(began + 72) * 1000, (began + 77) * 1000};
+  ASSERT_FALSE(told.empty());
+  ASSERT_EQ((Episode{told.front().from, told.back().until}), (Episode{first.from, second.until}));
+  known_issue::fails("new-leader-ends-a-full-cap", [&] { EXPECT_THAT(told, ElementsAre(first, second)); });
+}
+
 TEST_F(Observers, ThatAllRestartLookBackNoFurtherThanTheyMust) {
   run(1800s);
   for (const std::uint16_t index : {0, 1, 2}) kill(allocator_id(index));

@@ -206,7 +206,8 @@ TEST_F(Billing, WhatIsForwardedWithNoTableIsAGap) {
   EXPECT_GT(answer["intervals_with_gaps"], 0);
 }
 
-// A server on trial is ready as soon as it has its table, which is mostly within its first second.
+// A server on trial forwards at once, and mostly has its table within its first second. To be ready it does
+// not need one, after 3 s.
 TEST_F(Billing, WhatIsForwardedJustAfterTheFirstTableIsNoGap) {
   json file = json::parse(std::ifstream(layout.region_file()));
   file["trial"] = true;
@@ -215,7 +216,7 @@ TEST_F(Billing, WhatIsForwardedJustAfterTheFirstTableIsNoGap) {
     const std::string name = "s" + std::to_string(index);
     fault({"stop", name});
     fault({"start", name});
-    ASSERT_TRUE(wait_until(kPatience, [&] { return cluster->is_ready(server(index).id); }));
+    ASSERT_TRUE(wait_until(kPatience, [&] { return gauges(server(index).id).applied_version > 0; }));
     ASSERT_TRUE(sink_gets_more_via(index));
   }
   let_seconds_end();

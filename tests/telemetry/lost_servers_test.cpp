@@ -346,6 +346,22 @@ TEST_F(LostServersTest, ServersThatStartOneByOneBeforeANewRegionsAllocatorsLeave
   expect_gaps(IsEmpty());
 }
 
+TEST_F(LostServersTest, NorDoServersWhoseFirstLeaseComesAsSoonAsTheTime) {
+  for (const bool has_traffic : {false, true}) {
+    region.stop_traffic();
+    for (std::uint16_t server = 0; server < 4; ++server) {
+      region.wipe(server_id(server));
+      region.set_condition(server_id(server), {.lease_state = LeaseState::kStarting});
+    }
+    lose_the_books();
+    start({server_id(0), kS1, server_id(2), server_id(3)});
+    for (std::uint16_t server = 0; server < 4; ++server) region.set_condition(server_id(server), {});
+    if (has_traffic) region.offer(kS1, passing(key_of(1, Direction::kIngress), 1000));
+    start(kReplicas);
+    expect_gaps(IsEmpty());
+  }
+}
+
 // The parameter says whether the survivor starts only while s1 runs.
 class SurvivorTest : public LostServersTest, public testing::WithParamInterface<bool> {};
 

@@ -91,12 +91,13 @@ void print_group_csv(const Json& answer) {
 
 void print_list_csv(const Json& answer) {
   TextTable rows = {{"group", "serial", "from", "until", "ingress_bytes", "ingress_p95_bps", "egress_bytes",
-                     "egress_p95_bps", "intervals_with_gaps"}};
+                     "egress_p95_bps", "intervals_with_gaps", "open"}};
   for (const Json& group : answer.at("groups")) {
     rows.push_back({cell(group.at("group")), cell(group.at("serial")), csv_cell(answer.at("from")),
                     csv_cell(answer.at("until")), cell(group.at("ingress").at("bytes")),
                     csv_cell(group.at("ingress").at("p95_bps")), cell(group.at("egress").at("bytes")),
-                    csv_cell(group.at("egress").at("p95_bps")), cell(answer.at("intervals_with_gaps"))});
+                    csv_cell(group.at("egress").at("p95_bps")), cell(answer.at("intervals_with_gaps")),
+                    cell(answer.at("open"))});
   }
   print_csv(rows);
 }

@@ -115,10 +115,14 @@ void StatementWriter::add_remainder(Second second, std::span<const Line> lines, 
 }
 
 void StatementWriter::add(std::span<const Line> lines, const Condition& condition) {
-  if (partial_ || open_.until % kInterval == 0) close(false);
-  add_forwarded(lines, tallies_);
   // Without a lease, or during a stall, it may have missed changes of the roster.
-  if (is_leased(condition.lease_state) && !condition.averaged) leased_.push_back(open_.until % kInterval);
+  const bool knows_roster = is_leased(condition.lease_state) && !condition.averaged;
+  // A book dates a server's service by a statement's start, which must not reach back before the founding.
+  const bool enters_service =
+      leased_.empty() && tallies_.empty() && (knows_roster || std::ranges::any_of(lines, &Line::forwarded));
+  if (partial_ || enters_service || open_.until % kInterval == 0) close(false);
+  add_forwarded(lines, tallies_);
+  if (knows_roster) leased_.push_back(open_.until % kInterval);
   ++open_.until;
 }
 
