@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "net/clock.h"
@@ -22,28 +23,71 @@ extern "C" int stat(const char* path, struct stat* file) noexcept {
 namespace tidegate::http {
 namespace {
 
+WatchedFile<std::string> watch(const std::filesystem::path& path) {
+  return {[path] { return read_small_file(path); }, path};
+}
+
+template <class Condition>
+bool comes_true(Condition holds) {
+  for (const Instant end = local_now() + 20s; !holds(); std::this_thread::sleep_for(5ms))
+    if (local_now() > end) return false;
+  return true;
+}
+
 TEST(WatchedFile, ThatIsInForceOutlastsAPowerCut) {
   const ScratchDir scratch;
-  WatchedFile file(scratch.path() / "key");
-  std::ofstream(file.path()) << "copied here with no sync";
-  if (!has_no_place_on_disk(file.path())) GTEST_SKIP() << "this file system does not show what is unwritten";
-  file.follow(absl::OkStatus);
-  for (const Instant end = local_now() + 20s; has_no_place_on_disk(file.path()) && local_now() < end;)
-    std::this_thread::sleep_for(5ms);
-  EXPECT_FALSE(has_no_place_on_disk(file.path()));
+  const auto path = scratch.path() / "key";
+  std::ofstream(path) << "copied here with no sync";
+  if (!has_no_place_on_disk(path)) GTEST_SKIP() << "this file system does not show what is unwritten";
+  const auto file = watch(path);
+  EXPECT_TRUE(comes_true([&] { return !has_no_place_on_disk(path); }));
 }
 
 TEST(WatchedFile, IsFollowedThoughEveryLookEndsLate) {
   const ScratchDir scratch;
-  WatchedFile file(scratch.path() / "on-a-slow-mount");
-  std::ofstream(file.path()) << "a token and a leaver's";
-  ASSERT_EQ(file.follow(absl::OkStatus), absl::OkStatus());
-  std::ofstream(file.path()) << "a token";
-  bool is_loaded = false;
-  for (const Instant end = local_now() + 20s; !is_loaded && local_now() < end;
-       std::this_thread::sleep_for(50ms))
-    is_loaded = file.follow(absl::OkStatus) == absl::OkStatus();
-  EXPECT_TRUE(is_loaded);
+  const auto path = scratch.path() / "on-a-slow-mount";
+  std::ofstream(path) << "a token and a leaver's";
+  auto file = watch(path);
+  ASSERT_EQ(file.status(), absl::OkStatus());
+  std::ofstream(path) << "a token";
+  EXPECT_TRUE(comes_true([&] { return file.follow() && file.contents() == "a token"; }));
+}
+
+// Its second reading waits until `late` is set, and returns that.
+struct StuckFile {
+  StuckFile() {
+    std::ofstream(path) << "changed";
+    file.look(0s);
+    EXPECT_TRUE(comes_true([&] { return *loads == 2; }));
+  }
+
+  ScratchDir scratch;
+  std::filesystem::path path = scratch.path() / "tokens";
+  std::promise<absl::StatusOr<std::string>> late;
+  std::shared_ptr<std::atomic<int>> loads = std::make_shared<std::atomic<int>>();
+  WatchedFile<std::string> file{[loads = loads, late = late.get_future().share()] {
+                                  const int load = ++*loads;
+                                  return load == 2 ? late.get() : std::to_string(load);
+                                },
+                                path};
+};
+
+TEST(WatchedFile, KeepsItsContentsWhileItsReadingHangsAndWhenThatFails) {
+  StuckFile stuck;
+  EXPECT_FALSE(stuck.file.take_news());
+  stuck.late.set_value(absl::InternalError("EIO"));
+  EXPECT_TRUE(comes_true([&] { return stuck.file.take_news(); }));
+  EXPECT_EQ(stuck.file.status(), absl::InternalError("EIO"));
+  EXPECT_EQ(stuck.file.contents(), "1");
+}
+
+TEST(WatchedFile, TakesNothingFromALookThatEndsAfterANewerOne) {
+  StuckFile stuck;
+  EXPECT_TRUE(comes_true([&] { return stuck.file.follow() && stuck.file.contents() != "1"; }));
+  stuck.late.set_value("a revoked token");
+  std::this_thread::sleep_for(200ms);
+  stuck.file.take_news();
+  EXPECT_NE(stuck.file.contents(), "a revoked token");
 }
 
 }  // namespace

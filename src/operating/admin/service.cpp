@@ -30,8 +30,8 @@ Json describe_tokens(admin::TokenStore& store) {
 
 class RunningService final : public AdminService {
  public:
-  RunningService(std::string token_file, PostToNode post)
-      : tokens_(std::move(token_file)), link_(std::move(post)) {}
+  RunningService(const std::string& token_file, PostToNode post)
+      : tokens_(token_file), link_(std::move(post)) {}
   ~RunningService() override { link_.close(); }
 
   absl::Status listen(http::ServerOptions options, http::Router router, HostProblems host_problems,
@@ -77,7 +77,7 @@ class RunningService final : public AdminService {
 absl::StatusOr<std::unique_ptr<AdminService>> AdminService::start(AdminOptions options, PostToNode post,
                                                                   http::Router router) {
   start_sodium();
-  auto service = std::make_unique<RunningService>(std::move(options.token_file), std::move(post));
+  auto service = std::make_unique<RunningService>(options.token_file, std::move(post));
   TIDEGATE_TRY(service->listen(std::move(options.http), std::move(router), std::move(options.host_problems),
                                std::move(options.host_notes), std::move(options.check_removal)));
   return service;

@@ -4,11 +4,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <condition_variable>
 
 #include "base/status.h"
 #include "client/token_file.h"
 
 namespace tidegate::admin {
+
+TokenStore::TokenStore(const std::string& path)
+    : file_(std::bind_front(load, path), path),
+      follower_([this](const std::stop_token& stop) { follow_between_calls(stop); }) {}
 
 absl::Status TokenStore::status() {
   const std::lock_guard lock(mutex_);
@@ -20,16 +25,16 @@ std::optional<http::Caller> TokenStore::authenticate(std::string_view secret) {
   const Digest digest = digest_of(secret);
   const std::lock_guard lock(mutex_);
   follow_file();
-  const auto found = callers_.find(digest);
-  return found == callers_.end() ? std::nullopt : std::optional(found->second);
+  const auto found = file_.contents().find(digest);
+  return found == file_.contents().end() ? std::nullopt : std::optional(found->second);
 }
 
 std::vector<http::Caller> TokenStore::callers() {
   const std::lock_guard lock(mutex_);
   follow_file();
   std::vector<http::Caller> callers;
-  callers.reserve(callers_.size());
-  for (const auto& [digest, caller] : callers_) callers.push_back(caller);
+  callers.reserve(file_.contents().size());
+  for (const auto& [digest, caller] : file_.contents()) callers.push_back(caller);
   std::ranges::sort(callers, {}, &http::Caller::name);
   return callers;
 }
@@ -42,23 +47,32 @@ TokenStore::Digest TokenStore::digest_of(std::string_view secret) {
 }
 
 void TokenStore::follow_file() {
-  const bool first = callers_.empty();
-  const std::optional<absl::Status> news = file_.follow([this] { return load(); });
+  if (!file_.follow()) return;
   was_in_force_ = file_.status().ok();
-  if (first || !news) return;
-  if (news->ok()) {
-    spdlog::info("read {} API tokens from {}", callers_.size(), file_.path().string());
+  if (was_in_force_) {
+    spdlog::info("read {} API tokens from {}", file_.contents().size(), file_.path().string());
   } else {
-    spdlog::warn("keeping the old API tokens: {}", message_of(*news));
+    spdlog::warn("keeping the old API tokens: {}", message_of(file_.status()));
   }
 }
 
-absl::Status TokenStore::load() {
-  TIDEGATE_ASSIGN(const std::vector<Token> tokens, load_tokens(file_.path()));
-  std::map<Digest, http::Caller> callers;
+// On a slow file system, a call goes by an earlier look, which must not be old.
+void TokenStore::follow_between_calls(const std::stop_token& stop) {
+  std::condition_variable_any stopped;
+  for (std::unique_lock lock(mutex_);
+       !stopped.wait_for(lock, stop, 1s, [&] { return stop.stop_requested(); });) {
+    try {
+      follow_file();
+    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the next look tries again.
+    }
+  }
+}
+
+absl::StatusOr<TokenStore::Callers> TokenStore::load(const std::string& path) {
+  TIDEGATE_ASSIGN(const std::vector<Token> tokens, load_tokens(path));
+  Callers callers;
   for (const Token& token : tokens) callers[digest_of(token.secret)] = {token.name, token.access};
-  callers_ = std::move(callers);
-  return absl::OkStatus();
+  return callers;
 }
 
 }  // namespace tidegate::admin

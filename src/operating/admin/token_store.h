@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 #include "absl/status/status.h"
@@ -19,11 +20,12 @@ namespace tidegate::admin {
 // force until it can, so that a slip of the editor locks nobody out. Any thread may call it.
 class TokenStore {
  public:
-  explicit TokenStore(std::string path) : file_(std::move(path)) {}
+  // If status() is not OK at first, nothing else may be called.
+  explicit TokenStore(const std::string& path);
 
   // Why the file is not in force, if it is not.
   [[nodiscard]] absl::Status status();
-  [[nodiscard]] bool was_in_force() const { return was_in_force_; }  // At the last call. This never waits.
+  [[nodiscard]] bool was_in_force() const { return was_in_force_; }  // At the last look. This never waits.
 
   [[nodiscard]] std::optional<http::Caller> authenticate(std::string_view secret);
   [[nodiscard]] std::vector<http::Caller> callers();
@@ -31,15 +33,17 @@ class TokenStore {
  private:
   // Looking up digests rather than secrets gives nothing away by its timing.
   using Digest = std::array<unsigned char, 32>;
+  using Callers = std::map<Digest, http::Caller>;
 
   [[nodiscard]] static Digest digest_of(std::string_view secret);
+  [[nodiscard]] static absl::StatusOr<Callers> load(const std::string& path);
   void follow_file();
-  [[nodiscard]] absl::Status load();
+  void follow_between_calls(const std::stop_token& stop);
 
   std::atomic<bool> was_in_force_ = true;
   std::mutex mutex_;
-  http::WatchedFile file_;
-  std::map<Digest, http::Caller> callers_;
+  http::WatchedFile<Callers> file_;
+  std::jthread follower_;
 };
 
 }  // namespace tidegate::admin

@@ -34,13 +34,12 @@ void set_addresses(Transport& transport, Moves& moves, const std::vector<Entry>&
 
 absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile& file, NodeId self,
                                               const Faults* faults, Transport::Receiver receiver) {
-  KeyWatch key_file(file.key_file);
-  absl::StatusOr<Keyring> keys = key_file.take_news().value_or(absl::StatusOr<Keyring>());
-  TIDEGATE_TRY(keys.status());
+  http::WatchedFile<Keyring> key_file(std::bind_front(&Keyring::load, file.key_file), file.key_file);
+  TIDEGATE_TRY(key_file.status());
   TIDEGATE_ASSIGN(const Endpoint listen, control_address(file, self));
-  TIDEGATE_ASSIGN(
-      std::unique_ptr<Transport> transport,
-      Transport::open(loop, {self, listen, *std::move(keys), port_use(faults), faults}, std::move(receiver)));
+  TIDEGATE_ASSIGN(std::unique_ptr<Transport> transport,
+                  Transport::open(loop, {self, listen, key_file.contents(), port_use(faults), faults},
+                                  std::move(receiver)));
 
   ControlPort port(loop, std::move(transport), std::move(key_file), Moves(file.directory_of(self) / "moves"));
   keep_through_power_cut(file.path);
@@ -122,19 +121,17 @@ void ControlPort::log_problems(std::vector<std::string> problems) {
 
 void ControlPort::look_at_keys(Instant now) {
   next_key_check_ = now + kKeyCheckInterval;
-  key_file_.look();
+  key_file_.look(0s);
 }
 
 void ControlPort::take_keys() {
-  std::optional<absl::StatusOr<Keyring>> news = key_file_.take_news();
-  if (!news) return;
-  absl::StatusOr<Keyring>& keys = *news;
-  if (!keys.ok()) {
-    spdlog::error("keeping the present cluster keys: {}", message_of(keys.status()));
+  if (!key_file_.take_news()) return;
+  if (!key_file_.status().ok()) {
+    spdlog::error("keeping the present cluster keys: {}", message_of(key_file_.status()));
     return;
   }
-  spdlog::info("loaded {} cluster key(s) from {}", keys->size(), key_file_.path().string());
-  transport_->set_keys(*std::move(keys));
+  spdlog::info("loaded {} cluster key(s) from {}", key_file_.contents().size(), key_file_.path().string());
+  transport_->set_keys(key_file_.contents());
 }
 
 }  // namespace tidegate

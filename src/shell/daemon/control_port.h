@@ -8,11 +8,11 @@
 #include "absl/status/statusor.h"
 #include "base/region.h"
 #include "daemon/gauges.h"
-#include "daemon/key_watch.h"
 #include "daemon/moves.h"
 #include "daemon/name_lookups.h"
 #include "daemon/region_file.h"
 #include "daemon/turn_meter.h"
+#include "http/watched_file.h"
 #include "net/clock.h"
 #include "net/transport.h"
 
@@ -75,7 +75,8 @@ class ControlPort {
   }
 
  private:
-  ControlPort(const EventLoop& loop, std::unique_ptr<Transport> transport, KeyWatch key_file, Moves moves)
+  ControlPort(const EventLoop& loop, std::unique_ptr<Transport> transport,
+              http::WatchedFile<Keyring> key_file, Moves moves)
       : loop_(&loop),
         transport_(std::move(transport)),
         key_file_(std::move(key_file)),
@@ -93,7 +94,7 @@ class ControlPort {
 
   const EventLoop* loop_;
   std::unique_ptr<Transport> transport_;
-  KeyWatch key_file_;
+  http::WatchedFile<Keyring> key_file_;
   Moves moves_;
   std::optional<NameLookups> lookups_;
   std::vector<NodeId> looked_up_;  // Whose address each of its names is.
