@@ -26,5 +26,12 @@ TEST(TokenFile, ASecretThatIsAllOfTheFileIsAToken) {
             "admin write +chosen/by+the/operator=\n");
 }
 
+TEST(TokenFile, MayBeginWithAByteOrderMark) {
+  const std::string text = "# Ours\ngrafana read fedcba9876543210\n";
+  const std::string marked = kByteOrderMark + text;
+  EXPECT_EQ(write_tokens(parse_tokens(marked).value(), marked), text);
+  EXPECT_THAT(parse_tokens({"\xFF\xFE#\0", 4}).status().ToString(), HasSubstr("not ASCII or UTF-8"));
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -237,13 +237,15 @@ TEST(GroupsFile, TakesNoNetmaskForAMember) {
       ElementsAre("line 2: members: 255.255.255.0 is a netmask; write /24 after the address instead"));
   EXPECT_THAT(problems_in(kHeader + "a,strict,10Mbps,10Mbps,10.1.0.0 0.0.3.255\n"),
               ElementsAre("line 2: members: 0.0.3.255 is a netmask; write /22 after the address instead"));
+  EXPECT_FALSE(parse_members("10.1.0.0 255.255.255.0@7").ok());
   EXPECT_TRUE(parse_members("0.0.0.1 0.0.0.2 0.0.0.3").ok());
   EXPECT_TRUE(parse_members("10.1.0.0 255.255.255.0/32 255.1.0.0 255.255.255.255").ok());
 }
 
 TEST(GroupsFile, ReadsItsExportOfAMemberThatLooksLikeANetmask) {
   GroupDefinition group = read_groups(kHeader + "a,strict,10Mbps,10Mbps,10.1.0.0\n").groups.at(0);
-  group.members.push_back(parse_member("255.255.255.0").value());
+  for (const char* member : {"255.255.255.0", "10.1.0.0@7", "255.255.255.0@7"})
+    group.members.push_back(parse_member(member).value());
   EXPECT_THAT(problems_in(write_groups({&group, 1})), IsEmpty());
 }
 

@@ -66,6 +66,14 @@ TEST(Keyring, RefusesAWeakKeyWithoutQuotingIt) {
   EXPECT_FALSE(Keyring::parse("").ok());
 }
 
+TEST(Keyring, TakesNoByteOrderMarkForAPartOfAKey) {
+  for (const std::string mark : {"\xEF\xBB\xBF", "\xFF\xFE", "\xFE\xFF"}) {
+    const std::string text = mark + std::string(32, 'k');
+    EXPECT_THAT(message_of(Keyring::parse(text).status()), testing::HasSubstr("byte order mark"));
+    EXPECT_TRUE(Keyring::parse("#\n" + text).ok());  // The way to keep a key that 0.4.0 has read so.
+  }
+}
+
 TEST(Keyring, ARowOfDashesIsNoKey) {
   EXPECT_THAT(message_of(Keyring::parse(std::string(32, 'k') + "\n" + std::string(40, '-')).status()),
               testing::HasSubstr("line 2"));

@@ -6,7 +6,9 @@
 #include <sstream>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
 #include "base/status.h"
 #include "net/fd.h"
 #include "net/secrets.h"
@@ -46,7 +48,9 @@ absl::StatusOr<Token> parse_token(const std::vector<std::string>& words) {
 
 }  // namespace
 
-absl::StatusOr<std::vector<Token>> parse_tokens(const std::string& text) {
+absl::StatusOr<std::vector<Token>> parse_tokens(const std::string& file) {
+  if (absl::StrContains(file, '\0')) return absl::InvalidArgumentError("it is not ASCII or UTF-8");
+  const std::string text(absl::StripPrefix(file, kByteOrderMark));
   std::vector<Token> tokens;
   std::size_t number = 0;
   for (const auto line : absl::StrSplit(text, '\n')) {
@@ -79,7 +83,7 @@ std::string write_tokens(std::span<const Token> tokens, const std::string& earli
     text += fmt::format("{} {} {}\n", tokens[0].name, access_name(tokens[0].access), tokens[0].secret);
     tokens = tokens.subspan(1);
   };
-  std::istringstream lines(earlier);
+  std::istringstream lines(std::string(absl::StripPrefix(earlier, kByteOrderMark)));
   for (std::string line; std::getline(lines, line);) {
     const std::vector<std::string> words = words_of(line);
     if (words.empty()) {

@@ -19,7 +19,7 @@ struct Token {
 // Each line is `NAME read|write SECRET`. Blank lines and those that start with # are skipped. The first token
 // may be just a secret, if it is as `init` writes it or is all of the file; it is named `admin` and may
 // write. Errors never quote the text.
-[[nodiscard]] absl::StatusOr<std::vector<Token>> parse_tokens(const std::string& text);
+[[nodiscard]] absl::StatusOr<std::vector<Token>> parse_tokens(const std::string& file);
 
 // Has at least one token.
 [[nodiscard]] absl::StatusOr<std::vector<Token>> load_tokens(const std::string& path);

@@ -124,7 +124,7 @@ std::string write_rated(const auto& items) {
 // If it is a netmask from 255.0.0.0 to 255.255.255.254, or the inverse of one as in a router's access list.
 std::optional<int> length_of_mask(const Prefix& word) {
   auto bits = static_cast<std::uint32_t>(word.base.low);
-  if (word.base != Address::ipv4(bits) || word.host_bits() != 0 || word.spelled_length) return std::nullopt;
+  if (word.base.family != Family::kIpv4 || word.host_bits() != 0 || word.spelled_length) return std::nullopt;
   if (bits % 2 == 1) bits = ~bits;
   const int length = std::countl_one(bits);
   return length >= 8 && length == std::popcount(bits) ? std::optional(length) : std::nullopt;
@@ -293,10 +293,10 @@ std::string groups_header(ExtraColumns extra) {
 
 void append_group(std::string& text, const GroupDefinition& group, ExtraColumns extra) {
   std::string members;
-  for (const Prefix& member : group.members)
-    members.append(members.empty() ? "" : " ")
-        .append(to_string(member))
-        .append(length_of_mask(member) ? "/32" : "");
+  for (Prefix member : group.members) {
+    if (length_of_mask(member)) member.spelled_length = true;
+    members.append(members.empty() ? "" : " ").append(to_string(member));
+  }
   const std::array caps = {to_string(group.limits.caps[0]), to_string(group.limits.caps[1])};
   const std::string ceilings = write_rated(group.ceilings);
   const std::string minimums = write_rated(group.minimums);

@@ -15,6 +15,9 @@ void start_sodium();
 [[nodiscard]] std::string random_secret();
 inline constexpr std::size_t kSecretCharacters = 64;
 
+// Some editors put these bytes at the start of a file.
+inline constexpr char kByteOrderMark[] = "\xEF\xBB\xBF";
+
 // Whether a line of a file of secrets has no letter or digit, like a row of dashes, and so is none.
 [[nodiscard]] bool is_decoration(std::string_view line);
 
