@@ -20,3 +20,9 @@ The copy's version still counts. So after such a second upgrade, servers forward
 | Redo only what the disk has | It lags by up to a heartbeat, so a crash under steady writes would again stop a zone |
 | Tie each change to a digest of the table before it | A server has no digest, and the feed carries none |
 | Drop the whole copy if the marks differ | An old disk would again bring back a withdrawn policy |
+
+## Snapshots of running nodes
+
+The tester of tools and upgrades (a model) then went back to snapshots that were taken while the new release ran, and left out `--trust-disk`. Those disks had that process's mark. A server that was cut off at the second upgrade redid the abandoned changes, and passed 18.7 Mbps under a cap of 10 for good, while `status` was healthy.
+
+The mark now rises with each write to the disk. The copy holds that of the last write that has ended, and counts if the disk has that or the next. The test is `StandingPolicy.NorOneThatAReturnToSnapshots*`. It costs one more write of the copy for each write to the disk. A disk whose writes failed from the snapshot on still bears out the copy.

@@ -238,6 +238,21 @@ TEST_F(StandingPolicy, RedoesNoChangeThatAReturnToOldDisksHasAbandoned) {
   EXPECT_EQ(status().lease_state, LeaseState::kLeased);
 }
 
+TEST_F(StandingPolicy, NorOneThatAReturnToSnapshotsOfRunningNodesHas) {
+  s(0).has_memory = true;
+  found_with(kEvenShares);
+  std::map<NodeId, std::pair<consensus::DiskContents, std::map<std::string, std::string>>> disks;
+  for (const auto& [id, host] : hosts) disks[id] = {host.log, host.records};
+  ASSERT_TRUE(save(put("abandoned", "", kCap)).ok());
+  run(1s);
+
+  kill(all);
+  for (auto& [id, host] : hosts) std::tie(host.log, host.records) = disks[id];
+  start({allocator_id(2), server_id(0)});
+  run(4s);
+  EXPECT_EQ(status().applied_version, a(2).allocator->applied_version());
+}
+
 TEST_F(StandingPolicy, KnownIssueIsFollowedAfterACrashJustAfterAChangeThatAlsoCostsTheDisk) {
   s(0).has_memory = true;
   found_with(kEvenShares);

@@ -41,7 +41,7 @@ VersionRecord::VersionRecord(ServerDisk& disk, std::uint64_t seed) : disk_(disk)
   is_borne_out_ = version_in(copy) && version_in(copy) >= version_in(stored);
   const std::string& record = is_borne_out_ ? copy : stored;
   was_found_ = version_in(record).has_value();
-  may_redo_ = mark_in(stored) != 0 && mark_in(record) == mark_in(stored);
+  may_redo_ = mark_in(stored) != 0 && mark_in(stored) - mark_in(record) <= 1;
   changes_up_to_ = version_ = version_in(record).value_or(0);
   if (const std::size_t end = record.find('\n'); end != std::string::npos) changes_ = record.substr(end + 1);
 }
@@ -61,17 +61,17 @@ void VersionRecord::keep(Instant now, std::uint64_t version) {
     ++edition_;
   }
   if (is_borne_out_ && std::exchange(copied_, edition_) != edition_)
-    disk_.remember_copy(heading() + changes_);
+    disk_.remember_copy(heading(mark_) + changes_);
   if (written_ != edition_ && now >= write_from_) write(now, changes_);
 }
 
-std::string VersionRecord::heading() const {
-  return absl::StrCat(kPolicyOfOlderTables, " ", version_, " ", may_redo_ ? mark_ : 0, "\n");
+std::string VersionRecord::heading(std::uint64_t mark) const {
+  return absl::StrCat(kPolicyOfOlderTables, " ", version_, " ", may_redo_ ? mark : 0, "\n");
 }
 
 void VersionRecord::write(Instant now, const std::string& changes) {
   write_from_ = kNever;
-  disk_.write(kRecordName, heading() + changes,
+  disk_.write(kRecordName, heading(mark_ + 1) + changes,
               [this, began = now, edition = edition_, is_long = changes.size() > kSureRoom](
                   Instant then, const absl::Status& status) {
                 if (!status.ok() && is_long) return write(then, "");
@@ -79,6 +79,8 @@ void VersionRecord::write(Instant now, const std::string& changes) {
                 write_from_ = status.ok() ? began + kHeartbeatGap : then + kRetryGap;
                 if (!status.ok()) return;
                 written_ = edition;
+                ++mark_;
+                copied_ = 0;
                 is_borne_out_ = true;
               });
 }

@@ -19,7 +19,8 @@ namespace tidegate::lease {
 // once this process has written it, or has had proof that the table will do.
 //
 // The copy outlives a return to old disks, on which an earlier release may have given its versions to other
-// changes. So its changes are redone only if the disk has the mark of the process that wrote it.
+// changes. So its changes are redone only if the disk has the mark of the last write that it knows of, or of
+// the next.
 class VersionRecord {
  public:
   // Gives the last changes up to the version in force, in any form.
@@ -51,11 +52,11 @@ class VersionRecord {
   [[nodiscard]] bool proves(std::uint64_t version) const { return was_found_ && speaks_for(version); }
 
  private:
-  [[nodiscard]] std::string heading() const;
+  [[nodiscard]] std::string heading(std::uint64_t mark) const;
   void write(Instant now, const std::string& changes);
 
   ServerDisk& disk_;
-  std::uint64_t mark_;
+  std::uint64_t mark_;  // Of the last write that has ended. Each has the next number.
   std::uint64_t version_ = 0;
   ChangesUpTo source_;
   std::string changes_;
