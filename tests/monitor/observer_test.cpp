@@ -209,6 +209,22 @@ TEST_F(NewLeader, StillDatesAnEndThatTheOthersShow) {
   EXPECT_THAT(logged(kFull), ElementsAre(Episode{began * 1000, (began + 60) * 1000}));
 }
 
+TEST_F(NewLeader, KeepsApartEpisodesBetweenWhichAServerWasStoppedInOrder) {
+  region.stop_traffic();
+  run(6s);
+  region.stop(server_id(2));
+  run(3s);
+  start(server_id(2));
+  kill(allocator_id(1));
+  run(6s);
+  region.offer(server_id(0), kFlood);
+  run(3s);
+  leader = allocator_id(2);
+  run(30s);
+  EXPECT_THAT(logged(kFull),
+              ElementsAre(Episode{began * 1000, (began + 60) * 1000}, Episode{(began + 75) * 1000}));
+}
+
 TEST_F(NewLeader, KnownIssueDatesAnEndThatOnlyADeadServerShowed) {
   region.stop_traffic();
   run(6s);
@@ -288,6 +304,49 @@ TEST_F(Observers, KnownIssueAnEpisodeThatWaitsForALaterOneOutlastsItsLeader) {
   for (const Episode& episode : logged(kFull)) told_ms += episode.until - episode.from;
   ASSERT_GE(told_ms, 5000);
   known_issue::fails("outage-garbles-events", [&] { EXPECT_EQ(told_ms, 10'000); });
+}
+
+// For 25 s no replica hears s0, which forwards on. The leader stays.
+class CutServer : public Observers {
+ protected:
+  std::vector<Episode> episodes_through_the_cut() {
+    region.cut_off(server_id(0), true);
+    unheard.insert(server_id(0));
+    region.offer(server_id(0), kFlood);
+    run(25s);
+    region.cut_off(server_id(0), false);
+    unheard.clear();
+    run(5s);
+    region.stop_traffic();
+    run(30s);
+    kill(allocator_id(1));
+    leader = allocator_id(2);
+    run(30s);
+    std::vector<Episode> told = logged(kFull);
+    std::ranges::sort(told, {}, &Episode::from);
+    return told;
+  }
+
+  void expect_each_second_once(const std::vector<Episode>& told, telemetry::Second seconds) const {
+    std::int64_t reached = began * 1000;
+    for (const Episode& episode : told) EXPECT_EQ(std::exchange(reached, episode.until), episode.from);
+    EXPECT_EQ(reached, (began + seconds) * 1000);
+  }
+
+  const telemetry::Second began = region.now();
+};
+
+TEST_F(CutServer, HasItsTimeToldThoughTheCapIsStillFullAsItReturns) {
+  expect_each_second_once(episodes_through_the_cut(), 30);
+}
+
+TEST_F(CutServer, KnownIssueSplitsNoEpisode) {
+  region.offer(server_id(0), kFlood);
+  run(10s);
+  const std::vector<Episode> told = episodes_through_the_cut();
+  expect_each_second_once(told, 40);
+  ASSERT_LE(told.size(), 3);
+  known_issue::fails("cut-denies-an-episode", [&] { EXPECT_THAT(told, testing::SizeIs(1)); });
 }
 
 // Only a0 runs.

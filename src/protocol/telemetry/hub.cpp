@@ -344,13 +344,20 @@ Second Hub::skip_downtime(Second second) {
 }
 
 // A server that runs makes a statement in every interval.
-bool Hub::hides_traffic(const Rates& rates) const {
+bool Hub::hides_traffic(const Rates& rates) {
   const ServerAccounts& accounts = book_.accounts();
+  std::optional<Coverage> coverage;
+  const auto was_off = [&](NodeId server) {
+    if (!coverage) survive(complain_, [&] { coverage = book_.coverage(interval_of(rates.second)); });
+    const Coverage::Part part = coverage ? coverage->part(server.index) : Coverage::Part{};
+    return (part.idle & ~part.recorded & ~part.doubted).test(rates.second % kInterval);
+  };
   const auto may_have_run = [&](NodeId server) {
     if (!accounts.contains(server.index)) return true;
     const ServerAccount& account = accounts.at(server.index);
     const Second until = std::max(account.began, account.until) + (account.stopped ? 0 : kInterval);
-    return Span{account.began, until}.contains(rates.second);
+    return Span{account.began, until}.contains(rates.second) &&
+           (rates.second >= account.until || !was_off(server));
   };
   const auto has_left_since = [&](const auto& entry) {
     return Span{entry.second.began, entry.second.served_until()}.contains(rates.second) &&

@@ -144,7 +144,7 @@ class Hub {
   [[nodiscard]] bool lacks_names(const Answers& heard);
   void check_not_behind(Instant now, const Answers& heard, std::function<void(absl::Status)> then);
   [[nodiscard]] SweepOrder sweep_of(Instant now, Second second, bool only_losing = false) const;
-  [[nodiscard]] bool hides_traffic(const Rates& rates) const;
+  [[nodiscard]] bool hides_traffic(const Rates& rates);
   void ask_for_busiest(Instant now, Second second);
   void finish_busiest(Instant now, Second second, const Answers& answers,
                       const std::vector<Suspect>& suspects);

@@ -35,6 +35,18 @@ void for_each_condition(const Rates& rates, const auto& visit) {
   }
 }
 
+// The first stretch that no episode covers, if it is too long for a mere difference in dating them.
+std::optional<Span> untold_part(Span found, std::vector<Episode> told) {
+  told.push_back({.from = found.until * 1000});
+  std::ranges::sort(told, {}, &Episode::from);
+  for (const Episode& episode : told) {
+    const Span part{found.from, episode.from / 1000};
+    if (part.length() > kEasesAfter) return part;
+    found.from = std::max(found.from, episode.until / 1000);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void ConditionWatch::see_caps(const Rates& rates, const std::set<NodeId>& running) {
@@ -168,7 +180,7 @@ void ConditionWatch::see_late(ConditionId id, Second second, const CapRate& cap)
     late_[id].push_back({.since = second, .last = second, .rate = cap, .first = second});
 }
 
-// One episode of each condition becomes a sighting, unless the log has it from the other servers.
+// One episode of each condition becomes a sighting, as far as the log lacks it.
 void ConditionWatch::admit_late(const EventLog& log) {
   if (unseen_second()) return;
   std::optional<std::map<ConditionId, std::vector<Episode>>> logged;
@@ -183,8 +195,17 @@ void ConditionWatch::admit_late(const EventLog& log) {
       next.last = std::max(next.last, queue.front().last);
     next.is_over = seen_ - next.last >= kEasesAfter;
     const Episode around{(next.since - kEasesAfter) * 1000, (next.last + kEasesAfter) * 1000};
-    if (std::ranges::none_of((*logged)[id], std::bind_front(&Episode::overlaps, around)))
+    if (std::ranges::none_of((*logged)[id], std::bind_front(&Episode::overlaps, around))) {
       sightings_[id] = next;
+    } else if (const std::optional<Span> part = untold_part({next.since, next.last + 1}, (*logged)[id])) {
+      if (part->until <= next.last) {
+        queue.push_front({.since = part->until, .last = next.last, .rate = next.rate, .first = part->until});
+        next.is_over = true;
+      }
+      next.since = next.first = part->from;
+      next.last = part->until - 1;
+      sightings_[id] = next;
+    }
   }
   std::erase_if(late_, [](const auto& entry) { return entry.second.empty(); });
   if (late_.empty() && missing_.empty()) before_late_ = log.newest();
