@@ -10,6 +10,8 @@
 
 **Test.** `test_known_issue_blocks_what_an_encrypted_tunnels_device_*` requires the gap. It is skipped on a kernel without IPsec.
 
-**Cost.** One more look-up for each packet of a device without Ethernet headers. A member beyond a tunnel on the uplink makes such gaps too.
+**Cost.** One more look-up for each packet of a device without Ethernet headers. A member beyond a tunnel on the uplink makes such gaps too, in sound bills: `test_known_issue_a_member_beyond_an_encrypted_uplink_*`. At an `xfrm` device only packets to that member do so, and 90 from it made none. Before, it took a packet from one of this router's own members. The gap stays, as a wrong bill without one is worse.
 
 **What was not built.** The inner address could pay at the tunnel's device. But nothing there tells whether the outer packet crosses an attached device, so a member behind another router would pay twice.
+
+For the same reason the gap is not narrowed. A customer's tunnel and an uplink's can both carry packets to either side of the router. Any UDP or ESP of the router's own at an attached device could be the outer packet, and DNS would pass for it. The daemon would have to read each kind of tunnel's far ends, and their routes.

@@ -12,4 +12,6 @@
 
 **Cost.** Such packets are no longer dropped before the firewall.
 
-**What is left.** By reading, they still wait at the entry, and are lost, if the card or GRO has decrypted them, if a rule sets their priority, or if too many have not reached an exit beside other incoming filters.
+**With a rule that sets the priority.** That erased the sign of the unwrapping, and 30 of 8,054 packets arrived. The entry now goes by `tc_index` too: `Tunnels.test_nor_if_a_rule_has_set_its_priority`.
+
+**What is left.** A filter that accepts the packet erases that as well: `test_known_issue_an_inner_members_packets_may_wait_*`, on a kernel with IPsec. By reading, they still wait at the entry, and are lost, if the card or GRO has decrypted them, or if too many have not reached an exit beside other incoming filters.

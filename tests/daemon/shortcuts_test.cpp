@@ -24,9 +24,18 @@ TEST(Shortcuts, LeadPastBridgesAndVlans) {
   EXPECT_EQ(find({1, 2}, {"br0"}).starts, (std::set{1, 2}));
 }
 
-TEST(Shortcuts, NeedAFlowtableBelowAnAttachedDevice) {
+TEST(Shortcuts, LeaveOutAVlanDeviceOnAPort) {
+  const std::vector<Device> devices = {{.name = "br0", .index = 1, .kind = "bridge"},
+                                       {.name = "port", .index = 2, .master = 1},
+                                       {.name = "uplink", .index = 3, .kind = "vlan", .lower = 2, .vlan = 9}};
+  EXPECT_EQ(find_shortcuts({2}, devices, {"br0"}).uppers, (Uppers{{{2, 0}, 1}, {{2, 9}, 0}}));
+}
+
+TEST(Shortcuts, OpenOnlyBelowAnAttachedDeviceButAreWatchedWhileAFlowtableRemains) {
   EXPECT_TRUE(find({}, {"br0"}).uppers.empty());
-  EXPECT_TRUE(find({1, 5}, {"br0"}).starts.empty());
+  EXPECT_TRUE(find({1, 2}, {"br0"}).are_open);
+  EXPECT_FALSE(find({1, 5}, {"br0"}).are_open);
+  EXPECT_EQ(find({1}, {"br0"}).starts, std::set{1});
   EXPECT_TRUE(find({1, 2}, {"trunk"}).starts.empty());
 }
 

@@ -4,15 +4,17 @@ Usage: test_attach_guests.py TIDEGATE_PROGRAM [TEST]
 """
 import os
 import socket
+import stat
+import struct
 import sys
 import time
 import unittest
 
 from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_link, masquerade, skip_without_bpf,
                              slow_down, speed_up, tells_namespaces)
-from flows import CAP, LENGTH, Flow, answers, fullest_second, socket_on
+from flows import CAP, LENGTH, Flow, answers, fullest_second, ip_header, socket_on
 from layouts import SECOND, bridge_over, filter_all, on_router, spare_port
-from network import enter_own_namespaces, eventually, run
+from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
 GUEST = "100.64.0.77"  # In no group.
@@ -53,6 +55,47 @@ class Guests(RouterTest):
         self.lay_macvlan_guest()
         flow = self.expect_capped(flow_between(("guest", GUEST), ("customer", MEMBERS[0])))
         self.expect_bill("ingress", flow)
+
+    def open_macvtap(self):
+        """Returns its file, and what makes a flow from its guest to the member."""
+        on_router("sysctl -w net.ipv6.conf.default.disable_ipv6=1",  # Or the router sends by it too.
+                  "ip link add vm link lan0 up address 02:00:00:00:00:02 type macvtap mode bridge")
+        run("ip link set eth0 address 02:00:00:00:00:03", "customer")
+        run(f"ip neighbour add {GUEST} lladdr 02:00:00:00:00:02 dev eth0", "customer")
+        numbers = run(["sh", "-c", "cat /sys/class/net/vm/macvtap/*/dev"], "router").split(":")
+        try:
+            os.mknod("/run/macvtap", stat.S_IFCHR | 0o600, os.makedev(*map(int, numbers)))
+            self.addCleanup(os.unlink, "/run/macvtap")
+            tap = self.enterContext(made_on("router", lambda: open("/run/macvtap", "r+b", buffering=0)))
+        except PermissionError:
+            self.skipTest("it takes device files")
+
+        def new_flow():
+            flow = Flow(MEMBERS[0], 2 * CAP, inwards=True)
+            headers = (bytes(10) + bytes.fromhex("020000000003 020000000002 0800")  # After virtio's.
+                       + ip_header(GUEST, MEMBERS[0], socket.IPPROTO_UDP, LENGTH - 20)
+                       + struct.pack("!HHHH", 9, flow.target[1], LENGTH - 20, 0))
+            flow.send = lambda payload: tap.write(headers + payload)
+            return flow
+        return tap, new_flow
+
+    def test_polices_a_guest_on_a_macvtap_both_ways(self):
+        self.lay(cap=None)
+        tap, new_flow = self.open_macvtap()
+        self.start()
+        self.expect_bill("ingress", self.expect_capped(new_flow()))
+        self.router.tidegate("group set acme --cap blocked --wait")
+        os.set_blocking(tap.fileno(), False)
+        for step in lambda: None, self.stop:
+            step()
+            time.sleep(1.1)
+            self.expect_stopped(new_flow())
+            while tap.read(2 * LENGTH):
+                pass
+            with socket_on("customer", MEMBERS[0], socket.SOCK_DGRAM) as member:
+                for size in 10 * (LENGTH, 3 * LENGTH):
+                    member.sendto(bytes(size), (GUEST, 9))
+            self.assertLess(max(map(len, iter(lambda: tap.read(2 * LENGTH), None)), default=0), LENGTH)
 
     def test_blocks_what_it_forwards_from_a_device_with_the_index_of_an_ifb_device_here(self):
         self.lay_with_guest()

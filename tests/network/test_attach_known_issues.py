@@ -2,6 +2,7 @@
 
 Usage: test_attach_known_issues.py TIDEGATE_PROGRAM [TEST]
 """
+import json
 import os
 import re
 import socket
@@ -11,7 +12,7 @@ import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
-from flows import CAP, STRICT, Flow, WrappedFlow, fullest_second
+from flows import CAP, LENGTH, STRICT, Flow, WrappedFlow, answers, fullest_second, socket_on
 from layouts import lay_bridge, on_router
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
@@ -19,6 +20,8 @@ from test_attach_handover import longest_gap
 from test_attach_xdp import XdpTest
 
 GONE = "the known issue has gone"
+BEYOND = "192.0.2.2"  # On the far side of IPsec.
+UPLINK = ("198.51.100.1", OUTSIDE[0])
 NO_OPERATIONS = bytes([1, 1, 1, 0])  # IPv4 options.
 
 
@@ -33,26 +36,33 @@ class KnownIssues(RouterTest):
         self.assertTrue(mpls.times and multilink.times, GONE)
         self.assertEqual(plain.times, [])
 
-    def test_known_issue_blocks_what_an_encrypted_tunnels_device_carries_to_a_member(self):
+    def test_known_issue_packets_that_have_waited_pass_three_nested_tunnels(self):
+        """They wait at their exit because of NAT. Only kernels that limit the nesting of tunnels show it."""
         self.lay(cap=None)
-        inner, ends = "192.0.2.2", (GATEWAYS[0], MEMBERS[0])
-        for host, (near, far) in ("router", ends), ("customer", ends[::-1]):
-            try:
-                run("ip link add secret up type xfrm dev lo if_id 5", host)
-            except AssertionError:
-                self.skipTest("it takes IPsec")
-            for way, outer in ("out", f"src {near} dst {far}"), ("in", f"src {far} dst {near}"):
-                tunnel = f"{outer} proto esp spi 256 mode tunnel"
-                run(f"ip xfrm state add {tunnel} if_id 5 enc cbc(aes) 0x{32 * '1'}", host)
-                run(f"ip xfrm policy add dst {inner} dir {way} if_id 5 tmpl {tunnel}", host)
-        run(f"ip address add {inner} dev lo", "customer")
-        on_router(f"ip route add {inner} dev secret")
-        self.start("blocked")
-        self.router.tidegate(f"group set acme --members {MEMBERS[0]} {inner} --wait")
-        gaps = self.gap_seconds()
-        with Flow(inner, CAP / 100, inwards=True) as flow:
-            eventually(lambda: self.gap_seconds() > gaps + 4, 30)
-        self.assertTrue(flow.times, GONE)
+        for host, lowest, near, far in ("router", "wan0", 1, 2), ("internet", "eth0", 2, 1):
+            run(f"ip link set {lowest} mtu 1800", host)
+            run(f"ip address add 172.16.0.{near}/24 dev {lowest}", host)
+            for n in 1, 2, 3:
+                run(f"ip link add vx{n} up mtu {1800 - 50 * n} type vxlan id {n} remote 172.16.{n - 1}.{far} "
+                    "dstport 4789", host)
+                run(f"ip address add 172.16.{n}.{near}/24 dev vx{n}", host)
+        on_router(f"ip route add {OUTSIDE[0]} via 172.16.3.2",
+                  ["nft", "table ip nat { chain in { type nat hook prerouting priority -100; "
+                   f"iif lan0 meta l4proto udp dnat to {OUTSIDE[0]}; }}; }}"])
+        run("sysctl -w net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.vx3.rp_filter=0", "internet")
+        eventually(lambda: answers("router", OUTSIDE[0]))
+        self.start()
+        flow = Flow(MEMBERS[0], 2 * CAP)
+        flow.target = GATEWAYS[0], flow.target[1]
+        with flow:
+            eventually(lambda: flow.sent > 8000)
+            flow.send = lambda _: None
+            time.sleep(0.5)  # Its receiver would take the pause before the last packet for the end.
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+        self.expect_bill("egress", flow)
+        last = json.loads(run("ip -json -stats link show vx1", "router"))[0]
+        if refused := last["stats64"]["tx"]["errors"]:
+            print(f"Known issue of nested tunnels shows: {refused} were refused, {len(flow.times)} passed")
 
     def test_known_issue_forwards_while_its_server_restarts_after_a_crash(self):
         self.lay()
@@ -103,6 +113,90 @@ class KnownIssues(RouterTest):
             if overtaken := sum(one > later for one, later in zip(numbers, numbers[1:])):
                 print(f"Known issue of order in a handover shows: {overtaken} of {len(numbers)} packets")
             self.assertLessEqual(overtaken, 2)
+
+
+def upload_to_beyond():
+    ends = ("customer", MEMBERS[0]), ("internet", BEYOND)
+    return Flow(MEMBERS[0], CAP / 100, sockets=[socket_on(*end, socket.SOCK_DGRAM) for end in ends])
+
+
+class KnownIssuesOfIpsec(RouterTest):
+    def lay_ipsec(self, host, ends, beyond, by_device=False):
+        """For packets to or from `beyond`, on the host. The router has the first of the ends."""
+        link = "if_id 5" if by_device else ""
+        for end, (near, far), out, back in ("router", ends, "dst", "src"), (host, ends[::-1], "src", "dst"):
+            sent, taken = (f"src {one} dst {other} proto esp spi 256 mode tunnel"
+                           for one, other in ((near, far), (far, near)))
+            try:
+                run("ip link add secret up type xfrm dev lo if_id 5", end)
+                for tunnel in sent, taken:
+                    run(f"ip xfrm state add {tunnel} {link} enc cbc(aes) 0x{32 * '1'}", end)
+            except AssertionError:
+                self.skipTest("it takes IPsec")
+            for way, side, tunnel in ("out", out, sent), ("in", back, taken), ("fwd", back, taken):
+                run(f"ip xfrm policy add {side} {beyond} dir {way} {link} tmpl {tunnel}", end)
+        run(f"ip address add {beyond} dev lo", host)
+        on_router(f"ip route add {beyond} " + ("dev secret" if by_device else f"via {ends[1]}"))
+
+    def expect_gaps_while(self, flow):
+        gaps = self.gap_seconds()
+        with flow:
+            eventually(lambda: self.gap_seconds() > gaps + 4, 30)
+
+    def test_known_issue_blocks_what_an_encrypted_tunnels_device_carries_to_a_member(self):
+        self.lay(cap=None)
+        self.lay_ipsec("customer", (GATEWAYS[0], MEMBERS[0]), BEYOND, by_device=True)
+        self.start("blocked")
+        self.router.tidegate(f"group set acme --members {MEMBERS[0]} {BEYOND} --wait")
+        self.expect_gaps_while(flow := Flow(BEYOND, CAP / 100, inwards=True))
+        self.assertTrue(flow.times, GONE)
+
+    def test_known_issue_a_member_beyond_an_encrypted_uplink_marks_no_gap(self):
+        self.lay(cap=None)
+        self.lay_ipsec("internet", UPLINK, BEYOND, by_device=True)
+        self.start()
+        self.router.tidegate(f"group set acme --members {BEYOND} --wait")
+        self.expect_gaps_while(flow := upload_to_beyond())
+        self.assertTrue(flow.times)
+        self.assertEqual(self.billed("ingress"), 0)
+
+    def test_known_issue_bills_the_inner_length_of_fragments_that_a_policy_encrypts(self):
+        self.lay(cap=None)
+        self.lay_ipsec("internet", UPLINK, BEYOND)
+        run("ip link set eth0 mtu 1000", "customer")
+        self.start()
+        with upload_to_beyond() as flow:
+            eventually(lambda: len(flow.times) > 50)
+        inner, most_added = LENGTH + 20, 2 * 61  # For both fragments.
+        eventually(lambda: self.billed("egress") > inner * flow.sent, 20)  # If not, it has gone.
+        self.assertLessEqual(self.billed("egress"), (inner + most_added) * flow.sent)
+
+    def upload_with_a_priority(self, member, *commands):
+        self.lay(cap=None)
+        self.lay_ipsec("customer", (GATEWAYS[0], MEMBERS[0]), BEYOND)
+        on_router(["nft", "table ip own { chain in { type filter hook prerouting priority 0; "
+                   "meta priority set 1; }; }"], *commands)
+        self.start()
+        self.router.tidegate(f"group set acme --members {member} --wait")
+        with Flow(BEYOND, 2 * CAP) as flow:
+            eventually(lambda: flow.sent > 8000)
+        return flow
+
+    def test_known_issue_caps_the_outer_address_though_a_rule_sets_the_priority(self):
+        flow = self.upload_with_a_priority(MEMBERS[0])
+        self.assertGreater(len(flow.times), 0.9 * flow.sent, GONE)
+        self.assertEqual(self.billed("egress"), 0)
+
+    def test_known_issue_an_inner_members_packets_may_wait_though_a_filter_accepts_them_too(self):
+        flow = self.upload_with_a_priority(BEYOND, "tc qdisc add dev lan0 clsact",
+                                           "tc filter add dev lan0 ingress u32 match u32 0 0 classid :1")
+        self.assertLess(len(flow.times), flow.sent / 4, GONE)
+        self.expect_bill("egress", flow)
+
+    def test_without_the_filter_they_do(self):
+        flow = self.upload_with_a_priority(BEYOND)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
 
 
 class KnownIssuesInTheDriver(XdpTest):

@@ -2,20 +2,24 @@
 
 Usage: test_attach_modules.py TIDEGATE_PROGRAM [TEST]
 """
+import ctypes
+import fcntl
 import os
 import socket
+import struct
 import sys
 import time
 import unittest
 
 from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf,
                              tells_namespaces)
-from flows import CAP, Flow, socket_on
+from flows import CAP, Flow, answers, socket_on
 from layouts import bridge_over, filter_all, on_router
-from network import enter_own_namespaces, eventually, run
+from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
 GONE = "the known issue has gone"
+PPPIOCGCHAN, PPPIOCATTCHAN, PPPIOCCONNECT, PPPIOCNEWUNIT = 0x80047437, 0x40047438, 0x4004743a, 0xc004743e
 # As `fq` does: return skb->tstamp_type != 0 && skb->tstamp >> 62 != 0 ? TCX_DROP : TCX_NEXT
 DROP_FAR_TIMES = ("b7000000ffffffff 7112b40000000000 1502040000000000 7912980000000000"
                   "770200003e000000 1502010000000000 b700000002000000 9500000000000000")
@@ -95,6 +99,40 @@ class Vlans(ModuleTest):
         self.expect_caps_and_bills()
 
 
+class Sessions(ModuleTest):
+    def open_pppoe(self, device, peer):
+        """As pppd does, once it has agreed on a session. The new device is ppp0."""
+        def control(file, request, number=0):
+            return struct.unpack("i", fcntl.ioctl(file, request, struct.pack("i", number)))[0]
+        try:
+            session = self.enterContext(socket.socket(socket.AF_PPPOX))
+            channel, unit = (self.enterContext(open("/dev/ppp", "r+b", buffering=0)) for _ in range(2))
+        except OSError:
+            self.skipTest("it takes PPPoE")
+        address = struct.pack("=HIH6s16s", socket.AF_PPPOX, 0, 1, bytes([2, 0, 0, 0, 0, peer]), device)
+        self.assertEqual(ctypes.CDLL(None).connect(session.fileno(), address, len(address)), 0)
+        control(channel, PPPIOCATTCHAN, control(session, PPPIOCGCHAN))
+        control(channel, PPPIOCCONNECT, control(unit, PPPIOCNEWUNIT, -1))
+
+    def test_polices_a_pppoe_session_that_ends_at_the_router(self):
+        self.lay(cap=None)
+        for host, card, end, addresses in (("router", "lan0", 1, GATEWAYS), ("customer", "eth0", 2, MEMBERS)):
+            run(f"ip address flush dev {card}", host)
+            run(f"ip link set {card} address 02:00:00:00:00:0{end}", host)
+            made_on(host, lambda: self.open_pppoe(card.encode(), peer=3 - end))
+            run("ip link set ppp0 up mtu 1492", host)
+            run(f"ip address add {addresses[0]}/24 dev ppp0", host)
+        run("ip route add default dev ppp0", "customer")
+        self.start()
+        self.expect_caps_and_bills()
+        self.stop()
+        time.sleep(1.1)
+        with Flow(MEMBERS[0], CAP / 10, inwards=True) as download:
+            self.assertTrue(answers("customer", GATEWAYS[0]))
+            eventually(lambda: download.sent > 50)
+        self.assertEqual(download.times, [])
+
+
 class Flowtables(ModuleTest):
     def setUp(self):
         self.lay(cap=None)
@@ -170,6 +208,49 @@ class Flowtables(ModuleTest):
         lay_vlan()
         bridge_over("vlan7", GATEWAYS[0])
         self.expect_policed("br0")
+
+    def expect_block_to_stop(self, direction):
+        """Requires an offloaded flow."""
+        time.sleep(1)  # For the daemon to see the last change.
+        self.assertTrue(self.passes(direction))
+        self.router.tidegate("group set acme --cap blocked --wait")
+        self.assertFalse(self.passes(direction))
+        self.router.nodes["s0"].kill()
+        time.sleep(1.5)
+        self.assertFalse(self.passes(direction))
+
+    def offload_past_a_bridge(self):
+        bridge_over("lan0", GATEWAYS[0])
+        on_router("ip link set br0 address 02:00:00:00:00:01")
+        self.start_with_flowtable("br0")
+        self.offload()
+
+    def test_also_frames_for_another_link_address(self):
+        self.offload_past_a_bridge()
+        run(f"ip neighbour replace {GATEWAYS[0]} lladdr 02:00:00:00:00:99 dev eth0", "customer")
+        self.expect_block_to_stop("egress")
+
+    def test_or_from_one_that_the_bridge_has_lost(self):
+        self.offload_past_a_bridge()
+        on_router("ip link set br0 address 02:00:00:00:00:02")
+        self.expect_block_to_stop("ingress")
+
+    def test_or_of_a_flow_whose_port_has_left_the_flowtable(self):
+        self.offload_past_a_bridge()
+        on_router(["nft", "delete flowtable inet fast f { devices = { lan0 }; }"])
+        self.expect_block_to_stop("ingress")
+
+    def test_but_not_what_the_bridge_passes_between_its_ports(self):
+        self.offload_past_a_bridge()
+        on_router("sysctl -e -w net.bridge.bridge-nf-call-iptables=0",  # Or NAT takes them.
+                  "ip link add lan1 up master br0 type veth peer name eth1 netns internet")
+        for step in "link set eth1 up", "address add 100.64.0.9/24 dev eth1":
+            run(f"ip {step}", "internet")
+        self.router.tidegate("group set acme --cap blocked --wait")
+        eventually(lambda: answers("customer", "100.64.0.9"), 10)
+        self.router.nodes["s0"].kill()
+        time.sleep(1.5)
+        self.assertTrue(answers("customer", "100.64.0.9"))
 
     def test_but_not_another_vlan_of_the_same_card(self):
         lay_vlan()

@@ -60,6 +60,15 @@ class Tunnels(RouterTest):
     def test_such_a_packet_of_an_inner_member_does_not_come_in_anew_after_a_wait(self):
         """IPsec would then take it for clear text."""
         self.lay(cap=None)
+        self.expect_each_to_come_in_once()
+
+    def test_nor_if_a_rule_has_set_its_priority(self):
+        self.lay(cap=None)
+        on_router(["nft", "table ip own { chain in { type filter hook prerouting priority 0; "
+                   "meta priority set 1; }; }"])
+        self.expect_each_to_come_in_once()
+
+    def expect_each_to_come_in_once(self):
         inner = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9")
         run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
         self.router.write_region(["lan0", "vx0"])

@@ -118,7 +118,7 @@ void Roles::find(const std::vector<Device>& devices, const std::vector<std::stri
         .is_asked_for =
             device.type == ARPHRD_ETHER && device.kind != "ifb" && asked_for_.contains(device.index),
         .encrypts = std::ranges::count(kEncryptedKinds, device.kind) > 0};
-    if (device.link_address == 0) continue;
+    if (device.link_address == 0 || device.kind == "macvtap") continue;  // That is its guest's.
     Role& by_address = found_.try_emplace(Role::kByAddress + device.link_address, role).first->second;
     by_address.is_attached |= role.is_attached;
     if (by_address.stack != role.stack) by_address.stack = 0;
@@ -129,6 +129,7 @@ void Roles::find(const std::vector<Device>& devices, const std::vector<std::stri
 void Roles::add_shortcuts(const std::vector<Device>& devices, const std::vector<std::string>& attached) {
   in_flowtables_ = list_flowtable_devices(devices).value_or(in_flowtables_);
   const Shortcuts shortcuts = find_shortcuts(in_flowtables_, devices, attached);
+  are_shortcuts_open_ = shortcuts.are_open;
   for (const int device : shortcuts.starts) found_[device].starts_shortcuts = true;
   for (const auto& [underside, upper] : shortcuts.uppers)
     found_[Role::key_of_underside(underside.device, underside.vlan)].upper = upper;

@@ -35,16 +35,20 @@ Shortcuts find_shortcuts(const std::set<int>& in_flowtables, const std::vector<D
   for (const Device& device : devices)
     (std::ranges::count(attached, device.name) > 0 ? uppers : others).push_back(device);
   Shortcuts shortcuts{.starts = in_flowtables};
-  bool has_any = false;
   for (const Device& upper : uppers) {
     std::vector<Underside> undersides;
     add_undersides(upper, 0, others, undersides);
     for (const Underside& underside : undersides) {
       shortcuts.uppers[underside] = upper.index;
-      has_any |= in_flowtables.contains(underside.device);
+      shortcuts.are_open |= in_flowtables.contains(underside.device);
     }
   }
-  return has_any ? shortcuts : Shortcuts{};
+  // A VLAN device on a port takes its frames before the bridge does.
+  for (const Device& vlan : others) {
+    if (vlan.kind == "vlan" && shortcuts.uppers.contains({vlan.lower, 0}))
+      shortcuts.uppers.try_emplace({vlan.lower, vlan.vlan}, 0);
+  }
+  return shortcuts.uppers.empty() ? Shortcuts{} : shortcuts;
 }
 
 absl::StatusOr<std::set<int>> list_flowtable_devices(const std::vector<Device>& devices) {

@@ -21,10 +21,12 @@ struct Underside {
 
 struct Shortcuts {
   std::set<int> starts;             // The flowtables' devices.
-  std::map<Underside, int> uppers;  // The attached device above each.
+  std::map<Underside, int> uppers;  // The attached device above each. 0 excepts a VLAN of a port.
+  bool are_open =
+      false;  // One of the first is an underside. Flows keep their shortcuts after that has ended.
 };
 
-// Empty unless one of those devices lies below an attached one.
+// Empty without a flowtable, or without an underside.
 [[nodiscard]] Shortcuts find_shortcuts(const std::set<int>& in_flowtables, const std::vector<Device>& devices,
                                        const std::vector<std::string>& attached);
 

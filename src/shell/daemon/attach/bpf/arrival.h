@@ -125,7 +125,10 @@ inline void follow_cut(Frame& frame, Passage& passage) {
       return Standing::kLost;
     }
     if (has_taken_shortcut(packet, frame, *passage)) return read_shortcuts_passage(frame, *passage);
-    if (passage->kind == Passage::kAtUnderside) return Standing::kPaid;  // A filter has taken it.
+    if (passage->kind == Passage::kAtUnderside) {  // A bridge or a filter has taken it.
+      note.set_need(Need::kNone);
+      return Standing::kPaid;
+    }
     if (passage->is_back_at_port()) return Standing::kLost;
     if (passage->kind == Passage::kAtPort) return read_port_passage(packet, frame, *passage);
     if (passage->kind != Passage::kOwn && is_mirrored(packet, frame, *passage)) return Standing::kPaid;

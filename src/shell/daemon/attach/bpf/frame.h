@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/attach/bpf/delivery_time.h"
 #include "daemon/attach/bpf/links.h"
 #include "daemon/attach/bpf/segment_headers.h"
 #include "packet/octets.h"
@@ -9,6 +10,18 @@ namespace tidegate::attach {
 
 // IPv6's number for a fragment header.
 inline constexpr std::uint32_t kFragment = 44;
+
+inline constexpr std::size_t kTimeToLiveOffset = 8;
+inline constexpr std::size_t kHopLimitOffset = 7;
+
+// Needs no Frame. 0 unless the packet is plain IP.
+[[nodiscard]] inline std::uint8_t hop_limit_of(Packet& packet) {
+  std::uint8_t limit = 0;
+  if (!is_plain_ip(packet)) return 0;
+  const std::uint32_t offset = packet.protocol == htobe16(ETH_P_IP) ? kTimeToLiveOffset : kHopLimitOffset;
+  call<BPF_FUNC_skb_load_bytes_relative>(&packet, offset, &limit, 1U, unsigned{BPF_HDR_START_NET});
+  return limit;
+}
 
 [[nodiscard]] inline std::uint64_t hash_of(const Address& source) {
   return scramble(scramble(source.high) ^ source.low);
@@ -28,10 +41,12 @@ struct Frame {
   std::uint16_t segment_bytes = 0;  // As in a Passage.
   std::uint8_t link_bytes = ETH_HLEN;  // Of its device's own header.
   std::uint8_t hop_limit = 0;
+  bool is_in_pppoe = false;
   bool is_in_driver = false;
   bool may_be_copy = false;
   bool follows_copy = false;  // Which has gone to the daemon.
   bool is_at_entry = false;
+  bool had_short_note = false;   // At the entry, which erases it.
   bool is_only_watched = false;  // It would be guarded, but for filters that at most mirror it.
   bool is_put_together = false;  // From IPv6 fragments, before the entry: see ports.h.
   bool goes_by_group = false;    // See has_room_in_group().
@@ -201,6 +216,7 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
   if (!link.skip_all()) return Content::kMalformed;
   if (link.type() != ETH_P_IP && link.type() != ETH_P_IPV6) return Content::kOther;
   frame.ip_offset = link.offset();
+  frame.is_in_pppoe = link.has_pppoe();
   const auto load_ip = [&](auto& into) { return load(packet, frame.ip_offset, into); };
   const std::uint32_t present = packet.len - frame.ip_offset;
   if (!(link.type() == ETH_P_IP ? parse_ipv4(load_ip, present, frame) : parse_ipv6(load_ip, present, frame)))

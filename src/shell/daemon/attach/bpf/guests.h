@@ -44,21 +44,24 @@ extern "C" [[gnu::noinline]] int may_be_own(__sk_buff* packet, unsigned end, int
 }
 
 // For a packet that has come in at no device. A switch in user space hands the router other hosts'
-// frames by way of a veth. A container sends by its macvlan. A tunnel in another namespace gets no note.
+// frames by way of a veth. A container sends by its macvlan, and a virtual machine by its macvtap. A tunnel
+// in another namespace gets no note. PPP erases the incoming device of what is forwarded.
 extern "C" [[gnu::noinline]] int is_sent_by_guest(__sk_buff* packet, FrameWords* words) {
   constexpr unsigned kPacketSocket = 17;  // AF_PACKET
+  constexpr unsigned kMacvtapSocket = 0;  // AF_UNSPEC
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
   if (frame.ip_header_bytes == 0) return 0;
   const bpf_sock* const socket = packet->sk;
   const bool is_raw = socket != nullptr && socket->family == kPacketSocket;
-  const Owner owner = owner_of_socket(*packet);
+  const Owner owner =
+      socket != nullptr && socket->family == kMacvtapSocket ? Owner::kGuest : owner_of_socket(*packet);
   if (owner != Owner::kUnknown && !is_raw && frame.link_bytes != 0) learn_sender(*packet, owner);
   if (is_own(frame.header.source))
     return socket == nullptr && shared().has_tunnels_elsewhere.get() && may_be_tunnel(frame);
   if (is_raw && has_trait(packet->ifindex, kReenters)) return 1;
   if (frame.link_bytes == 0) return 0;
-  if (owner == Owner::kGuest) return 1;
+  if (owner == Owner::kGuest || (socket == nullptr && frame.is_in_pppoe)) return 1;
   if (!has_daemon_gone()) return !is_own(*packet, LinkEnd::kSender);
   // It is probably from a new device of the machine's, unless this one may have had macvlans before.
   const std::uint32_t traits = traits_of(packet->ifindex);

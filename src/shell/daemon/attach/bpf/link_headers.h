@@ -48,6 +48,8 @@ class LinkHeaders {
   [[nodiscard]] std::uint32_t offset() const { return offset_; }
   [[nodiscard]] std::uint16_t type() const { return type_; }
 
+  [[nodiscard]] bool has_pppoe() const { return has_pppoe_; }
+
  private:
   static constexpr unsigned kMostLabels = 16;
 
@@ -65,6 +67,7 @@ class LinkHeaders {
   [[nodiscard]] bool skip_pppoe() {
     constexpr unsigned kSessionHeaderBytes = 6;
     if (type_ != ETH_P_PPP_SES) return true;
+    has_pppoe_ = true;
     std::array<std::uint8_t, 2> number{};
     if (!load(packet_, offset_ + kSessionHeaderBytes, number)) return false;
     const bool is_short = number[0] % 2 != 0;
@@ -110,6 +113,7 @@ class LinkHeaders {
   Packet& packet_;
   std::uint32_t offset_;
   std::uint16_t type_;
+  bool has_pppoe_ = false;
 };
 
 }  // namespace tidegate::attach

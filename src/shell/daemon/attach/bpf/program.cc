@@ -107,7 +107,7 @@ bool may_be_for_machine(Packet& packet, const Frame& frame) {
 // The firewall may keep a fragment for long. A packet that has been unwrapped may have come out of IPsec, and
 // would count as clear text after a wait at the entry.
 bool should_pay_at_exit(const Packet& packet, const Frame& frame) {
-  return may_be_fragment(frame) || ShortNote::has_spare(packet);
+  return may_be_fragment(frame) || ShortNote::has_spare(packet) || frame.had_short_note;
 }
 
 // Whether the packet's source is to pay only as it leaves the machine. Neighbour discovery mostly does not
@@ -168,6 +168,7 @@ int police_incoming(Packet& packet) {
   frame.tab.is_from_fellow = shared().has_fellows.get() && has_paid_at_fellow(&packet, words_of(frame)) != 0;
   if (frame.segments == 1 && !may_be_fragment(frame)) frame.segment_bytes = frame.header.length;
   const int at_port = Note::on(packet).exists() ? take_ports_note(&packet, words_of(frame)) : 0;
+  frame.had_short_note = ShortNote::is_on(packet);
 
   // A later tcx program that accepts the packet puts the second of these in the first.
   packet.tc_index = 0;
@@ -217,8 +218,7 @@ void restore_note(Packet& packet) {
   }
   Frame& frame = new_frame(*core);
   frame.header.source = has_spare ? ShortNote::spare_source(packet) : ShortNote::source(packet);
-  const std::uint32_t offset = packet.protocol == htobe16(ETH_P_IP) ? kTimeToLiveOffset : kHopLimitOffset;
-  call<BPF_FUNC_skb_load_bytes_relative>(&packet, offset, &frame.hop_limit, 1U, unsigned{BPF_HDR_START_NET});
+  frame.hop_limit = hop_limit_of(packet);
   std::ignore = Note::write(packet, *core, frame, Passage::kUnpaid).try_put_on(packet);
 }
 

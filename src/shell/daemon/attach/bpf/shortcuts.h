@@ -9,7 +9,11 @@
 // device below can tell those that have missed the attached one, and sends them there.
 namespace tidegate::attach {
 
+// A mark's second byte is the frame's hop limit. A flowtable heeds no link addresses, and may send from one
+// that the machine has lost, so only that tells what it has taken from what a bridge has passed on.
 inline constexpr std::uint64_t kFreshMark = kPortsMark + 1;
+inline constexpr std::uint64_t kBarredMark = kPortsMark + 2;  // As kPortsMark, but a bridge may pass it on.
+inline constexpr unsigned kHopLimitAt = 8;
 
 struct Upper {
   std::uint32_t device = 0;  // 0 is none.
@@ -47,28 +51,34 @@ extern "C" {
   const std::uint16_t type = be16toh(packet->protocol);
   if (Note::on(*packet).exists() || delivery_time(*packet) == kPortsMark ||
       !(is_plain_ip(*packet) || is_tag(type) || type == ETH_P_PPP_SES) ||
-      !role_of(packet->ifindex).starts_shortcuts ||
-      (packet->pkt_type != kForHost && !is_own(*packet, LinkEnd::kReceiver)))
+      !role_of(packet->ifindex).starts_shortcuts)
     return 0;
   const bool goes_up = upper_of(*packet).device != 0;
   if (goes_up && !shared().has_closed_bills.get() && !has_daemon_gone()) return 1;
-  std::ignore = Note(goes_up ? kPortsMark : kFreshMark).put_on(*packet);
+  const bool is_for_machine = packet->pkt_type == kForHost || is_own(*packet, LinkEnd::kReceiver);
+  const std::uint64_t mark =
+      std::uint64_t{hop_limit_of(*packet)} << kHopLimitAt | (goes_up ? kBarredMark : kFreshMark);
+  std::ignore = Note(goes_up && is_for_machine ? kPortsMark : mark).put_on(*packet);
   return 0;
 }
 
 // At any exit. Returns kGoOn unless it drops the packet or sends it elsewhere.
 [[gnu::noinline]] int end_shortcut(__sk_buff* packet, int has_link_header) {
   const Note note = Note::on(*packet);
-  const bool is_marked = note.bits() == kFreshMark ||
-                         (note.bits() == kPortsMark && role_of(packet->ingress_ifindex).starts_shortcuts);
-  if (is_marked) {
+  const std::uint64_t mark = note.bits() & ~(std::uint64_t{UINT8_MAX} << kHopLimitAt);
+  const bool is_barred =
+      mark == kBarredMark || (note.bits() == kPortsMark && role_of(packet->ingress_ifindex).starts_shortcuts);
+  std::uint8_t first_limit = note.bits() >> kHopLimitAt;
+  if (mark == kFreshMark || is_barred) {
     Note::remove_from(*packet);
-  } else if (const Passage* const passage = note.exists() ? note.passage() : nullptr;
-             passage == nullptr || !passage->is_before_exits()) {
-    return kGoOn;
+  } else {
+    const Passage* const passage = note.exists() ? note.passage() : nullptr;
+    if (passage == nullptr || !passage->is_before_exits()) return kGoOn;
+    first_limit = passage->hop_limit;
   }
-  if (has_link_header != 0 && !is_own(*packet, LinkEnd::kSender)) return kGoOn;
-  if (note.bits() == kPortsMark && !shared().bulletin.is_open(Clock::read().now)) return kDrop;
+  const bool has_lost_a_hop = first_limit > 1 && hop_limit_of(*packet) == first_limit - 1;
+  if (has_link_header != 0 && !has_lost_a_hop && !is_own(*packet, LinkEnd::kSender)) return kGoOn;
+  if (is_barred && !shared().bulletin.is_open(Clock::read().now)) return kDrop;
   const Upper upper = upper_of(*packet);
   const bool is_tagged_there = packet->vlan_present != 0 && !upper.has_own_tag;
   if (upper.device == 0 || (!is_tagged_there && role_of(upper.device).hides_vlans)) return kGoOn;

@@ -7,9 +7,6 @@
 namespace tidegate::attach {
 namespace {
 
-constexpr std::size_t kTimeToLiveOffset = 8;
-constexpr std::size_t kHopLimitOffset = 7;
-
 // An Ethernet header's two addresses and its type.
 struct Ethernet {
   XdpRoute::LinkAddress destination;
