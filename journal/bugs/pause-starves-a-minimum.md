@@ -21,3 +21,13 @@ These are 30 simulated cases, with minimums of 1 to 14 Mbps in a cap of 20. The 
 **Cost.** No case's emptiest second fell by over a point.
 
 **What remains** is the second cause: `FairnessKnownIssue.AMinimumOnAStallingServer*`. No fix was tried. Planning for such a minimum would leave its share idle in each stall, which is what once held a cap to 52%.
+
+## The fix starved another minimum
+
+**Found by** the next tester of the record (a model). A cap of 10 Mbps had a minimum of 7 on a server that stalled for 140 ms in every 1.4 s, one of 2 on a healthy server, and a flood on a third. The healthy server's address got a mean of 31% of its minimum, where 0.4.0 gives about 80%.
+
+**Cause.** The pool is planned without the stalling server's demand, so it had room for the small minimum alone. The fix let the large one in as an equal.
+
+**Fix.** A server that keeps stalling yields again, if another server has lately asked within a minimum. The tester's script now gives means of 100%. The test is `AMinimum.IsKeptBesideALargerOneOnAStallingServer`, which had 34%. A first form counted the stalling server's own earlier asks as another's, and `AMinimum.IsKeptOnAStallingServer*` fell to 75%.
+
+**Cost.** Beside another server's minimum, the stalling server's address is back at the table's "before".

@@ -77,6 +77,23 @@ TEST(AMinimum, IsKeptOnAStallingServerBesideAFloodInThePool) {
   EXPECT_GT(delivered_between_stalls(mbps(1), server_range(0, 6)), 0.9);
 }
 
+TEST(AMinimum, IsKeptBesideALargerOneOnAStallingServer) {
+  Sharers region(4, 14s);
+  const std::uint32_t group = region.script.add_group("acme", mbps(10));
+  for (const auto& [minimum, server] : {std::pair<Rate, std::uint16_t>{mbps(2), 1}, {mbps(7), 0}}) {
+    region.offer(group, minimum, 1000, {server});
+    region.send_last_row_to_new_member(group);
+    region.plan.scenario.groups[group].minimums.push_back(
+        {Prefix::single(region.last_row().destination), {minimum, Rate{}}});
+  }
+  region.offer(group, mbps(20), 1400, {2});
+  for (Duration at = 3s; at < 14s; at += 1400ms) {
+    region.script.fault(at, "pause", "s0");
+    region.script.fault(at + 140ms, "resume", "s0");
+  }
+  EXPECT_GT(delivered(region, 5s)[0], 0.9);
+}
+
 TEST(FairnessKnownIssue, AMinimumOnAStallingServerBesideAFloodWithASlice) {
   const double part = delivered_between_stalls(mbps(14), {0});
   EXPECT_GT(part, 0.1);

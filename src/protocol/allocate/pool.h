@@ -80,7 +80,7 @@ class Pool {
   void note_train(Instant now, const ServerView& view, const Ask& ask, bool arrives);
   [[nodiscard]] double weight_of(Instant now, const Ask& ask);
   [[nodiscard]] bool is_owed_more(const Standing& standing, const Ask& ask) const;
-  [[nodiscard]] Fit fit_full_cap(Instant now, Reach reach, const Standing& standing, const Ask& ask,
+  [[nodiscard]] Fit fit_full_cap(Instant now, ServerIndex server, const Standing& standing, const Ask& ask,
                                  Duration queue);
   // A flood's first packets were taken in while the cap had room, and must not shut out the highest rank.
   [[nodiscard]] Duration queue_for(Instant now, Priority priority) const {
@@ -105,8 +105,9 @@ class Pool {
   JointWeight joint_;  // Of asks that another group's pool must grant too.
   Share planned_share_ = 0;
   ServerIndex last_asker_ = 0;
-  bool should_be_busy_ = false;  // It is large, and a slice could use what it leaves.
-  Duration round_trip_{};        // To the servers that ask.
+  ServerIndex minimum_asker_ = 0;  // The last that asked within a minimum while it did not flap.
+  bool should_be_busy_ = false;    // It is large, and a slice could use what it leaves.
+  Duration round_trip_{};          // To the servers that ask.
 
   DemandEstimator asked_;   // By any server.
   DemandEstimator pooled_;  // By the servers whose reports do not count.
@@ -118,8 +119,9 @@ class Pool {
   Instant tied_until_ = kLongAgo;  // The last token of a shaky server is written off by then, if it is lost.
   Instant roomy_queue_ends_ = kLongAgo;
   Instant light_asked_at_ = kLongAgo;
-  Instant discounted_at_ = kLongAgo;  // The last ask that counted for less than its demand.
-  Instant unreported_at_ = kLongAgo;  // The last ask for bytes that no report counts in full.
+  Instant minimum_asked_at_ = kLongAgo;  // By minimum_asker_.
+  Instant discounted_at_ = kLongAgo;     // The last ask that counted for less than its demand.
+  Instant unreported_at_ = kLongAgo;     // The last ask for bytes that no report counts in full.
   double train_bytes_ = 0;
   std::array<Instant, 3> huge_at_{kLongAgo, kLongAgo, kLongAgo};  // The last huge trains, oldest first.
 

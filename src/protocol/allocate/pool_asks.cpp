@@ -86,7 +86,7 @@ Fit Pool::fit(Instant now, ServerIndex server, const Standing& standing, const A
     const Duration wait = shaper_.wait(now, bytes_per_second(planned_share_, cap_.rate));
     return wait <= std::min(queue, tuning::kShortQueue) ? Fit::kRoom : Fit::kNoRoom;
   }
-  if (cap_.is_full()) return fit_full_cap(now, view.reach, standing, ask, queue);
+  if (cap_.is_full()) return fit_full_cap(now, server, standing, ask, queue);
   // On a cap with room, the pool can count on getting the share that it lacks.
   const double capacity = bytes_per_second(kLedgerLimit - cap_.stranded + ledger_.overdraft(), cap_.rate);
   const Duration wait = shaper_.wait(now, capacity);
@@ -97,10 +97,20 @@ Fit Pool::fit(Instant now, ServerIndex server, const Standing& standing, const A
   return Fit::kRoom;
 }
 
-Fit Pool::fit_full_cap(Instant now, Reach reach, const Standing& standing, const Ask& ask, Duration queue) {
+Fit Pool::fit_full_cap(Instant now, ServerIndex server, const Standing& standing, const Ask& ask,
+                       Duration queue) {
+  const Reach reach = fleet_.servers[server].reach;
   // A shaky server's tokens may well be lost, so beyond minimums it gets only what the others leave.
   const bool shaky = reach == Reach::kShaky || standing.flaps;
-  const bool yields = shaky && ask.precedence.priority != Priority::kGuaranteed;
+  const bool is_guaranteed = ask.precedence.priority == Priority::kGuaranteed;
+  if (is_guaranteed && !standing.flaps) {
+    minimum_asker_ = server;
+    minimum_asked_at_ = now;
+  }
+  // The pool was not planned for a flapping server's minimums, so those would take the room of the others.
+  const bool has_rival =
+      standing.flaps && server != minimum_asker_ && now < minimum_asked_at_ + tuning::kAddressMemory;
+  const bool yields = shaky && (!is_guaranteed || has_rival);
   if (yields && standing.flaps && pooled_.rate() > shaper_.rate())
     queue = std::min(queue, tuning::kPoolQueue);
   if (yields && !shaper_.is_slack(now) && now < refused_at_ + tuning::kAskAnyway) return Fit::kNoRoom;
