@@ -10,4 +10,7 @@
 
 **Test.** `Queues.test_a_bridges_backlog_outlasts_a_reload_*`. The tester's reload then stopped traffic for 0.03 s.
 
+That test once saw a bill of 176,400 bytes for 95,200. It had closed its receiver while `htb` still waited out its last packet at the old rate, and the next daemon then sent and billed the backlog.
+When that order was forced, the bill matched a counter on the far side exactly. The test now waits until the queue is empty.
+
 **Cost.** 2.9 MB are copied for each core that has had packets before a queue.

@@ -98,6 +98,16 @@ TEST(QueueSurcharge, PaysForAStallBetweenReadingTheCountsAndTheClock) {
   EXPECT_NEAR(surcharge.part(), 0.23, 0.02);
 }
 
+TEST(QueueSurcharge, PaysOnlyOnceForADelayThatABacklogHasInIt) {
+  for (const std::uint64_t entered : {0, 50'000}) {
+    QueueSurcharge surcharge(Scope::kDevice, Instant{});
+    surcharge.follow(Instant{5ms}, {.backlog = 50'000});
+    surcharge.follow(Instant{405ms}, {.backlog = 50'000 + entered, .stops = 1});
+    surcharge.follow(Instant{410ms}, {.sent = 4'000'000, .stops = 2});
+    EXPECT_NEAR(surcharge.part(), 0.37, 0.02) << entered;
+  }
+}
+
 TEST(QueueSurcharge, PaysForABurstThatWentIntoTheStall) {
   for (const int end : {506, 600}) {
     const auto link = [&](int now) { return now >= 500 && now < end ? 0 : 1e9; };

@@ -14,7 +14,7 @@ from attached_router import GATEWAYS, MEMBERS, AttachedRouter
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second
 from network import eventually
 
-PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
 WAIT_ALL = 0x40000000
 
 
@@ -51,7 +51,8 @@ class RouterTest(unittest.TestCase):
         self.router.nodes["s0"].send_signal(signal.SIGCONT)
 
     @contextlib.contextmanager
-    def thread_paused(self, wanted):
+    def thread_paused(self, wanted, in_call=lambda _: True):
+        """`in_call` chooses the place, by the words of a system call: its number and its arguments."""
         names = pathlib.Path(f"/proc/{self.router.nodes['s0'].pid}/task").glob("*/comm")
         thread = next(int(name.parent.name) for name in names if name.read_text() == wanted + "\n")
         libc = ctypes.CDLL(None)
@@ -60,6 +61,9 @@ class RouterTest(unittest.TestCase):
                 self.skipTest("it takes ptrace")
         os.waitpid(thread, WAIT_ALL)
         try:
+            while not in_call(pathlib.Path(f"/proc/{thread}/syscall").read_text().split()):
+                self.assertEqual(libc.ptrace(PTRACE_SYSCALL, thread, None, None), 0)
+                os.waitpid(thread, WAIT_ALL)
             yield
         finally:
             libc.ptrace(PTRACE_DETACH, thread, None, None)

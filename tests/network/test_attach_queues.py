@@ -2,6 +2,7 @@
 
 Usage: test_attach_queues.py TIDEGATE_PROGRAM [TEST]
 """
+import contextlib
 import json
 import os
 import socket
@@ -10,7 +11,6 @@ import sys
 import time
 import unittest
 import unittest.mock
-from concurrent.futures import ThreadPoolExecutor
 
 from attached_router import (MEMBERS, OUTSIDE, AttachedRouter, attach_program, lay_link, masquerade,
                              skip_without_bpf, slow_down, speed_up)
@@ -27,6 +27,11 @@ MORE_FRAGMENTS = 0x2000
 def backlog_of(device):
     """In packets."""
     return json.loads(run(f"tc -json -stats qdisc show dev {device}", "router"))[0]["qlen"]
+
+
+def reads_a_list(call):
+    """That call waits for the kernel's lock when the counters have been read. Its buffer shows it."""
+    return call[3:4] == [hex(32_768)]
 
 
 class Queues(RouterTest):
@@ -92,34 +97,38 @@ class Queues(RouterTest):
             time.sleep(1)
         self.assertGreater(len(flow.times), 0.99 * flow.sent)
 
-    def keep_a_queue_beside(self, flow):
+    def lay_a_slow_exit(self, attached=("lan0",)):
+        self.lay(cap=None)
         run("tc qdisc replace dev wan0 root tbf rate 40mbit burst 10k limit 10m", "router")
-        with flow, socket_on("router", "0.0.0.0", socket.SOCK_DGRAM) as own:
+        self.router.write_region(list(attached))
+        self.start("2Mbps")
+
+    def keep_a_queue_beside(self, flow, meanwhile=contextlib.nullcontext()):
+        """`meanwhile` begins with a full queue, and lasts for half of the time."""
+        with flow, socket_on("router", "0.0.0.0", socket.SOCK_DGRAM) as own, contextlib.ExitStack() as stack:
             own.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 24)
-            for _ in range(12):
+            eventually(lambda: flow.times)  # A daemon that waits for the lock needs a packet to time.
+            for burst in range(12):
                 for _ in range(300):
                     own.sendto(bytes(LENGTH), (OUTSIDE[0], 9))
+                if burst == 1:
+                    stack.enter_context(meanwhile)
+                if burst == 7:
+                    stack.close()
                 time.sleep(0.25)
         return flow
 
     @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
     def test_a_slow_queue_costs_a_small_cap_with_room_next_to_nothing(self):
-        self.lay("2Mbps")
+        self.lay_a_slow_exit()
         flow = self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20))
         self.assertGreater(len(flow.times), 0.96 * flow.sent)
 
     @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
     def test_nor_does_it_cost_more_if_the_daemon_waits_long_for_the_queues_counters(self):
-        def wait_for_lock():
-            eventually(lambda: flow.sent > 10)
-            with self.thread_paused("queues"):
-                time.sleep(1.5)
-        self.lay("2Mbps")
-        flow = Flow(MEMBERS[0], CAP / 20)
-        with ThreadPoolExecutor(1) as thread:
-            waiting = thread.submit(wait_for_lock)
-            self.keep_a_queue_beside(flow)
-            waiting.result()
+        self.lay_a_slow_exit()
+        wait = self.thread_paused("queues", reads_a_list)
+        flow = self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20), wait)
         self.assertGreater(len(flow.times), 0.96 * flow.sent)
 
     def test_keeps_the_cap_behind_a_stall_that_begins_and_ends_during_that_wait(self):
@@ -139,11 +148,26 @@ class Queues(RouterTest):
         later = sum(seen < at < seen + 1 for at in flow.times)
         self.assertLessEqual(8 * LENGTH * (300 + later), STRICT * CAP)
 
+    def test_that_wait_costs_a_full_cap_little_while_every_packet_is_a_probe(self):
+        """Packets are probes while any class is slow."""
+        self.lay()
+        slow_down("wan0", "8kbit")
+        run("tc class add dev wan0 parent 1: classid 1:2 htb rate 10gbit burst 1m cburst 1m", "router")
+        run("tc filter add dev wan0 parent 1: u32 match u32 0 0 classid 1:2", "router")
+        run("tc filter add dev wan0 parent 1: prio 1 u32 match ip dport 9 0xffff classid 1:1", "router")
+        with Flow(MEMBERS[0], 2 * CAP) as flow, socket_on("router", "0.0.0.0", socket.SOCK_DGRAM) as own:
+            for _ in range(20):
+                own.sendto(bytes(LENGTH), (OUTSIDE[0], 9))
+            time.sleep(1)
+            with self.thread_paused("queues", reads_a_list):
+                time.sleep(2)
+            seen = time.time()
+            time.sleep(1.2)
+        self.assertGreater(8 * LENGTH * sum(seen < at < seen + 1 for at in flow.times), 0.5 * CAP)
+
     @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
     def test_nor_does_it_cost_two_such_caps_more(self):
-        self.lay(cap=None)
-        self.router.write_region(["lan0", "wan0"])
-        self.start("2Mbps")
+        self.lay_a_slow_exit(["lan0", "wan0"])
         self.router.tidegate(f"group set shop --cap 2Mbps --members {OUTSIDE[0]} --wait")
         flow = self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20))
         self.assertGreater(len(flow.times), 0.96 * flow.sent)
@@ -192,6 +216,7 @@ class Queues(RouterTest):
             fill_queue()
             self.stop()
             speed_up("br0")
+            eventually(lambda: backlog_of("br0") == 0)  # It first waits out its last packet, for 1.4 s.
         self.router.start_server()
         self.expect_bill("egress", flow)
 

@@ -37,7 +37,7 @@ std::string request(std::uint16_t type, std::uint16_t flags, const std::string& 
 }
 
 absl::Status dump(std::uint16_t type, const std::string& body, absl::FunctionRef<void(std::string_view)> take,
-                  int protocol, bool is_filtered) {
+                  int protocol, bool is_filtered, absl::FunctionRef<void()> on_part) {
   constexpr const char* kWhat = "cannot read a list of the kernel's";
   const Fd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, protocol));
   const int on = 1;
@@ -49,6 +49,7 @@ absl::Status dump(std::uint16_t type, const std::string& body, absl::FunctionRef
 
   std::array<char, 32'768> buffer;  // The kernel's datagrams are no longer than this.
   while (true) {
+    on_part();
     const ssize_t size = TEMP_FAILURE_RETRY(recv(kernel.get(), buffer.data(), buffer.size(), 0));
     if (size < 0) return errno_status(kWhat);
     for (std::string_view rest(buffer.data(), size); !rest.empty();) {

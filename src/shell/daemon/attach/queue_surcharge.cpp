@@ -46,8 +46,9 @@ void QueueSurcharge::follow(Instant now, Counts counts, Duration longest_wait) {
   if (backlog_.bytes >= last.bytes || rush_.worth <= 0) rush_ = {};
 
   // A late look may have read its counts before its delay. The bytes of that time then show only now.
-  const Amount earlier =
-      std::exchange(unseen_, {entered.bytes, to_seconds(gap > kLateLook ? std::min(gap, longest_wait) : 0s)});
+  const double delay = to_seconds(gap > kLateLook ? std::min(gap, longest_wait) : 0s);
+  const double in_backlog = std::min({delay, entered.worth, backlog_.worth});
+  const Amount earlier = std::exchange(unseen_, {entered.bytes, delay - in_backlog});
   const double missed = entered.bytes > earlier.bytes ? earlier.worth : 0;
 
   Amount due = backlog_;

@@ -61,7 +61,7 @@ class QueueSurcharge {
   Counts counts_;
   Amount backlog_;
   Amount rush_;               // What has left ahead of its pace, since the backlog began to fall.
-  Amount unseen_;             // What had entered by the last look and, if that was late, its longest wait.
+  Amount unseen_;             // What had entered by the last look, and its delay beyond `backlog_`.
   std::deque<Amount> marks_;  // All that had entered by each look, back to before the oldest byte.
   SecondsPeak parts_;
   SecondsPeak bytes_;

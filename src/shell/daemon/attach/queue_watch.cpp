@@ -95,12 +95,14 @@ void QueueWatch::run(const std::stop_token& stop) {
       }
     }
     const bool has_changed = (changes.ok() && netlink::discard_notices(*changes)) || now >= devices_due;
+    // The surcharges come first, as each of the next steps may wait for the kernel's lock.
+    const auto qdiscs = static_cast<std::int64_t>(read_queues());
+    for (auto& [index, place] : places_) set_surcharge(now, place, shared_.exits[index]);
     if (has_changed) {
       read_layout(layout_).IgnoreError();
       check_drivers(now);
       devices_due = now + kDeviceGap;
     }
-    const auto qdiscs = static_cast<std::int64_t>(read_queues());
     const bool has_learnt = learn_from_packets();
     const std::set<int>& copied_to = collectors_.find().devices;
     const bool has_new_copies = std::exchange(layout_.copied_to, copied_to) != copied_to;
@@ -247,6 +249,11 @@ std::size_t QueueWatch::read_queues() {
   std::size_t qdiscs = 0;
   std::map<int, Queues> present;
   std::uint32_t root = 0;
+  Instant listed_at;  // The list may wait long for the kernel's lock, both before that and after.
+  const auto on_part = [&] {
+    listed_at = local_now();
+    for (const Device& device : layout_.devices) waits_.collect(device.index);
+  };
   const auto take = [&](std::string_view entry) {
     ++qdiscs;
     const auto header = netlink::value_of<tcmsg>(entry);
@@ -268,10 +275,9 @@ std::size_t QueueWatch::read_queues() {
                             ? Scope::kDevice
                             : Scope::kClass;
     queues.by_parent.insert(before.by_parent.extract(header.tcm_parent));
-    // The time is read only now, as the list may have waited long for the kernel's lock.
     QueueSurcharge& surcharge =
         queues.by_parent.try_emplace(header.tcm_parent, scope, looked_at_).first->second;
-    surcharge.follow(local_now(), qdisc.counts, queues.longest_wait);
+    surcharge.follow(listed_at, qdisc.counts, queues.longest_wait);
     const KernelQueue held = surcharge.held();
     KernelQueue& all = queues.in_order;
     if (scope == Scope::kDevice)
@@ -281,7 +287,8 @@ std::size_t QueueWatch::read_queues() {
     queues.is_timed |= qdisc.kind == "fq" || qdisc.kind == "etf" || qdisc.kind == "taprio";
   };
   const std::string request = netlink::bytes_of(tcmsg{}) + netlink::attribute(TCA_DUMP_INVISIBLE, "");
-  if (!netlink::dump(RTM_GETQDISC, request, take).ok()) present.merge(queues_);
+  if (!netlink::dump(RTM_GETQDISC, request, take, NETLINK_ROUTE, /*is_filtered=*/false, on_part).ok())
+    present.merge(queues_);
 
   // A queue counts no drops when it is deleted, or emptied because its link has gone down.
   discarded_.clear();

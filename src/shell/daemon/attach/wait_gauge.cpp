@@ -4,6 +4,9 @@
 #include <netpacket/packet.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "net/clock.h"
 #include "net/socket.h"
 
@@ -24,10 +27,16 @@ Fd listen_behind_queue(int device, const Fd& filter) {
   return {};
 }
 
+void WaitGauge::collect(int device) {
+  std::atomic<std::uint32_t>& longest = wrapped_at(program_.shared->exits, device).longest_wait;
+  std::uint32_t& steps = wrapped_at(steps_, device);
+  if (longest.load() != 0) steps = std::max(steps, longest.exchange(0));
+}
+
 // If no timed packet has left, another filter may have erased their times.
 Duration WaitGauge::take_longest_wait(int device, Instant since) {
   const Instant from = listens_from_;
-  const std::uint32_t steps = wrapped_at(program_.shared->exits, device).longest_wait.exchange(0);
+  const std::uint32_t steps = std::exchange(wrapped_at(steps_, device), 0);
   if (steps == 0 || from == kNever || from != listens_from_.load()) return Duration::max();
   return steps * ExitState::kWaitStep + (std::max(from, since) - since);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <thread>
 
 #include "daemon/attach/program.h"
@@ -17,14 +18,18 @@ class WaitGauge {
   explicit WaitGauge(const Program& program)
       : program_(program), thread_(std::bind_front(&WaitGauge::run, this)) {}
 
-  // No member's packet that has left that device since the last call, which was at `since`, has waited
-  // longer.
+  // Call it just as that device's counters are read.
+  void collect(int device);
+
+  // No member's packet that left that device before collect() has waited longer. It leaves out those that
+  // the last call, which was at `since`, has covered.
   [[nodiscard]] Duration take_longest_wait(int device, Instant since);
 
  private:
   void run(const std::stop_token& stop);
 
   const Program& program_;
+  std::array<std::uint32_t, kExits> steps_{};  // Collected from ExitState::longest_wait.
   std::atomic<Instant> listens_from_ = kNever;
   std::jthread thread_;
 };

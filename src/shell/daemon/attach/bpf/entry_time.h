@@ -6,20 +6,32 @@
 
 namespace tidegate::attach {
 
-// When a packet went into its device's queue. For the WaitGauge, it has that in `tc_index`.
+// When a packet went into its device's queue. For the WaitGauge, it has that in `tc_index`. A probe has
+// its index there instead, and the time is its Probe's serial.
 class EntryTime {
  public:
   static void put_on(Packet& packet) {
-    if (packet.tc_index == 0) packet.tc_index = kForm + step() % kSteps * kUnit;
+    if (packet.tc_index == 0) packet.tc_index = kForm + now() / kStep % kSteps * kUnit;
+  }
+
+  // In about microseconds.
+  [[nodiscard]] static std::uint32_t now() {
+    return call<BPF_FUNC_ktime_get_boot_ns, std::uint64_t>() / (ExitState::kWaitStep.count() / kStep);
   }
 
   // Returns how many of the packet's bytes a socket is to keep.
   static int note_wait(const Packet& packet) {
-    if (packet.pkt_type != PACKET_OUTGOING || packet.tc_index < kForm || packet.tc_index % kUnit != 0)
-      return 0;
-    std::atomic<std::uint32_t>& longest = wrapped_at(shared().exits, packet.ifindex).longest_wait;
-    const std::uint32_t steps = (step() - packet.tc_index / kUnit) % kSteps + 1;
-    if (std::uint32_t seen = longest.load(); steps > seen) longest.compare_exchange_strong(seen, steps);
+    if (packet.pkt_type != PACKET_OUTGOING) return 0;
+    ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
+    const std::uint32_t index = packet.tc_index;
+    const bool is_probe = index != 0 && index < kProbes && exit.probed_device.get() == packet.ifindex &&
+                          !exit.probes_by_print.get();
+    if (!is_probe && (index < kForm || index % kUnit != 0)) return 0;
+    const std::uint32_t entered =
+        is_probe ? wrapped_at(shared().probes, index).serial.get() / kStep : index / kUnit;
+    const std::uint32_t steps = (now() / kStep - entered) % kSteps + 1;
+    if (std::uint32_t seen = exit.longest_wait.load(); steps > seen)
+      exit.longest_wait.compare_exchange_strong(seen, steps);
     return 0;
   }
 
@@ -27,11 +39,8 @@ class EntryTime {
   static constexpr std::uint32_t kForm = 0xe000;  // Above the probes and the short notes.
   static constexpr std::uint32_t kUnit = 16;      // `gred` chooses a queue by the bits below.
   static constexpr std::uint32_t kSteps = (0x1'0000 - kForm) / kUnit;
+  static constexpr std::uint32_t kStep = ExitState::kWaitStep.count() >> 10U;  // By now().
   static_assert(2 * kUnpaidSources <= kForm);
-
-  [[nodiscard]] static std::uint32_t step() {
-    return call<BPF_FUNC_ktime_get_boot_ns, std::uint64_t>() / ExitState::kWaitStep.count();
-  }
 };
 
 }  // namespace tidegate::attach

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/attach/bpf/entry_time.h"
 #include "daemon/attach/bpf/frame.h"
 
 // Follows one packet of each cap through a device's queue. See ClassProbes.
@@ -38,7 +39,7 @@ void try_probe(Packet& packet, Payers payers) {
   if (!by_print) packet.tc_index = 0;
   std::uint32_t none = 0;
   if (probe.device.load() != 0 || !probe.device.compare_exchange_strong(none, packet.ifindex)) return;
-  probe.serial.add(1);
+  probe.serial.set(EntryTime::now());
   probe.caps[0].set(payers.source);
   probe.caps[1].set(parent_of(payers.source));
   probe.caps[2].set(payers.destination);
