@@ -148,6 +148,17 @@ class Queues(RouterTest):
         later = sum(seen < at < seen + 1 for at in flow.times)
         self.assertLessEqual(8 * LENGTH * (300 + later), STRICT * CAP)
 
+    def test_keeps_it_too_if_that_wait_goes_on_for_a_second_after_the_stall(self):
+        self.lay()
+        slow_down("wan0", "1gbit")
+        with Flow(MEMBERS[0], 2 * CAP) as flow, self.thread_paused("queues", reads_a_list):
+            eventually(lambda: len(flow.times) > 1000)
+            run("tc class change dev wan0 parent 1: classid 1:1 htb rate 1mbit", "router")
+            eventually(lambda: backlog_of("wan0") > 300)
+            speed_up("wan0")
+            time.sleep(1.5)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
     def test_that_wait_costs_a_full_cap_little_while_every_packet_is_a_probe(self):
         """Packets are probes while any class is slow."""
         self.lay()

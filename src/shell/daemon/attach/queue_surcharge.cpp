@@ -26,6 +26,14 @@ void QueueSurcharge::SecondsPeak::add(Instant now, double value) {
   if (value > 0) peaks_.emplace_back(now, value);
 }
 
+// A share that has lain idle runs ahead of its rate by a burst. After that, a device's surcharge has slowed
+// it: the more it had in the queue, the less it added.
+double QueueSurcharge::part_for(Scope scope, double seconds) {
+  const double burst = to_seconds(tuning::kLongestBurst);
+  return std::min(scope == Scope::kClass ? burst + seconds : 1 - (1 - burst) * std::exp(-seconds),
+                  kLargestPart);
+}
+
 void QueueSurcharge::follow(Instant now, Counts counts, Duration longest_wait) {
   if (marks_.empty()) {
     marks_.emplace_back();
@@ -59,11 +67,7 @@ void QueueSurcharge::follow(Instant now, Counts counts, Duration longest_wait) {
     due = {last.bytes + entered.bytes,
            std::max(backlog_.worth, last.worth + missed + std::min(entered.worth, to_seconds(longest_wait)))};
   }
-  // A share that has lain idle runs ahead of its rate by a burst. After that, a device's surcharge has slowed
-  // it: the more it had in the queue, the less it added.
-  const double burst = to_seconds(tuning::kLongestBurst);
-  const double part = scope_ == Scope::kClass ? burst + due.worth : 1 - (1 - burst) * std::exp(-due.worth);
-  parts_.add(now, due.worth > kFreeSeconds ? std::min(part, kLargestPart) : 0);
+  parts_.add(now, due.worth > kFreeSeconds ? part_for(scope_, due.worth) : 0);
   bytes_.add(now, due.worth > kFreeSeconds ? due.bytes : 0);
 }
 

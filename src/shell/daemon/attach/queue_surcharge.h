@@ -32,6 +32,9 @@ class QueueSurcharge {
   // Call it every few milliseconds. No packet that has left since the last call waited over `longest_wait`.
   void follow(Instant now, Counts counts, Duration longest_wait = Duration::max());
 
+  // The part that pays for packets of so many seconds.
+  [[nodiscard]] static double part_for(Scope scope, double seconds);
+
   [[nodiscard]] double part() const { return parts_.get(); }  // From 0 to just under 1.
   [[nodiscard]] double bytes() const { return bytes_.get(); }
 

@@ -252,7 +252,9 @@ std::size_t QueueWatch::read_queues() {
   Instant listed_at;  // The list may wait long for the kernel's lock, both before that and after.
   const auto on_part = [&] {
     listed_at = local_now();
-    for (const Device& device : layout_.devices) waits_.collect(device.index);
+    for (const Device& device : layout_.devices) {
+      if (!present.contains(device.index)) waits_.collect(listed_at, device.index);
+    }
   };
   const auto take = [&](std::string_view entry) {
     ++qdiscs;

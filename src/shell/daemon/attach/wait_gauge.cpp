@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "daemon/attach/queue_surcharge.h"
 #include "net/clock.h"
 #include "net/socket.h"
 
@@ -27,7 +28,8 @@ Fd listen_behind_queue(int device, const Fd& filter) {
   return {};
 }
 
-void WaitGauge::collect(int device) {
+void WaitGauge::collect(Instant now, int device) {
+  wrapped_at(collected_at_, device).set(now);
   std::atomic<std::uint32_t>& longest = wrapped_at(program_.shared->exits, device).longest_wait;
   std::uint32_t& steps = wrapped_at(steps_, device);
   if (longest.load() != 0) steps = std::max(steps, longest.exchange(0));
@@ -39,6 +41,21 @@ Duration WaitGauge::take_longest_wait(int device, Instant since) {
   const std::uint32_t steps = std::exchange(wrapped_at(steps_, device), 0);
   if (steps == 0 || from == kNever || from != listens_from_.load()) return Duration::max();
   return steps * ExitState::kWaitStep + (std::max(from, since) - since);
+}
+
+// A backlog that has left must be paid for within its second, however late the watch is. As with a class,
+// nothing may have slowed it. A packet that has not waited at all can count two steps.
+void WaitGauge::raise_surcharges(Instant now) {
+  for (std::size_t index = 0; index < kExits; ++index) {
+    ExitState& exit = program_.shared->exits[index];
+    const Duration wait =
+        std::min(exit.longest_wait.load() * ExitState::kWaitStep, now - collected_at_[index].get());
+    if (wait <= 2 * ExitState::kWaitStep) continue;
+    const double part = QueueSurcharge::part_for(QueueSurcharge::Scope::kClass, to_seconds(wait));
+    exit.surcharge_bytes.update(UINT32_MAX);
+    exit.surcharge.update(
+        std::max(exit.surcharge.get(), static_cast<std::uint16_t>(part * ExitState::kWhole)));
+  }
 }
 
 void WaitGauge::run(const std::stop_token& stop) {
@@ -56,6 +73,8 @@ void WaitGauge::run(const std::stop_token& stop) {
     } else if (!listener) {
       listener = listen_behind_queue(0, program_.wait_filter);
       if (listener) listens_from_ = local_now();
+    } else {
+      raise_surcharges(now);
     }
   }
 }

@@ -12,14 +12,15 @@ namespace tidegate::attach {
 [[nodiscard]] Fd listen_behind_queue(int device, const Fd& filter);
 
 // The queues' counters are behind a lock that the whole machine shares. While the QueueWatch waits for that,
-// this has the programs time the members' packets, so that its next look need not assume the worst.
+// this has the programs time the members' packets, so that its next look need not assume the worst. Until
+// that look, it also raises the surcharges for those waits.
 class WaitGauge {
  public:
   explicit WaitGauge(const Program& program)
       : program_(program), thread_(std::bind_front(&WaitGauge::run, this)) {}
 
   // Call it just as that device's counters are read.
-  void collect(int device);
+  void collect(Instant now, int device);
 
   // No member's packet that left that device before collect() has waited longer. It leaves out those that
   // the last call, which was at `since`, has covered.
@@ -27,9 +28,11 @@ class WaitGauge {
 
  private:
   void run(const std::stop_token& stop);
+  void raise_surcharges(Instant now);
 
   const Program& program_;
   std::array<std::uint32_t, kExits> steps_{};  // Collected from ExitState::longest_wait.
+  std::array<Published<Instant>, kExits> collected_at_{};
   std::atomic<Instant> listens_from_ = kNever;
   std::jthread thread_;
 };
