@@ -14,7 +14,7 @@ More flows now begin to wait at the entry, and [moving their wait](wait-at-both-
 
 **Cost.** On a device with other incoming programs or filters, each packet takes one more look-up, and a new flow's first burst to another member can pay its source twice.
 
-**Open.** Flows of which some packets have reached an exit can pass their group's cap by 68 packets together: 103% of 20 Mbps in `test_known_issue_nor_may_those_whose_earlier_*`. By reading, each pair of addresses still gets its first packets free if a transparent proxy takes them, or if they are taken beside an incoming queue.
+**Open.** Flows of which some packets have reached an exit can pass their group's cap by 68 packets together: 103% of 20 Mbps in `test_known_issue_nor_may_those_whose_earlier_*`. Any burst can use that batch, however long the flow has run. It is 256 packets while the cap's other packets keep coming late to their exit, as when they wait for their destination after a pause of the daemon: 111% in `test_known_issue_caps_such_a_flow_if_*`. By reading, each pair of addresses still gets its first packets free if a transparent proxy takes them, or if they are taken beside an incoming queue.
 
 A group's count also begins only once the daemon has seen the other program. Bursts from 100 addresses right after it was attached passed the cap in 4 of 9 runs on busy cores, with 102 to 414% (`test_known_issue_caps_such_bursts_*`). A second later, they did in none of 6.
 

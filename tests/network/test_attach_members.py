@@ -16,6 +16,8 @@ from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
 BATCH = 69  # The most full packets of a flow that may be on their way to an exit unpaid.
+QUEUE = 256  # The same while its cap's packets keep coming late to their exit.
+MANY = [f"100.64.0.{last}" for last in range(100, 200)]
 
 # if (the packet's number % 4 == 0) return TCX_NEXT
 SPARES_EVERY_FOURTH = "bf16000000000000 300000002a000000 4500020003000000 b7000000ffffffff 9500000000000000"
@@ -110,8 +112,8 @@ class BetweenMembers(RouterTest):
         self.expect_full_cap(sound)
         self.assertEqual(refused.times, [])
 
-    def redirect_past_the_exit(self, code="", wait_s=1):
-        self.lay_members("20Mbps", "10Gbps")
+    def redirect_past_the_exit(self, code="", wait_s=1, destination_cap="10Gbps"):
+        self.lay_members("20Mbps", destination_cap)
         eventually(lambda: all(answers("customer", address) for address in OUTSIDE))
         lan, wan = (json.loads(run(f"ip -json link show {name}", "router"))[0] for name in ("lan0", "wan0"))
         run(f"ip link set eth0 address {lan['address']}", "internet")
@@ -121,33 +123,63 @@ class BetweenMembers(RouterTest):
                        "9500000000000000")
         time.sleep(wait_s)  # For the daemon to see that program.
 
-    def test_caps_what_another_program_takes_past_the_exit(self):
-        self.redirect_past_the_exit(wait_s=0)
-        with Flow(MEMBERS[0], 2 * CAP) as flow:
-            eventually(lambda: len(flow.times) > 4000)
-        self.expect_full_cap(flow)
-
-    def test_caps_a_flow_of_which_only_a_part_is_taken_past_the_exit(self):
-        self.redirect_past_the_exit(SPARES_EVERY_FOURTH)
-        with Flow(MEMBERS[0], 3 * CAP) as flow:
-            eventually(lambda: len(flow.times) > 5000)
-        flow.numbers.clear()  # The two ways keep no order between them.
-        self.expect_full_cap(flow, since=flow.times[1000])
-        self.assertLessEqual(fullest_second(flow), STRICT * CAP + BATCH * 8 * 1500)
-
     @staticmethod
-    def fullest_second_of_many_addresses(*rounds):
+    def send_from_each(flow, addresses, *rounds):
         """Each sends packets with the numbers of each round."""
-        flow = Flow(MEMBERS[0], CAP)
-        for numbers, last in itertools.product(rounds, range(100, 200)):
-            with socket_on("customer", f"100.64.0.{last}", socket.SOCK_DGRAM) as sender:
+        for numbers, address in itertools.product(rounds, addresses):
+            with socket_on("customer", address, socket.SOCK_DGRAM) as sender:
                 for number in numbers:
                     sender.sendto(struct.pack("q", number) + flow.padding, flow.target)
             time.sleep(0.002)
+
+    def fullest_second_of_many_addresses(self, *rounds):
+        flow = Flow(MEMBERS[0], CAP)
+        self.send_from_each(flow, MANY, *rounds)
         flow.running = False
         with flow:
             pass
         return fullest_second(flow)
+
+    def use_up_unpaid_batch(self, addresses, packets):
+        """That is a known issue, which any later burst would show. A paused daemon makes all packets wait."""
+        flow = Flow(MEMBERS[0], CAP)
+        with self.server_paused():
+            time.sleep(0.03)
+            self.send_from_each(flow, addresses, packets * [1])
+        flow.running = False
+        with flow:
+            pass
+
+    def test_caps_what_another_program_takes_past_the_exit(self):
+        self.redirect_past_the_exit(wait_s=0)
+        self.use_up_unpaid_batch(MEMBERS[:1], BATCH)
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            eventually(lambda: len(flow.times) > 4000)
+        self.expect_full_cap(flow)
+
+    @staticmethod
+    def flood_both_ways():
+        with Flow(MEMBERS[0], 3 * CAP) as flow:
+            eventually(lambda: len(flow.times) > 5000)
+        flow.numbers.clear()  # The two ways keep no order between them.
+        return flow
+
+    def use_up_groups_unpaid_batch(self):
+        self.router.tidegate("group set acme --members 100.64.0.0/24 --wait")
+        self.fullest_second_of_many_addresses([0])  # So that the exit knows their flows.
+        self.use_up_unpaid_batch(MANY[:30], 4)
+
+    def test_caps_a_flow_of_which_only_a_part_is_taken_past_the_exit(self):
+        self.redirect_past_the_exit(SPARES_EVERY_FOURTH, destination_cap="unlimited")
+        self.assertLessEqual(fullest_second(self.flood_both_ways()), STRICT * CAP + BATCH * 8 * 1500)
+        self.use_up_groups_unpaid_batch()
+        self.expect_full_cap(self.flood_both_ways())
+
+    def test_known_issue_caps_such_a_flow_if_the_rest_has_waited_for_its_destination(self):
+        self.redirect_past_the_exit(SPARES_EVERY_FOURTH)
+        self.use_up_groups_unpaid_batch()
+        self.pause_server(0.7)
+        self.expect_known_excess(fullest_second(self.flood_both_ways()), STRICT + QUEUE * 8 * 1500 / CAP)
 
     def test_caps_the_first_packets_of_flows_that_are_taken_past_the_exit(self):
         self.redirect_past_the_exit()
@@ -197,7 +229,7 @@ class BetweenMembers(RouterTest):
         attach_program("lan0", "ingress", "b7000000ffffffff 9500000000000000")  # return TCX_NEXT
         self.router.tidegate("group set acme --members 100.64.0.0/24 --wait")
         time.sleep(1)  # For the daemon to see that program.
-        sources = (f"100.64.0.{last}" for last in range(100, 200))
+        sources = iter(MANY)
 
         def all_arrive():
             flow = Flow(next(sources), CAP)

@@ -86,6 +86,7 @@ TapPort::TapPort(Taps& taps, ServerHost& host, KernelCores& kernel)
       thread_(std::bind_front(&TapPort::run, this)) {}
 
 void TapPort::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "packets");
   worker_.promise_batches();
   Instant emptied_at = local_now();
   Instant next_loss_check = kLongAgo;
@@ -115,7 +116,7 @@ void TapPort::run(const std::stop_token& stop) {
       restore_taps();
       next_device_check = now + kDeviceCheckGap;
     }
-    if (emptied && !worker_.has_releases()) sleep();
+    if (emptied && !taps_.has_read_ahead() && !worker_.has_releases()) sleep();
   }
   worker_.rest();
 }
@@ -125,7 +126,18 @@ void TapPort::restore_taps() {
   if (is_whole_.exchange(status.ok()) && !status.ok()) spdlog::error("{}", message_of(status));
 }
 
+// The worker does not know the peer, and the exemption may be over by the packet's turn.
+void TapPort::forget_exempt() {
+  for (TakenPacket& packet : held_) {
+    if (!packet.bytes.empty() && is_exempt(worker_, packet))
+      held_bytes_ -= std::exchange(packet.bytes, {}).size();
+  }
+}
+
 void TapPort::release(Instant now) {
+  if (const std::uint32_t version = worker_.table_version();
+      std::exchange(table_version_, version) != version && worker_.has_exemptions())
+    forget_exempt();
   decisions_.resize(std::min(worker_.held(), kMostReleased));
   decisions_.resize(worker_.release(now, decisions_));
   for (const Decision& decision : decisions_) {

@@ -50,6 +50,7 @@ class TapPort {
 
   void run(const std::stop_token& stop);
   void restore_taps();
+  void forget_exempt();
   void release(Instant now);
   void admit(Instant now);
   void carry_out(TakenPacket packet, Decision decision);
@@ -77,6 +78,7 @@ class TapPort {
   PacketCounters& counters_;
   std::vector<TakenPacket> held_;  // By ticket.
   std::size_t held_bytes_ = 0;
+  std::uint32_t table_version_ = 0;  // By which `held_` has none that are exempt.
   absl::flat_hash_map<FlowHash, EntryLine> entry_lines_;
 
   // By TakenPacket::flood, for each such packet that is here: the further copies that share its fate.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/attach/bpf/look_up.h"
 #include "daemon/attach/bpf/notes.h"
 #include "daemon/attach/bpf/tunnel_key.h"
 
@@ -97,7 +98,8 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   if (state == nullptr || !may_follow(*state, cap, may_draw)) return kDrop;
   const FlowHash flow = frame.flow(toll.direction);
   Detour& detour = wrapped_at(shared().detours, flow * shared().tap_threads >> 16U);
-  const std::uint32_t index = detour.next_handover.fetch_add(1) % kHandovers;
+  const std::uint32_t serial = detour.next_handover.fetch_add(1);
+  const std::uint32_t index = serial % kHandovers;
   const std::uint32_t hash = lasting_hash(packet);
   if (frame.ip_offset == 0 && !add_ethernet_header(packet)) return kDrop;
   const std::uint8_t link_bytes =
@@ -124,6 +126,7 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   held.origin.mark = packet.mark;
   held.origin.priority = packet.priority;
   held.origin.tick = tick();
+  held.origin.serial = serial;
   held.origin.toll = toll;
   held.origin.tab = frame.tab;
   held.cap = cap;
@@ -190,6 +193,19 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   return release.note == packet.tstamp ? call<BPF_FUNC_redirect>(release.origin.device, 0UL) : kDrop;
 }
 
+// Later packets follow it only under the cap that it was handed over for. That can change after the daemon's
+// own look, for as long as the daemon is held up.
+extern "C" [[gnu::noinline]] int has_lost_cap(unsigned long note) {
+  const Release& release = wrapped_at(shared().releases, note);
+  const CapId cap = release.cap;
+  if (cap == 0) return 0;
+  const GroupId slot = slot_of(release.member);
+  if (slot != group_of(cap)) return slot != kUnknownSlot;
+  if (shared().bulletin.exempt_slots.get() == 0 || release.hides_peer) return 0;
+  const GroupId peer = slot_of(release.peer);
+  return peer != kUnknownSlot && slot_charged_for(cap, peer) == kNoGroup;
+}
+
 // At that hook: lets the packet go on, once, if it is in time.
 extern "C" [[gnu::noinline]] int take_back(__sk_buff* context, FrameWords* words) {
   Packet& packet = *context;
@@ -210,7 +226,8 @@ extern "C" [[gnu::noinline]] int take_back(__sk_buff* context, FrameWords* words
   if (release.marks_congestion) mark_congestion(packet, reinterpret_cast<Frame&>(*words));
   const std::uint64_t overtaken_at = shared().overtaken_at.get();
   const std::uint64_t now = tick();
-  const bool is_overtaken = static_cast<std::uint32_t>(now - release.origin.tick) >= now - overtaken_at;
+  const bool is_overtaken = static_cast<std::uint32_t>(now - release.origin.tick) >= now - overtaken_at ||
+                            has_lost_cap(release.note) != 0;
   const bool is_in_time = !is_overtaken && Clock::read().latest() < release.deadline;
   const bool decides =
       release.state.compare_exchange_strong(state, is_in_time ? Release::kPassed : Release::kDropped);

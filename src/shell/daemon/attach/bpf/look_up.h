@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/attach/bpf/kernel.h"
+#include "datapath/exemptions.h"
 
 // Runs the daemon's own look-up on the daemon's own table. Its pointers are mere numbers here, which
 // observe() turns into offsets.
@@ -67,6 +68,10 @@ extern "C" {
   CoreMemory* const core = this_core();
   return core == nullptr ? kUnknownSlot
                          : look_up(*core, {static_cast<Family>(family), {}, high, low}, by_default != 0);
+}
+
+[[gnu::noinline]] unsigned slot_charged_for(unsigned cap, unsigned peer) {
+  return charged_slot(kTermsOf, shared().bulletin.exempt_slots.get(), cap, peer);
 }
 
 [[gnu::noinline]] unsigned look_up_both_ranks(unsigned family, unsigned long high, unsigned long low) {

@@ -47,10 +47,6 @@ extern "C" {
 
 [[gnu::noinline]] int is_cap_blocked(unsigned cap) { return is_blocked(kTermsOf, cap) ? 1 : 0; }
 
-[[gnu::noinline]] unsigned slot_charged_for(unsigned cap, unsigned peer) {
-  return charged_slot(kTermsOf, shared().bulletin.exempt_slots.get(), cap, peer);
-}
-
 [[gnu::noinline]] int hand_over_apart(__sk_buff* packet, FrameWords* words, unsigned toll,
                                       unsigned long outcome, int must_cut) {
   if (words == nullptr) return kDrop;
