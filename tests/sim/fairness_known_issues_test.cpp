@@ -1,4 +1,6 @@
 // Addresses and servers that still get less than their part of a full cap.
+#include <numeric>
+
 #include "sim/sharing_story.h"
 #include "support/known_issue.h"
 
@@ -98,6 +100,49 @@ TEST(FairnessKnownIssue, AMinimumOnAStallingServerBesideAFloodWithASlice) {
   const double part = delivered_between_stalls(mbps(14), {0});
   EXPECT_GT(part, 0.1);
   known_issue::fails("pause-starves-a-minimum", [&] { EXPECT_GT(part, 0.9); });
+}
+
+// The least part of its minimum that any address gets in a second, from 2 s after a1's planned stop.
+double least_second_as_shards_return(bool restarts) {
+  constexpr std::uint32_t kGroups = 9;
+  constexpr Duration kLength = 9s;
+  constexpr Duration kStep = 100ms;
+  Sharers region(4, kLength);
+  for (std::uint32_t index = 0; index < kGroups; ++index) {
+    const std::uint32_t group = region.script.add_group("group" + std::to_string(index), mbps(10));
+    region.offer(group, mbps(8), 1400, {0});
+    region.last_row().pacing = Pacing::kEven;
+    region.send_last_row_to_new_member(group);
+    region.plan.scenario.groups[group].minimums.push_back(
+        {Prefix::single(region.last_row().destination), {mbps(8), Rate{}}});
+    region.offer(group, mbps(40), 1400, {1});
+  }
+  if (restarts) {
+    region.script.fault(2s, "stop", "a1");
+    region.script.fault(5s, "start", "a1");
+  }
+  const Outcome outcome = simulate(region.plan, {});
+  for (const Violation& violation : outcome.violations) ADD_FAILURE() << violation.detail;
+  std::vector<std::array<double, kLength / kStep + 1>> bits(kGroups);
+  for (const audit::PacketRecord& packet : outcome.packets) {
+    if (packet.row % 2 == 0 && packet.received_us < audit::PacketRecord::kLostByHarness)
+      bits[packet.row / 2].at(packet.sent_us * 1us / kStep) += 1400 * 8;
+  }
+  double least = 1;
+  for (const auto& steps : bits) {
+    for (Duration from = 4s; from + 2s <= kLength; from += kStep) {
+      const std::span second = std::span(steps).subspan(from / kStep, 1s / kStep);
+      least = std::min(least, std::reduce(second.begin(), second.end()) / 8e6);
+    }
+  }
+  return least;
+}
+
+TEST(FairnessKnownIssue, AMinimumWhoseShardMoves) {
+  ASSERT_GT(least_second_as_shards_return(false), 0.9);
+  const double least = least_second_as_shards_return(true);
+  EXPECT_GT(least, 0.7);
+  known_issue::fails("shard-move-starves-a-minimum", [&] { EXPECT_GT(least, 0.9); });
 }
 
 // The address uses 80% of its minimum.

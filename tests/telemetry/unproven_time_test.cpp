@@ -203,6 +203,38 @@ TEST_F(UnprovenTimeTest, TheIdleTimeOfALeapOfEveryClockPushesNoUsageOut) {
   EXPECT_TRUE(book.coverage(FakeRegion::kStart).part(0).recorded.all());
 }
 
+TEST_F(UnprovenTimeTest, APeriodThatHasExpiredInPartOrWhollyIsAGap) {
+  constexpr Second kStart = FakeRegion::kStart;
+  constexpr Second kEnd = kStart + kBookRetention + 3 * kInterval;
+  Database database(":memory:");
+  UsageBook book(database);
+  wire::Statement statement;
+  *statement.mutable_tallies() = to_wire(Tallies{{kAcme, 300}});
+  for (Second start = kStart; start < kEnd; start += kInterval) {
+    statement.set_from(start);
+    statement.set_until(start + kInterval);
+    book.add(0, statement);
+  }
+  book.prune(book.expiry_clock(kEnd));
+  const Second kept = book.oldest_interval().value();
+  ASSERT_EQ(kept, kStart + 3 * kInterval);
+  const auto bill = [&](Span span) {
+    return report_usage(book, {.groups = {{1, "acme"}}, .span = span, .horizon = kEnd}, {});
+  };
+  const auto is_cut = ElementsAre(Pair(kUnknownServer, kInterval));
+
+  const UsageReport part = bill({kStart, kept + kInterval});
+  EXPECT_THAT(gaps(part), is_cut);
+  EXPECT_THAT(ingress(part).bytes, ElementsAre(0, 300));
+  EXPECT_EQ(ingress(part).p95_bits_per_second, 8);
+  const UsageReport none = bill({kStart, kStart + kInterval});
+  EXPECT_THAT(gaps(none), is_cut);
+  EXPECT_EQ(ingress(none).p95_bits_per_second, std::nullopt);
+  EXPECT_THAT(gaps(bill({kStart, kEnd})), is_cut);
+  EXPECT_THAT(gaps(bill({kept, kept + kInterval})), IsEmpty());
+  EXPECT_THAT(bill({kStart - 86400, kStart}).intervals, IsEmpty()) << "there was no region yet";
+}
+
 TEST_F(UnprovenTimeTest, ACopiedIntervalListsTheGroupsThatItHasNoNameFor) {
   constexpr Key kOrphan = key_of(77, Direction::kIngress);
   region.cut_link(kA2, kS1, true);

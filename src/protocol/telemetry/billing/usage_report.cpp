@@ -225,6 +225,15 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
   UsageReport report;
   for (const auto& [serial, name] : names_in(query, previewed))
     report.groups.push_back({.group = {serial, name}});
+  // One interval stands for all that has expired, or that makes the period too long.
+  const Second accounted_from = interval_of(first_accounted(query, accounts));
+  const Second cut_until = std::min(held.from, query.span.until);
+  const bool is_cut = std::max(query.span.from, accounted_from) < cut_until;
+  if (is_cut) {
+    report.intervals.push_back(
+        state_of({cut_until - kInterval, cut_until}, {{kUnknownServer, ~Coverage::Seconds{}}}));
+    append_bytes({}, report.groups);
+  }
   for (Second start = held.from; start < held.until; start += kInterval) {
     const Span elapsed{start, std::min(start + kInterval, query.horizon)};
     Tallies tallies = book.tallies(start, keys);
@@ -240,8 +249,7 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
 
   const auto ended = std::ranges::count(report.intervals, false, &IntervalState::open);
   // Time before any server's account is listed for its gaps, and is not known to have been quiet.
-  const Second first =
-      std::max<Second>(interval_of(first_accounted(query, accounts)) - held.from, 0) / kInterval;
+  const Second first = is_cut ? 1 : std::max<Second>(accounted_from - held.from, 0) / kInterval;
   for (GroupUsage& usage : report.groups) {
     for (DirectionUsage& direction : usage.directions) summarise(direction, first, ended);
   }
