@@ -26,3 +26,9 @@ The copy's version still counts. So after such a second upgrade, servers forward
 The tester of tools and upgrades (a model) then went back to snapshots that were taken while the new release ran, and left out `--trust-disk`. Those disks had that process's mark. A server that was cut off at the second upgrade redid the abandoned changes, and passed 18.7 Mbps under a cap of 10 for good, while `status` was healthy.
 
 The mark now rises with each write to the disk. The copy holds that of the last write that has ended, and counts if the disk has that or the next. The test is `StandingPolicy.NorOneThatAReturnToSnapshots*`. It costs one more write of the copy for each write to the disk. A disk whose writes failed from the snapshot on still bears out the copy.
+
+## Copies that leave the record in place
+
+The same tester went back to 0.3.0 by copying the saved files over the upgraded ones. That release has no `policy.record`, so the abandoned one stayed, with its own mark, and a cut-off server again passed 18.7 Mbps under a cap of 10.
+
+Every release rewrites `witness.record`. This one sets a field there that the earlier ones drop, and redoes nothing if it starts on a record without it: `StandingPolicy.NorOneThatCopies*`. I first thought of loading a new table after every redo, which would have mended the server only once it reached an allocator.

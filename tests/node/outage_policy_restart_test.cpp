@@ -253,6 +253,25 @@ TEST_F(StandingPolicy, NorOneThatAReturnToSnapshotsOfRunningNodesHas) {
   EXPECT_EQ(status().applied_version, a(2).allocator->applied_version());
 }
 
+// Release 0.3.0 has no such record, so its copies leave that in place.
+TEST_F(StandingPolicy, NorOneThatCopiesOfAnEarlierReleasesFilesHaveLeftBehind) {
+  found_with(kEvenShares);
+  std::map<NodeId, std::pair<consensus::DiskContents, std::string>> disks;
+  for (auto& [id, host] : hosts) disks[id] = {host.log, host.records["witness"]};
+  ASSERT_TRUE(save(put("abandoned", "", kCap)).ok());
+  run(1s);
+
+  kill(all);
+  for (auto& [id, host] : hosts) host.log = disks[id].first;
+  wire::WitnessRecord earlier;
+  ASSERT_TRUE(earlier.ParseFromString(disks[server_id(0)].second));
+  earlier.clear_is_of_level_2_release();
+  s(0).records["witness"] = earlier.SerializeAsString();
+  start({allocator_id(2), server_id(0)});
+  run(4s);
+  EXPECT_EQ(status().applied_version, a(2).allocator->applied_version());
+}
+
 TEST_F(StandingPolicy, KnownIssueIsFollowedAfterACrashJustAfterAChangeThatAlsoCostsTheDisk) {
   s(0).has_memory = true;
   found_with(kEvenShares);

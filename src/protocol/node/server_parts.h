@@ -52,6 +52,8 @@ class ServerNode::Parts {
   void start_lease(Instant now) {
     lease.set_seeds(now, options.seeds, witness.region() != consensus::kUnknownRegion);
     if (options.trial) lease.set_override(now, {OverrideMode::kTrial});
+    // The region may have gone back to copies, and given their versions to other changes.
+    if (witness.follows_earlier_release()) lease.abandon_recorded_changes();
     version_at_start = lease.recorded_version();
     lease.record_changes(std::bind_front(&Parts::write_notes, this));
     post_bulletin(now);

@@ -18,6 +18,7 @@ Witness::Witness(std::uint64_t seed, ServerDisk& disk, Outbox& outbox)
   wire::WitnessRecord record;
   restored_ = record.ParseFromString(disk.read(kRecordName)) && record.term() != 0;
   if (!restored_) return;
+  follows_earlier_release_ = !record.is_of_level_2_release();
   synced_ = latest_ = {.term = record.term(),
                        .position = position_of(record.position()),
                        .last_change = last_change_in(record),
@@ -93,6 +94,7 @@ void Witness::save(Instant now) {
   record.set_region(latest_.region);
   set_position(record.mutable_stable()->mutable_position(), latest_.stable);
   record.mutable_stable()->set_digest(latest_.stable_digest);
+  record.set_is_of_level_2_release(true);
   writing_ = true;
   synced_by_ = std::min(synced_by_, now + kDiskIsBrokenAfter);
   disk_.write(kRecordName, record.SerializeAsString(),

@@ -34,6 +34,9 @@ class Witness {
   // It answers nobody meanwhile.
   [[nodiscard]] bool is_disk_broken(Instant now) const { return latest_ != synced_ && now >= synced_by_; }
 
+  // Whether 0.4.0 or an earlier release wrote the record that it began with.
+  [[nodiscard]] bool follows_earlier_release() const { return follows_earlier_release_; }
+
   // A planned stop. It asks to stay on the list of witnesses for a while.
   void leave(const Region& region);
 
@@ -68,6 +71,7 @@ class Witness {
   Outbox& outbox_;
   std::uint64_t incarnation_;
   bool restored_ = false;
+  bool follows_earlier_release_ = false;
 
   Mark latest_;
   Mark synced_;

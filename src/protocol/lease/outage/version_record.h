@@ -33,6 +33,7 @@ class VersionRecord {
   void take_changes_anew() { changes_up_to_ = 0; }
   [[nodiscard]] const std::string& last_changes() const { return changes_; }
   [[nodiscard]] bool may_redo_changes() const { return may_redo_; }
+  void abandon_changes() { may_redo_ = false; }
 
   // Call it again and again with the version in force, once no earlier process can be writing.
   void keep(Instant now, std::uint64_t version);
