@@ -40,7 +40,7 @@ Heartbeats would have reached every allocator without a new message, but have no
 
 **What is left.** A silent server may be dead, and a reserve for ever would break the floor for ever. So it ends 10 s after the lease. A longer stall, such as only a shaper is likely to make, still passes the cap once: `Reserves.KnownIssue*`.
 The others have the same messages whether that server is dead or stalled. If it is dead they owe 90%, so no design covers a backlog of over 11%, and the case above has 10 to 12%.
-Nor is a queue covered that its server never reported, whose owner died within about 30 ms of the report, or that outlasts a restart of every allocator.
+Nor is a queue covered that its server never reported, whose owner died within about 30 ms of the report, or that outlasts a restart of every allocator. The tester of the record (a model) showed the last on real processes, with a second of 109%, and that the known issues lacked it. The allocators keep a lost server's reserve only in their memory, and no fix was tried: `Reserves.KnownIssueOutlastTheirServerAndEveryAllocator`.
 
 **Options that were not built.**
 

@@ -326,6 +326,14 @@ TEST_F(Reserves, KnownIssueAreKeptInAnOutageThatFollowsTheLossOfTheirServer) {
   known_issue::fails("outage-forgets-a-backlog", [&] { EXPECT_LE(shared, 72'000'000); });
 }
 
+TEST_F(Reserves, KnownIssueOutlastTheirServerAndEveryAllocator) {
+  notices_.clear();
+  lose_server_and_allocator();
+  const double most = watch(3s);
+  EXPECT_LE(most, 1);  // So the cap is passed by no more than the backlog.
+  known_issue::fails("backlog-left-behind", [&] { EXPECT_LE(most, 0.9); });
+}
+
 TEST_F(Reserves, KnownIssueLastAsLongAsTheQueueOfASilentServer) {
   cut_off(0);
   move_traffic();
