@@ -31,4 +31,6 @@ The mark now rises with each write to the disk. The copy holds that of the last 
 
 The same tester went back to 0.3.0 by copying the saved files over the upgraded ones. That release has no `policy.record`, so the abandoned one stayed, with its own mark, and a cut-off server again passed 18.7 Mbps under a cap of 10.
 
-Every release rewrites `witness.record`. This one sets a field there that the earlier ones drop, and redoes nothing if it starts on a record without it: `StandingPolicy.NorOneThatCopies*`. I first thought of loading a new table after every redo, which would have mended the server only once it reached an allocator.
+Every release rewrites `witness.record`. This one sets a field there that the earlier ones drop, and redoes nothing if it starts on a record without it: `CopiesOfAnEarlierRelease.HaveNoAbandoned*`. I first thought of loading a new table after every redo, which would have mended the server only once it reached an allocator.
+
+The tester of the latest fixes (a model) then restarted a server that had heard the leader, but had got no table. It had set the field before it had taken the mark off `policy.record`. The field is now set only after that write: `CopiesOfAnEarlierRelease.NorAfterARunWithoutATable`.

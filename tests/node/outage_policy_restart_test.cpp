@@ -253,23 +253,45 @@ TEST_F(StandingPolicy, NorOneThatAReturnToSnapshotsOfRunningNodesHas) {
   EXPECT_EQ(status().applied_version, a(2).allocator->applied_version());
 }
 
-// Release 0.3.0 has no such record, so its copies leave that in place.
-TEST_F(StandingPolicy, NorOneThatCopiesOfAnEarlierReleasesFilesHaveLeftBehind) {
-  found_with(kEvenShares);
-  std::map<NodeId, std::pair<consensus::DiskContents, std::string>> disks;
-  for (auto& [id, host] : hosts) disks[id] = {host.log, host.records["witness"]};
-  ASSERT_TRUE(save(put("abandoned", "", kCap)).ok());
-  run(1s);
+// Release 0.3.0 has no record of changes, so its copies leave that in place.
+class CopiesOfAnEarlierRelease : public StandingPolicy {
+ protected:
+  void SetUp() override {
+    found_with(kEvenShares);
+    std::map<NodeId, consensus::DiskContents> logs;
+    std::map<NodeId, std::string> witnesses;
+    for (auto& [id, host] : hosts) {
+      logs[id] = host.log;
+      wire::WitnessRecord earlier;
+      ASSERT_TRUE(earlier.ParseFromString(host.records["witness"]));
+      earlier.clear_is_of_level_2_release();
+      witnesses[id] = earlier.SerializeAsString();
+    }
+    ASSERT_TRUE(save(put("abandoned", "", kCap)).ok());
+    run(1s);
+    kill(all);
+    for (auto& [id, host] : hosts)
+      std::tie(host.log, host.records["witness"]) = std::tie(logs[id], witnesses[id]);
+  }
 
-  kill(all);
-  for (auto& [id, host] : hosts) host.log = disks[id].first;
-  wire::WitnessRecord earlier;
-  ASSERT_TRUE(earlier.ParseFromString(disks[server_id(0)].second));
-  earlier.clear_is_of_level_2_release();
-  s(0).records["witness"] = earlier.SerializeAsString();
-  start({allocator_id(2), server_id(0)});
+  void expect_no_redo() {
+    start({allocator_id(2), server_id(0)});
+    run(4s);
+    EXPECT_EQ(status().applied_version, a(2).allocator->applied_version());
+  }
+};
+
+TEST_F(CopiesOfAnEarlierRelease, HaveNoAbandonedChangeRedone) { expect_no_redo(); }
+
+TEST_F(CopiesOfAnEarlierRelease, NorAfterARunWithoutATable) {
+  filter = [](NodeId, NodeId to, const wire::Envelope& message) {
+    return to != server_id(0) || !message.has_feed();
+  };
+  start(all);
   run(4s);
-  EXPECT_EQ(status().applied_version, a(2).allocator->applied_version());
+  kill(all);
+  filter = nullptr;
+  expect_no_redo();
 }
 
 TEST_F(StandingPolicy, KnownIssueIsFollowedAfterACrashJustAfterAChangeThatAlsoCostsTheDisk) {

@@ -48,7 +48,8 @@ TEST(AMinimum, IsKeptOnAServerThatIsTooFarForTokens) {
 }
 
 // The address uses 80% of its minimum, through a server that stalls for 140 ms in every 1,440.
-double delivered_between_stalls(Rate minimum, std::vector<std::uint16_t> flooded_servers) {
+double delivered_between_stalls(Rate minimum, std::vector<std::uint16_t> flooded_servers,
+                                bool has_trickle = false) {
   constexpr Duration kStall = 140ms;
   constexpr Duration kPeriod = 1440ms;
   Sharers region(6, 14s);
@@ -57,6 +58,12 @@ double delivered_between_stalls(Rate minimum, std::vector<std::uint16_t> flooded
   region.send_last_row_to_new_member(group);
   region.plan.scenario.groups[group].minimums.push_back(
       {Prefix::single(region.last_row().destination), {minimum, Rate{}}});
+  if (has_trickle) {
+    region.offer(group, Rate{800}, 100, {1});
+    region.send_last_row_to_new_member(group);
+    region.plan.scenario.groups[group].minimums.push_back(
+        {Prefix::single(region.last_row().destination), {minimum, Rate{}}});
+  }
   region.offer(group, mbps(60), 3000, std::move(flooded_servers));
   for (Duration at = 2 * kPeriod; at < 14s; at += kPeriod) {
     region.script.fault(at, "pause", "s3");
@@ -77,6 +84,12 @@ double delivered_between_stalls(Rate minimum, std::vector<std::uint16_t> flooded
 
 TEST(AMinimum, IsKeptOnAStallingServerBesideAFloodInThePool) {
   EXPECT_GT(delivered_between_stalls(mbps(1), server_range(0, 6)), 0.9);
+}
+
+TEST(FairnessKnownIssue, AMinimumOnAStallingServerBesideATrickleWithinAnother) {
+  const double part = delivered_between_stalls(mbps(1), server_range(0, 6), /*has_trickle=*/true);
+  EXPECT_GT(part, 0.4);
+  known_issue::fails("pause-starves-a-minimum", [&] { EXPECT_GT(part, 0.9); });
 }
 
 TEST(AMinimum, IsKeptBesideALargerOneOnAStallingServer) {

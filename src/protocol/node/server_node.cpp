@@ -82,6 +82,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
       parts.apply_config(now);
       break;
     case wire::Envelope::kConsensus:
+      if (parts.lease.has_written_record()) parts.witness.forget_earlier_release();
       parts.witness.receive(now, from, message.consensus());
       break;
     default:

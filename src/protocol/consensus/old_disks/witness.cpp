@@ -94,7 +94,7 @@ void Witness::save(Instant now) {
   record.set_region(latest_.region);
   set_position(record.mutable_stable()->mutable_position(), latest_.stable);
   record.mutable_stable()->set_digest(latest_.stable_digest);
-  record.set_is_of_level_2_release(true);
+  record.set_is_of_level_2_release(!follows_earlier_release_);
   writing_ = true;
   synced_by_ = std::min(synced_by_, now + kDiskIsBrokenAfter);
   disk_.write(kRecordName, record.SerializeAsString(),

@@ -34,8 +34,10 @@ class Witness {
   // It answers nobody meanwhile.
   [[nodiscard]] bool is_disk_broken(Instant now) const { return latest_ != synced_ && now >= synced_by_; }
 
-  // Whether 0.4.0 or an earlier release wrote the record that it began with.
+  // Whether 0.4.0 or an earlier release wrote its record. Later processes are told the same, until this one
+  // has saved what follows from that.
   [[nodiscard]] bool follows_earlier_release() const { return follows_earlier_release_; }
+  void forget_earlier_release() { follows_earlier_release_ = false; }
 
   // A planned stop. It asks to stay on the list of witnesses for a while.
   void leave(const Region& region);

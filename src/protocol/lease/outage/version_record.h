@@ -34,6 +34,7 @@ class VersionRecord {
   [[nodiscard]] const std::string& last_changes() const { return changes_; }
   [[nodiscard]] bool may_redo_changes() const { return may_redo_; }
   void abandon_changes() { may_redo_ = false; }
+  [[nodiscard]] bool is_written() const { return written_ != 0; }  // By this process.
 
   // Call it again and again with the version in force, once no earlier process can be writing.
   void keep(Instant now, std::uint64_t version);
