@@ -104,10 +104,11 @@ class Queues(RouterTest):
         self.start("2Mbps")
 
     def keep_a_queue_beside(self, flow, meanwhile=contextlib.nullcontext()):
-        """`meanwhile` begins with a full queue, and lasts for half of the time."""
+        """Returns the part that arrives. `meanwhile` begins with a full queue, and takes 1.5 s."""
         with flow, socket_on("router", "0.0.0.0", socket.SOCK_DGRAM) as own, contextlib.ExitStack() as stack:
             own.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 24)
-            eventually(lambda: flow.times)  # A daemon that waits for the lock needs a packet to time.
+            eventually(lambda: len(flow.times) > 90)  # A daemon that waits for the lock needs some to time.
+            first = flow.sent
             for burst in range(12):
                 for _ in range(300):
                     own.sendto(bytes(LENGTH), (OUTSIDE[0], 9))
@@ -116,20 +117,18 @@ class Queues(RouterTest):
                 if burst == 7:
                     stack.close()
                 time.sleep(0.25)
-        return flow
+        return sum(number >= first for number in flow.numbers) / (flow.sent - first)
 
     @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
     def test_a_slow_queue_costs_a_small_cap_with_room_next_to_nothing(self):
         self.lay_a_slow_exit()
-        flow = self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20))
-        self.assertGreater(len(flow.times), 0.96 * flow.sent)
+        self.assertGreater(self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20)), 0.96)
 
     @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
     def test_nor_does_it_cost_more_if_the_daemon_waits_long_for_the_queues_counters(self):
         self.lay_a_slow_exit()
         wait = self.thread_paused("queues", reads_a_list)
-        flow = self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20), wait)
-        self.assertGreater(len(flow.times), 0.96 * flow.sent)
+        self.assertGreater(self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20), wait), 0.96)
 
     def test_keeps_the_cap_behind_a_stall_that_begins_and_ends_during_that_wait(self):
         self.lay()
@@ -149,14 +148,19 @@ class Queues(RouterTest):
         self.assertLessEqual(8 * LENGTH * (300 + later), STRICT * CAP)
 
     def test_keeps_it_too_if_that_wait_goes_on_for_a_second_after_the_stall(self):
-        self.lay()
+        self.lay(cap=None)
         slow_down("wan0", "1gbit")
-        with Flow(MEMBERS[0], 2 * CAP) as flow, self.thread_paused("queues", reads_a_list):
-            eventually(lambda: len(flow.times) > 1000)
-            run("tc class change dev wan0 parent 1: classid 1:1 htb rate 1mbit", "router")
-            eventually(lambda: backlog_of("wan0") > 300)
-            speed_up("wan0")
-            time.sleep(1.5)
+        run("ip link add upper up link wan0 type macvlan", "router")
+        run(f"ip route add {OUTSIDE[0]} dev upper", "router")
+        self.start()
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            eventually(lambda: len(flow.times) > 3000)
+            with self.thread_paused("queues", reads_a_list):
+                time.sleep(0.5)
+                run("tc class change dev wan0 parent 1: classid 1:1 htb rate 1mbit", "router")
+                eventually(lambda: backlog_of("wan0") > 300)
+                speed_up("wan0")
+                time.sleep(1.5)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
     def test_that_wait_costs_a_full_cap_little_while_every_packet_is_a_probe(self):
@@ -180,8 +184,7 @@ class Queues(RouterTest):
     def test_nor_does_it_cost_two_such_caps_more(self):
         self.lay_a_slow_exit(["lan0", "wan0"])
         self.router.tidegate(f"group set shop --cap 2Mbps --members {OUTSIDE[0]} --wait")
-        flow = self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20))
-        self.assertGreater(len(flow.times), 0.96 * flow.sent)
+        self.assertGreater(self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20)), 0.96)
 
     def test_packets_outlast_a_queue_before_their_exit_while_their_core_forwards_many_more(self):
         cores = os.sched_getaffinity(0)

@@ -207,6 +207,7 @@ void QueueWatch::place_exits() {
   }
   for (auto& [index, place] : places_) place.exits.clear();
   exits_ = sort_exits(layout_);
+  waits_.set_exits(exits_);
   for (const Exit& exit : exits_) places_[exit.device % kExits].exits.push_back(exit);
 }
 

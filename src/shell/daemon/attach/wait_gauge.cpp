@@ -28,6 +28,11 @@ Fd listen_behind_queue(int device, const Fd& filter) {
   return {};
 }
 
+void WaitGauge::set_exits(std::vector<Exit> exits) {
+  const std::scoped_lock lock(mutex_);
+  exits_ = std::move(exits);
+}
+
 void WaitGauge::collect(Instant now, int device) {
   wrapped_at(collected_at_, device).set(now);
   std::atomic<std::uint32_t>& longest = wrapped_at(program_.shared->exits, device).longest_wait;
@@ -46,15 +51,20 @@ Duration WaitGauge::take_longest_wait(int device, Instant since) {
 // A backlog that has left must be paid for within its second, however late the watch is. As with a class,
 // nothing may have slowed it. A packet that has not waited at all can count two steps.
 void WaitGauge::raise_surcharges(Instant now) {
-  for (std::size_t index = 0; index < kExits; ++index) {
-    ExitState& exit = program_.shared->exits[index];
-    const Duration wait =
-        std::min(exit.longest_wait.load() * ExitState::kWaitStep, now - collected_at_[index].get());
+  const std::scoped_lock lock(mutex_);
+  for (const Exit& exit : exits_) {
+    Duration wait{};
+    for (const int device : exit.below) {
+      const std::uint32_t steps = wrapped_at(program_.shared->exits, device).longest_wait.load();
+      wait = std::max(wait,
+                      std::min(steps * ExitState::kWaitStep, now - wrapped_at(collected_at_, device).get()));
+    }
     if (wait <= 2 * ExitState::kWaitStep) continue;
     const double part = QueueSurcharge::part_for(QueueSurcharge::Scope::kClass, to_seconds(wait));
-    exit.surcharge_bytes.update(UINT32_MAX);
-    exit.surcharge.update(
-        std::max(exit.surcharge.get(), static_cast<std::uint16_t>(part * ExitState::kWhole)));
+    ExitState& state = wrapped_at(program_.shared->exits, exit.device);
+    state.surcharge_bytes.update(UINT32_MAX);
+    state.surcharge.update(
+        std::max(state.surcharge.get(), static_cast<std::uint16_t>(part * ExitState::kWhole)));
   }
 }
 

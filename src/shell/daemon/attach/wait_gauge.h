@@ -1,8 +1,11 @@
 #pragma once
 
 #include <array>
+#include <mutex>
 #include <thread>
+#include <vector>
 
+#include "daemon/attach/layout.h"
 #include "daemon/attach/program.h"
 
 namespace tidegate::attach {
@@ -19,6 +22,8 @@ class WaitGauge {
   explicit WaitGauge(const Program& program)
       : program_(program), thread_(std::bind_front(&WaitGauge::run, this)) {}
 
+  void set_exits(std::vector<Exit> exits);
+
   // Call it just as that device's counters are read.
   void collect(Instant now, int device);
 
@@ -33,6 +38,8 @@ class WaitGauge {
   const Program& program_;
   std::array<std::uint32_t, kExits> steps_{};  // Collected from ExitState::longest_wait.
   std::array<Published<Instant>, kExits> collected_at_{};
+  std::mutex mutex_;
+  std::vector<Exit> exits_;  // Under `mutex_`.
   std::atomic<Instant> listens_from_ = kNever;
   std::jthread thread_;
 };
