@@ -12,21 +12,23 @@
 
 That second test then failed in 4 of 28 runs beside other routers, as the stall was hardly charged. By reading, the thread had stopped between reading the counts and the clock, so the stall fell into the next look, which seemed to span 4 ms. That fault was older. A look that finds more bytes than a late one before it now takes on that one's wait: `QueueSurcharge.PaysForAStallBetweenReading*`. None of 18 such runs failed then.
 
-**Four more faults**, found by the fixer of queues (a model) in tests that failed while other namespaces kept the lock busy for two thirds of the time:
+**Five more faults**, found by the fixer of queues (a model) in tests that failed while other namespaces kept the lock busy for two thirds of the time:
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | A small cap with room lost up to 37% of 3 s | Linux takes the lock again inside the call that reads the list. A tenth of the waiting fell there, so counts from before a wait got the time after it | The clock and the timed waits are read as soon as each part of the list is made | `test_nor_does_it_cost_more_if_the_daemon_waits_*` now pauses the thread in that call. It failed 3 of 5 runs before |
 | It lost 17% | A late look's delay was charged twice: in the backlog's age, and as time that the look may have missed | Only the rest counts as missed | `QueueSurcharge.PaysOnlyOnceFor*` |
 | A full cap had seconds of 63 to 79%, over a second after a stall | For 2 s after a class was slow, each packet of a flow that does not wait is a probe. Its index took the place of its time, so nothing was timed | A probe's serial is its time of entry. Side by side, the worst of 42 runs rose from 76 to 90% | `test_that_wait_costs_a_full_cap_little_*` |
-| A second held 104 to 127% of a cap | A stall that ended during a wait was charged only after the next look, and after all its other checks that take the lock. Its second had mostly gone by then | The thread that times the packets raises the surcharge itself, within 10 ms. A look sets it before those checks, which alone was not enough | `test_keeps_it_too_if_that_wait_goes_on_*`: 117 to 120% before |
+| A second held 104 to 127% of a cap | A stall that ended during a wait was charged only after the next look, and after all its other checks that take the lock. Its second had mostly gone by then | The thread that times the packets raises the surcharge itself, within 10 ms, at every exit above that queue. A first version missed a macvlan's. A look sets it before those checks, which alone was not enough | `test_keeps_it_too_if_that_wait_goes_on_*`: 111 to 148% before |
+| A second held 107%, with each of the watch's requests delayed at random by up to 0.12 s | The first look at a new queue took its counts as a baseline, and so withdrew that surcharge | A new queue with timed waits counts from zero | `QueueSurcharge.SoIsATimedStall*` |
 
-The tests of small caps now make their queue before the daemon starts, and fill it once the flow has begun. Their limits are the same.
+The tests of small caps now make their queue before the daemon starts, and fill it after a second of the flow, which they do not count. Their limits are the same.
 
 **Cost.** A thread wakes 100 times a second. During a wait, and for 0.1 s after it, the socket's filter runs for every packet of the namespace. That time was not measured.
 
 **What is left.** The whole wait is still charged if the daemon is paused, lacks `CAP_NET_RAW`, or sees no timed packet because a filter erases `tc_index`, or no member has sent one.
 A backlog that a late look finds is taken to have come evenly during the wait, so the first burst into a new queue can be charged for all of it: 0.5 s cost a small cap 17% of 3 s.
+A surcharge ends only at a look. So with looks a second apart, a full cap still had only 54 to 78% in the 2.5 s after a stall, which fails `test_keeps_the_cap_behind_*`.
 If no packet can be timed, a stall that ends during a wait is charged only from the wait's end, which can be too late for its second.
 
 **What was not built.** A bound on the charge would pass the cap when a driver's reset holds both the lock and the queue. The probes of a shaper's classes end at an upper device, and one that is dropped seems to wait for ever.

@@ -122,6 +122,12 @@ TEST(QueueSurcharge, ABacklogFromBeforeTheFirstLookIsPaidFor) {
   EXPECT_EQ(surcharge.bytes(), 700'000);
 }
 
+TEST(QueueSurcharge, SoIsATimedStallOfANewQueueThatIsEmptyAgain) {
+  QueueSurcharge surcharge(Scope::kDevice, Instant{});
+  surcharge.follow(Instant{1s}, {.sent = 2'000'000, .stops = 1}, 200ms);
+  EXPECT_NEAR(surcharge.part(), 0.23, 0.02);
+}
+
 TEST(QueueSurcharge, AClassIsPaidForOnceItEmptiesInARush) {
   for (const int end : {530, 700, 1200}) {
     const auto link = [&](int now) { return now >= 500 && now < end ? kShare / 20 : 1e9; };

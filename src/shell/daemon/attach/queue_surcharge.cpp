@@ -37,7 +37,8 @@ double QueueSurcharge::part_for(Scope scope, double seconds) {
 void QueueSurcharge::follow(Instant now, Counts counts, Duration longest_wait) {
   if (marks_.empty()) {
     marks_.emplace_back();
-    counts_ = {.sent = counts.sent, .stops = counts.stops};
+    // Waits are timed only after a look, so such a queue is new, and may have stalled and emptied already.
+    if (longest_wait == Duration::max()) counts_ = {.sent = counts.sent, .stops = counts.stops};
   }
   const Duration gap = now - std::exchange(followed_at_, now);
   const Counts before = std::exchange(counts_, counts);
