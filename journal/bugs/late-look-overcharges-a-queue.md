@@ -22,6 +22,9 @@ That second test then failed in 4 of 28 runs beside other routers, as the stall 
 | A second held 104 to 127% of a cap | A stall that ended during a wait was charged only after the next look, and after all its other checks that take the lock. Its second had mostly gone by then | The thread that times the packets raises the surcharge itself, within 10 ms, at every exit above that queue. A first version missed a macvlan's. A look sets it before those checks, which alone was not enough | `test_keeps_it_too_if_that_wait_goes_on_*`: 111 to 148% before |
 | A second held 107%, with each of the watch's requests delayed at random by up to 0.12 s | The first look at a new queue took its counts as a baseline, and so withdrew that surcharge | A new queue with timed waits counts from zero | `QueueSurcharge.SoIsATimedStall*` |
 
+The tester of those fixes (a model) found that one member's standing queue in a slow class then stopped all others during a wait, as it raised the surcharge to nearly the whole.
+The raise now leaves out the wait that the last look found in a class, and ends at a half: `test_a_members_slow_class_costs_*`. So a backlog of over half a second that forms and leaves within one wait can still pass a cap, by reading.
+
 The tests of small caps now make their queue before the daemon starts, and fill it after a second of the flow, which they do not count. Their limits are the same.
 
 **Cost.** A thread wakes 100 times a second. During a wait, and for 0.1 s after it, the socket's filter runs for every packet of the namespace. That time was not measured.

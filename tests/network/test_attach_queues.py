@@ -150,6 +150,7 @@ class Queues(RouterTest):
     def test_keeps_it_too_if_that_wait_goes_on_for_a_second_after_the_stall(self):
         self.lay(cap=None)
         slow_down("wan0", "1gbit")
+        run("tc qdisc add dev wan0 parent 1:1 pfifo limit 600", "router")
         run("ip link add upper up link wan0 type macvlan", "router")
         run(f"ip route add {OUTSIDE[0]} dev upper", "router")
         self.start()
@@ -162,6 +163,21 @@ class Queues(RouterTest):
                 speed_up("wan0")
                 time.sleep(1.5)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
+    def test_a_members_slow_class_costs_a_cap_with_room_nothing_during_that_wait(self):
+        self.lay("1Gbps")
+        slow_down("wan0", "1mbit")
+        run("tc qdisc add dev wan0 parent 1:1 pfifo limit 100", "router")
+        run("tc class add dev wan0 parent 1: classid 1:2 htb rate 10gbit burst 1m", "router")
+        run("tc filter add dev wan0 parent 1: protocol ipv6 u32 match u32 0 0 classid 1:2", "router")
+        self.assertTrue(answers("customer", OUTSIDE[1]))
+        with Flow(MEMBERS[0], CAP / 10), Flow(MEMBERS[1], CAP / 5) as fast:
+            eventually(lambda: backlog_of("wan0") > 90)
+            with self.thread_paused("queues", reads_a_list):
+                first = fast.sent
+                time.sleep(2.5)
+                last = fast.sent
+        self.assertGreater(sum(first <= number < last for number in fast.numbers), 0.9 * (last - first))
 
     def test_that_wait_costs_a_full_cap_little_while_every_packet_is_a_probe(self):
         """Packets are probes while any class is slow."""

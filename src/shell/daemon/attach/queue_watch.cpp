@@ -286,6 +286,9 @@ std::size_t QueueWatch::read_queues() {
     if (scope == Scope::kDevice)
       all = {std::min(all.oldest, held.oldest), std::max(all.seconds, held.seconds)};
     if (scope == Scope::kClass && held.bytes > 0) queues.in_classes.push_back(held);
+    Instant oldest = listed_at;
+    for (const KernelQueue& one : queues.in_classes) oldest = std::min(oldest, one.oldest);
+    waits_.set_known_wait(header.tcm_ifindex, listed_at - oldest);
     queues.may_drop_later |= !drops_only_newcomers(qdisc.kind);
     queues.is_timed |= qdisc.kind == "fq" || qdisc.kind == "etf" || qdisc.kind == "taprio";
   };

@@ -56,11 +56,13 @@ void WaitGauge::raise_surcharges(Instant now) {
     Duration wait{};
     for (const int device : exit.below) {
       const std::uint32_t steps = wrapped_at(program_.shared->exits, device).longest_wait.load();
-      wait = std::max(wait,
-                      std::min(steps * ExitState::kWaitStep, now - wrapped_at(collected_at_, device).get()));
+      const Duration timed = steps * ExitState::kWaitStep - wrapped_at(known_waits_, device).get();
+      wait = std::max(wait, std::min(timed, now - wrapped_at(collected_at_, device).get()));
     }
     if (wait <= 2 * ExitState::kWaitStep) continue;
-    const double part = QueueSurcharge::part_for(QueueSurcharge::Scope::kClass, to_seconds(wait));
+    // The queue's bytes are unknown, so all caps pay. One that is under half full must lose nothing.
+    const double part =
+        std::min(QueueSurcharge::part_for(QueueSurcharge::Scope::kClass, to_seconds(wait)), 0.5);
     ExitState& state = wrapped_at(program_.shared->exits, exit.device);
     state.surcharge_bytes.update(UINT32_MAX);
     state.surcharge.update(

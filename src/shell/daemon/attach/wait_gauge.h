@@ -27,6 +27,9 @@ class WaitGauge {
   // Call it just as that device's counters are read.
   void collect(Instant now, int device);
 
+  // How long the packets in that device's classes had waited by then. So much is no sign of a new stall.
+  void set_known_wait(int device, Duration wait) { wrapped_at(known_waits_, device).set(wait); }
+
   // No member's packet that left that device before collect() has waited longer. It leaves out those that
   // the last call, which was at `since`, has covered.
   [[nodiscard]] Duration take_longest_wait(int device, Instant since);
@@ -38,6 +41,7 @@ class WaitGauge {
   const Program& program_;
   std::array<std::uint32_t, kExits> steps_{};  // Collected from ExitState::longest_wait.
   std::array<Published<Instant>, kExits> collected_at_{};
+  std::array<Published<Duration>, kExits> known_waits_{};
   std::mutex mutex_;
   std::vector<Exit> exits_;  // Under `mutex_`.
   std::atomic<Instant> listens_from_ = kNever;
