@@ -13,6 +13,7 @@ import re
 import socket
 import subprocess
 import sys
+import time
 import unittest
 import urllib.request
 
@@ -74,6 +75,35 @@ def put_in_front(side: str, at_tcx: bool = True) -> None:
              "bytecode", "1,6 0 0 1"], "router")
         return
     attach_program("lan0", side, "b700000000000000 9500000000000000", BPF_F_BEFORE)  # return 0
+
+
+def list_programs(side: str, at_tcx: bool) -> list[int | None]:
+    """The ids of those on the router's lan0, in their order."""
+    if not at_tcx:
+        filters = json.loads(run(f"tc -json filter show dev lan0 {side}", "router"))
+        return [one["options"].get("prog", {}).get("id") for one in filters if "options" in one]
+    libbpf, ids, count = ctypes.CDLL("libbpf.so.1"), (ctypes.c_uint32 * 64)(), ctypes.c_uint32(64)
+    assert made_on("router", lambda: libbpf.bpf_prog_query(socket.if_nametoindex("lan0"), BPF_TCX[side], 0,
+                                                           None, ids, ctypes.byref(count))) == 0
+    return ids[:count.value]
+
+
+def is_soon_back_in_front(side: str, at_tcx: bool) -> bool:
+    """Puts a program before the daemon's, and waits until that is undone. Returns whether 0.1 s was enough.
+
+    Each of the daemon's steps needs a lock of the whole machine, which other namespaces can hold for seconds.
+    """
+    before = list_programs(side, at_tcx)
+    assert before[0] is not None
+
+    def is_back():
+        programs = list_programs(side, at_tcx)
+        return programs[0] == before[0] and len(programs) == len(before) + 1
+    put_in_front(side, at_tcx)
+    time.sleep(0.1)
+    was_soon = is_back()
+    eventually(is_back)
+    return was_soon
 
 
 def lay_link(device: str, host: str, gateways: tuple, addresses: tuple, peer: str = "eth0") -> None:

@@ -9,7 +9,8 @@ import threading
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, OUTSIDE, masquerade, put_in_front, skip_without_bpf
+from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, is_soon_back_in_front, masquerade, put_in_front,
+                             skip_without_bpf)
 from flows import CAP, STRICT, Flow, fullest_second
 from layouts import open_tun
 from network import enter_own_namespaces, eventually, run
@@ -80,8 +81,7 @@ class Leaks(RouterTest):
             with self.subTest(environment):
                 self.lay(environment=environment)
                 for side, inwards in (("ingress", False), ("egress", True)):
-                    put_in_front(side, at_tcx=not environment)
-                    time.sleep(0.1)
+                    eventually(lambda: is_soon_back_in_front(side, at_tcx=not environment))
                     with Flow(MEMBERS[0], 2 * CAP, inwards) as flow:
                         time.sleep(1.5)
                     self.expect_full_cap(flow)

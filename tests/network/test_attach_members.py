@@ -112,8 +112,8 @@ class BetweenMembers(RouterTest):
         self.expect_full_cap(sound)
         self.assertEqual(refused.times, [])
 
-    def redirect_past_the_exit(self, code="", wait_s=1, destination_cap="10Gbps"):
-        self.lay_members("20Mbps", destination_cap)
+    def redirect_past_the_exit(self, code="", wait_s=1):
+        self.lay_members("20Mbps", "10Gbps")
         eventually(lambda: all(answers("customer", address) for address in OUTSIDE))
         lan, wan = (json.loads(run(f"ip -json link show {name}", "router"))[0] for name in ("lan0", "wan0"))
         run(f"ip link set eth0 address {lan['address']}", "internet")
@@ -150,8 +150,14 @@ class BetweenMembers(RouterTest):
         with flow:
             pass
 
+    def expect_full_cap_and_a_batch(self, flow):
+        self.expect_full_cap(flow, cap=CAP + BATCH * 8 * 1500 / STRICT)
+
     def test_caps_what_another_program_takes_past_the_exit(self):
         self.redirect_past_the_exit(wait_s=0)
+        with Flow(MEMBERS[0], 2 * CAP) as first:
+            eventually(lambda: len(first.times) > 4000)
+        self.expect_full_cap_and_a_batch(first)
         self.use_up_unpaid_batch(MEMBERS[:1], BATCH)
         with Flow(MEMBERS[0], 2 * CAP) as flow:
             eventually(lambda: len(flow.times) > 4000)
@@ -170,8 +176,9 @@ class BetweenMembers(RouterTest):
         self.use_up_unpaid_batch(MANY[:30], 4)
 
     def test_caps_a_flow_of_which_only_a_part_is_taken_past_the_exit(self):
-        self.redirect_past_the_exit(SPARES_EVERY_FOURTH, destination_cap="unlimited")
-        self.assertLessEqual(fullest_second(self.flood_both_ways()), STRICT * CAP + BATCH * 8 * 1500)
+        self.redirect_past_the_exit(SPARES_EVERY_FOURTH)
+        self.expect_full_cap_and_a_batch(self.flood_both_ways())
+        self.router.tidegate("group set shop --cap unlimited --wait")  # A wait for it is the next test's.
         self.use_up_groups_unpaid_batch()
         self.expect_full_cap(self.flood_both_ways())
 
@@ -179,7 +186,9 @@ class BetweenMembers(RouterTest):
         self.redirect_past_the_exit(SPARES_EVERY_FOURTH)
         self.use_up_groups_unpaid_batch()
         self.pause_server(0.7)
-        self.expect_known_excess(fullest_second(self.flood_both_ways()), STRICT + QUEUE * 8 * 1500 / CAP)
+        fullest = fullest_second(self.flood_both_ways())
+        self.assertGreater(fullest, 0.8 * CAP)
+        self.expect_known_excess(fullest, STRICT + QUEUE * 8 * 1500 / CAP)
 
     def test_caps_the_first_packets_of_flows_that_are_taken_past_the_exit(self):
         self.redirect_past_the_exit()
