@@ -31,6 +31,7 @@ The tests of small caps now make their queue before the daemon starts, and fill 
 
 **What is left.** The whole wait is still charged if the daemon is paused, lacks `CAP_NET_RAW`, or sees no timed packet because a filter erases `tc_index`, or no member has sent one.
 A backlog that a late look finds is taken to have come evenly during the wait, so the first burst into a new queue can be charged for all of it: 0.5 s cost a small cap 17% of 3 s.
+If the thread itself is stopped for 2 s between the kernel's answer and the clock, a class with a standing queue can then seem to empty in a rush. A cap with room beside it got nothing for about a second, in 6 of 51 tries. The code from before the five fixes showed that in none of 21, though by reading it can.
 A surcharge ends only at a look. So with looks a second apart, a full cap still had only 54 to 78% in the 2.5 s after a stall, which fails `test_keeps_the_cap_behind_*`.
 If no packet can be timed, a stall that ends during a wait is charged only from the wait's end, which can be too late for its second.
 
