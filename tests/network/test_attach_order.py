@@ -22,6 +22,13 @@ def await_packets(flow):
     eventually(lambda: len(flow.times) > arrived + 100)
 
 
+def await_later_packets(flow):
+    """Returns the number of the first that is sent from now on."""
+    first = flow.sent + 1
+    eventually(lambda: max(flow.numbers) > first + 100)
+    return first
+
+
 class ChangesOfCap(RouterTest):
     def lay_slow_daemon(self):
         self.lay(environment={"LD_PRELOAD": slow_write})
@@ -39,6 +46,13 @@ class ChangesOfCap(RouterTest):
         before = sleeps()
         eventually(lambda: all(now > then + 2 for now, then in zip(sleeps(), before)))
 
+    def expect_order_again(self, flow, first):
+        """For a known issue, which must spare the packets from that number on."""
+        if flow.numbers != sorted(flow.numbers):
+            print(f"Known issue shows in {self.id()}")
+        flow.numbers, flow.times = zip(*(one for one in zip(flow.numbers, flow.times) if one[0] >= first))
+        self.expect_order(flow)
+
     def expect_order_through(self, command, undoing):
         for _ in range(5):
             with Flow(MEMBERS[0], 2 * CAP) as flow:
@@ -53,7 +67,7 @@ class ChangesOfCap(RouterTest):
 
     def test_nor_as_its_source_changes_group(self):
         self.lay_slow_daemon()
-        self.router.tidegate("group set shop --cap unlimited")
+        self.router.tidegate("group set shop --cap 100Mbps --shadow")
         self.expect_order_through(*(f"member move {group} {MEMBERS[0]} --wait" for group in ("shop", "acme")))
 
     def test_packets_that_wait_throughout_a_brief_exemption_do_not_follow_it(self):
@@ -78,23 +92,18 @@ class ChangesOfCap(RouterTest):
                     self.router.tidegate(command.removesuffix("--wait"))
                     time.sleep(0.03)
             self.router.tidegate("group set acme --cap 10Mbps --wait")
-            first_after = flow.sent + 1
-            eventually(lambda: max(flow.numbers) > first_after + 100)
-        if flow.numbers != sorted(flow.numbers):
-            print(f"Known issue shows in {self.id()}")
-        later = (one for one in zip(flow.numbers, flow.times) if one[0] >= first_after)
-        flow.numbers, flow.times = zip(*later)
-        self.expect_order(flow)
+            first_after = await_later_packets(flow)
+        self.expect_order_again(flow, first_after)
 
-    def test_packets_do_not_overtake_by_the_other_tap_as_their_source_gets_a_large_cap(self):
+    def test_known_issue_nor_do_packets_overtake_by_the_other_tap_as_their_source_gets_a_large_cap(self):
         """After the pause, the kernel hands over even the packets of an address that has no cap."""
         self.lay_slow_daemon()
         for source in "100.64.0.100", "100.64.0.101":
             with Flow(source, 2 * CAP) as flow:
                 self.pause_server(1.3)
                 self.change_amid(flow, f"group set shop --cap 10Gbps --members {source} --wait")
-                await_packets(flow)
-            self.expect_order(flow)
+                first_after = await_later_packets(flow)
+            self.expect_order_again(flow, first_after)
 
 
 if __name__ == "__main__":

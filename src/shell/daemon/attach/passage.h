@@ -134,7 +134,6 @@ struct Origin {
   std::uint32_t hash;  // By which Linux picks one of several routes, links or queues. 0 is none.
   std::uint32_t tick;  // Of the kernel's timer.
   Tab tab;
-  std::uint32_t serial;  // Counts the packets that go to the same thread.
   Toll toll;
   std::array<std::uint32_t, 11> tunnel_key;  // See bpf/tunnel_key.h.
   std::uint16_t tunnel_version : 3;          // Of IP. 0 if its route has no such key.

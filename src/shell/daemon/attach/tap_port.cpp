@@ -116,7 +116,7 @@ void TapPort::run(const std::stop_token& stop) {
       restore_taps();
       next_device_check = now + kDeviceCheckGap;
     }
-    if (emptied && !taps_.has_read_ahead() && !worker_.has_releases()) sleep();
+    if (emptied && !worker_.has_releases()) sleep();
   }
   worker_.rest();
 }

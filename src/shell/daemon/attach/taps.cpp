@@ -121,33 +121,20 @@ bool Taps::is_up(const std::string& name) const {
   return ioctl(any_socket_.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_UP) != 0;
 }
 
-// A flow may change its TAP, so the two are merged. A TAP that was found empty may have got a packet since,
-// but none that a packet from before this call must follow.
 bool Taps::read(std::size_t most, std::vector<TakenPacket>& packets) {
-  const std::uint32_t end = detour_->next_handover.load();
-  const std::array<bool, kTaps> emptied{read_ahead(kCuttingTap, most), read_ahead(kWholeTap, most)};
-  const auto age_of_first = [&](Tap tap) {
-    return ahead_[tap].empty() ? 0 : static_cast<std::int32_t>(end - ahead_[tap].front().origin.serial);
-  };
-  const auto is_known = [&](Tap tap) { return emptied[tap] || !ahead_[tap].empty(); };
-  while (is_known(kCuttingTap) && is_known(kWholeTap)) {
-    const Tap older = age_of_first(kWholeTap) > age_of_first(kCuttingTap) ? kWholeTap : kCuttingTap;
-    if (age_of_first(older) <= 0) break;
-    packets.push_back(std::move(ahead_[older].front()));
-    ahead_[older].pop_front();
+  std::size_t emptied = 0;
+  for (const Tap tap : {kCuttingTap, kWholeTap}) {
+    for (std::size_t i = 0; i < most; ++i) {
+      const ssize_t size = ::read(taps_[tap].get(), buffer_.data(), buffer_.size());
+      if (size <= 0) {
+        ++emptied;
+        break;
+      }
+      if (std::optional<TakenPacket> packet = describe(tap, std::span(buffer_).first(size)))
+        packets.push_back(*std::move(packet));
+    }
   }
-  return emptied[kCuttingTap] && emptied[kWholeTap];
-}
-
-// Returns whether it has emptied the TAP.
-bool Taps::read_ahead(Tap tap, std::size_t most) {
-  for (std::size_t i = ahead_[tap].size(); i < most; ++i) {
-    const ssize_t size = ::read(taps_[tap].get(), buffer_.data(), buffer_.size());
-    if (size <= 0) return true;
-    if (std::optional<TakenPacket> packet = describe(tap, std::span(buffer_).first(size)))
-      ahead_[tap].push_back(*std::move(packet));
-  }
-  return false;
+  return emptied == kTaps;
 }
 
 // None for the frames that the machine itself sends to any device, which have no tag.

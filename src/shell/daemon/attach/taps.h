@@ -41,12 +41,8 @@ class Taps {
   [[nodiscard]] std::uint32_t thread() const { return thread_; }
   [[nodiscard]] const std::array<Fd, kTaps>& descriptors() const { return taps_; }
 
-  // Appends up to `most` packets from each TAP, in the order in which they were handed over. Returns whether
-  // that has emptied both. It may keep some for the next call, which polling the TAPs does not show.
+  // Appends up to `most` packets from each TAP. Returns whether that has emptied both.
   bool read(std::size_t most, std::vector<TakenPacket>& packets);
-  [[nodiscard]] bool has_read_ahead() const {
-    return !ahead_[kCuttingTap].empty() || !ahead_[kWholeTap].empty();
-  }
 
   // Sends a packet back. The kernel drops it unless it reaches its hook by the deadline, and says so in the
   // result, which is reused after kReleases - 1 more calls. It bills `payers` if the packet leaves the
@@ -78,7 +74,6 @@ class Taps {
 
   [[nodiscard]] absl::Status make(Tap tap);
   [[nodiscard]] bool is_up(const std::string& name) const;
-  bool read_ahead(Tap tap, std::size_t most);
   [[nodiscard]] std::optional<TakenPacket> describe(Tap tap, std::span<const std::byte> bytes);
   Release& write_at(std::uint32_t place, TakenPacket& packet, Payers payers, bool marks_congestion,
                     Instant deadline);
@@ -95,7 +90,6 @@ class Taps {
   Fd any_socket_;  // For asking about devices.
   std::array<Fd, kTaps> taps_;
   std::vector<std::byte> buffer_ = std::vector<std::byte>(std::size_t{128} << 10U);
-  std::array<std::deque<TakenPacket>, kTaps> ahead_;
   std::deque<Handover*> lately_read_;  // Not free yet, as more segments of their packets may follow.
   std::uint32_t next_release_ = 0;
 };

@@ -98,8 +98,7 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   if (state == nullptr || !may_follow(*state, cap, may_draw)) return kDrop;
   const FlowHash flow = frame.flow(toll.direction);
   Detour& detour = wrapped_at(shared().detours, flow * shared().tap_threads >> 16U);
-  const std::uint32_t serial = detour.next_handover.fetch_add(1);
-  const std::uint32_t index = serial % kHandovers;
+  const std::uint32_t index = detour.next_handover.fetch_add(1) % kHandovers;
   const std::uint32_t hash = lasting_hash(packet);
   if (frame.ip_offset == 0 && !add_ethernet_header(packet)) return kDrop;
   const std::uint8_t link_bytes =
@@ -126,7 +125,6 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   held.origin.mark = packet.mark;
   held.origin.priority = packet.priority;
   held.origin.tick = tick();
-  held.origin.serial = serial;
   held.origin.toll = toll;
   held.origin.tab = frame.tab;
   held.cap = cap;
