@@ -12,4 +12,4 @@
 
 **Cost.** One more comparison at the exit.
 
-**What is left.** Fragments are still billed as they leave, since the firewall may have put them together, which makes a packet longer too: `test_known_issue_bills_the_inner_length_of_fragments_*`, on a kernel with IPsec. By reading, so are packets whose encryption is offloaded together with their cutting. The last segment of an offloaded packet can be off by ESP's padding.
+**What is left.** Packets that are cut only after their encryption have [a fix of their own](ipsec-fragments-are-overbilled.md). Fragments that come in are still billed as they leave, since the firewall may have put them together, which makes a packet longer too: `test_known_issue_bills_the_inner_length_of_fragments_*`, on a kernel with IPsec. By reading, so are packets whose encryption is offloaded together with their cutting. The last segment of an offloaded packet can be off by ESP's padding.

@@ -13,12 +13,13 @@ import unittest
 
 from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf,
                              tells_namespaces)
-from flows import CAP, Flow, answers, socket_on
+from flows import CAP, LENGTH, Flow, OffloadedFlow, answers, socket_on
 from layouts import bridge_over, filter_all, on_router
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 
 GONE = "the known issue has gone"
+IP_MTU_DISCOVER, UDP_ENCAP, UDP_ENCAP_ESPINUDP = 10, 100, 2
 PPPIOCGCHAN, PPPIOCATTCHAN, PPPIOCCONNECT, PPPIOCNEWUNIT = 0x80047437, 0x40047438, 0x4004743a, 0xc004743e
 # As `fq` does: return skb->tstamp_type != 0 && skb->tstamp >> 62 != 0 ? TCX_DROP : TCX_NEXT
 DROP_FAR_TIMES = ("b7000000ffffffff 7112b40000000000 1502040000000000 7912980000000000"
@@ -271,6 +272,91 @@ class Flowtables(ModuleTest):
         self.assertTrue(self.passes("egress"), GONE)
         on_router("nft delete table inet fast")
         self.assertFalse(self.passes("egress"))
+
+
+class WrappingRoutes(ModuleTest):
+    """Uploads that the router wraps without a device."""
+
+    def setUp(self):
+        self.lay(cap=None)
+
+    @staticmethod
+    def upload(kind=Flow, rate=2 * CAP, packets=4000):
+        flow = kind(MEMBERS[0], rate)
+        flow.sender.setsockopt(socket.SOL_IP, IP_MTU_DISCOVER, 0)  # So that it may be cut.
+        with flow:
+            eventually(lambda: len(flow.times) > packets, 20)
+        return flow
+
+    def start_with_neighbours_known(self, cap):
+        eventually(lambda: answers("customer", OUTSIDE[0]), 20)
+        self.start(cap)
+
+    def expect_inner_lengths(self):
+        self.start_with_neighbours_known("10Gbps")  # That cap leaves offloaded packets whole.
+        offloaded = self.upload(OffloadedFlow, CAP / 2, packets=1000)
+        self.router.tidegate("group set acme --cap 20Mbps --wait")
+        self.expect_full_cap(flow := self.upload())
+        self.expect_bill("egress", offloaded, flow)
+        self.assertEqual(self.gap_seconds(), 0)
+
+    def encrypt_and_cut(self, far, encapsulation=""):
+        near = far[:-1] + "1" if ":" in far else "198.51.100.1"
+        tunnel = f"src {near} dst {far} proto esp spi 256 mode tunnel"
+        state = f"ip xfrm state add {tunnel} flag af-unspec enc cbc(aes) 0x{32 * '1'} {encapsulation}"
+        run_or_skip(state)
+        run(state, "internet")
+        for host, way in ("router", "out"), ("internet", "in"):
+            run(f"ip xfrm policy add src {MEMBERS[0]} dst {OUTSIDE[0]} dir {way} tmpl {tunnel}", host)
+        on_router(f"ip link set wan0 mtu {LENGTH}")
+
+    def test_bills_the_inner_length_of_what_ipsec_must_cut(self):
+        self.encrypt_and_cut(OUTSIDE[0])
+        self.expect_inner_lengths()
+
+    def test_also_in_ipv6(self):
+        self.encrypt_and_cut(OUTSIDE[1])
+        self.expect_inner_lengths()
+
+    def test_or_in_udp(self):
+        run("ip address add 198.51.100.3/24 dev eth0", "internet")
+        self.encrypt_and_cut("198.51.100.3", "encap espinudp 4500 4500 0.0.0.0")
+        port = self.enterContext(socket_on("internet", "198.51.100.3", socket.SOCK_DGRAM, 4500))
+        port.setsockopt(socket.SOL_UDP, UDP_ENCAP, UDP_ENCAP_ESPINUDP)
+        self.expect_inner_lengths()
+
+    def test_or_above_a_bridge(self):
+        self.encrypt_and_cut(OUTSIDE[0])
+        bridge_over("wan0", "198.51.100.1")
+        self.expect_inner_lengths()
+
+    @staticmethod
+    def route_by_srv6(uplink):
+        run_or_skip(f"ip route add {OUTSIDE[0]} encap seg6 mode encap segs fc02::1 dev {uplink}")
+        on_router(f"ip route add fc02::1 via {OUTSIDE[1]}")
+        run("ip route add fc02::1 encap seg6local action End.DX4 nh4 0.0.0.0 dev eth0", "internet")
+
+    def test_bills_the_inner_length_of_srv6(self):
+        self.route_by_srv6("wan0")
+        self.expect_inner_lengths()
+
+    def test_also_if_a_bridges_queue_cuts_it_into_segments(self):
+        bridge_over("wan0", "198.51.100.1")
+        on_router("ip address add 2001:db8:2::1/64 dev br0 nodad")
+        run_or_skip("tc qdisc add dev br0 root tbf rate 1gbit burst 10k limit 1m")
+        self.route_by_srv6("br0")
+        self.expect_inner_lengths()
+
+    def test_fragments_that_only_nat_and_a_rule_have_changed_are_billed_as_they_leave(self):
+        masquerade()
+        run_or_skip(["nft", "table ip own { chain out { type filter hook postrouting priority 0; "
+                     "ip ttl set 64; }; }"])
+        on_router("ip link set wan0 mtu 1000")
+        self.start_with_neighbours_known("20Mbps")
+        flow = self.upload(rate=CAP / 10, packets=100)
+        left = (LENGTH + 20) * len(flow.times)
+        eventually(lambda: self.billed("egress") >= left, 20)
+        self.assertEqual(self.billed("egress"), left)
 
 
 class Ipvlans(ModuleTest):

@@ -4,6 +4,7 @@
 #include "daemon/attach/bpf/mirrors.h"
 #include "daemon/attach/bpf/policing.h"
 #include "daemon/attach/bpf/shortcuts.h"
+#include "daemon/attach/bpf/wrapping_routes.h"
 
 // The first step at a device's outgoing hook: what is known of the packet that has come there?
 namespace tidegate::attach {
@@ -85,21 +86,19 @@ inline void follow_cut(Frame& frame, Passage& passage) {
   if (passage.wrapping_bytes != 0) frame.tab.make_segment(length, passage.wrapping_bytes);
 }
 
-// IPsec by policy has no device. It shows by a packet that has grown since its entry, and is from the
-// machine.
-[[nodiscard]] inline bool is_wrapped_by_policy(const Frame& frame, const Passage& passage) {
-  constexpr unsigned kEsp = 50;
-  return (frame.header.length > passage.segment_bytes || passage.wrapping_bytes != 0) &&
-         passage.segment_bytes != 0 && passage.tab.path == 0 && frame.segments == 1 &&
-         (frame.protocol == kEsp || frame.protocol == octets::kUdp) && is_own(frame.header.source);
-}
-
-[[nodiscard]] inline Standing read_passage(Frame& frame, Passage& passage) {
+[[nodiscard]] inline Standing read_passage(Packet& packet, Frame& frame, Passage& passage) {
   if (passage.kind == Passage::kOwn) return Standing::kOwn;
   frame.tab = passage.tab;
   frame.note = passage.note;
-  if (is_wrapped_by_policy(frame, passage)) frame.tab.source_bytes = passage.segment_bytes;
-  if (frame.tab.is_wrapped()) follow_cut(frame, passage);
+  if (frame.tab.is_wrapped()) {
+    follow_cut(frame, passage);
+  } else if (frame.tab.path == 0 && passage.segment_bytes != 0 && frame.protocol != octets::kTcp) {
+    if (frame.protocol == kFragment) {
+      follow_wrapped_fragment(packet, frame, passage);
+    } else {
+      follow_growth(frame, passage);
+    }
+  }
   const bool is_unpaid = passage.kind == Passage::kUnpaid || passage.kind == Passage::kWaiting;
   frame.header.source = passage.source;
   frame.has_waited = is_late(passage.tick);
@@ -136,7 +135,7 @@ inline void follow_cut(Frame& frame, Passage& passage) {
     if (CoreMemory* const core = this_core()) core->notes_read.add(1);
     if (passage->tab.path != 0 && has_trait(passage->device, kHidesSiblings))
       note_way_down(packet, passage->device);
-    return read_passage(frame, *passage);
+    return read_passage(packet, frame, *passage);
   }
   if (is_sent_by_machine(packet, frame))
     return is_sent_by_guest(&packet, words_of(frame)) != 0 ? Standing::kPaid : Standing::kOwn;

@@ -27,6 +27,13 @@ inline constexpr std::size_t kHopLimitOffset = 7;
   return scramble(scramble(source.high) ^ source.low);
 }
 
+// A flow's hash covers only the addresses, so that fragments stay in order too.
+[[nodiscard]] inline FlowHash flow_between(const Address& source, const Address& destination,
+                                           Direction direction = Direction::kEgress) {
+  return (scramble(scramble(source.high ^ source.low) ^ destination.high ^ destination.low) >> 48U) +
+         static_cast<unsigned>(direction);
+}
+
 struct Frame {
   PacketHeader header;                 // Its length is the charge for all segments.
   std::uint32_t ip_offset = ETH_HLEN;  // 0 at a device without Ethernet headers.
@@ -71,12 +78,9 @@ struct Frame {
     return (tab.path + device + (std::uint32_t{far_end()} << 16U)) * 0x9e37'79b1U;
   }
 
-  // A flow's hash covers only the addresses, so that fragments stay in order too.
   [[nodiscard]] FlowHash flow(Direction direction) const {
     if (direction == Direction::kEgress && tab.entry_flow != 0) return tab.entry_flow;
-    const std::uint64_t source = scramble(header.source.high ^ header.source.low);
-    return (scramble(source ^ header.destination.high ^ header.destination.low) >> 48U) +
-           static_cast<unsigned>(direction);
+    return flow_between(header.source, header.destination, direction);
   }
 };
 
