@@ -173,6 +173,8 @@ class Flowtables(ModuleTest):
 
     def expect_policed(self, attached):
         self.start_with_flowtable(attached)
+        # Linux finds the way down only if it knows the link address already.
+        eventually(lambda: answers("router", MEMBERS[0]), 10)
         self.offload(customer=self.stranger())
         for direction, first in self.offload().items():
             with self.talk(direction) as flow:
