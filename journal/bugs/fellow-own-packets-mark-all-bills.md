@@ -10,4 +10,4 @@
 
 **Test.** `MixedRegion.test_nor_does_what_the_second_router_sends_or_gets_*`.
 
-**Cost.** The message lists more addresses. By reading, a packet that the second router takes at its own address and then forwards is billed twice with no gap. Its own packets still make a gap if they start with another hop limit than 1, 64, 128, 192 or 255.
+**Cost.** The message lists more addresses. A packet that the second router takes at its own address and then forwards lost its gap, until [that router marked it](two-routers-on-one-lan-bill-twice.md). Its own packets still make a gap if they start with another hop limit than 1, 64, 128, 192 or 255.

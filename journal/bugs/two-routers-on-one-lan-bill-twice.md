@@ -10,7 +10,7 @@
 
 There is still no gap if only the sender's end of the link is attached, or if the two processes have not heard each other for a minute. By reading, nor is there before `upgrade finish`, over an unnumbered link, or to an address on a bridge of which only ports are attached.
 
-**Tests.** The four `test_known_issue_a_packet_pays_once_though_*` in `tests/network/test_attach_region.py` bound the bill by twice what was sent, and two require the gap.
+**Tests.** The five `test_known_issue_a_packet_pays_once_though_*` in `tests/network/test_attach_region.py` bound the bill by twice what was sent, and three require the gap.
 
 **Cost.** Each attached server sends every other server a datagram for each 16 addresses, every 10 s. By reading, a member's packet for a neighbour that claims the other router's link address marks a sound bill. That router's [own packets](fellow-own-packets-mark-all-bills.md) did too.
 
@@ -23,4 +23,6 @@ There is still no gap if only the sender's end of the link is attached, or if th
 
 The commit "Leave only a source's charge to the next router..." closed the first three in the finder's scripts, but a destination paid twice again. Both were taken out, as a router that waives a charge on another's word can pass a cap, which is worse than this bug.
 
-**What the last mend gave up.** The tester of the routers' fixes (a model) had the second router take a member's upload at an address on `lo`, and pass it on by NAT. It was billed twice with no gap, where there had been one. We kept the mend, as before it one ping of such an address marked every customer's bill. That case has no test of its own.
+**At the second router's own address.** The tester of the routers' fixes (a model) had the second router take a member's upload at an address on `lo`, and pass it on by NAT. 749,000 bytes were billed twice with no gap, since the first router [no longer marks](fellow-own-packets-mark-all-bills.md) what is for such an address. Only the second can tell that from a ping, so it now marks the gap itself. Routers also tell each other the link addresses of their other devices. The entry notes a member whose packet has come from one of those for the machine, and an exit marks the second if such a packet leaves. `test_known_issue_a_packet_pays_once_though_the_second_passes_it_on_*` requires that gap, and `test_nor_does_what_stays_at_such_an_address_*` that a packet which stays makes none.
+
+By reading, that marks a sound bill if no router has billed the member before, as the first does not say whether it has. Exempting only the link's own address again would have let one ping mark every bill.

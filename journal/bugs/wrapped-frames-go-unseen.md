@@ -12,6 +12,8 @@
 
 **Cost.** A pseudowire's addresses may be its own, so a stranger there who has a member's address counts as that member. That already held for a VLAN, and for IP under a label.
 
+**PPPoE inside it.** The tester of routers (a model) got 200 of 200 such frames past a block. The parser now follows that header there too: `Wrapped.test_and_inside_a_pppoe_session_there`.
+
 **Still open.** Without a control word, a frame for a link address that begins with 4 or 6 is read as IP, as other MPLS routers read it. A frame with three tags inside is free. The other kinds remain too. Attach the server where those packets are plain IP.
 
 **What was not built.** If the Ethernet reading came first, a sender could hide plain IP behind a false header. Multilink's later pieces have no addresses. Dropping all such frames would stop sound traffic.

@@ -64,6 +64,29 @@ class KnownIssues(RouterTest):
         if refused := last["stats64"]["tx"]["errors"]:
             print(f"Known issue of nested tunnels shows: {refused} were refused, {len(flow.times)} passed")
 
+    def test_known_issue_blocks_a_member_behind_macsec_over_an_attached_card(self):
+        self.lay(cap=None)
+        key = f"sa 0 pn 1 on key 01 {32 * '1'}"
+        for host, card, end, addresses in ("router", "lan0", 1, GATEWAYS), ("customer", "eth0", 2, MEMBERS):
+            run(f"ip link set {card} address 02:00:00:00:00:0{end}", host)
+            try:
+                run(f"ip link add secret link {card} up type macsec encrypt on", host)
+            except AssertionError:
+                self.skipTest("it takes MACsec")
+            peer = f"rx port 1 address 02:00:00:00:00:0{3 - end}"
+            for step in f"tx {key}", peer, f"{peer} {key}":
+                run(f"ip macsec add secret {step}", host)
+            run(f"ip address flush dev {card}", host)
+            run(f"ip address add {addresses[0]}/24 dev secret", host)
+        run(f"ip route add default via {GATEWAYS[0]}", "customer")
+        self.start("blocked")
+        for attached in "lan0", "secret":
+            self.router.write_region([attached])
+            self.router.replace_server()
+            with Flow(MEMBERS[0], CAP / 10) as out, Flow(MEMBERS[0], CAP / 10, inwards=True) as back:
+                eventually(lambda: back.sent > 50)
+            self.assertEqual([bool(out.times), bool(back.times)], 2 * [attached == "lan0"])
+
     def test_known_issue_forwards_while_its_server_restarts_after_a_crash(self):
         self.lay()
         with Flow(MEMBERS[0], 2 * CAP) as flow:

@@ -25,6 +25,7 @@ from router_test import RouterTest
 
 ALLOCATORS = ("a0", "a1", "a2")
 SERVERS = {"s0": "router", "s1": "router2", "s2": None}
+SERVICE = "192.0.2.53"  # On the second router's `lo`.
 RELAY, NEXT_HOP = ("127.0.0.1", 4789), ("127.0.0.1", 4790)
 
 
@@ -143,10 +144,12 @@ class MixedRegion(RouterTest):
                      f"route add {OUTSIDE[0]} via 10.0.2.2"):
             run(f"ip {step}", "router")
 
-    def expect_a_double_bill_with_a_gap(self, direction):
+    def expect_a_double_bill_with_a_gap(self, direction, target=None):
         time.sleep(3)  # Until the gap of the start has closed.
         gaps = self.gap_seconds()
-        with Flow(MEMBERS[0], CAP / 4, inwards=direction == "ingress") as flow:
+        flow = Flow(MEMBERS[0], CAP / 4, inwards=direction == "ingress")
+        flow.target = (target or flow.target[0], flow.target[1])
+        with flow:
             eventually(lambda: self.gap_seconds() > gaps, 20)
         eventually(lambda: self.billed(direction) > LENGTH * len(flow.times), 20)  # If not, it has gone.
         self.assertLessEqual(self.billed(direction), 2 * LENGTH * flow.sent)
@@ -161,6 +164,18 @@ class MixedRegion(RouterTest):
         run("ip route replace default via 10.0.3.2", "internet")
         self.expect_a_double_bill_with_a_gap("ingress")
 
+    def lay_service_address(self):
+        self.route_by_the_second_router()
+        run(f"ip address add {SERVICE}/32 dev lo", "router2")
+        run(f"ip route replace {MEMBERS[0]} via 10.0.2.1", "router2")
+        run(f"ip route add {SERVICE} via 10.0.2.2", "router")
+
+    def test_known_issue_a_packet_pays_once_though_the_second_passes_it_on_from_its_own_address(self):
+        self.start_region(self.lay_service_address)
+        run(["nft", "table ip nat { chain in { type nat hook prerouting priority -100; "
+             f"ip daddr {SERVICE} dnat to {OUTSIDE[0]}; }}; }}"], "router2")
+        self.expect_a_double_bill_with_a_gap("egress", SERVICE)
+
     def test_what_is_for_the_second_router_itself_is_billed_once_and_marks_no_gap(self):
         self.start_region(self.route_by_the_second_router)
         gaps = self.gap_seconds()
@@ -172,15 +187,17 @@ class MixedRegion(RouterTest):
         eventually(lambda: self.gap_seconds() <= gaps, 10)
 
     def test_nor_does_what_the_second_router_sends_or_gets_at_any_of_its_addresses(self):
-        def rewire():
-            self.route_by_the_second_router()
-            run("ip address add 192.0.2.53/32 dev lo", "router2")
-            run(f"ip route replace {MEMBERS[0]} via 10.0.2.1", "router2")
-            run("ip route add 192.0.2.53 via 10.0.2.2", "router")
-        self.start_region(rewire, ["lan0", "second"])
+        self.start_region(self.lay_service_address, ["lan0", "second"])
+        member, far, near = ("customer", MEMBERS[0]), ("router2", SERVICE), ("router2", "10.0.2.2")
+        self.expect_no_gap_between((member, far), (far, member), (near, member))
+
+    def test_nor_does_what_stays_at_such_an_address_if_only_the_second_has_attached_the_link(self):
+        self.start_region(self.lay_service_address)
+        self.expect_no_gap_between((("customer", MEMBERS[0]), ("router2", SERVICE)))
+
+    def expect_no_gap_between(self, *pairs):
         gaps = self.gap_seconds()
-        member, far, near = ("customer", MEMBERS[0]), ("router2", "192.0.2.53"), ("router2", "10.0.2.2")
-        for ends in (member, far), (far, member), (near, member):
+        for ends in pairs:
             sockets = [socket_on(*end, socket.SOCK_DGRAM) for end in ends]
             with Flow(MEMBERS[0], CAP / 4, sockets=sockets) as flow:
                 eventually(lambda: len(flow.times) > 1500)

@@ -303,6 +303,38 @@ class Tunnels(RouterTest):
         self.expect_full_cap(flow)
         self.expect_bill("egress", flow)
 
+    def run_or_skip(self, command, host="router"):
+        try:
+            run(command, host)
+        except AssertionError as error:
+            self.skipTest(str(error))
+
+    def test_caps_what_comes_out_of_l2tp(self):
+        self.lay(cap=None)
+        for host, near, far in ("router", GATEWAYS[0], MEMBERS[0]), ("customer", MEMBERS[0], GATEWAYS[0]):
+            self.run_or_skip(f"ip l2tp add tunnel tunnel_id 1 peer_tunnel_id 1 encap udp local {near} "
+                             f"remote {far} udp_sport 1702 udp_dport 1702", host)
+            self.run_or_skip("ip l2tp add session name l2 tunnel_id 1 session_id 1 peer_session_id 1", host)
+            run("ip link set l2 up", host)
+            run(f"ip address add 100.64.9.{near[-1]}/24 dev l2", host)
+        run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
+        self.start()
+        self.expect_cap_and_bill_of("100.64.9.2")
+
+    def test_caps_what_goes_into_one_whose_queue_can_carry_no_note(self):
+        inner = self.lay_tunnel_from_member()
+        self.run_or_skip("tc qdisc add dev vx0 root fq")
+        self.start()
+        with Flow(inner, 2 * CAP, inwards=True) as flow:
+            eventually(lambda: len(flow.times) > 4000, 20)
+        self.expect_full_cap(flow)
+        eventually(lambda: self.billed("ingress") >= (LENGTH + OVERHEAD) * len(flow.times), 20)
+        self.router.tidegate("group set acme --cap blocked --wait")
+        with Flow(inner, CAP / 10, inwards=True) as flow:
+            eventually(lambda: flow.sent > 50)
+        self.assertEqual(flow.times, [])
+        self.assertTrue(answers("router", inner))
+
     def test_a_mirror_of_what_comes_out_pays_nothing(self):
         inner = self.lay_tunnel_from_member()
         filter_all("vx0", "ingress", f"mirred egress mirror dev {spare_port('mon0')}")

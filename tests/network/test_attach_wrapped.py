@@ -43,6 +43,15 @@ class Wrapped(RouterTest):
         self.assertEqual(len(not_ip.times), not_ip.sent)
         self.expect_bill("egress", *flows)
 
+    def test_and_inside_a_pppoe_session_there(self):
+        self.lay("blocked")
+        lay_bridge()
+        session = "00010140 00000000 020000000004 020000000003 81000006 8864 1100 0001 057a"
+        for member, protocol in (MEMBERS[0], "0021"), (MEMBERS[1], "57"), (MEMBERS[0], "c021"):
+            with WrappedFlow(member, 0x8847, f"{session} {protocol}") as flow:
+                eventually(lambda: flow.sent > 100)
+            self.assertEqual(bool(flow.times), protocol == "c021", "only PPP's own frames pass")
+
     def test_bills_only_the_mpls_and_pppoe_frames_that_leave_and_leaves_them_unchanged(self):
         self.lay("10Gbps")
         lay_bridge()

@@ -30,6 +30,7 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
   device.is_up = (header.ifi_flags & IFF_UP) != 0;
   device.has_xdp =
       value_of<std::uint8_t>(find_attribute(find_attribute(attributes, IFLA_XDP), IFLA_XDP_ATTACHED)) != 0;
+  device.has_no_parent = find_attribute(attributes, IFLA_PARENT_DEV_NAME).empty();
   device.leads_elsewhere = !find_attribute(attributes, IFLA_LINK_NETNSID).empty();
   device.far_namespace = value_of<int>(find_attribute(attributes, IFLA_LINK_NETNSID));
   int& near = device.kind == "veth" ? device.peer : device.lower;

@@ -21,6 +21,7 @@ struct Device {
   std::uint32_t sent = 0;
   bool is_up = false;
   bool has_xdp = false;
+  bool has_no_parent = false;      // No bus has it. Some virtual devices have no kind, such as L2TP's.
   bool calls_firewall = false;     // As a bridge, by its own setting.
   bool filters_vlans = false;      // As a bridge.
   int peer = 0;                    // The other end of a veth, if that is in this namespace.

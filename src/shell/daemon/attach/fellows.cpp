@@ -1,6 +1,8 @@
 #include "daemon/attach/fellows.h"
 
 #include <algorithm>
+#include <functional>
+#include <iterator>
 
 #include "daemon/attach/traits.h"
 #include "wire/envelope.pb.h"
@@ -21,11 +23,12 @@ std::set<Gateway> gateways_among(const std::vector<Device>& devices, const std::
   for (const Device& device : devices) by_index[device.index] = &device;
   std::set<Gateway> gateways;
   for (const DeviceAddress& own : addresses) {
-    const Device* device = by_index[own.device];
+    const Device* const holder = by_index[own.device];
+    const Device* device = holder;
     while (device != nullptr && std::ranges::count(attached, device->name) == 0)
       device = device->kind == "vlan" || device->kind == "macvlan" ? by_index[device->lower] : nullptr;
     if (!is_link_local(own.address))
-      gateways.insert({own.address, device == nullptr ? 0 : by_index[own.device]->link_address});
+      gateways.insert({own.address, holder == nullptr ? 0 : holder->link_address, device != nullptr});
   }
   return gateways;
 }
@@ -53,11 +56,14 @@ void Fellows::receive(Instant now, NodeId from, const wire::Envelope& message) {
   const std::scoped_lock lock(mutex_);
   for (const wire::Gateways::Gateway& gateway : message.gateways().gateways()) {
     const absl::StatusOr<Address> address = parse_address(gateway.address());
-    if (!address.ok() ||
-        !(gateway.link_address() == 0 ? neighbours_.contains(from) : is_in(subnets_, *address)))
-      continue;
+    if (!address.ok()) continue;
+    const bool is_wanted = gateway.is_attached()
+                               ? is_in(subnets_, *address)
+                               : neighbours_.contains(from) || is_in(attached_subnets_, *address);
+    if (!is_wanted) continue;
     neighbours_.insert(from);
-    if (heard_.insert_or_assign({*address, gateway.link_address()}, now).second) has_news_ = true;
+    if (heard_.insert_or_assign({*address, gateway.link_address(), gateway.is_attached()}, now).second)
+      has_news_ = true;
   }
 }
 
@@ -81,7 +87,8 @@ void Fellows::send(NodeId to, bool wants_answer, Outbox& outbox) {
   wire::Gateways& list = *message.mutable_gateways();
   const std::scoped_lock lock(mutex_);
   std::vector<Gateway> all(own_.begin(), own_.end());
-  std::ranges::sort(all, std::greater(), &Gateway::link_address);  // The first show it to be a neighbour.
+  std::ranges::sort(all, std::greater(),
+                    &Gateway::is_attached);  // The first mostly show it to be a neighbour.
   for (const Gateway& own : all) {
     if (list.gateways_size() == kMostInOneDatagram) {
       outbox.send(to, message);
@@ -90,6 +97,7 @@ void Fellows::send(NodeId to, bool wants_answer, Outbox& outbox) {
     wire::Gateways::Gateway& gateway = *list.add_gateways();
     gateway.set_address(to_string(own.address));
     gateway.set_link_address(own.link_address);
+    gateway.set_is_attached(own.is_attached);
   }
   list.set_wants_answer(wants_answer);
   outbox.send(to, message);
@@ -100,12 +108,19 @@ std::set<std::pair<int, std::uint64_t>> Fellows::exchange(const std::vector<Devi
                                                           const std::vector<DeviceAddress>& addresses) {
   std::set<Gateway> own = gateways_among(devices, attached, addresses);
   std::set<Prefix> subnets = subnets_of(addresses);
+  std::vector<DeviceAddress> attached_addresses;
+  std::ranges::copy_if(addresses, std::back_inserter(attached_addresses), [&](const DeviceAddress& mine) {
+    return std::any_of(own.lower_bound({mine.address}), own.upper_bound({mine.address, UINT64_MAX}),
+                       std::mem_fn(&Gateway::is_attached));
+  });
+  std::set<Prefix> attached_subnets = subnets_of(attached_addresses);
   std::map<Gateway, Instant> heard;
   {
     const std::scoped_lock lock(mutex_);
     if (!std::ranges::includes(own_, own) || !std::ranges::includes(subnets_, subnets)) has_new_own_ = true;
     own_.swap(own);
     subnets_.swap(subnets);
+    attached_subnets_.swap(attached_subnets);
     heard = heard_;
     has_news_ = false;
   }
@@ -118,7 +133,10 @@ std::set<std::pair<int, std::uint64_t>> Fellows::exchange(const std::vector<Devi
   for (const DeviceAddress& mine : addresses) {
     for (auto next = heard.lower_bound({mine.subnet.base});
          next != heard.end() && mine.subnet.contains(next->first.address); ++next) {
-      if (next->first.link_address != 0) links.emplace(mine.device, next->first.link_address);
+      const Gateway& theirs = next->first;
+      if (theirs.link_address == 0) continue;
+      links.emplace(mine.device, Role::as_sender(theirs.link_address));
+      if (theirs.is_attached) links.emplace(mine.device, theirs.link_address);
     }
   }
   if (!links.empty()) links.merge(their_addresses);

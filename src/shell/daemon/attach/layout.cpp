@@ -149,8 +149,9 @@ class Sorter {
     const bool is_monitor =
         (layout_.mirrored_to.contains(device.index) || layout_.copied_to.contains(device.index)) &&
         !is_port && !layout_.redirected_to.contains(device.index);
+    const bool is_card = device.kind.empty() && !device.has_no_parent;
     const bool is_foreign =
-        !is_attached(device) && device.peer == 0 && is_one_of(device, {"", "tun", "veth"});
+        !is_attached(device) && device.peer == 0 && (is_card || is_one_of(device, {"tun", "veth"}));
     const bool has_guard = layout_.guards.contains(device.index) && (is_port || device.master == 0);
     std::uint32_t guard = has_guard ? layout_.guards.at(device.index) : 0;
     if (layout_.has_diversions) guard &= ~std::uint32_t{kOnlyWatched};

@@ -157,17 +157,15 @@ absl::Status Roles::publish() {
   std::erase_if(published_, [&](const auto& entry) {
     return !found_.contains(entry.first) && bpf_map_delete_elem(map, &entry.first) == 0;
   });
-  bool has_tunnels_elsewhere = false;
   bool has_shortcuts = false;
   for (const auto& [key, role] : found_) {
-    has_tunnels_elsewhere |= role.brings_unwrapped;
+    if (role.brings_unwrapped) program_.shared->has_tunnels_without_notes.update(true);
     has_shortcuts |= role.starts_shortcuts;
     if (published_.contains(key) && published_[key] == role) continue;
     if (bpf_map_update_elem(map, &key, &role, BPF_ANY) != 0)
       return errno_status("cannot tell the kernel of this machine's devices");
     published_[key] = role;
   }
-  program_.shared->has_tunnels_elsewhere.update(has_tunnels_elsewhere);
   program_.shared->has_shortcuts.update(has_shortcuts);
   return absl::OkStatus();
 }

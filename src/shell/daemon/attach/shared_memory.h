@@ -250,7 +250,7 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to this file, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0026;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0027;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -304,7 +304,8 @@ struct SharedMemory {
   std::array<Published<std::uint64_t>, 16'384> link_owners;  // See bpf/guests.h.
   std::array<Fork, 65'536> forks;
   std::array<WayDown, 65'536> ways_down;
-  std::array<Published<Entrance>, 65'536> entrances;  // By a hash of the source.
+  std::array<Published<Entrance>, 65'536> entrances;                // By a hash of the source.
+  std::array<Published<std::uint64_t>, 16'384> sources_by_fellows;  // See bpf/fellows.h.
 
   std::array<Ticket, 2 * kPassages> tickets;
   std::atomic<std::uint64_t> tickets_given;
@@ -333,12 +334,12 @@ struct SharedMemory {
   std::atomic<Instant> watched_until;          // So they are if its next look has not come by then.
   std::atomic<std::uint64_t> notices_sorted;   // Those that ExitState::has_no_detour goes by.
   std::atomic<std::uint32_t> paged_caps;       // Each cap below this has its pages.
-  Published<bool> has_closed_bills;       // At an orderly stop. What comes out of a queue later is dropped.
-  Published<bool> has_successor;          // Which is about to replace the programs.
-  Published<bool> has_tunnels_elsewhere;  // See Role::brings_unwrapped.
-  Published<bool> times_waits;            // See WaitGauge.
-  Published<bool> has_fellows;            // Ever.
-  Published<bool> has_shortcuts;          // See shortcuts.h.
+  Published<bool> has_closed_bills;  // At an orderly stop. What comes out of a queue later is dropped.
+  Published<bool> has_successor;     // Which is about to replace the programs.
+  Published<bool> has_tunnels_without_notes;  // Ever. In another namespace, or with kTimed.
+  Published<bool> times_waits;                // See WaitGauge.
+  Published<bool> has_fellows;                // Ever.
+  Published<bool> has_shortcuts;              // See shortcuts.h.
   std::uint32_t tap_threads;
   OwnFilter own_filter;
   std::array<Published<bool>, 4096> fellow_filter;

@@ -49,6 +49,11 @@ struct Role {
     return (4 * stack + 2) * kByAddress + link_address;
   }
 
+  // That is if its device is attached. In this form, the link address of any of its devices has one.
+  [[nodiscard]] static constexpr std::uint64_t as_sender(std::uint64_t link_address) {
+    return kByAddress + link_address;
+  }
+
   // So has each of its IP addresses, in this form, with the stack 0.
   [[nodiscard]] static constexpr std::uint64_t as_link_address(const Address& address) {
     return ((address.high * 0x9e37'79b9'7f4a'7c15U >> 16U) ^ address.low) % kByAddress;

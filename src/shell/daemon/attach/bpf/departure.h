@@ -284,7 +284,7 @@ namespace {
 bool needs_note_below(const Packet& packet, const Frame& frame, std::uint32_t traits, Standing standing) {
   if (standing == Standing::kOwn) {
     return (traits & kReenters) != 0 || packet.ingress_ifindex != 0 ||
-           (packet.sk == nullptr && shared().has_tunnels_elsewhere.get());
+           (packet.sk == nullptr && shared().has_tunnels_without_notes.get());
   }
   return standing != Standing::kPaid || !frame.tab.payers.empty() || (traits & kWraps) != 0 ||
          packet.ingress_ifindex == 0 ||

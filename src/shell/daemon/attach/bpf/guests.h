@@ -45,7 +45,8 @@ extern "C" [[gnu::noinline]] int may_be_own(__sk_buff* packet, unsigned end, int
 
 // For a packet that has come in at no device. A switch in user space hands the router other hosts'
 // frames by way of a veth. A container sends by its macvlan, and a virtual machine by its macvtap. A tunnel
-// in another namespace gets no note. PPP erases the incoming device of what is forwarded.
+// in another namespace gets no note, nor does one with kTimed. PPP erases the incoming device of what is
+// forwarded.
 extern "C" [[gnu::noinline]] int is_sent_by_guest(__sk_buff* packet, FrameWords* words) {
   constexpr unsigned kPacketSocket = 17;  // AF_PACKET
   constexpr unsigned kMacvtapSocket = 0;  // AF_UNSPEC
@@ -58,7 +59,7 @@ extern "C" [[gnu::noinline]] int is_sent_by_guest(__sk_buff* packet, FrameWords*
       socket != nullptr && socket->family == kMacvtapSocket ? Owner::kGuest : owner_of_socket(*packet);
   if (owner != Owner::kUnknown && !is_raw && frame.link_bytes != 0) learn_sender(*packet, owner);
   if (is_own(frame.header.source))
-    return socket == nullptr && shared().has_tunnels_elsewhere.get() && may_be_tunnel(frame);
+    return socket == nullptr && shared().has_tunnels_without_notes.get() && may_be_tunnel(frame);
   if (is_raw && has_trait(packet->ifindex, kReenters)) return 1;
   if (frame.link_bytes == 0) return 0;
   if (owner == Owner::kGuest || (socket == nullptr && frame.is_in_pppoe)) return 1;

@@ -20,14 +20,40 @@ inline constexpr unsigned kMostTags = 2;  // Beside one that the kernel has take
 
 [[nodiscard]] inline bool is_tag(std::uint16_t type) { return type == ETH_P_8021Q || type == ETH_P_8021AD; }
 
+// What a PPPoE session's frame carries, and how far behind the start of the session's header.
+struct PppPayload {
+  std::uint16_t type = 0;    // As an EtherType, or 0.
+  std::uint16_t offset = 0;  // 0 if the frame is cut short.
+};
+
+// PPP may leave out the first byte of its protocol number if that is 0. Only the last byte is odd.
+[[nodiscard]] inline PppPayload find_ppp_payload(Packet& packet, std::uint32_t start) {
+  constexpr unsigned kSessionHeaderBytes = 6;
+  std::array<std::uint8_t, 2> number{};
+  if (!load(packet, start + kSessionHeaderBytes, number)) return {};
+  const bool is_short = number[0] % 2 != 0;
+  const unsigned protocol = is_short ? number[0] : number[0] << 8U | number[1];
+  const std::uint16_t offset = kSessionHeaderBytes + (is_short ? 1 : 2);
+  if (protocol == 0x21) return {ETH_P_IP, offset};
+  if (protocol == 0x57) return {ETH_P_IPV6, offset};
+  if (protocol == 0x281 || protocol == 0x283) return {ETH_P_MPLS_UC, offset};
+  return {0, offset};
+}
+
 // If an Ethernet frame with IP seems to start at that offset, returns that of its IP header. Otherwise 0.
 extern "C" [[gnu::noinline]] unsigned ip_in_frame_at(__sk_buff* packet, unsigned offset) {
   offset += ETH_HLEN;
   for (unsigned tags = 0; tags <= kMostTags; ++tags, offset += 4) {
     std::array<std::uint8_t, 3> bytes{};  // An EtherType, and the first byte after it.
     if (!load(*packet, offset - 2, bytes)) break;
-    const std::uint16_t type = bytes[0] << 8U | bytes[1];
+    std::uint16_t type = bytes[0] << 8U | bytes[1];
     if (is_tag(type)) continue;
+    if (type == ETH_P_PPP_SES) {
+      const PppPayload payload = find_ppp_payload(*packet, offset);
+      type = payload.type;
+      offset += payload.offset;
+      if (!load(*packet, offset - 2, bytes)) break;
+    }
     const std::uint32_t end =
         offset + (type == ETH_P_IP ? octets::kIpv4HeaderBytes : octets::kIpv6HeaderBytes);
     return type != 0 && type == type_by_version(bytes[2]) && end <= packet->len ? offset : 0;
@@ -63,23 +89,13 @@ class LinkHeaders {
     return true;
   }
 
-  // PPP may leave out the first byte of its protocol number if that is 0. Only the last byte is odd.
   [[nodiscard]] bool skip_pppoe() {
-    constexpr unsigned kSessionHeaderBytes = 6;
     if (type_ != ETH_P_PPP_SES) return true;
     has_pppoe_ = true;
-    std::array<std::uint8_t, 2> number{};
-    if (!load(packet_, offset_ + kSessionHeaderBytes, number)) return false;
-    const bool is_short = number[0] % 2 != 0;
-    offset_ += kSessionHeaderBytes + (is_short ? 1 : 2);
-    type_ = type_of_ppp(is_short ? number[0] : number[0] << 8U | number[1]);
-    return true;
-  }
-
-  [[nodiscard]] static std::uint16_t type_of_ppp(unsigned protocol) {
-    if (protocol == 0x21) return ETH_P_IP;
-    if (protocol == 0x57) return ETH_P_IPV6;
-    return protocol == 0x281 || protocol == 0x283 ? ETH_P_MPLS_UC : 0;
+    const PppPayload payload = find_ppp_payload(packet_, offset_);
+    offset_ += payload.offset;
+    type_ = payload.type;
+    return payload.offset != 0;
   }
 
   // Labels do not name what they carry. Like a router, this goes by the version at the start of an IP header.

@@ -5,6 +5,7 @@
 // Both are billed only as the packet leaves the machine, by whichever device.
 #include "daemon/attach/bpf/copies.h"
 #include "daemon/attach/bpf/departure.h"
+#include "daemon/attach/bpf/fellows.h"
 #include "daemon/attach/bpf/inner_prints.h"
 #include "daemon/attach/bpf/neighbours.h"
 #include "daemon/attach/bpf/ports.h"
@@ -165,7 +166,10 @@ int police_incoming(Packet& packet) {
 
   wrapped_at(shared().exits, packet.ifindex).entered_at.update(tick());
   find_guard(&packet, words_of(frame));
-  frame.tab.is_from_fellow = shared().has_fellows.get() && has_paid_at_fellow(&packet, words_of(frame)) != 0;
+  if (shared().has_fellows.get()) {
+    frame.tab.is_from_fellow = has_paid_at_fellow(&packet, words_of(frame)) != 0;
+    note_way_in(&packet, words_of(frame));
+  }
   if (frame.segments == 1 && !may_be_fragment(frame)) frame.segment_bytes = frame.header.length;
   const int at_port = Note::on(packet).exists() ? take_ports_note(&packet, words_of(frame)) : 0;
   frame.had_short_note = ShortNote::is_on(packet);
@@ -440,6 +444,8 @@ template <bool kFacesMembers>
   if (shared().has_shortcuts.get()) {
     if (const int action = end_shortcut(&packet, link_bytes); action != kGoOn) return action;
   }
+  // A tunnel whose queue would take a note for a time. See is_sent_by_guest().
+  if ((traits & (kWraps | kSendsDown)) == kWraps) shared().has_tunnels_without_notes.update(true);
   if (!kFacesMembers && (traits & kSendsDown) == 0 && !Note::on(packet).exists() &&
       !ShortNote::is_on(packet) && !may_have_skipped_entry(packet))
     return kGoOn;
@@ -467,7 +473,8 @@ template <bool kFacesMembers>
     if (standing == Standing::kAstray) return send_by_bridge(packet, *core, frame);
     if (content != Content::kIp) frame.tab = {};
     if (shared().has_fellows.get() && (is_unpaid(standing) || frame.tab.payers.source != 0) &&
-        goes_to_fellow(&packet, words_of(frame)) != 0)
+        (goes_to_fellow(&packet, words_of(frame)) != 0 ||
+         (is_unpaid(standing) && has_come_by_fellow(words_of(frame)) != 0)))
       ++shared().billing_doubts;
   }
   frame.may_be_copy = (traits & kPort) != 0 || is_multicast(frame.header.destination);
