@@ -25,6 +25,8 @@
 
 `Flowtables.test_also_frames_*`, the three tests after it, and `Shortcuts.*` cover them. Frames that the bridge only passes on now get a note too, which was not timed.
 
+Watching earlier at first cost the gap for a port that joins a flowtable later, as the tester of those fixes (a model) found: 30,000 bytes were missing. The gap again goes by the first device below an attached one. That has no test. The same tester found that a download from a PPPoE uplink still passes after the bridge's address has changed, since a wrapped frame's mark has no hop limit. That is open, and has no test either.
+
 **Open.** The daemon follows one tag, and does not read a bridge's own table of VLANs. So a flowtable still takes packets past:
 
 - an attached VLAN device above a bridge with `vlan_filtering`, from an untagged port: `test_known_issue_or_a_vlan_whose_tag_a_bridge_adds`;

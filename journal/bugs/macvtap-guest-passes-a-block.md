@@ -10,4 +10,4 @@
 
 **Test.** `Guests.test_polices_a_guest_on_a_macvtap_both_ways`.
 
-**What is left.** By reading, the router's own IPv6 on that device can make it [the wrong owner's](macvlan-container-passes-a-block.md) while no daemon runs, until the guest sends a packet. An ipvtap shares the card's link address, as an [ipvlan](ipvlan-container-passes-a-block.md) does.
+**What is left.** The router's own IPv6 on that device can make it [the wrong owner's](macvlan-container-passes-a-block.md) while no daemon runs, until the guest sends a packet. The tester of that fix (a model) got 100 of 100 uploads past a dead server so. The test turns IPv6 off on the macvtap, as you should, and that case has none. An ipvtap shares the card's link address, as an [ipvlan](ipvlan-container-passes-a-block.md) does.

@@ -274,10 +274,9 @@ absl::Status Attachment::attach_to_exits() {
     result.Update(status);
     if (device.master != 0) ++program_.shared->billing_doubts;  // A bridge leaves the bill to its ports.
   }
-  const bool had_shortcuts = program_.shared->has_shortcuts.get();
+  const bool had_shortcuts = roles_.are_shortcuts_open();
   result.Update(roles_.publish());
-  if (!had_shortcuts && program_.shared->has_shortcuts.get() && roles_.are_shortcuts_open())
-    ++program_.shared->billing_doubts;
+  if (!had_shortcuts && roles_.are_shortcuts_open()) ++program_.shared->billing_doubts;
   // Any new device may be stacked on an attached one that has no program yet.
   const auto is_bare = [this](const Device& device) {
     return std::ranges::count(names_, device.name) > 0 && wanted_.attached[device.name] != device.index;

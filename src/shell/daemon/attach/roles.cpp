@@ -129,7 +129,7 @@ void Roles::find(const std::vector<Device>& devices, const std::vector<std::stri
 void Roles::add_shortcuts(const std::vector<Device>& devices, const std::vector<std::string>& attached) {
   in_flowtables_ = list_flowtable_devices(devices).value_or(in_flowtables_);
   const Shortcuts shortcuts = find_shortcuts(in_flowtables_, devices, attached);
-  are_shortcuts_open_ = shortcuts.are_open;
+  found_open_ = shortcuts.are_open;
   for (const int device : shortcuts.starts) found_[device].starts_shortcuts = true;
   for (const auto& [underside, upper] : shortcuts.uppers)
     found_[Role::key_of_underside(underside.device, underside.vlan)].upper = upper;
@@ -167,6 +167,7 @@ absl::Status Roles::publish() {
     published_[key] = role;
   }
   program_.shared->has_shortcuts.update(has_shortcuts);
+  published_open_ = found_open_;
   return absl::OkStatus();
 }
 

@@ -22,7 +22,8 @@ class Roles {
   [[nodiscard]] bool needs_incoming_program(int device);
   void give_up(int device) { found_[device].is_asked_for = false; }
 
-  [[nodiscard]] bool are_shortcuts_open() const { return are_shortcuts_open_; }
+  // As of the last publish().
+  [[nodiscard]] bool are_shortcuts_open() const { return published_open_; }
 
   [[nodiscard]] absl::Status publish();
 
@@ -33,7 +34,8 @@ class Roles {
   Fd filter_changes_;
   std::set<int> asked_for_;
   std::set<int> in_flowtables_;
-  bool are_shortcuts_open_ = false;
+  bool found_open_ = false;
+  bool published_open_ = false;
   std::map<std::uint64_t, Role> found_;
   std::map<std::uint64_t, Role> published_;
 };
