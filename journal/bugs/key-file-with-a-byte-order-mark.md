@@ -11,3 +11,5 @@
 **Test.** `Keyring.TakesNoByteOrderMark*` and `TokenFile.MayBeginWith*`.
 
 **Cost.** A region in which every key file has the mark needs [a step](../../CHANGELOG.md) before its upgrade. To skip the mark would have changed that region's key without a word, in the middle of the upgrade.
+
+The tester of the latest fixes (a model) followed the first message, which said only to save the file as ASCII, and so changed the key in such a region. The message now has both steps.

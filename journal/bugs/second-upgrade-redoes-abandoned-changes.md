@@ -34,3 +34,5 @@ The same tester went back to 0.3.0 by copying the saved files over the upgraded 
 Every release rewrites `witness.record`. This one sets a field there that the earlier ones drop, and redoes nothing if it starts on a record without it: `CopiesOfAnEarlierRelease.HaveNoAbandoned*`. I first thought of loading a new table after every redo, which would have mended the server only once it reached an allocator.
 
 The tester of the latest fixes (a model) then restarted a server that had heard the leader, but had got no table. It had set the field before it had taken the mark off `policy.record`. The field is now set only after that write: `CopiesOfAnEarlierRelease.NorAfterARunWithoutATable`.
+
+**Open.** That tester also showed that 0.1.0 does not rewrite `witness.record`. After a return to it that leaves `policy.record` in place, the bug shows as before: `CopiesOfAnEarlierRelease.KnownIssue*`. A missing record cannot count as the sign, as of over 128 servers some are never witnesses, and would never redo a change. By reading, that is already so for one that was last a witness under 0.4.0.

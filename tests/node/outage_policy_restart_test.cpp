@@ -283,6 +283,12 @@ class CopiesOfAnEarlierRelease : public StandingPolicy {
 
 TEST_F(CopiesOfAnEarlierRelease, HaveNoAbandonedChangeRedone) { expect_no_redo(); }
 
+TEST_F(CopiesOfAnEarlierRelease, KnownIssueNorIfThatKeepsNoWitnessRecord) {
+  s(0).records.erase("witness");
+  known_issue::fails("second-upgrade-redoes-abandoned-changes", [&] { expect_no_redo(); });
+  EXPECT_LE(status().applied_version, a(2).allocator->applied_version() + 1);
+}
+
 TEST_F(CopiesOfAnEarlierRelease, NorAfterARunWithoutATable) {
   filter = [](NodeId, NodeId to, const wire::Envelope& message) {
     return to != server_id(0) || !message.has_feed();

@@ -24,7 +24,9 @@ absl::StatusOr<Keyring> Keyring::parse(std::string_view text) {
   start_sodium();
   // Release 0.4.0 takes the mark for a part of the key, so either reading could cut a node off.
   if (text.starts_with(kByteOrderMark) || text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF"))
-    return absl::InvalidArgumentError("it begins with a byte order mark; save it as ASCII");
+    return absl::InvalidArgumentError(
+        "it begins with a byte order mark. If the other nodes run on this very file, put a line with only # "
+        "before the mark, which keeps the key. If not, save it as ASCII");
   Keyring ring;
   int number = 0;
   for (absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
