@@ -31,7 +31,7 @@ These are 30 simulated cases, with minimums of 1 to 14 Mbps in a cap of 20. The 
 **Fix.** A server that keeps stalling yields again, if another server has lately asked within a minimum. The tester's script now gives means of 100%. The test is `AMinimum.IsKeptBesideALargerOneOnAStallingServer`, which had 34%. A first form counted the stalling server's own earlier asks as another's, and `AMinimum.IsKeptOnAStallingServer*` fell to 75%.
 
 **Cost.** Beside another server's minimum, the stalling server's address is back at the table's "before".
-The tester of the latest fixes (a model) showed that one small packet a second is enough for that: 40 to 100%, where 0.4.0 has 9 to 100%. The test is `FairnessKnownIssue.AMinimumOnAStallingServerBesideATrickle*`.
+The tester of the latest fixes (a model) showed that one small packet a second is enough for that: 40 to 100%, where 0.4.0 has 9 to 100%, and as little as 2% with stalls of 200 ms. The test is `FairnessKnownIssue.AMinimumOnAStallingServerBesideATrickle*`.
 
 Two forms that yield only after the healthy server has been refused mended that, and were left out, as they cost the healthy server's address. These are single runs of real processes on a busy machine.
 

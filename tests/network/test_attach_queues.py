@@ -147,10 +147,10 @@ class Queues(RouterTest):
         later = sum(seen < at < seen + 1 for at in flow.times)
         self.assertLessEqual(8 * LENGTH * (300 + later), STRICT * CAP)
 
-    def test_keeps_it_too_if_that_wait_goes_on_for_a_second_after_the_stall(self):
+    def flow_behind_a_stall_during_a_long_wait(self, room, stall_s):
         self.lay(cap=None)
         slow_down("wan0", "1gbit")
-        run("tc qdisc add dev wan0 parent 1:1 pfifo limit 600", "router")
+        run(f"tc qdisc add dev wan0 parent 1:1 pfifo limit {room}", "router")
         run("ip link add upper up link wan0 type macvlan", "router")
         run(f"ip route add {OUTSIDE[0]} dev upper", "router")
         self.start()
@@ -160,9 +160,18 @@ class Queues(RouterTest):
                 time.sleep(0.5)
                 run("tc class change dev wan0 parent 1: classid 1:1 htb rate 1mbit", "router")
                 eventually(lambda: backlog_of("wan0") > 300)
+                time.sleep(stall_s)
                 speed_up("wan0")
                 time.sleep(1.5)
+        return flow
+
+    def test_keeps_it_too_if_that_wait_goes_on_for_a_second_after_the_stall(self):
+        flow = self.flow_behind_a_stall_during_a_long_wait(600, 0)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
+    def test_known_issue_and_if_the_queue_holds_over_half_a_second(self):
+        flow = self.flow_behind_a_stall_during_a_long_wait(1000, 0.8)
+        self.expect_known_excess(fullest_second(flow), STRICT + 1000 * 8 * LENGTH / CAP)
 
     def test_a_members_slow_class_costs_a_cap_with_room_nothing_during_that_wait(self):
         self.lay("1Gbps")
