@@ -490,4 +490,4 @@ Two testers of the latest fixes (models) checked these changes. The journal of e
 | The three tests of a small cap behind a slow queue | The queue is made before the daemon starts, and the flow's first second is not counted | The same limits in **an easier scene**, which avoids [two open faults](bugs/late-look-overcharges-a-queue.md) |
 | `test_gets_back_in_front_of_another_program` | It repeats until the daemon was back within 0.1 s | **Weaker**, and not checked: one quick return is enough |
 | `test_known_issue_does_not_bill_what_the_outgoing_driver_refuses` | It waits 20 s for its gap, not 4 | Not checked. The bound on the bill is the same |
-| `test_a_small_region_takes_no_kernel_memory_*` | It allowed 4.3 MB for each processor where 4.84 are mapped, so it would fail from 34 on | Not checked. The upper bound on 32 is the same |
+| `test_a_small_region_takes_no_kernel_memory_*` | It allowed 4.3 MB for each processor where 4.84 are mapped, so it would fail from 34 on | Not checked. The upper bound on 32 is the same. Two later fixes passed it by 0.1 MB, so a packet's release now keeps one address less |

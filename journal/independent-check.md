@@ -1028,3 +1028,10 @@ They ran on 32 cores that did nothing else.
 `tests/promises --minutes 80 --servers 6 --seed 940100` ran on `2499d60b`, on two cores of a busy machine. It exited with 1: 37 of 38 pieces held, and so did the check of memory.
 Piece 940127 broke `room under the cap` once, with 88.7%. Two paused servers had left that cap a random demand of just its rate. The second before was offered 120%, and the scored one forwarded 99% of the cap as that backlog left.
 So the cap had no room, but the judge looks only at a second's own offer. We left the judge as it is.
+
+## Eighty minutes on `d52105c2`
+
+Six servers and three allocators had two cores of a machine that was otherwise overloaded. Of 38 pieces, 37 held. One had a second of 89.86% of a cap, while a server waited 145 ms for a core.
+The check of memory failed too. In minute 55 all six servers grew by 2 to 9 MB at once, and then stayed level. That step is not traced.
+
+Of the four pieces that failed in an earlier run on `116d3dc2`, three had seconds of 87.8 to 89.8% while servers waited 228 to 300 ms for a core. The judge called the fourth invalid, for a starved host.

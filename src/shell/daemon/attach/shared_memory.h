@@ -141,12 +141,11 @@ struct Release {
 
   std::atomic<std::uint32_t> state;
   bool marks_congestion;
+  bool hides_peer;  // These three are as it was handed over: see has_lost_cap().
+  CapId cap;
+  Address destination;
   Payers payers;  // That it has paid at the daemon, and that the kernel is to bill.
   Origin origin;
-  CapId cap;  // These four are as it was handed over: see has_lost_cap().
-  bool hides_peer;
-  Address member;
-  Address peer;
   Instant deadline;
   std::uint64_t note;  // That the packet carries from the TAP to its hook.
 };
@@ -250,7 +249,7 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to this file, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0027;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0028;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.

@@ -215,9 +215,8 @@ Release& Taps::write_at(std::uint32_t place, TakenPacket& packet, Payers payers,
   release.origin = packet.origin;
   release.cap = packet.cap;
   release.hides_peer = packet.peer == kNoAddress;
-  release.member =
-      direction_of(packet.cap) == Direction::kEgress ? packet.origin.source : packet.header.destination;
-  release.peer = packet.peer;
+  release.destination =
+      direction_of(packet.cap) == Direction::kEgress ? packet.peer : packet.header.destination;
   release.deadline = deadline;
   release.state = Release::kPending;
   octets::write16(packet.bytes, kTagIndexOffset, index);

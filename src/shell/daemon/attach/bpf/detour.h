@@ -197,10 +197,11 @@ extern "C" [[gnu::noinline]] int has_lost_cap(unsigned long note) {
   const Release& release = wrapped_at(shared().releases, note);
   const CapId cap = release.cap;
   if (cap == 0) return 0;
-  const GroupId slot = slot_of(release.member);
+  const bool is_egress = direction_of(cap) == Direction::kEgress;
+  const GroupId slot = slot_of(is_egress ? release.origin.source : release.destination);
   if (slot != group_of(cap)) return slot != kUnknownSlot;
   if (shared().bulletin.exempt_slots.get() == 0 || release.hides_peer) return 0;
-  const GroupId peer = slot_of(release.peer);
+  const GroupId peer = slot_of(is_egress ? release.destination : release.origin.source);
   return peer != kUnknownSlot && slot_charged_for(cap, peer) == kNoGroup;
 }
 
