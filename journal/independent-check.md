@@ -1031,7 +1031,7 @@ So the cap had no room, but the judge looks only at a second's own offer. We lef
 
 ## Eighty minutes on `d52105c2`
 
-Six servers and three allocators had two cores of a machine that was otherwise overloaded. Of 38 pieces, 37 held. One had a second of 89.86% of a cap, while a server waited 145 ms for a core.
+Six servers and three allocators had two cores of a machine that was otherwise overloaded. Of 38 pieces, 36 held. One had a second of 89.86% of a cap, while a server waited 145 ms for a core. The judge called the other invalid, for a starved host.
 The check of memory failed too. In minute 55 all six servers grew by 2 to 9 MB at once, and then stayed level. That step is not traced.
 
 Of the four pieces that failed in an earlier run on `116d3dc2`, three had seconds of 87.8 to 89.8% while servers waited 228 to 300 ms for a core. The judge called the fourth invalid, for a starved host.

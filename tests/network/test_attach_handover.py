@@ -32,6 +32,12 @@ def longest_gap(flow, since=0.0):
     return max(later - at for at, later in itertools.pairwise(flow.times) if later > since)
 
 
+def delete_alone(device):
+    """With their namespace, fifty devices would hold the whole machine's lock on devices for seconds."""
+    run(f"ip link delete {device}", "router")
+    time.sleep(0.1)
+
+
 class Handover(RouterTest):
     def test_keeps_the_cap_and_the_bill_and_spares_the_wait(self):
         self.lay()
@@ -61,6 +67,7 @@ class Handover(RouterTest):
         bridge_over("lan0", GATEWAYS[0])
         for number in range(50):
             run(f"ip link add p{number} up master br0 type veth peer netns internet", "router")
+            self.addCleanup(delete_alone, f"p{number}")
         run("ip link delete wan0", "router")
         lay_link("wan0", "internet", ("198.51.100.1",), OUTSIDE)  # It is now the last device.
         self.router.write_region(["br0"])
