@@ -42,3 +42,4 @@ If no packet can be timed, a stall that ends during a wait is charged only from 
 A full run of CI then failed with 153% in `Layouts.test_incoming_queue_and_nat`, which took 2 s longer than usual. A probe of the lock found one hold of 2.6 s in the whole stage, and no other over 0.6 s. It came as the namespace of `test_many_ports_of_an_attached_bridge_*` was deleted, since Linux waits for a grace period for each device's tcx programs.
 The `tc` command that ends the layout's stall needs that lock too. So a stall of 0.4 s lasted for 2.8 s, all within one wait, which is the open case above. Beside that test, 6 of 42 runs had 129 to 148%; none of 186 did in the stage that had the one hold.
 That test now deletes its ports one at a time, after its checks. No other test changed. On a real router, deleting a container with many devices can do the same.
+`test_bird.py` failed once during that experiment, as a route stayed away for 60 s from the very time of such a hold. Probably BIRD missed its hold time of 3 s, and then waited its default minute.
