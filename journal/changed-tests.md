@@ -491,3 +491,5 @@ Two testers of the latest fixes (models) checked these changes. The journal of e
 | `test_gets_back_in_front_of_another_program` | It repeats until the daemon was back within 0.1 s | **Weaker**, and not checked: one quick return is enough |
 | `test_known_issue_does_not_bill_what_the_outgoing_driver_refuses` | It waits 20 s for its gap, not 4 | Not checked. The bound on the bill is the same |
 | `test_a_small_region_takes_no_kernel_memory_*` | It allowed 4.3 MB for each processor where 4.84 are mapped, so it would fail from 34 on | Not checked. The upper bound on 32 is the same. Two later fixes passed it by 0.1 MB, so a packet's release now keeps one address less |
+
+`Batches.KeepTheCapAndTheOrder*` failed a full run of CI, as the library held no packet at the one moment at which it looked, 3 s into a flood. In 48 traced runs the queue was empty in 86 turns of about 600,000. The 50 that I read all came 0 to 80 ms from a whole second after the flood's start. The test now asks for held packets in four fifths of all turns, and floods on for up to 0.1 s until there are some for the server's end to give back.

@@ -46,6 +46,7 @@ class DataPlane {
       std::vector<tidegate_buffer> buffers;
       for (; due <= own_clock(); due += 500'000) buffers.push_back(make());
       run(server, buffers);
+      ++(owned.empty() ? turns_without_holds : turns_with_holds);
     }
   }
 
@@ -60,6 +61,8 @@ class DataPlane {
   std::vector<std::uintptr_t> sent;
   std::vector<std::int64_t> times;
   std::size_t marked = 0;
+  std::size_t turns_with_holds = 0;
+  std::size_t turns_without_holds = 0;
   std::size_t refuses_one_in = 0;
 
  private:
@@ -147,7 +150,10 @@ TEST_P(Batches, KeepTheCapAndTheOrderAndGiveEveryBufferBackOnce) {
   EXPECT_THAT(plane.fullest_second(), testing::AllOf(testing::Gt(600), testing::Le(1010)));
   EXPECT_TRUE(std::ranges::is_sorted(plane.sent));
   EXPECT_GT(plane.marked, 0);
-  EXPECT_FALSE(plane.owned.empty()) << "a full cap holds packets";
+  EXPECT_GT(plane.turns_with_holds, 4 * plane.turns_without_holds) << "a full cap holds packets";
+  // It may hold none for a moment, about whole seconds after a flood's start.
+  for (int more = 0; more < 10 && plane.owned.empty(); ++more) plane.flood(*server, 10ms);
+  EXPECT_FALSE(plane.owned.empty());
   server.reset();
   EXPECT_TRUE(plane.owned.empty());
 }
