@@ -103,12 +103,13 @@ class Queues(RouterTest):
         self.router.write_region(list(attached))
         self.start("2Mbps")
 
-    def keep_a_queue_beside(self, flow, meanwhile=contextlib.nullcontext()):
+    def keep_a_queue_beside(self, flow, meanwhile=contextlib.nullcontext(), uncounted=90):
         """Returns the part that arrives. `meanwhile` begins with a full queue, and takes 1.5 s."""
         with flow, socket_on("router", "0.0.0.0", socket.SOCK_DGRAM) as own, contextlib.ExitStack() as stack:
             own.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 24)
-            eventually(lambda: len(flow.times) > 90)  # A daemon that waits for the lock needs some to time.
-            first = flow.sent
+            # A daemon that waits for the lock needs some to time.
+            eventually(lambda: len(flow.times) >= uncounted)
+            first = flow.sent if uncounted else 0
             for burst in range(12):
                 for _ in range(300):
                     own.sendto(bytes(LENGTH), (OUTSIDE[0], 9))
@@ -129,6 +130,16 @@ class Queues(RouterTest):
         self.lay_a_slow_exit()
         wait = self.thread_paused("queues", reads_a_list)
         self.assertGreater(self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20), wait), 0.96)
+
+    @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
+    def test_known_issue_nor_if_the_queue_and_the_flow_are_new(self):
+        """It shows only if the kernel's lock is busy just then."""
+        self.lay("2Mbps")
+        run("tc qdisc replace dev wan0 root tbf rate 40mbit burst 10k limit 10m", "router")
+        arrived = self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20), uncounted=0)
+        self.assertGreater(arrived, 0.5)
+        if arrived <= 0.96:
+            print(f"Known issue shows in {self.id()}: {arrived:.0%} arrived")
 
     def test_keeps_the_cap_behind_a_stall_that_begins_and_ends_during_that_wait(self):
         self.lay()

@@ -304,7 +304,7 @@ class InTheDriver(XdpTest):
             small.padding = b""
             run("ip link set eth0 mtu 1280", "internet")
             time.sleep(4)
-            eventually(lambda: self.gap_seconds() > gaps, 20)
+            self.assertGreater(self.gap_seconds(), gaps)
         time.sleep(2)
         extra = self.billed("egress") - billed - LENGTH * len(flow.times)
         self.assertLess(8 * extra, 3.5 * CAP / 4)
