@@ -496,3 +496,5 @@ Two testers of the latest fixes and a reviewer (all models) checked these change
 
 `Batches.KeepTheCapAndTheOrder*` failed a full run of CI, as the library held no packet at the one moment at which it looked, 3 s into a flood. In 48 traced runs the queue was empty in 86 turns of about 600,000. The 50 that I read all came 0 to 80 ms from a whole second after the flood's start. The test now asks for held packets in four fifths of all turns, and floods on for up to 0.1 s until there are some for the server's end to give back.
 The reviewer found that stricter in what it covers, and asked for 99%. On crowded cores up to 4.5% of the turns were empty, so it stays. Why the queue empties at those moments is not traced.
+
+`StatusPage.ShowsTheTrafficOfAnUnlimitedDirection` failed the next full run. The page said `cap 10 Mbps, then unlimited`, which was true: its period began a second before the test lifted the cap. The test had assumed that the period begins after that. It now takes either heading, and matches it whole. Nobody else has checked this.

@@ -185,7 +185,8 @@ TEST_F(StatusPage, ShowsTheTrafficOfAnUnlimitedDirection) {
   const auto traffic = flow(0, 2);
   sign_in();
   EXPECT_TRUE(reads("#busiest", "acme.*unlimited.*Mbps"));
-  EXPECT_TRUE(reads("#ingress h3", "cap unlimited"));
+  // The period may reach back to the cap that the group was made with.
+  EXPECT_TRUE(reads("#ingress h3", "^Ingress, cap (10 Mbps, then )?unlimited$"));
   EXPECT_TRUE(reads("#ingress .rates", "forwarded.*Mbps"));
   EXPECT_TRUE(reads("#ingress .talkers", "100.64.0.1"));
   EXPECT_TRUE(reads("#summary", "Ingress: Nothing was dropped"));
