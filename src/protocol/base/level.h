@@ -10,6 +10,7 @@ namespace tidegate {
 using Level = std::uint32_t;
 inline constexpr Level kFirstLevel = 1;
 inline constexpr Level kSecondLevel = 2;
+inline constexpr Level kThirdLevel = 3;  // Only wire/features.h compares with it.
 
 // Messages and files leave the first level out.
 [[nodiscard]] constexpr std::uint32_t level_to_wire(Level level) { return level == kFirstLevel ? 0 : level; }

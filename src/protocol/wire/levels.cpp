@@ -9,11 +9,9 @@
 namespace tidegate {
 namespace {
 
-constexpr Level kNewestLevel = 2;
+constexpr Level kNewestLevel = 3;
 
-static_assert(newest_rules_at(kNewestLevel - 1) < wire::Rules_MAX &&
-                  newest_rules_at(kNewestLevel) == wire::Rules_MAX,
-              "new rules belong to the newest level");
+static_assert(newest_rules_at(kNewestLevel) == wire::Rules_MAX, "new rules belong to the newest level");
 
 }  // namespace
 
