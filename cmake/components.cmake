@@ -21,6 +21,18 @@ endif()
 set(TIDEGATE_LAYERS protocol shell operating checking)
 list(TRANSFORM TIDEGATE_LAYERS PREPEND ${PROJECT_SOURCE_DIR}/src/)
 
+# Gives each test of the current folder cores that no other test uses meanwhile: two, unless it names a number.
+function(tidegate_pin_tests)
+  get_directory_property(tests TESTS)
+  foreach(test IN LISTS tests)
+    get_test_property(${test} PROCESSORS cores)
+    if(NOT cores)
+      set(cores 2)
+    endif()
+    set_tests_properties(${test} PROPERTIES PROCESSORS ${cores} PROCESSOR_AFFINITY ON)
+  endforeach()
+endfunction()
+
 # Deals the cases of NAME_test among the tests NAME.1 to NAME.COUNT, which can run side by side.
 function(tidegate_add_test_shards name count)
   foreach(shard RANGE 1 ${count})
@@ -45,6 +57,7 @@ function(tidegate_component name)
   target_include_directories(tidegate_${name} PUBLIC "$<BUILD_INTERFACE:${TIDEGATE_LAYERS}>")
   target_link_libraries(tidegate_${name} PUBLIC ${arg_LINK})
 
+  cmake_language(DEFER CALL tidegate_pin_tests)
   file(GLOB_RECURSE tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
   if(BUILD_TESTING AND tests)
     add_executable(${name}_test ${tests})

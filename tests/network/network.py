@@ -14,6 +14,8 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+from host import watch_host
+
 SERVERS = {"s0": 10, "s1": 11, "s2": 12}
 SUBNETS = {"customer": 1, "border": 2, **SERVERS}
 INNER = {"customer": ("100.64.0.1", "2001:db8::1"), "border": ("100.64.0.254", "2001:db8::fe")}
@@ -26,6 +28,7 @@ def enter_own_namespaces():
     """Runs the program again where its links, names and processes all end with it."""
     if os.getpid() == 1 and os.environ.get("TIDEGATE_TEST_NAMESPACES"):
         run("mount -t tmpfs none /run")
+        watch_host()
         return
     unshare = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
     trial = subprocess.run([*unshare, "true"], capture_output=True, text=True)

@@ -18,6 +18,7 @@ import tempfile
 import time
 import unittest
 
+from host import floor
 from network import SKIPPED, enter_own_namespaces, eventually, health, outer, run
 
 ROUTER, DPDK, ORDINARY = "10.0.1.1", "10.0.1.2", "10.0.2.2"
@@ -152,7 +153,8 @@ class Forwarder(unittest.TestCase):
         self.offer(12000, 3000, 0, lambda flow: DPDK if flow < 24 else ORDINARY)
         arrivals = self.collect()
         self.assertLessEqual(most_in_a_second(arrivals), 1010)
-        self.assertGreaterEqual(most_in_a_second(arrivals), 900)
+        with floor(self):
+            self.assertGreaterEqual(most_in_a_second(arrivals), 900)
         for each in arrivals:
             self.assertEqual(each.datagram, datagram(each.flow, each.number, 0))
         by_server = collections.Counter(arrival.server for arrival in arrivals)

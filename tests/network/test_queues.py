@@ -20,6 +20,7 @@ import unittest
 import unittest.mock
 from concurrent.futures import ThreadPoolExecutor
 
+from host import floor
 from network import ANYCAST, Network, enter_own_namespaces, eventually, health, made_on, run
 
 SIZE = 1250  # So that 10 Mbps is 1,000 packets a second.
@@ -122,7 +123,8 @@ class Queues(unittest.TestCase):
         sending.result()
         times = self.arrivals()
         self.assertLessEqual(fullest_second(times), 1010)
-        self.assertGreater(sum(at > times[-1] - 1 for at in times), 850)
+        with floor(self):
+            self.assertGreater(sum(at > times[-1] - 1 for at in times), 850)
         self.check_bill(len(times))
 
     def check_cap_through_a_silent_neighbour(self, forget="flush dev out"):
@@ -208,7 +210,8 @@ class Queues(unittest.TestCase):
         with made_on("s1", lambda: socket.socket(type=socket.SOCK_DGRAM)) as bulk:
             while not sending.done():
                 bulk.sendto(bytes(1200), ("10.0.20.1", SINK_PORT))
-        self.assertGreater(len(self.arrivals()), self.sent * 0.97)
+        with floor(self):
+            self.assertGreater(len(self.arrivals()), self.sent * 0.97)
 
     def test_a_queue_that_other_traffic_keeps_long_is_no_stall(self):
         self.start("100Mbps")
@@ -525,7 +528,8 @@ class Queues(unittest.TestCase):
         times = self.arrivals()
         emptiest = min(sum(second <= at - times[0] < second + 1 for at in times) for second in range(1, 8))
         self.assertLessEqual(fullest_second(times), 1010)
-        self.assertGreaterEqual(emptiest, 900)
+        with floor(self):
+            self.assertGreaterEqual(emptiest, 900)
 
 
 if __name__ == "__main__":
