@@ -55,10 +55,6 @@ absl::Status serve(const Program& program, Attachment& attachment, std::vector<T
   if (leftover) host.monitor().bill_predecessor(leftover->since, leftover->is_whole_run, leftover->usage);
   kernel.note_start(local_now());
 
-  host.give_gateways_to([&](NodeId from, const wire::Envelope& message) {
-    attachment.fellows().receive(local_now(), from, message);
-  });
-
   // Last, so that a start which fails leaves the devices as they were. The node wins its lease meanwhile.
   attachment.start();
   for (Instant due = kLongAgo; !host.has_left();) {
@@ -104,7 +100,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   const absl::Cleanup unpin = [&] {
     if (!is_attached) unpin_own();
   };
-  TIDEGATE_ASSIGN(const Program program, Program::load());
+  TIDEGATE_ASSIGN(const Program program, Program::load(/*has_uplinks=*/false));
   Attachment attachment(program, entry.attach, entry.xdp);
   TIDEGATE_TRY(attachment.prepare());
   if (is_open) TIDEGATE_TRY(attachment.try_out_exits());
@@ -122,7 +118,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   ServerHost host(entry.id, {.workers = threads, .kernel = &kernel});
   Process& process = outliving.emplace(host.loop(), entry.id, supervisor);
   if (!process.wait_for_own_names({&entry.control, &entry.health})) return absl::OkStatus();
-  const QueueWatch queues(program, kernel.queue_board(), entry.attach);
+  const QueueWatch queues(program, kernel.queue_board());
   RouteCopier routes(program, entry.xdp);
   TIDEGATE_TRY(routes.start());
   std::optional<EarlierMemory> earlier;
@@ -138,7 +134,6 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   if (!earlier) earlier.emplace();
   TIDEGATE_TRY(host.start(file, process.faults()));
   if (handover) host.inherit(*handover);
-  earlier->hand_over_to(program);
   const std::optional<LeftoverUsage> leftover = earlier->take_usage();
   earlier.reset();
   {
@@ -149,8 +144,6 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
     std::future<void> stopping;  // That thread may be waiting for nft or the kernel, and traffic must not.
     const auto each_turn = [&] {
       is_attached = true;
-      attachment.fellows().announce(local_now(), entry.id, host.node().region(), host.outbox());
-      host.node().set_unproved_exit(queues.has_unproved_exit());
       if (attachment.has_begun()) caller.tell_of_success();
       service.turn(host, process, successor);
       successor_port.turn(service.is_restarting());

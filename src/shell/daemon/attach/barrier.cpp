@@ -27,6 +27,9 @@ constexpr const char* kRemoval =
     "add table inet tidegate; delete table inet tidegate; "
     "add table bridge tidegate; delete table bridge tidegate\n";
 
+constexpr std::uint32_t kCopysPriority = 0x7500'0000;
+constexpr std::uint32_t kBarredPriority = 0x7700'0000;
+
 std::string chain(std::string_view name, std::string_view hook, std::string_view rules) {
   return fmt::format("chain {} {{ type filter hook {} priority -300; {} }};\n", name, hook, rules);
 }

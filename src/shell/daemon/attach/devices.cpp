@@ -78,19 +78,6 @@ bool may_yet_be_moved(const Device& device) {
   return device.master == 0 && !device.is_up && hook.is_tcx() && !hook.own_program();
 }
 
-// None forwards more without the program. At clsact that takes a qdisc, so only those get it that need it.
-void keep_ticketing(const Program& program, const Device& ifb) {
-  const Hook hook{ifb.index, Hook::Side::kOutgoing};
-  const auto is_timed = [&](const Published<DeviceTraits>& known) {
-    return std::cmp_equal(known.get().device, ifb.index) && (known.get().traits & kTimed) != 0;
-  };
-  const OwnProgram present = hook.own_program();
-  if (present ? id_of(present.code) != id_of(program.ticketing)
-              : hook.is_tcx() ||
-                    std::ranges::any_of(wrapped_at(program.shared->exits, ifb.index).traits, is_timed))
-    hook.attach(program.ticketing, Fd()).IgnoreError();
-}
-
 }  // namespace
 
 absl::Status resolve_devices(DeviceNames& names) {
@@ -163,11 +150,9 @@ absl::Status Attachment::prepare() {
   }
   TIDEGATE_ASSIGN(firewall_changes_,
                   netlink::subscribe(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1U), "nftables"));
-  wanted_.collectors = collectors_.find().neighbours;
   TIDEGATE_TRY(publish_own_addresses());
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
   find_roles(devices);
-  TIDEGATE_TRY(roles_.publish());
   TIDEGATE_TRY(program_.pin());
   for (const std::string& name : names_) {
     if (if_nametoindex(name.c_str()) == 0) continue;
@@ -210,22 +195,19 @@ absl::Status Attachment::attach_to(const std::string& name) {
   TIDEGATE_ASSIGN(const Found device, find_device(name));
   if (device.main_name != name)
     return absl::FailedPreconditionError(name + " has been renamed to " + device.main_name);
-  TIDEGATE_TRY(keep_first({device.index, Hook::Side::kIncoming}, program_.incoming, name));
-  TIDEGATE_TRY(keep_first({device.index, Hook::Side::kOutgoing}, program_.outgoing, name));
+  TIDEGATE_TRY(keep_first({device.index, Hook::Side::kIncoming}, program_.port_in, name));
+  TIDEGATE_TRY(keep_first({device.index, Hook::Side::kOutgoing}, program_.port_out, name));
   wanted_.attached[name] = device.index;
   return absl::OkStatus();
 }
 
 absl::Status Attachment::watch_incoming(const Device& device) {
   const Hook incoming{device.index, Hook::Side::kIncoming};
-  if (!unwraps(device) && !roles_.needs_incoming_program(device.index))
-    return incoming.own_program() ? incoming.detach() : absl::OkStatus();
-  if (incoming.first_id() == id_of(program_.unwrapping)) return absl::OkStatus();
+  if (incoming.first_id() == id_of(program_.side_in)) return absl::OkStatus();
   // Detaching takes tens of milliseconds, where replacing an earlier daemon's program does not.
-  if (id_of(incoming.own_program().code) == id_of(program_.unwrapping)) TIDEGATE_TRY(incoming.detach());
-  const absl::Status status = incoming.attach(program_.unwrapping, Fd());
-  if (!status.ok()) roles_.give_up(device.index);
-  return status.ok() || !unwraps(device) ? absl::OkStatus() : in_context(device.name, status);
+  if (id_of(incoming.own_program().code) == id_of(program_.side_in)) TIDEGATE_TRY(incoming.detach());
+  const absl::Status status = incoming.attach(program_.side_in, Fd());
+  return status.ok() ? absl::OkStatus() : in_context(device.name, status);
 }
 
 // An earlier daemon's programs would not know this one's notes on the machine's own packets.
@@ -237,9 +219,19 @@ absl::Status Attachment::keep_closed(const Device& device) {
 }
 
 void Attachment::find_roles(const std::vector<Device>& devices) {
-  roles_.find(devices, names_);
-  for (const auto& [device, link_address] : fellows_.exchange(devices, names_, device_addresses_))
-    roles_.add_fellow(device, link_address);
+  for (const Device& device : devices) {
+    const auto master = std::ranges::find(devices, device.master, &Device::index);
+    const bool is_bridged = master != devices.end() && master->kind == "bridge";
+    constexpr std::array kInners = {"bridge", "vlan", "bond", "team", "macvlan", "ipvlan", "vrf", "ifb"};
+    DeviceFacts facts{is_bridged ? master->link_address : device.link_address};
+    if (device.type != ARPHRD_ETHER) facts.traits |= kBare;
+    if (!device.leads_elsewhere && (std::ranges::count(kInners, device.kind) > 0 || is_tunnel(device) || device.peer != 0))
+      facts.traits |= kInner;
+    if (is_tunnel(device)) facts.traits |= kWraps;
+    if (device.kind == "ifb") facts.traits |= kReturns;
+    if (is_bridged) facts.traits |= kBridged;
+    program_.describe(device.index, facts).IgnoreError();
+  }
 }
 
 // It tries all devices, and returns the first failure.
@@ -257,11 +249,10 @@ absl::Status Attachment::attach_to_exits() {
     const Fd* const code = exit_program(program_, device);
     // A device with any other program on its incoming side is attached, or was once, or is one of the TAPs.
     const OwnProgram incoming = Hook{device.index, Hook::Side::kIncoming}.own_program();
-    if (incoming && incoming.name != kUnwrappingName) {
+    if (incoming && incoming.name != kSideInName) {
       if (!is_tap(device)) result.Update(keep_closed(device));
       continue;
     }
-    if (device.kind == "ifb" && !may_yet_be_moved(device)) keep_ticketing(program_, device);
     if (code == nullptr || is_tap(device)) continue;  // A successor's TAP may have no program yet.
     tried.emplace_back(device, keep_first({device.index, Hook::Side::kOutgoing}, *code, device.name));
   }
@@ -274,9 +265,6 @@ absl::Status Attachment::attach_to_exits() {
     result.Update(status);
     if (device.master != 0) ++program_.shared->billing_doubts;  // A bridge leaves the bill to its ports.
   }
-  const bool had_shortcuts = roles_.are_shortcuts_open();
-  result.Update(roles_.publish());
-  if (!had_shortcuts && roles_.are_shortcuts_open()) ++program_.shared->billing_doubts;
   // Any new device may be stacked on an attached one that has no program yet.
   const auto is_bare = [this](const Device& device) {
     return std::ranges::count(names_, device.name) > 0 && wanted_.attached[device.name] != device.index;
@@ -302,7 +290,6 @@ absl::Status Attachment::attach_all() {
   status.Update(attach_to_exits());
   status.Update(xdp_.update());
   if (!has_begun_) status.Update(xdp_.detach_others());
-  wanted_.collectors = collectors_.find().neighbours;
   status.Update(barrier_.keep(wanted_, has_firewall_changed));
   return status;
 }
@@ -339,8 +326,8 @@ absl::Status Attachment::publish_own_addresses() {
 
 bool Attachment::is_first_on_attached_devices() const {
   return std::ranges::all_of(wanted_.attached, [this](const auto& device) {
-    return Hook{device.second, Hook::Side::kIncoming}.first_id() == id_of(program_.incoming) &&
-           Hook{device.second, Hook::Side::kOutgoing}.first_id() == id_of(program_.outgoing);
+    return Hook{device.second, Hook::Side::kIncoming}.first_id() == id_of(program_.port_in) &&
+           Hook{device.second, Hook::Side::kOutgoing}.first_id() == id_of(program_.port_out);
   });
 }
 
@@ -358,7 +345,7 @@ void Attachment::wait_for_change(const std::stop_token& stop) {
                        pollfd{.fd = firewall_changes_.get(), .events = POLLIN}};
   const timespec gap = to_timespec(kCheckGap + std::ssize(names_) * kGapForEachDevice);
   for (const Instant end = local_now() + kExitCheckGap; !stop.stop_requested() && local_now() < end;) {
-    if (ppoll(inputs.data(), inputs.size(), &gap, nullptr) != 0 || fellows_.has_news()) return;
+    if (ppoll(inputs.data(), inputs.size(), &gap, nullptr) != 0) return;
     if (is_whole_ && !(is_first_on_attached_devices() && is_first_on_next_exit())) return;
   }
 }

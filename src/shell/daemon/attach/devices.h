@@ -8,13 +8,11 @@
 #include <vector>
 
 #include "daemon/attach/barrier.h"
-#include "daemon/attach/collectors.h"
 #include "daemon/attach/exits.h"
-#include "daemon/attach/fellows.h"
 #include "daemon/attach/hook.h"
 #include "daemon/attach/leftover_usage.h"
+#include "daemon/attach/own_addresses.h"
 #include "daemon/attach/program.h"
-#include "daemon/attach/roles.h"
 #include "daemon/attach/xdp_ports.h"
 
 // The devices that face the members.
@@ -66,8 +64,6 @@ class Attachment {
   // Whether the programs are on every device, and an attached one has a link.
   [[nodiscard]] bool can_forward() const { return can_forward_; }
 
-  [[nodiscard]] Fellows& fellows() { return fellows_; }
-
  private:
   [[nodiscard]] absl::Status keep_first(const Hook& hook, const Fd& code, const std::string& name);
   [[nodiscard]] absl::Status attach_to(const std::string& name);
@@ -85,12 +81,9 @@ class Attachment {
   const Program& program_;
   DeviceNames names_;
   XdpPorts xdp_;
-  Roles roles_{program_};
-  CollectorWatch collectors_;
   EarlierMemory earlier_;
   Barrier wanted_;
   BarrierKeeper barrier_;
-  Fellows fellows_;
   std::vector<DeviceAddress> device_addresses_;
   std::set<Prefix> own_addresses_;
   int checked_exit_ = 0;

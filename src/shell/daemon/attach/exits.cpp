@@ -87,11 +87,8 @@ absl::Status check_attachable(const std::vector<Device>& devices, const std::vec
 }
 
 const Fd* exit_program(const Program& program, const Device& device) {
-  // An IFB device queues incoming packets, so those for the machine itself go out of it too.
-  if (device.kind == "ifb") return nullptr;
   switch (device.type) {
     case ARPHRD_ETHER:
-      return &program.ethernet_exit;
     case ARPHRD_NONE:
     case ARPHRD_PPP:
     case ARPHRD_RAWIP:
@@ -100,7 +97,7 @@ const Fd* exit_program(const Program& program, const Device& device) {
     case ARPHRD_SIT:
     case ARPHRD_IPGRE:
     case kIpv6Gre:
-      return &program.ip_exit;
+      return &program.side_out;
     default:
       return nullptr;
   }

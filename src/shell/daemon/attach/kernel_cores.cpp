@@ -50,10 +50,9 @@ void KernelCores::turn(absl::FunctionRef<bool(bool has_reminders)> trusts_clock)
 
   follow_clock();
   prepare();
-  spare_.look_for_latecomers();
   active_.clear();
   for (CoreMemory& core : program_.cores) {
-    if (core.steps.load() != 0 || core.departures.get() != 0) active_.push_back(&core);
+    if (core.steps.load() != 0 || core.has_billed.get() || core.departures.get() != 0) active_.push_back(&core);
   }
   for (CoreMemory* const core : active_)
     core->talks.take_all(std::bind_front(&KernelTalkers::take, &talkers_));
@@ -149,7 +148,7 @@ void KernelCores::take_marks(Marks kind, CapId from, CapId until,
 
 std::uint64_t KernelCores::forwarded(CapId cap) const {
   const std::span<const CapPage> pages = pages_.of(cap);
-  if (pages.empty() || cap == SpareCounter::kCap) return 0;
+  if (pages.empty() || cap == kUnpagedCap) return 0;
   std::uint64_t bytes = 0;
   for (const CoreMemory* const core : active_)
     bytes += pages[core->page_item].credits[cap % kPageCaps].forwarded.get();
@@ -159,7 +158,7 @@ std::uint64_t KernelCores::forwarded(CapId cap) const {
 KernelPath::CapTotals KernelCores::totals(CapId cap) const {
   CapTotals totals;
   const std::span<const CapPage> pages = pages_.of(cap);
-  if (pages.empty() || cap == SpareCounter::kCap) return totals;
+  if (pages.empty() || cap == kUnpagedCap) return totals;
   for (const CoreMemory* const core : active_) {
     const CapPage::Credit& credit = pages[core->page_item].credits[cap % kPageCaps];
     totals.spent += credit.spent.get();

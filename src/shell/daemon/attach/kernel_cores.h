@@ -10,7 +10,6 @@
 #include "daemon/attach/kernel_talkers.h"
 #include "daemon/attach/program.h"
 #include "daemon/attach/queue_board.h"
-#include "daemon/attach/spare_counter.h"
 #include "daemon/packet_counters.h"
 #include "datapath/kernel_path.h"
 #include "packet/address_table.h"
@@ -61,7 +60,6 @@ class KernelCores : public KernelPath {
 
   // For the threads that read the TAPs.
   [[nodiscard]] const CapPages& pages() const { return pages_; }
-  [[nodiscard]] SpareCounter& spare_counter() { return spare_; }
   void set_crowded(std::uint32_t thread, bool is_crowded) { is_crowded_.at(thread).update(is_crowded); }
 
   void share(Bucket* buckets) override { pages_.share(buckets); }
@@ -98,7 +96,6 @@ class KernelCores : public KernelPath {
   const Program& program_;
   SharedMemory& shared_;
   CapPages pages_{program_};
-  SpareCounter spare_{program_};
   KernelTalkers talkers_{shared_};
   QueueBoard queues_{shared_};
   std::vector<CoreMemory*> active_;  // Those that had seen a packet by the last turn.

@@ -133,28 +133,10 @@ std::optional<LeftoverUsage> EarlierMemory::take_usage() const {
   return std::nullopt;
 }
 
-void EarlierMemory::hand_over_to(const Program& program) const {
-  for (const auto& [id, maps] : daemons_) {
-    const Mapping<SharedMemory> shared = map_array<SharedMemory>(maps.shared);
-    if (!shared.items.empty()) shared.items.front().has_successor.set(true);
-    const Mapping<CoreMemory> cores = map_array<CoreMemory>(maps.cores);
-    for (std::size_t i = 0; i < std::min(cores.items.size(), program.cores.size()); ++i) {
-      const CoreMemory& old = cores.items[i];
-      if (!old.has_queued_notes) continue;
-      program.cores[i].passages = old.passages;
-      for (std::size_t place = 0; place < kPassages; ++place)
-        program.cores[i].needed_until[place].set(old.needed_until[place].get());
-    }
-  }
-}
-
 void EarlierMemory::retire() {
   for (const auto& [id, maps] : std::exchange(daemons_, {})) {
     const Mapping<SharedMemory> shared = map_array<SharedMemory>(maps.shared);
-    if (shared.items.empty()) continue;
-    for (ExitState& exit : shared.items.front().exits) {
-      for (Published<DeviceTraits>& known : exit.traits) known.update({});
-    }
+    if (!shared.items.empty()) shared.items.front().is_retired.set(true);
   }
 }
 

@@ -32,10 +32,6 @@ class EarlierMemory {
   // It can be taken only once.
   [[nodiscard]] std::optional<LeftoverUsage> take_usage() const;
 
-  // Copies the Passages to the new programs. The packets in the queues before an exit would otherwise be
-  // dropped. It also tells the old programs that they are to be replaced.
-  void hand_over_to(const Program& program) const;
-
   // Call it once those programs are off the devices. One that has gone with its device into a container then
   // leaves all packets there alone.
   void retire();

@@ -27,8 +27,7 @@ namespace tidegate::attach {
 namespace {
 
 constexpr std::uint32_t kMostOwnAddresses = 65'536;
-constexpr std::uint32_t kMostSiblings = 16'384;
-constexpr std::uint32_t kMostRoles = 65'536;
+constexpr std::uint32_t kMostDevices = 65'536;
 
 absl::Status refusal(std::string_view what) {
   if (errno != EPERM) return errno_status(what);
@@ -88,7 +87,7 @@ int print_program_warnings(libbpf_print_level level, const char* format, va_list
              : 0;
 }
 
-// See bpf/guests.h.
+// See bpf/own_packets.h.
 std::uint64_t own_namespace() {
   const std::array<bpf_insn, 2> ask = {
       {{.code = BPF_JMP | BPF_CALL, .imm = BPF_FUNC_get_netns_cookie}, {.code = BPF_JMP | BPF_EXIT}}};
@@ -114,20 +113,17 @@ absl::Status load_code(Program& program) {
                                  sizeof own) != 0 ||
       !use(".bss", program.shared_map) || !use("cores", program.core_map) ||
       !use("cap_pages", program.page_map) || !use("own_addresses", program.own_address_map) ||
-      !use("routes", program.route_map) || !use("siblings", program.sibling_map) ||
-      !use("roles", program.role_map) || bpf_object__load(object.get()) != 0) {
+      !use("routes", program.route_map) || !use("devices", program.device_map) || bpf_object__load(object.get()) != 0) {
     return refusal("the kernel refuses the BPF program");
   }
   const auto take = [&](const char* name) {
     const int fd = bpf_program__fd(bpf_object__find_program_by_name(object.get(), name));
     return required(fcntl(fd, F_DUPFD_CLOEXEC, 0), "cannot keep the BPF program");
   };
-  program.incoming = take("tidegate_in");
-  program.outgoing = take("tidegate_out");
-  program.ethernet_exit = take("tidegate_exit");
-  program.ip_exit = take("tidegate_ipexit");
-  program.unwrapping = take(kUnwrappingName);
-  program.ticketing = take("tidegate_ifb");
+  program.port_in = take("tidegate_in");
+  program.port_out = take("tidegate_out");
+  program.side_in = take(kSideInName);
+  program.side_out = take("tidegate_exit");
   program.incoming_stand_in = take("tidegate_no_in");
   program.outgoing_stand_in = take("tidegate_no_out");
   program.reminder_filter = take("tidegate_remind");
@@ -141,7 +137,7 @@ absl::Status load_code(Program& program) {
 
 }  // namespace
 
-absl::StatusOr<Program> Program::load() {
+absl::StatusOr<Program> Program::load(bool has_uplinks) {
   const int cores = libbpf_num_possible_cpus();
   if (cores <= 0) return errno_status("cannot count the processors in /sys/devices/system/cpu/possible");
   warm_up_memory(sizeof(SharedMemory));
@@ -156,10 +152,8 @@ absl::StatusOr<Program> Program::load() {
   // With room for old and new routes while they change.
   TIDEGATE_ASSIGN(program.route_map, make_map(BPF_MAP_TYPE_LPM_TRIE, "tidegate_routes", sizeof(TrieKey),
                                               sizeof(XdpRoute), 4 * kXdpRoutes));
-  TIDEGATE_ASSIGN(program.sibling_map,
-                  make_map(BPF_MAP_TYPE_HASH, "tidegate_kin", sizeof(Sibling), 1, kMostSiblings));
-  TIDEGATE_ASSIGN(program.role_map, make_map(BPF_MAP_TYPE_HASH, "tidegate_roles", sizeof(std::uint64_t),
-                                             sizeof(Role), kMostRoles));
+  TIDEGATE_ASSIGN(program.device_map,
+                  make_map(BPF_MAP_TYPE_HASH, "tidegate_facts", 4, sizeof(DeviceFacts), kMostDevices));
   TIDEGATE_TRY(load_code(program));
 
   TIDEGATE_ASSIGN(void* const shared, map_memory(program.shared_map, sizeof(SharedMemory), kTableBytes));
@@ -173,6 +167,8 @@ absl::StatusOr<Program> Program::load() {
     program.cores[number].random = random_seed();
   }
   TIDEGATE_ASSIGN(program.first_pages, program.add_pages(0));
+  program.shared->has_uplinks = has_uplinks;
+  program.shared->stamp_key = random_seed();
   program.shared->blocked_terms.flags.set(LaneTerms::kBlocked);
   std::construct_at(&program.shared->bulletin);
   std::construct_at(&program.shared->deadlines);
@@ -180,9 +176,27 @@ absl::StatusOr<Program> Program::load() {
   return program;
 }
 
+absl::Status Program::describe(int device, DeviceFacts facts) const {
+  Published<std::uint16_t>& possible = wrapped_at(shared->possible_traits, device);
+  possible.update(possible.get() | facts.traits);
+  if ((facts.traits & kEncrypts) != 0) shared->has_wireguard.update(true);
+  if (bpf_map_update_elem(device_map.get(), &device, &facts, BPF_ANY) != 0)
+    return errno_status("cannot tell the programs of a device");
+  return absl::OkStatus();
+}
+
+void Program::forget(int device) const { bpf_map_delete_elem(device_map.get(), &device); }
+
+std::uint64_t Program::traits_of(int device) const {
+  DeviceFacts facts;
+  if (wrapped_at(shared->possible_traits, device).get() != 0)
+    bpf_map_lookup_elem(device_map.get(), &device, &facts);
+  return facts.traits;
+}
+
 absl::Status Program::pin() const {
-  for (const Fd* const code : {&incoming, &outgoing, &ethernet_exit, &ip_exit, &unwrapping, &ticketing,
-                               &incoming_stand_in, &outgoing_stand_in, &early, &returning})
+  for (const Fd* const code : {&port_in, &port_out, &side_in, &side_out, &incoming_stand_in,
+                               &outgoing_stand_in, &early, &returning})
     TIDEGATE_TRY(pin_program(*code));
   TIDEGATE_TRY(pin_map(shared_map));
   TIDEGATE_TRY(pin_map(core_map));

@@ -9,7 +9,8 @@
 
 namespace tidegate::attach {
 
-inline constexpr const char* kUnwrappingName = "tidegate_unwrap";
+// Release 0.5.0 takes a device whose incoming program has any other name for one that was attached.
+inline constexpr const char* kSideInName = "tidegate_unwrap";
 
 // All pages for the same caps.
 struct Pages {
@@ -27,7 +28,14 @@ void map_over(void* address, const Fd& map, const void* start, std::span<const s
 // outlives this, and the process.
 struct Program {
   // A process can load only one, before it makes any address table. Its memory is never unmapped.
-  [[nodiscard]] static absl::StatusOr<Program> load();
+  [[nodiscard]] static absl::StatusOr<Program> load(bool has_uplinks);
+
+  // Call it before a device gets the programs, and after any change. One thread may call these two.
+  [[nodiscard]] absl::Status describe(int device, DeviceFacts facts) const;
+  void forget(int device) const;
+
+  // As they were last described. Any thread may ask.
+  [[nodiscard]] std::uint64_t traits_of(int device) const;
 
   // Lets a later process open the programs and maps: see pins.h.
   [[nodiscard]] absl::Status pin() const;
@@ -36,12 +44,10 @@ struct Program {
   // may call it.
   [[nodiscard]] absl::StatusOr<Pages> add_pages(std::uint32_t index) const;
 
-  Fd incoming;           // For what comes in at a device that faces the members.
-  Fd outgoing;           // For what goes out there.
-  Fd ethernet_exit;      // For what goes out of any other Ethernet device.
-  Fd ip_exit;            // For what goes out of a device that carries bare IP, such as a tunnel.
-  Fd unwrapping;         // For what comes out of a tunnel.
-  Fd ticketing;          // For what goes into an IFB device.
+  Fd port_in;            // For what comes in at a port...
+  Fd port_out;           // ...and what goes out there.
+  Fd side_in;            // These two are for every other device.
+  Fd side_out;
   Fd incoming_stand_in;  // These two pass only the machine's own packets.
   Fd outgoing_stand_in;
   Fd early;            // For a device's driver.
@@ -56,8 +62,7 @@ struct Program {
   Fd page_map;         // Of arrays of PageItems.
   Fd own_address_map;  // A trie of the machine's own prefixes.
   Fd route_map;        // Of XdpRoute.
-  Fd sibling_map;      // A set of Sibling.
-  Fd role_map;
+  Fd device_map;       // Of DeviceFacts.
   SharedMemory* shared = nullptr;
   std::span<CoreMemory> cores;
   Pages first_pages;

@@ -3,8 +3,8 @@
 #include <linux/gen_stats.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
-#include <spdlog/spdlog.h>
 
+#include <ranges>
 #include <set>
 
 #include "daemon/attach/hook.h"
@@ -21,7 +21,7 @@ constexpr Duration kLookGap = 4ms;
 constexpr Duration kGapForEachQdisc = 50us;
 
 constexpr Duration kDeviceGap = 1s;
-constexpr Duration kGuardGap = 100ms;  // For all attached devices, but each look checks only one.
+constexpr Duration kFilterGap = 100ms;  // For each device in use, but each look checks only one.
 constexpr Duration kTraceTime = 2s;    // After the last sign of delay or loss.
 constexpr Duration kTraceAfterChange = 100ms;
 constexpr Duration kTraceIfLateBy = 15ms;
@@ -48,41 +48,25 @@ bool drops_only_newcomers(std::string_view kind) {
   return std::ranges::count(kKinds, kind) > 0;
 }
 
-// An exit that is not proved has its gaps in any case.
 bool has_other_filters(const Exit& exit) {
-  return exit.is_proved && std::ranges::any_of(exit.below, [](int device) {
-           return Hook{device, Hook::Side::kOutgoing}.count_all().value_or(0) > 1;
-         });
-}
-
-bool has_ifb(const Layout& layout) { return std::ranges::count(layout.devices, "ifb", &Device::kind) > 0; }
-
-int device_in(const Published<DeviceTraits>& known) { return static_cast<int>(known.get().device); }
-
-// A device may have taken its program into a container. Without traits, that leaves all packets there alone.
-void forget_all_but(const std::vector<Exit>& exits, ExitState& state) {
-  for (Published<DeviceTraits>& known : state.traits) {
-    if (std::ranges::count(exits, device_in(known), &Exit::device) == 0) known.update({});
-  }
+  return Hook{exit.device, Hook::Side::kOutgoing}.count_all().value_or(0) > 1;
 }
 
 }  // namespace
 
-QueueWatch::QueueWatch(const Program& program, QueueBoard& board, std::vector<std::string> attached)
-    : shared_(*program.shared),
-      notice_filter_(program.notice_filter),
+QueueWatch::QueueWatch(const Program& program, QueueBoard& board)
+    : program_(program),
+      shared_(*program.shared),
       board_(board),
       probes_(program),
       waits_(program),
-      siblings_(program),
-      layout_{.attached = std::move(attached)},
       thread_(std::bind_front(&QueueWatch::run, this)) {}
 
 void QueueWatch::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "queues");
   const absl::StatusOr<Fd> changes =
       netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_TC, "the devices");
-  if (changes.ok()) std::ignore = set_option(*changes, SOL_SOCKET, SO_ATTACH_BPF, notice_filter_.get());
+  if (changes.ok()) std::ignore = set_option(*changes, SOL_SOCKET, SO_ATTACH_BPF, program_.notice_filter.get());
   std::uint64_t last_notices = 0;
   Instant changed_at = kLongAgo;
   for (Instant devices_due = kLongAgo; !stop.stop_requested();) {
@@ -92,6 +76,7 @@ void QueueWatch::run(const std::stop_token& stop) {
       changed_at = now;
       for (auto& [index, place] : places_) {
         if (place.filters == Filters::kNone) place.filters = Filters::kUnknown;
+        shared_.exits[index].is_alone.update(false);
       }
     }
     const bool has_changed = (changes.ok() && netlink::discard_notices(*changes)) || now >= devices_due;
@@ -99,20 +84,12 @@ void QueueWatch::run(const std::stop_token& stop) {
     const auto qdiscs = static_cast<std::int64_t>(read_queues());
     for (auto& [index, place] : places_) set_surcharge(now, place, shared_.exits[index]);
     if (has_changed) {
-      read_layout(layout_).IgnoreError();
-      check_drivers(now);
+      read_devices(now);
       devices_due = now + kDeviceGap;
     }
-    const bool has_learnt = learn_from_packets();
-    const std::set<int>& copied_to = collectors_.find().devices;
-    const bool has_new_copies = std::exchange(layout_.copied_to, copied_to) != copied_to;
-    if (check_next_guard(now) || has_learnt || has_new_copies || has_changed) place_exits();
-    if (has_changed) expect_returns();
-    if (has_changed || notices != shared_.notices_sorted) rule_out_detours(notices);
     check_next_filters(now, notices);
     looked_at_ = now;
     publish(local_now());
-    if (has_changed || now >= siblings_seen_at_ + kGuardGap) check_siblings(now);
     // A new queue shows its losses only once packets come.
     if (now >= changed_at + kTraceAfterChange && shared_.notices_watched != notices)
       shared_.notices_watched = notices;
@@ -125,44 +102,51 @@ void QueueWatch::run(const std::stop_token& stop) {
 // Of the places in use, as the kernel tells of no new tcx program. The others are traced until they are used.
 void QueueWatch::check_next_filters(Instant now, std::uint64_t notices) {
   Place* next = nullptr;
+  ExitState* state = nullptr;
   for (auto& [index, place] : places_) {
     const bool is_idle = now > place.used_at + kDeviceGap;
     if (is_idle && place.filters == Filters::kNone) place.filters = Filters::kUnknown;
-    if (is_idle && !shared_.exits[index].is_used.get()) continue;
-    if (place.filters_due <= (next == nullptr ? now : next->filters_due)) next = &place;
+    if (is_idle && !shared_.exits[index].is_used.get() && place.checked_notices == notices) continue;
+    if (place.filters_due > (next == nullptr ? now : next->filters_due)) continue;
+    next = &place;
+    state = &shared_.exits[index];
   }
   if (next == nullptr) return;
   const bool has_some = std::ranges::any_of(next->exits, has_other_filters);
-  const bool is_surprise = has_some && next->filters == Filters::kNone && shared_.notices_come == notices;
-  if (is_surprise && next->used_at + kGuardGap >= next->filters_due) ++shared_.billing_doubts;
+  // A port traces nothing for a device below it whose filters are unknown.
+  const bool was_untraced = next->filters == Filters::kNone
+                                ? shared_.notices_come == notices
+                                : next->filters == Filters::kUnknown && state->bills_above.get();
+  if (has_some && was_untraced && (state->bills.get() || next->billed_at + kFilterGap >= next->filters_due))
+    ++shared_.billing_doubts;
   next->filters = has_some ? Filters::kSome : Filters::kNone;
-  next->filters_due = now + kGuardGap;
+  next->filters_due = now + kFilterGap;
+  next->checked_notices = notices;
+  state->may_divert.update(has_some);
+  state->is_alone.update(!has_some);
 }
 
-// A device with a queue leaves the bill for an unknown sibling to the device below, which never sees it.
-void QueueWatch::check_siblings(Instant now) {
-  for (const int device : siblings_.look(exits_)) {
-    const bool was_used = places_[device % kExits].used_at >= siblings_seen_at_ ||
-                          wrapped_at(shared_.exits, device).is_used.get();
-    if (was_used && queues_.contains(device)) ++shared_.billing_doubts;
-  }
-  siblings_seen_at_ = now;
+void QueueWatch::read_devices(Instant now) {
+  if (absl::StatusOr<std::vector<Device>> devices = list_devices(); devices.ok()) devices_ = *std::move(devices);
+  has_ifb_ = std::ranges::count(devices_, "ifb", &Device::kind) > 0;
+  check_drivers(now);
+  place_exits();
 }
 
 // A driver drops packets after their bill, unless they are traced and it says so. Behind a queue it cannot.
 // But a TAP that is full stays so until it is read, and only then are the bills in doubt again.
 void QueueWatch::check_drivers(Instant now) {
   std::map<int, Driver> drivers;
-  for (const Device& device : layout_.devices) {
+  for (const Device& device : devices_) {
     Place& place = places_[device.index % kExits];
     ExitState& state = wrapped_at(shared_.exits, device.index);
     const Driver present = drivers[device.index] = {device.drops, device.sent, state.refusals.load(), now};
     const auto last = drivers_.find(device.index);
     const bool has_sent = last == drivers_.end() || present.sent != last->second.sent;
-    const bool is_used = last != drivers_.end() && place.used_at >= last->second.read_at;
+    const bool is_used = last != drivers_.end() && place.billed_at >= last->second.read_at;
     if (std::cmp_equal(state.unread_device.get(), device.index)) {
       if (has_sent) state.unread_device.set(0);
-      if (has_sent && (is_used || state.is_used.get())) ++shared_.billing_doubts;
+      if (has_sent && (is_used || state.bills.get())) ++shared_.billing_doubts;
     } else if (is_used && present.drops != last->second.drops) {
       place.troubled_at = now;
       if (present.refusals != last->second.refusals) continue;
@@ -173,75 +157,35 @@ void QueueWatch::check_drivers(Instant now) {
   drivers_ = std::move(drivers);
 }
 
-// Returns whether there is anything new. A device that is deleted takes its part with it.
-bool QueueWatch::learn_from_packets() {
-  std::set<int> to;
-  std::set<int> from;
-  for (const Device& device : layout_.devices) {
-    const ExitState& state = wrapped_at(shared_.exits, device.index);
-    if (std::cmp_equal(state.returned_to.get(), device.index)) to.insert(device.index);
-    if (std::cmp_equal(state.returned_from.get(), device.index)) from.insert(device.index);
-  }
-  const bool is_new = to != layout_.returned_to || from != layout_.returned_from;
-  layout_.returned_to = std::move(to);
-  layout_.returned_from = std::move(from);
-  return is_new;
-}
-
-// The kernel tells of no new tcx program or link address. Returns whether the answer has changed.
-bool QueueWatch::check_next_guard(Instant now) {
-  if (now < guard_due_ || layout_.attached.empty()) return false;
-  guard_due_ = now + kGuardGap / std::ssize(layout_.attached);
-  const std::string& name = layout_.attached[guards_checked_++ % layout_.attached.size()];
-  const auto device = std::ranges::find(layout_.devices, name, &Device::name);
-  if (device == layout_.devices.end()) return false;
-  const std::uint32_t guard = guard_of(*device);
-  return std::exchange(layout_.guards[device->index], guard) != guard;
-}
-
+// Each device takes the surcharge for its own queue. One that can pass no receipt on to the devices below it
+// takes that of any queue.
 void QueueWatch::place_exits() {
-  layout_.queued = layout_.timed = {};
-  for (const auto& [device, queues] : queues_) {
-    layout_.queued.insert(device);
-    if (queues.is_timed) layout_.timed.insert(device);
-  }
   for (auto& [index, place] : places_) place.exits.clear();
-  exits_ = sort_exits(layout_);
-  waits_.set_exits(exits_);
-  for (const Exit& exit : exits_) places_[exit.device % kExits].exits.push_back(exit);
-}
-
-// The device below would take a packet that comes from an IFB device with no note for one that it has seen.
-void QueueWatch::expect_returns() {
-  const auto takes_detours = [this](const Device& device) {
-    return device.kind == "ifb" && layout_.redirected_to.contains(device.index);
-  };
-  if (std::ranges::none_of(layout_.devices, takes_detours)) return;
-  for (const Exit& exit : exits_) {
-    if ((exit.traits & kSendsDown) != 0 && has_other_filters(exit))
-      wrapped_at(shared_.exits, exit.device).returned_to.update(exit.device);
+  std::vector<Exit> exits;
+  for (const Device& device : devices_) {
+    Place& place = places_[device.index % kExits];
+    const auto own = queues_.find(device.index);
+    const bool is_timed = own != queues_.end() && own->second.is_timed;
+    const std::uint64_t traits = program_.traits_of(device.index);
+    const bool sends_on = (traits & kInner) != 0 || (has_ifb_ && place.filters == Filters::kSome);
+    Exit exit{device.index, {device.index}};
+    if ((traits & kOpaque) != 0 || (is_timed && sends_on)) {
+      for (const int other : std::views::keys(queues_)) {
+        if (other != device.index) exit.below.push_back(other);
+      }
+    }
+    place.exits.push_back(exits.emplace_back(std::move(exit)));
   }
-}
-
-void QueueWatch::rule_out_detours(std::uint64_t notices) {
-  if (!has_ifb(layout_)) return;
-  for (const Exit& exit : exits_) {
-    if ((exit.traits & kAttached) == 0) continue;
-    const bool is_alone = Hook{exit.device, Hook::Side::kOutgoing}.count_all().value_or(2) <= 1;
-    wrapped_at(shared_.exits, exit.device).has_no_detour.update(is_alone ? exit.device : 0);
+  waits_.set_exits(std::move(exits));
+  for (auto& [index, place] : places_) {
+    const auto has_any = [&](const auto& is_so) {
+      return std::ranges::any_of(place.exits, [&](const Exit& exit) {
+        return queues_.contains(exit.device) && is_so(queues_.at(exit.device));
+      });
+    };
+    shared_.exits[index].has_queue.update(has_any([](const Queues&) { return true; }));
+    shared_.exits[index].is_timed.update(has_any(std::mem_fn(&Queues::is_timed)));
   }
-  shared_.notices_sorted = notices;
-}
-
-// They stay where they are, as a program may be looking for them. Returns false if there is no room.
-bool QueueWatch::publish_traits(const Exit& exit, ExitState& state) const {
-  auto* own = std::ranges::find(state.traits, exit.device, device_in);
-  if (own == state.traits.end()) own = std::ranges::find(state.traits, 0, device_in);
-  if (own == state.traits.end()) return false;
-  const bool has_queue =
-      std::ranges::any_of(exit.below, [&](int device) { return queues_.contains(device); });
-  own->update({static_cast<std::uint32_t>(exit.device), exit.traits | (has_queue ? kHasQueue : 0)});
-  return true;
 }
 
 // Returns how many qdiscs there are. The kernel lists a device's root before its others.
@@ -253,7 +197,7 @@ std::size_t QueueWatch::read_queues() {
   Instant listed_at;  // The list may wait long for the kernel's lock, both before that and after.
   const auto on_part = [&] {
     listed_at = local_now();
-    for (const Device& device : layout_.devices) {
+    for (const Device& device : devices_) {
       if (!present.contains(device.index)) waits_.collect(listed_at, device.index);
     }
   };
@@ -313,7 +257,7 @@ std::size_t QueueWatch::read_queues() {
 ClassProbes::SlowClasses QueueWatch::slow_classes() const {
   ClassProbes::SlowClasses slow;
   for (const auto& [device, queues] : queues_) {
-    const bool may_divert = layout_.filtered.contains(device) || layout_.returned_to.contains(device);
+    const bool may_divert = has_ifb_ && wrapped_at(shared_.exits, device).may_divert.get();
     if (!queues.may_drop_later && !may_divert && !queues.in_classes.empty()) slow[device] = queues.in_classes;
   }
   return slow;
@@ -347,45 +291,44 @@ KernelQueue QueueWatch::set_surcharge(Instant now, Place& place, ExitState& stat
   return {oldest, seconds, std::min(bytes, static_cast<double>(backlog))};
 }
 
-void QueueWatch::name_unproved(int index) {
-  const auto device = std::ranges::find(layout_.devices, index, &Device::index);
-  if (device == layout_.devices.end() || !named_.insert(index).second) return;
-  spdlog::warn("{}: cannot tell what becomes of its packets, so bills have gaps while members use it",
-               device->name);
+void QueueWatch::note_use(Instant now, Place& place, ExitState& state) {
+  const auto take = [](Published<bool>& flag) {
+    if (!flag.get()) return false;
+    flag.set(false);
+    return true;
+  };
+  if (take(state.is_used)) place.used_at = now;
+  if (take(state.bills)) place.billed_at = now;
+  place.is_below_port |= take(state.bills_above);
+  state.explains_drops.update(now < place.billed_at + kTraceTime);
 }
 
 void QueueWatch::publish(Instant now) {
   std::set<const Queues*> dropping;  // Of those that members' packets have lately gone into.
   std::int64_t refusals = 0;
   bool is_in_doubt = false;
+  bool is_troubled = false;
+  bool may_lose_below = false;
   const ClassProbes::SlowClasses slow = slow_classes();
   QueueBoard::Findings findings;
   for (auto& [index, place] : places_) {
     ExitState& state = shared_.exits[index];
-    if (state.is_used.get()) {
-      state.is_used.set(false);
-      place.used_at = now;
-    }
+    note_use(now, place, state);
     const std::uint32_t total = state.refusals.load();
     const std::uint32_t refused = total - std::exchange(place.refusals, total);
     if (refused > 0) place.troubled_at = now;
-    is_in_doubt |= refused > 0 && !place.expects_loss && place.filters != Filters::kSome;
-    refusals += refused;
-
-    forget_all_but(place.exits, state);
+    if (state.explains_drops.get()) {
+      is_in_doubt |= refused > 0 && !place.expects_loss && place.filters != Filters::kSome;
+      refusals += refused;
+    }
     for (const Exit& exit : place.exits) {
-      if ((!publish_traits(exit, state) || !exit.is_proved) && place.used_at == now) {
-        is_in_doubt = true;
-        name_unproved(exit.device);
-        unproved_at_ = now;
-      }
       for (const int device : exit.below) {
         if (const auto lost = discarded_.find(device); lost != discarded_.end())
-          is_in_doubt |= place.used_at >= lost->second;
+          is_in_doubt |= place.billed_at >= lost->second;
         const auto found = queues_.find(device);
         if (found == queues_.end() || found->second.new_drops == 0) continue;
         place.troubled_at = now;
-        if (found->second.empty_at < place.used_at + kTraceTime) dropping.insert(&found->second);
+        if (found->second.empty_at < place.billed_at + kTraceTime) dropping.insert(&found->second);
       }
     }
     const KernelQueue surcharged = set_surcharge(now, place, state);
@@ -397,7 +340,12 @@ void QueueWatch::publish(Instant now) {
     }
     place.expects_loss = now < place.troubled_at + kTraceTime;
     state.is_traced.update(place.expects_loss || place.filters != Filters::kNone);
+    is_troubled |= place.expects_loss;
+    may_lose_below |= place.is_below_port &&
+                      (place.expects_loss || place.filters == Filters::kSome || state.unread_device.get() != 0);
   }
+  shared_.gives_receipts.update(is_troubled);
+  shared_.traces_below.update(may_lose_below);
 
   findings.in_classes = probes_.follow(now, slow);
   board_.publish(std::move(findings));

@@ -1,16 +1,13 @@
 #pragma once
 
 #include <map>
-#include <string>
 #include <thread>
 #include <vector>
 
 #include "daemon/attach/class_probes.h"
-#include "daemon/attach/collectors.h"
-#include "daemon/attach/layout.h"
+#include "daemon/attach/exits.h"
 #include "daemon/attach/queue_board.h"
 #include "daemon/attach/queue_surcharge.h"
-#include "daemon/attach/sibling_watch.h"
 #include "daemon/attach/wait_gauge.h"
 #include "net/clock.h"
 
@@ -20,14 +17,11 @@ namespace tidegate::attach {
 // lost after they have paid. See ExitState.
 class QueueWatch {
  public:
-  QueueWatch(const Program& program, QueueBoard& board, std::vector<std::string> attached);
+  QueueWatch(const Program& program, QueueBoard& board);
 
   // Whether it has run for a second, after which its surcharges no longer rest on guesses about the time
   // before its start.
   [[nodiscard]] bool has_seen_a_second() const { return local_now() > started_at_ + 1100ms; }
-
-  // Whether members have lately used an exit that is not proved.
-  [[nodiscard]] bool has_unproved_exit() const { return local_now() < unproved_at_.load() + 10s; }
 
  private:
   // The qdiscs of one device. The counts are those of its root, which include all others.
@@ -40,7 +34,7 @@ class QueueWatch {
     Duration longest_wait = Duration::max();  // Since the last look.
     bool is_per_ring = false;             // The root has a child for each of the driver's transmit queues.
     bool may_drop_later = false;          // Some qdisc may drop a packet that it has taken.
-    bool is_timed = false;                // As in Layout.
+    bool is_timed = false;                // Some qdisc sends by delivery time.
     KernelQueue in_order;                 // What those hold that any cap's packets may pass...
     std::vector<KernelQueue> in_classes;  // ...and each of the others that is slow.
   };
@@ -53,10 +47,13 @@ class QueueWatch {
     std::vector<Exit> exits;
     std::uint32_t refusals = 0;
     Instant troubled_at = kLongAgo;
-    Instant used_at = kLongAgo;
+    Instant used_at = kLongAgo;  // These two are as ExitState::is_used and `bills`.
+    Instant billed_at = kLongAgo;
     Filters filters = Filters::kUnknown;
     Instant filters_due = kLongAgo;
+    std::uint64_t checked_notices = UINT64_MAX;  // That had come by the last check of those.
     bool expects_loss = false;
+    bool is_below_port = false;  // Ever.
     bool holds_members =
         false;  // Or has in the last second: members' packets may be what its surcharge is for.
   };
@@ -70,35 +67,23 @@ class QueueWatch {
 
   void check_drivers(Instant now);
   void check_next_filters(Instant now, std::uint64_t notices);
-  void check_siblings(Instant now);
   void run(const std::stop_token& stop);
-  [[nodiscard]] bool learn_from_packets();
-  [[nodiscard]] bool check_next_guard(Instant now);
+  void read_devices(Instant now);
   void place_exits();
-  void expect_returns();
-  void rule_out_detours(std::uint64_t notices);
-  [[nodiscard]] bool publish_traits(const Exit& exit, ExitState& state) const;
   [[nodiscard]] std::size_t read_queues();
-  void name_unproved(int index);
+  void note_use(Instant now, Place& place, ExitState& state);
   void publish(Instant now);
   KernelQueue set_surcharge(Instant now, Place& place, ExitState& state);
   [[nodiscard]] ClassProbes::SlowClasses slow_classes() const;
   void account_for(std::int64_t drops, std::int64_t refusals);
 
+  const Program& program_;
   SharedMemory& shared_;
-  const Fd& notice_filter_;
   QueueBoard& board_;
   ClassProbes probes_;
   WaitGauge waits_;
-  SiblingWatch siblings_;
-  CollectorWatch collectors_;
-  Layout layout_;
-  std::vector<Exit> exits_;
-  Instant siblings_seen_at_ = local_now();
-  Instant guard_due_ = kLongAgo;
-  std::size_t guards_checked_ = 0;
-  std::set<int> named_;  // The unproved exits that the log has named.
-  std::atomic<Instant> unproved_at_ = kLongAgo;
+  std::vector<Device> devices_;
+  bool has_ifb_ = false;
   Instant started_at_ = local_now();
   Instant looked_at_ = started_at_ - 3s;  // So a backlog from before the start is taken to be old.
   std::map<int, Queues> queues_;          // By device, for those that have any.

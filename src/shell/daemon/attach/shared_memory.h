@@ -5,9 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "daemon/attach/fragmenting.h"
-#include "daemon/attach/passage.h"
-#include "daemon/attach/sightings.h"
+#include "daemon/attach/origin.h"
 #include "daemon/attach/traits.h"
 #include "datapath/bulletin.h"
 #include "datapath/lane_rules.h"
@@ -23,8 +21,7 @@ inline constexpr std::size_t kTableBytes = std::size_t{128} << 20U;
 inline constexpr std::size_t kMostTapThreads = 8;
 inline constexpr std::size_t kHandovers = 16'384;  // These two are for each such thread.
 inline constexpr std::size_t kReleases = 2048;
-inline constexpr std::size_t kUnpaidSources = 16'384;
-inline constexpr std::size_t kPassages = 32'768;  // For each core.
+inline constexpr std::size_t kStampedAddresses = 16'384;
 inline constexpr std::size_t kTalkOdds = 1024;
 inline constexpr std::size_t kProbes = 16'384;
 inline constexpr std::size_t kExits = 4096;
@@ -76,27 +73,6 @@ class CoreQueue {
 // the first, as a small cap cannot pass 64 KB at once. The second takes them whole, which is far cheaper.
 enum Tap : std::uint8_t { kCuttingTap, kWholeTap, kTaps };
 
-// How many packets of one flow are at the daemon, by where they were taken out of the kernel.
-class FlowAway {
- public:
-  FlowAway() = default;
-  explicit FlowAway(std::uint64_t word) : word_(word) {}
-
-  // What one packet adds to that word.
-  [[nodiscard]] static std::int64_t one(Toll toll) {
-    return std::int64_t{1} << (toll.is_incoming ? 0 : toll.leads_paid ? 2 * kBits : kBits);
-  }
-
-  [[nodiscard]] bool any() const { return word_ != 0; }
-  [[nodiscard]] bool any_at_entry() const { return word_ % (1U << kBits) != 0; }
-  [[nodiscard]] bool any_leads_paid() const { return word_ >> (2 * kBits) != 0; }  // See Toll.
-
- private:
-  static constexpr unsigned kBits = 21;
-
-  std::uint64_t word_ = 0;
-};
-
 // What the daemon and all cores know of one cap, beside its lane.
 struct alignas(16) CapState {
   std::atomic<std::uint32_t> recalls;  // Credit that was drawn before the last one is void.
@@ -105,7 +81,6 @@ struct alignas(16) CapState {
   std::atomic<std::uint32_t> unread;  // The places that they take in the TAP's queue.
   Published<Tap> tap;                 // The TAP that those packets took.
   Published<bool> is_draining;        // Later packets are dropped instead, until these are back.
-  Published<std::uint16_t> starved;   // See bpf/starving.h.
 };
 
 // Describes a packet on its way to the daemon. The frame has the index of this in an extra, outer VLAN tag.
@@ -113,16 +88,16 @@ struct alignas(64) Handover {
   enum State : std::uint32_t { kFree, kFilling, kSent, kRead };
 
   struct Packet {
-    Address destination;
     Origin origin;
     CapId cap;             // Whose CapState counts it. 0 if the kernel could not tell.
     std::uint32_t length;  // Its charge.
+    std::uint32_t flood;   // The same for the copies of one packet. 0 if it can have none.
     FlowHash flow;
     std::uint16_t places;     // In the TAP's queue: one for each segment that it is cut into.
     std::uint8_t link_bytes;  // Before its IP header, without the extra tag.
     bool is_offloaded : 1;    // It may arrive as several segments.
     bool markable : 1;
-    bool hides_peer : 1;  // See hides_peer().
+    bool wraps_tcp : 1;  // A tunnel has put a TCP segment inside it.
     std::uint8_t age;     // How often the daemon has found it sent, but missing from the TAPs.
   };
 
@@ -141,13 +116,11 @@ struct Release {
 
   std::atomic<std::uint32_t> state;
   bool marks_congestion;
-  bool hides_peer;  // These three are as it was handed over: see has_lost_cap().
-  CapId cap;
-  Address destination;
-  Payers payers;  // That it has paid at the daemon, and that the kernel is to bill.
+  CapId cap;    // That it was handed over for: see has_lost_cap().
+  CapId payer;  // That it has paid at the daemon, and that the kernel is to bill. 0 is none.
   Origin origin;
   Instant deadline;
-  std::uint64_t note;  // That the packet carries from the TAP to its hook.
+  std::uint64_t stamp;  // That the packet carries from the TAP to its hook.
 };
 
 // What the daemon and the programs tell each other of the queues behind one device's outgoing hook.
@@ -157,22 +130,21 @@ struct ExitState {
 
   Published<std::uint16_t> surcharge;        // In parts of kWhole: see QueueSurcharge.
   Published<bool> is_traced;                 // The programs find out for every packet whether it was taken.
-  Published<bool> is_used;                   // A member's packet has come since the daemon last looked.
+  Published<bool> is_used;                   // A packet that has paid has come since the daemon last looked...
+  Published<bool> bills;                     // ...and its bill rests on its leaving by this device...
+  Published<bool> bills_above;               // ...though a port above it makes that bill.
+  Published<bool> explains_drops;            // It has lately billed, so all packets with receipts are traced.
+  Published<bool> has_queue;
+  Published<bool> is_timed;    // Its queue would take a stamp for a time.
+  Published<bool> may_divert;  // Other outgoing filters may send its packets to another device.
+  Published<bool> is_alone;    // It is known to have no other outgoing filters.
   Published<std::uint32_t> surcharge_bytes;  // No cap gives up more in a second.
   std::atomic<std::uint32_t> refusals;       // Traced packets that were not taken, ever.
   Published<std::uint32_t> probed_device;    // See ClassProbes. 0 is none.
   Published<std::uint32_t> unread_device;    // A TAP that drops all packets, as nobody reads it. 0 is none.
   Published<std::uint32_t> rerouted_at;      // See send_by_route().
-  Published<std::uint32_t> entered_at;  // The last tick in which an attached device's entry saw a packet.
   Published<bool> probes_by_print;
   Published<bool> has_shown_print;                // Such a probe has been seen to leave.
-  std::array<Published<DeviceTraits>, 8> traits;  // Of the devices that share it.
-  Published<std::uint32_t> leads_to_member;  // This tunnel's packets have met their far end's cap below...
-  Published<std::uint32_t> leads_elsewhere;  // ...or have not. 0 is none.
-  Published<std::uint32_t> returned_to;     // An IFB device has handed a packet back to this outgoing hook...
-  Published<std::uint32_t> returned_from;   // ...and this is such an IFB device. 0 is none.
-  Published<std::uint32_t> has_no_detour;   // This attached device has no other outgoing filter. 0 is none.
-  Published<std::uint32_t> needs_prints;    // Filters have erased the notes of this tunnel. 0 is none.
   std::atomic<std::uint32_t> longest_wait;  // For the WaitGauge, in kWaitSteps, rounded up.
 };
 
@@ -190,7 +162,6 @@ struct Surcharged {
   Published<std::uint32_t> device;  // Of those that the cap uses, the one with the highest surcharge.
   std::atomic<std::uint64_t> entered;  // Bytes that it has sent there during surcharges, ever.
   std::atomic<std::uint64_t> debt;     // A SurchargeDebt.
-  std::atomic<std::uint32_t> headers;  // Bytes that it has yet to pay for Tab::owes_headers.
 };
 
 // A packet that has gone into a device's queue, and has not been seen to leave it. See ClassProbes.
@@ -249,7 +220,7 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to this file, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0028;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0029;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
@@ -274,16 +245,17 @@ struct XdpRoute {
   bool operator==(const XdpRoute&) const = default;
 };
 
+// An address that does not fit in a packet's stamp. See bpf/stamps.h.
+struct StampedAddress {
+  Address address;
+  Published<std::uint32_t> needed_until;  // A tick of the kernel's timer. 0 if the place is empty.
+};
+
 struct SharedMemory {
   // Counts packets that go to the daemon, or that have come back.
-  void add_away(CapState& cap, FlowHash flow, Toll toll, int packets) {
+  void add_away(CapState& cap, FlowHash flow, int packets) {
     cap.away += packets;
-    wrapped_at(flows_away, flow) += packets * FlowAway::one(toll);
-  }
-
-  // Saves most look-ups of a Role.
-  [[nodiscard]] Published<bool>& may_be_fellow(std::uint64_t link_address) {
-    return wrapped_at(fellow_filter, scramble(link_address) >> 32U);
+    wrapped_at(flows_away, flow) += packets;
   }
 
   // The table arena. The daemon maps it at a multiple of its size, so the low bits of a pointer are an
@@ -294,20 +266,9 @@ struct SharedMemory {
   CapState unknown_cap;     // For packets whose cap the kernel could not tell.
   LaneTerms blocked_terms;  // For a group without pages.
 
-  // A FlowAway for each flow, by its hash. Later packets must follow those, to stay in order. If that went by
-  // cap and not by flow, a busy cap would never return to the kernel.
-  alignas(64) std::array<std::atomic<std::uint64_t>, 65'536> flows_away;
-  std::array<Unseen, 65'536> flows_unseen;
-  std::array<GroupUnseen, 65'536> groups_unseen;  // Some groups may share one.
-  std::array<Published<FirstFragment>, 4096> first_fragments;
-  std::array<Published<std::uint64_t>, 16'384> link_owners;  // See bpf/guests.h.
-  std::array<Fork, 65'536> forks;
-  std::array<WayDown, 65'536> ways_down;
-  std::array<Published<Entrance>, 65'536> entrances;                // By a hash of the source.
-  std::array<Published<std::uint64_t>, 16'384> sources_by_fellows;  // See bpf/fellows.h.
-
-  std::array<Ticket, 2 * kPassages> tickets;
-  std::atomic<std::uint64_t> tickets_given;
+  // How many packets of each flow are at the daemon, by its hash. Later packets must follow those, to stay in
+  // order. If that went by cap and not by flow, a busy cap would never return to the kernel.
+  alignas(64) std::array<std::atomic<std::uint32_t>, 65'536> flows_away;
 
   // The last tick in which an override or a trial has let a packet pass some of those, which are then
   // dropped.
@@ -331,17 +292,26 @@ struct SharedMemory {
   std::atomic<std::uint64_t> notices_heeded;   // ...which forwards only while its routes are as new.
   std::atomic<std::uint64_t> notices_watched;  // Until the QueueWatch has caught up, all packets are traced.
   std::atomic<Instant> watched_until;          // So they are if its next look has not come by then.
-  std::atomic<std::uint64_t> notices_sorted;   // Those that ExitState::has_no_detour goes by.
   std::atomic<std::uint32_t> paged_caps;       // Each cap below this has its pages.
-  Published<bool> has_closed_bills;  // At an orderly stop. What comes out of a queue later is dropped.
-  Published<bool> has_successor;     // Which is about to replace the programs.
-  Published<bool> has_tunnels_without_notes;  // Ever. In another namespace, or with kTimed.
-  Published<bool> times_waits;                // See WaitGauge.
-  Published<bool> has_fellows;                // Ever.
-  Published<bool> has_shortcuts;              // See shortcuts.h.
+  Published<bool> has_closed_bills;  // At an orderly stop. Nothing that would be billed passes any more.
+  Published<bool> times_waits;       // See WaitGauge.
+  Published<bool> gives_receipts;    // Some queue is held up, or loses packets: see bpf/stamps.h.
+  Published<bool> traces_below;      // Some device below a port may lose packets: see bpf/departure.h.
+  Published<bool> has_wireguard;     // Ever.
+  Published<bool> is_retired;        // The programs have been replaced, but on devices that have moved away.
+  bool has_uplinks;                  // The ports face outside. Otherwise they face the members.
   std::uint32_t tap_threads;
+  std::uint64_t stamp_key;
   OwnFilter own_filter;
-  std::array<Published<bool>, 4096> fellow_filter;
+
+  // The Traits that any device has had, by its index. It saves most look-ups of the DeviceFacts.
+  std::array<Published<std::uint16_t>, kExits> possible_traits;
+
+  // The last tick in which WireGuard's data for the machine has crossed a members' port while no daemon ran.
+  alignas(64) Published<std::uint32_t> unpaid_wireguard_at;
+
+  // A device with kMayHideMember by which a member has traded packets with the outside. 0 is none.
+  std::atomic<std::uint32_t> stray_device;
 
   // For `explain`'s top talkers, the cores sample one packet in two to this power. It is by cap, and many
   // caps share one entry.
@@ -357,15 +327,11 @@ struct SharedMemory {
   // A hash of a probe's packet, whose low bits are replaced by the probe's index. By the high bits. 0 is
   // none.
   std::array<std::atomic<std::uint64_t>, 4 * kProbes> printed_probes;
-  alignas(64) Fragmenting fragmenting;
 
   std::array<Detour, kMostTapThreads> detours;
   std::array<Release, kMostTapThreads * kReleases> releases;
 
-  // The latest sources of packets for the machine's own addresses, and the Need of each. See bpf/notes.h.
-  std::array<Address, kUnpaidSources> unpaid_sources;
-  std::array<Published<std::uint32_t>, kUnpaidSources> sources_needed_until;
-  std::array<Published<InnerPrint>, 65'536> inner_prints;
+  std::array<StampedAddress, kStampedAddresses> stamped_addresses;
 
   UsageNotes usage;
 };
@@ -392,6 +358,10 @@ struct CapUsage {
   std::uint64_t collected;  // Of the bytes that the cores have billed.
 };
 using UsagePage = std::array<CapUsage, kPageCaps>;
+
+// Stands for a cap without pages, whose packets the daemon bills itself.
+inline constexpr CapId kUnpagedCap = cap_id(kNoGroup, Direction::kEgress);
+static_assert(kUnpagedCap != 0);
 
 // What one core keeps. Its alignment lets the items be mapped singly, whatever the machine's page size.
 struct alignas(65'536) CapPage {
@@ -440,11 +410,17 @@ struct CoreMemory {
   struct Flood {
     std::uint64_t print;  // A hash of its headers.
     std::uint32_t first_device;
-    std::uint64_t root;
     std::uint32_t tick;
-    std::uint32_t number;  // For Tab::flood.
-    Payers payers;
+    std::uint32_t number;  // For Handover::Packet::flood.
+    CapId cap;
     int action;  // What the program returned for it.
+  };
+  // A packet whose copy this core is sending, to learn whether it is taken.
+  struct Trace {
+    Published<std::uint32_t> device;  // Its next packet is that copy. 0 is none.
+    Published<bool> goes_below;       // The devices below that one are to count these two...
+    Published<bool> is_taken_below;
+    Published<bool> is_lost_below;
   };
   struct TalkSample {
     Address member;
@@ -461,10 +437,9 @@ struct CoreMemory {
   std::atomic<std::uint64_t> steps;        // Odd while the core decides a packet.
   std::uint32_t page_item;                 // Which of the items are its CapPages.
   Published<bool> is_lost;                 // The look-up in hand has given up.
-  Published<std::uint32_t> traced_device;  // Its next packet is the copy of one that has paid. 0 is none.
-  std::uint64_t notes;                     // That it has written.
-  Published<std::uint64_t> notes_read;
-  Published<std::uint64_t> departures;  // Packets that it has had to bill.
+  Trace trace;
+  Published<bool> has_billed;           // Ever.
+  Published<std::uint64_t> departures;  // Packets that it has put into a device's queue.
   std::uint64_t random;
   std::uint64_t decisions;
 
@@ -483,16 +458,13 @@ struct CoreMemory {
   Published<std::uint64_t> unknown_passed_bytes;
   Published<std::uint64_t> unpoliced_packets;
 
-  std::array<std::uint64_t, 20> frame;                      // See new_frame().
+  std::array<std::uint64_t, 14> frame;                      // See new_frame().
   std::array<Published<std::uint32_t>, kExits> xdp_frames;  // Given to each of the XdpPorts, ever: by XDP...
   std::array<Published<std::uint32_t>, kExits> kernel_frames;  // ...and by the kernel.
 
   std::uint64_t layout;                       // As in the UsageNotes.
-  bool has_queued_notes;                      // Ever.
-  std::array<Flood, 4> floods;                // By the Ends that pay.
+  std::array<Flood, 2> floods;                // By the Direction that pays.
   std::array<std::uint32_t, kExits> flooded;  // By device: its index plus the number of its last Flood.
-  std::array<Passage, kPassages> passages;
-  std::array<Published<std::uint32_t>, kPassages> needed_until;  // For each of those: see Need.
   CoreQueue<Arrival, 4096> arrivals;
   CoreQueue<Shadow, 2048> shadows;
   CoreQueue<TalkSample, 1024> talks;

@@ -11,7 +11,6 @@
 
 #include "base/file_owner.h"
 #include "base/status.h"
-#include "daemon/attach/silent_predecessor.h"
 #include "net/clock.h"
 #include "net/frame.h"
 #include "net/socket.h"
@@ -85,7 +84,7 @@ bool read_one(const Fd& socket, const auto& take) {
   return true;
 }
 
-// The old process's. Release 0.4.0 does not tell them.
+// The old process's.
 struct Addresses {
   Endpoint control;
   Endpoint health;
@@ -129,14 +128,6 @@ absl::Status wrong_key(const RegionFile& file) {
                                        " does not match the running server's cluster keys");
 }
 
-absl::Status check_silent_predecessor(const RegionFile& file, const RegionFile::Server& entry,
-                                      const Keyring& keys) {
-  TIDEGATE_ASSIGN(const Endpoint control, Endpoint::resolve(entry.control));
-  TIDEGATE_ASSIGN(const Endpoint health, Endpoint::resolve(entry.health));
-  if (refuses_greeting(control, entry.id, keys)) return wrong_key(file);
-  return is_strangers(health, entry.id) ? listen_tcp(health).status() : absl::OkStatus();
-}
-
 }  // namespace
 
 Predecessor::Predecessor(const std::filesystem::path& directory) : socket_(open_local_socket()) {
@@ -159,7 +150,6 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
   write(socket_, {.kind = Header::kKeyProof}, seal_frame(keys, entry.id, entry.id, {}));
   ServerNode& node = host.stand_by(file, *this);
   bool is_there = true;
-  bool has_answered = false;
   bool is_fed = false;
   Instant gives_up_at = kNever;  // While it must hold on.
   absl::Status refusal;
@@ -168,7 +158,6 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
     if (message.header.kind == Header::kOtherRelease)
       refusal =
           absl::FailedPreconditionError("the running server speaks another control protocol: stop it first");
-    if (message.header.kind == Header::kKeyProof) has_answered = true;
     if (message.header.kind == Header::kKeyProof && !open_frame(keys, entry.id, message.body))
       refusal = wrong_key(file);
     if (message.header.kind == Header::kAddresses) old_addresses = parse_addresses(message.body);
@@ -195,9 +184,6 @@ absl::StatusOr<bool> Predecessor::replace(const RegionFile& file, const RegionFi
     if (has_asked || node.status(now).applied_version == 0 || node.next_deadline() <= now || !is_ready())
       continue;
     refusal.Update(check_ports(entry, old_addresses, node.region()));
-    if (refusal.ok() && !has_answered) refusal = check_silent_predecessor(file, entry, keys);
-    if (const auto health = Endpoint::resolve(entry.health); health.ok() && refusal.ok() && !has_answered)
-      gives_up_at = forwards_without_lease(*health) ? std::min(gives_up_at, now + kLeasePatience) : kNever;
     if (!refusal.ok() || must_hold_on()) continue;
     service.become_main();
     has_asked = write(socket_, {.kind = Header::kStop});

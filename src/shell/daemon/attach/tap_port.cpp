@@ -33,7 +33,7 @@ Address& member_of(TakenPacket& packet) {
 }
 
 bool is_exempt(Worker& worker, TakenPacket& packet) {
-  if (!worker.has_exemptions() || packet.origin.toll.pays_both) return false;
+  if (!worker.has_exemptions()) return false;
   const bool is_egress = packet.origin.toll.direction == Direction::kEgress;
   PacketHeader ends{packet.peer, packet.peer};
   (is_egress ? ends.source : ends.destination) = member_of(packet);
@@ -55,19 +55,6 @@ bool has_passed(Release& release) {
 CapId cap_of(const Charge& charge, Direction direction) {
   const GroupId slot = direction == Direction::kEgress ? charge.source : charge.destination;
   return slot == kNoGroup ? 0 : cap_id(slot, direction);
-}
-
-// Its destination's, if it pays that together with its source's. Otherwise 0.
-CapId second_cap(Worker& worker, const TakenPacket& packet) {
-  if (!packet.origin.toll.pays_both) return 0;
-  Charge charge;
-  worker.classify({&packet.header, 1}, {&charge, 1});
-  return cap_of(charge, Direction::kIngress);
-}
-
-CapId counter_for(const KernelCores& kernel, const Charge& charge, Direction direction) {
-  const CapId cap = cap_of(charge, direction);
-  return kernel.knows(cap) ? cap : SpareCounter::kCap;
 }
 
 // Later packets follow it only under the cap that the kernel found, so they may have passed it since.
@@ -151,11 +138,10 @@ void TapPort::release(Instant now) {
 void TapPort::admit(Instant now) {
   counters_.received.add(arrived_.size());
   std::erase_if(arrived_, std::bind_front(&TapPort::joins_first_copy, this));
-  std::erase_if(arrived_, std::bind_front(&TapPort::joins_followers, this));
   headers_.clear();
   for (TakenPacket& packet : arrived_) {
     if (is_exempt(worker_, packet)) member_of(packet) = kNoAddress;
-    taps_.take_on_debts(packet, {packet.cap, second_cap(worker_, packet)});
+    taps_.take_on_debt(packet);
     headers_.push_back(packet.header);
   }
   decisions_.resize(headers_.size());
@@ -167,43 +153,6 @@ void TapPort::admit(Instant now) {
 void TapPort::keep(TakenPacket& packet) {
   if (held_bytes_ + packet.bytes.size() > kMaxHeldBytes) packet.bytes = std::vector<std::byte>();
   held_bytes_ += packet.bytes.size();
-}
-
-// A packet that would pay at the entry must not overtake followers either.
-bool TapPort::joins_followers(TakenPacket& packet) {
-  Toll& toll = packet.origin.toll;
-  if (!toll.is_incoming) return false;
-  const FlowHash flow = packet.flow;
-  EntryLine& line = entry_lines_[flow];
-  toll.leads_paid |= !line.followers.empty();
-  if (!toll.only_follows()) {
-    ++line.paying;
-    return false;
-  }
-  if (line.followers.size() < kMostReleased) {
-    keep(packet);
-    line.followers.push_back(std::move(packet));
-  } else {
-    counters_.overflowed.add(1);
-    taps_.finish(packet);
-  }
-  if (line.paying == 0) send_followers(flow);
-  return true;
-}
-
-void TapPort::send_followers(FlowHash flow) {
-  const auto line = entry_lines_.extract(flow);
-  for (TakenPacket& packet : line.mapped().followers) {
-    held_bytes_ -= packet.bytes.size();
-    if (!write_unjudged(packet, {}, /*marks_congestion=*/false)) counters_.cancelled.add(1);
-    taps_.finish(packet);
-  }
-}
-
-// Returns whether the kernel has taken it back.
-bool TapPort::write_unjudged(TakenPacket& packet, Payers payers, bool marks_congestion) {
-  return !packet.bytes.empty() &&
-         has_passed(taps_.write_copy(packet, payers, marks_congestion, local_now() + kLongestReturn));
 }
 
 // A copy that comes long after the first has gone pays for itself.
@@ -222,21 +171,16 @@ bool TapPort::joins_first_copy(TakenPacket& packet) {
 }
 
 void TapPort::share_fate(TakenPacket& copy, const Fate& fate) {
-  if (fate.has_passed) {
-    const Toll own = std::exchange(copy.origin.toll, fate.toll);
-    const bool is_sent = write_unjudged(copy, fate.payers, fate.marks_congestion);
-    copy.origin.toll = own;  // By which it counts as away.
-    if (!is_sent && fate.payers.destination != 0) taps_.doubt_bills();
-  }
+  if (fate.has_passed && !copy.bytes.empty())
+    has_passed(taps_.write_copy(copy, fate.marks_congestion, local_now() + kLongestReturn));
   taps_.finish(copy);
 }
 
 // Without a Release, the first has been dropped.
 void TapPort::end_copies(const TakenPacket& first, Release* release) {
   if (first.flood == 0) return;
-  Fate& fate = fate_of(first) = {.flood = first.flood, .at = local_now(), .toll = first.origin.toll};
+  Fate& fate = fate_of(first) = {.flood = first.flood, .at = local_now()};
   if (release != nullptr) {
-    fate.payers = release->payers;
     fate.marks_congestion = release->marks_congestion;
     fate.has_passed = has_passed(*release);
   }
@@ -247,21 +191,14 @@ void TapPort::end_copies(const TakenPacket& first, Release* release) {
   }
 }
 
-void TapPort::finish(const TakenPacket& packet, bool has_left) {
-  if (!has_left && packet.origin.tab.stands_for_more_than(packet.header.length)) taps_.doubt_bills();
-  taps_.finish(packet);
-  if (packet.origin.toll.is_incoming && --entry_lines_[packet.flow].paying == 0) send_followers(packet.flow);
-}
-
 void TapPort::carry_out(TakenPacket packet, Decision decision) {
-  if (decision.verdict != Verdict::kHold) taps_.settle_debts(packet, passes(decision.verdict));
+  if (decision.verdict != Verdict::kHold) taps_.settle_debt(packet, passes(decision.verdict));
   if (decision.verdict == Verdict::kDrop) {
-    const Toll toll = packet.origin.toll;
-    // A source that has not paid here has been billed by another router.
-    if (toll.direction == Direction::kEgress ? !toll.pays_both : packet.origin.tab.payers.source != 0)
-      worker_.count_refused_for(packet.peer, packet.header, toll.direction);
+    // When the destination drops a packet, its source has been billed already.
+    if (packet.origin.toll.direction == Direction::kEgress)
+      worker_.count_refused_for(packet.peer, packet.header, Direction::kEgress);
     end_copies(packet, nullptr);
-    return finish(packet, /*has_left=*/false);
+    return taps_.finish(packet);
   }
   if (passes(decision.verdict))
     return leaving_.push_back({std::move(packet), decision.verdict == Verdict::kMark});
@@ -278,36 +215,26 @@ Instant TapPort::deadline_of(const TakenPacket& packet) {
   return deadline >= latest || worker_.may_leave_late(now, packet.header, wait) ? latest : deadline;
 }
 
-// The kernel bills a packet as it leaves the machine, so the worker bills only what the kernel cannot.
+// The kernel bills a packet as it crosses its port, so the worker bills only what the kernel cannot.
 void TapPort::write(Leaving& leaving, const Charge& charge) {
-  const Payers payers{counter_for(kernel_, charge, Direction::kEgress),
-                      counter_for(kernel_, charge, Direction::kIngress)};
-  const Instant deadline = deadline_of(leaving.packet);
-  const auto give = [&]() -> Release& {
-    return *(leaving.release = &taps_.write(leaving.packet, payers, leaving.marks_congestion, deadline));
-  };
-  const Charge spare{payers.source == SpareCounter::kCap ? charge.source : kNoGroup,
-                     payers.destination == SpareCounter::kCap ? charge.destination : kNoGroup, charge.length};
-  const std::uint64_t ends = (spare.source != kNoGroup ? 1 : 0) + (spare.destination != kNoGroup ? 1 : 0);
-  if (ends == 0) {
-    give();
-  } else if (kernel_.spare_counter().sees_leave(ends * charge.length, [&] { has_passed(give()); })) {
-    leaving.billed_here = spare;
-  }
+  const CapId cap = cap_of(charge, leaving.packet.origin.toll.direction);
+  leaving.is_billed_here = !kernel_.knows(cap);
+  leaving.release = &taps_.write(leaving.packet, leaving.is_billed_here ? kUnpagedCap : cap,
+                                 leaving.marks_congestion, deadline_of(leaving.packet));
 }
 
 void TapPort::send() {
   for (Leaving& leaving : leaving_) {
     const Charge charge = leaving.charge = worker_.postpone(leaving.packet.header);
-    leaving.billed_here = {kNoGroup, kNoGroup, charge.length};
     if (!leaving.packet.bytes.empty() && !has_changed_cap(leaving.packet, charge)) write(leaving, charge);
     end_copies(leaving.packet, leaving.release);
   }
   for (const Leaving& leaving : leaving_) {
     const bool has_left = leaving.release != nullptr && has_passed(*leaving.release);
     (has_left ? counters_.forwarded : counters_.cancelled).add(1);
-    worker_.settle(has_left ? leaving.billed_here : leaving.charge, has_left);
-    finish(leaving.packet, has_left);
+    const bool is_kernels = has_left && !leaving.is_billed_here;
+    worker_.settle(is_kernels ? Charge{kNoGroup, kNoGroup, leaving.charge.length} : leaving.charge, has_left);
+    taps_.finish(leaving.packet);
   }
   leaving_.clear();
   worker_.sent(local_now());

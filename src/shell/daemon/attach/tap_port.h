@@ -28,7 +28,7 @@ class TapPort {
     TakenPacket packet;
     bool marks_congestion = false;
     Charge charge;
-    Charge billed_here;          // The part of that which the kernel does not bill.
+    bool is_billed_here = false;  // The kernel has no counter for its cap.
     Release* release = nullptr;  // Null unless it has been written.
   };
 
@@ -36,16 +36,8 @@ class TapPort {
   struct Fate {
     std::uint64_t flood = 0;
     Instant at;
-    Toll toll{};
-    Payers payers;
     bool marks_congestion = false;
     bool has_passed = false;
-  };
-
-  // One flow's packets that were taken out at the entry.
-  struct EntryLine {
-    std::size_t paying = 0;
-    std::vector<TakenPacket> followers;  // Behind those. See Toll::only_follows().
   };
 
   void run(const std::stop_token& stop);
@@ -55,16 +47,12 @@ class TapPort {
   void admit(Instant now);
   void carry_out(TakenPacket packet, Decision decision);
   void keep(TakenPacket& packet);
-  [[nodiscard]] bool joins_followers(TakenPacket& packet);
-  void send_followers(FlowHash flow);
-  [[nodiscard]] bool write_unjudged(TakenPacket& packet, Payers payers, bool marks_congestion);
   [[nodiscard]] bool joins_first_copy(TakenPacket& packet);
   [[nodiscard]] Fate& fate_of(const TakenPacket& copy) {
     return wrapped_at(fates_, scramble(copy.flood) >> 32U);
   }
   void share_fate(TakenPacket& copy, const Fate& fate);
   void end_copies(const TakenPacket& first, Release* release);
-  void finish(const TakenPacket& packet, bool has_left);
   void write(Leaving& leaving, const Charge& charge);
   void send();
   [[nodiscard]] Instant deadline_of(const TakenPacket& packet);
@@ -79,7 +67,6 @@ class TapPort {
   std::vector<TakenPacket> held_;  // By ticket.
   std::size_t held_bytes_ = 0;
   std::uint32_t table_version_ = 0;  // By which `held_` has none that are exempt.
-  absl::flat_hash_map<FlowHash, EntryLine> entry_lines_;
 
   // By TakenPacket::flood, for each such packet that is here: the further copies that share its fate.
   absl::flat_hash_map<std::uint64_t, std::vector<TakenPacket>> copies_;

@@ -153,27 +153,16 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
   }
 
   PacketHeader header{kNoAddress, kNoAddress, packet.length, packet.markable};
-  const Toll& toll = packet.origin.toll;
-  if (toll.direction == Direction::kEgress) header.source = packet.origin.source;
-  if (toll.direction == Direction::kIngress || toll.pays_both) header.destination = packet.destination;
+  const Origin& origin = packet.origin;
+  const bool is_egress = origin.toll.direction == Direction::kEgress;
+  (is_egress ? header.source : header.destination) = is_egress ? origin.source : origin.destination;
   const std::size_t ip_offset = kVirtioHeaderBytes + kTagBytes + packet.link_bytes;
   const octets::Bytes ip = bytes.subspan(std::min(ip_offset, bytes.size()));
   header.tcp_flow = tcp_flow_of(ip);
-  if (header.tcp_flow == kNotTcp) header.tcp_flow = packet.origin.tab.inner_flow;
-  Origin origin = packet.origin;
-  if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0) {
-    header.length = ip.size();
-    origin.tab.cut(packet.length, packet.places, header.length);
-    if (shared_->fragmenting.goes_on(shared_->turned_at))
-      header.length += shared_->fragmenting.added_to(ip, ip.size());
-  }
-  if (toll.direction == Direction::kEgress && (!toll.pays_both || origin.tab.owes_headers))
-    header.length = origin.tab.source_length(header.length);
-  const std::uint64_t flood =
-      packet.origin.tab.flood == 0 ? 0 : std::uint64_t{packet.origin.tab.flood} << 32U | handover.read++;
-  const Address peer = packet.hides_peer                      ? kNoAddress
-                       : toll.direction == Direction::kEgress ? packet.destination
-                                                              : packet.origin.source;
+  if (header.tcp_flow == kNotTcp && packet.wraps_tcp) header.tcp_flow = kSomeTcpFlow;
+  if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0) header.length = ip.size();
+  const std::uint64_t flood = packet.flood == 0 ? 0 : std::uint64_t{packet.flood} << 32U | handover.read++;
+  const Address peer = origin.hides_peer ? kNoAddress : is_egress ? origin.destination : origin.source;
   return TakenPacket{{bytes.begin(), bytes.end()}, header, origin, packet.cap, packet.flow, tap, peer, flood};
 }
 
@@ -190,33 +179,29 @@ void Taps::note_read(Handover& handover) {
 }
 
 void Taps::count_away(const Handover& handover, int segments) {
-  shared_->add_away(pages_->state(handover.packet.cap), handover.packet.flow, handover.packet.origin.toll,
-                    segments);
+  shared_->add_away(pages_->state(handover.packet.cap), handover.packet.flow, segments);
 }
 
 void Taps::stop_awaiting(Handover& handover) {
   if (handover.awaited > 0) count_away(handover, -static_cast<int>(std::exchange(handover.awaited, 0)));
 }
 
-Release& Taps::write(TakenPacket& packet, Payers payers, bool marks_congestion, Instant deadline) {
-  return write_at(1 + next_release_++ % (kReleases - 1), packet, payers, marks_congestion, deadline);
+Release& Taps::write(TakenPacket& packet, CapId payer, bool marks_congestion, Instant deadline) {
+  return write_at(1 + next_release_++ % (kReleases - 1), packet, payer, marks_congestion, deadline);
 }
 
-Release& Taps::write_copy(TakenPacket& copy, Payers payers, bool marks_congestion, Instant deadline) {
-  return write_at(0, copy, payers, marks_congestion, deadline);
+Release& Taps::write_copy(TakenPacket& copy, bool marks_congestion, Instant deadline) {
+  return write_at(0, copy, /*payer=*/0, marks_congestion, deadline);
 }
 
-Release& Taps::write_at(std::uint32_t place, TakenPacket& packet, Payers payers, bool marks_congestion,
+Release& Taps::write_at(std::uint32_t place, TakenPacket& packet, CapId payer, bool marks_congestion,
                         Instant deadline) {
   const std::uint32_t index = thread_ * kReleases + place;
   Release& release = shared_->releases[index];
   release.marks_congestion = marks_congestion;
-  release.payers = payers;
+  release.payer = payer;
   release.origin = packet.origin;
   release.cap = packet.cap;
-  release.hides_peer = packet.peer == kNoAddress;
-  release.destination =
-      direction_of(packet.cap) == Direction::kEgress ? packet.peer : packet.header.destination;
   release.deadline = deadline;
   release.state = Release::kPending;
   octets::write16(packet.bytes, kTagIndexOffset, index);
@@ -225,26 +210,22 @@ Release& Taps::write_at(std::uint32_t place, TakenPacket& packet, Payers payers,
   return release;
 }
 
-// Both caps of a packet pay the same, so one payment covers two debts.
-void Taps::take_on_debts(TakenPacket& packet, std::array<CapId, 2> caps) {
-  for (std::size_t i = 0; i < caps.size(); ++i) {
-    std::atomic<std::uint64_t>& word = wrapped_at(shared_->surcharged, caps[i]).debt;
-    std::uint64_t seen = word.load();
-    const auto debt = std::bit_cast<SurchargeDebt>(seen);
-    if (debt.bytes != 0 && debt.cap == caps[i] &&
-        word.compare_exchange_strong(seen, std::bit_cast<std::uint64_t>(SurchargeDebt{debt.cap, 0})))
-      packet.debts[i] = debt;
-  }
-  packet.header.length +=
-      std::min(std::max(packet.debts[0].bytes, packet.debts[1].bytes), kLargestInstalment);
+void Taps::take_on_debt(TakenPacket& packet) {
+  std::atomic<std::uint64_t>& word = wrapped_at(shared_->surcharged, packet.cap).debt;
+  std::uint64_t seen = word.load();
+  const auto debt = std::bit_cast<SurchargeDebt>(seen);
+  if (debt.bytes == 0 || debt.cap != packet.cap ||
+      !word.compare_exchange_strong(seen, std::bit_cast<std::uint64_t>(SurchargeDebt{debt.cap, 0})))
+    return;
+  packet.debt = debt;
+  packet.header.length += std::min(debt.bytes, kLargestInstalment);
 }
 
-void Taps::settle_debts(const TakenPacket& packet, bool has_paid) {
-  for (SurchargeDebt debt : packet.debts) {
-    if (debt.bytes == 0) continue;
-    if (has_paid) debt.bytes -= std::min(debt.bytes, kLargestInstalment);
-    wrapped_at(shared_->surcharged, debt.cap).debt = debt.bytes == 0 ? 0 : std::bit_cast<std::uint64_t>(debt);
-  }
+void Taps::settle_debt(const TakenPacket& packet, bool has_paid) {
+  SurchargeDebt debt = packet.debt;
+  if (debt.bytes == 0) return;
+  if (has_paid) debt.bytes -= std::min(debt.bytes, kLargestInstalment);
+  wrapped_at(shared_->surcharged, debt.cap).debt = debt.bytes == 0 ? 0 : std::bit_cast<std::uint64_t>(debt);
 }
 
 std::size_t Taps::forget_lost() {

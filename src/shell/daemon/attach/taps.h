@@ -21,7 +21,7 @@ struct TakenPacket {
   Tap tap = kCuttingTap;
   Address peer;             // Its other end, which may be exempt. kNoAddress if NAT has hidden it.
   std::uint64_t flood = 0;  // The same for the copies of one packet or segment. 0 if it has none.
-  std::array<SurchargeDebt, 2> debts{};  // That it pays towards.
+  SurchargeDebt debt;       // That it pays towards.
 };
 
 // How the names of its devices are to begin. A daemon that takes over cannot use those of the running one.
@@ -45,25 +45,21 @@ class Taps {
   bool read(std::size_t most, std::vector<TakenPacket>& packets);
 
   // Sends a packet back. The kernel drops it unless it reaches its hook by the deadline, and says so in the
-  // result, which is reused after kReleases - 1 more calls. It bills `payers` if the packet leaves the
-  // machine.
-  [[nodiscard]] Release& write(TakenPacket& packet, Payers payers, bool marks_congestion, Instant deadline);
+  // result, which is reused after kReleases - 1 more calls. It bills `payer` if the packet crosses its port.
+  [[nodiscard]] Release& write(TakenPacket& packet, CapId payer, bool marks_congestion, Instant deadline);
 
-  // The same for a further copy of a packet that has been written. Its result is reused by the next such
-  // call.
-  [[nodiscard]] Release& write_copy(TakenPacket& copy, Payers payers, bool marks_congestion,
-                                    Instant deadline);
+  // The same for a further copy of a packet that has been written, which is not billed. Its result is reused
+  // by the next such call.
+  [[nodiscard]] Release& write_copy(TakenPacket& copy, bool marks_congestion, Instant deadline);
 
-  // Adds those caps' SurchargeDebts to the packet's charge. They are still owed unless the packet `has_paid`.
-  void take_on_debts(TakenPacket& packet, std::array<CapId, 2> caps);
-  void settle_debts(const TakenPacket& packet, bool has_paid);
+  // Adds its cap's SurchargeDebt to the packet's charge. That is still owed unless the packet `has_paid`.
+  void take_on_debt(TakenPacket& packet);
+  void settle_debt(const TakenPacket& packet, bool has_paid);
 
   // Call it for each packet, once it has passed its hook or been dropped. Later ones may then overtake it.
   void finish(const TakenPacket& packet) {
-    shared_->add_away(pages_->state(packet.cap), packet.flow, packet.origin.toll, -1);
+    shared_->add_away(pages_->state(packet.cap), packet.flow, -1);
   }
-
-  void doubt_bills() { ++shared_->billing_doubts; }
 
   // Gives up on the packets that the kernel has lost on their way here, and returns how many. Call it several
   // times a second, when read() has emptied the TAPs.
@@ -75,7 +71,7 @@ class Taps {
   [[nodiscard]] absl::Status make(Tap tap);
   [[nodiscard]] bool is_up(const std::string& name) const;
   [[nodiscard]] std::optional<TakenPacket> describe(Tap tap, std::span<const std::byte> bytes);
-  Release& write_at(std::uint32_t place, TakenPacket& packet, Payers payers, bool marks_congestion,
+  Release& write_at(std::uint32_t place, TakenPacket& packet, CapId payer, bool marks_congestion,
                     Instant deadline);
   void note_read(Handover& handover);
   void count_away(const Handover& handover, int segments);

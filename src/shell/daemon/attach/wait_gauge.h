@@ -5,10 +5,14 @@
 #include <thread>
 #include <vector>
 
-#include "daemon/attach/layout.h"
 #include "daemon/attach/program.h"
 
 namespace tidegate::attach {
+
+struct Exit {
+  int device = 0;
+  std::vector<int> below;  // It and the others whose queues its packets may pass without a receipt.
+};
 
 // A packet socket whose filter sees what leaves the queue of that device, or of any for 0. It takes
 // CAP_NET_RAW, and is empty if it fails.

@@ -87,7 +87,7 @@ absl::StatusOr<int> XdpPorts::open_port(const std::string& name) {
   // One that was attached once stays closed, by its programs at tcx.
   const bool faces_members = std::ranges::count(facing_members_, name) > 0;
   const OwnProgram incoming = Hook{device, Hook::Side::kIncoming}.own_program();
-  if (!faces_members && incoming && incoming.name != kUnwrappingName) return device;
+  if (!faces_members && incoming && incoming.name != kSideInName) return device;
 
   // Of two devices that share a place, one is left to the kernel's own path.
   XdpPort& port = wrapped_at(program_.shared->xdp_ports, device);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "daemon/attach/bpf/look_up.h"
-#include "daemon/attach/bpf/notes.h"
+#include "daemon/attach/bpf/stamps.h"
 #include "daemon/attach/bpf/tunnel_key.h"
 
 // The way of a packet to the daemon and back.
@@ -47,12 +47,6 @@ extern "C" [[gnu::noinline]] unsigned long least_cap(unsigned cap) {
          wrapped_at(shared().flows_away, frame.flow(direction)).load() != 0;
 }
 
-[[nodiscard]] inline FlowAway away_of(const Frame& frame, CapId cap) {
-  const CapState* const state = state_of(cap);
-  if (state == nullptr || !must_follow(frame, *state, direction_of(cap))) return {};
-  return FlowAway(wrapped_at(shared().flows_away, frame.flow(direction_of(cap))).load());
-}
-
 [[nodiscard]] inline bool has_lane(CapId cap) {
   LanePage* const lanes = lanes_of(cap);
   return cap == 0 || lanes == nullptr || Bucket::is_open(wrapped_at(lanes->buckets, cap).generation()) ||
@@ -92,8 +86,7 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
 }
 
 // Returns kDrop if there is no room.
-[[nodiscard]] inline int hand_over(Packet& packet, const Frame& frame, Toll toll, CapId cap, bool may_draw,
-                                   bool must_cut) {
+[[nodiscard]] inline int hand_over(Packet& packet, const Frame& frame, Toll toll, CapId cap, bool may_draw) {
   CapState* const state = state_of(cap);
   if (state == nullptr || !may_follow(*state, cap, may_draw)) return kDrop;
   const FlowHash flow = frame.flow(toll.direction);
@@ -108,17 +101,15 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   Handover& handover = wrapped_at(detour.handovers, index);
   if (std::uint32_t free = Handover::kFree; !handover.state.compare_exchange_strong(free, Handover::kFilling))
     return kDrop;
-  const Tap tap = must_cut ? kCuttingTap : state->tap.get();
+  const Tap tap = state->tap.get();
   handover.packet.age = 0;
   Handover::Packet& held = handover.packet;
   held.origin.source = frame.header.source;
-  held.destination = frame.header.destination;
+  held.origin.destination = frame.header.destination;
   held.origin.device = packet.ifindex;
   held.origin.incoming_device = toll.is_incoming                               ? packet.ifindex
-                                : role_of(packet.ingress_ifindex).is_asked_for ? packet.ingress_ifindex
+                                : has_trait(packet.ingress_ifindex, kAskedFor) ? packet.ingress_ifindex
                                                                                : 0;
-  if (frame.port != 0 && !frame.tab.is_translated) held.origin.incoming_device = frame.port;
-  held.origin.port_vlan = frame.port_vlan;
   held.origin.hash = hash;
   held.origin.is_for_host = toll.is_incoming && packet.pkt_type == kForHost;
   held.origin.ring = packet.queue_mapping;
@@ -126,21 +117,22 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   held.origin.priority = packet.priority;
   held.origin.tick = tick();
   held.origin.toll = toll;
-  held.origin.tab = frame.tab;
+  held.origin.paid = frame.paid;
+  held.origin.hides_peer = hides_peer(frame, toll.direction);
   held.cap = cap;
   held.length = frame.header.length;
+  held.flood = frame.flood;
   held.flow = flow;
   held.places = places_in(tap, frame);
   held.link_bytes = link_bytes;
   held.is_offloaded = packet.gso_size != 0;
   held.markable = frame.header.markable;
-  held.hides_peer = hides_peer(frame, toll.direction);
+  held.wraps_tcp = frame.wraps_tcp;
   if (!keep_tunnel_key(packet, held.origin)) {
     handover.state.store(Handover::kFree);
     return kDrop;
   }
-  if (frame.tab.shares_bill()) Note(frame.tab.root).set_need(Need::kSoon);
-  shared().add_away(*state, flow, toll, handover.packet.places);
+  shared().add_away(*state, flow, handover.packet.places);
   state->unread += handover.packet.places;
   handover.state.store(Handover::kSent);
   return call<BPF_FUNC_redirect>(wrapped_at(detour.tap_devices, tap), 0UL);
@@ -151,9 +143,9 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   Published<std::uint32_t>& first_missing = wrapped_at(shared().exits, release.origin.device).rerouted_at;
   const std::uint32_t now = tick();
   if (const std::uint32_t at = first_missing.get();
-      at == 0 || now - at >= static_cast<unsigned>(Need::kSoon)) {
+      at == 0 || now - at >= kTicksOfSeconds) {
     first_missing.set(now);
-  } else if (is_late(at)) {
+  } else if (now - at >= kLateTicks) {
     release.state.store(Release::kDropped);
     return kDrop;
   }
@@ -167,9 +159,8 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   if (packet.vlan_present == 0 || release.state.load() != Release::kPending ||
       call<BPF_FUNC_skb_vlan_pop>(&packet) != 0)
     return kDrop;
-  release.note = Note::for_release(index).bits();
-  if (!Note(release.note).put_on(packet)) return kDrop;
-  if (const unsigned tag = release.origin.port_vlan; tag != 0 && !push_tag(packet, tag)) return kDrop;
+  release.stamp = Stamp::of_release(index).bits();
+  if (!Stamp(release.stamp).put_on(packet)) return kDrop;
   restore_hash(packet, release.origin.hash);
   if (release.origin.needs_route) return send_by_route(release);
   const std::uint32_t incoming = release.origin.incoming_device;
@@ -177,7 +168,7 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
                                  incoming != 0 ? BPF_F_INGRESS : 0UL);
 }
 
-[[nodiscard]] inline bool is_released(const Packet& packet) { return Note::on(packet).is_release(); }
+[[nodiscard]] inline bool is_released(const Packet& packet) { return Stamp::on(packet).is(Stamp::kRelease); }
 [[nodiscard]] inline Release& release_of(const Packet& packet) {
   return wrapped_at(shared().releases, packet.tstamp);
 }
@@ -188,20 +179,20 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
 }
 [[nodiscard]] inline int send_to_exit(const Packet& packet) {
   const Release& release = release_of(packet);
-  return release.note == packet.tstamp ? call<BPF_FUNC_redirect>(release.origin.device, 0UL) : kDrop;
+  return release.stamp == packet.tstamp ? call<BPF_FUNC_redirect>(release.origin.device, 0UL) : kDrop;
 }
 
 // Later packets follow it only under the cap that it was handed over for. That can change after the daemon's
 // own look, for as long as the daemon is held up.
-extern "C" [[gnu::noinline]] int has_lost_cap(unsigned long note) {
-  const Release& release = wrapped_at(shared().releases, note);
+extern "C" [[gnu::noinline]] int has_lost_cap(unsigned long stamp) {
+  const Release& release = wrapped_at(shared().releases, stamp);
   const CapId cap = release.cap;
   if (cap == 0) return 0;
   const bool is_egress = direction_of(cap) == Direction::kEgress;
-  const GroupId slot = slot_of(is_egress ? release.origin.source : release.destination);
+  const GroupId slot = slot_of(is_egress ? release.origin.source : release.origin.destination);
   if (slot != group_of(cap)) return slot != kUnknownSlot;
-  if (shared().bulletin.exempt_slots.get() == 0 || release.hides_peer) return 0;
-  const GroupId peer = slot_of(is_egress ? release.destination : release.origin.source);
+  if (shared().bulletin.exempt_slots.get() == 0 || release.origin.hides_peer) return 0;
+  const GroupId peer = slot_of(is_egress ? release.origin.destination : release.origin.source);
   return peer != kUnknownSlot && slot_charged_for(cap, peer) == kNoGroup;
 }
 
@@ -210,8 +201,8 @@ extern "C" [[gnu::noinline]] int take_back(__sk_buff* context, FrameWords* words
   Packet& packet = *context;
   Release& release = release_of(packet);
   std::uint32_t state = release.state.load();
-  if (words == nullptr || state != Release::kPending || release.note != packet.tstamp) return kDrop;
-  Note::remove_from(packet);
+  if (words == nullptr || state != Release::kPending || release.stamp != packet.tstamp) return kDrop;
+  Stamp::remove_from(packet);
   if (release.origin.needs_route) wrapped_at(shared().exits, packet.ifindex).rerouted_at.set(0);
   if (!restore_tunnel_key(packet, release.origin)) {
     release.state.store(Release::kDropped);
@@ -226,7 +217,7 @@ extern "C" [[gnu::noinline]] int take_back(__sk_buff* context, FrameWords* words
   const std::uint64_t overtaken_at = shared().overtaken_at.get();
   const std::uint64_t now = tick();
   const bool is_overtaken = static_cast<std::uint32_t>(now - release.origin.tick) >= now - overtaken_at ||
-                            has_lost_cap(release.note) != 0;
+                            has_lost_cap(release.stamp) != 0;
   const bool is_in_time = !is_overtaken && Clock::read().latest() < release.deadline;
   const bool decides =
       release.state.compare_exchange_strong(state, is_in_time ? Release::kPassed : Release::kDropped);

@@ -36,11 +36,11 @@ class EntryTime {
   }
 
  private:
-  static constexpr std::uint32_t kForm = 0xe000;  // Above the probes and the short notes.
+  static constexpr std::uint32_t kForm = 0xe000;  // Above the probes and the short stamps.
   static constexpr std::uint32_t kUnit = 16;      // `gred` chooses a queue by the bits below.
   static constexpr std::uint32_t kSteps = (0x1'0000 - kForm) / kUnit;
   static constexpr std::uint32_t kStep = ExitState::kWaitStep.count() >> 10U;  // By now().
-  static_assert(2 * kUnpaidSources <= kForm);
+  static_assert(2 * kStampedAddresses <= kForm);
 };
 
 }  // namespace tidegate::attach

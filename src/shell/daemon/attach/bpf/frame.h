@@ -1,11 +1,10 @@
 #pragma once
 
 #include "daemon/attach/bpf/delivery_time.h"
-#include "daemon/attach/bpf/links.h"
 #include "daemon/attach/bpf/segment_headers.h"
 #include "packet/octets.h"
 
-// Reads and marks the Ethernet frames that pass an attached device.
+// Reads and marks the Ethernet frames that pass a device.
 namespace tidegate::attach {
 
 // IPv6's number for a fragment header.
@@ -14,24 +13,15 @@ inline constexpr std::uint32_t kFragment = 44;
 inline constexpr std::size_t kTimeToLiveOffset = 8;
 inline constexpr std::size_t kHopLimitOffset = 7;
 
-// Needs no Frame. 0 unless the packet is plain IP.
-[[nodiscard]] inline std::uint8_t hop_limit_of(Packet& packet) {
-  std::uint8_t limit = 0;
-  if (!is_plain_ip(packet)) return 0;
-  const std::uint32_t offset = packet.protocol == htobe16(ETH_P_IP) ? kTimeToLiveOffset : kHopLimitOffset;
-  call<BPF_FUNC_skb_load_bytes_relative>(&packet, offset, &limit, 1U, unsigned{BPF_HDR_START_NET});
-  return limit;
+inline constexpr unsigned kForHost = 0;       // PACKET_HOST
+inline constexpr unsigned kForOtherHost = 3;  // PACKET_OTHERHOST
+
+[[nodiscard]] inline Direction opposite(Direction direction) {
+  return direction == Direction::kEgress ? Direction::kIngress : Direction::kEgress;
 }
 
 [[nodiscard]] inline std::uint64_t hash_of(const Address& source) {
   return scramble(scramble(source.high) ^ source.low);
-}
-
-// A flow's hash covers only the addresses, so that fragments stay in order too.
-[[nodiscard]] inline FlowHash flow_between(const Address& source, const Address& destination,
-                                           Direction direction = Direction::kEgress) {
-  return (scramble(scramble(source.high ^ source.low) ^ destination.high ^ destination.low) >> 48U) +
-         static_cast<unsigned>(direction);
 }
 
 struct Frame {
@@ -40,47 +30,29 @@ struct Frame {
   std::uint32_t segments = 1;
   std::uint32_t ip_header_bytes = 0;
   std::uint32_t protocol = 0;  // That follows the IP header. kFragment for a fragment of IPv4 too.
-  Tab tab;
-  std::uint64_t note = 0;            // That it has come with.
-  std::uint64_t leaving_source = 0;  // A hash of that after NAT, for goes_to_fellow().
-  std::uint32_t port = 0;           // By which it has come to a bridge, and passed the firewall: see ports.h.
-  std::uint16_t port_vlan = 0;      // As in an Origin.
-  std::uint16_t segment_bytes = 0;  // As in a Passage.
+  Payers paid;
+  std::uint32_t flood = 0;             // As in a Handover.
   std::uint8_t link_bytes = ETH_HLEN;  // Of its device's own header.
   std::uint8_t hop_limit = 0;
   bool is_in_pppoe = false;
   bool is_in_driver = false;
-  bool may_be_copy = false;
-  bool follows_copy = false;  // Which has gone to the daemon.
-  bool is_at_entry = false;
-  bool had_short_note = false;   // At the entry, which erases it.
-  bool is_only_watched = false;  // It would be guarded, but for filters that at most mirror it.
-  bool is_put_together = false;  // From IPv6 fragments, before the entry: see ports.h.
-  bool goes_by_group = false;    // See has_room_in_group().
-  bool has_waited = false;       // Inside the machine, since its last program...
-  bool is_late = false;          // ...and no surcharge has paid for that.
+  bool follows_copy = false;     // Which has gone to the daemon.
+  bool is_wrapped = false;       // By a tunnel of this machine...
+  bool wraps_tcp = false;        // ...around a TCP segment.
+  bool is_billed_above = false;  // By a port that this device lies below.
 
-  [[nodiscard]] Address member(Direction direction) const {
+  [[nodiscard]] const Address& member(Direction direction) const {
+    return direction == Direction::kEgress ? header.source : header.destination;
+  }
+  [[nodiscard]] Address& member(Direction direction) {
     return direction == Direction::kEgress ? header.source : header.destination;
   }
 
-  [[nodiscard]] std::uint32_t charge(Direction direction) const {
-    return direction == Direction::kEgress ? tab.source_length(header.length) : header.length;
-  }
-
-  // Tells apart the copies that a tunnel makes. 0 unless one has wrapped it.
-  [[nodiscard]] std::uint16_t far_end() const {
-    return tab.tunnel == 0 ? 0 : hash_of(header.destination) >> 48U;
-  }
-
-  // Its Tab::path once it has gone out of that device.
-  [[nodiscard]] std::uint32_t path_by(std::uint32_t device) const {
-    return (tab.path + device + (std::uint32_t{far_end()} << 16U)) * 0x9e37'79b1U;
-  }
-
+  // It covers only the addresses, so that fragments stay in order too.
   [[nodiscard]] FlowHash flow(Direction direction) const {
-    if (direction == Direction::kEgress && tab.entry_flow != 0) return tab.entry_flow;
-    return flow_between(header.source, header.destination, direction);
+    const std::uint64_t from = scramble(header.source.high ^ header.source.low);
+    return (scramble(from ^ header.destination.high ^ header.destination.low) >> 48U) +
+           static_cast<unsigned>(direction);
   }
 };
 
@@ -192,7 +164,6 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
   const std::uint32_t repeated = udp_offset - frame.ip_offset + added;
   frame.segments = fragments;
   frame.header.length += added + (fragments - 1) * repeated;
-  frame.segment_bytes = repeated + packet.gso_size;
   return true;
 }
 
@@ -210,8 +181,6 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
   frame.header.length += (frame.segments - 1) * (payload - frame.ip_offset);
   const std::uint32_t link_bytes = frame.segments * frame.ip_offset;
   if (packet.wire_len > frame.header.length + link_bytes) frame.header.length = packet.wire_len - link_bytes;
-  frame.segment_bytes =
-      std::max(payload - frame.ip_offset + packet.gso_size, frame.header.length / frame.segments);
   return true;
 }
 
@@ -247,20 +216,6 @@ inline void mark_congestion(Packet& packet, const Frame& frame) {
   }
 }
 
-// In IPv6, other headers may come before the fragment header.
-[[nodiscard]] inline bool may_be_fragment(const Frame& frame) {
-  return frame.protocol == kFragment ||
-         (frame.header.destination.family == Family::kIpv6 && is_ipv6_option(frame.protocol));
-}
-
-[[nodiscard]] inline bool may_be_tunnel(const Frame& frame) {
-  constexpr unsigned kIpv4InIp = 4;
-  constexpr unsigned kIpv6InIp = 41;
-  constexpr unsigned kGre = 47;
-  return frame.protocol == octets::kUdp || frame.protocol == kFragment || frame.protocol == kGre ||
-         frame.protocol == kIpv4InIp || frame.protocol == kIpv6InIp;
-}
-
 // Whether no router forwards a packet to this address: a broadcast, or the link's own unicast or multicast.
 [[nodiscard]] inline bool stays_on_link(const Address& address) {
   if (address.family == Family::kIpv4) return address.low == 0xffff'ffff || address.low >> 8U == 0xe0'0000;
@@ -290,7 +245,9 @@ inline void mark_congestion(Packet& packet, const Frame& frame) {
 // A forwarded packet has the machine's own address only from NAT or a tunnel. It may be from anybody, so it
 // does not count as exempt. Nor does the far end of a tunnel.
 [[nodiscard]] inline bool hides_peer(const Frame& frame, Direction direction) {
-  return direction == Direction::kIngress ? is_own(frame.header.source) : frame.tab.source_bytes != 0;
+  return direction == Direction::kIngress ? is_own(frame.header.source) : frame.is_wrapped;
 }
+
+[[nodiscard]] inline FrameWords* words_of(Frame& frame) { return reinterpret_cast<FrameWords*>(&frame); }
 
 }  // namespace tidegate::attach

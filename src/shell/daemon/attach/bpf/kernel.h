@@ -22,12 +22,9 @@ alignas(64) char shared_bytes[sizeof(tidegate::attach::SharedMemory)];
 [[gnu::section(".maps")]] struct RouteMap {
   int (*type)[BPF_MAP_TYPE_LPM_TRIE];
 } routes;
-[[gnu::section(".maps")]] struct SiblingMap {
+[[gnu::section(".maps")]] struct DeviceMap {
   int (*type)[BPF_MAP_TYPE_HASH];
-} siblings;
-[[gnu::section(".maps")]] struct RoleMap {
-  int (*type)[BPF_MAP_TYPE_HASH];
-} roles;
+} devices;
 }
 
 namespace tidegate::attach {
@@ -36,7 +33,6 @@ using Packet = __sk_buff;
 
 // What a program returns. They mean the same to tcx and to clsact.
 inline constexpr int kGoOn = -1;  // To the next program, and then into the kernel's own path.
-inline constexpr int kSkipFilters = 0;
 inline constexpr int kDrop = 2;
 
 template <bpf_func_id kHelper, typename Result = long, typename... Arguments>
@@ -56,16 +52,18 @@ Result call(Arguments... arguments) {
   return core_at(call<BPF_FUNC_get_smp_processor_id, std::uint32_t>());
 }
 
-extern "C" [[gnu::noinline]] unsigned traits_of(unsigned device) {
-#pragma unroll
-  for (const Published<DeviceTraits>& place : wrapped_at(shared().exits, device).traits) {
-    if (const DeviceTraits known = place.get(); known.device == device) return known.traits;
-  }
-  return 0;
+[[nodiscard]] inline DeviceFacts facts_of(std::uint32_t device) {
+  alignas(8) const std::array<std::uint32_t, 2> key{device};
+  const auto* const facts = call<BPF_FUNC_map_lookup_elem, const DeviceFacts*>(&devices, &key);
+  return facts == nullptr ? DeviceFacts{} : *facts;
 }
 
-[[nodiscard]] inline bool has_trait(std::uint32_t device, Trait trait) {
-  return (traits_of(device) & trait) != 0;
+extern "C" [[gnu::noinline]] unsigned traits_of(unsigned device) { return facts_of(device).traits; }
+
+// Whether it has any of those Traits.
+[[nodiscard]] inline bool has_trait(std::uint32_t device, unsigned traits) {
+  return (wrapped_at(shared().possible_traits, device).get() & traits) != 0 &&
+         (traits_of(device) & traits) != 0;
 }
 
 [[nodiscard]] inline bool has_pages(GroupId slot) { return slot < shared().paged_caps.load() / 2; }
@@ -101,11 +99,12 @@ inline constexpr auto kTermsOf = [](CapId cap) -> const LaneTerms& {
 
 [[nodiscard]] inline std::uint64_t tick() { return call<BPF_FUNC_jiffies64, std::uint64_t>(); }
 
-// Between readings that are so far apart lies a whole tick of the kernel's timer.
+// In ticks of the kernel's timer. Between readings that are kLateTicks apart lies a whole one.
 inline constexpr std::uint32_t kLateTicks = 2;
+inline constexpr std::uint32_t kTicksOfSeconds = 1024;  // From one to ten, by the kernel's build.
 
-[[nodiscard]] inline bool is_late(std::uint32_t since) {
-  return static_cast<std::uint32_t>(tick()) - since >= kLateTicks;
+[[nodiscard]] inline std::uint32_t ticks_since(std::uint32_t then) {
+  return static_cast<std::uint32_t>(tick()) - then;
 }
 
 // The daemon's clock, as far as the kernel can tell it. BPF has only clocks that a time daemon may slew by a

@@ -26,4 +26,11 @@ extern "C" [[gnu::noinline]] int take_neighbour_allowance(FrameWords* words, uns
   return 1;
 }
 
+// Whether that end of a forwarded packet need not pay.
+[[nodiscard]] inline bool is_free(Packet& packet, Frame& frame, Direction end) {
+  return stays_on_link(frame.header.destination) ||
+         (is_neighbour_discovery(packet, frame) &&
+          take_neighbour_allowance(words_of(frame), static_cast<unsigned>(end)) != 0);
+}
+
 }  // namespace tidegate::attach

@@ -2,12 +2,8 @@
 
 #include "daemon/attach/bpf/core_policer.h"
 #include "daemon/attach/bpf/detour.h"
-#include "daemon/attach/bpf/entrances.h"
 #include "daemon/attach/bpf/look_up.h"
 #include "daemon/attach/bpf/pause.h"
-#include "daemon/attach/bpf/ports.h"
-#include "daemon/attach/bpf/starving.h"
-#include "daemon/attach/bpf/unseen.h"
 #include "datapath/exemptions.h"
 
 // Has one end of a packet pay its caps.
@@ -22,13 +18,8 @@ struct Outcome {
   Verdict verdict = Verdict::kHold;  // kHold hands it to the daemon.
   bool may_draw = false;
   bool needs_lanes = false;  // They have yet to give the verdict.
-  bool is_starved = false;   // It has not paid, as its cap pays at the exit for now.
   CapId cap = 0;             // 0 if it is not known.
 };
-
-// Between two members, both caps must pay at once, or packets that have paid one would wait for the other and
-// then leave together. So such a packet does not wait at the entry, which gives this action instead.
-inline constexpr int kWaitsAtExit = -2;
 
 // What a program is to return and, with kGoOn, the cap that the packet has paid, if any.
 struct Payment {
@@ -48,25 +39,11 @@ extern "C" {
 [[gnu::noinline]] int is_cap_blocked(unsigned cap) { return is_blocked(kTermsOf, cap) ? 1 : 0; }
 
 [[gnu::noinline]] int hand_over_apart(__sk_buff* packet, FrameWords* words, unsigned toll,
-                                      unsigned long outcome, int must_cut) {
+                                      unsigned long outcome) {
   if (words == nullptr) return kDrop;
   const auto held = std::bit_cast<Outcome>(outcome);
   return hand_over(*packet, reinterpret_cast<Frame&>(*words), std::bit_cast<Toll>(toll), held.cap,
-                   held.may_draw, must_cut != 0);
-}
-
-// Whether the flow of a starved cap still has packets that wait for their destination alone.
-[[gnu::noinline]] int would_overtake(FrameWords* words, unsigned cap, unsigned peer) {
-  CapState* const state = state_of(cap);
-  return words != nullptr && state != nullptr && is_starved(*state, Clock::read().now) &&
-         away_of(reinterpret_cast<Frame&>(*words), cap_id(peer, Direction::kIngress)).any();
-}
-
-[[gnu::noinline]] int has_roomy_lanes(unsigned cap) {
-  const auto is_roomy = [](CapId one) {
-    return one == 0 || (has_lane(one) && (kTermsOf(one).flags.get() & LaneTerms::kFull) == 0);
-  };
-  return is_roomy(cap) && is_roomy(parent_of(cap));
+                   held.may_draw);
 }
 
 [[gnu::noinline]] int police_in_lanes(FrameWords* words, unsigned cap, int may_draw) {
@@ -88,9 +65,8 @@ Frame& new_frame(CoreMemory& core) {
   return *std::construct_at(reinterpret_cast<Frame*>(&core.frame));
 }
 
-FrameWords* words_of(Frame& frame) { return reinterpret_cast<FrameWords*>(&frame); }
-
 Content read(Packet& packet, Frame& frame) {
+  if (has_trait(packet.ifindex, kBare)) frame.ip_offset = frame.link_bytes = 0;
   if (try_parse_plain(packet, frame)) return Content::kIp;
   return static_cast<Content>(parse_frame(&packet, words_of(frame)));
 }
@@ -101,8 +77,7 @@ GroupId paying_slot(const Frame& frame, Direction direction) {
   if (shared().bulletin.exempt_slots.get() == 0 || slot == kNoGroup || slot == kUnknownSlot ||
       hides_peer(frame, direction))
     return slot;
-  const GroupId peer =
-      slot_of(frame.member(direction == Direction::kEgress ? Direction::kIngress : Direction::kEgress));
+  const GroupId peer = slot_of(frame.member(opposite(direction)));
   if (peer == kUnknownSlot) return kUnknownSlot;
   return slot_charged_for(cap_id(slot, direction), peer);
 }
@@ -125,7 +100,9 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
   if (slot != kUnknownSlot && bulletin.is_open(latest)) {
     if (is_cap_blocked(cap) != 0) return {.needs_lanes = true, .cap = cap};
     if (daemon_runs && must_follow(frame, shared().unknown_cap, direction)) return {.may_draw = true};
-    if (cap != 0 && away_of(frame, cap).any()) shared().overtaken_at.update(tick());
+    if (const CapState* const state = state_of(cap);
+        cap != 0 && state != nullptr && must_follow(frame, *state, direction))
+      shared().overtaken_at.update(tick());
     core.unpoliced_packets.add(1);
     return {.verdict = Verdict::kForward, .may_draw = may_draw, .cap = cap};
   }
@@ -138,7 +115,6 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
   }
   CapState* const state = state_of(cap);
   if (state == nullptr) return {};
-  if (frame.is_at_entry && is_starved(*state, clock.now)) return {.is_starved = true, .cap = cap};
   // A packet whose slot is known pays a second time, and is ahead of those that are at the daemon.
   if (!is_current ||
       (known_slot == kNoGroup && (frame.follows_copy || must_follow(frame, *state, direction))))
@@ -148,72 +124,18 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
   return {.may_draw = may_draw, .needs_lanes = true, .cap = cap};
 }
 
-// Whether a packet that is to pay again can go to the daemon for that. Its address must still have that cap.
-// No packet of its flow that has come in since may be ahead of it there, unless that will go round again too.
-bool can_wait_again(const Frame& frame, CapId cap) {
-  const FlowAway away = away_of(frame, cap);
-  const bool keeps_order = away.any_leads_paid() && (!frame.tab.is_past_wait || frame.tab.is_wrapped());
-  return (!away.any() || keeps_order) && slot_of(frame.header.source) == group_of(cap);
-}
-
-// A packet that has paid its source and must wait for its destination pays its source again. Later ones
-// follow it, and so pay only once. One that is to wait at the exit first lets those go that wait at the
-// entry.
-int hold(Packet& packet, Frame& frame, Toll toll, Outcome outcome) {
-  if (const CapId source = frame.tab.payers.source;
-      toll.direction == Direction::kIngress && source != 0 && !frame.tab.pays_apart &&
-      !away_of(frame, outcome.cap).any() &&
-      may_wait_at_exit(words_of(frame), /*is_guarded=*/1, frame.has_waited ? kQueueUnseen : kFewUnseen) !=
-          0 &&
-      can_wait_again(frame, source)) {
-    outcome.cap = source;
-    toll = {.direction = Direction::kEgress, .leads_paid = true, .pays_both = true};
-  }
-  if (toll.is_incoming && delivery_time(packet) == kPortsMark) return kDrop;  // It would lose its port.
-  const GroupId peer = toll.is_incoming || toll.pays_both ? slot_of(frame.header.destination) : kNoGroup;
-  if (toll.is_incoming && frame.tab.is_translated) {
-    if (frame.tab.is_guarded || frame.is_only_watched ||
-        (is_cap_blocked(outcome.cap) == 0 && has_room_in_group(words_of(frame), kBatchUnseen) != 0))
-      return kWaitsAtExit;
-  } else if (toll.is_incoming && outcome.cap != 0) {
-    const FlowAway away = away_of(frame, outcome.cap);
-    const bool is_guarded = frame.tab.is_guarded;
-    if (outcome.is_starved && may_wait_at_exit(words_of(frame), is_guarded, kQueueUnseen) != 0)
-      return away.any_at_entry() ? kDrop : kWaitsAtExit;
-    toll.leads_paid = (away.any_leads_paid() || is_being_refused(frame) || frame.is_put_together ||
-                       (is_member(peer) && !away.any_at_entry())) &&
-                      may_wait_at_exit(words_of(frame), is_guarded, kFewUnseen) != 0;
-    if (toll.leads_paid && !away.any_at_entry()) return kWaitsAtExit;
-  }
-  if (toll.pays_both && is_member(peer) && is_being_refused(frame)) note_refusal(frame);
-  if (toll.pays_both && is_member(peer) && would_overtake(words_of(frame), outcome.cap, peer) != 0)
-    return kDrop;
-  // The daemon would go by both addresses, though an exempt one may be only the far end of a tunnel.
-  if (toll.pays_both && frame.tab.source_bytes != 0 &&
-      (peer == kUnknownSlot || outcome.cap == 0 || slot_charged_for(outcome.cap, peer) == kNoGroup))
-    toll.pays_both = false;
-  frame.tab.owes_headers = toll.pays_both && frame.tab.source_bytes != 0 &&
-                           (peer == kNoGroup || has_roomy_lanes(cap_id(peer, Direction::kIngress)) != 0);
-  const bool must_cut = is_member(peer) && tap_for(cap_id(peer, Direction::kIngress)) == kCuttingTap;
-  return hand_over_apart(&packet, words_of(frame), std::bit_cast<unsigned>(toll),
-                         std::bit_cast<unsigned long>(outcome), must_cut);
-}
-
-CapId other_end_of(const Frame& frame, Direction direction) {
-  if (direction == Direction::kIngress) return frame.tab.payers.source;
-  const GroupId peer = slot_of(frame.header.destination);
-  return is_member(peer) ? cap_id(peer, Direction::kIngress) : 0;
-}
-
 int carry_out(Packet& packet, CoreMemory& core, Frame& frame, Toll toll, Outcome outcome) {
   if (outcome.verdict == Verdict::kDrop) {
-    if (toll.direction == Direction::kIngress && frame.tab.payers.source != 0) note_refusal(frame);
-    count_other_end(core, other_end_of(frame, toll.direction), outcome.cap, frame.header.length);
+    // When the destination drops a packet, its source has been billed already.
+    if (const GroupId peer = toll.direction == Direction::kEgress ? slot_of(frame.header.destination) : kNoGroup;
+        is_member(peer))
+      count_other_end(core, cap_id(peer, Direction::kIngress), outcome.cap, frame.header.length);
     core.dropped_packets.add(1);
     return kDrop;
   }
   if (outcome.verdict == Verdict::kHold) {
-    const int action = hold(packet, frame, toll, outcome);
+    const int action = hand_over_apart(&packet, words_of(frame), std::bit_cast<unsigned>(toll),
+                                       std::bit_cast<unsigned long>(outcome));
     if (action != kDrop) return action;
     core.overflowed_packets.add(1);
     count_unsent(core, outcome.cap, frame.header.length);
@@ -250,11 +172,8 @@ extern "C" {
                                         unsigned long outcome) {
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr) return kDrop;
-  auto& frame = reinterpret_cast<Frame&>(*words);
-  const int action =
-      carry_out(*packet, *core, frame, std::bit_cast<Toll>(toll), std::bit_cast<Outcome>(outcome));
-  if (action == kDrop && frame.tab.stands_for_more_than(frame.header.length)) ++shared().billing_doubts;
-  return action;
+  return carry_out(*packet, *core, reinterpret_cast<Frame&>(*words), std::bit_cast<Toll>(toll),
+                   std::bit_cast<Outcome>(outcome));
 }
 }
 
@@ -290,10 +209,7 @@ std::uint64_t climbing_bit(const Frame& frame, Direction direction) {
 
 [[gnu::always_inline]] Payment police(Packet& packet, CoreMemory& core, Frame& frame, Toll toll) {
   if (core.climbing_flows != 0) core.climbing_flows &= ~climbing_bit(frame, toll.direction);
-  const std::uint32_t length = frame.header.length;
-  frame.header.length = frame.charge(toll.direction);
   const Outcome outcome = decide(core, frame, toll.direction);
-  frame.header.length = length;
   if (outcome.verdict == Verdict::kForward) {
     core.passed_packets.add(1);
     return {kGoOn, outcome.cap};
@@ -309,16 +225,6 @@ std::uint64_t climbing_bit(const Frame& frame, Direction direction) {
   const Verdict verdict = decide(core, frame, direction_of(cap), group_of(cap)).verdict;
   frame.header.length = length;
   return verdict;
-}
-
-// Packets that have waited leave together, on top of those that pay meanwhile. So they pay again.
-[[gnu::always_inline]] bool pays_for_delay(CoreMemory& core, Frame& frame, CapId cap) {
-  if (cap == 0) return true;
-  const Verdict verdict = pay_again(core, frame, cap, frame.charge(direction_of(cap)));
-  if (passes(verdict)) return true;
-  if (verdict == Verdict::kHold) count_unsent(core, cap, frame.header.length);
-  note_starving(cap, /*has_failed=*/1);
-  return false;
 }
 
 }  // namespace

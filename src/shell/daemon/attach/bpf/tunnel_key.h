@@ -1,6 +1,6 @@
 #pragma once
 
-#include "daemon/attach/bpf/links.h"
+#include "daemon/attach/bpf/own_packets.h"
 
 // A tunnel in `external` mode learns its far end from each packet's route, which a packet loses on its way
 // through a TAP. So its Origin keeps that key.
@@ -35,9 +35,8 @@ inline constexpr unsigned kTunnelOptions = 0x5800;
                                                                           : 0;
   origin.needs_route =
       origin.tunnel_version != 0 &&
-      ((be16toh(key_in(origin).tunnel_flags) & kTunnelOptions) != 0 || has_trait(packet.ifindex, kHasQueue));
-  return !origin.needs_route ||
-         link_address(packet, LinkEnd::kSender) == role_of(packet.ifindex).link_address;
+      ((be16toh(key_in(origin).tunnel_flags) & kTunnelOptions) != 0 || wrapped_at(shared().exits, packet.ifindex).has_queue.get());
+  return !origin.needs_route || has_own_link_address(packet, LinkEnd::kSender);
 }
 
 // The second route may differ, as it does not go by the incoming device or the ports.

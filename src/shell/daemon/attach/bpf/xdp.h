@@ -23,7 +23,7 @@ std::uint16_t header_sum(const std::byte* ip) {
   return sum + (sum >> 16U);
 }
 
-// As in a Role.
+// As in DeviceFacts.
 std::uint64_t number_of(const XdpRoute::LinkAddress& address) {
   return std::bit_cast<std::uint64_t>(std::array<std::uint16_t, 4>{address[0], address[1], address[2]});
 }
@@ -64,7 +64,7 @@ bool read_usual(const xdp_md& context, const XdpPort& port, Frame& frame) {
 XdpRoute next_hop(const Frame& frame) {
   const TrieKey key(Prefix{frame.header.destination, is_ipv4(frame) ? std::uint8_t{32} : std::uint8_t{128}});
   XdpRoute* const route = call<BPF_FUNC_map_lookup_elem, XdpRoute*>(&routes, &key);
-  return route == nullptr || is_fellows(route->device, number_of(route->address)) ? XdpRoute{} : *route;
+  return route == nullptr ? XdpRoute{} : *route;
 }
 
 int send(const xdp_md& context, const Frame& frame, const XdpRoute& hop, bool marks_congestion) {

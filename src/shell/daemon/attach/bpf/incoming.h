@@ -1,0 +1,154 @@
+#pragma once
+
+#include "daemon/attach/bpf/departure.h"
+#include "daemon/attach/bpf/neighbours.h"
+
+// What the programs do with a packet that comes in.
+namespace tidegate::attach {
+
+// The end of a packet that pays as it comes in at a port. The other end pays as it goes out there.
+[[nodiscard]] inline Direction incoming_end() {
+  return shared().has_uplinks ? Direction::kIngress : Direction::kEgress;
+}
+
+extern "C" {
+// At a device with kMayHideMember, beyond which that end lies. The verifier wants a result.
+[[gnu::noinline]] int look_for_stray(__sk_buff* packet, FrameWords* words, unsigned number) {
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  const auto end = static_cast<Direction>(number);
+  const Address& to = frame.header.destination;
+  if (shared().stray_device.load() != packet->ifindex && !is_multicast(to) && !is_own(to) &&
+      !is_own(frame.header.source) && is_member(slot_of(frame.member(end))) &&
+      slot_of(frame.member(opposite(end))) == kNoGroup)
+    shared().stray_device.store(packet->ifindex);
+  return 0;
+}
+
+// Whether a packet crosses its port unpaid, as it will probably not be forwarded.
+[[gnu::noinline]] int may_stay_here(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  if (is_multicast(frame.header.destination)) return 1;
+  if (!is_own(frame.header.destination)) {
+    // The machine may have a new address. A guest behind an uplink has none of the machine's.
+    if (has_daemon_gone()) {
+      return has_own_link_address(*packet, LinkEnd::kReceiver) &&
+             !(shared().has_uplinks && is_member(slot_of(frame.header.destination)));
+    }
+    return packet->pkt_type == kForOtherHost && has_trait(packet->ifindex, kOnlyOwnFrames);
+  }
+  // Nothing would tell whose a packet out of WireGuard is, so a member pays for all of those here.
+  if (shared().has_uplinks || static_cast<WireGuard>(read_wireguard(packet, words)) != WireGuard::kData) return 1;
+  if (!has_daemon_gone()) return slot_of(frame.header.source) == kNoGroup;
+  shared().unpaid_wireguard_at.update(tick() | 1U);
+  return 1;
+}
+
+// For a packet that comes in unpaid a second time. A wait here would cost it its tracked connection, or make
+// one out of IPsec count as clear text. So it stays unpaid, with its inner address if that is a member's.
+[[gnu::noinline]] int keep_unpaid(__sk_buff* packet, FrameWords* words, int takes_inner) {
+  if (words == nullptr) return kDrop;
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  Address& address = frame.member(incoming_end());
+  const bool keeps_own = takes_inner != 0 && slot_of(address) != kNoGroup;
+  if (!keeps_own && !read_unpaid_address(*packet, address) && !is_own(frame.header.destination)) return kDrop;
+  return stamp_unpaid(packet, words, static_cast<unsigned>(incoming_end()));
+}
+
+// At a side device, for a packet that has a stamp or may need one.
+[[gnu::noinline]] int stamp_at_side(__sk_buff* packet) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return kDrop;
+  Frame& frame = new_frame(*core);
+  if (read(*packet, frame) != Content::kIp) return kGoOn;
+  if (has_trait(packet->ifindex, kMayHideMember))
+    look_for_stray(packet, words_of(frame), static_cast<unsigned>(Direction::kEgress));
+  if (ShortStamp::is_on(*packet)) return keep_unpaid(packet, words_of(frame), /*takes_inner=*/0);
+  const bool is_routed_by_port =
+      has_trait(packet->ifindex, kBelowFirewall) && has_own_link_address(*packet, LinkEnd::kReceiver);
+  const std::uint32_t wireguard_at = has_trait(packet->ifindex, kEncrypts) ? shared().unpaid_wireguard_at.get() : 0;
+  if (is_routed_by_port || (wireguard_at != 0 && ticks_since(wireguard_at - 1) < kTicksOfSeconds))
+    return stamp_unpaid(packet, words_of(frame), static_cast<unsigned>(incoming_end()));
+  if (!shared().has_uplinks || slot_of(frame.header.source) == kNoGroup) return kGoOn;
+  return Stamp::of_address(Stamp::kFromMember, frame, Direction::kEgress).put_on(*packet) ? kGoOn : kDrop;
+}
+}
+
+namespace {
+
+int pass_unless_malformed(CoreMemory& core, Content content) {
+  if (content != Content::kMalformed) return kGoOn;
+  core.malformed_packets.add(1);
+  return kDrop;
+}
+
+// Most packets are for none of the machine's addresses, and find the daemon running.
+bool is_plainly_forwarded(const Packet& packet, const Frame& frame) {
+  const Address& to = frame.header.destination;
+  return !is_multicast(to) && !shared().own_filter.may_hold(to) && packet.pkt_type != kForOtherHost;
+}
+
+// A packet that a surcharge or a probe may be waiting for must say whose it is.
+bool needs_receipt() { return shared().gives_receipts.get() || is_watch_behind(); }
+
+int come_in_at_port(Packet& packet) {
+  if (has_stray_tag(packet) && remove_stray_tag(&packet) == 0) return kDrop;
+  if (is_bound_for_exit(packet)) return send_to_exit(packet);
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return kDrop;
+  Frame& frame = new_frame(*core);
+  if (const Content content = read(packet, frame); content != Content::kIp)
+    return pass_unless_malformed(*core, content);
+
+  const Direction end = incoming_end();
+  Payment payment;
+  if (is_released(packet)) {
+    payment.cap = release_of(packet).payer;
+    payment.action = take_back(&packet, words_of(frame));
+  } else {
+    if (is_unpaid(packet) && packet.pkt_type == kForHost)
+      return keep_unpaid(&packet, words_of(frame), /*takes_inner=*/1);
+    remove_stamps(packet);
+    if (stays_on_link(frame.header.destination) ||
+        ((!is_plainly_forwarded(packet, frame) || has_daemon_gone()) &&
+         may_stay_here(&packet, words_of(frame)) != 0))
+      return stamp_unpaid(&packet, words_of(frame), static_cast<unsigned>(end));
+    if (is_free(packet, frame, end)) return kGoOn;
+    payment = police(packet, *core, frame, {end, /*is_incoming=*/true});
+  }
+  if (payment.action != kGoOn || payment.cap == 0) return payment.action;
+  if (shared().has_closed_bills.get()) return kDrop;
+  bill(*core, payment.cap, frame.header.length);
+  if (payment.cap != kUnpagedCap) frame.paid.at(end) = payment.cap;
+  return needs_receipt() ? stamp_receipt(&packet, words_of(frame)) : kGoOn;
+}
+
+int come_in_at_side(Packet& packet) {
+  if (is_bound_for_exit(packet)) return send_to_exit(packet);
+  // A container can put anything in those fields.
+  if (has_trait(packet.ifindex, kInner | kWraps | kOpaque)) {
+    ShortStamp::set_index(packet, packet.tc_index);
+    if (Stamp::on(packet).exists()) return kGoOn;
+  } else {
+    remove_stamps(packet);
+  }
+  const bool may_need_stamp = shared().has_uplinks || ShortStamp::is_on(packet) ||
+                              has_trait(packet.ifindex, kBelowFirewall | kEncrypts | kMayHideMember);
+  if (!may_need_stamp || shared().is_retired.get()) return kGoOn;
+  return has_stray_tag(packet) && remove_stray_tag(&packet) == 0 ? kDrop : stamp_at_side(&packet);
+}
+
+// Stands in while a port's program is moved: see Hook::attach(). It passes only the machine's own packets.
+int stop_incoming(Packet& packet) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return kDrop;
+  Frame& frame = new_frame(*core);
+  const Content content = read(packet, frame);
+  if (content != Content::kIp) return content == Content::kOther ? kGoOn : kDrop;
+  if (is_released(packet) || !is_own(frame.header.destination)) return kDrop;
+  return stamp_unpaid(&packet, words_of(frame), static_cast<unsigned>(incoming_end()));
+}
+
+}  // namespace
+}  // namespace tidegate::attach

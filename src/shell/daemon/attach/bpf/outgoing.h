@@ -1,0 +1,191 @@
+#pragma once
+
+#include "daemon/attach/bpf/copies.h"
+#include "daemon/attach/bpf/incoming.h"
+
+// What the programs do with a packet that goes out.
+namespace tidegate::attach {
+
+// What is left to do for it at this hook.
+enum class Step : std::uint8_t {
+  kDrop,
+  kPass,     // It has the stamp that it is to go on with, if any.
+  kDepart,   // It is forwarded, and has paid all that it owes before this device.
+  kCollect,  // It has crossed a port unpaid. The Frame now has the address that pays for that.
+};
+
+namespace {
+
+// Leaves the packet's stamp to a later hook, if it can meet one.
+Step pass_on(Packet& packet) {
+  const bool may_be_timed = has_daemon_gone() && has_trait(packet.ifindex, kReturns);
+  if ((may_be_timed || !passes_stamps(packet)) && Stamp::on(packet).exists()) Stamp::remove_from(packet);
+  return Step::kPass;
+}
+
+// Whether a filter has sent it from this hook through an IFB device. The devices below this one also find that
+// as its incoming device, and a container that forwards by its macvlan has its own numbers for devices.
+bool has_returned(const Packet& packet, Frame& frame, bool is_port) {
+  if (!has_trait(packet.ingress_ifindex, kReturns)) return false;
+  if (const Stamp stamp = Stamp::on(packet); is_port && stamp.exists()) {
+    if (stamp.is(Stamp::kReceipt)) stamp.read_receipt(frame);
+    return frame.is_billed_above;
+  }
+  return !wrapped_at(shared().exits, packet.ifindex).is_alone.get() || is_watch_behind() || has_daemon_gone();
+}
+
+// Behind an uplink, the address after NAT comes before the one on the wire.
+Step take_unpaid(Packet& packet, Frame& frame) {
+  Address& address = frame.member(incoming_end());
+  const bool keeps_own = shared().has_uplinks && slot_of(address) != kNoGroup;
+  if (!keeps_own && !read_unpaid_address(packet, address)) return Step::kDrop;
+  remove_stamps(packet);
+  return Step::kCollect;
+}
+
+// At an uplink. The source before NAT or a tunnel pays, unless NAT has given the packet to another member.
+Step take_members_source(Packet& packet, Frame& frame, Stamp stamp) {
+  Address& source = frame.header.source;
+  const bool keeps_own = !stamp.is_sealed() || (slot_of(source) != kNoGroup && !is_own(source));
+  Stamp::remove_from(packet);
+  return keeps_own || stamp.read_address(source) ? Step::kDepart : Step::kDrop;
+}
+
+Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
+  const Stamp stamp = Stamp::on(packet);
+  if (is_unpaid(packet)) {
+    const bool may_reach_machine =
+        has_trait(packet.ifindex, kReturns) ||
+        (!is_port && is_own(frame.header.destination) && has_trait(packet.ifindex, kInner) &&
+         !has_trait(packet.ifindex, kWraps));
+    return may_reach_machine ? pass_on(packet) : take_unpaid(packet, frame);
+  }
+  if (stamp.is(Stamp::kFromMember)) return is_port ? take_members_source(packet, frame, stamp) : pass_on(packet);
+  if (stamp.is(Stamp::kOwn) && packet.sk == nullptr && frame.is_wrapped) return pass_on(packet);
+  if (!stamp.is(Stamp::kReceipt) && !stamp.is(Stamp::kOwn)) return Step::kDrop;
+  if (stamp.is(Stamp::kReceipt) && stamp.is_sealed()) stamp.read_receipt(frame);
+  Stamp::remove_from(packet);
+  return Step::kDepart;
+}
+
+// A member's address is never the machine's own at an uplink, whoever sends from it.
+bool is_own_packet(Packet& packet, Frame& frame) {
+  if (packet.ingress_ifindex != 0 && (packet.sk == nullptr || !has_trait(packet.ingress_ifindex, kReturns)))
+    return false;
+  const bool has_own_source = is_own(frame.header.source);
+  if (shared().has_uplinks && (has_own_source || is_member(slot_of(frame.header.source))))
+    return has_own_source && (packet.sk == nullptr || is_sent_by_machine(&packet, words_of(frame)) != 0);
+  return is_sent_by_machine(&packet, words_of(frame)) != 0;
+}
+
+// Below a tunnel, only a stamp tells the machine's own packets without a socket from forwarded ones.
+Step pass_own(Packet& packet) {
+  const bool needs_stamp = packet.sk == nullptr && has_trait(packet.ifindex, kWraps) && passes_stamps(packet);
+  return !needs_stamp || Stamp::of_own().put_on(packet) ? Step::kPass : Step::kDrop;
+}
+
+}  // namespace
+
+// For any packet but the usual one, which is IP, has no stamp and has come in at some device. Returns a Step.
+extern "C" [[gnu::noinline]] int judge_outgoing(__sk_buff* context, FrameWords* words, int is_ip, int is_port) {
+  const auto judge = [&](Packet& packet, Frame& frame) {
+    if (has_returned(packet, frame, is_port != 0)) {
+      if (!has_trait(packet.ifindex, kInner) && Stamp::on(packet).exists()) Stamp::remove_from(packet);
+      return Step::kPass;
+    }
+    if (is_ip == 0) {
+      remove_stamps(packet);
+      return packet.ingress_ifindex == 0 ? pass_own(packet) : Step::kDepart;
+    }
+    frame.is_wrapped = packet.ingress_ifindex == 0 && is_own(frame.header.source);
+    if (Stamp::on(packet).exists() || ShortStamp::is_on(packet)) return judge_stamped(packet, frame, is_port != 0);
+    if (is_own_packet(packet, frame)) return pass_own(packet);
+    return Step::kDepart;
+  };
+  return static_cast<int>(words == nullptr ? Step::kDrop : judge(*context, reinterpret_cast<Frame&>(*words)));
+}
+
+// Gives a packet that is back from the daemon what it had when it left, and what it has paid there.
+extern "C" [[gnu::noinline]] int take_back_outgoing(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr) return kDrop;
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  const Release& release = release_of(*packet);
+  const Direction end = release.origin.toll.direction;
+  frame.paid = release.origin.paid;
+  if (release.payer != kUnpagedCap) frame.paid.at(end) = release.payer != 0 ? release.payer : release.cap;
+  // The mark of congestion goes by the packet's own header.
+  const Address member = end == Direction::kEgress ? release.origin.source : release.origin.destination;
+  const int action = take_back(packet, words);
+  frame.member(end) = member;
+  return action;
+}
+
+namespace {
+
+// Whether a side device has work for packets without a stamp. Below a tunnel or an IFB device, only a receipt
+// shows that a packet is forwarded, and has yet to cross its port.
+bool must_see_all(const Packet& packet) {
+  return has_trait(packet.ifindex, kWraps | kMayHideMember) ||
+         (wrapped_at(shared().exits, packet.ifindex).may_divert.get() && has_trait(packet.ifindex, kInner));
+}
+
+template <bool kIsPort>
+[[gnu::always_inline]] int go_out(Packet& packet) {
+  const bool has_stamp = Stamp::on(packet).exists() || ShortStamp::is_on(packet);
+  if (!kIsPort && ((!has_stamp && !must_see_all(packet)) || shared().is_retired.get())) return kGoOn;
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return kDrop;
+  if (core->trace.device.get() == packet.ifindex) return kGoOn;
+  Frame& frame = new_frame(*core);
+  const Content content = read(packet, frame);
+  if (content == Content::kMalformed && (kIsPort || has_stamp)) return pass_unless_malformed(*core, content);
+
+  const Direction end = opposite(incoming_end());
+  bool owes_port = kIsPort && content == Content::kIp;
+  CapId cap = 0;  // That it has paid last at this hook.
+  if (is_released(packet)) {
+    cap = release_of(packet).payer;
+    owes_port = owes_port && release_of(packet).origin.toll.direction != end;
+    if (take_back_outgoing(&packet, words_of(frame)) != kGoOn) return kDrop;
+  } else if (!owes_port || has_stamp || packet.ingress_ifindex == 0 ||
+             has_trait(packet.ingress_ifindex, kReturns)) {
+    const auto step =
+        static_cast<Step>(judge_outgoing(&packet, words_of(frame), content == Content::kIp, kIsPort));
+    if (step == Step::kPass) return kGoOn;
+    if (step == Step::kDrop) {
+      core->overflowed_packets.add(1);
+      return kDrop;
+    }
+    if (step == Step::kCollect) {
+      const Payment payment = pay_once(packet, *core, frame, opposite(end));
+      if (payment.action != kGoOn) return payment.action;
+      cap = payment.cap;
+    }
+    if (!kIsPort && content == Content::kIp && frame.link_bytes == 0 && has_trait(packet.ifindex, kMayHideMember))
+      look_for_stray(&packet, words_of(frame), static_cast<unsigned>(Direction::kIngress));
+    // It has crossed a tunnel that is a port too.
+    if (frame.is_wrapped && frame.is_billed_above && frame.paid.at(end) != 0) owes_port = false;
+  }
+  if (kIsPort && owes_port) {
+    bill(*core, cap, frame.header.length);
+    frame.is_billed_above = false;
+    const Payment payment = pay_once(packet, *core, frame, end);
+    if (payment.action != kGoOn) return payment.action;
+    cap = payment.cap;
+  }
+  return depart(packet, *core, frame, cap);
+}
+
+// As stop_incoming(), on any device.
+int stop_outgoing(Packet& packet) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || is_released(packet)) return kDrop;
+  Frame& frame = new_frame(*core);
+  const Content content = read(packet, frame);
+  const auto step =
+      static_cast<Step>(judge_outgoing(&packet, words_of(frame), content == Content::kIp, /*is_port=*/1));
+  return step == Step::kPass || content == Content::kOther ? kGoOn : kDrop;
+}
+
+}  // namespace
+}  // namespace tidegate::attach

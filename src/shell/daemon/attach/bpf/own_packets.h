@@ -1,0 +1,90 @@
+#pragma once
+
+#include "daemon/attach/bpf/frame.h"
+
+// The number by which Linux tells the programs of this network namespace's sockets. It is 0 before
+// Linux 6.13, whose verifier then skips the calls that it would refuse.
+extern "C" {
+[[gnu::section(".rodata.own")]] extern const volatile std::uint64_t own_namespace = 0;
+}
+
+// Tells the machine's own packets from those that it forwards, and from those of containers and virtual
+// machines that share one of its devices.
+namespace tidegate::attach {
+
+// By their offsets in an Ethernet header.
+enum class LinkEnd : std::uint8_t { kReceiver = 0, kSender = ETH_ALEN };
+
+[[nodiscard]] inline bool has_own_link_address(Packet& packet, LinkEnd end) {
+  const DeviceFacts facts = facts_of(packet.ifindex);
+  std::uint64_t address = 0;
+  call<BPF_FUNC_skb_load_bytes>(&packet, static_cast<unsigned>(end), &address, ETH_ALEN);
+  return (facts.traits & kBare) != 0 || address == facts.link_address;
+}
+
+inline constexpr unsigned kEsp = 50;
+
+// Whether one of the machine's tunnels may have made it.
+[[nodiscard]] inline bool may_be_tunnel(const Frame& frame) {
+  constexpr unsigned kIcmp = 1;
+  constexpr unsigned kIgmp = 2;
+  constexpr unsigned kIcmpOfIpv6 = 58;
+  return frame.protocol != octets::kTcp && frame.protocol != kIcmp && frame.protocol != kIgmp &&
+         frame.protocol != kIcmpOfIpv6;
+}
+
+enum class WireGuard : std::uint8_t { kNone, kControl, kData };
+
+// Each of its messages begins with a type from 1 to 4, and three zeros. The last type has a packet inside,
+// unless it only keeps the way open.
+extern "C" [[gnu::noinline]] int read_wireguard(__sk_buff* packet, FrameWords* words) {
+  constexpr unsigned kData = 4;
+  constexpr unsigned kEmptyBytes = 32;
+  if (words == nullptr || !shared().has_wireguard.get()) return static_cast<int>(WireGuard::kNone);
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  // Only the first of a datagram's fragments shows its type.
+  const bool is_fragment = frame.protocol == kFragment;
+  const unsigned skipped = is_fragment && frame.header.source.family == Family::kIpv6 ? 8 : 0;
+  const std::uint32_t headers = frame.ip_header_bytes + skipped + octets::kUdpHeaderBytes;
+  std::uint32_t type = 0;
+  if (frame.protocol == octets::kUdp || is_fragment) std::ignore = load(*packet, frame.ip_offset + headers, type);
+  type = le32toh(type);
+  if (type == 0 || type > kData) return static_cast<int>(WireGuard::kNone);
+  const bool has_data = type == kData && (is_fragment || frame.header.length > headers + kEmptyBytes);
+  return static_cast<int>(has_data ? WireGuard::kData : WireGuard::kControl);
+}
+
+enum class Owner : std::uint8_t { kUnknown, kMachine, kGuest };
+
+// The kernel's own sockets, as for ICMP, go back to the first namespace while their packets may still wait.
+[[nodiscard]] inline Owner owner_of(Packet& packet, const bpf_sock& socket) {
+  constexpr unsigned kTapSocket = 0;  // AF_UNSPEC
+  if (socket.family == kTapSocket) return Owner::kGuest;
+  if (own_namespace == 0) return Owner::kUnknown;
+  const auto number = call<BPF_FUNC_get_netns_cookie, std::uint64_t>(&packet);
+  if (number == own_namespace) return Owner::kMachine;
+  return number == call<BPF_FUNC_get_netns_cookie, std::uint64_t>(nullptr) ? Owner::kUnknown : Owner::kGuest;
+}
+
+// For an IP packet at an outgoing hook that has come in at no device. So has one from a macvlan's guest, one
+// that a tunnel or PPP has wrapped, and a fragment that the machine has made of a forwarded IPv6 packet. A
+// source that is not known as the machine's may be a new address, or a transparent proxy's.
+extern "C" [[gnu::noinline]] int is_sent_by_machine(__sk_buff* packet, FrameWords* words) {
+  constexpr unsigned kPacketSocket = 17;  // AF_PACKET
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  const bool has_own_source = is_own(frame.header.source);
+  const bpf_sock* const socket = packet->sk;
+  if (socket == nullptr) {
+    if (frame.is_in_pppoe) return 0;
+    if (!has_own_source) return !may_be_tunnel(frame) && has_own_link_address(*packet, LinkEnd::kSender);
+    return !may_be_tunnel(frame) || static_cast<WireGuard>(read_wireguard(packet, words)) == WireGuard::kControl;
+  }
+  const Owner owner = owner_of(*packet, *socket);
+  if (owner == Owner::kGuest || has_own_source) return owner != Owner::kGuest;
+  // A switch in user space sends other hosts' frames by a packet socket.
+  return (owner == Owner::kMachine && socket->family != kPacketSocket) ||
+         has_own_link_address(*packet, LinkEnd::kSender);
+}
+
+}  // namespace tidegate::attach
