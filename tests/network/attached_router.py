@@ -169,16 +169,16 @@ class AttachedRouter:
             "data_dir": "disks", "min_cap": self.min_cap,
             "allocators": [{"id": "a0", "control": "10.0.0.1:7400", "admin": "127.0.0.1:7443"}],
             "servers": [{"id": "s0", "control": "10.0.0.2:7400", "health": "10.0.0.2:7480",
-                         "attach": devices, "threads": 2, **settings}]}))
+                         **({"attach": devices} if devices else {}), "threads": 2, **settings}]}))
         (self.folder / "new.json").rename(self.folder / "region.json")  # The allocator may be reading it.
 
     def node_command(self, verb: str, node: str = "s0") -> list[str]:
         words = [self.program, verb, "--config", self.folder / "region.json", "--id", node]
         return words_for([*self.wrapper, *words], "router") if node == "s0" else words_for(words, None)
 
-    def run_to_end(self, verb: str) -> subprocess.CompletedProcess:
+    def run_to_end(self, verb: str, patience_s: int = 60) -> subprocess.CompletedProcess:
         return subprocess.run(self.node_command(verb), env=self.environment, capture_output=True, text=True,
-                              timeout=60)
+                              timeout=patience_s)
 
     def start_server(self) -> None:
         self.nodes["s0"] = subprocess.Popen(self.node_command("server"), env=self.environment)

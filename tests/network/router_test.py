@@ -12,6 +12,7 @@ import unittest
 
 from attached_router import GATEWAYS, MEMBERS, AttachedRouter
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second
+from host import floor
 from network import eventually
 
 PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
@@ -26,6 +27,13 @@ class RouterTest(unittest.TestCase):
         self.addCleanup(scratch.cleanup)
         self.router = AttachedRouter(self.program, pathlib.Path(scratch.name), environment)
         self.addCleanup(self.router.close)
+        if cap:
+            self.start(cap)
+
+    def lay_uplink(self, cap="20Mbps"):
+        """The port is wan0."""
+        self.lay(cap=None)
+        self.router.write_region([], uplinks=["wan0"])
         if cap:
             self.start(cap)
 
@@ -84,15 +92,17 @@ class RouterTest(unittest.TestCase):
 
     def expect_full_cap(self, *flows, cap=CAP, since=0.0):
         self.assertLessEqual(fullest_second(*flows, since=since), STRICT * cap)
-        self.assertGreater(fullest_second(*flows, since=since), 0.8 * cap)
+        with floor(self):
+            self.assertGreater(fullest_second(*flows, since=since), 0.8 * cap)
         for flow in flows:
             self.expect_order(flow)
 
-    def expect_order(self, flow):
+    def expect_order(self, flow, first=0):
         """A veth can reorder by itself, with a queue for each processor. Its times are taken before that."""
-        arrivals = list(zip(flow.numbers, flow.times))
-        highest = itertools.accumulate(flow.numbers, max)
-        behind = (place for place, most in enumerate(highest) if flow.numbers[place] < most)
+        numbers = flow.numbers[first:]
+        arrivals = list(zip(numbers, flow.times[first:]))
+        highest = itertools.accumulate(numbers, max)
+        behind = (place for place, most in enumerate(highest) if numbers[place] < most)
         overtaken = ((one, arrivals[place]) for place in behind for one in arrivals[:place]
                      if one[0] > arrivals[place][0] and one[1] <= arrivals[place][1])
         self.assertEqual(list(itertools.islice(overtaken, 10)), [], "packets have been overtaken")

@@ -13,13 +13,17 @@ import tempfile
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, skip_without_bpf
+from attached_router import GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program, skip_without_bpf
 from flows import CAP, LENGTH, Flow, answers, socket_pair
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
+from wiring import filter_all
 
 # Only what set_reminders_apart() looks at: the tags of its two fields, after the frame's header.
 REMINDER = bytes(2) + bytes([0x0a, 2, 0x7a, 0]) + bytes(16)
+# As `fq` does: return skb->tstamp_type != 0 && skb->tstamp >> 62 != 0 ? TCX_DROP : TCX_NEXT
+DROP_FAR_TIMES = ("b7000000ffffffff 7112b40000000000 1502040000000000 7912980000000000"
+                  "770200003e000000 1502010000000000 b700000002000000 9500000000000000")
 
 
 class Absence(RouterTest):
@@ -56,6 +60,16 @@ class Absence(RouterTest):
         self.router.nodes["s0"].terminate()
         self.router.nodes["s0"].wait(30)
         self.assertTrue(answers("customer", GATEWAYS[0]))
+
+    def test_a_stopped_server_passes_the_routers_own_packets_through_a_new_queue_that_goes_by_time(self):
+        self.lay(cap=None)
+        run("ip link add entrance up type ifb", "router")
+        filter_all("lan0", "ingress", "mirred egress redirect dev entrance")
+        self.start()
+        self.stop()
+        time.sleep(1)
+        attach_program("entrance", "egress", DROP_FAR_TIMES)
+        self.expect_only_the_routers_own_traffic()
 
     def passes_while_stopped(self, member, meanwhile=lambda: None):
         """Whether the kernel passes one packet by itself, just after the daemon has been stopped."""

@@ -9,9 +9,9 @@ import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, lay_lan, skip_without_bpf
 from flows import CAP, Flow, WrappedFlow, answers
-from layouts import lay_bridge, move_gateways_to
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
+from wiring import lay_bridge, move_gateways_to
 
 
 class Barrier(RouterTest):

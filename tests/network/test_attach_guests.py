@@ -1,4 +1,4 @@
-"""An attached router that has containers, mirrors and floods beside its members.
+"""An attached router that has containers and virtual machines beside its members.
 
 Usage: test_attach_guests.py TIDEGATE_PROGRAM [TEST]
 """
@@ -10,15 +10,14 @@ import sys
 import time
 import unittest
 
-from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, lay_link, masquerade, skip_without_bpf,
-                             slow_down, speed_up, tells_namespaces)
+from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, lay_link, masquerade, skip_without_bpf,
+                             tells_namespaces)
 from flows import CAP, LENGTH, Flow, answers, fullest_second, ip_header, socket_on
-from layouts import SECOND, bridge_over, filter_all, on_router, spare_port
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
+from wiring import SECOND, bridge_over, on_router
 
 GUEST = "100.64.0.77"  # In no group.
-ROOM = 20  # In a shaper's queue, in packets.
 
 
 def flow_between(sender, receiver, rate=2 * CAP):
@@ -159,7 +158,7 @@ class Guests(RouterTest):
         eventually(lambda: answers("customer", "100.64.5.1"), 10)
 
     @unittest.skipUnless(tells_namespaces(), "it takes Linux 6.13")
-    def test_so_it_does_beside_an_older_macvlan(self):
+    def test_the_router_answers_by_such_a_new_macvlan_beside_an_older_one(self):
         self.lay(cap=None)
         on_router("ip link add older link lan0 up type macvlan")
         self.start()
@@ -204,28 +203,6 @@ class Guests(RouterTest):
         with flow:
             since = time.time() + 1
             eventually(lambda: 12 * fullest_second(flow, since=since) > 0.8 * CAP, 15)
-
-    def test_so_do_those_of_new_flows(self):
-        self.lay(cap=None)
-        self.expect_datagrams_to_new_peers_to_pay_once(packets=2)
-
-    def test_so_do_large_ones_beside_a_mirror_too(self):
-        self.lay(cap=None)
-        filter_all("lan0", "ingress", f"mirred egress mirror dev {spare_port('mon0')}")
-        self.expect_datagrams_to_new_peers_to_pay_once(packets=12)
-
-    def expect_datagrams_to_new_peers_to_pay_once(self, packets):
-        on_router("ip link add spare link lan0 up type macvlan", "sysctl -w net.ipv4.conf.all.arp_ignore=1",
-                  f"ip route add 198.18.0.0/16 via {OUTSIDE[0]}")
-        run("ip route add local 198.18.0.0/16 dev lo", "internet")
-        masquerade()
-        self.start()
-        flow = flow_between(("customer", MEMBERS[0]), ("internet", "0.0.0.0"), 0.85 * CAP / packets)
-        flow.send = lambda payload: flow.sender.sendto(
-            packets * payload, (f"198.18.{flow.sent // 250}.{flow.sent % 250 + 1}", flow.target[1]))
-        with flow:
-            since = time.time() + 1
-            eventually(lambda: packets * fullest_second(flow, since=since) > 0.8 * CAP, 15)
 
     def test_a_full_cap_at_an_attached_bridge_passes_whole_datagrams_to_a_narrow_uplink(self):
         self.lay(cap=None)
@@ -288,48 +265,6 @@ class Guests(RouterTest):
         self.stop()
         self.expect_stopped(later)
 
-    def test_a_mirror_of_downloads_to_an_attached_device_pays_nothing(self):
-        self.lay(cap=None)
-        spare_port("lan1")
-        for device, side in ("lan0", "egress"), ("wan0", "ingress"):
-            filter_all(device, side, "mirred egress mirror dev lan1")
-        self.router.write_region(["lan0", "lan1"])
-        self.start()
-        self.expect_bill("ingress", self.expect_capped(Flow(MEMBERS[0], 2 * CAP, inwards=True)))
-
-    def expect_a_mirror_of_bridged_frames_to_pay_nothing(self, device, side):
-        self.lay(cap=None)
-        bridge_over("lan0", GATEWAYS[0])
-        on_router("ip link set wan0 master br0")
-        run(f"ip address add {GUEST}/24 dev eth0", "internet")
-        filter_all(device, side, f"mirred egress mirror dev {spare_port('lan1')}")
-        self.router.write_region(["lan0", "lan1"])
-        self.start()
-        with flow_between(("internet", GUEST), ("customer", MEMBERS[0]), CAP / 4) as flow:
-            eventually(lambda: len(flow.times) > 200)
-        self.expect_bill("ingress", flow)
-
-    def test_nor_does_one_of_bridged_frames(self):
-        self.expect_a_mirror_of_bridged_frames_to_pay_nothing("lan0", "egress")
-
-    def test_nor_does_one_of_those_that_come_in_at_a_port(self):
-        self.expect_a_mirror_of_bridged_frames_to_pay_nothing("wan0", "ingress")
-
-    def test_nor_does_one_from_above_or_below_a_macvlan(self):
-        self.lay(cap=None)
-        spare_port("lan1")
-        for device, gateway in ("lan0", GATEWAYS[0]), ("wan0", "198.51.100.1"):
-            on_router(f"ip address flush dev {device}",
-                      f"ip link add m{device} link {device} up type macvlan",
-                      f"ip address add {gateway}/24 dev m{device}")
-        on_router("sysctl -w net.ipv4.conf.all.arp_ignore=1")
-        for device, side in ("mlan0", "egress"), ("lan0", "egress"), ("wan0", "ingress"):
-            filter_all(device, side, "mirred egress mirror dev lan1")
-        self.router.write_region(["lan0", "lan1"])
-        self.start()
-        eventually(lambda: answers("router", MEMBERS[0]) and answers("router", OUTSIDE[0]))  # ARP reorders.
-        self.expect_bill("ingress", self.expect_capped(Flow(MEMBERS[0], 2 * CAP, inwards=True)))
-
     def test_the_router_answers_a_blocked_member_behind_an_unnumbered_veth(self):
         self.lay(cap=None)
         on_router("ip address flush dev lan0", "ip link add guest up arp off type bridge",
@@ -341,65 +276,6 @@ class Guests(RouterTest):
         eventually(lambda: answers("customer", GATEWAYS[0]))
         self.router.tidegate("group set acme --cap blocked --wait")
         self.assertTrue(answers("customer", GATEWAYS[0]))
-
-    def arrivals_beside_a_flood_from(self, source, sender=MEMBERS[0], at_bridge=False, apart=True, least_s=0):
-        cores = os.sched_getaffinity(0)
-        self.addCleanup(os.sched_setaffinity, 0, cores)
-        self.lay(cap=None)
-        if at_bridge:
-            bridge_over("lan0", GATEWAYS[0])
-            self.router.write_region(["br0"])
-        eventually(lambda: answers("customer", OUTSIDE[0]))
-        on_router("ip link add entrance up type ifb")
-        slow_down("entrance", "8kbit")
-        on_router(f"tc qdisc add dev entrance parent 1:1 pfifo limit {ROOM}")
-        if apart:
-            on_router("tc class add dev entrance parent 1: classid 1:2 htb rate 8kbit",
-                      "tc qdisc add dev entrance parent 1:2 bfifo limit 1",  # It takes none of the flood.
-                      "tc filter add dev entrance parent 1: protocol ip u32 "
-                      "match ip dport 9 0xffff classid 1:2")
-        filter_all("lan0", "ingress", "mirred egress redirect dev entrance")
-        self.start("unlimited")
-        self.router.tidegate(f"group set acme --members {MEMBERS[0]}")
-        self.router.tidegate(f"group set shop --cap unlimited --members {NEIGHBOUR} --wait")
-        os.sched_setaffinity(0, {max(cores)})
-        with Flow(sender, CAP / 20) as flow, socket_on("customer", source, socket.SOCK_DGRAM) as flood:
-            eventually(lambda: flow.sent > 2 * ROOM and flow.times[-1] > flow.times[0] + 0.1)
-            end = time.monotonic() + least_s
-            for _ in range(100_000):
-                flood.sendto(b"", (OUTSIDE[0], 9))
-            while time.monotonic() < end:
-                flood.sendto(b"", (OUTSIDE[0], 9))
-            speed_up("entrance")
-            later = flow.sent + 5
-            eventually(lambda: flow.numbers[-1] > later, 10)
-        if sender != GUEST:
-            self.expect_bill("egress", flow)
-        return flow.numbers
-
-    def expect_a_queue_to_outlast_a_flood_from(self, *sources, **scene):
-        self.assertEqual(self.arrivals_beside_a_flood_from(*sources, **scene)[:ROOM], list(range(ROOM)))
-
-    def test_packets_outlast_a_queue_before_their_exit_that_drops_anothers_flood(self):
-        self.expect_a_queue_to_outlast_a_flood_from(NEIGHBOUR)
-
-    def expect_known_loss_beside_a_flood(self, **scene):
-        """The bill must be exact all the same, and the flow must go on."""
-        if lost := set(range(ROOM)) - set(self.arrivals_beside_a_flood_from(NEIGHBOUR, **scene)):
-            print(f"Known issue of a flooded shaper shows: {len(lost)} of its {ROOM} packets were lost")
-        self.assertLessEqual(len(lost), ROOM / 2)
-
-    def test_known_issue_they_outlast_it_in_the_same_full_queue(self):
-        self.expect_known_loss_beside_a_flood(apart=False)
-
-    def test_known_issue_they_outlast_it_if_it_goes_on_for_seconds(self):
-        self.expect_known_loss_beside_a_flood(least_s=6)
-
-    def test_they_outlast_their_own_flows_flood_too(self):
-        self.expect_a_queue_to_outlast_a_flood_from(MEMBERS[0])
-
-    def test_so_do_those_of_a_host_in_no_group_at_a_port_of_an_attached_bridge(self):
-        self.expect_a_queue_to_outlast_a_flood_from(GUEST, GUEST, at_bridge=True)
 
 
 if __name__ == "__main__":

@@ -20,9 +20,9 @@ import unittest
 
 from attached_router import BPF_TCX, GATEWAYS, MEMBERS, OUTSIDE, lay_link, skip_without_bpf
 from flows import CAP, LENGTH, Flow, answers
-from layouts import bridge_over
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
+from wiring import bridge_over
 
 START_WAIT = 1.0
 

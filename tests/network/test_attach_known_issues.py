@@ -12,16 +12,15 @@ import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
-from flows import CAP, LENGTH, STRICT, Flow, WrappedFlow, answers, fullest_second, socket_on
-from layouts import lay_bridge, on_router
+from flows import CAP, STRICT, Flow, WrappedFlow, answers, fullest_second
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from test_attach_handover import longest_gap
 from test_attach_xdp import XdpTest
+from wiring import lay_bridge, on_router
 
 GONE = "the known issue has gone"
 BEYOND = "192.0.2.2"  # On the far side of IPsec.
-UPLINK = ("198.51.100.1", OUTSIDE[0])
 NO_OPERATIONS = bytes([1, 1, 1, 0])  # IPv4 options.
 
 
@@ -63,29 +62,6 @@ class KnownIssues(RouterTest):
         last = json.loads(run("ip -json -stats link show vx1", "router"))[0]
         if refused := last["stats64"]["tx"]["errors"]:
             print(f"Known issue of nested tunnels shows: {refused} were refused, {len(flow.times)} passed")
-
-    def test_known_issue_blocks_a_member_behind_macsec_over_an_attached_card(self):
-        self.lay(cap=None)
-        key = f"sa 0 pn 1 on key 01 {32 * '1'}"
-        for host, card, end, addresses in ("router", "lan0", 1, GATEWAYS), ("customer", "eth0", 2, MEMBERS):
-            run(f"ip link set {card} address 02:00:00:00:00:0{end}", host)
-            try:
-                run(f"ip link add secret link {card} up type macsec encrypt on", host)
-            except AssertionError:
-                self.skipTest("it takes MACsec")
-            peer = f"rx port 1 address 02:00:00:00:00:0{3 - end}"
-            for step in f"tx {key}", peer, f"{peer} {key}":
-                run(f"ip macsec add secret {step}", host)
-            run(f"ip address flush dev {card}", host)
-            run(f"ip address add {addresses[0]}/24 dev secret", host)
-        run(f"ip route add default via {GATEWAYS[0]}", "customer")
-        self.start("blocked")
-        for attached in "lan0", "secret":
-            self.router.write_region([attached])
-            self.router.replace_server()
-            with Flow(MEMBERS[0], CAP / 10) as out, Flow(MEMBERS[0], CAP / 10, inwards=True) as back:
-                eventually(lambda: back.sent > 50)
-            self.assertEqual([bool(out.times), bool(back.times)], 2 * [attached == "lan0"])
 
     def test_known_issue_forwards_while_its_server_restarts_after_a_crash(self):
         self.lay()
@@ -138,11 +114,6 @@ class KnownIssues(RouterTest):
             self.assertLessEqual(overtaken, 2)
 
 
-def upload_to_beyond():
-    ends = ("customer", MEMBERS[0]), ("internet", BEYOND)
-    return Flow(MEMBERS[0], CAP / 100, sockets=[socket_on(*end, socket.SOCK_DGRAM) for end in ends])
-
-
 class KnownIssuesOfIpsec(RouterTest):
     def lay_ipsec(self, host, ends, beyond, by_device=False):
         """For packets to or from `beyond`, on the host. The router has the first of the ends."""
@@ -160,39 +131,6 @@ class KnownIssuesOfIpsec(RouterTest):
                 run(f"ip xfrm policy add {side} {beyond} dir {way} {link} tmpl {tunnel}", end)
         run(f"ip address add {beyond} dev lo", host)
         on_router(f"ip route add {beyond} " + ("dev secret" if by_device else f"via {ends[1]}"))
-
-    def expect_gaps_while(self, flow):
-        gaps = self.gap_seconds()
-        with flow:
-            eventually(lambda: self.gap_seconds() > gaps + 4, 30)
-
-    def test_known_issue_blocks_what_an_encrypted_tunnels_device_carries_to_a_member(self):
-        self.lay(cap=None)
-        self.lay_ipsec("customer", (GATEWAYS[0], MEMBERS[0]), BEYOND, by_device=True)
-        self.start("blocked")
-        self.router.tidegate(f"group set acme --members {MEMBERS[0]} {BEYOND} --wait")
-        self.expect_gaps_while(flow := Flow(BEYOND, CAP / 100, inwards=True))
-        self.assertTrue(flow.times, GONE)
-
-    def test_known_issue_a_member_beyond_an_encrypted_uplink_marks_no_gap(self):
-        self.lay(cap=None)
-        self.lay_ipsec("internet", UPLINK, BEYOND, by_device=True)
-        self.start()
-        self.router.tidegate(f"group set acme --members {BEYOND} --wait")
-        self.expect_gaps_while(flow := upload_to_beyond())
-        self.assertTrue(flow.times)
-        self.assertEqual(self.billed("ingress"), 0)
-
-    def test_known_issue_bills_the_inner_length_of_fragments_that_a_policy_encrypts(self):
-        self.lay(cap=None)
-        self.lay_ipsec("internet", UPLINK, BEYOND)
-        run("ip link set eth0 mtu 1000", "customer")
-        self.start()
-        with upload_to_beyond() as flow:
-            eventually(lambda: len(flow.times) > 50)
-        inner, most_added = LENGTH + 20, 2 * 61  # For both fragments.
-        eventually(lambda: self.billed("egress") > inner * flow.sent, 20)  # If not, it has gone.
-        self.assertLessEqual(self.billed("egress"), (inner + most_added) * flow.sent)
 
     def upload_with_a_priority(self, member, *commands):
         self.lay(cap=None)

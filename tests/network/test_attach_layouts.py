@@ -1,175 +1,172 @@
-"""One judge for all ways to wire an attached router: the cap, the floor, order, the bill, its own packets.
+"""One table of the ways to wire a machine, under the one judge of judge.py.
 
-Usage: test_attach_layouts.py TIDEGATE_PROGRAM NO_TCX_LIBRARY [TEST]
+Usage: test_attach_layouts.py TIDEGATE_PROGRAM NO_TCX_LIBRARY [PART | -k PATTERN]
+
+A row skips if the kernel lacks one of its parts. scripts/run-on-kernel runs those on Debian's.
 """
-import contextlib
-import dataclasses
-import socket
 import sys
-import time
 import unittest
 
-import layouts as wiring
-from attached_router import MEMBERS, skip_without_bpf
-from flows import CAP, LENGTH, STRICT, Flow, fullest_second, socket_on
-from network import enter_own_namespaces, eventually, run
+import layouts as lay
+import module_layouts as mod
+from attached_router import skip_without_bpf
+from judge import Judge
+from layouts import attach, later, uplinks
+from network import enter_own_namespaces
 from router_test import RouterTest
 
-IP_MTU_DISCOVER = 10
-FLOOR = 0.9
+POLICED = Judge.expect_policed
+CARD, UPLINK, TAPS = attach("lan0"), uplinks("wan0"), attach("tap*")
 
 
-@dataclasses.dataclass
-class Row:
-    steps: tuple
-    at_clsact: bool = False
-
-    def name(self):
-        return "_and_".join(step.__name__ for step in self.steps) + "_at_clsact" * self.at_clsact
+def refused(advice):
+    return lambda judge: judge.expect_refusal(advice)
 
 
-TABLE = [
-    Row((wiring.mirror,)),
-    Row((wiring.accepting_programs, wiring.download)),
-    Row((wiring.accepting_programs, wiring.nat)),
-    Row((wiring.tunnel_to_peer,)),
-    Row((wiring.tunnel_to_peer, wiring.routing_bridge, wiring.mirror), at_clsact=True),
-    Row((wiring.tunnel_to_member,)),
-    Row((wiring.tunnel_to_member, wiring.routing_bridge, wiring.container_with_a_like_index)),
-    Row((wiring.tunnel_by_routes,)),
-    Row((wiring.attached_bridge,)),
-    Row((wiring.macvlan_on_a_bridge,)),
-    Row((wiring.outgoing_ifb,)),
-    Row((wiring.outgoing_redirect,)),
-    Row((wiring.download, wiring.outgoing_ifb), at_clsact=True),
-    Row((wiring.incoming_queue, wiring.nat)),
-    Row((wiring.floating_address, wiring.bridge_with_a_queue)),
-    Row((wiring.download, wiring.routing_bridge, wiring.flooding)),
-    Row((wiring.two_bridges,)),
-    Row((wiring.frames_for_others,)),
-    Row((wiring.refused_source,)),
-    Row((wiring.frames_for_others, wiring.mirror)),
-]
+def marked(cause):
+    return lambda judge: judge.expect_marked(cause)
 
 
-class Layouts(RouterTest):
-    def lay_scene(self, row):
-        self.lay(cap=None, environment={"LD_PRELOAD": no_tcx} if row.at_clsact else None)
-        scene = wiring.Scene()
-        for step in row.steps:
-            step(scene)
-        self.router.write_region(scene.attached)
-        self.router.start_server()
-        if scene.peer_has_cap:
-            self.router.tidegate(f"group set shop --cap 20Mbps --members {scene.peer}")
-        self.router.tidegate(f"group set acme --cap 20Mbps --members {' '.join(scene.members)} --wait")
-        return scene
+TABLE = {
+    "Routers": [
+        (POLICED, CARD),
+        (POLICED, CARD, lay.ipv6),
+        (POLICED, CARD, lay.clsact),
+        (POLICED, CARD, lay.xdp),
+        (POLICED, CARD, lay.masquerading),
+        (POLICED, CARD, lay.destination_nat, lay.masquerading),
+        (POLICED, CARD, lay.one_to_one_nat),
+        (POLICED, attach("lan0", "wan0"), lay.peer_is_member),
+        (POLICED, attach("lan0", "wan0"), lay.peer_is_member, lay.floating_address, lay.wan_bridge,
+         lay.bridge_queue),
+        (POLICED, CARD, lay.vxlan_to_peer),
+        (POLICED, CARD, lay.vxlan_to_member, lay.outer_address_is_member),
+        (POLICED, attach("vx0"), lay.vxlan_to_member),
+        (POLICED, attach("vx0"), lay.vxlan_by_routes),
+    ],
+    "Bridges": [
+        (POLICED, attach("br0"), lay.lan_bridge, lay.no_bridge_firewall),
+        (POLICED, attach("br0"), lay.lan_bridge, lay.bridge_firewall, lay.masquerading),
+        (POLICED, attach("br0"), lay.lan_bridge, lay.bridge_firewall, lay.destination_nat),
+        (POLICED, attach("br0"), lay.lan_bridge, lay.clsact),
+        (POLICED, CARD, lay.lan_bridge),
+        (POLICED, CARD, lay.lan_bridge, lay.flooding),
+        (POLICED, attach("lan0", "br0"), lay.wan_bridge, lay.peer_is_member),
+        (POLICED, attach("upper"), lay.lan_macvlan),
+        (POLICED, CARD, lay.lan_macvlan),
+        (POLICED, attach("upper"), lay.macvlan_on_a_bridge, lay.floating_address),
+    ],
+    "Filters": [
+        (POLICED, CARD, lay.mirror),
+        (POLICED, CARD, lay.vxlan_to_peer, lay.mirror, lay.clsact),
+        (POLICED, CARD, lay.accepting_programs, lay.masquerading),
+        (POLICED, CARD, lay.incoming_ifb, lay.masquerading),
+        (POLICED, CARD, lay.outgoing_ifbs),
+        (POLICED, CARD, lay.outgoing_ifbs, lay.clsact),
+        (POLICED, CARD, lay.outgoing_redirect),
+        (POLICED, CARD, later(lay.program_in_front)),
+    ],
+    "Uplinks": [
+        (POLICED, UPLINK),
+        (POLICED, UPLINK, lay.ipv6, lay.clsact),
+        (POLICED, UPLINK, lay.xdp),
+        (POLICED, UPLINK, lay.one_to_one_nat),
+        (POLICED, UPLINK, lay.destination_nat),
+        (POLICED, UPLINK, lay.vxlan_to_member),
+        (POLICED, uplinks("wan0", "wan1"), lay.second_uplink),
+        (POLICED, UPLINK, lay.masquerading),
+        (POLICED, UPLINK, later(lay.masquerading)),
+        (POLICED, UPLINK, lay.container_on_a_bridge),
+        (POLICED, UPLINK, lay.container_on_a_bridge, lay.masquerading),
+        (POLICED, UPLINK, lay.routed_container),
+        (POLICED, UPLINK, lay.macvlan_container),
+    ],
+    "Hosts": [
+        (POLICED, UPLINK, lay.hypervisor),
+        (POLICED, UPLINK, lay.hypervisor, lay.guests_firewall),
+        (POLICED, TAPS, lay.hypervisor),
+        (POLICED, TAPS, lay.hypervisor, lay.guests_firewall),
+        (POLICED, TAPS, lay.hypervisor, lay.guest_as_peer),
+        (POLICED, TAPS, lay.hypervisor, lay.other_guest, later(lay.other_guest_goes)),
+        (POLICED, TAPS, lay.hypervisor, later(lay.new_guest, lay.GUEST)),
+        (POLICED, TAPS, lay.hypervisor, lay.clsact, later(lay.new_guest, lay.GUEST)),
+        (POLICED, UPLINK, lay.hypervisor, later(lay.new_guest, lay.GUEST)),
+        (POLICED, attach("tap100i0"), lay.hypervisor, lay.stopped_guest),
+        (POLICED, attach("cali*"), lay.routed_container),
+    ],
+    "Refusals": [
+        (refused("`attach`.*`uplinks`"), UPLINK, lay.and_attach_lan0),
+        (refused("vmbr0.*instead"), attach("vmbr0"), lay.hypervisor),
+        (refused("vmbr0.*instead"), uplinks("vmbr0"), lay.hypervisor),
+        (refused("br0.*lan0|lan0.*br0"), attach("br0", "lan0"), lay.lan_bridge),
+        (refused("left.*right|right.*left"), attach("left", "right"), lay.veth_pair),
+        (refused("macvtap0.*instead"), attach("macvtap0"), lay.guest_on_a_macvtap),
+        (refused("wan1"), UPLINK, lay.second_uplink),
+        (refused("Open vSwitch"), UPLINK, lay.hypervisor, lay.ovs_in_userspace),
+        (marked("wan1"), UPLINK, later(lay.second_uplink)),
+        (marked("Open vSwitch"), UPLINK, lay.hypervisor, later(lay.ovs_in_userspace)),
+        (marked("veth101i0"), TAPS, lay.hypervisor, lay.guest_on_another_kind_of_port),
+        (marked("tap101i0"), attach("tap100i0"), lay.hypervisor, lay.new_guest),
+        (marked("tap100i0"), attach("wan0"), lay.hypervisor),
+    ],
+    "Modules": [
+        (POLICED, attach("bond0"), mod.lan_bond),
+        (refused("bond0"), CARD, mod.lan_bond),
+        (POLICED, uplinks("bond0"), mod.wan_bond),
+        (POLICED, attach("vlan7"), mod.lan_vlan),
+        (POLICED, CARD, mod.lan_vlan),
+        (POLICED, attach("vlan7"), mod.vlan_that_keeps_its_tags),
+        (POLICED, attach("vlan7"), mod.both_sides_on_one_trunk),
+        (POLICED, uplinks("vlan8"), mod.wan_vlan),
+        (POLICED, CARD, mod.vrf),
+        (POLICED, CARD, mod.fq_queues),
+        (POLICED, attach("br0"), lay.lan_bridge, mod.fq_on_ifbs, lay.masquerading),
+        (POLICED, CARD, mod.srv6_to_peer),
+        (POLICED, CARD, mod.flowtable, lay.masquerading),
+        (refused("flowtable"), attach("br0"), lay.lan_bridge, mod.flowtable, lay.masquerading),
+        (refused("flowtable"), attach("vlan7"), mod.lan_vlan, mod.flowtable),
+        (refused("flowtable"), attach("br0"), mod.lan_vlan, mod.bridge_over_vlan, mod.flowtable),
+        (refused("flowtable"), attach("vlan7"), mod.vlan_in_a_vlan, mod.flowtable),
+        (refused("flowtable"), attach("vlan7"), mod.vlan_on_a_filtering_bridge, mod.flowtable),
+        (marked("flowtable"), attach("br0"), lay.lan_bridge, later(mod.flowtable)),
+        (POLICED, CARD, lay.lan_bridge, mod.flowtable, lay.masquerading),
+        (POLICED, UPLINK, lay.lan_bridge, mod.flowtable, lay.masquerading),
+        (POLICED, UPLINK, mod.vlan_on_a_filtering_bridge, mod.flowtable),
+        (POLICED, CARD, mod.pppoe),
+        (POLICED, UPLINK, mod.pppoe),
+        (POLICED, attach("secret"), mod.macsec),
+        (POLICED, UPLINK, mod.macsec),
+        (refused("secret"), CARD, mod.macsec),
+        (marked("secret"), CARD, later(mod.macsec)),
+        (POLICED, UPLINK, mod.wireguard),
+        (POLICED, attach("wg0"), mod.wireguard),
+        (marked("wg0"), CARD, mod.wireguard),
+        (POLICED, UPLINK, mod.xfrm_device),
+        (POLICED, attach("secret"), mod.xfrm_device),
+        (marked("secret"), CARD, mod.xfrm_device),
+        (POLICED, CARD, mod.ipsec_to_peer),
+        (POLICED, UPLINK, mod.ipsec_to_member),
+        (POLICED, UPLINK, mod.gre_to_member),
+        (POLICED, UPLINK, mod.ipvlan_container),
+        (POLICED, UPLINK, mod.ipvlan_container_in_mode_l3s),
+        (POLICED, UPLINK, lay.hypervisor, mod.ovs_in_the_kernel),
+        (POLICED, TAPS, lay.hypervisor, mod.ovs_in_the_kernel),
+    ],
+}
 
-    @staticmethod
-    def flow_in(scene, rate):
-        ends = [socket_on("customer", scene.members[0], socket.SOCK_DGRAM),
-                socket_on("internet", scene.peer, socket.SOCK_DGRAM)]
-        flow = Flow(scene.members[0], rate, sockets=ends[::-1] if scene.inwards else ends)
-        flow.sender.setsockopt(socket.SOL_IP, IP_MTU_DISCOVER, 0)
-        flow.target = (scene.target or flow.target[0], flow.target[1])
-        return flow
 
-    @staticmethod
-    def rival_in(scene):
-        if not scene.rival:
-            return contextlib.nullcontext()
-        flow = Flow(MEMBERS[0], 2 * CAP, sockets=[socket_on(*scene.rival, socket.SOCK_DGRAM),
-                                                  socket_on("internet", "0.0.0.0", socket.SOCK_DGRAM)])
-        flow.target = (scene.rival_target, 9)
-        return flow
-
-    def send_whole_datagrams(self, scene):
-        """Returns the bytes of their fragments."""
-        flow, size, count = self.flow_in(scene, CAP), 4000, 10
-        with flow.sender, flow.receiver:
-            flow.receiver.settimeout(10)
-            for _ in range(count):
-                flow.send(bytes(size))
-                self.assertEqual(len(flow.receiver.recv(size)), size)
-        return count * (8 + size + scene.fragments * (20 + scene.overhead))
-
-    @staticmethod
-    def stall(device):
-        for step in ("qdisc add dev {} root handle 1: htb default 1",
-                     "class add dev {} parent 1: classid 1:1 htb rate 1gbit burst 1m",
-                     "qdisc add dev {} parent 1:1 pfifo limit 10000",
-                     "class change dev {} parent 1: classid 1:1 htb rate 1mbit"):
-            run("tc " + step.format(device), "router")
-
-    @staticmethod
-    def lose_some_at_the_firewall(scene):
-        run(["nft", "table ip wall { chain out { type filter hook postrouting priority 0; "
-             f"oifname {{ {scene.wire}, br0 }} drop; }}; }}"], "router")
-        time.sleep(0.1)
-        run("nft delete table ip wall", "router")
-
-    def expect_own_packets_to_pass(self, scene):
-        with (socket_on("router", "0.0.0.0", socket.SOCK_DGRAM) as sender,
-              socket_on("customer", scene.members[0], socket.SOCK_DGRAM) as receiver):
-            receiver.settimeout(10)
-            sender.sendto(b"own", receiver.getsockname())
-            self.assertEqual(receiver.recv(10), b"own")
-
-    def expect_exact_bill(self, scene, arrived, gaps):
-        direction, other = ("ingress", "egress") if scene.inwards else ("egress", "ingress")
-        eventually(lambda: self.billed(direction) >= arrived and self.gap_seconds() <= gaps, 20)
-        self.assertEqual((self.billed(direction), self.billed(other)), (arrived, 0))
-        if scene.peer_has_cap:
-            self.assertEqual(self.billed("ingress", "shop"), arrived)
-
-    def judge(self, row):
-        scene = self.lay_scene(row)
-        cap = CAP * LENGTH / (LENGTH + scene.overhead)
-        device = scene.queue or scene.wire
-        gaps = self.gap_seconds()
-        self.expect_own_packets_to_pass(scene)
-        fragments = self.send_whole_datagrams(scene)
-
-        with self.rival_in(scene), self.flow_in(scene, 2 * CAP) as flow:
-            since = time.time() + 1
-            time.sleep(2.1)
-            eventually(lambda: fullest_second(flow, since=since) > FLOOR * cap, 15)
-        self.expect_order(flow)
-        if not scene.is_bill_sure:
-            self.expect_exact_bill(scene, fragments + LENGTH * len(flow.times), gaps)
-
-        self.stall(device)
-        with self.flow_in(scene, 2 * CAP) as stalled:
-            time.sleep(0.4)
-            run(f"tc class change dev {device} parent 1: classid 1:1 htb rate 1gbit burst 1m", "router")
-            time.sleep(1.1)
-            if scene.is_routed:
-                self.lose_some_at_the_firewall(scene)
-        self.assertLessEqual(fullest_second(flow, stalled), STRICT * cap)
-
-        if scene.is_bill_sure:
-            packets = len(flow.times + stalled.times)
-            self.expect_exact_bill(scene, fragments + (LENGTH + scene.overhead) * packets, gaps)
-        else:
-            eventually(lambda: self.gap_seconds() > gaps, 20)
-
-        self.router.nodes["s0"].terminate()
-        self.router.nodes["s0"].wait(30)
-        self.expect_own_packets_to_pass(scene)
-        with self.flow_in(scene, CAP) as stopped:
-            time.sleep(0.1)
-        self.assertEqual(stopped.times, [])
+def test_of(verdict, *steps):
+    def test(self):
+        self.wire(steps)
+        verdict(self)
+    return "test_" + "__".join(step.__name__ for step in steps), test
 
 
-def add_test(row):
-    setattr(Layouts, "test_" + row.name(), lambda self: self.judge(row))
-
-
-for one in TABLE:
-    add_test(one)
+for part, rows in TABLE.items():
+    globals()[part] = type(part, (Judge,), dict(test_of(*row) for row in rows))
 
 if __name__ == "__main__":
     enter_own_namespaces()
     skip_without_bpf()
-    RouterTest.program, no_tcx = sys.argv.pop(1), sys.argv.pop(1)
+    RouterTest.program, Judge.no_tcx = sys.argv.pop(1), sys.argv.pop(1)
     unittest.main()

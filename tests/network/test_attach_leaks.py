@@ -12,9 +12,9 @@ import unittest
 from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, is_soon_back_in_front, masquerade, put_in_front,
                              skip_without_bpf)
 from flows import CAP, STRICT, Flow, fullest_second
-from layouts import open_tun
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
+from wiring import open_tun
 
 
 def translated_flow(to, member=MEMBERS[0]):

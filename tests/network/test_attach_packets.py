@@ -16,9 +16,9 @@ from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_progr
                              skip_without_bpf, slow_down)
 from flows import (CAP, LENGTH, SO_RCVBUFFORCE, UDP_SEGMENT, Flow, answers, fullest_second, socket_on,
                    socket_pair)
-from layouts import bridge_over, on_router, spare_port
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
+from wiring import bridge_over, on_router, spare_port
 
 SO_TXTIME = 61
 
@@ -289,57 +289,6 @@ class Packets(RouterTest):
 
     def test_it_fills_its_destinations_cap_too(self):
         self.expect_flood_between_members("30Mbps", "20Mbps", ("uplink", "wan0"))
-
-    def test_a_copy_that_the_firewall_makes_is_not_billed(self):
-        self.lay(cap=None)
-        lay_link("mon0", "internet", ("192.0.2.1",), ("192.0.2.2",), "mon0")
-        on_router("ip neighbour add 192.0.2.9 lladdr 02:00:00:00:00:09 dev mon0",
-                  "nft table ip tap { chain in { type filter hook prerouting priority 0; "
-                  "iif lan0 dup to 192.0.2.9 device mon0 drop; }; }")
-        self.expect_no_bill_for_ipv4_that_is_copied_and_dropped()
-
-    def expect_no_bill_for_ipv4_that_is_copied_and_dropped(self):
-        self.start("10Gbps")
-        with Flow(MEMBERS[0], CAP / 10) as flow, Flow(MEMBERS[1], CAP / 10) as other:
-            eventually(lambda: len(other.times) > 200)
-        self.assertEqual(flow.times, [])
-        copies = int(run("cat /sys/class/net/mon0/statistics/tx_packets", "router"))
-        self.assertGreater(copies, flow.sent / 2)
-        self.expect_bill("egress", other)
-
-    def test_nor_does_it_pay_though_its_rule_is_new_and_its_collector_is_a_gateway(self):
-        self.lay()
-        far = "2001:db8:9::9"
-        run(f"ip address add {far} dev lo", "internet")
-        on_router(f"ip route add {far} via {OUTSIDE[1]}",
-                  "nft table ip6 tap { chain in { type filter hook forward priority 0; "
-                  f"iif lan0 dup to {OUTSIDE[1]} drop; }}; }}")
-        eventually(lambda: OUTSIDE[1] in run("nft list table inet tidegate", "router"), 10)
-        with socket_on("customer", MEMBERS[1], socket.SOCK_DGRAM) as sender:
-            sender.sendto(bytes(3000), (far, 9))
-            eventually(lambda: answers("customer", GATEWAYS[1]))
-        run("nft insert rule ip6 tap in udp dport != 9 accept", "router")
-        ends = [socket_on(*end, socket.SOCK_DGRAM) for end in (("customer", MEMBERS[1]), ("internet", far))]
-        with Flow(MEMBERS[1], 2 * CAP, sockets=ends) as flow:
-            eventually(lambda: len(flow.times) > 4000)
-        self.expect_full_cap(flow)
-        self.expect_bill("egress", flow)
-
-    def test_nor_does_one_that_a_devices_own_chain_makes(self):
-        self.lay(cap=None)
-        on_router("nft table netdev tap { chain in { type filter hook ingress device lan0 priority 0; "
-                  f"ip version 4 dup to {spare_port('mon0')} drop; }}; }}")
-        self.expect_no_bill_for_ipv4_that_is_copied_and_dropped()
-
-    def test_what_is_routed_to_a_copys_target_is_billed_though_the_firewall_restores_its_hop_limit(self):
-        self.lay(cap=None)
-        on_router("nft table netdev tap { chain in { type filter hook ingress device lan0 priority 0; "
-                  "udp dport 5353 dup to wan0; }; }",
-                  "nft table ip same { chain out { type filter hook forward priority 0; ip ttl set 64; }; }")
-        self.start("10Gbps")
-        with Flow(MEMBERS[0], CAP / 10) as flow:
-            eventually(lambda: len(flow.times) > 50)
-        self.expect_bill("egress", flow)
 
     def lay_siblings(self):
         self.lay(cap=None)

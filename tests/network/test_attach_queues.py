@@ -15,9 +15,9 @@ import unittest.mock
 from attached_router import (MEMBERS, OUTSIDE, AttachedRouter, attach_program, lay_link, masquerade,
                              skip_without_bpf, slow_down, speed_up)
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on
-from layouts import bridge_over, filter_all, on_router
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
+from wiring import bridge_over, filter_all, on_router
 
 IP_MTU_DISCOVER = 10
 SO_SNDBUFFORCE = 32

@@ -19,13 +19,12 @@ import unittest
 from contextlib import ExitStack
 
 from attached_router import GATEWAYS, HOSTS, MEMBERS, OUTSIDE, AttachedRouter, skip_without_bpf
-from flows import CAP, LENGTH, STRICT, Flow, fullest_second, socket_on
+from flows import CAP, LENGTH, STRICT, Flow, fullest_second
 from network import enter_own_namespaces, eventually, run, words_for
 from router_test import RouterTest
 
 ALLOCATORS = ("a0", "a1", "a2")
 SERVERS = {"s0": "router", "s1": "router2", "s2": None}
-SERVICE = "192.0.2.53"  # On the second router's `lo`.
 RELAY, NEXT_HOP = ("127.0.0.1", 4789), ("127.0.0.1", 4790)
 
 
@@ -144,66 +143,6 @@ class MixedRegion(RouterTest):
                      f"route add {OUTSIDE[0]} via 10.0.2.2"):
             run(f"ip {step}", "router")
 
-    def expect_a_double_bill_with_a_gap(self, direction, target=None):
-        time.sleep(3)  # Until the gap of the start has closed.
-        gaps = self.gap_seconds()
-        flow = Flow(MEMBERS[0], CAP / 4, inwards=direction == "ingress")
-        flow.target = (target or flow.target[0], flow.target[1])
-        with flow:
-            eventually(lambda: self.gap_seconds() > gaps, 20)
-        eventually(lambda: self.billed(direction) > LENGTH * len(flow.times), 20)  # If not, it has gone.
-        self.assertLessEqual(self.billed(direction), 2 * LENGTH * flow.sent)
-
-    def test_known_issue_a_packet_pays_once_though_the_link_between_two_routers_is_attached(self):
-        self.start_region()
-        self.route_by_the_second_router()
-        self.expect_a_double_bill_with_a_gap("egress")
-
-    def test_known_issue_a_packet_pays_once_though_it_comes_down_across_that_link(self):
-        self.start_region(self.route_by_the_second_router, ["lan0", "second"])
-        run("ip route replace default via 10.0.3.2", "internet")
-        self.expect_a_double_bill_with_a_gap("ingress")
-
-    def lay_service_address(self):
-        self.route_by_the_second_router()
-        run(f"ip address add {SERVICE}/32 dev lo", "router2")
-        run(f"ip route replace {MEMBERS[0]} via 10.0.2.1", "router2")
-        run(f"ip route add {SERVICE} via 10.0.2.2", "router")
-
-    def test_known_issue_a_packet_pays_once_though_the_second_passes_it_on_from_its_own_address(self):
-        self.start_region(self.lay_service_address)
-        run(["nft", "table ip nat { chain in { type nat hook prerouting priority -100; "
-             f"ip daddr {SERVICE} dnat to {OUTSIDE[0]}; }}; }}"], "router2")
-        self.expect_a_double_bill_with_a_gap("egress", SERVICE)
-
-    def test_what_is_for_the_second_router_itself_is_billed_once_and_marks_no_gap(self):
-        self.start_region(self.route_by_the_second_router)
-        gaps = self.gap_seconds()
-        ends = [socket_on(*end, socket.SOCK_DGRAM)
-                for end in (("customer", MEMBERS[0]), ("router2", "10.0.2.2"))]
-        with Flow(MEMBERS[0], CAP / 4, sockets=ends) as flow:
-            eventually(lambda: len(flow.times) > 1500)
-        self.expect_bill("egress", flow)
-        eventually(lambda: self.gap_seconds() <= gaps, 10)
-
-    def test_nor_does_what_the_second_router_sends_or_gets_at_any_of_its_addresses(self):
-        self.start_region(self.lay_service_address, ["lan0", "second"])
-        member, far, near = ("customer", MEMBERS[0]), ("router2", SERVICE), ("router2", "10.0.2.2")
-        self.expect_no_gap_between((member, far), (far, member), (near, member))
-
-    def test_nor_does_what_stays_at_such_an_address_if_only_the_second_has_attached_the_link(self):
-        self.start_region(self.lay_service_address)
-        self.expect_no_gap_between((("customer", MEMBERS[0]), ("router2", SERVICE)))
-
-    def expect_no_gap_between(self, *pairs):
-        gaps = self.gap_seconds()
-        for ends in pairs:
-            sockets = [socket_on(*end, socket.SOCK_DGRAM) for end in ends]
-            with Flow(MEMBERS[0], CAP / 4, sockets=sockets) as flow:
-                eventually(lambda: len(flow.times) > 1500)
-        time.sleep(2)
-        eventually(lambda: self.gap_seconds() <= gaps, 10)
-
     def test_the_first_router_caps_a_destination_that_the_second_does_not_and_marks_no_gap(self):
         self.start_region(self.route_by_the_second_router, ["lan0", "second"])
         self.router.tidegate(f"group set acme --members {OUTSIDE[0]} --wait")
@@ -214,24 +153,12 @@ class MixedRegion(RouterTest):
         self.expect_bill("ingress", flow)
         eventually(lambda: self.gap_seconds() <= gaps, 20)
 
-    def test_known_issue_a_packet_pays_once_though_the_two_have_never_heard_each_other(self):
-        def rewire():
-            self.route_by_the_second_router()
-            run("ip route delete 10.0.1.0/24", "router")
-            run("ip route add blackhole 10.0.0.2", "router2")
-        self.start_region(rewire)
+    def test_known_issue_a_packet_pays_once_though_the_link_between_two_routers_is_attached(self):
+        self.start_region(self.route_by_the_second_router)
         with Flow(MEMBERS[0], CAP / 4) as flow:
             eventually(lambda: len(flow.times) > 200)
         eventually(lambda: self.billed("egress") > LENGTH * len(flow.times), 20)  # If not, it has gone.
         self.assertLessEqual(self.billed("egress"), 2 * LENGTH * flow.sent)
-
-    def test_known_issue_a_packet_pays_once_though_only_the_senders_end_of_that_link_is_attached(self):
-        self.start_region(self.route_by_the_second_router)
-        run("ip route replace default via 10.0.3.2", "internet")
-        with Flow(MEMBERS[0], CAP / 4, inwards=True) as flow:
-            eventually(lambda: len(flow.times) > 200)
-        eventually(lambda: self.billed("ingress") > LENGTH * len(flow.times), 20)  # If not, it has gone.
-        self.assertLessEqual(self.billed("ingress"), 2 * LENGTH * flow.sent)
 
     def test_keeps_one_cap_and_an_exact_bill_while_allocators_are_killed(self):
         region = self.start_region()

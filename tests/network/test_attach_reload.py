@@ -21,9 +21,9 @@ import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, PINS, skip_without_bpf, unit_setting
 from flows import CAP, Flow, answers, socket_on
-from layouts import bridge_over
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
+from wiring import bridge_over
 
 KEY_PROOF = 3  # The first kind of message in succession.cpp that release 0.4.0 lacks.
 

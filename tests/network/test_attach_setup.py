@@ -16,10 +16,10 @@ from attached_router import (BPF_TCX, GATEWAYS, MEMBERS, OUTSIDE, PACKAGING, PIN
                              mount_pins, put_in_front, skip_without_bpf, tells_namespaces, unit_setting,
                              with_units_capabilities)
 from flows import CAP, Flow, answers, socket_on
-from layouts import on_router, spare_port, tunnel
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 from test_attach_tunnels import ends
+from wiring import on_router, spare_port, tunnel
 
 NOBODY = 65534
 

@@ -10,12 +10,12 @@ import threading
 import time
 import unittest
 
-from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf,
-                             slow_down, speed_up)
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf
 from flows import CAP, LENGTH, STRICT, Flow, OffloadedFlow, answers, fullest_second, ip_header, socket_on
-from layouts import Scene, bridge_over, filter_all, on_router, spare_port, tunnel, tunnel_by_routes
+from layouts import Scene, vxlan_by_routes
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
+from wiring import bridge_over, filter_all, on_router, run_or_skip, spare_port, tunnel
 
 OVERHEAD = 50
 ETH_P_ALL = 3
@@ -85,23 +85,6 @@ class Tunnels(RouterTest):
         self.expect_full_cap(flow)
         self.expect_bill("egress", flow)
 
-    def test_bills_the_inner_length_of_what_is_wrapped_without_a_device(self):
-        """As by an IPsec policy. NAT and a program that adds 64 bytes stand in for that."""
-        self.lay()
-        self.assertTrue(answers("router", MEMBERS[1]) and answers("router", OUTSIDE[1]))
-        run(["nft", "table ip6 nat { chain out { type nat hook postrouting priority 100; masquerade; }; }"],
-            "router")
-        # if (len == 1414) { skb_change_tail(1478); skb_store_bytes(18, htons(1424)); }
-        attach_program("lan0", "ingress",
-                       "bf16000000000000 6112000000000000 55020b0086050000 b7020000c6050000 b703000000000000 "
-                       "8500000026000000 6a0af8ff05900000 bf61000000000000 b702000012000000 bfa3000000000000 "
-                       "07030000f8ffffff b704000002000000 b705000000000000 8500000009000000 b7000000ffffffff "
-                       "9500000000000000")
-        with Flow(MEMBERS[1], 2 * CAP) as flow:
-            eventually(lambda: len(flow.times) > 4000, 20)
-        self.expect_full_cap(flow)
-        self.expect_bill("egress", flow)
-
     def test_known_issue_caps_a_tunnel_that_hides_its_inner_header_though_filters_erase_both_notes(self):
         """An encrypted one does. Here that header is split between two fragments."""
         self.lay()
@@ -142,12 +125,12 @@ class Tunnels(RouterTest):
 
     def test_packets_wait_before_a_tunnel_that_has_a_queue_and_goes_by_routes(self):
         self.lay(cap=None)
-        tunnel_by_routes(scene := Scene())
+        vxlan_by_routes(scene := Scene(self))
         on_router("tc qdisc add dev vx0 root tbf rate 1gbit burst 1m limit 1m")
-        self.router.write_region(scene.attached)
+        self.router.write_region(["vx0"])
         self.start()
-        self.router.tidegate(f"group set acme --members {scene.members[0]} --wait")
-        with Flow(scene.members[0], 2 * CAP, inwards=True) as flow:
+        self.router.tidegate(f"group set acme --members {scene.member[1]} --wait")
+        with Flow(scene.member[1], 2 * CAP, inwards=True) as flow:
             time.sleep(2)
             eventually(lambda: fullest_second(flow) > 0.9 * CAP, 15)
             best = fullest_second(flow) / CAP
@@ -303,18 +286,12 @@ class Tunnels(RouterTest):
         self.expect_full_cap(flow)
         self.expect_bill("egress", flow)
 
-    def run_or_skip(self, command, host="router"):
-        try:
-            run(command, host)
-        except AssertionError as error:
-            self.skipTest(str(error))
-
     def test_caps_what_comes_out_of_l2tp(self):
         self.lay(cap=None)
         for host, near, far in ("router", GATEWAYS[0], MEMBERS[0]), ("customer", MEMBERS[0], GATEWAYS[0]):
-            self.run_or_skip(f"ip l2tp add tunnel tunnel_id 1 peer_tunnel_id 1 encap udp local {near} "
-                             f"remote {far} udp_sport 1702 udp_dport 1702", host)
-            self.run_or_skip("ip l2tp add session name l2 tunnel_id 1 session_id 1 peer_session_id 1", host)
+            run_or_skip(f"ip l2tp add tunnel tunnel_id 1 peer_tunnel_id 1 encap udp local {near} "
+                        f"remote {far} udp_sport 1702 udp_dport 1702", host)
+            run_or_skip("ip l2tp add session name l2 tunnel_id 1 session_id 1 peer_session_id 1", host)
             run("ip link set l2 up", host)
             run(f"ip address add 100.64.9.{near[-1]}/24 dev l2", host)
         run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
@@ -323,7 +300,7 @@ class Tunnels(RouterTest):
 
     def test_caps_what_goes_into_one_whose_queue_can_carry_no_note(self):
         inner = self.lay_tunnel_from_member()
-        self.run_or_skip("tc qdisc add dev vx0 root fq")
+        run_or_skip("tc qdisc add dev vx0 root fq")
         self.start()
         with Flow(inner, 2 * CAP, inwards=True) as flow:
             eventually(lambda: len(flow.times) > 4000, 20)
@@ -367,25 +344,6 @@ class Tunnels(RouterTest):
         run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
         self.start()
         self.expect_cap_and_bill_of("100.64.9.2")
-
-    def test_bills_what_has_waited_before_it_while_others_talk_to_the_router(self):
-        inner = self.lay_tunnel_from_member()
-        on_router("ip link add entrance up type ifb")
-        slow_down("entrance", "8kbit")
-        filter_all("lan0", "ingress", "mirred egress redirect dev entrance")  # Only IPv4.
-        self.start("unlimited")
-        self.router.tidegate(f"group set acme --members {MEMBERS[0]}")
-        self.router.tidegate(f"group set shop --cap unlimited --members {MEMBERS[1]} --wait")
-        self.assertTrue(all(answers("router", address) for address in (inner, OUTSIDE[0], MEMBERS[1])))
-        with Flow(inner, CAP / 20) as slow, socket_on("customer", MEMBERS[1], socket.SOCK_DGRAM) as busy:
-            eventually(lambda: slow.sent > 20)
-            slow.send = lambda _: None
-            for _ in range(40_000):
-                busy.sendto(b"", (GATEWAYS[1], 9))
-            speed_up("entrance")
-            eventually(lambda: len(slow.times) > 15, 10)
-        self.expect_bill("egress", slow)
-        self.assertEqual(self.billed("egress", "shop"), 0)
 
 
 if __name__ == "__main__":

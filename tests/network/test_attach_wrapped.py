@@ -10,9 +10,9 @@ import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, skip_without_bpf
 from flows import CAP, Flow, WrappedFlow, answers, socket_on
-from layouts import lay_bridge
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
+from wiring import lay_bridge
 
 
 class Wrapped(RouterTest):

@@ -1,12 +1,13 @@
-"""What becomes of a packet between an attached server's verdict and the wire, and what is billed for it.
+"""What an attached server bills of packets that are dropped before a port, behind it, or in its queue.
 
-Usage: test_attach_exits.py TIDEGATE_PROGRAM [TEST]
+Usage: test_attach_bills.py TIDEGATE_PROGRAM [TEST]
 """
 import fcntl
 import ipaddress
 import itertools
 import json
 import random
+import re
 import select
 import socket
 import struct
@@ -16,11 +17,11 @@ import unittest
 
 from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program, lay_link,
                              skip_without_bpf, slow_down, speed_up)
-from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, UDP_SEGMENT, Flow, TaggedFlow, answers,
-                   fullest_second, ip_header, socket_on, socket_pair)
-from layouts import TUNSETIFF, bridge_over, filter_all, on_router, open_tun
+from flows import (CAP, LENGTH, SO_RCVBUFFORCE, STRICT, UDP_SEGMENT, Flow, answers, fullest_second, ip_header,
+                   socket_on, socket_pair)
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
+from wiring import TUNSETIFF, bridge_over, filter_all, nft, on_router, open_tun
 
 TAP_WITH_VIRTIO_HEADERS, VIRTIO_NET_HDR_GSO_UDP, VIRTIO_NET_HDR_GSO_UDP_L4 = 0x5002, 3, 5
 
@@ -29,72 +30,47 @@ DROP_IPV6 = "6112100000000000 b7000000ffffffff 5502010086dd0000 b700000002000000
 
 
 class Bills(RouterTest):
-    def test_does_not_bill_what_the_firewall_drops(self):
-        self.lay("10Gbps")
-        run(["nft", "table ip own { chain through { type filter hook forward priority 0; "
-             f"ip saddr {NEIGHBOUR} drop; }}; }}"], "router")
-        with Flow(MEMBERS[0], CAP) as passed, Flow(NEIGHBOUR, CAP):
-            time.sleep(0.2)
-        self.expect_bill("egress", passed)
+    def expect_drops_to_be_billed_only_behind_the_port(self, coming_in):
+        """`coming_in` is the direction whose packets meet the port before the firewall."""
+        nft("table ip own { chain through { type filter hook forward priority 0; "
+            f"ip saddr {NEIGHBOUR} counter drop; ip daddr {NEIGHBOUR} counter drop; }}; }}")
+        for rule, direction in enumerate(("egress", "ingress")):
+            inwards = direction == "ingress"
+            with Flow(MEMBERS[0], CAP, inwards) as passed, Flow(NEIGHBOUR, CAP, inwards):
+                eventually(lambda: len(passed.times) > 200)
+            dropped = int(re.findall(r"bytes (\d+)", run("nft list table ip own", "router"))[rule])
+            crossed = LENGTH * len(passed.times) + (dropped if direction == coming_in else 0)
+            self.assertGreater(dropped, 0)
+            eventually(lambda: self.billed(direction) >= crossed, 20)
+            self.assertEqual(self.billed(direction), crossed)
 
-    def test_nor_does_it_while_the_kernel_has_no_memory_for_a_new_group(self):
+    def test_a_members_port_bills_the_uploads_that_the_firewall_drops_and_no_such_download(self):
         self.lay("10Gbps")
-        self.router.tidegate("group set acme --members 192.0.2.1 --wait")
-        run(["nft", "table ip own { chain through { type filter hook forward priority 0; "
-             f"ip saddr {NEIGHBOUR} drop; }}; }}"], "router")
-        rows = [f"g{i},strict,10Gbps,10Gbps,11.0.{i >> 8}.{i & 255}" for i in range(30_000)]
-        file = self.router.folder / "groups.csv"
-        file.write_text("\n".join(["name,mode,ingress_cap,egress_cap,members", *rows,
-                                   f"last,strict,10Gbps,10Gbps,{NEIGHBOUR} {MEMBERS[0]}\n"]))
-        with Flow(NEIGHBOUR, CAP):
-            self.router.tidegate(f"import {file} --wait")
-            with Flow(MEMBERS[0], CAP) as passed:
-                time.sleep(0.5)
-        eventually(lambda: self.billed("egress", "last") > 0, 20)
-        time.sleep(2)
-        self.assertLessEqual(self.billed("egress", "last"), LENGTH * len(passed.times))
+        self.expect_drops_to_be_billed_only_behind_the_port("egress")
 
-    def test_does_not_bill_a_tagged_frame_that_has_no_route(self):
-        self.lay("10Gbps")
-        run(f"ip route add blackhole {OUTSIDE[0]}", "router")
-        with TaggedFlow(CAP) as lost:
-            eventually(lambda: lost.sent > 500)
-        with Flow(MEMBERS[1], CAP) as passed:
-            eventually(lambda: passed.times)
-        self.expect_bill("egress", passed)
+    def test_an_uplink_bills_the_downloads_that_the_firewall_drops_and_no_such_upload(self):
+        self.lay_uplink("10Gbps")
+        self.expect_drops_to_be_billed_only_behind_the_port("ingress")
 
-    def test_does_not_bill_what_has_waited_for_the_daemon_and_has_no_route(self):
-        self.lay()
-        run(f"ip route add blackhole {OUTSIDE[1]}", "router")
-        with Flow(MEMBERS[0], CAP) as passed, Flow(MEMBERS[1], CAP):
+    def expect_no_bill_for_what_a_full_queue_refuses(self, device, direction):
+        slow_down(device, "1mbit")
+        with Flow(MEMBERS[0], 4 * CAP, inwards=direction == "ingress") as flow:
             time.sleep(1)
-        self.expect_bill("egress", passed)
+            speed_up(device)
+            time.sleep(0.3)
+        self.assertLess(len(flow.times), 0.7 * flow.sent)
+        self.expect_bill(direction, flow)
 
-    def test_does_not_bill_a_source_for_what_a_second_members_cap_drops(self):
-        self.lay(cap=None)
-        self.router.write_region(["lan0", "wan0"])
-        self.router.start_server()
-        self.router.tidegate(f"group set acme --cap 1Gbps --members {MEMBERS[0]} --wait")
-        self.router.tidegate(f"group set shop --cap 20Mbps --members {OUTSIDE[0]} --wait")
-        with Flow(MEMBERS[0], 3 * CAP) as flow:
-            time.sleep(2)
-        self.expect_full_cap(flow)
-        self.expect_bill("egress", flow)
-        self.assertEqual(self.billed("ingress", "shop"), self.billed("egress"))
-
-    def test_does_not_bill_what_a_full_queue_refuses(self):
+    def test_does_not_bill_what_the_full_queue_of_a_members_port_refuses(self):
         self.lay("10Gbps")
-        for device, direction in (("wan0", "egress"), ("lan0", "ingress")):
-            slow_down(device, "1mbit")
-            with Flow(MEMBERS[0], 4 * CAP, inwards=device == "lan0") as flow:
-                time.sleep(1)
-                speed_up(device)
-                time.sleep(0.3)
-            self.assertLess(len(flow.times), 0.7 * flow.sent)
-            self.expect_bill(direction, flow)
+        self.expect_no_bill_for_what_a_full_queue_refuses("lan0", "ingress")
+
+    def test_does_not_bill_what_the_full_queue_of_an_uplink_refuses(self):
+        self.lay_uplink("10Gbps")
+        self.expect_no_bill_for_what_a_full_queue_refuses("wan0", "egress")
 
     def test_a_loss_that_it_could_not_trace_is_a_gap(self):
-        self.lay("10Gbps")
+        self.lay_uplink("10Gbps")
         time.sleep(3)  # Until the gap of the start has closed.
         before = self.gap_seconds()
         with Flow(MEMBERS[0], CAP) as flow:
@@ -108,7 +84,7 @@ class Bills(RouterTest):
         self.assertLess(self.billed("egress"), LENGTH * (len(flow.times) + lost.sent / 10))
 
     def test_does_not_bill_what_a_queue_refuses_while_nobody_watches_it(self):
-        self.lay("10Gbps")
+        self.lay_uplink("10Gbps")
         run(f"tc qdisc add dev wan0 root bfifo limit {LENGTH + 50}", "router")
         lost = Flow(MEMBERS[0], CAP)
         lost.padding += bytes(80)
@@ -121,7 +97,7 @@ class Bills(RouterTest):
         self.expect_bill("egress", flow)
 
     def test_does_not_bill_the_few_packets_that_an_outgoing_filter_drops(self):
-        self.lay("10Gbps")
+        self.lay_uplink("10Gbps")
         time.sleep(3)  # Until the gap of the start has closed.
         before = self.gap_seconds()
         self.assertTrue(answers("router", OUTSIDE[1]))
@@ -132,7 +108,7 @@ class Bills(RouterTest):
         self.assertEqual(self.gap_seconds(), before)
 
     def test_a_program_that_is_attached_under_traffic_is_a_gap(self):
-        self.lay("10Gbps")
+        self.lay_uplink("10Gbps")
         with Flow(MEMBERS[1], CAP / 100):
             time.sleep(3)
             before = self.gap_seconds()
@@ -140,7 +116,7 @@ class Bills(RouterTest):
             eventually(lambda: self.gap_seconds() > before, 10)
 
     def test_known_issue_does_not_bill_what_a_queue_takes_and_drops_later(self):
-        self.lay("10Gbps")
+        self.lay_uplink("10Gbps")
         slow_down("wan0", "1mbit")
         run("tc qdisc add dev wan0 parent 1:1 pfifo limit 1000", "router")
         with Flow(MEMBERS[0], CAP) as flow:
@@ -151,7 +127,7 @@ class Bills(RouterTest):
         self.assertLessEqual(self.billed("egress"), LENGTH * min(flow.sent, len(flow.times) + 1000))
 
     def test_a_few_packets_that_a_driver_drops_leave_a_gap(self):
-        self.lay("10Gbps")
+        self.lay_uplink("10Gbps")
         run("ip link set eth0 mtu 1280", "internet")
         time.sleep(3)  # Until the gap of the start has closed.
         before = self.gap_seconds()
@@ -224,7 +200,7 @@ class Bills(RouterTest):
             eventually(lambda: self.gap_seconds() > gaps, 20)
 
     def test_a_queue_that_is_deleted_with_its_backlog_leaves_a_gap(self):
-        self.lay("10Gbps")
+        self.lay_uplink("10Gbps")
         time.sleep(3)  # Until the gap of the start has closed.
         before = self.gap_seconds()
         slow_down("wan0", "8kbit")
@@ -234,7 +210,7 @@ class Bills(RouterTest):
         eventually(lambda: self.gap_seconds() > before, 20)
 
     def test_a_queue_that_keeps_dropping_its_oldest_packet_keeps_leaving_gaps(self):
-        self.lay("10Gbps")
+        self.lay_uplink("10Gbps")
         slow_down("wan0", "1mbit")
         run("tc qdisc add dev wan0 parent 1:1 pfifo_head_drop limit 10", "router")
         with Flow(MEMBERS[0], CAP / 10):
@@ -312,15 +288,6 @@ class Bills(RouterTest):
             eventually(lambda: flow.sent > 20)
         self.assertEqual(flow.times, [])
 
-    def test_status_names_a_router_whose_members_use_an_unproved_device(self):
-        self.lay(cap=None)
-        bridge_over("wan0", "198.51.100.1")
-        filter_all("lan0", "ingress", "mirred egress mirror dev wan0")
-        self.start()
-        with Flow(MEMBERS[0], CAP / 10):
-            eventually(lambda: "see their logs: s0" in self.router.tidegate("status --json"), 20)
-            self.assertTrue(self.router.is_leased())
-
     def test_bills_the_fragments_that_the_firewall_puts_together_and_makes_anew(self):
         self.lay("10Gbps")
         run(["nft", "table inet own { chain through { type filter hook forward priority 0; "
@@ -368,11 +335,6 @@ class UpperDevice(RouterTest):
             time.sleep(1.5)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
-    def test_does_not_bill_a_source_for_what_the_cap_below_drops(self):
-        with self.flow_between_members() as flow:
-            time.sleep(1)
-        self.expect_bill("egress", flow)
-
 
 class MacvlanWithAQueue(RouterTest):
     """It lies over a bridge, and is attached."""
@@ -393,13 +355,6 @@ class MacvlanWithAQueue(RouterTest):
         time.sleep(3)  # Until the gap of the start has closed.
         self.gaps = self.gap_seconds()
 
-    def test_bills_one_that_has_no_sibling_with_no_gap(self):
-        self.lay_macvlan(sibling=False)
-        with Flow(MEMBERS[0], CAP / 4, inwards=True) as flow:
-            eventually(lambda: len(flow.times) > 1500)
-        self.expect_bill("ingress", flow)
-        self.assertEqual(self.gap_seconds(), self.gaps)
-
     def test_bills_what_goes_down_and_what_goes_to_a_sibling_with_no_gap(self):
         self.lay_macvlan()
         run("ip link set guest up", "customer")
@@ -411,13 +366,6 @@ class MacvlanWithAQueue(RouterTest):
             eventually(lambda: far.sent > len(far.times) + 200)
         self.expect_bill("ingress", far, near)
         self.assertEqual(self.gap_seconds(), self.gaps)
-
-    def test_a_sibling_that_comes_up_under_traffic_is_a_gap(self):
-        self.lay_macvlan()
-        with Flow(MEMBERS[0], CAP / 4, inwards=True) as flow:
-            eventually(lambda: flow.times)
-            run("ip link set guest up", "customer")
-            eventually(lambda: self.gap_seconds() > self.gaps, 20)
 
 
 if __name__ == "__main__":
