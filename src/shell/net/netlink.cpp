@@ -8,7 +8,9 @@
 #include <algorithm>
 #include <array>
 #include <utility>
+#include <vector>
 
+#include "net/clock.h"
 #include "net/fd.h"
 
 namespace tidegate::netlink {
@@ -37,7 +39,20 @@ std::string request(std::uint16_t type, std::uint16_t flags, const std::string& 
 }
 
 absl::Status dump(std::uint16_t type, const std::string& body, absl::FunctionRef<void(std::string_view)> take,
-                  int protocol, bool is_filtered, absl::FunctionRef<void()> on_part) {
+                  int protocol, bool is_filtered) {
+  constexpr Duration kPatience = 5s;
+  for (const Instant end = local_now() + kPatience;;) {
+    std::vector<std::string> entries;
+    const absl::Status status = dump_once(
+        type, body, [&](std::string_view entry) { entries.emplace_back(entry); }, protocol, is_filtered);
+    if (status.ok()) std::ranges::for_each(entries, take);
+    if (!absl::IsAborted(status) || local_now() >= end) return status;
+  }
+}
+
+absl::Status dump_once(std::uint16_t type, const std::string& body,
+                       absl::FunctionRef<void(std::string_view)> take, int protocol, bool is_filtered,
+                       absl::FunctionRef<void()> on_part) {
   constexpr const char* kWhat = "cannot read a list of the kernel's";
   const Fd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, protocol));
   const int on = 1;
@@ -56,6 +71,8 @@ absl::Status dump(std::uint16_t type, const std::string& body, absl::FunctionRef
       const auto header = value_of<nlmsghdr>(rest);
       if (header.nlmsg_len < sizeof header || header.nlmsg_len > rest.size())
         return absl::DataLossError(kWhat);
+      if ((header.nlmsg_flags & NLM_F_DUMP_INTR) != 0)
+        return absl::AbortedError(std::string(kWhat) + ": it keeps changing");
       const std::string_view entry = rest.substr(sizeof header, header.nlmsg_len - sizeof header);
       if (header.nlmsg_type == NLMSG_DONE || header.nlmsg_type == NLMSG_ERROR)
         return absl::ErrnoToStatus(-value_of<int>(entry), kWhat);

@@ -43,13 +43,20 @@ template <typename T>
 [[nodiscard]] std::string request(std::uint16_t type, std::uint16_t flags, const std::string& body);
 
 // Asks for a list, such as RTM_GETLINK, and calls `take` with the body of each entry. If it `is_filtered`,
-// the kernel leaves out the entries that do not match `body`. It makes the list in parts, and `on_part` is
-// called after each. Reading one makes the next, so `take` comes only after another wait for its lock.
-[[nodiscard]] absl::Status dump(
+// the kernel leaves out the entries that do not match `body`. A list that changed while it was read can lack
+// entries that were there all along, so that one is read again. It fails if that goes on for seconds.
+[[nodiscard]] absl::Status dump(std::uint16_t type, const std::string& body,
+                                absl::FunctionRef<void(std::string_view)> take, int protocol = NETLINK_ROUTE,
+                                bool is_filtered = false);
+
+// One such reading, which keeps nothing in memory, and ends as `Aborted` if the kernel says that the list has
+// changed. The kernel makes the list in parts, and `on_part` is called after each. Reading one makes the
+// next, so `take` comes only after another wait for its lock.
+[[nodiscard]] absl::Status dump_once(
     std::uint16_t type, const std::string& body, absl::FunctionRef<void(std::string_view)> take,
     int protocol = NETLINK_ROUTE, bool is_filtered = false, absl::FunctionRef<void()> on_part = [] {});
 
-// The same for a list whose entries, like the request, are a Header and then attributes.
+// As dump(), for a list whose entries, like the request, are a Header and then attributes.
 template <typename Header>
 [[nodiscard]] absl::Status list(std::uint16_t type, const Header& header, const auto& take) {
   return dump(type, bytes_of(header), [&](std::string_view entry) {

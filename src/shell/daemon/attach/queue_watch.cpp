@@ -293,7 +293,7 @@ std::size_t QueueWatch::read_queues() {
     queues.is_timed |= qdisc.kind == "fq" || qdisc.kind == "etf" || qdisc.kind == "taprio";
   };
   const std::string request = netlink::bytes_of(tcmsg{}) + netlink::attribute(TCA_DUMP_INVISIBLE, "");
-  if (!netlink::dump(RTM_GETQDISC, request, take, NETLINK_ROUTE, /*is_filtered=*/false, on_part).ok())
+  if (!netlink::dump_once(RTM_GETQDISC, request, take, NETLINK_ROUTE, /*is_filtered=*/false, on_part).ok())
     present.merge(queues_);
 
   // A queue counts no drops when it is deleted, or emptied because its link has gone down.

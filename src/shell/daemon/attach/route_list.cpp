@@ -67,7 +67,9 @@ absl::StatusOr<std::map<Prefix, Route>> read_routes(Family family) {
     if (const Prefix prefix = parse_prefix(text).value(); prefix.base.family == family)
       reserved.insert(prefix);
   }
-  const auto take = [&](const rtmsg& route, std::string_view attributes) {
+  const auto take = [&](std::string_view entry) {
+    const auto route = value_of<rtmsg>(entry);
+    const std::string_view attributes = entry.substr(std::min(entry.size(), sizeof route));
     if (route.rtm_table < RT_TABLE_MAIN || (route.rtm_flags & RTM_F_CLONED) != 0 ||
         routes.size() > kXdpRoutes)
       return;
@@ -78,7 +80,8 @@ absl::StatusOr<std::map<Prefix, Route>> read_routes(Family family) {
     if (const auto known = routes.find(prefix); known == routes.end() || metric < known->second.metric)
       routes[prefix] = {metric, hop_of(family, route, attributes), route.rtm_type != RTN_UNICAST};
   };
-  TIDEGATE_TRY(netlink::list(RTM_GETROUTE, rtmsg{.rtm_family = number_of(family)}, take));
+  TIDEGATE_TRY(
+      netlink::dump_once(RTM_GETROUTE, netlink::bytes_of(rtmsg{.rtm_family = number_of(family)}), take));
   if (routes.size() + reserved.size() > kXdpRoutes)
     return absl::ResourceExhaustedError(fmt::format("the machine has over {} routes", kXdpRoutes));
   for (const Prefix& prefix : reserved) {

@@ -1,0 +1,9 @@
+# A list of the kernel's lacked entries if it changed while it was read
+
+**Found by** a tester (a model), by reading. No run of a server has shown it.
+
+**Cause.** Linux sends a long list in parts, and goes on from a position. If an earlier entry is deleted in between, a later one is skipped. It says so with `NLM_F_DUMP_INTR`, which nothing read. So a router could forget one of its own addresses, or miss a device.
+
+**Fix.** `netlink::dump()` keeps the entries until the list has ended unmarked, and otherwise reads it again, for up to 5 s. The lists of qdiscs and routes are still taken as they come, as the first is timed and the second can be huge. A mark makes those fail.
+
+**Test.** `ChangingListTest.*` deletes 1,500 of 3,000 addresses while it lists them. Without the fix, one list lacked 26 of those that stayed.
