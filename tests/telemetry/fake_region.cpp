@@ -43,6 +43,7 @@ void FakeRegion::run(Duration span) {
     }
     for (auto& [id, node] : nodes_) {
       if (next_event(node) <= now_) drive(node);
+      use_spare_time(node);
     }
   }
 }
@@ -65,6 +66,12 @@ void FakeRegion::drive(Node& node) {
   if (node.hub) return node.hub->tick(local(node));
   node.recorder->tick(local(node));
   if (node.recorder->next_sample() <= local(node)) sample(node, node.drained);
+}
+
+void FakeRegion::use_spare_time(Node& node) {
+  if (node.paused || node.busy || !is_up(node.id)) return;
+  while (node.hub ? node.hub->use_spare_time(local(node)) : node.recorder->use_spare_time(local(node))) {
+  }
 }
 
 void FakeRegion::deliver(const Delivery& delivery) {

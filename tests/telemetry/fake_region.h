@@ -35,6 +35,7 @@ class FakeRegion {
   void cut_power(NodeId id);  // It loses all that SQLite has not flushed, and is left down. Needs `on_files`.
   [[nodiscard]] Database& disk(NodeId id) { return *nodes_.at(id).disk; }
   void pause(NodeId id, bool paused) { nodes_.at(id).paused = paused; }
+  void keep_busy(NodeId id, bool busy) { nodes_.at(id).busy = busy; }  // It has no spare time.
   void tell_of_pause(NodeId server);  // As its lease does, with a sample of the traffic so far.
   void cut_off(NodeId id, bool cut) { nodes_.at(id).cut_off = cut; }
   void cut_link(NodeId one, NodeId other, bool cut);
@@ -101,6 +102,7 @@ class FakeRegion {
     Duration origin{};  // Of its monotonic clock.
     Duration wall_error{};
     bool paused = false;
+    bool busy = false;
     bool drained = false;
     bool cut_off = false;
     bool incomplete = false;
@@ -131,6 +133,7 @@ class FakeRegion {
   [[nodiscard]] Instant next_event(const Node& node) const;
   void drive(Node& node);
   void look(Node& replica);
+  void use_spare_time(Node& node);
   void deliver(const Delivery& delivery);
   [[nodiscard]] Sample take_sample(Node& node, bool stopping);
   void sample(Node& node, bool stopping);

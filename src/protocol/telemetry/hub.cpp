@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/status.h"
 #include "lease/terms.h"
 #include "telemetry/billing/recovery/run_announcer.h"
 #include "telemetry/explain/other_ends.h"
@@ -15,9 +16,14 @@ namespace {
 constexpr Duration kRecordingDelay = 200ms;
 constexpr Duration kLateRecording = 500ms;  // More, for a server with very many busy groups.
 constexpr Duration kFlushInterval = 2s;
-constexpr Duration kTimePerSecondAsked = 500us;  // For servers that are short of CPU.
 constexpr Duration kBusiestRoundTimeout = 400ms;
 constexpr std::size_t kMaxCallsInFlight = 32;
+
+absl::Status check_room(std::size_t calls, std::string_view kind) {
+  if (calls < kMaxCallsInFlight) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("{} {} calls are under way on this replica; try again", kMaxCallsInFlight, kind));
+}
 
 }  // namespace
 
@@ -115,6 +121,11 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
     if (message.has_question()) {
       if (from.role == Role::kServer && !message.question().has_time() && !message.question().has_interval())
         return;
+      if (is_for_reader(message.question())) {
+        return readers_.add(now, from, message, [this, question = message.question()](Instant at) {
+          return answer(at, question);
+        });
+      }
       wire::Answer reply = answer(now, message.question());
       // Only replicas wait for those, and the list may name the whole roster.
       if (from.role == Role::kServer && reply.has_time()) reply.mutable_time()->clear_latecomers();
@@ -179,6 +190,19 @@ void Hub::tick(Instant now) {
   flush();
 }
 
+bool Hub::use_spare_time(Instant now) {
+  bool has_worked = true;
+  survive(complain_, [&] {
+    if (members_.index_some() || readers_.serve(now)) return;
+    has_worked = !conclusions_.empty();
+    if (!has_worked) return;
+    const std::function<void(Instant)> conclude = std::move(conclusions_.front());
+    conclusions_.pop_front();
+    conclude(now);
+  });
+  return has_worked;
+}
+
 void Hub::flush() {
   survive(complain_, [&] {
     database_.flush();
@@ -195,11 +219,20 @@ Instant Hub::next_deadline() const {
 absl::StatusOr<Second> Hub::horizon(Instant now) const {
   if (!clock_.can_be_read())
     return absl::UnavailableError("this replica has not learnt the region's time yet");
-  if (gatherer_.calls_in_flight() >= kMaxCallsInFlight) {
-    return absl::ResourceExhaustedError(
-        fmt::format("{} telemetry calls are under way on this replica; try again", kMaxCallsInFlight));
-  }
+  TIDEGATE_TRY(check_room(gatherer_.calls_in_flight() - explain_calls_, "telemetry"));
   return horizon_at(now);
+}
+
+absl::Status Hub::check_room_to_explain() const {
+  return check_room(explain_calls_ + conclusions_.size(), "explain");
+}
+
+void Hub::ask_for_explain(Instant now, Inquiry inquiry, Gatherer::Done done) {
+  ++explain_calls_;
+  gatherer_.ask(now, std::move(inquiry), [this, done = std::move(done)](Instant, const Answers& answers) {
+    --explain_calls_;
+    conclusions_.emplace_back([done, answers](Instant at) { done(at, answers); });
+  });
 }
 
 absl::Status Hub::storage_failure() {
@@ -229,12 +262,12 @@ void Hub::explain_seconds(Instant now, Serial serial, Span span, Done<Explanatio
   question.mutable_detail()->set_from(span.from);
   question.mutable_detail()->set_until(span.until);
   Inquiry inquiry = to_servers(question);
-  inquiry.timeout += kTimePerSecondAsked * span.length();
+  inquiry.timeout = patience_for(question);
   for (const NodeId peer : peers_) inquiry.questions[peer] = question;
   std::vector<NodeId> asked = servers_;
   asked.insert(asked.end(), peers_.begin(), peers_.end());
 
-  gatherer_.ask(now, std::move(inquiry), [=, this, done = std::move(done)](Instant at, Answers answers) {
+  ask_for_explain(now, std::move(inquiry), [=, this, done = std::move(done)](Instant at, Answers answers) {
     if (!survive(complain_, [&] { answers[self_] = {at, strandings_.answer(question.detail())}; })) {
       return done(storage_failure());
     }
@@ -254,16 +287,16 @@ void Hub::explain_seconds(Instant now, Serial serial, Span span, Done<Explanatio
 void Hub::holder(Instant now, const wire::Question::Holder& question, Done<wire::Answer::Holder> done) {
   Inquiry inquiry{.optional = silent_};
   for (const NodeId peer : peers_) *inquiry.questions[peer].mutable_holder() = question;
-  gatherer_.ask(now, std::move(inquiry),
-                [this, question, done = std::move(done)](Instant, const Answers& answers) {
-                  wire::Answer::Holder best;
-                  if (!survive(complain_, [&] { best = members_.answer(question).holder(); }))
-                    return done(storage_failure());
-                  for (const auto& [peer, heard] : answers) {
-                    if (knows_better(heard.answer.holder(), best)) best = heard.answer.holder();
-                  }
-                  done(best);
-                });
+  ask_for_explain(now, std::move(inquiry),
+                  [this, question, done = std::move(done)](Instant, const Answers& answers) {
+                    wire::Answer::Holder best;
+                    if (!survive(complain_, [&] { best = members_.answer(question).holder(); }))
+                      return done(storage_failure());
+                    for (const auto& [peer, heard] : answers) {
+                      if (knows_better(heard.answer.holder(), best)) best = heard.answer.holder();
+                    }
+                    done(best);
+                  });
 }
 
 void Hub::list_foreign_usage(Instant now, ForeignUsage::Done done) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <set>
@@ -20,6 +21,7 @@
 #include "telemetry/rates/held_events.h"
 #include "telemetry/rates/ranking.h"
 #include "telemetry/rates/rate_cache.h"
+#include "telemetry/reader_queue.h"
 
 namespace tidegate::telemetry {
 
@@ -101,9 +103,15 @@ class Hub {
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
+  // Call it whenever nothing else waits, until it returns false. All the work for `explain` is done here.
+  bool use_spare_time(Instant now);
+
   // The end of the last second that running servers have recorded. Unavailable until the clock can be read,
   // or ResourceExhausted while too many calls are under way. The calls below need it to have succeeded.
   [[nodiscard]] absl::StatusOr<Second> horizon(Instant now) const;
+
+  // The first two calls below have a limit of their own, so that they cannot crowd out the others.
+  [[nodiscard]] absl::Status check_room_to_explain() const;
 
   // Each `done` runs once, perhaps at once, and does not wait long for a node that fails to answer.
   void explain(Instant now, Serial serial, Span span, Done<Explanation> done);
@@ -132,6 +140,7 @@ class Hub {
  private:
   [[nodiscard]] static absl::Status storage_failure();
   void flush();
+  void ask_for_explain(Instant now, Inquiry inquiry, Gatherer::Done done);
   void explain_seconds(Instant now, Serial serial, Span span, Done<Explanation> done, bool with_other_ends);
   [[nodiscard]] wire::Answer answer(Instant now, const wire::Question& question);
   [[nodiscard]] Inquiry to_servers(const wire::Question& question) const;
@@ -155,6 +164,9 @@ class Hub {
   Complain complain_;
   PendingName pending_name_ = [](Serial) { return std::nullopt; };
   Gatherer gatherer_;
+  ReaderQueue readers_{outbox_};
+  std::size_t explain_calls_ = 0;                         // Of the gatherer's calls in flight.
+  std::deque<std::function<void(Instant)>> conclusions_;  // Of such calls that have ended.
   RegionClock clock_;
   UsageBook book_;
   RegionIds region_ids_;

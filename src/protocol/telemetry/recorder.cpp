@@ -142,13 +142,15 @@ void Recorder::receive(Instant now, NodeId from, const wire::TelemetryMessage& m
     return;
   }
 
-  survive(complain_, [&] {
-    // A question is repeated when its answer is slow, and working that out again would only slow the next.
-    auto& [call, reply] = last_answers_[from];
-    if (call == 0 || call != message.call()) reply = answer(now, from, message.question());
-    call = message.call();
-    send_answer(outbox_, from, call, reply);
-  });
+  const wire::Question& question = message.question();
+  if (is_for_reader(question)) return readers_.add(now, from, message, work_for(from, question));
+  survive(complain_, [&] { send_answer(outbox_, from, message.call(), answer(now, from, question)); });
+}
+
+bool Recorder::use_spare_time(Instant now) {
+  bool has_worked = true;
+  survive(complain_, [&] { has_worked = readers_.serve(now); });
+  return has_worked;
 }
 
 void Recorder::tick(Instant now) {

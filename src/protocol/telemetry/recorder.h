@@ -11,6 +11,7 @@
 #include "telemetry/billing/statement_writer.h"
 #include "telemetry/clock/region_clock.h"
 #include "telemetry/pending_samples.h"
+#include "telemetry/reader_queue.h"
 
 namespace tidegate::telemetry {
 
@@ -28,6 +29,9 @@ class Recorder {
   void receive(Instant now, NodeId from, const wire::TelemetryMessage& message);
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
+
+  // Call it whenever nothing else waits, until it returns false. See ReaderQueue.
+  bool use_spare_time(Instant now);
 
   // When to take the next sample. Those from before it knows the region's time are held, and filed then.
   [[nodiscard]] Instant next_sample() const;
@@ -86,10 +90,10 @@ class Recorder {
   void note_sighting(Instant now, NodeId peer, Second second);
   void start_urging(Instant now);
   void urge_replicas(Instant now, bool with_statements);
+  [[nodiscard]] ReaderQueue::Work work_for(NodeId from, const wire::Question& question);
   [[nodiscard]] wire::Answer answer(Instant now, NodeId from, const wire::Question& question);
   [[nodiscard]] wire::Answer statements_for(NodeId replica, const wire::Question::Statements& question);
   [[nodiscard]] wire::Answer decide(Instant now, NodeId replica, const wire::Question::Decision& decision);
-  [[nodiscard]] wire::Answer detail(const wire::Question::Detail& question);
   [[nodiscard]] wire::Answer busiest(const wire::Question::Busiest& question);
 
   NodeId self_;
@@ -97,6 +101,7 @@ class Recorder {
   Outbox& outbox_;
   Complain complain_;
   Gatherer gatherer_;
+  ReaderQueue readers_{outbox_};
   RegionClock clock_;
   ServerLog log_;
   StatementWriter statements_;
@@ -126,7 +131,6 @@ class Recorder {
   Second owed_until_ = 0;
   Instant next_urging_ = kNever;
   Duration urging_gap_{};
-  std::map<NodeId, std::pair<std::uint64_t, wire::Answer>> last_answers_;  // To each replica, with the call.
   std::map<NodeId, Second> booked_until_;  // By each replica, as of its last question.
 
   // See telemetry/billing/recovery/sightings.h.

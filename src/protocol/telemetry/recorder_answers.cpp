@@ -3,9 +3,8 @@
 
 #include "telemetry/billing/recovery/roster_check.h"
 #include "telemetry/explain/backlog.h"
-#include "telemetry/explain/bursts.h"
 #include "telemetry/explain/busiest.h"
-#include "telemetry/explain/ceilings.h"
+#include "telemetry/explain/detail_reader.h"
 #include "telemetry/rates/sweep.h"
 #include "telemetry/recorder.h"
 
@@ -16,9 +15,15 @@ constexpr Duration kIntervalTimeout = 3s;  // The answer has every group's sums.
 
 }  // namespace
 
+ReaderQueue::Work Recorder::work_for(NodeId from, const wire::Question& question) {
+  if (!question.has_detail()) return [=, this](Instant now) { return answer(now, from, question); };
+  return [reader = DetailReader(log_, question.detail(), statements_.until())](Instant) mutable {
+    return reader.step();
+  };
+}
+
 wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& question) {
   if (question.has_time()) return clock_.answer(now);
-  if (question.has_detail()) return detail(question.detail());
   if (question.has_busiest()) return busiest(question.busiest());
   if (question.has_rates()) return answer_rates(question.rates(), log_, roster_size_);
   if (question.has_inventory()) return server_inventory(roster_version_, newest_serial_);
@@ -96,35 +101,6 @@ wire::Answer Recorder::decide(Instant now, NodeId replica, const wire::Question:
   }
   wire::Answer answer;
   *answer.mutable_foreign_usage() = origin_.foreign_usage();
-  return answer;
-}
-
-wire::Answer Recorder::detail(const wire::Question::Detail& question) {
-  const Second from = std::clamp<Second>(question.from(), 0, statements_.until());
-  const Span span{from, std::min(question.until(), from + kMaxDetailSpan)};
-  wire::Answer answer;
-  const KeyRange keys = keys_of(question.serial(), question.serial());
-  std::vector<Line> history;
-  std::vector<Line> ceilings;
-  std::vector<Talker> talkers;
-  for (wire::Spell& spell : log_.spells(log_.with_whole_stalls(with_seconds_around(span)))) {
-    for (Second second = spell.from(); second < spell.until(); ++second) {
-      std::vector<Line> lines = log_.lines(second, keys);
-      std::vector<Line> inside = log_.ceilings(second, keys);
-      thin_ceilings(inside, ceilings_in_answer(span), lines);
-      const auto by_second = [second](Line line) {
-        line.key = key_of(second, direction_in(line.key));
-        return line;
-      };
-      std::ranges::transform(lines, std::back_inserter(history), by_second);
-      std::ranges::transform(inside, std::back_inserter(ceilings), by_second);
-      if (span.contains(second)) std::ranges::copy(log_.talkers(second, keys), std::back_inserter(talkers));
-    }
-    *answer.mutable_detail()->add_spells() = std::move(spell);
-  }
-  answer.mutable_detail()->set_lines(pack(history));
-  if (!ceilings.empty()) answer.mutable_detail()->set_ceilings(pack(ceilings));
-  if (!talkers.empty()) answer.mutable_detail()->set_talkers(pack(largest(std::move(talkers))));
   return answer;
 }
 

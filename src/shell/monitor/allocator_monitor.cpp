@@ -73,7 +73,10 @@ class AllocatorMonitor final : public Monitor {
  public:
   explicit AllocatorMonitor(MonitorHost<AllocatorNode> host)
       : thread_(std::move(host)), keeper_(thread_.host().self, thread_.host().directory, thread_) {
-    thread_.start([this](Instant now) { return turn(now); });
+    thread_.start([this](Instant now) {
+      const Instant deadline = turn(now);
+      return thread_.is_idle() && keeper_.use_spare_time() ? now : deadline;
+    });
   }
   ~AllocatorMonitor() override { thread_.stop(); }
 
@@ -152,6 +155,11 @@ class AllocatorMonitor final : public Monitor {
     return keeper_.core()->horizon(now);
   }
 
+  absl::Status check_room_to_explain(Instant now) {
+    TIDEGATE_TRY(horizon(now).status());
+    return keeper_.core()->check_room_to_explain();
+  }
+
   // The fleet's health is served even when nothing can be said of its traffic.
   void with_busiest(Instant now, std::function<void(const telemetry::Busiest&)> use) {
     if (!horizon(now).ok()) return use({});
@@ -216,7 +224,7 @@ class AllocatorMonitor final : public Monitor {
           return subject.question(node.config(), moment.value_or(std::numeric_limits<Second>::max()), span);
         },
         [=, this](Instant later, const wire::Question::Holder& question) {
-          if (const absl::Status status = horizon(later).status(); !status.ok())
+          if (const absl::Status status = check_room_to_explain(later); !status.ok())
             return reply(http::error_response(status));
           keeper_.core()->holder(later, question,
                                  [=, this](const absl::StatusOr<wire::Answer::Holder>& holder) {
@@ -238,7 +246,7 @@ class AllocatorMonitor final : public Monitor {
         },
         [this, moment, span, reply, watched = holder.watched()](
             Instant later, absl::StatusOr<std::vector<ExplainedStay>> stays) {
-          const absl::Status status = stays.ok() ? horizon(later).status() : stays.status();
+          const absl::Status status = stays.ok() ? check_room_to_explain(later) : stays.status();
           if (!status.ok()) return reply(http::error_response(status));
           ExplainedGroup& group = stays->front().group;
           // A period that would reach into the future ends now, and only its own middle names it for good.

@@ -72,6 +72,9 @@ class Keeper {
                     on_file_ || opening_ ? kNever : next_attempt_);
   }
 
+  // Returns whether there may be more to do.
+  bool use_spare_time() { return running_ && core()->use_spare_time(local_now()); }
+
   [[nodiscard]] bool can_write(Instant now) const { return on_file_ && now >= failed_at_ + kFailureLasts; }
 
   [[nodiscard]] OwnHealth health() {

@@ -51,6 +51,9 @@ class MonitorThread final : public Outbox {
     return true;
   }
 
+  // Whether no task waits.
+  [[nodiscard]] bool is_idle() const { return waiting_ == 0; }
+
   // Runs `look` on the node's thread, and then `use` with its result on this one.
   template <typename Look, typename Use>
   void visit_node(Look look, Use use) {

@@ -95,7 +95,10 @@ class ServerMonitor final : public Monitor {
     // A start that fails never runs the node, and must not leave the mark of a run on the disk.
     thread_.visit_node([](Instant, ServerNode&) { return true; },
                        [this](Instant, bool runs) { node_runs_ = runs; });
-    thread_.start([this](Instant now) { return node_runs_ ? turn(now) : kNever; });
+    thread_.start([this](Instant now) {
+      const Instant deadline = node_runs_ ? turn(now) : kNever;
+      return thread_.is_idle() && keeper_.use_spare_time() ? now : deadline;
+    });
     absl::Cleanup undo = [this] { thread_.stop(); };  // No destructor runs if the second thread cannot start.
     alarm_.start([this](Instant now) { return sample_if_overdue(now); }, "alarm");
     std::move(undo).Cancel();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -17,6 +18,7 @@ namespace {
 // A row's position is the size of all rows so far, so the oldest can be cut by size without a scan.
 constexpr std::int64_t kBytesPerRow = 256;
 constexpr std::int64_t kMaxBytes = kBytesPerRow * (MembershipLog::kMostRows - 1);
+constexpr std::int64_t kBytesPerRun = kBytesPerRow * 256;
 
 constexpr Serial kBeginning = 0;              // In place of a group's.
 constexpr std::int64_t kFoundingVersion = 1;  // It has no groups.
@@ -54,30 +56,74 @@ std::string pack_settings(const MemberChange& change, Second until) {
   return settings.SerializeAsString();
 }
 
-// What one row says of a question's subject.
+// A row that concerns a question's subject.
 struct Mention {
-  bool held = false;  // The row's group had it until then.
-  bool concerned = false;
+  Second second = 0;
+  std::int64_t version = 0;
+  wire::Answer::Holder::Other group;
+  bool loose = false;
+  bool held = false;  // The row's group had the subject until then.
+  Transfer transfer;  // Empty if the subject is a name.
 };
 
-Mention mention_in(const Rows& row, const wire::Question::Holder& question) {
-  std::string_view packed = question.prefix();
-  const std::optional<Prefix> prefix = take_member(packed);
-  if (!prefix) {
-    const bool named = row.bytes(4) == question.name();
-    return {named && row.integer(6) == 0, named};
+std::optional<Mention> mention_in(const Rows& row, const std::optional<Prefix>& prefix,
+                                  const std::string& name) {
+  if (row.integer(3) == kBeginning) return std::nullopt;
+  Mention mention;
+  if (prefix) {
+    mention.held = overlaps(row.bytes(7), *prefix);
+    if (!mention.held && !overlaps(row.bytes(8), *prefix)) return std::nullopt;
+    mention.transfer = transfer_within(*prefix, row.bytes(7), row.bytes(8));
+  } else {
+    if (row.bytes(4) != name) return std::nullopt;
+    mention.held = row.integer(6) == 0;
   }
-  const bool held = overlaps(row.bytes(7), *prefix);
-  return {held, held || overlaps(row.bytes(8), *prefix)};
+  mention.second = row.integer(1);
+  mention.version = row.integer(2);
+  mention.group.set_serial(row.integer(3));
+  mention.group.set_name(row.bytes(4));
+  mention.loose = row.integer(5) != 0;
+  return mention;
 }
 
-// Adds what the row's group lost and gained of the subject, if anything.
-void add_transfer(const Rows& row, const Prefix& subject, std::vector<Transfer>& transfers) {
-  Transfer transfer = transfer_within(subject, row.bytes(7), row.bytes(8));
-  if (transfer.lost.empty() && transfer.gained.empty()) return;
-  transfer.group.set_serial(row.integer(3));
-  transfer.group.set_name(row.bytes(4));
-  transfers.push_back(std::move(transfer));
+// The first change to the subject from then on shows where it was before.
+void find_holder(std::span<const Mention> mentions, Second second, wire::Answer::Holder& holder) {
+  const auto first = std::ranges::lower_bound(mentions, second, {}, &Mention::second);
+  // An address that moves arrives and departs in one version.
+  for (auto mention = first; mention != mentions.end() && mention->version == first->version; ++mention) {
+    holder.set_serial(mention->group.serial());
+    holder.set_name(mention->group.name());
+    holder.set_loose(mention->loose);
+    holder.set_only_since(mention->held ? 0 : mention->second);
+    if (mention->held) break;
+  }
+}
+
+void find_others(std::span<const Mention> mentions, Span span, wire::Answer::Holder& holder) {
+  for (const Mention& mention : std::views::reverse(mentions)) {
+    if (span.contains(mention.second) && holder.others_size() < kMostOthers &&
+        std::ranges::count(holder.others(), mention.group.serial(), &wire::Answer::Holder::Other::serial) ==
+            0)
+      *holder.add_others() = mention.group;
+  }
+}
+
+void find_moves(std::span<const Mention> mentions, Span span, wire::Answer::Holder& holder) {
+  std::deque<wire::Answer::Holder::Move> moves;
+  auto next = std::ranges::lower_bound(mentions, span.from, {}, &Mention::second);
+  while (next != mentions.end() && (moves.empty() || moves.back().second() < span.until)) {
+    const Mention& first = *next;
+    std::vector<Transfer> transfers;
+    for (; next != mentions.end() && next->version == first.version; ++next) {
+      if (transfers.size() < kMostMoves && !(next->transfer.lost.empty() && next->transfer.gained.empty()))
+        transfers.emplace_back(next->transfer).group = next->group;
+    }
+    for (wire::Answer::Holder::Move& move : moves_in(transfers)) {
+      moves.emplace_back(std::move(move)).set_second(first.second);
+      if (moves.size() > kMostMoves) moves.pop_front();
+    }
+  }
+  holder.mutable_moves()->Add(moves.begin(), moves.end());
 }
 
 // Leaves out the ceilings whose members are among those `seen`, and adds the others' to them.
@@ -99,6 +145,7 @@ MembershipLog::MembershipLog(Database& database) : database_(database) {
   if (database_.integer("SELECT count(*) FROM pragma_table_info('member_changes') WHERE name = 'former'") ==
       0)
     database_.define("ALTER TABLE member_changes ADD COLUMN former BLOB");
+  written_until_ = database_.integer("SELECT max(position) FROM member_changes");
 }
 
 void MembershipLog::begin(Second second, std::uint64_t version) {
@@ -109,7 +156,7 @@ void MembershipLog::begin(Second second, std::uint64_t version) {
 void MembershipLog::append(Second second, std::uint64_t version, std::span<const MemberChange> changes) {
   if (changes.empty()) return;
   auto transaction = database_.begin();
-  std::int64_t position = database_.integer("SELECT max(position) FROM member_changes");
+  std::int64_t position = written_until_;
   for (const MemberChange& change : changes) {
     const std::string former = pack_settings(change, second);
     position += kBytesPerRow + std::ssize(change.departed) + std::ssize(change.arrived) + std::ssize(former);
@@ -121,20 +168,76 @@ void MembershipLog::append(Second second, std::uint64_t version, std::span<const
   const std::int64_t expired = database_.integer(
       "SELECT position FROM member_changes WHERE second < ? ORDER BY second DESC, position DESC",
       second - kDetailRetention);
-  database_.run("DELETE FROM member_changes WHERE position < ?", std::max(expired, position - kMaxBytes));
+  const std::int64_t first_kept = std::max(expired, position - kMaxBytes);
+  database_.run("DELETE FROM member_changes WHERE position < ?", first_kept);
   transaction.commit();
+  written_until_ = position;
+  has_failed_to_index_ = false;
+  while (!runs_.empty() && runs_.front().last < first_kept) runs_.pop_front();
+}
+
+bool MembershipLog::index_some() {
+  if (written_until_ - indexed_until_ < kBytesPerRun || has_failed_to_index_) return false;
+  has_failed_to_index_ = true;  // Unless it gets to the end.
+  Run run{.after = indexed_until_};
+  const std::int64_t first =
+      database_.integer("SELECT min(position) FROM member_changes WHERE position > ?", run.after);
+  run.last = std::min(first + kBytesPerRun, written_until_);
+  for (Rows rows = rows_between(run.after, run.last); rows.next();) {
+    run.newest = std::max(run.newest, rows.integer(1));
+    run.index.add(rows.integer(3), rows.bytes(4), rows.bytes(7), rows.bytes(8));
+  }
+  run.index.seal();
+  indexed_until_ = run.last;
+  runs_.push_back(std::move(run));
+  has_failed_to_index_ = false;
+  return true;
+}
+
+Rows MembershipLog::rows_between(std::int64_t after, std::int64_t last) {
+  return database_.query(
+      "SELECT * FROM member_changes WHERE position > ? AND position <= ? ORDER BY position", after, last);
+}
+
+void MembershipLog::for_each_row(Second from, absl::FunctionRef<bool(const ChangeIndex&)> may_concern,
+                                 absl::FunctionRef<void(const Rows&)> visit) {
+  const auto read = [&](std::int64_t after, std::int64_t last) {
+    for (Rows rows = rows_between(after, last); rows.next();) {
+      if (rows.integer(1) >= from) visit(rows);
+    }
+  };
+  for (const Run& run : runs_) {
+    if (run.newest >= from && may_concern(run.index)) read(run.after, run.last);
+  }
+  read(indexed_until_, written_until_);
+}
+
+wire::Answer::Holder MembershipLog::answer_in_one_scope(const wire::Question::Holder& question) {
+  std::string_view packed = question.prefix();
+  const std::optional<Prefix> prefix = take_member(packed);
+  std::vector<Mention> mentions;
+  for_each_row(
+      std::min(question.second(), question.from()),
+      [&](const ChangeIndex& index) {
+        return prefix ? index.may_have(*prefix) : index.may_have(question.name());
+      },
+      [&](const Rows& row) {
+        if (std::optional<Mention> mention = mention_in(row, prefix, question.name()))
+          mentions.push_back(*std::move(mention));
+      });
+  std::ranges::stable_sort(mentions, {}, &Mention::second);
+  wire::Answer::Holder holder;
+  find_holder(mentions, question.second(), holder);
+  find_others(mentions, {question.from(), end_of(question)}, holder);
+  find_moves(mentions, {question.from(), end_of(question)}, holder);
+  return holder;
 }
 
 wire::Answer MembershipLog::answer(const wire::Question::Holder& question) {
   wire::Answer answer;
   wire::Answer::Holder& holder = *answer.mutable_holder();
-  holder = across_ranks(question, [&](const wire::Question::Holder& in_one_scope) {
-    wire::Answer::Holder found;
-    find_holder(in_one_scope, found);
-    find_others(in_one_scope, found);
-    find_moves(in_one_scope, found);
-    return found;
-  });
+  holder =
+      across_ranks(question, [this](const auto& in_one_scope) { return answer_in_one_scope(in_one_scope); });
   holder.set_version(version_at(question.second()));
   holder.set_watched(watched_since(std::min(question.second(), question.from())));
   std::set<Serial> serials = {holder.serial(), question.present_serial()};
@@ -151,86 +254,39 @@ std::int64_t MembershipLog::version_at(Second second) {
 
 // A restart has missed nothing if it begins at the version that the log had reached.
 bool MembershipLog::watched_since(Second second) {
-  std::int64_t reached = version_at(second);
-  Rows rows = database_.query(
-      "SELECT version, serial FROM member_changes WHERE second >= ? ORDER BY second, position", second);
-  for (; rows.next(); reached = rows.integer(0)) {
-    const bool begins = rows.integer(1) == kBeginning;
-    if (begins ? rows.integer(0) > std::max(reached, kFoundingVersion) : reached == 0) return false;
-  }
-  return reached != 0;
-}
-
-// The first change to the subject from then on shows where it was before.
-void MembershipLog::find_holder(const wire::Question::Holder& question, wire::Answer::Holder& holder) {
-  std::int64_t found_in = 0;  // An address that moves arrives and departs in one version.
-  Rows rows = database_.query("SELECT * FROM member_changes WHERE second >= ? ORDER BY second, position",
-                              question.second());
-  while (rows.next() && (found_in == 0 || rows.integer(2) == found_in)) {
-    const Mention mention = rows.integer(3) == kBeginning ? Mention{} : mention_in(rows, question);
-    if (!mention.concerned) continue;
-    found_in = rows.integer(2);
-    holder.set_serial(rows.integer(3));
-    holder.set_name(rows.bytes(4));
-    holder.set_loose(rows.integer(5) != 0);
-    holder.set_only_since(mention.held ? 0 : rows.integer(1));
-    if (mention.held) break;
-  }
-}
-
-void MembershipLog::find_others(const wire::Question::Holder& question, wire::Answer::Holder& holder) {
-  Rows rows = database_.query(
-      "SELECT * FROM member_changes WHERE second >= ? AND second < ? AND serial != 0 ORDER BY second DESC, "
-      "position DESC",
-      question.from(), end_of(question));
-  while (holder.others_size() < kMostOthers && rows.next()) {
-    const auto serial = static_cast<Serial>(rows.integer(3));
-    if (std::ranges::count(holder.others(), serial, &wire::Answer::Holder::Other::serial) > 0 ||
-        !mention_in(rows, question).concerned) {
-      continue;
-    }
-    wire::Answer::Holder::Other& other = *holder.add_others();
-    other.set_serial(serial);
-    other.set_name(rows.bytes(4));
-  }
-}
-
-void MembershipLog::find_moves(const wire::Question::Holder& question, wire::Answer::Holder& holder) {
-  std::string_view packed = question.prefix();
-  const std::optional<Prefix> subject = take_member(packed);
-  if (!subject) return;
-  Rows rows = database_.query(
-      "SELECT * FROM member_changes WHERE second >= ? AND serial != 0 ORDER BY second, position",
-      question.from());
-  std::deque<wire::Answer::Holder::Move> moves;
-  for (bool more = rows.next(); more && (moves.empty() || moves.back().second() < end_of(question));) {
-    const Second second = rows.integer(1);
-    std::vector<Transfer> transfers;
-    for (const std::int64_t version = rows.integer(2); more && rows.integer(2) == version;
-         more = rows.next()) {
-      if (transfers.size() < kMostMoves) add_transfer(rows, *subject, transfers);
-    }
-    for (wire::Answer::Holder::Move& move : moves_in(transfers)) {
-      moves.emplace_back(std::move(move)).set_second(second);
-      if (moves.size() > kMostMoves) moves.pop_front();
-    }
-  }
-  holder.mutable_moves()->Add(moves.begin(), moves.end());
+  const auto version_before = [this](std::int64_t position) {
+    return database_.integer("SELECT version FROM member_changes WHERE position < ? ORDER BY position DESC",
+                             position);
+  };
+  // Without an earlier row, the log itself must start with a beginning.
+  bool is_whole = version_at(second) != 0 ||
+                  database_.integer("SELECT serial = 0 FROM member_changes ORDER BY position") != 0;
+  for_each_row(
+      second, [](const ChangeIndex& index) { return index.may_have(kBeginning); },
+      [&](const Rows& row) {
+        if (row.integer(3) != kBeginning) return;
+        const std::int64_t version = row.integer(2);
+        if (version == 0 || version > std::max(version_before(row.integer(0)), kFoundingVersion))
+          is_whole = false;
+      });
+  return is_whole;
 }
 
 // A row holds the settings from before its change, so the first row after the span tells how the span ended.
 // For each ceiling, so does the first later row that changes it.
 void MembershipLog::add_settings(Serial serial, Span span, wire::Answer::Holder& holder) {
-  Rows rows = database_.query(
-      "SELECT former FROM member_changes WHERE second >= ? AND serial = ? AND length(former) > 0 "
-      "ORDER BY second, position",
-      span.from, serial);
+  std::vector<wire::Answer::Holder::Settings> all;
+  for_each_row(
+      span.from, [serial](const ChangeIndex& index) { return index.may_have(serial); },
+      [&](const Rows& row) {
+        if (static_cast<Serial>(row.integer(3)) != serial || row.bytes(9).empty()) return;
+        if (!all.emplace_back().ParseFromString(row.bytes(9))) throw_damaged("a stored record is damaged");
+      });
+  std::ranges::stable_sort(all, {}, &wire::Answer::Holder::Settings::until);
   std::set<std::string> changed_later;
   int ceilings = 0;
   int count = 0;
-  for (Second reached = span.from - 1; rows.next();) {
-    wire::Answer::Holder::Settings settings;
-    if (!settings.ParseFromString(rows.bytes(0))) throw_damaged("a stored record is damaged");
+  for (Second reached = span.from - 1; wire::Answer::Holder::Settings & settings : all) {
     if (settings.until() >= span.until) keep_first_changes(settings, changed_later);
     if (ceilings >= kMostCeilingChanges) settings.clear_ceilings();
     ceilings += settings.ceilings_size();
